@@ -74,12 +74,32 @@ func (h *sectionHasher) hashLeaves(slice []byte) error {
 	if h.leaves = slices.Grow(h.leaves[:0], len(h.lengths))[:len(h.lengths)]; len(h.leaves) > 0 {
 		batchaes.EncryptBlocks(h.salts, (*batchaes.Block)(slice[len(slice)-SaltBytes:]), h.salts)
 	}
-	end := 1
-	batchhash.Sum(h.leaves, func(buffer []byte, i int) []byte {
-		end += h.lengths[i]
-		return appendSectionLeaf(buffer, h.salts[i][:], slice[end-h.lengths[i]:end])
-	})
+	h.hashSections(slice[1:])
 	return nil
+}
+
+// maxCopiedSectionBytes is the length above which a section is hashed in place.
+const maxCopiedSectionBytes = 64 << 10
+
+func (h *sectionHasher) hashSections(sections []byte) {
+	remaining := sections
+	batchhash.Sum(h.leaves, func(buffer []byte, i int) []byte {
+		section := remaining[:h.lengths[i]]
+		remaining = remaining[len(section):]
+		if len(section) > maxCopiedSectionBytes {
+			return buffer
+		}
+		return appendSectionLeaf(buffer, h.salts[i][:], section)
+	})
+	for i, length := range h.lengths {
+		if length > maxCopiedSectionBytes {
+			hasher := sha256.New()
+			hasher.Write(appendSectionLeaf(nil, h.salts[i][:], nil))
+			hasher.Write(sections[:length])
+			hasher.Sum(h.leaves[i][:0])
+		}
+		sections = sections[length:]
+	}
 }
 
 // appendSectionLeaf appends the preimage of a leaf. That of a parent starts with 1.

@@ -52,6 +52,22 @@ func TestSectionProofBindsItsSectionAndShard(t *testing.T) {
 	}
 }
 
+func TestLongSectionHasAProof(t *testing.T) {
+	network, slice := protocoltest.NewFixtureNetwork(), []byte{protocol.ProvableSliceVersion}
+	for id, length := range []int{10, 1 << 17, 10, 1 << 18} {
+		slice = protocol.AppendSection(slice, protocol.SectionTrader, uint32(id), slices.Repeat([]byte{byte(id)}, length))
+	}
+	slice = append(slice, make([]byte, protocol.SaltBytes)...)
+	tree, err := protocol.NewSectionTree(slice)
+	require.NoError(t, err)
+	for index, sections := 0, protocol.NewSliceReader(slice); sections.Next(); index++ {
+		proof := tree.ProveSection(index)
+		leaf, err := proof.ComputeSliceLeaf(network, 3, sections.Encoded)
+		require.NoError(t, err)
+		require.Equal(t, protocol.SliceLeaf(network, 3, slice), leaf)
+	}
+}
+
 func TestSliceLeafCoversEveryByte(t *testing.T) {
 	network, slice := protocoltest.NewFixtureNetwork(), encodeProvableSlice([protocol.SaltBytes]byte{1})
 	leaf := protocol.SliceLeaf(network, 0, slice)

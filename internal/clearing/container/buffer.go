@@ -9,6 +9,9 @@ type Span struct{ Start, End uint32 }
 // NewSpan returns the elements [start, end).
 func NewSpan(start, end int) Span { return Span{uint32(start), uint32(end)} }
 
+// GetLength returns the number of elements.
+func (s Span) GetLength() int { return int(s.End - s.Start) }
+
 // GetSpan returns the elements s of buffer.
 func GetSpan[T any](buffer []T, s Span) []T { return buffer[s.Start:s.End] }
 
@@ -39,7 +42,7 @@ func Reserve[T any](list []T, count int) []T {
 
 // Recycle empties buffer for its next use. It frees a large one that is mostly unused, so that a burst holds no memory.
 func Recycle[T any](buffer []T) []T {
-	const minFreedBytes, maxUnusedRatio = 4 << 20, 8
+	const minFreedBytes, maxUnusedRatio = 2 << 20, 8
 	var element T
 	if cap(buffer) > maxUnusedRatio*len(buffer) && cap(buffer)*int(unsafe.Sizeof(element)) >= minFreedBytes {
 		return nil

@@ -249,3 +249,28 @@ func TestDeepBookOfALargeTrader(t *testing.T) {
 		protocol.Operation{Kind: protocol.OperationCancelAll, FilterByAccount: true, Account: 2})
 	h.expectResults("ok", 2, placeOrder(1, 4, buy, 20_000, minPrice+priceCount))
 }
+
+// The observer checks each posting against the fills. A replica that was restored in between has other slots and tables.
+func TestSweepsOfAlternatingAccounts(t *testing.T) {
+	const orderCount, minPrice = 120_000, 1000
+	h := newHarness(t, useLargeBalances)
+	h.exchange.batch.Thresholds.SharedCommitBytes = 1 << 16
+	asks := make([]protocol.Operation, orderCount)
+	for id := range asks {
+		asks[id] = placeOrder(uint64(id), protocol.AccountID(2+id%2), sell, 2, minPrice+int64(id/3))
+	}
+	h.submitAll(1, asks)
+	h.clearBatch()
+	// The first sweep removes its orders one by one, and the second rebuilds the rest.
+	for _, lots := range []int64{70_001, 150_000} {
+		replica := h.restoreReplica(1)
+		replica.batch.Thresholds.SharedCommitBytes = math.MaxInt
+		h.submit(2, placeOrder(1, 4, buy, lots, minPrice+orderCount))
+		result, err := replica.ApplyBatch(h.clearBatch())
+		require.NoError(t, err)
+		require.Greater(t, result.FillCount, int(lots/2))
+		require.Equal(t, h.result.Header, result.Header)
+		require.Equal(t, replica.Snapshot().Append(nil), h.exchange.Snapshot().Append(nil))
+		require.Equal(t, replica.batch.Traders[1].Balances.Holdings, h.exchange.batch.Traders[1].Balances.Holdings)
+	}
+}

@@ -129,7 +129,6 @@ func TestStaleIndexEntriesAreBoundedAndCloseNothing(t *testing.T) {
 	}
 	h.expectResults("ok ok ok", 1, cancelOrder(2), placeOrder(3, 2, buy, 1, 1), cancelAccount)
 	require.Less(t, len(h.exchange.batch.Traders[1].Orders.Expiries), 10)
-	require.Less(t, len(h.exchange.batch.Traders[1].Orders.ByFilter.Links.First), 10)
 	h.clearBatch()
 	require.Equal(t, []uint64{3}, h.listOpenOrderIDs())
 }

@@ -85,7 +85,7 @@ func (s *Step) Run() {
 	}
 	ranges := routing.PartitionIDs(weights)
 	for len(s.tasks) < len(ranges) {
-		s.tasks = append(s.tasks, &task{step: s, index: uint16(len(s.tasks))})
+		s.tasks = append(s.tasks, newTask(s, len(s.tasks)))
 	}
 	parallel.Run(len(ranges), routing.CountWorkersFor(ranges), func(i int) { s.tasks[i].clearBooks(ranges[i]) })
 	s.finishSweeps(s.tasks[:len(ranges)])

@@ -21,7 +21,9 @@ type insertedOrder struct {
 
 // AuctionOutput is what step 2 has produced for one instrument. It aliases the buffers of a task.
 type AuctionOutput struct {
-	Executions routing.Outbox[Execution]
+	// LaterExecutions continues Executions if the auction was large.
+	Executions      routing.Outbox[Execution]
+	LaterExecutions []routing.Outbox[Execution]
 	// marketData is an encoded protocol.MarketData.
 	marketData []byte
 	fillCount  int
@@ -34,8 +36,7 @@ type AuctionOutput struct {
 // task runs the auctions of a range of instruments. It writes only to their books, to itself, and to the
 // BookEntry field of their new orders.
 type task struct {
-	step  *Step
-	index uint16
+	step *Step
 
 	// These lists serve one book at a time.
 	missingRanks    [2][]int64
@@ -57,16 +58,28 @@ type task struct {
 	isSpeculative bool
 
 	// These buffers grow during a batch, and back each AuctionOutput.
-	records      []byte
-	executions   routing.Outbox[Execution]
-	savedEntries []book.SavedEntry
+	marketRecords []byte
+	savedEntries  []book.SavedEntry
+	encoders      [maxEncoders]executionEncoder
+}
+
+func newTask(step *Step, index int) *task {
+	t := &task{step: step}
+	for i := range t.encoders {
+		t.encoders[i] = executionEncoder{step: step, taskIndex: uint16(index), index: uint8(i)}
+	}
+	return t
 }
 
 func (t *task) reset() {
-	t.records, t.savedEntries = container.Recycle(t.records), container.Recycle(t.savedEntries)
+	t.marketRecords, t.savedEntries = container.Recycle(t.marketRecords), container.Recycle(t.savedEntries)
 	t.executedEntries = container.Recycle(t.executedEntries)
 	t.marketData.Demand, t.marketData.Supply = container.Recycle(t.marketData.Demand), container.Recycle(t.marketData.Supply)
-	t.executions.Reset()
+	for i := range t.encoders {
+		encoder := &t.encoders[i]
+		encoder.records = container.Recycle(encoder.records)
+		encoder.executions.Reset()
+	}
 }
 
 // clearBooks runs step 2 for the stale books among ids, after a rollback of any earlier run.
@@ -152,7 +165,8 @@ func (t *task) finishAuction(a *pendingAuction, clearing auction.Clearing, maxOr
 			inserted.entry = 0
 		}
 	}
-	output.savedEntries, output.Executions, output.marketData = t.savedEntries[a.savedEntries.Start:], t.encodeExecutions(a.id), t.encodeMarketData(b, clearing)
+	t.encodeExecutions(a.id, output)
+	output.savedEntries, output.marketData = t.savedEntries[a.savedEntries.Start:], t.encodeMarketData(b, clearing)
 }
 
 func (t *task) encodeMarketData(b *book.Book, clearing auction.Clearing) []byte {
@@ -161,9 +175,9 @@ func (t *task) encodeMarketData(b *book.Book, clearing auction.Clearing) []byte 
 	data.Bids = b.AppendBestLevels(data.Bids[:0], protocol.SideBuy, math.MinInt64, protocol.MaxDepthLevels)
 	data.Asks = b.AppendBestLevels(data.Asks[:0], protocol.SideSell, math.MinInt64, protocol.MaxDepthLevels)
 	data.Demand, data.Supply = convertToCurve(data.Demand), convertToCurve(data.Supply)
-	start := len(t.records)
-	t.records = data.Append(t.records)
-	return slices.Clip(t.records[start:])
+	start := len(t.marketRecords)
+	t.marketRecords = data.Append(t.marketRecords)
+	return slices.Clip(t.marketRecords[start:])
 }
 
 func (t *task) removeOneBatchOrders(b *book.Book, orders *[2][]*book.Change) {

@@ -8,8 +8,12 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// maxUnindexedOrders bounds the cost of building a FilterIndex: a trader with more orders always has one.
-const maxUnindexedOrders = 1 << 16
+const (
+	// maxUnindexedOrders bounds the cost of building a FilterIndex: a trader with more orders always has one.
+	maxUnindexedOrders = 1 << 16
+	// maxScannedSlots is the size up to which a scan is faster than an index.
+	maxScannedSlots = 64
+)
 
 // OrderFilter selects orders by account, in its upper half, and by instrument. A half of all ones matches any.
 type OrderFilter uint64
@@ -21,125 +25,188 @@ const (
 	AnyOrder                  = AnyAccount | AnyInstrument
 )
 
-// filterWildcards is indexed by a filter's kind.
-var filterWildcards = [...]OrderFilter{AnyOrder, AnyAccount, AnyInstrument, 0}
+// listWildcards has the filters whose orders are kept in a slotList.
+var listWildcards = [...]OrderFilter{AnyAccount, AnyInstrument}
 
 // NewOrderFilter returns the filter of one account and one instrument.
 func NewOrderFilter(account uint32, instrument protocol.InstrumentID) OrderFilter {
 	return OrderFilter(account)<<32 | OrderFilter(instrument)
 }
 
-func (f OrderFilter) getKind() int {
-	return slices.IndexFunc(filterWildcards[:], func(wildcard OrderFilter) bool { return f&wildcard == wildcard })
-}
+func (o *Order) getFilter() OrderFilter { return NewOrderFilter(o.Account, o.Instrument) }
 
-// getFilterKey returns the filter of kind that matches o.
-func (o *Order) getFilterKey(kind int) uint64 {
-	return uint64(NewOrderFilter(o.Account, o.Instrument) | filterWildcards[kind])
+// selectsOrder is false for a free slot and for a withdrawn order.
+func (f OrderFilter) selectsOrder(o *Order) bool {
+	filter := o.getFilter()
+	return o.Remaining > 0 && o.WithdrawalReason == 0 && (f == AnyOrder || f == filter || f == filter|AnyAccount || f == filter|AnyInstrument)
 }
 
 // FilterIndex makes the cost of a cancel-all follow the orders that it closes. With a scan, one trader could make a
 // batch cost its quota times its open orders. A small trader's index is built on demand and dropped when it is unused,
-// so those that never use cancel-all do not pay for it.
+// so those that never use cancel-all do not pay for it. Withdrawn orders are not in it.
 //
-// The orders of each filter form a doubly linked list.
+// The orders of an account or of an instrument are in an array, which is read without dependent cache misses. There may
+// be as many pairs of both as orders, so those of a pair form a doubly linked list, which needs no allocation.
 type FilterIndex struct {
-	// heads is indexed by kind, and keyed by filter.
-	heads [len(filterWildcards)]container.IndexTable
-	// Links is indexed by slot and kind.
-	Links container.PagedList[[len(filterWildcards)]FilterLinks]
+	lists map[OrderFilter]*slotList
+	// pairHeads is keyed by filter.
+	pairHeads container.IndexTable
+	// entries is indexed by slot.
+	entries    container.PagedList[filterEntry]
+	orderCount int
 	// addedCount counts the orders that were added since the last use.
 	addedCount int
 }
 
-// FilterLinks has a previous of 0 at a head, and of detachedHead at the first order of a detached list.
-type FilterLinks struct{ previous, next uint32 }
-
-const detachedHead = math.MaxUint32
-
-func (s *OrderSet) findFilterHead(kind int, key uint64) uint32 {
-	return s.ByFilter.heads[kind].Get(key, func(slot uint32) uint64 { return s.Slots.At(slot).getFilterKey(kind) })
+type filterEntry struct {
+	// listIndexes matches listWildcards.
+	listIndexes [len(listWildcards)]uint32
+	// previous is 0 at the head of a pair's list.
+	previous, next uint32
 }
 
-func (s *OrderSet) addToFilterLists(slot uint32) {
+// slotList has a 0 for each removed order, and at most as many of those as orders.
+type slotList struct {
+	slots      []uint32
+	orderCount int
+}
+
+func (s *OrderSet) readFilter(slot uint32) uint64 { return uint64(s.Slots.At(slot).getFilter()) }
+
+// clearFilterIndex keeps the memory of the entries.
+func (s *OrderSet) clearFilterIndex() {
 	x := s.ByFilter
-	for x.addedCount++; int(slot) >= x.Links.GetLength(); {
-		clear(x.Links.AppendStale()[:])
+	x.lists, x.pairHeads, x.orderCount = map[OrderFilter]*slotList{}, container.NewIndexTable(s.Positions.seed), 0
+}
+
+func (s *OrderSet) addToFilterIndex(slot uint32) {
+	x, filter := s.ByFilter, s.Slots.At(slot).getFilter()
+	for int(slot) >= x.entries.GetLength() {
+		x.entries.AppendStale()
 	}
-	for kind := range x.heads {
-		key := s.Slots.At(slot).getFilterKey(kind)
-		if head := s.findFilterHead(kind, key); head == 0 {
-			x.Links.At(slot)[kind] = FilterLinks{}
-			x.heads[kind].Insert(key, slot, func(slot uint32) uint64 { return s.Slots.At(slot).getFilterKey(kind) })
-		} else {
-			next := x.Links.At(head)[kind].next
-			x.Links.At(slot)[kind], x.Links.At(head)[kind].next, x.Links.At(next)[kind].previous = FilterLinks{head, next}, slot, slot
+	x.addedCount++
+	x.orderCount++
+	entry := x.entries.At(slot)
+	for kind, wildcard := range listWildcards {
+		list := x.lists[filter|wildcard]
+		if list == nil {
+			list = &slotList{}
+			x.lists[filter|wildcard] = list
 		}
+		entry.listIndexes[kind] = uint32(len(list.slots))
+		*container.AppendStale(&list.slots) = slot
+		list.orderCount++
+	}
+	head := x.pairHeads.Get(uint64(filter), s.readFilter)
+	entry.previous, entry.next = 0, head
+	if head == 0 {
+		x.pairHeads.Insert(uint64(filter), slot, s.readFilter)
+	} else {
+		x.pairHeads.Replace(uint64(filter), head, slot)
+		x.entries.At(head).previous = slot
 	}
 }
 
-func (s *OrderSet) removeFromFilterLists(slot uint32) {
-	x := s.ByFilter
-	for kind, links := range x.Links.At(slot) {
-		switch x.Links.At(links.next)[kind].previous = links.previous; {
-		case links.previous == detachedHead:
-		case links.previous != 0:
-			x.Links.At(links.previous)[kind].next = links.next
-		case links.next != 0:
-			x.heads[kind].Replace(s.Slots.At(slot).getFilterKey(kind), slot, links.next)
-		default:
-			x.heads[kind].Remove(s.Slots.At(slot).getFilterKey(kind), slot)
+func (s *OrderSet) removeFromFilterIndex(slot uint32) {
+	x, filter := s.ByFilter, s.Slots.At(slot).getFilter()
+	x.orderCount--
+	entry := x.entries.At(slot)
+	for kind, wildcard := range listWildcards {
+		list := x.lists[filter|wildcard]
+		list.slots[entry.listIndexes[kind]] = 0
+		list.orderCount--
+		if list.orderCount == 0 {
+			delete(x.lists, filter|wildcard)
+		} else if len(list.slots) > 2*list.orderCount {
+			x.compactList(list, kind)
 		}
 	}
+	x.entries.At(entry.next).previous = entry.previous
+	switch {
+	case entry.previous != 0:
+		x.entries.At(entry.previous).next = entry.next
+	case entry.next != 0:
+		x.pairHeads.Replace(uint64(filter), slot, entry.next)
+	default:
+		x.pairHeads.Remove(uint64(filter), slot)
+	}
+}
+
+func (x *FilterIndex) compactList(list *slotList, kind int) {
+	list.slots = list.appendSlots(nil)
+	for index, slot := range list.slots {
+		x.entries.At(slot).listIndexes[kind] = uint32(index)
+	}
+}
+
+// appendSlots appends the slots of the orders of l, which may be nil.
+func (l *slotList) appendSlots(slots []uint32) []uint32 {
+	if l == nil {
+		return slots
+	}
+	slots = slices.Grow(slots, l.orderCount)
+	for _, slot := range l.slots {
+		if slot != 0 {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
 }
 
 func (s *OrderSet) useFilterIndex() {
 	if s.ByFilter == nil {
 		s.ByFilter = &FilterIndex{}
-		for kind := range s.ByFilter.heads {
-			s.ByFilter.heads[kind] = container.NewIndexTable(s.Positions.seed)
-		}
-		for _, slot := range s.listOpenSlots() {
-			s.addToFilterLists(slot)
+		s.clearFilterIndex()
+		for _, slot := range s.scanSlots(AnyOrder, s.CountOrders()) {
+			s.addToFilterIndex(slot)
 		}
 	}
 	s.ByFilter.addedCount = 0
 }
 
-// DetachFilterList keeps later lookups of filter from visiting its orders, all of which must be withdrawn.
-func (s *OrderSet) DetachFilterList(filter OrderFilter) {
-	if s.ByFilter == nil {
-		return
-	}
-	kind := filter.getKind()
-	if head := s.findFilterHead(kind, uint64(filter)); head != 0 {
-		s.ByFilter.heads[kind].Remove(uint64(filter), head)
-		s.ByFilter.Links.At(head)[kind].previous = detachedHead
-	}
-}
-
-// ListMatchingSlots returns the slots of the orders that match filter and are not withdrawn.
+// ListMatchingSlots returns, in no particular order, the slots of the orders that match filter and are not withdrawn.
 func (s *OrderSet) ListMatchingSlots(filter OrderFilter) (slots []uint32) {
-	if s.CountOrders() == 0 {
-		return nil
+	if s.CountOrders() == 0 || s.Slots.GetLength() <= maxScannedSlots {
+		return s.scanSlots(filter, s.CountOrders())
 	}
 	s.useFilterIndex()
-	kind := filter.getKind()
-	head := s.findFilterHead(kind, uint64(filter))
-	if head != 0 && filter == AnyOrder && s.CountOrders()*container.MaxElementsPerAccess >= s.Slots.GetLength() {
-		return s.listUnwithdrawnSlots()
+	switch x := s.ByFilter; {
+	case x.orderCount == 0:
+	case filter == AnyOrder && x.orderCount*container.MaxElementsPerAccess >= s.Slots.GetLength():
+		return s.scanSlots(filter, x.orderCount)
+	case filter == AnyOrder:
+		for listed, list := range x.lists {
+			if listed&AnyAccount == AnyAccount {
+				slots = list.appendSlots(slots)
+			}
+		}
+	case filter&AnyAccount == AnyAccount || filter&AnyInstrument == AnyInstrument:
+		return x.lists[filter].appendSlots(nil)
+	default:
+		return s.listPairSlots(filter)
 	}
-	for slot := head; slot != 0; slot = s.ByFilter.Links.At(slot)[kind].next {
-		slots = append(slots, slot)
-	}
-	return slices.DeleteFunc(slots, func(slot uint32) bool { return s.Slots.At(slot).WithdrawalReason != 0 })
+	return slots
 }
 
-func (s *OrderSet) listUnwithdrawnSlots() []uint32 {
-	slots := make([]uint32, 0, s.CountOrders())
-	for slot := range uint32(s.Slots.GetLength()) {
-		if o := s.Slots.At(slot); o.Remaining > 0 && o.WithdrawalReason == 0 {
-			slots = append(slots, slot)
+// listPairSlots follows the list of the pair until it is clear that filtering its account's array is faster.
+func (s *OrderSet) listPairSlots(filter OrderFilter) (slots []uint32) {
+	x := s.ByFilter
+	account := x.lists[filter|AnyInstrument]
+	for slot := x.pairHeads.Get(uint64(filter), s.readFilter); slot != 0; slot = x.entries.At(slot).next {
+		if len(slots)*container.MaxElementsPerAccess > account.orderCount {
+			return slices.DeleteFunc(account.appendSlots(slots[:0]), func(slot uint32) bool { return s.Slots.At(slot).getFilter() != filter })
+		}
+		slots = append(slots, slot)
+	}
+	return slots
+}
+
+// scanSlots returns the slots that filter selects, of which there are at most maxCount.
+func (s *OrderSet) scanSlots(filter OrderFilter, maxCount int) []uint32 {
+	var slots []uint32
+	for slot := uint32(1); int(slot) < s.Slots.GetLength() && len(slots) < maxCount; slot++ {
+		if filter.selectsOrder(s.Slots.At(slot)) {
+			slots = append(slices.Grow(slots, maxCount-len(slots)), slot)
 		}
 	}
 	return slots

@@ -1,6 +1,8 @@
 package portfolio
 
 import (
+	"slices"
+
 	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/protocol"
@@ -112,8 +114,8 @@ func (s *OrderSet) IndexOrder(slot uint32) {
 	s.ByClientOrderID.Insert(s.Slots.At(slot).ClientOrderID, slot, s.ReadClientOrderID)
 	s.MaxOrderID = max(s.MaxOrderID, s.Slots.At(slot).ClientOrderID)
 	s.pushHeap(slot)
-	if s.ByFilter != nil {
-		s.addToFilterLists(slot)
+	if s.ByFilter != nil && s.Slots.At(slot).WithdrawalReason == 0 {
+		s.addToFilterIndex(slot)
 	}
 }
 
@@ -122,8 +124,8 @@ func (s *OrderSet) Remove(slot uint32) {
 	o := s.Slots.At(slot)
 	s.ByClientOrderID.Remove(o.ClientOrderID, slot)
 	s.removeFromHeap(slot)
-	if s.ByFilter != nil {
-		s.removeFromFilterLists(slot)
+	if s.ByFilter != nil && o.WithdrawalReason == 0 {
+		s.removeFromFilterIndex(slot)
 	}
 	o.Remaining = 0
 }
@@ -177,6 +179,28 @@ func (s *OrderStore) insert(o *Order) uint32 {
 		s.ByFilter = nil
 	}
 	return slot
+}
+
+// WithdrawOrders queues the orders at slots, which are not yet withdrawn, in s.Withdrawn, and passes each to visit.
+func (s *OrderStore) WithdrawOrders(slots []uint32, reason protocol.CloseReason, visit func(*Order)) {
+	needsUnlinking := s.ByFilter != nil && len(slots) < s.ByFilter.orderCount
+	if s.ByFilter != nil && !needsUnlinking {
+		s.clearFilterIndex()
+	}
+	// The queue is moved only once, however many filters withdraw the rest.
+	s.Withdrawn = slices.Grow(s.Withdrawn, s.CountOrders()-len(s.Withdrawn))
+	for group := range slices.Chunk(slots, container.PrefetchGroupSize) {
+		s.prefetchWithdrawals(group, needsUnlinking)
+		for _, slot := range group {
+			if needsUnlinking {
+				s.removeFromFilterIndex(slot)
+			}
+			o := s.Slots.At(slot)
+			o.WithdrawalReason = reason
+			s.Withdrawn.Push(container.QueuedSlot{Key: o.ClientOrderID, Slot: slot})
+			visit(o)
+		}
+	}
 }
 
 // Compact frees the unused slots and table space of s.

@@ -6,8 +6,8 @@ import "kiwara.example/kiwara/internal/platform/memory"
 func (t *Trader) PrefetchRemoval(slot uint32) {
 	o := t.Orders.Slots.At(slot)
 	memory.Prefetch(&t.Balances.Holdings[o.Holding])
-	if t.Orders.ByFilter != nil {
-		memory.Prefetch(t.Orders.ByFilter.Links.At(slot))
+	if t.Orders.ByFilter != nil && int(slot) < t.Orders.ByFilter.entries.GetLength() {
+		memory.Prefetch(t.Orders.ByFilter.entries.At(slot))
 		t.Orders.ByFilter.PrefetchHead(o)
 	}
 	t.Orders.Positions.Prefetch(t.Orders.Positions.Hash(o.GetPositionKey()))
@@ -24,9 +24,24 @@ func (t *PositionTable) Prefetch(hash uint32) {
 }
 
 // PrefetchHead covers the only table that can be as large as the number of orders.
-func (x *FilterIndex) PrefetchHead(o *Order) {
-	const kind = len(filterWildcards) - 1
-	x.heads[kind].Prefetch(o.getFilterKey(kind))
+func (x *FilterIndex) PrefetchHead(o *Order) { x.pairHeads.Prefetch(uint64(o.getFilter())) }
+
+func (s *OrderStore) prefetchWithdrawals(slots []uint32, needsUnlinking bool) {
+	for _, slot := range slots {
+		memory.PrefetchValue(s.Slots.At(slot))
+	}
+	if !needsUnlinking {
+		return
+	}
+	x := s.ByFilter
+	for _, slot := range slots {
+		memory.Prefetch(x.entries.At(slot))
+	}
+	for _, slot := range slots {
+		x.PrefetchHead(s.Slots.At(slot))
+		memory.Prefetch(x.entries.At(x.entries.At(slot).previous))
+		memory.Prefetch(x.entries.At(x.entries.At(slot).next))
+	}
 }
 
 // PrefetchFreeSlots prefetches the first slots that allocateSlot will try.

@@ -5,8 +5,11 @@ package portfolio
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 
+	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/clearing/market"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -101,8 +104,65 @@ func (t *Trader) CommitFill(fill *protocol.Fill, instrument *market.Instrument) 
 		return
 	}
 	o := t.Orders.Slots.At(slot)
+	t.Balances.Holdings[o.Holding].Reserved -= o.applyFill(fill, instrument)
+}
+
+// applyFill returns the units that o no longer reserves.
+func (o *Order) applyFill(fill *protocol.Fill, instrument *market.Instrument) (releasedUnits int64) {
 	previousReservation := o.ComputeReservation(instrument)
 	_, o.FeeCredit = market.ComputeFee(fill.Quantity*fill.Price*instrument.TickUnits, instrument.GetFeeRate(o.Batch), o.FeeCredit)
 	o.Remaining = fill.Remaining
-	t.Balances.Holdings[o.Holding].Reserved += o.ComputeReservation(instrument) - previousReservation
+	if o.Remaining == 0 {
+		return previousReservation
+	}
+	return previousReservation - o.ComputeReservation(instrument)
+}
+
+// ReduceOrders is CommitFill for each of fills, but only appends the slots of the filled orders, which the caller must
+// pass to RemoveReducedOrders. Calls for different orders may run concurrently.
+func (t *Trader) ReduceOrders(closedSlots []uint32, fills []protocol.Fill, instruments []market.Instrument) []uint32 {
+	// Summing the releases of consecutive orders keeps the workers from contending for one holding.
+	var holding uint32
+	var releasedUnits int64
+	release := func() {
+		if releasedUnits != 0 {
+			atomic.AddInt64(&t.Balances.Holdings[holding].Reserved, -releasedUnits)
+		}
+	}
+	for i := range fills {
+		slot := t.Orders.Find(fills[i].ClientOrderID)
+		o := t.Orders.Slots.At(slot)
+		if o.Holding != holding {
+			release()
+			holding, releasedUnits = o.Holding, 0
+		}
+		releasedUnits += o.applyFill(&fills[i], &instruments[o.Instrument])
+		if o.Remaining == 0 {
+			closedSlots = append(closedSlots, slot)
+		}
+	}
+	release()
+	return closedSlots
+}
+
+// RemoveReducedOrders frees the slots that ReduceOrders has listed.
+func (t *Trader) RemoveReducedOrders(closedSlots []uint32) {
+	// removalsPerInsertion is the ratio of their times.
+	const removalsPerInsertion = 2
+	if len(closedSlots) > removalsPerInsertion*(t.Orders.CountOrders()-len(closedSlots)) {
+		t.Orders.Compact()
+		return
+	}
+	for group := range slices.Chunk(closedSlots, container.PrefetchGroupSize) {
+		for _, slot := range group {
+			memory.PrefetchValue(t.Orders.Slots.At(slot))
+		}
+		for _, slot := range group {
+			t.Orders.ByClientOrderID.Prefetch(t.Orders.ReadClientOrderID(slot))
+			t.PrefetchRemoval(slot)
+		}
+		for _, slot := range group {
+			t.Orders.Remove(slot)
+		}
+	}
 }

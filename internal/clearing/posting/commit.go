@@ -2,12 +2,17 @@ package posting
 
 import (
 	"fmt"
+	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/container"
+	"kiwara.example/kiwara/internal/clearing/portfolio"
+	"kiwara.example/kiwara/internal/clearing/routing"
 	"kiwara.example/kiwara/internal/clearing/state"
 	"kiwara.example/kiwara/internal/clearing/trading"
 	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // Commit applies the last Run to the orders and the balances. An error means that an invariant is violated.
@@ -44,29 +49,84 @@ func (t *task) commit() {
 // commitExecutions applies the fills of the lasting executions.
 func (t *task) commitExecutions() {
 	step := t.step
-	var fills [commitGroupSize]protocol.Fill
-	targets := make([]state.OrderTarget, 0, commitGroupSize)
+	var group fillGroup
 	commitGroup := func() {
-		step.PrefetchTargets(targets)
-		for i := range targets {
-			targets[i].Owner.CommitFill(&fills[i], &step.Instruments[fills[i].Instrument])
+		step.PrefetchTargets(group.targets[:group.count])
+		for i := range group.count {
+			group.targets[i].Owner.CommitFill(&group.fills[i], &step.Instruments[group.fills[i].Instrument])
 		}
-		targets = targets[:0]
+		group.count = 0
 	}
-	for _, key := range t.executions.Keys {
+	for keys := t.executions.Keys; len(keys) > 0; {
+		traderKeys, lastingBytes := t.measureFirstTrader(keys)
+		owner := &step.Traders[t.executions.GetMessage(keys[0]).Trader]
+		keys = keys[len(traderKeys):]
+		if lastingBytes > step.Thresholds.SharedCommitBytes {
+			t.commitSweep(owner, traderKeys)
+		} else if lastingBytes > 0 {
+			t.queueFills(&group, owner, traderKeys, commitGroup)
+		}
+	}
+	commitGroup()
+}
+
+// measureFirstTrader returns the keys of the first trader in keys, and the length of its lasting executions' records.
+func (t *task) measureFirstTrader(keys []uint64) (traderKeys []uint64, lastingBytes int) {
+	id := t.executions.GetMessage(keys[0]).Trader
+	for i, key := range keys {
+		x := t.executions.GetMessage(key)
+		if x.Trader != id {
+			return keys[:i], lastingBytes
+		}
+		if x.IsLasting {
+			lastingBytes += x.CountRecordBytes()
+		}
+	}
+	return keys, lastingBytes
+}
+
+// fillGroup holds fills whose cache misses overlap.
+type fillGroup struct {
+	fills   [commitGroupSize]protocol.Fill
+	targets [commitGroupSize]state.OrderTarget
+	count   int
+}
+
+// queueFills adds the lasting fills of the executions under keys to group, and calls commit whenever that is full.
+func (t *task) queueFills(group *fillGroup, owner *portfolio.Trader, keys []uint64, commit func()) {
+	for _, key := range keys {
 		x := t.executions.GetMessage(key)
 		if !x.IsLasting {
 			continue
 		}
-		step.auctionStep.VisitFills(x, func(fill protocol.Fill) {
-			fills[len(targets)] = fill
-			targets = append(targets, state.OrderTarget{Owner: &step.Traders[x.Trader], ClientOrderID: fill.ClientOrderID})
-			if len(targets) == commitGroupSize {
-				commitGroup()
+		for decoder := codec.NewDecoder(t.step.auctionStep.GetExecutionRecords(x)); decoder.Remaining() > 0; {
+			decoder.Uint8() // The kind of record.
+			fill, target := &group.fills[group.count], &group.targets[group.count]
+			*fill = protocol.ReadFill(decoder)
+			target.Owner, target.ClientOrderID = owner, fill.ClientOrderID
+			group.count++
+			if group.count == commitGroupSize {
+				commit()
 			}
-		})
+		}
 	}
-	commitGroup()
+}
+
+// commitSweep is commitExecutions for one trader with many fills. All workers reduce the orders, which changes no index.
+func (t *task) commitSweep(owner *portfolio.Trader, keys []uint64) {
+	const partKeys = 256
+	closedSlots := make([][]uint32, (len(keys)+partKeys-1)/partKeys)
+	parallel.Run(len(closedSlots), routing.CountWorkers(), func(part int) {
+		var group fillGroup
+		reduceOrders := func() {
+			state.PrefetchOrders(group.targets[:group.count])
+			closedSlots[part] = owner.ReduceOrders(closedSlots[part], group.fills[:group.count], t.step.Instruments)
+			group.count = 0
+		}
+		t.queueFills(&group, owner, keys[part*partKeys:min((part+1)*partKeys, len(keys))], reduceOrders)
+		reduceOrders()
+	})
+	owner.RemoveReducedOrders(slices.Concat(closedSlots...))
 }
 
 // commitPostings must follow every change of a reservation, because it checks that each balance covers its own.

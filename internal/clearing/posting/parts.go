@@ -9,21 +9,37 @@ import (
 // minPartBytes is the average length below which a trader's events are not divided further.
 const minPartBytes = protocol.MaxUnsplitEventBytes / 8
 
-// encodeParts moves all of events to sections of kind SectionTraderPart, of nearly equal length.
+// encodeParts consumes events, which have totalBytes, and writes sections of kind SectionTraderPart of nearly equal length.
 // Part 0 is never empty, because readers look for it.
-func (c *sectionEncoder) encodeParts(id protocol.TraderID, events []trading.RecordSpan) {
-	totalBytes, pieces := trading.CountBytes(events), make([][]byte, len(events))
-	partCount := min(len(c.parts), max(2, totalBytes/minPartBytes))
+func (c *sectionEncoder) encodeParts(id protocol.TraderID, events [][]byte, totalBytes int) {
+	partCount, remainingBytes := min(len(c.parts), max(2, totalBytes/minPartBytes)), totalBytes
 	// The trader's own shard also has its order changes, so among many parts its own has only one record.
 	fullPartCount := partCount - min(1, partCount/8)
 	for index := range partCount {
-		laterBytes := min(totalBytes-1, totalBytes*(partCount-1-index)/fullPartCount)
-		for i := range events {
-			pieces[i] = events[i].TakePrefix(trading.CountBytes(events) - laterBytes)
+		laterBytes, wholeCount := min(totalBytes-1, totalBytes*(partCount-1-index)/fullPartCount), 0
+		for ; remainingBytes > laterBytes && remainingBytes-len(events[wholeCount]) > laterBytes; wholeCount++ {
+			remainingBytes -= len(events[wholeCount])
 		}
+		if remainingBytes <= laterBytes {
+			continue
+		}
+		last := events[wholeCount]
+		lastBytes := measureRecords(last, remainingBytes-laterBytes)
 		shard := (int(id) + index) % len(c.parts)
-		c.parts[shard] = appendPieces(c.parts[shard], protocol.SectionTraderPart, id, pieces)
+		events[wholeCount] = last[:lastBytes]
+		c.parts[shard] = appendPieces(c.parts[shard], protocol.SectionTraderPart, id, events[:wholeCount+1])
+		events[wholeCount] = last[lastBytes:]
+		events, remainingBytes = events[wholeCount:], remainingBytes-lastBytes
 	}
+}
+
+// measureRecords returns the length of the fewest first records that have minBytes.
+func measureRecords(records []byte, minBytes int) (length int) {
+	var reader protocol.RecordReader
+	for reader.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: records}); length < minBytes && reader.Next(); {
+		length = reader.Offset()
+	}
+	return length
 }
 
 // appendPieces appends the header and the pieces of a section, unless records is empty.

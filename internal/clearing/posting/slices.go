@@ -56,18 +56,12 @@ func (t *task) encodeTrader(id protocol.TraderID, p *trading.Participant) {
 	if len(t.traderPostings) > 0 {
 		t.encodePostings()
 	}
-	events := [...]trading.RecordSpan{{Buffer: &t.source.Records}, {Buffer: &t.source.Records}, {Buffer: &t.postedRecords, Span: container.NewSpan(t.postedStart, len(t.postedRecords.Data))}}
-	if p != nil {
-		events[0].Span, events[1].Span = p.OutcomeRecords, p.OperationRecords
-		if p.Effects != nil && p.Effects.Outcomes != nil {
-			events[0].Span = t.source.Records.AddOutcomes(p.Effects.Outcomes)
-		}
-	}
+	events := t.collectEvents(p)
 	var orderChanges [][]byte
-	if step := t.step; trading.CountBytes(events[:]) > step.Thresholds.UnsplitEventBytes && step.Version >= protocol.Rules2 {
-		c.encodeParts(id, events[:])
+	if events.byteCount > t.step.Thresholds.UnsplitEventBytes && t.step.Version >= protocol.Rules2 {
+		c.encodeParts(id, t.listEventPieces(&events), events.byteCount)
 		orderChanges = append([][]byte{t.encodeOrderChanges(p)}, t.lastingFills...)
-		t.postedStart = len(t.postedRecords.Data)
+		events, t.executionRecords = traderEvents{}, t.executionRecords[:0]
 	}
 	if p != nil && p.Effects != nil {
 		orderChanges = append(orderChanges, p.Effects.WithdrawalRecords)
@@ -75,9 +69,10 @@ func (t *task) encodeTrader(id protocol.TraderID, p *trading.Participant) {
 	if len(orderChanges)+len(limitRecords) > 0 {
 		c.orderChanges[homeShard] = appendPieces(c.orderChanges[homeShard], protocol.SectionOrderChanges, id, append(orderChanges, limitRecords))
 	}
-	if trading.CountBytes(events[:])+len(registryRecords) > 0 {
-		c.sections[homeShard] = protocol.AppendSection(c.sections[homeShard], protocol.SectionTrader, uint32(id),
-			events[0].GetBytes(), events[1].GetBytes(), events[2].GetBytes(), registryRecords, c.takeAccountRecords(homeShard))
+	if events.byteCount+len(registryRecords) > 0 {
+		accountRecords := c.takeAccountRecords(homeShard)
+		section := protocol.AppendSectionHeader(c.sections[homeShard], protocol.SectionTrader, uint32(id), events.byteCount+len(registryRecords)+len(accountRecords))
+		c.sections[homeShard] = append(append(t.appendEvents(section, &events), registryRecords...), accountRecords...)
 	}
 	for _, shard := range c.usedShards {
 		if records := c.takeAccountRecords(shard); len(records) > 0 {
@@ -85,7 +80,42 @@ func (t *task) encodeTrader(id protocol.TraderID, p *trading.Participant) {
 		}
 	}
 	c.usedShards, t.lastingFills = c.usedShards[:0], t.lastingFills[:0]
-	t.postedRecords.Truncate(t.postedStart)
+	t.executionRecords, t.executionBytes, t.movementStart = t.executionRecords[:0], 0, len(t.movementRecords.Data)
+}
+
+// traderEvents locates the current trader's events, which are its outcomes, its operations' records,
+// task.executionRecords and its movements.
+type traderEvents struct {
+	outcomes, operations, movements container.Span
+	byteCount                       int
+}
+
+// collectEvents takes the current trader's participant, or nil.
+func (t *task) collectEvents(p *trading.Participant) (events traderEvents) {
+	events.movements = container.NewSpan(t.movementStart, len(t.movementRecords.Data))
+	if p != nil {
+		events.outcomes, events.operations = p.OutcomeRecords, p.OperationRecords
+		if p.Effects != nil && p.Effects.Outcomes != nil {
+			events.outcomes = t.source.Records.AddOutcomes(p.Effects.Outcomes)
+		}
+	}
+	events.byteCount = events.outcomes.GetLength() + events.operations.GetLength() + t.executionBytes + events.movements.GetLength()
+	return events
+}
+
+func (t *task) appendEvents(buffer []byte, events *traderEvents) []byte {
+	buffer = append(buffer, container.GetSpan(t.source.Records.Data, events.outcomes)...)
+	buffer = append(buffer, container.GetSpan(t.source.Records.Data, events.operations)...)
+	for _, records := range t.executionRecords {
+		buffer = append(buffer, records...)
+	}
+	return append(buffer, container.GetSpan(t.movementRecords.Data, events.movements)...)
+}
+
+// listEventPieces returns what appendEvents appends, in short pieces of whole records.
+func (t *task) listEventPieces(events *traderEvents) [][]byte {
+	pieces := t.source.Records.AppendPieces(t.source.Records.AppendPieces(nil, events.outcomes), events.operations)
+	return t.movementRecords.AppendPieces(append(pieces, t.executionRecords...), events.movements)
 }
 
 // useAccountRecords returns the buffer of shard, to which the caller must append a record.

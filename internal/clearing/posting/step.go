@@ -63,8 +63,8 @@ func (s *Step) assignTasks() {
 func (s *Step) routeExecutions() {
 	s.executionOutboxes = s.executionOutboxes[:0]
 	for id := range s.auctionStep.Auctions {
-		if executions := &s.auctionStep.Auctions[id].Executions; len(executions.Messages) > 0 {
-			s.executionOutboxes = append(s.executionOutboxes, *executions)
+		if output := &s.auctionStep.Auctions[id]; len(output.Executions.Messages) > 0 {
+			s.executionOutboxes = append(append(s.executionOutboxes, output.Executions), output.LaterExecutions...)
 		}
 	}
 	s.executions.Route(len(s.traderStep.Ranges), s.executionOutboxes, nil)

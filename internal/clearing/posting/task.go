@@ -28,12 +28,13 @@ type task struct {
 	executions            routing.Inbox[matching.Execution]
 	movements             routing.Inbox[trading.Movement]
 
-	// postedRecords has the executions and movements of the traders with parts, and from postedStart on those of the current one.
-	postedRecords trading.RecordBuffer
-	postedStart   int
-	// These serve one trader at a time. lastingFills has the records of its lasting executions.
-	lastingFills   [][]byte
-	traderPostings []traderPosting
+	// movementRecords has those of the current trader from movementStart on.
+	movementRecords trading.RecordBuffer
+	movementStart   int
+	// These serve one trader at a time. executionRecords has executionBytes in all, and lastingFills is a part of it.
+	executionRecords, lastingFills [][]byte
+	executionBytes                 int
+	traderPostings                 []traderPosting
 
 	postings []netPosting
 	fees     []feeSum
@@ -81,9 +82,8 @@ func (t *task) startPosting() {
 	t.movements.Reset(step.movements.GetMessages(t.source.IDs.Index), t.source.IDs, func(m *trading.Movement) protocol.TraderID { return m.Owner })
 	t.postings, t.fees, t.postingChecksum = t.postings[:0], t.fees[:0], 0
 	t.encoder.reset()
-	t.postedRecords.Reset()
-	t.postedStart = 0
-	t.reserveRecords()
+	t.movementRecords.Reset()
+	t.movementStart = 0
 	// The order of creation reaches the snapshot, in which an issuer's holdings precede those of the other postings.
 	for _, effects := range t.source.Effects {
 		for _, asset := range effects.IssuedAssets {
@@ -92,15 +92,6 @@ func (t *task) startPosting() {
 			t.source.FindOrCreateHolding(t.id, &t.trader.Balances, portfolio.NewHoldingKey(step.Assets[asset].IssuerAccount, asset))
 		}
 	}
-}
-
-// reserveRecords makes room for the records of all executions, which may belong to one trader.
-func (t *task) reserveRecords() {
-	byteCount := 0
-	for _, key := range t.executions.Keys {
-		byteCount += t.executions.GetMessage(key).CountRecordBytes()
-	}
-	t.postedRecords.Data = container.Reserve(t.postedRecords.Data, byteCount)
 }
 
 func (t *task) postAndEncodeTraders() {
@@ -170,33 +161,23 @@ func (t *task) postTrader(id protocol.TraderID) {
 	}
 	if t.step.Version >= protocol.Rules2 {
 		for _, key := range t.movements.Keys[firstMovement:t.movements.TakenCount] {
-			t.postedRecords.Data = t.movements.GetMessage(key).Append(t.postedRecords.StartRecord(protocol.RecordMovement))
-			t.postedRecords.MarkBoundary()
+			t.movementRecords.Data = t.movements.GetMessage(key).Append(t.movementRecords.StartRecord(protocol.RecordMovement))
+			t.movementRecords.MarkBoundary()
 		}
 	}
 }
 
 func (t *task) postExecution(x *matching.Execution) {
-	if x.HasSeveralAccounts {
-		t.step.auctionStep.VisitFills(x, t.postFill)
-	} else if x.Paid > 0 {
+	if x.Paid > 0 {
 		t.post(x.GetPaidKey(), -x.Paid)
 		t.post(x.GetReceivedKey(), x.Received)
+		t.addFee(portfolio.NewHoldingKey(t.step.FeeAccount, x.FeeAsset), x.Fee)
 	}
-	t.addFee(portfolio.NewHoldingKey(t.step.FeeAccount, x.FeeAsset), x.Fee)
 	records := t.step.auctionStep.GetExecutionRecords(x)
-	t.postedRecords.Data = append(t.postedRecords.Data, records...)
-	t.postedRecords.MarkBoundary()
+	t.executionRecords, t.executionBytes = append(t.executionRecords, records), t.executionBytes+len(records)
 	if x.IsLasting {
 		t.lastingFills = append(t.lastingFills, records)
 	}
-}
-
-func (t *task) postFill(fill protocol.Fill) {
-	instrument := &t.step.Instruments[fill.Instrument]
-	paid, received := instrument.ComputeFillAmounts(fill.Side, fill.Price, fill.Quantity, fill.Fee)
-	t.post(portfolio.NewHoldingKey(fill.Account, instrument.ReservedAsset(fill.Side)), -paid)
-	t.post(portfolio.NewHoldingKey(fill.Account, instrument.ReservedAsset(fill.Side.Opposite())), received)
 }
 
 // addFee merges consecutive fees of one asset, so that a task's fees usually take one entry.
@@ -227,7 +208,10 @@ func (t *task) prefetchExecutions(keys []uint64) {
 	for _, key := range keys {
 		executed := t.executions.GetMessage(key)
 		memory.PrefetchValue(&step.Traders[executed.Trader].Balances)
-		memory.PrefetchSlice(step.auctionStep.GetExecutionRecords(executed))
+		// The records of a trader with parts are first read by the tasks of the shards.
+		if t.executionBytes <= step.Thresholds.UnsplitEventBytes {
+			memory.PrefetchSlice(step.auctionStep.GetExecutionRecords(executed))
+		}
 	}
 	for depth := range 2 {
 		for _, key := range keys {

@@ -30,7 +30,7 @@ func (o *Outbox[T]) Allocate(destination uint32) *T {
 
 // ReserveCapacity makes room for count more messages.
 func (o *Outbox[T]) ReserveCapacity(count int) {
-	o.Destinations, o.Messages = slices.Grow(o.Destinations, count), slices.Grow(o.Messages, count)
+	o.Destinations, o.Messages = container.Reserve(o.Destinations, count), container.Reserve(o.Messages, count)
 }
 
 // Reset empties o for the next batch.

@@ -36,11 +36,14 @@ type Running struct {
 // Thresholds holds constants that only tests lower, so that small batches reach every path.
 type Thresholds struct {
 	MassCloseOrders, SharedFillLimit, UnsplitEventBytes, SharedPreparationWeight int
+	// SharedCommitBytes is the length of a trader's lasting fills above which all workers commit them.
+	SharedCommitBytes int
 }
 
 // NewBatch returns a Batch that is not running.
 func NewBatch(current *state.State) *Batch {
-	return &Batch{State: current, Thresholds: Thresholds{MaxMassCloseOrders, sharedFillLimit, protocol.MaxUnsplitEventBytes, 2 * routing.MinTaskWeight}}
+	const sharedCommitBytes = 1 << 20
+	return &Batch{State: current, Thresholds: Thresholds{MaxMassCloseOrders, sharedFillLimit, protocol.MaxUnsplitEventBytes, 2 * routing.MinTaskWeight, sharedCommitBytes}}
 }
 
 // Start makes input the running batch.

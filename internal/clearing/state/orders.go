@@ -69,8 +69,8 @@ type OrderTarget struct {
 	slot          uint32
 }
 
-// PrefetchTargets sets the slot of each target to a guess.
-func (s *State) PrefetchTargets(targets []OrderTarget) {
+// PrefetchOrders prefetches the order of each target, and sets its slot to a guess.
+func PrefetchOrders(targets []OrderTarget) {
 	for i := range targets {
 		targets[i].Owner.Orders.ByClientOrderID.Prefetch(targets[i].ClientOrderID)
 	}
@@ -79,6 +79,11 @@ func (s *State) PrefetchTargets(targets []OrderTarget) {
 		target.slot = target.Owner.Orders.ByClientOrderID.Guess(target.ClientOrderID)
 		memory.PrefetchValue(target.Owner.Orders.Slots.At(target.slot))
 	}
+}
+
+// PrefetchTargets is PrefetchOrders, and also prefetches what closing those orders touches.
+func (s *State) PrefetchTargets(targets []OrderTarget) {
+	PrefetchOrders(targets)
 	for i := range targets {
 		target := &targets[i]
 		if o := target.Owner.Orders.Slots.At(target.slot); target.slot != 0 {

@@ -32,10 +32,7 @@ func (t *traderRun) closeMatchingOrders(filter portfolio.OrderFilter, reason pro
 	if t.participant.isDeferred && !t.step.IsFinal {
 		return
 	}
-	orders := &t.trader.Orders
-	if t.closeManyOrders(orders.ListMatchingSlots(filter), t.useNewOrderSet().ListMatchingSlots(filter), filter, reason) {
-		orders.DetachFilterList(filter)
-	}
+	t.closeManyOrders(t.trader.Orders.ListMatchingSlots(filter), t.useNewOrderSet().ListMatchingSlots(filter), filter, reason)
 }
 
 // closeManyOrders closes or withdraws orders of earlier batches and new orders. A withdrawal has no rollback, so if
@@ -73,15 +70,8 @@ func (t *traderRun) closeManyOrders(earlierSlots, newSlots []uint32, filter port
 
 // withdrawOrders takes orders of earlier batches out of their books, and queues them for closeWithdrawnOrders.
 func (t *traderRun) withdrawOrders(slots []uint32, reason protocol.CloseReason) {
-	orders := &t.trader.Orders
 	t.Withdrawals.ReserveCapacity(len(slots))
-	orders.Withdrawn = slices.Grow(orders.Withdrawn, len(slots))
-	for _, slot := range slots {
-		o := orders.Slots.At(slot)
-		o.WithdrawalReason = reason
-		t.Withdrawals.Send(uint32(o.Instrument), o.BookEntry)
-		orders.Withdrawn.Push(container.QueuedSlot{Key: o.ClientOrderID, Slot: slot})
-	}
+	t.trader.Orders.WithdrawOrders(slots, reason, func(o *portfolio.Order) { t.Withdrawals.Send(uint32(o.Instrument), o.BookEntry) })
 }
 
 // recordWithdrawal tells the ledger which orders have left their books.

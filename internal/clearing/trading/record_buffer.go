@@ -23,14 +23,6 @@ func (b *RecordBuffer) Reset() {
 	b.Data, b.boundaries, b.nextBoundary = container.Recycle(b.Data), b.boundaries[:0], BoundaryIntervalBytes
 }
 
-// Truncate removes the records from the offset length on.
-func (b *RecordBuffer) Truncate(length int) {
-	for len(b.boundaries) > 0 && int(b.boundaries[len(b.boundaries)-1]) > length {
-		b.boundaries = b.boundaries[:len(b.boundaries)-1]
-	}
-	b.Data, b.nextBoundary = b.Data[:length], length+BoundaryIntervalBytes
-}
-
 // StartRecord returns b.Data followed by kind. The caller appends the payload and stores the result in b.Data.
 func (b *RecordBuffer) StartRecord(kind protocol.RecordKind) []byte {
 	return append(b.Data, byte(kind))
@@ -53,33 +45,11 @@ func (b *RecordBuffer) AddOutcomes(outcomes []protocol.Outcome) container.Span {
 	return container.NewSpan(start, len(b.Data))
 }
 
-// RecordSpan is some consecutive records of a buffer.
-type RecordSpan struct {
-	Buffer *RecordBuffer
-	container.Span
-}
-
-// GetBytes returns the encoded records.
-func (s *RecordSpan) GetBytes() []byte { return container.GetSpan(s.Buffer.Data, s.Span) }
-
-// CountBytes returns the total length of spans.
-func CountBytes(spans []RecordSpan) (count int) {
-	for i := range spans {
-		count += int(spans[i].End - spans[i].Start)
+// AppendPieces appends the records of span, divided at the boundaries.
+func (b *RecordBuffer) AppendPieces(pieces [][]byte, span container.Span) [][]byte {
+	index, _ := slices.BinarySearch(b.boundaries, span.Start+1)
+	for ; index < len(b.boundaries) && b.boundaries[index] < span.End; index++ {
+		pieces, span.Start = append(pieces, b.Data[span.Start:b.boundaries[index]]), b.boundaries[index]
 	}
-	return count
-}
-
-// TakePrefix removes and returns the fewest records that have minBytes, or all.
-func (s *RecordSpan) TakePrefix(minBytes int) []byte {
-	start, minEnd := s.Start, min(s.End, s.Start+uint32(max(0, minBytes)))
-	if index, _ := slices.BinarySearch(s.Buffer.boundaries, minEnd+1); index > 0 {
-		s.Start = max(start, s.Buffer.boundaries[index-1])
-	}
-	var reader protocol.RecordReader
-	reader.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: s.GetBytes()})
-	for knownBoundary := s.Start; s.Start < minEnd && reader.Next(); {
-		s.Start = knownBoundary + uint32(reader.Offset())
-	}
-	return s.Buffer.Data[start:s.Start]
+	return append(pieces, container.GetSpan(b.Data, span))
 }

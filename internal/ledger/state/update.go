@@ -40,8 +40,8 @@ type sliceApplier struct {
 	updates []update
 	// sectionOrders is the table of the current section's trader, once it was needed.
 	sectionOrders *orderSet
-	// withdrawals holds those of the current section.
-	withdrawals withdrawalSet
+	// withdrawals holds those of the current section, and is nil without any.
+	withdrawals *withdrawalSet
 	// changedSides belongs to the last level changes of undo, which are not yet applied.
 	changedSides []*bookSide
 }
@@ -71,6 +71,9 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 		case protocol.RecordPosting, protocol.RecordOrderOpened, protocol.RecordFill, protocol.RecordOrderClosed:
 			a.queueUpdate(protocol.TraderID(section.ID), record)
 		case protocol.RecordOrdersWithdrawn:
+			if a.withdrawals == nil {
+				a.withdrawals = newWithdrawalSet()
+			}
 			a.withdrawals.add(record.Withdrawal)
 		case protocol.RecordLimitChanged:
 			// Only rules 3 repeat the record there, and earlier rules have no limits in a shard's state.
@@ -91,7 +94,7 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 	if err := a.records.Err(); err != nil {
 		return fmt.Errorf("%s %d: %w", section.Kind, section.ID, err)
 	}
-	if len(a.withdrawals) > 0 {
+	if a.withdrawals != nil {
 		return a.applyWithdrawals(protocol.TraderID(section.ID))
 	}
 	return nil
