@@ -19,7 +19,7 @@ type SlotQueue []QueuedSlot
 
 // Push adds entry.
 func (q *SlotQueue) Push(entry QueuedSlot) {
-	*q = append(*q, entry)
+	*AppendStale((*[]QueuedSlot)(q)) = entry
 	heap := *q
 	for i := len(heap) - 1; i > 0 && heap[(i-1)/heapArity].Key > entry.Key; i = (i - 1) / heapArity {
 		heap[i], heap[(i-1)/heapArity] = heap[(i-1)/heapArity], entry

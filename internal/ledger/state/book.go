@@ -58,6 +58,10 @@ func (a *sliceApplier) changeLevel(trader protocol.TraderID, order *ledgerrpc.Op
 	side := a.getBookSide(trader, order)
 	memory.Prefetch(side)
 	a.changedSides = append(a.changedSides, side)
+	if len(a.undo.levels) == cap(a.undo.levels) {
+		// append would grow a long list by a quarter, and so touch five times its size in new memory.
+		a.undo.levels = slices.Grow(a.undo.levels, len(a.undo.levels))
+	}
 	a.undo.levels = append(a.undo.levels, levelChange{rank: ledgerrpc.ComputeRank(order.Side, order.Price), addedLots: addedLots})
 	if len(a.changedSides) == updateGroupSize {
 		a.flushLevels()

@@ -2,15 +2,14 @@ package state
 
 import (
 	"slices"
-
-	"github.com/tidwall/btree"
+	"sort"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const (
-	// maxListedLevels is the length above which a list of levels becomes a tree.
+	// maxListedLevels is the length above which a list of levels is divided into blocks.
 	maxListedLevels = 256
 	bookPageLength  = 32
 )
@@ -43,19 +42,20 @@ func (t *bookTable) getSide(instrument protocol.InstrumentID, side protocol.Side
 	return &page[instrument%bookPageLength][side]
 }
 
-// bookSide holds the levels whose quantity is not 0. Most sides are short, and a list, unlike a tree, can be prefetched.
+// bookSide holds the levels whose quantity is not 0. Most sides are short, and their one list can be prefetched.
 type bookSide struct {
-	// list is increasing in rank. It is empty while tree, which is keyed by rank, is not nil.
+	// list is increasing in rank. It is empty while deep is not nil.
 	list []ledgerrpc.RankedLevel
-	tree *btree.Map[int64, int64]
+	deep *deepSide
 	// lastSequence is the sequence number of the last levelChange, or 0.
 	lastSequence uint64
 }
 
-func (b *bookSide) findListIndex(rank int64) int {
+// findLevelIndex returns the index of the first of levels whose rank is at least rank.
+func findLevelIndex(levels []ledgerrpc.RankedLevel, rank int64) int {
 	index := 0
-	for count := len(b.list); count > 0; count /= 2 {
-		if b.list[index+count/2].Rank < rank {
+	for count := len(levels); count > 0; count /= 2 {
+		if levels[index+count/2].Rank < rank {
 			index += count - count/2
 		}
 	}
@@ -63,48 +63,49 @@ func (b *bookSide) findListIndex(rank int64) int {
 }
 
 func (b *bookSide) addQuantity(rank, lots int64) {
-	if b.tree != nil {
-		b.addToTree(rank, lots)
+	change := ledgerrpc.RankedLevel{Rank: rank, Quantity: lots}
+	if b.deep != nil {
+		b.deep.changes = append(b.deep.changes, change)
+		if len(b.deep.changes) > max(maxListedLevels, b.deep.levelCount/levelsPerQueuedChange) {
+			b.mergeChanges()
+		}
 		return
 	}
-	switch index := b.findListIndex(rank); {
+	switch index := findLevelIndex(b.list, rank); {
 	case index == len(b.list) || b.list[index].Rank != rank:
-		b.list = slices.Insert(b.list, index, ledgerrpc.RankedLevel{Rank: rank, Quantity: lots})
+		b.list = slices.Insert(b.list, index, change)
 	case b.list[index].Quantity+lots == 0:
 		b.list = slices.Delete(b.list, index, index+1)
 	default:
 		b.list[index].Quantity += lots
 	}
 	if len(b.list) > maxListedLevels {
-		b.tree = &btree.Map[int64, int64]{}
-		for _, level := range b.list {
-			b.tree.Load(level.Rank, level.Quantity)
-		}
-		b.list = nil
+		b.list, b.deep = nil, &deepSide{blocks: [][]ledgerrpc.RankedLevel{b.list}, levelCount: len(b.list)}
 	}
 }
 
-func (b *bookSide) addToTree(rank, lots int64) {
-	previous, exists := b.tree.Set(rank, lots)
-	switch {
-	case !exists:
-	case previous+lots != 0:
-		b.tree.Set(rank, previous+lots)
-	case b.tree.Len() == 1:
-		b.tree = nil
-	default:
-		b.tree.Delete(rank)
+func (b *bookSide) mergeChanges() {
+	b.deep.mergeChanges()
+	if b.deep.levelCount <= maxListedLevels/2 {
+		b.list, b.deep = slices.Concat(b.deep.blocks...), nil
 	}
 }
 
 // visitFrom passes visit the levels from firstRank on, until it returns false.
 func (b *bookSide) visitFrom(firstRank int64, visit func(rank, quantity int64) bool) {
-	if b.tree != nil {
-		b.tree.Ascend(firstRank, visit)
+	if b.deep != nil && len(b.deep.changes) > 0 {
+		b.mergeChanges()
 	}
-	for _, level := range b.list[b.findListIndex(firstRank):] {
-		if !visit(level.Rank, level.Quantity) {
-			return
+	blocks := [][]ledgerrpc.RankedLevel{b.list}
+	if b.deep != nil {
+		blocks = b.deep.blocks
+		blocks = blocks[sort.Search(len(blocks), func(i int) bool { return blocks[i][len(blocks[i])-1].Rank >= firstRank }):]
+	}
+	for _, block := range blocks {
+		for _, level := range block[findLevelIndex(block, firstRank):] {
+			if !visit(level.Rank, level.Quantity) {
+				return
+			}
 		}
 	}
 }

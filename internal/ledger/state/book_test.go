@@ -143,10 +143,15 @@ func TestLevelsOmitWithdrawnOrders(t *testing.T) {
 	}
 }
 
-func TestBookSideGrowsIntoATreeAndEmptiesAgain(t *testing.T) {
+func TestBookSideGrowsIntoBlocksAndEmptiesAgain(t *testing.T) {
+	const rankCount = 20 * maxListedLevels
 	side, expected, random := &bookSide{}, map[int64]int64{}, rand.New(rand.NewPCG(1, 1))
-	requireLevels := func() {
-		firstRank, ranks := random.Int64N(100), []int64{}
+	// Reads are rare enough that changes also pile up until a merge is due.
+	requireLevels := func(inverseProbability int) {
+		if random.IntN(inverseProbability) != 0 {
+			return
+		}
+		firstRank, ranks := random.Int64N(rankCount), []int64{}
 		side.visitFrom(firstRank, func(rank, quantity int64) bool {
 			require.Equal(t, expected[rank], quantity)
 			ranks = append(ranks, rank)
@@ -154,20 +159,25 @@ func TestBookSideGrowsIntoATreeAndEmptiesAgain(t *testing.T) {
 		})
 		require.Equal(t, slices.DeleteFunc(append([]int64{}, slices.Sorted(maps.Keys(expected))...), func(rank int64) bool { return rank < firstRank }), ranks)
 	}
-	for range 2 {
-		for side.tree == nil || side.tree.Len() < maxListedLevels+20 {
-			rank := random.Int64N(2 * maxListedLevels)
+	for _, inverseProbability := range []int{30, 500} {
+		for len(expected) < rankCount/2 {
+			rank := random.Int64N(rankCount)
 			side.addQuantity(rank, 2)
 			expected[rank] += 2
-			requireLevels()
+			requireLevels(inverseProbability)
 		}
-		for _, rank := range slices.Sorted(maps.Keys(expected)) {
-			side.addQuantity(rank, -1)
-			side.addQuantity(rank, 1-expected[rank])
-			delete(expected, rank)
-			requireLevels()
+		require.Greater(t, len(side.deep.blocks), 5)
+		for _, rank := range random.Perm(rankCount) {
+			if lots := expected[int64(rank)]; lots > 0 {
+				side.addQuantity(int64(rank), -1)
+				side.addQuantity(int64(rank), 1-lots)
+				delete(expected, int64(rank))
+				requireLevels(inverseProbability)
+			}
 		}
-		require.Nil(t, side.tree)
+		requireLevels(1)
+		require.Nil(t, side.deep)
+		require.Empty(t, side.list)
 	}
 }
 
