@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/gateway/session/sessiontest"
+	"kiwara.example/kiwara/internal/platform/handshake"
 )
 
 type harness struct {
@@ -108,7 +109,7 @@ func TestAnonymousSourceWithManySessionsGetsNoMoreThanAnother(t *testing.T) {
 		h.startFlood(client, cost, &heavyTotal)
 	}
 	other, _ := h.OpenSession()
-	other.Source = session.ParseSource("192.0.2.1:1")
+	other.Source = handshake.ParseSource("192.0.2.1:1")
 	h.startFlood(other, cost, &lightTotal)
 	h.RunFor(time.Minute)
 	require.InEpsilon(t, heavyTotal, lightTotal, 0.25)

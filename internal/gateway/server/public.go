@@ -15,6 +15,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/platform/handshake"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -85,7 +86,7 @@ func (h *Handler) runQuery(request *http.Request, connection *httpConnection, qu
 	var opened *gateway.Session
 	h.shards[loopIndex].dispatch(func() {
 		opened = h.core.OpenSessionOnLoop(loopIndex, connection)
-		opened.ConvertsToJSON, opened.Source = true, session.ParseSource(request.RemoteAddr)
+		opened.ConvertsToJSON, opened.Source = true, handshake.ParseSource(request.RemoteAddr)
 		opened.HandleFrame(frame, nil)
 	})
 	defer h.shards[loopIndex].dispatch(func() { opened.Close() })

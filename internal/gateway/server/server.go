@@ -6,13 +6,12 @@
 package server
 
 import (
-	"net"
 	"net/http"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/session"
-	"kiwara.example/kiwara/internal/platform/fairqueue"
+	"kiwara.example/kiwara/internal/platform/handshake"
 	"kiwara.example/kiwara/internal/platform/wspool"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -60,7 +59,7 @@ type Handler struct {
 	sockets     *wspool.Pool
 	shards      []shard
 	inputBudget inputBudget
-	handshakes  handshakeList
+	handshakes  handshake.Pending
 }
 
 // NewHandler returns the Handler of core. Each of dispatchers must run its argument on the session
@@ -72,7 +71,7 @@ func NewHandler(core *gateway.Gateway, dispatchers []func(func()), waitForNetwor
 
 func newLimitedHandler(core *gateway.Gateway, dispatchers []func(func()), waitForNetwork func(), limits limits) *Handler {
 	h := &Handler{
-		core: core, network: core.GetConfig().Network, limits: limits, handshakes: handshakeList{elements: map[net.Conn]*fairqueue.Item[session.Source, net.Conn]{}},
+		core: core, network: core.GetConfig().Network, limits: limits,
 		shards: make([]shard, len(dispatchers)), inputBudget: inputBudget{ownerBytes: map[*session.Owner]int{}},
 	}
 	for i := range h.shards {
@@ -103,7 +102,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err != nil {
 		return
 	}
-	loopIndex, source := h.core.ChooseSessionLoop(), session.ParseSource(request.RemoteAddr)
+	loopIndex, source := h.core.ChooseSessionLoop(), handshake.ParseSource(request.RemoteAddr)
 	opened := &input{output: output{handler: h, socket: socket}, shard: &h.shards[loopIndex]}
 	opened.finishSmallFrame = func() { opened.finishFrame(reservation{}) }
 	opened.shard.dispatch(func() {

@@ -2,33 +2,18 @@ package session
 
 import (
 	"maps"
-	"net/netip"
 	"sync"
 	"time"
 
+	"kiwara.example/kiwara/internal/platform/handshake"
 	"kiwara.example/kiwara/internal/platform/tokenbucket"
 )
 
-const (
-	// ipv6SourceBits is the prefix that one subscriber gets.
-	ipv6SourceBits = 64
-	// sourceIdleTime is the time without a charge after which a source takes no part of the share.
-	sourceIdleTime = time.Second
-)
+// sourceIdleTime is the time without a charge after which a source takes no part of the share.
+const sourceIdleTime = time.Second
 
-// Source is the unit between which a gateway divides the work for clients that it does not know
-// yet: an IPv4 address or an IPv6 /64.
-type Source netip.Addr
-
-// ParseSource returns the source of a remote HOST:PORT, or the zero Source if that is not an IP address.
-func ParseSource(address string) Source {
-	parsed, _ := netip.ParseAddrPort(address)
-	host := parsed.Addr().Unmap()
-	if host.Is6() {
-		host = netip.PrefixFrom(host, ipv6SourceBits).Masked().Addr()
-	}
-	return Source(host)
-}
+// Source identifies the clients that a gateway does not know yet.
+type Source = handshake.Source
 
 // anonymousInput divides one Owner's input time equally between the active sources. It is safe for concurrent use.
 type anonymousInput struct {

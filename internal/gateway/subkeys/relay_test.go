@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/gateway/session/sessiontest"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/handshake"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -80,7 +81,7 @@ func TestRequestWaitsOnlyForTheOutstandingOnesOfAnotherSource(t *testing.T) {
 	h, relay, forwarded := startRelay(t)
 	heavy, _ := h.OpenSession(session.NewTrader(1))
 	light, _ := h.OpenSession(session.NewTrader(2))
-	light.Source = session.ParseSource("192.0.2.1:1")
+	light.Source = handshake.ParseSource("192.0.2.1:1")
 	for epoch := range uint32(3 * maxOutstandingRequests) {
 		relay.ForwardRequests(heavy, 0, new(signRequest(relay.network, 1, epoch+1)).Append(nil))
 	}

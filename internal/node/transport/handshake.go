@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
 )
 
@@ -20,6 +18,9 @@ const (
 	maxRedialDelay   = 250 * time.Millisecond
 	// maxPendingHandshakes bounds the memory that unauthenticated connections can hold.
 	maxPendingHandshakes = 256
+	// handshakesPerSecond takes about a twentieth of a core. The burst lets every peer connect at once.
+	handshakesPerSecond  = 100
+	handshakeBurst       = 2 * maxPendingHandshakes
 	handshakeLogInterval = 5 * time.Second
 )
 
@@ -68,26 +69,24 @@ func (t *Transport) acceptConnections(ctx context.Context, group *sync.WaitGroup
 	listener := t.config.Listener
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	pendingHandshakes := semaphore.NewWeighted(maxPendingHandshakes)
 	for ctx.Err() == nil {
 		socket, err := listener.Accept()
-		switch {
-		case err != nil:
+		if err != nil {
 			t.reportHandshakeFailure(ctx, listener.Addr(), err)
 			waitForDelay(ctx, maxRedialDelay)
-		case pendingHandshakes.TryAcquire(1):
-			group.Go(func() { t.acceptLane(ctx, socket, pendingHandshakes) })
-		default:
-			socket.Close()
+			continue
 		}
+		t.pendingHandshakes.Add(socket)
+		t.pendingHandshakes.EvictAbove(maxPendingHandshakes)
+		group.Go(func() { t.acceptLane(ctx, socket) })
 	}
 }
 
-func (t *Transport) acceptLane(ctx context.Context, socket net.Conn, pendingHandshakes *semaphore.Weighted) {
+func (t *Transport) acceptLane(ctx context.Context, socket net.Conn) {
 	defer socket.Close()
 	c := newConnection(socket, tls.Server, t.serverTLS)
 	selected, err := t.performHandshake(ctx, c)
-	pendingHandshakes.Release(1)
+	t.pendingHandshakes.Remove(socket)
 	if err != nil {
 		return
 	}

@@ -28,6 +28,7 @@ import (
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/handshake"
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -78,7 +79,8 @@ type Transport struct {
 	undialed chan *link
 	receiver Receiver // set before Run starts a goroutine
 	// unflushed holds the connections that Send has used since the last Flush.
-	unflushed []*connection
+	unflushed         []*connection
+	pendingHandshakes handshake.Pending
 	// handshakeLog limits the log lines that unauthenticated connections can cause.
 	handshakeLog rate.Sometimes
 }
@@ -97,6 +99,7 @@ func New(config Config) (*Transport, error) {
 		_, err := t.findLink(state)
 		return err
 	}
+	handshake.LimitRate(serverTLS, handshakesPerSecond, handshakeBurst)
 	for _, peer := range config.Peers {
 		t.SetPeer(peer)
 	}

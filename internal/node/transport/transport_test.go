@@ -10,6 +10,8 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -284,4 +286,27 @@ func BenchmarkSend64KiB(b *testing.B) {
 		dialer.Send(acceptorID, message)
 		<-acceptor.messages
 	}
+}
+
+func TestIdleConnectionsDoNotKeepAPeerOut(t *testing.T) {
+	acceptor := startAcceptor(t)
+	for range maxPendingHandshakes {
+		idle, err := net.Dial("tcp", acceptor.getAddress())
+		require.NoError(t, err)
+		defer idle.Close()
+	}
+	require.True(t, dialRaw(t, acceptor, dialerKey).ConnectionState().HandshakeComplete)
+}
+
+func TestHandshakesAboveTheBurstWaitForTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serverTLS, startTime := newTestTransport(t, acceptorKey, Peer{ID: dialerID}, nil).serverTLS, time.Now()
+		socket, _ := net.Pipe()
+		for range handshakeBurst + 1 + handshakesPerSecond {
+			_, err := serverTLS.GetConfigForClient(&tls.ClientHelloInfo{Conn: socket})
+			require.NoError(t, err)
+		}
+		require.InDelta(t, time.Second, time.Since(startTime), float64(time.Millisecond))
+		time.Sleep(time.Second) // The granting goroutine exits.
+	})
 }

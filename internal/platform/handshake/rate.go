@@ -1,4 +1,4 @@
-package server
+package handshake
 
 import (
 	"crypto/tls"
@@ -9,19 +9,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/platform/fairqueue"
 	"kiwara.example/kiwara/internal/platform/wspool"
 )
 
-const (
-	// handshakesPerCoreSecond takes about a third of a core.
-	handshakesPerCoreSecond = 600
-	// maxHandshakeWait is below the SDKs' handshake timeout, so that no key exchange is for a client that has left.
-	maxHandshakeWait = 3 * time.Second
-	// backlogAcceptDelay precedes each accept during a backlog.
-	backlogAcceptDelay = 5 * time.Millisecond
-)
+// maxWait is below the SDKs' handshake timeout, so that no key exchange is for a client that has left.
+const maxWait = 3 * time.Second
 
 var (
 	errTooManyHandshakes = errors.New("too many TLS handshakes are waiting")
@@ -34,7 +27,7 @@ type handshakeGate struct {
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex
-	waiting fairqueue.Queue[session.Source, *waitingHandshake]
+	waiting fairqueue.Queue[Source, *waitingHandshake]
 	// isGranting is set while a goroutine runs grantHandshakes.
 	isGranting bool
 }
@@ -45,10 +38,9 @@ type waitingHandshake struct {
 	result chan error
 }
 
-// LimitHandshakeRate makes config delay key exchanges beyond a share of coreCount cores, and skip those of clients
-// that have left. Clients that reconnect together would otherwise stall the established sessions.
-func LimitHandshakeRate(config *tls.Config, coreCount int) *tls.Config {
-	gate := &handshakeGate{limiter: rate.NewLimiter(rate.Limit(handshakesPerCoreSecond*coreCount), handshakesPerCoreSecond*coreCount/10)}
+// LimitRate makes config delay the key exchanges beyond perSecond and burst, and skip those of clients that have left.
+func LimitRate(config *tls.Config, perSecond, burst int) *tls.Config {
+	gate := &handshakeGate{limiter: rate.NewLimiter(rate.Limit(perSecond), burst)}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := gate.waitForTurn(hello.Conn); err != nil {
 			return nil, err
@@ -70,7 +62,7 @@ func (g *handshakeGate) waitForTurn(connection net.Conn) error {
 	select {
 	case err := <-handshake.result:
 		return err
-	case <-time.After(maxHandshakeWait):
+	case <-time.After(maxWait):
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		g.waiting.Remove(item)
@@ -98,22 +90,4 @@ func (g *handshakeGate) takeNext() *waitingHandshake {
 		return nil
 	}
 	return g.waiting.Pop()
-}
-
-// yieldingListener leaves new connections in the kernel's queue while the established ones have a backlog.
-type yieldingListener struct {
-	net.Listener
-	sockets *wspool.Pool
-}
-
-// WrapListener returns a listener that h can serve. A TLS listener goes on top of the result.
-func (h *Handler) WrapListener(listener net.Listener) net.Listener {
-	return yieldingListener{wspool.WrapListener(listener), h.sockets}
-}
-
-func (l yieldingListener) Accept() (net.Conn, error) {
-	if l.sockets.HasBacklog() {
-		time.Sleep(backlogAcceptDelay)
-	}
-	return l.Listener.Accept()
 }

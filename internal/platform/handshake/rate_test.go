@@ -1,4 +1,4 @@
-package server
+package handshake
 
 import (
 	"crypto/tls"
@@ -26,7 +26,7 @@ func newHello(host string) *tls.ClientHelloInfo {
 
 func TestHandshakesWaitForTheRateLimitOrFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config, startedAt := LimitHandshakeRate(&tls.Config{MinVersion: tls.VersionTLS13}, 1), time.Now()
+		config, startedAt := LimitRate(&tls.Config{MinVersion: tls.VersionTLS13}, 600, 60), time.Now()
 		var clients sync.WaitGroup
 		var acceptedCount atomic.Int64
 		for range 4000 {
@@ -43,7 +43,7 @@ func TestHandshakesWaitForTheRateLimitOrFail(t *testing.T) {
 		require.Less(t, time.Since(startedAt), time.Second+10*time.Millisecond, "another source waits for one turn")
 		clients.Wait()
 		require.InDelta(t, 1860, acceptedCount.Load(), 64)
-		require.Equal(t, maxHandshakeWait, time.Since(startedAt))
+		require.Equal(t, maxWait, time.Since(startedAt))
 		time.Sleep(time.Second) // The granting goroutine exits.
 	})
 }
