@@ -94,6 +94,7 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 	case peers.KindConsensus:
 		return m.orderer.HandleMessage(from.Index, message.Payload)
 	case peers.KindReport:
+		m.fetcher.ScheduleScan()
 		return m.reporter.HandleReport(from.Index, message.Payload)
 	case peers.KindChunkRequest:
 		return m.chunkServer.HandleRequest(from.Index, message.Payload)

@@ -116,6 +116,9 @@ func (m *Matcher) advance() {
 	m.epochs.Advance(m.orderer.Finalized().CutBatch, m.orderer.Finalized().Epochs)
 	m.verifier.VerifyOverdue(m.orderer.ProposedCut())
 	m.pipeline.Advance(m.orderer.Proposal())
+	if m.chunks.HasAwaitedChunks() && m.store.Err() == nil {
+		m.fetcher.ScheduleScan()
+	}
 	m.snapshots.StabilizeSettled(min(m.getSettledBatch(), m.archiver.SafeBatch()))
 	m.checkpoints.WriteIfSettled(m.getSettledBatch())
 }
@@ -132,7 +135,9 @@ func (m *Matcher) advanceOrdering() {
 	if !m.orderer.Status().Recovering && m.reporter.SendDueReports(progress) {
 		m.orderer.Step()
 	}
-	m.fetcher.ScheduleScan()
+	if m.orderer.Proposal() != nil {
+		m.fetcher.ScheduleScan()
+	}
 }
 
 func (m *Matcher) getSettledBatch() uint64 { return max(m.feed.Watermark(), m.getProvenSettledBatch()) }

@@ -90,3 +90,42 @@ func TestTheMatchersThatRemainShareTheSignatureChecks(t *testing.T) {
 	c.stopMatchers(5, 6)
 	c.requireAdoptionRatio(5, 2.0/3)
 }
+
+func TestNobodyKeepsWaitingForAMatcherThatChecksOnlyInventedChunks(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		if packet.Kind == peers.KindSignatureCheck && isMatcherIn(packet.From, 0) {
+			packet.Payload = chunks.SignatureCheck{}.Encode()
+		}
+		return false
+	})
+	for range 8 {
+		c.requireSignatureVerdicts()
+	}
+	overdueCount := c.getCounter(4, "overdue_signature_checks")
+	require.Positive(t, overdueCount)
+	for range 4 {
+		c.requireSignatureVerdicts()
+	}
+	require.Equal(t, overdueCount, c.getCounter(4, "overdue_signature_checks"))
+}
+
+func TestRepeatedChunkRaisesNoLimit(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	var chunk node.Message
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		if packet.Kind == node.KindChunk && packet.From == node.Gateway(0) {
+			chunk = packet.Message
+		}
+		return false
+	})
+	c.requireTrading()
+	expectedBytes := c.GetEnvironment(node.Matcher(0)).ExpectedBytes
+	reportBytes := expectedBytes[peers.KindReport]
+	require.Positive(t, reportBytes)
+	c.matchers[0].HandleMessage(node.Gateway(0), chunk)
+	c.RunFor(10 * nodetest.MessageDelay)
+	require.Equal(t, reportBytes, expectedBytes[peers.KindReport])
+}

@@ -22,7 +22,7 @@ const (
 	minIntakeChunkBytes = 16 << 10
 	// expectedVectorCopies covers the broadcast of a vector and two repeated requests.
 	expectedVectorCopies = 3
-	// expectedReportBytes covers the reference to a chunk in eight reports, sent alone or in a block.
+	// expectedReportBytes covers the reference to a chunk in eight reports.
 	expectedReportBytes = 300
 	readRetryInterval   = 100 * time.Millisecond
 )
@@ -111,8 +111,6 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 			c.callbacks.OnSupplied(sequencer.NewReference(decoded.Chunk), from.Index)
 			c.acceptChunk(decoded, from.Index)
 		case from.Index == int(decoded.Gateway):
-			// A matcher that catches up may have no room for the chunk, but its peers still use it.
-			c.expectPeerMessages(decoded)
 			c.acceptChunk(decoded, sequencer.FromGateway)
 		default:
 			node.RejectMessage(c.environment, from, fmt.Errorf("chunk gateway is %d, expected the sender %d", decoded.Gateway, from.Index))
@@ -136,6 +134,8 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 	if c.store.Contains(reference) || (!isRequired && !c.pool.IsMissing(reference)) {
 		return
 	}
+	// A matcher that catches up may have no room for the chunk, but its peers still use it.
+	c.expectPeerMessages(chunk)
 	// A matcher of an earlier release could not read a chunk of later rules, so none is listed before they apply.
 	isPremature := chunk.MinRules > c.network.RulesAt(c.pool.GetNextBatch())
 	if !c.store.HasCapacity() || (!isRequired && (isPremature || !c.pool.HasCapacity(reference, supplier))) {
@@ -144,9 +144,6 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 	}
 	c.store.Put(reference, chunk.Encoded)
 	c.environment.PeerLimits().RecordChunks(len(chunk.Encoded))
-	if supplier != sequencer.FromGateway {
-		c.expectPeerMessages(chunk)
-	}
 	if isRequired {
 		// The supplier may not have listed the chunk, and its quota must stay free for what it does list.
 		c.pool.Add(reference, c.peers.Index())
@@ -167,7 +164,8 @@ func (c *Cache) expectPeerMessages(chunk *verdict.CheckedChunk) {
 	for matcher := range c.network.Matchers {
 		peer := node.Matcher(matcher)
 		limits.ExpectMessages(peer, peers.KindReport, 0, expectedReportBytes)
-		limits.ExpectMessages(peer, peers.KindConsensus, 0, expectedReportBytes)
+		// A correct leader's block can hold f reports that are as large as their limit.
+		limits.ExpectMessages(peer, peers.KindConsensus, 0, (c.network.MaxFaulty()+1)*expectedReportBytes)
 		if envelopeCount >= MinSharedEnvelopes {
 			limits.ExpectMessages(peer, peers.KindSignatureCheck, 1, checkPrefixBytes+checkIndexBytes*envelopeCount)
 		}
@@ -214,6 +212,9 @@ func (c *Cache) AcquireChunks(references []sequencer.Reference) []*Handle {
 func (c *Cache) removeLoaded() {
 	c.awaited = slices.DeleteFunc(c.awaited, func(handle *Handle) bool { return handle.isLoaded })
 }
+
+// HasAwaitedChunks reports whether ListAwaitedChunks may return any.
+func (c *Cache) HasAwaitedChunks() bool { return len(c.awaited) > 0 }
 
 // ListAwaitedChunks returns the acquired chunks that are not in memory, oldest first.
 func (c *Cache) ListAwaitedChunks() (chunks []sequencer.Reference) {

@@ -3,6 +3,7 @@ package chunks
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -27,6 +28,9 @@ const (
 	MinSharedEnvelopes = 32
 	// checkGenerationSize bounds each of the two generations of one peer's checks.
 	checkGenerationSize = 1024
+	// maxMissCount is how many of its last eight checks a peer may miss. A correct one misses those
+	// that it assigns differently, because it is connected to other matchers.
+	maxMissCount = 3
 	// latencyDecaySamples is the time constant of Verifier.localLatency, in verifications.
 	latencyDecaySamples = 32
 	// maxLoadAllowance bounds what the local load adds to the wait for checks.
@@ -68,7 +72,7 @@ func DecodeSignatureCheck(data []byte) (SignatureCheck, error) {
 // A chunk's digest assigns it to f + 1 connected matchers, which verify it and send a
 // SignatureCheck. The others adopt f + 1 identical checks, because one of them
 // is from a correct matcher. They verify the chunk themselves after a timeout,
-// or at once if checks disagree or an assigned matcher has stopped sending them. So
+// or at once if checks disagree or an assigned matcher has missed half of its last ones. So
 // sharing changes the cost of a verdict and never the verdict.
 type Verifier struct {
 	environment node.Environment
@@ -80,6 +84,8 @@ type Verifier struct {
 	// waiting holds the chunks that await checks, oldest first.
 	waiting []waitingChunk
 	timer   node.DeadlineTimer
+	// assignments holds those of the chunks within the timeout that only peers were to verify, oldest first.
+	assignments []assignment
 	// localLatency is the decaying maximum of the time that a local verification took.
 	localLatency time.Duration
 	proposedCut  uint64
@@ -93,16 +99,24 @@ func NewVerifier(environment node.Environment, network *protocol.Network, group 
 // peerChecks holds one peer's recent checks by chunk digest.
 type peerChecks struct {
 	current, previous map[protocol.Hash][]uint16
-	lastCheckAt       time.Duration
-	// isSilent holds from a whole timeout without any check until the next check.
-	isSilent bool
+	// misses has a bit for each of the last chunks that were assigned to the peer, set if its check was overdue.
+	misses uint8
 }
+
+// isUnreliable reports whether waiting for the peer's checks would mostly end in a timeout.
+func (p *peerChecks) isUnreliable() bool { return bits.OnesCount8(p.misses) > maxMissCount }
 
 func (p *peerChecks) findCheck(chunk protocol.Hash) (invalidIndexes []uint16, exists bool) {
 	if invalidIndexes, exists = p.current[chunk]; !exists {
 		invalidIndexes, exists = p.previous[chunk]
 	}
 	return invalidIndexes, exists
+}
+
+type assignment struct {
+	chunk     protocol.Hash
+	peers     []int
+	arrivedAt time.Duration
 }
 
 type waitingChunk struct {
@@ -116,16 +130,31 @@ type waitingChunk struct {
 // verifyShared calls onChecked for a chunk that every matcher receives at about this time.
 func (v *Verifier) verifyShared(chunk *verdict.CheckedChunk, onChecked func()) {
 	assigned := v.listAssigned(chunk.Digest)
-	isSilent := func(peer int) bool { return v.checks[peer].isSilent }
+	isShared, isAssigned := len(chunk.Envelopes) >= MinSharedEnvelopes, slices.Contains(assigned, v.peers.Index())
+	if !isShared || isAssigned {
+		v.verifyLocally(chunk, onChecked, isShared)
+		return
+	}
+	v.assignments = append(v.assignments, assignment{chunk.Digest, assigned, v.environment.Now()})
 	switch {
-	case len(chunk.Envelopes) < MinSharedEnvelopes:
-		v.verifyLocally(chunk, onChecked, false)
-	case slices.Contains(assigned, v.peers.Index()):
-		v.verifyLocally(chunk, onChecked, true)
-	case slices.ContainsFunc(assigned, isSilent):
+	case slices.ContainsFunc(assigned, func(peer int) bool { return v.checks[peer].isUnreliable() }):
 		v.verifyLocally(chunk, onChecked, false)
 	case !v.resolveChecks(chunk, onChecked):
 		v.waiting = append(v.waiting, waitingChunk{chunk: chunk, onChecked: onChecked, arrivedAt: v.environment.Now()})
+	}
+}
+
+// recordMisses rates the peers of the assignments whose timeout has passed.
+func (v *Verifier) recordMisses() {
+	for len(v.assignments) > 0 && v.assignments[0].arrivedAt+v.getTimeout() <= v.environment.Now() {
+		for _, peer := range v.assignments[0].peers {
+			checks := &v.checks[peer]
+			checks.misses <<= 1
+			if _, exists := checks.findCheck(v.assignments[0].chunk); !exists {
+				checks.misses |= 1
+			}
+		}
+		v.assignments = v.assignments[1:]
 	}
 }
 
@@ -210,7 +239,7 @@ func (v *Verifier) HandleCheck(from int, payload []byte) error {
 	if peer.current == nil || len(peer.current) == checkGenerationSize {
 		peer.previous, peer.current = peer.current, map[protocol.Hash][]uint16{}
 	}
-	peer.current[check.Chunk], peer.lastCheckAt, peer.isSilent = check.InvalidIndexes, v.environment.Now(), false
+	peer.current[check.Chunk] = check.InvalidIndexes
 	v.waiting = slices.DeleteFunc(v.waiting, func(waiting waitingChunk) bool {
 		return waiting.chunk.Digest == check.Chunk && v.resolveChecks(waiting.chunk, waiting.onChecked)
 	})
@@ -224,14 +253,11 @@ func (v *Verifier) VerifyOverdue(proposedCut uint64) {
 		v.waiting[i].proposedAt = cmp.Or(v.waiting[i].proposedAt, now)
 	}
 	v.proposedCut = proposedCut
+	v.recordMisses()
 	for len(v.waiting) > 0 && v.getDeadline(&v.waiting[0]) <= now {
 		overdue := v.waiting[0]
 		v.waiting = slices.Delete(v.waiting, 0, 1)
-		for _, peer := range v.listAssigned(overdue.chunk.Digest) {
-			if v.checks[peer].lastCheckAt < now-v.getTimeout() && v.checks[peer].lastCheckAt < overdue.arrivedAt {
-				v.checks[peer].isSilent = true
-			}
-		}
+		v.environment.Metrics().AddCounter("overdue_signature_checks", 1)
 		v.verifyLocally(overdue.chunk, overdue.onChecked, false)
 	}
 	if len(v.waiting) > 0 {

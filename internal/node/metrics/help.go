@@ -65,6 +65,8 @@ var helpByName = map[string]string{
 	"node_batch":                   "The highest batch that the node has cleared, stored or published.",
 	"node_failed":                  "1 if the node has exited with an error since its last clean shutdown, otherwise 0.",
 	"node_ready":                   "1 while the node is in service, otherwise 0.",
+	"overdue_signature_checks":     "Chunks that were verified locally because their checks were late.",
+	"peer_bypasses":                "Times that a matcher was treated as disconnected because it exceeded its limits.",
 	"peer_suspensions":             "Times that a peer was suspended after an invalid message.",
 	"pending_chunks":               "Commit chunks that no finalized cut includes.",
 	"pending_envelopes":            "Accepted envelopes that no cut has included.",
