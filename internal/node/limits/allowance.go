@@ -9,7 +9,7 @@ import (
 
 const (
 	// burstIntervals is the number of intervals for which a peer can save up its rate.
-	burstIntervals = 5
+	burstIntervals = 10
 	// maxDebt bounds what a peer owes after large messages.
 	maxDebt = 2 * node.MaxPayloadBytes
 	// expectationPeriod is the least time for which an expectation holds. The most is twice that.
@@ -92,10 +92,14 @@ func (a *allowance) charge(now time.Duration, amount int) (unexpected int) {
 }
 
 // quota is the two allowances of a Rate.
-type quota struct{ messages, bytes allowance }
+type quota struct {
+	messages, bytes allowance
+	// solicitedUntil is used only by a row with a Push.
+	solicitedUntil time.Duration
+}
 
 func newQuota(rate Rate, now, interval time.Duration) *quota {
-	return &quota{newAllowance(rate.Count, now, interval), newAllowance(rate.Bytes, now, interval)}
+	return &quota{messages: newAllowance(rate.Count, now, interval), bytes: newAllowance(rate.Bytes, now, interval)}
 }
 
 func (q *quota) advance(now, interval time.Duration) *quota {

@@ -27,8 +27,9 @@ import (
 const (
 	// maxInterval bounds the interval of the rates, because retries and offers follow timers of their own.
 	maxInterval = 200 * time.Millisecond
-	// pollInterval separates the checks of a peer that is above its rate.
-	pollInterval = 10 * time.Millisecond
+	// The delay between the checks of a peer that is above its rate doubles from minPollDelay to maxPollDelay.
+	minPollDelay = 10 * time.Millisecond
+	maxPollDelay = 160 * time.Millisecond
 )
 
 // Loop is the event loop that handles the admitted messages.
@@ -57,6 +58,8 @@ type Limiter struct {
 	interval  atomic.Int64
 	// rows holds this node's part of the table. responses holds the same rows by their ResponseTo.
 	rows, responses map[Route]*Row
+	// pushes holds the rows that have a Push.
+	pushes []*Row
 
 	// peers points to an immutable map, which is replaced under peerMutex.
 	peers           atomic.Pointer[map[node.ID]*peer]
@@ -74,6 +77,9 @@ func New(config Config) *Limiter {
 			continue
 		}
 		l.rows[route] = &row
+		if row.Push != nil {
+			l.pushes = append(l.pushes, &row)
+		}
 		if row.ResponseTo != 0 {
 			l.responses[Route{route.From, route.To, row.ResponseTo}] = &row
 		}
@@ -132,7 +138,12 @@ func (l *Limiter) AdmitFrame(ctx context.Context, from node.ID, kind node.Kind, 
 	}
 	frame, startTime := admission{row: row, byteCount: byteCount}, l.getTime()
 	if !p.tryAdmit(&frame, startTime, l.getInterval()) {
-		err = waitUntil(ctx, func() bool { return p.tryAdmit(&frame, l.getTime(), l.getInterval()) })
+		err = waitUntil(ctx, func() bool {
+			if l.getTime()-startTime >= maxAwaitedDelay {
+				l.bypassPeer(p, kind)
+			}
+			return p.tryAdmit(&frame, l.getTime(), l.getInterval())
+		})
 		l.config.Metrics.ObserveStage("peer_throttle", l.getTime()-startTime)
 	}
 	if err != nil {
@@ -169,10 +180,19 @@ func (l *Limiter) DeliverConnection(id node.ID, connected bool) {
 	l.reportConnection(p)
 }
 
-// reportConnection tells the core that a suspended peer is disconnected, so that nothing waits for
+// reportConnectionAfter calls reportConnection after delay.
+func (l *Limiter) reportConnectionAfter(p *peer, delay time.Duration) {
+	time.AfterFunc(delay, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		l.reportConnection(p)
+	})
+}
+
+// reportConnection tells the core that a suspended or bypassed peer is disconnected, so that nothing waits for
 // that peer until a timeout. It requires p.mutex.
 func (l *Limiter) reportConnection(p *peer) {
-	isUsable := p.isConnected && !p.suspension.isActive(l.getTime())
+	isUsable := p.isConnected && !p.suspension.isActive(l.getTime()) && l.getTime() >= p.bypassedUntil
 	if isUsable != p.isReportedConnected {
 		p.isReportedConnected = isUsable
 		l.loop.DeliverConnection(p.id, isUsable)
@@ -186,6 +206,11 @@ func (l *Limiter) RecordSent(to node.ID, message node.Message) {
 	if response := l.responses[l.getRoute(to, message.Kind)]; response != nil && (response.IsAnswered == nil || response.IsAnswered(message.Payload)) {
 		p.expectMessages(response, Rate{1, response.MaxBytes}, now, interval)
 	}
+	for _, row := range l.pushes {
+		if row.From == to.Role && row.Push.IsSolicitation(message) {
+			p.solicitPush(row, now, interval)
+		}
+	}
 	p.chargeResponse(message, now)
 }
 
@@ -196,11 +221,11 @@ func (l *Limiter) ExpectMessages(from node.ID, kind node.Kind, messageCount, byt
 
 // waitUntil polls condition until it holds or ctx ends.
 func waitUntil(ctx context.Context, condition func() bool) error {
-	for !condition() {
+	for delay := minPollDelay; !condition(); delay = min(2*delay, maxPollDelay) {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(pollInterval):
+		case <-time.After(delay):
 		}
 	}
 	return nil

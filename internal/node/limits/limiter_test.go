@@ -115,7 +115,7 @@ func TestEveryRowBoundsAFlood(t *testing.T) {
 
 func TestKindsOfAMatcherShareOneTotal(t *testing.T) {
 	runReceiver(t, node.RoleMatcher, func(r *receiver) {
-		frameCount := r.flood(node.Matcher(0), 10, 1, peers.KindAttestation, peers.KindAttestationRetry, peers.KindShares, peers.KindConsensus, peers.KindSignatureCheck)
+		frameCount := r.flood(node.Matcher(0), 10, 1, peers.KindVectorRequest, peers.KindChunkRequest, peers.KindConsensus)
 		require.InDelta(t, (10+burstIntervals)*MatcherRate.Count, frameCount, 10)
 	})
 }
@@ -163,11 +163,57 @@ func TestExpectationsExpire(t *testing.T) {
 func TestLargestBatchesAreNeverDelayed(t *testing.T) {
 	runReceiver(t, node.RoleLedger, func(r *receiver) {
 		for range 100 {
+			r.RecordSent(node.Matcher(0), ledgerrpc.Progress{Subscribed: true}.Message())
 			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, node.MaxPayloadBytes)
 			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, SmallMessageBytes)
 			r.ExpectMessages(node.Matcher(0), ledgerrpc.KindEntry, 1, node.MaxPayloadBytes)
 			time.Sleep(r.getInterval())
 		}
+	})
+}
+
+func TestLargeSlicesAreReadOnlyFromASolicitedMatcher(t *testing.T) {
+	runReceiver(t, node.RoleLedger, func(r *receiver) {
+		r.RecordSent(node.Matcher(0), ledgerrpc.Progress{}.Message())
+		r.RecordSent(node.Matcher(0), ledgerrpc.Fetch{Batch: 1}.Message())
+		r.ExpectMessages(node.Matcher(0), ledgerrpc.KindEntry, 1, miB)
+		shouldRead, _ := r.admit(node.Matcher(0), ledgerrpc.KindEntry, miB)
+		require.False(t, shouldRead)
+		r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, attachedEntryBytes)
+
+		r.RecordSent(node.Matcher(0), ledgerrpc.Fetch{Batch: 1, Shards: []int{0}}.Message())
+		r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, node.MaxPayloadBytes)
+	})
+}
+
+func TestPartsOfTheLargestVectorsAreNeverDelayed(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		const partCount, partBytes = 64, 256 * kiB
+		for range 100 {
+			r.ExpectMessages(node.Matcher(0), peers.KindShares, 0, partCount*partBytes)
+			for range partCount {
+				r.requireReadAtOnce(node.Matcher(0), peers.KindShares, partBytes)
+			}
+			time.Sleep(r.getInterval())
+		}
+	})
+}
+
+func TestDelayedMatchersAreBypassedWhileAQuorumRemains(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		for matcher := 1; matcher < 7; matcher++ {
+			r.DeliverConnection(node.Matcher(matcher), true)
+			require.True(t, <-r.connections)
+		}
+		r.DeliverConnection(node.Matcher(6), false)
+		require.False(t, <-r.connections)
+		r.flood(node.Matcher(1), 2, miB, peers.KindConsensus)
+		require.False(t, <-r.connections)
+		r.requireReadAtOnce(node.Matcher(1), peers.KindConsensus, SmallMessageBytes)
+		r.flood(node.Matcher(2), 2, miB, peers.KindConsensus)
+		require.Empty(t, r.connections, "f matchers are unusable already")
+		time.Sleep(bypassDuration)
+		require.True(t, <-r.connections)
 	})
 }
 
@@ -192,7 +238,8 @@ func TestOversizedMessageSuspendsItsSender(t *testing.T) {
 		require.False(t, shouldRead)
 		require.ErrorContains(t, r.ListSuspended()[node.Matcher(0)], "has 65537 bytes, expected at most 65536")
 		_, delay := r.admit(node.Matcher(0), node.KindCapacity, 1)
-		require.Equal(t, suspendedReadInterval, delay)
+		require.GreaterOrEqual(t, delay, suspendedReadInterval)
+		require.Less(t, delay, suspendedReadInterval+maxPollDelay)
 	})
 }
 
@@ -229,7 +276,7 @@ func TestRequestsWaitForTheirResponsesButOtherMessagesDoNot(t *testing.T) {
 			require.NoError(t, r.DeliverMessage(r.t.Context(), from, node.Message{Kind: kind, Payload: make([]byte, byteCount)}))
 			synctest.Wait()
 		}
-		r.responseBytes = miB
+		r.responseBytes = 64 * kiB
 		for range 100 {
 			deliver(node.Matcher(0), peers.KindChunkRequest, 1)
 		}
@@ -248,6 +295,20 @@ func TestRequestsWaitForTheirResponsesButOtherMessagesDoNot(t *testing.T) {
 			deliver(node.Matcher(0), peers.KindChunkRequest, 1)
 		}
 		require.Equal(t, 200, r.handledCounts[peers.KindChunkRequest], "the chunks since the previous snapshot count for any time")
+	})
+}
+
+func TestDebtStopsAQueueOnlyForMaxServiceDelay(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		r.responseBytes = 16 * miB
+		for range 3 * maxServiceDelay / time.Second {
+			require.NoError(t, r.DeliverMessage(r.t.Context(), node.Matcher(0), node.Message{Kind: peers.KindChunkRequest}))
+			time.Sleep(time.Second)
+		}
+		synctest.Wait()
+		require.Equal(t, 3, r.handledCounts[peers.KindChunkRequest])
+		r.RecordChunks(maxDebt)
+		time.Sleep(maxRequestAge)
 	})
 }
 

@@ -12,6 +12,8 @@ import (
 const (
 	// SmallMessageBytes is the size up to which only the count limits a message.
 	SmallMessageBytes = 1 << 10
+	// largeMessageBytes is the size above which only the bytes limit a message that has a Rate.
+	largeMessageBytes = 64 << 10
 	// maxUnhandledBytes bounds one peer's messages in the event queue. A larger message takes all of it.
 	maxUnhandledBytes = 16 << 20
 	// Every event waits for the unhandled messages of each flooding matcher, so it may have few.
@@ -36,6 +38,8 @@ type peer struct {
 	total                 *quota
 	discards, connections *quota
 	suspension            suspension
+	// bypassedUntil is the end of the time for which the core is told not to wait for the peer.
+	bypassedUntil time.Duration
 	// isConnected is the state of the link, and isReportedConnected what the core was told.
 	isConnected, isReportedConnected bool
 }
@@ -88,19 +92,20 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 		return false
 	}
 	charged := p.discards.advance(now, interval)
-	if frame.row != nil {
-		own := p.getQuota(frame.row, now, interval)
-		if frame.row.Rate != (Rate{}) || own.isExpected(frame.byteCount) {
-			charged = own
-		}
+	if frame.row != nil && p.isReadable(frame, now, interval) {
+		charged = p.getQuota(frame.row, now, interval)
 	}
 	isExpected := charged.isExpected(frame.byteCount)
 	if !isExpected && p.isInDebt(charged, frame.byteCount, now, interval) {
 		return false
 	}
 	frame.charged, frame.shouldRead = charged, charged != p.discards
-	unexpected := charged.charge(now, Rate{1, frame.byteCount})
-	allowsDebt := frame.shouldRead && frame.row.AllowsDebt
+	amount := Rate{1, frame.byteCount}
+	if frame.byteCount > largeMessageBytes && charged.messages.perInterval > 0 {
+		amount.Count = 0
+	}
+	unexpected := charged.charge(now, amount)
+	allowsDebt := now < charged.solicitedUntil
 	if allowsDebt {
 		unexpected.Bytes = 0 // Only its own row is repaid when the message turns out to be expected.
 	}
@@ -110,6 +115,15 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 	frame.owedBytes = unexpected.Bytes
 	p.suspension.recordRead(now)
 	return isExpected || allowsDebt || !p.isInDebt(charged, frame.byteCount, now, interval)
+}
+
+// isReadable reports whether frame counts against its row, or else is discarded. It requires p.mutex.
+func (p *peer) isReadable(frame *admission, now, interval time.Duration) bool {
+	own := p.getQuota(frame.row, now, interval)
+	if push := frame.row.Push; push != nil {
+		return frame.byteCount <= push.MaxUnsolicitedBytes || now < own.solicitedUntil
+	}
+	return frame.row.Rate != (Rate{}) || own.isExpected(frame.byteCount)
 }
 
 // refundFrame takes a frame whose connection ended before its payload was read.
@@ -141,10 +155,21 @@ func (p *peer) admitConnection(now, interval time.Duration) bool {
 func (p *peer) expectMessages(row *Row, amount Rate, now, interval time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	repaid := p.getQuota(row, now, interval).addExpected(now, amount)
-	if p.total != nil && !row.AllowsDebt {
+	own := p.getQuota(row, now, interval)
+	if row.Push != nil && now >= own.solicitedUntil {
+		return
+	}
+	repaid := own.addExpected(now, amount)
+	if p.total != nil && row.Push == nil {
+		p.total.messages.bucket.Refund(now, repaid.Count)
 		p.total.bytes.bucket.Refund(now, repaid.Bytes)
 	}
+}
+
+func (p *peer) solicitPush(row *Row, now, interval time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.getQuota(row, now, interval).solicitedUntil = now + responsePeriod
 }
 
 // getQueueWeight returns the part of unhandled that a message takes.

@@ -13,6 +13,8 @@ const (
 	// The oldest is dropped, because its sender has repeated it or has asked another node.
 	maxQueuedRequests = 128
 	maxRequestAge     = 2 * time.Second
+	// maxServiceDelay bounds how long a debt can stop a queue, because only new chunks repay a large one quickly.
+	maxServiceDelay = 10 * time.Second
 	// snapshotServingTime is the time in which one source alone supplies a snapshot.
 	snapshotServingTime = 40 * time.Second
 )
@@ -26,6 +28,8 @@ type requestQueue struct {
 	waiting       []queuedRequest
 	// isServed is set while a goroutine runs serveRequests.
 	isServed bool
+	// servedAt is when the last request was taken.
+	servedAt time.Duration
 }
 
 type queuedRequest struct {
@@ -58,7 +62,7 @@ func (l *Limiter) serveRequests(ctx context.Context, p *peer, queue *requestQueu
 	handled := make(chan struct{}, 1)
 	for {
 		_ = waitUntil(ctx, func() bool { return l.mayServe(p, queue) }) // takeRequest sees the end of ctx.
-		request, exists := p.takeRequest(ctx, queue)
+		request, exists := p.takeRequest(ctx, queue, l.getTime())
 		if !exists {
 			return
 		}
@@ -74,18 +78,19 @@ func (l *Limiter) mayServe(p *peer, queue *requestQueue) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	l.dropOldRequests(queue)
-	return len(queue.waiting) == 0 || queue.responseBytes.getDebt(l.getTime()) == 0
+	now := l.getTime()
+	return len(queue.waiting) == 0 || queue.responseBytes.getDebt(now) == 0 || now-queue.servedAt >= maxServiceDelay
 }
 
 // takeRequest returns the oldest request. If there is none, the calling goroutine must exit.
-func (p *peer) takeRequest(ctx context.Context, queue *requestQueue) (request node.Message, exists bool) {
+func (p *peer) takeRequest(ctx context.Context, queue *requestQueue, now time.Duration) (request node.Message, exists bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(queue.waiting) == 0 || ctx.Err() != nil {
 		queue.waiting, queue.isServed = nil, false
 		return node.Message{}, false
 	}
-	request, queue.waiting = queue.waiting[0].message, queue.waiting[1:]
+	request, queue.waiting, queue.servedAt = queue.waiting[0].message, queue.waiting[1:], now
 	return request, true
 }
 

@@ -53,11 +53,7 @@ func (l *Limiter) SuspendPeer(id node.ID, cause error) {
 	duration := p.suspension.duration
 	l.reportConnection(p)
 	p.mutex.Unlock()
-	time.AfterFunc(duration, func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		l.reportConnection(p)
-	})
+	l.reportConnectionAfter(p, duration)
 	l.config.Metrics.AddCounter("peer_suspensions", 1)
 	l.config.Logger.Warn("suspended a peer after an invalid message", "peer", id.String(), "duration", duration.String(), "error", cause)
 }

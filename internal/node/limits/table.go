@@ -18,6 +18,8 @@ const (
 	manifestBytes = 2*miB + 16*kiB
 	// proofBytes bounds a cut notice without its verdicts.
 	proofBytes = 8 * kiB
+	// attachedEntryBytes bounds a result certificate with the small slices that are attached to it.
+	attachedEntryBytes = 32 * kiB
 )
 
 // Rate is a number of messages and of payload bytes per interval.
@@ -41,10 +43,18 @@ type Row struct {
 	ResponseTo node.Kind
 	// IsAnswered, if set, selects those requests among the messages of that kind.
 	IsAnswered func(payload []byte) bool
-	// AllowsDebt lets a message above the burst be read at once, and makes the later ones wait instead.
-	AllowsDebt bool
+	// Push is set for messages whose size the receiver cannot know in advance.
+	Push *Push
 	// Service is set for a request whose response can be much larger.
 	Service *Service
+}
+
+// Push lets a solicited peer send a message above the burst at once, and makes its later ones wait instead.
+type Push struct {
+	// IsSolicitation selects the receiver's messages that solicit a peer for responsePeriod.
+	IsSolicitation func(sent node.Message) bool
+	// MaxUnsolicitedBytes bounds the messages that are read from any other peer. Nothing is expected from it.
+	MaxUnsolicitedBytes int
 }
 
 // Service limits the responses to one kind of request. Each peer's requests wait in a queue of their own.
@@ -62,11 +72,11 @@ type Service struct {
 
 // Limits that span several rows, for each peer.
 var (
-	// MatcherRate bounds the sum of a matcher's rows. A correct matcher sends about 30 messages
+	// MatcherRate bounds the sum of a matcher's rows. A correct matcher sends up to 25 messages
 	// per batch, and twice as many while it catches up.
-	MatcherRate = Rate{80, 256 * kiB}
+	MatcherRate = Rate{48, 256 * kiB}
 	// DiscardRate bounds heartbeats, unknown kinds, unexpected responses and oversized messages.
-	DiscardRate = Rate{8, 64 * kiB}
+	DiscardRate = Rate{4, 32 * kiB}
 	// connectionRate bounds new connections.
 	connectionRate = Rate{Count: 1}
 )
@@ -78,9 +88,9 @@ type Table map[Route]Row
 func NewTable(parameters *protocol.Parameters) Table {
 	table := Table{}
 	addRows := func(from, to node.Role, rows []Row) {
-		rows = append(rows, newRow(node.KindAmendments, 256*kiB, Rate{6, 256 * kiB}))
+		rows = append(rows, newRow(node.KindAmendments, 256*kiB, Rate{4, 32 * kiB}))
 		if to == node.RoleMatcher {
-			rows = append(rows, newRow(node.KindAmendmentProposal, 32*kiB, Rate{4, 64 * kiB}))
+			rows = append(rows, newRow(node.KindAmendmentProposal, 32*kiB, Rate{1, 8 * kiB}))
 		}
 		for _, row := range rows {
 			row.From, row.To = from, to
@@ -117,8 +127,8 @@ func newResponse(kind node.Kind, maxBytes int, request node.Kind) Row {
 // newExpected returns the row of a message that is read only after node.PeerLimits.ExpectMessages.
 func newExpected(kind node.Kind, maxBytes int) Row { return newRow(kind, maxBytes, Rate{}) }
 
-func (r Row) withDebt() Row {
-	r.AllowsDebt = true
+func (r Row) withPush(push Push) Row {
+	r.Push = &push
 	return r
 }
 
@@ -133,28 +143,28 @@ func (r Row) withResponseTo(request node.Kind, isAnswered func([]byte) bool) Row
 }
 
 func listMatcherToMatcher() []Row {
-	consensusRow := newRow(peers.KindConsensus, partBytes, Rate{64, 256 * kiB})
-	consensusRow.Service = &Service{IsRequest: consensus.IsRequest, Responses: []node.Kind{peers.KindConsensus}, Bytes: 256 * kiB, ChunkShare: 1.0 / 16}
-	snapshotRequest := newRequest(peers.KindSnapshotRequest, 64, 64, 256*kiB, peers.KindSnapshotPart)
+	consensusRow := newRow(peers.KindConsensus, partBytes, Rate{32, 64 * kiB})
+	consensusRow.Service = &Service{IsRequest: consensus.IsRequest, Responses: []node.Kind{peers.KindConsensus}, Bytes: 64 * kiB, ChunkShare: 1.0 / 16}
+	snapshotRequest := newRequest(peers.KindSnapshotRequest, 64, 16, 64*kiB, peers.KindSnapshotPart)
 	snapshotRequest.Service.IsSnapshot = true
 	return []Row{
 		consensusRow.withResponseTo(peers.KindConsensus, consensus.IsBlockRequest),
-		newRow(peers.KindAttestation, manifestBytes, Rate{32, 64 * kiB}),
-		newRow(peers.KindAttestationRetry, manifestBytes, Rate{32, 64 * kiB}),
+		newRow(peers.KindAttestation, manifestBytes, Rate{12, 32 * kiB}),
+		newRow(peers.KindAttestationRetry, manifestBytes, Rate{8, 32 * kiB}),
 		// Each chunk makes its receiver expect its references, and the checks, shares and keys of its envelopes.
-		newRow(peers.KindReport, miB/3, Rate{16, 64 * kiB}),
-		newRow(peers.KindSignatureCheck, 8*kiB, Rate{128, 64 * kiB}),
-		newRow(peers.KindShares, 257*kiB, Rate{32, 64 * kiB}),
-		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{32, 64 * kiB}).withResponseTo(peers.KindVectorRequest, nil),
-		newRequest(peers.KindVectorRequest, 64, 32, 64*kiB, peers.KindShares, peers.KindEnvelopeKeys).withChunkShare(0.5),
-		newRequest(peers.KindChunkRequest, 17*kiB, 32, 256*kiB, node.KindChunk).withChunkShare(1),
+		newRow(peers.KindReport, miB/3, Rate{8, 8 * kiB}),
+		newRow(peers.KindSignatureCheck, 8*kiB, Rate{8, 8 * kiB}),
+		newRow(peers.KindShares, 257*kiB, Rate{8, 16 * kiB}),
+		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{2, 16 * kiB}).withResponseTo(peers.KindVectorRequest, nil),
+		newRequest(peers.KindVectorRequest, 64, 24, 16*kiB, peers.KindShares, peers.KindEnvelopeKeys).withChunkShare(0.5),
+		newRequest(peers.KindChunkRequest, 17*kiB, 24, 8*kiB, node.KindChunk).withChunkShare(1),
 		newExpected(node.KindChunk, protocol.MaxChunkBytes),
-		newRow(peers.KindSnapshotOffer, manifestBytes, Rate{4, 128 * kiB}),
+		newRow(peers.KindSnapshotOffer, manifestBytes, Rate{1, 128 * kiB}),
 		snapshotRequest,
 		newResponse(peers.KindSnapshotPart, partBytes, peers.KindSnapshotRequest),
-		newRow(peers.KindDealing, 16*kiB, Rate{8, 64 * kiB}),
-		newRow(peers.KindDealingSignature, 128, Rate{8, kiB}),
-		newRequest(peers.KindMasterKeyRequest, 8*kiB, 8, 64*kiB, peers.KindMasterKeys),
+		newRow(peers.KindDealing, 16*kiB, Rate{3, 16 * kiB}),
+		newRow(peers.KindDealingSignature, 128, Rate{6, kiB}),
+		newRequest(peers.KindMasterKeyRequest, 8*kiB, 1, 8*kiB, peers.KindMasterKeys),
 		newResponse(peers.KindMasterKeys, 8*kiB, peers.KindMasterKeyRequest),
 	}
 }
@@ -164,20 +174,33 @@ func listMatcherToLedger() []Row {
 	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload)
 	return []Row{
 		// Each batch that a ledger node takes makes it expect more of that size. The first of a surge cannot wait for that.
-		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{12, 128 * kiB}).withDebt(),
-		newRequest(ledgerrpc.KindFetch, certificateFetchBytes, 8, kiB/2, ledgerrpc.KindEntry),
-		newRow(ledgerrpc.KindStateCertificate, 64*kiB, Rate{2, 64 * kiB}),
-		newRow(ledgerrpc.KindTransferOffer, 64, Rate{2, kiB}),
+		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{6, 32 * kiB}).withPush(Push{solicitsSlices, attachedEntryBytes}),
+		newRequest(ledgerrpc.KindFetch, certificateFetchBytes, 2, kiB/2, ledgerrpc.KindEntry),
+		newRow(ledgerrpc.KindStateCertificate, 64*kiB, Rate{1, 16 * kiB}),
+		newRow(ledgerrpc.KindTransferOffer, 64, Rate{1, kiB}),
 		newResponse(ledgerrpc.KindFragment, partBytes, ledgerrpc.KindFragment),
 	}
+}
+
+// solicitsSlices reports whether a ledger node's message subscribes to slices or fetches some.
+func solicitsSlices(sent node.Message) bool {
+	switch sent.Kind {
+	case ledgerrpc.KindProgress:
+		progress, _ := ledgerrpc.DecodeProgress(sent.Payload) // This node has encoded it.
+		return progress.Subscribed
+	case ledgerrpc.KindFetch:
+		fetch, _ := ledgerrpc.DecodeFetch(sent.Payload)
+		return len(fetch.Shards) > 0
+	}
+	return false
 }
 
 func listMatcherToGateway(parameters *protocol.Parameters) []Row {
 	noticeBytes := proofBytes + protocol.MaxVerdictBytes*parameters.GatewayBatchEnvelopes
 	return []Row{
 		// Each chunk that a gateway sends makes it expect the verdicts, which can exceed MatcherRate.
-		newRow(node.KindCutNotice, noticeBytes, Rate{16, noticeBytes}),
-		newRow(node.KindCapacity, kiB, Rate{16, 16 * kiB}),
+		newRow(node.KindCutNotice, noticeBytes, Rate{8, 32 * kiB}).withResponseTo(node.KindCutNoticeRequest, nil),
+		newRow(node.KindCapacity, kiB, Rate{4, 4 * kiB}),
 		newResponse(node.KindCutLeaves, min(noticeBytes+len(protocol.Hash{})*parameters.GatewayBatchEnvelopes, node.MaxPayloadBytes), node.KindCutLeavesRequest),
 		newExpected(node.KindSubkeyResponses, 64*kiB),
 	}
