@@ -33,9 +33,22 @@ Of depth, hidden rows and master keys, it read only the tests.
 It accepted an unusable snapshot whenever each writer's disk was damaged later, even if the snapshot had reached the store that is never damaged. That could hide an invalid upload or a defect of the audit.
 It now also requires that this store has no intact copy. A unit test covers the exception, which its seed no longer reaches.
 
+## Absence in one gateway's history
+
+A certificate cannot show that a record is absent. A gateway that emptied its history made a keyed REST order trade twice, and a restarted FIX bridge reject an open order, which a broker then repeats. Both tests failed first.
+
+| Option | Assessment |
+|---|---|
+| Derive the nonce from the key | The matchers forget a nonce at its expiry, after 5 s, and a key lasts an hour |
+| A transfer with the key's ID beside the order | An envelope's operations are not atomic |
+| Pin a query to the SDK's standby | Not built. Pages and the wait for expiry would each need pinning, inside failover |
+| Package `witness`: one more client per gateway, dialed on first use (chosen) | The whole read, the wait for expiry included, runs on two gateways. It costs a keyed bridge two more streams |
+
+With two gateways of which one is down, keyed orders get 503. A network's only gateway stays trusted. The FIX barrier cancel is gone; old journals still replay it.
+An omitted fill of a resting order breaks no promise, since a gateway is trusted for delivery. Proofs do not show omissions either, so the manual names a second gateway or one's own as the remedy.
+
 ## Not changed
 
-- A certificate cannot show that a record is absent. A REST order's `Idempotency-Key`, and the FIX bridge's rejection of requests from before a restart, rely on one gateway's history, so a lying gateway can cause a duplicate order (by reading).
 - A FIX order with an unknown status stays Pending New until a restart. Polling `Resolve` was written and dropped: the SDK already asks for 5 minutes, and with one gateway it never ends.
 - About 32 traders at their default limits reach the state limit together, which lowers every other default trader to 64 open orders (by arithmetic). One trader cannot.
 - A trader on both sides of a market with an empty side can keep a pause running, and so choose the batch of its reopening auction (by reading). Limits still bound that price.

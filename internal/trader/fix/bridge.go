@@ -152,7 +152,7 @@ func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint) error {
 	if err != nil {
 		return err
 	}
-	barrierID, hasEarlierRequests := readState(b.journal, func(s *state) uint64 { return s.BarrierID }), b.hasPendingRequests()
+	barrierID, earlier := readState(b.journal, func(s *state) uint64 { return s.BarrierID }), readState(b.journal, listEarlierRequests)
 	b.Logger.Info("accepting FIX connections", "address", b.ListenAddress, "session", b.sessionID().String())
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -167,8 +167,8 @@ func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint) error {
 			Application: &application{bridge: b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
 		})
 	})
-	if hasEarlierRequests {
-		workers.Go(func() { b.sendBarrier(ctx, barrierID) })
+	if len(earlier.ids) > 0 {
+		workers.Go(func() { b.retryUntilResolved(ctx, earlier) })
 	}
 	select {
 	case <-ctx.Done():
@@ -185,25 +185,6 @@ func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint) error {
 
 func (b *bridge) hasPendingRequests() bool {
 	return readState(b.journal, func(s *state) bool { return len(s.Requests) > 0 })
-}
-
-// sendBarrier cancels an order that does not exist, once every envelope of the previous process has expired: an
-// escrowed one can take effect without that process. So each settles before the rejection of this cancel, or never.
-func (b *bridge) sendBarrier(ctx context.Context, barrierID uint64) {
-	for hasExpired := false; ctx.Err() == nil; {
-		var err error
-		if !hasExpired {
-			err = b.client.WaitForEarlierEnvelopes(ctx)
-		}
-		if hasExpired = err == nil; hasExpired {
-			var result *client.Result
-			if result, err = b.client.Execute(ctx, b.Trader.ID, client.NewCancelOrder(barrierID)); result != nil {
-				return
-			}
-		}
-		b.Logger.Warn("the requests from before the restart are still unresolved", "error", err)
-		time.Sleep(retryInterval)
-	}
 }
 
 func (b *bridge) refreshCatalog(ctx context.Context) error {

@@ -22,6 +22,7 @@ import (
 	"kiwara.example/kiwara/internal/trader/clientcore"
 	"kiwara.example/kiwara/internal/trader/fix"
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
+	"kiwara.example/kiwara/internal/trader/witness/witnesstest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -41,6 +42,21 @@ func stallEnvelopes(stalled chan<- protocol.Envelope) clientconn.Interceptor {
 			send(encoded)
 		}, deliver
 	}
+}
+
+func withDroppedEnvelopes(ctx context.Context, dropsEnvelopes *atomic.Bool) context.Context {
+	return clientconn.WithInterceptor(ctx, func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+		return func(encoded []byte) {
+			var frame kiwarav1.ClientFrame
+			_ = frame.UnmarshalVT(encoded) // The SDK encoded it.
+			frame.Messages = slices.DeleteFunc(frame.Messages, func(message *kiwarav1.ClientMessage) bool {
+				return message.GetSubmit() != nil && dropsEnvelopes.Load()
+			})
+			if edited, _ := frame.MarshalVT(); len(edited) > 0 {
+				send(edited)
+			}
+		}, deliver
+	})
 }
 
 // newBridgeOptions is for trader 7.
@@ -98,18 +114,7 @@ func TestCancelWithAnUnknownStatusIsRejected(t *testing.T) {
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})
 	var dropsEnvelopes atomic.Bool
-	ctx := clientconn.WithInterceptor(t.Context(), func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
-		return func(encoded []byte) {
-			var frame kiwarav1.ClientFrame
-			_ = frame.UnmarshalVT(encoded) // The SDK encoded it.
-			frame.Messages = slices.DeleteFunc(frame.Messages, func(message *kiwarav1.ClientMessage) bool {
-				return message.GetSubmit() != nil && dropsEnvelopes.Load()
-			})
-			if edited, _ := frame.MarshalVT(); len(edited) > 0 {
-				send(edited)
-			}
-		}, deliver
-	})
+	ctx := withDroppedEnvelopes(t.Context(), &dropsEnvelopes)
 	bridge := fixtest.NewBridge(t, 7)
 	runBridge(ctx, t, newBridgeOptions(t, started, bridge))
 	initiator := bridge.Connect()
@@ -121,4 +126,40 @@ func TestCancelWithAnUnknownStatusIsRejected(t *testing.T) {
 	dropsEnvelopes.Store(false)
 	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
 	expectReplies(t, initiator, "35=F 11=again 41=open 55=BBB-USD 54=1", "11=again 150=4")
+}
+
+func TestOneGatewayCannotCauseAFalseRejection(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
+	bridge := fixtest.NewBridge(t, 7)
+	options := newBridgeOptions(t, started, bridge)
+	var dropsEnvelopes, isSecondGatewayReachable atomic.Bool
+	var omittedBatch atomic.Uint64
+	hasOmittedRecords := make(chan struct{})
+	ctx := witnesstest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), &isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
+		witnesstest.RemoveHistory(message)
+		batch := message.GetSettledBatch()
+		if len(batch.GetTraders()) > 0 && omittedBatch.CompareAndSwap(0, batch.Batch) {
+			close(hasOmittedRecords)
+		}
+		if batch != nil && batch.Batch == omittedBatch.Load() {
+			batch.Traders = nil
+		}
+	})
+	stop := runBridge(ctx, t, options)
+	initiator := bridge.Connect()
+	expectReplies(t, initiator, "35=D 11=omitted 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
+	<-hasOmittedRecords
+	dropsEnvelopes.Store(true)
+	expectReplies(t, initiator, "35=D 11=dropped 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
+	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
+	stop()
+
+	dropsEnvelopes.Store(false)
+	runBridge(ctx, t, options)
+	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
+	isSecondGatewayReachable.Store(true)
+	expectReplies(t, initiator, "", "11=dropped 150=8")
+	expectReplies(t, initiator, "35=H 11=omitted 55=BBB-USD 54=1", "11=omitted 39=A")
 }

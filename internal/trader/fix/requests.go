@@ -130,6 +130,9 @@ func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 
 func (t *translator) addRequest(clOrdID string, r *request) {
 	r.ID, r.ClOrdID, r.TimeMS = t.nextID, clOrdID, t.entry.TimeMS
+	if t.state.Batch != nil {
+		r.AfterBatch = *t.state.Batch
+	}
 	t.entry.Requests = append(t.entry.Requests, r)
 	t.nextID++
 }

@@ -14,8 +14,6 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-const reasonRestarted = "the bridge restarted before the request reached a batch"
-
 // applySettlement turns the trader's records of one batch into reports. It ignores orders that others placed.
 func (s *state) applySettlement(e *entry) {
 	s.Batch = new(*e.Batch)

@@ -63,6 +63,8 @@ type request struct {
 	ReplacementIDs []uint64 `json:",omitempty"`
 	// TimeMS is when the request arrived.
 	TimeMS int64 `json:",omitempty"`
+	// AfterBatch is state.Batch at that time. It is 0 in a journal of 0.3.0 or earlier.
+	AfterBatch uint64 `json:",omitempty"`
 	// Route addresses the answer to a cancel.
 	Route []fixsession.Field `json:",omitempty"`
 	// IsRequote marks the cancel that a MassQuote implies. It has no answer if the quote has closed otherwise.
@@ -94,8 +96,8 @@ type state struct {
 	// Batch is the last settled batch that is applied, and nil before the first connection.
 	Batch  *uint64
 	LastID uint64
-	// BarrierID is the target of a cancel that is sent after a restart. When that cancel has settled, no request
-	// with a lower ID can still take effect.
+	// BarrierID is above the IDs of the requests from before the last start. In a journal of 0.3.0 or earlier, the
+	// rejection of a cancel of this ID fails those requests.
 	BarrierID uint64
 	// archive takes the closed orders from Orders and ClOrdIDs. retainedCount is the size of Orders after that.
 	archive       archive

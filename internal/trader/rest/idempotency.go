@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/trader/trading"
+	"kiwara.example/kiwara/internal/trader/witness"
 )
 
 const (
@@ -64,18 +67,55 @@ type keyedOrders struct {
 	earlierExpired chan struct{}
 	// pendingIDs has the IDs whose envelope can still take effect.
 	pendingIDs sync.Map
+	// unknownIDs queues those of pendingIDs whose envelope has an unknown status.
+	unknownIDs chan uint64
+	// expiryBatch is the last batch in which an envelope with an unknown status can have taken effect.
+	expiryBatch atomic.Uint64
+	// witnesses read the history, because one gateway could omit an order.
+	witnesses *witness.Pool
+}
+
+// releaseExpiredIDs runs until the server stops. Each round waits for the envelopes that were sent before it: first those
+// of an earlier process, and then those with an unknown status.
+func (s *server) releaseExpiredIDs() {
+	k := &s.keyedOrders
+	if !s.waitForEarlierEnvelopes() {
+		return
+	}
+	close(k.earlierExpired)
+	for {
+		var ids []uint64
+		select {
+		case id := <-k.unknownIDs:
+			ids = append(ids, id)
+		case <-s.lifetime.Done():
+			return
+		}
+		for range len(k.unknownIDs) {
+			ids = append(ids, <-k.unknownIDs)
+		}
+		if !s.waitForEarlierEnvelopes() {
+			return
+		}
+		for _, id := range ids {
+			k.pendingIDs.Delete(id)
+		}
+	}
 }
 
 // waitForEarlierEnvelopes returns false if the server stops first.
 func (s *server) waitForEarlierEnvelopes() bool {
-	for s.service.Client.WaitForEarlierEnvelopes(s.lifetime) != nil {
+	for {
+		if batch, err := witness.FindExpiryBatch(s.lifetime, s.service.Client.Network()); err == nil {
+			s.keyedOrders.expiryBatch.Store(max(batch, s.keyedOrders.expiryBatch.Load()))
+			return true
+		}
 		select {
 		case <-time.After(expiryRetryInterval):
 		case <-s.lifetime.Done():
 			return false
 		}
 	}
-	return true
 }
 
 func (s *server) placeOrderOnce(ctx context.Context, request *trading.PlaceRequest, id uint64) (trading.OrderResult, error) {
@@ -96,8 +136,9 @@ func (s *server) placeOrderOnce(ctx context.Context, request *trading.PlaceReque
 		return reply, err
 	}
 	go func() {
-		if s.waitForEarlierEnvelopes() {
-			s.keyedOrders.pendingIDs.Delete(id)
+		select {
+		case s.keyedOrders.unknownIDs <- id:
+		case <-s.lifetime.Done():
 		}
 	}()
 	return reply, err
@@ -109,9 +150,7 @@ func (s *server) findOrSendOrder(ctx context.Context, operation client.Operation
 	case <-ctx.Done():
 		return trading.OrderResult{}, ctx.Err()
 	}
-	settledBatch := s.service.Client.SettledBatch()
-	batchCount := uint64(orderKeyLifetime / s.service.Client.Network().ParametersAt(settledBatch).BatchInterval())
-	earlier, result, err := s.service.FindFirstAuction(ctx, operation.Order.ClientOrderID, settledBatch-min(settledBatch, batchCount))
+	earlier, result, err := s.findKeyedOrder(ctx, operation.Order.ClientOrderID)
 	if err != nil {
 		return trading.OrderResult{}, err
 	} else if result == nil {
@@ -123,4 +162,26 @@ func (s *server) findOrSendOrder(ctx context.Context, operation client.Operation
 		return trading.OrderResult{}, &errorReply{status: http.StatusUnprocessableEntity, Code: "idempotency_key_conflict", Message: message}
 	}
 	return s.service.DescribeOrder(ctx, earlier, result)
+}
+
+// findKeyedOrder returns a nil result only if no witness has an opening of id.
+func (s *server) findKeyedOrder(ctx context.Context, id uint64) (client.Order, *client.Result, error) {
+	type auction struct {
+		order  client.Order
+		result *client.Result
+	}
+	lastBatch := max(s.service.Client.SettledBatch(), s.keyedOrders.expiryBatch.Load())
+	batchCount := uint64(orderKeyLifetime / s.service.Client.Network().ParametersAt(lastBatch).BatchInterval())
+	answers, err := witness.ReadTwice(ctx, s.keyedOrders.witnesses, func(ctx context.Context, sdk *client.Client) (found auction, err error) {
+		if err := witness.WaitForBatch(ctx, sdk, lastBatch); err != nil {
+			return found, err
+		}
+		found.order, found.result, err = trading.NewService(sdk, s.service.Trader).FindFirstAuction(ctx, id, lastBatch-min(lastBatch, batchCount))
+		return found, err
+	})
+	if err != nil {
+		return client.Order{}, nil, err
+	}
+	found := answers[max(0, slices.IndexFunc(answers, func(answer auction) bool { return answer.result != nil }))]
+	return found.order, found.result, nil
 }

@@ -16,6 +16,7 @@ import (
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/trader/listener"
 	"kiwara.example/kiwara/internal/trader/trading"
+	"kiwara.example/kiwara/internal/trader/witness"
 )
 
 const (
@@ -51,7 +52,12 @@ func Run(ctx context.Context, options Options) error {
 	if len(options.Token) < minTokenBytes {
 		return fmt.Errorf("the token has %d bytes, expected at least %d", len(options.Token), minTokenBytes)
 	}
-	s := &server{lifetime: ctx, settlements: newSettlementSignal(), keyedOrders: keyedOrders{earlierExpired: make(chan struct{})}}
+	s := &server{lifetime: ctx, settlements: newSettlementSignal()}
+	s.keyedOrders = keyedOrders{
+		earlierExpired: make(chan struct{}), unknownIDs: make(chan uint64, maxConcurrentRequests),
+		witnesses: witness.NewPool(ctx, options.Network, options.Trader),
+	}
+	defer s.keyedOrders.witnesses.Close()
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	sdk, err := client.Dial(connecting, client.Config{Network: options.Network, Traders: []client.Trader{options.Trader}, OnSettlement: s.settlements.handleSettlement})
@@ -68,11 +74,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	s.isReadOnly = trading.IsReadOnly(trader, options.Trader.Key.PublicKey())
-	go func() {
-		if s.waitForEarlierEnvelopes() {
-			close(s.keyedOrders.earlierExpired)
-		}
-	}()
+	go s.releaseExpiredIDs()
 	socket, err := options.Endpoint.Listen()
 	if err != nil {
 		return err
