@@ -35,8 +35,8 @@ const (
 	// shard's state does not depend on its parts.
 	SectionTraderPart
 	// SectionOrderChanges is on the shard of a trader that has parts. It repeats the records of the orders that are
-	// open before or after the batch: the closures, then the openings, then the fills. From rules 3 on, any trader's
-	// withdrawals and changes of limits follow. It serves only to update the shard's state.
+	// open before or after the batch: the closures, then the openings, then the fills. From rules 3 on, sweeps replace
+	// many fills, and any trader's withdrawals and changes of limits follow. It serves only to update the shard's state.
 	SectionOrderChanges
 )
 

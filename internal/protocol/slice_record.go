@@ -58,6 +58,8 @@ const (
 	RecordStatusChanged
 	// RecordOrdersWithdrawn has Withdrawal. It exists from rules 3 on, and only ends a SectionOrderChanges.
 	RecordOrdersWithdrawn
+	// RecordOrdersSwept has Sweep. It exists from rules 3 on, and only in a SectionOrderChanges.
+	RecordOrdersSwept
 )
 
 var recordKindNames = []string{
@@ -82,10 +84,11 @@ var recordKindNames = []string{
 	RecordBandChanged:       "band_changed",
 	RecordStatusChanged:     "status_changed",
 	RecordOrdersWithdrawn:   "orders_withdrawn",
+	RecordOrdersSwept:       "orders_swept",
 }
 
-// GetLastRecordKind returns the highest kind that a RecordReader decodes.
-func GetLastRecordKind() RecordKind { return RecordKind(len(recordKindNames) - 1) }
+// GetLastRecordKind returns the highest kind that a client decodes. The later ones are only in a SectionOrderChanges.
+func GetLastRecordKind() RecordKind { return RecordStatusChanged }
 
 func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
 
@@ -125,6 +128,7 @@ type Record struct {
 	Band       BandState
 	Status     TraderStatus
 	Withdrawal Withdrawal
+	Sweep      Sweep
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -169,6 +173,8 @@ func (r *Record) payload() recordPayload {
 		return &r.Status
 	case RecordOrdersWithdrawn:
 		return &r.Withdrawal
+	case RecordOrdersSwept:
+		return &r.Sweep
 	default:
 		return nil
 	}
@@ -271,6 +277,8 @@ func (r *RecordReader) Next() bool {
 		r.Status = ReadTraderStatus(decoder)
 	case RecordOrdersWithdrawn:
 		r.Withdrawal = readWithdrawal(decoder)
+	case RecordOrdersSwept:
+		r.Sweep = readSweep(decoder)
 	}
 	return decoder.Err() == nil
 }

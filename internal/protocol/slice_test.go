@@ -70,13 +70,17 @@ func TestSliceFixture(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-func TestWithdrawalFixture(t *testing.T) {
-	record := protocol.Record{Kind: protocol.RecordOrdersWithdrawn, Withdrawal: protocol.Withdrawal{FilterByAccount: true, Account: 300, FilterByInstrument: true, Instrument: 7}}
-	fixture.CheckBytes(t, "withdrawal", record.Append(nil))
-	var reader protocol.RecordReader
-	reader.Reset(&protocol.Section{Kind: protocol.SectionOrderChanges, Records: record.Append(nil)})
-	require.True(t, reader.Next())
-	require.Equal(t, record, reader.Record)
+func TestOrderChangeFixtures(t *testing.T) {
+	for name, record := range map[string]protocol.Record{
+		"withdrawal": {Kind: protocol.RecordOrdersWithdrawn, Withdrawal: protocol.Withdrawal{FilterByAccount: true, Account: 300, FilterByInstrument: true, Instrument: 7}},
+		"sweep":      {Kind: protocol.RecordOrdersSwept, Sweep: protocol.Sweep{Instrument: 7, Side: protocol.SideSell, Price: 300, Batch: 1000}},
+	} {
+		fixture.CheckBytes(t, name, record.Append(nil))
+		var reader protocol.RecordReader
+		reader.Reset(&protocol.Section{Kind: protocol.SectionOrderChanges, Records: record.Append(nil)})
+		require.True(t, reader.Next())
+		require.Equal(t, record, reader.Record)
+	}
 }
 
 func TestVisitRecordsRejectsInvalidStructure(t *testing.T) {

@@ -3,6 +3,7 @@ package book
 
 import (
 	"math"
+	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/clearing/market"
@@ -98,6 +99,16 @@ func (b *Book) AppendBestLevels(levels []protocol.Level, side protocol.Side, min
 		}
 	}
 	return levels
+}
+
+// GetBestEntry returns the order of side with the highest priority, or nil.
+func (b *Book) GetBestEntry(side protocol.Side) *Entry {
+	for _, l := range slices.Backward(b.Sides[side].Levels) {
+		if l.Quantity > 0 {
+			return b.Entries.At(l.Head)
+		}
+	}
+	return nil
 }
 
 // allocateEntry returns the entry that was freed last, or a new one.

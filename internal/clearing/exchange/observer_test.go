@@ -39,7 +39,7 @@ type observer struct {
 	orders     map[orderKey]*observedOrder
 	orderCount int
 	// shardOrders holds the open orders according to the sections other than parts.
-	shardOrders map[orderKey]protocol.Order
+	shardOrders map[orderKey]observedOrder
 	markets     map[protocol.InstrumentID]protocol.MarketData
 	rules       protocol.RulesVersion
 	// hasHadBand marks the instruments whose price a band may set, and isSweep those that the fill limit of rules 2 restricts.
@@ -52,7 +52,7 @@ type observer struct {
 
 func newObserver(t testing.TB, genesis *protocol.Genesis) *observer {
 	o := &observer{
-		t: t, balances: map[portfolio.HoldingKey]int64{}, orders: map[orderKey]*observedOrder{}, shardOrders: map[orderKey]protocol.Order{},
+		t: t, balances: map[portfolio.HoldingKey]int64{}, orders: map[orderKey]*observedOrder{}, shardOrders: map[orderKey]observedOrder{},
 		markets: map[protocol.InstrumentID]protocol.MarketData{}, outcomes: map[uint64]protocol.Outcome{},
 		hasHadBand: map[protocol.InstrumentID]bool{}, isSweep: map[protocol.InstrumentID]bool{},
 	}
@@ -73,7 +73,9 @@ func (o *observer) observeSections(result *Result) {
 				sectionsByPart[index] = append(sectionsByPart[index], sections.Section)
 			}
 			if sections.Kind != protocol.SectionTraderPart {
-				o.visitRecords(&sections.Section, func(record *protocol.Record) { o.applyShardRecord(shard, shardCount, sections.ID, record) })
+				o.visitRecords(&sections.Section, func(record *protocol.Record) {
+					o.applyShardRecord(result.Header.Batch, shard, shardCount, sections.ID, record)
+				})
 			}
 		}
 		require.NoError(o.t, sections.Err())
@@ -94,7 +96,7 @@ func (o *observer) visitRecords(section *protocol.Section, visit func(*protocol.
 	require.NoError(o.t, records.Err())
 }
 
-func (o *observer) applyShardRecord(shard, shardCount int, id uint32, record *protocol.Record) {
+func (o *observer) applyShardRecord(batch uint64, shard, shardCount int, id uint32, record *protocol.Record) {
 	expectedShard := int(id) % shardCount
 	switch record.Kind {
 	case protocol.RecordPosting:
@@ -102,7 +104,12 @@ func (o *observer) applyShardRecord(shard, shardCount int, id uint32, record *pr
 	case protocol.RecordAccountCreated, protocol.RecordAssetRegistered:
 		expectedShard = shard
 	case protocol.RecordOrderOpened:
-		o.shardOrders[orderKey{id, record.Order.ClientOrderID}] = record.Order
+		o.shardOrders[orderKey{id, record.Order.ClientOrderID}] = observedOrder{Order: record.Order, batch: batch}
+	case protocol.RecordOrdersSwept:
+		sweep := &record.Sweep
+		maps.DeleteFunc(o.shardOrders, func(key orderKey, order observedOrder) bool {
+			return key.trader == id && order.batch < batch && order.Instrument == sweep.Instrument && order.Side == sweep.Side && sweep.SelectsOrder(order.Price, order.batch)
+		})
 	case protocol.RecordFill:
 		o.reduceShardOrder(orderKey{id, record.Fill.ClientOrderID}, record.Fill.Quantity)
 	case protocol.RecordOrderClosed:
@@ -144,7 +151,7 @@ func (o *observer) observeResult(result *Result, isWithdrawn func(orderKey) bool
 		require.Equal(o.t, aggregateDepth(orders, buy), o.markets[instrument].Bids)
 		require.Equal(o.t, aggregateDepth(orders, sell), o.markets[instrument].Asks)
 	}
-	require.True(o.t, maps.EqualFunc(o.orders, o.shardOrders, func(a *observedOrder, b protocol.Order) bool { return a.Order == b }),
+	require.True(o.t, maps.EqualFunc(o.orders, o.shardOrders, func(a *observedOrder, b observedOrder) bool { return a.Order == b.Order }),
 		"the shards' open orders differ from those that the traders' events give")
 }
 

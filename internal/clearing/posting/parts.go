@@ -1,8 +1,6 @@
 package posting
 
 import (
-	"kiwara.example/kiwara/internal/clearing/container"
-	"kiwara.example/kiwara/internal/clearing/trading"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -52,24 +50,4 @@ func appendPieces(pieces [][]byte, kind protocol.SectionKind, id protocol.Trader
 		return pieces
 	}
 	return append(append(pieces, protocol.AppendSectionHeader(nil, kind, uint32(id), length)), records...)
-}
-
-// encodeOrderChanges returns the closures and openings that the SectionOrderChanges of p repeats. p may be nil.
-func (t *task) encodeOrderChanges(p *trading.Participant) []byte {
-	if p == nil {
-		return nil
-	}
-	records := t.encoder.orderRecords
-	start := len(records)
-	for _, closure := range container.GetSpan(t.source.ClosureRecords, p.ClosureRecords) {
-		records = append(records, container.GetSpan(t.source.Records.Data, closure)...)
-	}
-	for index := p.RestingOrders.Start; index < p.RestingOrders.End; index++ {
-		if o := &t.source.RestingOrders[index]; o.BookEntry != 0 {
-			request := o.GetRequest()
-			records = request.Append(append(records, byte(protocol.RecordOrderOpened)))
-		}
-	}
-	t.encoder.orderRecords = records
-	return records[start:]
 }

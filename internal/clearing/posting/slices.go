@@ -60,7 +60,7 @@ func (t *task) encodeTrader(id protocol.TraderID, p *trading.Participant) {
 	var orderChanges [][]byte
 	if events.byteCount > t.step.Thresholds.UnsplitEventBytes && t.step.Version >= protocol.Rules2 {
 		c.encodeParts(id, t.listEventPieces(&events), events.byteCount)
-		orderChanges = append([][]byte{t.encodeOrderChanges(p)}, t.lastingFills...)
+		orderChanges = t.listOrderChanges(p)
 		events, t.executionRecords = traderEvents{}, t.executionRecords[:0]
 	}
 	if p != nil && p.Effects != nil {
@@ -79,7 +79,7 @@ func (t *task) encodeTrader(id protocol.TraderID, p *trading.Participant) {
 			c.sections[shard] = protocol.AppendSection(c.sections[shard], protocol.SectionTrader, uint32(id), records)
 		}
 	}
-	c.usedShards, t.lastingFills = c.usedShards[:0], t.lastingFills[:0]
+	c.usedShards = c.usedShards[:0]
 	t.executionRecords, t.executionBytes, t.movementStart = t.executionRecords[:0], 0, len(t.movementRecords.Data)
 }
 

@@ -31,10 +31,10 @@ type task struct {
 	// movementRecords has those of the current trader from movementStart on.
 	movementRecords trading.RecordBuffer
 	movementStart   int
-	// These serve one trader at a time. executionRecords has executionBytes in all, and lastingFills is a part of it.
-	executionRecords, lastingFills [][]byte
-	executionBytes                 int
-	traderPostings                 []traderPosting
+	// These serve one trader at a time. executionRecords belongs to the last executions taken, and has executionBytes.
+	executionRecords [][]byte
+	executionBytes   int
+	traderPostings   []traderPosting
 
 	postings []netPosting
 	fees     []feeSum
@@ -175,9 +175,6 @@ func (t *task) postExecution(x *matching.Execution) {
 	}
 	records := t.step.auctionStep.GetExecutionRecords(x)
 	t.executionRecords, t.executionBytes = append(t.executionRecords, records), t.executionBytes+len(records)
-	if x.IsLasting {
-		t.lastingFills = append(t.lastingFills, records)
-	}
 }
 
 // addFee merges consecutive fees of one asset, so that a task's fees usually take one entry.

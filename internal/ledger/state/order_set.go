@@ -116,6 +116,22 @@ func (s *orderSet) removeOrder(tableIndex, slotIndex int) {
 	}
 }
 
+// removeOrdersIf calls shouldRemove once for each order.
+func (s *orderSet) removeOrdersIf(shouldRemove func(*ledgerrpc.OpenOrder) bool) {
+	var removedIDs []uint64
+	for _, table := range s.tables {
+		for order := range table.iterateOrders {
+			if shouldRemove(order) {
+				removedIDs = append(removedIDs, order.ClientOrderID)
+			}
+		}
+	}
+	for _, id := range removedIDs {
+		index := s.findTableIndex(id)
+		s.removeOrder(index, s.tables[index].findIndex(id))
+	}
+}
+
 // mergeTables joins the table at index and the next one.
 func (s *orderSet) mergeTables(index int) {
 	larger, smaller := s.tables[index], s.tables[index+1]

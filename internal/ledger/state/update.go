@@ -40,8 +40,8 @@ type sliceApplier struct {
 	updates []update
 	// sectionOrders is the table of the current section's trader, once it was needed.
 	sectionOrders *orderSet
-	// withdrawals holds those of the current section, and is nil without any.
-	withdrawals *withdrawalSet
+	// filters holds those of the current section, and is nil without any.
+	filters *orderFilters
 	// changedSides belongs to the last level changes of undo, which are not yet applied.
 	changedSides []*bookSide
 }
@@ -70,11 +70,11 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 		switch record := &a.records.Record; record.Kind {
 		case protocol.RecordPosting, protocol.RecordOrderOpened, protocol.RecordFill, protocol.RecordOrderClosed:
 			a.queueUpdate(protocol.TraderID(section.ID), record)
-		case protocol.RecordOrdersWithdrawn:
-			if a.withdrawals == nil {
-				a.withdrawals = newWithdrawalSet()
+		case protocol.RecordOrdersWithdrawn, protocol.RecordOrdersSwept:
+			if a.filters == nil {
+				a.filters = newOrderFilters()
 			}
-			a.withdrawals.add(record.Withdrawal)
+			a.filters.addRecord(record)
 		case protocol.RecordLimitChanged:
 			// Only rules 3 repeat the record there, and earlier rules have no limits in a shard's state.
 			if section.Kind == protocol.SectionOrderChanges {
@@ -94,8 +94,8 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 	if err := a.records.Err(); err != nil {
 		return fmt.Errorf("%s %d: %w", section.Kind, section.ID, err)
 	}
-	if a.withdrawals != nil {
-		return a.applyWithdrawals(protocol.TraderID(section.ID))
+	if a.filters != nil {
+		return a.applyFilters(protocol.TraderID(section.ID))
 	}
 	return nil
 }
