@@ -47,17 +47,18 @@ func TestGenesisProvisionsAMarketMaker(t *testing.T) {
 }
 
 func TestLargeSubmissionIsSpreadOverBatches(t *testing.T) {
-	const broker, maker, orderCount = 1, 2, 6000
+	const broker, maker, restricted, orderCount = 1, 2, 3, 6000
 	genesis := protocoltest.NewGenesis()
-	genesis.Parameters.RevealMode, genesis.Parameters.TraderQuotaSlots, genesis.Traders[maker].QuotaSlots = protocol.RevealEscrow, 1024, 4096
+	genesis.Parameters.RevealMode, genesis.Parameters.TraderQuotaSlots, genesis.Traders[maker].QuotaSlots = protocol.RevealEscrow, 512, 4096
+	genesis.Traders[restricted].QuotaSlots = 100
 	c := newTestCluster(t, clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3}))
-	countsByBatch := map[client.TraderID]map[uint64]int{broker: {}, maker: {}}
-	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(broker, maker), OnEnvelope: func(envelope *client.Envelope) {
+	countsByBatch := map[client.TraderID]map[uint64]int{broker: {}, maker: {}, restricted: {}}
+	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(broker, maker, restricted), OnEnvelope: func(envelope *client.Envelope) {
 		if assert.Equal(t, client.StatusApplied, envelope.Status, envelope.Err) {
 			countsByBatch[envelope.Trader][envelope.Batch] += len(envelope.Tags)
 		}
 	}})
-	for trader, count := range map[client.TraderID]uint64{broker: orderCount / 2, maker: orderCount} {
+	for trader, count := range map[client.TraderID]uint64{broker: orderCount / 4, maker: orderCount, restricted: 250} {
 		for id := range count {
 			require.NoError(t, sdk.Enqueue(trader, 0, client.NewPlaceOrder(newOrder(trader, 1+id, client.Buy, 1, 1))))
 		}

@@ -310,7 +310,7 @@ escrow and 8.8 million with trader reveals. No batch was lost and no result was 
 | Report | Cause |
 |---|---|
 | With trader reveals, honest traders were charged 7,274 times | Most likely the check's own garbage collection: all clients and the record share one 8-core process, and misses also came in bursts without a fault. With `GOGC=off`, a 25 s run with the gateway's power loss had no violation, and misses only at that loss, all excused. The other three losses were not repeated |
-| In each mode, one trader exceeded its quota in one batch, by a quarter, and got a true `over_quota` | Open. Each followed a gateway's loss. I suspect that a refusal frees an envelope's slots while an earlier copy can still be cut |
+| In each mode, one trader exceeded its quota in one batch, by a quarter, and got a true `over_quota` | Each followed a gateway's loss. A refusal freed an envelope's slots while an earlier copy could still be cut, and a failover resent such envelopes. Both were reproduced in unit tests and fixed ([sdk-queue.md](sdk-queue.md)) |
 
 | Observation | State |
 |---|---|

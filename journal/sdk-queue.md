@@ -24,9 +24,21 @@ Unless stated, figures are single short runs on a 32-core machine whose load ave
 | The gateway announces 45% of the quota as credit | A token bucket can put two intervals' worth into one cut, so the trader loses over half of its limit. A late cut still exceeds it. Not built |
 | A window on unacknowledged slots (chosen) | Exact for any timing of cuts and resends. It reaches the whole quota only while an acknowledgment takes less than one interval |
 
-The client reads its quota when it first needs more than one envelope, and again every ten batches while it is limited. Two processes of one trader can still exceed it together.
+Two processes of one trader can still exceed the quota together. So can a trader whose quota was changed in the last ten batches, or reduced for withholding or its history rate.
 An envelope that awaits the confirmation of its expiry at first kept its slots, which could block a trader for five minutes.
-Starting from a default below 1,024 slots (810c725) was reverted: in simulator seeds such as 2183 it refused honest envelopes as overloaded. A trader with such a quota can get `over_quota`.
+
+The first window was wrong in four ways. Each has a test in `quota_test.go` that failed before.
+
+| Defect | Fix |
+|---|---|
+| The second `OVERLOADED` freed an envelope's slots, although a copy at a lost gateway could still be cut. The promise check saw 10,200 slots of 8,192 | Slots are held while any copy has no answer |
+| A failover resent the envelopes that had freed their slots | A copy is sent only with its slots |
+| The window began at 1,024 slots, and the quota was read only beyond that, so a lower one was never learned | The gateway has read the quota at authentication anyway, and now names it in `Authenticated`. A verdict of `over_quota` causes a reading |
+| Bundles ignored padding and long slots: 100 orders use 128 slots | A bundle grows only while its slots fit |
+
+A first fix of the third (810c725) was reverted, because simulator seeds such as 2183 then refused honest envelopes. The cause was a fifth defect: an envelope with the verdict
+`bad_signature` kept its slots until its expiry, and two of them blocked a quota of 4 for the whole delivery timeout. A rejected copy now counts as answered.
+Without that line, seeds 2106 and 2198 fail in the same way.
 
 ## Failover
 

@@ -26,6 +26,7 @@ type attempt struct {
 
 	remaining []*kiwarav1.Credential
 	failures  []*kiwarav1.CredentialFailure
+	quotas    []*kiwarav1.TraderQuota
 }
 
 // checkNextGroup is a budget.Job.
@@ -93,6 +94,9 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 			if added := a.session.FindTrader(trader); added != nil {
 				storeQuota(added, record)
 			}
+			if slots := record.Limits[protocol.LimitQuotaSlots]; slots != 0 && isAdded {
+				a.quotas = append(a.quotas, &kiwarav1.TraderQuota{Trader: credential.Trader, QuotaSlots: slots})
+			}
 			done(isAdded, failure)
 		case batch < a.minBatch:
 			a.repeatLookupAtMinBatch(credential, done)
@@ -116,7 +120,7 @@ func (a *attempt) repeatLookupAtMinBatch(credential *kiwarav1.Credential, done f
 }
 
 func (a *attempt) sendResult() {
-	result := &kiwarav1.Authenticated{Failures: a.failures}
+	result := &kiwarav1.Authenticated{Failures: a.failures, Quotas: a.quotas}
 	a.session.SendMessage(a.requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Authenticated{Authenticated: result}})
 	a.done()
 }

@@ -92,7 +92,7 @@ func (c *Core) wireOrderPath() {
 	c.finisher = finisher{clock: &c.clock, onEnvelope: config.OnEnvelope, onAcknowledged: config.OnAcknowledged, unacknowledged: map[protocol.Hash]*Envelope{}}
 	c.queue = queue{
 		clock: &c.clock, view: &c.view, failover: &c.failover, subkeys: &c.subkeys, finisher: &c.finisher,
-		credit: creditLimiter{view: &c.view}, quotas: quotaReader{view: &c.view, requests: &c.requests, onRead: c.queue.retryFlush},
+		credit: creditLimiter{view: &c.view}, quotas: quotaLimiter{view: &c.view, requests: &c.requests, onRead: c.queue.retryFlush},
 		schedule: flushSchedule{
 			clock: &c.clock, view: &c.view, minInterval: config.BundleInterval, canBundle: config.MaxOperationsPerEnvelope > 1, phase: random,
 		},
@@ -101,7 +101,7 @@ func (c *Core) wireOrderPath() {
 	c.subkeys = subkeyFetcher{clock: &c.clock, view: &c.view, roster: &c.roster, sender: &c.failover}
 	c.sealer = sealer{clock: &c.clock, view: &c.view, expiryBatches: config.ExpiryBatches, nonceSuffix: uint64(random) % (1 << nonceSuffixBits)}
 	c.signer = signer{offload: config.Offload, emit: c.sendSigned}
-	c.outbox = outbox{clock: &c.clock, view: &c.view, sender: &c.failover, finisher: &c.finisher}
+	c.outbox = outbox{clock: &c.clock, view: &c.view, sender: &c.failover, finisher: &c.finisher, quotas: &c.queue.quotas}
 }
 
 // Start connects to the first gateway.

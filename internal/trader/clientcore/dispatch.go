@@ -52,6 +52,7 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	case *kiwarav1.ServerMessage_Hello:
 		return c.handleHello(source, body.Hello)
 	case *kiwarav1.ServerMessage_Authenticated:
+		c.observeQuotas(source, body.Authenticated.Quotas)
 		return c.handleCredentialFailures(source, body.Authenticated.Failures)
 	case *kiwarav1.ServerMessage_Acknowledgments:
 		return c.handleAcknowledgments(source, body.Acknowledgments)
@@ -203,6 +204,14 @@ func (c *Core) handleAcknowledgments(source *link, message *kiwarav1.Acknowledgm
 func (c *Core) observeCredit(source *link, credit *kiwarav1.Credit) {
 	if source == c.failover.primary {
 		c.queue.credit.setCredit(credit, c.clock.Now())
+	}
+}
+
+func (c *Core) observeQuotas(source *link, quotas []*kiwarav1.TraderQuota) {
+	for _, quota := range quotas {
+		if trader := c.roster.findTrader(protocol.TraderID(quota.Trader)); trader != nil && source == c.failover.primary {
+			c.queue.quotas.applyAnnouncement(&trader.quota, int(quota.QuotaSlots))
+		}
 	}
 }
 

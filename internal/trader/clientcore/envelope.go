@@ -94,6 +94,8 @@ type Envelope struct {
 	queuedUnits, quotaSlots int
 	// copyCount is the number of sent copies that may take effect.
 	copyCount int
+	// unansweredCopyCount is the number of sent copies without a refusal or a verdict.
+	unansweredCopyCount int
 	// sentAt is the time of the last copy, and zero once that has been answered.
 	sentAt time.Time
 	// retryAt is when to send another copy, and zero if none is due.

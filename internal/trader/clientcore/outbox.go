@@ -3,6 +3,7 @@ package clientcore
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ type outbox struct {
 	view     *chainView
 	sender   sender
 	finisher *finisher
+	quotas   *quotaLimiter
 
 	pending pendingList
 	// gateway carries the envelopes. It is nil before the first connection.
@@ -54,12 +56,15 @@ func (o *outbox) sendCopies(envelopes []*Envelope, previousGateway *uint32) {
 	if len(envelopes) == 0 || !o.sender.canSend() {
 		return
 	}
+	envelopes = slices.DeleteFunc(envelopes, func(envelope *Envelope) bool { return !o.quotas.tryReserve(envelope) })
 	buffer := payloadBuffers.Get().(*[]byte)
 	defer payloadBuffers.Put(buffer)
 	encoded, now := (*buffer)[:0], o.clock.Now()
 	for i, envelope := range envelopes {
 		envelope.copyCount, envelope.sentAt, envelope.retryAt = envelope.copyCount+1, now, time.Time{}
-		if encoded = envelope.Append(encoded); i+1 == len(envelopes) || len(encoded) >= messagePayloadBytes {
+		envelope.unansweredCopyCount++
+		encoded = envelope.Append(encoded)
+		if i+1 == len(envelopes) || len(encoded) >= messagePayloadBytes {
 			o.sender.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{Envelopes: encoded, PreviousGateway: previousGateway}}})
 			encoded, *buffer = encoded[:0], encoded
 		}

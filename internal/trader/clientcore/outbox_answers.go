@@ -62,6 +62,7 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 		envelope.retryAt, o.hasWrongEpoch = now, true
 		o.view.retireEpoch(envelope.Epoch)
 	}
+	envelope.discountCopy()
 }
 
 // applyRefusal returns an error if the gateway should be left.
@@ -89,9 +90,8 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 		envelope.sentAt, envelope.Err = time.Time{}, refusal.Error
 		if (needsFailover || isTransient(refusal.Error)) && !hasUsedOverloadRetries(envelope) {
 			envelope.retryAt = retryAt
-		} else {
-			envelope.releaseQuota()
 		}
+		envelope.discountCopy()
 		if envelope.copyCount == 0 && !needsFailover {
 			o.finisher.abandonEnvelope(envelope, refusal.Error)
 		}

@@ -30,7 +30,7 @@ type queue struct {
 	subkeys  *subkeyFetcher
 	finisher *finisher
 	credit   creditLimiter
-	quotas   quotaReader
+	quotas   quotaLimiter
 	schedule flushSchedule
 
 	maxOperations int
@@ -50,9 +50,9 @@ type queue struct {
 }
 
 func (q *queue) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
-	isCancelOnly := !slices.ContainsFunc(operations, func(operation protocol.Operation) bool { return !operation.Kind.IsCancel() })
+	isCancelOnly, hasLongKind := classifyOperations(operations)
 	envelope = trader.getOpenEnvelope()
-	if envelope != nil && len(envelope.Tags)+len(operations) <= min(q.maxOperations, trader.quota.getSlots()) {
+	if envelope != nil && q.canAppend(envelope, len(operations), hasLongKind) {
 		firstIndex = len(envelope.Tags)
 	}
 	addedUnits := computeCreditUnits(firstIndex+len(operations)) - computeCreditUnits(firstIndex)
@@ -68,8 +68,8 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 	for i := range operations {
 		envelope.Body = operations[i].Append(envelope.Body)
 		envelope.Tags = append(envelope.Tags, tag)
-		envelope.hasLongKind = envelope.hasLongKind || operations[i].Kind != protocol.OperationPlaceOrder && operations[i].HasLongKind()
 	}
+	envelope.hasLongKind = envelope.hasLongKind || hasLongKind
 	envelope.CancelOnly = envelope.CancelOnly && isCancelOnly
 	envelope.queuedUnits += addedUnits
 	trader.credit.queuedUnits += addedUnits
@@ -80,6 +80,23 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 		q.scheduleFlush(q.schedule.computeDelay(envelope.queuedAt, q.credit.getBundleBatches(envelope.queuedAt)))
 	}
 	return envelope, firstIndex, nil
+}
+
+// classifyOperations returns the values of Envelope.CancelOnly and Envelope.hasLongKind for operations.
+func classifyOperations(operations []protocol.Operation) (isCancelOnly, hasLongKind bool) {
+	isCancelOnly = true
+	for i := range operations {
+		operation := &operations[i]
+		isCancelOnly = isCancelOnly && operation.Kind.IsCancel()
+		hasLongKind = hasLongKind || operation.Kind != protocol.OperationPlaceOrder && operation.HasLongKind()
+	}
+	return isCancelOnly, hasLongKind
+}
+
+// canAppend reports whether envelope, with its padding, still fits the trader's quota after addedCount more operations.
+func (q *queue) canAppend(envelope *Envelope, addedCount int, hasLongKind bool) bool {
+	count := len(envelope.Tags) + addedCount
+	return count <= q.maxOperations && q.quotas.estimateSlots(count, envelope.hasLongKind || hasLongKind) <= q.quotas.getQuota(&envelope.sender.quota)
 }
 
 // openEnvelope makes one allocation that also holds the body and the tag of a typical single order.
@@ -188,8 +205,7 @@ func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 	q.seal(envelope, now)
 	envelope.sender.lastOperationCount = len(envelope.Tags)
 	envelope.sender.credit.balance -= float64(envelope.CreditUnits())
-	envelope.quotaSlots = envelope.QuotaSlots()
-	envelope.sender.quota.usedSlots += envelope.quotaSlots
+	envelope.reserveQuota()
 }
 
 // findObstacle returns the reason why envelope cannot be sealed now.

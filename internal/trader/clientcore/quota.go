@@ -1,8 +1,6 @@
 package clientcore
 
 import (
-	"cmp"
-
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -11,20 +9,22 @@ const longSlotWeight = protocol.MaxBodyBytesPerSlot / protocol.ShortSlotBytes
 
 var errNoQuota = newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, "the trader's earlier operations used its quota_slots for %s", deliveryTimeout)
 
-// quotaWindow keeps a trader's unacknowledged slots within its quota for one batch. No cut can then find more,
-// whenever it is made, so a large submission is spread over batches without a verdict of over_quota.
+// quotaWindow counts the slots of a trader's envelopes that a future cut can admit. While they are within
+// its quota for one batch, no cut can find more, so a large submission is spread over batches without over_quota.
 type quotaWindow struct {
 	usedSlots int
-	// slots is the quota, and lastReadSlots its latest reading. Both are 0 until a trader needs more than one full envelope.
-	slots, lastReadSlots int
+	// ownSlots is the trader's own quota, and 0 for the network's default.
+	ownSlots int
+	// lastReadSlots is the latest reading of the quota, and 0 before the first.
+	lastReadSlots int
 	// nextReadBatch is the first cut at which the quota is read again.
 	nextReadBatch uint64
+	// wasExceeded is set from a verdict of over_quota until the next reading.
+	wasExceeded bool
 }
 
-func (w *quotaWindow) getSlots() int { return cmp.Or(w.slots, protocol.MaxBodyOperations) }
-
-// quotaReader reads the quotas of the traders that they limit.
-type quotaReader struct {
+// quotaLimiter applies the traders' quotas. It learns them at authentication, and reads those that limit a trader again.
+type quotaLimiter struct {
 	view     *chainView
 	requests *requestTable
 	// onRead follows each reading.
@@ -32,56 +32,114 @@ type quotaReader struct {
 	isReading bool
 }
 
-// checkEnvelope returns an error if the unsealed envelope must wait for acknowledgments.
-func (r *quotaReader) checkEnvelope(envelope *Envelope) error {
-	window := &envelope.sender.quota
-	slots := 1 << protocol.SizeClassFor(len(envelope.Tags))
-	if r.view.header.Epoch != 0 && envelope.hasLongKind {
-		slots *= longSlotWeight
+func (l *quotaLimiter) getQuota(window *quotaWindow) int { return l.resolveQuota(window.ownSlots) }
+
+// resolveQuota replaces an ownSlots of 0 by the default. Verdicts use that of max_unsettled_batches ago.
+func (l *quotaLimiter) resolveQuota(ownSlots int) int {
+	if ownSlots != 0 {
+		return ownSlots
 	}
-	// Gateways report a trader's limits from rules 3 on.
-	if window.usedSlots == 0 || window.usedSlots+slots <= window.getSlots() || r.view.network.RulesAt(r.view.cutBatch) < protocol.Rules3 {
-		return nil
-	}
-	if !r.isReading && r.view.cutBatch >= window.nextReadBatch {
-		r.readQuota(envelope.sender)
-	}
-	return errNoQuota
+	nextBatch := l.view.cutBatch + 1
+	parameters := l.view.network.ParametersAt(nextBatch)
+	earlier := l.view.network.ParametersAt(nextBatch - min(nextBatch, parameters.MaxUnsettledBatches))
+	return int(min(parameters.TraderQuotaSlots, earlier.TraderQuotaSlots))
 }
 
-func (r *quotaReader) readQuota(trader *traderState) {
+// estimateSlots returns an upper bound on the slots of an unsealed envelope.
+func (l *quotaLimiter) estimateSlots(operationCount int, hasLongKind bool) int {
+	slots := 1 << protocol.SizeClassFor(operationCount)
+	if l.view.header.Epoch != 0 && hasLongKind {
+		return slots * longSlotWeight
+	}
+	return slots
+}
+
+// hasRoom is true for an empty window, so that a submission beyond the quota gets its verdict.
+func (l *quotaLimiter) hasRoom(window *quotaWindow, slots int) bool {
+	// Gateways report a trader's quota from rules 3 on.
+	return window.usedSlots == 0 || window.usedSlots+slots <= l.getQuota(window) || l.view.network.RulesAt(l.view.cutBatch) < protocol.Rules3
+}
+
+// checkEnvelope returns an error if the unsealed envelope must wait for acknowledgments.
+func (l *quotaLimiter) checkEnvelope(envelope *Envelope) error {
+	window := &envelope.sender.quota
+	hasRoom := l.hasRoom(window, l.estimateSlots(len(envelope.Tags), envelope.hasLongKind))
+	if !l.isReading && (window.wasExceeded || !hasRoom && l.view.cutBatch >= window.nextReadBatch) {
+		l.readQuota(envelope.sender)
+	}
+	if !hasRoom {
+		return errNoQuota
+	}
+	return nil
+}
+
+// tryReserve precedes each copy of envelope. It reports false if the envelope has released its slots, and others use them.
+func (l *quotaLimiter) tryReserve(envelope *Envelope) bool {
+	if envelope.quotaSlots == 0 && !l.hasRoom(&envelope.sender.quota, envelope.QuotaSlots()) {
+		return false
+	}
+	envelope.reserveQuota()
+	return true
+}
+
+// applyAnnouncement takes a trader's own quota from Authenticated.
+func (l *quotaLimiter) applyAnnouncement(window *quotaWindow, ownSlots int) {
+	if window.ownSlots == 0 && window.lastReadSlots == 0 || ownSlots < l.getQuota(window) {
+		window.ownSlots = ownSlots
+	}
+}
+
+func (l *quotaLimiter) readQuota(trader *traderState) {
+	trader.quota.wasExceeded = false
 	request := &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetTrader{GetTrader: &kiwarav1.GetTrader{Trader: uint32(trader.ID), Limit: 1}}}
-	_, err := r.requests.startQuery(request, func(reply *kiwarav1.ServerMessage, err error) {
-		r.isReading = false
+	_, err := l.requests.startQuery(request, func(reply *kiwarav1.ServerMessage, err error) {
+		l.isReading = false
 		if err != nil {
-			trader.quota.nextReadBatch = r.view.cutBatch + 1
+			trader.quota.nextReadBatch = l.view.cutBatch + 1
 			return
 		}
-		r.applyLimits(&trader.quota, reply.GetTrader().GetLimits())
-		r.onRead()
+		l.applyLimits(&trader.quota, reply.GetTrader().GetLimits())
+		l.onRead()
 	})
-	r.isReading = err == nil
+	l.isReading = err == nil
 }
 
 // applyLimits adopts a higher quota only at its second reading, since verdicts use that of max_unsettled_batches ago.
-func (r *quotaReader) applyLimits(window *quotaWindow, limits []*kiwarav1.Limit) {
-	parameters := r.view.network.ParametersAt(r.view.cutBatch + 1)
-	slots := int(parameters.TraderQuotaSlots)
+func (l *quotaLimiter) applyLimits(window *quotaWindow, limits []*kiwarav1.Limit) {
+	var ownSlots int
 	for _, limit := range limits {
-		if protocol.LimitKind(limit.Kind) == protocol.LimitQuotaSlots && limit.Value != 0 {
-			slots = int(limit.Value)
+		if protocol.LimitKind(limit.Kind) == protocol.LimitQuotaSlots {
+			ownSlots = int(limit.Value)
 		}
 	}
-	window.slots = min(slots, cmp.Or(window.lastReadSlots, slots))
+	slots := l.resolveQuota(ownSlots)
+	if slots <= max(l.getQuota(window), window.lastReadSlots) {
+		window.ownSlots = ownSlots
+	}
 	window.lastReadSlots = slots
-	window.nextReadBatch = r.view.cutBatch + parameters.MaxUnsettledBatches
+	window.nextReadBatch = l.view.cutBatch + l.view.network.ParametersAt(l.view.cutBatch+1).MaxUnsettledBatches
 }
 
-// releaseQuota follows the last answer to an envelope. After over_quota, the quota is read again.
+func (e *Envelope) reserveQuota() {
+	e.sender.quota.usedSlots += e.QuotaSlots() - e.quotaSlots
+	e.quotaSlots = e.QuotaSlots()
+}
+
+// releaseQuota is called once no future cut can admit e.
 func (e *Envelope) releaseQuota() {
+	window := &e.sender.quota
 	if e.Status == StatusOverQuota {
-		e.sender.quota = quotaWindow{usedSlots: e.sender.quota.usedSlots}
+		window.wasExceeded, window.lastReadSlots = true, 0
 	}
-	e.sender.quota.usedSlots -= e.quotaSlots
+	window.usedSlots -= e.quotaSlots
 	e.quotaSlots = 0
+}
+
+// discountCopy follows the refusal or the rejection of one copy, and the decision on a retry.
+// A copy without an answer may be in a chunk of a gateway that has failed since.
+func (e *Envelope) discountCopy() {
+	e.unansweredCopyCount = max(e.unansweredCopyCount-1, 0)
+	if e.unansweredCopyCount == 0 && e.retryAt.IsZero() {
+		e.releaseQuota()
+	}
 }

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -12,12 +13,24 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// startLargeSubmission queues 40 full envelopes of operation under rules 3.
-func startLargeSubmission(t *testing.T, operation protocol.Operation) *harness {
+// newQuotaHarness returns a harness under rules 3 whose trader 1 has quotaSlots.
+func newQuotaHarness(t *testing.T, quotaSlots uint32) *harness {
 	h := newEscrowHarness(t)
 	h.core.view.network = testNetwork.Clone()
 	protocoltest.Amend(h.core.view.network, 20, protocol.SetParameters("rules_version", "3"))
+	h.grantCredit()
+	authenticated := &kiwarav1.Authenticated{Quotas: []*kiwarav1.TraderQuota{{Trader: 1, QuotaSlots: quotaSlots}}}
+	h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Authenticated{Authenticated: authenticated}})
+	return h
+}
+
+func (h *harness) grantCredit() {
 	h.deliverMessages(newProgress(probeIDFlag, &kiwarav1.Progress{Credit: &kiwarav1.Credit{OrderUnits: 1 << 20, ValidMs: 60_000}}))
+}
+
+// startLargeSubmission queues 40 full envelopes of operation.
+func startLargeSubmission(t *testing.T, quotaSlots uint32, operation protocol.Operation) *harness {
+	h := newQuotaHarness(t, quotaSlots)
 	for range 40 {
 		h.submitOperations(1, slices.Repeat([]protocol.Operation{operation}, protocol.MaxBodyOperations)...)
 	}
@@ -46,8 +59,7 @@ func (h *harness) cutBatchWith(batch uint64, code protocol.VerdictCode) (slots i
 func TestLargeSubmissionFillsEachBatchUpToTheQuota(t *testing.T) {
 	annotated := protocol.Operation{Kind: protocol.OperationTransfer, MovementID: 1}
 	for expectedSlots, operation := range map[int]protocol.Operation{4096: newPlaceOrder(1), 3072: annotated} {
-		h := startLargeSubmission(t, operation)
-		h.answerQuota(5000)
+		h := startLargeSubmission(t, 5000, operation)
 		for batch := range uint64(5) {
 			require.Equal(t, expectedSlots, h.cutBatchWith(startBatch+1+batch, protocol.VerdictAdmitted))
 		}
@@ -55,10 +67,11 @@ func TestLargeSubmissionFillsEachBatchUpToTheQuota(t *testing.T) {
 }
 
 func TestChangedQuotaIsReadAgain(t *testing.T) {
-	h := startLargeSubmission(t, newPlaceOrder(1))
+	h := startLargeSubmission(t, 4096, newPlaceOrder(1))
 	h.answerQuota(4096)
 	h.cutBatchWith(startBatch+1, protocol.VerdictOverQuota)
 	h.answerQuota(2048)
+	h.cutBatchWith(startBatch+2, protocol.VerdictAdmitted)
 	require.Equal(t, 2048, h.cutBatchWith(startBatch+20, protocol.VerdictAdmitted))
 	h.answerQuota(8192)
 	require.Equal(t, 2048, h.cutBatchWith(startBatch+40, protocol.VerdictAdmitted), "verdicts may still use the lower quota")
@@ -67,12 +80,70 @@ func TestChangedQuotaIsReadAgain(t *testing.T) {
 }
 
 func TestUnconfirmedExpiryHoldsNoQuota(t *testing.T) {
-	h := startLargeSubmission(t, newPlaceOrder(1))
-	h.answerQuota(protocol.MaxBodyOperations)
+	h := startLargeSubmission(t, protocol.MaxBodyOperations, newPlaceOrder(1))
 	dropped := h.core.outbox.selectPending((*Envelope).awaitsVerdict)
 	require.Len(t, dropped, 1)
 	h.deliverMessages(newSettledBatch(dropped[0].ExpiryBatch))
 	h.advanceTime(100 * time.Millisecond)
 	require.Equal(t, StatusPending, dropped[0].Status)
 	require.Len(t, h.core.outbox.selectPending(h.core.outbox.needsVerdict), 1, "the next envelope has been sent")
+}
+
+// fillQuota fills a quota of one envelope, with another envelope queued, and returns the first.
+func fillQuota(t *testing.T) (*harness, *Envelope) {
+	h := startLargeSubmission(t, protocol.MaxBodyOperations, newPlaceOrder(1))
+	return h, h.core.outbox.pending[0].envelope
+}
+
+func (h *harness) failOver() {
+	h.HandleDisconnect(io.EOF)
+	h.advanceTime(100 * time.Millisecond)
+	h.acceptConnection()
+	h.grantCredit()
+}
+
+// refuseCopies refuses envelope, and its one retry if there is one.
+func (h *harness) refuseCopies(envelope *Envelope) {
+	for h.deliverMessages(newRefusal(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, envelope)); !envelope.retryAt.IsZero(); {
+		h.advanceTime(maxHeartbeatInterval)
+		h.deliverMessages(newRefusal(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, envelope))
+	}
+	h.advanceTime(100 * time.Millisecond)
+}
+
+func TestRefusalKeepsTheSlotsOfACopyAtALostGateway(t *testing.T) {
+	h, first := fillQuota(t)
+	h.failOver()
+	h.refuseCopies(first)
+	require.Len(t, h.core.outbox.pending, 1, "the first gateway's copy can still be cut")
+	h.deliverMessages(newVerdictsUnder(h.newHeader(startBatch+1, 1), protocol.VerdictAdmitted, first))
+	require.Len(t, h.core.outbox.pending, 2)
+}
+
+func TestFailoverResendsNoRefusedEnvelopeBeyondTheQuota(t *testing.T) {
+	h, first := fillQuota(t)
+	h.refuseCopies(first)
+	require.Len(t, h.core.outbox.pending, 2, "every copy has been refused")
+	h.failOver()
+	require.Equal(t, []int{0, 1}, []int{h.countCopies(first), h.countCopies(h.core.outbox.pending[1].envelope)})
+}
+
+func TestInvalidCopyHoldsNoQuota(t *testing.T) {
+	h, first := fillQuota(t)
+	h.deliverMessages(newVerdictsUnder(h.newHeader(startBatch+1, 1), protocol.VerdictBadSignature, first))
+	require.Len(t, h.core.outbox.pending, 2)
+}
+
+func TestBundlesFitASmallQuota(t *testing.T) {
+	annotated := protocol.Operation{Kind: protocol.OperationTransfer, MovementID: 1}
+	for expectedSlots, operation := range map[int]protocol.Operation{64: newPlaceOrder(1), 96: annotated} {
+		h := newQuotaHarness(t, 100)
+		for range 1000 {
+			h.submitOperations(1, operation)
+		}
+		require.LessOrEqual(t, h.cutBatchWith(startBatch+1, protocol.VerdictAdmitted), 100)
+		for batch := range uint64(5) {
+			require.Equal(t, expectedSlots, h.cutBatchWith(startBatch+2+batch, protocol.VerdictAdmitted))
+		}
+	}
 }

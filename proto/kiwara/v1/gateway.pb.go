@@ -1391,8 +1391,10 @@ func (x *Credential) GetSignature() []byte {
 
 // Every credential that is not listed was accepted.
 type Authenticated struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Failures      []*CredentialFailure   `protobuf:"bytes,1,rep,name=failures,proto3" json:"failures,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Failures []*CredentialFailure   `protobuf:"bytes,1,rep,name=failures,proto3" json:"failures,omitempty"`
+	// The authenticated traders whose quota_slots is not the network's default.
+	Quotas        []*TraderQuota `protobuf:"bytes,2,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1434,6 +1436,65 @@ func (x *Authenticated) GetFailures() []*CredentialFailure {
 	return nil
 }
 
+func (x *Authenticated) GetQuotas() []*TraderQuota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+type TraderQuota struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trader        uint32                 `protobuf:"varint,1,opt,name=trader,proto3" json:"trader,omitempty"`
+	QuotaSlots    uint32                 `protobuf:"varint,2,opt,name=quota_slots,json=quotaSlots,proto3" json:"quota_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraderQuota) Reset() {
+	*x = TraderQuota{}
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraderQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraderQuota) ProtoMessage() {}
+
+func (x *TraderQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraderQuota.ProtoReflect.Descriptor instead.
+func (*TraderQuota) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TraderQuota) GetTrader() uint32 {
+	if x != nil {
+		return x.Trader
+	}
+	return 0
+}
+
+func (x *TraderQuota) GetQuotaSlots() uint32 {
+	if x != nil {
+		return x.QuotaSlots
+	}
+	return 0
+}
+
 type CredentialFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Trader        uint32                 `protobuf:"varint,1,opt,name=trader,proto3" json:"trader,omitempty"`
@@ -1444,7 +1505,7 @@ type CredentialFailure struct {
 
 func (x *CredentialFailure) Reset() {
 	*x = CredentialFailure{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[10]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1517,7 @@ func (x *CredentialFailure) String() string {
 func (*CredentialFailure) ProtoMessage() {}
 
 func (x *CredentialFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[10]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1530,7 @@ func (x *CredentialFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialFailure.ProtoReflect.Descriptor instead.
 func (*CredentialFailure) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CredentialFailure) GetTrader() uint32 {
@@ -1501,7 +1562,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[11]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1574,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[11]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1587,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Submit) GetEnvelopes() []byte {
@@ -1556,7 +1617,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[12]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1629,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[12]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1642,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refusal) GetEnvelopeIds() []byte {
@@ -1629,7 +1690,7 @@ type Acknowledgments struct {
 
 func (x *Acknowledgments) Reset() {
 	*x = Acknowledgments{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1702,7 @@ func (x *Acknowledgments) String() string {
 func (*Acknowledgments) ProtoMessage() {}
 
 func (x *Acknowledgments) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1715,7 @@ func (x *Acknowledgments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgments.ProtoReflect.Descriptor instead.
 func (*Acknowledgments) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Acknowledgments) GetGatewayProof() []byte {
@@ -1725,7 +1786,7 @@ type RequestSubkeys struct {
 
 func (x *RequestSubkeys) Reset() {
 	*x = RequestSubkeys{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1798,7 @@ func (x *RequestSubkeys) String() string {
 func (*RequestSubkeys) ProtoMessage() {}
 
 func (x *RequestSubkeys) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1811,7 @@ func (x *RequestSubkeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestSubkeys.ProtoReflect.Descriptor instead.
 func (*RequestSubkeys) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestSubkeys) GetRequests() []byte {
@@ -1771,7 +1832,7 @@ type SubkeyResponses struct {
 
 func (x *SubkeyResponses) Reset() {
 	*x = SubkeyResponses{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1844,7 @@ func (x *SubkeyResponses) String() string {
 func (*SubkeyResponses) ProtoMessage() {}
 
 func (x *SubkeyResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1857,7 @@ func (x *SubkeyResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubkeyResponses.ProtoReflect.Descriptor instead.
 func (*SubkeyResponses) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubkeyResponses) GetResponses() []byte {
@@ -1820,7 +1881,7 @@ type Reveal struct {
 
 func (x *Reveal) Reset() {
 	*x = Reveal{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1893,7 @@ func (x *Reveal) String() string {
 func (*Reveal) ProtoMessage() {}
 
 func (x *Reveal) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1906,7 @@ func (x *Reveal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reveal.ProtoReflect.Descriptor instead.
 func (*Reveal) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reveal) GetBatch() uint64 {
@@ -1896,7 +1957,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1969,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1982,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Subscribe) GetAfterBatch() uint64 {
@@ -2005,7 +2066,7 @@ type Subscribed struct {
 
 func (x *Subscribed) Reset() {
 	*x = Subscribed{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2078,7 @@ func (x *Subscribed) String() string {
 func (*Subscribed) ProtoMessage() {}
 
 func (x *Subscribed) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2091,7 @@ func (x *Subscribed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribed.ProtoReflect.Descriptor instead.
 func (*Subscribed) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Subscribed) GetAfterBatch() uint64 {
@@ -2049,7 +2110,7 @@ type Unsubscribe struct {
 
 func (x *Unsubscribe) Reset() {
 	*x = Unsubscribe{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2122,7 @@ func (x *Unsubscribe) String() string {
 func (*Unsubscribe) ProtoMessage() {}
 
 func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2135,7 @@ func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsubscribe.ProtoReflect.Descriptor instead.
 func (*Unsubscribe) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 var File_kiwara_v1_gateway_proto protoreflect.FileDescriptor
@@ -2177,9 +2238,14 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"Credential\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"I\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"y\n" +
 	"\rAuthenticated\x128\n" +
-	"\bfailures\x18\x01 \x03(\v2\x1c.kiwara.v1.CredentialFailureR\bfailures\"S\n" +
+	"\bfailures\x18\x01 \x03(\v2\x1c.kiwara.v1.CredentialFailureR\bfailures\x12.\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x16.kiwara.v1.TraderQuotaR\x06quotas\"F\n" +
+	"\vTraderQuota\x12\x16\n" +
+	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x1f\n" +
+	"\vquota_slots\x18\x02 \x01(\rR\n" +
+	"quotaSlots\"S\n" +
 	"\x11CredentialFailure\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.kiwara.v1.ErrorR\x05error\"k\n" +
@@ -2263,7 +2329,7 @@ func file_kiwara_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_kiwara_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(ErrorCode)(0),            // 0: kiwara.v1.ErrorCode
 	(Verdict)(0),              // 1: kiwara.v1.Verdict
@@ -2277,109 +2343,111 @@ var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(*Authenticate)(nil),      // 9: kiwara.v1.Authenticate
 	(*Credential)(nil),        // 10: kiwara.v1.Credential
 	(*Authenticated)(nil),     // 11: kiwara.v1.Authenticated
-	(*CredentialFailure)(nil), // 12: kiwara.v1.CredentialFailure
-	(*Submit)(nil),            // 13: kiwara.v1.Submit
-	(*Refusal)(nil),           // 14: kiwara.v1.Refusal
-	(*Acknowledgments)(nil),   // 15: kiwara.v1.Acknowledgments
-	(*RequestSubkeys)(nil),    // 16: kiwara.v1.RequestSubkeys
-	(*SubkeyResponses)(nil),   // 17: kiwara.v1.SubkeyResponses
-	(*Reveal)(nil),            // 18: kiwara.v1.Reveal
-	(*Subscribe)(nil),         // 19: kiwara.v1.Subscribe
-	(*Subscribed)(nil),        // 20: kiwara.v1.Subscribed
-	(*Unsubscribe)(nil),       // 21: kiwara.v1.Unsubscribe
-	(*GetProgress)(nil),       // 22: kiwara.v1.GetProgress
-	(*GetDepth)(nil),          // 23: kiwara.v1.GetDepth
-	(*GetTrades)(nil),         // 24: kiwara.v1.GetTrades
-	(*FindBatch)(nil),         // 25: kiwara.v1.FindBatch
-	(*GetBalanceProof)(nil),   // 26: kiwara.v1.GetBalanceProof
-	(*GetCatalog)(nil),        // 27: kiwara.v1.GetCatalog
-	(*GetMarket)(nil),         // 28: kiwara.v1.GetMarket
-	(*GetTrader)(nil),         // 29: kiwara.v1.GetTrader
-	(*GetBalances)(nil),       // 30: kiwara.v1.GetBalances
-	(*GetOpenOrders)(nil),     // 31: kiwara.v1.GetOpenOrders
-	(*GetOrderStatus)(nil),    // 32: kiwara.v1.GetOrderStatus
-	(*GetHistory)(nil),        // 33: kiwara.v1.GetHistory
-	(*GetNetworkStatus)(nil),  // 34: kiwara.v1.GetNetworkStatus
-	(*ListTraders)(nil),       // 35: kiwara.v1.ListTraders
-	(*SettledBatch)(nil),      // 36: kiwara.v1.SettledBatch
-	(*Progress)(nil),          // 37: kiwara.v1.Progress
-	(*Depth)(nil),             // 38: kiwara.v1.Depth
-	(*Trades)(nil),            // 39: kiwara.v1.Trades
-	(*FoundBatch)(nil),        // 40: kiwara.v1.FoundBatch
-	(*BalanceProof)(nil),      // 41: kiwara.v1.BalanceProof
-	(*Catalog)(nil),           // 42: kiwara.v1.Catalog
-	(*Market)(nil),            // 43: kiwara.v1.Market
-	(*Trader)(nil),            // 44: kiwara.v1.Trader
-	(*Balances)(nil),          // 45: kiwara.v1.Balances
-	(*OpenOrders)(nil),        // 46: kiwara.v1.OpenOrders
-	(*OrderStatus)(nil),       // 47: kiwara.v1.OrderStatus
-	(*History)(nil),           // 48: kiwara.v1.History
-	(*NetworkStatus)(nil),     // 49: kiwara.v1.NetworkStatus
-	(*TraderList)(nil),        // 50: kiwara.v1.TraderList
-	(*Credit)(nil),            // 51: kiwara.v1.Credit
-	(*NextCut)(nil),           // 52: kiwara.v1.NextCut
+	(*TraderQuota)(nil),       // 12: kiwara.v1.TraderQuota
+	(*CredentialFailure)(nil), // 13: kiwara.v1.CredentialFailure
+	(*Submit)(nil),            // 14: kiwara.v1.Submit
+	(*Refusal)(nil),           // 15: kiwara.v1.Refusal
+	(*Acknowledgments)(nil),   // 16: kiwara.v1.Acknowledgments
+	(*RequestSubkeys)(nil),    // 17: kiwara.v1.RequestSubkeys
+	(*SubkeyResponses)(nil),   // 18: kiwara.v1.SubkeyResponses
+	(*Reveal)(nil),            // 19: kiwara.v1.Reveal
+	(*Subscribe)(nil),         // 20: kiwara.v1.Subscribe
+	(*Subscribed)(nil),        // 21: kiwara.v1.Subscribed
+	(*Unsubscribe)(nil),       // 22: kiwara.v1.Unsubscribe
+	(*GetProgress)(nil),       // 23: kiwara.v1.GetProgress
+	(*GetDepth)(nil),          // 24: kiwara.v1.GetDepth
+	(*GetTrades)(nil),         // 25: kiwara.v1.GetTrades
+	(*FindBatch)(nil),         // 26: kiwara.v1.FindBatch
+	(*GetBalanceProof)(nil),   // 27: kiwara.v1.GetBalanceProof
+	(*GetCatalog)(nil),        // 28: kiwara.v1.GetCatalog
+	(*GetMarket)(nil),         // 29: kiwara.v1.GetMarket
+	(*GetTrader)(nil),         // 30: kiwara.v1.GetTrader
+	(*GetBalances)(nil),       // 31: kiwara.v1.GetBalances
+	(*GetOpenOrders)(nil),     // 32: kiwara.v1.GetOpenOrders
+	(*GetOrderStatus)(nil),    // 33: kiwara.v1.GetOrderStatus
+	(*GetHistory)(nil),        // 34: kiwara.v1.GetHistory
+	(*GetNetworkStatus)(nil),  // 35: kiwara.v1.GetNetworkStatus
+	(*ListTraders)(nil),       // 36: kiwara.v1.ListTraders
+	(*SettledBatch)(nil),      // 37: kiwara.v1.SettledBatch
+	(*Progress)(nil),          // 38: kiwara.v1.Progress
+	(*Depth)(nil),             // 39: kiwara.v1.Depth
+	(*Trades)(nil),            // 40: kiwara.v1.Trades
+	(*FoundBatch)(nil),        // 41: kiwara.v1.FoundBatch
+	(*BalanceProof)(nil),      // 42: kiwara.v1.BalanceProof
+	(*Catalog)(nil),           // 43: kiwara.v1.Catalog
+	(*Market)(nil),            // 44: kiwara.v1.Market
+	(*Trader)(nil),            // 45: kiwara.v1.Trader
+	(*Balances)(nil),          // 46: kiwara.v1.Balances
+	(*OpenOrders)(nil),        // 47: kiwara.v1.OpenOrders
+	(*OrderStatus)(nil),       // 48: kiwara.v1.OrderStatus
+	(*History)(nil),           // 49: kiwara.v1.History
+	(*NetworkStatus)(nil),     // 50: kiwara.v1.NetworkStatus
+	(*TraderList)(nil),        // 51: kiwara.v1.TraderList
+	(*Credit)(nil),            // 52: kiwara.v1.Credit
+	(*NextCut)(nil),           // 53: kiwara.v1.NextCut
 }
 var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.ClientFrame.messages:type_name -> kiwara.v1.ClientMessage
 	5,  // 1: kiwara.v1.ServerFrame.messages:type_name -> kiwara.v1.ServerMessage
 	9,  // 2: kiwara.v1.ClientMessage.authenticate:type_name -> kiwara.v1.Authenticate
-	13, // 3: kiwara.v1.ClientMessage.submit:type_name -> kiwara.v1.Submit
-	18, // 4: kiwara.v1.ClientMessage.reveal:type_name -> kiwara.v1.Reveal
-	19, // 5: kiwara.v1.ClientMessage.subscribe:type_name -> kiwara.v1.Subscribe
-	21, // 6: kiwara.v1.ClientMessage.unsubscribe:type_name -> kiwara.v1.Unsubscribe
-	22, // 7: kiwara.v1.ClientMessage.get_progress:type_name -> kiwara.v1.GetProgress
-	23, // 8: kiwara.v1.ClientMessage.get_depth:type_name -> kiwara.v1.GetDepth
-	24, // 9: kiwara.v1.ClientMessage.get_trades:type_name -> kiwara.v1.GetTrades
-	25, // 10: kiwara.v1.ClientMessage.find_batch:type_name -> kiwara.v1.FindBatch
-	26, // 11: kiwara.v1.ClientMessage.get_balance_proof:type_name -> kiwara.v1.GetBalanceProof
-	27, // 12: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
-	28, // 13: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
-	29, // 14: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
-	30, // 15: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
-	31, // 16: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
-	32, // 17: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
-	33, // 18: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
-	34, // 19: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
-	16, // 20: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
-	35, // 21: kiwara.v1.ClientMessage.list_traders:type_name -> kiwara.v1.ListTraders
+	14, // 3: kiwara.v1.ClientMessage.submit:type_name -> kiwara.v1.Submit
+	19, // 4: kiwara.v1.ClientMessage.reveal:type_name -> kiwara.v1.Reveal
+	20, // 5: kiwara.v1.ClientMessage.subscribe:type_name -> kiwara.v1.Subscribe
+	22, // 6: kiwara.v1.ClientMessage.unsubscribe:type_name -> kiwara.v1.Unsubscribe
+	23, // 7: kiwara.v1.ClientMessage.get_progress:type_name -> kiwara.v1.GetProgress
+	24, // 8: kiwara.v1.ClientMessage.get_depth:type_name -> kiwara.v1.GetDepth
+	25, // 9: kiwara.v1.ClientMessage.get_trades:type_name -> kiwara.v1.GetTrades
+	26, // 10: kiwara.v1.ClientMessage.find_batch:type_name -> kiwara.v1.FindBatch
+	27, // 11: kiwara.v1.ClientMessage.get_balance_proof:type_name -> kiwara.v1.GetBalanceProof
+	28, // 12: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
+	29, // 13: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
+	30, // 14: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
+	31, // 15: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
+	32, // 16: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
+	33, // 17: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
+	34, // 18: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
+	35, // 19: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
+	17, // 20: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
+	36, // 21: kiwara.v1.ClientMessage.list_traders:type_name -> kiwara.v1.ListTraders
 	6,  // 22: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
 	7,  // 23: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
 	11, // 24: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
-	15, // 25: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
-	14, // 26: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
-	20, // 27: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
-	36, // 28: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
-	37, // 29: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
-	38, // 30: kiwara.v1.ServerMessage.depth:type_name -> kiwara.v1.Depth
-	39, // 31: kiwara.v1.ServerMessage.trades:type_name -> kiwara.v1.Trades
-	40, // 32: kiwara.v1.ServerMessage.found_batch:type_name -> kiwara.v1.FoundBatch
-	41, // 33: kiwara.v1.ServerMessage.balance_proof:type_name -> kiwara.v1.BalanceProof
-	42, // 34: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
-	43, // 35: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
-	44, // 36: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
-	45, // 37: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
-	46, // 38: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
-	47, // 39: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
-	48, // 40: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
-	49, // 41: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
-	17, // 42: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
-	50, // 43: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
+	16, // 25: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
+	15, // 26: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
+	21, // 27: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
+	37, // 28: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
+	38, // 29: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
+	39, // 30: kiwara.v1.ServerMessage.depth:type_name -> kiwara.v1.Depth
+	40, // 31: kiwara.v1.ServerMessage.trades:type_name -> kiwara.v1.Trades
+	41, // 32: kiwara.v1.ServerMessage.found_batch:type_name -> kiwara.v1.FoundBatch
+	42, // 33: kiwara.v1.ServerMessage.balance_proof:type_name -> kiwara.v1.BalanceProof
+	43, // 34: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
+	44, // 35: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
+	45, // 36: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
+	46, // 37: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
+	47, // 38: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
+	48, // 39: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
+	49, // 40: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
+	50, // 41: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
+	18, // 42: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
+	51, // 43: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
 	8,  // 44: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
 	0,  // 45: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
-	37, // 46: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
+	38, // 46: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
 	10, // 47: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
-	12, // 48: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
-	6,  // 49: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
-	6,  // 50: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
-	51, // 51: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
-	1,  // 52: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
-	51, // 53: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
-	52, // 54: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	13, // 48: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
+	12, // 49: kiwara.v1.Authenticated.quotas:type_name -> kiwara.v1.TraderQuota
+	6,  // 50: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
+	6,  // 51: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
+	52, // 52: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
+	1,  // 53: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
+	52, // 54: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
+	53, // 55: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_gateway_proto_init() }
@@ -2436,15 +2504,15 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ServerMessage_TraderList)(nil),
 		(*ServerMessage_LiveAmendments)(nil),
 	}
-	file_kiwara_v1_gateway_proto_msgTypes[11].OneofWrappers = []any{}
-	file_kiwara_v1_gateway_proto_msgTypes[17].OneofWrappers = []any{}
+	file_kiwara_v1_gateway_proto_msgTypes[12].OneofWrappers = []any{}
+	file_kiwara_v1_gateway_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_gateway_proto_rawDesc), len(file_kiwara_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,11 +15,15 @@ export interface Failure {
   location?: EnvelopeLocation;
 }
 
+/** Whether `operation` may use up to LONG_SLOT_WEIGHT slots of the quota. No packed order does. */
+export function usesLongSlot(operation: Operation): boolean {
+  return operation.kind !== "placeOrder" && isLongKind(operation);
+}
+
 /** The operations of one envelope, and the promises of their submissions. */
 export class Bundle {
   readonly operations: Operation[] = [];
   isCancelOnly = true;
-  /** Set if a slot may use up to LONG_SLOT_WEIGHT slots of the quota. No packed order does. */
   hasLongKind = false;
   readonly queuedAtMs = Date.now();
   readonly acknowledged = new Deferred<Acknowledgment | Failure>();
@@ -32,7 +36,7 @@ export class Bundle {
   addOperations(operations: Operation[]): void {
     this.operations.push(...operations);
     this.isCancelOnly &&= operations.every(isCancel);
-    this.hasLongKind ||= operations.some((operation) => operation.kind !== "placeOrder" && isLongKind(operation));
+    this.hasLongKind ||= operations.some(usesLongSlot);
   }
 
   fail(failure: Failure): void {

@@ -51,6 +51,13 @@ export class ChainView {
     return this.network.getParameters(this.cutBatch + 1n);
   }
 
+  /** The quota of a trader without its own. Verdicts use that of max_unsettled_batches ago. */
+  get defaultQuotaSlots(): number {
+    const { trader_quota_slots, max_unsettled_batches } = this.parameters;
+    const earlier = this.network.getParameters(Number(this.cutBatch) + 1 - max_unsettled_batches);
+    return Math.min(trader_quota_slots ?? Infinity, earlier.trader_quota_slots ?? Infinity);
+  }
+
   /** 0 under escrow. */
   get revealWindowMs(): number {
     return this.header?.epoch ? 0 : this.parameters.reveal_window_ms;

@@ -2,7 +2,6 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { type ProvenVerdict, verifyVerdicts } from "./acknowledgment.js";
 import { type Bundle, BundlePart } from "./bundle.js";
 import { splitHashes } from "./bytes.js";
-import { ENVELOPE_UNITS } from "./credit.js";
 import { allowIgnoring } from "./deferred.js";
 import { SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
 import { createUnavailableError, type FailureStatus, GatewayError } from "./errors.js";
@@ -14,7 +13,7 @@ import { createNonceGenerator } from "./identifiers.js";
 import { encodeFrame, type Link } from "./link.js";
 import type { Network } from "./network.js";
 import { checkRules, copyOperation, encodeBody, type Operation } from "./operations.js";
-import { mayExecuteUnacknowledged, mayTakeEffect, type PendingEnvelope } from "./pending-envelope.js";
+import { countQuotaSlots, mayExecuteUnacknowledged, mayTakeEffect, type PendingEnvelope } from "./pending-envelope.js";
 import { createDeliveryError, isUndeliverable, Queue } from "./queue.js";
 import { RevealHealth } from "./reveal-health.js";
 import type { Channel, Session } from "./session.js";
@@ -96,6 +95,8 @@ export class Outbox implements Channel {
       }
     } else if (body.case === "subkeyResponses") {
       await this.#subkeyFetcher.addResponses(body.value.responses);
+    } else if (body.case === "authenticated" && body.value.quotas[0]) {
+      this.#queue.quota.applyAnnouncement(body.value.quotas[0].quotaSlots);
     }
     if (source === this.session.primary) {
       this.#observeCredit(body, source);
@@ -226,14 +227,15 @@ export class Outbox implements Channel {
       expiryBatch,
       idPrefixes: [],
       seals: [seal],
-      quotaSlots: seal.creditUnits - ENVELOPE_UNITS,
+      quotaSlots: 0,
       sealedAtMs: Date.now(),
       copyCount: 0,
+      unansweredCopyCount: 0,
       retryAtMs: Infinity,
       waitStartMs: Infinity,
     };
     this.#queue.credit.balance -= seal.creditUnits;
-    this.#queue.quota.usedSlots += envelope.quotaSlots;
+    this.#reserveQuota(envelope);
     this.#pending.set(nonce, envelope);
     this.#sendNewSeal(envelope);
     this.session.overdueMonitor.monitorEnvelopes(this.#pending);
@@ -250,16 +252,18 @@ export class Outbox implements Channel {
   #sendNextStep(pending: PendingEnvelope): void {
     const { envelope } = pending.seals[0];
     pending.retryAtMs = Infinity;
-    if (pending.admittedBatch === undefined) {
+    if (pending.admittedBatch !== undefined) {
+      this.#sendReveal(pending, this.session.primary);
+    } else if (pending.quotaSlots > 0 || this.#queue.quota.hasRoom(countQuotaSlots(pending))) {
+      this.#reserveQuota(pending);
       const gateway = this.session.primary?.endpoint.index;
       const previousGateway = pending.gateway === gateway ? undefined : pending.gateway;
       if (this.session.sendMessage({ body: { case: "submit", value: { envelopes: envelope, previousGateway } } })) {
         pending.copyCount++;
+        pending.unansweredCopyCount++;
         pending.gateway = gateway;
         pending.waitStartMs = performance.now();
       }
-    } else {
-      this.#sendReveal(pending, this.session.primary);
     }
   }
 
@@ -384,6 +388,7 @@ export class Outbox implements Channel {
       envelope.hasWrongEpoch = true;
       this.#subkeyFetcher.retireEpoch(seals[0].epoch);
     }
+    this.#discountCopy(envelope);
   }
 
   /**
@@ -406,9 +411,7 @@ export class Outbox implements Channel {
       envelope.retryAtMs = hasRetried ? Infinity : Date.now() + error.retryAfterMs;
       envelope.waitStartMs = Infinity;
       envelope.lastRefusal = error;
-      if (hasRetried) {
-        this.#releaseQuota(envelope);
-      }
+      this.#discountCopy(envelope);
       if (!mayExecuteUnacknowledged(envelope)) {
         envelope.copyCount = Math.max(envelope.copyCount - 1, 0);
       }
@@ -460,11 +463,29 @@ export class Outbox implements Channel {
   #failEnvelope(envelope: PendingEnvelope, status: FailureStatus, batch?: bigint, cause?: Error): void {
     this.#forgetEnvelope(envelope);
     if (status === "over_quota") {
-      this.#queue.quota.forgetQuota();
+      this.#queue.quota.observeOverQuota();
     }
     envelope.bundle.fail({ status, batch, cause, location: status === "unknown" ? envelope : undefined });
   }
 
+  #reserveQuota(envelope: PendingEnvelope): void {
+    this.#releaseQuota(envelope);
+    envelope.quotaSlots = countQuotaSlots(envelope);
+    this.#queue.quota.usedSlots += envelope.quotaSlots;
+  }
+
+  /**
+   * Follows the refusal or the rejection of one copy, and the decision on a retry. A copy without an answer may be in a
+   * chunk of a gateway that has failed since.
+   */
+  #discountCopy(envelope: PendingEnvelope): void {
+    envelope.unansweredCopyCount = Math.max(envelope.unansweredCopyCount - 1, 0);
+    if (envelope.unansweredCopyCount === 0 && envelope.retryAtMs === Infinity) {
+      this.#releaseQuota(envelope);
+    }
+  }
+
+  /** Is called once no future cut can admit `envelope`. */
   #releaseQuota(envelope: PendingEnvelope): void {
     this.#queue.quota.usedSlots -= envelope.quotaSlots;
     envelope.quotaSlots = 0;

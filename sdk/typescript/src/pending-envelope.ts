@@ -1,4 +1,5 @@
 import type { Bundle } from "./bundle.js";
+import { ENVELOPE_UNITS } from "./credit.js";
 import type { SealedEnvelope } from "./envelope.js";
 import type { EnvelopeLocation } from "./handle.js";
 import type { Wait } from "./overdue-monitor.js";
@@ -13,6 +14,8 @@ export interface PendingEnvelope extends EnvelopeLocation, Wait {
   quotaSlots: number;
   /** The sent copies that may take effect. */
   copyCount: number;
+  /** The sent copies without a refusal or a verdict. */
+  unansweredCopyCount: number;
   /** The gateway of the last copy. */
   gateway?: number;
   /** When to send another copy. */
@@ -32,4 +35,8 @@ export function mayTakeEffect({ copyCount, admittedBatch }: PendingEnvelope): bo
 /** Whether a sent seal of the envelope needs no reveal. */
 export function mayExecuteUnacknowledged({ copyCount, seals }: PendingEnvelope): boolean {
   return copyCount > 0 && seals.some(({ epoch }) => epoch !== 0);
+}
+
+export function countQuotaSlots({ seals }: PendingEnvelope): number {
+  return seals[0].creditUnits - ENVELOPE_UNITS;
 }

@@ -1,4 +1,4 @@
-import { Bundle } from "./bundle.js";
+import { Bundle, usesLongSlot } from "./bundle.js";
 import { CreditAccount, computeSlots, computeUnits, MAX_BUNDLE_BATCHES } from "./credit.js";
 import { LONG_SLOT_WEIGHT } from "./envelope.js";
 import { createUnavailableError } from "./errors.js";
@@ -52,7 +52,7 @@ export class Queue {
   /** Returns the bundle that now ends with `operations`. It has failed if they are refused. */
   addOperations(operations: Operation[]): Bundle {
     const last = this.bundles.at(-1);
-    const hasRoom = last && last.operationCount + operations.length <= Math.min(MAX_BODY_OPERATIONS, this.quota.slots);
+    const hasRoom = last && this.#canAppend(last, operations);
     const bundle = hasRoom ? last : new Bundle();
     const firstIndex = bundle.operationCount;
     const addedUnits = computeUnits(firstIndex + operations.length) - computeUnits(firstIndex);
@@ -90,6 +90,18 @@ export class Queue {
     for (const bundle of this.bundles.splice(0)) {
       bundle.fail({ status: "refused", cause });
     }
+  }
+
+  /** Whether `bundle`, with its padding, still fits the trader's quota after `operations`. */
+  #canAppend(bundle: Bundle, operations: Operation[]): boolean {
+    const count = bundle.operationCount + operations.length;
+    const hasLongKind = bundle.hasLongKind || operations.some(usesLongSlot);
+    return count <= MAX_BODY_OPERATIONS && this.#estimateSlots(count, hasLongKind) <= this.quota.slots;
+  }
+
+  /** Returns an upper bound on the slots of an unsealed bundle. */
+  #estimateSlots(operationCount: number, hasLongKind: boolean): number {
+    return computeSlots(operationCount) * (hasLongKind && this.session.view.header?.epoch ? LONG_SLOT_WEIGHT : 1);
   }
 
   /** Refuses what cannot be sealed at once during an overload. Otherwise operations wait for their credit. */
@@ -152,12 +164,11 @@ export class Queue {
     if (view.isCutStale && queuedAtMs - view.cutCurrentAtMs > 1) {
       return createDeliveryError();
     }
-    const slotWeight = hasLongKind && view.header?.epoch ? LONG_SLOT_WEIGHT : 1;
     return (
       primary?.checkRoundTrip(view.revealWindowMs) ??
       this.subkeyFetcher.obstacle ??
       this.credit.checkBalance(this.credit.balance, isCancelOnly) ??
-      this.quota.checkSlots(slotWeight * computeSlots(operationCount))
+      this.quota.checkSlots(this.#estimateSlots(operationCount, hasLongKind))
     );
   }
 

@@ -1,22 +1,22 @@
 import { GatewayError } from "./errors.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import { LimitKind } from "./generated/kiwara/v1/records_pb.js";
-import { MAX_BODY_OPERATIONS } from "./operations.js";
 import { runQuery } from "./requests.js";
 import type { Session } from "./session.js";
 
-/** Gateways report a trader's limits from this rules version on. */
+/** Gateways report a trader's quota from this rules version on. */
 const LIMITS_RULES_VERSION = 3;
 
 /**
- * Keeps a trader's unacknowledged slots within its quota for one batch. No cut can then find more, whenever it is made,
- * so a large submission is spread over batches without a verdict of over_quota.
+ * Counts the slots of a trader's envelopes that a future cut can admit. While they are within its quota for one batch,
+ * no cut can find more, so a large submission is spread over batches without a verdict of over_quota.
  */
 export class QuotaWindow {
   usedSlots = 0;
-  /** One full envelope, until the trader needs more. */
-  slots = MAX_BODY_OPERATIONS;
-  #lastReadSlots = Infinity;
+  /** The trader's own quota, and 0 for the network's default. */
+  #ownSlots = 0;
+  /** The latest reading of the quota, and 0 before the first. */
+  #lastReadSlots = 0;
   /** The first cut at which the quota is read again. */
   #nextReadBatch = 0n;
   #isReading = false;
@@ -27,14 +27,22 @@ export class QuotaWindow {
     private readonly onRead: () => void,
   ) {}
 
+  get slots(): number {
+    return this.#ownSlots || this.session.view.defaultQuotaSlots;
+  }
+
+  /** Is true for an empty window, so that a submission beyond the quota gets its verdict. */
+  hasRoom(slots: number): boolean {
+    const hasLimits = (this.session.view.parameters.rules_version ?? 1) >= LIMITS_RULES_VERSION;
+    return this.usedSlots === 0 || this.usedSlots + slots <= this.slots || !hasLimits;
+  }
+
   /** Returns an error if an envelope of `slots` must wait for acknowledgments. */
   checkSlots(slots: number): GatewayError | undefined {
-    const { parameters, cutBatch } = this.session.view;
-    const hasLimits = (parameters.rules_version ?? 1) >= LIMITS_RULES_VERSION;
-    if (this.usedSlots === 0 || this.usedSlots + slots <= this.slots || !hasLimits) {
+    if (this.hasRoom(slots)) {
       return undefined;
     }
-    if (!this.#isReading && cutBatch >= this.#nextReadBatch) {
+    if (this.session.view.cutBatch >= this.#nextReadBatch) {
       void this.#readQuota();
     }
     return new GatewayError({
@@ -43,15 +51,23 @@ export class QuotaWindow {
     });
   }
 
-  /** Follows a verdict of over_quota. */
-  forgetQuota(): void {
-    this.slots = MAX_BODY_OPERATIONS;
-    this.#lastReadSlots = Infinity;
-    this.#nextReadBatch = 0n;
+  /** Takes the trader's own quota from Authenticated. */
+  applyAnnouncement(ownSlots: number): void {
+    if ((this.#ownSlots === 0 && this.#lastReadSlots === 0) || ownSlots < this.slots) {
+      this.#ownSlots = ownSlots;
+    }
+  }
+
+  observeOverQuota(): void {
+    this.#lastReadSlots = 0;
+    void this.#readQuota();
   }
 
   /** Adopts a higher quota only at its second reading, since verdicts use that of max_unsettled_batches ago. */
   async #readQuota(): Promise<void> {
+    if (this.#isReading) {
+      return;
+    }
     const { view } = this.session;
     this.#isReading = true;
     const query = runQuery(this.session, { case: "getTrader", value: { trader: this.trader, limit: 1 } }, "trader");
@@ -59,9 +75,11 @@ export class QuotaWindow {
     this.#isReading = false;
     this.#nextReadBatch = view.cutBatch + BigInt(reply ? view.parameters.max_unsettled_batches : 1);
     if (reply) {
-      const ownSlots = reply.limits.find(({ kind }) => kind === LimitKind.QUOTA_SLOTS)?.value;
-      const slots = ownSlots || (view.parameters.trader_quota_slots ?? MAX_BODY_OPERATIONS);
-      this.slots = Math.min(slots, this.#lastReadSlots);
+      const ownSlots = reply.limits.find(({ kind }) => kind === LimitKind.QUOTA_SLOTS)?.value ?? 0;
+      const slots = ownSlots || view.defaultQuotaSlots;
+      if (slots <= Math.max(this.slots, this.#lastReadSlots)) {
+        this.#ownSlots = ownSlots;
+      }
       this.#lastReadSlots = slots;
       this.onRead();
     }

@@ -178,6 +178,8 @@ export class Session implements FailoverHandler {
         throw error;
       }
       this.stop(error);
+    } else if (body.case === "authenticated" && link === this.primary) {
+      await this.channels.get(0n)?.handleMessage(body, link);
     }
   }
 

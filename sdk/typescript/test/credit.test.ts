@@ -76,7 +76,7 @@ test("a stall is named as the cause of a refusal, and allows cancels", async (co
 test("operations wait for credit until an overload, and a cancel follows its orders", async (context) => {
   const orderUnits = computeUnits(1024);
   const { queue, sealed, add, setCredit, advanceTime } = createQueue(context, { orderUnits, cancelUnits: 2048 });
-  queue.quota.slots = Infinity;
+  queue.quota.applyAnnouncement(Infinity);
   const bundles = Array.from({ length: 10 }, () => add(order, 1024));
   const cancels = add(cancel);
   await advanceTime(0);
@@ -91,18 +91,32 @@ test("operations wait for credit until an overload, and a cancel follows its ord
 
 test("a large submission fills each batch up to the trader's quota", async (context) => {
   const { session, queue, sealed, add, advanceTime } = createQueue(context, { orderUnits: 1_000_000 });
+  queue.quota.applyAnnouncement(8192);
+  queue.quota.observeOverQuota();
+  const value = create(TraderSchema, { limits: [{ kind: LimitKind.QUOTA_SLOTS, value: 5000 }] });
+  session.channels.get(1n)?.handleMessage({ case: "trader", value }, session.primary as never);
+  await advanceTime(0);
   for (let count = 0; count < 20; count++) {
     add(order, 1024);
   }
-  await advanceTime(0);
-  assert.equal(sealed.length, 1);
-  const value = create(TraderSchema, { limits: [{ kind: LimitKind.QUOTA_SLOTS, value: 5000 }] });
-  session.channels.get(1n)?.handleMessage({ case: "trader", value }, session.primary as never);
   for (const expectedCount of [4, 8, 12]) {
     await advanceTime(200);
     assert.equal(sealed.length, expectedCount);
     queue.quota.usedSlots = 0;
   }
+});
+
+test("a bundle fits a small quota with its padding", async (context) => {
+  const { queue, sealed, add, advanceTime } = createQueue(context, { orderUnits: 1_000_000 });
+  queue.quota.applyAnnouncement(100);
+  for (let count = 0; count < 1000; count++) {
+    add(order);
+  }
+  await advanceTime(200);
+  assert.deepEqual(
+    sealed.map(({ operationCount }) => operationCount),
+    [64],
+  );
 });
 
 test("fragments join into one batch", () => {

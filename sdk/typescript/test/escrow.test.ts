@@ -4,7 +4,7 @@ import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { Deferred } from "../src/deferred.js";
-import { ErrorCode, RefusalSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
+import { ErrorCode, RefusalSchema, TraderQuotaSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
 import {
   Client,
   type ClientOptions,
@@ -184,6 +184,35 @@ test("a primary's uncertified cut does not outlast a failover", async (context) 
   const client = await connectClient(context, { gateways: [gateway, 1], disableStandby: true, onConnection });
   await failed.promise;
   assert.deepEqual((await client.submit(transfer).settled).codes, [ResultCode.OK]);
+});
+
+test("a refusal frees no slot while a copy at a lost gateway can be cut", async (context) => {
+  const refusedIds: string[] = [];
+  const refusedTwice = new Deferred<void>();
+  const editReply: ProxyFault["editReply"] = (message) => {
+    const { body } = message;
+    if (body.case === "authenticated") {
+      body.value.quotas = [create(TraderQuotaSchema, { trader: trader.id, quotaSlots: 1 })];
+    } else if (body.case === "settledBatch") {
+      body.value.traders = [];
+    } else if (body.case === "acknowledgments") {
+      const { envelopeIds } = body.value;
+      const value = create(RefusalSchema, { envelopeIds, error: { code: ErrorCode.OVERLOADED } });
+      message.body = { case: "refusal", value };
+      refusedIds.push(envelopeIds.join());
+      if (refusedIds.length === 2) refusedTwice.resolve();
+    }
+  };
+  const gateways = [
+    await startProxyGateway(context, { editReply, trigger: "submit" }),
+    { ...(await startProxyGateway(context, { editReply })), index: 1 },
+  ];
+  const client = await connectClient(context, { gateways, disableStandby: true });
+  client.submit(transfer);
+  client.submit(transfer);
+  await refusedTwice.promise;
+  await sleep(1000);
+  assert.equal(new Set(refusedIds).size, 1);
 });
 
 /** Starts a gateway that forwards envelopes, claims to have refused them, and hides all records. */
