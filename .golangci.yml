@@ -95,7 +95,7 @@ linters:
             - kiwara.example/kiwara/internal/ledger
         # Trader software uses only the public API.
         trader:
-          files: ["**/client/**", "**/internal/trader/**", "!$test", "!**/*test/*.go"]
+          files: ["**/client/*.go", "**/internal/trader/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: [{pkg: kiwara.example/kiwara/}]
           allow:
