@@ -205,7 +205,7 @@ test("a refusal frees no slot while a copy at a lost gateway can be cut", async 
   };
   const gateways = [
     await startProxyGateway(context, { editReply, trigger: "submit" }),
-    { ...(await startProxyGateway(context, { editReply })), index: 1 },
+    await startProxyGateway(context, { editReply }),
   ];
   const client = await connectClient(context, { gateways, disableStandby: true });
   client.submit(transfer);
