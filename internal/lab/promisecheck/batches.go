@@ -21,7 +21,7 @@ type batchChecker struct {
 	quotaSlots int
 	batch      uint64
 	usesRules3 bool
-	// unsettled holds the envelopes whose outcome has not appeared in a stream yet.
+	// unsettled holds the envelopes of batch whose outcome has not appeared in a stream yet.
 	unsettled map[envelopeKey]*client.Envelope
 }
 
@@ -43,11 +43,6 @@ func checkBatches(record *Record, report *Report) {
 		model: newModel(record.traderCount), report: report, quotaSlots: int(record.parameters.TraderQuotaSlots),
 		unsettled: map[envelopeKey]*client.Envelope{},
 	}
-	for envelope := range record.iterateEnvelopes() {
-		if envelope.Status != client.StatusRefused && envelope.Status != client.StatusExpired {
-			c.unsettled[envelopeKey{envelope.Trader, envelope.Nonce}] = envelope
-		}
-	}
 	readsByBatch := map[uint64][]readRecord{}
 	for _, session := range record.sessions {
 		for _, read := range session.reads {
@@ -57,9 +52,11 @@ func checkBatches(record *Record, report *Report) {
 	for batch, sections := range groupByBatch(record) {
 		c.batch = uint64(batch)
 		c.usesRules1, c.usesRules3 = c.batch < record.firstRules2Batch, c.batch >= record.firstRules3Batch
+		c.loadEnvelopes(record)
 		for _, section := range sections {
 			c.checkOutcomes(section)
 		}
+		c.checkSettled()
 		c.checkAuctions(sections)
 		c.finishBatch()
 		c.checkPostings(sections)
@@ -67,9 +64,23 @@ func checkBatches(record *Record, report *Report) {
 			c.checkRead(read)
 		}
 	}
-	for _, envelope := range c.unsettled {
-		report.addViolation("P1 missing outcome", "%s is in no batch", describeEnvelope(envelope))
+}
+
+func (c *batchChecker) loadEnvelopes(record *Record) {
+	for _, session := range record.sessions {
+		for envelope := range session.envelopes.iterateBatch(c.batch) {
+			if envelope.Status != client.StatusRefused && envelope.Status != client.StatusExpired {
+				c.unsettled[envelopeKey{envelope.Trader, envelope.Nonce}] = new(*envelope)
+			}
+		}
 	}
+}
+
+func (c *batchChecker) checkSettled() {
+	for _, envelope := range c.unsettled {
+		c.report.addViolation("P1 missing outcome", "%s is not in that batch", describeEnvelope(envelope))
+	}
+	clear(c.unsettled)
 }
 
 func (c *batchChecker) checkOutcomes(section client.TraderRecords) {
@@ -85,10 +96,10 @@ func (c *batchChecker) checkOutcomes(section client.TraderRecords) {
 		key := envelopeKey{section.Trader, entry.Outcome.Nonce}
 		envelope := c.unsettled[key]
 		if envelope == nil || !bytes.HasPrefix(envelope.ID[:], entry.Outcome.IDPrefix[:]) {
-			c.report.addViolation("P1 unexpected outcome", "batch %d has %+v, which was refused, expired, settled before or never sent", c.batch, key)
+			c.report.addViolation("P1 unexpected outcome", "batch %d has %+v, which was refused, expired, settled in another batch or never sent", c.batch, key)
 			continue
 		}
-		if envelope.Batch != c.batch || envelope.Status != entry.Outcome.Status || !slices.Equal(envelope.Results, entry.Outcome.Results) {
+		if envelope.Status != entry.Outcome.Status || !slices.Equal(envelope.Results, entry.Outcome.Results) {
 			c.report.addViolation("P1 outcome", "%s differs from its outcome in batch %d: %+v", describeEnvelope(envelope), c.batch, entry.Outcome)
 		}
 		delete(c.unsettled, key)

@@ -3,6 +3,7 @@ package promisecheck
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"math"
@@ -50,16 +51,27 @@ func checkStatuses(record *Record, report *Report) {
 
 // checkQueueOrder checks that each trader's admitted operations, in nonce order, are in the order of their submission, each once.
 func checkQueueOrder(record *Record, report *Report) {
-	nextTags := map[client.TraderID]int64{}
-	for _, envelope := range slices.SortedFunc(record.iterateEnvelopes(), compareNonces) {
-		if !isAdmitted(envelope) {
-			continue
-		}
-		for _, tag := range envelope.Tags {
-			if tag < nextTags[envelope.Trader] {
-				report.addViolation("P1 queue order", "%s has operation %d after operation %d", describeEnvelope(envelope), tag, nextTags[envelope.Trader]-1)
+	type taggedOperation struct {
+		nonce uint64
+		tag   int64
+	}
+	for _, session := range record.sessions {
+		operations := map[client.TraderID][]taggedOperation{}
+		for envelope := range session.envelopes.iterateEnvelopes() {
+			if !isAdmitted(envelope) {
+				continue
 			}
-			nextTags[envelope.Trader] = tag + 1
+			for _, tag := range envelope.Tags {
+				operations[envelope.Trader] = append(operations[envelope.Trader], taggedOperation{envelope.Nonce, tag})
+			}
+		}
+		for trader, sent := range operations {
+			slices.SortStableFunc(sent, func(left, right taggedOperation) int { return cmp.Compare(left.nonce, right.nonce) })
+			for i := 1; i < len(sent); i++ {
+				if sent[i].tag <= sent[i-1].tag {
+					report.addViolation("P1 queue order", "envelope with nonce %d of trader %d has operation %d after operation %d", sent[i].nonce, trader, sent[i].tag, sent[i-1].tag)
+				}
+			}
 		}
 	}
 }
@@ -80,7 +92,11 @@ func isAdmitted(envelope *client.Envelope) bool {
 // checkStreams checks that every stream is in order, and that later reads of a batch repeat it.
 func checkStreams(record *Record, report *Report) {
 	for index, session := range record.sessions {
-		original := indexStream(session.stream, record.lastBatch, report)
+		var hashedStream []*client.Settlement
+		for _, settlement := range session.stream {
+			hashedStream = append(hashedStream, hashRecords(settlement))
+		}
+		original := indexStream(hashedStream, record.lastBatch, report)
 		if !maps.EqualFunc(original, indexStream(session.replay, record.lastBatch, report), isSameHistory) {
 			report.addViolation("P5 replay", "the replay of session %d differs from its stream", index)
 		}
@@ -92,7 +108,17 @@ func checkStreams(record *Record, report *Report) {
 	}
 }
 
-// traderHistory maps a batch to one trader's encoded records.
+// hashRecords returns settlement with the SHA-256 of each trader's records instead of the records.
+func hashRecords(settlement *client.Settlement) *client.Settlement {
+	hashed := &client.Settlement{Batch: settlement.Batch, Traders: slices.Clone(settlement.Traders)}
+	for i, section := range hashed.Traders {
+		digest := sha256.Sum256(section.Encoded)
+		hashed.Traders[i].Encoded = digest[:]
+	}
+	return hashed
+}
+
+// traderHistory maps a batch to the hash of one trader's records.
 type traderHistory map[uint64][]byte
 
 func isSameHistory(left, right traderHistory) bool { return maps.EqualFunc(left, right, bytes.Equal) }
@@ -185,7 +211,11 @@ func checkFaults(record *Record, report *Report, withTimeLimits bool) {
 }
 
 func checkTimeLimits(record *Record, report *Report) {
-	var applied []*client.Envelope
+	type appliedTimes struct {
+		sealedAt, doneAt timeOffset
+		batch            uint64
+	}
+	var applied []appliedTimes
 	failedCount := 0
 	for _, session := range record.sessions {
 		failedCount += session.creditRefusalCount
@@ -197,14 +227,14 @@ func checkTimeLimits(record *Record, report *Report) {
 		}
 		honestCount += len(envelope.Tags)
 		if envelope.Status == client.StatusApplied {
-			applied = append(applied, envelope)
+			applied = append(applied, appliedTimes{encodeTime(envelope.SealedAt), encodeTime(envelope.DoneAt), envelope.Batch})
 		} else {
 			failedCount += len(envelope.Tags)
 		}
 	}
 	for _, interval := range record.faults {
-		if !slices.ContainsFunc(applied, func(envelope *client.Envelope) bool {
-			return envelope.SealedAt.After(interval.end) && envelope.DoneAt.Sub(interval.end) <= maxRecoveryTime
+		if !slices.ContainsFunc(applied, func(times appliedTimes) bool {
+			return times.sealedAt.decodeTime().After(interval.end) && times.doneAt.decodeTime().Sub(interval.end) <= maxRecoveryTime
 		}) {
 			report.addViolation("P5 recovery time", "no new envelope settled within %s after %s", maxRecoveryTime, interval.fault)
 		}
@@ -220,12 +250,13 @@ func checkTimeLimits(record *Record, report *Report) {
 			report.addViolation("P7 failed read", "%d reads of session %d failed", session.failedReadCount, index)
 		}
 	}
-	slices.SortFunc(applied, func(left, right *client.Envelope) int { return left.DoneAt.Compare(right.DoneAt) })
+	slices.SortFunc(applied, func(left, right appliedTimes) int { return cmp.Compare(left.doneAt, right.doneAt) })
 	previousTime := record.loadStart
-	for _, envelope := range applied {
-		if gap := envelope.DoneAt.Sub(previousTime); gap > maxSettlementGap && previousTime.Before(record.loadEnd) {
-			report.addViolation("P7 gap", "nothing settled for %s before batch %d", gap, envelope.Batch)
+	for _, times := range applied {
+		doneAt := times.doneAt.decodeTime()
+		if gap := doneAt.Sub(previousTime); gap > maxSettlementGap && previousTime.Before(record.loadEnd) {
+			report.addViolation("P7 gap", "nothing settled for %s before batch %d", gap, times.batch)
 		}
-		previousTime = envelope.DoneAt
+		previousTime = doneAt
 	}
 }

@@ -24,7 +24,7 @@ type mutation func(*Record)
 func cloneRecord(record Record) *Record {
 	record.sessions = clonePointees(record.sessions)
 	for _, session := range record.sessions {
-		session.envelopes, session.stream = clonePointees(session.envelopes), clonePointees(session.stream)
+		session.stream = clonePointees(session.stream)
 		session.reads, session.histories = slices.Clone(session.reads), maps.Clone(session.histories)
 		for _, settlement := range session.stream {
 			settlement.Traders = slices.Clone(settlement.Traders)
@@ -43,12 +43,13 @@ func clonePointees[Value any](pointers []*Value) (clones []*Value) {
 // editEnvelope edits the first acknowledged envelope with status.
 func editEnvelope(status client.Status, edit func(*client.Envelope)) mutation {
 	return func(record *Record) {
-		for envelope := range record.iterateEnvelopes() {
-			if envelope.Status == status && isAcknowledged(envelope) {
+		isEdited := false
+		editAllEnvelopes(func(envelope *client.Envelope) {
+			if !isEdited && envelope.Status == status && isAcknowledged(envelope) {
 				edit(envelope)
-				return
+				isEdited = true
 			}
-		}
+		})(record)
 	}
 }
 
@@ -58,8 +59,13 @@ func editApplied(edit func(*client.Envelope)) mutation {
 
 func editAllEnvelopes(edit func(*client.Envelope)) mutation {
 	return func(record *Record) {
-		for envelope := range record.iterateEnvelopes() {
-			edit(envelope)
+		for _, session := range record.sessions {
+			var edited envelopeLog
+			for envelope := range session.envelopes.iterateEnvelopes() {
+				edit(envelope)
+				edited.appendEnvelope(envelope)
+			}
+			session.envelopes = edited
 		}
 	}
 }
@@ -131,12 +137,14 @@ var mutations = []struct {
 	{"P1 missing outcome", func(r *Record) { r.sessions[0].stream = nil }},
 	{"P1 unexpected outcome", editApplied(func(e *client.Envelope) { e.Status = client.StatusExpired })},
 	{"P1 unexpected outcome", repeatStream},
-	{"P1 outcome", editApplied(func(e *client.Envelope) { e.Batch++ })},
+	{"P1 unexpected outcome", editApplied(func(e *client.Envelope) { e.Batch++ })},
+	{"P1 missing outcome", editApplied(func(e *client.Envelope) { e.Batch-- })},
+	{"P1 outcome", editApplied(func(e *client.Envelope) { e.Status = client.StatusUnrevealed })},
 	{"P1 result", editApplied(func(e *client.Envelope) { e.Results = []client.ResultCode{client.ResultInvalidPrice} })},
 	{"P1 escrowed envelope lost", editEnvelope(client.StatusUnrevealed, func(e *client.Envelope) { e.Epoch = 1 })},
 	{"P1 queue order", editAllEnvelopes(func(e *client.Envelope) { e.Nonce = ^e.Nonce })},
 	{"P1 queue order", editApplied(func(e *client.Envelope) { e.Tags = slices.Repeat(e.Tags, 2) })},
-	{"P1 early compact envelope", func(r *Record) { r.firstRules3Batch, r.sessions[0].compactBatches = 2, []uint64{1} }},
+	{"P1 early compact envelope", func(r *Record) { r.firstRules3Batch, r.sessions[0].compactCounts = 2, map[uint64]int{1: 1} }},
 	{"P2 fill", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Quantity++ })},
 	{"P2 price", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price++ })},
 	{"P2 limit", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price = minPrice - 1 })},

@@ -14,8 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// Record is what the clients of one run sent and received. Bodies and settlements stay encoded, so
-// recording costs one append per envelope and per batch.
+// Record is what the clients of one run sent and received. Bodies and settlements stay encoded.
 type Record struct {
 	parameters  protocol.Parameters
 	traderCount int
@@ -42,11 +41,11 @@ type sessionRecord struct {
 	creditRefusalCount int
 	// failedReadCount is the number of queries that failed during the load.
 	failedReadCount int
-	envelopes       []*client.Envelope
-	// compactBatches has the batch of each admitted compact envelope.
-	compactBatches []uint64
-	reads          []readRecord
-	// stream arrived during the run. replay and histories were read after the final restart.
+	envelopes       envelopeLog
+	// compactCounts has the number of admitted compact envelopes by batch.
+	compactCounts map[uint64]int
+	reads         []readRecord
+	// stream arrived during the run. replay and histories were read after the final restart, and went through hashRecords.
 	stream, replay []*client.Settlement
 	histories      map[client.TraderID][]*client.Settlement
 }
@@ -57,10 +56,11 @@ type faultInterval struct {
 	start, end time.Time
 }
 
+// iterateEnvelopes yields envelopes as envelopeLog.iterateBatch does.
 func (r *Record) iterateEnvelopes() iter.Seq[*client.Envelope] {
 	return func(yield func(*client.Envelope) bool) {
 		for _, session := range r.sessions {
-			for _, envelope := range session.envelopes {
+			for envelope := range session.envelopes.iterateEnvelopes() {
 				if !yield(envelope) {
 					return
 				}

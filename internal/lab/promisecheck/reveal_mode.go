@@ -117,8 +117,8 @@ func checkEscrow(record *Record, report *Report) {
 // checkCompactEnvelopes checks that an escrow network admits compact envelopes from rules 3 on, and none before.
 func checkCompactEnvelopes(record *Record, report *Report) {
 	for _, session := range record.sessions {
-		report.CompactEnvelopeCount += len(session.compactBatches)
-		for _, batch := range session.compactBatches {
+		for batch, count := range session.compactCounts {
+			report.CompactEnvelopeCount += count
 			if batch < record.firstRules3Batch {
 				report.addViolation("P1 early compact envelope", "batch %d has a compact envelope, but rules 3 start in batch %d", batch, record.firstRules3Batch)
 			}

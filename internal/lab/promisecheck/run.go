@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -92,9 +93,16 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 	for index := range sessionCount {
 		defer r.addSession(network, index).closeClients()
 	}
-	for _, step := range []func(context.Context) error{r.dialSessions, r.runLoad, r.drainSessions, r.waitUntilPruned, r.restartCluster, r.rereadLedger, r.auditCluster} {
+	for _, step := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"dial", r.dialSessions}, {"load", r.runLoad}, {"drain", r.drainSessions}, {"prune", r.waitUntilPruned}, {"restart", r.restartCluster},
+		{"reread state", r.rereadState}, {"replay", r.replayStreams}, {"reread histories", r.rereadHistories}, {"audit", r.auditCluster},
+	} {
+		slog.Info("start step", "name", step.name)
 		stepContext, cancel := context.WithTimeout(ctx, options.Duration+phaseTimeout)
-		err := step(stepContext)
+		err := step.run(stepContext)
 		cancel()
 		if err != nil {
 			return nil, err
@@ -106,6 +114,7 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 func (r *runner) addSession(network *client.Network, index int) *session {
 	s := &session{network: network, usesEscrow: r.options.usesEscrow(), verifiesReplay: index%2 == 0 && network.Parameters.RulesVersion >= protocol.Rules2}
 	s.histories = map[client.TraderID][]*client.Settlement{}
+	s.compactCounts = map[uint64]int{}
 	for id := index * r.options.TraderCount / sessionCount; id < (index+1)*r.options.TraderCount/sessionCount; id++ {
 		s.traders = append(s.traders, client.Trader{ID: client.TraderID(id), Key: deriveKey("trader", id)})
 	}
@@ -167,8 +176,8 @@ func (r *runner) restartCluster(ctx context.Context) (err error) {
 	return r.local.WaitUntilReady(ctx)
 }
 
-// rereadLedger extends the record past every read and every expiry, and then reads it all again.
-func (r *runner) rereadLedger(ctx context.Context) error {
+// rereadState also sets lastBatch past every read and every expiry.
+func (r *runner) rereadState(ctx context.Context) error {
 	if err := runConcurrently(r.sessions, func(s *session) error {
 		return s.rereadTraders(ctx, func(trader client.TraderID) error {
 			return errors.Join(s.readState(ctx, trader), s.proveBalances(ctx, trader))
@@ -179,10 +188,15 @@ func (r *runner) rereadLedger(ctx context.Context) error {
 	for _, s := range r.sessions {
 		r.record.lastBatch = max(r.record.lastBatch, s.readBatch, s.expiryBatch.Load())
 	}
+	return nil
+}
+
+func (r *runner) replayStreams(ctx context.Context) error {
+	return runConcurrently(r.sessions, func(s *session) error { return s.replayStream(ctx, r.record.lastBatch) })
+}
+
+func (r *runner) rereadHistories(ctx context.Context) error {
 	return runConcurrently(r.sessions, func(s *session) error {
-		if err := s.replayStream(ctx, r.record.lastBatch); err != nil {
-			return err
-		}
 		return s.rereadTraders(ctx, func(trader client.TraderID) error { return s.readHistory(ctx, trader, r.record.lastBatch) })
 	})
 }

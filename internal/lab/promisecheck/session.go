@@ -36,10 +36,11 @@ type session struct {
 	sender         *client.Client
 	duplicator     *traderfault.Forwarder
 	// sentCopies maps the nonce of each pending envelope to its protocol.Envelope.
-	sentCopies  sync.Map
-	streamBatch atomic.Uint64
-	readBatch   uint64
-	lastApplied atomic.Pointer[client.Envelope]
+	sentCopies    sync.Map
+	envelopeCount int
+	streamBatch   atomic.Uint64
+	readBatch     uint64
+	lastApplied   atomic.Pointer[client.Envelope]
 	// expiryBatch is the highest expiry of the finished envelopes.
 	expiryBatch atomic.Uint64
 }
@@ -78,7 +79,8 @@ func (s *session) closeClients() {
 
 // recordEnvelope duplicates only admitted envelopes, so no duplicate excuses a false refusal.
 func (s *session) recordEnvelope(envelope *client.Envelope) {
-	s.envelopes = append(s.envelopes, envelope)
+	s.envelopes.appendEnvelope(envelope)
+	s.envelopeCount++
 	s.expiryBatch.Store(max(s.expiryBatch.Load(), envelope.ExpiryBatch))
 	if envelope.Status == client.StatusApplied {
 		s.lastApplied.Store(envelope)
@@ -90,9 +92,9 @@ func (s *session) recordEnvelope(envelope *client.Envelope) {
 	// After a change of epoch, the last copy may not be the admitted one.
 	sent := stored.(protocol.Envelope)
 	if sent.IsCompact && sent.Epoch == envelope.Epoch {
-		s.compactBatches = append(s.compactBatches, envelope.Batch)
+		s.compactCounts[envelope.Batch]++
 	}
-	if len(s.envelopes)%duplicateInterval == 0 {
+	if s.envelopeCount%duplicateInterval == 0 {
 		s.duplicator.Forward(&sent)
 	}
 }
@@ -123,7 +125,7 @@ func (s *session) readHistory(ctx context.Context, trader client.TraderID, lastB
 		if err != nil {
 			return fmt.Errorf("read the history of trader %d: %w", trader, err)
 		}
-		s.histories[trader] = append(s.histories[trader], settlement)
+		s.histories[trader] = append(s.histories[trader], hashRecords(settlement))
 	}
 	return nil
 }
@@ -144,7 +146,7 @@ func (s *session) replayStream(ctx context.Context, lastBatch uint64) error {
 	replayer, err := client.Dial(ctx, client.Config{
 		Network: s.network, Traders: s.traders, AfterBatch: new(uint64), VerifySettlements: s.verifiesReplay,
 		OnSettlement: func(settlement *client.Settlement) {
-			s.replay = append(s.replay, settlement)
+			s.replay = append(s.replay, hashRecords(settlement))
 			replayBatch.Store(settlement.Batch)
 		},
 	})
