@@ -196,9 +196,7 @@ func (r *runner) replayStreams(ctx context.Context) error {
 }
 
 func (r *runner) rereadHistories(ctx context.Context) error {
-	return runConcurrently(r.sessions, func(s *session) error {
-		return s.rereadTraders(ctx, func(trader client.TraderID) error { return s.readHistory(ctx, trader, r.record.lastBatch) })
-	})
+	return runConcurrently(r.sessions, func(s *session) error { return s.rereadHistories(ctx, r.record.lastBatch) })
 }
 
 func runConcurrently[Item any](items []Item, call func(Item) error) error {

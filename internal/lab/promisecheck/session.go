@@ -119,20 +119,49 @@ func (s *session) sendOperations(ctx context.Context, random *rand.Rand, rate fl
 	return nil
 }
 
-func (s *session) readHistory(ctx context.Context, trader client.TraderID, lastBatch uint64) error {
-	s.histories[trader] = nil
-	for settlement, err := range s.sender.ReadHistory(ctx, client.HistoryQuery{Trader: trader, FirstBatch: 1, LastBatch: lastBatch}) {
+// rereadHistories dials a client for each trader, because a gateway gives each connection's first trader one query budget.
+func (s *session) rereadHistories(ctx context.Context, lastBatch uint64) error {
+	var mutex sync.Mutex
+	return runConcurrently(s.listRereadTraders(), func(trader client.Trader) error {
+		reader, err := client.Dial(ctx, client.Config{Network: s.network, Traders: []client.Trader{trader}, DisableStandby: true})
 		if err != nil {
-			return fmt.Errorf("read the history of trader %d: %w", trader, err)
+			return err
 		}
-		s.histories[trader] = append(s.histories[trader], hashRecords(settlement))
+		defer reader.Close()
+		history, err := readHistory(ctx, reader, client.HistoryQuery{Trader: trader.ID, FirstBatch: 1, LastBatch: lastBatch})
+		mutex.Lock()
+		defer mutex.Unlock()
+		s.histories[trader.ID] = history
+		return err
+	})
+}
+
+// readHistory retries each page, because a gateway may refuse one while it starts or is overloaded.
+func readHistory(ctx context.Context, reader *client.Client, query client.HistoryQuery) (history []*client.Settlement, err error) {
+	for next := &query; next != nil; {
+		var page *client.HistoryPage
+		err := retryCall(ctx, func() (err error) {
+			page, err = reader.GetHistory(ctx, *next)
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read the history of trader %d: %w", query.Trader, err)
+		}
+		for _, settlement := range page.Settlements {
+			history = append(history, hashRecords(settlement))
+		}
+		next = page.Next
 	}
-	return nil
+	return history, nil
+}
+
+func (s *session) listRereadTraders() []client.Trader {
+	return s.traders[:min(len(s.traders), maxRereadTraders)]
 }
 
 // rereadTraders retries each read, because a gateway may refuse one while it starts or is overloaded.
 func (s *session) rereadTraders(ctx context.Context, readTrader func(client.TraderID) error) error {
-	for _, trader := range s.traders[:min(len(s.traders), maxRereadTraders)] {
+	for _, trader := range s.listRereadTraders() {
 		if err := retryCall(ctx, func() error { return readTrader(trader.ID) }); err != nil {
 			return err
 		}
