@@ -83,6 +83,16 @@ func (s *missScenario) delayChunks() {
 	}
 }
 
+// stopSettlement isolates the ledger, too briefly to stop the cuts, and then runs for recoveryTime.
+func (s *missScenario) stopSettlement(recoveryTime time.Duration) {
+	s.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.From.Role != node.RoleLedger && packet.To.Role != node.RoleLedger
+	}
+	s.RunFor(1200 * time.Millisecond)
+	s.Intercept = nil
+	s.RunFor(recoveryTime)
+}
+
 func TestOnlyAnAttestedMissCountsAgainstItsTrader(t *testing.T) {
 	skipStep := func(*missScenario) {}
 	for name, testCase := range map[string]struct {
@@ -94,6 +104,8 @@ func TestOnlyAnAttestedMissCountsAgainstItsTrader(t *testing.T) {
 		"disconnected after the cut":       {skipStep, skipStep, (*missScenario).disconnectTrader, false},
 		"withheld after a pause":           {(*missScenario).pauseGateway, skipStep, skipStep, false},
 		"disconnected right after a pause": {(*missScenario).pauseGateway, (*missScenario).disconnectTrader, skipStep, true},
+		"right after an outage":            {func(s *missScenario) { s.stopSettlement(time.Second) }, skipStep, skipStep, true},
+		"withheld long after an outage":    {func(s *missScenario) { s.stopSettlement(4 * time.Second) }, skipStep, skipStep, false},
 		"paused gateway":                   {skipStep, skipStep, (*missScenario).pauseGateway, true},
 		"busy matchers":                    {(*missScenario).advertiseBusyMatchers, skipStep, skipStep, false},
 		"slow write":                       {func(s *missScenario) { s.trader.writeDelay = 200 * time.Millisecond }, skipStep, skipStep, true},

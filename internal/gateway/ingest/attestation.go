@@ -25,6 +25,20 @@ type disruptionMonitor struct {
 	getParameters func() *protocol.Parameters
 
 	disruptedAt, lastCutAt time.Duration
+	// settledBatch settled at settledAt. resumedAt is when settlement last resumed after an outage.
+	settledBatch         uint64
+	settledAt, resumedAt time.Duration
+}
+
+func (m *disruptionMonitor) recordSettlement(batch uint64) {
+	if batch <= m.settledBatch {
+		return
+	}
+	now := m.environment.Now()
+	if m.settledBatch == 0 || now-m.settledAt > m.getMaxCutGap() {
+		m.resumedAt = now
+	}
+	m.settledBatch, m.settledAt = batch, now
 }
 
 func (m *disruptionMonitor) recordDisruption() { m.disruptedAt = m.environment.Now() }
@@ -94,12 +108,15 @@ func (i *Ingest) waitForInput(cut *acknowledgedCut, candidates sessionSet, done 
 func (i *Ingest) attestMisses(cut *acknowledgedCut, queuedAt time.Duration, served sessionSet) {
 	batch, healthyTime := cut.notice.Certificate.Header.Batch, queuedAt-i.disruptions.disruptedAt
 	i.takeReveals()
-	if healthyTime <= 0 || areMostSessionsSilent(cut.sessions, i.reveals.getUnopened(batch)) {
+	parameters := i.config.Network.ParametersAt(batch)
+	backlogTime := time.Duration(parameters.MaxUnsettledBatches) * parameters.BatchInterval()
+	// After an outage, a client must read the records of the whole backlog before its next acknowledgment.
+	followsOutage := queuedAt-i.disruptions.resumedAt < backlogTime
+	if healthyTime <= 0 || followsOutage || areMostSessionsSilent(cut.sessions, i.reveals.getUnopened(batch)) {
 		return
 	}
 	// Clients may still be leaving because of a disruption until its batches have settled.
-	parameters := i.config.Network.ParametersAt(batch)
-	coversClosedSessions := healthyTime > time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval()
+	coversClosedSessions := healthyTime > backlogTime
 	i.reveals.attestMisses(batch, func(missed *Submission) bool {
 		// A resent chunk can be cut long after the disruption that closed its sessions.
 		return served[missed.session] && (coversClosedSessions && missed.acceptedAt > i.disruptions.disruptedAt || !missed.session.IsClosed())

@@ -165,6 +165,7 @@ func (i *Ingest) releaseSettledBatches() {
 	i.control.RecordSettlement(i.loop.Now(), settledBatch)
 	i.control.updateStall(i.GetLatestCut().Batch, i.chain)
 	i.reveals.discardBatches(settledBatch)
+	i.disruptions.recordSettlement(settledBatch)
 }
 
 // SendProbe makes sure that Cut.FirstOwnBatch is set eventually, even if no client submits anything.
