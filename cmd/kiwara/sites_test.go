@@ -71,8 +71,6 @@ func TestRunningNetworkNamesItsSitesAndThenSurvivesTheLossOfOne(t *testing.T) {
 	require.NoError(t, err)
 	effectiveBatch, err := running.Amend(t.Context(), file.Live.Change, 10)
 	require.NoError(t, err)
-	effectiveBatch, err = running.Amend(t.Context(), protocol.SetParameters("standby_leaders", "4,5"), effectiveBatch)
-	require.NoError(t, err)
 	require.NoError(t, running.WaitForBatch(t.Context(), effectiveBatch))
 	require.Contains(t, s.RequireSuccess("status %s", running.Directory()), "The network continues after the loss of any one of its 4 sites.")
 

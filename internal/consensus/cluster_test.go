@@ -80,6 +80,15 @@ func TestStandbyLeadersAreSkippedWithoutDelay(t *testing.T) {
 	require.Zero(t, c.hosts[2].machine.Status().TimeoutCount)
 }
 
+func TestLeaderThatAloneCountsItselfAsStandbyCausesNoTimeout(t *testing.T) {
+	c := newCluster(t, 5)
+	c.hosts[2].standbyLeaders = 1 << 2
+	c.runFor(5050 * time.Millisecond)
+	require.Zero(t, c.countBlocksByLeader(0)[2])
+	require.Less(t, c.worstLatency, 15*time.Millisecond)
+	require.Zero(t, c.hosts[0].machine.Status().TimeoutCount)
+}
+
 func TestStandbyLeadersTakeOverWhenNoOtherProposes(t *testing.T) {
 	c := newClusterWithStandbyLeaders(t)
 	c.runFor(time.Second)

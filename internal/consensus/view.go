@@ -158,7 +158,8 @@ func (m *Machine) shouldSkipView(r *round) bool {
 	if r.countDissenters() > m.config.faultLimit() {
 		return true
 	}
-	return m.isStandbyView() || r.proposal == nil && m.isLeaderSuspected(m.leaderOf(m.view))
+	leader := m.leaderOf(m.view)
+	return m.isStandbyView() || r.proposal == nil && (r.votes[leader][Nullify] != nil || m.isLeaderSuspected(leader))
 }
 
 // checkTimeout reports whether the view has timed out and, if so, records the

@@ -96,6 +96,8 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 	case peers.KindReport:
 		m.fetcher.ScheduleScan()
 		return m.reporter.HandleReport(from.Index, message.Payload)
+	case peers.KindProbe:
+		return m.orderer.HandleProbe(from.Index, message.Payload)
 	case peers.KindChunkRequest:
 		return m.chunkServer.HandleRequest(from.Index, message.Payload)
 	case peers.KindAttestation, peers.KindAttestationRetry:

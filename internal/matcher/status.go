@@ -13,6 +13,8 @@ import (
 type Details struct {
 	View   uint64 `json:"view"`
 	Leader int    `json:"leader"`
+	// StandbyLeaders are furthest from a quorum, and lead only after a whole rotation of the others has failed.
+	StandbyLeaders []int `json:"standby_leaders,omitempty"`
 	// FinalizedHeight is the height of the last applied block.
 	FinalizedHeight  uint64 `json:"finalized_height"`
 	ViewTimeoutCount uint64 `json:"view_timeout_count"`
@@ -62,7 +64,7 @@ func (m *Matcher) findUnreadyReason() string {
 func (m *Matcher) collectDetails() Details {
 	status := m.orderer.Status()
 	return Details{
-		View: status.View, Leader: status.Leader, FinalizedHeight: status.Tip.Height, ViewTimeoutCount: status.TimeoutCount,
+		View: status.View, Leader: status.Leader, StandbyLeaders: m.orderer.ListStandbyLeaders(), FinalizedHeight: status.Tip.Height, ViewTimeoutCount: status.TimeoutCount,
 		CutBatch: m.orderer.Finalized().CutBatch, ClosedBatch: m.orderer.Finalized().ClosedBatch,
 		ClearedBatch: m.pipeline.ClearedBatch(), Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.StablePosition().State.CutBatch,
 		EscrowEpoch: m.orderer.Finalized().Epochs.GetCurrent(), MissingEscrowKeyCount: m.epochs.CountMissingKeys(),

@@ -26,8 +26,6 @@ type Parameters struct {
 	RevealWindowMS  int `json:"reveal_window_ms" amendable:"true"`
 	// ViewTimeoutMS is the lowest timeout of a consensus view.
 	ViewTimeoutMS int `json:"view_timeout_ms"`
-	// StandbyLeaders lead only after a whole rotation of the others has failed. It suits the matchers that are furthest from a quorum.
-	StandbyLeaders MatcherSet `json:"standby_leaders,omitzero" amendable:"true"`
 	// MaxUnsettledBatches bounds the distance between a cut and the watermark.
 	// It is also the lag of the exchange state that verdicts depend on.
 	MaxUnsettledBatches uint64 `json:"max_unsettled_batches"`

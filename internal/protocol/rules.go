@@ -79,5 +79,5 @@ func (t *Topology) validateParameters(parameters *Parameters) error {
 	if parameters.RevealMode == RevealEscrow && len(t.Matchers) > MaxEscrowMatchers {
 		return fmt.Errorf("reveal_mode escrow supports at most %d matchers, but the network has %d", MaxEscrowMatchers, len(t.Matchers))
 	}
-	return errors.Join(parameters.Validate(), t.validateStandbyLeaders(parameters))
+	return parameters.Validate()
 }

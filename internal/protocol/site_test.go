@@ -32,7 +32,6 @@ func TestNetworkIDCoversSitesAndShardHosts(t *testing.T) {
 		func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Matcher(0): "fra"} },
 		func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Matcher(1): "fra"} },
 		func(g *protocol.Genesis) { g.ShardHosts = g.GenesisPlacement().Hosts },
-		func(g *protocol.Genesis) { g.Parameters.StandbyLeaders = 1 },
 	} {
 		genesis := protocoltest.NewGenesis()
 		edit(genesis)
@@ -42,7 +41,7 @@ func TestNetworkIDCoversSitesAndShardHosts(t *testing.T) {
 	}
 }
 
-func TestInvalidSitesHostsAndStandbyLeadersAreRefused(t *testing.T) {
+func TestInvalidSitesAndHostsAreRefused(t *testing.T) {
 	setHosts := func(hosts ...int) func(*protocol.Genesis) {
 		return func(g *protocol.Genesis) {
 			g.ShardHosts = g.GenesisPlacement().Hosts
@@ -50,22 +49,16 @@ func TestInvalidSitesHostsAndStandbyLeadersAreRefused(t *testing.T) {
 		}
 	}
 	for expected, edit := range map[string]func(*protocol.Genesis){
-		"sites names matcher:7":            func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Matcher(7): "fra"} },
-		`sites[ledger:0]: site is ""`:      func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Ledger(0): ""} },
-		"the length of shard_hosts is 1":   func(g *protocol.Genesis) { g.ShardHosts = [][]int{{0, 1, 2}} },
-		"shard_hosts[1]: hosts are [0 1]":  setHosts(0, 1),
-		"hosts are [0 1 1]":                setHosts(0, 1, 1),
-		"hosts are [0 1 99]":               setHosts(0, 1, 99),
-		"standby_leaders is 0,1,2":         func(g *protocol.Genesis) { g.Parameters.StandbyLeaders = 0b111 },
-		"standby_leaders is 7":             func(g *protocol.Genesis) { g.Parameters.StandbyLeaders = 1 << 7 },
-		"standby_leaders requires rules_v": func(g *protocol.Genesis) { g.Parameters.StandbyLeaders, g.Parameters.RulesVersion = 1, protocol.Rules2 },
+		"sites names matcher:7":           func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Matcher(7): "fra"} },
+		`sites[ledger:0]: site is ""`:     func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Ledger(0): ""} },
+		"the length of shard_hosts is 1":  func(g *protocol.Genesis) { g.ShardHosts = [][]int{{0, 1, 2}} },
+		"shard_hosts[1]: hosts are [0 1]": setHosts(0, 1),
+		"hosts are [0 1 1]":               setHosts(0, 1, 1),
+		"hosts are [0 1 99]":              setHosts(0, 1, 99),
 	} {
 		genesis := protocoltest.NewGenesis()
 		edit(genesis)
 		_, err := genesis.NewNetwork()
 		require.ErrorContains(t, err, expected)
-	}
-	for _, text := range []string{"", "1,1", "-1", "64", "1 2"} {
-		require.ErrorContains(t, new(protocol.MatcherSet).UnmarshalText([]byte(text)), "expected distinct indexes", text)
 	}
 }

@@ -16,7 +16,6 @@ var amendments = []protocol.Change{
 	protocol.SetParameters("reveal_mode", "escrow"),
 	protocol.SetParameters("rules_version", "3"),
 	{Kind: protocol.ChangeEscrowEpoch},
-	protocol.SetParameters("standby_leaders", "2,5"),
 	protocol.SetParameters("reveal_mode", "trader"),
 }
 

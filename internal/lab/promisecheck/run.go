@@ -27,7 +27,7 @@ const (
 type Options struct {
 	Scenario    string              `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum or mixed."`
 	RevealMode  protocol.RevealMode `default:"trader" help:"Who opens a commitment: trader or escrow."`
-	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch, standby leaders and back to trader reveals."`
+	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch and back to trader reveals."`
 	Archive     bool                `help:"Archive to two directories. The final reads follow the pruning of the ledger, and the audit covers every batch."`
 	Seed        uint64              `default:"1" help:"Determines the operations and the faulty nodes."`
 	Rate        int                 `default:"2000" help:"Operations per second."`

@@ -57,10 +57,6 @@ func drawChanges(s *simulation) (changes []protocol.Change) {
 	}
 	for count, mode := 1+s.random.IntN(3), parameters.RevealMode; len(changes) < count; {
 		switch {
-		case s.drawChance(0.15):
-			matcherCount := len(s.network.Matchers)
-			standbyLeaders := protocol.MatcherSet(1)<<s.random.IntN(matcherCount) | 1<<s.random.IntN(matcherCount)
-			changes = append(changes, protocol.SetParameters("standby_leaders", standbyLeaders.String()))
 		case s.drawChance(0.2):
 			changes = append(changes, protocol.SetParameters(
 				"trader_quota_slots", fmt.Sprint(4<<s.random.IntN(3)),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -17,17 +18,18 @@ import (
 // threeSiteRoundTripsMS has node i of each role at site i mod 3, so the matchers are split 3, 2 and 2.
 var threeSiteRoundTripsMS = [][]time.Duration{{0, 30, 55}, {30, 0, 80}, {55, 80, 0}}
 
-const (
-	farthestMatchers protocol.MatcherSet = 1<<2 | 1<<5
-	noLostSite                           = -1
-)
+const noLostSite = -1
 
 func getSite(id node.ID) int { return id.Index % len(threeSiteRoundTripsMS) }
+
+func getSiteDistance(from, to node.ID) time.Duration {
+	return threeSiteRoundTripsMS[getSite(from)][getSite(to)] * time.Millisecond / 2
+}
 
 func newThreeSiteGenesis() *protocol.Genesis {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.SetMultiSiteTiming()
-	genesis.Parameters.RevealMode, genesis.Parameters.StandbyLeaders = protocol.RevealEscrow, farthestMatchers
+	genesis.Parameters.RevealMode = protocol.RevealEscrow
 	genesis.AddMember(node.RoleGateway, protocol.Member{Name: "gateway-2", Key: protocoltest.DeriveKey("gateway", 2).PublicKey()})
 	genesis.Sites = map[node.ID]string{}
 	for _, id := range genesis.ListNodes() {
@@ -38,12 +40,10 @@ func newThreeSiteGenesis() *protocol.Genesis {
 
 // runAtThreeSites returns the settlement latencies of the measured period, in which lostSite is silent for a while.
 func (s *simulation) runAtThreeSites(genesis *protocol.Genesis, lostSite int) (latencies []time.Duration, maxGap time.Duration) {
-	s.getDistance = func(from, to node.ID) time.Duration {
-		return threeSiteRoundTripsMS[getSite(from)][getSite(to)] * time.Millisecond / 2
-	}
+	s.getDistance = getSiteDistance
 	s.startScriptedNetwork(genesis)
 	s.startLoad(10 * time.Millisecond)
-	s.runFor(time.Second + s.drawDuration(2*time.Second))
+	s.runFor(4*time.Second + s.drawDuration(2*time.Second))
 	measuredFrom := s.now
 	s.monitor.maxSettlementGap = 0
 	s.conditions.shouldDrop = func(from, to node.ID, _ node.Message) bool {
@@ -75,6 +75,27 @@ func TestSettlementContinuesThroughTheLossAndReturnOfASite(t *testing.T) {
 	}
 }
 
+func TestStandbyLeadersFollowTheMeasuredDistances(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
+		requireStandbyLeaders := func(observers []int, expected ...int) {
+			s.runFor(11 * time.Second)
+			for _, observer := range observers {
+				require.Equal(t, expected, s.machines[observer].getStatus().Details.(matcher.Details).StandbyLeaders, "matcher %d", observer)
+			}
+		}
+		allMatchers := []int{0, 1, 2, 3, 4, 5, 6}
+		s.startScriptedNetwork(newThreeSiteGenesis())
+		requireStandbyLeaders(allMatchers)
+		s.getDistance = getSiteDistance
+		requireStandbyLeaders(allMatchers, 2, 5)
+		s.conditions.shouldDrop = func(from, to node.ID, _ node.Message) bool { return (getSite(from) == 1) != (getSite(to) == 1) }
+		requireStandbyLeaders([]int{0, 2, 3, 5, 6}, 1, 4)
+		s.conditions.shouldDrop = nil
+		requireStandbyLeaders(allMatchers, 2, 5)
+	}).Err)
+}
+
 // BenchmarkSiteLatency reports in virtual time what the message delays alone cost, and what each measure against them gains.
 func BenchmarkSiteLatency(b *testing.B) {
 	for _, variant := range []struct {
@@ -83,7 +104,7 @@ func BenchmarkSiteLatency(b *testing.B) {
 		edit     func(*protocol.Genesis)
 	}{
 		{"healthy", noLostSite, func(*protocol.Genesis) {}},
-		{"without_standby_leaders", noLostSite, func(g *protocol.Genesis) { g.Parameters.StandbyLeaders = 0 }},
+		{"without_standby_leaders", noLostSite, func(g *protocol.Genesis) { g.Parameters.RulesVersion = protocol.Rules2 }},
 		{"site_1_lost", 1, func(*protocol.Genesis) {}},
 		{"site_1_lost_timeout_400", 1, func(g *protocol.Genesis) { g.Parameters.ViewTimeoutMS = 400 }},
 		{"site_2_lost", 2, func(*protocol.Genesis) {}},

@@ -42,7 +42,6 @@ func (p *Population) BuildGenesis() *protocol.Genesis {
 	genesis.Parameters.TestNetwork, genesis.Parameters.RevealMode = true, p.workload.RevealMode
 	if len(p.workload.SiteRoundTripsMS) > 0 {
 		genesis.Parameters.SetMultiSiteTiming()
-		genesis.Parameters.StandbyLeaders = p.workload.chooseStandbyLeaders()
 	}
 	for instrument := range protocol.InstrumentID(p.workload.Instruments) {
 		symbol := formatSymbol(instrument)

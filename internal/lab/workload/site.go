@@ -2,7 +2,6 @@ package workload
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -10,8 +9,7 @@ import (
 
 const (
 	// MatcherCount is the number of matchers that run a workload.
-	MatcherCount  = 7
-	matcherQuorum = 5
+	MatcherCount = 7
 
 	maxSiteCount   = 64
 	maxRoundTripMS = 10_000
@@ -26,26 +24,6 @@ func (w *Workload) GetSiteRoundTrip(firstIndex, secondIndex int) time.Duration {
 		return 0
 	}
 	return convertSeconds(w.SiteRoundTripsMS[firstIndex%w.CountSites()][secondIndex%w.CountSites()] / 1000)
-}
-
-// chooseStandbyLeaders returns, as operators would, the matchers that are further from a quorum than a quorum of the others.
-func (w *Workload) chooseStandbyLeaders() (standby protocol.MatcherSet) {
-	var quorumRoundTrips []time.Duration
-	for matcher := range MatcherCount {
-		var roundTrips []time.Duration
-		for peer := range MatcherCount {
-			roundTrips = append(roundTrips, w.GetSiteRoundTrip(matcher, peer))
-		}
-		slices.Sort(roundTrips)
-		quorumRoundTrips = append(quorumRoundTrips, roundTrips[matcherQuorum-1])
-	}
-	limit := slices.Sorted(slices.Values(quorumRoundTrips))[matcherQuorum-1]
-	for matcher, roundTrip := range quorumRoundTrips {
-		if roundTrip > limit {
-			standby |= 1 << matcher
-		}
-	}
-	return standby
 }
 
 func (w *Workload) validateSites() error {

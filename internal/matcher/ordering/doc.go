@@ -7,4 +7,6 @@
 // The timers stay in phase without comparing clocks. The f + 1st report of a cut proves that a correct timer has fired.
 // A matcher that has not yet reported does so at once, and one that was more than a quarter interval earlier restarts
 // its timer.
+//
+// From rules 3, matchers measure and announce their round trip to the nearest quorum. Up to f distant ones become standby leaders.
 package ordering

@@ -36,6 +36,7 @@ type Orderer struct {
 	// proposal is the last block that consensus asked about, until it is superseded.
 	proposal   *Block
 	amendments amendmentPool
+	distances  *distanceMeter
 }
 
 func newConsensusConfig(network *protocol.Network, signer consensus.Signer) consensus.Config {
@@ -56,7 +57,10 @@ type Callbacks struct {
 
 // NewOrderer returns an Orderer that must be started.
 func NewOrderer(environment node.Environment, network *protocol.Network, group *peers.Group, logs *store.Store, pool *sequencer.Pool, reports *sequencer.ReportSet, callbacks Callbacks) *Orderer {
-	return &Orderer{environment: environment, network: network, peers: group, store: logs, pool: pool, reports: reports, callbacks: callbacks}
+	return &Orderer{
+		environment: environment, network: network, peers: group, store: logs, pool: pool, reports: reports, callbacks: callbacks,
+		distances: newDistanceMeter(environment, network, group),
+	}
 }
 
 // Start restores consensus from the vote log, as of base.
@@ -82,6 +86,21 @@ func (o *Orderer) HandleMessage(from int, payload []byte) error {
 // HandleAmendmentProposal takes a signed live amendment for the next block that this matcher leads.
 func (o *Orderer) HandleAmendmentProposal(payload []byte) error {
 	return o.amendments.addProposal(o.network, o.finalized, payload)
+}
+
+// HandleProbe takes an encoded Probe.
+func (o *Orderer) HandleProbe(from int, payload []byte) error {
+	return o.distances.handleProbe(from, payload)
+}
+
+// ListStandbyLeaders returns the matchers whose views this matcher skips.
+func (o *Orderer) ListStandbyLeaders() (matchers []int) {
+	for matcher := range o.network.Matchers {
+		if o.distances.standbyLeaders&(1<<matcher) != 0 {
+			matchers = append(matchers, matcher)
+		}
+	}
+	return matchers
 }
 
 // SetConnected records the state of the link to matcher.
@@ -128,7 +147,10 @@ func (o *Orderer) setFinalized(position Position) {
 
 // Step lets consensus act on every input so far, and carries out its output.
 func (o *Orderer) Step() {
-	o.machine.SetStandbyLeaders(uint64(o.network.ParametersAt(o.finalized.CutBatch + 1).StandbyLeaders))
+	if o.network.RulesAt(o.finalized.CutBatch+1) >= protocol.Rules3 {
+		o.distances.sendDueProbes(o.finalized.CutBatch)
+		o.machine.SetStandbyLeaders(o.distances.standbyLeaders)
+	}
 	output := o.machine.Step(o.environment.Now())
 	if output.Err != nil {
 		o.environment.Fail(output.Err)

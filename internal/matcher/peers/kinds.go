@@ -25,6 +25,8 @@ const (
 	KindSnapshotPart
 	// KindSignatureCheck carries an encoded SignatureCheck.
 	KindSignatureCheck
+	// KindProbe carries an ordering.Probe, from rules 3.
+	KindProbe
 )
 
 // Kinds of the messages that open an escrowed batch.

@@ -149,6 +149,7 @@ func listMatcherToMatcher() []Row {
 	snapshotRequest.Service.IsSnapshot = true
 	return []Row{
 		consensusRow.withResponseTo(peers.KindConsensus, consensus.IsBlockRequest),
+		newRow(peers.KindProbe, 64, Rate{4, kiB}),
 		newRow(peers.KindAttestation, manifestBytes, Rate{12, 32 * kiB}),
 		newRow(peers.KindAttestationRetry, manifestBytes, Rate{8, 32 * kiB}),
 		// Each chunk makes its receiver expect its references, and the checks, shares and keys of its envelopes.

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/epoch"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
@@ -42,6 +43,7 @@ const (
 var floodMessages = map[node.Kind]func(floodTurn) []byte{
 	peers.KindConsensus:            buildConsensus,
 	peers.KindReport:               buildReport,
+	peers.KindProbe:                func(floodTurn) []byte { return ordering.Probe{}.Append(nil) },
 	peers.KindAttestation:          buildAttestation,
 	peers.KindAttestationRetry:     buildAttestation,
 	peers.KindSignatureCheck:       buildSignatureCheck,
