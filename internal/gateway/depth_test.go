@@ -92,3 +92,28 @@ func TestBalanceReadsDoNotLoadTheCatalog(t *testing.T) {
 	before.Batch = after.Batch
 	requireEqualMessages(t, before, after)
 }
+
+func TestLargeTraderGetsItsReservationsFromOneReply(t *testing.T) {
+	const envelopeCount, price, lots = 30, 3, 7
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	for envelope := range uint64(envelopeCount) {
+		operations := make([]protocol.Operation, protocol.MaxBodyOperations)
+		for i := range operations {
+			operations[i] = newOrder(1, envelope<<32+uint64(i), protocol.SideBuy)
+			operations[i].Order.Price, operations[i].Order.Quantity, operations[i].Order.TimeInForce = price, lots, protocol.GoodTillCancelled
+		}
+		client.settleOperations(1, operations...)
+	}
+	queryCount := 0
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if query, err := ledgerrpc.DecodeQuery(packet.Payload); packet.Kind == ledgerrpc.KindQuery && err == nil && query.Kind == ledgerrpc.QueryAccountOrders {
+			queryCount++
+		}
+		return true
+	}
+	const roundedFee = 1
+	balances := client.callGateway(&kiwarav1.GetBalances{Trader: 1, Accounts: []uint64{2}}).GetBalances().Balances
+	require.EqualValues(t, envelopeCount*protocol.MaxBodyOperations*(price*lots+roundedFee), balances[0].Reserved)
+	require.Equal(t, 1, queryCount)
+}

@@ -96,9 +96,9 @@ func (h *harness) startReader() {
 			require.Equal(h.t, h.Entries[expected-1].Certificate, batch.Certificate)
 			expectedSlices := ledgertest.ListSlices(h.Entries[expected-1])
 			for shard, slice := range expectedSlices {
-				// An excerpt has no salt key.
+				// An excerpt has no salt key, and no section that only updates a state.
 				expectedSlices[shard] = protocol.AppendSliceHeader(nil)
-				for sections := protocol.NewSliceReader(slice); sections.Next(); {
+				for sections := protocol.NewSliceReader(slice); sections.Next() && !sections.Kind.IsStateOnly(); {
 					expectedSlices[shard] = append(expectedSlices[shard], sections.Encoded...)
 				}
 			}

@@ -86,9 +86,7 @@ func (s *MarketSettings) ComputeBandWidth(price int64) int64 {
 
 // Append appends the canonical bytes of s.
 func (s *MarketSettings) Append(buffer []byte) []byte {
-	buffer = codec.AppendList(buffer, s.FeeChanges, func(change *FeeChange, buffer []byte) []byte {
-		return appendUvarint(appendUvarint(buffer, change.FirstBatch), change.RatePPM)
-	})
+	buffer = appendFeeChanges(buffer, s.FeeChanges)
 	for _, value := range [...]int64{s.PriceStep, s.MaxOrderValue, s.BandPPM, s.PauseMS} {
 		buffer = appendUvarint(buffer, value)
 	}
@@ -97,14 +95,25 @@ func (s *MarketSettings) Append(buffer []byte) []byte {
 
 // ReadMarketSettings reads what MarketSettings.Append wrote.
 func ReadMarketSettings(decoder *codec.Decoder) (s MarketSettings) {
-	for range decoder.Int(MaxFeeChanges) {
-		s.FeeChanges = append(s.FeeChanges, FeeChange{decoder.Uvarint(), uint32(decoder.Int(MaxFeeRatePPM))})
-	}
+	s.FeeChanges = readFeeChanges(decoder)
 	for _, value := range [...]*int64{&s.PriceStep, &s.MaxOrderValue, &s.BandPPM, &s.PauseMS} {
 		*value = int64(decoder.Uvarint())
 	}
 	s.Delisted, s.HaltedByAll = decoder.Bool(), decoder.Bool()
 	return s
+}
+
+func appendFeeChanges(buffer []byte, changes []FeeChange) []byte {
+	return codec.AppendList(buffer, changes, func(change *FeeChange, buffer []byte) []byte {
+		return appendUvarint(appendUvarint(buffer, change.FirstBatch), change.RatePPM)
+	})
+}
+
+func readFeeChanges(decoder *codec.Decoder) (changes []FeeChange) {
+	for range decoder.Int(MaxFeeChanges) {
+		changes = append(changes, FeeChange{decoder.Uvarint(), uint32(decoder.Int(MaxFeeRatePPM))})
+	}
+	return changes
 }
 
 // BandState is the part of an instrument's price band that auctions change.

@@ -38,15 +38,20 @@ const (
 	// open before or after the batch: the closures, then the openings, then the fills. From rules 3 on, sweeps replace
 	// many fills, and any trader's withdrawals and changes of limits follow. It serves only to update the shard's state.
 	SectionOrderChanges
+	// SectionTerms has an instrument's new Terms, from rules 3 on. It is in every slice, and serves only to update the shard's state.
+	SectionTerms
 )
 
 var sectionKindNames = []string{
 	SectionAsset: "asset", SectionInstrument: "instrument", SectionTrader: "trader",
-	SectionTraderPart: "trader_part", SectionOrderChanges: "order_changes",
+	SectionTraderPart: "trader_part", SectionOrderChanges: "order_changes", SectionTerms: "terms",
 }
 
 // IsTraderHistory reports whether a section of kind k has records for the client of the trader that its ID names.
 func (k SectionKind) IsTraderHistory() bool { return k == SectionTrader || k == SectionTraderPart }
+
+// IsStateOnly reports whether a section of kind k repeats what other sections say, for the state of its shard.
+func (k SectionKind) IsStateOnly() bool { return k >= SectionOrderChanges }
 
 // GetPartIndex returns the index of the SectionTraderPart of trader on shard. Part 0 is on the trader's own shard.
 func GetPartIndex(trader TraderID, shard, shardCount int) int {
@@ -142,12 +147,12 @@ func (r *SliceReader) Next() bool {
 func (r *SliceReader) Err() error { return r.decoder.Err() }
 
 // VisitRecords calls visit for every record of slice, in order, until a decoding error. It skips the repeated records
-// of SectionOrderChanges. Both arguments of visit are reused by the next call.
+// of the sections that only update a state. Both arguments of visit are reused by the next call.
 func VisitRecords(slice []byte, visit func(*Section, *Record)) error {
 	sections := NewSliceReader(slice)
 	var records RecordReader
 	for sections.Next() {
-		if sections.Kind == SectionOrderChanges {
+		if sections.Kind.IsStateOnly() {
 			continue
 		}
 		for records.Reset(&sections.Section); records.Next(); {

@@ -60,6 +60,8 @@ const (
 	RecordOrdersWithdrawn
 	// RecordOrdersSwept has Sweep. It exists from rules 3 on, and only in a SectionOrderChanges.
 	RecordOrdersSwept
+	// RecordTermsChanged has Terms, and is the only record of a SectionTerms.
+	RecordTermsChanged
 )
 
 var recordKindNames = []string{
@@ -85,9 +87,10 @@ var recordKindNames = []string{
 	RecordStatusChanged:     "status_changed",
 	RecordOrdersWithdrawn:   "orders_withdrawn",
 	RecordOrdersSwept:       "orders_swept",
+	RecordTermsChanged:      "terms_changed",
 }
 
-// GetLastRecordKind returns the highest kind that a client decodes. The later ones are only in a SectionOrderChanges.
+// GetLastRecordKind returns the highest kind that a client decodes. The later ones only update a shard's state.
 func GetLastRecordKind() RecordKind { return RecordStatusChanged }
 
 func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
@@ -129,6 +132,7 @@ type Record struct {
 	Status     TraderStatus
 	Withdrawal Withdrawal
 	Sweep      Sweep
+	Terms      Terms
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -175,6 +179,8 @@ func (r *Record) payload() recordPayload {
 		return &r.Withdrawal
 	case RecordOrdersSwept:
 		return &r.Sweep
+	case RecordTermsChanged:
+		return &r.Terms
 	default:
 		return nil
 	}
@@ -279,6 +285,8 @@ func (r *RecordReader) Next() bool {
 		r.Withdrawal = readWithdrawal(decoder)
 	case RecordOrdersSwept:
 		r.Sweep = readSweep(decoder)
+	case RecordTermsChanged:
+		r.Terms = ReadTerms(decoder)
 	}
 	return decoder.Err() == nil
 }

@@ -70,9 +70,10 @@ func TestSliceFixture(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-func TestOrderChangeFixtures(t *testing.T) {
+func TestStateOnlyRecordFixtures(t *testing.T) {
 	for name, record := range map[string]protocol.Record{
 		"withdrawal": {Kind: protocol.RecordOrdersWithdrawn, Withdrawal: protocol.Withdrawal{FilterByAccount: true, Account: 300, FilterByInstrument: true, Instrument: 7}},
+		"terms":      {Kind: protocol.RecordTermsChanged, Terms: protocol.Terms{Instrument: sampleInstrument, FeeChanges: []protocol.FeeChange{{FirstBatch: 300, RatePPM: 25}}}},
 		"sweep":      {Kind: protocol.RecordOrdersSwept, Sweep: protocol.Sweep{Instrument: 7, Side: protocol.SideSell, Price: 300, Batch: 1000}},
 	} {
 		fixture.CheckBytes(t, name, record.Append(nil))

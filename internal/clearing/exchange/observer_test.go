@@ -69,7 +69,7 @@ func (o *observer) observeSections(result *Result) {
 	for shard, slice := range result.Slices {
 		sections := protocol.NewSliceReader(slice)
 		for sections.Next() {
-			if index := protocol.GetPartIndex(protocol.TraderID(sections.ID), shard, shardCount); sections.Kind != protocol.SectionOrderChanges {
+			if index := protocol.GetPartIndex(protocol.TraderID(sections.ID), shard, shardCount); !sections.Kind.IsStateOnly() {
 				sectionsByPart[index] = append(sectionsByPart[index], sections.Section)
 			}
 			if sections.Kind != protocol.SectionTraderPart {
@@ -101,7 +101,7 @@ func (o *observer) applyShardRecord(batch uint64, shard, shardCount int, id uint
 	switch record.Kind {
 	case protocol.RecordPosting:
 		expectedShard = protocol.ShardOf(record.Posting.Account, shardCount)
-	case protocol.RecordAccountCreated, protocol.RecordAssetRegistered:
+	case protocol.RecordAccountCreated, protocol.RecordAssetRegistered, protocol.RecordTermsChanged:
 		expectedShard = shard
 	case protocol.RecordOrderOpened:
 		o.shardOrders[orderKey{id, record.Order.ClientOrderID}] = observedOrder{Order: record.Order, batch: batch}

@@ -18,6 +18,11 @@ type Instrument struct {
 // EmptySettings is never modified.
 var EmptySettings protocol.MarketSettings
 
+// GetTerms returns what a ledger node needs to compute reservations.
+func (i *Instrument) GetTerms() protocol.Terms {
+	return protocol.Terms{Instrument: i.Instrument, FeeChanges: i.Settings.FeeChanges}
+}
+
 // GetFeeRate returns the rate of an order that was opened in batch.
 func (i *Instrument) GetFeeRate(batch uint64) uint32 {
 	return i.Settings.GetFeeRate(i.FeeRatePPM, batch)

@@ -188,6 +188,7 @@ func (s *Step) assembleSlice(shard int) []byte {
 	for _, task := range tasks {
 		pieces = append(pieces, task.encoder.orderChanges[shard]...)
 	}
+	pieces = append(pieces, s.changes.TermsSections)
 	if s.Version >= protocol.Rules2 {
 		pieces[0] = []byte{protocol.ProvableSliceVersion}
 		if slices.ContainsFunc(pieces[1:], func(piece []byte) bool { return len(piece) > 0 }) {

@@ -25,6 +25,20 @@ func (r *registry) recordSettings() {
 	}
 }
 
+// recordTerms publishes the changed terms, and in the first batch of rules 3 all of them.
+func (r *registry) recordTerms() {
+	isFirstBatch := r.Network.RulesAt(r.LastHeader.Batch) < protocol.Rules3
+	if r.Version < protocol.Rules3 || (len(r.hasNewTerms) == 0 && !isFirstBatch) {
+		return
+	}
+	for id := range protocol.InstrumentID(len(r.Instruments)) {
+		if isFirstBatch || r.hasNewTerms[id] {
+			record := protocol.Record{Kind: protocol.RecordTermsChanged, Terms: r.Instruments[id].GetTerms()}
+			r.TermsSections = protocol.AppendSection(r.TermsSections, protocol.SectionTerms, uint32(id), record.Append(nil))
+		}
+	}
+}
+
 func (r *registry) setMarket(id protocol.InstrumentID, kind protocol.SettingKind, value int64) protocol.ResultCode {
 	switch {
 	case !r.HasInstrument(id):
@@ -65,7 +79,7 @@ func (r *registry) setFeeRate(id protocol.InstrumentID, ratePPM uint32) protocol
 	if ratePPM > r.Instruments[id].GetFeeRate(r.Header.Batch) {
 		change.FirstBatch += parameters.MaxUnsettledBatches + parameters.MaxExpiryBatches + 1
 	}
-	r.useSettings(id).FeeChanges = append(changes, change)
+	r.useSettings(id).FeeChanges, r.hasNewTerms[id] = append(changes, change), true
 	return protocol.ResultOK
 }
 

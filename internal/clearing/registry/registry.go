@@ -20,8 +20,8 @@ type Registrations struct {
 
 // Changes is what the step has done in one batch. Its zero value is no change.
 type Changes struct {
-	// AssetSections is copied to every slice.
-	AssetSections []byte
+	// AssetSections and TermsSections are copied to every slice.
+	AssetSections, TermsSections []byte
 	// instrumentRecords is indexed by instrument, or empty.
 	instrumentRecords [][]byte
 	Registrations     map[protocol.TraderID]*Registrations
@@ -43,8 +43,8 @@ func (c *Changes) GetInstrumentRecords(id int) []byte {
 type registry struct {
 	*rules.Batch
 	*Changes
-	hasNewSettings map[protocol.InstrumentID]bool
-	haltAllCount   int
+	hasNewSettings, hasNewTerms map[protocol.InstrumentID]bool
+	haltAllCount                int
 }
 
 // HasWork reports whether Apply may change anything.
@@ -56,7 +56,7 @@ func HasWork(batch *rules.Batch, effects []*trading.Effects) bool {
 // Apply runs step 4, which has no rollback.
 func Apply(batch *rules.Batch, effects []*trading.Effects) *Changes {
 	changes := &Changes{instrumentRecords: make([][]byte, len(batch.Instruments))}
-	r := registry{Batch: batch, Changes: changes, hasNewSettings: map[protocol.InstrumentID]bool{}}
+	r := registry{Batch: batch, Changes: changes, hasNewSettings: map[protocol.InstrumentID]bool{}, hasNewTerms: map[protocol.InstrumentID]bool{}}
 	for _, effect := range effects {
 		for i := range effect.RegistryOperations {
 			operation := &effect.RegistryOperations[i]
@@ -68,6 +68,7 @@ func Apply(batch *rules.Batch, effects []*trading.Effects) *Changes {
 		r.applyAmendedLimits()
 	}
 	r.recordSettings()
+	r.recordTerms()
 	r.RegisteredTraders = slices.Sorted(maps.Keys(r.Registrations))
 	return changes
 }
@@ -259,7 +260,7 @@ func (r *registry) listInstrument(operation *trading.RegistryOperation) protocol
 	id := r.AddInstrument(*operation.NewInstrument)
 	record := protocol.Record{Kind: protocol.RecordInstrumentListed, Instrument: *operation.NewInstrument}
 	r.instrumentRecords = append(r.instrumentRecords, record.Append(nil))
-	r.NextBands = append(r.NextBands, protocol.BandState{})
+	r.NextBands, r.hasNewTerms[id] = append(r.NextBands, protocol.BandState{}), true
 	if r.Version >= protocol.Rules2 {
 		r.useSettings(id).BandPPM = protocol.DefaultBandPPM
 	}

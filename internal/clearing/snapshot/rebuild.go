@@ -66,7 +66,7 @@ func sortSections(shardSlices [][]byte) (sections []orderedSection, err error) {
 		for reader.Next() {
 			rank := protocol.GetPartIndex(protocol.TraderID(reader.ID), shard, len(shardSlices))
 			switch {
-			case reader.Kind == protocol.SectionOrderChanges || (reader.Kind == protocol.SectionAsset && shard > 0):
+			case reader.Kind.IsStateOnly() || (reader.Kind == protocol.SectionAsset && shard > 0):
 				continue
 			case reader.Kind == protocol.SectionTrader:
 				rank += len(shardSlices)

@@ -18,6 +18,13 @@ func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
 	s.CopyTraders()
 	traders := s.scanAccounts(visitor)
 	visitor.VisitAssets(s.assets)
+	if s.rules >= protocol.Rules3 && len(s.instruments) > 0 {
+		terms := make([]protocol.Terms, len(s.instruments))
+		for id := range terms {
+			terms[id] = s.instruments[id].GetTerms()
+		}
+		visitor.VisitTerms(terms)
+	}
 	for id := range s.instruments {
 		visitor.VisitListing(&ledgerrpc.Listing{
 			ID: protocol.InstrumentID(id), Instrument: s.instruments[id].Instrument, Halted: s.instruments[id].IsHalted,

@@ -26,7 +26,10 @@ func (q *query) readReservations(trader protocol.TraderID, balances []ledgerrpc.
 	var readPage func(firstOrderID uint64)
 	readPage = func(firstOrderID uint64) {
 		q.service.ledger.ReadAccountOrders(q.batch, trader, accounts, firstOrderID, onRead(q, func(page *ledgerrpc.Reply) {
-			q.cost += shardCost + page.Cost + scannedOrderCost*time.Duration(len(page.Orders))
+			q.cost += shardCost + page.Cost + scannedOrderCost*time.Duration(len(page.Orders)+len(page.Balances))
+			for _, sum := range page.Balances {
+				reserved[sum.Key()] = sum.Amount
+			}
 			q.service.catalog.readListings(q, page.Orders, func(listings map[protocol.InstrumentID]*ledgerrpc.Listing) {
 				for i := range page.Orders {
 					reserved.addOrder(&page.Orders[i], listings[page.Orders[i].Instrument])
@@ -42,16 +45,10 @@ func (q *query) readReservations(trader protocol.TraderID, balances []ledgerrpc.
 	readPage(0)
 }
 
-// addOrder is exact under rules 2. Under rules 1 it may count one unit too many for a partly filled buy: the ledger does
-// not keep what rounding has added to the fees of its earlier fills.
 func (r reservations) addOrder(order *ledgerrpc.OpenOrder, listing *ledgerrpc.Listing) {
-	if order.Side == protocol.SideSell {
-		r[ledgerrpc.BalanceKey{Account: order.Account, Asset: listing.Base}] += order.Remaining * listing.LotUnits
-		return
-	}
-	notional := order.Remaining * order.Price * listing.TickUnits
-	fee, _ := protocol.ComputeFee(notional, listing.Settings.GetFeeRate(listing.FeeRatePPM, order.Batch), 0)
-	r[ledgerrpc.BalanceKey{Account: order.Account, Asset: listing.Quote}] += notional + fee
+	terms := protocol.Terms{Instrument: listing.Instrument, FeeChanges: listing.Settings.FeeChanges}
+	asset, units := terms.ComputeReservation(&order.Order, order.Remaining, order.Batch)
+	r[ledgerrpc.BalanceKey{Account: order.Account, Asset: asset}] += units
 }
 
 func (r reservations) convertBalance(balance *ledgerrpc.Balance) *kiwarav1.Balance {

@@ -41,6 +41,12 @@ func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record 
 		if int(id) == len(s.assets) {
 			s.assets = append(s.assets, record.Asset)
 		}
+	case protocol.RecordTermsChanged:
+		if int(id) == len(s.terms) {
+			s.terms = append(s.terms, record.Terms)
+		} else if int(id) < len(s.terms) {
+			s.terms[id] = record.Terms
+		}
 	case protocol.RecordInstrumentListed:
 		s.replaceListing(undo, protocol.InstrumentID(id)).instrument = record.Instrument
 	case protocol.RecordHaltChanged:

@@ -85,6 +85,7 @@ func (a *sliceApplier) applyFilters(trader protocol.TraderID) error {
 		case filters.sweepsOrder(order):
 			a.undo.orders.add(trader, order)
 			a.changeLevel(trader, order, -order.Remaining)
+			a.changeReservation(trader, orders, order, order.Remaining, 0)
 			return true
 		}
 		return false

@@ -24,6 +24,10 @@ type orderSet struct {
 	tables []orderTable
 	// inlineTables backs tables until the first split, which saves a small trader a cache miss.
 	inlineTables [1]orderTable
+	// reserved is nil unless the set is large.
+	reserved *reservationIndex
+	// changedBatch is the last batch that changed an order, or 0 if that precedes every readable one.
+	changedBatch uint64
 }
 
 // orderSets has one table for each shard, so that the traders of a slice are adjacent in memory.

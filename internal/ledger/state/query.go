@@ -52,7 +52,9 @@ func (r *read) buildReply() ledgerrpc.Reply {
 		return r.readOpenOrders()
 	case ledgerrpc.QueryOpenOrder:
 		return r.readOpenOrder()
-	case ledgerrpc.QueryAccountOrders, ledgerrpc.QueryInstrumentOrders:
+	case ledgerrpc.QueryAccountOrders:
+		return r.readAccountOrders()
+	case ledgerrpc.QueryInstrumentOrders:
 		return r.scanOrders()
 	case ledgerrpc.QueryLevels:
 		return r.readLevels()

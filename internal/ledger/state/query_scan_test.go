@@ -47,7 +47,7 @@ func TestOrderScansReflectOneBatchAcrossPages(t *testing.T) {
 }
 
 func TestOrderScanPagesALargeTrader(t *testing.T) {
-	state, expected := New(Config{Genesis: protocoltest.NewGenesis(), Shards: allShards}), make([]ledgerrpc.OpenOrder, 30_000)
+	state, expected := New(Config{Genesis: newGenesisWithRules(protocol.Rules2), Shards: allShards}), make([]ledgerrpc.OpenOrder, 30_000)
 	for i := range expected {
 		expected[i] = ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: uint64(i - len(expected))}, Remaining: 1}
 		state.getOrders(1).putOrder(&expected[i])

@@ -13,7 +13,20 @@ import (
 	"kiwara.example/kiwara/internal/protocol/shardstate"
 )
 
-const snapshotVersion = 1
+// A snapshot of termsSnapshotVersion has the terms after the assets. It exists from rules 3 on.
+const (
+	snapshotVersion      = 1
+	termsSnapshotVersion = 2
+)
+
+// readSnapshotHeader reads the version and the batch.
+func readSnapshotHeader(decoder *codec.Decoder) (hasTerms bool, batch uint64) {
+	hasTerms = decoder.SkipByte(termsSnapshotVersion)
+	if !hasTerms {
+		decoder.Version(snapshotVersion)
+	}
+	return hasTerms, decoder.Uvarint()
+}
 
 // Snapshot is the encoded state of some shards at one batch.
 type Snapshot struct {
@@ -51,7 +64,12 @@ func (s *State) TakeSnapshot(buffer []byte) Snapshot {
 	for _, shard := range s.shards {
 		taken.appendAccounts(shard, s.accounts[shard])
 	}
-	taken.Data = codec.AppendCount(codec.AppendList(taken.Data, s.assets, (*protocol.Asset).Append), len(s.listings))
+	taken.Data = codec.AppendList(taken.Data, s.assets, (*protocol.Asset).Append)
+	if len(s.terms) > 0 {
+		taken.Data[0] = termsSnapshotVersion
+		taken.Data = codec.AppendList(taken.Data, s.terms, (*protocol.Terms).Append)
+	}
+	taken.Data = codec.AppendCount(taken.Data, len(s.listings))
 	taken.endPiece(headerSection)
 	for _, id := range slices.Sorted(maps.Keys(s.listings)) {
 		taken.Data = new(s.listings[id].decode(id)).Append(taken.Data)
@@ -87,16 +105,14 @@ func (s *Snapshot) appendAccounts(shard int, accounts []account) {
 
 // Batch returns the batch that s names, or 0 if it is malformed.
 func (s Snapshot) Batch() uint64 {
-	decoder := codec.NewDecoder(s.Data)
-	decoder.Version(snapshotVersion)
-	return decoder.Uvarint()
+	_, batch := readSnapshotHeader(codec.NewDecoder(s.Data))
+	return batch
 }
 
 // Scan passes each row of s to visitor. It accepts untrusted bytes.
 func (s Snapshot) Scan(shardCount int, visitor shardstate.Visitor) error {
 	decoder := codec.NewDecoder(s.Data)
-	decoder.Version(snapshotVersion)
-	decoder.Uvarint()
+	hasTerms, _ := readSnapshotHeader(decoder)
 	for _, shard := range s.Shards {
 		if stored := decoder.Int(shardCount - 1); stored != shard {
 			decoder.Failf("snapshot holds shard %d, expected shard %d", stored, shard)
@@ -104,6 +120,9 @@ func (s Snapshot) Scan(shardCount int, visitor shardstate.Visitor) error {
 		scanAccounts(decoder, shard, shardCount, visitor)
 	}
 	visitor.VisitAssets(codec.ReadList(decoder, protocol.ReadAsset))
+	if hasTerms {
+		visitor.VisitTerms(codec.ReadList(decoder, protocol.ReadTerms))
+	}
 	for range decoder.Count(8) {
 		visitor.VisitListing(new(ledgerrpc.ReadListing(decoder)))
 	}
@@ -165,6 +184,8 @@ func (r restorer) VisitAccount(row *shardstate.Account) {
 }
 
 func (r restorer) VisitAssets(assets []protocol.Asset) { r.assets = assets }
+
+func (r restorer) VisitTerms(terms []protocol.Terms) { r.terms = terms }
 
 func (r restorer) VisitListing(row *ledgerrpc.Listing) {
 	encode := func(market *ledgerrpc.MarketState) encodedMarket {

@@ -46,6 +46,8 @@ type State struct {
 	// shard that is not hosted.
 	accounts [][]account
 	assets   []protocol.Asset
+	// terms is indexed by instrument. It is empty before rules 3.
+	terms []protocol.Terms
 	// A batch copies a Trader's lists before changing them: undo logs and replies share them.
 	traders  map[protocol.TraderID]ledgerrpc.Trader
 	listings map[protocol.InstrumentID]*listing
@@ -107,6 +109,9 @@ func New(config Config) *State {
 	state, genesis := newEmptyState(config), config.Genesis
 	state.assets = slices.Clone(genesis.Assets)
 	for id, instrument := range genesis.Instruments {
+		if genesis.Parameters.RulesVersion >= protocol.Rules3 {
+			state.terms = append(state.terms, protocol.Terms{Instrument: instrument, FeeChanges: genesis.GetMarketSettings().FeeChanges})
+		}
 		if state.isHosted(uint64(id)) {
 			state.listings[protocol.InstrumentID(id)] = &listing{instrument: instrument, settings: genesis.GetMarketSettings()}
 		}

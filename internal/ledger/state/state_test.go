@@ -136,8 +136,14 @@ func TestZeroBalanceIsFreedAndItsVersionsStayReadable(t *testing.T) {
 	}
 }
 
-func newFixtureSnapshot() []byte {
-	state := New(Config{Genesis: protocoltest.NewGenesis(), Shards: []int{1}})
+func newGenesisWithRules(rules protocol.RulesVersion) *protocol.Genesis {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RulesVersion = rules
+	return genesis
+}
+
+func newFixtureSnapshot(rules protocol.RulesVersion) []byte {
+	state := New(Config{Genesis: newGenesisWithRules(rules), Shards: []int{1}})
 	state.batch = 7
 	state.getOrders(5).putOrder(&ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: 3, Account: 10, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4})
 	market := protocol.MarketData{Price: 100, Volume: 5, Bids: []protocol.Level{{Price: 100, Quantity: 4}}}
@@ -145,11 +151,15 @@ func newFixtureSnapshot() []byte {
 	return state.TakeSnapshot(nil).Data
 }
 
-func TestSnapshotFixture(t *testing.T) { fixture.CheckBytes(t, "snapshot", newFixtureSnapshot()) }
+func TestSnapshotFixture(t *testing.T) {
+	fixture.CheckBytes(t, "snapshot", newFixtureSnapshot(protocol.Rules2))
+	fixture.CheckBytes(t, "snapshot_with_terms", newFixtureSnapshot(protocol.Rules3))
+}
 
 func FuzzRestore(f *testing.F) {
 	config := Config{Genesis: protocoltest.NewGenesis(), Shards: []int{1}}
-	f.Add(newFixtureSnapshot())
+	f.Add(newFixtureSnapshot(protocol.Rules2))
+	f.Add(newFixtureSnapshot(protocol.Rules3))
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
 		if state, err := Restore(config, Snapshot{Shards: config.Shards, Data: snapshot}); err == nil {
 			again, err := Restore(config, state.TakeSnapshot(nil))

@@ -24,6 +24,8 @@ type undoLog struct {
 	balances   keyedLog[protocol.TraderID, ledgerrpc.Balance]
 	// orders omits the orders that the batch opened, which OpenOrder.Batch identifies.
 	orders keyedLog[protocol.TraderID, ledgerrpc.OpenOrder]
+	// reservations has the changes of each reservationIndex, negated.
+	reservations keyedLog[protocol.TraderID, ledgerrpc.Balance]
 	// A zero value in traders or listings means that the key did not exist.
 	traders  keyedLog[protocol.TraderID, ledgerrpc.Trader]
 	listings keyedLog[protocol.InstrumentID, *listing]
@@ -35,6 +37,9 @@ type undoLog struct {
 }
 
 func (u *undoLog) getBalances() *keyedLog[protocol.TraderID, ledgerrpc.Balance] { return &u.balances }
+func (u *undoLog) getReservations() *keyedLog[protocol.TraderID, ledgerrpc.Balance] {
+	return &u.reservations
+}
 func (u *undoLog) getOrders() *keyedLog[protocol.TraderID, ledgerrpc.OpenOrder] { return &u.orders }
 func (u *undoLog) getTraders() *keyedLog[protocol.TraderID, ledgerrpc.Trader]   { return &u.traders }
 func (u *undoLog) getListings() *keyedLog[protocol.InstrumentID, *listing]      { return &u.listings }
@@ -48,7 +53,7 @@ func (u *undoLog) reserveOrderChanges(count int) {
 }
 
 func (u *undoLog) countEntries() int {
-	return len(u.balances.entries) + len(u.orders.entries) + len(u.levels)
+	return len(u.balances.entries) + len(u.orders.entries) + len(u.reservations.entries) + len(u.levels)
 }
 
 type previous[Key, Value any] struct {

@@ -145,6 +145,7 @@ func (a *sliceApplier) applyUpdate(queued *update) error {
 	case protocol.RecordPosting:
 		return a.applyPosting(queued)
 	case protocol.RecordOrderOpened:
+		a.changeReservation(queued.trader, queued.orders, &queued.order, 0, queued.order.Remaining)
 		queued.orders.putOrder(&queued.order)
 		a.changeLevel(queued.trader, &queued.order, queued.order.Remaining)
 		return nil
@@ -187,6 +188,7 @@ func (a *sliceApplier) reduceOrder(queued *update) error {
 		a.undo.orders.add(queued.trader, order)
 	}
 	a.changeLevel(queued.trader, order, -queued.removedLots)
+	a.changeReservation(queued.trader, queued.orders, order, order.Remaining, remainingLots)
 	if order.Remaining = remainingLots; remainingLots == 0 {
 		queued.orders.removeOrder(tableIndex, index)
 	}

@@ -35,6 +35,7 @@ func (b *catalogBuilder) VisitListing(listing *ledgerrpc.Listing) {
 	b.instruments[int(listing.ID)] = listing.Instrument
 }
 
+func (*catalogBuilder) VisitTerms([]protocol.Terms)                        {}
 func (*catalogBuilder) VisitAccount(*shardstate.Account)                   {}
 func (*catalogBuilder) VisitTrader(protocol.TraderID, *ledgerrpc.Trader)   {}
 func (*catalogBuilder) VisitOrder(protocol.TraderID, *ledgerrpc.OpenOrder) {}

@@ -65,6 +65,7 @@ const (
 	// snapshot from FirstBatch to Batch. It is empty if there is none.
 	QueryBalanceProof
 	// QueryAccountOrders returns, unsorted, about Limit of Trader's Orders in Accounts, from FirstOrderID.
+	// From rules 3 on, a first page may instead have in Balances all that those orders reserve.
 	QueryAccountOrders
 	// QueryInstrumentOrders is QueryAccountOrders for Instruments, and continues with the shard's later traders.
 	// A gateway uses it only before rules 3.

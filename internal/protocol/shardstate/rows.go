@@ -30,6 +30,8 @@ type Account struct {
 type Visitor interface {
 	VisitAccount(account *Account)
 	VisitAssets(assets []protocol.Asset)
+	// VisitTerms is called only with a list that is not empty.
+	VisitTerms(terms []protocol.Terms)
 	VisitListing(listing *ledgerrpc.Listing)
 	VisitTrader(id protocol.TraderID, trader *ledgerrpc.Trader)
 	VisitOrder(trader protocol.TraderID, order *ledgerrpc.OpenOrder)
@@ -42,6 +44,7 @@ const (
 	rowListing
 	rowTrader
 	rowOrder
+	rowTerms
 )
 
 // AppendContent appends the canonical bytes of all but the ID of a.
@@ -85,11 +88,19 @@ func (h *hasher) VisitAccount(account *Account) {
 	h.trees[protocol.ShardOf(account.ID, len(h.trees))].addAccount(account)
 }
 
-// VisitAssets adds one row to every shard, with the digest of the list.
 func (h *hasher) VisitAssets(assets []protocol.Asset) {
-	digest := sha256.Sum256(codec.AppendList(nil, assets, (*protocol.Asset).Append))
+	h.addSharedRow(rowAssets, codec.AppendList(nil, assets, (*protocol.Asset).Append))
+}
+
+func (h *hasher) VisitTerms(terms []protocol.Terms) {
+	h.addSharedRow(rowTerms, codec.AppendList(nil, terms, (*protocol.Terms).Append))
+}
+
+// addSharedRow adds one row to every shard, with the digest of content.
+func (h *hasher) addSharedRow(kind byte, content []byte) {
+	digest := sha256.Sum256(content)
 	for shard := range h.trees {
-		h.addRow(uint64(shard), append(append(h.row, rowAssets), digest[:]...))
+		h.addRow(uint64(shard), append(append(h.row, kind), digest[:]...))
 	}
 }
 
