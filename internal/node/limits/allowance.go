@@ -25,6 +25,8 @@ type allowance struct {
 	perInterval int
 	interval    time.Duration
 	bucket      tokenbucket.Bucket
+	// mayBeInDebt spares most calls a look at bucket.
+	mayBeInDebt bool
 	// expected was added since rotatedAt, and expiring in the period before.
 	expected, expiring int
 	rotatedAt, period  time.Duration
@@ -70,10 +72,12 @@ func (a *allowance) addExpected(now time.Duration, amount int) (repaid int) {
 }
 
 func (a *allowance) getDebt(now time.Duration) int {
-	if a.perInterval == 0 {
+	if !a.mayBeInDebt {
 		return 0
 	}
-	return max(0, -int(a.bucket.GetBalance(now)))
+	debt := max(0, -int(a.bucket.GetBalance(now)))
+	a.mayBeInDebt = debt > 0
+	return debt
 }
 
 func (a *allowance) isExpected(amount int) bool { return amount <= a.expected+a.expiring }
@@ -87,6 +91,7 @@ func (a *allowance) charge(now time.Duration, amount int) (unexpected int) {
 	unexpected = amount - fromExpiring - fromExpected
 	if unexpected > 0 {
 		a.bucket.Charge(now, unexpected)
+		a.mayBeInDebt = a.perInterval > 0
 	}
 	return unexpected
 }
@@ -94,12 +99,22 @@ func (a *allowance) charge(now time.Duration, amount int) (unexpected int) {
 // quota is the two allowances of a Rate.
 type quota struct {
 	messages, bytes allowance
-	// solicitedUntil is used only by a row with a Push.
-	solicitedUntil time.Duration
+	// solicitations maps each debt that Push.Solicit has allowed to the time at which that ends.
+	solicitations map[int]time.Duration
+}
+
+// getAllowedDebt returns 0 unless the peer is solicited.
+func (q *quota) getAllowedDebt(now time.Duration) (debtBytes int) {
+	for allowedBytes, endsAt := range q.solicitations {
+		if now < endsAt {
+			debtBytes = max(debtBytes, allowedBytes)
+		}
+	}
+	return debtBytes
 }
 
 func newQuota(rate Rate, now, interval time.Duration) *quota {
-	return &quota{messages: newAllowance(rate.Count, now, interval), bytes: newAllowance(rate.Bytes, now, interval)}
+	return &quota{messages: newAllowance(rate.Count, now, interval), bytes: newAllowance(rate.Bytes, now, interval), solicitations: map[int]time.Duration{}}
 }
 
 func (q *quota) advance(now, interval time.Duration) *quota {

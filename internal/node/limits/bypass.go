@@ -16,7 +16,8 @@ const (
 // bypassPeer tells the core that a matcher is disconnected, because its proposals, checks and slices
 // wait behind the frame of kind. Its messages are still read at the full rate. A quorum stays connected.
 func (l *Limiter) bypassPeer(p *peer, kind node.Kind) {
-	if p.id.Role != node.RoleMatcher {
+	// A gateway waits for no single matcher, and would stop sending it chunks.
+	if p.id.Role != node.RoleMatcher || l.config.Role == node.RoleGateway {
 		return
 	}
 	l.suspensionMutex.Lock()

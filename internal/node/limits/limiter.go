@@ -207,8 +207,11 @@ func (l *Limiter) RecordSent(to node.ID, message node.Message) {
 		p.expectMessages(response, Rate{1, response.MaxBytes}, now, interval)
 	}
 	for _, row := range l.pushes {
-		if row.From == to.Role && row.Push.IsSolicitation(message) {
-			p.solicitPush(row, now, interval)
+		if row.From != to.Role {
+			continue
+		}
+		if debtBytes := row.Push.Solicit(message); debtBytes > 0 {
+			p.solicitPush(row, debtBytes, now, interval)
 		}
 	}
 	p.chargeResponse(message, now)

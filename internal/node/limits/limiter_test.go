@@ -162,11 +162,12 @@ func TestExpectationsExpire(t *testing.T) {
 
 func TestLargestBatchesAreNeverDelayed(t *testing.T) {
 	runReceiver(t, node.RoleLedger, func(r *receiver) {
-		for range 100 {
+		r.RecordSent(node.Matcher(0), ledgerrpc.Fetch{Batch: 1, Shards: []int{0}}.Message())
+		for range 400 {
 			r.RecordSent(node.Matcher(0), ledgerrpc.Progress{Subscribed: true}.Message())
 			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, node.MaxPayloadBytes)
 			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, SmallMessageBytes)
-			r.ExpectMessages(node.Matcher(0), ledgerrpc.KindEntry, 1, node.MaxPayloadBytes)
+			r.ExpectMessages(node.Matcher(0), ledgerrpc.KindEntry, 1, 3*node.MaxPayloadBytes)
 			time.Sleep(r.getInterval())
 		}
 	})
@@ -183,6 +184,19 @@ func TestLargeSlicesAreReadOnlyFromASolicitedMatcher(t *testing.T) {
 
 		r.RecordSent(node.Matcher(0), ledgerrpc.Fetch{Batch: 1, Shards: []int{0}}.Message())
 		r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, node.MaxPayloadBytes)
+	})
+}
+
+func TestPushFarAboveTheExpectedSizeWaitsForItsBatch(t *testing.T) {
+	runReceiver(t, node.RoleLedger, func(r *receiver) {
+		for matcher := range 2 {
+			r.RecordSent(node.Matcher(matcher), ledgerrpc.Progress{Subscribed: true}.Message())
+		}
+		r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, surgeBytes)
+		time.AfterFunc(time.Second, func() { r.ExpectMessages(node.Matcher(1), ledgerrpc.KindEntry, 1, 2*surgeBytes) })
+		shouldRead, delay := r.admit(node.Matcher(1), ledgerrpc.KindEntry, 2*surgeBytes)
+		require.True(t, shouldRead)
+		require.InDelta(t, time.Second+maxPollDelay/2, delay, float64(maxPollDelay/2))
 	})
 }
 

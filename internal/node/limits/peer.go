@@ -86,7 +86,7 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if frame.charged != nil {
-		return !p.isInDebt(frame.charged, frame.byteCount, now, interval)
+		return p.isPaid(frame, now, interval)
 	}
 	if !p.suspension.mayRead(now) {
 		return false
@@ -105,8 +105,7 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 		amount.Count = 0
 	}
 	unexpected := charged.charge(now, amount)
-	allowsDebt := now < charged.solicitedUntil
-	if allowsDebt {
+	if frame.shouldRead && frame.row.Push != nil {
 		unexpected.Bytes = 0 // Only its own row is repaid when the message turns out to be expected.
 	}
 	if p.total != nil {
@@ -114,14 +113,21 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 	}
 	frame.owedBytes = unexpected.Bytes
 	p.suspension.recordRead(now)
-	return isExpected || allowsDebt || !p.isInDebt(charged, frame.byteCount, now, interval)
+	return isExpected || p.isPaid(frame, now, interval)
+}
+
+// isPaid reports whether a charged frame may be read. It requires p.mutex.
+func (p *peer) isPaid(frame *admission, now, interval time.Duration) bool {
+	allowedDebt := frame.charged.getAllowedDebt(now)
+	isWithinAllowedDebt := allowedDebt > 0 && frame.charged.bytes.getDebt(now) <= allowedDebt
+	return isWithinAllowedDebt || !p.isInDebt(frame.charged, frame.byteCount, now, interval)
 }
 
 // isReadable reports whether frame counts against its row, or else is discarded. It requires p.mutex.
 func (p *peer) isReadable(frame *admission, now, interval time.Duration) bool {
 	own := p.getQuota(frame.row, now, interval)
 	if push := frame.row.Push; push != nil {
-		return frame.byteCount <= push.MaxUnsolicitedBytes || now < own.solicitedUntil
+		return frame.byteCount <= push.MaxUnsolicitedBytes || own.getAllowedDebt(now) > 0
 	}
 	return frame.row.Rate != (Rate{}) || own.isExpected(frame.byteCount)
 }
@@ -156,20 +162,20 @@ func (p *peer) expectMessages(row *Row, amount Rate, now, interval time.Duration
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	own := p.getQuota(row, now, interval)
-	if row.Push != nil && now >= own.solicitedUntil {
+	if row.Push != nil && own.getAllowedDebt(now) == 0 {
 		return
 	}
 	repaid := own.addExpected(now, amount)
-	if p.total != nil && row.Push == nil {
+	if p.total != nil && row.Push == nil && repaid != (Rate{}) {
 		p.total.messages.bucket.Refund(now, repaid.Count)
 		p.total.bytes.bucket.Refund(now, repaid.Bytes)
 	}
 }
 
-func (p *peer) solicitPush(row *Row, now, interval time.Duration) {
+func (p *peer) solicitPush(row *Row, debtBytes int, now, interval time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.getQuota(row, now, interval).solicitedUntil = now + responsePeriod
+	p.getQuota(row, now, interval).solicitations[debtBytes] = now + responsePeriod
 }
 
 // getQueueWeight returns the part of unhandled that a message takes.

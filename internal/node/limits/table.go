@@ -20,6 +20,9 @@ const (
 	proofBytes = 8 * kiB
 	// attachedEntryBytes bounds a result certificate with the small slices that are attached to it.
 	attachedEntryBytes = 32 * kiB
+	// surgeBytes is how far pushed slices may exceed the expected ones. Beyond that, the ledger node
+	// fetches them once their certificate arrives.
+	surgeBytes = 4 * miB
 )
 
 // Rate is a number of messages and of payload bytes per interval.
@@ -49,10 +52,10 @@ type Row struct {
 	Service *Service
 }
 
-// Push lets a solicited peer send a message above the burst at once, and makes its later ones wait instead.
+// Push lets a solicited peer go into debt: it sends a message above the burst at once, and its later ones wait instead.
 type Push struct {
-	// IsSolicitation selects the receiver's messages that solicit a peer for responsePeriod.
-	IsSolicitation func(sent node.Message) bool
+	// Solicit returns the debt that a message of the receiver allows for responsePeriod, or 0.
+	Solicit func(sent node.Message) (debtBytes int)
 	// MaxUnsolicitedBytes bounds the messages that are read from any other peer. Nothing is expected from it.
 	MaxUnsolicitedBytes int
 }
@@ -175,7 +178,7 @@ func listMatcherToLedger() []Row {
 	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload)
 	return []Row{
 		// Each batch that a ledger node takes makes it expect more of that size. The first of a surge cannot wait for that.
-		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{6, 32 * kiB}).withPush(Push{solicitsSlices, attachedEntryBytes}),
+		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{6, 32 * kiB}).withPush(Push{solicitSlices, attachedEntryBytes}),
 		newRequest(ledgerrpc.KindFetch, certificateFetchBytes, 2, kiB/2, ledgerrpc.KindEntry),
 		newRow(ledgerrpc.KindStateCertificate, 64*kiB, Rate{1, 16 * kiB}),
 		newRow(ledgerrpc.KindTransferOffer, 64, Rate{1, kiB}),
@@ -183,17 +186,19 @@ func listMatcherToLedger() []Row {
 	}
 }
 
-// solicitsSlices reports whether a ledger node's message subscribes to slices or fetches some.
-func solicitsSlices(sent node.Message) bool {
+// solicitSlices implements Push.Solicit for a ledger node, which has encoded sent itself.
+func solicitSlices(sent node.Message) (debtBytes int) {
 	switch sent.Kind {
 	case ledgerrpc.KindProgress:
-		progress, _ := ledgerrpc.DecodeProgress(sent.Payload) // This node has encoded it.
-		return progress.Subscribed
+		if progress, _ := ledgerrpc.DecodeProgress(sent.Payload); progress.Subscribed {
+			return surgeBytes
+		}
 	case ledgerrpc.KindFetch:
-		fetch, _ := ledgerrpc.DecodeFetch(sent.Payload)
-		return len(fetch.Shards) > 0
+		if fetch, _ := ledgerrpc.DecodeFetch(sent.Payload); len(fetch.Shards) > 0 {
+			return node.MaxPayloadBytes
+		}
 	}
-	return false
+	return 0
 }
 
 func listMatcherToGateway(parameters *protocol.Parameters) []Row {
