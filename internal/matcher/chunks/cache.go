@@ -24,7 +24,9 @@ const (
 	expectedVectorCopies = 3
 	// expectedReportBytes covers the reference to a chunk in eight reports.
 	expectedReportBytes = 300
-	readRetryInterval   = 100 * time.Millisecond
+	// maxUnseenChunks covers the chunks of the batches that are open at a start.
+	maxUnseenChunks   = 1024
+	readRetryInterval = 100 * time.Millisecond
 )
 
 // Handle is a chunk in memory, or a placeholder while it is read or fetched.
@@ -77,10 +79,13 @@ type CacheCallbacks struct {
 
 // NewCache returns an empty Cache.
 func NewCache(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks, pool *sequencer.Pool, verifier *Verifier, callbacks CacheCallbacks) *Cache {
-	return &Cache{
+	c := &Cache{
 		environment: environment, network: network, peers: group, store: log, pool: pool, verifier: verifier, callbacks: callbacks,
 		handles: map[protocol.Hash]*Handle{}, intakes: map[node.ID]*intake{},
 	}
+	// The peers also report and open the chunks that were sent before this process started.
+	c.expectMessages(maxUnseenChunks, network.Parameters.GatewayBatchEnvelopes, true)
+	return c
 }
 
 // HandleChunk takes an encoded chunk from its gateway or from a matcher.
@@ -160,16 +165,23 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 
 // expectPeerMessages raises the peers' limits by what they send because of chunk.
 func (c *Cache) expectPeerMessages(chunk *verdict.CheckedChunk) {
-	limits, envelopeCount := c.environment.PeerLimits(), len(chunk.Envelopes)
+	c.expectMessages(1, len(chunk.Envelopes), len(chunk.Envelopes) > 0 && chunk.Envelopes[0].IsEscrowed())
+}
+
+func (c *Cache) expectMessages(chunkCount, envelopeCount int, isEscrowed bool) {
+	limits, reportBytes := c.environment.PeerLimits(), chunkCount*expectedReportBytes
 	for matcher := range c.network.Matchers {
-		peer := node.Matcher(matcher)
-		limits.ExpectMessages(peer, peers.KindReport, 0, expectedReportBytes)
-		// A correct leader's block can hold f reports that are as large as their limit.
-		limits.ExpectMessages(peer, peers.KindConsensus, 0, (c.network.MaxFaulty()+1)*expectedReportBytes)
-		if envelopeCount >= MinSharedEnvelopes {
-			limits.ExpectMessages(peer, peers.KindSignatureCheck, 1, checkPrefixBytes+checkIndexBytes*envelopeCount)
+		if matcher == c.peers.Index() {
+			continue
 		}
-		if envelopeCount > 0 && chunk.Envelopes[0].IsEscrowed() {
+		peer := node.Matcher(matcher)
+		limits.ExpectMessages(peer, peers.KindReport, 0, reportBytes)
+		// A correct leader's block can hold f reports that are as large as their limit.
+		limits.ExpectMessages(peer, peers.KindConsensus, 0, (c.network.MaxFaulty()+1)*reportBytes)
+		if envelopeCount >= MinSharedEnvelopes {
+			limits.ExpectMessages(peer, peers.KindSignatureCheck, chunkCount, chunkCount*checkPrefixBytes+checkIndexBytes*envelopeCount)
+		}
+		if isEscrowed {
 			limits.ExpectMessages(peer, peers.KindShares, 0, expectedVectorCopies*escrow.KeyBytes*envelopeCount)
 			limits.ExpectMessages(peer, peers.KindEnvelopeKeys, 0, expectedVectorCopies*escrow.KeyBytes*envelopeCount)
 		}

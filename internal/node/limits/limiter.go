@@ -163,12 +163,24 @@ func (l *Limiter) DeliverMessage(ctx context.Context, from node.ID, message node
 		l.queueRequest(ctx, p, queue, message)
 		return nil
 	}
-	weight := p.getQueueWeight(message)
+	weight, startTime := p.getQueueWeight(message), l.getTime()
 	if err := p.unhandled.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	l.loop.DeliverMessage(from, message, func() { p.unhandled.Release(weight) })
+	if intervalCount := int((l.getTime() - startTime) / l.getInterval()); intervalCount >= burstIntervals {
+		l.expectBacklog(from, intervalCount)
+	}
 	return nil
+}
+
+// expectBacklog grants from its rates for intervalCount intervals in which this node did not read.
+func (l *Limiter) expectBacklog(from node.ID, intervalCount int) {
+	for _, row := range l.rows {
+		if row.From == from.Role {
+			l.ExpectMessages(from, row.Kind, intervalCount*row.Rate.Count, intervalCount*row.Rate.Bytes)
+		}
+	}
 }
 
 // DeliverConnection implements transport.Receiver.

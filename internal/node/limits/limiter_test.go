@@ -26,7 +26,9 @@ type receiver struct {
 	t *testing.T
 	// responseBytes are sent for each handled message.
 	responseBytes int
-	connections   chan bool
+	// handlerDuration passes in each handler.
+	handlerDuration time.Duration
+	connections     chan bool
 
 	mutex         sync.Mutex
 	handledCounts map[node.Kind]int
@@ -43,6 +45,7 @@ func (r recordingLoop) DeliverMessage(from node.ID, message node.Message, onHand
 	if service := r.rows[r.getRoute(from, message.Kind)].Service; service != nil {
 		r.RecordSent(from, node.Message{Kind: service.Responses[0], Payload: make([]byte, r.responseBytes)})
 	}
+	time.Sleep(r.handlerDuration)
 	onHandled()
 }
 
@@ -228,6 +231,18 @@ func TestDelayedMatchersAreBypassedWhileAQuorumRemains(t *testing.T) {
 		require.Empty(t, r.connections, "f matchers are unusable already")
 		time.Sleep(bypassDuration)
 		require.True(t, <-r.connections)
+	})
+}
+
+func TestBacklogFromAStallOfTheReceiverIsReadAtOnce(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		const intervalCount = 100
+		r.handlerDuration = intervalCount * r.getInterval()
+		require.NoError(t, r.DeliverMessage(r.t.Context(), node.Matcher(0), node.Message{Kind: peers.KindReport}))
+		for range 2 * intervalCount {
+			r.requireReadAtOnce(node.Matcher(0), peers.KindDealing, 2*kiB)
+			r.requireReadAtOnce(node.Matcher(0), peers.KindReport, kiB)
+		}
 	})
 }
 

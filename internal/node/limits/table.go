@@ -166,9 +166,9 @@ func listMatcherToMatcher() []Row {
 		newRow(peers.KindSnapshotOffer, manifestBytes, Rate{1, 128 * kiB}),
 		snapshotRequest,
 		newResponse(peers.KindSnapshotPart, partBytes, peers.KindSnapshotRequest),
-		newRow(peers.KindDealing, 16*kiB, Rate{3, 16 * kiB}),
+		newRow(peers.KindDealing, 16*kiB, Rate{6, 16 * kiB}),
 		newRow(peers.KindDealingSignature, 128, Rate{6, kiB}),
-		newRequest(peers.KindMasterKeyRequest, 8*kiB, 1, 8*kiB, peers.KindMasterKeys),
+		newRequest(peers.KindMasterKeyRequest, 8*kiB, 4, 8*kiB, peers.KindMasterKeys).withResponseTo(peers.KindDealing, nil),
 		newResponse(peers.KindMasterKeys, 8*kiB, peers.KindMasterKeyRequest),
 	}
 }
