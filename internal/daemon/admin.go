@@ -83,9 +83,6 @@ func (d *daemon) applyFaults(faults admin.Faults) error {
 		return err
 	}
 	if faults.Behavior != d.faults.Behavior {
-		if d.setBehavior == nil {
-			return fmt.Errorf("behavior %q requires a matcher, and this is %s", faults.Behavior, d.id)
-		}
 		if err := d.setBehavior(faults.Behavior); err != nil {
 			return err
 		}

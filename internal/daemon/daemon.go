@@ -53,7 +53,7 @@ type daemon struct {
 	// environment and partition pass everything through until a test network injects a fault.
 	environment *netfault.DelayedEnvironment
 	partition   *netfault.Partition
-	// setBehavior makes a matcher lie. It is nil for other roles and networks.
+	// setBehavior makes the node lie or flood. It is nil unless the network is a test network.
 	setBehavior func(name string) error
 	// drain is gateway.Gateway.Drain. It is nil for other roles.
 	drain func(done func())

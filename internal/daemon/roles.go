@@ -42,7 +42,7 @@ func (d *daemon) createCore() error {
 	case node.RoleMatcher:
 		d.createMatcher(stores)
 	case node.RoleLedger:
-		d.core = ledger.New(d.environment, ledger.Config{
+		d.core = ledger.New(d.wrapEnvironment(), ledger.Config{
 			Genesis: d.genesis, Network: d.network, Index: d.id.Index, FS: d.fileSystem, Key: d.key,
 			Archive: resultarchive.Policy{Stores: stores, RetainedBatches: d.configuration.Archive.RetainedBatches},
 		})
@@ -73,9 +73,20 @@ func (d *daemon) createMatcher(stores []objectstore.Store) {
 	d.core, d.setBehavior = core, core.SetBehavior
 }
 
+// wrapEnvironment returns the environment of a gateway or a ledger node, which can flood on a test network.
+func (d *daemon) wrapEnvironment() node.Environment {
+	if !d.network.Parameters.TestNetwork {
+		return d.environment
+	}
+	replayer := byzantine.NewReplayer(d.environment, d.network, d.id, func() uint64 { return d.core.Status().Batch })
+	d.setBehavior = replayer.SetBehavior
+	return replayer
+}
+
 func (d *daemon) createGateway() error {
-	loops, dispatchers := d.createGatewayLoops()
-	core := gateway.New(d.environment, gateway.Config{Network: d.network, Administrator: d.genesis.Administrator, Index: d.id.Index, Key: d.key, MaxSessions: getMaxSessions(), Loops: loops})
+	environment := d.wrapEnvironment()
+	loops, dispatchers := d.createGatewayLoops(environment)
+	core := gateway.New(environment, gateway.Config{Network: d.network, Administrator: d.genesis.Administrator, Index: d.id.Index, Key: d.key, MaxSessions: getMaxSessions(), Loops: loops})
 	d.core, d.drain = core, core.Drain
 	mux := http.NewServeMux()
 	api := server.NewHandler(core, dispatchers, d.partition.WaitUntilHealed)
@@ -92,15 +103,15 @@ func (d *daemon) createGateway() error {
 }
 
 // createGatewayLoops gives queries and replays a quarter of the cores.
-func (d *daemon) createGatewayLoops() (loops *gateway.Loops, dispatchers []func(func())) {
+func (d *daemon) createGatewayLoops(environment node.Environment) (loops *gateway.Loops, dispatchers []func(func())) {
 	const maxSessionLoops = 8
 	coreCount := parallel.CountWorkers()
 	addLoop := func(name string, workerCount int) *eventloop.Loop {
-		loop := d.loop.NewSecondary(name, d.environment.Send, workerCount)
+		loop := d.loop.NewSecondary(name, environment.Send, workerCount)
 		d.services = append(d.services, loop.ServeEvents)
 		return loop
 	}
-	loops = &gateway.Loops{Main: mainLoop{d.environment, d.loop}, Read: addLoop("read_loop", max(1, coreCount/4))}
+	loops = &gateway.Loops{Main: mainLoop{environment, d.loop}, Read: addLoop("read_loop", max(1, coreCount/4))}
 	for range min(coreCount, maxSessionLoops) {
 		loop := addLoop("session_loop", 1)
 		loops.Sessions, dispatchers = append(loops.Sessions, loop), append(dispatchers, loop.Dispatch)

@@ -19,7 +19,7 @@ import (
 const (
 	roleGenerator = "generator"
 	roleChecker   = "checker"
-	// roleFlooder is the matchers that a flood targets, throughout the run.
+	// roleFlooder is the nodes that a flood targets, throughout the run.
 	roleFlooder = "flooder"
 )
 
@@ -121,7 +121,7 @@ func (r *run) sampleResources(ctx context.Context) resourceSample {
 
 func (r *run) isFlooder(id node.ID) bool {
 	return slices.ContainsFunc(r.Workload.Faults, func(fault workload.Fault) bool {
-		return fault.Kind.IsFlood() && fault.Target.Kind == workload.TargetMatcher && id == node.Matcher(fault.Target.Index)
+		return fault.Kind.IsFlood() && fault.Target.String() == id.String()
 	})
 }
 

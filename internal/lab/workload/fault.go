@@ -36,7 +36,7 @@ var (
 // IsByzantine reports whether k makes a matcher lie.
 func (k FaultKind) IsByzantine() bool { return slices.Contains(byzantineKinds, k) }
 
-// IsFlood reports whether k makes a matcher send at the highest rate.
+// IsFlood reports whether k makes a node send at the highest rate.
 func (k FaultKind) IsFlood() bool { return k == "flood" || k == "valid-flood" }
 
 // TargetKind is the part of a Target before the colon.
@@ -124,6 +124,7 @@ func (f Fault) validate(runSeconds float64) error {
 		return fmt.Errorf("target is %s, expected all for kind %s", f.Target, f.Kind)
 	case !f.Kind.IsByzantine() && !slices.Contains(nodeFaultKinds, f.Kind):
 		return fmt.Errorf("kind is %.64q, expected one of %v", f.Kind, slices.Concat(nodeFaultKinds, byzantineKinds))
+	case f.Kind.IsFlood() && (f.Target.Kind == TargetGateway || f.Target.Kind == TargetLedger):
 	case f.Kind.IsByzantine() && f.Target.Kind != TargetMatcher && f.Target.Kind != TargetLeader:
 		return fmt.Errorf("target is %s, expected matcher:N or leader for kind %s", f.Target, f.Kind)
 	}

@@ -53,6 +53,22 @@ func TestEveryNodeRecoversFromItsFault(t *testing.T) {
 	}
 }
 
+func TestFloodingGatewayIsSuspendedWhileBatchesSettle(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{LedgerCount: 3})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	observer, flooder := node.Gateway(0), node.Gateway(1)
+	require.NoError(t, c.Admin(flooder).SetFaults(ctx, admin.Faults{Behavior: "flood"}))
+	for _, receiver := range []node.ID{node.Matcher(0), node.Ledger(0)} {
+		for isSuspended := false; !isSuspended; {
+			status, err := c.Admin(receiver).GetStatus(ctx)
+			require.NoError(t, err)
+			require.NoError(t, c.WaitForBatch(ctx, status.Batch+1, observer))
+			_, isSuspended = status.SuspendedPeers[flooder]
+		}
+	}
+}
+
 func TestStartReportsTheLogOfAFailedNode(t *testing.T) {
 	_, err := cluster.Start(t.Context(), cluster.Options{
 		Executable: clustertest.BuildExecutable(t), Genesis: protocoltest.NewGenesis(),

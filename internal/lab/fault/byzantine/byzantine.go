@@ -141,7 +141,7 @@ func (m *Matcher) SetBehavior(name string) error {
 	}
 	m.behavior, m.flooder = name, nil
 	if IsFlood(name) {
-		m.flooder = startFlooder(m, name == Flood)
+		m.flooder = startFlooder(floodSource{m.environment, m.network, node.Matcher(m.config.Index), m.buildFloodPayload}, name == Flood)
 	}
 	return nil
 }

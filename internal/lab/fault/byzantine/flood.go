@@ -3,12 +3,14 @@ package byzantine
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/platform/tokenbucket"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -16,16 +18,34 @@ const (
 	// invalidRateFactor is how far Flood exceeds the limits. ValidFlood sends at the limits, because
 	// more would only wait in its socket, and a stale message is cheaper to handle.
 	invalidRateFactor = 4
-	// requestPause leaves a request queue to the core after it has used it. The core would otherwise
-	// fall behind, and the flood would become stale.
-	requestPause = 500 * time.Millisecond
 	// unknownKind has no row.
 	unknownKind node.Kind = 255
 )
 
+// unlimitedRate stands for the total of a role that has none.
+var unlimitedRate = limits.Rate{Count: math.MaxInt32, Bytes: math.MaxInt32}
+
+// floodSource is the node that floods.
+type floodSource struct {
+	// environment reaches the peers directly.
+	environment node.Environment
+	network     *protocol.Network
+	id          node.ID
+	// buildPayload returns a valid payload, or nil to skip the turn.
+	buildPayload func(floodTurn) []byte
+}
+
+// floodTurn describes the message to build. round counts the earlier turns of its row.
+type floodTurn struct {
+	to      node.ID
+	row     limits.Row
+	round   int
+	isLarge bool
+}
+
 // flooder sends every node each kind of message in turn.
 type flooder struct {
-	matcher     *Matcher
+	floodSource
 	hasInvalid  bool
 	targets     []*floodTarget
 	cancelTimer func()
@@ -54,7 +74,7 @@ func (f *flooder) newBudget(rate limits.Rate) *floodBudget {
 	if f.hasInvalid {
 		factor = invalidRateFactor
 	}
-	perSecond := factor / limits.ComputeInterval(&f.matcher.network.Parameters).Seconds()
+	perSecond := factor / limits.ComputeInterval(&f.network.Parameters).Seconds()
 	return &floodBudget{
 		tokenbucket.New(perSecond*float64(rate.Count), rate.Count, 1), tokenbucket.New(perSecond*float64(rate.Bytes), rate.Bytes, node.MaxPayloadBytes),
 	}
@@ -65,14 +85,18 @@ func (b *floodBudget) charge(now time.Duration, byteCount int) {
 	b.bytes.Charge(now, byteCount)
 }
 
-func startFlooder(m *Matcher, hasInvalid bool) *flooder {
-	f := &flooder{matcher: m, hasInvalid: hasInvalid, garbage: make([]byte, node.MaxPayloadBytes)}
-	table := limits.NewTable(&m.network.Parameters)
+func startFlooder(source floodSource, hasInvalid bool) *flooder {
+	f := &flooder{floodSource: source, hasInvalid: hasInvalid, garbage: make([]byte, node.MaxPayloadBytes)}
+	table := limits.NewTable(&f.network.Parameters)
+	totalRate := limits.MatcherRate
+	if f.id.Role != node.RoleMatcher {
+		totalRate = unlimitedRate
+	}
 	routes := slices.SortedFunc(maps.Keys(table), func(a, b limits.Route) int { return int(a.Kind) - int(b.Kind) })
-	for _, id := range m.network.ListNodes() {
-		target, responseCount := &floodTarget{id: id, total: f.newBudget(limits.MatcherRate)}, 0
+	for _, id := range f.network.ListNodes() {
+		target, responseCount := &floodTarget{id: id, total: f.newBudget(totalRate)}, 0
 		for _, route := range routes {
-			if route.From == node.RoleMatcher && route.To == id.Role {
+			if route.From == f.id.Role && route.To == id.Role {
 				target.rows = append(target.rows, floodRow{Row: table[route]})
 				if table[route].Rate == (limits.Rate{}) {
 					responseCount++
@@ -80,11 +104,11 @@ func startFlooder(m *Matcher, hasInvalid bool) *flooder {
 			}
 		}
 		// Unrequested responses divide the rate at which they are discarded.
-		responseRate := limits.Rate{Count: limits.DiscardRate.Count / responseCount, Bytes: limits.DiscardRate.Bytes / responseCount}
+		responseRate := limits.Rate{Count: limits.DiscardRate.Count / max(responseCount, 1), Bytes: limits.DiscardRate.Bytes / max(responseCount, 1)}
 		for i := range target.rows {
 			target.rows[i].budget = f.newBudget(cmp.Or(target.rows[i].Rate, responseRate))
 		}
-		if id != node.Matcher(m.config.Index) {
+		if id != f.id {
 			f.targets = append(f.targets, target)
 		}
 	}
@@ -95,26 +119,24 @@ func startFlooder(m *Matcher, hasInvalid bool) *flooder {
 // sendMessages repeats itself until cancelTimer is called.
 func (f *flooder) sendMessages() {
 	for _, target := range f.targets {
-		for idleCount := 0; idleCount < len(target.rows) && target.total.messages.GetBalance(f.matcher.environment.Now()) >= 1; idleCount++ {
+		for idleCount := 0; idleCount < len(target.rows) && target.total.messages.GetBalance(f.environment.Now()) >= 1; idleCount++ {
 			if f.takeTurn(target) {
 				idleCount = 0
 			}
 		}
 	}
-	f.cancelTimer = f.matcher.environment.After(floodInterval, f.sendMessages)
+	f.cancelTimer = f.environment.After(floodInterval, f.sendMessages)
 }
 
 // takeTurn reports whether it sent a message of the next row. That is of the largest size while bytes are left.
 func (f *flooder) takeTurn(target *floodTarget) bool {
-	now, row, round := f.matcher.environment.Now(), target.rows[target.turnCount%len(target.rows)], target.turnCount/len(target.rows)
+	now, row, round := f.environment.Now(), target.rows[target.turnCount%len(target.rows)], target.turnCount/len(target.rows)
 	target.turnCount++
-	requestedAt, hasRequested := f.matcher.observed.requestedAt[addressedKind{target.id, row.Kind}]
-	isCoreWaiting := row.Service != nil && hasRequested && now-requestedAt < requestPause
-	if isCoreWaiting || row.budget.messages.GetBalance(now) < 1 {
+	if row.budget.messages.GetBalance(now) < 1 {
 		return false
 	}
 	isLarge := row.budget.bytes.GetBalance(now) > 0 && target.total.bytes.GetBalance(now) > 0
-	message := node.Message{Kind: row.Kind, Payload: floodMessages[row.Kind](floodTurn{f.matcher, target.id, row.Row, round, isLarge})}
+	message := node.Message{Kind: row.Kind, Payload: f.buildPayload(floodTurn{target.id, row.Row, round, isLarge})}
 	if f.hasInvalid {
 		message = f.corruptMessage(message, row.MaxBytes, round)
 	}
@@ -123,8 +145,8 @@ func (f *flooder) takeTurn(target *floodTarget) bool {
 	}
 	row.budget.charge(now, len(message.Payload))
 	target.total.charge(now, min(len(message.Payload), max(row.Rate.Bytes, limits.DiscardRate.Bytes)))
-	f.matcher.countLie("flood_messages")
-	f.matcher.environment.Send(target.id, message)
+	f.environment.Metrics().AddCounter("fault_flood_messages", 1)
+	f.environment.Send(target.id, message)
 	return true
 }
 

@@ -16,7 +16,6 @@ import (
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/bulk"
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -34,13 +33,19 @@ const (
 	floodSnapshotParts = 4
 	// headerBytes is left for the fields around a message's content.
 	headerBytes = 1 << 10
+	// requestPause leaves a request queue to the core after it has used it. The core would otherwise
+	// fall behind, and the flood would become stale.
+	requestPause = 500 * time.Millisecond
 	// firstVersion is the version byte of the formats whose encoders are not exported.
 	firstVersion = 1
 )
 
+// emptyAmendments is an update without any amendment.
+var emptyAmendments = []byte{firstVersion, 0, 0}
+
 // floodMessages has a builder for each kind that a matcher sends. It returns a payload that a
 // correct matcher could send and that is as expensive as possible, or nil if there is none yet.
-var floodMessages = map[node.Kind]func(floodTurn) []byte{
+var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	peers.KindConsensus:            buildConsensus,
 	peers.KindReport:               buildReport,
 	peers.KindProbe:                func(floodTurn) []byte { return ordering.Probe{}.Append(nil) },
@@ -51,20 +56,20 @@ var floodMessages = map[node.Kind]func(floodTurn) []byte{
 	peers.KindEnvelopeKeys:         buildVectorPart,
 	peers.KindVectorRequest:        buildVectorRequest,
 	peers.KindChunkRequest:         buildChunkRequest,
-	node.KindChunk:                 func(t floodTurn) []byte { return t.observed.chunk },
+	node.KindChunk:                 func(t matcherTurn) []byte { return t.observed.chunk },
 	peers.KindSnapshotOffer:        replayLatest,
 	peers.KindSnapshotRequest:      buildSnapshotRequest,
 	peers.KindSnapshotPart:         buildPart,
 	peers.KindDealing:              replayLatest,
-	peers.KindDealingSignature:     func(floodTurn) []byte { return new(epoch.DealingSignature).Append(nil) },
-	peers.KindMasterKeyRequest:     func(floodTurn) []byte { return new(epoch.KeyRequest).Append(nil) },
-	peers.KindMasterKeys:           func(floodTurn) []byte { return new(epoch.KeyResponse).Append(nil) },
-	node.KindAmendments:            func(floodTurn) []byte { return []byte{firstVersion, 0, 0} },
-	node.KindAmendmentProposal:     buildAmendmentProposal,
+	peers.KindDealingSignature:     func(matcherTurn) []byte { return new(epoch.DealingSignature).Append(nil) },
+	peers.KindMasterKeyRequest:     func(matcherTurn) []byte { return new(epoch.KeyRequest).Append(nil) },
+	peers.KindMasterKeys:           func(matcherTurn) []byte { return new(epoch.KeyResponse).Append(nil) },
+	node.KindAmendments:            func(matcherTurn) []byte { return emptyAmendments },
+	node.KindAmendmentProposal:     func(matcherTurn) []byte { return buildAmendmentProposal() },
 	ledgerrpc.KindEntry:            buildEntry,
-	ledgerrpc.KindFetch:            func(floodTurn) []byte { return ledgerrpc.Fetch{}.Message().Payload },
+	ledgerrpc.KindFetch:            func(matcherTurn) []byte { return ledgerrpc.Fetch{}.Message().Payload },
 	ledgerrpc.KindStateCertificate: replayLatest,
-	ledgerrpc.KindTransferOffer:    buildTransferOffer,
+	ledgerrpc.KindTransferOffer:    func(t matcherTurn) []byte { return buildTransferOffer(t.floodTurn) },
 	ledgerrpc.KindFragment:         buildPart,
 	node.KindCutNotice:             replayLatest,
 	node.KindCapacity:              replayLatest,
@@ -117,17 +122,23 @@ func (m *Matcher) sendAndObserve(to node.ID, message node.Message) {
 	}
 }
 
-// floodTurn describes the message to build. round counts the earlier turns of its row.
-type floodTurn struct {
+// matcherTurn is a floodTurn of a Matcher.
+type matcherTurn struct {
 	*Matcher
-	to      node.ID
-	row     limits.Row
-	round   int
-	isLarge bool
+	floodTurn
+}
+
+// buildFloodPayload implements floodSource.buildPayload.
+func (m *Matcher) buildFloodPayload(turn floodTurn) []byte {
+	requestedAt, hasRequested := m.observed.requestedAt[addressedKind{turn.to, turn.row.Kind}]
+	if turn.row.Service != nil && hasRequested && m.environment.Now()-requestedAt < requestPause {
+		return nil
+	}
+	return floodMessages[turn.row.Kind](matcherTurn{m, turn})
 }
 
 // getLargePayload returns the result of build, which it calls once, for content that nearly fills a message.
-func (t floodTurn) getLargePayload(build func(content []byte) []byte) []byte {
+func (t matcherTurn) getLargePayload(build func(content []byte) []byte) []byte {
 	if t.observed.largePayloads[t.row.Kind] == nil {
 		t.observed.largePayloads[t.row.Kind] = build(make([]byte, (t.row.MaxBytes/headerBytes-1)*headerBytes))
 	}
@@ -135,9 +146,9 @@ func (t floodTurn) getLargePayload(build func(content []byte) []byte) []byte {
 }
 
 // replayLatest repeats the core's last message of the kind to the same node.
-func replayLatest(t floodTurn) []byte { return t.observed.latest[addressedKind{t.to, t.row.Kind}] }
+func replayLatest(t matcherTurn) []byte { return t.observed.latest[addressedKind{t.to, t.row.Kind}] }
 
-func buildConsensus(t floodTurn) []byte {
+func buildConsensus(t matcherTurn) []byte {
 	switch {
 	case t.isLarge:
 		return t.getLargePayload(func(content []byte) []byte {
@@ -150,7 +161,7 @@ func buildConsensus(t floodTurn) []byte {
 }
 
 // buildReport lists chunks that no other matcher has, for each future cut in turn.
-func buildReport(t floodTurn) []byte {
+func buildReport(t matcherTurn) []byte {
 	id := sequencer.CutOf(t.observed.cutBatch + 1 + uint64(t.round)%(t.network.Parameters.MaxUnsettledBatches-1))
 	var invented []sequencer.Reference
 	if !t.isLarge {
@@ -164,7 +175,7 @@ func buildReport(t floodTurn) []byte {
 	return t.signReport(id, t.environment.WallClock().UnixMilli(), invented).Encoded
 }
 
-func buildAttestation(t floodTurn) []byte {
+func buildAttestation(t matcherTurn) []byte {
 	if !t.isLarge {
 		return t.observed.latest[addressedKind{t.to, peers.KindAttestation}]
 	}
@@ -174,7 +185,7 @@ func buildAttestation(t floodTurn) []byte {
 	})
 }
 
-func buildSignatureCheck(t floodTurn) []byte {
+func buildSignatureCheck(t matcherTurn) []byte {
 	var check chunks.SignatureCheck
 	binary.BigEndian.PutUint64(check.Chunk[:], uint64(t.round))
 	for index := uint16(0); t.isLarge && index < protocol.MaxChunkEnvelopes; index++ {
@@ -183,7 +194,7 @@ func buildSignatureCheck(t floodTurn) []byte {
 	return check.Encode()
 }
 
-func buildVectorPart(t floodTurn) []byte {
+func buildVectorPart(t matcherTurn) []byte {
 	if !t.isLarge {
 		return escrow.VectorPart{Batch: futureBatch, Data: make([]byte, crypto.KeyBytes)}.Encode()
 	}
@@ -191,18 +202,18 @@ func buildVectorPart(t floodTurn) []byte {
 }
 
 // buildVectorRequest asks for both vectors of the last opened batch.
-func buildVectorRequest(t floodTurn) []byte {
+func buildVectorRequest(t matcherTurn) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{firstVersion}, max(t.observed.cutBatch, 1)-1), 1, 1)
 }
 
-func buildChunkRequest(t floodTurn) []byte {
+func buildChunkRequest(t matcherTurn) []byte {
 	if len(t.observed.digests) == 0 {
 		return nil
 	}
 	return chunks.EncodeRequest(t.observed.digests)
 }
 
-func buildSnapshotRequest(t floodTurn) []byte {
+func buildSnapshotRequest(t matcherTurn) []byte {
 	request := bulk.Part{Index: t.round % floodSnapshotParts}
 	if offer, err := certify.DecodeAttestation(t.observed.latest[addressedKind{t.to, peers.KindSnapshotOffer}]); err == nil {
 		request.ContentID = offer.Batch()
@@ -210,18 +221,18 @@ func buildSnapshotRequest(t floodTurn) []byte {
 	return request.Encode()
 }
 
-func buildPart(t floodTurn) []byte {
+func buildPart(t matcherTurn) []byte {
 	if !t.isLarge {
 		return bulk.Part{Data: []byte{0}}.Encode()
 	}
 	return t.getLargePayload(func(content []byte) []byte { return bulk.Part{Data: content}.Encode() })
 }
 
-func buildAmendmentProposal(floodTurn) []byte {
+func buildAmendmentProposal() []byte {
 	return (&protocol.LiveAmendment{Change: protocol.Change{Kind: protocol.ChangeEscrowEpoch}}).Append(nil)
 }
 
-func buildEntry(t floodTurn) []byte {
+func buildEntry(t matcherTurn) []byte {
 	if !t.isLarge {
 		return replayLatest(t)
 	}
@@ -238,13 +249,13 @@ func buildTransferOffer(t floodTurn) []byte {
 	return codec.AppendCount(offer, 1<<30)
 }
 
-func buildCutLeaves(t floodTurn) []byte {
+func buildCutLeaves(t matcherTurn) []byte {
 	return t.getLargePayload(func(content []byte) []byte {
 		return protocol.EncodeCutLeaves(protocol.CutLeavesKey{Batch: futureBatch}, make([]protocol.Hash, len(content)/codec.HashBytes), nil)
 	})
 }
 
-func buildSubkeyResponses(t floodTurn) []byte {
+func buildSubkeyResponses(t matcherTurn) []byte {
 	refusal := (&crypto.SubkeyResponse{Matcher: uint8(t.config.Index), Status: crypto.SubkeysOverloaded}).Append(nil)
 	if !t.isLarge {
 		return refusal

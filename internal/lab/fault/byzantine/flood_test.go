@@ -17,6 +17,7 @@ import (
 	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 func TestEveryKindHasARow(t *testing.T) {
@@ -94,4 +95,17 @@ func TestFloodIsSuspended(t *testing.T) {
 	_, suspendingRoles := runFlood(t, Flood)
 	require.True(t, suspendingRoles[node.RoleMatcher])
 	require.True(t, suspendingRoles[node.RoleLedger])
+}
+
+func TestEveryKindOfAGatewayOrLedgerNodeHasAFlood(t *testing.T) {
+	// A core sends these kinds under load or when it is asked, and a Replayer repeats them.
+	replayedKinds := []node.Kind{
+		node.KindChunk, node.KindSubkeyRequests, node.KindCapacity, ledgerrpc.KindQuery, ledgerrpc.KindSubscription,
+		ledgerrpc.KindProgress, ledgerrpc.KindEntry, ledgerrpc.KindExcerpt, ledgerrpc.KindReply, ledgerrpc.KindSnapshot,
+	}
+	for route := range limits.NewTable(new(protocol.DefaultParameters())) {
+		if route.From != node.RoleMatcher && inventedMessages[route.Kind] == nil {
+			require.Contains(t, replayedKinds, route.Kind, "kind %d has no entry in inventedMessages", route.Kind)
+		}
+	}
 }

@@ -1,0 +1,93 @@
+package byzantine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/bulk"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// Replayer is the node.Environment of a gateway or a ledger node that can flood. For each kind, it
+// repeats the core's last message to the same node, or else a message from inventedMessages.
+type Replayer struct {
+	node.Environment
+	network *protocol.Network
+	id      node.ID
+	latest  map[addressedKind][]byte
+	// getBatch returns the core's batch.
+	getBatch func() uint64
+	// flooder is nil while the node is honest.
+	flooder *flooder
+}
+
+// replayerTurn is a floodTurn of a Replayer.
+type replayerTurn struct {
+	*Replayer
+	floodTurn
+}
+
+// inventedMessages has a builder for each kind that a gateway or a ledger node may never have sent,
+// or whose last message may be cheap. Each request asks for the last batch of every shard.
+var inventedMessages = map[node.Kind]func(replayerTurn) []byte{
+	node.KindAmendments:        func(replayerTurn) []byte { return emptyAmendments },
+	node.KindAmendmentProposal: func(replayerTurn) []byte { return buildAmendmentProposal() },
+	node.KindCutNoticeRequest:  func(replayerTurn) []byte { return binary.BigEndian.AppendUint64(nil, 0) },
+	node.KindCutLeavesRequest: func(t replayerTurn) []byte {
+		return protocol.CutLeavesKey{Batch: t.getBatch(), Gateway: uint16(t.round % len(t.network.Gateways))}.Append(nil)
+	},
+	ledgerrpc.KindFetch: func(t replayerTurn) []byte {
+		return ledgerrpc.Fetch{Batch: t.getBatch(), Shards: t.listShards()}.Message().Payload
+	},
+	ledgerrpc.KindSnapshotRequest: func(t replayerTurn) []byte {
+		interval := t.network.Parameters.SnapshotIntervalBatches
+		return ledgerrpc.SnapshotRequest{Batch: t.getBatch() / interval * interval, Shard: t.round % t.network.Parameters.ShardCount}.Message().Payload
+	},
+	ledgerrpc.KindSnapshotOffer: func(replayerTurn) []byte { return ledgerrpc.SnapshotOffer{}.Message().Payload },
+	ledgerrpc.KindHandover:      func(replayerTurn) []byte { return ledgerrpc.Handover{IsRequest: true}.Message().Payload },
+	ledgerrpc.KindTransferOffer: func(t replayerTurn) []byte { return buildTransferOffer(t.floodTurn) },
+	ledgerrpc.KindFragment:      func(replayerTurn) []byte { return bulk.Part{}.Encode() },
+}
+
+// NewReplayer returns the environment of the node id, which is honest until SetBehavior is called.
+func NewReplayer(environment node.Environment, network *protocol.Network, id node.ID, getBatch func() uint64) *Replayer {
+	return &Replayer{Environment: environment, network: network, id: id, getBatch: getBatch, latest: map[addressedKind][]byte{}}
+}
+
+// Send implements node.Environment.
+func (r *Replayer) Send(to node.ID, message node.Message) {
+	r.latest[addressedKind{to, message.Kind}] = message.Payload
+	r.Environment.Send(to, message)
+}
+
+// SetBehavior switches to Honest or a flood. Call it on the event loop.
+func (r *Replayer) SetBehavior(name string) error {
+	if name != Honest && !IsFlood(name) {
+		return fmt.Errorf("behavior %q requires a matcher, and this is %s", name, r.id)
+	}
+	if r.flooder != nil {
+		r.flooder.cancelTimer()
+		r.flooder = nil
+	}
+	if name != Honest {
+		r.flooder = startFlooder(floodSource{r.Environment, r.network, r.id, r.buildFloodPayload}, name == Flood)
+	}
+	return nil
+}
+
+func (r *Replayer) buildFloodPayload(turn floodTurn) []byte {
+	if build := inventedMessages[turn.row.Kind]; build != nil {
+		return build(replayerTurn{r, turn})
+	}
+	return r.latest[addressedKind{turn.to, turn.row.Kind}]
+}
+
+func (r *Replayer) listShards() []int {
+	shards := make([]int, r.network.Parameters.ShardCount)
+	for shard := range shards {
+		shards[shard] = shard
+	}
+	return shards
+}
