@@ -164,6 +164,7 @@ func (m *Matcher) runMaintenance() {
 	m.certifiers[certify.SubjectCut].RetransmitSignatures()
 	m.certifiers[certify.SubjectResult].RetransmitSignatures()
 	m.downloader.HandleTimeouts()
+	m.chunks.ExpectReports()
 	m.archiver.Advance(min(m.getSettledBatch(), m.pipeline.ClearedBatch()), m.snapshots.StablePosition().State.CutBatch)
 	m.updateGauges()
 }

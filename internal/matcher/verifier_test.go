@@ -2,6 +2,7 @@ package matcher
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -116,16 +117,40 @@ func TestRepeatedChunkRaisesNoLimit(t *testing.T) {
 	c := newTestCluster(t)
 	var chunk node.Message
 	c.dropPackets(func(packet *nodetest.Packet) bool {
-		if packet.Kind == node.KindChunk && packet.From == node.Gateway(0) {
+		if packet.Kind == node.KindChunk && packet.From == node.Gateway(0) && len(packet.Payload) > len(chunk.Payload) {
 			chunk = packet.Message
 		}
 		return false
 	})
-	c.requireTrading()
 	expectedBytes := c.GetEnvironment(node.Matcher(0)).ExpectedBytes
-	reportBytes := expectedBytes[peers.KindReport]
-	require.Positive(t, reportBytes)
+	initialBytes := expectedBytes[peers.KindSignatureCheck]
+	c.requireSignatureVerdicts()
+	checkBytes := expectedBytes[peers.KindSignatureCheck]
+	require.Greater(t, checkBytes, initialBytes)
 	c.matchers[0].HandleMessage(node.Gateway(0), chunk)
 	c.RunFor(10 * nodetest.MessageDelay)
-	require.Equal(t, reportBytes, expectedBytes[peers.KindReport])
+	require.Equal(t, checkBytes, expectedBytes[peers.KindSignatureCheck])
+}
+
+func TestRepeatedReportsOfAStallAreExpected(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.requireTrading()
+	c.stopMatchers(4, 5, 6)
+	for range 200 {
+		c.gateways[0].placeOrder()
+		c.RunFor(nodetest.MessageDelay)
+	}
+	reportBytes := 0
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		if packet.Kind == peers.KindReport && packet.To == node.Matcher(0) {
+			reportBytes += len(packet.Payload)
+		}
+		return false
+	})
+	expectedBytes := c.GetEnvironment(node.Matcher(0)).ExpectedBytes
+	initialBytes := expectedBytes[peers.KindReport]
+	c.RunFor(5 * time.Second)
+	require.Positive(t, reportBytes)
+	require.Greater(t, expectedBytes[peers.KindReport]-initialBytes, reportBytes)
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
@@ -20,13 +19,7 @@ const (
 	// as at least minIntakeChunkBytes.
 	maxIntakeBytes      = 32 << 20
 	minIntakeChunkBytes = 16 << 10
-	// expectedVectorCopies covers the broadcast of a vector and two repeated requests.
-	expectedVectorCopies = 3
-	// expectedReportBytes covers the reference to a chunk in eight reports.
-	expectedReportBytes = 300
-	// maxUnseenChunks covers the chunks of the batches that are open at a start.
-	maxUnseenChunks   = 1024
-	readRetryInterval = 100 * time.Millisecond
+	readRetryInterval   = 100 * time.Millisecond
 )
 
 // Handle is a chunk in memory, or a placeholder while it is read or fetched.
@@ -83,8 +76,7 @@ func NewCache(environment node.Environment, network *protocol.Network, group *pe
 		environment: environment, network: network, peers: group, store: log, pool: pool, verifier: verifier, callbacks: callbacks,
 		handles: map[protocol.Hash]*Handle{}, intakes: map[node.ID]*intake{},
 	}
-	// The peers also report and open the chunks that were sent before this process started.
-	c.expectMessages(maxUnseenChunks, network.Parameters.GatewayBatchEnvelopes, true)
+	c.expectUnseenChunks()
 	return c
 }
 
@@ -160,31 +152,6 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 	}
 	if handle != nil {
 		c.fillHandle(handle, chunk, supplier == sequencer.FromGateway || !c.callbacks.IsCatchingUp())
-	}
-}
-
-// expectPeerMessages raises the peers' limits by what they send because of chunk.
-func (c *Cache) expectPeerMessages(chunk *verdict.CheckedChunk) {
-	c.expectMessages(1, len(chunk.Envelopes), len(chunk.Envelopes) > 0 && chunk.Envelopes[0].IsEscrowed())
-}
-
-func (c *Cache) expectMessages(chunkCount, envelopeCount int, isEscrowed bool) {
-	limits, reportBytes := c.environment.PeerLimits(), chunkCount*expectedReportBytes
-	for matcher := range c.network.Matchers {
-		if matcher == c.peers.Index() {
-			continue
-		}
-		peer := node.Matcher(matcher)
-		limits.ExpectMessages(peer, peers.KindReport, 0, reportBytes)
-		// A correct leader's block can hold f reports that are as large as their limit.
-		limits.ExpectMessages(peer, peers.KindConsensus, 0, (c.network.MaxFaulty()+1)*reportBytes)
-		if envelopeCount >= MinSharedEnvelopes {
-			limits.ExpectMessages(peer, peers.KindSignatureCheck, chunkCount, chunkCount*checkPrefixBytes+checkIndexBytes*envelopeCount)
-		}
-		if isEscrowed {
-			limits.ExpectMessages(peer, peers.KindShares, 0, expectedVectorCopies*escrow.KeyBytes*envelopeCount)
-			limits.ExpectMessages(peer, peers.KindEnvelopeKeys, 0, expectedVectorCopies*escrow.KeyBytes*envelopeCount)
-		}
 	}
 }
 

@@ -155,7 +155,7 @@ func listMatcherToMatcher() []Row {
 		newRow(peers.KindProbe, 64, Rate{4, kiB}),
 		newRow(peers.KindAttestation, manifestBytes, Rate{12, 32 * kiB}),
 		newRow(peers.KindAttestationRetry, manifestBytes, Rate{8, 32 * kiB}),
-		// Each chunk makes its receiver expect its references, and the checks, shares and keys of its envelopes.
+		// A chunk makes its receiver expect references while it is pooled, and the checks, shares and keys of its envelopes.
 		newRow(peers.KindReport, miB/3, Rate{8, 8 * kiB}),
 		newRow(peers.KindSignatureCheck, 8*kiB, Rate{8, 8 * kiB}),
 		newRow(peers.KindShares, 257*kiB, Rate{8, 16 * kiB}),

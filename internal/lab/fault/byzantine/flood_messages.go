@@ -48,7 +48,7 @@ var emptyAmendments = []byte{firstVersion, 0, 0}
 var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	peers.KindConsensus:            buildConsensus,
 	peers.KindReport:               buildReport,
-	peers.KindProbe:                func(floodTurn) []byte { return ordering.Probe{}.Append(nil) },
+	peers.KindProbe:                func(matcherTurn) []byte { return ordering.Probe{}.Append(nil) },
 	peers.KindAttestation:          buildAttestation,
 	peers.KindAttestationRetry:     buildAttestation,
 	peers.KindSignatureCheck:       buildSignatureCheck,
