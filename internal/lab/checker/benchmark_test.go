@@ -1,58 +1,25 @@
 package checker
 
 import (
-	"fmt"
+	"iter"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-// BenchmarkChecker uses batches of 100,000 operations: 40 market makers send
-// 72% of them in bundles, and the rest come one per envelope.
+// BenchmarkChecker checks the first batches of the peak workload at 2,000,000 operations/s.
 func BenchmarkChecker(b *testing.B) {
-	const traderCount, makerCount, accountsPerTrader, instrumentCount = 28_040, 40, 50, 3000
-	genesis := protocoltest.NewGenesis()
-	key := genesis.Traders[0].Key
-	genesis.Traders, genesis.Instruments = nil, nil
-	for range traderCount {
-		genesis.Traders = append(genesis.Traders, protocol.GenesisTrader{Key: key, AccountCount: accountsPerTrader})
-	}
-	for index := range instrumentCount {
-		genesis.Instruments = append(genesis.Instruments, protocol.Instrument{Symbol: fmt.Sprint(index), Base: 1, LotUnits: 1, TickUnits: 1, FeeRatePPM: 100})
-	}
-	genesis.Allocations[0].AccountCount = traderCount*accountsPerTrader - 2
-	r := newRecorder(b, genesis, 1)
-	random, lastOrderIDs := r.source.Random, make([]uint64, traderCount)
-	drawEnvelope := func(trader, operationCount int) history.Envelope {
-		operations := make([]protocol.Operation, operationCount)
-		for index := range operations {
-			lastOrderIDs[trader]++
-			operations[index] = protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{
-				ClientOrderID: lastOrderIDs[trader], Account: protocol.AccountID(trader*accountsPerTrader + 2 + random.IntN(4)),
-				Instrument: protocol.InstrumentID(random.IntN(1 + random.IntN(instrumentCount))), Side: protocol.Side(random.IntN(2)),
-				TimeInForce: protocol.TimeInForce(random.IntN(2)), Quantity: 1 + random.Int64N(10),
-			}}
-			operations[index].Order.Price = 900 + 70*int64(operations[index].Order.Side) + random.Int64N(100)
-			if random.IntN(10) < 3 {
-				operations[index] = protocol.Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: random.Uint64N(lastOrderIDs[trader])}
-			}
-		}
-		return r.sealEnvelope(protocol.TraderID(trader), operations)
-	}
-	for range 20 {
-		var envelopes []history.Envelope
-		for index := range makerCount * 60 {
-			envelopes = append(envelopes, drawEnvelope(index/60, 30))
-		}
-		for trader := makerCount; trader < traderCount; trader++ {
-			envelopes = append(envelopes, drawEnvelope(trader, 1))
-		}
-		r.recordBatch(envelopes)
-	}
+	const operationsPerSecond, batchCount = 2_000_000, 16
+	load, err := workload.Read("../../../workloads/peak.json")
+	require.NoError(b, err)
+	load.Phases = []workload.Phase{{DurationSeconds: 3600, Rate: operationsPerSecond}}
+	r := recordWorkload(b, load, batchCount)
 
 	operationCount := 0
 	for b.Loop() {
@@ -61,4 +28,56 @@ func BenchmarkChecker(b *testing.B) {
 		operationCount += report.CheckedOperations
 	}
 	b.ReportMetric(float64(operationCount)/b.Elapsed().Seconds(), "operations/s")
+}
+
+func recordWorkload(b *testing.B, load *workload.Workload, batchCount int) *recorder {
+	population, members := workload.NewPopulation(load), protocoltest.NewGenesis()
+	genesis := population.BuildGenesis()
+	genesis.Matchers, genesis.Ledgers, genesis.Gateways = members.Matchers, members.Ledgers, members.Gateways
+	genesis.Parameters.RevealMode = protocol.RevealTrader
+	r := newRecorder(b, genesis, 1)
+	var ids []protocol.TraderID
+	var traders []*workload.Trader
+	for id := range population.Operator() {
+		ids, traders = append(ids, id), append(traders, population.NewTrader(id))
+	}
+	getNextArrival, stop := iter.Pull(load.NewSchedule(ids).Arrivals())
+	defer stop()
+	for range batchCount {
+		operations := make([][]protocol.Operation, len(traders))
+		for range int(load.MaxRate() * batchInterval.Seconds()) {
+			arrival, _ := getNextArrival()
+			operations[arrival.Trader] = append(operations[arrival.Trader], traders[arrival.Trader].ChooseOperation(arrival))
+		}
+		var envelopes []history.Envelope
+		for _, id := range ids {
+			bundleSize := 2
+			if population.IsMarketMaker(id) {
+				bundleSize = 128
+			}
+			for bundle := range slices.Chunk(operations[id], bundleSize) {
+				envelopes = append(envelopes, r.sealEnvelope(id, bundle))
+			}
+		}
+		r.recordBatch(envelopes)
+		reportResults(b, traders, envelopes)
+		// A history has each connection's envelopes in order, but the connections interleaved.
+		slices.SortStableFunc(envelopes, func(x, y history.Envelope) int {
+			return int(x.Trader)%load.Connections - int(y.Trader)%load.Connections
+		})
+	}
+	r.exchange = nil
+	return r
+}
+
+func reportResults(b *testing.B, traders []*workload.Trader, envelopes []history.Envelope) {
+	var operations []protocol.Operation
+	for _, envelope := range envelopes {
+		var err error
+		operations, err = protocol.DecodeBody(operations[:0], envelope.Body)
+		require.NoError(b, err)
+		for index, result := range envelope.Results {
+			traders[envelope.Trader].HandleResult(&operations[index], result)
+		}
+	}
 }
