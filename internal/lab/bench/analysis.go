@@ -24,20 +24,20 @@ type analysis struct {
 	checkedBatch atomic.Uint64
 }
 
-// consumeHistories returns once it has checked the last part of every spool.
-func (a *analysis) consumeHistories(ctx context.Context, spools []*spool) error {
+// consumeHistories returns once it has checked the last part of every stream.
+func (a *analysis) consumeHistories(ctx context.Context, streams []*historyStream) error {
 	stages, ctx := errgroup.WithContext(ctx)
 	var sources []*segmentSource
-	for _, queue := range spools {
+	for _, stream := range streams {
 		source := &segmentSource{segments: make(chan *history.Segment, 1)}
 		sources = append(sources, source)
 		go func() {
-			source.err = decodeSegments(ctx, queue, source.segments)
+			source.err = decodeSegments(ctx, stream, source.segments)
 			close(source.segments)
 		}()
 	}
 	// The checker works in bursts of one batch, for which each generator sends a few segments.
-	merged := make(chan *history.Segment, 2*len(spools))
+	merged := make(chan *history.Segment, 2*len(streams))
 	stages.Go(func() error {
 		defer close(merged)
 		return a.mergeSegments(ctx, sources, merged)
@@ -59,11 +59,11 @@ type segmentSource struct {
 	completeThrough uint64
 }
 
-func decodeSegments(ctx context.Context, queue *spool, segments chan<- *history.Segment) error {
+func decodeSegments(ctx context.Context, stream *historyStream, segments chan<- *history.Segment) error {
 	for {
-		part, isFound, err := queue.takePart()
-		if err != nil || !isFound {
-			return err
+		part, isFound := stream.takePart()
+		if !isFound {
+			return nil
 		}
 		segment, err := history.DecodeSegment(part.data)
 		if err != nil {

@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"time"
@@ -16,9 +18,7 @@ import (
 )
 
 const (
-	updateInterval = 100 * time.Millisecond
-	// maxQueuedUpdates lets the link to the coordinator fall a minute behind the load.
-	maxQueuedUpdates  = 600
+	updateInterval    = 100 * time.Millisecond
 	joinTimeout       = 5 * time.Minute
 	joinRetryInterval = 250 * time.Millisecond
 )
@@ -33,7 +33,7 @@ func RunGenerator(ctx context.Context, address string) error {
 	defer coordinator.Close()
 	defer context.AfterFunc(ctx, func() { coordinator.Close() })()
 	if err = runAssignment(ctx, coordinator); err != nil {
-		_ = coordinator.Encode(update{Error: err.Error()}) // The link may be what failed.
+		_ = coordinator.writeMessage(generatorMessage{Error: err.Error()}) // The link may be what failed.
 	}
 	return err
 }
@@ -67,30 +67,36 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	commands := make(chan command, commandStop)
-	go func() { cancel(readCommands(coordinator, commands)) }()
+	commands, partRequests := make(chan command, commandStop), make(chan struct{}, maxRequestedParts)
+	go func() { cancel(readCommands(coordinator, commands, partRequests)) }()
 
 	memory.ReserveHeap(task.computeHeapBytes())
 	generator, err := connectTraders(ctx, loadgen.Options{
-		Workload: task.Workload, Network: network, Index: task.Index, Count: task.Count, RecordHistory: true,
+		Workload: task.Workload, Network: network, Index: task.Index, Count: task.Count,
 	})
 	if err != nil {
 		return err
 	}
 	defer generator.Close()
-	first, err := takeUpdate(generator, update{})
-	if err != nil {
-		return err
-	}
-	if err := coordinator.writeUpdate(first); err != nil {
+	sender := historySender{coordinator, newSpool(task.computeSpoolMemoryBytes()), partRequests}
+	defer sender.spool.closeFiles()
+	if err := coordinator.writeMessage(generatorMessage{Update: readState(generator)}); err != nil {
 		return err
 	}
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case <-commands:
-		return sendLoad(ctx, coordinator, generator, task, commands)
 	}
+	if err := sendLoad(ctx, &sender, generator, task, commands); err != nil {
+		return err
+	}
+	if err := coordinator.writeMessage(generatorMessage{IsLast: true}); err != nil {
+		return err
+	}
+	// To close first would reset the link if a request is unread, and the coordinator could lose the last parts.
+	<-ctx.Done()
+	return nil
 }
 
 // loadSource is a *loadgen.Generator or a *loadgen.Disruptors.
@@ -98,7 +104,7 @@ type loadSource interface {
 	Start(loadgen.Clock)
 	IsDrained() bool
 	GetSettledBatch() uint64
-	TakeHistory() (loadgen.History, error)
+	TakeHistory() loadgen.History
 	Close()
 }
 
@@ -116,22 +122,55 @@ func (a *assignment) computeHeapBytes() int64 {
 	return generatorHeapModel.computeReservedBytes(a.Workload, a.Count)
 }
 
-// readCommands forwards commandStart and commandStop, and returns when the link fails.
-func readCommands(coordinator *link, commands chan<- command) error {
-	for expected := commandStart; ; expected++ {
+// computeSpoolMemoryBytes divides the memory as if all generators were on this machine.
+func (a *assignment) computeSpoolMemoryBytes() int64 {
+	return int64(maxSpoolMemoryShare*readAvailableBytes()) / int64(a.Count)
+}
+
+// readCommands forwards commandStart, commandStop and each commandSendPart, and returns when the link fails.
+func readCommands(coordinator *link, commands chan<- command, partRequests chan<- struct{}) error {
+	for expected := commandStart; ; {
 		var received command
 		if err := coordinator.Decode(&received); err != nil {
 			return fmt.Errorf("the coordinator disconnected: %w", err)
 		}
-		if received != expected || received > commandStop {
+		switch {
+		case received == commandSendPart && len(partRequests) < cap(partRequests):
+			partRequests <- struct{}{}
+		case received == expected && received <= commandStop:
+			commands <- received
+			expected++
+		default:
 			return fmt.Errorf("the coordinator sent command %d out of order", received)
 		}
-		commands <- received
 	}
 }
 
-// sendLoad runs generator and streams its history until the next command.
-func sendLoad(ctx context.Context, coordinator *link, generator loadSource, task assignment, commands <-chan command) error {
+// historySender passes the spooled history to the coordinator.
+type historySender struct {
+	coordinator *link
+	spool       *spool
+	requests    <-chan struct{}
+}
+
+// sendParts answers each request with one part, until the spool has ended.
+func (s *historySender) sendParts(ctx context.Context) (err error) {
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.requests:
+			err = s.spool.consumePart(s.coordinator.writePart)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// sendLoad runs generator until the next command, and returns when its whole history has been sent.
+func sendLoad(ctx context.Context, sender *historySender, generator loadSource, task assignment, commands <-chan command) error {
 	clock := loadgen.Clock{Start: time.Now()}
 	generator.Start(clock)
 	profile := make(chan []byte, 1)
@@ -141,56 +180,57 @@ func sendLoad(ctx context.Context, coordinator *link, generator loadSource, task
 		}
 		close(profile)
 	}()
-	queued := make(chan queuedUpdate, maxQueuedUpdates)
-	tasks, tasksContext := errgroup.WithContext(ctx)
+	latest := make(chan *update, 1)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return sender.sendParts(ctx) })
 	tasks.Go(func() error {
-		for next := range queued {
-			if err := coordinator.writeUpdate(next); err != nil {
+		for state := range latest {
+			if err := sender.coordinator.writeMessage(generatorMessage{Update: state}); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
 	tasks.Go(func() error {
-		defer close(queued)
-		return queueUpdates(tasksContext, generator, commands, profile, queued)
+		defer close(latest)
+		defer sender.spool.endInput()
+		return spoolHistory(ctx, generator, sender.spool, commands, profile, latest)
 	})
 	return tasks.Wait()
 }
 
-// queueUpdates returns after the final update, which follows the next command.
-func queueUpdates(ctx context.Context, generator loadSource, commands <-chan command, profile <-chan []byte, queued chan<- queuedUpdate) error {
-	var message update
-	for ticks := time.Tick(updateInterval); !message.IsFinal; {
+// spoolHistory never waits for the link: it replaces an unsent update in latest. It returns after the
+// final update, which follows the next command.
+func spoolHistory(ctx context.Context, generator loadSource, queue *spool, commands <-chan command, profile <-chan []byte, latest chan *update) error {
+	for ticks, isFinal := time.Tick(updateInterval), false; !isFinal; {
+		var cpuProfile []byte
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-ticks:
 		case <-commands:
 			generator.Close()
-			message = update{IsFinal: true, CPUProfile: <-profile}
+			isFinal, cpuProfile = true, <-profile
 		}
-		next, err := takeUpdate(generator, message)
-		if err != nil {
+		// The state is read first, so that the history is complete if IsDrained is set.
+		state, taken := readState(generator), generator.TakeHistory()
+		state.IsFinal, state.CPUProfile, state.CompleteThrough = isFinal, cpuProfile, taken.CompleteThrough
+		if err := queue.addPart(taken); err != nil {
 			return err
 		}
 		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case queued <- next:
+		case <-latest:
+		default:
 		}
+		latest <- state
 	}
 	return nil
 }
 
-// takeUpdate adds the generator's state and history to message.
-func takeUpdate(generator loadSource, message update) (queuedUpdate, error) {
-	// IsDrained is read first, so that the history is complete if it is set.
-	message.IsDrained, message.Usage = generator.IsDrained(), cluster.MeasureProcess(os.Getpid())
-	message.SettledBatch = generator.GetSettledBatch()
+func readState(generator loadSource) *update {
+	state := &update{IsDrained: generator.IsDrained(), Usage: cluster.MeasureProcess(os.Getpid()), SettledBatch: generator.GetSettledBatch()}
 	if disruptors, isDisruptive := generator.(*loadgen.Disruptors); isDisruptive {
-		message.DisruptorEffects = disruptors.ListEffects()
+		state.DisruptorEffects = disruptors.ListEffects()
 	}
-	taken, err := generator.TakeHistory()
-	return queuedUpdate{message, taken}, err
+	return state
 }

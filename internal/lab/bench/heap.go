@@ -21,6 +21,9 @@ var (
 // maxReservedMemoryShare bounds one role's part of the available memory.
 const maxReservedMemoryShare = 0.12
 
+// maxSpoolMemoryShare bounds the part that holds the history that the checker has not read.
+const maxSpoolMemoryShare = 0.25
+
 func (m heapModel) computeTotalBytes(load *workload.Workload) float64 {
 	return m.perAccount*float64(load.Accounts) + m.perConnection*float64(load.Connections) + m.perOperationPerSecond*load.MaxRate()
 }

@@ -3,74 +3,91 @@ package bench
 import (
 	"bufio"
 	"encoding/gob"
-	"errors"
 	"io"
 	"math"
 	"net"
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/lab/fault/disruptive"
-	"kiwara.example/kiwara/internal/lab/loadgen"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 // linkVersion changes with the messages below and with the history encoding.
-const linkVersion = 4
+const linkVersion = 5
 
-// link is the TCP connection between the coordinator and one generator. The
-// coordinator sends an assignment, commandStart and commandStop, in that order.
-// The generator sends an update when it has connected its traders, and then
-// periodically until one has IsFinal set. Either side gives up if the other closes it.
+// link is the TCP connection between the coordinator and one generator. The coordinator sends an
+// assignment, commandStart and commandStop, in that order, and any number of commandSendPart.
+// The generator sends an update when it has connected its traders, and then periodically until one
+// has IsFinal set. It sends a part of its history only on request, so no update waits for the checker.
+// The coordinator closes the link once it has everything. Either side gives up if that happens earlier.
 type link struct {
 	net.Conn
-	*gob.Encoder
 	*gob.Decoder
 	// reader is that of the Decoder, which reads nothing beyond a message.
 	reader *bufio.Reader
+
+	writeMutex sync.Mutex
+	encoder    *gob.Encoder
+	copyBuffer []byte
 }
 
 func newLink(connection net.Conn) *link {
 	reader := bufio.NewReader(connection)
-	return &link{connection, gob.NewEncoder(connection), gob.NewDecoder(reader), reader}
+	return &link{Conn: connection, Decoder: gob.NewDecoder(reader), reader: reader, encoder: gob.NewEncoder(connection)}
 }
 
-// queuedUpdate is an update that waits for the link.
-type queuedUpdate struct {
-	message update
-	history loadgen.History
+// writeMessage is safe for concurrent use.
+func (l *link) writeMessage(message any) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	return l.encoder.Encode(message)
 }
 
-// writeUpdate sends the message and then the history's bytes, which gob would copy several times. It releases the history.
-func (l *link) writeUpdate(queued queuedUpdate) error {
-	message, taken := queued.message, queued.history
-	defer taken.Release()
-	message.CompleteThrough = taken.CompleteThrough
-	for _, block := range taken.Blocks {
-		message.HistoryBytes += len(block)
-	}
-	if err := l.Encode(message); err != nil {
+// writePart sends header and then the history's bytes, which gob would copy several times.
+func (l *link) writePart(header partHeader, data io.Reader) error {
+	const copyBufferBytes = 256 << 10
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if err := l.encoder.Encode(generatorMessage{Part: &header}); err != nil {
 		return err
 	}
-	blocks := net.Buffers(slices.Clone(taken.Blocks))
-	_, err := blocks.WriteTo(l.Conn)
+	l.copyBuffer = slices.Grow(l.copyBuffer, copyBufferBytes)
+	// The wrapper hides the connection's ReadFrom, which would use a smaller buffer of its own.
+	_, err := io.CopyBuffer(struct{ io.Writer }{l.Conn}, data, l.copyBuffer[:copyBufferBytes])
 	return err
 }
 
-func (l *link) readUpdate() (message update, part historyPart, err error) {
-	if err := l.Decode(&message); err != nil {
-		return message, part, err
+// readPart reads the bytes that follow header.
+func (l *link) readPart(header *partHeader) (historyPart, error) {
+	if err := protocol.CheckRange("the history's length", header.Length, 0, math.MaxInt32); err != nil {
+		return historyPart{}, err
 	}
-	if message.Error != "" {
-		return message, part, errors.New(message.Error)
-	}
-	if err := protocol.CheckRange("the history's length", message.HistoryBytes, 0, math.MaxInt32); err != nil {
-		return message, part, err
-	}
-	part = historyPart{make([]byte, message.HistoryBytes), message.CompleteThrough}
-	_, err = io.ReadFull(l.reader, part.data)
-	return message, part, err
+	part := historyPart{make([]byte, header.Length), header.CompleteThrough}
+	_, err := io.ReadFull(l.reader, part.data)
+	return part, err
+}
+
+// generatorMessage has one of its fields.
+type generatorMessage struct {
+	Update *update
+	Part   *partHeader
+	// IsLast follows the final update and the last part.
+	IsLast bool
+	Error  string
+}
+
+type partHeader struct {
+	Length          int64
+	CompleteThrough uint64
+}
+
+// historyPart is the encoded history between two updates.
+type historyPart struct {
+	data            []byte
+	completeThrough uint64
 }
 
 // assignment gives a generator its part of the load.
@@ -89,11 +106,12 @@ type command uint8
 const (
 	commandStart command = iota + 1
 	commandStop
+	commandSendPart
 )
 
-// update is a generator's state. The history since its previous update follows it.
+// update is a generator's state.
 type update struct {
-	HistoryBytes    int
+	// CompleteThrough is that of the history that has been spooled.
 	CompleteThrough uint64
 	// SettledBatch is the highest batch that any of the generator's connections has seen.
 	SettledBatch uint64
@@ -105,5 +123,4 @@ type update struct {
 	CPUProfile []byte
 	// DisruptorEffects is set by the process of the client faults, whose Index equals Count.
 	DisruptorEffects []disruptive.Effect
-	Error            string
 }

@@ -16,14 +16,18 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 )
 
-const maxGeneratorThreads = 8
+const (
+	maxGeneratorThreads = 8
+	// maxRequestedParts bounds the parts of one generator's history that are in transit or await decoding.
+	maxRequestedParts = 4
+)
 
 // generatorPool is the coordinator's end of the links to all generators.
 type generatorPool struct {
 	links []*link
-	// spools is indexed like links. Each ends after its generator's final update, or its failure.
-	spools  []*spool
-	readers sync.WaitGroup
+	// histories is indexed like links.
+	histories []*historyStream
+	readers   sync.WaitGroup
 	// fail ends the run.
 	fail      context.CancelCauseFunc
 	processes sync.WaitGroup
@@ -61,14 +65,15 @@ func (p *generatorPool) acceptGenerators(ctx context.Context, listener net.Liste
 		generator := newLink(connection)
 		context.AfterFunc(ctx, func() { generator.Close() })
 		p.links, task.Index = append(p.links, generator), index
-		if err := generator.Encode(task); err != nil {
+		if err := generator.writeMessage(task); err != nil {
 			return fmt.Errorf("assign generator %d: %w", index, err)
 		}
-		queue := newSpool(maxSpoolMemoryBytes)
-		p.spools = append(p.spools, queue)
+		stream := &historyStream{generator: generator, parts: make(chan historyPart, maxRequestedParts)}
+		p.histories = append(p.histories, stream)
 		p.readers.Go(func() {
-			defer queue.endInput()
-			if err := p.readUpdates(generator, queue, index); err != nil {
+			defer close(stream.parts)
+			defer generator.Close()
+			if err := p.readMessages(generator, stream.parts, index); err != nil {
 				p.fail(fmt.Errorf("generator %d at %s: %w", index, generator.RemoteAddr(), err))
 			}
 		})
@@ -76,38 +81,58 @@ func (p *generatorPool) acceptGenerators(ctx context.Context, listener net.Liste
 	return nil
 }
 
-func (p *generatorPool) readUpdates(generator *link, queue *spool, index int) error {
+func (p *generatorPool) readMessages(generator *link, parts chan<- historyPart, index int) error {
 	for {
-		received, part, err := generator.readUpdate()
-		if err != nil {
+		var message generatorMessage
+		if err := generator.Decode(&message); err != nil {
 			return err
 		}
-		if err := queue.addPart(part); err != nil {
-			return err
-		}
-		p.mutex.Lock()
-		p.latest[index] = &received
-		p.mutex.Unlock()
-		if received.IsFinal {
+		switch {
+		case message.Update != nil:
+			p.mutex.Lock()
+			p.latest[index] = message.Update
+			p.mutex.Unlock()
+		case message.Part != nil && len(parts) < cap(parts):
+			part, err := generator.readPart(message.Part)
+			if err != nil {
+				return err
+			}
+			parts <- part
+		case message.IsLast:
 			return nil
+		default:
+			return errors.New(cmp.Or(message.Error, "a part of the history was not requested"))
 		}
 	}
 }
 
-// stop ends the generators and removes their spools.
-func (p *generatorPool) stop() (err error) {
+// historyStream is the history of one generator, in order.
+type historyStream struct {
+	generator *link
+	// parts is closed after the last part, or the generator's failure.
+	parts        chan historyPart
+	requestCount int
+}
+
+// takePart waits for the next part. isFound is false after the last one.
+func (s *historyStream) takePart() (part historyPart, isFound bool) {
+	for ; s.requestCount < maxRequestedParts; s.requestCount++ {
+		_ = s.generator.writeMessage(commandSendPart) // The link's reader reports a failure.
+	}
+	s.requestCount--
+	part, isFound = <-s.parts
+	return part, isFound
+}
+
+func (p *generatorPool) stop() {
 	p.fail(nil)
 	p.processes.Wait()
 	p.readers.Wait()
-	for _, queue := range p.spools {
-		err = errors.Join(err, queue.removeFile())
-	}
-	return err
 }
 
 func (p *generatorPool) sendCommand(message command) error {
 	for index, generator := range p.links {
-		if err := generator.Encode(message); err != nil {
+		if err := generator.writeMessage(message); err != nil {
 			return fmt.Errorf("generator %d: %w", index, err)
 		}
 	}
@@ -132,7 +157,7 @@ func (p *generatorPool) getSettledBatch() (batch uint64) {
 	return batch
 }
 
-// getCompleteBatch returns the batch through which every generator's history has arrived.
+// getCompleteBatch returns the batch through which every generator's history has been spooled.
 func (p *generatorPool) getCompleteBatch() uint64 {
 	return slices.MinFunc(p.getUpdates(), func(a, b *update) int { return cmp.Compare(a.CompleteThrough, b.CompleteThrough) }).CompleteThrough
 }

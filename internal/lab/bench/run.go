@@ -79,11 +79,11 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 }
 
 func (r *run) stopProcesses() error {
-	err := r.pool.stop()
+	r.pool.stop()
 	if r.cluster == nil {
-		return err
+		return nil
 	}
-	return errors.Join(err, r.cluster.Stop())
+	return r.cluster.Stop()
 }
 
 func (r *run) getCrashes() error {
@@ -165,7 +165,7 @@ func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 			return context.Cause(ctx)
 		})
 	}
-	startTask(func() error { return r.analysis.consumeHistories(ctx, r.pool.spools) })
+	startTask(func() error { return r.analysis.consumeHistories(ctx, r.pool.histories) })
 	startTask(func() error { return r.logProgress(ctx) })
 	startTask(func() (err error) {
 		samples, err = r.samplePhases(ctx)

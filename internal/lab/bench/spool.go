@@ -3,74 +3,91 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
+
+	"kiwara.example/kiwara/internal/lab/loadgen"
 )
 
-// maxSpoolMemoryBytes bounds the history of one generator that waits in memory. The rest waits in a file.
-const maxSpoolMemoryBytes = 256 << 20
-
-// historyPart is the encoded history of one update.
-type historyPart struct {
-	data            []byte
-	completeThrough uint64
-}
-
-// spool is an unbounded queue of one generator's history, so that a slow checker never delays the load.
+// spool is an unbounded queue of a generator's history, so that a slow checker never delays the load.
+// The history waits outside the heap: in memory up to a limit, since the nodes may share the disk, and then in a temporary file.
 // It has one writer and one reader.
 type spool struct {
-	memoryLimitBytes int
-	// file is created on demand. fileBytes belongs to the writer.
+	memoryLimitBytes int64
+
+	mutex        sync.Mutex
+	changed      sync.Cond
+	memory, disk spoolFile
+	parts        []spooledPart
+	isEnded      bool
+}
+
+// spoolFile is created on demand, and is written from its start again whenever it has no part.
+type spoolFile struct {
 	file      *os.File
-	fileBytes int64
-
-	mutex       sync.Mutex
-	changed     sync.Cond
-	entries     []spoolEntry
-	memoryBytes int
-	isEnded     bool
+	endOffset int64
+	partCount int
 }
 
-// spoolEntry has either data, or a length and an offset in the file.
-type spoolEntry struct {
-	historyPart
-	offset, length int64
+type spooledPart struct {
+	partHeader
+	source *spoolFile
+	offset int64
 }
 
-func newSpool(memoryLimitBytes int) *spool {
+func newSpool(memoryLimitBytes int64) *spool {
 	s := &spool{memoryLimitBytes: memoryLimitBytes}
 	s.changed.L = &s.mutex
 	return s
 }
 
-func (s *spool) addPart(part historyPart) error {
-	entry := spoolEntry{historyPart: part}
-	s.mutex.Lock()
-	isMemoryFull := s.memoryBytes+len(part.data) > s.memoryLimitBytes
-	s.mutex.Unlock()
-	if isMemoryFull {
-		entry.data, entry.offset, entry.length = nil, s.fileBytes, int64(len(part.data))
-		if err := s.appendToFile(part.data); err != nil {
+// addPart copies and releases taken.
+func (s *spool) addPart(taken loadgen.History) error {
+	defer taken.Release()
+	header := partHeader{CompleteThrough: taken.CompleteThrough}
+	for _, block := range taken.Blocks {
+		header.Length += int64(len(block))
+	}
+	part, err := s.allocatePart(header)
+	if err != nil {
+		return fmt.Errorf("create a file for the history: %w", err)
+	}
+	writer := io.NewOffsetWriter(part.source.file, part.offset)
+	for _, block := range taken.Blocks {
+		if _, err := writer.Write(block); err != nil {
 			return fmt.Errorf("spool the history for the checker: %w", err)
 		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.entries = append(s.entries, entry)
-	s.memoryBytes += len(entry.data)
+	s.parts = append(s.parts, part)
 	s.changed.Signal()
 	return nil
 }
 
-func (s *spool) appendToFile(data []byte) (err error) {
-	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "kiwara-history-"); err != nil {
-			return err
-		}
+func (s *spool) allocatePart(header partHeader) (part spooledPart, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	target, createFile := &s.memory, createMemoryFile
+	if target.endOffset+header.Length >= s.memoryLimitBytes {
+		target, createFile = &s.disk, createUnlinkedFile
 	}
-	_, err = s.file.WriteAt(data, s.fileBytes)
-	s.fileBytes += int64(len(data))
-	return err
+	if target.file == nil {
+		target.file, err = createFile()
+	}
+	part = spooledPart{header, target, target.endOffset}
+	target.endOffset += header.Length
+	target.partCount++
+	return part, err
+}
+
+func createUnlinkedFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "kiwara-history-")
+	if err != nil {
+		return nil, err
+	}
+	return file, os.Remove(file.Name())
 }
 
 // endInput follows the last addPart.
@@ -81,32 +98,38 @@ func (s *spool) endInput() {
 	s.changed.Signal()
 }
 
-// takePart waits for the oldest part. isFound is false after the last one.
-func (s *spool) takePart() (part historyPart, isFound bool, err error) {
+// consumePart waits for the oldest part, passes it to consume and removes it. It returns io.EOF after the last one.
+func (s *spool) consumePart(consume func(partHeader, io.Reader) error) error {
 	s.mutex.Lock()
-	for len(s.entries) == 0 && !s.isEnded {
+	for len(s.parts) == 0 && !s.isEnded {
 		s.changed.Wait()
 	}
-	if len(s.entries) == 0 {
+	if len(s.parts) == 0 {
 		s.mutex.Unlock()
-		return part, false, nil
+		return io.EOF
 	}
-	entry := s.entries[0]
-	s.entries[0] = spoolEntry{}
-	s.entries = s.entries[1:]
-	s.memoryBytes -= len(entry.data)
+	part := s.parts[0]
+	s.parts = s.parts[1:]
 	s.mutex.Unlock()
-	if entry.length > 0 {
-		entry.data = make([]byte, entry.length)
-		_, err = s.file.ReadAt(entry.data, entry.offset)
-	}
-	return entry.historyPart, true, err
+	defer s.releasePart(part)
+	return consume(part.partHeader, io.NewSectionReader(part.source.file, part.offset, part.Length))
 }
 
-// removeFile must follow endInput.
-func (s *spool) removeFile() error {
-	if s.file == nil {
-		return nil
+func (s *spool) releasePart(part spooledPart) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	part.source.partCount--
+	if part.source.partCount == 0 {
+		part.source.endOffset = 0
 	}
-	return errors.Join(s.file.Close(), os.Remove(s.file.Name()))
+}
+
+// closeFiles must follow the last use of s.
+func (s *spool) closeFiles() (err error) {
+	for _, file := range []*os.File{s.memory.file, s.disk.file} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
 }

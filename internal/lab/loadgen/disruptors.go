@@ -38,7 +38,7 @@ type recordedDisruptor struct {
 
 // ConnectDisruptors connects each disruptor of options.Workload to its gateway.
 func ConnectDisruptors(ctx context.Context, options Options) (*Disruptors, error) {
-	d := &Disruptors{recorder: newRecorder(options.RecordHistory)}
+	d := &Disruptors{recorder: newRecorder()}
 	d.lifetime, d.stop = context.WithCancel(context.Background())
 	d.clock.Store(&Clock{time.Now().Add(time.Hour)})
 	population := workload.NewPopulation(options.Workload)
@@ -130,7 +130,7 @@ func (d *Disruptors) GetSettledBatch() (batch uint64) {
 }
 
 // TakeHistory is like Generator.TakeHistory.
-func (d *Disruptors) TakeHistory() (History, error) {
+func (d *Disruptors) TakeHistory() History {
 	seenBatch := uint64(math.MaxUint64)
 	for _, c := range d.clients {
 		seenBatch = min(seenBatch, c.seenBatch.Load())

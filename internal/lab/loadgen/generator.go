@@ -46,8 +46,6 @@ type Options struct {
 	// Network must have the genesis of the workload's population.
 	Network      *protocol.Network
 	Index, Count int
-	// RecordHistory makes the history accumulate until TakeHistory is called.
-	RecordHistory bool
 }
 
 // Generator is a set of connected traders.
@@ -78,7 +76,7 @@ type Generator struct {
 func newGenerator(options Options) *Generator {
 	g := &Generator{
 		options: options, population: workload.NewPopulation(options.Workload),
-		traders: make([]trader, options.Workload.Traders+1), recorder: newRecorder(options.RecordHistory),
+		traders: make([]trader, options.Workload.Traders+1), recorder: newRecorder(),
 	}
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.assignTraders()
@@ -232,8 +230,8 @@ func (g *Generator) GetSettledBatch() (batch uint64) {
 	return batch
 }
 
-// TakeHistory returns the history since the previous call.
-func (g *Generator) TakeHistory() (History, error) {
+// TakeHistory returns the history since the previous call. It accumulates without a limit.
+func (g *Generator) TakeHistory() History {
 	seenBatch := g.watchedBatch.Load()
 	for _, connection := range g.connections {
 		seenBatch = min(seenBatch, connection.seenBatch.Load())

@@ -60,10 +60,9 @@ func TestBehaviorsFollowTheShares(t *testing.T) {
 }
 
 func TestOpenReadKeepsTheHistoryIncomplete(t *testing.T) {
-	records := newRecorder(true)
+	records := newRecorder()
 	takeSegment := func() *history.Segment {
-		taken, err := records.takeSegment(20)
-		require.NoError(t, err)
+		taken := records.takeSegment(20)
 		segment, err := history.DecodeSegment(slices.Concat(taken.Blocks...))
 		require.NoError(t, err)
 		segment.CompleteThrough = taken.CompleteThrough
@@ -79,12 +78,10 @@ func TestOpenReadKeepsTheHistoryIncomplete(t *testing.T) {
 }
 
 func TestDelayedWatcherKeepsTheHistoryIncomplete(t *testing.T) {
-	generator := newGenerator(Options{Workload: workload.New("test"), Count: 1, RecordHistory: true})
+	generator := newGenerator(Options{Workload: workload.New("test"), Count: 1})
 	for _, connection := range generator.connections {
 		connection.seenBatch.Store(20)
 	}
 	generator.watchedBatch.Store(12)
-	taken, err := generator.TakeHistory()
-	require.NoError(t, err)
-	require.EqualValues(t, 11, taken.CompleteThrough)
+	require.EqualValues(t, 11, generator.TakeHistory().CompleteThrough)
 }

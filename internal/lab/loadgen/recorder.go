@@ -1,14 +1,10 @@
 package loadgen
 
 import (
-	"fmt"
 	"sync"
 
 	"kiwara.example/kiwara/internal/lab/history"
 )
-
-// maxSegmentBytes bounds the history that waits for a slow reader.
-const maxSegmentBytes = 1 << 30
 
 const blockBytes = 1 << 19
 
@@ -16,9 +12,6 @@ var blockPool = sync.Pool{New: func() any { return new(make([]byte, 0, blockByte
 
 // recorder collects an encoded history. It is safe for concurrent use.
 type recorder struct {
-	// limitBytes is the length at which records are dropped: 0 if recording is off.
-	limitBytes int
-
 	mutex sync.Mutex
 	// A segment is fullBlocks and then block. One growing buffer would be copied while every client waits.
 	fullBlocks [][]byte
@@ -26,21 +19,13 @@ type recorder struct {
 	openReads  map[*history.Read]struct{}
 }
 
-func newRecorder(isEnabled bool) *recorder {
-	r := &recorder{openReads: map[*history.Read]struct{}{}}
-	if isEnabled {
-		r.limitBytes = maxSegmentBytes
-	}
-	return r
-}
+func newRecorder() *recorder { return &recorder{openReads: map[*history.Read]struct{}{}} }
 
 func (r *recorder) addRecord(appendRecord func([]byte) []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.fullBlocks)*blockBytes >= r.limitBytes {
-		return
-	}
-	if r.block = appendRecord(r.block); len(r.block) >= blockBytes {
+	r.block = appendRecord(r.block)
+	if len(r.block) >= blockBytes {
 		r.endBlock()
 	}
 }
@@ -78,7 +63,7 @@ func (h History) Release() {
 
 // takeSegment requires that every connection has recorded seenBatch. The segment
 // is complete only below that batch, which a later read may still name.
-func (r *recorder) takeSegment(seenBatch uint64) (History, error) {
+func (r *recorder) takeSegment(seenBatch uint64) History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for read := range r.openReads {
@@ -87,8 +72,5 @@ func (r *recorder) takeSegment(seenBatch uint64) (History, error) {
 	r.endBlock()
 	taken := History{Blocks: r.fullBlocks, CompleteThrough: max(seenBatch, 1) - 1}
 	r.fullBlocks = nil
-	if len(taken.Blocks)*blockBytes > maxSegmentBytes {
-		return History{}, fmt.Errorf("the reader of the history fell behind by more than %d MiB", maxSegmentBytes>>20)
-	}
-	return taken, nil
+	return taken
 }

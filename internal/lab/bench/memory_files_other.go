@@ -3,3 +3,5 @@
 package bench
 
 func isInMemory(string) bool { return false }
+
+var createMemoryFile = createUnlinkedFile
