@@ -209,9 +209,7 @@ func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
 
 // waitApplied returns an *EnvelopeError unless the envelope's status becomes StatusApplied.
 func (s *Submission) waitApplied(ctx context.Context) error {
-	select {
-	case <-s.signals.Done:
-	case <-ctx.Done():
+	if !s.signals.WaitDone(ctx) {
 		if err := s.stopWaiting(ctx.Err()); err != nil {
 			return err
 		}

@@ -1,21 +1,16 @@
 package clientconn
 
 import (
-	"sync"
-
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
-// SettledOrders indexes one trader's order events in one batch. All submissions of that batch share it, and
-// the first reader builds it. It is safe for concurrent use.
+// SettledOrders indexes one trader's order events in one batch. All submissions of that batch share it. It is immutable.
 type SettledOrders struct {
-	batch   uint64
-	records clientcore.TraderRecords
-
-	buildOnce sync.Once
-	byID      map[uint64]OrderState
-	fills     []protocol.Fill
+	batch  uint64
+	trader protocol.TraderID
+	byID   map[uint64]OrderState
+	fills  []protocol.Fill
 }
 
 // OrderState describes the last order with a client order ID after a batch.
@@ -28,18 +23,16 @@ type OrderState struct {
 }
 
 // GetState returns the zero value if the batch has no event of clientOrderID.
-func (s *SettledOrders) GetState(clientOrderID uint64) OrderState {
-	s.buildOnce.Do(s.buildIndex)
-	return s.byID[clientOrderID]
-}
+func (s *SettledOrders) GetState(clientOrderID uint64) OrderState { return s.byID[clientOrderID] }
 
 // GetFill takes an OrderState.FillNumber other than 0.
 func (s *SettledOrders) GetFill(fillNumber int32) protocol.Fill { return s.fills[fillNumber-1] }
 
-func (s *SettledOrders) buildIndex() {
-	const typicalOrderBytes = 24
-	s.byID = make(map[uint64]OrderState, len(s.records.Encoded)/typicalOrderBytes)
-	for record := range s.records.All() {
+// indexOrders runs before any caller wakes. Thousands of them would otherwise queue for the first one to build the index.
+func indexOrders(batch uint64, records clientcore.TraderRecords) *SettledOrders {
+	const typicalOrderBytes = 32
+	s := &SettledOrders{batch: batch, trader: records.Trader, byID: make(map[uint64]OrderState, len(records.Encoded)/typicalOrderBytes)}
+	for record := range records.All() {
 		switch record.Kind {
 		case protocol.RecordOrderOpened:
 			s.byID[record.Order.ClientOrderID] = OrderState{OpenQuantity: record.Order.Quantity}
@@ -51,4 +44,5 @@ func (s *SettledOrders) buildIndex() {
 			s.byID[record.Fill.ClientOrderID] = OrderState{OpenQuantity: record.Fill.Remaining, FillNumber: int32(len(s.fills))}
 		}
 	}
+	return s
 }

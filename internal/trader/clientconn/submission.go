@@ -2,6 +2,7 @@ package clientconn
 
 import (
 	"context"
+	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
@@ -13,6 +14,38 @@ type Signals struct {
 	// Orders is set before Done is closed, if the envelope was applied.
 	Orders      *SettledOrders
 	closedCount int
+	// firstWait is that of the first WaitDone.
+	firstWait atomic.Pointer[sharedWait]
+}
+
+// sharedWait is a select that other callers with the same context follow.
+type sharedWait struct {
+	contextDone <-chan struct{}
+	ended       chan struct{}
+}
+
+// WaitDone reports whether Done was closed before ctx ended. Only one of an envelope's callers selects on a
+// context that they share, because each select takes the lock of the context's channel twice.
+func (s *Signals) WaitDone(ctx context.Context) (isDone bool) {
+	contextDone, first := ctx.Done(), s.firstWait.Load()
+	if first != nil && first.contextDone == contextDone {
+		<-first.ended
+	} else if first == nil {
+		own := &sharedWait{contextDone, make(chan struct{})}
+		s.firstWait.CompareAndSwap(nil, own)
+		defer close(own.ended)
+	}
+	select {
+	case <-s.Done:
+		return true
+	default:
+	}
+	select {
+	case <-s.Done:
+		return true
+	case <-contextDone:
+		return false
+	}
 }
 
 // Submission locates the operations of one Submit call.
@@ -79,8 +112,8 @@ func (c *Client) signalDone(envelope *clientcore.Envelope) {
 	}
 	if envelope.Status == clientcore.StatusApplied {
 		// The outcomes of one trader and batch are consecutive.
-		if last := c.lastOrders; last == nil || last.batch != envelope.Batch || last.records.Trader != envelope.Trader {
-			c.lastOrders = &SettledOrders{batch: envelope.Batch, records: envelope.Settled}
+		if last := c.lastOrders; last == nil || last.batch != envelope.Batch || last.trader != envelope.Trader {
+			c.lastOrders = indexOrders(envelope.Batch, envelope.Settled)
 		}
 		signals.Orders = c.lastOrders
 	}
