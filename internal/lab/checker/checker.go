@@ -118,16 +118,20 @@ func (c *Checker) ensureBatch(number uint64) *observedBatch {
 func (c *Checker) checkBatch(batch *observedBatch) {
 	c.adoptForwardedCopies(batch)
 	c.checkBatchTime(batch)
+	input := c.buildInput(batch)
+	// The checks that do not need the model run beside it, since one heavy trader leaves most cores idle.
+	applied := make(chan error)
+	go func() { applied <- c.model.ApplyBatch(input) }()
 	c.checkRevealMode(batch)
 	c.checkMembershipWasFinal(batch)
 	c.checkBacklog(batch)
-	input := c.buildInput(batch)
-	if err := c.model.ApplyBatch(input); err != nil {
+	c.checkUnrevealed(batch)
+	deliveries := digestDeliveries(batch)
+	if err := <-applied; err != nil {
 		c.addViolation(PromiseAtomicSettlement, batch.number, "%v", err)
 	}
 	c.checkResults(batch)
-	c.checkUnrevealed(batch)
-	c.checkTraderRecords(batch)
+	c.checkTraderRecords(batch.number, deliveries)
 	c.checkMarketData(batch)
 	for _, read := range batch.reads {
 		c.checkBalances(read)

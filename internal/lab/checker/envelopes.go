@@ -1,12 +1,14 @@
 package checker
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -55,25 +57,52 @@ func (c *Checker) addEnvelope(envelope *history.Envelope) {
 // adoptForwardedCopies adds to batch the forwarded envelopes whose outcomes it
 // holds. The SDK does not know of the second copy, so its refusal is no promise.
 func (c *Checker) adoptForwardedCopies(batch *observedBatch) {
-	senders := map[uint32]bool{}
+	idsBySender := map[uint32][]protocol.EnvelopeIDPrefix{}
 	for id, envelope := range c.forwarded {
-		senders[uint32(envelope.Trader)] = true
 		if envelope.ExpiryBatch < batch.number {
 			delete(c.forwarded, id)
+			continue
 		}
+		idsBySender[uint32(envelope.Trader)] = append(idsBySender[uint32(envelope.Trader)], id)
 	}
-	var reader protocol.RecordReader
+	var sections []*protocol.Section
 	for _, settlement := range batch.settlements {
-		for _, section := range settlement.Sections {
-			for reader.Reset(&section); senders[section.ID] && reader.Next(); {
-				if envelope, found := c.forwarded[reader.Outcome.IDPrefix]; found && reader.Kind == protocol.RecordOutcome {
-					delete(c.forwarded, reader.Outcome.IDPrefix)
-					envelope.Status, envelope.Batch = reader.Outcome.Status, batch.number
-					c.addSettledEnvelope(new(envelope))
-				}
+		for index := range settlement.Sections {
+			if section := &settlement.Sections[index]; idsBySender[section.ID] != nil {
+				sections = append(sections, section)
 			}
 		}
 	}
+	outcomes := make([][]protocol.Outcome, len(sections))
+	parallel.Run(len(sections), parallel.CountWorkers(), func(index int) {
+		outcomes[index] = c.findForwardedOutcomes(sections[index], idsBySender[sections[index].ID])
+	})
+	for _, outcome := range slices.Concat(outcomes...) {
+		if envelope, isFound := c.forwarded[outcome.IDPrefix]; isFound {
+			delete(c.forwarded, outcome.IDPrefix)
+			envelope.Status, envelope.Batch = outcome.Status, batch.number
+			c.addSettledEnvelope(&envelope)
+		}
+	}
+}
+
+// findForwardedOutcomes returns the ID prefix and the status of each outcome of a forwarded envelope in section. ids has those of its trader.
+func (c *Checker) findForwardedOutcomes(section *protocol.Section, ids []protocol.EnvelopeIDPrefix) (outcomes []protocol.Outcome) {
+	// Up to this count, a search of the bytes for each ID is faster than decoding them.
+	const maxSearchedIDs = 8
+	if len(ids) <= maxSearchedIDs && !slices.ContainsFunc(ids, func(id protocol.EnvelopeIDPrefix) bool { return bytes.Contains(section.Records, id[:]) }) {
+		return nil
+	}
+	var reader protocol.RecordReader
+	for reader.Reset(section); reader.Next(); {
+		if reader.Kind != protocol.RecordOutcome {
+			continue
+		}
+		if _, isFound := c.forwarded[reader.Outcome.IDPrefix]; isFound {
+			outcomes = append(outcomes, protocol.Outcome{IDPrefix: reader.Outcome.IDPrefix, Status: reader.Outcome.Status})
+		}
+	}
+	return outcomes
 }
 
 func (c *Checker) addSettledEnvelope(envelope *history.Envelope) {
@@ -132,50 +161,74 @@ func pickEarlier(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cm
 // buildInput sorts the batch's envelopes, checks their verdicts and returns
 // them as the input of clearing.
 func (c *Checker) buildInput(batch *observedBatch) *protocol.BatchInput {
-	traderCount := c.model.TraderCount()
-	c.nonces = append(c.nonces, make([]nonceTable, traderCount-len(c.nonces))...)
-	batch.envelopes = slices.DeleteFunc(batch.envelopes, func(envelope *history.Envelope) bool {
-		unknown := int(envelope.Trader) >= traderCount
-		if unknown {
-			c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "settled although the trader is not registered")
-		}
-		return unknown
-	})
-	slices.SortFunc(batch.envelopes, func(a, b *history.Envelope) int {
-		if order := cmp.Or(cmp.Compare(a.Trader, b.Trader), cmp.Compare(a.Nonce, b.Nonce)); order != 0 {
-			return order
-		}
-		return a.ID.Compare(b.ID)
-	})
-
+	c.nonces = append(c.nonces, make([]nonceTable, c.model.TraderCount()-len(c.nonces))...)
+	offsets := c.groupByTrader(batch)
 	input := &protocol.BatchInput{Batch: batch.number, TimeMS: c.timeMS, Envelopes: make([]protocol.BatchEnvelope, len(batch.envelopes))}
-	freeSlots := 0
-	for index, envelope := range batch.envelopes {
-		if index == 0 || envelope.Trader != batch.envelopes[index-1].Trader {
-			freeSlots = c.model.QuotaSlots(envelope.Trader)
+	expected := make([]protocol.VerdictCode, len(batch.envelopes))
+	parallel.ForEach(len(c.nonces), func(trader int) {
+		if start, end := offsets[trader], offsets[trader+1]; start < end {
+			c.decideVerdicts(batch.envelopes[start:end], input.Envelopes[start:end], expected[start:end])
 		}
-		expected, slots := protocol.VerdictAdmitted, (max(int(envelope.SlotBytes), protocol.ShortSlotBytes)<<envelope.SizeClass+protocol.ShortSlotBytes-1)/protocol.ShortSlotBytes
-		switch {
-		case !c.nonces[envelope.Trader].claimNonce(envelope):
-			expected = protocol.VerdictNonceReused
-		case slots > freeSlots:
-			expected = protocol.VerdictOverQuota
-		default:
-			freeSlots -= slots
-		}
-		verdict := inferVerdict(envelope.Status)
-		if verdict != expected {
-			c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "has the verdict %v, expected %v", verdict, expected)
-		}
-		isRevealed, body := inferOpening(envelope)
-		input.Envelopes[index] = protocol.BatchEnvelope{
-			Trader: envelope.Trader, SizeClass: envelope.SizeClass, CancelOnly: envelope.CancelOnly,
-			Verdict: verdict, Revealed: isRevealed, QuotaSlots: uint16(slots),
-			Nonce: envelope.Nonce, ID: envelope.ID, Key: envelope.Key, Body: body,
+	})
+	for index := range input.Envelopes {
+		if verdict := input.Envelopes[index].Verdict; verdict != expected[index] {
+			c.addEnvelopeViolation(PromiseDefiniteOutcome, batch.envelopes[index], "has the verdict %v, expected %v", verdict, expected[index])
 		}
 	}
 	markExcused(input, batch)
 	return input
+}
+
+// groupByTrader orders batch.envelopes by trader with a counting sort. It returns the index of each trader's first envelope, and the length.
+func (c *Checker) groupByTrader(batch *observedBatch) (offsets []int) {
+	offsets = make([]int, c.model.TraderCount()+1)
+	batch.envelopes = slices.DeleteFunc(batch.envelopes, func(envelope *history.Envelope) bool {
+		if int(envelope.Trader) >= c.model.TraderCount() {
+			c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "settled although the trader is not registered")
+			return true
+		}
+		offsets[envelope.Trader]++
+		return false
+	})
+	for trader := 1; trader < len(offsets); trader++ {
+		offsets[trader] += offsets[trader-1]
+	}
+	grouped := make([]*history.Envelope, len(batch.envelopes))
+	for _, envelope := range slices.Backward(batch.envelopes) {
+		offsets[envelope.Trader]--
+		grouped[offsets[envelope.Trader]] = envelope
+	}
+	batch.envelopes = grouped
+	return offsets
+}
+
+// decideVerdicts sorts one trader's envelopes, and sets the elements of converted and expected that have their indexes.
+func (c *Checker) decideVerdicts(envelopes []*history.Envelope, converted []protocol.BatchEnvelope, expected []protocol.VerdictCode) {
+	slices.SortFunc(envelopes, func(a, b *history.Envelope) int {
+		if a.Nonce != b.Nonce {
+			return cmp.Compare(a.Nonce, b.Nonce)
+		}
+		return a.ID.Compare(b.ID)
+	})
+	freeSlots := c.model.QuotaSlots(envelopes[0].Trader)
+	for index, envelope := range envelopes {
+		slots := (max(int(envelope.SlotBytes), protocol.ShortSlotBytes)<<envelope.SizeClass + protocol.ShortSlotBytes - 1) / protocol.ShortSlotBytes
+		switch {
+		case !c.nonces[envelope.Trader].claimNonce(envelope):
+			expected[index] = protocol.VerdictNonceReused
+		case slots > freeSlots:
+			expected[index] = protocol.VerdictOverQuota
+		default:
+			expected[index] = protocol.VerdictAdmitted
+			freeSlots -= slots
+		}
+		isRevealed, body := inferOpening(envelope)
+		converted[index] = protocol.BatchEnvelope{
+			Trader: envelope.Trader, SizeClass: envelope.SizeClass, CancelOnly: envelope.CancelOnly,
+			Verdict: inferVerdict(envelope.Status), Revealed: isRevealed, QuotaSlots: uint16(slots),
+			Nonce: envelope.Nonce, ID: envelope.ID, Key: envelope.Key, Body: body,
+		}
+	}
 }
 
 // checkResults compares what the SDK told each sender with the model's outcome.

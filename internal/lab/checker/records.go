@@ -3,8 +3,8 @@ package checker
 import (
 	"fmt"
 	"hash/maphash"
+	"slices"
 
-	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -17,79 +17,83 @@ type delivery struct {
 	connection uint32
 	// parts holds encoded records. It is empty if no connection received any.
 	parts [][]byte
-	// violations is set by compare.
+	// digest is the sum of the records' hashes, unless one is malformed.
+	digest      uint64
+	decodingErr error
+	// violations is set by compareRecords.
 	violations []Violation
 }
 
-// checkTraderRecords requires that each trader's connections received exactly
-// the model's records, in any order.
-func (c *Checker) checkTraderRecords(batch *observedBatch) {
-	deliveries := c.groupDeliveries(batch)
-	parallel.ForEach(len(deliveries), func(index int) {
-		if index+1 < len(deliveries) {
-			deliveries[index+1].prefetchRecords(c.model.Records(deliveries[index+1].trader))
-		}
-		deliveries[index].compare(c.model.Records(deliveries[index].trader))
-	})
-	for index := range deliveries {
-		for _, violation := range deliveries[index].violations {
-			c.addViolation(violation.Promise, batch.number, "trader %d %s", deliveries[index].trader, violation.Detail)
-		}
-	}
-}
-
-func (c *Checker) groupDeliveries(batch *observedBatch) []delivery {
+// digestDeliveries groups and hashes the trader records that the connections received.
+func digestDeliveries(batch *observedBatch) []delivery {
 	var deliveries []delivery
-	// latest holds one more than the index of each trader's latest delivery.
-	latest := make([]int32, c.model.TraderCount())
+	latestIndexes := make(map[uint32]int, len(batch.envelopes))
 	for _, settlement := range batch.settlements {
 		for _, section := range settlement.Sections {
 			if section.Kind != protocol.SectionTrader {
 				continue
 			}
-			if int(section.ID) >= len(latest) {
-				c.addViolation(PromiseClearingRule, batch.number, "connection %d received records of the unregistered trader %d", settlement.Connection, section.ID)
-				continue
-			}
-			if latest[section.ID] == 0 || deliveries[latest[section.ID]-1].connection != settlement.Connection {
+			index, isFound := latestIndexes[section.ID]
+			if !isFound || deliveries[index].connection != settlement.Connection {
+				index = len(deliveries)
+				latestIndexes[section.ID] = index
 				deliveries = append(deliveries, delivery{trader: protocol.TraderID(section.ID), connection: settlement.Connection})
-				latest[section.ID] = int32(len(deliveries))
 			}
-			d := &deliveries[latest[section.ID]-1]
-			d.parts = append(d.parts, section.Records)
+			deliveries[index].parts = append(deliveries[index].parts, section.Records)
 		}
 	}
-	// A trader that was registered later need not be connected.
-	for trader := range protocol.TraderID(len(c.genesis.Traders)) {
-		if latest[trader] == 0 && len(c.model.Records(trader)) > 0 {
-			deliveries = append(deliveries, delivery{trader: trader})
-		}
-	}
+	parallel.ForEach(len(deliveries), func(index int) {
+		d := &deliveries[index]
+		d.decodingErr = visitRecords(d.parts, func(record []byte) { d.digest += maphash.Bytes(recordHashSeed, record) })
+	})
 	return deliveries
 }
 
-func (d *delivery) prefetchRecords(expected []byte) {
-	const maxBytes = 256
-	memory.PrefetchSlice(expected[:min(len(expected), maxBytes)])
-	for _, part := range d.parts {
-		memory.PrefetchSlice(part[:min(len(part), maxBytes)])
+// checkTraderRecords requires that each trader's connections received exactly
+// the model's records, in any order.
+func (c *Checker) checkTraderRecords(batch uint64, deliveries []delivery) {
+	isDelivered := make([]bool, c.model.TraderCount())
+	deliveries = slices.DeleteFunc(deliveries, func(d delivery) bool {
+		if int(d.trader) >= len(isDelivered) {
+			c.addViolation(PromiseClearingRule, batch, "connection %d received records of the unregistered trader %d", d.connection, d.trader)
+			return true
+		}
+		isDelivered[d.trader] = true
+		return false
+	})
+	// A trader that was registered later need not be connected.
+	for trader := range protocol.TraderID(len(c.genesis.Traders)) {
+		if !isDelivered[trader] && len(c.model.Records(trader)) > 0 {
+			deliveries = append(deliveries, delivery{trader: trader})
+		}
+	}
+	parallel.ForEach(len(deliveries), func(index int) {
+		d := &deliveries[index]
+		d.compareRecords(c.model.Records(d.trader), c.model.RecordOffsets(d.trader))
+	})
+	for index := range deliveries {
+		for _, violation := range deliveries[index].violations {
+			c.addViolation(violation.Promise, batch, "trader %d %s", deliveries[index].trader, violation.Detail)
+		}
 	}
 }
 
-// compare tests multiset equality by summing the hashes of the records, and
-// decodes the difference only if there is one.
-func (d *delivery) compare(expected []byte) {
-	var difference uint64
-	expectedParts := [][]byte{expected}
-	err := visitRecords(d.parts, func(record []byte) { difference += maphash.Bytes(recordHashSeed, record) })
-	if err == nil {
-		err = visitRecords(expectedParts, func(record []byte) { difference -= maphash.Bytes(recordHashSeed, record) })
+// compareRecords tests multiset equality by the sums of the records' hashes, and
+// decodes the difference only if there is one. offsets has the start of each record in expected.
+func (d *delivery) compareRecords(expected []byte, offsets []int) {
+	if d.decodingErr != nil {
+		d.violations = []Violation{{Promise: PromiseClearingRule, Detail: fmt.Sprintf("has a malformed record: %v", d.decodingErr)}}
+		return
 	}
-	if err != nil {
-		d.violations = []Violation{{Promise: PromiseClearingRule, Detail: fmt.Sprintf("has a malformed record: %v", err)}}
-	} else if difference != 0 {
-		d.reportSurplus("received the unexpected record", d.parts, expectedParts)
-		d.reportSurplus("did not receive the record", expectedParts, d.parts)
+	var expectedDigest uint64
+	end := len(expected)
+	for _, start := range slices.Backward(offsets) {
+		expectedDigest += maphash.Bytes(recordHashSeed, expected[start:end])
+		end = start
+	}
+	if d.digest != expectedDigest {
+		d.reportSurplus("received the unexpected record", d.parts, [][]byte{expected})
+		d.reportSurplus("did not receive the record", [][]byte{expected}, d.parts)
 	}
 }
 

@@ -38,6 +38,8 @@ type book struct {
 type fill struct {
 	order    *order
 	quantity int64
+	// owner saves a read of order where the fills are distributed.
+	owner protocol.TraderID
 }
 
 // startAuction finds the price and the whole volume.
@@ -153,7 +155,7 @@ func (b *book) allocateGroup(group []*order, lots, total, offset int64) {
 			cumulative += group[accountEnd].bookedQuantity
 		}
 		if quantity := min(o.bookedQuantity, multiplyAddDivide(cumulative, lots, offset, total)-allocated); quantity > 0 {
-			b.fills = append(b.fills, fill{o, quantity})
+			b.fills = append(b.fills, fill{o, quantity, o.owner})
 			allocated += quantity
 		}
 	}

@@ -15,7 +15,8 @@ func (m *Model) closeSelected(t *trader, reason protocol.CloseReason, isSelected
 		case o.batch == m.batch || !m.hasRules2():
 			t.closeOrder(o, reason)
 		default:
-			o.withdrawalReason, t.withdrawnOrders, t.changedOrders = reason, append(t.withdrawnOrders, o), append(t.changedOrders, o)
+			o.withdrawalReason, t.withdrawnOrders = reason, append(t.withdrawnOrders, o)
+			t.changedOrders = append(t.changedOrders, orderChange{o, o.Instrument})
 		}
 	}
 	slices.SortFunc(t.withdrawnOrders, func(a, b *order) int { return cmp.Compare(a.ClientOrderID, b.ClientOrderID) })

@@ -70,8 +70,10 @@ type traderBatch struct {
 	envelopes []protocol.BatchEnvelope
 	outcomes  []protocol.Outcome
 	records   []byte
+	// recordOffsets has the start of each record.
+	recordOffsets []int
 	// changedOrders holds the orders whose book entries must be updated.
-	changedOrders   []*order
+	changedOrders   []orderChange
 	fills           []fill
 	credits         []credit
 	registrations   []registration
@@ -80,6 +82,12 @@ type traderBatch struct {
 	isSerial bool
 
 	massCloseCount, keyChangeCount, nonOrderCount, restingAllowance, sponsoringCreditCount, haltAllCount int
+}
+
+// orderChange repeats the order's instrument, so that passing it to its book does not read the order.
+type orderChange struct {
+	order      *order
+	instrument protocol.InstrumentID
 }
 
 // New returns the state at batch 0.
@@ -138,6 +146,9 @@ func (m *Model) TraderCount() int { return len(m.traders) }
 // sharding. Like Outcomes, it is valid until the next ApplyBatch.
 func (m *Model) Records(trader protocol.TraderID) []byte { return m.traders[trader].records }
 
+// RecordOffsets returns the start of each record in Records.
+func (m *Model) RecordOffsets(trader protocol.TraderID) []int { return m.traders[trader].recordOffsets }
+
 // Outcomes returns the outcome of each of a trader's envelopes in the latest batch.
 func (m *Model) Outcomes(trader protocol.TraderID) []protocol.Outcome {
 	return m.traders[trader].outcomes
@@ -156,16 +167,16 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	}
 
 	for _, t := range senders {
-		for _, o := range t.changedOrders {
-			b := m.books[o.Instrument]
-			b.changedOrders = append(b.changedOrders, o)
+		for _, change := range t.changedOrders {
+			b := m.books[change.instrument]
+			b.changedOrders = append(b.changedOrders, change.order)
 		}
 	}
 	m.runAuctions()
 
 	for _, b := range m.books {
 		for _, f := range b.fills {
-			owner := m.traders[m.owners[f.order.Account]]
+			owner := m.traders[f.owner]
 			owner.active, owner.fills = true, append(owner.fills, f)
 		}
 	}
@@ -212,7 +223,7 @@ func (m *Model) beginBatch(input *protocol.BatchInput) {
 		}
 		if t.active {
 			t.traderBatch = traderBatch{
-				records: t.records[:0], changedOrders: t.changedOrders[:0], fills: t.fills[:0],
+				records: t.records[:0], recordOffsets: t.recordOffsets[:0], changedOrders: t.changedOrders[:0], fills: t.fills[:0],
 				credits: t.credits[:0], changedBalances: t.changedBalances[:0], outcomes: t.outcomes[:0],
 			}
 		}
@@ -249,7 +260,10 @@ func (m *Model) ownsAccount(t *trader, account protocol.AccountID) bool {
 }
 
 // beginRecord returns t.records with the kind byte of a new record appended.
-func (t *trader) beginRecord(kind protocol.RecordKind) []byte { return append(t.records, byte(kind)) }
+func (t *trader) beginRecord(kind protocol.RecordKind) []byte {
+	t.recordOffsets = append(t.recordOffsets, len(t.records))
+	return append(t.records, byte(kind))
+}
 
 func (t *trader) emitOutcomesAndPostings() {
 	for index := range t.outcomes {

@@ -3,17 +3,20 @@ package model
 import (
 	"cmp"
 	"math/bits"
-	"slices"
 
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 // order is an accepted order. Its Quantity is the open quantity, 0 once closed.
 type order struct {
 	protocol.Order
-	batch    uint64
-	feeRate  int64
-	position *position
+	owner protocol.TraderID
+	// withdrawalReason is 0 unless the order is withdrawn.
+	withdrawalReason protocol.CloseReason
+	batch            uint64
+	feeRate          int64
+	position         *position
 	// filledNotional is the sum of the notionals of its fills.
 	filledNotional    int64
 	reserved, maxCost int64
@@ -21,22 +24,6 @@ type order struct {
 	// goroutine uses it and level.
 	bookedQuantity int64
 	level          *level
-	// withdrawalReason is 0 unless the order is withdrawn.
-	withdrawalReason protocol.CloseReason
-}
-
-type positionKey struct {
-	account    protocol.AccountID
-	instrument protocol.InstrumentID
-}
-
-// position holds what an account's open orders on one instrument share. Its
-// arrays are indexed by side.
-type position struct {
-	// ranks holds the rank of each open order's limit, in increasing order.
-	ranks [2][]int64
-	// funding holds the quote balance and the base balance.
-	funding [2]*balance
 }
 
 // rankPrice maps a limit to a number that is higher for a better limit.
@@ -124,11 +111,8 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	if code := m.checkOrderFields(t, request); code != protocol.ResultOK {
 		return code
 	}
-	b, key := m.books[request.Instrument], positionKey{request.Account, request.Instrument}
-	p, exists := t.positions[key]
-	if !exists {
-		p = &position{funding: [2]*balance{m.loadBalance(t, request.Account, b.Quote), m.loadBalance(t, request.Account, b.Base)}}
-	}
+	b := m.books[request.Instrument]
+	p := m.loadPosition(t, request.Account, b)
 	available, reservation := p.funding[request.Side].available(), b.computeReservation(request, b.getFeeRate(m.batch), 0)
 	if replaced != nil {
 		available += replaced.reserved
@@ -141,27 +125,23 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 		request.TimeInForce != protocol.OneBatch && t.restingAllowance <= 0 && m.hasRules2(),
 		m.startedAtZero(p.funding[request.Side.Opposite()]) && m.isAtOwnBalanceLimit(t):
 		return protocol.ResultLimitExceeded
-	case len(opposite) > 0 && rank+opposite[len(opposite)-1] >= 0:
+	case len(opposite) > 0 && rank+opposite[len(opposite)-1].rank >= 0:
 		return protocol.ResultSelfTrade
 	case available < reservation:
 		return protocol.ResultInsufficientFunds
 	}
 
-	index, _ := slices.BinarySearch(p.ranks[request.Side], rank+1)
-	p.ranks[request.Side] = slices.Insert(p.ranks[request.Side], index, rank)
-	if !exists {
-		t.positions[key] = p
-	}
+	p.ranks[request.Side].addRank(rank)
 	if replaced != nil {
 		t.closeOrder(replaced, protocol.CloseReplaced)
 	}
-	o := &order{Order: *request, batch: m.batch, feeRate: b.getFeeRate(m.batch), position: p}
+	o := &order{Order: *request, owner: t.id, batch: m.batch, feeRate: b.getFeeRate(m.batch), position: p}
 	if o.setReservation(reservation, reservation); o.TimeInForce != protocol.OneBatch {
 		t.restingAllowance--
 	}
 	t.orders[o.ClientOrderID] = o
 	t.scheduleExpiry(o)
-	t.changedOrders = append(t.changedOrders, o)
+	t.changedOrders = append(t.changedOrders, orderChange{o, o.Instrument})
 	t.records = request.Append(t.beginRecord(protocol.RecordOrderOpened))
 	return protocol.ResultOK
 }
@@ -239,7 +219,7 @@ func (m *Model) expireOrders(t *trader) {
 func (t *trader) closeOrder(o *order, reason protocol.CloseReason) {
 	closure := protocol.OrderClosure{ClientOrderID: o.ClientOrderID, Reason: reason, Remaining: o.Quantity}
 	t.records = closure.Append(t.beginRecord(protocol.RecordOrderClosed))
-	t.changedOrders = append(t.changedOrders, o)
+	t.changedOrders = append(t.changedOrders, orderChange{o, o.Instrument})
 	t.removeOrder(o)
 }
 
@@ -247,12 +227,7 @@ func (t *trader) removeOrder(o *order) {
 	o.Quantity = 0
 	o.setReservation(0, 0)
 	delete(t.orders, o.ClientOrderID)
-	ranks := &o.position.ranks
-	end, _ := slices.BinarySearch(ranks[o.Side], rankPrice(o.Side, o.Price)+1)
-	ranks[o.Side] = slices.Delete(ranks[o.Side], end-1, end)
-	if len(ranks[protocol.SideBuy])+len(ranks[protocol.SideSell]) == 0 {
-		delete(t.positions, positionKey{o.Account, o.Instrument})
-	}
+	o.position.ranks[o.Side].removeRank(rankPrice(o.Side, o.Price))
 }
 
 // postFills settles a trader's fills and closes the rest of its one-batch orders.
@@ -278,9 +253,11 @@ func (m *Model) postFills(t *trader) {
 			t.removeOrder(o)
 		}
 	}
-	for index, o := range t.changedOrders {
-		prefetchUpcoming(t.changedOrders, index)
-		if o.TimeInForce == protocol.OneBatch && o.Quantity > 0 {
+	for index, change := range t.changedOrders {
+		for _, upcoming := range listUpcoming(t.changedOrders, index) {
+			memory.PrefetchValue(upcoming.order)
+		}
+		if o := change.order; o.TimeInForce == protocol.OneBatch && o.Quantity > 0 {
 			t.closeOrder(o, protocol.CloseExpired)
 		}
 	}
