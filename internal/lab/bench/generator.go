@@ -53,7 +53,7 @@ func dialCoordinator(ctx context.Context, address string) (*link, error) {
 	}
 }
 
-func runAssignment(ctx context.Context, coordinator *link) error {
+func runAssignment(ctx context.Context, coordinator *link) (err error) {
 	var task assignment
 	if err := coordinator.Decode(&task); err != nil {
 		return fmt.Errorf("read the assignment: %w", err)
@@ -79,7 +79,7 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 	}
 	defer generator.Close()
 	sender := historySender{coordinator, newSpool(task.computeSpoolMemoryBytes()), partRequests}
-	defer sender.spool.closeFiles()
+	defer func() { err = errors.Join(err, sender.spool.closeFiles()) }()
 	if err := coordinator.writeMessage(generatorMessage{Update: readState(generator)}); err != nil {
 		return err
 	}
