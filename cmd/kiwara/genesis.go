@@ -141,7 +141,7 @@ func (c *genesisVerifyCommand) Run() error {
 
 func printNetwork(network *protocol.Network, asJSON bool) error {
 	if asJSON {
-		return printJSON(network.NetworkFile)
+		return printJSON(network.BuildFile())
 	}
 	parameters := network.ParametersAt(0)
 	fmt.Printf("Network:       %s\nID:            %s\nTest network:  %t\n", escapeText(network.Name), network.ID, parameters.TestNetwork)

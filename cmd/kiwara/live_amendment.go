@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node/admin"
-	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -49,12 +48,9 @@ type amendmentSubmitCommand struct {
 }
 
 func (c *amendmentSubmitCommand) Run(ctx context.Context) error {
-	file, err := config.ReadAmendment(c.File)
+	amendment, err := readLiveAmendment(c.File)
 	if err != nil {
 		return err
-	}
-	if file.Live == nil {
-		return fmt.Errorf("%s changes a node, which needs 'kiwara amendment apply' and a rolling restart", c.File)
 	}
 	client, err := newAdminClient(c.Target)
 	if err != nil {
@@ -63,7 +59,7 @@ func (c *amendmentSubmitCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	fmt.Fprintln(os.Stderr, "Waiting for the matchers to confirm the amendment...")
-	confirmed, err := client.SubmitAmendment(ctx, file.Live)
+	confirmed, err := client.SubmitAmendment(ctx, amendment)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}

@@ -9,9 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/platform/keyfile"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // initializeNodes creates the nodes matcher0 to matcher6, ledger0 to ledger2 and gateway0, and lists their descriptors.
@@ -82,17 +85,24 @@ func TestOperatorsFormAndAmendANetwork(t *testing.T) {
 	s.RequireFailure("has network ID "+network.ID.String(), "genesis verify genesis.json --network-id %064d", 0)
 	s.RequireFailure(`no node with the key of "new"`, "genesis verify genesis.json new/descriptor.json")
 
-	s.RequireFailure("exists", "amendment propose new/node.key --network network.json --node matcher:3 --effective-batch 500 --descriptor new/descriptor.json")
 	s.RequireFailure("--set is repeated", "amendment propose 1.json --network network.json --effective-batch 500 --set rules_version=2 --set rules_version=1")
-	s.RequireSuccess("amendment propose 1.json --network network.json --node matcher:3 --effective-batch 500 --descriptor new/descriptor.json")
-	s.RequireFailure("belongs to no matcher", "amendment sign 1.json --network network.json --key ledger0/node.key")
+	s.RequireFailure("needs --check-with", "amendment propose 1.json --network network.json --node matcher:3 --effective-batch 500 --descriptor new/descriptor.json")
+
+	// An amendment of release 0.3.0 still verifies.
+	replacement := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("replacement", 0).PublicKey(), Address: "new.example:7000"}
+	stored, storedPath := protocoltest.BuildStoredAmendment(network, node.Matcher(3), replacement, 500), filepath.Join(s.Directory, "1.json")
+	require.NoError(t, jsonfile.Write(storedPath, stored))
+	s.RequireFailure("can only be verified", "amendment sign 1.json --network network.json --key matcher0/node.key")
 	for count, signer := range []int{6, 0, 4, 2, 5} {
 		s.RequireFailure(fmt.Sprint("signature count is ", count), "amendment apply 1.json --network network.json")
-		s.RequireSuccess("amendment sign 1.json --network network.json --key matcher%d/node.key", signer)
+		key, err := keyfile.Read(filepath.Join(s.Directory, fmt.Sprint("matcher", signer), "node.key"))
+		require.NoError(t, err)
+		require.NoError(t, stored.Signatures.Sign(network, key, stored.EffectiveBatch-1, stored.Digest(network)))
+		require.NoError(t, jsonfile.Write(storedPath, stored))
 	}
 	require.Contains(t, s.RequireSuccess("amendment apply 1.json --network network.json"), "new.example:7000")
 
-	_, nodeNetwork, err := config.ReadGenesis(genesisPath, filepath.Join(s.Directory, "1.json"))
+	_, nodeNetwork, err := config.ReadGenesis(genesisPath, storedPath)
 	require.NoError(t, err)
 	clientNetwork, err := config.ReadNetwork(filepath.Join(s.Directory, "network.json"))
 	require.NoError(t, err)

@@ -10,7 +10,6 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/rebalance"
-	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -29,10 +28,7 @@ func (c *amendmentRebalanceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	state, err := (&progressFlags{c.CheckWith}).fetchGovernance(ctx, network)
-	if err == nil {
-		err = adoptAmendments(network, state.Amendments)
-	}
+	state, err := (&progressFlags{c.CheckWith}).syncNetwork(ctx, network)
 	if err != nil {
 		return err
 	}
@@ -40,11 +36,7 @@ func (c *amendmentRebalanceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	amendment := network.ProposeLiveAmendment(state.Amendments, state.Batch, change, c.EffectiveBatch)
-	if err := amendment.Validate(network, state.Amendments, state.Batch); err != nil {
-		return err
-	}
-	return c.writeAmendment(jsonfile.Create, network, config.AmendmentFile{Live: amendment})
+	return c.writeProposal(network, state, change, c.EffectiveBatch)
 }
 
 func adoptAmendments(network *protocol.Network, amendments []protocol.LiveAmendment) error {

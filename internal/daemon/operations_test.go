@@ -64,12 +64,11 @@ func (c *operatedCluster) placeOrder(t *testing.T, connection *client.Client) {
 }
 
 func (c *operatedCluster) addAmendment(t *testing.T, id node.ID, member protocol.Member, effectiveBatch uint64) {
-	amendment, err := c.network.ProposeAmendment(id, member, effectiveBatch)
-	require.NoError(t, err)
+	amendment := protocoltest.BuildStoredAmendment(c.network, id, member, effectiveBatch)
 	for signer := range c.network.Quorum() {
 		key, err := keyfile.Read(filepath.Join(filepath.Dir(c.ConfigPath(node.Matcher(signer))), setup.KeyFileName))
 		require.NoError(t, err)
-		require.NoError(t, amendment.Sign(c.network, key))
+		require.NoError(t, amendment.Signatures.Sign(c.network, key, effectiveBatch-1, amendment.Digest(c.network)))
 	}
 	path := filepath.Join(t.TempDir(), "amendment.json")
 	require.NoError(t, jsonfile.Write(path, amendment))
@@ -106,7 +105,7 @@ func TestOrdersSettleThroughoutARollingRestart(t *testing.T) {
 	require.Len(t, openOrders.Orders, len(c.NodeIDs()))
 }
 
-func TestAmendmentsReplaceAMatcherAndAddAGateway(t *testing.T) {
+func TestStoredAmendmentsReplaceAMatcherAndAddAGateway(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	connection := c.dialTrader(t)
@@ -149,11 +148,6 @@ func TestAmendmentWhoseBatchHasPassedIsRefused(t *testing.T) {
 	t.Parallel()
 	c, id := startCluster(t), node.Ledger(0)
 	require.NoError(t, c.WaitForBatch(c.ctx, 30))
-	shell := clustertest.NewShell(t, clustertest.BuildExecutable(t))
-	const propose = "amendment propose 1.json --network %s --node ledger:1 --address 127.0.0.1:7000 --effective-batch %d --check-with %s"
-	shell.RequireFailure("effective_batch is 2, but ledger:0 has already reached batch", propose, c.NetworkPath(), 2, c.ConfigPath(id))
-	shell.RequireSuccess(propose, c.NetworkPath(), 1_000_000, c.ConfigPath(id))
-
 	gateway := protocol.Member{Key: protocoltest.DeriveKey("gateway", 9).PublicKey(), ClientAddress: clustertest.FindFreeAddress(t)}
 	c.addAmendment(t, node.Gateway(len(c.network.Gateways)), gateway, 2)
 	require.NoError(t, c.Terminate(id))

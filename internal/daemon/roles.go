@@ -94,7 +94,7 @@ func (d *daemon) createGateway() error {
 	api.RegisterPublicQueries(mux)
 	mux.Handle("/", web.NewHandler())
 	mux.HandleFunc("GET /network.json", func(writer http.ResponseWriter, _ *http.Request) {
-		admin.WriteJSON(writer, d.network.NetworkFile)
+		admin.WriteJSON(writer, d.network.BuildFile())
 	})
 	if err := d.serveClients(mux, api); err != nil {
 		return err

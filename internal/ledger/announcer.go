@@ -25,7 +25,7 @@ type announcer struct {
 }
 
 func (a *announcer) announceToAll() {
-	a.announceTo(node.RoleGateway, len(a.network.Gateways))
+	a.announceTo(node.RoleGateway, a.network.CountGateways())
 	a.announceTo(node.RoleMatcher, len(a.network.Matchers))
 }
 
@@ -42,7 +42,7 @@ func (a *announcer) announceCommit() {
 	parameters := a.network.ParametersAt(a.committed.DurableBatch)
 	usualBacklog := 2 + parameters.RevealWindowMS/parameters.BatchIntervalMS
 	interval := uint64(max(1, (int(parameters.MaxUnsettledBatches)-usualBacklog)/2))
-	a.announceTo(node.RoleGateway, len(a.network.Gateways))
+	a.announceTo(node.RoleGateway, a.network.CountGateways())
 	if hasNewShards || a.committed.DurableBatch/interval > previous.DurableBatch/interval {
 		a.announceTo(node.RoleMatcher, len(a.network.Matchers))
 	}

@@ -1,21 +1,19 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// Amendment is a change of a network's members that a quorum of matcher operators has signed. It
-// replaces the key or address of a matcher or ledger node, moves a gateway, or adds a gateway.
-// The network ID stays the same.
+// Amendment is a change of a member that releases up to 0.3.0 created, and that nodes load at their start.
+// Stored ones still verify. New changes are a LiveAmendment of kind ChangeMember.
 type Amendment struct {
 	// Sequence numbers a network's amendments from 1.
 	Sequence uint32 `json:"sequence"`
@@ -61,27 +59,7 @@ func (a *Amendment) CheckPending(id node.ID, batch uint64) error {
 	if a.EffectiveBatch > batch {
 		return nil
 	}
-	return fmt.Errorf("effective_batch is %d, but %s has already reached batch %d; propose an amendment with a later batch", a.EffectiveBatch, id, batch)
-}
-
-// Sign adds the signature of the matcher that owns key. a must be network's next amendment.
-func (a *Amendment) Sign(network *Network, key *signature.PrivateKey) error {
-	if _, err := network.applyAmendment(a); err != nil {
-		return err
-	}
-	return a.Signatures.Sign(network, key, a.EffectiveBatch-1, a.Digest(network))
-}
-
-// ProposeAmendment returns n's next amendment, unsigned, which makes member the node id.
-// It sets member.Epoch. To add a gateway, id.Index is the current number of gateways.
-func (n *Network) ProposeAmendment(id node.ID, member Member, effectiveBatch uint64) (*Amendment, error) {
-	previous := n.GetMember(id)
-	member.Epoch = computeEpoch(id, previous, member)
-	amendment := &Amendment{
-		Sequence: uint32(len(n.Amendments) + 1), EffectiveBatch: effectiveBatch, Node: id, Previous: previous, Member: member,
-	}
-	_, err := n.applyAmendment(amendment)
-	return amendment, err
+	return fmt.Errorf("effective_batch is %d, but %s has already reached batch %d", a.EffectiveBatch, id, batch)
 }
 
 // Amend verifies that amendment is n's next one and has a quorum, and returns the amended network.
@@ -130,65 +108,19 @@ func (n *Network) applyAmendment(amendment *Amendment) (*Network, error) {
 }
 
 func (n *Network) validateAmendment(a *Amendment) error {
-	previous, isGateway := n.GetMember(a.Node), a.Node.Role == node.RoleGateway
-	minBatch := uint64(1)
+	previous, minBatch := n.GetMember(a.Node), uint64(1)
 	if count := len(n.Amendments); count > 0 {
 		minBatch = n.Amendments[count-1].EffectiveBatch
 	}
-	switch exists := previous != (Member{}); {
+	switch {
 	case int(a.Sequence) != len(n.Amendments)+1:
 		return fmt.Errorf("sequence is %d, expected %d", a.Sequence, len(n.Amendments)+1)
-	case !exists && a.Node != node.Gateway(len(n.Gateways)):
-		return fmt.Errorf("node is %s, expected an existing node or gateway:%d", a.Node, len(n.Gateways))
-	case previous != n.getLoadedMember(a.Node):
+	case previous != n.Topology.GetMember(a.Node):
 		return fmt.Errorf("a live amendment has changed %s, so only another live amendment can", a.Node)
-	case a.Previous != previous:
+	case a.Previous != previous && previous != Member{}:
 		return fmt.Errorf("previous is %+v, but %s is %+v", a.Previous, a.Node, previous)
-	case exists && isGateway && a.Member.Key != previous.Key:
-		return errors.New("member.key: a gateway's key verifies its past chunks and cannot change; add a gateway instead")
-	case a.Member.Epoch != computeEpoch(a.Node, previous, a.Member):
-		return fmt.Errorf("member.epoch is %d, expected %d", a.Member.Epoch, computeEpoch(a.Node, previous, a.Member))
+	case a.Previous != previous:
+		return fmt.Errorf("node is %s, expected an existing node because previous is set", a.Node)
 	}
-	return CheckRange("effective_batch", a.EffectiveBatch, minBatch, math.MaxInt64)
-}
-
-func computeEpoch(id node.ID, previous, next Member) uint32 {
-	if id.Role == node.RoleMatcher && previous.Key != next.Key {
-		return previous.Epoch + 1
-	}
-	return previous.Epoch
-}
-
-// MatcherAt returns the matcher at index as of batch.
-func (n *Network) MatcherAt(index int, batch uint64) Member {
-	if member, isChanged := n.findChangedMatcher(node.Matcher(index), batch); isChanged {
-		return member
-	}
-	for i := range n.Amendments {
-		if amendment := &n.Amendments[i]; amendment.Node == node.Matcher(index) && batch < amendment.EffectiveBatch {
-			return amendment.Previous
-		}
-	}
-	return n.Matchers[index]
-}
-
-// GatewayCountAt returns the number of gateways whose chunks batch may include.
-func (n *Network) GatewayCountAt(batch uint64) int {
-	for i := range n.Amendments {
-		if amendment := &n.Amendments[i]; batch < amendment.EffectiveBatch && amendment.Previous == (Member{}) {
-			return amendment.Node.Index
-		}
-	}
-	return len(n.Gateways)
-}
-
-// ListMembersSince returns, oldest first, each member that id is in batch or in a later one.
-func (n *Network) ListMembersSince(id node.ID, batch uint64) []Member {
-	var members []Member
-	for _, amendment := range n.Amendments {
-		if amendment.Node == id && batch < amendment.EffectiveBatch && amendment.Previous != (Member{}) {
-			members = append(members, amendment.Previous)
-		}
-	}
-	return n.appendMatcherChanges(append(members, n.getLoadedMember(id)), id, batch)
+	return cmp.Or(checkSuccessor(a.Node, previous, a.Member, len(n.Gateways)), CheckRange("effective_batch", a.EffectiveBatch, minBatch, math.MaxInt64))
 }

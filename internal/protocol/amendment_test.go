@@ -36,14 +36,16 @@ func TestAmendmentReplacesAMatcherKeyAtItsBatch(t *testing.T) {
 
 	_, err = network.Amend(amendment)
 	require.ErrorContains(t, err, "sequence is 1, expected 2")
-	_, err = network.ProposeAmendment(node.Ledger(0), network.Ledgers[0], 99)
+	_, err = network.Amend(protocoltest.SignAmendment(network, node.Ledger(0), network.Ledgers[0], 99))
 	require.ErrorContains(t, err, "effective_batch is 99")
-	next, err := network.ProposeAmendment(node.Ledger(0), network.Ledgers[0], 200)
+	next := protocoltest.SignAmendment(network, node.Ledger(0), network.Ledgers[0], 200)
+	_, err = network.Amend(next)
+	require.ErrorContains(t, err, "the key of matcher 3 does not verify")
+	require.ErrorContains(t, next.Signatures.Sign(network, previousKey, 199, next.Digest(network)), "belongs to no matcher as of batch 199")
+	require.NoError(t, next.Signatures.Sign(network, replacementKey, 199, next.Digest(network)))
+	require.Len(t, next.Signatures, network.Quorum())
+	_, err = network.Amend(next)
 	require.NoError(t, err)
-	require.ErrorContains(t, next.Sign(network, previousKey), "belongs to no matcher as of batch 199")
-	require.NoError(t, next.Sign(network, replacementKey))
-	require.NoError(t, next.Sign(network, replacementKey))
-	require.Len(t, next.Signatures, 1)
 }
 
 func TestAmendmentAddsAGatewayAtItsBatch(t *testing.T) {
@@ -65,7 +67,7 @@ func TestAmendRefusesInvalidAmendments(t *testing.T) {
 		{"distinct increasing", func(a *protocol.Amendment) { a.Signatures[4] = a.Signatures[3] }},
 		{"is invalid", func(a *protocol.Amendment) { a.EffectiveBatch++ }},
 		{"is invalid", func(a *protocol.Amendment) { a.Member.Address = "other.example:7000" }},
-		{"member.epoch is 0", func(a *protocol.Amendment) { a.Member.Epoch = 0 }},
+		{"epoch is 0", func(a *protocol.Amendment) { a.Member.Epoch = 0 }},
 		{"belongs to another node", func(a *protocol.Amendment) { a.Member.Key = network.Ledgers[0].Key }},
 		{"previous is", func(a *protocol.Amendment) { a.Node = node.Matcher(2) }},
 		{"expected an existing node", func(a *protocol.Amendment) { a.Node = node.Matcher(7) }},

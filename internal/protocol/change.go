@@ -33,8 +33,8 @@ const (
 	ChangeEscrowEpoch ChangeKind = "escrow-epoch"
 	// ChangePlacement adds and revokes ledger nodes, and moves replicas between them.
 	ChangePlacement ChangeKind = "placement"
-	// ChangeMatcher replaces the key, name or address of a matcher. Its arguments are index and the fields of a Member.
-	ChangeMatcher ChangeKind = "matcher"
+	// ChangeMember replaces the key, name or address of a node, or adds a gateway. Its arguments are node, name, key, epoch and address.
+	ChangeMember ChangeKind = "member"
 	// ChangeTraderKey starts a KeyReplacement. Its arguments are trader and key.
 	ChangeTraderKey ChangeKind = "trader-key"
 	// ChangeRecovery restarts a stopped network. No block carries it: the operators also sign its confirmations.
@@ -48,7 +48,7 @@ var changeAppliers = map[ChangeKind]func(topology *Topology, next *Period, argum
 	ChangeParameters:  applyParameters,
 	ChangeEscrowEpoch: applyEscrowEpoch,
 	ChangePlacement:   applyPlacement,
-	ChangeMatcher:     applyMatcher,
+	ChangeMember:      applyMember,
 	ChangeTraderKey:   applyTraderKey,
 	ChangeRecovery:    applyRecovery,
 }

@@ -194,11 +194,11 @@ func (c *Chunk) HashEntries(network *Network) []Hash {
 
 // Verify checks that a registered gateway signed c.
 func (c *Chunk) Verify(network *Network) error {
-	if err := CheckRange("chunk gateway", int(c.Gateway), 0, len(network.Gateways)-1); err != nil {
+	if err := CheckRange("chunk gateway", int(c.Gateway), 0, network.CountGateways()-1); err != nil {
 		return err
 	}
 	signed := signature.Signature(c.Encoded[len(c.Encoded)-len(signature.Signature{}):])
-	if !signature.Verify(network.Gateways[c.Gateway].Key, c.Digest, signed) {
+	if !signature.Verify(network.GetGateway(int(c.Gateway)).Key, c.Digest, signed) {
 		return fmt.Errorf("signature of gateway %d is invalid for chunk %s", c.Gateway, c.Digest)
 	}
 	return nil

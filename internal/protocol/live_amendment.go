@@ -45,7 +45,7 @@ func (n *Network) ProposeLiveAmendment(previous []LiveAmendment, currentBatch ui
 		}
 	}
 	for i := range previous {
-		if batch := previous[i].EffectiveBatch; previous[i].Change.Kind == ChangeMatcher && batch <= currentBatch {
+		if batch := previous[i].EffectiveBatch; previous[i].Change.Kind == ChangeMember && batch <= currentBatch {
 			proposed.KeyBatch = max(proposed.KeyBatch, batch)
 		}
 	}

@@ -87,6 +87,8 @@ type NetworkFile struct {
 	// Topology lists the members after all of Amendments, which record the earlier ones.
 	Topology
 	Amendments []Amendment `json:"amendments,omitempty"`
+	// Confirmed holds the first live amendments, so that a new client knows the members that they change.
+	Confirmed []LiveAmendment `json:"live_amendments,omitempty"`
 }
 
 // Network identifies one Kiwara network, and hashes and verifies under that
@@ -111,6 +113,11 @@ func NewNetwork(file NetworkFile) (*Network, error) {
 	for _, signers := range [][]Member{file.Matchers, file.Gateways} {
 		for _, signer := range signers {
 			signer.Key.MarkFrequent()
+		}
+	}
+	for i := range file.Confirmed {
+		if err := network.Adopt(&file.Confirmed[i]); err != nil {
+			return nil, err
 		}
 	}
 	return network, nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -75,7 +74,7 @@ func (n *Network) ListPlacements() []*Placement {
 
 // LatestPlacement returns the last of ListPlacements.
 func (n *Network) LatestPlacement() *Placement {
-	return n.PeriodAt(math.MaxUint64).getPlacement(&n.Topology)
+	return n.getLatestPeriod().getPlacement(&n.Topology)
 }
 
 func (p *Period) getPlacement(topology *Topology) *Placement {
@@ -85,25 +84,12 @@ func (p *Period) getPlacement(topology *Topology) *Placement {
 	return p.placement
 }
 
-// GetMember is Topology.GetMember after the live amendments.
-func (n *Network) GetMember(id node.ID) Member {
-	if member, isChanged := n.findChangedMatcher(id, math.MaxUint64); isChanged {
-		return member
-	}
-	return n.getLoadedMember(id)
-}
-
-// getLoadedMember is GetMember without the changes of kind ChangeMatcher.
-func (n *Network) getLoadedMember(id node.ID) Member {
-	if index := id.Index - len(n.Ledgers); id.Role == node.RoleLedger && index >= 0 && index < len(n.LatestPlacement().AddedLedgers) {
-		return n.LatestPlacement().AddedLedgers[index]
-	}
-	return n.Topology.GetMember(id)
-}
-
-// ListNodes is Topology.ListNodes followed by the added ledger nodes, without the revoked ones.
+// ListNodes is Topology.ListNodes followed by the added nodes, without the revoked ones.
 func (n *Network) ListNodes() []node.ID {
 	ids, placement := n.Topology.ListNodes(), n.LatestPlacement()
+	for index := len(n.Gateways); index < n.CountGateways(); index++ {
+		ids = append(ids, node.Gateway(index))
+	}
 	for index := range placement.AddedLedgers {
 		ids = append(ids, node.Ledger(len(n.Ledgers)+index))
 	}
@@ -137,6 +123,7 @@ func formatArgument(prefix string, index int) string { return fmt.Sprintf("%s-%d
 // placementEditor applies the arguments of a ChangePlacement.
 type placementEditor struct {
 	topology       *Topology
+	period         *Period
 	previous, next *Placement
 	// unused holds the arguments that are not yet applied.
 	unused map[string]string
@@ -148,7 +135,7 @@ func applyPlacement(topology *Topology, next *Period, arguments map[string]strin
 	}
 	previous := next.getPlacement(topology)
 	next.placement = &Placement{next.FirstBatch, slices.Clone(previous.Hosts), slices.Clip(previous.AddedLedgers), slices.Clip(previous.RevokedLedgers), maps.Clone(previous.Sites)}
-	e := placementEditor{topology, previous, next.placement, maps.Clone(arguments)}
+	e := placementEditor{topology, next, previous, next.placement, maps.Clone(arguments)}
 	err := cmp.Or(
 		e.applyEach(addArgument, MaxLedgers, e.addLedger),
 		e.applyEach(revokeArgument, MaxLedgers, e.revokeLedger),
@@ -206,8 +193,7 @@ func (e placementEditor) addLedger(index int, value string) error {
 	if err := member.Key.UnmarshalText([]byte(fields[0])); err != nil {
 		return err
 	}
-	others := slices.Concat(e.topology.Matchers, e.topology.Ledgers, e.topology.Gateways, e.next.AddedLedgers)
-	if slices.ContainsFunc(others, func(other Member) bool { return other.Key == member.Key }) {
+	if e.period.isKeyUsed(e.topology, member.Key) {
 		return errors.New("the key belongs to another node")
 	}
 	e.next.AddedLedgers = append(e.next.AddedLedgers, member)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"kiwara.example/kiwara/internal/node"
 )
 
 // Period is a range of batches between two live amendments. It is read-only.
@@ -17,8 +19,9 @@ type Period struct {
 	startsEpochSetup bool
 	// placement is nil until an amendment changes that of the genesis.
 	placement *Placement
-	// matchers holds, by index, the matchers that live amendments up to FirstBatch have changed.
-	matchers map[int]Member
+	// members holds the nodes that amendments of kind ChangeMember up to FirstBatch have changed or added.
+	members           map[node.ID]Member
+	addedGatewayCount int
 	// recoveries holds those up to FirstBatch.
 	recoveries []Recovery
 }

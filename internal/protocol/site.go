@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net"
 	"slices"
 
@@ -34,7 +33,7 @@ func (t *Topology) GetSite(id node.ID) string {
 
 // GetSite is Topology.GetSite after the live amendments.
 func (n *Network) GetSite(id node.ID) string {
-	if placement := n.PeriodAt(math.MaxUint64).placement; placement != nil && placement.Sites[id] != "" {
+	if placement := n.getLatestPeriod().placement; placement != nil && placement.Sites[id] != "" {
 		return placement.Sites[id]
 	}
 	member := n.GetMember(id)
@@ -109,7 +108,7 @@ func (n *Network) listStopReasons(placement *Placement, lostNodes []node.ID) (re
 	if len(lostReplicaCounts) > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of %d shards lose their majority of replicas", len(lostReplicaCounts), len(placement.Hosts)))
 	}
-	if lostCounts[node.RoleGateway] == len(n.Gateways) {
+	if lostCounts[node.RoleGateway] == n.CountGateways() {
 		reasons = append(reasons, "no gateway remains")
 	}
 	return reasons

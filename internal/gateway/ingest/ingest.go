@@ -82,7 +82,7 @@ func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *I
 	i.notices = newNoticeVerifier(i.control.meter.WrapEnvironment(flow.StageAcknowledge), config, i.chain, i.applyCut)
 	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, batches: map[uint64]*batchReveals{}}
 	i.disruptions = disruptionMonitor{environment: loop, getParameters: i.getParameters, disruptedAt: loop.Now()}
-	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), gate: i.control.Gate, lookups: make([]*cutLookup, len(config.Network.Gateways))}
+	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), gate: i.control.Gate, lookups: make([]*cutLookup, protocol.MaxGateways)}
 	return i
 }
 

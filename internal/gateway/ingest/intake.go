@@ -160,7 +160,7 @@ func (i *Ingest) trackResend(client *session.Session, gateway uint32, accepted [
 	for index := range accepted {
 		tracked.envelopeIDs[index] = accepted[index].id
 	}
-	if gateway < uint32(len(i.config.Network.Gateways)) && i.intake.resends.AddItem(tracked) {
+	if gateway < uint32(i.config.Network.CountGateways()) && i.intake.resends.AddItem(tracked) {
 		i.loop.Post(func() { i.intake.resends.HandleItems(i.resends.addResend) })
 	}
 }

@@ -123,6 +123,6 @@ func getMaxReportBytes(network *protocol.Network) int {
 
 // getMaxListedChunks returns the number of chunks of each gateway that fit in one report.
 func getMaxListedChunks(network *protocol.Network) int {
-	gatewayBytes := (getMaxReportBytes(network) - reportOverheadBytes - escrow.GetMaxDefinitionBytes(network)) / len(network.Gateways)
+	gatewayBytes := (getMaxReportBytes(network) - reportOverheadBytes - escrow.GetMaxDefinitionBytes(network)) / network.CountGateways()
 	return min(maxQuotaChunks, (gatewayBytes-maxPositionBytes)/maxShortReferenceBytes)
 }

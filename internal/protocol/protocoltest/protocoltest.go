@@ -99,16 +99,20 @@ func SignQuorum(network *protocol.Network, batch uint64, digest protocol.Hash) p
 	return signatures
 }
 
-// SignAmendment returns network's next amendment, signed by the first Quorum matchers with their
-// original keys. It panics if the amendment is invalid.
+// BuildStoredAmendment returns network's next amendment of the type that release 0.3.0 created, unsigned.
+func BuildStoredAmendment(network *protocol.Network, id node.ID, member protocol.Member, effectiveBatch uint64) *protocol.Amendment {
+	previous := network.GetMember(id)
+	member.Epoch = previous.Epoch
+	if id.Role == node.RoleMatcher && member.Key != previous.Key {
+		member.Epoch++
+	}
+	return &protocol.Amendment{Sequence: uint32(len(network.Amendments) + 1), EffectiveBatch: effectiveBatch, Node: id, Previous: previous, Member: member}
+}
+
+// SignAmendment is BuildStoredAmendment, signed by the first Quorum matchers with their original keys.
 func SignAmendment(network *protocol.Network, id node.ID, member protocol.Member, effectiveBatch uint64) *protocol.Amendment {
-	amendment, err := network.ProposeAmendment(id, member, effectiveBatch)
-	for i := 0; i < network.Quorum() && err == nil; i++ {
-		err = amendment.Sign(network, DeriveKey("matcher", i))
-	}
-	if err != nil {
-		panic(err)
-	}
+	amendment := BuildStoredAmendment(network, id, member, effectiveBatch)
+	amendment.Signatures = SignQuorum(network, effectiveBatch-1, amendment.Digest(network))
 	return amendment
 }
 

@@ -72,7 +72,7 @@ func dialFromBatch(ctx context.Context, config client.Config, minBatch uint64) (
 			return nil, fmt.Errorf("an earlier command saw batch %d, and no gateway has reached it: %w", minBatch, ctx.Err())
 		}
 		if config.Gateways == nil {
-			config.Gateways = rand.Perm(len(config.Network.Gateways))
+			config.Gateways = rand.Perm(config.Network.CountGateways())
 		}
 		config.Gateways = slices.Concat(config.Gateways[1:], config.Gateways[:1])
 	}

@@ -157,7 +157,7 @@ func (c *Client) routeCallbacks(user clientcore.Config) clientcore.Config {
 		if err == nil {
 			markConnected()
 		} else {
-			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.core.Network().Gateways[gateway].ClientAddress, err)
+			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.core.Network().GetGateway(gateway).ClientAddress, err)
 		}
 		if user.OnConnection != nil {
 			c.callbacks.push(func() { user.OnConnection(gateway, err) })

@@ -52,7 +52,7 @@ func (e *environment) Connect(gateway int, receiver clientcore.Receiver) clientc
 	ctx, cancel := context.WithCancel(context.Background())
 	opened := &connection{client: e.client, receiver: receiver, cancelDial: cancel}
 	opened.onSend, opened.onReceive = e.interceptor(gateway, opened.writeFrame, opened.deliverFrame)
-	go opened.dialGateway(ctx, e.client.core.Network().Gateways[gateway])
+	go opened.dialGateway(ctx, e.client.core.Network().GetGateway(gateway))
 	return opened
 }
 

@@ -78,7 +78,7 @@ func (c *Config) applyDefaults(clock *clock) {
 	c.ExpiryBatches = cmp.Or(c.ExpiryBatches, min(parameters.MaxUnsettledBatches+expiryMarginBatches, parameters.MaxExpiryBatches))
 	c.StallTimeout = cmp.Or(c.StallTimeout, defaultStallTimeout)
 	if len(c.Gateways) == 0 {
-		for i := range c.Network.Gateways {
+		for i := range c.Network.CountGateways() {
 			c.Gateways = slices.Insert(c.Gateways, int(clock.drawUint16())%(i+1), i)
 		}
 	}
@@ -93,7 +93,7 @@ func (c *Config) validate() error {
 		protocol.CheckRange("StallTimeout", c.StallTimeout, time.Millisecond, time.Hour),
 	}
 	for _, gateway := range c.Gateways {
-		errs = append(errs, protocol.CheckRange("an entry of Gateways", gateway, 0, len(c.Network.Gateways)-1))
+		errs = append(errs, protocol.CheckRange("an entry of Gateways", gateway, 0, c.Network.CountGateways()-1))
 	}
 	return errors.Join(errs...)
 }

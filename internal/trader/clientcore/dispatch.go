@@ -62,13 +62,19 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	case *kiwarav1.ServerMessage_SubkeyResponses:
 		return c.handleSubkeyResponses(body.SubkeyResponses)
 	case *kiwarav1.ServerMessage_LiveAmendments:
-		return c.view.adoptLiveAmendments(body.LiveAmendments.GetAmendments())
+		return c.adoptLiveAmendments(body.LiveAmendments.GetAmendments())
 	case *kiwarav1.ServerMessage_Progress:
 		return c.view.observeProgress(body.Progress, source == c.failover.primary, false, c.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
 		return body.Error
 	}
 	return nil
+}
+
+func (c *Core) adoptLiveAmendments(amendments [][]byte) error {
+	err := c.view.adoptLiveAmendments(amendments)
+	c.failover.gateways.extendTo(c.view.network.CountGateways())
+	return err
 }
 
 func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
@@ -81,7 +87,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if err := c.view.adoptAmendments(hello.Amendments); err != nil {
 		return err
 	}
-	if err := c.view.adoptLiveAmendments(hello.LiveAmendments); err != nil {
+	if err := c.adoptLiveAmendments(hello.LiveAmendments); err != nil {
 		return err
 	}
 	if err := c.view.network.CheckNotLost(c.view.settledBatch); err != nil {
@@ -91,7 +97,6 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if len(hello.Progress.GetCutCertificate()) == 0 {
 		return errors.New("hello has no cut_certificate")
 	}
-	c.failover.gateways.extendTo(len(c.view.network.Gateways))
 	isPrimary := c.failover.primary == nil
 	if err := c.view.observeProgress(hello.Progress, isPrimary, isPrimary, c.clock.Now()); err != nil {
 		return err

@@ -82,7 +82,7 @@ func (r *roster) listAcceptedIDs() (ids []uint32) {
 
 // authenticate sends the credentials that have not been rejected.
 func (r *roster) authenticate(target *link, view *chainView, challenge protocol.Challenge) {
-	gatewayKey := view.network.Gateways[target.gateway].Key
+	gatewayKey := view.network.GetGateway(target.gateway).Key
 	for ids := range slices.Chunk(r.listAcceptedIDs(), kiwarav1.MaxCredentials) {
 		request := &kiwarav1.Authenticate{}
 		for _, id := range ids {

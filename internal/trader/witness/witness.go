@@ -51,7 +51,7 @@ type dialResult struct {
 func NewPool(ctx context.Context, network *client.Network, traders ...client.Trader) *Pool {
 	p := &Pool{config: client.Config{Network: network, Traders: traders, DisableStandby: true}}
 	p.lifetime, p.cancel = context.WithCancel(ctx)
-	for _, index := range rand.Perm(len(network.Gateways)) {
+	for _, index := range rand.Perm(network.CountGateways()) {
 		p.gateways = append(p.gateways, &gatewayClient{index: index})
 	}
 	return p

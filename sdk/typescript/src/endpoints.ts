@@ -21,7 +21,7 @@ export interface Endpoint {
 
 /** Resolves `gateways`, whose default is every index, from a random one. */
 export function listEndpoints(network: Network, gateways: GatewayOption[] | undefined, hasTrader: boolean): Endpoint[] {
-  const members = network.file.gateways;
+  const members = network.gateways;
   const offset = Math.floor(Math.random() * members.length);
   const selected = gateways?.length ? gateways : members.map((_, index) => (index + offset) % members.length);
   return selected.map((gateway) => resolveEndpoint(network, gateway, hasTrader));
@@ -46,7 +46,7 @@ function resolveEndpoint(network: Network, gateway: GatewayOption, hasTrader: bo
     return { url: buildApiUrl(gateway), site: buildApiUrl(gateway).hostname };
   }
   checkProperties("an entry of gateways", gateway, { url: true, index: true });
-  const index = Number(checkRange("index", gateway.index, 0, network.file.gateways.length - 1));
+  const index = Number(checkRange("index", gateway.index, 0, network.gateways.length - 1));
   return { url: buildApiUrl(gateway.url), index, site: getSite(network, index) };
 }
 

@@ -38,6 +38,7 @@ export interface NetworkFile {
   /** By node ID, such as "gateway:0". */
   sites?: Record<string, string>;
   amendments?: Amendment[];
+  live_amendments?: LiveAmendment[];
 }
 
 export interface MatcherSignature {
@@ -70,8 +71,8 @@ export interface Recovery {
 interface Period {
   firstBatch: number;
   parameters: NetworkParameters;
-  /** The matchers that live amendments have changed so far, by index. */
-  matchers: ReadonlyMap<number, Member>;
+  /** The nodes that live amendments have changed or added so far, by an ID such as "gateway:0". */
+  members: ReadonlyMap<string, Member>;
   recovery?: Recovery;
 }
 
@@ -89,6 +90,9 @@ export class Network {
     checkRange("the length of gateways", file.gateways?.length, 1, 256);
     const id = decodeHex("id", file.id, HASH_BYTES);
     this.#tagPrefix = new Writer().writeRaw(utf8ToBytes("kiwara")).writeVersion().writeRaw(id).toBytes();
+    for (const amendment of file.live_amendments ?? []) {
+      this.#appendPeriod(amendment);
+    }
   }
 
   /** Parses the contents of a network file. */
@@ -111,8 +115,20 @@ export class Network {
     return this.#periods.findLast(({ firstBatch }) => firstBatch <= batch)?.parameters ?? this.file.parameters;
   }
 
+  /** The gateways after every known amendment. */
+  get gateways(): Member[] {
+    const gateways = [...this.file.gateways];
+    for (const [node, member] of this.#periods.at(-1)?.members ?? []) {
+      const { role, index } = parseNodeId(node);
+      if (role === "gateway") {
+        gateways[index] = member;
+      }
+    }
+    return gateways;
+  }
+
   getGateway(index: number): Member {
-    return getMember("gateway", this.file.gateways, index);
+    return getMember("gateway", this.gateways, index);
   }
 
   computeDigest(domain: Domain, preimage: Writer): Uint8Array {
@@ -183,7 +199,7 @@ export class Network {
 
   /** Verifies and applies the network's next live amendment, and ignores an earlier one. */
   async applyLiveAmendment(amendment: LiveAmendment): Promise<void> {
-    const { sequence, key_batch, effective_batch, change, signatures, confirmations = [] } = amendment;
+    const { sequence, key_batch, signatures, confirmations = [] } = amendment;
     const knownCount = this.#periods.length;
     if (checkRange("sequence", sequence, 1, knownCount + 1) <= knownCount) {
       return;
@@ -197,20 +213,29 @@ export class Network {
       confirmations,
       this.file.matchers.length - this.quorum + 1,
     );
+    // Another client of this network may have applied it in the meantime.
+    if (this.#periods.length === knownCount) {
+      this.#appendPeriod(amendment);
+    }
+  }
+
+  #appendPeriod({ effective_batch, change }: LiveAmendment): void {
+    const previous = this.#periods.at(-1);
     const entries = Object.entries((change.kind === "parameters" && change.arguments) || {});
     const changed = Object.fromEntries(entries.map(([name, text]) => [name, /^\d+$/.test(text) ? Number(text) : text]));
     const lastBatch = change.kind === "recovery" ? change.arguments?.last_batch : undefined;
-    const matchers = new Map(this.#periods[knownCount - 1]?.matchers);
-    if (change.kind === "matcher") {
-      const { index, epoch, name = "", key = "", address } = change.arguments ?? {};
-      matchers.set(Number(index), { name, key, epoch: Number(epoch), address });
+    const members = new Map(previous?.members);
+    if (change.kind === "member") {
+      const { node = "", epoch, name = "", key = "", address } = change.arguments ?? {};
+      const endpoint = parseNodeId(node).role === "gateway" ? { client_address: address } : { address };
+      members.set(node, { name, key, epoch: Number(epoch), ...endpoint });
     }
-    this.#periods[knownCount] = {
+    this.#periods.push({
       firstBatch: effective_batch,
-      matchers,
-      parameters: { ...(this.#periods[knownCount - 1]?.parameters ?? this.getParameters(0n)), ...changed },
+      members,
+      parameters: { ...(previous?.parameters ?? this.file.parameters), ...changed },
       recovery: lastBatch ? { lastBatch: BigInt(lastBatch), resumeBatch: BigInt(effective_batch) } : undefined,
-    };
+    });
   }
 
   /** Returns the latest recovery that skips `batch`, among those that a gateway has sent. */
@@ -221,7 +246,7 @@ export class Network {
   }
 
   #getMatcher(index: number, batch: number): Member {
-    const changed = this.#periods.findLast(({ firstBatch }) => firstBatch <= batch)?.matchers.get(index);
+    const changed = this.#periods.findLast(({ firstBatch }) => firstBatch <= batch)?.members.get(`matcher:${index}`);
     if (changed) {
       return changed;
     }

@@ -24,7 +24,7 @@ test("a confirmed live amendment changes parameters from its effective batch", a
 });
 
 test("a live amendment replaces a matcher's key from its effective batch", async () => {
-  const { amendments, digest, signatures } = readFixture("protocol/testdata/matcher_change.json");
+  const { amendments, digest, signatures } = readFixture("protocol/testdata/member_change.json");
   const [rules, amendment] = amendments;
   const network = new Network(readFixture("trader/clientcore/testdata/vectors.json").network);
   await network.applyLiveAmendment(rules);
@@ -33,4 +33,16 @@ test("a live amendment replaces a matcher's key from its effective batch", async
   await network.applyLiveAmendment(amendment);
   await verifyAt(amendment.effective_batch);
   await assert.rejects(verifyAt(amendment.effective_batch - 1), /matcher 0/);
+});
+
+test("a network file's live amendments add and move gateways", () => {
+  const { network: file } = readFixture("trader/clientcore/testdata/vectors.json");
+  const network = new Network({
+    ...file,
+    live_amendments: readFixture("protocol/testdata/member_change.json").amendments,
+  });
+  assert.deepEqual(
+    network.gateways.map(({ client_address }) => client_address),
+    ["moved.example:7000", file.gateways[1].client_address, "added.example:7000"],
+  );
 });

@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// ProposeMemberChange returns the change that makes member the node id. n must have every live amendment.
+// To add a gateway, id.Index is CountGateways.
+func (n *Network) ProposeMemberChange(id node.ID, member Member) Change {
+	member.Epoch = computeEpoch(id, n.GetMember(id), member)
+	return formatMemberChange(id, member)
+}
+
+func formatMemberChange(id node.ID, member Member) Change {
+	return Change{Kind: ChangeMember, Arguments: map[string]string{
+		"node": id.String(), "name": member.Name, "key": member.Key.String(),
+		"epoch": strconv.FormatUint(uint64(member.Epoch), 10), "address": cmp.Or(member.Address, member.ClientAddress),
+	}}
+}
+
+// parseMemberChange accepts only the text that formatMemberChange returns, which every SDK reads alike.
+func parseMemberChange(arguments map[string]string) (id node.ID, member Member, err error) {
+	epoch, epochErr := strconv.ParseUint(arguments["epoch"], 10, 32)
+	member = Member{Name: arguments["name"], Epoch: uint32(epoch)}
+	err = errors.Join(epochErr, id.UnmarshalText([]byte(arguments["node"])), member.Key.UnmarshalText([]byte(arguments["key"])))
+	member.SetEndpoint(id.Role, arguments["address"])
+	if err != nil || !maps.Equal(arguments, formatMemberChange(id, member).Arguments) {
+		return id, member, fmt.Errorf("arguments are %.300q, expected node, name, key, epoch and address, with decimal numbers and a lowercase key", arguments)
+	}
+	return id, member, errors.Join(member.Key.Validate(), member.ValidateEndpoint(id.Role))
+}
+
+func applyMember(topology *Topology, next *Period, arguments map[string]string) error {
+	id, member, err := parseMemberChange(arguments)
+	if err = cmp.Or(next.Parameters.requireRules3("kind "+string(ChangeMember)), err); err != nil {
+		return err
+	}
+	previous := next.getMember(topology, id)
+	if err := checkSuccessor(id, previous, member, len(topology.Gateways)+next.addedGatewayCount); err != nil {
+		return err
+	}
+	hasNewKey := member.Key != previous.Key
+	switch {
+	case id.Role == node.RoleLedger && slices.Contains(next.getPlacement(topology).RevokedLedgers, id.Index):
+		return fmt.Errorf("%s is revoked", id)
+	case hasNewKey && next.isKeyUsed(topology, member.Key):
+		return fmt.Errorf("key %s belongs or belonged to another node", member.Key)
+	case previous == Member{}:
+		next.addedGatewayCount++
+	}
+	members := map[node.ID]Member{}
+	maps.Copy(members, next.members)
+	members[id] = member
+	next.members = members
+	next.startsEpochSetup = member.Epoch != previous.Epoch && next.Parameters.RevealMode == RevealEscrow
+	if id.Role != node.RoleLedger {
+		member.Key.MarkFrequent()
+	}
+	return nil
+}
+
+// checkSuccessor returns an error unless next can follow previous, which is zero for a new node, as the node id.
+func checkSuccessor(id node.ID, previous, next Member, gatewayCount int) error {
+	switch exists, expectedEpoch := previous != (Member{}), computeEpoch(id, previous, next); {
+	case !exists && id != node.Gateway(gatewayCount):
+		return fmt.Errorf("node is %s, expected an existing node or gateway:%d", id, gatewayCount)
+	case !exists && gatewayCount == MaxGateways:
+		return fmt.Errorf("node is %s, expected at most %d gateways", id, MaxGateways)
+	case exists && id.Role == node.RoleGateway && next.Key != previous.Key:
+		return errors.New("a gateway's key verifies its past chunks and cannot change; add a gateway instead")
+	case next.Epoch != expectedEpoch:
+		return fmt.Errorf("epoch is %d, expected %d", next.Epoch, expectedEpoch)
+	}
+	return nil
+}
+
+func computeEpoch(id node.ID, previous, next Member) uint32 {
+	if id.Role == node.RoleMatcher && previous.Key != next.Key {
+		return previous.Epoch + 1
+	}
+	return previous.Epoch
+}
+
+func (p *Period) isKeyUsed(topology *Topology, key PublicKey) bool {
+	members := slices.Concat(topology.Matchers, topology.Ledgers, topology.Gateways, p.getPlacement(topology).AddedLedgers, slices.Collect(maps.Values(p.members)))
+	return slices.ContainsFunc(members, func(other Member) bool { return other.Key == key })
+}
+
+func (p *Period) getMember(topology *Topology, id node.ID) Member {
+	if member, isChanged := p.members[id]; isChanged {
+		return member
+	}
+	return p.getFirstMember(topology, id)
+}
+
+// getFirstMember is getMember without the changes of kind ChangeMember.
+func (p *Period) getFirstMember(topology *Topology, id node.ID) Member {
+	if index := id.Index - len(topology.Ledgers); id.Role == node.RoleLedger && p.placement != nil && index >= 0 && index < len(p.placement.AddedLedgers) {
+		return p.placement.AddedLedgers[index]
+	}
+	return topology.GetMember(id)
+}
+
+func (n *Network) getLatestPeriod() *Period { return n.PeriodAt(math.MaxUint64) }
+
+// GetMember is Topology.GetMember after the live amendments, pending ones included.
+func (n *Network) GetMember(id node.ID) Member { return n.getLatestPeriod().getMember(&n.Topology, id) }
+
+// GetGateway is GetMember for the gateway at index.
+func (n *Network) GetGateway(index int) Member { return n.GetMember(node.Gateway(index)) }
+
+// CountGateways includes the gateways that live amendments add, pending ones included.
+func (n *Network) CountGateways() int { return n.GatewayCountAt(math.MaxUint64) }
+
+// GatewayCountAt returns the number of gateways whose chunks batch may include.
+func (n *Network) GatewayCountAt(batch uint64) int {
+	for i := range n.Amendments {
+		if amendment := &n.Amendments[i]; batch < amendment.EffectiveBatch && amendment.Previous == (Member{}) {
+			return amendment.Node.Index
+		}
+	}
+	return len(n.Gateways) + n.PeriodAt(batch).addedGatewayCount
+}
+
+// MatcherAt returns the matcher at index as of batch.
+func (n *Network) MatcherAt(index int, batch uint64) Member {
+	if member, isChanged := n.PeriodAt(batch).members[node.Matcher(index)]; isChanged {
+		return member
+	}
+	for i := range n.Amendments {
+		if amendment := &n.Amendments[i]; amendment.Node == node.Matcher(index) && batch < amendment.EffectiveBatch {
+			return amendment.Previous
+		}
+	}
+	return n.Matchers[index]
+}
+
+// ListMembersSince returns, oldest first, each member that id is in batch or in a later one.
+func (n *Network) ListMembersSince(id node.ID, batch uint64) []Member {
+	var members []Member
+	for _, amendment := range n.Amendments {
+		if amendment.Node == id && batch < amendment.EffectiveBatch {
+			members = append(members, amendment.Previous)
+		}
+	}
+	members = append(members, n.getLatestPeriod().getFirstMember(&n.Topology, id))
+	for _, period := range n.schedule.Load().periods {
+		switch member, isChanged := period.members[id]; {
+		case !isChanged:
+		case period.FirstBatch <= batch:
+			members = []Member{member}
+		case member != members[len(members)-1]:
+			members = append(members, member)
+		}
+	}
+	return slices.DeleteFunc(members, func(member Member) bool { return member == Member{} })
+}
+
+// BuildFile returns n's file with the live amendments up to the last that changes a member. Release 0.3.0
+// can read the result if there is none.
+func (n *Network) BuildFile() NetworkFile {
+	file, amendments := n.NetworkFile, n.LiveAmendments()
+	for i := range amendments {
+		if amendments[i].Change.Kind == ChangeMember {
+			file.Confirmed = amendments[:i+1]
+		}
+	}
+	return file
+}
