@@ -1,5 +1,7 @@
 # Changing a network's members
 
+Since 0.4.0 this type is only verified: see [live-amendments.md](live-amendments.md#one-kind-for-every-member).
+
 ## Problem
 
 Five operators must be able to replace a matcher's key or address, or add a gateway, at a stated batch. Ledger nodes, gateways, clients

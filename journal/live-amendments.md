@@ -41,4 +41,16 @@ A matcher's key changed only through the older amendment type, which every node 
 does it live. Its members are kept in the periods, so a recovery that advances pending amendments advances them too, and they follow the stored amendments of the older type.
 
 Wrapping an amendment of the older type in a live one would have kept clients of 0.3.0 working, but its signatures are not known while the outer ones are collected,
-so operators would sign twice. Adding a gateway still uses the older type: too many arrays are sized by the gateway count at the start.
+so operators would sign twice.
+
+## One kind for every member
+
+I had assumed that too many arrays were sized by the gateway count at the start to add a gateway live. Only one was, the gateway's table of resends. Everything that is signed
+already used `GatewayCountAt`, and the links already followed added ledger nodes. The kind `member` therefore replaced `matcher` before its release, and nothing creates the older type.
+
+| Consequence | Decision |
+|---|---|
+| A new client whose file lists only moved gateways cannot ask one for the amendments | The network file can hold live amendments. It omits those after the last change of a member, because 0.3.0 refuses an unknown field |
+| A client dials a moved gateway's new address as soon as it is confirmed | As with the older type. It uses the other gateways until the move |
+| The older type could repair the addresses of a stopped network, and change members under rules 1 and 2 | Both are lost. DNS names cover the first, and an amendment to rules 3 the second |
+| A ledger node announced to an added gateway up to a second before it had a link, and logged an error | That now counts as a message to a disconnected peer |

@@ -24,7 +24,7 @@ func (c *Cache) ExpectReports() { c.expectReferences(min(c.pool.Len(), maxReport
 
 // expectUnseenChunks covers what the peers send because of the chunks from before this process started.
 func (c *Cache) expectUnseenChunks() {
-	chunkCount := unseenChunksPerGateway * len(c.network.Gateways)
+	chunkCount := unseenChunksPerGateway * c.network.CountGateways()
 	c.expectReferences(chunkCount)
 	c.expectChecks(chunkCount, 0)
 	c.expectVectors(c.network.Parameters.GatewayBatchEnvelopes)

@@ -127,8 +127,13 @@ func (t *Transport) Run(ctx context.Context, receiver Receiver) {
 // Send queues message for a peer until the next Flush, or drops it. It never blocks.
 func (t *Transport) Send(to node.ID, message node.Message) {
 	peerLink := t.getLinks()[to]
-	if peerLink == nil || message.Kind == heartbeatKind || len(message.Payload) > node.MaxPayloadBytes {
-		t.config.Logger.Error("dropped a message with an invalid peer, kind or size",
+	if peerLink == nil {
+		// A core can learn of an added node before SetPeer does.
+		t.config.Metrics.AddCounter("transport_disconnected_drops", 1)
+		return
+	}
+	if message.Kind == heartbeatKind || len(message.Payload) > node.MaxPayloadBytes {
+		t.config.Logger.Error("dropped a message with an invalid kind or size",
 			"peer", to.String(), "kind", message.Kind, "payload_bytes", len(message.Payload))
 		return
 	}
