@@ -41,10 +41,18 @@ I estimated 50 ns per change for a B-tree per side, but its three dependent cach
 whose address needs no load, and changes are prefetched in groups. That took applying from 109 to 88 ms per batch for 32 nodes (one run each). The index still adds about
 a quarter to it, so a replay skips the index until its last readable batches.
 
-## Not solved
+## Reservations
 
-`reserved` still reads all of the trader's own open orders. Each buy's fee is rounded by itself, and the terms of an instrument are on another shard, so the trader's shard
-cannot keep a sum. That needs every shard to hold every listing's terms, as it holds the assets.
+`reserved` read all of the trader's own open orders. Each buy's fee is rounded by itself, and the terms of an instrument were on another shard, so the trader's shard could not keep a sum.
+
+| Option | Verdict |
+|---|---|
+| Sum by instrument without the terms | Exact only for sells |
+| The gateway sends the terms, and the ledger caches sums | A trader may run a gateway, and each new instrument needs another scan |
+| Matchers record each change of a reservation | A record for nearly every operation |
+| Every shard holds every instrument's terms, as it holds the assets | Kept, under rules 3. They are in the state root, so a snapshot from a sibling has them |
+
+Only a trader with about 24,000 orders or more has sums, so others pay nothing for them. They are built by one scan, at its next change or read.
 
 ## Priorities in the gateway
 

@@ -79,3 +79,38 @@ An earlier run at a load of 135 had gaps near 1 s. In it, five unacknowledged en
 
 No list ever shrank, so the [state limit](trader-limits.md#provisioned-limits) would not have bounded memory: one broker that moved its 65,536 orders through 3,000 books would leave 19 GB of entries, by calculation.
 Every 32 batches, a book or a trader that uses under a quarter of its slots is rebuilt, within a budget of 16,384 orders per batch. A book's peak counts, because a busy book's one-batch orders need far more than what rests.
+
+## A sweep on all cores, and arrays for the filters
+
+`BenchmarkLargeState` of clearing, four threads on a host with a load of about 90, one run each, in ms. Only factors count.
+
+| Action | Before: result, commit | After |
+|---|---|---|
+| Sweep at one price | 310, 463 | 134, 175 |
+| Sweep at distinct prices | 716, 614 | 226, 116 |
+| Sweep in 3,000 books | 102, 491 | 109, 65 |
+| Filtered `cancel_all`: one price; distinct prices; 3,000 books | 785; 919; 279 | 96; 235; 70 |
+
+By the profile of the distinct prices before, in ms: auction 160, posting 200, slices 200, commit 380. The changes were not timed apart.
+
+| Change | Why |
+|---|---|
+| Up to eight encoders divide an auction's fills | Each fill is a cache miss on its entry. |
+| An account's later fills add their amounts to its first message | Posting decoded every fill again and made two table lookups for it. The first message keeps the order in which holdings are created, which reaches the snapshot. |
+| Posting passes the auctions' records on as pieces | It copied them twice, for every trader. |
+| A section above 64 KiB is hashed in place | The batch hasher copied 22 MB first. |
+| All workers reduce the filled orders. If two thirds are gone, the trader's tables are rebuilt from the rest | Removing an order from three indexes cannot be divided. A sweep of just under two thirds still does that on one core. |
+| The orders of an account or an instrument are in an array with tombstones, and withdrawn ones leave the index | A linked list cost a dependent miss per order, and each kind of filter walked the withdrawn orders again. The first index of this file was slow only because of its pairs of account and instrument, which stay linked. |
+
+I had expected that to be the whole gap. On real processes it was still 968 and 1,183 ms, on a host with a load above 80. The nodes' log lines showed the trader's own shard durable 550 ms after all others:
+its order changes repeated every fill, about 25 MB, which outlasted several fetch timeouts.
+
+| Option | Decision |
+|---|---|
+| Repeat only the IDs | Not built: still 8 MB. |
+| Name the best remaining order of the side, and let the ledger select those ahead of it | Chosen, under rules 3. The marginal group stays explicit, and the quota bounds it. |
+
+The ledger then scans the trader's orders, so the record is used only if the fills have more bytes than the trader has orders. It is not used while the trader has withdrawn orders, because a ledger node does not know those of rules 2.
+
+The ledger's own `BenchmarkLargeState` showed 1,254 ms for the withdrawal of a million orders, two thirds of it in the depth index's B-tree, and the node's reads wait meanwhile.
+A deep side now queues its changes and merges them in rank order into blocks: 418 ms, and 94 to 118 against 47 to 75 ms for a batch of growth. The sweep gave 718 and 1,142 ms in the two runs; that host was too busy to tell.

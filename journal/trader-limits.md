@@ -101,3 +101,16 @@ Only slots beyond normal padding count. `over_quota` envelopes do not: the throt
 | At the limit, the default limits fall to guaranteed values | Chosen. It needs four totals, and no new check in any operation. |
 
 An idle trader's movement IDs used to stay in memory after their day, so rules 3 remove them when they expire.
+
+### Steps instead of one threshold
+
+A default trader may use 128 MiB, so 32 of them reached the limit and lowered everyone to 64 open orders. That met the letter of "only traders above their part are refused", but no broker would accept the part.
+
+| Option | Decision |
+|---|---|
+| A larger guaranteed part | Memory is the limit plus that part for every trader: 1,024 orders for 400,000 traders are 200 GB. |
+| Lower defaults | A broker with 4,096 accounts needs them. |
+| From half of the limit on, defaults halve with each further 24th | Chosen. It needs no new state, and one number gives every limit. |
+
+Each step takes twice as many traders to fill. By calculation, 32 traders now leave the others 16,384 open orders, 60 leave 4,096, and it takes about 2,800 to reach 64.
+The cost is that limits start to fall at half of the memory.
