@@ -295,6 +295,7 @@ func BenchmarkSnapshotPause(b *testing.B) {
 		time.Sleep(batchIntervalMS*time.Millisecond - time.Duration(slices.Max(samples["batch-before-ms"]))*time.Millisecond)
 		measureBatch("batch-after-ms", input)
 		encoder.Wait()
+		snapshot.Release()
 	}
 	for name, values := range samples {
 		slices.Sort(values)

@@ -66,7 +66,7 @@ func newExchange(current *state.State) *Exchange {
 func (e *Exchange) Header() protocol.ResultHeader { return e.batch.LastHeader }
 
 // Snapshot takes a time that does not depend on the number of accounts or orders.
-// It panics while a batch is running, whose changes may be speculative.
+// Later batches pay for it until its Release. It panics while a batch is running, whose changes may be speculative.
 func (e *Exchange) Snapshot() *Snapshot {
 	if e.batch.Input != nil {
 		panic(fmt.Sprintf("snapshot requested before batch %d is committed", e.batch.Header.Batch))

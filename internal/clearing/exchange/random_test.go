@@ -4,9 +4,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/clearing/snapshot"
@@ -121,8 +124,33 @@ func TestLaterBatchesChangeNoPendingSnapshot(t *testing.T) {
 		}
 		for snapshot, encoded := range expected {
 			require.Equal(t, encoded, snapshot.Append(nil))
+			snapshot.Release()
+			require.Panics(t, func() { snapshot.Append(nil) })
 		}
-		replica.batch.ReleaseCompleteCopies()
+		replica.batch.RemoveReleasedCopies()
 		require.Empty(t, replica.batch.PendingCopies)
+	}
+}
+
+// Run it with -race.
+func TestSnapshotIsReadWhileBatchesRun(t *testing.T) {
+	for seed := range uint64(4) {
+		random, h := rand.New(rand.NewPCG(seed, 6)), newScarceHarness(t, seed)
+		h.upgradeRulesAt(2)
+		var readers sync.WaitGroup
+		for range 30 {
+			h.submitRandomBatch(random)
+			h.submitRules2Operations(random)
+			h.clearBatch()
+			expected, snapshot := h.restoreReplica(seed).Snapshot().Append(nil), h.exchange.Snapshot()
+			readers.Go(func() {
+				defer snapshot.Release()
+				for range 20 {
+					assert.Equal(t, expected, snapshot.Append(nil))
+					runtime.Gosched()
+				}
+			})
+		}
+		readers.Wait()
 	}
 }

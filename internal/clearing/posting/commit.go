@@ -139,6 +139,7 @@ func (t *task) commitPostings() {
 		}
 		owner := &step.Traders[posted.trader]
 		previousCount := owner.Balances.CountBalances()
+		step.MakeHoldingWritable(posted.trader, posted.holding)
 		owner.Balances.AddBalance(posted.holding, posted.delta)
 		t.addedBalanceCount += owner.Balances.CountBalances() - previousCount
 		h := &owner.Balances.Holdings[posted.holding]

@@ -88,7 +88,6 @@ func (t *task) startPosting() {
 	for _, effects := range t.source.Effects {
 		for _, asset := range effects.IssuedAssets {
 			t.selectTrader(effects.Sender)
-			step.MakeBalancesWritable(t.id)
 			t.source.FindOrCreateHolding(t.id, &t.trader.Balances, portfolio.NewHoldingKey(step.Assets[asset].IssuerAccount, asset))
 		}
 	}
@@ -145,7 +144,6 @@ func (t *task) takeRegistrations(id protocol.TraderID) *registry.Registrations {
 // postTrader makes id the current trader, and posts and records its movements and executions.
 func (t *task) postTrader(id protocol.TraderID) {
 	t.selectTrader(id)
-	t.step.MakeBalancesWritable(id)
 	firstMovement := t.movements.TakenCount
 	for t.movements.PeekTrader() == id {
 		moved := t.movements.TakeNext()

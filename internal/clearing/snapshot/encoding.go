@@ -70,17 +70,23 @@ const (
 // The nth piece of a section describes the same thing in every snapshot.
 func (s *Snapshot) Encode(write func(section int, piece []byte)) {
 	traderCount := protocol.TraderID(len(s.liveTraders))
-	s.CopyTraders()
+	defer s.requireUnreleased()
 	buffer := codec.AppendCount(s.appendMarkets([]byte{s.version}), len(s.liveTraders))
 	write(sectionMarkets, buffer)
 	for id := range traderCount {
 		buffer = s.appendSettings(buffer[:0], s.getTrader(id))
 		write(sectionSettings, buffer)
 	}
-	write(sectionOwners, appendOwners(slices.Grow(buffer[:0], 2*len(s.owners)), s.owners))
+	buffer = s.encodeOwners(buffer, write)
+	var holdings []portfolio.Holding
+	var orderKeys []orderAge
 	for id := range traderCount {
-		write(sectionBalances, s.getBalances(id))
-		buffer = s.appendOrders(buffer[:0], s.getTrader(id).orders)
+		trader := s.getTrader(id)
+		holdings = trader.balances.readHoldings(holdings)
+		buffer = s.appendBalances(buffer[:0], holdings[1:], trader.balances.sponsoredCount)
+		write(sectionBalances, buffer)
+		orderKeys = sortByAge(orderKeys[:0], &trader.orders)
+		buffer = s.appendOrders(buffer[:0], &trader.orders, orderKeys)
 		write(sectionOrders, buffer)
 	}
 }
@@ -125,22 +131,25 @@ func appendDeadline(buffer []byte, deadlineMS int64) []byte {
 	return binary.AppendVarint(buffer, deadlineMS)
 }
 
-// appendOwners writes each owner as the difference from the previous one.
-func appendOwners(buffer []byte, owners []protocol.TraderID) []byte {
-	buffer = codec.AppendCount(buffer, len(owners))
+// encodeOwners writes each owner as the difference from the previous one. It reuses and returns buffer.
+func (s *Snapshot) encodeOwners(buffer []byte, write func(section int, piece []byte)) []byte {
+	const pieceAccounts = 1 << 16
+	write(sectionOwners, codec.AppendCount(buffer[:0], len(s.owners)))
 	var previous protocol.TraderID
-	for _, owner := range owners {
-		buffer, previous = binary.AppendVarint(buffer, int64(owner)-int64(previous)), owner
+	for owners := range slices.Chunk(s.owners, pieceAccounts) {
+		buffer = buffer[:0]
+		for _, owner := range owners {
+			buffer, previous = binary.AppendVarint(buffer, int64(owner)-int64(previous)), owner
+		}
+		write(sectionOwners, buffer)
 	}
 	return buffer
 }
 
-// encodeBalances writes each account as the difference from the previous one. The indexes and the sponsors of the
+// appendBalances writes each account as the difference from the previous one. The indexes and the sponsors of the
 // sponsored balances follow.
-func (s *Snapshot) encodeBalances(balances *portfolio.BalanceStore) []byte {
-	const typicalBalanceBytes = 9
-	holdings := balances.Holdings[1:]
-	buffer := codec.AppendCount(make([]byte, 0, typicalBalanceBytes*len(balances.Holdings)), len(holdings))
+func (s *Snapshot) appendBalances(buffer []byte, holdings []portfolio.Holding, sponsoredCount int) []byte {
+	buffer = codec.AppendCount(buffer, len(holdings))
 	var previous protocol.AccountID
 	for i := range holdings {
 		key := holdings[i].Key
@@ -150,8 +159,8 @@ func (s *Snapshot) encodeBalances(balances *portfolio.BalanceStore) []byte {
 	if s.version == rules1SnapshotVersion {
 		return buffer
 	}
-	buffer = codec.AppendCount(buffer, int(balances.SponsoredCount))
-	for i := 0; i < len(holdings) && balances.SponsoredCount > 0; i++ {
+	buffer = codec.AppendCount(buffer, sponsoredCount)
+	for i := 0; i < len(holdings) && sponsoredCount > 0; i++ {
 		if sponsor := holdings[i].Sponsor; sponsor != 0 {
 			buffer = appendUvarints(buffer, uint64(i), uint64(sponsor-1))
 		}
@@ -159,22 +168,27 @@ func (s *Snapshot) encodeBalances(balances *portfolio.BalanceStore) []byte {
 	return buffer
 }
 
-// appendOrders writes orders oldest first.
-func (s *Snapshot) appendOrders(buffer []byte, orders container.PagedList[portfolio.Order]) []byte {
-	type sortKey struct {
-		batch           uint64
-		sequence, index uint32
+type orderAge struct {
+	batch           uint64
+	sequence, index uint32
+}
+
+// sortByAge appends the key of each of orders to the empty list keys, oldest first.
+func sortByAge(keys []orderAge, orders *container.PagedList[portfolio.Order]) []orderAge {
+	keys = slices.Grow(keys, orders.GetLength())
+	for i := range uint32(orders.GetLength()) {
+		keys = append(keys, orderAge{orders.At(i).Batch, orders.At(i).Sequence, i})
 	}
-	keys := make([]sortKey, orders.GetLength())
-	for i := range uint32(len(keys)) {
-		keys[i] = sortKey{orders.At(i).Batch, orders.At(i).Sequence, i}
-	}
-	slices.SortFunc(keys, func(a, b sortKey) int {
+	slices.SortFunc(keys, func(a, b orderAge) int {
 		if a.batch != b.batch {
 			return cmp.Compare(a.batch, b.batch)
 		}
 		return cmp.Compare(a.sequence, b.sequence)
 	})
+	return keys
+}
+
+func (s *Snapshot) appendOrders(buffer []byte, orders *container.PagedList[portfolio.Order], keys []orderAge) []byte {
 	buffer = codec.AppendCount(buffer, len(keys))
 	for _, key := range keys {
 		o := orders.At(key.index)

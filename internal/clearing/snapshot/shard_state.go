@@ -15,8 +15,8 @@ import (
 
 // ScanShardState passes visitor the rows that the ledger's shards must hold after the batch of s.
 func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
-	s.CopyTraders()
-	traders := s.scanAccounts(visitor)
+	defer s.requireUnreleased()
+	ranges := s.scanAccounts(visitor)
 	visitor.VisitAssets(s.assets)
 	if s.rules >= protocol.Rules3 && len(s.instruments) > 0 {
 		terms := make([]protocol.Terms, len(s.instruments))
@@ -31,31 +31,42 @@ func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
 			Latest: decodeMarketState(s.marketData[id].Latest), Auction: decodeMarketState(s.marketData[id].Auction), Settings: *s.instruments[id].Settings, Band: s.bands[id],
 		})
 	}
-	for id := range protocol.TraderID(len(traders)) {
-		traders[id].Keys, traders[id].Status = s.getTrader(id).settings.Keys, s.getTrader(id).settings.Status
-		if s.rules >= protocol.Rules3 {
-			traders[id].Limits = s.getTrader(id).settings.Limits
+	var row ledgerrpc.Trader
+	var orders orderScanner
+	for id := range protocol.TraderID(len(s.liveTraders)) {
+		trader := s.getTrader(id)
+		row.Keys, row.Status, row.Accounts = trader.settings.Keys, trader.settings.Status, row.Accounts[:0]
+		for ; len(ranges) > 0 && ranges[0].owner == id; ranges = ranges[1:] {
+			row.Accounts = append(row.Accounts, ranges[0].AccountRange)
 		}
-		visitor.VisitTrader(id, &traders[id])
-		scanOrders(visitor, id, s.getTrader(id).orders)
+		if s.rules >= protocol.Rules3 {
+			row.Limits = trader.settings.Limits
+		}
+		visitor.VisitTrader(id, &row)
+		orders.scanOrders(visitor, id, &trader.orders)
 	}
 }
 
 // Header returns the header of the batch of s.
 func (s *Snapshot) Header() protocol.ResultHeader { return s.header }
 
-// scanAccounts returns each trader's account ranges.
-func (s *Snapshot) scanAccounts(visitor shardstate.Visitor) []ledgerrpc.Trader {
-	traders := make([]ledgerrpc.Trader, len(s.liveTraders))
+type ownedRange struct {
+	ledgerrpc.AccountRange
+	owner protocol.TraderID
+}
+
+// scanAccounts returns the account ranges, sorted by owner and then by account.
+func (s *Snapshot) scanAccounts(visitor shardstate.Visitor) []ownedRange {
+	ranges, isSeen := make([]ownedRange, 0, len(s.liveTraders)), make([]bool, len(s.liveTraders))
 	// deferred holds the balances of the later accounts of traders whose accounts are not consecutive.
 	deferred := map[protocol.TraderID][]keyedBalance{}
-	var decoder balanceDecoder
+	var sorter balanceSorter
 	var row shardstate.Account
 	for start, end := 0, 0; start < len(s.owners); start = end {
 		row.Owner = s.owners[start]
-		trader, balances := &traders[row.Owner], deferred[row.Owner]
-		if trader.Accounts == nil {
-			balances = decoder.decodeBalances(s.getBalances(row.Owner))
+		balances := deferred[row.Owner]
+		if !isSeen[row.Owner] {
+			balances = sorter.sortBalances(&s.getTrader(row.Owner).balances)
 		}
 		for ; end < len(s.owners) && s.owners[end] == row.Owner; end++ {
 			for row.ID, row.Holdings = protocol.AccountID(end), row.Holdings[:0]; len(balances) > 0 && balances[0].key.Account() == row.ID; balances = balances[1:] {
@@ -63,14 +74,16 @@ func (s *Snapshot) scanAccounts(visitor shardstate.Visitor) []ledgerrpc.Trader {
 			}
 			visitor.VisitAccount(&row)
 		}
-		if trader.Accounts != nil {
+		if isSeen[row.Owner] {
 			deferred[row.Owner] = balances
 		} else if len(balances) > 0 {
 			deferred[row.Owner] = slices.Clone(balances)
 		}
-		trader.Accounts = append(trader.Accounts, ledgerrpc.AccountRange{First: protocol.AccountID(start), Count: uint32(end - start)})
+		isSeen[row.Owner] = true
+		ranges = append(ranges, ownedRange{ledgerrpc.AccountRange{First: protocol.AccountID(start), Count: uint32(end - start)}, row.Owner})
 	}
-	return traders
+	slices.SortFunc(ranges, func(a, b ownedRange) int { return cmp.Or(cmp.Compare(a.owner, b.owner), cmp.Compare(a.First, b.First)) })
+	return ranges
 }
 
 type keyedBalance struct {
@@ -78,16 +91,19 @@ type keyedBalance struct {
 	amount int64
 }
 
-// balanceDecoder reuses its lists.
-type balanceDecoder struct{ sorted, unsorted []keyedBalance }
+// balanceSorter reuses its lists.
+type balanceSorter struct {
+	holdings         []portfolio.Holding
+	sorted, unsorted []keyedBalance
+}
 
-// decodeBalances returns the non-zero balances of a traderSnapshot in key order, until the next call.
+// sortBalances returns the non-zero balances of view in key order, until the next call.
 // They are stored in creation order, in which most are sorted already, so it sorts only the others.
-func (d *balanceDecoder) decodeBalances(encoded []byte) []keyedBalance {
-	sorted, unsorted, decoder, account := d.sorted[:0], d.unsorted[:0], codec.NewDecoder(encoded), protocol.AccountID(0)
-	for range decoder.Count(3) {
-		account += protocol.AccountID(decoder.Varint())
-		switch balance := (keyedBalance{portfolio.NewHoldingKey(account, protocol.AssetID(decoder.Uvarint())), decoder.Varint()}); {
+func (d *balanceSorter) sortBalances(view *balanceView) []keyedBalance {
+	d.holdings = view.readHoldings(d.holdings)
+	sorted, unsorted := d.sorted[:0], d.unsorted[:0]
+	for i := range d.holdings {
+		switch balance := (keyedBalance{d.holdings[i].Key, d.holdings[i].Balance}); {
 		case balance.amount == 0:
 		case len(sorted) == 0 || sorted[len(sorted)-1].key < balance.key:
 			sorted = append(sorted, balance)
@@ -116,20 +132,26 @@ func decodeMarketState(r market.Record) ledgerrpc.MarketState {
 	return ledgerrpc.MarketState{Batch: r.Batch, MarketData: protocol.ReadMarketData(codec.NewDecoder(r.Payload))}
 }
 
-func scanOrders(visitor shardstate.Visitor, trader protocol.TraderID, orders container.PagedList[portfolio.Order]) {
-	type sortKey struct {
-		clientOrderID uint64
-		index         uint32
+// orderScanner reuses its buffers.
+type orderScanner struct {
+	keys []orderKey
+	row  ledgerrpc.OpenOrder
+}
+
+type orderKey struct {
+	clientOrderID uint64
+	index         uint32
+}
+
+func (s *orderScanner) scanOrders(visitor shardstate.Visitor, trader protocol.TraderID, orders *container.PagedList[portfolio.Order]) {
+	s.keys = slices.Grow(s.keys[:0], orders.GetLength())
+	for i := range uint32(orders.GetLength()) {
+		s.keys = append(s.keys, orderKey{orders.At(i).ClientOrderID, i})
 	}
-	keys := make([]sortKey, orders.GetLength())
-	for i := range uint32(len(keys)) {
-		keys[i] = sortKey{orders.At(i).ClientOrderID, i}
-	}
-	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.clientOrderID, b.clientOrderID) })
-	var row ledgerrpc.OpenOrder
-	for _, key := range keys {
+	slices.SortFunc(s.keys, func(a, b orderKey) int { return cmp.Compare(a.clientOrderID, b.clientOrderID) })
+	for _, key := range s.keys {
 		o := orders.At(key.index)
-		row = ledgerrpc.OpenOrder{Batch: o.Batch, Remaining: o.Remaining, Order: o.GetRequest(), IsWithdrawn: o.WithdrawalReason != 0}
-		visitor.VisitOrder(trader, &row)
+		s.row = ledgerrpc.OpenOrder{Batch: o.Batch, Remaining: o.Remaining, Order: o.GetRequest(), IsWithdrawn: o.WithdrawalReason != 0}
+		visitor.VisitOrder(trader, &s.row)
 	}
 }

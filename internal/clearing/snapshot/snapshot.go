@@ -2,6 +2,7 @@
 package snapshot
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,7 @@ const snapshotPageTraders = 64
 // the orders.
 //
 // Traders are copied on write: each is copied by the first to need it, either a reader of the snapshot or a later
-// batch that is about to change it. Balances are copied separately, because they are larger and change less often.
+// batch that is about to change it. Balances are most of the state, so they are not copied: see balanceView.
 // A Snapshot is safe for concurrent use, also with its State.
 type Snapshot struct {
 	version     uint8
@@ -38,22 +39,16 @@ type Snapshot struct {
 	// liveTraders belongs to the State. An element is unchanged until it has been copied to pages.
 	liveTraders []portfolio.Trader
 	pages       []atomic.Pointer[snapshotPage]
-	// uncopiedCount counts each trader and its balances separately.
-	uncopiedCount atomic.Int64
-	// older has the earlier snapshots that were incomplete, until CopyTraders.
-	older atomic.Pointer[[]state.Copier]
+	isReleased  atomic.Bool
+	// copyingCount counts the running calls of CopyTraders.
+	copyingCount atomic.Int32
 }
 
-type snapshotPage [snapshotPageTraders]snapshotEntry
-
-type snapshotEntry struct {
-	traderOnce, balancesOnce sync.Once
-	trader                   *traderSnapshot
-	// balances is encoded, which is as fast as copying because it touches less new memory.
-	balances []byte
-}
+type snapshotPage [snapshotPageTraders]traderSnapshot
 
 type traderSnapshot struct {
+	copyOnce        sync.Once
+	balances        balanceView
 	settings        portfolio.TraderSettings
 	registrationKey *protocol.PublicKey
 	movementIDs     []portfolio.UsedMovementID
@@ -62,6 +57,7 @@ type traderSnapshot struct {
 }
 
 // Take returns a view of current, in a time that does not depend on the number of accounts or orders. No batch may be running.
+// Later batches preserve the view until its Release.
 func Take(current *state.State) *Snapshot {
 	s := &Snapshot{
 		version: getSnapshotVersion(current.Network.RulesAt(current.LastHeader.Batch)), header: current.LastHeader, assets: current.Assets, owners: current.Owners,
@@ -72,66 +68,50 @@ func Take(current *state.State) *Snapshot {
 	for id := range current.Books {
 		s.referencePrices[id] = current.Books[id].ReferencePrice
 	}
-	s.uncopiedCount.Store(2 * int64(len(current.Traders)))
-	current.ReleaseCompleteCopies()
-	s.older.Store(new(slices.Clone(current.PendingCopies)))
 	current.PendingCopies = append(current.PendingCopies, s)
 	return s
 }
 
-// CopyTraders copies the remaining traders, and completes every earlier snapshot. The sooner it is called, the fewer
-// are left for later batches to copy. It leaves the balances to the first reader, because all matchers call it at once.
+// Release ends the use of s. Of its readers, only CopyTraders may run concurrently or follow.
+func (s *Snapshot) Release() { s.isReleased.Store(true) }
+
+// CopyTraders copies the remaining traders. The sooner it is called, the fewer are left for later batches to copy.
 func (s *Snapshot) CopyTraders() {
-	for id := range protocol.TraderID(len(s.liveTraders)) {
+	s.copyingCount.Add(1)
+	defer s.copyingCount.Add(-1)
+	for id := protocol.TraderID(0); int(id) < len(s.liveTraders) && !s.isReleased.Load(); id++ {
 		s.getTrader(id)
-	}
-	for _, older := range *s.older.Swap(new([]state.Copier)) {
-		for id := range protocol.TraderID(len(s.liveTraders)) {
-			older.CopyTrader(id)
-			older.CopyBalances(id)
-		}
 	}
 }
 
-func (s *Snapshot) getEntry(id protocol.TraderID) *snapshotEntry {
-	page := &s.pages[id/snapshotPageTraders]
-	if page.Load() == nil {
-		page.CompareAndSwap(nil, &snapshotPage{})
+// requireUnreleased must follow each pass over s.
+func (s *Snapshot) requireUnreleased() {
+	if s.isReleased.Load() {
+		panic(fmt.Sprintf("the snapshot of batch %d was read after its release", s.header.Batch))
 	}
-	return &page.Load()[id%snapshotPageTraders]
 }
 
 // getTrader returns the copy of a trader, which is read-only.
 func (s *Snapshot) getTrader(id protocol.TraderID) *traderSnapshot {
-	entry := s.getEntry(id)
-	entry.traderOnce.Do(func() {
-		entry.trader = copyTrader(&s.liveTraders[id])
-		s.uncopiedCount.Add(-1)
-	})
-	return entry.trader
-}
-
-// getBalances returns a trader's encoded balances, which are read-only.
-func (s *Snapshot) getBalances(id protocol.TraderID) []byte {
-	entry := s.getEntry(id)
-	entry.balancesOnce.Do(func() {
-		entry.balances = s.encodeBalances(&s.liveTraders[id].Balances)
-		s.uncopiedCount.Add(-1)
-	})
-	return entry.balances
-}
-
-func copyTrader(live *portfolio.Trader) *traderSnapshot {
-	copied := &traderSnapshot{
-		settings: live.TraderSettings, registrationKey: live.RegistrationKey, movementIDs: live.MovementIDs.GetEntries(),
-		orders: container.PagedList[portfolio.Order]{First: make([]portfolio.Order, 0, min(container.FirstPageLength, live.Orders.CountOrders()))},
+	page := &s.pages[id/snapshotPageTraders]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, &snapshotPage{})
 	}
-	for slot := range uint32(live.Orders.Slots.GetLength()) {
+	trader := &page.Load()[id%snapshotPageTraders]
+	trader.copyOnce.Do(func() { trader.copyFrom(&s.liveTraders[id]) })
+	return trader
+}
+
+func (t *traderSnapshot) copyFrom(live *portfolio.Trader) {
+	t.settings, t.registrationKey, t.movementIDs = live.TraderSettings, live.RegistrationKey, live.MovementIDs.GetEntries()
+	t.balances.holdings, t.balances.sponsoredCount = live.Balances.Holdings, int(live.Balances.SponsoredCount)
+	orderCount := live.Orders.CountOrders()
+	t.orders.First = make([]portfolio.Order, 0, min(container.FirstPageLength, orderCount))
+	for slot := uint32(1); t.orders.GetLength() < orderCount; slot++ {
 		if o := live.Orders.Slots.At(slot); o.Remaining > 0 {
-			*copied.orders.AppendStale() = *o
+			*t.orders.AppendStale() = *o
 		}
 	}
-	return copied
 }
 
 // CopyTrader implements state.Copier.
@@ -141,12 +121,12 @@ func (s *Snapshot) CopyTrader(id protocol.TraderID) {
 	}
 }
 
-// CopyBalances implements state.Copier.
-func (s *Snapshot) CopyBalances(id protocol.TraderID) {
+// SaveHolding implements state.Copier.
+func (s *Snapshot) SaveHolding(id protocol.TraderID, holdings []portfolio.Holding, index uint32) {
 	if int(id) < len(s.liveTraders) {
-		s.getBalances(id)
+		s.getTrader(id).balances.saveHolding(holdings, index)
 	}
 }
 
-// IsComplete implements state.Copier.
-func (s *Snapshot) IsComplete() bool { return s.uncopiedCount.Load() == 0 }
+// IsReleased implements state.Copier.
+func (s *Snapshot) IsReleased() bool { return s.isReleased.Load() && s.copyingCount.Load() == 0 }

@@ -7,19 +7,20 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// Copier copies a State lazily. Its methods may run concurrently, and do nothing for a trader that it has or does not need.
+// Copier preserves an earlier State. Its methods may run concurrently, and do nothing for a trader that it does not need.
 type Copier interface {
 	CopyTrader(id protocol.TraderID)
-	CopyBalances(id protocol.TraderID)
-	IsComplete() bool
+	// SaveHolding takes the current holdings of a trader that has been copied.
+	SaveHolding(id protocol.TraderID, holdings []portfolio.Holding, index uint32)
+	IsReleased() bool
 }
 
-// ReleaseCompleteCopies forgets the copiers that need no more traders.
-func (s *State) ReleaseCompleteCopies() {
-	s.PendingCopies = slices.DeleteFunc(s.PendingCopies, Copier.IsComplete)
+// RemoveReleasedCopies forgets the copiers that have no more readers.
+func (s *State) RemoveReleasedCopies() {
+	s.PendingCopies = slices.DeleteFunc(s.PendingCopies, Copier.IsReleased)
 }
 
-// GetWritableTrader must precede a batch's first change of a trader's orders, reservations or settings.
+// GetWritableTrader must precede a batch's first change of a trader.
 func (s *State) GetWritableTrader(id protocol.TraderID) *portfolio.Trader {
 	for _, copier := range s.PendingCopies {
 		copier.CopyTrader(id)
@@ -27,9 +28,9 @@ func (s *State) GetWritableTrader(id protocol.TraderID) *portfolio.Trader {
 	return &s.Traders[id]
 }
 
-// MakeBalancesWritable must precede a batch's first change of a trader's holdings, other than of their reservations.
-func (s *State) MakeBalancesWritable(id protocol.TraderID) {
+// MakeHoldingWritable must precede each change of a balance or its sponsor, and follow GetWritableTrader.
+func (s *State) MakeHoldingWritable(id protocol.TraderID, index uint32) {
 	for _, copier := range s.PendingCopies {
-		copier.CopyBalances(id)
+		copier.SaveHolding(id, s.Traders[id].Balances.Holdings, index)
 	}
 }

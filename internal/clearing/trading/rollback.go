@@ -28,7 +28,7 @@ func (t *Task) rollBackTrader(p *Participant) {
 	p.traderOutput = traderOutput{}
 }
 
-// FindOrCreateHolding returns the index of a holding of id, whose balances must be writable. A rollback removes a new one.
+// FindOrCreateHolding returns the index of a holding of id, which must be writable. A rollback removes a new one.
 func (t *Task) FindOrCreateHolding(id protocol.TraderID, balances *portfolio.BalanceStore, key portfolio.HoldingKey) uint32 {
 	index, isNew := balances.FindOrCreate(key)
 	if isNew {

@@ -66,6 +66,7 @@ func (g *Generator) ClearOperations(operations map[protocol.TraderID][]protocol.
 // CertifyState returns the certificate of the shards' state after the last batch.
 func (g *Generator) CertifyState() *shardstate.Certificate {
 	snapshot := g.exchange.Snapshot()
+	defer snapshot.Release()
 	certificate := shardstate.NewCertificate(g.Network, snapshot.Header(), protocol.Hash{1}, snapshot.ScanShardState)
 	certificate.Signatures = protocoltest.SignQuorum(g.Network, certificate.Header.Batch, certificate.Header.Digest(g.Network))
 	return certificate

@@ -167,7 +167,7 @@ func (m *Machine) install(downloaded []snapshot.Certified) {
 			m.phase, m.diskErr = Draining, err
 			return
 		}
-		m.config.StateQueue.Run(func() { *m.config.State = *installed }, func() { m.finishInstall(position) })
+		m.config.StateQueue.Run(func() { m.config.State.Replace(installed) }, func() { m.finishInstall(position) })
 	})
 }
 

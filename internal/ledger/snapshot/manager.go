@@ -24,6 +24,8 @@ const (
 	maxPendingCertificates = 8
 	// writeSpreadDivisor divides the snapshot interval to give the time over which the nodes' writes are spread.
 	writeSpreadDivisor = 3
+	// checkSpreadDivisor does the same for the checks, because all nodes receive a certificate at once.
+	checkSpreadDivisor = 10
 )
 
 // Manager takes, checks, prunes and serves snapshots. Call its methods on the event loop.
@@ -41,7 +43,7 @@ type Manager struct {
 	// pendingCertificates holds verified certificates whose snapshot has not been checked.
 	pendingCertificates map[uint64]*shardstate.Certificate
 	// scheduled is the snapshot that waits to be written. isBusy is set from then until it is.
-	scheduled  state.Snapshot
+	scheduled  *state.Capture
 	isBusy     bool
 	lastLength int
 	// servedPeers holds the siblings whose request waits for the disk.
@@ -76,28 +78,51 @@ func (m *Manager) OldestBatch() uint64 {
 }
 
 // CaptureIfDue must directly follow the work in stateQueue that applies batch to current.
-// Each node writes after another delay, so that the disks of siblings are not busy together.
+// Each node encodes and writes after another delay, so that the nodes of a host or a shard are not busy together.
 func (m *Manager) CaptureIfDue(batch uint64, current *state.State, stateQueue node.Queue) {
-	interval, ledgerCount := m.files.Network.Parameters.SnapshotIntervalBatches, len(m.files.Network.Ledgers)
-	if batch%interval != 0 {
+	if batch%m.files.Network.Parameters.SnapshotIntervalBatches != 0 {
 		return
 	}
-	var captured state.Snapshot
-	capacity := m.lastLength + m.lastLength/8
-	stateQueue.Run(func() { captured = current.TakeSnapshot(make([]byte, 0, capacity)) }, func() {
-		if m.scheduled, m.lastLength = captured, len(captured.Data); !m.isBusy {
+	var capture *state.Capture
+	stateQueue.Run(func() { capture = current.StartCapture() }, func() {
+		m.scheduled = capture
+		if !m.isBusy {
 			m.isBusy = true
-			spread := time.Duration(interval) * m.peers.BatchInterval() / writeSpreadDivisor
-			m.environment.After(spread*time.Duration(m.peers.Index()%ledgerCount)/time.Duration(ledgerCount), m.writeScheduled)
+			m.environment.After(m.computeDelay(writeSpreadDivisor), func() { m.encodeScheduled(stateQueue) })
 		}
 	})
 }
 
-func (m *Manager) writeScheduled() {
-	written := m.scheduled
-	if m.scheduled, m.isBusy = (state.Snapshot{}), written.Data != nil; !m.isBusy {
+// computeDelay returns this node's part of the snapshot interval divided by spreadDivisor.
+func (m *Manager) computeDelay(spreadDivisor time.Duration) time.Duration {
+	ledgerCount := len(m.files.Network.Ledgers)
+	spread := time.Duration(m.files.Network.Parameters.SnapshotIntervalBatches) * m.peers.BatchInterval() / spreadDivisor
+	return spread * time.Duration(m.peers.Index()%ledgerCount) / time.Duration(ledgerCount)
+}
+
+// encodeScheduled queues one step at a time, so that reads and batches wait for no more than that.
+func (m *Manager) encodeScheduled(stateQueue node.Queue) {
+	const spareCapacityDivisor = 8
+	capture, capacity := m.scheduled, m.lastLength+m.lastLength/spareCapacityDivisor
+	m.scheduled, m.isBusy = nil, capture != nil
+	if !m.isBusy {
 		return
 	}
+	var encoded state.Snapshot
+	var isComplete bool
+	var queueStep func()
+	queueStep = func() {
+		if isComplete {
+			m.writeSnapshot(encoded, func() { m.encodeScheduled(stateQueue) })
+			return
+		}
+		stateQueue.Run(func() { encoded, isComplete = capture.EncodeRows() }, queueStep)
+	}
+	stateQueue.Run(func() { capture.ReserveCapacity(capacity) }, queueStep)
+}
+
+func (m *Manager) writeSnapshot(written state.Snapshot, done func()) {
+	m.lastLength = len(written.Data)
 	var err error
 	m.fileQueue.Run(func() { err = m.writer.writeSnapshot(written) }, func() {
 		if err != nil {
@@ -106,7 +131,7 @@ func (m *Manager) writeScheduled() {
 			m.recordFile(fileInfo{batch: written.Batch()})
 			m.checkSnapshot(written.Batch())
 		}
-		m.writeScheduled()
+		done()
 	})
 }
 
@@ -163,7 +188,9 @@ func (m *Manager) HandleCertificate(certificate *shardstate.Certificate) error {
 	if m.pendingCertificates[batch] = certificate; len(m.pendingCertificates) > maxPendingCertificates {
 		delete(m.pendingCertificates, slices.Min(slices.Collect(maps.Keys(m.pendingCertificates))))
 	}
-	m.checkSnapshot(batch)
+	if _, isStored := m.findFile(batch); isStored {
+		m.environment.After(m.computeDelay(checkSpreadDivisor), func() { m.checkSnapshot(batch) })
+	}
 	return nil
 }
 

@@ -74,6 +74,7 @@ func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID
 	if s.getShard(uint64(id)) != shard {
 		return
 	}
+	s.capture.saveTrader(id)
 	trader := s.traders[id]
 	// Only the first change of a trader in a batch needs to copy its lists.
 	if !undo.traders.endsWith(id) {

@@ -71,6 +71,7 @@ func (a *sliceApplier) applyFilters(trader protocol.TraderID) error {
 	if err := a.flushUpdates(); err != nil {
 		return err
 	}
+	a.capture.saveTrader(trader)
 	orders, filters := a.getOrders(trader), a.filters
 	a.filters = nil
 	if len(filters.sweeps) > 0 {

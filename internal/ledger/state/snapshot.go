@@ -1,12 +1,9 @@
 package state
 
 import (
-	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 
-	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -33,7 +30,7 @@ type Snapshot struct {
 	// Shards is increasing.
 	Shards []int
 	Data   []byte
-	// pieces divides Data, and is set only by TakeSnapshot.
+	// pieces divides Data, and is set only by a Capture.
 	pieces []piece
 }
 
@@ -48,7 +45,7 @@ const (
 	firstAccountSection
 )
 
-// ProducePieces is a patch.Producer of s.Data. It requires a result of TakeSnapshot.
+// ProducePieces is a patch.Producer of s.Data. It requires the result of a Capture.
 func (s Snapshot) ProducePieces(write func(section int, piece []byte)) {
 	start := 0
 	for _, next := range s.pieces {
@@ -58,50 +55,7 @@ func (s Snapshot) ProducePieces(write func(section int, piece []byte)) {
 	write(headerSection, s.Data[start:])
 }
 
-// TakeSnapshot encodes the canonical bytes of the latest version of s into buffer.
-func (s *State) TakeSnapshot(buffer []byte) Snapshot {
-	taken := Snapshot{Shards: s.shards, Data: binary.AppendUvarint(append(buffer[:0], snapshotVersion), s.batch)}
-	for _, shard := range s.shards {
-		taken.appendAccounts(shard, s.accounts[shard])
-	}
-	taken.Data = codec.AppendList(taken.Data, s.assets, (*protocol.Asset).Append)
-	if len(s.terms) > 0 {
-		taken.Data[0] = termsSnapshotVersion
-		taken.Data = codec.AppendList(taken.Data, s.terms, (*protocol.Terms).Append)
-	}
-	taken.Data = codec.AppendCount(taken.Data, len(s.listings))
-	taken.endPiece(headerSection)
-	for _, id := range slices.Sorted(maps.Keys(s.listings)) {
-		taken.Data = new(s.listings[id].decode(id)).Append(taken.Data)
-		taken.endPiece(listingSection)
-	}
-	taken.Data = codec.AppendCount(taken.Data, len(s.traders))
-	taken.endPiece(headerSection)
-	for _, id := range slices.Sorted(maps.Keys(s.traders)) {
-		trader, orders := s.traders[id], s.orders.findSet(id)
-		taken.Data = codec.AppendCount(trader.Append(binary.AppendUvarint(taken.Data, uint64(id))), orders.countOrders())
-		for order := range orders.iterateFrom(0) {
-			taken.Data = order.Append(taken.Data)
-		}
-		taken.endPiece(traderSection)
-	}
-	return taken
-}
-
 func (s *Snapshot) endPiece(section int) { s.pieces = append(s.pieces, piece{section, len(s.Data)}) }
-
-func (s *Snapshot) appendAccounts(shard int, accounts []account) {
-	const prefetchDistance, pieceAccounts = 32, 16
-	s.Data = codec.AppendCount(codec.AppendCount(s.Data, shard), len(accounts))
-	s.endPiece(headerSection)
-	for i := range accounts {
-		memory.PrefetchSlice(accounts[min(i+prefetchDistance, len(accounts)-1)].holdings)
-		s.Data = (&shardstate.Account{Owner: accounts[i].owner, Holdings: accounts[i].holdings}).AppendContent(s.Data)
-		if (i+1)%pieceAccounts == 0 || i+1 == len(accounts) {
-			s.endPiece(firstAccountSection + shard)
-		}
-	}
-}
 
 // Batch returns the batch that s names, or 0 if it is malformed.
 func (s Snapshot) Batch() uint64 {
@@ -198,7 +152,9 @@ func (r restorer) VisitListing(row *ledgerrpc.Listing) {
 
 func (r restorer) VisitTrader(id protocol.TraderID, trader *ledgerrpc.Trader) {
 	if r.isSelected[r.getShard(uint64(id))] {
-		r.traders[id] = *trader
+		stored := *trader
+		stored.Accounts = slices.Clone(trader.Accounts)
+		r.traders[id] = stored
 	}
 }
 

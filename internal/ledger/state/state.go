@@ -57,6 +57,8 @@ type State struct {
 	firstBookBatch uint64
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
+	// capture is nil unless a snapshot is being encoded.
+	capture *Capture
 	// spareHoldings is the unused part of the last block of allocateHoldings.
 	spareHoldings []holding
 }
@@ -67,6 +69,8 @@ type account struct {
 	// createdBatch is 0 for an account that is older than every readable version.
 	createdBatch uint64
 	owner        protocol.TraderID
+	// isSaved is set while State.capture holds an earlier content.
+	isSaved bool
 }
 
 type holding = shardstate.Holding
@@ -171,6 +175,7 @@ func (s *State) KeepShards(shards []int) {
 }
 
 func (s *State) removeShard(shard int) {
+	s.finishCapture()
 	s.shards, s.accounts[shard] = slices.DeleteFunc(slices.Clone(s.shards), func(other int) bool { return other == shard }), nil
 	s.books[shard] = bookTable{}
 	maps.DeleteFunc(s.traders, func(id protocol.TraderID, _ ledgerrpc.Trader) bool { return !s.isHosted(uint64(id)) })

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -180,5 +182,26 @@ func BenchmarkReadOpenOrders(b *testing.B) {
 				require.Len(b, state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrders, Trader: 1, Limit: 100}).Orders, 100)
 			}
 		})
+	}
+}
+
+func TestLaterBatchesChangeNoCapture(t *testing.T) {
+	genesis, random := protocoltest.NewGenesis(), rand.New(rand.NewPCG(1, 4))
+	// The other traders' accounts are then in the first step of each shard, and the new ones in the second.
+	genesis.Traders[protocoltest.TraderCount-1].AccountCount = uint32(stepRows * len(allShards))
+	generator, state := ledgertest.NewGenerator(t, genesis, 4), New(Config{Genesis: genesis, Shards: allShards})
+	for round := range 40 {
+		expected, capture := state.TakeSnapshot(nil), state.StartCapture()
+		actual, isComplete := Snapshot{}, false
+		for step := 0; !isComplete; step++ {
+			for range random.IntN(3) {
+				require.NoError(t, state.Apply(generator.GenerateBatch()))
+			}
+			if round%8 == 0 && step == round/4 {
+				state.StartCapture()
+			}
+			actual, isComplete = capture.EncodeRows()
+		}
+		require.True(t, bytes.Equal(expected.Data, actual.Data), "round %d", round)
 	}
 }

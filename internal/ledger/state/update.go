@@ -117,6 +117,7 @@ func (a *sliceApplier) queueUpdate(trader protocol.TraderID, record *protocol.Re
 		order.ClientOrderID, order.Remaining, queued.removedLots = record.Closure.ClientOrderID, 0, record.Closure.Remaining
 	}
 	if a.sectionOrders == nil {
+		a.capture.saveTrader(trader)
 		a.sectionOrders = a.getOrders(trader)
 		memory.Prefetch(a.sectionOrders)
 	}
@@ -165,6 +166,7 @@ func (a *sliceApplier) applyPosting(queued *update) error {
 	if posting.Balance < 0 && a.assets[posting.Asset].IssuerAccount != posting.Account {
 		return newOverdraftError(posting)
 	}
+	a.capture.saveAccount(posting.Account, queued.account)
 	held := queued.account.getHolding(posting.Asset)
 	if held.Amount+posting.Delta != posting.Balance {
 		return fmt.Errorf("%+v: previous balance is %d, expected %d", *posting, held.Amount, posting.Balance-posting.Delta)

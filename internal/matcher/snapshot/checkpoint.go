@@ -59,8 +59,13 @@ func NewCheckpointer(environment node.Environment, network *protocol.Network, in
 	}
 }
 
-// ScheduleCheckpoint makes state the next checkpoint.
-func (c *Checkpointer) ScheduleCheckpoint(state *Capture) { c.unsettled = state }
+// ScheduleCheckpoint makes state, which may be nil, the next checkpoint.
+func (c *Checkpointer) ScheduleCheckpoint(state *Capture) {
+	if c.unsettled != nil {
+		c.unsettled.Release()
+	}
+	c.unsettled = state
+}
 
 // SuspendRestored hides the restored checkpoint until a batch after lastLoggedCut is
 // cleared. No quorum vouches for its content, so if that makes the replay fail or panic,
@@ -111,7 +116,7 @@ func (c *Checkpointer) WriteIfSettled(settledBatch uint64) {
 	}
 	if !c.results.IsCertified(state.getBatch()) {
 		if !c.results.IsInWindow(state.getBatch()) {
-			c.unsettled = nil
+			c.ScheduleCheckpoint(nil)
 		}
 		return
 	}
@@ -122,12 +127,15 @@ func (c *Checkpointer) WriteIfSettled(settledBatch uint64) {
 
 func (c *Checkpointer) writeCheckpoint(state *Capture) {
 	if c.guard.HasDiverged() {
+		state.Release()
 		return
 	}
 	var err error
 	startedAt := c.environment.Now()
 	c.fileQueue.Run(func() { err = c.writer.writeCheckpoint(state) }, func() {
-		if c.isWriting = false; err != nil {
+		state.Release()
+		c.isWriting = false
+		if err != nil {
 			c.environment.Logger().Warn("storing a checkpoint failed", "batch", state.getBatch(), "error", err)
 			return
 		}

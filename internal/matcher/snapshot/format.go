@@ -36,6 +36,15 @@ type Capture struct {
 	Exchange *exchange.Snapshot
 	// IsSnapshot and IsCheckpoint say what the state is captured for. Both may be set.
 	IsSnapshot, IsCheckpoint bool
+	releaseCount             int
+}
+
+// Release ends one of the uses that s is captured for. Until the last, each batch must preserve s. Call it on the event loop.
+func (s *Capture) Release() {
+	s.releaseCount++
+	if s.releaseCount == 2 || !s.IsSnapshot || !s.IsCheckpoint {
+		s.Exchange.Release()
+	}
 }
 
 // State is the usable form of a Capture.

@@ -79,6 +79,8 @@ func (s *Manager) ScheduleSnapshot(state *Capture) {
 			s.writeSnapshot(s.scheduled)
 			s.scheduled = nil
 		})
+	} else {
+		s.scheduled.Release()
 	}
 	s.scheduled = state
 }
@@ -88,6 +90,7 @@ func (s *Manager) ScheduleSnapshot(state *Capture) {
 func (s *Manager) writeSnapshot(state *Capture) {
 	position, batch := state.Position, state.getBatch()
 	if s.isWriting || batch <= s.stable.batch {
+		state.Release()
 		return
 	}
 	s.isWriting = true
@@ -100,10 +103,11 @@ func (s *Manager) writeSnapshot(state *Capture) {
 	}, func() {
 		if s.isWriting = false; err != nil {
 			s.environment.Logger().Warn("storing a snapshot failed", "batch", batch, "error", err)
+			state.Release()
 			return
 		}
 		node.ObserveSince(s.environment, "write_snapshot", startedAt)
-		s.shardStates.SignRoots(state.Exchange, written.encode())
+		s.shardStates.SignRoots(state, written.encode())
 		s.certifier.SignHeader(written.encode(), func(certificate *certify.Attestation) {
 			s.unsettled = append(s.unsettled, certifiedSnapshot{written, certificate.Append(nil), position})
 		})

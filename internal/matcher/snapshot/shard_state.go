@@ -3,7 +3,6 @@ package snapshot
 import (
 	"crypto/sha256"
 
-	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -20,19 +19,21 @@ type ShardStateSigner struct {
 	isHashing bool
 }
 
-// SignRoots hashes state off the event loop. It skips a state that arrives meanwhile. The salt
+// SignRoots hashes state off the event loop, and releases it. It skips a state that arrives meanwhile. The salt
 // key derives from manifest, which covers every trader's state and reaches no client.
-func (s *ShardStateSigner) SignRoots(state *exchange.Snapshot, manifest []byte) {
+func (s *ShardStateSigner) SignRoots(state *Capture, manifest []byte) {
 	if s.isHashing {
+		state.Release()
 		return
 	}
 	s.isHashing = true
 	startedAt := s.Environment.Now()
 	var certificate *shardstate.Certificate
 	s.Environment.Run(func() {
-		certificate = shardstate.NewCertificate(s.Network, state.Header(), sha256.Sum256(manifest), state.ScanShardState)
+		certificate = shardstate.NewCertificate(s.Network, state.Exchange.Header(), sha256.Sum256(manifest), state.Exchange.ScanShardState)
 	}, func() {
 		s.isHashing = false
+		state.Release()
 		node.ObserveSince(s.Environment, "hash_shard_state", startedAt)
 		s.Certifier.SignHeader(certificate.Header.Append(nil), func(attestation *certify.Attestation) {
 			certificate.Signatures = attestation.Signatures

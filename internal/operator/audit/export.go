@@ -47,7 +47,9 @@ func (a *Archive) Export(ctx context.Context, table Table, batches Range, output
 		if err != nil {
 			return err
 		}
-		state.Exchange.Snapshot().ScanShardState(exporter.catalog)
+		rows := state.Exchange.Snapshot()
+		rows.ScanShardState(exporter.catalog)
+		rows.Release()
 	}
 	_, err = io.WriteString(output, strings.Join(tableColumns[table], ",")+"\n")
 	results := a.newResultReader()

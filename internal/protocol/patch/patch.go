@@ -46,8 +46,20 @@ type Base struct {
 
 type span struct{ start, end int }
 
-// Reset replaces the content of b, and returns it. The result is valid until the next call.
+// Reset replaces the content of b, and returns it. The result is valid until the next call. If the content has
+// outgrown b, Reset calls produce again, because growing step by step would touch five times its size in new memory.
 func (b *Base) Reset(produce Producer) []byte {
+	const spareDivisor = 8
+	if length := b.collectPieces(produce); length > cap(b.content) {
+		b.content = make([]byte, 0, length+length/spareDivisor)
+		b.collectPieces(produce)
+	}
+	b.checksum = crc32.Checksum(b.content, crcTable)
+	return b.content
+}
+
+// collectPieces returns the length of the content, which it stores only if that fits into b.content.
+func (b *Base) collectPieces(produce Producer) (length int) {
 	b.content = b.content[:0]
 	for section := range b.pieces {
 		b.pieces[section] = b.pieces[section][:0]
@@ -56,11 +68,13 @@ func (b *Base) Reset(produce Producer) []byte {
 		for len(b.pieces) <= section {
 			b.pieces = append(b.pieces, nil)
 		}
-		b.pieces[section] = append(b.pieces[section], span{len(b.content), len(b.content) + len(piece)})
-		b.content = append(b.content, piece...)
+		b.pieces[section] = append(b.pieces[section], span{length, length + len(piece)})
+		length += len(piece)
+		if length <= cap(b.content) {
+			b.content = append(b.content, piece...)
+		}
 	})
-	b.checksum = crc32.Checksum(b.content, crcTable)
-	return b.content
+	return length
 }
 
 // Encode returns the patch that turns b into the content of produce. It reuses the capacity of buffer.

@@ -65,7 +65,7 @@ func (p *Prover) ProveAccount(id protocol.AccountID) (*AccountProof, error) {
 		offset := sort.Search(len(found.rowStarts), func(i int) bool { return startsAfter(found.getRow(i), id) }) - 1
 		proof.ReadRow(codec.NewDecoder(found.getRow(offset)), len(p.shards))
 		proof.Salt, proof.LeafIndex = found.getSalt(offset), index*subtreeLeafCount+offset
-		proof.Path = append(found.buildTree(nil).Prove(offset), upper.Prove(index)...)
+		proof.Path = append(merkle.NewTree(found.hashLeaves(nil)).Prove(offset), upper.Prove(index)...)
 	}
 	if !slices.ContainsFunc(proof.Accounts, func(account Account) bool { return account.ID == id }) {
 		return nil, fmt.Errorf("account %d does not exist in the certified state", id)

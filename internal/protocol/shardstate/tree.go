@@ -48,11 +48,11 @@ func (s *subtree) getSalt(index int) [protocol.SaltBytes]byte {
 	return [protocol.SaltBytes]byte(s.salts[index*protocol.SaltBytes:])
 }
 
-// buildTree reuses the capacity of leaves.
-func (s *subtree) buildTree(leaves []protocol.Hash) *merkle.Tree {
+// hashLeaves reuses the capacity of leaves.
+func (s *subtree) hashLeaves(leaves []protocol.Hash) []protocol.Hash {
 	leaves = slices.Grow(leaves[:0], len(s.rowStarts))[:len(s.rowStarts)]
 	batchhash.Sum(leaves, func(buffer []byte, i int) []byte { return appendLeaf(buffer, s.getSalt(i), s.getRow(i)) })
-	return merkle.NewTree(leaves)
+	return leaves
 }
 
 // startLeaf makes the next bytes of rows belong to a new leaf.
@@ -74,8 +74,8 @@ func (t *shardTree) addAccount(account *Account) {
 func (t *shardTree) finishSubtree() {
 	t.salts = append(t.salts[:0], make([]byte, len(t.rowStarts)*protocol.SaltBytes)...)
 	t.saltStream.XORKeyStream(t.salts, t.salts)
-	t.leaves = slices.Grow(t.leaves, len(t.rowStarts))
-	t.subtreeRoots = append(t.subtreeRoots, t.buildTree(t.leaves).Root())
+	t.leaves = t.hashLeaves(t.leaves)
+	t.subtreeRoots = append(t.subtreeRoots, merkle.ReduceToRoot(t.leaves))
 	if t.keepsAccounts && t.rows[0] == rowAccount {
 		t.accountSubtrees = append(t.accountSubtrees, subtree{slices.Clone(t.rows), slices.Clone(t.salts), slices.Clone(t.rowStarts)})
 	}
