@@ -44,6 +44,17 @@ func ComputeCoordinatorHeapBytes(load *workload.Workload) int64 {
 	return checkerHeapModel.computeReservedBytes(load, 1)
 }
 
+// canSpoolInMemory reports whether the history of load probably fits the memory of the generators' spools.
+func canSpoolInMemory(load *workload.Workload) bool {
+	// This is twice the mean, since the generator of the hot trader has more than an equal part.
+	const historyBytesPerOperation = 250
+	var operationCount float64
+	for _, phase := range load.Phases {
+		operationCount += phase.Rate * phase.DurationSeconds
+	}
+	return operationCount*historyBytesPerOperation <= maxSpoolMemoryShare*readAvailableBytes()
+}
+
 // readAvailableBytes returns 0 on a system without /proc.
 func readAvailableBytes() float64 {
 	fileSystem, err := procfs.NewDefaultFS()

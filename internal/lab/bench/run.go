@@ -3,7 +3,7 @@
 // One coordinator (Run) starts the cluster, injects the faults and samples
 // resource use. Generator processes (RunGenerator), on this machine or others,
 // send the load and stream their history to the coordinator, which checks it and
-// computes every latency and share from it while the run goes on.
+// computes every latency and share from it.
 package bench
 
 import (
@@ -165,7 +165,8 @@ func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 			return context.Cause(ctx)
 		})
 	}
-	startTask(func() error { return r.analysis.consumeHistories(ctx, r.pool.histories) })
+	stopped := make(chan struct{})
+	startTask(func() error { return r.checkHistories(ctx, stopped) })
 	startTask(func() error { return r.logProgress(ctx) })
 	startTask(func() (err error) {
 		samples, err = r.samplePhases(ctx)
@@ -175,6 +176,7 @@ func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 		startTask(func() error { return r.saveProfiles(ctx) })
 	}
 	startTask(func() (err error) {
+		defer close(stopped)
 		faultInjector := injector{workload: r.Workload, cluster: r.cluster, logger: r.Logger, clock: r.clock, getSettledBatch: r.pool.getSettledBatch}
 		if faults, err = faultInjector.runFaults(ctx); err == nil {
 			stoppedAt, err = r.stopGenerators(ctx)
@@ -184,12 +186,21 @@ func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 	if err := tasks.Wait(); err != nil {
 		return nil, errors.Join(err, r.getCrashes())
 	}
+	r.Logger.Info("checked the history", "after_the_load", (r.clock.Elapsed() - r.Workload.Duration()).Round(time.Millisecond))
 	if r.ProfileDirectory != "" {
 		if err := r.writeProfile(roleGenerator, r.pool.getUpdates()[0].CPUProfile); err != nil {
 			return nil, err
 		}
 	}
 	return r.buildReport(samples, faults, stoppedAt), nil
+}
+
+// checkHistories leaves this machine to the load until stopped is closed, if the generators can keep the whole history in its memory.
+func (r *run) checkHistories(ctx context.Context, stopped <-chan struct{}) error {
+	if r.ListenAddress == "" && canSpoolInMemory(r.Workload) {
+		<-stopped
+	}
+	return r.analysis.consumeHistories(ctx, r.pool.histories)
 }
 
 func (r *run) logProgress(ctx context.Context) error {

@@ -29,11 +29,12 @@ const (
 	// A few goroutines share a generator's connections, one per senderRate operations per second, since
 	// each waits whenever one of its connections is locked. The hot account's connection has its own.
 	minSharedSenders, maxSharedSenders = 2, 16
-	senderRate                         = 30_000
-	minSenderSleep                     = time.Millisecond
-	maxConcurrentDials                 = 32
-	setupPollInterval                  = 50 * time.Millisecond
-	dialTimeout                        = time.Minute
+	senderRate                         = 60_000
+	// senderInterval is the period at which senders wake. It counts in each operation's latency.
+	senderInterval     = 2 * time.Millisecond
+	maxConcurrentDials = 32
+	setupPollInterval  = 50 * time.Millisecond
+	dialTimeout        = time.Minute
 	// setupTimePerTrader is four times what a matcher takes to answer a subkey request.
 	setupTimePerTrader = time.Millisecond
 	// One in connectionsPerSlowSetup connections may start the load before its setup is complete.
@@ -180,7 +181,8 @@ func (g *Generator) sendOperations(clock Clock, schedule *workload.Schedule) {
 	for arrival := range schedule.Arrivals() {
 		if arrival.At > now {
 			refusals.recordRefusals()
-			if clock.SleepUntil(g.lifetime, max(arrival.At, now+minSenderSleep)) != nil {
+			// All senders wake at the same times, so that they share the wake-up of a thread.
+			if clock.SleepUntil(g.lifetime, arrival.At.Truncate(senderInterval)+senderInterval) != nil {
 				return
 			}
 			now = clock.Elapsed()
