@@ -11,9 +11,9 @@ import (
 )
 
 func TestHealthyNodesExportEveryMetricOfTheManualAndTheAlerts(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/operations.md")
+	manual, err := os.ReadFile("../../docs/operations.md")
 	require.NoError(t, err)
-	rules, err := os.ReadFile("../../../deploy/alerts.yaml")
+	rules, err := os.ReadFile("../../deploy/alerts.yaml")
 	require.NoError(t, err)
 	alertPattern := regexp.MustCompile(`Kiwara[A-Z]\w+`)
 	require.ElementsMatch(t, alertPattern.FindAllString(string(rules), -1), alertPattern.FindAllString(string(manual), -1), "each alert has one rule and one row")

@@ -35,6 +35,8 @@ const (
 	KindCutLeavesRequest
 	// KindCutLeaves answers it with encoded protocol.CutLeaves.
 	KindCutLeaves
+	// KindDispute carries an encoded protocol.Dispute to a gateway.
+	KindDispute
 )
 
 // Packages that own both ends of an exchange number their kinds from these.

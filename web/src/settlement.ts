@@ -43,7 +43,7 @@ export async function fetchNetwork(): Promise<Network> {
 }
 
 function findStopCause(network: Network, status: NetworkStatus): string {
-  const { matchersConnected, shardBatches, unreachableShard, progress } = status;
+  const { matchersConnected, shardBatches, unreachableShard, disagreeingMatchers, progress } = status;
   const settledBatch = progress?.settledBatch ?? 0n;
   const connectedCount = matchersConnected.filter(Boolean).length;
   if (connectedCount < network.quorum) {
@@ -58,5 +58,11 @@ function findStopCause(network: Network, status: NetworkStatus): string {
     return `${behindCount} ledger shards have not stored the next batch`;
   }
   const subject = progress?.cutBatch === settledBatch ? "contents" : "result";
-  return `no ${network.quorum} matchers have agreed on the ${subject} of batch ${settledBatch + 1n}`;
+  const topic = `the ${subject} of batch ${settledBatch + 1n}`;
+  if (disagreeingMatchers.length > 0) {
+    const names = new Intl.ListFormat("en-GB").format(disagreeingMatchers.map(String));
+    const clause = disagreeingMatchers.length === 1 ? `matcher ${names} disagrees` : `matchers ${names} disagree`;
+    return `${clause} with others on ${topic}, and ${network.quorum} must agree`;
+  }
+  return `no ${network.quorum} matchers have agreed on ${topic}`;
 }

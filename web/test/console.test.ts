@@ -206,7 +206,7 @@ test("a stop names the matchers that disagree, and stays visible on a phone", as
   await phone.goto(demo.consoleUrl);
   const banner = phone
     .getByRole("alert")
-    .getByText(/Settlement has stopped: no 5 matchers have agreed on the result of batch \d+/);
+    .getByText(/Settlement has stopped: matchers 3, 4 and 5 disagree with others on the result of batch \d+/);
   await banner.waitFor();
   await phone.getByLabel("Shard lag").scrollIntoViewIfNeeded();
   assert((await phone.evaluate<number>("scrollY")) > 800);

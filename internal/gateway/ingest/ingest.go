@@ -65,6 +65,7 @@ type Ingest struct {
 	reveals   *revealPacker
 	resends   *resendTracker
 	schedule  cutSchedule
+	disputes  disputeLog
 
 	disruptions disruptionMonitor
 }
@@ -129,6 +130,8 @@ func (i *Ingest) HandleMessage(matcher int, message node.Message) {
 		i.notices.addNotice(matcher, message.Payload)
 	case node.KindCutLeaves:
 		i.resends.handleLeaves(matcher, message.Payload)
+	case node.KindDispute:
+		i.handleDispute(matcher, message.Payload)
 	default:
 		i.loop.Metrics().AddCounter("invalid_messages", 1)
 	}

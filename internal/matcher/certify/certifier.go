@@ -27,6 +27,8 @@ type Certifier struct {
 	windowBatches uint64
 	// hasDeferredSignatures is set if a round may hold an own signature that was not sent.
 	hasDeferredSignatures bool
+	// nextDisputeAt is the earliest time of the next protocol.Dispute.
+	nextDisputeAt time.Duration
 }
 
 // NewCertifier returns the Certifier of subject.
@@ -206,10 +208,34 @@ func (c *Certifier) completeRound(round *signingRound, certificate *Attestation)
 func (c *Certifier) RetransmitSignatures() {
 	for _, batch := range slices.Sorted(maps.Keys(c.rounds)) {
 		round := c.rounds[batch]
+		if c.isAwaitingQuorum(round) && round.retryCount > 0 {
+			c.reportDispute(batch, round)
+		}
 		if c.isAwaitingQuorum(round) && c.guard.MaySign(batch) && c.environment.Now() >= round.retryAt {
 			round.retryCount++
 			round.retryAt = c.environment.Now() + peers.ComputeRetryDelay(c.network, round.retryCount)
 			c.peers.Broadcast(peers.KindAttestationRetry, round.own.Append(nil))
 		}
+	}
+}
+
+// reportDispute tells the gateways, at most once per batch interval, whose signatures keep round from its certificate.
+func (c *Certifier) reportDispute(batch uint64, round *signingRound) {
+	parameters, stopsSettlement := c.network.ParametersAt(batch), c.subject == SubjectCut || c.subject == SubjectResult
+	if !stopsSettlement || parameters.RulesVersion < protocol.Rules3 || c.environment.Now() < c.nextDisputeAt {
+		return
+	}
+	var dispute protocol.Dispute
+	for matcher, signed := range round.attestations {
+		if signed != nil && !bytes.Equal(signed.Header, round.own.Header) {
+			dispute.Dissenters = append(dispute.Dissenters, uint8(matcher))
+		}
+	}
+	if len(dispute.Dissenters) == 0 {
+		return
+	}
+	c.nextDisputeAt = c.environment.Now() + parameters.BatchInterval()
+	for gateway := range c.network.GatewayCountAt(batch) {
+		c.environment.Send(node.Gateway(gateway), node.Message{Kind: node.KindDispute, Payload: dispute.Encode()})
 	}
 }

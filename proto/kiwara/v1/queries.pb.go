@@ -2074,8 +2074,11 @@ type NetworkStatus struct {
 	ConnectionCount  uint32 `protobuf:"varint,6,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	// A shard most of whose replicas are disconnected or silent, if there is one.
 	UnreachableShard *uint32 `protobuf:"varint,7,opt,name=unreachable_shard,json=unreachableShard,proto3,oneof" json:"unreachable_shard,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From rules 3, while a cut or a result lacks its certificate: the matchers
+	// whose signed version differs from those of more than f others.
+	DisagreeingMatchers []uint32 `protobuf:"varint,8,rep,packed,name=disagreeing_matchers,json=disagreeingMatchers,proto3" json:"disagreeing_matchers,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NetworkStatus) Reset() {
@@ -2155,6 +2158,13 @@ func (x *NetworkStatus) GetUnreachableShard() uint32 {
 		return *x.UnreachableShard
 	}
 	return 0
+}
+
+func (x *NetworkStatus) GetDisagreeingMatchers() []uint32 {
+	if x != nil {
+		return x.DisagreeingMatchers
+	}
+	return nil
 }
 
 type BatchStatus struct {
@@ -2970,7 +2980,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"next_batch\x18\x03 \x01(\x04R\tnextBatch\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
 	"nextOffset\"\x12\n" +
-	"\x10GetNetworkStatus\"\xe6\x02\n" +
+	"\x10GetNetworkStatus\"\x99\x03\n" +
 	"\rNetworkStatus\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.kiwara.v1.ProgressR\bprogress\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.kiwara.v1.BatchStatusR\abatches\x12#\n" +
@@ -2978,7 +2988,8 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x12matchers_connected\x18\x04 \x03(\bR\x11matchersConnected\x12+\n" +
 	"\x11pending_envelopes\x18\x05 \x01(\rR\x10pendingEnvelopes\x12)\n" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x120\n" +
-	"\x11unreachable_shard\x18\a \x01(\rH\x00R\x10unreachableShard\x88\x01\x01B\x14\n" +
+	"\x11unreachable_shard\x18\a \x01(\rH\x00R\x10unreachableShard\x88\x01\x01\x121\n" +
+	"\x14disagreeing_matchers\x18\b \x03(\rR\x13disagreeingMatchersB\x14\n" +
 	"\x12_unreachable_shard\"\x96\x02\n" +
 	"\vBatchStatus\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x17\n" +

@@ -73,6 +73,7 @@ var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	ledgerrpc.KindFragment:         buildPart,
 	node.KindCutNotice:             replayLatest,
 	node.KindCapacity:              replayLatest,
+	node.KindDispute:               func(matcherTurn) []byte { return protocol.Dispute{Dissenters: []uint8{0}}.Encode() },
 	node.KindCutLeaves:             buildCutLeaves,
 	node.KindSubkeyResponses:       buildSubkeyResponses,
 }
