@@ -41,10 +41,14 @@ type orderTable struct {
 	firstID, hashSeed uint64
 }
 
-func (t *orderTable) getHomeIndex(clientOrderID uint64) int {
+func hashOrderID(clientOrderID, seed uint64) int {
 	const multiplier = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(clientOrderID^t.hashSeed, multiplier)
-	return int((high^low)*multiplier>>33) & (len(t.slots) - 1)
+	high, low := bits.Mul64(clientOrderID^seed, multiplier)
+	return int((high ^ low) * multiplier >> 33)
+}
+
+func (t *orderTable) getHomeIndex(clientOrderID uint64) int {
+	return hashOrderID(clientOrderID, t.hashSeed) & (len(t.slots) - 1)
 }
 
 func (t *orderTable) prefetchOrder(clientOrderID uint64) {

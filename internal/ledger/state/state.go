@@ -7,7 +7,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -57,6 +56,8 @@ type State struct {
 	firstBookBatch uint64
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
+	// opened serves the section that is being applied.
+	opened newOrders
 	// capture is nil unless a snapshot is being encoded.
 	capture *Capture
 	// spareHoldings is the unused part of the last block of allocateHoldings.
@@ -94,6 +95,7 @@ func newEmptyState(config Config) *State {
 	state := &State{
 		shards:          shards,
 		hashSeed:        config.HashSeed,
+		opened:          newOrders{hashSeed: config.HashSeed},
 		minVersionCount: int(parameters.MaxUnsettledBatches) + settledVersionCount,
 		accounts:        make([][]account, parameters.ShardCount),
 		orders:          make(orderSets, parameters.ShardCount),
@@ -206,10 +208,26 @@ func (s *State) createAccount(id protocol.AccountID, owner protocol.TraderID) {
 	s.findAccount(id).owner = owner
 }
 
+// getLastCandidate returns the highest index that a holding of asset can have, or -1. It is the index itself in an
+// account that holds every asset, as a market maker's does.
+func (a *account) getLastCandidate(asset protocol.AssetID) int {
+	return min(int(asset), len(a.holdings)-1)
+}
+
+// findHolding returns the index at which asset is or belongs.
 func (a *account) findHolding(asset protocol.AssetID) (index int, found bool) {
-	return slices.BinarySearchFunc(a.holdings, asset, func(held holding, asset protocol.AssetID) int {
-		return cmp.Compare(held.Asset, asset)
-	})
+	last := a.getLastCandidate(asset)
+	if last < 0 || a.holdings[last].Asset < asset {
+		return last + 1, false
+	}
+	// Assets are distinct, so each step down lowers the asset by at least one.
+	index = max(0, last-int(a.holdings[last].Asset-asset))
+	for count := last - index; count > 0; count /= 2 {
+		if a.holdings[index+count/2].Asset < asset {
+			index += count - count/2
+		}
+	}
+	return index, a.holdings[index].Asset == asset
 }
 
 // removeHolding frees an existing holding, so that units which pass through many accounts leave nothing behind.

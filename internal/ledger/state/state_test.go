@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"testing"
 
@@ -203,5 +204,22 @@ func TestLaterBatchesChangeNoCapture(t *testing.T) {
 			actual, isComplete = capture.EncodeRows()
 		}
 		require.True(t, bytes.Equal(expected.Data, actual.Data), "round %d", round)
+	}
+}
+
+func TestFindHoldingIsABinarySearch(t *testing.T) {
+	const assetCount = 10
+	for assets := range 1 << assetCount {
+		var searched account
+		for asset := range protocol.AssetID(assetCount) {
+			if assets>>asset&1 == 1 {
+				searched.holdings = append(searched.holdings, holding{Asset: asset})
+			}
+		}
+		for asset := range protocol.AssetID(assetCount + 1) {
+			index, isFound := searched.findHolding(asset)
+			require.Equal(t, bits.OnesCount(uint(assets&(1<<asset-1))), index)
+			require.Equal(t, assets>>asset&1 == 1, isFound)
+		}
 	}
 }

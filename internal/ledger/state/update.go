@@ -65,11 +65,20 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 	if section.Kind == protocol.SectionOrderChanges {
 		a.undo.reserveOrderChanges(len(section.Records) / typicalFillBytes)
 	}
+	trader := protocol.TraderID(section.ID)
 	a.records.Reset(&section)
 	for start := 0; a.records.Next(); start = a.records.Offset() {
+		var err error
 		switch record := &a.records.Record; record.Kind {
-		case protocol.RecordPosting, protocol.RecordOrderOpened, protocol.RecordFill, protocol.RecordOrderClosed:
-			a.queueUpdate(protocol.TraderID(section.ID), record)
+		case protocol.RecordOutcome:
+		case protocol.RecordPosting:
+			a.queuePosting(trader, &record.Posting)
+		case protocol.RecordOrderOpened:
+			a.opened.addOrder(&record.Order, a.batch, len(section.Records))
+		case protocol.RecordFill:
+			err = a.queueReduction(trader, record.Kind, record.Fill.ClientOrderID, record.Fill.Quantity, record.Fill.Remaining)
+		case protocol.RecordOrderClosed:
+			err = a.queueReduction(trader, record.Kind, record.Closure.ClientOrderID, record.Closure.Remaining, 0)
 		case protocol.RecordOrdersWithdrawn, protocol.RecordOrdersSwept:
 			if a.filters == nil {
 				a.filters = newOrderFilters()
@@ -85,43 +94,81 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 		default:
 			a.applyRegistryRecord(a.undo, shard, section.ID, record)
 		}
-		if len(a.updates) == updateGroupSize {
-			if err := a.flushUpdates(); err != nil {
-				return err
-			}
+		if err == nil {
+			err = a.flushIfFull()
+		}
+		if err != nil {
+			return err
 		}
 	}
 	if err := a.records.Err(); err != nil {
 		return fmt.Errorf("%s %d: %w", section.Kind, section.ID, err)
 	}
-	if a.filters != nil {
-		return a.applyFilters(protocol.TraderID(section.ID))
+	if err := a.queueOpenOrders(trader); err != nil || a.filters == nil {
+		return err
+	}
+	return a.applyFilters(trader)
+}
+
+// addUpdate returns an update whose other fields are stale.
+func (a *sliceApplier) addUpdate(trader protocol.TraderID, kind protocol.RecordKind) *update {
+	a.updates = a.updates[:len(a.updates)+1]
+	queued := &a.updates[len(a.updates)-1]
+	queued.kind, queued.trader = kind, trader
+	return queued
+}
+
+func (a *sliceApplier) queuePosting(trader protocol.TraderID, posting *protocol.Posting) {
+	queued := a.addUpdate(trader, protocol.RecordPosting)
+	queued.posting = *posting
+	memory.Prefetch(a.findAccount(posting.Account))
+}
+
+func (a *sliceApplier) addOrderUpdate(trader protocol.TraderID, kind protocol.RecordKind) *update {
+	if a.sectionOrders == nil {
+		a.capture.saveTrader(trader)
+		a.sectionOrders = a.getOrders(trader)
+		memory.PrefetchValue(a.sectionOrders)
+	}
+	queued := a.addUpdate(trader, kind)
+	queued.orders = a.sectionOrders
+	return queued
+}
+
+// queueReduction reduces an order of the current section at once.
+func (a *sliceApplier) queueReduction(trader protocol.TraderID, kind protocol.RecordKind, clientOrderID uint64, removedLots, remainingLots int64) error {
+	order := a.opened.findOrder(clientOrderID)
+	if order == nil {
+		queued := a.addOrderUpdate(trader, kind)
+		queued.order.ClientOrderID, queued.order.Remaining, queued.removedLots = clientOrderID, remainingLots, removedLots
+		return nil
+	}
+	if err := checkOpenLots(order, clientOrderID, removedLots+remainingLots); err != nil {
+		return fmt.Errorf("%s of trader %d: %w", kind, trader, err)
+	}
+	order.Remaining = remainingLots
+	return nil
+}
+
+// queueOpenOrders ends a section.
+func (a *sliceApplier) queueOpenOrders(trader protocol.TraderID) error {
+	defer a.opened.reset()
+	for i := range a.opened.orders {
+		if order := &a.opened.orders[i]; order.Remaining > 0 {
+			a.addOrderUpdate(trader, protocol.RecordOrderOpened).order = *order
+			if err := a.flushIfFull(); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-func (a *sliceApplier) queueUpdate(trader protocol.TraderID, record *protocol.Record) {
-	a.updates = a.updates[:len(a.updates)+1]
-	queued := &a.updates[len(a.updates)-1]
-	queued.kind, queued.trader = record.Kind, trader
-	switch order := &queued.order; record.Kind {
-	case protocol.RecordPosting:
-		queued.posting = record.Posting
-		memory.Prefetch(a.findAccount(record.Posting.Account))
-		return
-	case protocol.RecordOrderOpened:
-		order.Order, order.Batch, order.Remaining = record.Order, a.batch, record.Order.Quantity
-	case protocol.RecordFill:
-		order.ClientOrderID, order.Remaining, queued.removedLots = record.Fill.ClientOrderID, record.Fill.Remaining, record.Fill.Quantity
-	default:
-		order.ClientOrderID, order.Remaining, queued.removedLots = record.Closure.ClientOrderID, 0, record.Closure.Remaining
+func (a *sliceApplier) flushIfFull() error {
+	if len(a.updates) < updateGroupSize {
+		return nil
 	}
-	if a.sectionOrders == nil {
-		a.capture.saveTrader(trader)
-		a.sectionOrders = a.getOrders(trader)
-		memory.Prefetch(a.sectionOrders)
-	}
-	queued.orders = a.sectionOrders
+	return a.flushUpdates()
 }
 
 func (a *sliceApplier) flushUpdates() error {
@@ -129,7 +176,7 @@ func (a *sliceApplier) flushUpdates() error {
 		if queued := &a.updates[i]; queued.kind != protocol.RecordPosting {
 			queued.orders.prefetchOrder(queued.order.ClientOrderID)
 		} else if queued.account = a.findAccount(queued.posting.Account); queued.account != nil && len(queued.account.holdings) > 0 {
-			memory.Prefetch(&queued.account.holdings[len(queued.account.holdings)/2])
+			memory.Prefetch(&queued.account.holdings[queued.account.getLastCandidate(queued.posting.Asset)])
 		}
 	}
 	for i := range a.updates {
@@ -183,8 +230,8 @@ func (a *sliceApplier) reduceOrder(queued *update) error {
 	table := &queued.orders.tables[tableIndex]
 	index, remainingLots := table.findIndex(queued.order.ClientOrderID), queued.order.Remaining
 	order := &table.slots[index]
-	if order.Remaining == 0 || order.Remaining != queued.removedLots+remainingLots {
-		return fmt.Errorf("order %d has %d open lots, expected %d", queued.order.ClientOrderID, order.Remaining, queued.removedLots+remainingLots)
+	if err := checkOpenLots(order, queued.order.ClientOrderID, queued.removedLots+remainingLots); err != nil {
+		return err
 	}
 	if order.Batch < a.batch {
 		a.undo.orders.add(queued.trader, order)
@@ -193,6 +240,13 @@ func (a *sliceApplier) reduceOrder(queued *update) error {
 	a.changeReservation(queued.trader, queued.orders, order, order.Remaining, remainingLots)
 	if order.Remaining = remainingLots; remainingLots == 0 {
 		queued.orders.removeOrder(tableIndex, index)
+	}
+	return nil
+}
+
+func checkOpenLots(order *ledgerrpc.OpenOrder, clientOrderID uint64, expectedLots int64) error {
+	if order.Remaining == 0 || order.Remaining != expectedLots {
+		return fmt.Errorf("order %d has %d open lots, expected %d", clientOrderID, order.Remaining, expectedLots)
 	}
 	return nil
 }
