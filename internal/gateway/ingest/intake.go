@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// The limits of the rate at which commit chunks that are not full are sent.
-	minFlushesPerBatch = 6
-	maxFlushesPerBatch = 64
 	// revealIntakeInterval spaces the wake-ups of the loop for reveals.
 	revealIntakeInterval = time.Millisecond
 	drainPollInterval    = 10 * time.Millisecond
@@ -48,11 +45,21 @@ type sessionOpenings struct {
 // intake holds what the session loops have accepted until the next flush, so that
 // they wake the ingest loop once per chunk and not once per frame.
 type intake struct {
-	isDraining               atomic.Bool
-	submissions              mailbox.Mailbox[[]Submission]
-	openings                 mailbox.Mailbox[sessionOpenings]
-	resends                  mailbox.Mailbox[resend]
-	commitTimer, revealTimer flushTimer
+	isDraining  atomic.Bool
+	submissions mailbox.Mailbox[[]Submission]
+	openings    mailbox.Mailbox[sessionOpenings]
+	resends     mailbox.Mailbox[resend]
+	// waitingUnits has the credit units of submissions.
+	waitingUnits atomic.Int64
+	commitTimer  commitTimer
+	revealTimer  flushTimer
+}
+
+// addSubmissions reports whether the next flush must be scheduled, or brought forward.
+func (i *intake) addSubmissions(accepted []Submission, units int) (needsSchedule bool) {
+	isFirst := i.submissions.AddItem(accepted)
+	waitingUnits := int(i.waitingUnits.Add(int64(units)))
+	return isFirst || waitingUnits >= largeChunkUnits && waitingUnits-units < largeChunkUnits
 }
 
 // DecodeSubmissions decodes and hashes concatenated envelopes, which the result aliases.
@@ -89,7 +96,7 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 		return len(submissions)
 	}
 	var unauthenticatedIDs, readOnlyIDs, overloadedIDs []byte
-	accepted := submissions[:0]
+	accepted, units := submissions[:0], 0
 	for _, current := range submissions {
 		current.session, current.acceptedAt = client, now
 		switch trader := client.FindTrader(current.envelope.Trader); {
@@ -101,7 +108,7 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 			overloadedIDs = append(overloadedIDs, current.id[:]...)
 		default:
 			current.account = &trader.Credit
-			accepted = append(accepted, current)
+			accepted, units = append(accepted, current), units+current.envelope.CreditUnits()
 		}
 	}
 	if refusedCount = len(submissions) - len(accepted); refusedCount > 0 {
@@ -111,7 +118,7 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 	if previousGateway != nil && len(accepted) > 0 {
 		i.trackResend(client, *previousGateway, accepted)
 	}
-	if len(accepted) > 0 && i.intake.submissions.AddItem(accepted) {
+	if len(accepted) > 0 && i.intake.addSubmissions(accepted, units) {
 		i.loop.Post(i.scheduleCommits)
 	}
 	if readOnlyIDs != nil {
@@ -179,12 +186,12 @@ func (i *Ingest) refuseEnvelopes(client *session.Session, envelopeIDs []byte, fa
 	client.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Refusal{Refusal: refusal}})
 }
 
-func (i *Ingest) scheduleCommits() { i.intake.commitTimer.schedule(i.loop, i.flushCommits) }
+func (i *Ingest) scheduleCommits() {
+	i.intake.commitTimer.schedule(i.loop, i.intake.waitingUnits.Load() >= largeChunkUnits, i.flushCommits)
+}
 
-// flushCommits returns the least time until the next flush. Each chunk costs every matcher
-// a signature check and a log record, but waiting delays an envelope only if it makes it
-// miss a cut. So the interval is half the distance to the nearest deadline, within limits.
-func (i *Ingest) flushCommits() time.Duration {
+func (i *Ingest) flushCommits() {
+	i.intake.waitingUnits.Store(0)
 	i.intake.submissions.HandleItems(func(accepted []Submission) {
 		for index := range accepted {
 			if current := &accepted[index]; !i.screening.isScreened(current.envelope.Trader) {
@@ -196,9 +203,8 @@ func (i *Ingest) flushCommits() time.Duration {
 	})
 	i.chain.flushBuffer()
 	i.limitBurst()
-	interval := i.getParameters().BatchInterval()
-	distance := (i.loop.Now() - i.GetLatestCut().nextDeadline).Abs() % interval
-	return min(max(min(distance, interval-distance)/2, interval/maxFlushesPerBatch), interval/minFlushesPerBatch)
+	now := i.loop.Now()
+	i.intake.commitTimer.recordFlush(now, i.GetLatestCut().nextDeadline, i.getParameters().BatchInterval(), i.DescribeNextCut(now) != nil)
 }
 
 func (i *Ingest) appendScreened(screened *Submission, isValid bool) {

@@ -1,0 +1,59 @@
+package ingest
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+const (
+	// The limits of the rate at which large chunks that are not full are sent.
+	minFlushesPerBatch = 6
+	maxFlushesPerBatch = 64
+	// largeChunkUnits is the size from which a chunk's fixed cost is small, and its verification could delay a cut.
+	largeChunkUnits = 2048
+	// A small chunk waits for up to waitBeforeDeadline of the time until a deadline, and waitAfterDeadline times the time since one.
+	waitBeforeDeadline = 2.0 / 3
+	waitAfterDeadline  = 3
+)
+
+// commitTimer spaces the commit chunks, without delaying the first one after a pause. Each chunk costs every matcher a
+// wake-up, a signature check, a log record and a reference in its report. Waiting delays an envelope only if it makes
+// it miss a cut, so the spacing shrinks with the distance to the nearest deadline (journal/message-cost.md).
+type commitTimer struct {
+	// The next flush may run from largeAt if largeChunkUnits wait, and otherwise from smallAt.
+	largeAt, smallAt time.Duration
+	// cancel is nil unless a flush is due at dueAt.
+	cancel func()
+	dueAt  time.Duration
+}
+
+// schedule arranges one call of flush, which must call recordFlush.
+func (t *commitTimer) schedule(environment node.Environment, isLarge bool, flush func()) {
+	dueAt := t.smallAt
+	if isLarge {
+		dueAt = t.largeAt
+	}
+	if t.cancel != nil {
+		if t.dueAt <= dueAt {
+			return
+		}
+		t.cancel()
+	}
+	t.dueAt = dueAt
+	t.cancel = environment.After(max(0, dueAt-environment.Now()), func() {
+		t.cancel = nil
+		flush()
+	})
+}
+
+// recordFlush takes any of the deadlines, which are interval apart. Unless they are reliable, every chunk counts as large.
+func (t *commitTimer) recordFlush(now, deadline, interval time.Duration, isDeadlineReliable bool) {
+	sinceDeadline := ((now-deadline)%interval + interval) % interval
+	untilDeadline := interval - sinceDeadline
+	t.largeAt = now + min(max(min(sinceDeadline, untilDeadline)/2, interval/maxFlushesPerBatch), interval/minFlushesPerBatch)
+	t.smallAt = t.largeAt
+	if isDeadlineReliable {
+		t.smallAt = max(t.largeAt, now+min(waitAfterDeadline*sinceDeadline, time.Duration(waitBeforeDeadline*float64(untilDeadline))))
+	}
+}
