@@ -44,7 +44,9 @@ type Session struct {
 
 	// frames holds the input that waits while the session is suspended, either for
 	// an authentication in progress or for its owner's time.
-	frames       []queuedFrame
+	frames []queuedFrame
+	// inlineFrames backs frames at first, which saves a cache miss.
+	inlineFrames [1]queuedFrame
 	isSuspended  bool
 	requestCount int
 	unpaidTime   time.Duration
@@ -60,6 +62,9 @@ type queuedFrame struct {
 // ChooseSessionLoop returns the index in Loops.Sessions for a new session. It is safe for concurrent use.
 func (g *Gateway) ChooseSessionLoop() int { return int(g.openedCount.Add(1)) % len(g.loops.Sessions) }
 
+// GetMaxInputDelay returns how long the frames that arrive now may stay unread. It is safe for concurrent use.
+func (g *Gateway) GetMaxInputDelay() time.Duration { return g.ingest.GetMaxInputDelay() }
+
 // OpenSession is OpenSessionOnLoop for a Gateway whose loops share a thread.
 func (g *Gateway) OpenSession(connection session.Connection) *Session {
 	return g.OpenSessionOnLoop(g.ChooseSessionLoop(), connection)
@@ -69,6 +74,7 @@ func (g *Gateway) OpenSession(connection session.Connection) *Session {
 // it. It must be called on the session loop at loopIndex.
 func (g *Gateway) OpenSessionOnLoop(loopIndex int, connection session.Connection) *Session {
 	s := &Session{gateway: g, loop: g.loops.Sessions[loopIndex]}
+	s.frames = s.inlineFrames[:0]
 	var challenge protocol.Challenge
 	s.loop.FillRandom(challenge[:])
 	s.Session = g.sessions.OpenSession(connection, challenge)
@@ -88,6 +94,9 @@ func (g *Gateway) OpenSessionOnLoop(loopIndex int, connection session.Connection
 func (s *Session) HandleFrame(frame Frame, done func()) {
 	s.MarkActive()
 	s.frames = append(s.frames, queuedFrame{frame, done})
+	if len(s.frames) > len(s.inlineFrames) {
+		clear(s.inlineFrames[:])
+	}
 	if s.handleQueuedFrames(); len(s.frames) > 0 {
 		s.forwardReveals(s.frames[len(s.frames)-1].requests)
 	}

@@ -127,7 +127,9 @@ func isAdmittedByCut(notice *protocol.CutNotice, leafIndex int) bool {
 func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *kiwarav1.Acknowledgments, grant *flow.Grant, onWritten func(*session.Session)) {
 	message := &kiwarav1.Acknowledgments{GatewayProof: template.GatewayProof, NextCut: template.NextCut, Credit: DescribeGrant(grant)}
 	wrapper := &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}}
-	for _, leaves := range sessions {
+	getSession := func(index int) *session.Session { return sessions[index].session }
+	session.VisitPrefetched(len(sessions), getSession, func(index int) {
+		leaves := &sessions[index]
 		// The operations that have waited longest settle first. A busy client has held its first one for a while.
 		leaves.session.SetDeliveryRank(t.notice.Certificate.Header.Batch, uint32(leaves.indexes[0]/max(leaves.slotCount, 1)))
 		t.setLeaves(message, leaves.indexes)
@@ -141,7 +143,7 @@ func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *ki
 		default:
 			leaves.session.SendMessage(0, wrapper)
 		}
-	}
+	})
 }
 
 // deferAcknowledgments lets the acknowledgments of a cut with many sessions share a packet with their outcomes, if

@@ -57,3 +57,16 @@ func (t *commitTimer) recordFlush(now, deadline, interval time.Duration, isDeadl
 		t.smallAt = max(t.largeAt, now+min(waitAfterDeadline*sinceDeadline, time.Duration(waitBeforeDeadline*float64(untilDeadline))))
 	}
 }
+
+// GetMaxInputDelay returns how long an envelope may stay unread without missing its cut. A reveal may not wait.
+// It is safe for concurrent use.
+func (i *Ingest) GetMaxInputDelay() time.Duration {
+	// maxDelay bounds what a query loses.
+	const maxDelay, deadlineDivisor = 5 * time.Millisecond, 4
+	next := i.DescribeNextCut(i.loop.Now())
+	if next == nil || i.GetLatestCut().Epoch == 0 {
+		return 0
+	}
+	untilDeadline, sinceDeadline := time.Duration(next.DeadlineUs)*time.Microsecond, time.Duration(next.IntervalUs-min(next.DeadlineUs, next.IntervalUs))*time.Microsecond
+	return min(maxDelay, untilDeadline/deadlineDivisor, sinceDeadline)
+}

@@ -5,7 +5,9 @@ import (
 	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/platform/mailbox"
+	"kiwara.example/kiwara/internal/platform/memory"
 )
 
 // maxUnhandledFrames bounds one connection's frames on its session loop.
@@ -54,6 +56,8 @@ type input struct {
 	output
 	shard   *shard
 	session *gateway.Session
+	// sharedSession is session.Session, so that both can be prefetched together.
+	sharedSession *session.Session
 	// reserved is for the frame that is being read. It belongs to the socket's worker.
 	reserved reservation
 	// unhandledCount counts the frames that the session has not finished.
@@ -75,12 +79,18 @@ func (i *input) ReserveBytes(count int) error {
 
 // HandleMessage implements wspool.Receiver.
 func (i *input) HandleMessage(message []byte) (shouldPause bool) {
+	memory.PrefetchValue(i.session)
+	memory.PrefetchValue(i.sharedSession)
 	done := i.finishSmallFrame
 	if reserved := i.reserved; reserved.bytes > 0 {
 		i.reserved, done = reservation{}, func() { i.finishFrame(reserved) }
 	}
 	shouldPause = i.unhandledCount.Add(1) == maxUnhandledFrames
-	i.shard.addEvent(inputEvent{i, gateway.DecodeFrame(i.handler.network, message), done})
+	frame := gateway.DecodeFrame(i.handler.network, message)
+	if trader := i.sharedSession.GetFirstTrader(); trader != nil {
+		memory.PrefetchValue(trader)
+	}
+	i.shard.addEvent(inputEvent{i, frame, done})
 	return shouldPause
 }
 

@@ -68,6 +68,9 @@ func (o *output) IsWritable() bool {
 	return isOpen && queuedBytes < o.handler.limits.connectionOutputBytes && !o.exceedsShare()
 }
 
+// Prefetch implements session.Prefetcher.
+func (o *output) Prefetch() { o.socket.Prefetch() }
+
 // Flush implements session.Connection.
 func (o *output) Flush(done func()) { o.socket.Flush(done) }
 

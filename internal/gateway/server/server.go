@@ -79,7 +79,7 @@ func newLimitedHandler(core *gateway.Gateway, dispatchers []func(func()), waitFo
 	}
 	h.sockets = wspool.New(wspool.Config{
 		MaxMessageBytes: kiwarav1.MaxClientFrameBytes, MessageTimeout: limits.frameTimeout, BeforeTurn: waitForNetwork, AfterTurns: h.dispatchEvents,
-		WritesPerSecond: wspool.GetDefaultWriteRate(),
+		WritesPerSecond: wspool.GetDefaultWriteRate(), GetMaxPollDelay: core.GetMaxInputDelay,
 	})
 	return h
 }
@@ -107,7 +107,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	opened.finishSmallFrame = func() { opened.finishFrame(reservation{}) }
 	opened.shard.dispatch(func() {
 		opened.session = h.core.OpenSessionOnLoop(loopIndex, opened)
-		opened.session.Source = source
+		opened.session.Source, opened.sharedSession = source, opened.session.Session
 		opened.setOwner(opened.session.GetOwner())
 		socket.Start(opened)
 	})

@@ -2,10 +2,12 @@ package session
 
 import (
 	"container/list"
+	"reflect"
 	"sync"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -34,6 +36,7 @@ func NewRegistry(metrics node.Metrics, maxSessions int) *Registry {
 // anonymous session, possibly the new one, so that neither kind can keep a trader out.
 func (r *Registry) OpenSession(connection Connection, challenge protocol.Challenge) *Session {
 	opened := &Session{Challenge: challenge, registry: r, connection: connection}
+	opened.connectionRange = memory.GetRange(reflect.ValueOf(connection), maxPrefetchedBytes)
 	opened.owner.Store(r.anonymousOwner)
 	opened.MarkActive()
 	r.mutex.Lock()

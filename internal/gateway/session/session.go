@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/tokenbucket"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/flow"
@@ -80,8 +81,9 @@ type Session struct {
 	// Source is set before the first frame.
 	Source Source
 
-	registry   *Registry
-	connection Connection
+	registry        *Registry
+	connection      Connection
+	connectionRange memory.Range
 	// firstTrader is nil while the session is anonymous.
 	firstTrader atomic.Pointer[Trader]
 	// owner repeats that of firstTrader, which saves a cache miss.

@@ -94,18 +94,26 @@ func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 // deliverBatch sends the prepared frames.
 func (l *lane) deliverBatch(batch uint64) {
 	deferredCount := 0
-	for _, current := range l.deliveries {
-		target := current.stream
-		target.isTrading = current.isTrading
-		if target.liveCost = current.cost; !current.isAdmitted {
-			deferredCount++
-			continue
+	getRecipient := func(index int) *session.Session {
+		if l.deliveries[index].frame == nil {
+			return nil
 		}
-		if target.position = batch; current.frame != nil && !target.isClosed {
+		return l.deliveries[index].stream.session
+	}
+	session.VisitPrefetched(len(l.deliveries), getRecipient, func(index int) {
+		current := &l.deliveries[index]
+		target := current.stream
+		target.isTrading, target.liveCost = current.isTrading, current.cost
+		if !current.isAdmitted {
+			deferredCount++
+			return
+		}
+		target.position = batch
+		if current.frame != nil && !target.isClosed {
 			target.dueBatch = batch + progressIntervalBatches
 			target.session.SendFrame(current.frame)
 		}
-	}
+	})
 	l.environment.Metrics().AddCounter("deferred_stream_batches", uint64(deferredCount))
 	clear(l.deliveries)
 	l.publishedBatch, l.deliveries = batch, l.deliveries[:0]

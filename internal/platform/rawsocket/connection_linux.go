@@ -68,10 +68,11 @@ func transferBytes(poll func(func(uintptr) bool) error, trap uintptr, buffer []b
 	return result.count, nil
 }
 
-// TransferOnce makes the system call trap, SYS_READ or SYS_WRITE, on a non-blocking descriptor.
+// TransferOnce makes the system call trap, on a non-blocking descriptor. That is SYS_READ or SYS_WRITE, or else
+// SYS_RECVFROM, which skips the file layer.
 func TransferOnce(trap, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	for {
-		count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(min(len(buffer), maxCallBytes)))
+		count, _, errno := syscall.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(min(len(buffer), maxCallBytes)), 0, 0, 0)
 		if errno != syscall.EINTR {
 			return int(count), errno
 		}

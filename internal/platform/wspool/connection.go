@@ -8,6 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
+
+	"kiwara.example/kiwara/internal/platform/memory"
 )
 
 // The bits of Connection.events.
@@ -49,6 +52,8 @@ type Connection struct {
 	// mutex guards the fields of this group.
 	mutex sync.Mutex
 	queue [][]byte
+	// inlineQueues back queue and output.taken until a burst, which saves cache misses.
+	inlineQueues [2][2][]byte
 	// queuedBytes covers queue and the message that is being written.
 	queuedBytes int
 	// queueCounter, if not nil, includes queuedBytes.
@@ -62,7 +67,8 @@ type Connection struct {
 	isReleased    bool
 
 	// The remaining fields belong to the connection's worker.
-	receiver Receiver
+	receiver  Receiver
+	footprint footprint
 	// transport is stream, or a tls.Conn on top of it.
 	transport net.Conn
 	stream    *stream
@@ -75,6 +81,7 @@ type Connection struct {
 // connection that is already closed or aborted.
 func (c *Connection) Start(receiver Receiver) {
 	c.receiver = receiver
+	c.footprint = newFootprint(c)
 	c.pool.scheduleTurn(c)
 }
 
@@ -86,13 +93,22 @@ func (c *Connection) Send(message []byte) {
 	// Whatever takes an earlier message from the queue takes this one too.
 	needsTurn := len(c.queue) == 0
 	if !c.isClosing {
-		c.queue = append(c.queue, message)
+		previous := c.queue
+		c.queue = append(previous, message)
+		if len(previous) == cap(previous) {
+			clear(previous) // It may be one of inlineQueues, which would retain the messages.
+		}
 		c.addQueuedBytes(len(message))
 	}
 	c.mutex.Unlock()
 	if len(message) >= minUnpacedBytes || needsTurn && c.pool.pacer.tryPass(c) {
 		c.postEvents(eventOutput)
 	}
+}
+
+// Prefetch starts to load what Send uses.
+func (c *Connection) Prefetch() {
+	memory.PrefetchSlice(unsafe.Slice((*byte)(unsafe.Pointer(c)), unsafe.Offsetof(c.receiver)))
 }
 
 // Backlog returns the length of the unwritten messages and, if that is positive, the time since
@@ -151,6 +167,7 @@ func (c *Connection) addQueuedBytes(delta int) {
 // runTurn reads before it writes, so that the receiver's replies leave in the same turn.
 func (c *Connection) runTurn(buffers *workerBuffers) (needsTurn bool) {
 	events := c.events.Swap(eventScheduled)
+	c.footprint.prefetch(events)
 	c.stream.beginTurn(events, buffers.ciphertext[:0])
 	if events&eventBarrier != 0 {
 		c.takeBarriers()
@@ -166,6 +183,9 @@ func (c *Connection) runTurn(buffers *workerBuffers) (needsTurn bool) {
 		c.receiver.HandleClose(err)
 		c.passBarriers(true)
 		return false
+	}
+	if c.stream.isInBulkTransfer() {
+		c.pool.shortenPollDelay()
 	}
 	hasInput := c.stream.endTurn() && !c.input.isPaused
 	c.passBarriers(!hasInput && !hasOutput)
@@ -185,6 +205,7 @@ func (c *Connection) releaseResources(buffers *workerBuffers, cause error) {
 
 	c.mutex.Lock()
 	c.isClosing, c.isReleased, c.queue = true, true, nil
+	clear(c.inlineQueues[:])
 	c.barriers, c.addedBarriers = append(c.barriers, c.addedBarriers...), nil
 	c.addQueuedBytes(-c.queuedBytes)
 	c.mutex.Unlock()

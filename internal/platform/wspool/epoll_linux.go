@@ -74,13 +74,6 @@ func (e *epoll) waitForEvents() (events []unix.EpollEvent) {
 	return events
 }
 
-// collectEvents is takeEvents after a delay in which events wake no thread.
-func (e *epoll) collectEvents(delay time.Duration) []unix.EpollEvent {
-	e.setRelayEnabled(false)
-	time.Sleep(delay)
-	return e.takeEvents()
-}
-
 func (e *epoll) setRelayEnabled(isEnabled bool) {
 	if e.isRelayEnabled == isEnabled {
 		return

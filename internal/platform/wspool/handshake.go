@@ -84,6 +84,7 @@ func (p *Pool) adoptTransport(transport net.Conn, buffered *bufio.Reader, side w
 	}
 	c := &Connection{pool: p, transport: transport, stream: adopted}
 	c.events.Store(eventScheduled)
+	c.queue, c.output.taken = c.inlineQueues[0][:0], c.inlineQueues[1][:0]
 	c.input.decoder = decoder{state: side, maxMessageBytes: p.config.MaxMessageBytes}
 	c.output.encoder.isClient = side.ClientSide()
 	if buffered != nil {

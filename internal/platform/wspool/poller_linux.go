@@ -5,16 +5,19 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kiwara.example/kiwara/internal/platform/memory"
 )
 
 // Waking a thread costs both ends of a connection more than the message that causes it. So a busy
-// poller does not wait for events, but collects them once per pollInterval.
+// poller does not wait for events, but collects them after a delay.
 const (
-	pollInterval = time.Millisecond
-	// A poller is busy if it has minBusySockets, and minBusyEvents arrive within pollInterval. A few
+	// A poller is busy if it has minBusySockets, and minBusyEvents arrive within minPollDelay. A few
 	// connections that alternate requests and replies are therefore never delayed.
 	minBusySockets = 64
 	minBusyEvents  = 2
+	// eventsPerPoll is the number of events beside which a wake-up costs little.
+	eventsPerPoll = 64
 )
 
 // poller turns the readiness of a pool's sockets into events of their connections.
@@ -69,22 +72,64 @@ func (p *poller) pollSockets(instance *epoll, pool *Pool) {
 	var intervalStart time.Time
 	var intervalEventCount int
 	for events := instance.waitForEvents(); len(events) > 0; events = instance.waitForEvents() {
-		if now := time.Now(); now.Sub(intervalStart) > pollInterval {
+		if now := time.Now(); now.Sub(intervalStart) > minPollDelay {
 			intervalStart, intervalEventCount = now, 0
 		}
 		intervalEventCount += len(events)
 		pool.deferDispatch()
-		for p.postEvents(events) >= minBusySockets && intervalEventCount >= minBusyEvents {
-			if len(events) == maxPolledEvents {
-				events = instance.takeEvents()
-				continue
-			}
-			pool.dispatchQueue(true)
-			events = instance.collectEvents(pollInterval)
-			intervalEventCount = len(events)
+		if p.postEvents(events) >= minBusySockets && intervalEventCount >= minBusyEvents {
+			p.pollPeriodically(instance, pool, len(events))
+			intervalEventCount = 0
 		}
-		pool.dispatchQueue(false)
+		pool.dispatchQueue(0)
 	}
+}
+
+// pollPeriodically follows a poll that returned eventCount events, and returns once the poller is no longer busy.
+func (p *poller) pollPeriodically(instance *epoll, pool *Pool, eventCount int) {
+	instance.setRelayEnabled(false)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for delay, isFull := minPollDelay, eventCount == maxPolledEvents; ; isFull = false {
+		if !isFull {
+			pool.dispatchQueue(delay)
+			delay = sleepBeforePoll(timer, delay, pool.bulkTransfers)
+			pool.deferDispatch()
+		}
+		var socketCount int
+		for eventCount, isFull = 0, true; isFull; {
+			events := instance.takeEvents()
+			socketCount = p.postEvents(events)
+			eventCount, isFull = eventCount+len(events), len(events) == maxPolledEvents
+		}
+		if socketCount < minBusySockets || eventCount < minBusyEvents*int(delay/minPollDelay) {
+			return
+		}
+		delay = computePollDelay(delay, eventCount, pool.config.GetMaxPollDelay)
+	}
+}
+
+// sleepBeforePoll returns the delay that applied, which is minPollDelay if bulkTransfers ends it.
+func sleepBeforePoll(timer *time.Timer, delay time.Duration, bulkTransfers <-chan struct{}) time.Duration {
+	if delay > minPollDelay {
+		timer.Reset(delay)
+		select {
+		case <-timer.C:
+			return delay
+		case <-bulkTransfers:
+			timer.Stop()
+		}
+	}
+	time.Sleep(minPollDelay)
+	return minPollDelay
+}
+
+// computePollDelay returns the time in which eventsPerPoll events arrive, given that eventCount did within previous.
+func computePollDelay(previous time.Duration, eventCount int, getMaxDelay func() time.Duration) time.Duration {
+	if getMaxDelay == nil || eventCount <= minBusyEvents {
+		return minPollDelay
+	}
+	return max(minPollDelay, min(previous*eventsPerPoll/time.Duration(eventCount), 2*previous, getMaxDelay()).Truncate(minPollDelay))
 }
 
 // postEvents returns the number of sockets. An event may reach a later connection that has the same
@@ -92,8 +137,13 @@ func (p *poller) pollSockets(instance *epoll, pool *Pool) {
 func (p *poller) postEvents(events []unix.EpollEvent) (socketCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	var connections [maxPolledEvents]*Connection
 	for i := range events {
-		if connection := p.connections[events[i].Fd]; connection != nil {
+		connections[i] = p.connections[events[i].Fd]
+		memory.Prefetch(connections[i])
+	}
+	for i, connection := range connections[:len(events)] {
+		if connection != nil {
 			connection.postEvents(convertEvents(events[i].Events))
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
@@ -27,6 +28,8 @@ const (
 	turnsPerWorker = 32
 	// minWorkerLimit keeps other connections moving beside one slow Receiver on a small machine.
 	minWorkerLimit = 2
+	// minPollDelay is the least time for which a busy poller lets events collect.
+	minPollDelay = time.Millisecond
 )
 
 // Config applies to every connection of a Pool.
@@ -38,6 +41,8 @@ type Config struct {
 	// WritesPerSecond, unless it is 0, limits the writes that Send starts, so that a message to each of
 	// thousands of connections does not overflow a packet queue.
 	WritesPerSecond int
+	// GetMaxPollDelay, if not nil, returns how long a busy pool may now leave input unread. The default is 1 ms.
+	GetMaxPollDelay func() time.Duration
 	// BeforeTurn, if not nil, precedes each turn. While it blocks, no socket is read, written or closed.
 	BeforeTurn func()
 	// AfterTurns, if not nil, follows each group of turns, so that receivers can pass on their
@@ -52,19 +57,21 @@ type Pool struct {
 	connectionCount, queuedBytes atomic.Int64
 	poller                       poller
 	pacer                        *pacer
+	// bulkTransfers has an element if a transfer needs the next poll soon.
+	bulkTransfers chan struct{}
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
 	// The run queue is linked through Connection.next.
 	first, last              *Connection
 	queueLength, workerCount int
-	// isDispatchDue is set while the poller is certain to call dispatchQueue soon.
-	isDispatchDue bool
+	// dispatchDelay, unless it is 0, is the time within which the poller is certain to call dispatchQueue.
+	dispatchDelay time.Duration
 }
 
 // New returns an empty Pool.
 func New(config Config) *Pool {
-	pool := &Pool{config: config}
+	pool := &Pool{config: config, bulkTransfers: make(chan struct{}, 1)}
 	if config.WritesPerSecond > 0 {
 		pool.pacer = &pacer{
 			limiter: rate.NewLimiter(rate.Limit(config.WritesPerSecond), maxBurstWrites),
@@ -92,21 +99,30 @@ func (p *Pool) HasBacklog() bool {
 func (p *Pool) scheduleTurn(connection *Connection) {
 	p.mutex.Lock()
 	p.pushConnection(connection)
-	p.unlockAndStartWorker(!p.isDispatchDue || p.queueLength%turnsPerWorker == 0)
+	isUrgent := p.dispatchDelay == 0 || p.dispatchDelay > minPollDelay && p.workerCount == 0
+	p.unlockAndStartWorker(isUrgent || p.queueLength%turnsPerWorker == 0)
 }
 
 // deferDispatch lets the queue grow to turnsPerWorker without a worker, until dispatchQueue.
 func (p *Pool) deferDispatch() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isDispatchDue = true
+	p.dispatchDelay = minPollDelay
 }
 
-// dispatchQueue starts a worker if the queue is not empty. willRepeat promises another call soon.
-func (p *Pool) dispatchQueue(willRepeat bool) {
+// dispatchQueue starts a worker if the queue is not empty. A nextDelay other than 0 promises another call within it.
+func (p *Pool) dispatchQueue(nextDelay time.Duration) {
 	p.mutex.Lock()
-	p.isDispatchDue = willRepeat
+	p.dispatchDelay = nextDelay
 	p.unlockAndStartWorker(p.queueLength > 0)
+}
+
+// shortenPollDelay limits the current or next delay of the poller to minPollDelay.
+func (p *Pool) shortenPollDelay() {
+	select {
+	case p.bulkTransfers <- struct{}{}:
+	default:
+	}
 }
 
 // getWorkerLimit leaves one thread for the rest of the process, since Go preempts a worker only after 10 ms.
@@ -150,6 +166,9 @@ func (p *Pool) takeConnection(unfinished *Connection) *Connection {
 	}
 	p.first, taken.next = taken.next, nil
 	p.queueLength--
+	if p.first != nil {
+		memory.PrefetchValue(p.first)
+	}
 	return taken
 }
 

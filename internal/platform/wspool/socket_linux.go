@@ -71,13 +71,14 @@ func duplicateDescriptor(source syscall.Conn) (duplicate int, err error) {
 }
 
 func (s *polledSocket) readBytes(buffer []byte) (int, error) {
-	count, err := s.transferBytes("read", unix.SYS_READ, buffer)
+	count, err := s.transferBytes("read", unix.SYS_RECVFROM, buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return count, err
 }
 
+// writeBytes does not use SYS_SENDTO, which the metric of sent bytes would miss.
 func (s *polledSocket) writeBytes(data []byte) (int, error) {
 	return s.transferBytes("write", unix.SYS_WRITE, data)
 }

@@ -51,6 +51,11 @@ func (s *stream) beginTurn(events uint32, buffer []byte) {
 	s.turnReadBytes, s.collected = 0, buffer
 }
 
+// isInBulkTransfer reports whether the socket's buffers, and so the delay of the next event, may limit the throughput.
+func (s *stream) isInBulkTransfer() bool {
+	return len(s.unsent) > 0 || s.turnReadBytes >= SmallMessageBytes
+}
+
 // endTurn follows flushWrites, and reports whether the socket may have more input.
 func (s *stream) endTurn() (isReadable bool) {
 	s.collected = nil
