@@ -211,3 +211,15 @@ func TestFloodingPeersDoNotOccupyTheWorkers(t *testing.T) {
 	require.NoError(t, peer.Write(server.ctx, websocket.MessageBinary, []byte("order")))
 	server.requireBytes(startReceiver(accepted, false), []byte("order"))
 }
+
+// The names of the fields of crypto/tls can change with a release of Go.
+func TestFootprintFindsTheStateOfTLS(t *testing.T) {
+	server := startServer(t, serverKind{isEncrypted: true}, Config{})
+	dialed, accepted := server.connectPool(New(Config{MaxMessageBytes: testMaxMessageBytes}))
+	accepted.Start(&echoReceiver{accepted})
+	dialed.Start(&echoReceiver{dialed})
+	hints := &accepted.footprint
+	for index, hint := range slices.Concat(hints.common[:], hints.input[:], hints.output[:]) {
+		require.False(t, hint.IsEmpty(), "range %d", index)
+	}
+}
