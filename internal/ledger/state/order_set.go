@@ -12,6 +12,9 @@ import (
 const (
 	// maxOrderSlots bounds the work of one resize, and the orders that a page reads beyond its own.
 	maxOrderSlots = 1024
+	// A table with fewer than minUnmergedOrders joins its neighbor, unless that would give it more than maxMergedOrders.
+	minUnmergedOrders = maxOrderSlots / 4
+	maxMergedOrders   = maxOrderSlots * 3 / 4
 	// medianSampleCount is the number of IDs from which a split estimates their median.
 	medianSampleCount = 31
 )
@@ -110,13 +113,18 @@ func (s *orderSet) splitTable(index int) {
 // removeOrder removes the order in a slot, and frees memory in proportion.
 func (s *orderSet) removeOrder(tableIndex, slotIndex int) {
 	table := &s.tables[tableIndex]
-	if table.removeAt(slotIndex); 8*table.count >= len(table.slots) {
+	table.removeAt(slotIndex)
+	if len(s.tables) == 1 {
+		if 8*table.count < len(table.slots) && len(table.slots) > minShrunkOrderSlots {
+			table.resize(len(table.slots) / 2)
+		}
 		return
 	}
-	if low := max(tableIndex-1, 0); len(s.tables) > 1 && 4*(s.tables[low].count+s.tables[low+1].count) <= 3*maxOrderSlots {
+	if table.count >= minUnmergedOrders {
+		return
+	}
+	if low := max(tableIndex-1, 0); s.tables[low].count+s.tables[low+1].count <= maxMergedOrders {
 		s.mergeTables(low)
-	} else if len(s.tables) == 1 && len(table.slots) > minShrunkOrderSlots {
-		table.resize(len(table.slots) / 2)
 	}
 }
 
