@@ -67,8 +67,9 @@ func ValidateEntry(validator *state.Validator, entry *ledgerrpc.Entry) (*ledgerr
 }
 
 func appendPushes(pushes []push, excerpt *ledgerrpc.Excerpt, subscriptions map[int]*ledgerrpc.Subscription) []push {
+	selector := ledgerrpc.NewSelector(excerpt)
 	for _, gateway := range slices.Sorted(maps.Keys(subscriptions)) {
-		if selected := excerpt.Select(subscriptions[gateway]); len(selected.Slices) > 0 {
+		if selected := selector.Select(subscriptions[gateway]); len(selected.Slices) > 0 {
 			pushes = append(pushes, push{node.Gateway(gateway), selected.Message()})
 		}
 	}

@@ -148,7 +148,7 @@ func (s *Server) HandleExcerptRequest(from node.ID, subscription *ledgerrpc.Subs
 		if err != nil {
 			return node.Message{}, err
 		}
-		return excerpt.Select(subscription).Message(), nil
+		return ledgerrpc.NewSelector(excerpt).Select(subscription).Message(), nil
 	})
 }
 

@@ -80,16 +80,65 @@ func NewExcerpt(entry *Entry, check func(*protocol.Section, *protocol.Record) er
 	return excerpt, nil
 }
 
-// Select returns the part of e that subscription asks for.
-func (e *Excerpt) Select(subscription *Subscription) *Excerpt {
-	selected := &Excerpt{Certificate: e.Certificate, FilterVersion: subscription.FilterVersion}
-	for _, slice := range e.Slices {
+// Selector divides an Excerpt among subscriptions. It parses each slice once, however many gateways there are.
+type Selector struct {
+	excerpt *Excerpt
+	// sections is indexed like Excerpt.Slices. An element is nil until it is needed.
+	sections [][]sectionBounds
+	selected []sectionBounds
+}
+
+type sectionBounds struct {
+	kind       protocol.SectionKind
+	id         uint32
+	start, end int
+}
+
+// NewSelector takes the excerpt of NewExcerpt.
+func NewSelector(excerpt *Excerpt) *Selector {
+	return &Selector{excerpt: excerpt, sections: make([][]sectionBounds, len(excerpt.Slices))}
+}
+
+// Select returns the part of the excerpt that subscription asks for.
+func (s *Selector) Select(subscription *Subscription) *Excerpt {
+	selected := &Excerpt{Certificate: s.excerpt.Certificate, FilterVersion: subscription.FilterVersion}
+	for index, slice := range s.excerpt.Slices {
 		if slices.Contains(subscription.Shards, slice.Shard) {
-			slice.Data, _ = SelectSections(slice.Data, subscription.Filter.selectsSection)
+			slice.Data = s.selectSections(index, &subscription.Filter)
 			selected.Slices = append(selected.Slices, slice)
 		}
 	}
 	return selected
+}
+
+func (s *Selector) selectSections(sliceIndex int, filter *Filter) []byte {
+	data, header := s.excerpt.Slices[sliceIndex].Data, protocol.AppendSliceHeader(nil)
+	if s.sections[sliceIndex] == nil {
+		s.sections[sliceIndex] = listSections(data, len(header))
+	}
+	length := len(header)
+	s.selected = s.selected[:0]
+	for _, section := range s.sections[sliceIndex] {
+		if filter.selectsSection(section.kind, section.id) {
+			s.selected = append(s.selected, section)
+			length += section.end - section.start
+		}
+	}
+	result := append(make([]byte, 0, length), header...)
+	for _, section := range s.selected {
+		result = append(result, data[section.start:section.end]...)
+	}
+	return result
+}
+
+func listSections(slice []byte, start int) []sectionBounds {
+	// These only size the first allocation.
+	const typicalSectionBytes, maxInitialSections = 48, 1 << 12
+	list := make([]sectionBounds, 0, min(len(slice)/typicalSectionBytes, maxInitialSections))
+	for sections := protocol.NewSliceReader(slice); sections.Next(); start += len(sections.Encoded) {
+		list = append(list, sectionBounds{sections.Kind, sections.ID, start, start + len(sections.Encoded)})
+	}
+	return list
 }
 
 // Message returns e as a message.

@@ -42,11 +42,11 @@ func (f *Filter) Equal(other *Filter) bool {
 	return bytes.Equal(f.Traders, other.Traders) && bytes.Equal(f.Instruments, other.Instruments) && f.AllInstruments == other.AllInstruments
 }
 
-func (f *Filter) selectsSection(section *protocol.Section) bool {
-	if section.Kind == protocol.SectionInstrument {
-		return f.AllInstruments || f.Instruments.contains(section.ID)
+func (f *Filter) selectsSection(kind protocol.SectionKind, id uint32) bool {
+	if kind == protocol.SectionInstrument {
+		return f.AllInstruments || f.Instruments.contains(id)
 	}
-	return section.Kind == protocol.SectionAsset || (section.Kind.IsTraderHistory() && f.Traders.contains(section.ID))
+	return kind == protocol.SectionAsset || (kind.IsTraderHistory() && f.Traders.contains(id))
 }
 
 // Subscription asks a ledger node for the Excerpt of Shards under Filter.
