@@ -23,8 +23,8 @@ func EncryptBlocks(outputs []Block, key *Block, inputs []Block) {
 // outputs may be keys or inputs.
 func EncryptEach(outputs, keys, inputs []Block) {
 	done := 0
-	if hasInstructions && hasWideInstructions && len(outputs) >= interleavedKeys {
-		done = len(outputs) - len(outputs)%interleavedKeys
+	if hasInstructions && hasWideInstructions && len(outputs) >= InterleavedKeys {
+		done = len(outputs) - len(outputs)%InterleavedKeys
 		encryptWithKeys(&outputs[0], &keys[:done][0], &inputs[:done][0], done)
 	}
 	for i := done; i < len(outputs); i++ {
@@ -43,5 +43,5 @@ func encryptPortably(outputs []Block, key Block, inputs []Block) {
 	}
 }
 
-// interleavedKeys is the number of key expansions that hide each other's latency.
-const interleavedKeys = 8
+// InterleavedKeys is the number of key expansions that hide each other's latency.
+const InterleavedKeys = 8

@@ -12,7 +12,7 @@ var (
 //go:noescape
 func encryptWithKey(outputs, key, inputs *Block, count int)
 
-// encryptWithKeys requires hasWideInstructions, and a count that is a positive multiple of interleavedKeys.
+// encryptWithKeys requires hasWideInstructions, and a count that is a positive multiple of InterleavedKeys.
 //
 //go:noescape
 func encryptWithKeys(outputs, keys, inputs *Block, count int)

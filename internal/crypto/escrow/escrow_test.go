@@ -94,6 +94,21 @@ func TestComputeSharesSkipsOtherEpochs(t *testing.T) {
 	require.Equal(t, slices.Concat(unchanged, computeVectors(network, []int{0}, current)[0], unchanged), vector)
 }
 
+func TestSharesDoNotDependOnTheRunsOfOneKey(t *testing.T) {
+	network := protocoltest.NewFixtureNetwork()
+	var envelopes []protocol.Envelope
+	var expected escrow.Vector
+	for run, length := range slices.Concat([]int{1, 8, 7, 64, 65, 200}, slices.Repeat([]int{7}, 20), []int{9}) {
+		for range length {
+			envelope, _ := sealBody(network, testEpoch, 1, uint64(len(envelopes)), 0, []byte{1})
+			// Neighbouring runs differ in the trader or in the key alone.
+			envelope.Trader, envelope.Key[0] = protocol.TraderID(run/2), byte((run+1)/2)
+			envelopes, expected = append(envelopes, envelope), append(expected, computeVectors(network, []int{3}, envelope)[0]...)
+		}
+	}
+	require.Equal(t, expected, computeVectors(network, []int{3}, envelopes...)[0])
+}
+
 func TestCiphertextLengthDependsOnlyOnDisclosedFields(t *testing.T) {
 	network := protocoltest.NewFixtureNetwork()
 	for length := range 2*protocol.MaxBodyBytesPerSlot + 2 {

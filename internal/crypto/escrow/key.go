@@ -22,6 +22,11 @@ func viewBytes(blocks []batchaes.Block) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(blocks))), len(blocks)*KeyBytes)
 }
 
+// viewBlocks reverses viewBytes.
+func viewBlocks(vector Vector) []Key {
+	return unsafe.Slice((*Key)(unsafe.Pointer(unsafe.SliceData(vector))), len(vector)/KeyBytes)
+}
+
 // applyPRF sets each of outputs to the PRF of input under the key at its index.
 func applyPRF(outputs, keys []Key, input protocol.Hash) {
 	for i := range outputs {

@@ -1,14 +1,16 @@
 package escrow
 
 import (
-	"slices"
-
 	"kiwara.example/kiwara/internal/crypto/batchaes"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// shareGroupEnvelopes is the number of envelopes that share the expansion of a master key.
-const shareGroupEnvelopes = 64
+const (
+	// shareGroupEnvelopes is the number of envelopes that share the expansion of a master key.
+	shareGroupEnvelopes = 64
+	// minRunEnvelopes consecutive envelopes of one key repay the separate derivation of its subkeys.
+	minRunEnvelopes = 8
+)
 
 // Keyring is one matcher's master keys of one epoch. It is immutable.
 type Keyring struct {
@@ -28,29 +30,74 @@ func NewKeyring(network *protocol.Network, epoch uint32, matcher int, masterKeys
 	return keyring
 }
 
-// ComputeShares writes the share of envelopes[i] to shares[i*KeyBytes:], in constant time.
+// ComputeShares writes the share of envelopes[i] to shares[i*KeyBytes:], in a time that depends on no secret.
 // It skips the envelopes of other epochs, so a mixed list takes one call per epoch.
 func (k *Keyring) ComputeShares(network *protocol.Network, envelopes []protocol.Envelope, shares Vector) {
-	indexes := make([]int, 0, len(envelopes))
-	for i := range envelopes {
-		if envelopes[i].Epoch == k.epoch {
-			indexes = append(indexes, i)
+	indexes := make([]int, 0, shareGroupEnvelopes)
+	for start, end := 0, 0; start < len(envelopes); start = end {
+		end = start + countRun(envelopes[start:])
+		switch {
+		case envelopes[start].Epoch != k.epoch:
+		case end-start >= minRunEnvelopes:
+			k.computeRunShares(network, envelopes[start:end], viewBlocks(shares)[start:end])
+		default:
+			for index := start; index < end; index++ {
+				indexes = append(indexes, index)
+			}
+		}
+		if len(indexes) > shareGroupEnvelopes-minRunEnvelopes || end == len(envelopes) {
+			k.computeGroupShares(network, envelopes, indexes, viewBlocks(shares))
+			indexes = indexes[:0]
 		}
 	}
-	for group := range slices.Chunk(indexes, shareGroupEnvelopes) {
-		var digests [shareGroupEnvelopes]protocol.Hash
-		network.DigestEach(protocol.DomainEscrowSubkey, digests[:len(group)], func(buffer []byte, i int) []byte {
-			return appendSubkeyInput(buffer, k.epoch, envelopes[group[i]].Trader, &envelopes[group[i]].Key)
-		})
-		var subkeyInputs, keyInputs, sums [shareGroupEnvelopes]batchaes.Block
-		for i, index := range group {
-			keyInput := envelopes[index].GetKeyInput()
-			subkeyInputs[i], keyInputs[i] = batchaes.Block(digests[i][:]), batchaes.Block(keyInput[:])
+}
+
+// countRun returns the number of leading envelopes that have the subkeys of the first.
+func countRun(envelopes []protocol.Envelope) int {
+	first, count := &envelopes[0], 1
+	for count < len(envelopes) && envelopes[count].Trader == first.Trader && envelopes[count].Epoch == first.Epoch && envelopes[count].Key == first.Key {
+		count++
+	}
+	return count
+}
+
+func getKeyInputBlock(envelope *protocol.Envelope) batchaes.Block {
+	keyInput := envelope.GetKeyInput()
+	return batchaes.Block(keyInput[:])
+}
+
+// computeRunShares derives the subkeys of envelopes once, and expands each once per group.
+func (k *Keyring) computeRunShares(network *protocol.Network, envelopes []protocol.Envelope, shares []Key) {
+	subkeys := DeriveSubkeys(network, k.epoch, k.masterKeys, envelopes[0].Trader, envelopes[0].Key)
+	clear(shares)
+	for start := 0; start < len(envelopes); start += shareGroupEnvelopes {
+		var keyInputs, terms [shareGroupEnvelopes]batchaes.Block
+		sums := shares[start:min(start+shareGroupEnvelopes, len(shares))]
+		for i := range sums {
+			keyInputs[i] = getKeyInputBlock(&envelopes[start+i])
 		}
-		k.addTerms(sums[:len(group)], subkeyInputs[:], keyInputs[:])
-		for i, index := range group {
-			*(*Key)(shares[index*KeyBytes:]) = sums[i]
+		for held := range subkeys {
+			batchaes.EncryptBlocks(terms[:len(sums)], &subkeys[held], keyInputs[:])
+			k.coefficients[held].addProduct(viewBytes(sums), viewBytes(terms[:len(sums)]))
 		}
+	}
+}
+
+// computeGroupShares sets the shares at up to shareGroupEnvelopes indexes.
+func (k *Keyring) computeGroupShares(network *protocol.Network, envelopes []protocol.Envelope, indexes []int, shares []Key) {
+	var digests [shareGroupEnvelopes]protocol.Hash
+	network.DigestEach(protocol.DomainEscrowSubkey, digests[:len(indexes)], func(buffer []byte, i int) []byte {
+		return appendSubkeyInput(buffer, k.epoch, envelopes[indexes[i]].Trader, &envelopes[indexes[i]].Key)
+	})
+	var subkeyInputs, keyInputs, sums [shareGroupEnvelopes]batchaes.Block
+	for i, index := range indexes {
+		subkeyInputs[i], keyInputs[i] = batchaes.Block(digests[i][:]), getKeyInputBlock(&envelopes[index])
+	}
+	// A partial vector of keys takes longer than a whole one.
+	paddedCount := (len(indexes) + batchaes.InterleavedKeys - 1) / batchaes.InterleavedKeys * batchaes.InterleavedKeys
+	k.addTerms(sums[:paddedCount], subkeyInputs[:], keyInputs[:])
+	for i, index := range indexes {
+		shares[index] = sums[i]
 	}
 }
 
