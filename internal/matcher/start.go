@@ -70,7 +70,11 @@ func (m *Matcher) openStore() (*snapshot.StoredState, error) {
 		stored, err = snapshot.ReadStoredState(m.config.Genesis, m.config.Network, files, hashSeed)
 		return err
 	})
-	m.store, err = store.Open(m.meter.WrapEnvironment(flow.StageStore), m.config.FS, ordering.NewStoreVerifier(m.config.Network))
+	cachePolicy := store.BypassCache
+	if len(m.config.Archive.Stores) > 0 {
+		cachePolicy = store.UseCache
+	}
+	m.store, err = store.Open(m.meter.WrapEnvironment(flow.StageStore), m.config.FS, ordering.NewStoreVerifier(m.config.Network), cachePolicy)
 	node.ObserveSince(m.environment, "open_logs", startedAt)
 	if err := errors.Join(err, restoring.Wait()); err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"time"
 
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
@@ -24,9 +23,6 @@ const (
 	flushBytes = 256 << 10
 	// maxBufferedBytes bounds the chunks that wait for a slow disk.
 	maxBufferedBytes = 128 << 20
-	// Above maxCachedBytesPerSecond, the log grows by gigabytes between two prunings. Its old segments then leave the
-	// page cache, because writing to pages that were just freed is cheaper than to unused ones (journal/throughput.md).
-	maxCachedBytesPerSecond = 32 << 20
 )
 
 // checkRecordPrefix starts a record that holds a chunk's digest and its check. The
@@ -38,9 +34,6 @@ type Chunks struct {
 	environment node.Environment
 	writer      *writer
 	index       map[protocol.Hash]*chunkEntry
-	// segment holds the last durable chunk, and got its first at segmentStartedAt.
-	segment          uint64
-	segmentStartedAt time.Duration
 }
 
 type chunkEntry struct {
@@ -57,10 +50,13 @@ func (e *chunkEntry) isDurable() bool { return e.position.Segment != 0 }
 
 func (e *chunkEntry) markDurable(position storage.Position) { e.position, e.encoded = position, nil }
 
-func openChunks(environment node.Environment, root storage.FS, verifier Verifier, segmentBytes int64) (chunks *Chunks, err error) {
+func openChunks(environment node.Environment, root storage.FS, verifier Verifier, segmentBytes int64, policy CachePolicy) (chunks *Chunks, err error) {
 	chunks = &Chunks{environment: environment, index: map[protocol.Hash]*chunkEntry{}}
 	// A chunk that follows a damaged record may be the last copy of a finalized input.
-	options := storage.LogOptions{SegmentBytes: segmentBytes, SkipDamage: true, ReuseRecords: true, SummaryBytes: summaryBytes, AcceptCorrection: verifier.isValidChunkRecord}
+	options := storage.LogOptions{
+		SegmentBytes: segmentBytes, SkipDamage: true, ReuseRecords: true, SummaryBytes: summaryBytes,
+		BypassCache: policy == BypassCache, AcceptCorrection: verifier.isValidChunkRecord,
+	}
 	chunks.writer, err = openWriter(environment, root, chunkDirectory, options, chunks.indexRecord)
 	return chunks, err
 }
@@ -156,23 +152,10 @@ func (c *Chunks) HasCapacity() bool { return c.writer.next.byteCount < maxBuffer
 func (c *Chunks) Put(reference sequencer.Reference, encoded []byte) {
 	entry := &chunkEntry{reference: reference, encoded: encoded}
 	c.index[reference.Digest] = entry
-	c.writer.appendRecord(func(position storage.Position) {
-		if entry.markDurable(position); position.Segment > c.segment {
-			c.startSegment(position.Segment)
-		}
-	}, encodeChunkPrefix(reference), encoded)
+	c.writer.appendRecord(entry.markDurable, encodeChunkPrefix(reference), encoded)
 	if c.writer.next.byteCount >= flushBytes {
 		c.Flush()
 	}
-}
-
-// startSegment leaves the previous segment in the page cache, for the peers that fetch recent chunks.
-func (c *Chunks) startSegment(segment uint64) {
-	now := c.environment.Now()
-	if c.segment > 1 && (now-c.segmentStartedAt).Seconds()*maxCachedBytesPerSecond < chunkSegmentBytes {
-		c.environment.Run(func() { _ = c.writer.log.DropCache(segment - 2) }, nil) // A failure only leaves the pages cached.
-	}
-	c.segment, c.segmentStartedAt = segment, now
 }
 
 // PutCheck stores the outcome of verifying a stored chunk, so that a restart need

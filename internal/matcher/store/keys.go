@@ -75,9 +75,9 @@ type Keys struct {
 	index       keyIndex
 }
 
-func openKeys(environment node.Environment, root storage.FS) (keys *Keys, err error) {
+func openKeys(environment node.Environment, root storage.FS, policy CachePolicy) (keys *Keys, err error) {
 	keys = &Keys{environment: environment, index: keyIndex{}}
-	options := storage.LogOptions{SegmentBytes: keySegmentBytes, SkipDamage: true, SummaryBytes: summaryBytes, AcceptCorrection: isValidKeyRecord}
+	options := storage.LogOptions{SegmentBytes: keySegmentBytes, SkipDamage: true, SummaryBytes: summaryBytes, BypassCache: policy == BypassCache, AcceptCorrection: isValidKeyRecord}
 	keys.writer, err = openWriter(environment, root, keyDirectory, options, keys.index.addRecord)
 	return keys, err
 }

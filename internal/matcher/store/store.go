@@ -50,13 +50,23 @@ func (v Verifier) isValidChunkRecord(record []byte) bool {
 	return err == nil && v.IsValidChunk(reference, encoded)
 }
 
+// CachePolicy says whether the chunks and keys are written through the page cache.
+type CachePolicy uint8
+
+const (
+	// BypassCache costs less, unless the records are read back.
+	BypassCache CachePolicy = iota
+	// UseCache suits a matcher that archives every record.
+	UseCache
+)
+
 // Open opens or initializes root. It blocks while it reads the logs.
-func Open(environment node.Environment, root storage.FS, verifier Verifier) (*Store, error) {
-	return openWithSegmentSize(environment, root, verifier, chunkSegmentBytes)
+func Open(environment node.Environment, root storage.FS, verifier Verifier, policy CachePolicy) (*Store, error) {
+	return openWithSegmentSize(environment, root, verifier, chunkSegmentBytes, policy)
 }
 
-func openWithSegmentSize(environment node.Environment, root storage.FS, verifier Verifier, chunkSegmentBytes int64) (*Store, error) {
-	chunks, err := openChunks(environment, root, verifier, chunkSegmentBytes)
+func openWithSegmentSize(environment node.Environment, root storage.FS, verifier Verifier, chunkSegmentBytes int64, policy CachePolicy) (*Store, error) {
+	chunks, err := openChunks(environment, root, verifier, chunkSegmentBytes, policy)
 	if err != nil {
 		return nil, fmt.Errorf("open the chunk log: %w", err)
 	}
@@ -64,7 +74,7 @@ func openWithSegmentSize(environment node.Environment, root storage.FS, verifier
 	if err != nil {
 		return nil, fmt.Errorf("open the vote log: %w", err)
 	}
-	keys, err := openKeys(environment, root)
+	keys, err := openKeys(environment, root, policy)
 	if err != nil {
 		return nil, fmt.Errorf("open the key log: %w", err)
 	}

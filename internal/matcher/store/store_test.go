@@ -35,14 +35,11 @@ type testStore struct {
 func (*testStore) Start() {}
 
 func openTestStore(t *testing.T, disk *memoryfs.Disk) *testStore {
-	return openTestStoreIn(t, disk.Root())
-}
-
-func openTestStoreIn(t *testing.T, root storage.FS) *testStore {
+	root := disk.Root()
 	s := &testStore{cluster: nodetest.NewCluster(t)}
 	s.cluster.StartNode(node.Matcher(0), func(environment *nodetest.Environment) node.Core {
 		var err error
-		s.Store, err = openWithSegmentSize(environment, root, testVerifier, testChunkBytes)
+		s.Store, err = openWithSegmentSize(environment, root, testVerifier, testChunkBytes, BypassCache)
 		require.NoError(t, err)
 		return s
 	})

@@ -47,6 +47,8 @@ type LogOptions struct {
 	// SummaryBytes, if not 0, is the prefix of a record that suffices for the visitor, which may get no more.
 	// OpenLog then reads only the last segment, so damage to an earlier one shows in Read. It excludes Truncate.
 	SummaryBytes int
+	// BypassCache suits a log that is rarely read. Its writes then skip the page cache where the system permits.
+	BypassCache bool
 	// RefuseDamage makes OpenLog fail, and discard nothing, if synced records were lost.
 	RefuseDamage bool
 	// AcceptCorrection, if set, enables the correction of one flipped bit per header
@@ -69,6 +71,8 @@ type Log struct {
 
 	header segmentHeader
 	file   File
+	// direct, unless it is nil, appends to file.
+	direct *directWriter
 	// syncedLength bytes of file are durable. pending follows them, and is kept
 	// until it is durable too, because a failed sync may drop the dirty pages.
 	syncedLength int64
@@ -110,7 +114,7 @@ func (l *Log) Sync() error {
 		}
 		l.directoryDirty = false
 	}
-	if err := writeAndSync(l.file, l.pending, l.syncedLength); err != nil {
+	if err := l.writePending(); err != nil {
 		return err
 	}
 	l.syncedLength += int64(len(l.pending))
@@ -122,6 +126,27 @@ func (l *Log) Sync() error {
 		_ = l.finishSegment()
 	}
 	return nil
+}
+
+// writePending repeats a failed direct write through the page cache, which has no alignment to violate.
+func (l *Log) writePending() error {
+	if l.direct != nil {
+		if l.direct.appendAndSync(l.pending, l.syncedLength) == nil {
+			return nil
+		}
+		if err := l.direct.stop(); err != nil {
+			return err
+		}
+		l.direct = nil
+	}
+	return writeAndSync(l.file, l.pending, l.syncedLength)
+}
+
+// selectWriter must follow each change of file.
+func (l *Log) selectWriter() {
+	if l.options.BypassCache {
+		l.direct = newDirectWriter(l.file, l.syncedLength, l.direct)
+	}
 }
 
 // writeAndSync durably writes data at offset. It may discard the later content of file.
@@ -162,6 +187,7 @@ func (l *Log) startSegment(number uint64) error {
 	}
 	l.header, l.file, l.syncedLength, l.directoryDirty = header, file, segmentHeaderBytes, true
 	l.summaryEntries = nil
+	l.selectWriter()
 	return err
 }
 
@@ -175,15 +201,6 @@ func (l *Log) Read(position Position) ([]byte, error) {
 	defer file.Close()
 	record, _, err := l.readCorrectedRecord(file, &header, position.Offset, nil)
 	return record, err
-}
-
-// DropCache evicts a segment from the page cache. Like Read, it is safe for concurrent use.
-func (l *Log) DropCache(segment uint64) error {
-	file, err := l.directory.Open(formatSegmentName(segment))
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.DropCache(), file.Close())
 }
 
 func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {
@@ -242,7 +259,9 @@ func (l *Log) Truncate(position Position) error {
 		err = l.file.Close()
 	}
 	l.header, l.file, l.syncedLength, l.pending = header, file, position.Offset, nil
-	return errors.Join(err, file.Truncate(position.Offset), file.Sync())
+	err = errors.Join(err, file.Truncate(position.Offset), file.Sync())
+	l.selectWriter()
+	return err
 }
 
 // removeSegmentsFrom removes the highest segment first, so a crash leaves no gap.

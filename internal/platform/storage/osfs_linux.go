@@ -20,3 +20,17 @@ func (f osFile) DropCache() error {
 	}
 	return nil
 }
+
+// setDirect selects whether the reads and writes of f bypass the page cache.
+func (f osFile) setDirect(isDirect bool) error {
+	flags, err := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0)
+	if err != nil {
+		return err
+	}
+	flags &^= unix.O_DIRECT
+	if isDirect {
+		flags |= unix.O_DIRECT
+	}
+	_, err = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
+	return err
+}
