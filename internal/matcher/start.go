@@ -139,6 +139,7 @@ func (m *Matcher) createChunkPath() {
 		IsRequired:   m.fetcher.IsRequired,
 		OnSupplied:   m.fetcher.RecordResponse,
 		IsCatchingUp: func() bool { return m.pipeline.IsCatchingUp() },
+		NewPreparer:  func() func(*verdict.CheckedChunk) { return m.escrow.NewChunkPreparer() },
 		OnChecked: func(chunk *verdict.CheckedChunk) {
 			m.forks.HandleChunk(chunk.Chunk)
 			m.opening.HandleChunk(chunk)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
@@ -22,29 +23,39 @@ func OpenEnvelopes(network *protocol.Network, envelopes []*protocol.Envelope, ke
 	return bodies
 }
 
+// openBuffers is the working memory of openGroup.
+type openBuffers struct{ plaintext, bodies []byte }
+
+var openBufferPool = sync.Pool{New: func() any { return new(openBuffers) }}
+
 func openGroup(network *protocol.Network, envelopes []*protocol.Envelope, keys Vector, bodies [][]byte) {
-	for _, envelope := range envelopes {
-		memory.PrefetchValue(envelope)
-	}
-	bodyBytes := 0
+	buffers := openBufferPool.Get().(*openBuffers)
+	defer openBufferPool.Put(buffers)
+	maxBytes := 0
 	for _, envelope := range envelopes {
 		memory.PrefetchSlice(envelope.Ciphertext)
-		bodyBytes += getMaxBodyBytes(envelope)
+		maxBytes += getMaxBodyBytes(envelope)
 	}
 	// committed holds the indexes of the envelopes that have a commitment.
 	var committed []int
-	var plaintext []byte
 	var salts [openGroupEnvelopes]protocol.Salt
-	free := make([]byte, 0, bodyBytes)
+	buffers.bodies = slices.Grow(buffers.bodies[:0], maxBytes)
 	for i, envelope := range envelopes {
-		plaintext = append(plaintext[:0], envelope.Ciphertext...)
+		plaintext, free := append(buffers.plaintext[:0], envelope.Ciphertext...), buffers.bodies[len(buffers.bodies):]
 		ApplyKeystream(Key(keys[i*KeyBytes:]), plaintext)
 		if envelope.IsCompact {
 			bodies[i] = unpackBody(free, envelope, plaintext)
 		} else if body := extractBody(envelope, plaintext); body != nil {
 			bodies[i], salts[i], committed = append(free, body...), protocol.Salt(plaintext), append(committed, i)
 		}
-		free, bodies[i] = free[len(bodies[i]):len(bodies[i])], slices.Clip(bodies[i])
+		buffers.plaintext, buffers.bodies = plaintext, buffers.bodies[:len(buffers.bodies)+len(bodies[i])]
+	}
+	// The bodies take less than half of maxBytes, and a clone is not zeroed first.
+	retained := slices.Clone(buffers.bodies)
+	for i, body := range bodies[:len(envelopes)] {
+		if body != nil {
+			bodies[i], retained = retained[:len(body):len(body)], retained[len(body):]
+		}
 	}
 	commitments := make([]protocol.Hash, len(committed))
 	network.DigestEach(protocol.DomainCommitment, commitments, func(buffer []byte, i int) []byte {

@@ -66,6 +66,8 @@ type CacheCallbacks struct {
 	OnSupplied func(chunk sequencer.Reference, matcher int)
 	// IsCatchingUp reports whether new chunks would be evicted before their use.
 	IsCatchingUp func() bool
+	// NewPreparer returns work for a gateway's chunk, which follows its decoding while the processor caches it.
+	NewPreparer func() func(chunk *verdict.CheckedChunk)
 	// OnChecked receives each chunk once it is in memory and verified.
 	OnChecked func(chunk *verdict.CheckedChunk)
 }
@@ -93,9 +95,13 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 	intake.queuedBytes += byteCount
 	var decoded *verdict.CheckedChunk
 	var err error
+	prepare := c.callbacks.NewPreparer()
 	intake.queue.Run(func() {
 		if decoded, err = decodeChunk(c.network, payload); err == nil {
 			err = decoded.Verify(c.network)
+		}
+		if err == nil && from.Role == node.RoleGateway {
+			prepare(decoded)
 		}
 	}, func() {
 		intake.queuedBytes -= byteCount

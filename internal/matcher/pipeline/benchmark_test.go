@@ -141,12 +141,14 @@ func (m *benchmarkMatcher) receiveChunks(batch uint64) {
 	for index, encoded := range m.recorded.batches[batch-1].chunks {
 		var checked *verdict.CheckedChunk
 		m.uncheckedCounts[batch]++
+		prepare := m.stage.NewChunkPreparer()
 		m.Run(func() {
 			chunk, err := protocol.DecodeChunk(network, encoded)
 			if err != nil || chunk.Verify(network) != nil {
 				panic("a recorded chunk is invalid")
 			}
 			checked = verdict.HashChunk(network, chunk)
+			prepare(checked)
 			if index%len(network.Matchers) <= network.MaxFaulty() {
 				checked.VerifySignatures()
 			} else {
@@ -155,7 +157,6 @@ func (m *benchmarkMatcher) receiveChunks(batch uint64) {
 		}, func() {
 			m.handles[checked.Digest] = chunks.NewHandle(checked)
 			m.uncheckedCounts[batch]--
-			m.stage.HandleChunk(checked)
 		})
 	}
 }

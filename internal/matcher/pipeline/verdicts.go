@@ -61,11 +61,17 @@ func (p *Pipeline) startDecision(position ordering.Position, saltSecret protocol
 	p.runWork(p.verdictQueue, func() { decided.cut = p.decideCut(position.State, saltSecret, commits) }, func() {
 		node.ObserveSince(p.environment, "admit", startedAt)
 		p.isDeciding, p.decided = false, decided
-	})
-	p.runWork(p.verdictQueue, p.verdicts.BuildInput, func() {
-		p.config.Opening.PrepareBatch(decided.cut)
-		decided.isPrepared = true
-		p.openIfReady(decided)
+		prepare := func() {
+			p.config.Opening.PrepareBatch(decided.cut)
+			decided.isPrepared = true
+			p.openIfReady(decided)
+		}
+		// The input of an escrow batch is filled as it is decrypted, so that its shares do not wait for that.
+		if decided.cut.Header.Epoch != 0 {
+			prepare()
+		} else {
+			p.runWork(p.verdictQueue, decided.cut.BuildInput, prepare)
+		}
 	})
 }
 

@@ -60,7 +60,7 @@ func TestParallelDecisionOrdersEveryEnvelopeOnce(t *testing.T) {
 		commits = append(commits, commit)
 	}
 	cut := state.Decide(verdict.Terms{}, []verdict.GatewayChunks{{Chunks: commits[:7]}, {Chunks: commits[4:]}})
-	state.Commit()
+	cut.BuildInput()
 	envelopes := cut.Input.Envelopes
 	for trader, lastNonce := range generator.nonces {
 		for nonce := uint64(1); nonce <= lastNonce; nonce++ {
@@ -87,7 +87,9 @@ func BenchmarkBatch(b *testing.B) {
 			gateway := &gateways[i*len(gateways)/benchmarkChunks]
 			gateway.Chunks = append(gateway.Chunks, commit)
 		}
-		measure("admit-ms", func() { state.Decide(verdict.Terms{}, gateways) })
+		var cut *verdict.Cut
+		measure("admit-ms", func() { cut = state.Decide(verdict.Terms{}, gateways) })
+		measure("input-ms", cut.BuildInput)
 		measure("commit-ms", state.Commit)
 		state.RecordResult(batch, nil)
 	}

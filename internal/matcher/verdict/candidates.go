@@ -4,32 +4,18 @@ import (
 	"cmp"
 	"slices"
 
-	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// candidate is an authenticated, unexpired copy of an envelope.
+// candidate is a copy of an envelope. It holds no pointer, so the collector skips a list of them.
 type candidate struct {
+	// Source locates the copy. That of the first copy also covers the others. Its Verdict is 0 for a copy
+	// that has a defect and, once the candidates are decided, for a further copy or a retry.
+	Source
 	trader protocol.TraderID
-	// source locates the copy. That of the first copy also covers the others.
-	source     Source
-	quotaSlots uint16
-	// firstCode is the envelope's first verdict, and 0 for a further copy or a retry.
-	firstCode protocol.VerdictCode
-	nonce     uint64
-	envelope  *protocol.Envelope
-	id        *protocol.Hash
-	// verdict is where the cut stores this copy's verdict.
-	verdict *protocol.Verdict
-}
-
-func (c *candidate) reject(code protocol.VerdictCode) { c.firstCode, c.verdict.Code = code, code }
-
-func (c *candidate) prefetch() {
-	memory.Prefetch(&c.envelope.Trader)
-	memory.Prefetch(&c.envelope.Nonce)
-	memory.Prefetch(&c.envelope.Signature)
-	memory.Prefetch(c.id)
+	nonce  uint64
+	// lifetime is the expiry batch minus the batch of the verdict.
+	lifetime uint16
 }
 
 // candidateSorter collects one batch's candidates and reuses its buffers.
@@ -38,17 +24,17 @@ type candidateSorter struct {
 	offsets          []int32
 }
 
-// allocate returns count zero candidates to fill in. Those left zero are ignored.
+// allocate returns count candidates, each of which the caller must overwrite.
 func (s *candidateSorter) allocate(count int) []candidate {
 	s.unsorted = slices.Grow(s.unsorted[:0], count)[:count]
 	return s.unsorted
 }
 
-// groupByTrader returns the candidates after a stable counting sort by trader.
+// groupByTrader returns the candidates without a defect after a stable counting sort by trader.
 func (s *candidateSorter) groupByTrader(traderCount int) []candidate {
 	s.offsets = append(s.offsets[:0], make([]int32, traderCount+1)...)
 	for i := range s.unsorted {
-		if s.unsorted[i].envelope != nil {
+		if s.unsorted[i].Verdict != 0 {
 			s.offsets[s.unsorted[i].trader+1]++
 		}
 	}
@@ -57,12 +43,34 @@ func (s *candidateSorter) groupByTrader(traderCount int) []candidate {
 	}
 	s.sorted = slices.Grow(s.sorted[:0], len(s.unsorted))[:s.offsets[traderCount]]
 	for _, candidate := range s.unsorted {
-		if candidate.envelope != nil {
+		if candidate.Verdict != 0 {
 			s.sorted[s.offsets[candidate.trader]] = candidate
 			s.offsets[candidate.trader]++
 		}
 	}
 	return s.sorted
+}
+
+// listSources returns the sources of the decided candidates that got their first verdict.
+func (s *candidateSorter) listSources() []Source {
+	sources := make([]Source, 0, len(s.sorted))
+	for i := range s.sorted {
+		if s.sorted[i].Verdict != 0 {
+			sources = append(sources, s.sorted[i].Source)
+		}
+	}
+	return sources
+}
+
+// listNonceEntries is listSources for the nonce table.
+func (s *candidateSorter) listNonceEntries(cut *Cut) []nonceEntry {
+	entries := make([]nonceEntry, 0, len(cut.Sources))
+	for i := range s.sorted {
+		if decided := &s.sorted[i]; decided.Verdict != 0 {
+			entries = append(entries, nonceEntry{decided.trader, decided.Verdict, decided.lifetime, decided.nonce, *cut.getID(decided.Source)})
+		}
+	}
+	return entries
 }
 
 // findTraderEnd returns the end of the candidates that have the trader at index.
@@ -75,24 +83,18 @@ func findTraderEnd(candidates []candidate, index int) int {
 }
 
 // sortEachTrader puts each trader's nearly sorted candidates in (nonce, ID) order.
-func sortEachTrader(candidates []candidate) {
+func sortEachTrader(cut *Cut, candidates []candidate) {
+	compare := func(a, b candidate) int {
+		if a.nonce != b.nonce {
+			return cmp.Compare(a.nonce, b.nonce)
+		}
+		return cut.getID(a.Source).Compare(*cut.getID(b.Source))
+	}
 	for len(candidates) > 0 {
 		end := findTraderEnd(candidates, 0)
-		slices.SortFunc(candidates[:end], compareCandidates)
+		if end > 1 {
+			slices.SortFunc(candidates[:end], compare)
+		}
 		candidates = candidates[end:]
 	}
-}
-
-func compareCandidates(a, b candidate) int {
-	if a.nonce != b.nonce {
-		return cmp.Compare(a.nonce, b.nonce)
-	}
-	return a.id.Compare(*b.id)
-}
-
-// reset empties the sorter and drops its references to chunks.
-func (s *candidateSorter) reset() {
-	clear(s.unsorted)
-	clear(s.sorted)
-	s.unsorted = s.unsorted[:0]
 }

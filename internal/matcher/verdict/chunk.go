@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/platform/parallel"
@@ -25,7 +26,7 @@ type CheckedChunk struct {
 	CommonEpoch uint32
 	// MinRules is the highest GetMinRules of the envelopes.
 	MinRules protocol.RulesVersion
-	// OpeningCache belongs to the opening stage, which uses it on the event loop.
+	// OpeningCache belongs to the opening stage, which sets it before the chunk reaches the event loop, or there.
 	OpeningCache any
 }
 
@@ -63,8 +64,12 @@ func (c *CheckedChunk) VerifySignatures() {
 	})
 }
 
+var itemBuffers = sync.Pool{New: func() any { return new([maxVerifiedPartEnvelopes]signature.Item) }}
+
 func (c *CheckedChunk) verifyEnvelopes(start, end int) {
-	items := make([]signature.Item, 0, end-start)
+	buffer := itemBuffers.Get().(*[maxVerifiedPartEnvelopes]signature.Item)
+	defer itemBuffers.Put(buffer)
+	items := buffer[:0]
 	for i := start; i < end; i++ {
 		envelope := &c.Envelopes[i]
 		items = append(items, signature.Item{Key: envelope.Key, Digest: c.Digests[i], Signature: envelope.Signature})

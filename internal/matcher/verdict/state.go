@@ -31,9 +31,7 @@ type State struct {
 	// batch is the last decided batch, and uncommitted is its cut until Commit.
 	batch       uint64
 	uncommitted *Cut
-	// uncommittedEntries is nil until BuildInput.
-	uncommittedEntries []nonceEntry
-	admitsEpoch        func(epoch uint32) bool
+	admitsEpoch func(epoch uint32) bool
 	// traderMutex is held to modify traders, and by IsRegistered.
 	traderMutex sync.RWMutex
 	traders     []trader

@@ -57,7 +57,9 @@ func decideCut(state *verdict.State, chunks ...[]protocol.Envelope) *verdict.Cut
 		chunk := protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", i), protocol.ChunkHeader{Gateway: uint16(i)}, envelopes)
 		gateways[i].Chunks = []*verdict.CheckedChunk{verdict.CheckChunk(network, chunk)}
 	}
-	return state.Decide(verdict.Terms{}, gateways)
+	cut := state.Decide(verdict.Terms{}, gateways)
+	cut.BuildInput()
+	return cut
 }
 
 func getVerdicts(state *verdict.State, envelopes ...protocol.Envelope) []protocol.Verdict {

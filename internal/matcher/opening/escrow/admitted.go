@@ -12,50 +12,63 @@ import (
 // taskCiphertextBytes is the usual size of one parallel decryption task.
 const taskCiphertextBytes = 32 << 10
 
-// admittedEnvelopes lists the envelopes first admitted in a cut, in (trader, nonce) order.
+// admittedEnvelopes describes the envelopes first admitted in a cut. Their keys are in the order of its Sources.
 type admittedEnvelopes struct {
-	envelopes []*protocol.Envelope
-	sources   []verdict.Source
-	// inputs holds the element of the cut's Input for each envelope.
-	inputs []*protocol.BatchEnvelope
+	cut    *verdict.Cut
+	count  int
 	epochs []uint32
-	// taskOffsets divides envelopes into tasks of similar cost. It starts with 0 and ends with their count.
-	taskOffsets []int
+	// tasks divides the cut's Sources into ranges of similar cost.
+	tasks []sourceRange
 }
 
+// sourceRange is a range of a cut's Sources, and of the keys of the admitted ones.
+type sourceRange struct{ start, end, keyStart, keyEnd int }
+
 func listAdmitted(cut *verdict.Cut) *admittedEnvelopes {
-	capacity, taskBytes := len(cut.Sources), taskCiphertextBytes
-	a := &admittedEnvelopes{
-		envelopes: make([]*protocol.Envelope, 0, capacity), sources: make([]verdict.Source, 0, capacity), inputs: make([]*protocol.BatchEnvelope, 0, capacity),
-	}
+	a := &admittedEnvelopes{cut: cut}
+	var task sourceRange
+	var taskBytes int
 	for i, source := range cut.Sources {
-		if cut.Input.Envelopes[i].Verdict != protocol.VerdictAdmitted {
-			continue
+		if source.Verdict == protocol.VerdictAdmitted {
+			a.addEnvelope(source)
+			taskBytes += protocol.CiphertextOverheadBytes + protocol.ShortSlotBytes*int(source.QuotaSlots)
 		}
-		if taskBytes >= taskCiphertextBytes {
-			a.taskOffsets, taskBytes = append(a.taskOffsets, len(a.envelopes)), 0
-		}
-		// Reading the envelope would miss the cache.
-		chunk := cut.Chunks[source.ChunkIndex]
-		envelope, epoch := &chunk.Envelopes[source.EnvelopeIndex], chunk.CommonEpoch
-		if epoch == 0 {
-			epoch = envelope.Epoch
-		}
-		a.envelopes, a.sources, a.inputs = append(a.envelopes, envelope), append(a.sources, source), append(a.inputs, &cut.Input.Envelopes[i])
-		if taskBytes += protocol.CiphertextOverheadBytes + protocol.ShortSlotBytes<<cut.Input.Envelopes[i].SizeClass; !slices.Contains(a.epochs, epoch) {
-			a.epochs = append(a.epochs, epoch)
+		if taskBytes >= taskCiphertextBytes || i == len(cut.Sources)-1 {
+			task = sourceRange{task.end, i + 1, task.keyEnd, a.count}
+			a.tasks, taskBytes = append(a.tasks, task), 0
 		}
 	}
-	a.taskOffsets = append(a.taskOffsets, len(a.envelopes))
 	return a
+}
+
+func (a *admittedEnvelopes) addEnvelope(source verdict.Source) {
+	// Reading the envelope would miss the cache.
+	epoch := a.cut.Chunks[source.ChunkIndex].CommonEpoch
+	if epoch == 0 {
+		epoch = a.cut.GetEnvelope(source).Epoch
+	}
+	if !slices.Contains(a.epochs, epoch) {
+		a.epochs = append(a.epochs, epoch)
+	}
+	a.count++
 }
 
 // decryptBodies completes the cut's Input. An envelope that does not open gets no body, which makes it malformed.
 func (a *admittedEnvelopes) decryptBodies(network *protocol.Network, keys crypto.Vector) {
-	parallel.Run(len(a.taskOffsets)-1, parallel.CountWorkers(), func(task int) {
-		start, end := a.taskOffsets[task], a.taskOffsets[task+1]
-		for i, body := range crypto.OpenEnvelopes(network, a.envelopes[start:end], keys[start*crypto.KeyBytes:end*crypto.KeyBytes]) {
-			a.inputs[start+i].Revealed, a.inputs[start+i].Body = true, body
+	parallel.Run(len(a.tasks), parallel.CountWorkers(), func(index int) {
+		task := a.tasks[index]
+		inputs := a.cut.FillInput(task.start, task.end)
+		envelopes := make([]*protocol.Envelope, 0, task.keyEnd-task.keyStart)
+		for _, source := range a.cut.Sources[task.start:task.end] {
+			if source.Verdict == protocol.VerdictAdmitted {
+				envelopes = append(envelopes, a.cut.GetEnvelope(source))
+			}
+		}
+		bodies := crypto.OpenEnvelopes(network, envelopes, keys[task.keyStart*crypto.KeyBytes:task.keyEnd*crypto.KeyBytes])
+		for i := range inputs {
+			if inputs[i].Verdict == protocol.VerdictAdmitted {
+				inputs[i].Revealed, inputs[i].Body, bodies = true, bodies[0], bodies[1:]
+			}
 		}
 	})
 }

@@ -54,10 +54,10 @@ func newBatchOpener(environment node.Environment, config *Config, cut *verdict.C
 	b := &batchOpener{environment: environment, config: config, number: cut.Header.Batch, cutDigest: cut.Header.Digest(config.Network), cut: cut, phase: phaseListing}
 	var admitted *admittedEnvelopes
 	environment.Run(func() { admitted = listAdmitted(cut) }, func() {
-		count := len(admitted.envelopes)
-		b.admitted, b.phase, b.needsOwnShares = admitted, phaseSealed, count > 0
-		b.shares, b.keys = newVectorSet(count), newVectorSet(count)
+		b.admitted, b.phase, b.needsOwnShares = admitted, phaseSealed, admitted.count > 0
+		b.shares, b.keys = newVectorSet(admitted.count), newVectorSet(admitted.count)
 	})
+	environment.Run(cut.AllocateInput, nil)
 	return b
 }
 
@@ -71,22 +71,22 @@ func (b *batchOpener) startOwnShares() {
 		return
 	}
 	b.needsOwnShares = false
-	chunks, sources := make([]*chunkShares, len(b.cut.Chunks)), b.admitted.sources
+	chunks, admitted := make([]*chunkShares, len(b.cut.Chunks)), b.admitted
 	for i, chunk := range b.cut.Chunks {
 		chunks[i] = ensureChunkShares(chunk)
 	}
 	var messages [][]byte
 	b.environment.Run(func() {
-		messages = encodeVector(b.number, b.cutDigest, assembleShares(b.config.Network, keyrings, chunks, sources))
+		messages = encodeVector(b.number, b.cutDigest, admitted.assembleShares(b.config.Network, keyrings, chunks))
 	}, func() { b.ownShares = messages })
 }
 
 // release ends phaseSealed. The first request for missing vectors follows after requestDelay.
 func (b *batchOpener) release(requestDelay time.Duration) {
 	b.releasedAt, b.requestAt = b.environment.Now(), b.environment.Now()+requestDelay
-	if len(b.admitted.envelopes) == 0 {
+	if b.admitted.count == 0 {
 		// The empty record tells the archiver that no keys have been lost.
-		b.phase = phaseOpened
+		b.startDecryption(nil)
 		b.config.KeyLog.Put(&store.BatchKeys{Batch: b.number, Cut: b.cutDigest}, func() { b.isDurable = true })
 		return
 	}

@@ -43,15 +43,20 @@ func (c *chunkShares) computeShares(network *protocol.Network, keyrings []*crypt
 	return c.vector
 }
 
-// assembleShares returns the shares of the copies at sources, whose epochs keyrings must cover.
-func assembleShares(network *protocol.Network, keyrings []*crypto.Keyring, chunks []*chunkShares, sources []verdict.Source) crypto.Vector {
-	vectors := make([]crypto.Vector, len(chunks))
-	parallel.Run(len(chunks), min(parallel.CountWorkers(), len(sources)/rangeEnvelopes), func(i int) {
-		vectors[i] = chunks[i].computeShares(network, keyrings)
+// assembleShares returns the shares of the admitted envelopes, whose epochs keyrings must cover. chunks has those of the cut.
+func (a *admittedEnvelopes) assembleShares(network *protocol.Network, keyrings []*crypto.Keyring, chunks []*chunkShares) crypto.Vector {
+	vectors, workerCount := make([]crypto.Vector, len(chunks)), min(parallel.CountWorkers(), a.count/partEnvelopes+1)
+	parallel.Run(len(chunks), workerCount, func(i int) { vectors[i] = chunks[i].computeShares(network, keyrings) })
+	shares := make(crypto.Vector, a.count*crypto.KeyBytes)
+	parallel.Run(len(a.tasks), workerCount, func(index int) {
+		task := a.tasks[index]
+		unfilled := shares[task.keyStart*crypto.KeyBytes:]
+		for _, source := range a.cut.Sources[task.start:task.end] {
+			if source.Verdict == protocol.VerdictAdmitted {
+				*(*crypto.Key)(unfilled) = crypto.Key(vectors[source.ChunkIndex][int(source.EnvelopeIndex)*crypto.KeyBytes:])
+				unfilled = unfilled[crypto.KeyBytes:]
+			}
+		}
 	})
-	shares := make(crypto.Vector, 0, len(sources)*crypto.KeyBytes)
-	for _, source := range sources {
-		shares = append(shares, vectors[source.ChunkIndex][int(source.EnvelopeIndex)*crypto.KeyBytes:][:crypto.KeyBytes]...)
-	}
 	return shares
 }

@@ -75,15 +75,25 @@ func (s *Stage) findBatch(number uint64) *batchOpener {
 	return nil
 }
 
-// HandleChunk implements opening.Stage. It computes the chunk's shares ahead of the cut.
-func (s *Stage) HandleChunk(chunk *verdict.CheckedChunk) {
-	if len(chunk.Envelopes) == 0 || !chunk.Envelopes[0].IsEscrowed() || s.isSettled(s.clearedBatch+1) {
-		return
+// NewChunkPreparer returns a function that computes a new chunk's shares ahead of the cut, off the event loop.
+// The shares of an epoch that the last cut does not admit, and of a chunk that it does not get, are computed with the cut.
+func (s *Stage) NewChunkPreparer() func(chunk *verdict.CheckedChunk) {
+	var epochs []uint32
+	for _, epoch := range s.finalized.Epochs.Epochs {
+		if s.finalized.Epochs.Admits(epoch.Number) && !s.isSettled(s.clearedBatch+1) {
+			epochs = append(epochs, epoch.Number)
+		}
 	}
-	// The shares of a second epoch in the chunk are computed with the cut.
-	shares, keyrings := ensureChunkShares(chunk), s.config.listKeyrings([]uint32{chunk.Envelopes[0].Epoch})
-	s.environment.Run(func() { shares.computeShares(s.config.Network, keyrings) }, nil)
+	keyrings := s.config.listKeyrings(epochs)
+	return func(chunk *verdict.CheckedChunk) {
+		if len(keyrings) > 0 {
+			ensureChunkShares(chunk).computeShares(s.config.Network, keyrings)
+		}
+	}
 }
+
+// HandleChunk implements opening.Stage.
+func (*Stage) HandleChunk(*verdict.CheckedChunk) {}
 
 // HandleFinalized implements opening.Stage.
 func (s *Stage) HandleFinalized(state sequencer.State, _ []sequencer.Decision) { s.finalized = state }

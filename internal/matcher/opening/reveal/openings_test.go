@@ -30,7 +30,9 @@ func admitChunks(chunks ...[]protocol.Envelope) *batchOpenings {
 	}
 	state := verdict.New(network, protocoltest.NewGenesis())
 	defer state.Commit()
-	return &batchOpenings{cut: state.Decide(verdict.Terms{}, gateways)}
+	cut := state.Decide(verdict.Terms{}, gateways)
+	cut.BuildInput()
+	return &batchOpenings{cut: cut}
 }
 
 func TestShuffledRevealsOpenEveryCommitment(t *testing.T) {
