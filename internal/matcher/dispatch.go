@@ -108,7 +108,7 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		return m.certifiers[attestation.Subject].HandleAttestation(from.Index, attestation, message.Kind == peers.KindAttestationRetry)
 	case peers.KindSignatureCheck:
 		return m.verifier.HandleCheck(from.Index, message.Payload)
-	case peers.KindShares, peers.KindEnvelopeKeys:
+	case peers.KindShares, peers.KindShareDigest, peers.KindEnvelopeKeys:
 		return m.escrow.HandleVector(from.Index, message)
 	case peers.KindVectorRequest:
 		return m.escrow.HandleRequest(from.Index, message.Payload)

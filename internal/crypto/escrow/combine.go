@@ -12,19 +12,9 @@ const combineBlockBytes = 2048
 // caller that combines ranges separately must use the same matchers for all of them.
 func Combine(matchers []int, vectors []Vector, keys Vector) bool {
 	basisCount := len(matchers)/2 + 1
-	var basis Set
-	for _, matcher := range matchers[:basisCount] {
-		basis |= 1 << matcher
-	}
-	computeWeights := func(x byte) (weights []multiplier) {
-		for _, matcher := range matchers[:basisCount] {
-			weights = append(weights, newMultiplier(evaluateBasis(basis&^(1<<matcher), getPoint(matcher), x)))
-		}
-		return weights
-	}
-	keyWeights, checkWeights := computeWeights(0), [][]multiplier{}
+	keyWeights, checkWeights := computeWeights(matchers[:basisCount], 0), [][]multiplier{}
 	for _, matcher := range matchers[basisCount:] {
-		checkWeights = append(checkWeights, computeWeights(getPoint(matcher)))
+		checkWeights = append(checkWeights, computeWeights(matchers[:basisCount], getPoint(matcher)))
 	}
 	var buffer [combineBlockBytes]byte
 	for start := 0; start < len(keys); start += combineBlockBytes {
@@ -38,6 +28,32 @@ func Combine(matchers []int, vectors []Vector, keys Vector) bool {
 		sumWeighted(keys[start:end], vectors, start, keyWeights)
 	}
 	return true
+}
+
+// Interpolation computes a vector from those of f + 1 distinct matchers, and checks nothing.
+type Interpolation []multiplier
+
+// NewKeyInterpolation returns the Interpolation of the keys from the shares of basis.
+func NewKeyInterpolation(basis []int) Interpolation { return computeWeights(basis, 0) }
+
+// NewShareInterpolation returns the Interpolation of the shares of matcher from those of basis.
+func NewShareInterpolation(basis []int, matcher int) Interpolation {
+	return computeWeights(basis, getPoint(matcher))
+}
+
+// Evaluate fills result. vectors is in the order of the basis, and each has the length of result.
+func (i Interpolation) Evaluate(vectors []Vector, result Vector) { sumWeighted(result, vectors, 0, i) }
+
+// computeWeights returns the weight of each matcher's share in the value at x.
+func computeWeights(matchers []int, x byte) (weights []multiplier) {
+	var basis Set
+	for _, matcher := range matchers {
+		basis |= 1 << matcher
+	}
+	for _, matcher := range matchers {
+		weights = append(weights, newMultiplier(evaluateBasis(basis&^(1<<matcher), getPoint(matcher), x)))
+	}
+	return weights
 }
 
 // sumWeighted sets sum to the sum of weights[i] * vectors[i][offset:].

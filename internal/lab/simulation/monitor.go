@@ -74,8 +74,8 @@ func (m *monitor) observeMessage(from *machine, message node.Message) {
 	case message.Kind == node.KindChunk && from.id.Role == node.RoleGateway:
 		m.chain.observeChunk(message.Payload)
 	case from.faulty:
-	case message.Kind == peers.KindShares, message.Kind == peers.KindEnvelopeKeys:
-		m.observeRelease(from, message.Payload)
+	case message.Kind == peers.KindShares, message.Kind == peers.KindShareDigest, message.Kind == peers.KindEnvelopeKeys:
+		m.observeRelease(from, message)
 	case message.Kind == peers.KindReport:
 		m.observeReport(from, message.Payload)
 	case message.Kind == peers.KindAttestation:

@@ -6,6 +6,8 @@ import (
 
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -16,17 +18,21 @@ type releasedVector struct {
 	partBytes map[uint32]int
 }
 
-// observeRelease requires that a correct matcher sends a share or a key only once its cut and
+// observeRelease requires that a correct matcher sends a share, their digest or a key only once its cut and
 // every earlier close are finalized.
-func (m *monitor) observeRelease(from *machine, payload []byte) {
+func (m *monitor) observeRelease(from *machine, message node.Message) {
 	s := m.simulation
-	part, err := escrow.DecodeVectorPart(payload)
+	part, err := escrow.DecodeVectorPart(message.Payload)
 	s.requireNoError(err)
 	if part.Batch > m.chain.finalizedCut {
 		s.reportViolation("%v released shares of batch %d before %d matchers had voted to finalize its cut", from.id, part.Batch, matcherQuorum)
 	}
 	if part.Batch > m.chain.finalizedClose {
 		s.reportViolation("%v released shares of batch %d before close %d was finalized", from.id, part.Batch, m.chain.finalizedClose+1)
+	}
+	if message.Kind == peers.KindShareDigest {
+		s.counters["share_digests"]++
+		return
 	}
 	if _, found := m.released[part.Batch]; !found {
 		m.released[part.Batch] = releasedVector{part.Cut, map[uint32]int{}}

@@ -10,6 +10,8 @@ import (
 const (
 	// expectedVectorCopies covers the broadcast of a vector and two repeated requests.
 	expectedVectorCopies = 3
+	// envelopesPerExpectedPart is far below the length of a part, because the count is rounded down for each chunk.
+	envelopesPerExpectedPart = 512
 	// expectedReferenceBytes covers the reference to a chunk in two reports.
 	expectedReferenceBytes = 80
 	// maxReportedChunks keeps the expectation of a view timeout near the largest report.
@@ -53,7 +55,7 @@ func (c *Cache) expectChecks(chunkCount, envelopeCount int) {
 }
 
 func (c *Cache) expectVectors(envelopeCount int) {
-	c.expectFromPeers(peers.KindShares, 0, expectedVectorCopies*escrow.KeyBytes*envelopeCount)
+	c.expectFromPeers(peers.KindShares, envelopeCount/envelopesPerExpectedPart, expectedVectorCopies*escrow.KeyBytes*envelopeCount)
 	c.expectFromPeers(peers.KindEnvelopeKeys, 0, expectedVectorCopies*escrow.KeyBytes*envelopeCount)
 }
 

@@ -37,4 +37,6 @@ const (
 	KindEnvelopeKeys
 	// KindVectorRequest asks for the receiver's shares or keys of one batch.
 	KindVectorRequest
+	// KindShareDigest carries, from rules 3, an escrow.VectorPart whose Data is the digest of the sender's shares.
+	KindShareDigest
 )

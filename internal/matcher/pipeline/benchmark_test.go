@@ -96,8 +96,12 @@ func newBenchmarkMatcher(b *testing.B, recorded *recording, total *measurement) 
 	}
 	m.Loop = eventloop.New(eventloop.Config{Send: m.answerShares, Logger: slog.New(slog.DiscardHandler), Metrics: m})
 	network, keyring := recorded.network, escrowtest.NewKeyring(recorded.network, recordedEpoch, 0)
+	group := peers.NewGroup(m, 0, len(network.Matchers))
+	for matcher := 1; matcher < len(network.Matchers); matcher++ {
+		group.SetConnected(matcher, true)
+	}
 	m.stage = escrow.NewStage(m, escrow.Config{
-		Network: network, Peers: peers.NewGroup(m, 0, len(network.Matchers)), KeyLog: m, GetKeyring: func(uint32) *crypto.Keyring { return keyring },
+		Network: network, Peers: group, KeyLog: m, GetKeyring: func(uint32) *crypto.Keyring { return keyring },
 	})
 	key := protocoltest.DeriveKey("matcher", 0)
 	m.pipeline = pipeline.New(m, pipeline.Config{
@@ -161,17 +165,21 @@ func (m *benchmarkMatcher) receiveChunks(batch uint64) {
 	}
 }
 
-// answerShares replies to each part of this matcher's vector with the same part of the receiver's.
+// answerShares replies to each part or digest of this matcher's vector with that of the receiver's.
 func (m *benchmarkMatcher) answerShares(to node.ID, message node.Message) {
 	part, err := escrow.DecodeVectorPart(message.Payload)
-	if message.Kind != peers.KindShares || err != nil {
+	if err != nil {
 		return
 	}
-	offset := int(part.Index) * m.sentShareBytes[part.Batch]
-	if part.Index == 0 {
-		m.sentShareBytes[part.Batch] = len(part.Data)
+	recorded := &m.recorded.batches[part.Batch-1]
+	if message.Kind == peers.KindShareDigest {
+		part.Data = recorded.shareDigests[to.Index][:]
+	} else {
+		if part.Index == 0 {
+			m.sentShareBytes[part.Batch] = len(part.Data)
+		}
+		part.Data = recorded.shares[to.Index][int(part.Index)*m.sentShareBytes[part.Batch]:][:len(part.Data)]
 	}
-	part.Data = m.recorded.batches[part.Batch-1].shares[to.Index][offset:][:len(part.Data)]
 	m.Run(func() { message.Payload = part.Encode() }, func() { require.NoError(m.b, m.stage.HandleVector(to.Index, message)) })
 }
 

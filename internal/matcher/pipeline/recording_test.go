@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/platform/parallel"
@@ -43,8 +44,9 @@ type recording struct {
 type recordedBatch struct {
 	block  *ordering.Block
 	chunks [][]byte
-	// shares is indexed by matcher.
+	// shares and shareDigests are indexed by matcher.
 	shares         []crypto.Vector
+	shareDigests   []protocol.Hash
 	operationCount int
 }
 
@@ -97,10 +99,11 @@ func (r *recording) addBatch(b *testing.B, input *protocol.BatchInput) {
 		r.subkeys[source.Trader].SealCompact(&envelopes[i], protocol.KeySalt(source.ID[:]), source.Body)
 		envelopes[i].Sign(r.network, r.traderKeys[source.Trader])
 	})
-	batch := recordedBatch{shares: make([]crypto.Vector, len(r.network.Matchers))}
+	batch := recordedBatch{shares: make([]crypto.Vector, len(r.network.Matchers)), shareDigests: make([]protocol.Hash, len(r.network.Matchers))}
 	parallel.Run(len(batch.shares), len(batch.shares), func(matcher int) {
 		batch.shares[matcher] = make(crypto.Vector, len(envelopes)*crypto.KeyBytes)
 		escrowtest.NewKeyring(r.network, recordedEpoch, matcher).ComputeShares(r.network, envelopes, batch.shares[matcher])
+		batch.shareDigests[matcher] = escrow.HashVector(batch.shares[matcher])
 	})
 	rand.New(rand.NewPCG(number, 0)).Shuffle(len(envelopes), func(i, j int) { envelopes[i], envelopes[j] = envelopes[j], envelopes[i] })
 	report := &sequencer.Report{MarkerID: sequencer.CutOf(number), ClockMS: input.TimeMS}

@@ -159,6 +159,7 @@ func listMatcherToMatcher() []Row {
 		newRow(peers.KindReport, miB/3, Rate{8, 8 * kiB}),
 		newRow(peers.KindSignatureCheck, 8*kiB, Rate{8, 8 * kiB}),
 		newRow(peers.KindShares, 257*kiB, Rate{8, 16 * kiB}),
+		newRow(peers.KindShareDigest, 128, Rate{4, kiB}),
 		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{2, 16 * kiB}).withResponseTo(peers.KindVectorRequest, nil),
 		newRequest(peers.KindVectorRequest, 64, 24, 16*kiB, peers.KindShares, peers.KindEnvelopeKeys).withChunkShare(0.5),
 		newRequest(peers.KindChunkRequest, 17*kiB, 24, 8*kiB, node.KindChunk).withChunkShare(1),

@@ -46,13 +46,16 @@ var emptyAmendments = []byte{firstVersion, 0, 0}
 // floodMessages has a builder for each kind that a matcher sends. It returns a payload that a
 // correct matcher could send and that is as expensive as possible, or nil if there is none yet.
 var floodMessages = map[node.Kind]func(matcherTurn) []byte{
-	peers.KindConsensus:            buildConsensus,
-	peers.KindReport:               buildReport,
-	peers.KindProbe:                func(matcherTurn) []byte { return ordering.Probe{}.Append(nil) },
-	peers.KindAttestation:          buildAttestation,
-	peers.KindAttestationRetry:     buildAttestation,
-	peers.KindSignatureCheck:       buildSignatureCheck,
-	peers.KindShares:               buildVectorPart,
+	peers.KindConsensus:        buildConsensus,
+	peers.KindReport:           buildReport,
+	peers.KindProbe:            func(matcherTurn) []byte { return ordering.Probe{}.Append(nil) },
+	peers.KindAttestation:      buildAttestation,
+	peers.KindAttestationRetry: buildAttestation,
+	peers.KindSignatureCheck:   buildSignatureCheck,
+	peers.KindShares:           buildVectorPart,
+	peers.KindShareDigest: func(matcherTurn) []byte {
+		return escrow.VectorPart{Batch: futureBatch, Data: protocol.Hash{}.Append(nil)}.Encode()
+	},
 	peers.KindEnvelopeKeys:         buildVectorPart,
 	peers.KindVectorRequest:        buildVectorRequest,
 	peers.KindChunkRequest:         buildChunkRequest,

@@ -12,6 +12,9 @@ import (
 // futureVectorCount exceeds the default number of batches for which a peer buffers vectors.
 const futureVectorCount = 24
 
+// wrongDigestPeriod is coprime to the number of shareLies, so each of them occurs with a right digest and with a wrong one.
+const wrongDigestPeriod = 5
+
 // shareLie returns the replacements of a part of the core's shares, whose Data it may modify.
 // previous is a part of an earlier batch.
 type shareLie struct {
@@ -67,6 +70,12 @@ func (m *Matcher) sendWrongShares(to node.ID, message node.Message) {
 		for _, forged := range lie.forge(part, m.previousShares) {
 			m.environment.Send(to, node.Message{Kind: message.Kind, Payload: forged.Encode()})
 		}
+	case peers.KindShareDigest:
+		if part := mustDecode(escrow.DecodeVectorPart(message.Payload)); (part.Batch+uint64(to.Index))%wrongDigestPeriod == 0 {
+			m.countLie("shares_wrong_digest")
+			message.Payload = flipLastBit(message.Payload)
+		}
+		m.environment.Send(to, message)
 	case peers.KindEnvelopeKeys:
 		m.countLie("shares_wrong_keys")
 		m.environment.Send(to, node.Message{Kind: message.Kind, Payload: flipLastBit(message.Payload)})

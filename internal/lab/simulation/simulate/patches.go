@@ -119,7 +119,10 @@ var bugs = []bug{
 		{"internal/matcher/opening/escrow", "iterateSubsets(2*maxFaulty + 1)", "iterateSubsets(maxFaulty + 1)"},
 		{"internal/crypto/escrow", "len(matchers)/2 + 1", "len(matchers)"},
 	}},
+	{"accepting shares without their digests", "(different headers for the result|is malformed with results .*, expected applied)", []patch{
+		{"internal/matcher/opening/escrow", "predicted == others[0].digest", "predicted != (protocol.Hash{})"},
+	}},
 	{"opening a copy that was not admitted", "released .* shares of batch .*, which admitted", []patch{
-		{"internal/matcher/opening/escrow", ".Verdict != protocol.VerdictAdmitted", ".Verdict == 0"},
+		{"internal/matcher/opening/escrow", "return source.Verdict == protocol.VerdictAdmitted", "return source.Verdict != 0"},
 	}},
 }

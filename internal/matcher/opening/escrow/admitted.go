@@ -24,12 +24,14 @@ type admittedEnvelopes struct {
 // sourceRange is a range of a cut's Sources, and of the keys of the admitted ones.
 type sourceRange struct{ start, end, keyStart, keyEnd int }
 
+func isAdmitted(source verdict.Source) bool { return source.Verdict == protocol.VerdictAdmitted }
+
 func listAdmitted(cut *verdict.Cut) *admittedEnvelopes {
 	a := &admittedEnvelopes{cut: cut}
 	var task sourceRange
 	var taskBytes int
 	for i, source := range cut.Sources {
-		if source.Verdict == protocol.VerdictAdmitted {
+		if isAdmitted(source) {
 			a.addEnvelope(source)
 			taskBytes += protocol.CiphertextOverheadBytes + protocol.ShortSlotBytes*int(source.QuotaSlots)
 		}
@@ -57,16 +59,16 @@ func (a *admittedEnvelopes) addEnvelope(source verdict.Source) {
 func (a *admittedEnvelopes) decryptBodies(network *protocol.Network, keys crypto.Vector) {
 	parallel.Run(len(a.tasks), parallel.CountWorkers(), func(index int) {
 		task := a.tasks[index]
-		inputs := a.cut.FillInput(task.start, task.end)
+		sources, inputs := a.cut.Sources[task.start:task.end], a.cut.FillInput(task.start, task.end)
 		envelopes := make([]*protocol.Envelope, 0, task.keyEnd-task.keyStart)
-		for _, source := range a.cut.Sources[task.start:task.end] {
-			if source.Verdict == protocol.VerdictAdmitted {
+		for _, source := range sources {
+			if isAdmitted(source) {
 				envelopes = append(envelopes, a.cut.GetEnvelope(source))
 			}
 		}
 		bodies := crypto.OpenEnvelopes(network, envelopes, keys[task.keyStart*crypto.KeyBytes:task.keyEnd*crypto.KeyBytes])
-		for i := range inputs {
-			if inputs[i].Verdict == protocol.VerdictAdmitted {
+		for i, source := range sources {
+			if isAdmitted(source) {
 				inputs[i].Revealed, inputs[i].Body, bodies = true, bodies[0], bodies[1:]
 			}
 		}

@@ -43,10 +43,13 @@ type batchOpener struct {
 	shares, keys vectorSet
 	// ownShares holds the encoded parts of this matcher's vector, once they are assembled.
 	ownShares [][]byte
+	// ownDigest is the encoded digest of that vector, or nil if every peer gets the vector.
+	ownDigest []byte
 	// needsOwnShares is cleared when the assembly starts.
 	needsOwnShares, hasSentShares bool
 	requestAt                     time.Duration
 	requestCount                  int
+	hasRequestedOmitted           bool
 }
 
 // newBatchOpener starts to list the admitted envelopes of cut.
@@ -76,9 +79,15 @@ func (b *batchOpener) startOwnShares() {
 		chunks[i] = ensureChunkShares(chunk)
 	}
 	var messages [][]byte
+	var digestMessage []byte
+	isDigested := admitted.count > partEnvelopes && b.config.Network.RulesAt(b.number) >= protocol.Rules3
 	b.environment.Run(func() {
-		messages = encodeVector(b.number, b.cutDigest, admitted.assembleShares(b.config.Network, keyrings, chunks))
-	}, func() { b.ownShares = messages })
+		shares := admitted.assembleShares(b.config.Network, keyrings, chunks)
+		messages = encodeVector(b.number, b.cutDigest, shares)
+		if isDigested {
+			digestMessage = VectorPart{Batch: b.number, Cut: b.cutDigest, Data: HashVector(shares).Append(nil)}.Encode()
+		}
+	}, func() { b.ownShares, b.ownDigest = messages, digestMessage })
 }
 
 // release ends phaseSealed. The first request for missing vectors follows after requestDelay.
@@ -99,19 +108,37 @@ func (b *batchOpener) release(requestDelay time.Duration) {
 	})
 }
 
-// sendOwnShares broadcasts this matcher's vector, once. Nothing else sends a share before it has.
+// sendOwnShares releases this matcher's vector, once. Nothing else sends a share before it has.
 func (b *batchOpener) sendOwnShares() {
 	if b.phase <= phaseSealed || b.ownShares == nil || b.hasSentShares {
 		return
 	}
 	b.hasSentShares = true
+	if b.ownDigest != nil {
+		b.config.Peers.Broadcast(peers.KindShareDigest, b.ownDigest)
+	}
+	receivers := b.listShareReceivers()
 	for _, message := range b.ownShares {
-		b.config.Peers.Broadcast(peers.KindShares, message)
+		for _, matcher := range receivers {
+			b.config.Peers.Send(matcher, peers.KindShares, message)
+		}
 		part, err := DecodeVectorPart(message)
 		if err := errors.Join(err, b.addPart(receivedPart{part, b.config.Peers.Index(), peers.KindShares})); err != nil {
 			b.environment.Fail(fmt.Errorf("own shares: %w", err))
 		}
 	}
+}
+
+// listShareReceivers returns the next f + 1 connected matchers if this one sends a digest, and otherwise every peer.
+func (b *batchOpener) listShareReceivers() (receivers []int) {
+	matcherCount := len(b.config.Network.Matchers)
+	for offset := 1; offset < matcherCount; offset++ {
+		matcher := (b.config.Peers.Index() + offset) % matcherCount
+		if b.ownDigest == nil || b.config.Peers.IsConnected(matcher) && len(receivers) <= b.config.Network.MaxFaulty() {
+			receivers = append(receivers, matcher)
+		}
+	}
+	return receivers
 }
 
 // addPart must be called after release.
@@ -121,6 +148,8 @@ func (b *batchOpener) addPart(part receivedPart) error {
 		return fmt.Errorf("vector of batch %d is for cut %s, expected %s", b.number, part.Cut, b.cutDigest)
 	case b.phase >= phaseDecrypting:
 		return nil
+	case part.kind == peers.KindShareDigest:
+		return b.shares.addDigest(part.sender, part.VectorPart)
 	case part.kind == peers.KindShares:
 		return b.shares.addPart(part.sender, part.VectorPart)
 	}
@@ -130,7 +159,7 @@ func (b *batchOpener) addPart(part receivedPart) error {
 // startTrial tries the new subsets of vectors, if there are any.
 func (b *batchOpener) startTrial() {
 	maxFaulty := b.config.Network.MaxFaulty()
-	if b.phase != phaseCollecting || (!b.shares.hasUntriedSubset(2*maxFaulty+1) && !b.keys.hasUntriedSubset(maxFaulty+1)) {
+	if b.phase != phaseCollecting || (!b.shares.hasUntriedSubset(2*maxFaulty+1) && !b.shares.hasUntriedDigests(maxFaulty) && !b.keys.hasUntriedSubset(maxFaulty+1)) {
 		return
 	}
 	b.phase = phaseCombining
@@ -140,10 +169,14 @@ func (b *batchOpener) startTrial() {
 		if keys = keyTrial.findAgreedKeys(maxFaulty); keys == nil {
 			keys = shareTrial.combineShares(maxFaulty)
 		}
+		if keys == nil {
+			keys = shareTrial.combineWithDigests(maxFaulty)
+		}
 	}, func() {
 		if keys == nil {
 			b.environment.Metrics().AddCounter("inconsistent_vectors", 1)
 			b.phase = phaseCollecting
+			b.requestOmittedShares()
 			return
 		}
 		node.ObserveSince(b.environment, "accept_keys", b.releasedAt)
@@ -159,6 +192,19 @@ func (b *batchOpener) startDecryption(keys crypto.Vector) {
 		node.ObserveSince(b.environment, "decrypt", startedAt)
 		b.phase = phaseOpened
 	})
+}
+
+// requestOmittedShares asks, once, for the vectors that their senders may have replaced by a digest.
+func (b *batchOpener) requestOmittedShares() {
+	if b.hasRequestedOmitted || len(b.shares.digests) == 0 {
+		return
+	}
+	b.hasRequestedOmitted = true
+	for matcher := range b.config.Network.Matchers {
+		if b.shares.bySender[matcher] == nil && b.config.Peers.IsConnected(matcher) {
+			b.config.Peers.Send(matcher, peers.KindVectorRequest, vectorRequest{batch: b.number, needsShares: true}.encode())
+		}
+	}
 }
 
 // requestOverdue asks every peer for its vectors if they are overdue. b must be in phaseCollecting.

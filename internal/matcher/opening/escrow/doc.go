@@ -7,11 +7,14 @@
 // votes. It sends the vector only once the cut and every earlier close are finalized. The vector
 // covers the envelopes first admitted in that batch, in (trader, nonce) order. Shares are never stored.
 //
+// From rules 3, a vector of several parts goes only to the next f + 1 connected matchers, and its digest to all.
+//
 // # Acceptance
 //
 // The keys of a batch are accepted from 2f + 1 share vectors that lie on polynomials of degree f,
 // from f + 1 equal key vectors, or from this matcher's key log. No timeout applies, and opening a
-// commitment is never evidence for a key.
+// commitment is never evidence for a key. Of the 2f + 1 vectors, f may be known only by their digests, which must
+// be those of the vectors that the others predict. After a mismatch, or a view timeout, the whole vectors are requested.
 //
 // # Recovery
 //

@@ -52,7 +52,7 @@ func (a *admittedEnvelopes) assembleShares(network *protocol.Network, keyrings [
 		task := a.tasks[index]
 		unfilled := shares[task.keyStart*crypto.KeyBytes:]
 		for _, source := range a.cut.Sources[task.start:task.end] {
-			if source.Verdict == protocol.VerdictAdmitted {
+			if isAdmitted(source) {
 				*(*crypto.Key)(unfilled) = crypto.Key(vectors[source.ChunkIndex][int(source.EnvelopeIndex)*crypto.KeyBytes:])
 				unfilled = unfilled[crypto.KeyBytes:]
 			}

@@ -153,7 +153,7 @@ func (s *Stage) releaseBatch(batch *batchOpener) {
 	}
 }
 
-// HandleVector takes a message of kind peers.KindShares or peers.KindEnvelopeKeys.
+// HandleVector takes a message of kind peers.KindShares, peers.KindShareDigest or peers.KindEnvelopeKeys.
 func (s *Stage) HandleVector(from int, message node.Message) error {
 	decoded, err := DecodeVectorPart(message.Payload)
 	if err != nil {

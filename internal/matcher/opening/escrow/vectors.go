@@ -18,6 +18,8 @@ const (
 	rangeBytes     = rangeEnvelopes * crypto.KeyBytes
 )
 
+func countRanges(byteCount int) int { return (byteCount + rangeBytes - 1) / rangeBytes }
+
 // vector is what one matcher sent. It is immutable once no part is missing.
 type vector struct {
 	sender       int
@@ -30,6 +32,22 @@ func (v *vector) getRange(index int) []byte {
 	return rest[:min(len(rest), rangeBytes)]
 }
 
+func listSenders(vectors []*vector) []int {
+	senders := make([]int, len(vectors))
+	for i, shares := range vectors {
+		senders[i] = shares.sender
+	}
+	return senders
+}
+
+func listRanges(vectors []*vector, index int) []crypto.Vector {
+	ranges := make([]crypto.Vector, len(vectors))
+	for i, shares := range vectors {
+		ranges[i] = shares.getRange(index)
+	}
+	return ranges
+}
+
 // vectorSet collects one vector of byteCount bytes per sender.
 type vectorSet struct {
 	byteCount int
@@ -37,6 +55,9 @@ type vectorSet struct {
 	// complete is in order of completion. No subset of the first triedCount gives the keys.
 	complete   []*vector
 	triedCount int
+	// digests is in order of arrival. The last trial had the first triedDigestCount.
+	digests          []senderDigest
+	triedDigestCount int
 }
 
 func newVectorSet(envelopeCount int) vectorSet {
@@ -72,8 +93,8 @@ func (s *vectorSet) hasUntriedSubset(size int) bool {
 
 // takeTrial returns the subsets that have not been tried, and marks them as tried.
 func (s *vectorSet) takeTrial() trial {
-	next := trial{s.byteCount, s.complete, s.triedCount}
-	s.triedCount = len(s.complete)
+	next := trial{s.byteCount, s.complete, s.triedCount, s.digests}
+	s.triedCount, s.triedDigestCount = len(s.complete), len(s.digests)
 	return next
 }
 
@@ -82,6 +103,7 @@ type trial struct {
 	byteCount  int
 	vectors    []*vector
 	triedCount int
+	digests    []senderDigest
 }
 
 func (t trial) iterateSubsets(size int) iter.Seq[[]*vector] {
@@ -115,14 +137,17 @@ func (t trial) findAgreedKeys(maxFaulty int) crypto.Vector {
 // combineShares returns the keys of 2 * maxFaulty + 1 consistent share vectors, or nil. Each subset
 // starts with the ranges at which earlier ones failed, so a few corrupt shares cost few whole passes.
 func (t trial) combineShares(maxFaulty int) crypto.Vector {
-	keys := make(crypto.Vector, t.byteCount)
+	var keys crypto.Vector
 	var failedRanges []int
 	for subset := range t.iterateSubsets(2*maxFaulty + 1) {
+		if keys == nil {
+			keys = make(crypto.Vector, t.byteCount)
+		}
 		isInconsistent := func(index int) bool { return !combineRange(subset, index, keys) }
 		if slices.ContainsFunc(failedRanges, isInconsistent) {
 			continue
 		}
-		failedRange := findInParallel((t.byteCount+rangeBytes-1)/rangeBytes, isInconsistent)
+		failedRange := findInParallel(countRanges(t.byteCount), isInconsistent)
 		if failedRange < 0 {
 			return keys
 		}
@@ -132,11 +157,8 @@ func (t trial) combineShares(maxFaulty int) crypto.Vector {
 }
 
 func combineRange(subset []*vector, index int, keys crypto.Vector) (isConsistent bool) {
-	senders, ranges := make([]int, len(subset)), make([]crypto.Vector, len(subset))
-	for i, shares := range subset {
-		senders[i], ranges[i] = shares.sender, shares.getRange(index)
-	}
-	return crypto.Combine(senders, ranges, keys[index*rangeBytes:][:len(ranges[0])])
+	ranges := listRanges(subset, index)
+	return crypto.Combine(listSenders(subset), ranges, keys[index*rangeBytes:][:len(ranges[0])])
 }
 
 // findInParallel returns some index below count that satisfies isMatch, or -1 after testing all.

@@ -37,6 +37,44 @@ func TestLongVectorsGiveTheKeysDespiteErrorsInDifferentParts(t *testing.T) {
 	require.True(t, bytes.Equal(keys, set.takeTrial().combineShares(2)))
 }
 
+// Matchers 0 and 1 send shares that lie on one polynomial with those of matchers 2 and 3.
+func TestDigestsConfirmOnlyFiveConsistentVectors(t *testing.T) {
+	const envelopeCount, maxFaulty = rangeEnvelopes + 1, 2
+	keys := make(crypto.Vector, envelopeCount*crypto.KeyBytes)
+	crypto.ApplyKeystream(crypto.Key{}, keys)
+	forged := [2]crypto.Vector{slices.Clone(keys), make(crypto.Vector, len(keys))}
+	forged[0][len(keys)-1]++
+	crypto.NewShareInterpolation([]int{0, 2, 3}, 1).Evaluate([]crypto.Vector{forged[0], keys, keys}, forged[1])
+	set := newVectorSet(envelopeCount)
+	addDigest := func(sender int, shares crypto.Vector) {
+		require.NoError(t, set.addDigest(sender, VectorPart{Data: HashVector(shares).Append(nil)}))
+	}
+	for sender, shares := range []crypto.Vector{0: forged[0], 2: keys, 3: keys} {
+		if shares != nil {
+			require.NoError(t, set.addPart(sender, VectorPart{Data: shares}))
+			addDigest(sender, shares)
+		}
+	}
+	addDigest(1, forged[1])
+	addDigest(1, forged[1])
+	require.False(t, set.hasUntriedDigests(maxFaulty))
+	for sender := 4; sender < 7; sender++ {
+		addDigest(sender, keys)
+		require.True(t, set.hasUntriedDigests(maxFaulty))
+		require.Nil(t, set.takeTrial().combineWithDigests(maxFaulty))
+		require.False(t, set.hasUntriedDigests(maxFaulty))
+	}
+	require.NoError(t, set.addPart(6, VectorPart{Data: keys}))
+	require.True(t, set.hasUntriedDigests(maxFaulty))
+	require.Equal(t, keys, set.takeTrial().combineWithDigests(maxFaulty))
+	require.ErrorContains(t, set.addDigest(0, VectorPart{Data: keys}), "expected 0 and 32")
+}
+
+// The expected digest is that of sha256sum over the digests of 32 KiB of zeros and of 16 zeros.
+func TestVectorDigestIsStable(t *testing.T) {
+	require.Equal(t, "03a66c1d54657cd0479c7fe5daca913c1b07cf81fb884c6d2de4279290f284a2", HashVector(make(crypto.Vector, 32<<10+crypto.KeyBytes)).String())
+}
+
 func TestFloodOfFutureVectorsFillsOnlyItsSendersBudget(t *testing.T) {
 	stage := NewStage(nil, Config{Network: protocoltest.NewFixtureNetwork()})
 	sendPart := func(sender int, batch uint64) {
