@@ -37,7 +37,7 @@ func CreateVoteLog(root storage.FS, fillRandom func([]byte)) error {
 func openVotes(environment node.Environment, root storage.FS, verifier Verifier) (votes *Votes, err error) {
 	votes = &Votes{}
 	options := storage.LogOptions{
-		SegmentBytes: voteSegmentBytes, AcceptCorrection: verifier.IsValidVoteRecord,
+		SegmentBytes: voteSegmentBytes, BypassCache: true, AcceptCorrection: verifier.IsValidVoteRecord,
 		OnGap: func() { votes.recovered = append(votes.recovered, nil) },
 	}
 	votes.writer, err = openWriter(environment, root, voteDirectory, options, func(_ storage.Position, record []byte) error {
