@@ -120,6 +120,7 @@ var bugs = []bug{
 		{"internal/crypto/escrow", "len(matchers)/2 + 1", "len(matchers)"},
 	}},
 	{"accepting shares without their digests", "(different headers for the result|is malformed with results .*, expected applied)", []patch{
+		overrideConstant("internal/matcher/opening/escrow", "partEnvelopes", 2),
 		{"internal/matcher/opening/escrow", "predicted == others[0].digest", "predicted != (protocol.Hash{})"},
 	}},
 	{"opening a copy that was not admitted", "released .* shares of batch .*, which admitted", []patch{
