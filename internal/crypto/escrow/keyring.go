@@ -34,8 +34,8 @@ func NewKeyring(network *protocol.Network, epoch uint32, matcher int, masterKeys
 // It skips the envelopes of other epochs, so a mixed list takes one call per epoch.
 func (k *Keyring) ComputeShares(network *protocol.Network, envelopes []protocol.Envelope, shares Vector) {
 	indexes := make([]int, 0, shareGroupEnvelopes)
-	for start, end := 0, 0; start < len(envelopes); start = end {
-		end = start + countRun(envelopes[start:])
+	for start := 0; start < len(envelopes); {
+		end := start + countRun(envelopes[start:])
 		switch {
 		case envelopes[start].Epoch != k.epoch:
 		case end-start >= minRunEnvelopes:
@@ -49,6 +49,7 @@ func (k *Keyring) ComputeShares(network *protocol.Network, envelopes []protocol.
 			k.computeGroupShares(network, envelopes, indexes, viewBlocks(shares))
 			indexes = indexes[:0]
 		}
+		start = end
 	}
 }
 
