@@ -187,6 +187,7 @@ func TestLargeSlicesAreReadOnlyFromASolicitedMatcher(t *testing.T) {
 
 		r.RecordSent(node.Matcher(0), ledgerrpc.Fetch{Batch: 1, Shards: []int{0}}.Message())
 		r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, node.MaxPayloadBytes)
+		r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, attachedEntryBytes)
 	})
 }
 

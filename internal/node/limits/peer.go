@@ -33,7 +33,7 @@ type peer struct {
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
-	quotas map[node.Kind]*quota
+	quotas map[quotaKey]*quota
 	// total is nil unless the peer is a matcher.
 	total                 *quota
 	discards, connections *quota
@@ -44,9 +44,15 @@ type peer struct {
 	isConnected, isReportedConnected bool
 }
 
+// quotaKey gives the large messages of a Push a quota of their own, so that their debt delays no small one.
+type quotaKey struct {
+	kind   node.Kind
+	isPush bool
+}
+
 func newPeer(id node.ID, rows map[Route]*Row, now, interval time.Duration) *peer {
 	p := &peer{
-		id: id, unhandled: semaphore.NewWeighted(maxUnhandledBytes), quotas: map[node.Kind]*quota{},
+		id: id, unhandled: semaphore.NewWeighted(maxUnhandledBytes), quotas: map[quotaKey]*quota{},
 		discards: newQuota(DiscardRate, now, interval), connections: newQuota(connectionRate, now, interval), requests: map[node.Kind]*requestQueue{},
 	}
 	p.discards.addExpected(now, Rate{Bytes: staleResponseBytes})
@@ -62,11 +68,12 @@ func newPeer(id node.ID, rows map[Route]*Row, now, interval time.Duration) *peer
 }
 
 // getQuota requires p.mutex.
-func (p *peer) getQuota(row *Row, now, interval time.Duration) *quota {
-	if p.quotas[row.Kind] == nil {
-		p.quotas[row.Kind] = newQuota(row.Rate, now, interval)
+func (p *peer) getQuota(row *Row, isPush bool, now, interval time.Duration) *quota {
+	key := quotaKey{row.Kind, isPush}
+	if p.quotas[key] == nil {
+		p.quotas[key] = newQuota(row.Rate, now, interval)
 	}
-	return p.quotas[row.Kind].advance(now, interval)
+	return p.quotas[key].advance(now, interval)
 }
 
 // admission is a frame whose header has been read.
@@ -92,8 +99,8 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 		return false
 	}
 	charged := p.discards.advance(now, interval)
-	if frame.row != nil && p.isReadable(frame, now, interval) {
-		charged = p.getQuota(frame.row, now, interval)
+	if own := p.findQuota(frame, now, interval); own != nil {
+		charged = own
 	}
 	isExpected := charged.isExpected(frame.byteCount)
 	if !isExpected && p.isInDebt(charged, frame.byteCount, now, interval) {
@@ -105,7 +112,7 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 		amount.Count = 0
 	}
 	unexpected := charged.charge(now, amount)
-	if frame.shouldRead && frame.row.Push != nil {
+	if charged.getAllowedDebt(now) > 0 {
 		unexpected.Bytes = 0 // Only its own row is repaid when the message turns out to be expected.
 	}
 	if p.total != nil {
@@ -123,13 +130,18 @@ func (p *peer) isPaid(frame *admission, now, interval time.Duration) bool {
 	return isWithinAllowedDebt || !p.isInDebt(frame.charged, frame.byteCount, now, interval)
 }
 
-// isReadable reports whether frame counts against its row, or else is discarded. It requires p.mutex.
-func (p *peer) isReadable(frame *admission, now, interval time.Duration) bool {
-	own := p.getQuota(frame.row, now, interval)
-	if push := frame.row.Push; push != nil {
-		return frame.byteCount <= push.MaxUnsolicitedBytes || own.getAllowedDebt(now) > 0
+// findQuota returns the quota of frame's row, or nil if frame is to be discarded. It requires p.mutex.
+func (p *peer) findQuota(frame *admission, now, interval time.Duration) *quota {
+	row := frame.row
+	if row == nil {
+		return nil
 	}
-	return frame.row.Rate != (Rate{}) || own.isExpected(frame.byteCount)
+	isPush := row.Push != nil && frame.byteCount > row.Push.MaxUnsolicitedBytes
+	own := p.getQuota(row, isPush, now, interval)
+	if isPush && own.getAllowedDebt(now) == 0 || row.Rate == (Rate{}) && !own.isExpected(frame.byteCount) {
+		return nil
+	}
+	return own
 }
 
 // refundFrame takes a frame whose connection ended before its payload was read.
@@ -161,12 +173,16 @@ func (p *peer) admitConnection(now, interval time.Duration) bool {
 func (p *peer) expectMessages(row *Row, amount Rate, now, interval time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	own := p.getQuota(row, now, interval)
-	if row.Push != nil && own.getAllowedDebt(now) == 0 {
-		return
+	if row.Push != nil {
+		pushes := p.getQuota(row, true, now, interval)
+		if pushes.getAllowedDebt(now) == 0 {
+			return
+		}
+		pushes.addExpected(now, amount)
+		amount.Bytes = min(amount.Bytes, amount.Count*row.Push.MaxUnsolicitedBytes)
 	}
-	repaid := own.addExpected(now, amount)
-	if p.total != nil && row.Push == nil && repaid != (Rate{}) {
+	repaid := p.getQuota(row, false, now, interval).addExpected(now, amount)
+	if p.total != nil && repaid != (Rate{}) {
 		p.total.messages.bucket.Refund(now, repaid.Count)
 		p.total.bytes.bucket.Refund(now, repaid.Bytes)
 	}
@@ -175,7 +191,7 @@ func (p *peer) expectMessages(row *Row, amount Rate, now, interval time.Duration
 func (p *peer) solicitPush(row *Row, debtBytes int, now, interval time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.getQuota(row, now, interval).solicitations[debtBytes] = now + responsePeriod
+	p.getQuota(row, true, now, interval).solicitations[debtBytes] = now + responsePeriod
 }
 
 // getQueueWeight returns the part of unhandled that a message takes.
