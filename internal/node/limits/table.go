@@ -160,7 +160,7 @@ func listMatcherToMatcher() []Row {
 		newRow(peers.KindSignatureCheck, 8*kiB, Rate{8, 8 * kiB}),
 		newRow(peers.KindShares, 257*kiB, Rate{8, 16 * kiB}),
 		newRow(peers.KindShareDigest, 128, Rate{4, kiB}),
-		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{2, 16 * kiB}).withResponseTo(peers.KindVectorRequest, nil),
+		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{4, 16 * kiB}).withResponseTo(peers.KindVectorRequest, nil),
 		newRequest(peers.KindVectorRequest, 64, 24, 16*kiB, peers.KindShares, peers.KindEnvelopeKeys).withChunkShare(0.5),
 		newRequest(peers.KindChunkRequest, 17*kiB, 24, 8*kiB, node.KindChunk).withChunkShare(1),
 		newExpected(node.KindChunk, protocol.MaxChunkBytes),
@@ -169,7 +169,7 @@ func listMatcherToMatcher() []Row {
 		newResponse(peers.KindSnapshotPart, partBytes, peers.KindSnapshotRequest),
 		newRow(peers.KindDealing, 16*kiB, Rate{6, 16 * kiB}),
 		newRow(peers.KindDealingSignature, 128, Rate{6, kiB}),
-		newRequest(peers.KindMasterKeyRequest, 8*kiB, 4, 8*kiB, peers.KindMasterKeys).withResponseTo(peers.KindDealing, nil),
+		newRequest(peers.KindMasterKeyRequest, 8*kiB, 6, 8*kiB, peers.KindMasterKeys).withResponseTo(peers.KindDealing, nil),
 		newResponse(peers.KindMasterKeys, 8*kiB, peers.KindMasterKeyRequest),
 	}
 }
@@ -217,7 +217,7 @@ func listMatcherToGateway(parameters *protocol.Parameters) []Row {
 func listGatewayToMatcher(parameters *protocol.Parameters) []Row {
 	commitBytes := parameters.GatewayBatchEnvelopes * (protocol.MaxChunkBytes / protocol.MaxChunkEnvelopes)
 	return []Row{
-		newRow(node.KindChunk, protocol.MaxChunkBytes, Rate{1024, commitBytes + parameters.GatewayRevealBytes}),
+		newRow(node.KindChunk, protocol.MaxChunkBytes, Rate{320, commitBytes + parameters.GatewayRevealBytes}),
 		newRow(node.KindSubkeyRequests, escrow.MaxSubkeyRequests*escrow.SubkeyRequestBytes, Rate{256, 2 * miB}),
 		newRequest(node.KindCutNoticeRequest, 64, 16, 4*miB, node.KindCutNotice),
 		newRequest(node.KindCutLeavesRequest, 64, 2*protocol.MaxGateways, 8*miB, node.KindCutLeaves),
@@ -227,16 +227,17 @@ func listGatewayToMatcher(parameters *protocol.Parameters) []Row {
 func listGatewayToLedger() []Row {
 	return []Row{
 		// Queries wait in the ledger node's own fair queue.
-		newRow(ledgerrpc.KindQuery, 4*miB, Rate{16384, 32 * miB}),
-		newRow(ledgerrpc.KindSubscription, 64*kiB, Rate{4096, 32 * miB}),
+		newRow(ledgerrpc.KindQuery, 4*miB, Rate{4096, 32 * miB}),
+		newRow(ledgerrpc.KindSubscription, 64*kiB, Rate{1024, 32 * miB}),
 		newRow(ledgerrpc.KindFragment, 64, Rate{1024, 64 * kiB}),
 	}
 }
 
 func listLedgerToMatcher() []Row {
 	return []Row{
-		newRow(ledgerrpc.KindProgress, 8*kiB, Rate{256, 256 * kiB}),
-		newRow(ledgerrpc.KindFetch, 8*kiB, Rate{256, 256 * kiB}),
+		newRow(ledgerrpc.KindProgress, 8*kiB, Rate{64, 64 * kiB}),
+		// The event loop copies a whole result for each fetch. A ledger node fetches only unsettled batches.
+		newRow(ledgerrpc.KindFetch, 8*kiB, Rate{8, 64 * kiB}),
 		newResponse(ledgerrpc.KindEntry, 16*kiB, ledgerrpc.KindFetch),
 		newRow(ledgerrpc.KindFragment, 64, Rate{1024, 64 * kiB}),
 	}
