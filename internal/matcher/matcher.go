@@ -133,6 +133,7 @@ func (m *Matcher) advanceOrdering() {
 		certifier.SendDeferredSignatures()
 	}
 	if !m.orderer.Status().Recovering && m.reporter.SendDueReports(progress) {
+		m.orderer.SendDueProbes()
 		m.orderer.Step()
 	}
 	if m.orderer.Proposal() != nil {

@@ -88,6 +88,13 @@ func (o *Orderer) HandleAmendmentProposal(payload []byte) error {
 	return o.amendments.addProposal(o.network, o.finalized, payload)
 }
 
+// SendDueProbes must follow a report. The links are idle then, unlike after a finalization.
+func (o *Orderer) SendDueProbes() {
+	if o.network.RulesAt(o.finalized.CutBatch+1) >= protocol.Rules3 {
+		o.distances.sendDueProbes(o.finalized.CutBatch)
+	}
+}
+
 // HandleProbe takes an encoded Probe.
 func (o *Orderer) HandleProbe(from int, payload []byte) error {
 	return o.distances.handleProbe(from, payload)
@@ -147,10 +154,7 @@ func (o *Orderer) setFinalized(position Position) {
 
 // Step lets consensus act on every input so far, and carries out its output.
 func (o *Orderer) Step() {
-	if o.network.RulesAt(o.finalized.CutBatch+1) >= protocol.Rules3 {
-		o.distances.sendDueProbes(o.finalized.CutBatch)
-		o.machine.SetStandbyLeaders(o.distances.standbyLeaders)
-	}
+	o.machine.SetStandbyLeaders(o.distances.standbyLeaders)
 	output := o.machine.Step(o.environment.Now())
 	if output.Err != nil {
 		o.environment.Fail(output.Err)
