@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/rawsocket"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -46,6 +47,7 @@ type connection struct {
 }
 
 func newConnection(socket net.Conn, newStream func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *connection {
+	rawsocket.ShortenRetransmissionTimeout(socket)
 	buffered := &bufferedSocket{Conn: socket, reader: bufio.NewReaderSize(socket, socketBufferBytes)}
 	stream := newStream(buffered, config)
 	return &connection{socket: buffered, stream: stream, records: bufio.NewWriterSize(stream, tlsRecordBytes), writerWake: make(chan struct{}, 1)}

@@ -33,3 +33,33 @@ func TestOnlyBBROnAShortPathIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestRetransmissionTimeoutIsShortenedOnlyUnderBBR(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	for algorithm, isShortened := range map[string]bool{"bbr": true, "reno": false} {
+		t.Run(algorithm, func(t *testing.T) {
+			socket, err := net.Dial("tcp", listener.Addr().String())
+			require.NoError(t, err)
+			defer socket.Close()
+			raw, err := socket.(*net.TCPConn).SyscallConn()
+			require.NoError(t, err)
+			require.NoError(t, raw.Control(func(descriptor uintptr) {
+				err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
+			}))
+			if err != nil {
+				t.Skipf("congestion control %s is unavailable: %v", algorithm, err)
+			}
+			ShortenRetransmissionTimeout(socket)
+			var timeoutMicroseconds int
+			require.NoError(t, raw.Control(func(descriptor uintptr) {
+				timeoutMicroseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
+			}))
+			if err != nil {
+				t.Skipf("TCP_RTO_MIN_US is unavailable: %v", err)
+			}
+			require.Equal(t, isShortened, timeoutMicroseconds == minRetransmissionMicroseconds)
+		})
+	}
+}
