@@ -13,6 +13,7 @@ package gateway
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,9 @@ type Gateway struct {
 	openedCount atomic.Uint32
 	// announcedCount is the number of live amendments that every session has been sent.
 	announcedCount int
+	// started is closed by markStarted once the gateway has been available.
+	started     chan struct{}
+	markStarted func()
 }
 
 // New returns the Gateway that config describes.
@@ -73,6 +77,8 @@ func New(environment node.Environment, config Config) *Gateway {
 	}
 	config.MaxSessions = cmp.Or(config.MaxSessions, DefaultMaxSessions)
 	g := &Gateway{config: config, loops: *config.Loops, sessions: session.NewRegistry(environment.Metrics(), config.MaxSessions)}
+	g.started = make(chan struct{})
+	g.markStarted = sync.OnceFunc(func() { close(g.started) })
 	g.ingest = ingest.New(g.loops.Main, ingest.Config{Network: config.Network, Index: config.Index, Key: config.Key, SessionLoops: g.loops.Sessions, RefreshQuota: g.refreshQuota}, g.handleCut)
 	g.subkeys = subkeys.NewRelay(g.loops.Main, config.Network)
 	g.reads = newReadPath(g.loops.Read, config, g.describeNetwork, func(batch uint64) {
@@ -83,6 +89,9 @@ func New(environment node.Environment, config Config) *Gateway {
 
 // GetConfig returns the Config of g with its defaults. It is safe for concurrent use.
 func (g *Gateway) GetConfig() Config { return g.config }
+
+// Started returns a channel that is closed once the gateway has been able to serve clients.
+func (g *Gateway) Started() <-chan struct{} { return g.started }
 
 // Start implements node.Core.
 func (g *Gateway) Start() {
@@ -157,6 +166,8 @@ func (g *Gateway) handleTick() {
 	if reason := g.getUnavailableReason(); reason != "" {
 		g.ingest.RecordDisruption()
 		g.sessions.FailSessions(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", reason))
+	} else {
+		g.markStarted()
 	}
 	ledger, cutBatch := g.reads.getState(), g.ingest.GetLatestCut().Batch
 	if ledger.hasWatermark && !ledger.isProvenCurrent {

@@ -35,6 +35,9 @@ type limits struct {
 	inputBytes int
 	// frameTimeout bounds the time to read or write a message once it has begun.
 	frameTimeout time.Duration
+	// startTimeout bounds the time for which a new connection waits for a gateway that is starting.
+	// It is below the SDKs' handshake timeout.
+	startTimeout time.Duration
 }
 
 var defaultLimits = limits{
@@ -47,6 +50,7 @@ var defaultLimits = limits{
 	congestedWriteTimeout: 250 * time.Millisecond,
 	inputBytes:            128 << 20,
 	frameTimeout:          10 * time.Second,
+	startTimeout:          3 * time.Second,
 }
 
 // Handler upgrades HTTP requests to client connections. Mount it at kiwarav1.Path,
@@ -93,6 +97,13 @@ func (h *Handler) dispatchEvents() {
 // ServeHTTP returns once the connection is established, which releases the HTTP
 // server's goroutine and request.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// Refused clients would repeat their TLS handshakes on the cores that the start needs.
+	select {
+	case <-h.core.Started():
+	case <-time.After(h.limits.startTimeout):
+	case <-request.Context().Done():
+		return
+	}
 	if h.sockets.ConnectionCount() >= int64(h.core.GetConfig().MaxSessions)+h.limits.spareSocketCount {
 		http.Error(writer, "the gateway has reached its connection limit", http.StatusServiceUnavailable)
 		return

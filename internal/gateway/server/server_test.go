@@ -17,6 +17,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -37,7 +38,10 @@ type testServer struct {
 // startServer serves gateway 0 of a cluster whose virtual time advances with each post.
 // It also posts periodically, since a throttled session resumes only if that time passes.
 func startServer(t *testing.T, adjust func(*limits)) *testServer {
-	cluster := gatewaytest.StartCluster(t)
+	return serveCluster(t, gatewaytest.StartCluster(t), adjust)
+}
+
+func serveCluster(t *testing.T, cluster *gatewaytest.Cluster, adjust func(*limits)) *testServer {
 	var loop sync.Mutex
 	post := func(callback func()) {
 		loop.Lock()
@@ -128,6 +132,24 @@ func TestRepliesKeepTheirOrderAcrossFrameSizes(t *testing.T) {
 			require.Equal(t, requests[i].RequestId, reply.RequestId)
 		}
 	}
+}
+
+func TestConnectionWaitsForAGatewayThatIsStarting(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	cluster.LaunchGateway(0)
+	_, hello := serveCluster(t, cluster, func(l *limits) { l.startTimeout = testTimeout }).connectClient()
+	require.NotNil(t, hello)
+}
+
+func TestConnectionIsRefusedAfterTheStartTimeout(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	cluster.Intercept = func(*nodetest.Packet) bool { return false }
+	cluster.LaunchGateway(0)
+	server := serveCluster(t, cluster, func(l *limits) { l.startTimeout = time.Millisecond })
+	socket, _, err := websocket.Dial(server.ctx, server.url, nil)
+	require.NoError(t, err)
+	defer socket.CloseNow()
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, server.readMessages(socket, 1)[0].GetError().GetCode())
 }
 
 func TestErrorIsWrittenBeforeTheClose(t *testing.T) {
