@@ -40,7 +40,9 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, 
 		r.decoder.Version(rules1SnapshotVersion)
 	}
 	r.readMarkets()
-	for range r.decoder.Count(minSettingsBytes) {
+	traderCount := r.decoder.Count(minSettingsBytes)
+	r.Traders = slices.Grow(r.Traders, traderCount)
+	for range traderCount {
 		r.readSettings()
 	}
 	r.readOwners()

@@ -53,6 +53,7 @@ func (v *volume) openAtBlock(block uint64, isFirstBlock bool) (isOpen bool, err 
 	startBatch := v.firstBatch + block*blockBatches
 	v.index, v.appendedBatch = newIndex(v.directory, v.firstBatch, block), startBatch-1
 	options := v.options
+	options.ReuseRecords = true
 	if !isFirstBlock {
 		stored, err := readStoredBlock(v.directory, formatName(block, indexSuffix))
 		if errors.Is(err, storage.ErrCorrupt) {

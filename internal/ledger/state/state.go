@@ -103,8 +103,12 @@ func newEmptyState(config Config) *State {
 		traders:         map[protocol.TraderID]ledgerrpc.Trader{},
 		listings:        map[protocol.InstrumentID]*listing{},
 	}
+	accountCount := 0
+	for i := range config.Genesis.Traders {
+		accountCount += int(config.Genesis.Traders[i].AccountCount)
+	}
 	for _, shard := range shards {
-		state.accounts[shard] = []account{}
+		state.accounts[shard] = make([]account, 0, accountCount/parameters.ShardCount+1)
 	}
 	return state
 }

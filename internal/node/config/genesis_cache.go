@@ -34,20 +34,27 @@ type genesisCacheEntry struct {
 
 // ReadCachedGenesis reads the genesis at path, through the cache file at cachePath. It writes nothing.
 func ReadCachedGenesis(path, cachePath string) (*CachedGenesis, error) {
-	text, err := readLimitedFile(path, protocol.MaxGenesisBytes+1)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("expected a genesis file: %w", err)
 	}
-	cached, key := &CachedGenesis{cachePath: cachePath}, sha256.Sum256(text)
-	entry, isHit := readCacheEntry(cachePath, key)
+	defer file.Close()
+	// The text is not kept, because faulting in its pages takes longer than reading it again after a miss.
+	cached, textHash := &CachedGenesis{cachePath: cachePath}, sha256.New()
+	if _, err := io.Copy(textHash, io.LimitReader(file, protocol.MaxGenesisBytes+1)); err != nil {
+		return nil, fmt.Errorf("expected a genesis file: %w", err)
+	}
+	entry, isHit := readCacheEntry(cachePath, [sha256.Size]byte(textHash.Sum(nil)))
+	textHash.Reset()
+	text := io.TeeReader(io.NewSectionReader(file, 0, protocol.MaxGenesisBytes+1), textHash)
 	if isHit {
 		cached.Network, err = protocol.NewNetwork(protocol.NetworkFile{Version: entry.Genesis.Version, ID: entry.NetworkID, Topology: entry.Genesis.Topology})
-	} else if err = jsonfile.Decode(bytes.NewReader(text), protocol.MaxGenesisBytes, &entry.Genesis); err != nil {
+	} else if err = jsonfile.Decode(text, protocol.MaxGenesisBytes, &entry.Genesis); err != nil {
 		return nil, fmt.Errorf("expected a genesis file: %s: %w", path, err)
 	} else if cached.Network, err = entry.Genesis.NewNetwork(); err == nil {
 		entry.NetworkID = cached.Network.ID
 		encoded := entry.encode()
-		cached.newCache = append(computeCacheDigest(key, encoded), encoded...)
+		cached.newCache = append(computeCacheDigest([sha256.Size]byte(textHash.Sum(nil)), encoded), encoded...)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -63,15 +70,6 @@ func (c *CachedGenesis) WriteCache() error {
 		return nil
 	}
 	return storage.ReplacePlainFile(c.cachePath, content, 0o600)
-}
-
-func readLimitedFile(path string, maxBytes int64) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, maxBytes))
 }
 
 func (e *genesisCacheEntry) encode() []byte {
