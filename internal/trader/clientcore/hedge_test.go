@@ -88,6 +88,33 @@ func TestSlowAcknowledgmentsDelayAFailoverOnlyByTheirOwnTime(t *testing.T) {
 	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
 }
 
+func TestSlowAcknowledgmentsOfABusyClientDoNotDelayAFailover(t *testing.T) {
+	h := newStandbyHarness(t)
+	const batchCount = 20
+	previous := h.submitOperations(1, newPlaceOrder(1))
+	for batch := range uint64(batchCount) {
+		h.runGateways(100*time.Millisecond, map[int]uint64{0: startBatch + batch, 1: startBatch + batch})
+		envelope := h.selectConnection(0).submitOperations(1, newPlaceOrder(1))
+		h.runGateways(100*time.Millisecond, map[int]uint64{0: startBatch + batch, 1: startBatch + batch})
+		h.selectConnection(0).deliverMessages(newVerdicts(startBatch+1+batch, protocol.VerdictOverQuota, previous))
+		previous = envelope
+	}
+	h.runGateways(300*time.Millisecond, map[int]uint64{1: startBatch + batchCount})
+	require.Equal(t, 1, h.selectConnection(1).countCopies(previous))
+}
+
+func TestOneRetransmittedReplyOfTheStandbyDelaysAFailoverOnlyBriefly(t *testing.T) {
+	const retransmissionDelay = 260 * time.Millisecond
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	for h.core.failover.standby.probedAt.IsZero() {
+		h.advanceTime(time.Millisecond)
+	}
+	h.advanceTime(retransmissionDelay)
+	h.runGateways(backoffStep+2*answerMargin, map[int]uint64{1: startBatch})
+	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
+}
+
 func TestBusyStandbyTakesOverAsSoonAsThePrimaryIsMuchSlower(t *testing.T) {
 	const standbyDelay = 20 * time.Millisecond
 	h := newStandbyHarness(t)

@@ -37,6 +37,8 @@ type link struct {
 	phase      phase
 	openedAt   time.Time
 	frameCount uint64
+	// receivedAt is the time of the last frame.
+	receivedAt time.Time
 
 	// silence is the time since the last frame. busySilence and probeSilence are its latest parts with pending
 	// work and with an unanswered probe. They add up heartbeats, so a pause of the client's process does not count.
@@ -65,6 +67,13 @@ func (l *link) getFrameCount() uint64 {
 	return l.frameCount
 }
 
+func (l *link) getShortestRoundTrip() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return l.roundTrip.shortest
+}
+
 func (l *link) sendMessage(message *kiwarav1.ClientMessage) {
 	if !l.canSend() {
 		return
@@ -86,6 +95,7 @@ func (l *link) close() {
 func (l *link) HandleFrame(encoded []byte) {
 	l.silence, l.busySilence, l.probeSilence = 0, 0, 0
 	l.frameCount++
+	l.receivedAt = l.owner.clock.Now()
 	if l.isStalled && l.canSend() {
 		l.owner.endStall()
 	}

@@ -8,7 +8,7 @@ import (
 const (
 	// answerMargin is the time that a healthy gateway may take beyond the batch interval and the round trip.
 	answerMargin = 40 * time.Millisecond
-	// escrowAnswerMargin replaces it where no reveal window is at stake. It allows for an acknowledgment that accompanies its outcome.
+	// escrowAnswerMargin replaces it for envelopes where no reveal window is at stake. It allows for an acknowledgment that accompanies its outcome.
 	escrowAnswerMargin = 100 * time.Millisecond
 	// droppedCutCount cuts that pass an overdue envelope show that its gateway does not forward it.
 	droppedCutCount = 2
@@ -42,24 +42,17 @@ type overdueMonitor struct {
 	overdueBatch   uint64
 }
 
-// getHealthyDelay returns the time in which a healthy gateway answers on measured, which may be nil.
-func (m *overdueMonitor) getHealthyDelay(measured *link) time.Duration {
-	delay := answerMargin
-	if m.view.header.Epoch != 0 {
-		delay = escrowAnswerMargin
-	}
-	if measured != nil {
-		delay += measured.roundTrip.shortest
-	}
-	return delay
-}
-
 func (m *overdueMonitor) getProbeTimeout(probed *link, now time.Time) time.Duration {
-	return m.getHealthyDelay(probed) + max(m.failover.backoff.getExtension(now), min(m.failover.answerBackoff.getExtension(now), backoffStep))
+	extension := max(m.failover.backoff.getExtension(now), min(m.failover.answerBackoff.getExtension(now), backoffStep))
+	return probed.getShortestRoundTrip() + answerMargin + extension
 }
 
 func (m *overdueMonitor) getAnswerTimeout(now time.Time) time.Duration {
-	return m.view.getBatchInterval() + m.getHealthyDelay(m.failover.primary) + m.failover.getExtension(now)
+	margin := answerMargin
+	if m.view.header.Epoch != 0 {
+		margin = escrowAnswerMargin
+	}
+	return m.view.getBatchInterval() + m.failover.primary.getShortestRoundTrip() + margin + m.failover.getExtension(now)
 }
 
 // startMonitoring follows the pending envelopes until none is left.
@@ -93,7 +86,7 @@ func (m *overdueMonitor) checkEnvelopes() {
 	now := m.clock.Now()
 	timeout := m.getAnswerTimeout(now)
 	oldest, since := m.outbox.findLongestWait()
-	switch remaining := since.Add(timeout).Sub(now); {
+	switch remaining := timeout + m.computeGrace(since) - now.Sub(since); {
 	case m.outbox.finisher.pendingOperationCount == 0:
 		m.isMonitoring, m.unacknowledged = false, nil
 	case oldest == nil || !m.failover.canSend():
@@ -108,6 +101,15 @@ func (m *overdueMonitor) checkEnvelopes() {
 		m.clock.schedule(m.getProbeTimeout(m.failover.primary, now), func() { m.checkProbe(oldest) })
 		m.clock.schedule(timeout, m.checkEnvelopes)
 	}
+}
+
+// computeGrace postpones the timeout of a wait that began at since, by up to a batch interval, while the primary sends
+// other frames. Between distant sites the needless probes would otherwise raise answerBackoff, and delay a failover.
+func (m *overdueMonitor) computeGrace(since time.Time) time.Duration {
+	if m.failover.primary == nil {
+		return 0
+	}
+	return min(max(m.failover.primary.receivedAt.Sub(since), 0), m.view.getBatchInterval())
 }
 
 // checkProbe takes nil unless an envelope is overdue.
@@ -158,17 +160,22 @@ func (m *overdueMonitor) observeProbeReply(source *link, wasSuspected bool, now 
 		m.failover.answerBackoff.raiseExtension(0, now)
 	}
 	switch {
+	case isLate && source == m.failover.standby:
+		// One lost packet makes a reply late, so a single sample must not postpone a swap by its whole delay.
+		m.failover.backoff.raiseExtension(0, now)
+		m.standbyLateAt = now
 	case isLate:
 		m.failover.backoff.raiseExtension(source.roundTrip.getQueueingDelay(), now)
-		if source == m.failover.standby {
-			m.standbyLateAt = now
-		}
 	case source == m.failover.standby && m.failover.canSend():
 		m.compareLinks(now)
 	}
 	if source == m.failover.standby && m.failover.canSend() && m.failover.primary.isSuspected {
 		// The standby is asked again as soon as its answer can decide.
-		if missing := m.computeMissingSilence(now); missing > 0 {
+		missing := m.computeMissingSilence(now)
+		if isLate {
+			missing = min(missing, m.getProbeTimeout(m.failover.primary, now))
+		}
+		if missing > 0 {
 			m.clock.schedule(missing, func() { m.checkProbe(nil) })
 		}
 	}

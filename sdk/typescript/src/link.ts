@@ -56,6 +56,8 @@ export class Link {
   isStandby = false;
   readonly openedAtMs = performance.now();
   frameCount = 0;
+  /** The `performance.now()` of the last frame. */
+  receivedAtMs = -Infinity;
   /** How long the client stays away, because the gateway answered probes while cuts passed without its envelopes. */
   dropPenaltyMs = 0;
   /** The last cut that a probe's reply named. */
@@ -201,6 +203,7 @@ export class Link {
   async #handleFrame(frame: Uint8Array): Promise<void> {
     this.#silentTicks = this.#probeTicks = 0;
     this.frameCount++;
+    this.receivedAtMs = performance.now();
     if (this.stallError && !this.#isClosed) {
       this.stallError = undefined;
       this.#handler.handleRecovery();

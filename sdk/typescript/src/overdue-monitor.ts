@@ -81,7 +81,8 @@ export class OverdueMonitor {
       this.#answerBackoff.raiseExtension();
     }
     if (isLate) {
-      failover.backoff.raiseExtension(link.queueingDelayMs);
+      // One lost packet makes a reply late, so a single sample must not postpone a swap by its whole delay.
+      failover.backoff.raiseExtension(link === failover.standby ? 0 : link.queueingDelayMs);
     }
     const { primary, standby } = failover;
     if (!primary || link !== standby) {
@@ -93,7 +94,8 @@ export class OverdueMonitor {
     const isSilent = missingMs <= 0;
     if (!isSilent && primary.isSuspected) {
       // The standby is asked again as soon as its answer can decide.
-      failover.timers.schedule(missingMs, () => this.#checkProbe());
+      const delayMs = isLate ? Math.min(missingMs, this.#getProbeTimeoutMs(primary)) : missingMs;
+      failover.timers.schedule(delayMs, () => this.#checkProbe());
     }
     if (primary.stallError && (isSilent || primary.probeWaitMs >= MAX_SILENCE_MS)) {
       failover.replaceStalledPrimary();
@@ -116,20 +118,17 @@ export class OverdueMonitor {
     }
   }
 
-  /** The time in which a healthy gateway answers on `link`. */
-  #getHealthyDelayMs(link?: Link): number {
-    return (this.view.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS) + (link?.shortestRoundTripMs ?? 0);
-  }
-
   /** Only the first step of `#answerBackoff` applies, so that it delays a failover once. */
   #getProbeTimeoutMs(link?: Link): number {
     const firstStepMs = Math.min(this.#answerBackoff.extensionMs, BACKOFF_STEP_MS);
-    return this.#getHealthyDelayMs(link) + Math.max(this.failover.backoff.extensionMs, firstStepMs);
+    return (link?.shortestRoundTripMs ?? 0) + ANSWER_MARGIN_MS + Math.max(this.failover.backoff.extensionMs, firstStepMs);
   }
 
   get #answerTimeoutMs(): number {
     const extensionMs = Math.max(this.failover.backoff.extensionMs, this.#answerBackoff.extensionMs);
-    return this.view.parameters.batch_interval_ms + this.#getHealthyDelayMs(this.failover.primary) + extensionMs;
+    const marginMs = this.view.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS;
+    const roundTripMs = this.failover.primary?.shortestRoundTripMs ?? 0;
+    return this.view.parameters.batch_interval_ms + roundTripMs + marginMs + extensionMs;
   }
 
   /** How much longer the primary alone must leave its probe unanswered, to reach its timeout and `minSilenceMs`. */
@@ -153,13 +152,19 @@ export class OverdueMonitor {
       oldest = waitStartMs < oldest.waitStartMs ? { nonce, waitStartMs } : oldest;
     }
     this.#isMonitoring = this.#pending.size > 0;
-    const remainingMs = oldest.waitStartMs + timeoutMs - performance.now();
+    const remainingMs = oldest.waitStartMs + timeoutMs + this.#computeGraceMs(oldest.waitStartMs) - performance.now();
     if (this.#isMonitoring) {
       this.failover.timers.schedule(remainingMs > 0 ? remainingMs : timeoutMs, () => this.#checkEnvelopes());
     }
     if (remainingMs <= 0) {
       this.#probePrimary(oldest.nonce);
     }
+  }
+
+  /** Other frames from the primary postpone a timeout by up to a batch interval, which avoids needless probes. */
+  #computeGraceMs(waitStartMs: number): number {
+    const receivedAtMs = this.failover.primary?.receivedAtMs ?? -Infinity;
+    return Math.min(Math.max(receivedAtMs - waitStartMs, 0), this.view.parameters.batch_interval_ms);
   }
 
   /** `nonce` is that of the overdue envelope, if any. */
