@@ -2,6 +2,7 @@ package rawsocket
 
 import (
 	"math"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"

@@ -121,7 +121,9 @@ export class OverdueMonitor {
   /** Only the first step of `#answerBackoff` applies, so that it delays a failover once. */
   #getProbeTimeoutMs(link?: Link): number {
     const firstStepMs = Math.min(this.#answerBackoff.extensionMs, BACKOFF_STEP_MS);
-    return (link?.shortestRoundTripMs ?? 0) + ANSWER_MARGIN_MS + Math.max(this.failover.backoff.extensionMs, firstStepMs);
+    return (
+      (link?.shortestRoundTripMs ?? 0) + ANSWER_MARGIN_MS + Math.max(this.failover.backoff.extensionMs, firstStepMs)
+    );
   }
 
   get #answerTimeoutMs(): number {
