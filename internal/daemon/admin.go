@@ -105,6 +105,10 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 			return err
 		}
 		d.exportStatus(status)
+		if status.Ready && d.populateHeap != nil {
+			go d.populateHeap()
+			d.populateHeap = nil
+		}
 		d.highestBatch.Store(max(d.highestBatch.Load(), status.Batch))
 		d.updateLinks()
 		d.limiter.SetParameters(d.network.ParametersAt(status.Batch))

@@ -36,7 +36,7 @@ import (
 
 const drainTimeout = 3 * time.Second
 
-// daemon is the wiring of one node. Only faults, linkedPeers and highestBatch change after the services have started.
+// daemon is the wiring of one node. Only faults, populateHeap, linkedPeers and highestBatch change after the services have started.
 type daemon struct {
 	*identity
 	configuration *config.Node
@@ -57,6 +57,8 @@ type daemon struct {
 	setBehavior func(name string) error
 	// drain is gateway.Gateway.Drain. It is nil for other roles.
 	drain func(done func())
+	// populateHeap, unless it is nil, is started once the node is ready, because it would slow down the recovery. It belongs to monitorStatus.
+	populateHeap func()
 	// previousFailure is the error with which an earlier run exited, unless a clean shutdown followed.
 	previousFailure string
 	// faults belongs to the event loop.
@@ -84,7 +86,7 @@ func RunProcess(ctx context.Context, role node.Role, configPath string, logOutpu
 		plan := sizing.ComputePlan(sizing.ReadMachine(), d.network, d.id, len(d.genesis.Traders))
 		plan.HeapBytes = cmp.Or(d.configuration.ReservedHeapMiB<<20, plan.HeapBytes)
 		d.logger.Info("sizing the process", "workers", plan.WorkerCount, "reserved_heap_mib", plan.HeapBytes>>20, "memory_limit_mib", plan.MemoryLimitBytes>>20)
-		plan.Apply()
+		d.populateHeap = plan.Apply()
 	})
 }
 

@@ -44,7 +44,7 @@ const (
 var configureHeap = sync.OnceFunc(func() {
 	const heapBytes = 4 << 30
 	memory.EnableHugePages()
-	memory.ReserveHeapInBackground(heapBytes)
+	go memory.ReserveHeapLazily(heapBytes)()
 })
 
 // BenchmarkMatcher runs one matcher from recorded chunks to its signed results, as fast as it can, without a disk or

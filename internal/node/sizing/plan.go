@@ -50,7 +50,7 @@ type Plan struct {
 	HasSpareThreads bool
 	// HasSpinningWorkers selects parallel.EnableSpinning.
 	HasSpinningWorkers bool
-	// HeapBytes is the argument of memory.ReserveHeapInBackground, or 0.
+	// HeapBytes is the argument of memory.ReserveHeapLazily, or 0.
 	HeapBytes int64
 	// MemoryLimitBytes is the argument of debug.SetMemoryLimit, or 0.
 	MemoryLimitBytes int64

@@ -30,7 +30,8 @@ func ReadMachine() Machine {
 }
 
 // Apply configures this process. Call it at most once.
-func (p Plan) Apply() {
+// It returns the function that faults in the reserved heap.
+func (p Plan) Apply() (populateHeap func()) {
 	runtime.GOMAXPROCS(p.WorkerCount)
 	if p.HasSpareThreads {
 		parallel.AddSpareThreads()
@@ -42,6 +43,7 @@ func (p Plan) Apply() {
 		debug.SetMemoryLimit(p.MemoryLimitBytes)
 	}
 	if p.HeapBytes >= minReservedBytes {
-		memory.ReserveHeapInBackground(p.HeapBytes)
+		return memory.ReserveHeapLazily(p.HeapBytes)
 	}
+	return func() {}
 }

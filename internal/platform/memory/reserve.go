@@ -23,10 +23,11 @@ const (
 // Once the live heap approaches sizeBytes, the heap grows with it. Call it at most once.
 func ReserveHeap(sizeBytes int64) { prepareHeap(sizeBytes)(parallel.CountWorkers()) }
 
-// ReserveHeapInBackground is ReserveHeap, but returns before the pages are faulted in, and uses few threads for that.
-func ReserveHeapInBackground(sizeBytes int64) {
-	populate := prepareHeap(sizeBytes)
-	go populate(1 + parallel.CountWorkers()/16)
+// ReserveHeapLazily is ReserveHeap, but leaves it to populate to fault in the pages, on few threads.
+// While populate runs, the process's own page faults are several times slower (journal/sites.md).
+func ReserveHeapLazily(sizeBytes int64) (populate func()) {
+	populateOnWorkers := prepareHeap(sizeBytes)
+	return func() { populateOnWorkers(1 + parallel.CountWorkers()/16) }
 }
 
 func prepareHeap(sizeBytes int64) (populate func(workerCount int)) {
