@@ -148,7 +148,7 @@ func TestConnectionIsRefusedAfterTheStartTimeout(t *testing.T) {
 	server := serveCluster(t, cluster, func(l *limits) { l.startTimeout = time.Millisecond })
 	socket, _, err := websocket.Dial(server.ctx, server.url, nil)
 	require.NoError(t, err)
-	defer socket.CloseNow()
+	t.Cleanup(func() { _ = socket.CloseNow() })
 	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, server.readMessages(socket, 1)[0].GetError().GetCode())
 }
 
