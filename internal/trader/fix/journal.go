@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/platform/storage"
 )
 
@@ -143,12 +144,13 @@ func (j *journal) commit(e *entry) error {
 
 // writeEntries requires logMutex.
 func (j *journal) writeEntries(entries []*entry) error {
-	for _, e := range entries {
-		record, err := json.Marshal(e)
-		if err != nil {
-			return err
-		}
-		j.indexMessage(e, j.log.Append(record))
+	records, errs := make([][]byte, len(entries)), make([]error, len(entries))
+	parallel.ForEach(len(entries), func(index int) { records[index], errs[index] = json.Marshal(entries[index]) })
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	for index, e := range entries {
+		j.indexMessage(e, j.log.Append(records[index]))
 	}
 	return j.log.Sync()
 }
