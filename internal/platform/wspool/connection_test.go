@@ -223,3 +223,24 @@ func TestFootprintFindsTheStateOfTLS(t *testing.T) {
 		require.False(t, hint.IsEmpty(), "range %d", index)
 	}
 }
+
+func TestBatchSendsEveryMessage(t *testing.T) {
+	runOnEachServer(t, Config{}, func(_ *testing.T, server *testServer) {
+		clients := New(Config{MaxMessageBytes: testMaxMessageBytes})
+		var senders, receivers []*testReceiver
+		for range turnsPerWorker + 1 {
+			dialed, accepted := server.connectPool(clients)
+			senders, receivers = append(senders, startReceiver(dialed, false)), append(receivers, startReceiver(accepted, false))
+		}
+		for _, count := range []int{len(senders), 1} {
+			clients.RunBatch(func() {
+				for _, sender := range senders[:count] {
+					sender.Send([]byte("message"))
+				}
+			})
+			for _, receiver := range receivers[:count] {
+				server.requireBytes(receiver, []byte("message"))
+			}
+		}
+	})
+}

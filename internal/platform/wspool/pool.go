@@ -67,6 +67,8 @@ type Pool struct {
 	queueLength, workerCount int
 	// dispatchDelay, unless it is 0, is the time within which the poller is certain to call dispatchQueue.
 	dispatchDelay time.Duration
+	// batchCount counts the calls of RunBatch in progress.
+	batchCount int
 }
 
 // New returns an empty Pool.
@@ -100,7 +102,23 @@ func (p *Pool) scheduleTurn(connection *Connection) {
 	p.mutex.Lock()
 	p.pushConnection(connection)
 	isUrgent := p.dispatchDelay == 0 || p.dispatchDelay > minPollDelay && p.workerCount == 0
-	p.unlockAndStartWorker(isUrgent || p.queueLength%turnsPerWorker == 0)
+	p.unlockAndStartWorker(isUrgent && p.batchCount == 0 || p.queueLength%turnsPerWorker == 0)
+}
+
+// RunBatch calls send, which must not block, and then writes the messages that it has queued on the calling
+// goroutine. Each Send would otherwise wake a thread.
+func (p *Pool) RunBatch(send func()) {
+	p.mutex.Lock()
+	p.batchCount++
+	p.mutex.Unlock()
+	send()
+	p.mutex.Lock()
+	p.batchCount--
+	isWorker := p.tryAddWorker(p.queueLength > 0)
+	p.mutex.Unlock()
+	if isWorker {
+		p.runWorker()
+	}
 }
 
 // deferDispatch lets the queue grow to turnsPerWorker without a worker, until dispatchQueue.
@@ -130,13 +148,20 @@ var getWorkerLimit = sync.OnceValue(func() int { return max(runtime.GOMAXPROCS(0
 
 // unlockAndStartWorker releases the mutex first, because starting a goroutine may wake a thread.
 func (p *Pool) unlockAndStartWorker(isNeeded bool) {
-	if isNeeded = isNeeded && p.workerCount < getWorkerLimit(); isNeeded {
-		p.workerCount++
-	}
+	isAdded := p.tryAddWorker(isNeeded)
 	p.mutex.Unlock()
-	if isNeeded {
+	if isAdded {
 		go p.runWorker()
 	}
+}
+
+// tryAddWorker needs the mutex. After true, the caller must call runWorker.
+func (p *Pool) tryAddWorker(isNeeded bool) bool {
+	if !isNeeded || p.workerCount >= getWorkerLimit() {
+		return false
+	}
+	p.workerCount++
+	return true
 }
 
 // pushConnection needs the mutex.

@@ -19,7 +19,7 @@ const maxQueuedCallbacks = 1 << 14
 // All clients of a process share a few goroutines for their sockets, timers and callbacks.
 var (
 	sharedSockets   = wspool.New(wspool.Config{MaxMessageBytes: kiwarav1.MaxServerFrameBytes, AfterTurns: sharedCallbacks.startTasks, WritesPerSecond: wspool.GetDefaultWriteRate()})
-	sharedTimers    = newTimerBatches()
+	sharedTimers    = newTimerBatches(sharedSockets.RunBatch)
 	sharedCallbacks taskBatch
 )
 

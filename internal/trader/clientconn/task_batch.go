@@ -68,13 +68,16 @@ func (b *taskBatch) startTasks() {
 // It is safe for concurrent use.
 type timerBatches struct {
 	origin time.Time
-	mutex  sync.Mutex
+	// wrapBatch is called with each deadline's batch, and runs it.
+	wrapBatch func(run func())
+
+	mutex sync.Mutex
 	// tasksByDeadline is keyed by the time since origin.
 	tasksByDeadline map[time.Duration][]func()
 }
 
-func newTimerBatches() *timerBatches {
-	return &timerBatches{origin: time.Now(), tasksByDeadline: map[time.Duration][]func(){}}
+func newTimerBatches(wrapBatch func(run func())) *timerBatches {
+	return &timerBatches{origin: time.Now(), wrapBatch: wrapBatch, tasksByDeadline: map[time.Duration][]func(){}}
 }
 
 func (b *timerBatches) scheduleTask(delay time.Duration, task func()) {
@@ -85,7 +88,9 @@ func (b *timerBatches) scheduleTask(delay time.Duration, task func()) {
 	b.tasksByDeadline[deadline] = append(tasks, task)
 	b.mutex.Unlock()
 	if len(tasks) == 0 {
-		time.AfterFunc(deadline-now, func() { runBatch(b.takeTasks(deadline)) })
+		time.AfterFunc(deadline-now, func() {
+			b.wrapBatch(func() { runBatch(b.takeTasks(deadline)) })
+		})
 	}
 }
 

@@ -29,7 +29,7 @@ func TestBlockedTasksDelayTheirBatchLogarithmically(t *testing.T) {
 
 func TestTimersAreRoundedUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		timers, fired := newTimerBatches(), make(chan time.Duration)
+		timers, fired := newTimerBatches(func(run func()) { run() }), make(chan time.Duration)
 		for _, delay := range []time.Duration{timerResolution + 1, timerResolution, 1, 0} {
 			timers.scheduleTask(delay, func() { fired <- time.Since(timers.origin) })
 		}
