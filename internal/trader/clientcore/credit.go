@@ -12,6 +12,9 @@ const (
 	extraBurstUnits = 32
 	// maxBundleBatches bounds the delay that a gateway can ask for.
 	maxBundleBatches = 2
+	// maxIntervalsPerCut bounds what a trader earns while it awaits a cut. No new share reaches it while
+	// the exchange or the client lags, and the old one would deepen the queue (journal/flow-control.md).
+	maxIntervalsPerCut = 2
 
 	noCreditMessage = "the trader has used its credit"
 	stallMessage    = "the gateway reports that batches do not settle"
@@ -25,6 +28,9 @@ type creditAccount struct {
 	refilledAt time.Time
 	// queuedUnits is the cost of the trader's unsealed envelopes.
 	queuedUnits int
+	// earnedIntervals have been credited since the cut of cutBatch, while the trader awaited an acknowledgment.
+	cutBatch        uint64
+	earnedIntervals float64
 }
 
 // creditLimiter applies the share that the gateway grants to each trader. An envelope may be sealed while
@@ -69,7 +75,7 @@ func getShare(credit *kiwarav1.Credit, trader protocol.TraderID) float64 {
 	return float64(credit.OrderUnits)
 }
 
-// refillAccount lets the rate for cancels repay a debt during a stall.
+// refillAccount lets the rate for cancels repay a debt during a stall. An overload does not expire while the trader awaits a cut.
 func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) {
 	credit, account := l.getCredit(now), &trader.credit
 	share := getShare(credit, trader.ID)
@@ -78,6 +84,15 @@ func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) {
 		rate = float64(credit.CancelUnits)
 	}
 	intervalCount := float64(max(now.Sub(account.refilledAt), 0)) / float64(l.view.getBatchInterval())
+	if trader.quota.usedSlots == 0 || account.cutBatch != l.view.cutBatch {
+		account.cutBatch, account.earnedIntervals = l.view.cutBatch, 0
+	} else {
+		intervalCount = min(intervalCount, maxIntervalsPerCut-account.earnedIntervals)
+		account.earnedIntervals += intervalCount
+		if isOverload(credit) {
+			l.setCredit(credit, now)
+		}
+	}
 	account.balance = min(account.balance+rate*intervalCount, share+min(maxBundleBatches*share, extraBurstUnits))
 	account.refilledAt = now
 }

@@ -13,6 +13,7 @@ import (
 
 // announceCut acknowledges a new envelope of trader 2, with credit and a deadline in 180 ms.
 func (h *harness) announceCut(credit *kiwarav1.Credit) {
+	h.core.view.cutBatch++
 	message := newVerdicts(101, protocol.VerdictAdmitted, h.submitOperations(2, newPlaceOrder(1)))
 	body := message.GetAcknowledgments()
 	body.Credit, body.NextCut = credit, &kiwarav1.NextCut{Batch: 102, DeadlineUs: 180_000, IntervalUs: 200_000}
@@ -91,6 +92,7 @@ func TestOperationsWaitForCreditUntilAnOverload(t *testing.T) {
 		envelopes = append(envelopes, h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, flushOperationCount)...))
 	}
 	for _, expectedCount := range []int{2, 3} {
+		h.core.view.cutBatch++
 		require.Equal(t, expectedCount, slices.IndexFunc(envelopes, func(envelope *Envelope) bool { return !envelope.isSealed() }))
 		h.advanceTime(200 * time.Millisecond)
 	}
@@ -163,8 +165,27 @@ func TestCancelFollowsItsOrdersWithoutWaitingForCredit(t *testing.T) {
 	cancel := h.submitOperations(1, newCancelOrder(1))
 	for !waiting.isSealed() {
 		require.False(t, cancel.isSealed(), "a cancel must not overtake its order")
+		h.core.view.cutBatch++
 		h.advanceTime(time.Millisecond)
 	}
 	require.Equal(t, waiting.SealedAt, cancel.SealedAt)
 	require.Zero(t, cancel.sender.credit.queuedUnits)
+}
+
+func TestTraderEarnsTwoIntervalsAndKeepsItsOverloadWhileItAwaitsACut(t *testing.T) {
+	const envelopeUnits = flushOperationCount + protocol.EnvelopeCreditUnits
+	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
+	h.announceCut(&kiwarav1.Credit{OrderUnits: envelopeUnits, ValidMs: 300, Overloaded: true})
+	orders := slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, flushOperationCount)
+	countAccepted := func(duration time.Duration) (count int) {
+		for end := h.now.Add(duration); h.now.Before(end); h.advanceTime(10 * time.Millisecond) {
+			if _, _, err := h.core.Submit(1, 0, orders...); err == nil {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, 2+maxIntervalsPerCut, countAccepted(900*time.Millisecond))
+	h.core.view.cutBatch++
+	require.Equal(t, 1, countAccepted(200*time.Millisecond))
 }

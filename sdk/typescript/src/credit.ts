@@ -9,6 +9,8 @@ const DEFAULT_CREDIT = create(CreditSchema, { orderUnits: 12288, cancelUnits: 20
 const EXTRA_BURST_UNITS = 32;
 /** Bounds the delay that a gateway can ask for. */
 export const MAX_BUNDLE_BATCHES = 2;
+/** Bounds what a trader earns while it awaits a cut. No new share reaches it while the exchange or the client lags. */
+const MAX_INTERVALS_PER_CUT = 2;
 
 /** The padded size of an envelope with `operationCount` operations. */
 export function computeSlots(operationCount: number): number {
@@ -29,6 +31,9 @@ export class CreditAccount {
   #announced = DEFAULT_CREDIT;
   #expiresAtMs = 0;
   #refilledAtMs = 0;
+  /** `#earnedIntervals` have been credited since this cut, while the trader awaited an acknowledgment. */
+  #cutBatch = 0n;
+  #earnedIntervals = 0;
 
   constructor(public intervalMs: number) {}
 
@@ -53,10 +58,20 @@ export class CreditAccount {
     this.intervalMs = intervalMs;
   }
 
-  /** During a stall, the rate for cancels repays a debt. */
-  refill(): void {
+  /** During a stall, the rate for cancels repays a debt. An overload does not expire while the trader awaits a cut. */
+  refill(cutBatch: bigint, hasUnacknowledged: boolean): void {
     const { share } = this;
-    const intervalCount = Math.max(0, Date.now() - this.#refilledAtMs) / this.intervalMs;
+    let intervalCount = Math.max(0, Date.now() - this.#refilledAtMs) / this.intervalMs;
+    if (!hasUnacknowledged || cutBatch !== this.#cutBatch) {
+      this.#cutBatch = cutBatch;
+      this.#earnedIntervals = 0;
+    } else {
+      intervalCount = Math.min(intervalCount, MAX_INTERVALS_PER_CUT - this.#earnedIntervals);
+      this.#earnedIntervals += intervalCount;
+      if (this.isOverloaded) {
+        this.setCredit(this.#announced, this.intervalMs);
+      }
+    }
     const capacity = share + Math.min(MAX_BUNDLE_BATCHES * share, EXTRA_BURST_UNITS);
     this.balance = Math.min(this.balance + (share || this.credit.cancelUnits) * intervalCount, capacity);
     this.#refilledAtMs = Date.now();

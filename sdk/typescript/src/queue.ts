@@ -104,12 +104,16 @@ export class Queue {
     return computeSlots(operationCount) * (hasLongKind && this.session.view.header?.epoch ? LONG_SLOT_WEIGHT : 1);
   }
 
+  #refillCredit(): void {
+    this.credit.refill(this.session.view.cutBatch, this.quota.usedSlots > 0);
+  }
+
   /** Refuses what cannot be sealed at once during an overload. Otherwise operations wait for their credit. */
   #checkAdmission(isCancelOnly: boolean): Error | undefined {
     if (!this.credit.isOverloaded) {
       return undefined;
     }
-    this.credit.refill();
+    this.#refillCredit();
     return this.credit.checkBalance(this.credit.balance - this.#queuedUnits, isCancelOnly);
   }
 
@@ -134,7 +138,7 @@ export class Queue {
     if (view.isCutStale) {
       primary?.sendProbe();
     }
-    this.credit.refill();
+    this.#refillCredit();
     this.#refuseExcess();
     let maxOperationCount = 0;
     for (let bundle = this.bundles[0]; bundle; bundle = this.bundles[0]) {

@@ -75,7 +75,10 @@ test("a stall is named as the cause of a refusal, and allows cancels", async (co
 
 test("operations wait for credit until an overload, and a cancel follows its orders", async (context) => {
   const orderUnits = computeUnits(1024);
-  const { queue, sealed, add, setCredit, advanceTime } = createQueue(context, { orderUnits, cancelUnits: 2048 });
+  const { session, queue, sealed, add, setCredit, advanceTime } = createQueue(context, {
+    orderUnits,
+    cancelUnits: 2048,
+  });
   queue.quota.applyAnnouncement(Infinity);
   const bundles = Array.from({ length: 10 }, () => add(order, 1024));
   const cancels = add(cancel);
@@ -83,10 +86,27 @@ test("operations wait for credit until an overload, and a cancel follows its ord
   assert.deepEqual(sealed, bundles.slice(0, 2));
   await advanceTime(230);
   assert.deepEqual(sealed, bundles.slice(0, 3));
+  session.view.cutBatch++;
   setCredit({ orderUnits, cancelUnits: 2048, overloaded: true });
   await advanceTime(230);
   assert.deepEqual(sealed, [...bundles.slice(0, 4), cancels]);
   await assertRefused(bundles[4] as Bundle, /has used its credit/);
+});
+
+test("a trader earns two intervals and keeps its overload while it awaits a cut", async (context) => {
+  const credit = { orderUnits: computeUnits(128), validMs: 300, overloaded: true };
+  const { session, sealed, add, advanceTime } = createQueue(context, credit);
+  const offerOrders = async (durationMs: number) => {
+    for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      add(order, 128);
+      await advanceTime(10);
+    }
+  };
+  await offerOrders(900);
+  assert.equal(sealed.length, 4);
+  session.view.cutBatch++;
+  await offerOrders(200);
+  assert.equal(sealed.length, 5);
 });
 
 test("a large submission fills each batch up to the trader's quota", async (context) => {
