@@ -210,7 +210,11 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	if excluded != nil {
 		deadline = min(deadline, excluded.sentAt)
 	}
+	wasLimited := i.GetGrant().State != flow.StateOpen
 	i.control.recordCut(&certificate.Header, chunks, deadline)
+	if wasLimited && i.GetGrant().State == flow.StateOpen {
+		i.schedule.leads = nil // Those of a queue would make the clients miss cuts for another maxScheduleSamples batches.
+	}
 	i.deferAcknowledgments(cut)
 	i.sendAcknowledgments(cut, receivedAt)
 

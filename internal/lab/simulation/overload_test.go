@@ -13,7 +13,6 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
 const (
@@ -23,8 +22,6 @@ const (
 	overloadEnvelopeOperations = 128
 	// smallTrader sends one operation per batch interval, and the traders after it the load.
 	smallTrader = 1
-	// maxBacklogBatches bounds the time from the end of a fault until the work that it has queued is done.
-	maxBacklogBatches = 30
 )
 
 func runOverloadScript(t *testing.T, script func(*simulation)) {
@@ -66,10 +63,6 @@ func (s *simulation) listGatewayDetails() (details []gateway.Details) {
 	return details
 }
 
-func holdsMoreThanABatch(details gateway.Details) bool {
-	return details.PendingEnvelopes > sustainedEnvelopes
-}
-
 func (s *simulation) requireNormalFlow(t *testing.T) {
 	for index, details := range s.listGatewayDetails() {
 		require.False(t, details.Congested, "gateway %d", index)
@@ -104,7 +97,7 @@ func TestOverloadSettlesMostOfTheSustainedRateAndSparesTheSmallTrader(t *testing
 				}
 				t.Log(settledCount/batchCount, "operations per batch; longest delay", maxDelay)
 				require.Positive(t, refusedCount)
-				require.Greater(t, settledCount, batchCount*sustainedEnvelopes*overloadEnvelopeOperations*8/10)
+				require.Greater(t, settledCount, batchCount*sustainedEnvelopes*overloadEnvelopeOperations*9/10)
 				require.Positive(t, maxDelay, "no envelope of the last two seconds has settled")
 				require.Less(t, maxDelay, 700*time.Millisecond)
 				s.offerLoad(0.4, 10)
@@ -137,18 +130,48 @@ func TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload(t *testing.T) {
 				s.offerLoad(2, 5)
 				s.offerLoad(0.4, 10)
 				s.heal()
-				// The ten batches start once the work that the fault has queued is done, resent copies included.
-				var backlog []*clientcore.Envelope
-				for _, c := range s.clients {
-					backlog = append(backlog, c.pending...)
-				}
-				isPending := func(envelope *clientcore.Envelope) bool { return envelope.Status == clientcore.StatusPending }
-				for batchCount := 0; slices.ContainsFunc(backlog, isPending) || slices.ContainsFunc(s.listGatewayDetails(), holdsMoreThanABatch); batchCount++ {
-					require.Less(t, batchCount, maxBacklogBatches, "the backlog of the fault is still pending")
-					s.offerLoad(0.4, 1)
-				}
 				s.offerLoad(0.4, 10)
 				s.requireNormalFlow(t)
+			})
+		})
+	}
+}
+
+func TestNothingIsRefusedBelowCapacity(t *testing.T) {
+	stallMatchers := func(loadFactor float64, batchCount int) func(*simulation) {
+		return func(s *simulation) {
+			s.offerLoad(loadFactor, 10)
+			for index := range s.network.Matchers {
+				s.getMachine(node.Matcher(index)).pause()
+			}
+			s.offerLoad(loadFactor, batchCount)
+			s.heal()
+			s.offerLoad(loadFactor, 25)
+		}
+	}
+	for name, offerLoad := range map[string]func(*simulation){
+		"stall of 600 ms":     stallMatchers(0.8, 3),
+		"stall of one second": stallMatchers(0.4, 5),
+		"stalled shard": func(s *simulation) {
+			s.offerLoad(0.8, 10)
+			s.pauseShard()
+			s.offerLoad(0.8, 5)
+			s.heal()
+			s.offerLoad(0.8, 15)
+		},
+		"step from idle": func(s *simulation) {
+			s.runFor(3 * time.Second)
+			s.offerLoad(1, 25)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOverloadScript(t, func(s *simulation) {
+				offerLoad(s)
+				s.offerLoad(0.4, 10)
+				s.requireNormalFlow(t)
+				for _, envelope := range s.history.Envelopes {
+					require.Equal(t, protocol.OutcomeApplied, envelope.Status, "trader %d at %s: %s", envelope.Trader, envelope.FinishedAt, envelope.RefusalCode)
+				}
 			})
 		})
 	}

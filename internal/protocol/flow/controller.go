@@ -9,7 +9,7 @@ package flow
 import (
 	"cmp"
 	"math"
-	"sort"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -21,26 +21,28 @@ const (
 	historyBatches = 4
 	// Clients hold what exceeds their share for holdBatches, and then refuse it.
 	holdBatches = 8
-	// A stage is saturated from targetUtilization. Small traders bundle from highUtilization.
-	targetUtilization, highUtilization = 0.9, 0.6
+	// A stage is saturated from targetUtilization, and small traders bundle from highUtilization.
+	// A utilization below minUtilization is mostly fixed costs, and does not show the capacity.
+	targetUtilization, highUtilization, minUtilization = 0.9, 0.6, 0.25
+	// lateUtilization is the aim while batches are late. Stages that share a machine slow each other down well before one saturates.
+	lateUtilization = 0.75
 	// targetDelayIntervals is what a loaded exchange takes from a cut to its settlement, apart from its messages.
 	targetDelayIntervals = 0.75
 	// A budget is at least minBudgetFactor of the capacity, and at least minBudgetUnits.
 	minBudgetFactor, minBudgetUnits = 0.5, 2048
-	// minUtilization bounds the capacity that a lower one would imply.
-	minUtilization = 0.25
-	// A trader that has used saturatedShare of its share is assumed to need more.
-	saturatedShare = 0.8
-	// A trader that sends less than smallShare is small.
+	// burstFactor times the capacity may arrive between two cuts without a new Grant.
+	burstFactor = 1.5
+	// A trader's use of its share is uncertain by a factor of shareTolerance in each direction.
+	shareTolerance = 0.8
+	// A share below smallShare limits the traders that send a few operations per batch.
 	smallShare = 64
-	// Small traders bundle two batches once they take maxSmallFraction of the capacity, until they fall to half of that.
-	maxSmallFraction = 0.4
+	// A share rises by at most maxShareGrowth per batch, since the traders that are in debt show no demand.
+	maxShareGrowth = 16
+	// Small traders bundle two batches once they would otherwise take maxSmallFraction of the capacity.
+	maxSmallFraction = 0.7
 	// openShareDivisor divides the ceiling to give the share in StateOpen.
 	openShareDivisor = 3
 )
-
-// VisitEnvelopes calls visit with the trader and the cost of each of some envelopes.
-type VisitEnvelopes func(visit func(trader *Account, units int))
 
 // Cut is one gateway's part of a batch.
 type Cut struct {
@@ -59,19 +61,19 @@ type Controller struct {
 	*Gate
 	history
 	network *protocol.Network
-	// parameters are those of the batch after the one at lastTimeMS.
+	// parameters are those of the batch after the one that closed at closedAt.
 	parameters *protocol.Parameters
-	lastTimeMS int64
+	closedAt   time.Duration
 	reports    map[node.ID]receivedReport
-	load       load
-	// earlierShare preceded that of issued. Clients take a batch to use a higher one.
+	// issued is the Grant apart from backlog. earlierShare preceded its share: clients take a batch to use a higher one.
+	issued       Grant
+	backlog      uint64
 	earlierShare float64
-	// maxBurstUnits may join the pending envelopes between two cuts. Those then have burstThreshold, and count as a queue.
-	maxBurstUnits, burstThreshold float64
-	// issued is the Grant apart from backlog. Since StateOpen, it has limited a trader
-	// limitingCount times at a high utilization, and nobody the last spareCount times.
-	issued                    Grant
-	backlog                   uint64
+	// burstUnits may join the pending envelopes between two cuts, which then have burstThreshold.
+	burstUnits, burstThreshold float64
+	// smallRate is the small traders' mean at one envelope per batch. A change of bundling distorts a single cut.
+	smallRate float64
+	// Since StateOpen, a Grant has limited a trader limitingCount times at a high utilization, and nobody the last spareCount times.
 	limitingCount, spareCount int
 }
 
@@ -96,29 +98,25 @@ func (c *Controller) newOpenGrant() Grant {
 
 // RecordCut issues the Grant that the acknowledgments of cut carry.
 func (c *Controller) RecordCut(now time.Duration, cut Cut) {
-	batch, gatewayCount := cut.Header.Batch, c.network.GatewayCountAt(cut.Header.Batch)
-	intervals := max(float64(cut.Header.TimeMS-c.lastTimeMS)/float64(c.parameters.BatchIntervalMS), 1)
-	c.parameters, c.lastTimeMS = c.network.ParametersAt(batch+1), max(c.lastTimeMS, cut.Header.TimeMS)
-	utilization, cutUnits := c.combineReports(now)
-	for sender, report := range c.reports {
-		report.CutUnits = 0 // It counts for one cut.
-		c.reports[sender] = report
-	}
+	batch, gatewayCount := cut.Header.Batch, float64(c.network.GatewayCountAt(cut.Header.Batch))
+	intervals := max(float64(cut.ClosedAt-c.closedAt)/float64(c.issued.Interval), 1)
+	c.parameters, c.closedAt = c.network.ParametersAt(batch+1), max(c.closedAt, cut.ClosedAt)
+	utilization, cutUnits := c.takeReports(now)
 	// A gateway counts at least the mean of all, so that a flood elsewhere takes nothing from a light one.
-	c.addCut(sample{batch: batch, closedAt: cut.ClosedAt, units: max(float64(cut.Units), cutUnits/float64(gatewayCount))}, max(utilization, cut.Utilization))
-	c.load = c.measureLoad(now, c.parameters, float64(c.pendingUnits.Load()))
-	c.maxBurstUnits = max(c.load.capacity/minBudgetFactor, minBudgetUnits/minBudgetFactor)
-	if c.load.utilization == minUtilization || c.load.capacity < minBudgetUnits {
-		// The load is too light to show the capacity.
-		c.maxBurstUnits = max(c.maxBurstUnits, float64(c.ceilingUnits/gatewayCount))
+	c.addCut(sample{batch: batch, closedAt: cut.ClosedAt, units: max(float64(cut.Units), cutUnits/gatewayCount), utilization: max(utilization, cut.Utilization)})
+	pendingUnits := float64(c.pendingUnits.Load())
+	measured := c.measureLoad(now, c.parameters, pendingUnits)
+	c.burstUnits = burstFactor * measured.capacity
+	if measured.utilization == minUtilization || measured.capacity < minBudgetUnits {
+		c.burstUnits = max(c.burstUnits, float64(c.ceilingUnits)/gatewayCount)
 	}
-	c.burstThreshold = float64(c.pendingUnits.Load()) + c.maxBurstUnits
+	c.burstThreshold = pendingUnits + c.burstUnits
 
 	grant := c.newOpenGrant()
-	if c.load.hasQueue || c.issued.State != StateOpen {
-		grant = c.divideBudget(cut.Envelopes, intervals)
+	if measured.hasQueue || c.issued.State != StateOpen {
+		grant = c.divideBudget(measured, measureDemand(cut.Envelopes, &c.issued, intervals))
 	}
-	if cut.Header.Epoch != 0 && c.load.utilization >= highUtilization && cut.Units >= minBudgetUnits {
+	if cut.Header.Epoch != 0 && slices.Min(c.utilizations[historyBatches/2:]) >= highUtilization && cut.Units >= minBudgetUnits {
 		grant.BundleBatches = max(grant.BundleBatches, 1)
 	}
 	c.issueGrant(grant)
@@ -130,87 +128,58 @@ func (c *Controller) TryLimitBurst(age time.Duration, pending VisitEnvelopes) bo
 	if float64(c.pendingUnits.Load()) <= c.burstThreshold {
 		return false
 	}
-	c.load = load{capacity: c.maxBurstUnits, budget: minBudgetFactor * c.maxBurstUnits, utilization: 1, hasQueue: true}
-	c.burstThreshold = math.Inf(1)
-	c.issueGrant(c.divideBudget(pending, max(float64(age)/float64(c.issued.Interval), minUtilization)))
+	c.burstThreshold += c.burstUnits
+	assumed := load{capacity: c.burstUnits, budget: minBudgetFactor * c.burstUnits, utilization: 1, hasQueue: true}
+	c.issueGrant(c.divideBudget(assumed, measureDemand(pending, &c.issued, max(float64(age)/float64(c.issued.Interval), minUtilization))))
 	return true
 }
 
-// divideBudget grants the highest share at which the traders of envelopes, which cover intervals, would stay within the budget.
-func (c *Controller) divideBudget(envelopes VisitEnvelopes, intervals float64) Grant {
-	grant, previous, budget := c.newOpenGrant(), c.issued.Share, max(c.load.budget, minBudgetUnits)
-	demand := measureDemand(envelopes, previous, intervals)
-	// The limited traders may cause all of the utilization, whatever their units suggest.
-	maxShare := min(grant.Share, max(previous, min(previous, c.earlierShare)/min(c.load.utilization, saturatedShare))+(1-c.load.utilization)*budget/float64(max(smallShare, historyBatches*demand.saturatedCount)))
-	// Removing a queue takes little from the traders that did not cause it.
-	share := max(demand.findShare(budget, maxShare), min(demand.findShare(c.load.capacity, grant.Share)/historyBatches, maxShare))
-	// Bundling lowers the small traders' cost within a few batches, so their share falls slowly.
-	share = max(share, min(minBudgetFactor*previous, smallShare))
-	c.spareCount++
-	if float64(demand.maxUnits) >= saturatedShare*min(previous, c.earlierShare)*intervals || demand.predictUnits(maxShare) > budget {
-		c.spareCount = 0
+// divideBudget grants the highest share at which the traders of used would stay within the budget.
+func (c *Controller) divideBudget(measured load, used *demand) Grant {
+	grant, previous, budget := c.newOpenGrant(), c.issued.Share, max(measured.budget, minBudgetUnits)
+	adoptedShare, loadFactor := min(previous, c.earlierShare), used.predictRate(previous)/max(measured.capacity, 1)
+	// The limited traders may cause all of the utilization, whatever their units suggest. That of a past queue is not theirs.
+	utilization := measured.utilization
+	if c.issued.State == StateLimited && !measured.hasQueue {
+		utilization = max(min(utilization, loadFactor), minUtilization)
 	}
-	isBusy := c.load.utilization >= highUtilization
-	if c.spareCount == 0 && isBusy {
+	spareShare := (1 - utilization) * budget / float64(historyBatches*max(used.saturatedCount, 1))
+	maxShare := min(grant.Share, maxShareGrowth*previous, max(previous, adoptedShare/min(utilization, shareTolerance)+spareShare))
+	// Removing a queue takes little from the traders that did not cause it, and from small traders only gradually.
+	minLargeShare := min(used.findShare(measured.capacity, grant.Share)/historyBatches, maxShare)
+	minSmallShare := min(previous, smallShare) * min(max(1/loadFactor, minBudgetFactor), shareTolerance)
+
+	isLimiting := used.maxRate >= shareTolerance*adoptedShare
+	if isLimiting && measured.utilization >= highUtilization {
 		c.limitingCount++
 	}
-	if c.spareCount > 1 && !isBusy || c.spareCount > holdBatches && !c.load.hasQueue {
-		c.limitingCount, c.spareCount = 0, 0
+	c.spareCount++
+	if isLimiting || used.predictRate(maxShare) > budget {
+		c.spareCount = 0
+	}
+	if !measured.hasQueue && (c.spareCount > holdBatches || c.spareCount > 1 && utilization < highUtilization) {
+		c.limitingCount, c.spareCount, c.smallRate = 0, 0, 0
 		return grant
 	}
-	grant.State, grant.Share, grant.enforcedShare, grant.BundleBatches = StateLimited, max(share, 1), max(share, minBudgetFactor*previous, c.issued.enforcedShare/historyBatches), 1
-	if c.limitingCount > holdBatches && isBusy {
+	grant.State, grant.Share, grant.BundleBatches = StateLimited, max(used.findShare(budget, maxShare), minLargeShare, minSmallShare, 1), 1
+	grant.enforcedShare = max(grant.Share, minBudgetFactor*previous, c.issued.enforcedShare/historyBatches)
+	if c.limitingCount > holdBatches {
 		grant.State = StateOverloaded
 	}
-	if (isBusy || c.issued.BundleBatches > 1) && demand.predictUnits(smallShare)*float64(max(c.issued.BundleBatches, 1)) > maxSmallFraction*c.load.capacity {
+	smallRate := used.predictRate(smallShare) + float64(protocol.EnvelopeCreditUnits*used.traderCount*max(c.issued.BundleBatches-1, 0))
+	c.smallRate = (cmp.Or(c.smallRate, smallRate)*(historyBatches-1) + smallRate) / historyBatches
+	if c.smallRate > maxSmallFraction*measured.capacity {
 		grant.BundleBatches++
 	}
-	if share <= protocol.EnvelopeCreditUnits {
+	if grant.Share == 1 {
 		// Too many traders are active for any share to limit them.
-		grant.maxPendingUnits = min(int(saturatedShare*budget), c.ceilingUnits)
+		grant.maxPendingUnits = min(int(shareTolerance*budget), c.ceilingUnits)
 	}
 	return grant
 }
 
-// demand is what traders have sent within intervals at share. Its sums are integers, so that their order does not matter.
-type demand struct {
-	share, intervals float64
-	// saturatedUnits is the sum of the traders that need more than share, and others has each of the rest.
-	saturatedUnits, saturatedCount, maxUnits int
-	others                                   []int
-}
-
-func measureDemand(envelopes VisitEnvelopes, share, intervals float64) *demand {
-	measured, usage := &demand{share: share, intervals: intervals}, map[*Account]int{}
-	envelopes(func(trader *Account, units int) { usage[trader] += units })
-	for _, units := range usage {
-		measured.maxUnits = max(measured.maxUnits, units)
-		if float64(units) >= saturatedShare*share*intervals {
-			measured.saturatedUnits += units
-			measured.saturatedCount++
-		} else {
-			measured.others = append(measured.others, units)
-		}
-	}
-	return measured
-}
-
-// findShare returns the highest share up to maxShare whose rate is within budget, in steps of 1/smallShare.
-func (d *demand) findShare(budget, maxShare float64) float64 {
-	return float64(sort.Search(int(maxShare*smallShare), func(step int) bool { return d.predictUnits(float64(step+1)/smallShare) > budget })) / smallShare
-}
-
-// predictUnits returns the rate at another share.
-func (d *demand) predictUnits(share float64) float64 {
-	limit, total := int(math.Ceil(share*d.intervals)), 0
-	for _, units := range d.others {
-		total += min(units, limit)
-	}
-	return (float64(total) + float64(d.saturatedUnits)*share/d.share) / d.intervals
-}
-
 func (c *Controller) issueGrant(grant Grant) {
-	c.issued, c.earlierShare = grant, cmp.Or(c.issued.Share, grant.Share)
+	c.issued, c.earlierShare = grant, c.issued.Share
 	c.SetBacklog(c.backlog)
 }
 

@@ -14,8 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// At 1.3 times the capacity, the controller swings around targetUtilization and reaches only minSlightOverloadUtilization.
-const minModelUtilization, minSlightOverloadUtilization = 0.9, 0.88
+const minModelUtilization = 0.9
 
 // newReferenceModel has the mix of the reference workload, and is saturated at a load factor of 1.
 func newReferenceModel(others ...*senderGroup) *model {
@@ -75,7 +74,7 @@ func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow under the race detector")
 	}
-	for loadFactor, utilizationBound := range map[float64]float64{1.3: minSlightOverloadUtilization, 2: minModelUtilization, 4: minModelUtilization} {
+	for _, loadFactor := range []float64{1.3, 2, 4} {
 		m := newReferenceModel()
 		m.run(3*time.Second, 0.5)
 		onset, steady := m.run(7*time.Second, loadFactor), m.run(4*time.Second, loadFactor)
@@ -84,7 +83,7 @@ func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
 		assert.Less(t, steady.maxDelay, 700*time.Millisecond)
 		// Bundling can make the whole load fit.
 		if slices.ContainsFunc(m.groups, func(group *senderGroup) bool { return group.refusedCount > 0 }) {
-			assert.Greater(t, steady.utilization, utilizationBound)
+			assert.Greater(t, steady.utilization, minModelUtilization)
 		}
 		assert.Less(t, m.run(time.Second, 0.5).lastDelay, 400*time.Millisecond)
 		m.run(2*time.Second, 0.5)
@@ -233,12 +232,12 @@ func TestFaultyNodesCannotSetTheUtilization(t *testing.T) {
 			controller.RecordReport(0, node.Matcher(matcher), report.Encode())
 		}
 		controller.RecordReport(0, node.Ledger(0), Report{Utilization: 1}.Encode())
-		utilization, cutUnits := controller.combineReports(0)
+		utilization, cutUnits := controller.takeReports(0)
 		require.InEpsilonSlice(t, []float64{0.52, 502}, []float64{utilization, cutUnits}, 0.05)
 		controller.RecordReport(0, node.Ledger(1), Report{Utilization: 0.8}.Encode())
-		utilization, _ = controller.combineReports(0)
+		utilization, _ = controller.takeReports(0)
 		require.InDelta(t, 0.8, utilization, 0.01)
-		utilization, _ = controller.combineReports(time.Second)
+		utilization, _ = controller.takeReports(time.Second)
 		assert.Zero(t, utilization)
 	}
 }
@@ -282,7 +281,7 @@ func TestManySmallTradersKeepAShortQueue(t *testing.T) {
 		measured := m.run(5*time.Second, 4)
 		t.Log(measured, small.getAcceptedShare())
 		assert.Less(t, measured.maxDelay, 700*time.Millisecond)
-		assert.Greater(t, measured.utilization, 0.8)
+		assert.Greater(t, measured.utilization, 0.85)
 		assert.Zero(t, cancels.refusedCount)
 	}
 }

@@ -27,8 +27,8 @@ const (
 )
 
 const (
-	// The Gate's buckets are larger than a client's own, so that a delayed Grant or envelope gets no conforming client refused.
-	rateTolerance, minBurstUnits = 1.25, 1024
+	// The Gate's buckets hold a full envelope more than a client's own, so that a delayed one gets no conforming client refused.
+	minBurstUnits = protocol.MaxBodyOperations
 	// A trader must leave free reserveFactor times what it has just sent, and an order also 1/reserveFactor of the bound.
 	reserveFactor = 16
 )
@@ -58,9 +58,9 @@ type Account struct {
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
-	// debt was last charged under share. cancelDebt is what cancels have added beyond its limit.
-	debt, cancelDebt, share float64
-	chargedAt               time.Duration
+	// debt was last charged under share.
+	debt, share float64
+	chargedAt   time.Duration
 	// recentUnits and recentSlots cover the batch interval of chargedAt.
 	recentUnits, recentSlots int
 }
@@ -84,17 +84,13 @@ func (g *Gate) TryCharge(now time.Duration, account *Account, envelope *protocol
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
 	account.repayDebt(max(now, account.chargedAt), grant)
-	debt, maxDebt := &account.debt, 2*grant.enforcedShare+minBurstUnits
-	maxPendingUnits, maxState := grant.maxPendingUnits-grant.maxPendingUnits/reserveFactor, StateOverloaded
+	maxDebt, maxPendingUnits, maxState := 2*grant.enforcedShare+minBurstUnits, grant.maxPendingUnits-grant.maxPendingUnits/reserveFactor, StateOverloaded
 	if envelope.CancelOnly {
-		maxPendingUnits, maxState = min(2*grant.maxPendingUnits, g.ceilingUnits), StateStalled
-		if *debt >= maxDebt {
-			debt, maxDebt = &account.cancelDebt, protocol.DefaultCancelUnits
-		}
+		maxDebt, maxPendingUnits, maxState = maxDebt+protocol.DefaultCancelUnits, min(2*grant.maxPendingUnits, g.ceilingUnits), StateStalled
 	}
 	// Two cuts can fall into one interval.
 	quota := 2 * cmp.Or(int(account.QuotaSlots.Load()), grant.defaultQuotaSlots)
-	if *debt >= maxDebt || grant.State > maxState || quota > 0 && account.recentSlots >= quota+minBurstUnits {
+	if account.debt >= maxDebt || grant.State > maxState || quota > 0 && account.recentSlots >= quota+minBurstUnits {
 		return false
 	}
 	g.pendingEnvelopes.Add(1)
@@ -103,7 +99,7 @@ func (g *Gate) TryCharge(now time.Duration, account *Account, envelope *protocol
 		g.ReleasePending(1, units)
 		return false
 	}
-	*debt += float64(units)
+	account.debt += float64(units)
 	account.recentUnits, account.recentSlots = account.recentUnits+units, account.recentSlots+envelope.QuotaSlots()
 	return true
 }
@@ -116,9 +112,8 @@ func (a *Account) repayDebt(now time.Duration, grant *Grant) {
 	if grant.enforcedShare < a.share {
 		a.debt *= grant.enforcedShare / a.share
 	}
-	earnedUnits := rateTolerance * grant.enforcedShare * float64(now-a.chargedAt) / float64(grant.Interval)
-	a.debt, a.cancelDebt = max(a.debt-max(earnedUnits-a.cancelDebt, 0), 0), max(a.cancelDebt-earnedUnits, 0)
-	a.share, a.chargedAt = grant.enforcedShare, now
+	earnedUnits := grant.enforcedShare / shareTolerance * float64(now-a.chargedAt) / float64(grant.Interval)
+	a.debt, a.share, a.chargedAt = max(a.debt-earnedUnits, 0), grant.enforcedShare, now
 }
 
 // ReleasePending takes envelopes that were cut or dropped.

@@ -18,7 +18,7 @@ type load struct {
 type sample struct {
 	batch               uint64
 	closedAt, settledAt time.Duration
-	units               float64
+	units, utilization  float64
 }
 
 func (s sample) getDelay() time.Duration { return s.settledAt - s.closedAt }
@@ -27,10 +27,12 @@ func (s sample) getDelay() time.Duration { return s.settledAt - s.closedAt }
 type history struct {
 	unsettled, settled []sample
 	utilizations       [historyBatches]float64
+	cutUnits           [historyBatches + 1]float64
 }
 
-func (h *history) addCut(cut sample, utilization float64) {
-	h.unsettled, h.utilizations = append(h.unsettled, cut), [historyBatches]float64(append(h.utilizations[1:], utilization))
+func (h *history) addCut(cut sample) {
+	h.unsettled, h.utilizations = append(h.unsettled, cut), [historyBatches]float64(append(h.utilizations[1:], cut.utilization))
+	h.cutUnits = [historyBatches + 1]float64(append(h.cutUnits[1:], cut.units))
 }
 
 // RecordSettlement takes the last settled batch.
@@ -55,35 +57,47 @@ func computeTargetDelay(parameters *protocol.Parameters) time.Duration {
 
 // measureLoad follows addCut.
 func (h *history) measureLoad(now time.Duration, parameters *protocol.Parameters, pendingUnits float64) load {
-	interval, targetDelay := parameters.BatchInterval(), computeTargetDelay(parameters)
-	latest, mean := h.utilizations[historyBatches-1], 0.0
-	for _, utilization := range h.utilizations {
-		mean += utilization / historyBatches
+	interval, targetDelay, delay := parameters.BatchInterval(), computeTargetDelay(parameters), h.measureDelay(now)
+	if delay > targetDelay && h.isDelayGrowing(interval) {
+		h.utilizations = [historyBatches]float64{1, 1, 1, 1}
 	}
-	if h.isDelayGrowing(interval) && h.measureDelay(now) > targetDelay {
-		latest, mean = 1, 1
+	mean := max(computeMean(h.utilizations[:]), minUtilization)
+	measured := load{utilization: max(h.utilizations[historyBatches-1], mean)}
+	measured.hasQueue = measured.utilization >= targetUtilization && delay > targetDelay
+	settledUnits, elapsed, serviceTime := h.sumSettled(interval)
+	if measured.hasQueue {
+		// After a step in the load, the oldest unsettled batch stands in for the settled ones.
+		oldest := h.unsettled[0]
+		measured.capacity = max(settledUnits/serviceTime, oldest.units*float64(interval)/float64(max(now-oldest.closedAt, targetDelay)))
+	} else {
+		// The reports cover the work on the cuts before the latest, or on a backlog.
+		measured.capacity = max(computeMean(h.cutUnits[:historyBatches]), settledUnits/elapsed) / mean
 	}
-	// After a step in the load, the oldest unsettled batch stands in for the settled rate.
-	oldest := h.unsettled[0]
-	capacity := max(h.measureSettledRate(interval)/max(mean, minUtilization), oldest.units*float64(interval)/float64(max(now-oldest.closedAt, targetDelay)))
-	if max(latest, mean) < highUtilization {
-		capacity = max(capacity, h.unsettled[len(h.unsettled)-1].units)
+	if len(h.settled) > 0 && delay <= targetDelay && mean < targetUtilization {
+		measured.capacity = max(measured.capacity, h.settled[len(h.settled)-1].units)
 	}
-	measured := load{max(latest, mean, minUtilization), capacity, targetUtilization * capacity, latest >= targetUtilization && h.measureDelay(now) > targetDelay}
-	// A stage that is always busy, but causes no delay, gets more.
-	if measured.hasQueue || mean >= targetUtilization {
+	factor := 1.0
+	if delay > targetDelay {
+		factor = max(targetUtilization*float64(targetDelay)/float64(delay), lateUtilization)
+	}
+	if measured.utilization >= targetUtilization {
 		// The backlog shows the next batch's delay several batches before that is measured.
 		backlogUnits := pendingUnits
 		for _, cut := range h.unsettled {
 			backlogUnits += cut.units
 		}
-		excess := backlogUnits/max(capacity, 1) - float64(targetDelay+interval)/float64(interval)
-		if measured.hasQueue {
-			excess = max(excess, 0)
-		}
-		measured.budget *= max(1-excess/historyBatches, minBudgetFactor)
+		excess := backlogUnits/max(measured.capacity, 1) - float64(targetDelay+interval)/float64(interval)
+		factor = min(factor, targetUtilization*max(1-excess/historyBatches, minBudgetFactor))
 	}
+	measured.budget = factor * measured.capacity
 	return measured
+}
+
+func computeMean(values []float64) (mean float64) {
+	for _, value := range values {
+		mean += value / float64(len(values))
+	}
+	return mean
 }
 
 // measureDelay returns that of the last settled batch, or the age of the next if that is more.
@@ -96,7 +110,7 @@ func (h *history) measureDelay(now time.Duration) time.Duration {
 
 // isDelayGrowing detects a saturated link, which no Meter sees. After a fault the delays fall, and distance keeps them constant.
 func (h *history) isDelayGrowing(interval time.Duration) bool {
-	for i := 1; i < len(h.settled); i++ {
+	for i := historyBatches / 2; i < len(h.settled); i++ {
 		if h.settled[i].getDelay() < h.settled[i-1].getDelay()+interval/holdBatches {
 			return false
 		}
@@ -104,9 +118,13 @@ func (h *history) isDelayGrowing(interval time.Duration) bool {
 	return len(h.settled) > historyBatches
 }
 
-func (h *history) measureSettledRate(interval time.Duration) (rate float64) {
-	for _, cut := range h.settled[min(len(h.settled), 1):] {
-		rate += cut.units * float64(interval) / float64(max(h.settled[len(h.settled)-1].settledAt-h.settled[0].settledAt, interval))
+// sumSettled returns the last batches' units, the intervals that they cover, and those in which the exchange worked on them.
+func (h *history) sumSettled(interval time.Duration) (units, elapsed, serviceTime float64) {
+	for i := 1; i < len(h.settled); i++ {
+		gap := h.settled[i].settledAt - h.settled[i-1].settledAt
+		units += h.settled[i].units
+		elapsed += float64(gap) / float64(interval)
+		serviceTime += max(float64(min(gap, h.settled[i].getDelay())), float64(gap)*h.settled[i].utilization) / float64(interval)
 	}
-	return rate
+	return units, max(elapsed, 1), max(serviceTime, 1)
 }

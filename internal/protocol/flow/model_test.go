@@ -18,6 +18,8 @@ const (
 	modelGrantDelay = 50 * time.Millisecond
 	// maxModelHeldUnits may wait for credit outside an overload.
 	maxModelHeldUnits = 1 << 17
+	// maxModelSavedUnits is what a bucket holds beyond the share.
+	maxModelSavedUnits = 32
 	// maxModelOperations is the size of a full envelope.
 	maxModelOperations = 128
 )
@@ -138,7 +140,7 @@ func (m *model) getClientGrant() *Grant {
 // getBalance assumes that the few cancels stay within their debt.
 func (m *model) getBalance(group *senderGroup, s *sender) float64 {
 	rate := m.getClientGrant().Share
-	s.balance, s.refilledAt = min(s.balance+rate*float64(m.now-s.refilledAt)/float64(modelInterval), rate+32), m.now
+	s.balance, s.refilledAt = min(s.balance+rate*float64(m.now-s.refilledAt)/float64(modelInterval), rate+min(2*rate, maxModelSavedUnits)), m.now
 	if group.ignoresCredit || group.isRemote || group.isCancel {
 		return 1 << 30
 	}

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -40,30 +41,29 @@ func (c *Controller) RecordReport(now time.Duration, sender node.ID, payload []b
 	}
 }
 
-// combineReports returns the values of the nodes that complete the quorums, which faulty
-// matchers cannot move beyond the correct ones' range. A silent node counts as idle.
-func (c *Controller) combineReports(now time.Duration) (utilization, cutUnits float64) {
-	sortValues := func(role node.Role, indexes []int) (utilizations, units []float64) {
-		for _, index := range indexes {
-			report := c.reports[node.ID{Role: role, Index: index}]
-			if now >= report.expiresAt {
-				report = receivedReport{}
-			}
-			utilizations, units = append(utilizations, float64(report.Utilization)), append(units, float64(report.CutUnits))
-		}
-		slices.Sort(utilizations)
-		slices.Sort(units)
-		return utilizations, units
+// takeReports returns the values of the nodes that complete the quorums, which faulty matchers cannot
+// move beyond the correct ones' range. A silent node counts as idle, and Report.CutUnits counts once.
+func (c *Controller) takeReports(now time.Duration) (utilization, cutUnits float64) {
+	maps.DeleteFunc(c.reports, func(_ node.ID, report receivedReport) bool { return now >= report.expiresAt })
+	var utilizations, units []float64
+	for matcher := range c.network.Matchers {
+		report := c.reports[node.Matcher(matcher)]
+		utilizations, units = append(utilizations, float64(report.Utilization)), append(units, float64(report.CutUnits))
+		c.reports[node.Matcher(matcher)] = receivedReport{Report{Utilization: report.Utilization}, report.expiresAt}
 	}
-	matchers := make([]int, len(c.network.Matchers))
-	for index := range matchers {
-		matchers[index] = index
-	}
-	utilizations, units := sortValues(node.RoleMatcher, matchers)
-	utilization, cutUnits = utilizations[c.network.Quorum()-1], units[len(units)/2]
+	utilization = selectLowest(utilizations, c.network.Quorum())
 	for _, hosts := range c.network.LatestPlacement().Hosts {
-		utilizations, _ = sortValues(node.RoleLedger, hosts)
-		utilization = max(utilization, utilizations[c.network.ReplicaQuorum()-1])
+		utilizations = utilizations[:0]
+		for _, host := range hosts {
+			utilizations = append(utilizations, float64(c.reports[node.Ledger(host)].Utilization))
+		}
+		utilization = max(utilization, selectLowest(utilizations, c.network.ReplicaQuorum()))
 	}
-	return utilization, cutUnits
+	return utilization, selectLowest(units, len(units)/2+1)
+}
+
+// selectLowest sorts values, and returns the one at rank, which starts at 1.
+func selectLowest(values []float64, rank int) float64 {
+	slices.Sort(values)
+	return values[rank-1]
 }
