@@ -103,17 +103,28 @@ func groupLeaves(notice *protocol.CutNotice, submissions []*Submission) (groups 
 	const maxInitialGroups = 2048
 	groups = make([]sessionLeaves, 0, min(len(submissions), maxInitialGroups))
 	groupIndexes := make(map[*session.Session]int, cap(groups))
+	leafGroups, leafCounts := make([]int32, len(submissions)), make([]int, 0, cap(groups))
 	for leafIndex, included := range submissions {
 		index, found := groupIndexes[included.session]
 		if !found {
 			index = len(groups)
 			groupIndexes[included.session], groups = index, append(groups, sessionLeaves{session: included.session})
+			leafCounts = append(leafCounts, 0)
 		}
-		groups[index].indexes = append(groups[index].indexes, leafIndex)
+		leafGroups[leafIndex] = int32(index)
+		leafCounts[index]++
 		groups[index].slotCount += 1 << included.envelope.SizeClass
 		if isAdmittedByCut(notice, leafIndex) {
 			groups[index].admittedCount++
 		}
+	}
+	// The groups share one allocation.
+	unused := make([]int, len(submissions))
+	for index, count := range leafCounts {
+		groups[index].indexes, unused = unused[:0:count], unused[count:]
+	}
+	for leafIndex, index := range leafGroups {
+		groups[index].indexes = append(groups[index].indexes, leafIndex)
 	}
 	return groups
 }

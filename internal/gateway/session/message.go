@@ -28,7 +28,14 @@ func EncodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
 // EncodeFrame returns the ServerFrame in which message answers requestID.
 func EncodeFrame(requestID uint64, message *kiwarav1.ServerMessage) []byte {
 	message.RequestId = requestID
-	return EncodeMessage(&kiwarav1.ServerFrame{Messages: []*kiwarav1.ServerMessage{message}})
+	length := message.SizeVT()
+	frame := protowire.AppendTag(make([]byte, 0, protowire.SizeTag(messagesField)+protowire.SizeBytes(length)), messagesField, protowire.BytesType)
+	frame = protowire.AppendVarint(frame, uint64(length))
+	frame = frame[:len(frame)+length]
+	if _, err := message.MarshalToSizedBufferVT(frame); err != nil {
+		panic(fmt.Errorf("encode %T: %w", message.Body, err))
+	}
+	return frame
 }
 
 // WrapBody is EncodeFrame for a body that is already encoded. It copies body.

@@ -22,6 +22,7 @@ func VisitPrefetched(count int, getSession func(index int) *Session, visit func(
 		}
 		for _, next := range group {
 			next.connectionRange.Prefetch()
+			memory.PrefetchValue(next.GetOwner())
 		}
 		for _, next := range group {
 			if connection, canPrefetch := next.connection.(Prefetcher); canPrefetch {
