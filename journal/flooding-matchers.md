@@ -71,9 +71,7 @@ At a load average above 120, four runs of the promise check's `lying` failed its
 
 The gaps in the table probably are the timeouts of two adjacent leaders; I did not trace them. Without a fault the nodes already fill the one core, so any valid flood overloads it.
 No peer was throttled without a fault at 1,000,000/s, nor while a wiped matcher and ledger node caught up at 250,000/s. 4,000,000/s was not run.
-Any signature check, also of an invented chunk, still clears a peer's `isSilent`, so a flooder delays its chunks' verification until their cut is proposed.
 
-Not bounded by the table: TLS handshakes before authentication, and one slice message of up to 32 MiB per 51 s from each matcher to each ledger node.
 Snapshot offers exceed their rate for snapshots above about 10 GiB.
 
 ## Review of every handler
@@ -98,6 +96,64 @@ Two more findings were fixed later, each with a test that failed first, and with
 
 Found by reading, and left:
 
-- Every valid chunk from a gateway raises the matchers' expected shares, also a duplicate. So a faulty gateway lifts a faulty matcher's byte limit by 96 bytes per envelope that it sends, and can itself send 128 MiB per interval.
+- A faulty gateway lifts a faulty matcher's byte limit by 96 bytes per envelope in each chunk that is not stored yet, and can itself send 128 MiB per interval.
 - A gateway or ledger node that lacks a matcher's key replacement suspends up to f correct matchers for certificates that it cannot verify. A new connection delivers only eight live amendments before other messages.
 - Requests for old excerpts have no `Service`. A faulty gateway keeps one reader of each ledger node busy, and shares it equally with the other peers.
+
+## What two liars may cost one core
+
+Without a fault, the eleven correct nodes use 0.8 to 0.9 of their one core at 1,000/s, a quarter of it in context switches and Go's monitor thread. So a flood may cost about a tenth.
+The shares below are from `perf` on that core, with 400 traders and a busy host. A pair is one liar and one receiver: there are ten with matchers and eight with ledger nodes.
+
+| Allowance per pair and second | Before | Share | After | Share |
+|---|---|---|---|---|
+| Chunks served, each with an `open` and two reads | 1.25 MiB, and each chunk once | 11.7% | 40 KiB, and each chunk once | 4.1% with 160 KiB |
+| Blocks served | 1.25 MiB | 5.5% | 320 KiB | 0.5% |
+| Payloads received, mostly page faults | 1.25 MiB, after 32 MiB at once to each ledger node | 12.8% | 40 to 320 KiB per row, after 4 MiB to a subscriber | Under 1% after the first second |
+| Reports of 5,000 invented chunks, and the blocks and fetches that follow | 320 KiB | 7% | 40 KiB | Under 1% |
+| Master key requests, one signature each | 40 | 1.7% | 30 | 1.1% with 10 |
+| Keys of a batch, one disk read each | 160 | 2% | 120 | 0.7% |
+| Snapshot parts | 1.25 MiB, and one snapshot per 40 s | Not in the profile | 320 KiB, and the same | The same |
+| Messages in all | 400 | | 240 | |
+
+The network cost is now 27 MB/s sent by the five matchers, against 2 MB/s without a fault and 100 MB/s before (400 traders). I attribute most of it to the snapshot, which is 47 MB.
+Nothing is written to the disk for a flood, except the liars' reports in blocks.
+
+| Attempt | Observation | Change |
+|---|---|---|
+| Polling a throttled peer every 10 ms, and scanning for missing chunks every 10 ms | Each woke the process | The poll delay doubles up to 160 ms. A scan follows only a report, a proposal or an awaited chunk |
+| Slices of up to 32 MiB from the subscribed matcher | A ledger node bypassed one liar, subscribed to the other, and read 64 MiB | A subscription allows 4 MiB above the expected size, and a fetch 32 MiB. A larger first batch costs one fetch timeout |
+| One debt for slices and certificates | Ledger nodes bypassed a former liar long after its flood | Each has its own quota |
+| Rates calibrated in the simulator alone: 497 of 500 seeds delayed no correct peer, and the rest had paused processes | Real processes delayed dealings and key requests during a slow start, and shares after a restart | A node expects what its own stall left unread, and one batch from before its start |
+| 8 KiB of reports, and 300 bytes per chunk once | With 32 gateways on a starved host, correct matchers delayed each other's repeated reports, and settlement stopped for 43 s | The expectation follows the size of the pool, twice per view timeout |
+| Bypassing at gateways too | The liar got no chunks, and fetched all of them from the correct matchers | Only matchers and ledger nodes bypass |
+
+**The gap at the peak.** By reading, a flooder's votes are small and pass, so it looks active, while its proposal waits for the bytes that it owes. Two adjacent flooders then cost two timeouts
+whenever their penalties end. The receiver knows that it delays that proposal, so it now reports a matcher whose frame has waited 50 ms as disconnected, unless f others are. It still reads that
+matcher at the full rate. A liar can stay below the limit and propose late instead; that is `slow-leader`. The rates and the bypass were measured only together.
+
+**Signature checks.** A matcher stops waiting for a peer that missed four of its last eight assigned checks. Before, one check of any chunk per timeout sufficed to be awaited.
+
+**Handshakes.** The peer listener shares the gateway's code: 100 key exchanges per second in turn by source, and a full list closes the oldest connection of the largest source.
+Before, 256 idle connections kept every peer out.
+
+`scripts/bench-on-one-core` at a941bd9 on a quiet 32-vCPU machine, with three clusters side by side on separate CPUs. Nothing failed, and there was no violation:
+
+| Fault | p99, ms | Longest gap, ms |
+|---|---|---|
+| None, with matchers 3 and 4 on other CPUs | 327, 345, 331 | 270, 309, 259 |
+| `flood` | 404, 334, 340 | 336, 257, 250 |
+| `valid-flood` | 533, 433, 442 | 604, 487, 447 |
+
+The slowest orders of `valid-flood`, 620 to 890 ms, are those of its first seconds. The liars then use up the chunks that they may fetch once, which I did not pace, because a correct matcher catches up with them.
+
+## Floods from gateways and ledger nodes
+
+Such a node repeats its last message of each kind at the limit, and requests the last batch of every shard. One exploratory run at 250,000/s, 8 s per fault, on a host whose disk also stalled:
+
+| `valid-flood` from | Observation | Change, not measured |
+|---|---|---|
+| A gateway | The ledger nodes used 3.7 cores instead of 1.5. p99 was 1,007 ms, with the flooder's own clients, and nothing failed | A quarter of the queries and subscriptions, and a third of the chunks |
+| A ledger node | p99 5.7 s and 14% failed. By reading, each matcher's event loop copied up to 256 results per interval | 8 fetches per interval |
+
+Still open: a ledger node's transfer offer is trusted, so it makes each gateway and sibling allocate 1 GiB. Its requests to siblings are bounded by one reader's time, not by bytes.
