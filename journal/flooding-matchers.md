@@ -102,7 +102,7 @@ Found by reading, and left:
 
 ## What two liars may cost one core
 
-Without a fault, the eleven correct nodes use 0.8 to 0.9 of their one core at 1,000/s, a quarter of it in context switches and Go's monitor thread. So a flood may cost about a tenth.
+Without a fault, the eleven correct nodes use 0.8 to 0.9 of their one core at 1,000/s, a fifth of it in context switches and Go's monitor thread. So a flood may cost about a tenth.
 The shares below are from `perf` on that core, with 400 traders and a busy host. A pair is one liar and one receiver: there are ten with matchers and eight with ledger nodes.
 
 | Allowance per pair and second | Before | Share | After | Share |
@@ -116,7 +116,7 @@ The shares below are from `perf` on that core, with 400 traders and a busy host.
 | Snapshot parts | 1.25 MiB, and one snapshot per 40 s | Not in the profile | 320 KiB, and the same | The same |
 | Messages in all | 400 | | 240 | |
 
-The network cost is now 27 MB/s sent by the five matchers, against 2 MB/s without a fault and 100 MB/s before (400 traders). I attribute most of it to the snapshot, which is 47 MB.
+The last column is from the first version of the change. At these rates, the five matchers send the liars at most 8 MB/s and a snapshot of 47 MB each per 40 s, which is another 12 MB/s.
 Nothing is written to the disk for a flood, except the liars' reports in blocks.
 
 | Attempt | Observation | Change |
