@@ -190,3 +190,13 @@ Batches after the fault's end, over seeds 1 to 6 of the recovery test. The test 
 | Paused gateway | 2 to 10 | 1 | 0 to 10 |
 
 In three of the six runs with everything killed, that envelope ended more than ten batches after the start. The test checks only refusals and the envelopes sealed after those ten batches. In seed 1 it is a single envelope that got no outcome, sealed 8 batches after the fault's end; why was not traced.
+
+## Review of two simulator checks and the table's flood test
+
+By a model that wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| 0f17207: the durability check accepts a signature with the injected bit flip | As strict. It accepts only the bytes that the flip produced, and they must still be in the synced log |
+| f3f7853: a snapshot that its writers dropped on a full disk may be unusable | Weaker than it claimed. It believed any logged reason with ENOSPC, which a full store also returns. The simulator must now also have filled that matcher's disk |
+| `TestEveryRowBoundsAFlood`, and its change in 37fd8c6 | Weaker than its name. It skips the start allowance, tries only one byte and `MaxBytes`, ignores a matcher's byte total, and would pass if unrequested responses were read. `TestEveryRowBoundsTheBytesOfANewPeer` covers those, and passes. Both take their bounds from the table, so only the flood workloads show that its rates are low enough |

@@ -93,7 +93,9 @@ func (d dropRecorder) Handle(ctx context.Context, record slog.Record) error {
 		for attribute := range record.Attrs {
 			values[attribute.Key] = attribute.Value.String()
 		}
-		if writers, isWritten := d.archive.writers[values["object"]]; isWritten && strings.Contains(values["reason"], syscall.ENOSPC.Error()) {
+		// A full store also fails with ENOSPC, so the matcher's word is not enough.
+		isDiskFull := d.writer.hadFullDisk && strings.Contains(values["reason"], syscall.ENOSPC.Error())
+		if writers, isWritten := d.archive.writers[values["object"]]; isWritten && isDiskFull {
 			d.archive.writers[values["object"]] = slices.DeleteFunc(writers, func(writer *machine) bool { return writer == d.writer })
 		}
 	}

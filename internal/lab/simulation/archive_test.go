@@ -33,9 +33,11 @@ func TestDroppedSnapshotIsAbandonedOnlyIfTheDiskWasFull(t *testing.T) {
 	logDrop := func(m *machine, object string, reason error) {
 		slog.New(dropRecorder{slog.DiscardHandler, a, m}).Error("dropped an object that a store lacks", "object", object, "reason", reason)
 	}
+	logDrop(writer, name, syscall.ENOSPC)
+	writer.hadFullDisk = true
 	logDrop(writer, name, syscall.EIO)
 	logDrop(writer, "snapshots/000000000018", syscall.ENOSPC)
-	logDrop(&machine{}, name, syscall.ENOSPC)
+	logDrop(&machine{hadFullDisk: true}, name, syscall.ENOSPC)
 	require.False(t, a.isAbandonedSnapshot(finding))
 	logDrop(writer, name, syscall.ENOSPC)
 	require.True(t, a.isAbandonedSnapshot(finding))

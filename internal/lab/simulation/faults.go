@@ -25,7 +25,10 @@ var faults = []fault{
 	{"isolate", true, func(i *injector, m *machine) { m.side = 2; i.updateConnections() }},
 	{"slow_network", true, func(i *injector, m *machine) { m.sendDelay = i.drawDuration(300 * time.Millisecond) }},
 	{"slow_machine", true, func(i *injector, m *machine) { m.maxWorkDuration = 1 + i.drawDuration(200*time.Millisecond) }},
-	{"full_disk", true, func(i *injector, m *machine) { m.disk.SetCapacity(m.disk.UsedBytes() + i.random.IntN(2000)) }},
+	{"full_disk", true, func(i *injector, m *machine) {
+		m.disk.SetCapacity(m.disk.UsedBytes() + i.random.IntN(2000))
+		m.hadFullDisk = true
+	}},
 	{"clock_jump", true, func(i *injector, m *machine) { m.clockOffset = i.drawDuration(2*time.Hour) - time.Hour }},
 	{"lie", true, (*injector).startLying},
 	{"forged_results", true, (*injector).sendForgeries},

@@ -42,6 +42,8 @@ type machine struct {
 	behavior string
 	// bitFlip is zero until injector.flipBits has run.
 	bitFlip bitFlip
+	// hadFullDisk is set once the fault full_disk has been injected.
+	hadFullDisk bool
 
 	clockOffset time.Duration
 	// clockPercent is the rate of the monotonic clock.

@@ -95,7 +95,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 		return c.err
 	}
 	if len(hello.Progress.GetCutCertificate()) == 0 {
-		return errors.New("hello has no cut_certificate")
+		return errors.New("hello has no cut_certificate, expected a gateway of release 0.3.0 or later")
 	}
 	isPrimary := c.failover.primary == nil
 	if err := c.view.observeProgress(hello.Progress, isPrimary, isPrimary, c.clock.Now()); err != nil {

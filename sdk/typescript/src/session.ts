@@ -218,7 +218,7 @@ export class Session implements FailoverHandler {
       return;
     }
     if (!hello.progress?.cutCertificate.length) {
-      throw new Error("hello has no cut_certificate");
+      throw new Error("hello has no cut_certificate, expected a gateway of release 0.3.0 or later");
     }
     link.cutBatch = hello.progress.cutBatch;
     await this.view.observeProgress(hello.progress, false, !this.primary);
