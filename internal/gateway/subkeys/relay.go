@@ -33,7 +33,8 @@ const (
 )
 
 type route struct {
-	session *session.Session
+	queuedRequest
+	responseCount int
 	// hasResponded is indexed by matcher, so that a faulty one cannot flood the session.
 	hasResponded []bool
 	// missingCount is the number of responses until the request is no longer outstanding.
@@ -101,8 +102,9 @@ func (r *Relay) verifyNextRequests() {
 	var requests []queuedRequest
 	for r.queue.Len() > 0 && len(requests) < escrow.MaxSubkeyRequests && r.outstandingCount < maxOutstandingRequests {
 		next := r.queue.Pop()
+		isUnanswered := r.isQueued[next]
 		delete(r.isQueued, next)
-		if !next.session.IsClosed() {
+		if isUnanswered && !next.session.IsClosed() {
 			requests = append(requests, next)
 			r.outstandingCount++
 		}
@@ -131,7 +133,7 @@ func (r *Relay) sendRequests(requests []queuedRequest, items []signature.Item, i
 		if len(r.routes) == maxRoutes {
 			r.rotateRoutes()
 		}
-		target := &route{requests[i].session, make([]bool, len(r.network.Matchers)), r.network.Quorum()}
+		target := &route{queuedRequest: requests[i], hasResponded: make([]bool, len(r.network.Matchers)), missingCount: r.network.Quorum()}
 		r.routes[items[i].Digest] = target
 		added, payload = append(added, target), requests[i].Append(payload)
 	}
@@ -192,6 +194,11 @@ func (r *Relay) HandleResponses(matcher int, payload []byte) {
 			continue
 		}
 		target.hasResponded[matcher] = true
+		target.responseCount++
+		if target.responseCount == r.network.Quorum() {
+			// The client repeated the request before this answer, and repeats it again if it must.
+			delete(r.isQueued, target.queuedRequest)
+		}
 		r.countResponses(target, 1)
 		r.addResponse(target.session, &responses[i])
 	}

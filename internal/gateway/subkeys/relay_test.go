@@ -92,3 +92,24 @@ func TestRequestWaitsOnlyForTheOutstandingOnesOfAnotherSource(t *testing.T) {
 	h.RunFor(outstandingTimeout)
 	require.Equal(t, maxOutstandingRequests+1, slices.Index(*forwarded, expected))
 }
+
+func TestQueuedRepetitionOfAnAnsweredRequestIsDropped(t *testing.T) {
+	h, relay, forwarded := startRelay(t)
+	client, _ := h.OpenSession(session.NewTrader(1))
+	repeated := signRequest(relay.network, 1, 1)
+	for epoch := range uint32(maxOutstandingRequests) {
+		relay.ForwardRequests(client, 0, new(signRequest(relay.network, 1, epoch+1)).Append(nil))
+	}
+	h.RunFor(outstandingTimeout / 2)
+	relay.ForwardRequests(client, 0, repeated.Append(nil))
+	for matcher := range relay.network.Quorum() {
+		response := escrow.SubkeyResponse{Trader: 1, RequestDigest: repeated.Digest(relay.network), Matcher: uint8(matcher), Status: escrow.SubkeysOverloaded}
+		relay.HandleResponses(matcher, response.Append(nil))
+	}
+	h.RunFor(2 * outstandingTimeout)
+	require.Len(t, *forwarded, maxOutstandingRequests)
+
+	relay.ForwardRequests(client, 0, repeated.Append(nil))
+	h.RunFor(outstandingTimeout / 2)
+	require.Equal(t, []escrow.SubkeyRequest{repeated}, (*forwarded)[maxOutstandingRequests:], "a repetition after the answer is forwarded")
+}
