@@ -25,9 +25,9 @@ type disruptionMonitor struct {
 	getParameters func() *protocol.Parameters
 
 	disruptedAt, lastCutAt time.Duration
-	// settledBatch settled at settledAt. resumedAt is when settlement last resumed after an outage.
-	settledBatch         uint64
-	settledAt, resumedAt time.Duration
+	// settledBatch settled at settledAt. Clients have until backlogReadAt to read the backlog of the last outage.
+	settledBatch             uint64
+	settledAt, backlogReadAt time.Duration
 }
 
 func (m *disruptionMonitor) recordSettlement(batch uint64) {
@@ -35,8 +35,10 @@ func (m *disruptionMonitor) recordSettlement(batch uint64) {
 		return
 	}
 	now := m.environment.Now()
-	if m.settledBatch == 0 || now-m.settledAt > m.getMaxCutGap() {
-		m.resumedAt = now
+	// A gateway that starts on a network with history cannot know whether an outage preceded that.
+	isRestart := m.settledBatch == 0 && batch > m.getParameters().MaxUnsettledBatches
+	if isRestart || m.settledBatch > 0 && now-m.settledAt > m.getMaxCutGap() {
+		m.backlogReadAt = now + m.getBacklogTime()
 	}
 	m.settledBatch, m.settledAt = batch, now
 }
@@ -58,6 +60,11 @@ func (m *disruptionMonitor) scheduleProbe() { m.scheduleCall(m.getMinStall(), m.
 
 func (m *disruptionMonitor) getMinStall() time.Duration {
 	return max(minStall, m.getParameters().RevealWindow()/stallsPerWindow)
+}
+
+func (m *disruptionMonitor) getBacklogTime() time.Duration {
+	parameters := m.getParameters()
+	return time.Duration(parameters.MaxUnsettledBatches) * parameters.BatchInterval()
 }
 
 // getMaxCutGap includes the window, because an open batch can hold back cuts at the backlog bound.
@@ -108,15 +115,13 @@ func (i *Ingest) waitForInput(cut *acknowledgedCut, candidates sessionSet, done 
 func (i *Ingest) attestMisses(cut *acknowledgedCut, queuedAt time.Duration, served sessionSet) {
 	batch, healthyTime := cut.notice.Certificate.Header.Batch, queuedAt-i.disruptions.disruptedAt
 	i.takeReveals()
-	parameters := i.config.Network.ParametersAt(batch)
-	backlogTime := time.Duration(parameters.MaxUnsettledBatches) * parameters.BatchInterval()
 	// After an outage, a client must read the records of the whole backlog before its next acknowledgment.
-	followsOutage := queuedAt-i.disruptions.resumedAt < backlogTime
+	followsOutage := queuedAt < i.disruptions.backlogReadAt
 	if healthyTime <= 0 || followsOutage || areMostSessionsSilent(cut.sessions, i.reveals.getUnopened(batch)) {
 		return
 	}
 	// Clients may still be leaving because of a disruption until its batches have settled.
-	coversClosedSessions := healthyTime > backlogTime
+	coversClosedSessions := healthyTime > i.disruptions.getBacklogTime()
 	i.reveals.attestMisses(batch, func(missed *Submission) bool {
 		// A resent chunk can be cut long after the disruption that closed its sessions.
 		return served[missed.session] && (coversClosedSessions && missed.acceptedAt > i.disruptions.disruptedAt || !missed.session.IsClosed())
