@@ -78,6 +78,51 @@ Single shortened runs on 32 shared vCPUs at load averages of 80 to 130, none wit
 A search over ten constants in the model found only two that mattered: the step by which a low share recovers, and a drain of up to half.
 The weighting of syncs, and the mean over the gateways, were not measured by themselves.
 
+## Second round: why the share dived
+
+Traces of one gateway per cut, with the `overload` mix at 1,500,000 and 3,000,000/s, showed five causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A trader's savings, and envelopes sent under an earlier Grant, counted as lasting demand | The share fell from 64 to 1 in six batches, and the gate refused signed envelopes: 249,000 to 642,000 operations expired per run | Demand is clamped to the share, and the gate's shared limit applies only at a share of 1 |
+| No Grant reaches a client while cuts are late, and the last one expired after 1.6 s | Cuts of 113,000 units at a share of 27 | The SDKs earn at most two intervals per cut, and an overload does not expire meanwhile |
+| The settled rate and the utilization covered different batches | Model: the capacity swung between 155 and 223 around 200 | Without a queue, it uses the cuts that the reports cover. With one, it leaves out idle time |
+| The cut deadline was estimated from 16 cuts, those of the queue included | Simulator: for 3 s after an overload, acknowledgments took 100 instead of 25 ms | The estimate starts again in the open state |
+| A low share hardly lowers the cost of 40,000 small traders, because it removes operations and not envelopes | At a share of 9, 3.5 operations per signature and 541,000/s | Two-batch bundles start when small traders would exceed 70% of the capacity, and not before, since they add 200 ms |
+
+The SDK rule by itself, in the simulator: after a pause of every node during an overload, the gateways were open after 7 instead of 11 batches, and 3 instead of 372 envelopes failed.
+After a kill, 9 instead of 18.
+
+### Each rule by itself
+
+One rule was switched off at a time, in the model's tests and in seeds 1 and 2 of the simulator's.
+
+| Without | Result |
+|---|---|
+| The clamp on demand | Simulator: 7,634 to 8,223 operations per batch instead of 8,044 to 8,387, and delays up to 725 ms |
+| The capacity from the cuts | Model: refusals below the capacity |
+| The capacity from the settled rate | Simulator: 7,522 to 8,029, and refusals after a stall of 600 ms |
+| Leaving out idle time; the oldest unsettled batch | Model: refusals 1 s after an overload; of traders at a sixteenth of their fair share |
+| The last settled batch as a lower bound | Simulator: a step from idle is refused |
+| Growth from the share before the last | Model: floods swing up to 1,049 ms |
+| Faster growth after a queue | Simulator: refusals after a stall of 600 ms |
+| The spare share | Model: refusals 2 s after a recovery |
+| The floor for large traders; for small ones | Model: each refuses traders below their fair share |
+| The mean of the small traders' rate | Model: bundling alternates with each batch, at 76% utilization |
+| The lower budget while batches are late | Model: 710 ms with many small traders. It is meant for shared machines, where the delay was 300 to 350 ms at a utilization of 0.85 |
+| A growth limit of 16 per batch; a second Grant between two cuts; staying limited while a higher share would exceed the budget | No difference. All three were removed |
+
+### Not kept
+
+| Attempt | Result |
+|---|---|
+| A small envelope may overdraw by 32 units, so that it is not cut short | The buckets then act as a second integrator. Model: a cycle of 2.2 s, at 87% utilization |
+| Two-batch bundles only once envelopes take half of the capacity | Never reached at 3,000,000/s, where the share then swung between 2 and 400 |
+| A fixed 75% while batches are late | Model: 86 to 89% utilization, because its one stage is at the threshold when it is full |
+| A mean of two capacity estimates | Model: a saturated link swung up to 4.3 s |
+| A small share that falls by at most a fifth per batch | Model: many small traders built a queue of 2.7 s |
+| Telling a surge from a stall by the arrival rate, to refuse sooner | Not built. In the traces a doubled load raised the units of the first cuts by only a third, which is within their noise |
+
 ## What remains
 
 - The package has 516 lines of code (693 with comments), 339 of them in the controller and the gate, and 15 tuning constants besides the backlog bound and the log interval. The aim was 450 lines.

@@ -25,7 +25,8 @@ const (
 	// A utilization below minUtilization is mostly fixed costs, and does not show the capacity.
 	targetUtilization, highUtilization, minUtilization = 0.9, 0.6, 0.25
 	// lateUtilization is the aim while batches are late. Stages that share a machine slow each other down well before one saturates.
-	lateUtilization = 0.75
+	// Small traders that alone would exceed it bundle two batches.
+	lateUtilization = 0.7
 	// targetDelayIntervals is what a loaded exchange takes from a cut to its settlement, apart from its messages.
 	targetDelayIntervals = 0.75
 	// A budget is at least minBudgetFactor of the capacity, and at least minBudgetUnits.
@@ -36,10 +37,6 @@ const (
 	shareTolerance = 0.8
 	// A share below smallShare limits the traders that send a few operations per batch.
 	smallShare = 64
-	// A share rises by at most maxShareGrowth per batch, since the traders that are in debt show no demand.
-	maxShareGrowth = 16
-	// Small traders bundle two batches once they would otherwise take maxSmallFraction of the capacity.
-	maxSmallFraction = 0.7
 	// openShareDivisor divides the ceiling to give the share in StateOpen.
 	openShareDivisor = 3
 )
@@ -128,7 +125,7 @@ func (c *Controller) TryLimitBurst(age time.Duration, pending VisitEnvelopes) bo
 	if float64(c.pendingUnits.Load()) <= c.burstThreshold {
 		return false
 	}
-	c.burstThreshold += c.burstUnits
+	c.burstThreshold = math.Inf(1)
 	assumed := load{capacity: c.burstUnits, budget: minBudgetFactor * c.burstUnits, utilization: 1, hasQueue: true}
 	c.issueGrant(c.divideBudget(assumed, measureDemand(pending, &c.issued, max(float64(age)/float64(c.issued.Interval), minUtilization))))
 	return true
@@ -144,18 +141,17 @@ func (c *Controller) divideBudget(measured load, used *demand) Grant {
 		utilization = max(min(utilization, loadFactor), minUtilization)
 	}
 	spareShare := (1 - utilization) * budget / float64(historyBatches*max(used.saturatedCount, 1))
-	maxShare := min(grant.Share, maxShareGrowth*previous, max(previous, adoptedShare/min(utilization, shareTolerance)+spareShare))
+	maxShare := min(grant.Share, max(previous, adoptedShare/min(utilization, shareTolerance)+spareShare))
 	// Removing a queue takes little from the traders that did not cause it, and from small traders only gradually.
 	minLargeShare := min(used.findShare(measured.capacity, grant.Share)/historyBatches, maxShare)
 	minSmallShare := min(previous, smallShare) * min(max(1/loadFactor, minBudgetFactor), shareTolerance)
 
-	isLimiting := used.maxRate >= shareTolerance*adoptedShare
-	if isLimiting && measured.utilization >= highUtilization {
-		c.limitingCount++
-	}
 	c.spareCount++
-	if isLimiting || used.predictRate(maxShare) > budget {
+	if used.maxRate >= shareTolerance*adoptedShare {
 		c.spareCount = 0
+	}
+	if c.spareCount == 0 && measured.utilization >= highUtilization {
+		c.limitingCount++
 	}
 	if !measured.hasQueue && (c.spareCount > holdBatches || c.spareCount > 1 && utilization < highUtilization) {
 		c.limitingCount, c.spareCount, c.smallRate = 0, 0, 0
@@ -168,7 +164,7 @@ func (c *Controller) divideBudget(measured load, used *demand) Grant {
 	}
 	smallRate := used.predictRate(smallShare) + float64(protocol.EnvelopeCreditUnits*used.traderCount*max(c.issued.BundleBatches-1, 0))
 	c.smallRate = (cmp.Or(c.smallRate, smallRate)*(historyBatches-1) + smallRate) / historyBatches
-	if c.smallRate > maxSmallFraction*measured.capacity {
+	if c.smallRate > lateUtilization*measured.capacity {
 		grant.BundleBatches++
 	}
 	if grant.Share == 1 {

@@ -28,6 +28,8 @@ type history struct {
 	unsettled, settled []sample
 	utilizations       [historyBatches]float64
 	cutUnits           [historyBatches + 1]float64
+	// isLinkSaturated stands in for the Meter that a link lacks.
+	isLinkSaturated bool
 }
 
 func (h *history) addCut(cut sample) {
@@ -58,7 +60,8 @@ func computeTargetDelay(parameters *protocol.Parameters) time.Duration {
 // measureLoad follows addCut.
 func (h *history) measureLoad(now time.Duration, parameters *protocol.Parameters, pendingUnits float64) load {
 	interval, targetDelay, delay := parameters.BatchInterval(), computeTargetDelay(parameters), h.measureDelay(now)
-	if delay > targetDelay && h.isDelayGrowing(interval) {
+	h.isLinkSaturated = delay > targetDelay && h.utilizations[historyBatches-1] < targetUtilization && h.isDelayMoving(interval)
+	if h.isLinkSaturated {
 		h.utilizations = [historyBatches]float64{1, 1, 1, 1}
 	}
 	mean := max(computeMean(h.utilizations[:]), minUtilization)
@@ -108,14 +111,13 @@ func (h *history) measureDelay(now time.Duration) time.Duration {
 	return max(h.settled[len(h.settled)-1].getDelay(), now-h.unsettled[0].closedAt)
 }
 
-// isDelayGrowing detects a saturated link, which no Meter sees. After a fault the delays fall, and distance keeps them constant.
-func (h *history) isDelayGrowing(interval time.Duration) bool {
+// isDelayMoving reports a delay that grows with each batch, or still changes after that. Distance keeps it constant.
+func (h *history) isDelayMoving(interval time.Duration) bool {
+	isGrowing, minChange := len(h.settled) > historyBatches, interval/holdBatches
 	for i := historyBatches / 2; i < len(h.settled); i++ {
-		if h.settled[i].getDelay() < h.settled[i-1].getDelay()+interval/holdBatches {
-			return false
-		}
+		isGrowing = isGrowing && h.settled[i].getDelay() >= h.settled[i-1].getDelay()+minChange
 	}
-	return len(h.settled) > historyBatches
+	return isGrowing || h.isLinkSaturated && (h.settled[historyBatches].getDelay()-h.settled[0].getDelay()).Abs() >= minChange
 }
 
 // sumSettled returns the last batches' units, the intervals that they cover, and those in which the exchange worked on them.
