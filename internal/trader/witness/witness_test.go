@@ -1,0 +1,58 @@
+package witness_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/witness"
+)
+
+func startPool(t *testing.T, gatewayCount int) (*cluster.Cluster, *witness.Pool) {
+	started := clustertest.Start(t, cluster.Options{Genesis: protocoltest.NewGenesis(), LedgerCount: 3, GatewayCount: gatewayCount})
+	pool := witness.NewPool(t.Context(), started.Network())
+	t.Cleanup(pool.Close)
+	return started, pool
+}
+
+// queryClient returns the client that answered a query.
+func queryClient(ctx context.Context, sdk *client.Client) (*client.Client, error) {
+	_, err := sdk.GetProgress(ctx)
+	return sdk, err
+}
+
+func TestOnlyGatewaySuffices(t *testing.T) {
+	_, pool := startPool(t, 1)
+	answers, err := witness.ReadTwice(t.Context(), pool, queryClient)
+	require.NoError(t, err)
+	require.Len(t, answers, 1)
+}
+
+func TestAnyTwoOfThreeGatewaysSuffice(t *testing.T) {
+	started, pool := startPool(t, 3)
+	for paused := range 3 {
+		require.NoError(t, started.Pause(node.Gateway(paused)))
+		answers, err := witness.ReadTwice(t.Context(), pool, queryClient)
+		require.NoError(t, err)
+		require.Len(t, answers, 2)
+		require.NotSame(t, answers[0], answers[1])
+		require.NoError(t, started.Resume(node.Gateway(paused)))
+	}
+
+	var readCount atomic.Int32
+	_, err := witness.ReadTwice(t.Context(), pool, func(context.Context, *client.Client) (int, error) {
+		if readCount.Add(1) > 1 {
+			return 0, errors.New("injected failure")
+		}
+		return 0, nil
+	})
+	require.ErrorContains(t, err, "injected failure")
+}
