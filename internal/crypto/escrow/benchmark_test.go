@@ -48,6 +48,12 @@ func BenchmarkEnvelope(b *testing.B) {
 			keyring.ComputeShares(network, chunk, output)
 		}
 	})
+	oneKeyEnvelopes := slices.Repeat(batch.envelopes[:1], len(batch.envelopes))
+	runStep("share_of_one_key", func() {
+		for chunk := range slices.Chunk(oneKeyEnvelopes, chunkEnvelopes) {
+			keyring.ComputeShares(network, chunk, output)
+		}
+	})
 	runStep("combine", func() { escrow.Combine(matchers, vectors, output) })
 	runStep("open", func() { escrow.OpenEnvelopes(network, batch.pointers, batch.keys) })
 }
