@@ -63,7 +63,13 @@ func ComputePlan(machine Machine, network *protocol.Network, self node.ID, trade
 	plan.MemoryLimitBytes = machine.ContainerBytes - machine.ContainerBytes/headroomDivisor
 	plan.HasSpinningWorkers = self.Role == node.RoleMatcher && hostWeight == weight
 	if !machine.HasFixedThreads {
-		plan.WorkerCount = min(max(cpuOversubscription*machine.CPUCount*weight/hostWeight, minWorkerCount), machine.CPUCount)
+		workerCount := cpuOversubscription * machine.CPUCount * weight / hostWeight
+		if self.Role == node.RoleMatcher {
+			// The matchers all clear at the same time, so further workers would only preempt each other.
+			matcherCount := max(1, len(listHostNodes(network, self, node.RoleMatcher)))
+			workerCount = min(workerCount, (machine.CPUCount+matcherCount-1)/matcherCount)
+		}
+		plan.WorkerCount = min(max(workerCount, minWorkerCount), machine.CPUCount)
 	}
 	if !machine.HasFixedHeap {
 		maxBytes := machine.MemoryBytes / reservedMemoryDivisor / int64(hostWeight) * int64(weight)
@@ -91,13 +97,16 @@ func estimateHeapBytes(network *protocol.Network, self node.ID, traderCount int)
 
 // sumHostWeights covers self and the nodes that publish the same host.
 func sumHostWeights(network *protocol.Network, self node.ID) (sum int) {
-	host := getHost(network.GetMember(self))
-	for _, id := range network.ListNodes() {
-		if getHost(network.GetMember(id)) == host {
-			sum += weightByRole[id.Role]
-		}
+	for role, weight := range weightByRole {
+		sum += weight * len(listHostNodes(network, self, role))
 	}
 	return sum
+}
+
+// listHostNodes returns the nodes of role that publish the host of self.
+func listHostNodes(network *protocol.Network, self node.ID, role node.Role) []node.ID {
+	host := getHost(network.GetMember(self))
+	return slices.DeleteFunc(network.ListNodes(), func(id node.ID) bool { return id.Role != role || getHost(network.GetMember(id)) != host })
 }
 
 func getHost(member protocol.Member) string {

@@ -57,6 +57,11 @@ func TestNodesOfOneHostDivideIt(t *testing.T) {
 	}
 }
 
+func TestMatchersOfOneHostDoNotOversubscribeIt(t *testing.T) {
+	network := newNetwork(t, func(int) string { return "localhost" })
+	require.Equal(t, 5, ComputePlan(Machine{CPUCount: 32}, network, node.Matcher(0), 1).WorkerCount)
+}
+
 func TestRuntimeSettingsOfTheOperatorAreKept(t *testing.T) {
 	network := newNetwork(t, func(int) string { return "localhost" })
 	machine := Machine{CPUCount: 12, MemoryBytes: 64 << 30, HasFixedThreads: true, HasFixedHeap: true}
