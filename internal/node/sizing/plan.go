@@ -66,7 +66,7 @@ func ComputePlan(machine Machine, network *protocol.Network, self node.ID, trade
 		workerCount := cpuOversubscription * machine.CPUCount * weight / hostWeight
 		if self.Role == node.RoleMatcher {
 			// The matchers all clear at the same time, so further workers would only preempt each other.
-			matcherCount := max(1, len(listHostNodes(network, self, node.RoleMatcher)))
+			matcherCount := len(listHostNodes(network, self, node.RoleMatcher))
 			workerCount = min(workerCount, (machine.CPUCount+matcherCount-1)/matcherCount)
 		}
 		plan.WorkerCount = min(max(workerCount, minWorkerCount), machine.CPUCount)

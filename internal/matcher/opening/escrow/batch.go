@@ -30,10 +30,12 @@ const (
 // batchOpener obtains the keys of one cut and decrypts it.
 type batchOpener struct {
 	environment node.Environment
-	config      *Config
-	number      uint64
-	cutDigest   protocol.Hash
-	cut         *verdict.Cut
+	// queue keeps the steps from waiting behind the signatures of the next batch.
+	queue     node.Queue
+	config    *Config
+	number    uint64
+	cutDigest protocol.Hash
+	cut       *verdict.Cut
 	// admitted is nil in phaseListing.
 	admitted   *admittedEnvelopes
 	phase      phase
@@ -54,9 +56,12 @@ type batchOpener struct {
 
 // newBatchOpener starts to list the admitted envelopes of cut.
 func newBatchOpener(environment node.Environment, config *Config, cut *verdict.Cut) *batchOpener {
-	b := &batchOpener{environment: environment, config: config, number: cut.Header.Batch, cutDigest: cut.Header.Digest(config.Network), cut: cut, phase: phaseListing}
+	b := &batchOpener{
+		environment: environment, queue: environment.NewQueue(), config: config,
+		number: cut.Header.Batch, cutDigest: cut.Header.Digest(config.Network), cut: cut, phase: phaseListing,
+	}
 	var admitted *admittedEnvelopes
-	environment.Run(func() { admitted = listAdmitted(cut) }, func() {
+	b.queue.Run(func() { admitted = listAdmitted(cut) }, func() {
 		b.admitted, b.phase, b.needsOwnShares = admitted, phaseSealed, admitted.count > 0
 		b.shares, b.keys = newVectorSet(admitted.count), newVectorSet(admitted.count)
 	})
@@ -81,7 +86,7 @@ func (b *batchOpener) startOwnShares() {
 	var messages [][]byte
 	var digestMessage []byte
 	isDigested := admitted.count > partEnvelopes && b.config.Network.RulesAt(b.number) >= protocol.Rules3
-	b.environment.Run(func() {
+	b.queue.Run(func() {
 		shares := admitted.assembleShares(b.config.Network, keyrings, chunks)
 		messages = encodeVector(b.number, b.cutDigest, shares)
 		if isDigested {
@@ -165,7 +170,7 @@ func (b *batchOpener) startTrial() {
 	b.phase = phaseCombining
 	shareTrial, keyTrial := b.shares.takeTrial(), b.keys.takeTrial()
 	var keys crypto.Vector
-	b.environment.Run(func() {
+	b.queue.Run(func() {
 		if keys = keyTrial.findAgreedKeys(maxFaulty); keys == nil {
 			keys = shareTrial.combineShares(maxFaulty)
 		}
@@ -188,7 +193,7 @@ func (b *batchOpener) startTrial() {
 func (b *batchOpener) startDecryption(keys crypto.Vector) {
 	b.phase, b.shares, b.keys = phaseDecrypting, vectorSet{}, vectorSet{}
 	admitted, startedAt := b.admitted, b.environment.Now()
-	b.environment.Run(func() { admitted.decryptBodies(b.config.Network, keys) }, func() {
+	b.queue.Run(func() { admitted.decryptBodies(b.config.Network, keys) }, func() {
 		node.ObserveSince(b.environment, "decrypt", startedAt)
 		b.phase = phaseOpened
 	})
