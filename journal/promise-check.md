@@ -262,7 +262,7 @@ Another model that wrote none of the system repeated the check. No run lost a se
 | Simulator seed 21001777 with `--archive`: the audit skipped 8 batches | The only matcher that uploaded a snapshot lost its disk before it could replace the corrupted copies | Since a1e7d24 the audit replays from an earlier snapshot. The damage stays a finding, so that seed still fails there |
 | `lying`: gaps of up to 2.7 s and up to 16% failed, in four runs beside 10 or 11 other clusters on 22 cores | A flood takes up to 6 more cores, and 4 to 15% were idle. Two clusters on 3 cores stalled for 11 s | Reduced by the limits per sender ([flooding-matchers.md](flooding-matchers.md)): two clusters on 3 cores now have gaps of up to 2.0 s, but 14 and 20% failed, and settlement paused around `wrong-shares`. Still open without idle CPUs. With a 4-core machine each, b92df82 and 8d7393f both passed three times |
 | `lying` with escrow: one gap of 1.4 s with idle CPUs | The host's I/O stalled for 1.1 s at that time. I first suspected the wrong shares, which had just begun | Three runs with that seed and commit had neither a stall nor a gap |
-| `tolerable`: 0.45% failed, with seed 7405 on 7355079, beside nine other clusters | One gateway's reveals missed batch 48, just as two paused matchers resumed. All were excused. 9% of the CPUs were idle, but the cause is not established | Not a fault of the resumption, as far as tests show: the simulator loses no reveal at any offset in a batch, and 18 runs on machines of their own passed. With that seed it recurred in one of seven runs at load averages of 60 to 120 on 32 cores, again with every miss excused. A gateway that is starved for 150 ms misses a window; that run kept no log to confirm it |
+| `tolerable`: 0.45% failed, with seed 7405 on 7355079, beside nine other clusters | One gateway's reveals missed batch 48, just as two paused matchers resumed. All were excused. 9% of the CPUs were idle, but the cause is not established | Not a fault of the resumption, as far as tests show: the simulator loses no reveal at any offset in a batch, and 18 runs on machines of their own passed. With that seed it recurred in one of seven runs at load averages of 60 to 120 on 32 cores, again with every miss excused. [Traced later](#seed-7405) to the host's scheduling |
 | `address already in use` in 3 of 28 runs on those machines | Their ephemeral ports are 16384 to 32767, the range that local clusters used on 8d7393f | A defect of local clusters, not of the nodes |
 
 These runs had no violation:
@@ -309,12 +309,62 @@ escrow and 8.8 million with trader reveals. No batch was lost and no result was 
 
 | Report | Cause |
 |---|---|
-| With trader reveals, honest traders were charged 7,274 times | Most likely the check's own garbage collection: all clients and the record share one 8-core process, and misses also came in bursts without a fault. With `GOGC=off`, a 25 s run with the gateway's power loss had no violation, and misses only at that loss, all excused. The other three losses were not repeated |
+| With trader reveals, honest traders were charged 7,274 times | The check's own garbage collection, and the backlog after an outage: see [below](#honest-traders-charged-at-250000s) |
 | In each mode, one trader exceeded its quota in one batch, by a quarter, and got a true `over_quota` | Each followed a gateway's loss. A refusal freed an envelope's slots while an earlier copy could still be cut, and a failover resent such envelopes. Both were reproduced in unit tests and fixed ([sdk-queue.md](sdk-queue.md)) |
 
 | Observation | State |
 |---|---|
 | `--amend`, seed 9001: no settlement within 5 s of a full restart | No CPU was idle, up to 466 threads were runnable, and the processes needed 2 s to start |
 | `--write-genesis` omits trader reveals, so the documented commands formed an escrow network | testing.md now passes `--reveal-mode` |
-| Escrow with 40,000 traders, seed 9002, at load averages above 100: 52,566 operations expired in a `mixed` run that needed 30 s to recover from the full restart, and half were refused in a `gateways` run | No wrong outcome, and the cause is not established. On machines of their own, both scenarios passed with seeds 9002 and 9005, and at most 3% failed. I suspected slow subkeys, and that authenticating 5,000 traders outlasts the SDK's timeout. With trader reveals on four cores the latter did not occur |
+| Escrow with 40,000 traders, seed 9002, at load averages above 100: 52,566 operations expired in a `mixed` run that needed 30 s to recover from the full restart, and half were refused in a `gateways` run | No wrong outcome; [traced below](#escrow-with-40000-traders-on-a-starved-host). On machines of their own, both scenarios passed with seeds 9002 and 9005, and at most 3% failed. I suspected slow subkeys, and that authenticating 5,000 traders outlasts the SDK's timeout. With trader reveals on four cores the latter did not occur |
 | `mixed` at 250,000/s with trader reveals, on a4b0bca, and a first run with escrow | Each recovered and passed the audit, but was ended before its record had been checked. Rereading takes 150 s, because histories wait for the query budget |
+
+### Honest traders charged at 250,000/s
+
+I repeated the run on 13 machines with the times of each acknowledgment and reveal, the collector's trace, and the kernel's count of unread bytes on each client socket every 10 ms.
+The SDK always revealed within a few milliseconds of handling an acknowledgment. But it handled them up to 1.8 s after the cut, against about 50 ms otherwise, while up to 1.9 MB lay unread in its sockets.
+All attested misses fell in a collection of the record (0.5 to 3.3 s each), or in the 2 s after settlement resumed. So there were two causes, and my guess had been only the first.
+
+| Run, seed 9302, all four power losses | Applied operations | Honest misses that were attested | Charges | Live heap; duration |
+|---|---|---|---|---|
+| Before, trader reveals, 48 s | 8.8 million | 143,868 | 7,274 | 9 GB in the repeat |
+| Record without pointers, 60 s | 12.6 million | 23,255, in seven batches, all just after an outage | 0 | 2.2 GB; 350 s |
+| Also no attestation after an outage, and parallel histories | 12.0 million | 0 of 803,532 | 0 | 2.3 GB; 194 s |
+| Escrow, without the change of attestations | 13.5 million | | | 2.4 GB; 200 s |
+
+After an outage, the records of up to `max_unsettled_batches` batches precede the next acknowledgments on a socket. The clients were late, but because of the exchange, and one session missed four consecutive batches.
+A gateway now attests nothing for that many intervals after settlement resumes. Nothing new is excused in the check. My first version also spared a new network's first 2 s, which an SDK test caught.
+The last two runs still reported one `over_quota` each, on commits before its fix (4f04444).
+
+### Concurrent histories collapsed
+
+Reading 256 histories at once, each on its own budget, cut that step from 199 s to 43 s. One run on a starved host then stayed in it for two minutes. A gateway ran up to 62 pages at once, each on three replicas after its hedges.
+Once the ledger's queue exceeded the 3 s timeout, it read only pages that had already failed. A gateway now runs 8 long scans at a time, and the others wait without a timeout. Slow archive reads share those 8.
+
+| 256 histories on a thirteenth of a core, two runs | Failed pages | Duration |
+|---|---|---|
+| Before | 2,652 and 3,250 | Unfinished after 143 s |
+| After | 0 and 5 | 130 and 99 s |
+
+### Seed 7405
+
+With a timer in every process that logged delays above 40 ms, the failure recurred in one of 14 runs at load averages of 60 to 120: 93 excused misses in one batch, 2 s after the paused matchers resumed.
+Six clients had their acknowledgments 207 to 221 ms after the batch's time and two after 313 ms, and all revealed within 1 ms. Eight processes were delayed in that batch, one gateway by 41 ms just as the others acknowledged, and by 40 ms just after those reveals.
+Each matcher sends its notice to all gateways at once, so the protocol adds no such skew. The host's scheduling used up the window. The other 13 runs had no miss.
+
+### Escrow with 40,000 traders on a starved host
+
+`gateways` with seed 9002, every process on four busy cores, and counters on the clients' connections:
+
+| Suspect | Finding |
+|---|---|
+| Subkeys | The cause of the refusals: 48% and 46% of the operations in two runs. The matchers answered about 800 requests/s, and the load reached new traders faster, so a request waited longer than an operation's 5 s. With the load after the prefetch, none was refused |
+| A loop in subkeys | Bounded. A client repeats a request every 2 s, and the repetition queued behind all others, so matchers answered twice. The relay now drops it once a quorum has answered. In alternating runs without faults, 40,000 traders got 59,500 and 84,900 answers before, and 47,200 and 66,500 after, but the host's load varied too much to attribute that |
+| A loop in authentication | None. The clients sent 355,000 credentials, which is one set for each of the about 70 connections that the faults required. Restarting both gateways costs 80,000 signatures and checks, which took over 5 s on those cores; operations expired meanwhile |
+
+### Upgrades
+
+| Procedure | Result |
+|---|---|
+| A running 0.2.0 network with an amendment of a member, to 0.4.0 by the changelog | Its first step failed: clients of 0.4.0 refuse gateways of 0.2.0. With the nodes first, every step passed, through rules 2, escrow and rules 3, an audit and a restart |
+| 0.3.0 rolled to 0.4.0 under a flood, with two TypeScript clients of 0.3.0 at 20 orders/s each, then rules 3 | Escrow, with a new epoch: 2,706 of 2,706 settled. Trader reveals: 1,759 of 1,786 at a load average of about 80, with 27 unrevealed and no fee, which I did not trace; 1,838 of 1,838 in a second run. Streams and balances agreed |

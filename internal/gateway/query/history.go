@@ -73,7 +73,7 @@ func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 }
 
 func (q *query) readHistory(history ledgerclient.HistoryQuery, selected *records.Selection, request *kiwarav1.GetHistory) {
-	q.service.ledger.ReadHistory(history, onRead(q, func(page ledgerclient.HistoryPage) {
+	q.service.readHistoryPage(history, onRead(q, func(page ledgerclient.HistoryPage) {
 		var frame []byte
 		q.service.environment.Run(func() {
 			if views, err := records.NewViews(page.Batches); err != nil {

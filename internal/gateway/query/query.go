@@ -58,6 +58,7 @@ type Service struct {
 	catalog      catalogCache
 	depthCursors depthCursors
 	outcomes     *batchcache.Cache
+	scans        scanLimiter
 
 	// publishedBatch is the last batch whose revocations have been applied.
 	publishedBatch uint64
