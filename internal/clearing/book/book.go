@@ -60,7 +60,9 @@ type Entry struct {
 	IsOneBatch     bool
 	// HasTraded matters for one-batch orders only.
 	HasTraded bool
-	_         [8]byte
+	// ahead is an entry that may come a few steps later in the list, or 0. It is only prefetched.
+	ahead uint32
+	_     [4]byte
 }
 
 // Book holds one instrument's open orders. An auction that trades the whole volume leaves no buy at or above a sell. So
@@ -129,7 +131,7 @@ func (b *Book) InsertEntry(l *Level, change *Change, batch uint64) uint32 {
 	index := b.allocateEntry()
 	entry := b.Entries.At(index)
 	entry.Order = change.Order
-	entry.Batch, entry.previous, entry.Next, entry.FeeCredit = batch, l.tail, 0, 0
+	entry.Batch, entry.previous, entry.Next, entry.FeeCredit, entry.ahead = batch, l.tail, 0, 0, 0
 	entry.Side, entry.IsOneBatch, entry.HasTraded = change.Side, change.Kind == ChangeInsertOneBatch, false
 	if l.tail == 0 {
 		l.Head = index

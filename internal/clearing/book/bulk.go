@@ -19,7 +19,7 @@ func (b *Book) RemoveEntries(indexes []uint32) {
 	})
 	b.freeEntries = container.Reserve(b.freeEntries, len(indexes))
 	for group := range slices.Chunk(indexes, container.PrefetchGroupSize) {
-		b.prefetchWithNeighbors(group)
+		b.PrefetchWithNeighbors(group)
 		for i, index := range group {
 			memory.Prefetch(&b.Sides[b.Entries.At(index).Side].Levels[levelIndexes[i]])
 		}

@@ -83,13 +83,16 @@ func (b *Book) SearchLevels(keys []LevelKey) {
 
 // LevelCache remembers level indexes by the low bits of their ranks. It checks each one, so it is never invalidated.
 type LevelCache struct {
-	indexes [1024]uint32
+	indexes [rankSlots]uint32
 	Batch   uint64
 }
 
-func (c *LevelCache) locate(rank int64) *uint32 {
-	return &c.indexes[uint64(rank<<1-rank>>63)%uint64(len(c.indexes))]
-}
+const rankSlots = 1024
+
+// getRankSlot gives nearby prices of both sides different slots.
+func getRankSlot(rank int64) uint64 { return uint64(rank<<1-rank>>63) % rankSlots }
+
+func (c *LevelCache) locate(rank int64) *uint32 { return &c.indexes[getRankSlot(rank)] }
 
 // Suggest makes the next FindLevel for the rank of key start at its index.
 func (c *LevelCache) Suggest(key *LevelKey) { *c.locate(key.Rank) = key.Index }

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/clearing/routing"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -54,6 +55,8 @@ type task struct {
 	levels         book.LevelCache
 	insertedOrders []insertedOrder
 	sweeps         []pendingAuction
+	// lookahead is nil unless the current book has many changes.
+	lookahead *book.Lookahead
 	// isSpeculative makes the task save each entry before it changes.
 	isSpeculative bool
 
@@ -127,6 +130,10 @@ func (t *task) clearBook(id protocol.InstrumentID, changes []book.Change) {
 	if withdrawn := step.withdrawals.GetMessages(int(id)); len(withdrawn) > 0 {
 		b.RemoveEntries(withdrawn)
 	}
+	t.lookahead = nil
+	if book.IsLarge(len(changes)) {
+		t.lookahead = new(book.Lookahead)
+	}
 	t.applyChanges(b, changes)
 	b.PeakOrderCount = max(b.PeakOrderCount, b.CountOrders())
 
@@ -161,6 +168,9 @@ func (t *task) finishAuction(a *pendingAuction, clearing auction.Clearing, maxOr
 	}
 	t.removeOneBatchOrders(b, &a.oneBatchOrders)
 	for i := range a.insertedOrders {
+		if later := i + book.EntryPrefetchDistance; t.lookahead != nil && later < len(a.insertedOrders) {
+			memory.Prefetch(&b.Entries.At(a.insertedOrders[later].entry).Next)
+		}
 		if inserted := &a.insertedOrders[i]; b.Entries.At(inserted.entry).Remaining == 0 {
 			inserted.entry = 0
 		}
@@ -182,7 +192,10 @@ func (t *task) encodeMarketData(b *book.Book, clearing auction.Clearing) []byte 
 
 func (t *task) removeOneBatchOrders(b *book.Book, orders *[2][]*book.Change) {
 	for _, changes := range orders {
-		for _, change := range changes {
+		for i, change := range changes {
+			if t.lookahead != nil && i%container.PrefetchGroupSize == 0 {
+				prefetchNewEntries(b, changes[i:min(i+container.PrefetchGroupSize, len(changes))])
+			}
 			entry := b.Entries.At(change.Index)
 			if !entry.HasTraded {
 				t.executedEntries = append(t.executedEntries, executedEntry{0, entry.Remaining, change.Index})
@@ -192,6 +205,14 @@ func (t *task) removeOneBatchOrders(b *book.Book, orders *[2][]*book.Change) {
 			}
 		}
 	}
+}
+
+func prefetchNewEntries(b *book.Book, changes []*book.Change) {
+	var indexes [container.PrefetchGroupSize]uint32
+	for i, change := range changes {
+		indexes[i] = change.Index
+	}
+	b.PrefetchWithNeighbors(indexes[:len(changes)])
 }
 
 // applyChanges defers the orders that need a new level deep in the book, so that those levels cost one merge. Orders at one
@@ -272,6 +293,9 @@ func (t *task) removeEntry(b *book.Book, index uint32) {
 func (t *task) insertOrder(b *book.Book, l *book.Level, change *book.Change) {
 	entry := b.InsertEntry(l, change, t.levels.Batch)
 	t.saveEntry(entry, &book.Entry{})
+	if t.lookahead != nil {
+		t.lookahead.AddEntry(b, change.Rank, entry)
+	}
 	if change.Kind == book.ChangeInsertOneBatch {
 		change.Index = entry
 	} else {
@@ -316,6 +340,7 @@ func (t *task) collectOldestGroup(b *book.Book, l *book.Level, maxOrderCount int
 	t.claims, t.claimedEntries = t.claims[:0], t.claimedEntries[:0]
 	for index := l.Head; index != 0 && len(t.claims) < maxOrderCount && b.Entries.At(index).Batch == b.Entries.At(l.Head).Batch; index = b.Entries.At(index).Next {
 		entry := b.Entries.At(index)
+		b.PrefetchAhead(entry)
 		t.claims = append(t.claims, auction.Claim{Account: uint64(entry.Account), Quantity: entry.Remaining, Index: len(t.claims)})
 		t.claimedEntries = append(t.claimedEntries, index)
 		groupLots += entry.Remaining
