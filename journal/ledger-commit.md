@@ -189,3 +189,11 @@ It still syncs once per node and batch.
 At the peak a node's snapshot has 3.6 MB, beside 19.5 MB of log per interval, and only 16% of its rows differ from the previous one's. Snapshots above 256 KiB are now paced patches of a base. With one base, one damaged
 file would have cost both retained snapshots, so two series alternate. Offline, eight consecutive snapshots of one node took 3.6, 3.6, 0.65, 0.65, 1.0, 1.0, 1.3 and 1.3 MB: 46% of whole ones.
 A restore took 29 to 60 ms, against 26 to 84 from a whole file, on a busy host. Encoding and hashing still cover the whole state, because each snapshot's salts are new.
+
+## Orders that end in their own batch
+
+Applying a batch to the three replicas of every shard cost about twice as much as clearing it once. A section's new orders now wait in a list, and only those that are still open
+at its end reach the trader's tables and the depth index. A holding's search starts at its asset's ID, which is exact for an account that holds every asset.
+
+`BenchmarkProcessBatches/250000`, both versions at the same time on a busy host, one run: 71.0 against 55.4 ms per batch. The unchanged stages differed by 10% in the same run, so the gain is 13 to 22%.
+The two changes were not measured apart. What remains is flat; the depth index is a quarter of it.

@@ -145,3 +145,26 @@ The matcher's capture took 5 ms at the median, including its wait for the commit
 
 Moving the policy out of `Exchange` hid the final reveals from it, so it no longer learned that a trader reveals at the close. `BenchmarkSpeculation/late_at_close` rose from 26 to 45 ms, and no test noticed.
 `Policy.FinishBatch` restored that (22.6 against 25.9 ms).
+
+## Fourth pass
+
+Recorded batches were replayed with cold caches, and variants shared one core so that their CPU times could be compared. One core of a busy Zen 5 host took 35 to 51 ms for 50,000 operations, and 103 to 133 ms for 200,000.
+
+| Part, at 200,000 operations | Share |
+|---|---|
+| Step 1: decoding and reading the state; applying | 24%; 16% |
+| Auctions and their routing | 26% |
+| Posting | 11% |
+| Slices, of which SHA-256 is half | 10% |
+| Commit | 12% |
+
+Prefetch instructions are 10% of it, and no other line exceeds 2.5%. Six further changes, such as a decoder for two kinds of operation and fewer copies of a section, were each estimated at 1 to 3% and not built.
+On eight threads each phase took its CPU time divided by eight, plus about 0.3 ms, so the loss is the CPU time itself: 55 against 34 ms for 50,000 operations, on a host with a load of 120.
+
+The workloads around the reference were worth more. With 70% of the operations in one instrument, its auction took 41 ms of a batch's wall time, mostly in cache misses along its lists.
+
+| Change, 200,000 operations | CPU time before, ms | After | Kept |
+|---|---|---|---|
+| From 8,192 changes on, a new entry points eight entries ahead in its level, and removals are prefetched. Hot instrument; reference | 105.2; 103.1 | 96.9; 106.9 | No |
+| The same from 32,768 changes on | 107.7; 116.9 | 98.4; 117.9 | Yes |
+| Grouped level searches from 512 levels on, with 5,000 ticks | 120.1 | 121.3 | No |
