@@ -32,6 +32,25 @@ I first blamed packet loss and steal for that. The nearest sources were not meas
 Two ideas were only calculated. Result signatures sent straight to the ledger save nothing where each site has a matcher, which is as near to the
 signers as its ledger nodes are. Aligning the matchers' timers would save at most 9 ms, and needs measured round trips.
 
+### Choosing the standby leaders
+
+The parameter `standby_leaders` needed an operator who knew the distances, and it did not follow a site's loss. It was replaced before its release.
+
+| Option | Outcome |
+|---|---|
+| Derive them from the sites' names and sizes | With matchers split 3, 2 and 2, nothing tells the near site from the far one |
+| Count whose reports the finalized markers hold | All matchers would agree, but a matcher whose timer is early looks near |
+| Each voter times the proposals | The far site blames the other small site, and its nullify votes cost that site's views their slack |
+| Measure round trips, and announce the one to the nearest quorum (chosen) | One more message kind. A liar can put only itself, or the f furthest correct matchers, on standby |
+
+Three versions of the probe failed:
+
+- Two probes a second made `TestRetriesAfterAStallDoNotSaturateSlowMatchers` take 8.3 s instead of 2.6. Those matchers are within 3% of saturation. Probes now follow every tenth cut.
+- Echoing a probe in the next one saves the reply, but the simulator's clock rates differ by percents, which is tens of milliseconds of a one-second hold.
+- Probes that were sent at a finalization passed in the simulator, and put nobody on standby on separate machines. I infer that they queued behind the shares. They now follow a report, and measure 30.0 and 55.2 ms.
+
+Before the faults of `peak_site_faults` (20 s), p99 was 466 with nobody on standby, and 408 and 441 with this and the shorter retransmission timeout below. The simulator gives 365 and 350 for the standby leaders alone.
+
 ## The distant site's loss and return
 
 | Finding | Cause | Change |
@@ -44,6 +63,25 @@ signers as its ledger nodes are. Aligning the matchers' timers would save at mos
 The last two runs had no failed order or read and no violation. Their longest gaps were 433 and 353. Two targets are missed: the phase's p99 was 635 and 630
 (600; earlier runs had 488 to 553), and the slowest order took 1,802 and 1,788 (1,500). That order is due at the moment of the loss, and its cause was not traced.
 
+### The second attempt
+
+A temporary patch logged each stage of each batch on every node, and each probe of every client.
+
+| Finding | Cause | Change |
+|---|---|---|
+| While the site was lost, single batches took 200 to 400 ms longer | All five matchers and both replicas of each shard are then needed. About 40 lone packets per batch cross sites, and a lost one waits for TCP's timeout of 230 ms | `TCP_RTO_MIN_US` of 20 ms between nodes. It had shown no gain on the healthy network, where the third site hides a loss |
+| The lost site's clients swapped 550 to 750 ms after the loss | A healthy acknowledgment can take 345 ms, but was overdue after 300. Each needless probe raised the timeouts by 100 ms or more | Other frames from the gateway postpone the timeout. A probe's margin is 40 ms instead of 100. The median swap is now about 350 ms after the partition |
+| The slowest order took 1.8 s | One lost packet made the standby's reply late, which added its whole delay to the timeouts, and the next probe waited for four times as long | A late reply of the standby adds one step of 100 ms |
+
+| Version | The phase's p99 | Slowest order |
+|---|---|---|
+| Other frames postpone the timeout | 811, including 0.7 s of a power loss that came early | 1,770 |
+| Also standby leaders and the retransmission timeout | 508 | 1,851 |
+| Also the margin and the late reply | 497 | 2,003; 1,444 and 1,420 in two more losses |
+
+In those last two losses, each of the slowest clients had lost one packet of its standby's probe. The client that took 2,003 ms was not traced, because that run had no client log.
+The option applies only under BBR: CUBIC restarts from a small window whenever a connection has been idle for the timeout, which would then be every batch.
+
 ## A restart of every node
 
 Seconds from the start to the first settlement, after a power loss about 70 s into the load:
@@ -55,6 +93,14 @@ Seconds from the start to the first settlement, after a power loss about 70 s in
 | The old checkpoint stays until the new one is complete | 2.1 to 2.3 in five runs | Restoring the state 0.6 to 1.4 s, then replaying up to 26 batches |
 
 After a kill instead of a power loss, one run took 2.4 s. The target is 2 s. In two of the last four runs, some orders took up to 3.7 s about 8 s after the start, which was not traced.
+
+Profiles of the first 2.5 s showed that a start is mostly page faults, at about 1.6 s per GiB in these virtual machines.
+
+| Finding | Change | Measurement |
+|---|---|---|
+| A thread faulted in the reserved heap during the restore | It starts once the node is ready | Three power losses in one run, late, early and late: restore 0.25-0.43, 0.96-2.4 and 0.39-0.66 s. First settlement 1.4, 2.8 and 1.6 s after the start |
+| Lists of traders and accounts grew by `append`, and the genesis text and each scanned record got new buffers | They are sized first, streamed and reused | 0.22 s of CPU time per matcher and about 0.2 s per ledger node in the profile before; not measured by themselves |
+| An unavailable gateway refused each client after its TLS handshake, again and again | A starting gateway holds the request for up to 3 s | Each gateway spent two cores on handshakes before; not measured by itself |
 
 ## One matcher or ledger machine
 
