@@ -49,6 +49,11 @@ Three versions of the probe failed:
 - Echoing a probe in the next one saves the reply, but the simulator's clock rates differ by percents, which is tens of milliseconds of a one-second hold.
 - Probes that were sent at a finalization passed in the simulator, and put nobody on standby on separate machines. I infer that they queued behind the shares. They now follow a report, and measure 30.0 and 55.2 ms.
 
+A margin of 10 ms and a quarter of the quorum's distance left the far site in rotation for 5 s after a restart, while the backlog inflated the samples. It is now 10 ms, which was not measured by itself.
+
+The matchers' timers were up to 40 ms apart within one site, so I built a correction from the round trips: a timer that led the f + 1st report in five consecutive cuts was postponed.
+Over 12 simulator seeds with staggered starts, the mean p99 was 350 without and 350 with it, and the worst 368 and 355. It was not kept.
+
 Before the faults of `peak_site_faults` (20 s), p99 was 466 with nobody on standby, and 408 and 441 with this and the shorter retransmission timeout below. The simulator gives 365 and 350 for the standby leaders alone.
 
 ## The distant site's loss and return

@@ -19,11 +19,9 @@ const (
 	probeLifetimeBatches = 2 * probeIntervalBatches
 	// A peer's round trip is the shortest of its last roundTripSampleCount samples, which excludes queueing.
 	roundTripSampleCount = 4
-	// A leader stays in rotation if it exceeds the quorum's distance by at most that distance
-	// over standbyMarginDivisor, plus standbyMarginUS. Each skipped view costs messages.
-	standbyMarginDivisor = 4
-	standbyMarginUS      = 10_000
-	unknownUS            = math.MaxUint32
+	// standbyMarginUS is the excess in distance up to which a leader stays in rotation. Each skipped view costs messages.
+	standbyMarginUS = 10_000
+	unknownUS       = math.MaxUint32
 )
 
 // Probe is what matchers exchange to measure their distances. Times wrap around.
@@ -108,14 +106,22 @@ func (m *distanceMeter) sendDueProbes(cutBatch uint64) {
 }
 
 func (m *distanceMeter) measureDistance() uint32 {
-	roundTripsUS := slices.Repeat([]uint32{unknownUS}, len(m.links))
-	for matcher, link := range m.links {
-		if len(link.roundTripsUS) > 0 {
-			roundTripsUS[matcher] = slices.Min(link.roundTripsUS)
-		}
+	roundTripsUS := make([]uint32, len(m.links))
+	for matcher := range m.links {
+		roundTripsUS[matcher] = m.getRoundTripUS(matcher)
 	}
-	roundTripsUS[m.peers.Index()] = 0
 	return m.findQuorumValue(roundTripsUS)
+}
+
+func (m *distanceMeter) getRoundTripUS(matcher int) uint32 {
+	switch samples := m.links[matcher].roundTripsUS; {
+	case matcher == m.peers.Index():
+		return 0
+	case len(samples) == 0:
+		return unknownUS
+	default:
+		return slices.Min(samples)
+	}
 }
 
 func (m *distanceMeter) selectStandbyLeaders() {
@@ -124,8 +130,7 @@ func (m *distanceMeter) selectStandbyLeaders() {
 		distancesUS[matcher] = link.distanceUS
 	}
 	distancesUS[m.peers.Index()] = m.measureDistance()
-	quorumDistanceUS := uint64(m.findQuorumValue(distancesUS))
-	limitUS := quorumDistanceUS + quorumDistanceUS/standbyMarginDivisor + standbyMarginUS
+	limitUS := uint64(m.findQuorumValue(distancesUS)) + standbyMarginUS
 	m.standbyLeaders = 0
 	for matcher, distanceUS := range distancesUS {
 		if uint64(distanceUS) > limitUS {
