@@ -48,11 +48,7 @@ func ComputeCoordinatorHeapBytes(load *workload.Workload) int64 {
 func canSpoolInMemory(load *workload.Workload) bool {
 	// This is twice the mean, since the generator of the hot trader has more than an equal part.
 	const historyBytesPerOperation = 250
-	var operationCount float64
-	for _, phase := range load.Phases {
-		operationCount += phase.Rate * phase.DurationSeconds
-	}
-	return operationCount*historyBytesPerOperation <= maxSpoolMemoryShare*readAvailableBytes()
+	return countOperations(load.Phases)*historyBytesPerOperation <= maxSpoolMemoryShare*readAvailableBytes()
 }
 
 // readAvailableBytes returns 0 on a system without /proc.

@@ -148,6 +148,23 @@ func computeReportedUsage(before, after []metrics.Snapshot) cluster.Usage {
 }
 
 // summarizeResources describes the period between two samples, in which settledCount operations were due that settled.
+// addLateCheckerUsage adds to samples what the checker has used after the last one, in proportion to the operations of each phase.
+func addLateCheckerUsage(samples []resourceSample, load *workload.Workload, final cluster.Usage) {
+	lateSeconds := final.CPUSeconds - samples[len(samples)-1].usage[roleChecker].CPUSeconds
+	totalCount := max(countOperations(load.Phases), 1)
+	for index, sample := range samples {
+		late := cluster.Usage{CPUSeconds: lateSeconds * countOperations(load.Phases[:index]) / totalCount, PeakRSSBytes: final.PeakRSSBytes}
+		sample.usage[roleChecker] = sample.usage[roleChecker].Merge(late)
+	}
+}
+
+func countOperations(phases []workload.Phase) (count float64) {
+	for _, phase := range phases {
+		count += phase.Rate * phase.DurationSeconds
+	}
+	return count
+}
+
 func summarizeResources(first, last resourceSample, settledCount uint64) Resources {
 	resources := Resources{map[string]float64{}, map[string]uint64{}, map[string]float64{}, map[string]float64{}, map[string]StageLatency{}}
 	addRole := func(role string, usage cluster.Usage) {

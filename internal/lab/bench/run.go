@@ -241,6 +241,7 @@ func (r *run) stopGenerators(ctx context.Context) (time.Duration, error) {
 
 func (r *run) buildReport(samples []resourceSample, faults []FaultReport, stoppedAt time.Duration) *Report {
 	report := r.analysis.buildReport(stoppedAt)
+	addLateCheckerUsage(samples, r.Workload, cluster.MeasureProcess(os.Getpid()))
 	report.Faults, report.Resources = append(faults, r.reportClientFaults()...), summarizeResources(samples[0], samples[len(samples)-1], report.SettledOperations)
 	report.UncheckedBatches = r.lastLoadedBatch - min(r.lastLoadedBatch, report.Checked.Batches)
 	for i := range report.Phases {
