@@ -10,19 +10,14 @@ type callbackQueue struct {
 	waiting []func()
 	// length counts the waiting functions and those that the goroutine has taken and not finished.
 	length int
-	// readCount counts the socket reads in progress. sharedCallbacks is started after each of them.
-	readCount int
 }
 
 func (q *callbackQueue) push(callback func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.waiting = append(q.waiting, callback)
-	switch q.length++; {
-	case q.length > 1:
-	case q.readCount > 0:
-		sharedCallbacks.addTask(q.runCallbacks)
-	default:
+	q.length++
+	if q.length == 1 {
 		go q.runCallbacks()
 	}
 }
@@ -43,16 +38,9 @@ func (q *callbackQueue) runCallbacks() {
 	}
 }
 
-func (q *callbackQueue) beginSocketRead() {
+func (q *callbackQueue) getLength() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.readCount++
-}
-
-func (q *callbackQueue) endSocketRead() (length int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.readCount--
 	return q.length
 }
 

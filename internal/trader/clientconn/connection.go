@@ -16,11 +16,10 @@ import (
 // maxQueuedCallbacks is the backlog of callbacks at which the client stops reading its socket.
 const maxQueuedCallbacks = 1 << 14
 
-// All clients of a process share a few goroutines for their sockets, timers and callbacks.
+// All clients of a process share a few goroutines for their sockets and timers.
 var (
-	sharedSockets   = wspool.New(wspool.Config{MaxMessageBytes: kiwarav1.MaxServerFrameBytes, AfterTurns: sharedCallbacks.startTasks, WritesPerSecond: wspool.GetDefaultWriteRate()})
-	sharedTimers    = newTimerBatches(sharedSockets.RunBatch)
-	sharedCallbacks taskBatch
+	sharedSockets = wspool.New(wspool.Config{MaxMessageBytes: kiwarav1.MaxServerFrameBytes, WritesPerSecond: wspool.GetDefaultWriteRate()})
+	sharedTimers  = newTimerBatches(sharedSockets.RunBatch)
 )
 
 // environment implements clientcore.Environment.
@@ -88,9 +87,9 @@ func (c *connection) deliverFrame(frame []byte) {
 
 func (c *connection) HandleMessage(frame []byte) (shouldPause bool) {
 	client := c.client
-	client.callbacks.beginSocketRead()
 	c.onReceive(frame)
-	if shouldPause = client.callbacks.endSocketRead() > maxQueuedCallbacks; shouldPause {
+	shouldPause = client.callbacks.getLength() > maxQueuedCallbacks
+	if shouldPause {
 		go func() {
 			client.callbacks.waitForLength(maxQueuedCallbacks)
 			c.socket.ResumeInput()

@@ -8,8 +8,8 @@ import (
 	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
-// A goroutine for each timer and callback costs more than most of them do: it wakes a thread and
-// grows a new stack. So the tasks that a process's clients have at the same time share one.
+// A goroutine for each timer costs more than most of them do: it wakes a thread and
+// grows a new stack. So the timers that a process's clients have at the same time share one.
 const (
 	// maxTaskWait is how long a task waits for the earlier ones of its batch, which may block.
 	maxTaskWait     = 2 * time.Millisecond
@@ -37,30 +37,7 @@ func runBatch(tasks []func()) {
 		next[0]()
 	}
 	if timer != nil {
-		timer.Stop() // Not deferred: if a callback calls runtime.Goexit, the timer runs the other tasks.
-	}
-}
-
-// taskBatch collects tasks for runBatch. It is safe for concurrent use.
-type taskBatch struct {
-	mutex sync.Mutex
-	tasks []func()
-}
-
-func (b *taskBatch) addTask(task func()) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.tasks = append(b.tasks, task)
-}
-
-// startTasks runs the collected tasks in the background.
-func (b *taskBatch) startTasks() {
-	b.mutex.Lock()
-	tasks := b.tasks
-	b.tasks = nil
-	b.mutex.Unlock()
-	if len(tasks) > 0 {
-		go runBatch(tasks)
+		timer.Stop()
 	}
 }
 

@@ -11,17 +11,17 @@ import (
 
 func TestBlockedTasksDelayTheirBatchLogarithmically(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var batch taskBatch
+		var tasks []func()
 		var started sync.WaitGroup
 		for range 127 {
 			started.Add(1)
-			batch.addTask(func() {
+			tasks = append(tasks, func() {
 				started.Done()
 				started.Wait()
 			})
 		}
 		startTime := time.Now()
-		batch.startTasks()
+		go runBatch(tasks)
 		started.Wait()
 		require.Equal(t, 6*maxTaskWait, time.Since(startTime))
 	})
