@@ -47,3 +47,9 @@ With that change (1803e24), one 60 s run on the shared machine at a load average
 It was not repeated, nor run on the quiet machine, so the target is met by one run only.
 
 Memory and the journal still grow until a sequence reset, so a session cannot hold this rate for a day.
+
+## Encoding the journal
+
+On the quiet machine, beside the Go and TypeScript rows, three 60 s runs of 91594de had p99 378, 330 and 317 ms. In a profile, each batch took 29 ms to apply (14 of them to archive closed orders),
+24 ms to number its reports and 37 ms to encode its journal entries. The entries are now encoded in parallel, which leaves 23 ms on the goroutine that syncs. Its effect on p99 was not measured.
+Archiving after the reports have left is the next step, and was not built.

@@ -81,3 +81,24 @@ collected up to 1 GiB and then failed. The end of a run also waited for the chec
 - A profile at 750,000/s had 18% of the coordinator in `encoding/gob`, and 7% of a generator in joining its blocks. The history now follows its update as raw bytes.
 - Decoding, the statistics and the checker are stages on their own goroutines, and the checker gets every CPU once the load has ended.
 - The model inserted each price level into a sorted slice, which is quadratic for a million distinct prices. It now merges a batch's new levels once.
+
+## One spool, and checking after the load
+
+The history waited in the generator's recorder, in its queue of updates and in the coordinator's spool, which overflowed to the disk that the nodes use. It now waits only in the generator,
+in a memory file of up to a quarter of the available memory and then on disk. The coordinator requests each part, so an update never waits behind the history.
+
+If the history fits that memory, a local run checks it only after the load. That moves about one core at the peak away from the nodes; it does not save it, and `cpu_cores.checker` includes it.
+
+## The serial path
+
+`BenchmarkChecker` had 40 equal market makers, and so hid what limits a real run: the hot trader's quarter of the operations runs on one goroutine. It now uses the peak workload at 2,000,000/s.
+On 8 vCPUs of a quiet machine, alternating, it rose from 1,121,000, 1,228,000 and 1,101,000 operations/s (fd64a17) to 1,539,000, 1,466,000 and 1,442,000 (91594de). These were not timed apart:
+
+- The checks that need no model, and the hashing of the received records, run beside the model. The model lists its records' offsets, so they are not decoded again.
+- Envelopes are grouped by a counting sort, and verdicts decided per trader in parallel.
+- A position counts its orders by limit instead of listing them, and is kept when it is empty.
+- Passing orders to books and fills to traders no longer reads each order.
+- A trader with a forged or duplicated envelope had all of its records decoded on one goroutine, which at high rates is every market maker. A byte search now comes first. The benchmark has no such envelope.
+
+Reporting within two minutes of 60 s at 4,000,000/s needs 1,330,000 operations/s, with decoding and statistics, which the benchmark leaves out. No such run was made.
+Half of the remaining serial path is the hot trader, mostly cache misses in its map of orders.

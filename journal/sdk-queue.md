@@ -70,7 +70,25 @@ Go had p99 383 ms at 100,000 orders/s, and TypeScript 273 ms at 25,000. Integers
 In one run of 60 s, beside test suites, TypeScript had p99 279 ms and no failure. Go failed after 49 s: the gateway refused signed envelopes for lack of credit while 948 awaited a cut,
 and they expired. That is over a second of its traffic, so the cuts had probably stalled; it was not traced.
 Of two more runs on a busy host, one had p99 2,594 ms and no failure. In the other the SDK refused calls from 13 s on, because 262,144 slots were unacknowledged, while the nodes logged
-no batch more than 350 ms late. So the delay is probably in the client's process, where every call and every received frame takes one lock; it was not profiled.
+no batch more than 350 ms late. 
+A profile on a busy host (p99 3,441 ms in 15 s) showed 24 us per call. The client's lock, which I had suspected, was a small part:
+
+| Cost | Share | Change |
+|---|---|---|
+| Every call's `select` locks the channel of the context that all calls share, twice | 17% | One caller per envelope selects, and the others receive from a channel that it closes |
+| A batch's 20,000 callers queue in `sync.Once` while the first indexes the records | 8% | The index is built before any caller wakes |
+
+Together they gave 13 us per call and p99 251 ms in 12 s on that host; they were not timed apart. A 60 s run there, at a load average of 75, still had p99 3,096 ms with no failure, and was not traced.
+Executing the contended calls on one goroutine (flat combining, 7575fcc) gained nothing: after a pause of 1 s both versions caught up at about 200,000 calls/s, in two runs each,
+because the benchmark's one goroutine cannot start calls faster. It was not kept.
+
+On a quiet 32-vCPU machine the old code had met the target too, so the earlier failures needed a busy host. Alternating, with the three rows running at once and no failed call:
+
+| p99, ms | fd64a17, 35 s | 91594de, 60 s |
+|---|---|---|
+| Go, 100,000/s | 247, 250, 257 | 234, 242, 237 |
+| TypeScript, 25,000/s | 254, 251, 258 | 246, 252, 252 |
+| FIX, 25,000/s | 367, 305, 317 | 378, 330, 317 |
 
 ## The SDK's CPU time
 
@@ -85,7 +103,8 @@ One run each at 250,000/s for 6 s, with 2,000 connections. The matchers used 6.3
 | A goroutine for each client's callbacks | 5.42 | 302 |
 | Signing with the library | 5.88 | 305 |
 
-The shared timers stay. The shared callbacks' gain is within the noise here, but the goroutines that they save grow with the connections, and 40,000 were not measured.
+The shared timers stay. The shared callbacks were removed, since their gain was within the noise here and with 40,000 connections. There, in 7 s runs on a contended host, the generators used
+7.74, 7.40 and 7.24 cores with them. Without them they used 7.76, and 6.65 in a run that settled only 81% of the load; a third run timed out before that workload.
 
 | Microseconds per signature | Alone | 4 | 32 |
 |---|---|---|---|
@@ -93,3 +112,11 @@ The shared timers stay. The shared callbacks' gain is within the noise here, but
 | curve25519-voi | 14.1 | 19.4 | 19.3 |
 
 A client that bundles signs at most 800 envelopes a second at 100,000 orders/s, so the assembly saves it under 1% of a core. It stays for a client that carries many traders.
+
+A flush of a timer started a socket worker, and woke a thread, for one write. The timers' goroutine now writes its batch's messages itself. The lab's senders also wake together every 2 ms, instead of each at its own millisecond.
+With both, and the checker after the load, 12 s of the peak took 4.06, 3.61 and 3.57 generator cores, against 3.68 (9% failed), 4.25 and 4.28, alternating. The host was contended, and more so in the old runs.
+The gateways' cores fell too, from 1.97 to 1.73, so relative to them the gain is only 4%. The changes were not timed apart.
+
+What remains is the cost of a flush: a write (16%), a signature with its field inversion (13%) and cold caches. A broker's connection flushes 3.9 times per batch.
+In a model of the schedule, holding for the whole slack gives 2.8 flushes instead of 3.7, but leaves 10 ms of work at the cut if a stage is half utilized.
+That was the schedule before [latency.md](latency.md), where it cost 10 to 58 ms, so it was not built again.
