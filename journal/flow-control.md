@@ -90,8 +90,8 @@ Traces of one gateway per cut, with the `overload` mix at 1,500,000 and 3,000,00
 | The cut deadline was estimated from 16 cuts, those of the queue included | Simulator: for 3 s after an overload, acknowledgments took 100 instead of 25 ms | The estimate starts again in the open state |
 | A low share hardly lowers the cost of 40,000 small traders, because it removes operations and not envelopes | At a share of 9, 3.5 operations per signature and 541,000/s | Two-batch bundles start when small traders would exceed 70% of the capacity, and not before, since they add 200 ms |
 
-The SDK rule by itself, in the simulator: after a pause of every node during an overload, the gateways were open after 7 instead of 11 batches, and 3 instead of 372 envelopes failed.
-After a kill, 9 instead of 18.
+The SDK rule by itself, in the simulator: after a pause of every node during an overload, the gateways were open after 7 instead of 11 batches, and 4 instead of 373 envelopes failed.
+After a kill, they were open after 9 instead of 16.
 
 ### Each rule by itself
 

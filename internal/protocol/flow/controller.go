@@ -102,9 +102,10 @@ func (c *Controller) RecordCut(now time.Duration, cut Cut) {
 	// A gateway counts at least the mean of all, so that a flood elsewhere takes nothing from a light one.
 	c.addCut(sample{batch: batch, closedAt: cut.ClosedAt, units: max(float64(cut.Units), cutUnits/gatewayCount), utilization: max(utilization, cut.Utilization)})
 	pendingUnits := float64(c.pendingUnits.Load())
-	measured := c.measureLoad(now, c.parameters, pendingUnits)
+	measured := c.measureLoad(now, c.parameters, pendingUnits, c.issued.State != StateOpen)
 	c.burstUnits = burstFactor * measured.capacity
-	if measured.utilization == minUtilization || measured.capacity < minBudgetUnits {
+	if slices.Min(c.utilizations[:]) < minUtilization || measured.capacity < minBudgetUnits {
+		// The load was too light to show the capacity.
 		c.burstUnits = max(c.burstUnits, float64(c.ceilingUnits)/gatewayCount)
 	}
 	c.burstThreshold = pendingUnits + c.burstUnits
@@ -153,7 +154,7 @@ func (c *Controller) divideBudget(measured load, used *demand) Grant {
 	if c.spareCount == 0 && measured.utilization >= highUtilization {
 		c.limitingCount++
 	}
-	if !measured.hasQueue && (c.spareCount > holdBatches || c.spareCount > 1 && utilization < highUtilization) {
+	if !measured.hasQueue && (c.spareCount > holdBatches || c.spareCount > 1 && loadFactor < highUtilization) {
 		c.limitingCount, c.spareCount, c.smallRate = 0, 0, 0
 		return grant
 	}

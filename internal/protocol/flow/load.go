@@ -28,6 +28,8 @@ type history struct {
 	unsettled, settled []sample
 	utilizations       [historyBatches]float64
 	cutUnits           [historyBatches + 1]float64
+	// capacity is the latest estimate.
+	capacity float64
 	// isLinkSaturated stands in for the Meter that a link lacks.
 	isLinkSaturated bool
 }
@@ -58,27 +60,16 @@ func computeTargetDelay(parameters *protocol.Parameters) time.Duration {
 }
 
 // measureLoad follows addCut.
-func (h *history) measureLoad(now time.Duration, parameters *protocol.Parameters, pendingUnits float64) load {
+func (h *history) measureLoad(now time.Duration, parameters *protocol.Parameters, pendingUnits float64, isLimited bool) load {
 	interval, targetDelay, delay := parameters.BatchInterval(), computeTargetDelay(parameters), h.measureDelay(now)
 	h.isLinkSaturated = delay > targetDelay && h.utilizations[historyBatches-1] < targetUtilization && h.isDelayMoving(interval)
 	if h.isLinkSaturated {
 		h.utilizations = [historyBatches]float64{1, 1, 1, 1}
 	}
-	mean := max(computeMean(h.utilizations[:]), minUtilization)
-	measured := load{utilization: max(h.utilizations[historyBatches-1], mean)}
+	measured := load{utilization: max(h.utilizations[historyBatches-1], computeMean(h.utilizations[:]), minUtilization)}
 	measured.hasQueue = measured.utilization >= targetUtilization && delay > targetDelay
-	settledUnits, elapsed, serviceTime := h.sumSettled(interval)
-	if measured.hasQueue {
-		// After a step in the load, the oldest unsettled batch stands in for the settled ones.
-		oldest := h.unsettled[0]
-		measured.capacity = max(settledUnits/serviceTime, oldest.units*float64(interval)/float64(max(now-oldest.closedAt, targetDelay)))
-	} else {
-		// The reports cover the work on the cuts before the latest, or on a backlog.
-		measured.capacity = max(computeMean(h.cutUnits[:historyBatches]), settledUnits/elapsed) / mean
-	}
-	if len(h.settled) > 0 && delay <= targetDelay && mean < targetUtilization {
-		measured.capacity = max(measured.capacity, h.settled[len(h.settled)-1].units)
-	}
+	h.capacity = h.estimateCapacity(now, parameters, measured.hasQueue, isLimited)
+	measured.capacity = h.capacity
 	factor := 1.0
 	if delay > targetDelay {
 		factor = max(targetUtilization*float64(targetDelay)/float64(delay), lateUtilization)
@@ -94,6 +85,27 @@ func (h *history) measureLoad(now time.Duration, parameters *protocol.Parameters
 	}
 	measured.budget = factor * measured.capacity
 	return measured
+}
+
+// estimateCapacity divides a rate by its utilization.
+func (h *history) estimateCapacity(now time.Duration, parameters *protocol.Parameters, hasQueue, isLimited bool) float64 {
+	interval, targetDelay := parameters.BatchInterval(), computeTargetDelay(parameters)
+	settledUnits, elapsed, serviceTime := h.sumSettled(interval)
+	if oldest := h.unsettled[0]; hasQueue {
+		// After a step in the load, the oldest unsettled batch stands in for the settled ones.
+		return max(settledUnits/serviceTime, oldest.units*float64(interval)/float64(max(now-oldest.closedAt, targetDelay)))
+	}
+	// The reports cover the work on the cuts before the latest, or on a backlog.
+	utilization, rate := max(computeMean(h.utilizations[:]), minUtilization), max(computeMean(h.cutUnits[:historyBatches]), settledUnits/elapsed)
+	capacity := rate / utilization
+	if isLimited {
+		// Stages that share a machine slow each other down, so a rate above the last queue's is tried in steps that shrink with the idle time.
+		capacity = min(capacity, max(h.capacity, rate*(1+(1-utilization)*(1-utilization))))
+	}
+	if len(h.settled) > 0 && h.measureDelay(now) <= targetDelay && utilization < targetUtilization {
+		return max(capacity, h.settled[len(h.settled)-1].units)
+	}
+	return capacity
 }
 
 func computeMean(values []float64) (mean float64) {
