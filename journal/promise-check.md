@@ -322,8 +322,8 @@ escrow and 8.8 million with trader reveals. No batch was lost and no result was 
 ### Honest traders charged at 250,000/s
 
 I repeated the run on 13 machines with the times of each acknowledgment and reveal, the collector's trace, and the kernel's count of unread bytes on each client socket every 10 ms.
-The SDK always revealed within a few milliseconds of handling an acknowledgment. But it handled them up to 1.8 s after the cut, against about 50 ms otherwise, while up to 1.9 MB lay unread in its sockets.
-All attested misses fell in a collection of the record (0.5 to 3.3 s each), or in the 2 s after settlement resumed. So there were two causes, and my guess had been only the first.
+The SDK always revealed within 30 ms of handling an acknowledgment. But it handled them up to 1.8 s after the cut, against about 50 ms otherwise, while up to 1.9 MB lay unread in its sockets.
+All attested misses fell in a collection of the record (0.2 to 3.3 s each) or within 0.3 s of its start, or in the 2 s after settlement resumed. So there were two causes, and my guess had been only the first.
 
 | Run, seed 9302, all four power losses | Applied operations | Honest misses that were attested | Charges | Live heap; duration |
 |---|---|---|---|---|
@@ -332,7 +332,7 @@ All attested misses fell in a collection of the record (0.5 to 3.3 s each), or i
 | Also no attestation after an outage, and parallel histories | 12.0 million | 0 of 803,532 | 0 | 2.3 GB; 194 s |
 | Escrow, without the change of attestations | 13.5 million | | | 2.4 GB; 200 s |
 
-After an outage, the records of up to `max_unsettled_batches` batches precede the next acknowledgments on a socket. The clients were late, but because of the exchange, and one session missed four consecutive batches.
+After an outage, the records of up to `max_unsettled_batches` batches precede the next acknowledgments on a socket. Both times a collection of 0.3 to 0.4 s coincided. The clients were late, but because of the exchange, and one session missed four consecutive batches.
 A gateway now attests nothing for that many intervals after settlement resumes. Nothing new is excused in the check. My first version also spared a new network's first 2 s, which an SDK test caught.
 The last two runs still reported one `over_quota` each, on commits before its fix (4f04444).
 
@@ -348,9 +348,9 @@ Once the ledger's queue exceeded the 3 s timeout, it read only pages that had al
 
 ### Seed 7405
 
-With a timer in every process that logged delays above 40 ms, the failure recurred in one of 14 runs at load averages of 60 to 120: 93 excused misses in one batch, 2 s after the paused matchers resumed.
+With a timer in every process that logged delays above 40 ms, the failure recurred in one of 13 runs at load averages of 60 to 120: 93 excused misses in one batch, while the paused matchers caught up.
 Six clients had their acknowledgments 207 to 221 ms after the batch's time and two after 313 ms, and all revealed within 1 ms. Eight processes were delayed in that batch, one gateway by 41 ms just as the others acknowledged, and by 40 ms just after those reveals.
-Each matcher sends its notice to all gateways at once, so the protocol adds no such skew. The host's scheduling used up the window. The other 13 runs had no miss.
+Each matcher sends its notice to all gateways at once, so the protocol adds no such skew. The host's scheduling used up the window. The other 12 runs had no miss. A further one with a low priority on three cores failed half of its operations.
 
 ### Escrow with 40,000 traders on a starved host
 
@@ -358,7 +358,7 @@ Each matcher sends its notice to all gateways at once, so the protocol adds no s
 
 | Suspect | Finding |
 |---|---|
-| Subkeys | The cause of the refusals: 48% and 46% of the operations in two runs. The matchers answered about 800 requests/s, and the load reached new traders faster, so a request waited longer than an operation's 5 s. With the load after the prefetch, none was refused |
+| Subkeys | The cause. In two runs 48% and 46% of the operations were refused, most as unavailable. The matchers answered about 800 requests/s, and the load reached new traders faster, so a request waited longer than an operation's 5 s. With the load after the prefetch, none was refused |
 | A loop in subkeys | Bounded. A client repeats a request every 2 s, and the repetition queued behind all others, so matchers answered twice. The relay now drops it once a quorum has answered. In alternating runs without faults, 40,000 traders got 59,500 and 84,900 answers before, and 47,200 and 66,500 after, but the host's load varied too much to attribute that |
 | A loop in authentication | None. The clients sent 355,000 credentials, which is one set for each of the about 70 connections that the faults required. Restarting both gateways costs 80,000 signatures and checks, which took over 5 s on those cores; operations expired meanwhile |
 
