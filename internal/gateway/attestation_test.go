@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,13 +85,14 @@ func (s *missScenario) delayChunks() {
 	}
 }
 
-// stopSettlement isolates the ledger, too briefly to stop the cuts, and then runs for recoveryTime.
-func (s *missScenario) stopSettlement(recoveryTime time.Duration) {
+// stopSettlement isolates the ledger, too briefly to stop the cuts, sends the trader backlogBytes, and then runs for recoveryTime.
+func (s *missScenario) stopSettlement(backlogBytes int, recoveryTime time.Duration) {
 	s.Intercept = func(packet *nodetest.Packet) bool {
 		return packet.From.Role != node.RoleLedger && packet.To.Role != node.RoleLedger
 	}
 	s.RunFor(1200 * time.Millisecond)
 	s.Intercept = nil
+	s.trader.session.SendError(math.MaxUint32, &kiwarav1.Error{Message: strings.Repeat("x", backlogBytes)})
 	s.RunFor(recoveryTime)
 }
 
@@ -104,8 +107,9 @@ func TestOnlyAnAttestedMissCountsAgainstItsTrader(t *testing.T) {
 		"disconnected after the cut":       {skipStep, skipStep, (*missScenario).disconnectTrader, false},
 		"withheld after a pause":           {(*missScenario).pauseGateway, skipStep, skipStep, false},
 		"disconnected right after a pause": {(*missScenario).pauseGateway, (*missScenario).disconnectTrader, skipStep, true},
-		"right after an outage":            {func(s *missScenario) { s.stopSettlement(time.Second) }, skipStep, skipStep, true},
-		"withheld long after an outage":    {func(s *missScenario) { s.stopSettlement(4 * time.Second) }, skipStep, skipStep, false},
+		"withheld after a small backlog":   {func(s *missScenario) { s.stopSettlement(1<<10, time.Second) }, skipStep, skipStep, false},
+		"right after an outage":            {func(s *missScenario) { s.stopSettlement(1<<20, time.Second) }, skipStep, skipStep, true},
+		"withheld long after an outage":    {func(s *missScenario) { s.stopSettlement(1<<20, 4*time.Second) }, skipStep, skipStep, false},
 		"paused gateway":                   {skipStep, skipStep, (*missScenario).pauseGateway, true},
 		"busy matchers":                    {(*missScenario).advertiseBusyMatchers, skipStep, skipStep, false},
 		"slow write":                       {func(s *missScenario) { s.trader.writeDelay = 200 * time.Millisecond }, skipStep, skipStep, true},

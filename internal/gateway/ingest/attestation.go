@@ -16,6 +16,8 @@ const (
 	minStall        = 10 * time.Millisecond
 	outageIntervals = 4
 	minSilentOwners = 3
+	// minBacklogBytes is the output after an outage that can keep a client from its acknowledgments for a window.
+	minBacklogBytes = 512 << 10
 )
 
 // disruptionMonitor tracks when the gateway last failed its clients: it was paused, starved of CPU
@@ -82,6 +84,11 @@ func (i *Ingest) scheduleAttestation(cut *acknowledgedCut, written *sessionBarri
 	if parameters.RulesVersion < protocol.Rules2 || len(i.reveals.getUnopened(batch)) == 0 {
 		return
 	}
+	if queuedAt >= i.disruptions.backlogReadAt {
+		for _, leaves := range cut.sessions {
+			leaves.session.ResetSentBytes()
+		}
+	}
 	written.waitForSessions(i.disruptions.getMinStall(), func(acknowledged sessionSet) {
 		i.disruptions.scheduleCall(parameters.RevealDeadline(), func() {
 			i.waitForInput(cut, acknowledged, func(served sessionSet) { i.attestMisses(cut, queuedAt, served) })
@@ -115,14 +122,16 @@ func (i *Ingest) waitForInput(cut *acknowledgedCut, candidates sessionSet, done 
 func (i *Ingest) attestMisses(cut *acknowledgedCut, queuedAt time.Duration, served sessionSet) {
 	batch, healthyTime := cut.notice.Certificate.Header.Batch, queuedAt-i.disruptions.disruptedAt
 	i.takeReveals()
-	// After an outage, a client must read the records of the whole backlog before its next acknowledgment.
-	followsOutage := queuedAt < i.disruptions.backlogReadAt
-	if healthyTime <= 0 || followsOutage || areMostSessionsSilent(cut.sessions, i.reveals.getUnopened(batch)) {
+	if healthyTime <= 0 || areMostSessionsSilent(cut.sessions, i.reveals.getUnopened(batch)) {
 		return
 	}
 	// Clients may still be leaving because of a disruption until its batches have settled.
 	coversClosedSessions := healthyTime > i.disruptions.getBacklogTime()
 	i.reveals.attestMisses(batch, func(missed *Submission) bool {
+		// After an outage, a client must read the records of its backlog before its next acknowledgment.
+		if queuedAt < i.disruptions.backlogReadAt && missed.session.GetSentBytes() >= minBacklogBytes {
+			return false
+		}
 		// A resent chunk can be cut long after the disruption that closed its sessions.
 		return served[missed.session] && (coversClosedSessions && missed.acceptedAt > i.disruptions.disruptedAt || !missed.session.IsClosed())
 	})

@@ -90,6 +90,8 @@ type Session struct {
 	owner atomic.Pointer[Owner]
 	// deliveryRank has the low half of a batch number above that batch's rank.
 	deliveryRank atomic.Uint64
+	// sentBytes counts the frames of SendFrame since ResetSentBytes.
+	sentBytes atomic.Int64
 	// isActive is set by a frame in either direction, and cleared by Registry.CloseIdleSessions.
 	isActive atomic.Bool
 	// isClosed and isStandby are set under mutex.
@@ -188,9 +190,16 @@ func (s *Session) SendFrame(frame []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.sendDeferred(); !s.IsClosed() {
+		s.sentBytes.Add(int64(len(frame)))
 		s.connection.Send(frame)
 	}
 }
+
+// GetSentBytes returns the bytes that SendFrame has queued since ResetSentBytes.
+func (s *Session) GetSentBytes() int64 { return s.sentBytes.Load() }
+
+// ResetSentBytes restarts the count of GetSentBytes.
+func (s *Session) ResetSentBytes() { s.sentBytes.Store(0) }
 
 // Flush is Connection.Flush.
 func (s *Session) Flush(done func()) { s.connection.Flush(done) }
