@@ -103,6 +103,12 @@ type quota struct {
 	solicitations map[int]time.Duration
 }
 
+// mayBorrow reports whether the peer is solicited, and stays within the allowed debt with byteCount more.
+func (q *quota) mayBorrow(now time.Duration, byteCount int) bool {
+	allowedDebt := q.getAllowedDebt(now)
+	return allowedDebt > 0 && q.bytes.getDebt(now)+byteCount <= allowedDebt && q.messages.getDebt(now) == 0
+}
+
 // getAllowedDebt returns 0 unless the peer is solicited.
 func (q *quota) getAllowedDebt(now time.Duration) (debtBytes int) {
 	for allowedBytes, endsAt := range q.solicitations {

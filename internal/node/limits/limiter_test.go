@@ -191,6 +191,16 @@ func TestLargeSlicesAreReadOnlyFromASolicitedMatcher(t *testing.T) {
 	})
 }
 
+func TestFetchedBacklogOfSlicesIsReadAtOnce(t *testing.T) {
+	runReceiver(t, node.RoleLedger, func(r *receiver) {
+		r.RecordSent(node.Matcher(0), ledgerrpc.Fetch{Batch: 1, Shards: []int{0}}.Message())
+		for range node.MaxPayloadBytes / miB {
+			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, miB)
+		}
+		require.Zero(t, r.flood(node.Matcher(0), 1, miB, ledgerrpc.KindEntry))
+	})
+}
+
 func TestPushFarAboveTheExpectedSizeWaitsForItsBatch(t *testing.T) {
 	runReceiver(t, node.RoleLedger, func(r *receiver) {
 		for matcher := range 2 {

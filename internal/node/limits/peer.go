@@ -103,7 +103,7 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 		charged = own
 	}
 	isExpected := charged.isExpected(frame.byteCount)
-	if !isExpected && p.isInDebt(charged, frame.byteCount, now, interval) {
+	if !isExpected && !charged.mayBorrow(now, frame.byteCount) && p.isInDebt(charged, frame.byteCount, now, interval) {
 		return false
 	}
 	frame.charged, frame.shouldRead = charged, charged != p.discards
@@ -125,9 +125,7 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 
 // isPaid reports whether a charged frame may be read. It requires p.mutex.
 func (p *peer) isPaid(frame *admission, now, interval time.Duration) bool {
-	allowedDebt := frame.charged.getAllowedDebt(now)
-	isWithinAllowedDebt := allowedDebt > 0 && frame.charged.bytes.getDebt(now) <= allowedDebt
-	return isWithinAllowedDebt || !p.isInDebt(frame.charged, frame.byteCount, now, interval)
+	return frame.charged.mayBorrow(now, 0) || !p.isInDebt(frame.charged, frame.byteCount, now, interval)
 }
 
 // findQuota returns the quota of frame's row, or nil if frame is to be discarded. It requires p.mutex.

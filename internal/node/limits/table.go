@@ -52,7 +52,7 @@ type Row struct {
 	Service *Service
 }
 
-// Push lets a solicited peer go into debt: it sends a message above the burst at once, and its later ones wait instead.
+// Push lets a solicited peer go into debt: it sends messages above the burst at once, up to the allowed debt.
 type Push struct {
 	// Solicit returns the debt that a message of the receiver allows for responsePeriod, or 0.
 	Solicit func(sent node.Message) (debtBytes int)
