@@ -88,6 +88,7 @@ The history waited in the generator's recorder, in its queue of updates and in t
 in a memory file of up to a quarter of the available memory and then on disk. The coordinator requests each part, so an update never waits behind the history.
 
 If the history fits that memory, a local run checks it only after the load. That moves about one core at the peak away from the nodes; it does not save it, and `cpu_cores.checker` includes it.
+One 18 s run of the peak on a busy host then reported 1.41 cores for the checker and 3.89 for the generators, so the target of 3.5 for both is missed.
 
 ## The serial path
 
