@@ -25,7 +25,6 @@ const (
 	// A utilization below minUtilization is mostly fixed costs, and does not show the capacity.
 	targetUtilization, highUtilization, minUtilization = 0.9, 0.6, 0.25
 	// lateUtilization is the aim while batches are late. Stages that share a machine slow each other down well before one saturates.
-	// Small traders that alone would exceed it bundle two batches.
 	lateUtilization = 0.7
 	// targetDelayIntervals is what a loaded exchange takes from a cut to its settlement, apart from its messages.
 	targetDelayIntervals = 0.75
@@ -138,7 +137,7 @@ func (c *Controller) divideBudget(measured load, used *demand) Grant {
 	adoptedShare, loadFactor := min(previous, c.earlierShare), used.predictRate(previous)/max(measured.capacity, 1)
 	// The limited traders may cause all of the utilization, whatever their units suggest. That of a past queue is not theirs.
 	utilization := measured.utilization
-	if c.issued.State == StateLimited && !measured.hasQueue {
+	if !measured.hasQueue && (c.issued.State == StateLimited || c.utilizations[historyBatches-1] < highUtilization) {
 		utilization = max(min(utilization, loadFactor), minUtilization)
 	}
 	spareShare := (1 - utilization) * budget / float64(historyBatches*max(used.saturatedCount, 1))
@@ -154,7 +153,7 @@ func (c *Controller) divideBudget(measured load, used *demand) Grant {
 	if c.spareCount == 0 && measured.utilization >= highUtilization {
 		c.limitingCount++
 	}
-	if !measured.hasQueue && (c.spareCount > holdBatches || c.spareCount > 1 && loadFactor < highUtilization) {
+	if !measured.hasQueue && (c.spareCount > holdBatches || c.spareCount > 1 && max(loadFactor, c.utilizations[historyBatches-1]) < highUtilization) {
 		c.limitingCount, c.spareCount, c.smallRate = 0, 0, 0
 		return grant
 	}
@@ -163,9 +162,10 @@ func (c *Controller) divideBudget(measured load, used *demand) Grant {
 	if c.limitingCount > holdBatches {
 		grant.State = StateOverloaded
 	}
+	// Bundling two batches adds one to the latency, so it is only for small traders that would not fit otherwise.
 	smallRate := used.predictRate(smallShare) + float64(protocol.EnvelopeCreditUnits*used.traderCount*max(c.issued.BundleBatches-1, 0))
 	c.smallRate = (cmp.Or(c.smallRate, smallRate)*(historyBatches-1) + smallRate) / historyBatches
-	if c.smallRate > lateUtilization*measured.capacity {
+	if c.smallRate > targetUtilization*measured.capacity {
 		grant.BundleBatches++
 	}
 	if grant.Share == 1 {

@@ -99,7 +99,7 @@ func TestSaturatedLinkKeepsABoundedQueue(t *testing.T) {
 	m.run(3*time.Second, 0.5)
 	measured := m.run(30*time.Second, 1.3)
 	t.Log(measured)
-	require.Less(t, measured.maxDelay, 1200*time.Millisecond)
+	require.Less(t, measured.maxDelay, 900*time.Millisecond)
 	require.Greater(t, measured.utilization, minModelUtilization)
 }
 

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -97,12 +98,14 @@ func (h *history) estimateCapacity(now time.Duration, parameters *protocol.Param
 	}
 	// The reports cover the work on the cuts before the latest, or on a backlog.
 	utilization, rate := max(computeMean(h.utilizations[:]), minUtilization), max(computeMean(h.cutUnits[:historyBatches]), settledUnits/elapsed)
-	capacity := rate / utilization
+	capacity, lateness := rate/utilization, float64(h.measureDelay(now))/float64(targetDelay)
 	if isLimited {
-		// Stages that share a machine slow each other down, so a rate above the last queue's is tried in steps that shrink with the idle time.
-		capacity = min(capacity, max(h.capacity, rate*(1+(1-utilization)*(1-utilization))))
+		// Stages that share a machine slow each other down, so batches are late before one of them saturates.
+		// A rate above the last queue's is therefore tried in steps that shrink with the spare time.
+		usage := max(utilization, min(targetUtilization*lateness, utilization/lateUtilization, 1))
+		capacity = min(rate/usage, max(h.capacity, rate*(1+(1-usage)*math.Sqrt(1-usage))))
 	}
-	if len(h.settled) > 0 && h.measureDelay(now) <= targetDelay && utilization < targetUtilization {
+	if len(h.settled) > 0 && lateness <= 1 && utilization < targetUtilization {
 		return max(capacity, h.settled[len(h.settled)-1].units)
 	}
 	return capacity
