@@ -37,7 +37,24 @@ A new whole checkpoint is written once a patch would raise the mean size since t
 In one run the whole checkpoint had 48 MB and its patch 12 MB. With the compact envelope, a matcher then wrote 56 bytes per operation at 700,000/s and 50 at 1,000,000/s, in one 36 s run each.
 The two changes were not measured apart from each other.
 
+## Ten times the population
+
+`peak_tenfold_population` had a p99 of 1,896 ms and refused 2.8%: for 14 s after a snapshot, each second's worst operation took 1 to 2.4 s. The hashing explained only a third of the matchers' extra CPU time.
+By reading, a first snapshot and checkpoint touched over 3 GB of new memory on each matcher, and 0.5 GB on each of 32 ledger nodes. Those also all encoded at one moment, and all hashed at another. No profile of that run confirms this.
+
+| Option | Decision |
+|---|---|
+| Keep the salts, and hash only changed leaves | Rejected. An unchanged sibling hash in two proofs tells a trader that its neighbor was idle. New salts for groups of 16 leaves would rehash half of them at 5% changed. |
+| Fewer snapshots for a larger state | Rejected: a rebuild replays more. |
+| Reuse a trader's encoded balances | Not built: by estimate, most traders change within 30 s. |
+| A matcher's snapshot shares the live holdings, and batches log the values that they replace | Chosen. Its memory follows what changed, and it now needs an explicit release. |
+| A ledger node encodes in steps of 16,384 accounts, after its own delay. A batch first saves what it changes | Chosen. Reads wait for one step, not for the whole state. |
+| A ledger node checks its certificate after its own delay of up to 3 s | Chosen. |
+| Hashing reuses its buffers, and a patch's base is allocated once at its size | Chosen. The trees made 80 MB of garbage per 2 million accounts. |
+
+With all four, and the other changes between 3c30620 and d806592, one run of 60 s on an idle 32-vCPU VM gave a p99 of 290 ms, a longest gap of 291 ms, no failure and no violation. They were not measured apart.
+The matchers took 9.0 cores instead of 11.4. A capture took 4 ms at the median and 12 ms at the 99th percentile, including its wait for the commit.
+
 ## What still costs the whole state
 
-Encoding a checkpoint for the comparison, writing a snapshot and hashing the shards. At the reference size they take about 0.1 s in 4.2, 0.3 s in 30 and 0.6 s in 30 of one core.
-Incremental state roots need salts that outlive a snapshot, which changes the ledger's verification and the proofs of both SDKs.
+The CPU time of encoding a checkpoint, writing a snapshot and hashing the shards. Hashing 20 million accounts takes each matcher 3.7 s of one core in every 30, of which SHA-256 is half.

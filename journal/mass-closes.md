@@ -71,7 +71,7 @@ Two runs of 28 s on a shared host, at loads of about 60 and 90, had no violation
 | Growth and `cancel_all` | 307; 360 | 334; 430 | 136; 184 |
 | Growth and sweep | 646; **990** | 743; 1,511 | 396; 486 |
 
-So the sweep's target of 700 ms is not shown. Its auction, its posting and its commit each run on one core, and dividing them by ranges of fills was not tried.
+So the sweep's target of 700 ms was not shown. Its auction, its posting and its commit each ran on one core; the last section changes that.
 
 An earlier run at a load of 135 had gaps near 1 s. In it, five unacknowledged envelopes of the market maker ended without a definite outcome, which was not traced.
 
@@ -114,3 +114,7 @@ The ledger then scans the trader's orders, so the record is used only if the fil
 
 The ledger's own `BenchmarkLargeState` showed 1,254 ms for the withdrawal of a million orders, two thirds of it in the depth index's B-tree, and the node's reads wait meanwhile.
 A deep side now queues its changes and merges them in rank order into blocks: 418 ms, and 94 to 118 against 47 to 75 ms for a batch of growth. The sweep gave 718 and 1,142 ms in the two runs; that host was too busy to tell.
+
+With all of this, one run of `peak_sweep` for 60 s on an idle 32-vCPU VM (d806592) had a longest gap of **413 ms**, a p99 of 278 ms, no failure and no violation. The slowest read took 619 ms.
+
+Still linear in a trader's orders: the ledger's scan for a withdrawal. While a mass close is pending, any further `cancel_all` of an older order causes one.

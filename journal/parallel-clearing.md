@@ -139,7 +139,7 @@ All runs use escrow at 250,000/s. **The target of 300 ms is missed.** Starting t
 
 None had a violation. In a first profile, checkpoints took 30% of a matcher's CPU time, so the operations that one must save now grow with the state.
 What remains is the snapshot every 30 s: each matcher writes for 1.7 s and hashes for 3.6 s, and all ledger nodes encode their state at once, which delays reads by over 300 ms.
-The matcher's capture took 5 ms at the median, including its wait for the commit. An incremental snapshot would be the real fix, and was not attempted.
+The matcher's capture took 5 ms at the median, including its wait for the commit. [checkpoint-cost.md](checkpoint-cost.md#ten-times-the-population) has what followed.
 
 ## Speculation's policy
 
@@ -168,3 +168,13 @@ The workloads around the reference were worth more. With 70% of the operations i
 | From 8,192 changes on, a new entry points eight entries ahead in its level, and removals are prefetched. Hot instrument; reference | 105.2; 103.1 | 96.9; 106.9 | No |
 | The same from 32,768 changes on | 107.7; 116.9 | 98.4; 117.9 | Yes |
 | Grouped level searches from 512 levels on, with 5,000 ticks | 120.1 | 121.3 | No |
+
+On an idle 32-vCPU VM of another type, `BenchmarkApplyBatch/four` scales much worse than on the host above. One run of 15 batches each, at d806592:
+
+| Threads | 1 | 8 | 16 | 32 |
+|---|---|---|---|---|
+| Batch, ms | 101 | 42 | Not measured | 45 |
+| With one worker per 10,000 of weight instead of 32,000; not kept | | | 45 | 47 |
+
+**So 20 ms, five times one core, and any gain beyond eight cores are all missed.** More workers change nothing, which suggests that the serial chain takes about 40 ms there: the hot trader's step 1, the hottest auction,
+and that trader's posting and commit. My guess is that those wait for lines in the caches of other chiplets. It is untested: the phases were timed only on the other host. Time them on such a VM first, and then try `PREFETCHW` again.
