@@ -53,6 +53,7 @@ a quarter to it, so a replay skips the index until its last readable batches.
 | Every shard holds every instrument's terms, as it holds the assets | Kept, under rules 3. They are in the state root, so a snapshot from a sibling has them |
 
 Only a trader with about 24,000 orders or more has sums, so others pay nothing for them. They are built by one scan, at its next change or read.
+The balances of the trader with the million orders then took 2.6 ms, in one run of the benchmark above.
 
 ## Priorities in the gateway
 
