@@ -107,6 +107,23 @@ Profiles of the first 2.5 s showed that a start is mostly page faults, at about 
 | Lists of traders and accounts grew by `append`, and the genesis text and each scanned record got new buffers | They are sized first, streamed and reused | 0.22 s of CPU time per matcher and about 0.2 s per ledger node in the profile before; not measured by themselves |
 | An unavailable gateway refused each client after its TLS handshake, again and again | A starting gateway holds the request for up to 3 s | Each gateway spent two cores on handshakes before; not measured by itself |
 
+With all three and the second flow controller, one run of `peak_site_faults` had these results:
+
+| Phase | p99 | Other |
+|---|---|---|
+| Before the faults, 20 s | 433 | |
+| The site's loss and return | 514 | Slowest order 1,157, gap 300, nothing failed |
+| Power loss | | First settlement about 1.7 s after the start |
+| From 5 s after the start | 481 | Nothing failed. The limit is 476. Clients still held orders for 400 ms in its first half second, and the far site still led |
+
+## A gateway's loss with 40,000 connections
+
+Separate machines cannot show it. Three gateways with 20,000 open files cannot hold the connections. With eight, the tunnels between the machines dropped packets, over 10% on a generator's,
+and the run collapsed before any fault: 23% of the load settled. The clients did not recover from that loss rate within two minutes.
+
+On one busy machine, two short runs of a kill had p99 936 (24 s) and 558 (12 s), and the slowest order took 1,460 and 767. Nothing failed. In the first, the killed process's
+resets reached its peers after 650 ms, so its clients had to detect silence. Why the last of them swapped only after 1.2 s was not traced.
+
 ## One matcher or ledger machine
 
 The same machines without delay or loss, and with single-site timing. No operation failed, and there was no violation.
@@ -115,3 +132,5 @@ The same machines without delay or loss, and with single-site timing. No operati
 |---|---|---|---|
 | Two matchers killed and two paused, in turn, for 4 s each | 298 | 400 | 501 |
 | A matcher wiped, then a machine with six ledger nodes, including a replica of shard 0 | 289 | 324 | 486 |
+| Later: two matchers paused, one killed, one wiped, then a machine with six ledger nodes wiped. No paused one was chosen for being the leader | 277 | 293 | 380 |
+| Later: one of three gateways paused for 12 s, then one killed | 281 | 481 | 749 |
