@@ -78,3 +78,84 @@ so the two show no gain and cannot show a small one.
 The profiles are flat, which suits inlining by the compiler. `cmd/kiwara/default.pgo` merges the profiles of `kiwara bench --profiles` at 600,000/s, weighted by each role's process count.
 With a profile of the same kind, `BenchmarkMatcher` on one thread ran at 916,000, 1,009,000 and 1,057,000 operations/s against 867,000, 929,000 and 946,000, on a busy host.
 A cold build takes about four minutes of CPU time. The gain was not measured on a cluster.
+
+## Second pass
+
+### Two suspected regressions
+
+Neither was one.
+
+| Report | Measurement |
+|---|---|
+| At 50,000/s the matchers took 4.3 to 4.9 cores, and 2.4 in 0.3.0 | Three phases of 5 s with escrow on Zen 5: 3.14, 2.48 and 2.42 cores at 3c30620, and 2.70, 2.42 and 2.45 at 7b85657. The high figures were first phases, which include faulting in the heap and filling the key cache |
+| `peak_single_signature` had a p99 of 732 ms, and 317 to 337 in 0.3.0 | That run's vCPUs waited 77 s for the host. On a quiet Zen 3, 3c30620 gave 360 ms with no failure. The runs of 0.3.0 lasted 12 s and ended before the first snapshot, so it has no comparable figure |
+
+### Roofline
+
+A batch of `peak` has 13,300 envelopes in 42 chunks, and a matcher receives 160 messages for it: 59 signature checks, 42 chunks, 20 of consensus and 12 attestations. Three quarters of the envelopes are in the ten largest chunks.
+The matcher allocated 160 MB/s.
+
+Cores of seven matchers at 250,000/s on the busy Zen 5, with AVX2 signatures, from `perf` at 3c30620. A floor is a count times the best microbenchmark on an idle thread; * marks an estimate.
+A thread that shares its core runs at about 0.6 of that speed, so a ratio of 1.7 is the floor here.
+
+| Stage | Floor | Cores | Measured | Ratio |
+|---|---|---|---|---|
+| Clearing | 7 x 0.53 us per operation | 0.93 | 2.11 | 2.3 |
+| Envelope signatures | 3 x 4.6 us per envelope | 0.92 | 1.76 | 1.9 |
+| Scheduler, stacks and the event loop | 7 x 1,270 events/s x 30 us* | 0.27 | 1.27 | 4.7 |
+| TLS and sockets | 7 x 33 MB/s x 1 ns* | 0.23 | 0.67 | 2.9 |
+| Checkpoints, with their page faults | | | 0.65 | |
+| Verdicts and the cut's tree | 7 x 0.2 us per envelope* | 0.09 | 0.41 | 4.5 |
+| Shares, their exchange and decryption | 7 x 0.5 us | 0.23 | 0.43 | 1.9 |
+| Logs | 7 x 60 syncs/s x 0.3 ms | 0.13 | 0.30; 1.0 on new pages | 2.3 |
+| The collector and the scavenger | | | 0.23 | |
+| Decoding and hashing chunks | 7 x 0.25 us | 0.12 | 0.18 | 1.5 |
+
+The floors add up to 2.9 cores on idle threads, and to 4.9 on shared ones. The aim of 3.8 would need less work, and not only faster code.
+
+### Changes
+
+| Change | Gain by itself |
+|---|---|
+| Chunks, keys and votes bypass the page cache (`O_DIRECT`) | An append of 300 KB with its sync: 765 to 415 us of CPU time, and 1.8 to 0.9 ms. The chunk and key logs fell from 3.7% of a matcher to 2.6% on used memory. On a new VM at 1,000,000/s the logs took 4.6%, and 1.3 to 1.6% afterwards; a later run of the old code on that VM also took 1.6% |
+| Candidates hold no pointers, and the input of clearing is filled during decryption | `BenchmarkBatch` on one busy thread, best of three: 16.6 ms to the cut and 10.1 after it, against 13.0 and 5.3. The shares no longer wait for the second part |
+| Bodies are unpacked into a reused buffer and cloned | `BenchmarkOpenCompact`: 622 to 676 ns per envelope, against 430 to 629 |
+| Subkeys are derived once for eight or more consecutive envelopes of one key | A share takes 49 to 81 ns instead of 227 to 318. Others are unchanged |
+| Shares are computed in the task that decodes their chunk | 42 fewer goroutines per batch; not timed alone |
+| Opening has a queue of its own | Not timed alone. Its steps waited in the pool behind the next batch's signatures |
+| Matchers on one host get one worker per CPU in all | WORKERS |
+
+A matcher that archives keeps the page cache, because it reads every chunk back. Any other now reads its replay from the disk after a crash of the process, as it did after a power loss.
+
+The first four together with the digests below, on the quiet Zen 3, in this order. Each run had 12 s at 250,000/s and then 24 s at 1,000,000/s, and no violation.
+
+| Commit | 250,000/s: matcher cores | p99, ms | 1,000,000/s: matcher cores | p50, p99, ms | Failed, % |
+|---|---|---|---|---|---|
+| 1be4b93, first on the VM | 7.21 | 264 | 15.1 | 368, 860 | 2.8 |
+| 3f30e7c | 6.17 | 269 | 14.6 | 343, 855 | 0.09 |
+| 3f30e7c with 4 workers instead of 7 | 5.51 | 259 | 14.0 | 322, 1,528 | 0.12 |
+| 3f30e7c with 1.5 times the heap | 5.91 | 263 | 14.5 | 372, 624 | 0 |
+| 1be4b93 | 6.51 | 285 | 15.0 | 332, 556 | 0 |
+| 3f30e7c | 5.85 | 259 | 14.7 | 309, 512 | 0 |
+
+At 1,000,000/s, clearing is 36 to 40% of a matcher there, and signatures 29 to 32%. The larger heap halved the collector's 2%, and was not kept.
+
+### Signatures: not built
+
+By counts of field products and instructions, with AVX2. A sum of 450 signatures takes 103 vector products each, and the square root 48.
+
+| Option | Estimate |
+|---|---|
+| Affine additions on the Weierstrass curve, with shared inversions | 10% of verification. The 13 inversions and the final doublings of each sum take back half of the gain, and equal points need a second path |
+| Windows of 11 bits | A loss below 1,570 signatures per sum, and the buckets exceed Zen 3's L2 cache |
+| Longer sums | The workload forges one signature in 3,000. Buckets and bisection then each add a fifth, and their total is least at 457 |
+| Key multiples by 2^128 only | The same products, and half the prefetches: 0.5% of a matcher |
+| Chaining the high halves through the fused multiply-adds | A fifth of a product's inner instructions, but unreduced operands leave the exponent's range |
+| Coalescing the checks of early chunks | Half of the 59 messages, under 1% of a matcher, and a liar would be found only near the cut |
+
+### Disk bytes
+
+A chunk of `peak` has 192 bytes per envelope at 3.75 operations each: 73 for the operations, 64 for the signature, 31 for the key, 16 for the salt and the key check, and 8 for the rest. The key log adds 16.
+That is 55.6 bytes per operation before any checkpoint, so the target of 55 depends on how much the SDKs bundle. At 1,000,000/s they put 5.5 to 6.5 operations in an envelope, and a matcher wrote 50 to 55 bytes in all.
+
+A durable dictionary of traders' keys would save 7.8 of the 66 bytes at 700,000/s. It was not built: it still misses the target, and its loss would make every chunk of that matcher unreadable.

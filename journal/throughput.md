@@ -119,7 +119,7 @@ Cores of all seven matchers on the quiet Zen 3 at 850,000 operations/s, which ar
 | Above 32 MiB/s, old chunk segments leave the page cache | At 850,000/s on a new VM, writes took 0.58 cores instead of 1.66, and a sync 3.0 ms instead of 4.6. The total and p99 were the same in that one pair | Yes |
 
 The first write to each page of a new VM took about 14 us, and the chunk logs are not pruned for a minute. On memory that was used before, eviction gains nothing.
-It makes a restart or a lagging peer read from the disk, which was not measured, so the rate of `peak` is below its threshold.
+It makes a restart or a lagging peer read from the disk, which was not measured, so the rate of `peak` is below its threshold. [Direct writes](matcher-cost.md#changes-1) replaced it in 0.4.0.
 
 Escrow on the quiet Zen 3, with the other changes of that day to clearing, credit and the gateways. One run each, without a failure or a violation:
 
