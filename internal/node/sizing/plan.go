@@ -28,8 +28,8 @@ var (
 	// heapBytesPerTraderByRole suffices for about 15 operations/s per trader.
 	// The figure for a ledger node is that of one which hosts every shard.
 	heapBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 40 << 10, node.RoleGateway: 12 << 10, node.RoleLedger: 36 << 10}
-	// dedicatedBytesPerTraderByRole suffices for the higher load that a node carries on a host of its own.
-	dedicatedBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 100 << 10, node.RoleGateway: 16 << 10}
+	// dedicatedBytesPerTraderByRole suffices for the higher load that a node carries on a host that runs no other role.
+	dedicatedBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 100 << 10, node.RoleGateway: 16 << 10, node.RoleLedger: 160 << 10}
 )
 
 // Machine is what a process may use.
@@ -79,10 +79,11 @@ func ComputePlan(machine Machine, network *protocol.Network, self node.ID, trade
 }
 
 func estimateHeapBytes(network *protocol.Network, self node.ID, traderCount int) int64 {
-	if bytesPerTrader := dedicatedBytesPerTraderByRole[self.Role]; bytesPerTrader > 0 && sumHostWeights(network, self) == weightByRole[self.Role] {
-		return bytesPerTrader * int64(traderCount)
+	bytesPerTrader := heapBytesPerTraderByRole[self.Role]
+	if sumHostWeights(network, self) == weightByRole[self.Role]*len(listHostNodes(network, self, self.Role)) {
+		bytesPerTrader = dedicatedBytesPerTraderByRole[self.Role]
 	}
-	heapBytes := heapBytesPerTraderByRole[self.Role] * int64(traderCount)
+	heapBytes := bytesPerTrader * int64(traderCount)
 	if self.Role != node.RoleLedger {
 		return heapBytes
 	}

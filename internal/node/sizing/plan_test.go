@@ -74,6 +74,18 @@ func TestMatcherOnItsOwnHostReservesMore(t *testing.T) {
 	require.Greater(t, ComputePlan(machine, network, node.Matcher(0), 40_000).HeapBytes, 2*ComputePlan(machine, network, node.Matcher(1), 40_000).HeapBytes)
 }
 
+func TestLedgerNodesWithoutOtherRolesOnTheirHostReserveMore(t *testing.T) {
+	machine, matcherCount := Machine{CPUCount: 8, MemoryBytes: 1 << 40}, len(protocoltest.NewGenesis().Matchers)
+	shared := newNetwork(t, func(int) string { return "localhost" })
+	separate := newNetwork(t, func(index int) string {
+		if index >= matcherCount && index < matcherCount+protocoltest.LedgerCount {
+			return "ledgers.example"
+		}
+		return "others.example"
+	})
+	require.Greater(t, ComputePlan(machine, separate, node.Ledger(0), 40_000).HeapBytes, 4*ComputePlan(machine, shared, node.Ledger(0), 40_000).HeapBytes)
+}
+
 func TestOnlyAMatcherOnItsOwnHostSpins(t *testing.T) {
 	network := newNetwork(t, func(index int) string { return fmt.Sprintf("host%d.example", min(index, 1)) })
 	for index, expected := range []bool{true, false} {
