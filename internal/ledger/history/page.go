@@ -2,12 +2,16 @@ package history
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/proof"
 )
+
+// recordBuffers saves allocating megabytes for each batch of which a page takes a few records.
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // A page of history ends at the first of these bounds, which keeps a scan to a
 // few tens of milliseconds.
@@ -57,6 +61,8 @@ func (s *Store) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
 }
 
 func (p *pageScan) scanLog(maxBatchCount uint64) error {
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
 	for reply := &p.reply; reply.ScannedCount < maxBatchCount && !p.hasOrderEnd(); reply.ScannedCount++ {
 		batch := p.query.GetScanBatch(reply.ScannedCount)
 		if reply.ScannedCount > 0 && p.store.IsPruned(batch) {
@@ -68,7 +74,7 @@ func (p *pageScan) scanLog(maxBatchCount uint64) error {
 		if p.isFull() {
 			break
 		}
-		entry, err := p.store.Read(batch)
+		entry, err := p.store.readInto(buffer, batch)
 		if err != nil {
 			return err
 		}
@@ -106,6 +112,7 @@ func (p *pageScan) isFull() bool {
 		(p.query.NewestFirst && p.pageBytes > 0 && p.readBytes >= maxNewestReadBytes)
 }
 
+// addEntry retains none of the slices of entry.
 func (p *pageScan) addEntry(entry *ledgerrpc.Entry) {
 	shards := append([]int{p.query.Shard}, p.query.ExtraShards...)
 	p.readCount, p.readBytes = p.readCount+1, p.readBytes+entry.DataBytes()

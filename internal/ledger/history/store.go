@@ -217,10 +217,13 @@ func (s *Store) Backfill(entries []*ledgerrpc.Entry) error {
 }
 
 // Read returns a batch from FirstBatch to LastBatch. The error may be a *DamageError.
-func (s *Store) Read(batch uint64) (*ledgerrpc.Entry, error) {
+func (s *Store) Read(batch uint64) (*ledgerrpc.Entry, error) { return s.readInto(new([]byte), batch) }
+
+// readInto is Read for an entry whose slices are valid only until buffer is used again.
+func (s *Store) readInto(buffer *[]byte, batch uint64) (*ledgerrpc.Entry, error) {
 	if batch >= s.FirstBatch() {
 		// A read that overlaps Prune has found no damage.
-		if entry, err := s.findVolume(batch).readEntry(batch); err == nil || batch >= s.FirstBatch() {
+		if entry, err := s.findVolume(batch).readEntry(batch, buffer); err == nil || batch >= s.FirstBatch() {
 			return entry, err
 		}
 	}

@@ -97,7 +97,7 @@ func (v *volume) indexBacklog(firstRetainedBatch, maxCount uint64) error {
 			v.index.addTraders(NewIndexInput(batch))
 			continue
 		}
-		entry, err := v.readEntry(batch)
+		entry, err := v.readEntry(batch, new([]byte))
 		if err != nil {
 			return err
 		}
@@ -146,7 +146,7 @@ func (v *volume) hasBatch(batch uint64) bool {
 	return batch >= v.firstBatch && batch <= v.syncedBatch.Load()
 }
 
-func (v *volume) readEntry(batch uint64) (*ledgerrpc.Entry, error) {
+func (v *volume) readEntry(batch uint64, buffer *[]byte) (*ledgerrpc.Entry, error) {
 	if !v.hasBatch(batch) {
 		return nil, fmt.Errorf("batch %d: %w", batch, ErrMissing)
 	}
@@ -159,12 +159,13 @@ func (v *volume) readEntry(batch uint64) (*ledgerrpc.Entry, error) {
 	if position == (storage.Position{}) {
 		return readRepair(v.directory, batch, storage.ErrCorrupt)
 	}
-	record, err := v.log.Read(position)
+	record, err := v.log.ReadInto(*buffer, position)
 	if isDamage(err) {
 		return readRepair(v.directory, batch, err)
 	} else if err != nil {
 		return nil, err
 	}
+	*buffer = record
 	return decodeRecord(record, batch)
 }
 

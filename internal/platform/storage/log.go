@@ -193,13 +193,16 @@ func (l *Log) startSegment(number uint64) error {
 
 // Read returns the synced record at position. The error wraps ErrCorrupt if the
 // record is damaged, and fs.ErrNotExist or ErrCorrupt if it was pruned.
-func (l *Log) Read(position Position) ([]byte, error) {
+func (l *Log) Read(position Position) ([]byte, error) { return l.ReadInto(nil, position) }
+
+// ReadInto is Read, and reuses the capacity of buffer.
+func (l *Log) ReadInto(buffer []byte, position Position) ([]byte, error) {
 	file, header, err := l.openSegment(position.Segment)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	record, _, err := l.readCorrectedRecord(file, &header, position.Offset, nil)
+	record, _, err := l.readCorrectedRecord(file, &header, position.Offset, buffer)
 	return record, err
 }
 
