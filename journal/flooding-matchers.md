@@ -133,6 +133,8 @@ whenever their penalties end. The receiver knows that it delays that proposal, s
 matcher at the full rate. A liar can stay below the limit and propose late instead; that is `slow-leader`. The rates and the bypass were measured only together.
 
 **Signature checks.** A matcher stops waiting for a peer that missed four of its last eight assigned checks. Before, one check of any chunk per timeout sufficed to be awaited.
+A review by a model that did not write the code found that a gateway could send one matcher chunks that no other gets or fetches. In a test that matcher sent a peer 261 checks at once, where the burst is 80
+and the rate 8 per interval, so its votes would wait for seconds. A matcher now sends at most 64 checks and 64 KiB per gateway ahead of the cuts. Two faulty gateways together can still exceed the burst by 48 checks.
 
 **Handshakes.** The peer listener shares the gateway's code: 100 key exchanges per second in turn by source, and a full list closes the oldest connection of the largest source.
 Before, 256 idle connections kept every peer out.

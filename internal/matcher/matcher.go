@@ -177,6 +177,7 @@ func (m *Matcher) handleFinalized(block *ordering.Block) {
 }
 
 func (m *Matcher) handleAdmitted(cut *verdict.Cut) {
+	m.verifier.HandleCut(cut.Chunks)
 	if cut.Header.Batch <= m.getProvenSettledBatch() {
 		return
 	}

@@ -1,6 +1,7 @@
 package matcher
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -153,4 +155,36 @@ func TestRepeatedReportsOfAStallAreExpected(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.Positive(t, reportBytes)
 	require.Greater(t, expectedBytes[peers.KindReport]-initialBytes, reportBytes)
+}
+
+// No peer expects the checks of chunks that reach one matcher and extend no chain, and an excess would delay that matcher's votes.
+func TestFaultyGatewayCannotPushAMatchersChecksAboveTheirLimit(t *testing.T) {
+	t.Parallel()
+	const burstIntervals = 10
+	for _, test := range []struct{ chunkCount, envelopeCount int }{{600, chunks.MinSharedEnvelopes}, {100, protocol.MaxChunkEnvelopes}} {
+		c := newTestCluster(t)
+		c.requireTrading()
+		var sent limits.Rate
+		c.dropPackets(func(packet *nodetest.Packet) bool {
+			if packet.Kind == peers.KindSignatureCheck && isMatcherIn(packet.To, 3) {
+				sent.Count++
+				sent.Bytes += len(packet.Payload)
+			}
+			return false
+		})
+		gateway := c.gateways[0]
+		forged, _ := gateway.sealOrder()
+		// This scalar is out of range, so the verification is quick.
+		forged.Signature[len(forged.Signature)-1] = 0xff
+		for header := gateway.header; header.Sequence < gateway.header.Sequence+uint64(test.chunkCount); {
+			header.Sequence++
+			chunk := protocol.NewCommitChunk(c.network, gateway.key, header, slices.Repeat([]protocol.Envelope{forged}, test.envelopeCount))
+			c.matchers[0].HandleMessage(node.Gateway(0), node.Message{Kind: node.KindChunk, Payload: chunk.Encoded})
+		}
+		c.RunFor(limits.ComputeInterval(&c.network.Parameters))
+		rate := limits.NewTable(&c.network.Parameters)[limits.Route{From: node.RoleMatcher, To: node.RoleMatcher, Kind: peers.KindSignatureCheck}].Rate
+		require.Positive(t, sent.Count)
+		require.LessOrEqual(t, sent.Count, burstIntervals*rate.Count)
+		require.LessOrEqual(t, sent.Bytes, burstIntervals*rate.Bytes)
+	}
 }

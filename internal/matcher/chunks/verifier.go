@@ -81,6 +81,7 @@ type Verifier struct {
 	store       *store.Chunks
 	// checks is indexed by matcher.
 	checks []peerChecks
+	credit checkCredit
 	// waiting holds the chunks that await checks, oldest first.
 	waiting []waitingChunk
 	timer   node.DeadlineTimer
@@ -93,7 +94,7 @@ type Verifier struct {
 
 // NewVerifier returns a Verifier that stores its checks in log.
 func NewVerifier(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks) *Verifier {
-	return &Verifier{environment: environment, network: network, peers: group, store: log, checks: make([]peerChecks, len(network.Matchers))}
+	return &Verifier{environment: environment, network: network, peers: group, store: log, checks: make([]peerChecks, len(network.Matchers)), credit: checkCredit{}}
 }
 
 // peerChecks holds one peer's recent checks by chunk digest.
@@ -178,7 +179,8 @@ func (v *Verifier) verifyLocally(chunk *verdict.CheckedChunk, onChecked func(), 
 		v.localLatency = max(v.environment.Now()-startedAt, v.localLatency-v.localLatency/latencyDecaySamples)
 		check := SignatureCheck{chunk.Digest, chunk.ListInvalidSignatures()}.Encode()
 		v.store.PutCheck(chunk.Digest, check)
-		if onChecked(); shouldSend {
+		onChecked()
+		if shouldSend && v.credit.tryCharge(chunk.Gateway, len(check)) {
 			v.sendCheck(chunk.Digest, check)
 		}
 	})
