@@ -41,3 +41,9 @@ A liar that corrupts its last share would cost a whole pass for each of 20 subse
 
 A separate parameter for a cut's bytes would have needed a new report format. Instead a chunk's size is its envelope count or its length in
 units of 512 bytes, whichever is more. Existing limits then bound bytes too, and the references of existing chunks do not change.
+
+## Withheld shares after the digests
+
+With vectors sent to three peers, two adjacent matchers that stayed connected and withheld theirs left two correct matchers with two vectors each. Every long batch then waited for the view timeout:
+103 ms in a test with 1 ms links. A review by a model that did not write the code found it. A peer that requests shares now gets the vectors of the next 256 batches unrequested, and the second batch takes under 20 ms.
+Four receivers would need no state, but would give up a third of the saving without any fault.

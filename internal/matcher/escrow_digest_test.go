@@ -35,6 +35,27 @@ func (g *stubGateway) commitFullChunk() *testOrder {
 	return g.orders[len(g.orders)-1]
 }
 
+func startLongVectorCluster(t *testing.T, rules protocol.RulesVersion) *testCluster {
+	genesis := escrowtest.NewGenesis(7)
+	genesis.Parameters.RulesVersion, genesis.Parameters.TraderQuotaSlots = rules, longVectorChunks*protocol.MaxChunkEnvelopes
+	c := startCluster(t, genesis)
+	c.gateways[0].fetchSubkeys(1)
+	return c
+}
+
+// clearLongVector returns an order of a batch with a long vector, and the time from its acknowledgment until every matcher has the result.
+func (c *testCluster) clearLongVector() (last *testOrder, delay time.Duration) {
+	for range longVectorChunks {
+		last = c.gateways[0].commitFullChunk()
+	}
+	c.waitUntilAcknowledged(last)
+	acknowledgedAt := c.Now()
+	c.waitUntil("every result", func() bool {
+		return !slices.ContainsFunc(c.matchers, func(m *Matcher) bool { return m.Status().Batch < last.verdict.Batch })
+	})
+	return last, c.Now() - acknowledgedAt
+}
+
 func TestLongVectorsGoToThreePeersAndTheirDigestsToAll(t *testing.T) {
 	t.Parallel()
 	const partCount, matcherCount = 2, 7
@@ -61,26 +82,15 @@ func TestLongVectorsGoToThreePeersAndTheirDigestsToAll(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			genesis := escrowtest.NewGenesis(matcherCount)
-			genesis.Parameters.RulesVersion, genesis.Parameters.TraderQuotaSlots = test.rules, longVectorChunks*protocol.MaxChunkEnvelopes
-			c := startCluster(t, genesis)
-			c.gateways[0].fetchSubkeys(1)
+			c := startLongVectorCluster(t, test.rules)
 			counts := map[node.Kind]int{}
 			c.Intercept = func(packet *nodetest.Packet) bool {
 				counts[packet.Kind]++
 				isVector := packet.Kind == peers.KindShares || packet.Kind == peers.KindShareDigest
 				return !isVector || test.editFaulty == nil || !isMatcherIn(packet.From, 0, 1) || test.editFaulty(packet)
 			}
-			var last *testOrder
-			for range longVectorChunks {
-				last = c.gateways[0].commitFullChunk()
-			}
-			c.waitUntilAcknowledged(last)
-			acknowledgedAt := c.Now()
-			c.waitUntil("every result", func() bool {
-				return !slices.ContainsFunc(c.matchers, func(m *Matcher) bool { return m.Status().Batch < last.verdict.Batch })
-			})
-			require.LessOrEqual(t, c.Now()-acknowledgedAt, test.maxDelay)
+			last, delay := c.clearLongVector()
+			require.LessOrEqual(t, delay, test.maxDelay)
 			require.True(t, c.waitUntilSettled(last))
 			require.Equal(t, test.rules >= protocol.Rules3, counts[peers.KindShareDigest] > 0)
 			require.Equal(t, test.expectedReceivers == 0, counts[peers.KindVectorRequest] > 0)
@@ -92,4 +102,16 @@ func TestLongVectorsGoToThreePeersAndTheirDigestsToAll(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTwoMatchersThatWithholdTheirSharesDelayOnlyOneBatch(t *testing.T) {
+	t.Parallel()
+	c := startLongVectorCluster(t, protocol.Rules3)
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		return packet.Kind == peers.KindShares && isMatcherIn(packet.From, 0, 1)
+	})
+	first, _ := c.clearLongVector()
+	require.True(t, c.waitUntilSettled(first))
+	_, delay := c.clearLongVector()
+	require.LessOrEqual(t, delay, 20*nodetest.MessageDelay)
 }

@@ -114,7 +114,7 @@ func (b *batchOpener) release(requestDelay time.Duration) {
 }
 
 // sendOwnShares releases this matcher's vector, once. Nothing else sends a share before it has.
-func (b *batchOpener) sendOwnShares() {
+func (b *batchOpener) sendOwnShares(wholeVectorEnds []uint64) {
 	if b.phase <= phaseSealed || b.ownShares == nil || b.hasSentShares {
 		return
 	}
@@ -122,7 +122,7 @@ func (b *batchOpener) sendOwnShares() {
 	if b.ownDigest != nil {
 		b.config.Peers.Broadcast(peers.KindShareDigest, b.ownDigest)
 	}
-	receivers := b.listShareReceivers()
+	receivers := b.listShareReceivers(wholeVectorEnds)
 	for _, message := range b.ownShares {
 		for _, matcher := range receivers {
 			b.config.Peers.Send(matcher, peers.KindShares, message)
@@ -134,12 +134,17 @@ func (b *batchOpener) sendOwnShares() {
 	}
 }
 
-// listShareReceivers returns the next f + 1 connected matchers if this one sends a digest, and otherwise every peer.
-func (b *batchOpener) listShareReceivers() (receivers []int) {
-	matcherCount := len(b.config.Network.Matchers)
+// listShareReceivers returns every peer, unless this matcher sends a digest. Then it returns
+// the next f + 1 connected matchers, and those whose element of wholeVectorEnds is above the batch.
+func (b *batchOpener) listShareReceivers(wholeVectorEnds []uint64) (receivers []int) {
+	matcherCount, successorCount := len(b.config.Network.Matchers), 0
 	for offset := 1; offset < matcherCount; offset++ {
 		matcher := (b.config.Peers.Index() + offset) % matcherCount
-		if b.ownDigest == nil || b.config.Peers.IsConnected(matcher) && len(receivers) <= b.config.Network.MaxFaulty() {
+		isSuccessor := b.config.Peers.IsConnected(matcher) && successorCount <= b.config.Network.MaxFaulty()
+		if isSuccessor {
+			successorCount++
+		}
+		if b.ownDigest == nil || isSuccessor || b.number < wholeVectorEnds[matcher] {
 			receivers = append(receivers, matcher)
 		}
 	}

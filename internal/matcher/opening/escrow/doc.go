@@ -8,6 +8,7 @@
 // covers the envelopes first admitted in that batch, in (trader, nonce) order. Shares are never stored.
 //
 // From rules 3, a vector of several parts goes only to the next f + 1 connected matchers, and its digest to all.
+// A peer that had to request a vector gets the next ones too.
 //
 // # Acceptance
 //

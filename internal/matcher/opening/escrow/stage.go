@@ -15,6 +15,10 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// wholeVectorBatches is the number of batches for which a peer that has requested shares gets them unrequested.
+// So the matchers that withhold or corrupt theirs can delay only one batch in that many.
+const wholeVectorBatches = 256
+
 // KeyLog stores the accepted keys of each batch.
 type KeyLog interface {
 	Put(keys *store.BatchKeys, onDurable func())
@@ -56,12 +60,17 @@ type Stage struct {
 	requestTimer node.DeadlineTimer
 	// readCounts holds each matcher's requests that wait for the disk.
 	readCounts []uint64
+	// wholeVectorEnds holds, for each matcher, the first batch for which a digest suffices again.
+	wholeVectorEnds []uint64
 }
 
 // NewStage returns a Stage before the first batch.
 func NewStage(environment node.Environment, config Config) *Stage {
 	matcherCount := len(config.Network.Matchers)
-	return &Stage{environment: environment, config: config, early: earlyParts{usedBytes: make([]int, matcherCount)}, readCounts: make([]uint64, matcherCount)}
+	return &Stage{
+		environment: environment, config: config, early: earlyParts{usedBytes: make([]int, matcherCount)},
+		readCounts: make([]uint64, matcherCount), wholeVectorEnds: make([]uint64, matcherCount),
+	}
 }
 
 func (s *Stage) isSettled(batch uint64) bool {
@@ -132,7 +141,7 @@ func (s *Stage) advanceBatch(batch *batchOpener) {
 	if !s.isSettled(batch.number) || batch.requestCount > 1 {
 		batch.startOwnShares()
 	}
-	batch.sendOwnShares()
+	batch.sendOwnShares(s.wholeVectorEnds)
 	if batch.startTrial(); batch.phase == phaseCollecting {
 		batch.requestOverdue()
 		s.requestTimer.Schedule(s.environment, batch.requestAt)
@@ -174,6 +183,9 @@ func (s *Stage) HandleRequest(from int, payload []byte) error {
 	request, err := decodeVectorRequest(payload)
 	if err != nil {
 		return err
+	}
+	if request.needsShares {
+		s.wholeVectorEnds[from] = max(s.wholeVectorEnds[from], min(request.batch, s.finalized.CutBatch)+wholeVectorBatches)
 	}
 	if batch := s.findBatch(request.batch); request.needsShares && batch != nil && batch.hasSentShares {
 		s.sendParts(from, peers.KindShares, batch.ownShares)
