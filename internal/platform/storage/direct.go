@@ -54,7 +54,12 @@ func (w *directWriter) appendAndSync(data []byte, offset int64) error {
 	if _, err := w.file.WriteAt(w.buffer[:paddedEnd], offset-int64(headBytes)); err != nil {
 		return err
 	}
-	copy(w.buffer, w.buffer[end-end%directBlockBytes:end])
+	lastBlock := w.buffer[end-end%directBlockBytes : end]
+	if len(w.buffer) > maxRetainedBufferBytes {
+		w.buffer = nil
+		w.growBuffer(directBlockBytes)
+	}
+	copy(w.buffer, lastBlock)
 	return w.file.Sync()
 }
 

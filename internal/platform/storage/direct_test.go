@@ -86,3 +86,12 @@ func TestRefusedDirectWriteIsRepeatedThroughThePageCache(t *testing.T) {
 	l.appendAndRead(300)
 	l.reopen()
 }
+
+func TestDirectWriterFreesTheBufferOfALargeSync(t *testing.T) {
+	l := openDirectTestLog(t)
+	l.options.SegmentBytes = 2 * maxRetainedBufferBytes
+	l.appendAndRead(maxRetainedBufferBytes/2 + 1)
+	require.LessOrEqual(t, cap(l.direct.buffer), maxRetainedBufferBytes)
+	l.appendAndRead(100)
+	l.reopen()
+}
