@@ -27,6 +27,8 @@ const (
 	floodChunkCount = 5000
 	// maxRequestedChunks fills a chunk request.
 	maxRequestedChunks = 512
+	// maxVectorParts covers the vector of the largest batch.
+	maxVectorParts = 64
 	// futureBatch is one that the receiver cannot tell from a batch of a correct matcher that is far ahead.
 	futureBatch = math.MaxInt32
 	// floodSnapshotParts is the number of different parts that are requested.
@@ -149,6 +151,11 @@ func (t matcherTurn) getLargePayload(build func(content []byte) []byte) []byte {
 	return t.observed.largePayloads[t.row.Kind]
 }
 
+// expectResponses keeps this node reading the peer. Its core would otherwise fall behind, and the flood would become stale.
+func (t matcherTurn) expectResponses(kind node.Kind, messageCount int) {
+	t.environment.PeerLimits().ExpectMessages(t.to, kind, messageCount, messageCount*protocol.MaxChunkBytes)
+}
+
 // replayLatest repeats the core's last message of the kind to the same node.
 func replayLatest(t matcherTurn) []byte { return t.observed.latest[addressedKind{t.to, t.row.Kind}] }
 
@@ -207,6 +214,8 @@ func buildVectorPart(t matcherTurn) []byte {
 
 // buildVectorRequest asks for both vectors of the last opened batch.
 func buildVectorRequest(t matcherTurn) []byte {
+	t.expectResponses(peers.KindShares, maxVectorParts)
+	t.expectResponses(peers.KindEnvelopeKeys, maxVectorParts)
 	return append(binary.BigEndian.AppendUint64([]byte{firstVersion}, max(t.observed.cutBatch, 1)-1), 1, 1)
 }
 
@@ -214,6 +223,7 @@ func buildChunkRequest(t matcherTurn) []byte {
 	if len(t.observed.digests) == 0 {
 		return nil
 	}
+	t.expectResponses(node.KindChunk, len(t.observed.digests))
 	return chunks.EncodeRequest(t.observed.digests)
 }
 
