@@ -333,7 +333,8 @@ All attested misses fell in a collection of the record (0.2 to 3.3 s each) or wi
 | Escrow, without the change of attestations | 13.5 million | | | 2.4 GB; 200 s |
 
 After an outage, the records of up to `max_unsettled_batches` batches precede the next acknowledgments on a socket. Both times a collection of 0.3 to 0.4 s coincided. The clients were late, but because of the exchange, and one session missed four consecutive batches.
-A gateway now attests nothing for that many intervals after settlement resumes. Nothing new is excused in the check. My first version also spared a new network's first 2 s, which an SDK test caught.
+In the third run, a gateway attested nothing for that many intervals after settlement resumed. That spared too much: a new network's first 2 s, which an SDK test caught, and 602 of 739 withheld envelopes in `no-quorum`, which this check reported.
+It now spares only connections that were sent 512 KiB since. `no-quorum` then excused 153 of 678, against 262 of 842 without the rule in a concurrent run, at a load average of 178, where both exceeded the 5 s for a recovery. The check itself excuses nothing new.
 The last two runs still reported one `over_quota` each, on commits before its fix (4f04444).
 
 ### Concurrent histories collapsed
