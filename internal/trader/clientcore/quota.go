@@ -19,7 +19,7 @@ type quotaWindow struct {
 	lastReadSlots int
 	// nextReadBatch is the first cut at which the quota is read again.
 	nextReadBatch uint64
-	// wasExceeded is set from a verdict of over_quota until the next reading.
+	// wasExceeded is set from a verdict of over_quota until the next reading. The quota is unknown meanwhile.
 	wasExceeded bool
 }
 
@@ -56,15 +56,16 @@ func (l *quotaLimiter) estimateSlots(operationCount int, hasLongKind bool) int {
 
 // hasRoom is true for an empty window, so that a submission beyond the quota gets its verdict.
 func (l *quotaLimiter) hasRoom(window *quotaWindow, slots int) bool {
+	isWithinQuota := !window.wasExceeded && window.usedSlots+slots <= l.getQuota(window)
 	// Gateways report a trader's quota from rules 3 on.
-	return window.usedSlots == 0 || window.usedSlots+slots <= l.getQuota(window) || l.view.network.RulesAt(l.view.cutBatch) < protocol.Rules3
+	return window.usedSlots == 0 || isWithinQuota || l.view.network.RulesAt(l.view.cutBatch) < protocol.Rules3
 }
 
 // checkEnvelope returns an error if the unsealed envelope must wait for acknowledgments.
 func (l *quotaLimiter) checkEnvelope(envelope *Envelope) error {
 	window := &envelope.sender.quota
 	hasRoom := l.hasRoom(window, l.estimateSlots(len(envelope.Tags), envelope.hasLongKind))
-	if !l.isReading && (window.wasExceeded || !hasRoom && l.view.cutBatch >= window.nextReadBatch) {
+	if !l.isReading && (window.wasExceeded || !hasRoom) && l.view.cutBatch >= window.nextReadBatch {
 		l.readQuota(envelope.sender)
 	}
 	if !hasRoom {
@@ -90,7 +91,6 @@ func (l *quotaLimiter) applyAnnouncement(window *quotaWindow, ownSlots int) {
 }
 
 func (l *quotaLimiter) readQuota(trader *traderState) {
-	trader.quota.wasExceeded = false
 	request := &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetTrader{GetTrader: &kiwarav1.GetTrader{Trader: uint32(trader.ID), Limit: 1}}}
 	_, err := l.requests.startQuery(request, func(reply *kiwarav1.ServerMessage, err error) {
 		l.isReading = false
@@ -116,7 +116,7 @@ func (l *quotaLimiter) applyLimits(window *quotaWindow, limits []*kiwarav1.Limit
 	if slots <= max(l.getQuota(window), window.lastReadSlots) {
 		window.ownSlots = ownSlots
 	}
-	window.lastReadSlots = slots
+	window.lastReadSlots, window.wasExceeded = slots, false
 	window.nextReadBatch = l.view.cutBatch + l.view.network.ParametersAt(l.view.cutBatch+1).MaxUnsettledBatches
 }
 
@@ -129,7 +129,7 @@ func (e *Envelope) reserveQuota() {
 func (e *Envelope) releaseQuota() {
 	window := &e.sender.quota
 	if e.Status == StatusOverQuota {
-		window.wasExceeded, window.lastReadSlots = true, 0
+		window.wasExceeded, window.lastReadSlots, window.nextReadBatch = true, 0, 0
 	}
 	window.usedSlots -= e.quotaSlots
 	e.quotaSlots = 0

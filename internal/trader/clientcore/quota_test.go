@@ -71,7 +71,6 @@ func TestChangedQuotaIsReadAgain(t *testing.T) {
 	h.answerQuota(4096)
 	h.cutBatchWith(startBatch+1, protocol.VerdictOverQuota)
 	h.answerQuota(2048)
-	h.cutBatchWith(startBatch+2, protocol.VerdictAdmitted)
 	require.Equal(t, 2048, h.cutBatchWith(startBatch+20, protocol.VerdictAdmitted))
 	h.answerQuota(8192)
 	require.Equal(t, 2048, h.cutBatchWith(startBatch+40, protocol.VerdictAdmitted), "verdicts may still use the lower quota")

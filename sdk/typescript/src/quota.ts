@@ -19,6 +19,8 @@ export class QuotaWindow {
   #lastReadSlots = 0;
   /** The first cut at which the quota is read again. */
   #nextReadBatch = 0n;
+  /** Set from a verdict of over_quota until the next reading. The quota is unknown meanwhile. */
+  #wasExceeded = false;
   #isReading = false;
 
   constructor(
@@ -34,7 +36,8 @@ export class QuotaWindow {
   /** Is true for an empty window, so that a submission beyond the quota gets its verdict. */
   hasRoom(slots: number): boolean {
     const hasLimits = (this.session.view.parameters.rules_version ?? 1) >= LIMITS_RULES_VERSION;
-    return this.usedSlots === 0 || this.usedSlots + slots <= this.slots || !hasLimits;
+    const isWithinQuota = !this.#wasExceeded && this.usedSlots + slots <= this.slots;
+    return this.usedSlots === 0 || isWithinQuota || !hasLimits;
   }
 
   /** Returns an error if an envelope of `slots` must wait for acknowledgments. */
@@ -59,6 +62,7 @@ export class QuotaWindow {
   }
 
   observeOverQuota(): void {
+    this.#wasExceeded = true;
     this.#lastReadSlots = 0;
     void this.#readQuota();
   }
@@ -81,6 +85,7 @@ export class QuotaWindow {
         this.#ownSlots = ownSlots;
       }
       this.#lastReadSlots = slots;
+      this.#wasExceeded = false;
       this.onRead();
     }
   }

@@ -126,6 +126,17 @@ test("a large submission fills each batch up to the trader's quota", async (cont
   }
 });
 
+test("after over_quota, one envelope at a time is sent until the quota has been read", async (context) => {
+  const { queue, sealed, add, advanceTime } = createQueue(context, { orderUnits: 1_000_000 });
+  queue.quota.applyAnnouncement(8192);
+  queue.quota.observeOverQuota();
+  for (let count = 0; count < 8; count++) {
+    add(order, 1024);
+  }
+  await advanceTime(200);
+  assert.equal(sealed.length, 1);
+});
+
 test("a bundle fits a small quota with its padding", async (context) => {
   const { queue, sealed, add, advanceTime } = createQueue(context, { orderUnits: 1_000_000 });
   queue.quota.applyAnnouncement(100);
