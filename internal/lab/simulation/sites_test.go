@@ -18,7 +18,11 @@ import (
 // threeSiteRoundTripsMS has node i of each role at site i mod 3, so the matchers are split 3, 2 and 2.
 var threeSiteRoundTripsMS = [][]time.Duration{{0, 30, 55}, {30, 0, 80}, {55, 80, 0}}
 
-const noLostSite = -1
+const (
+	noLostSite = -1
+	// standbySelectionTime lets the matchers measure their round trips.
+	standbySelectionTime = 4 * time.Second
+)
 
 func getSite(id node.ID) int { return id.Index % len(threeSiteRoundTripsMS) }
 
@@ -39,11 +43,11 @@ func newThreeSiteGenesis() *protocol.Genesis {
 }
 
 // runAtThreeSites returns the settlement latencies of the measured period, in which lostSite is silent for a while.
-func (s *simulation) runAtThreeSites(genesis *protocol.Genesis, lostSite int) (latencies []time.Duration, maxGap time.Duration) {
+func (s *simulation) runAtThreeSites(genesis *protocol.Genesis, lostSite int, minWarmup time.Duration) (latencies []time.Duration, maxGap time.Duration) {
 	s.getDistance = getSiteDistance
 	s.startScriptedNetwork(genesis)
 	s.startLoad(10 * time.Millisecond)
-	s.runFor(4*time.Second + s.drawDuration(2*time.Second))
+	s.runFor(minWarmup + s.drawDuration(2*time.Second))
 	measuredFrom := s.now
 	s.monitor.maxSettlementGap = 0
 	s.conditions.shouldDrop = func(from, to node.ID, _ node.Message) bool {
@@ -65,13 +69,15 @@ func (s *simulation) runAtThreeSites(genesis *protocol.Genesis, lostSite int) (l
 func TestSettlementContinuesThroughTheLossAndReturnOfASite(t *testing.T) {
 	t.Parallel()
 	for lostSite := 1; lostSite <= 2; lostSite++ {
-		result := runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
-			latencies, maxGap := s.runAtThreeSites(newThreeSiteGenesis(), lostSite)
-			require.Less(t, maxGap, 800*time.Millisecond)
-			require.Less(t, slices.Max(latencies), 1500*time.Millisecond)
-		})
-		require.NoError(t, result.Err)
-		require.Zero(t, result.Counters["envelopes_"+clientcore.StatusExpired.String()]+result.Counters["refused_envelopes"])
+		for _, minWarmup := range []time.Duration{time.Second, standbySelectionTime} {
+			result := runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
+				latencies, maxGap := s.runAtThreeSites(newThreeSiteGenesis(), lostSite, minWarmup)
+				require.Less(t, maxGap, 800*time.Millisecond)
+				require.Less(t, slices.Max(latencies), 1500*time.Millisecond)
+			})
+			require.NoError(t, result.Err)
+			require.Zero(t, result.Counters["envelopes_"+clientcore.StatusExpired.String()]+result.Counters["refused_envelopes"])
+		}
 	}
 }
 
@@ -116,7 +122,7 @@ func BenchmarkSiteLatency(b *testing.B) {
 				require.NoError(b, runScenario(seed, getTraceWriter(), func(s *simulation) {
 					genesis := newThreeSiteGenesis()
 					variant.edit(genesis)
-					runLatencies, gap := s.runAtThreeSites(genesis, variant.lostSite)
+					runLatencies, gap := s.runAtThreeSites(genesis, variant.lostSite, standbySelectionTime)
 					latencies, maxGap = append(latencies, runLatencies...), max(maxGap, gap)
 				}).Err)
 			}

@@ -146,9 +146,9 @@ func TestLevelsOmitWithdrawnOrders(t *testing.T) {
 func TestBookSideGrowsIntoBlocksAndEmptiesAgain(t *testing.T) {
 	const rankCount = 20 * maxListedLevels
 	side, expected, random := &bookSide{}, map[int64]int64{}, rand.New(rand.NewPCG(1, 1))
-	// Reads are rare enough that changes also pile up until a merge is due.
+	// Reads of blocks are rare enough that changes also accumulate until a merge is due.
 	requireLevels := func(inverseProbability int) {
-		if random.IntN(inverseProbability) != 0 {
+		if side.deep != nil && random.IntN(inverseProbability) != 0 {
 			return
 		}
 		firstRank, ranks := random.Int64N(rankCount), []int64{}
