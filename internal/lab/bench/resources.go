@@ -147,7 +147,6 @@ func computeReportedUsage(before, after []metrics.Snapshot) cluster.Usage {
 	return total
 }
 
-// summarizeResources describes the period between two samples, in which settledCount operations were due that settled.
 // addLateCheckerUsage adds to samples what the checker has used after the last one, in proportion to the operations of each phase.
 func addLateCheckerUsage(samples []resourceSample, load *workload.Workload, final cluster.Usage) {
 	lateSeconds := final.CPUSeconds - samples[len(samples)-1].usage[roleChecker].CPUSeconds
@@ -165,6 +164,7 @@ func countOperations(phases []workload.Phase) (count float64) {
 	return count
 }
 
+// summarizeResources describes the period between two samples, in which settledCount operations were due that settled.
 func summarizeResources(first, last resourceSample, settledCount uint64) Resources {
 	resources := Resources{map[string]float64{}, map[string]uint64{}, map[string]float64{}, map[string]float64{}, map[string]StageLatency{}}
 	addRole := func(role string, usage cluster.Usage) {
