@@ -331,11 +331,13 @@ All attested misses fell in a collection of the record (0.2 to 3.3 s each) or wi
 | Record without pointers, 60 s | 12.6 million | 23,255, in seven batches, all just after an outage | 0 | 2.2 GB; 350 s |
 | Also no attestation after an outage, and parallel histories | 12.0 million | 0 of 803,532 | 0 | 2.3 GB; 194 s |
 | Escrow, without the change of attestations | 13.5 million | | | 2.4 GB; 200 s |
+| 3b5f39a, trader reveals, only large backlogs spared: no violation | 12.1 million | 21,180 of 553,520 | 0 | 2.1 GB; 202 s |
 
 After an outage, the records of up to `max_unsettled_batches` batches precede the next acknowledgments on a socket. Both times a collection of 0.3 to 0.4 s coincided. The clients were late, but because of the exchange, and one session missed four consecutive batches.
 In the third run, a gateway attested nothing for that many intervals after settlement resumed. That spared too much: a new network's first 2 s, which an SDK test caught, and 602 of 739 withheld envelopes in `no-quorum`, which this check reported.
 It now spares only connections that were sent 512 KiB since. `no-quorum` then excused 153 of 678, against 262 of 842 without the rule in a concurrent run, at a load average of 178, where both exceeded the 5 s for a recovery. The check itself excuses nothing new.
-The last two runs still reported one `over_quota` each, on commits before its fix (4f04444).
+The third and fourth runs still reported one `over_quota` each, on commits before its fix (4f04444). The last run kept no times, so its attested misses are not traced. They stayed within the free incidents, but
+are about as many as without the rule, so one run does not show that the narrower rule gains anything.
 
 ### Concurrent histories collapsed
 
