@@ -140,6 +140,40 @@ The first four together with the digests below, on the quiet Zen 3, in this orde
 
 At 1,000,000/s, clearing is 36 to 40% of a matcher there, and signatures 29 to 32%. The larger heap halved the collector's 2%, and was not kept.
 
+Repeated verification is no cause. At 750,000/s on the overloaded Zen 5, a matcher verified 44.3% of the signatures itself, and its share is 42.9%.
+
+### Separate machines
+
+Seven matchers of 8 cores, with escrow. Each row is one run, and none had a failed operation or a violation.
+
+A vector of over 16,384 shares now goes to three peers, and its digest to all. Three vectors predict the others, so five senders still have to agree. The first pass rejected two receivers, because each matcher would wait for two particular peers.
+With three it needs any two. Two silent neighbours cost a view timeout, and a wrong vector or digest a round trip. The gain is smaller than the bytes suggest, and does not show in the p99:
+
+| | 1,000,000/s for 20 s: `accept_keys` p50, ms | Settlement p99 | 2,000,000/s for 30 s: `accept_keys` | Settlement p99 |
+|---|---|---|---|---|
+| Digests | 12 | 307 | 19 | 527 |
+| Whole vectors | 15 | 310 | 24 | 508 |
+
+The first pass had measured 23 and 31 ms, on other machines. Accepting each part by itself was still not built: checking and decrypting take 3 and 7 ms in all. Neither was sending a slice while others clear, since all are assembled in clearing's last step.
+
+[Pacing](checkpoint-cost.md) stays. At 1,000,000/s for 60 s, with the matchers' disks capped at 125 MiB/s and 3,000 IOPS:
+
+| | A vote's sync, p99 ms | The keys' sync | Settlement p99; p99.9 |
+|---|---|---|---|
+| Paced | 5 | 12 | 311; 353 |
+| Not paced | 45 | 72 | 316; 337 |
+
+At 2,000,000/s a quarter of the ledger's time was garbage collection, and a sixth was reading whole batches for history pages. I expected its commits to set the p99. They did not:
+
+| | Seconds | Ledger cores | `ledger_commit` p99, ms | Settlement p50; p99 |
+|---|---|---|---|---|
+| Before, two runs | 30 | 13.7; 14.4 | 70; 86 | 312; 527 and 314; 508 |
+| A larger heap on hosts without other roles | 60 | 9.3 | 34 | 311; 532 |
+| And one buffer for those reads | 60 | 8.3 | 32 | 314; 642 |
+
+The target of 500 ms is missed. A matcher then uses 4.1 of its 8 vCPUs, and its tunnel more. From the cut to the result it takes 100 ms at the median: ordering 14, verdicts 10, keys 20, decryption 7 and clearing 48, whose p99 is 112 to 122.
+In both 60 s runs the slowest orders took 1.1 to 1.4 s, about five seconds after the step in load, which was not traced.
+
 ### Signatures: not built
 
 By counts of field products and instructions, with AVX2. A sum of 450 signatures takes 103 vector products each, and the square root 48.

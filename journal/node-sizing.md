@@ -29,3 +29,5 @@ On the shared Zen 5 with `GODEBUG=cpu.avx512f=off`, the matchers used 6.2 to 6.8
 - **Signing in assembly stays.** It saves 0.7 to 1 core in the generators. An ordinary trader gains 3 us per order, but a market maker that signs 100,000 orders a second gains a core.
 - **The shared timers stay,** for 0.4 cores. They help only a process with many clients.
 - **Huge pages, the thread limits and the spare threads** were not proved to pay by these runs. [latency.md](latency.md#threads-and-pages) has later ones, so they were left.
+
+Later, ledger nodes on a host without other roles got a larger heap, and the matchers of one host fewer workers. [matcher-cost.md](matcher-cost.md#second-pass) has the measurements.
