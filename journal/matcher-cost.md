@@ -123,7 +123,7 @@ The floors add up to 2.9 cores on idle threads, and to 4.9 on shared ones. The a
 | Subkeys are derived once for eight or more consecutive envelopes of one key | A share takes 49 to 81 ns instead of 227 to 318. Others are unchanged |
 | Shares are computed in the task that decodes their chunk | 42 fewer goroutines per batch; not timed alone |
 | Opening has a queue of its own | Not timed alone. Its steps waited in the pool behind the next batch's signatures |
-| Matchers on one host get one worker per CPU in all | Four workers instead of seven took 5.5 cores instead of 5.9 to 6.2, in the one run below. The rule rounds up, to five |
+| Matchers on one host get one worker per CPU in all | Four workers instead of seven took 5.5 cores instead of 5.9 to 6.2, in the one run below, which also had the worst p99 at 1,000,000/s. The rule rounds up to five, which was not measured |
 
 A matcher that archives keeps the page cache, because it reads every chunk back. Any other now reads its replay from the disk after a crash of the process, as it did after a power loss.
 
