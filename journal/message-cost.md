@@ -49,6 +49,8 @@ The host delayed the first run of c6940ed most. In one paired run each, the new 
 The benchmark starts eight gateways for 40,000 connections and three for 2,000, with the same envelopes. That explains part of the matchers' higher cost:
 at 17,000 operations/s they used 1.4 to 1.6 cores with two gateways, and 2.1 to 2.3 with eight. The rest is probably contention with the generators.
 
+Three gateways held the 40,000 connections for 18 s on the shared machine at p50 178 ms and p99 287 ms, with no failure (one run). Each used 1.3 cores and at most 585 MiB, but was not confined to 4 cores. The matchers used 5.7.
+
 In 11 s of `peak`, the mean `ledger_durable` was 5.4 ms on the slowest node, which hosts the hot shard, and 4.6 ms on the median one. In a run on a busier host, two nodes without that shard had 1.6 and 2.4 times the median; that was not traced.
 
 ## Not built
