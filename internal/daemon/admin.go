@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	statusInterval  = time.Second
-	maxFaultDelayMS = 10_000
+	statusInterval = time.Second
+	// restartPopulationDelay keeps populateHeap from slowing down the clients' backlog after a restart.
+	restartPopulationDelay = 15 * time.Second
+	maxFaultDelayMS        = 10_000
 )
 
 func (d *daemon) createAdminServer() error {
@@ -99,6 +101,10 @@ func (d *daemon) applyFaults(faults admin.Faults) error {
 
 // monitorStatus exports the core's status as metrics, and retires replaced keys as batches pass.
 func (d *daemon) monitorStatus(ctx context.Context) error {
+	var populationDelay time.Duration
+	if d.highestBatch.Load() > 0 {
+		populationDelay = restartPopulationDelay
+	}
 	for ticks := time.Tick(statusInterval); ; {
 		status, err := eventloop.Call(ctx, d.loop, d.core.Status)
 		if err != nil {
@@ -106,7 +112,7 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 		}
 		d.exportStatus(status)
 		if status.Ready && d.populateHeap != nil {
-			go d.populateHeap()
+			time.AfterFunc(populationDelay, d.populateHeap)
 			d.populateHeap = nil
 		}
 		d.highestBatch.Store(max(d.highestBatch.Load(), status.Batch))
