@@ -126,6 +126,7 @@ Nothing is written to the disk for a flood, except the liars' reports in blocks.
 | One debt for slices and certificates | Ledger nodes bypassed a former liar long after its flood | Each has its own quota |
 | Rates calibrated in the simulator alone: 497 of 500 seeds delayed no correct peer, and the rest had paused processes | Real processes delayed dealings and key requests during a slow start, and shares after a restart | A node expects what its own stall left unread, and one batch from before its start |
 | 8 KiB of reports, and 300 bytes per chunk once | With 32 gateways on a starved host, correct matchers delayed each other's repeated reports, and settlement stopped for 43 s | The expectation follows the size of the pool, twice per view timeout |
+| One slice above the burst at a time | After a site's outage, each fetched batch waited until the previous one was taken | Any slices within the allowed debt are read at once |
 | Bypassing at gateways too | The liar got no chunks, and fetched all of them from the correct matchers | Only matchers and ledger nodes bypass |
 
 **The gap at the peak.** By reading, a flooder's votes are small and pass, so it looks active, while its proposal waits for the bytes that it owes. Two adjacent flooders then cost two timeouts
@@ -147,7 +148,20 @@ Before, 256 idle connections kept every peer out.
 | `flood` | 404, 334, 340 | 336, 257, 250 |
 | `valid-flood` | 533, 433, 442 | 604, 487, 447 |
 
-The slowest orders of `valid-flood`, 620 to 890 ms, are those of its first seconds. The liars then use up the chunks that they may fetch once, which I did not pace, because a correct matcher catches up with them.
+The slowest orders of `valid-flood` took 640 to 890 ms, mostly in its first seconds. I suspect that the liars then use up the chunks that they may fetch once, which I did not pace, because a correct matcher catches up with them.
+
+**Those floods were partly stale.** A flooder did not expect the chunks that it requested, so it throttled its correct peers and fell behind, by up to 60 s at the peak.
+Its votes and reports were then cheap to drop. I found that only afterwards, and it may apply to the earlier `valid-flood` figures too. Since 64eae85 the flooder reads them and keeps up.
+No quiet machine was free after that. On a host at a load average of 50 to 60, whose other work shared the one core, `valid-flood` gave a p99 of 3,142, 2,220 and 884 ms, and nothing failed.
+In the first of these, p99 was set by six seconds in which the ledger nodes' use doubled, probably for a snapshot. I have no run without a fault on that host, so the one-core target is not confirmed.
+
+At 250,000/s for 60 s on that shared host, with nothing failed and no violation:
+
+| Fault | Commit | p99, ms | Longest gap, ms |
+|---|---|---|---|
+| `flood` | 3bd3366 | 273, 287 | 246, 285 |
+| `valid-flood`, partly stale | 3bd3366 | 311, 286 | 305, 390 |
+| `valid-flood` | 64eae85 | 287 | 293 |
 
 ## Floods from gateways and ledger nodes
 
@@ -159,3 +173,16 @@ Such a node repeats its last message of each kind at the limit, and requests the
 | A ledger node | p99 5.7 s and 14% failed. By reading, each matcher's event loop copied up to 256 results per interval | 8 fetches per interval |
 
 Still open: a ledger node's transfer offer is trusted, so it makes each gateway and sibling allocate 1 GiB. Its requests to siblings are bounded by one reader's time, not by bytes.
+
+## The promise check without idle CPUs
+
+Two `lying` clusters with escrow shared three cores of a busy host.
+
+| Conditions | Result |
+|---|---|
+| A high scheduling weight and data in memory, 337690e | Nothing failed. One cluster passed, and the other had one gap of 1.01 s |
+| The usual weight, five pairs of runs at load averages of 50 to 240 | 0 to 10% failed, and gaps of up to 9.8 s. The longest came before any flood, while whole processes did not run |
+| A high weight and the shared disk, one pair | 7 and 11% failed, in a disk stall that hit both clusters |
+
+The gap of 1.01 s explains the pause around `wrong-shares`: a former flooder was still catching up when two other matchers began to lie, so three matchers were missing.
+The flooder's fix above addresses that lag, but the one pair after it ran at the usual weight, and had 1.3 and 2.3% failed.

@@ -260,7 +260,7 @@ Another model that wrote none of the system repeated the check. No run lost a se
 |---|---|---|
 | 50,306 wrong results at 250,000/s, with seed 7102 on 3fe6cc9 | The check's model kept the reservation of rules 1 after 79c4254. One unit decided one order, and the rest followed | Fixed in e5d7106. Reads of reserved funds must now be exact |
 | Simulator seed 21001777 with `--archive`: the audit skipped 8 batches | The only matcher that uploaded a snapshot lost its disk before it could replace the corrupted copies | Since a1e7d24 the audit replays from an earlier snapshot. The damage stays a finding, so that seed still fails there |
-| `lying`: gaps of up to 2.7 s and up to 16% failed, in four runs beside 10 or 11 other clusters on 22 cores | A flood takes up to 6 more cores, and 4 to 15% were idle. Two clusters on 3 cores stalled for 11 s | Reduced by the limits per sender ([flooding-matchers.md](flooding-matchers.md)): two clusters on 3 cores now have gaps of up to 2.0 s, but 14 and 20% failed, and settlement paused around `wrong-shares`. Still open without idle CPUs. With a 4-core machine each, b92df82 and 8d7393f both passed three times |
+| `lying`: gaps of up to 2.7 s and up to 16% failed, in four runs beside 10 or 11 other clusters on 22 cores | A flood takes up to 6 more cores, and 4 to 15% were idle. Two clusters on 3 cores stalled for 11 s | Reduced by the limits per sender ([flooding-matchers.md](flooding-matchers.md)): two clusters on 3 cores then had gaps of up to 2.0 s, and 14 and 20% failed. With smaller limits, nothing failed and one gap took 1.01 s, because a former flooder was still behind when `wrong-shares` began. Still open on cores that other work shares. With a 4-core machine each, b92df82 and 8d7393f both passed three times |
 | `lying` with escrow: one gap of 1.4 s with idle CPUs | The host's I/O stalled for 1.1 s at that time. I first suspected the wrong shares, which had just begun | Three runs with that seed and commit had neither a stall nor a gap |
 | `tolerable`: 0.45% failed, with seed 7405 on 7355079, beside nine other clusters | One gateway's reveals missed batch 48, just as two paused matchers resumed. All were excused. 9% of the CPUs were idle, but the cause is not established | Not a fault of the resumption, as far as tests show: the simulator loses no reveal at any offset in a batch, and 18 runs on machines of their own passed. With that seed it recurred in one of seven runs at load averages of 60 to 120 on 32 cores, again with every miss excused. [Traced later](#seed-7405) to the host's scheduling |
 | `address already in use` in 3 of 28 runs on those machines | Their ephemeral ports are 16384 to 32767, the range that local clusters used on 8d7393f | A defect of local clusters, not of the nodes |
