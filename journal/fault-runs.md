@@ -200,3 +200,16 @@ By a model that wrote none of these changes.
 | 0f17207: the durability check accepts a signature with the injected bit flip | As strict. It accepts only the bytes that the flip produced, and they must still be in the synced log |
 | f3f7853: a snapshot that its writers dropped on a full disk may be unusable | Weaker than it claimed. It believed any logged reason with ENOSPC, which a full store also returns. The simulator must now also have filled that matcher's disk |
 | `TestEveryRowBoundsAFlood`, and its change in 37fd8c6 | Weaker than its name. It skips the start allowance, tries only one byte and `MaxBytes`, ignores a matcher's byte total, and would pass if unrequested responses were read. `TestEveryRowBoundsTheBytesOfANewPeer` covers those, and passes. Both take their bounds from the table, so only the flood workloads show that its rates are low enough |
+
+### After the controller's second round
+
+These changes had no second reader.
+
+| Test | Now |
+|---|---|
+| The model's utilization | 0.9 in every overload again. With many small traders 0.85, from 0.8 |
+| Recovery | The ten batches start at the end of the fault. Of seeds 1 to 6, one case misses: after a stalled shard, seed 6 has an envelope of 304 ms against 300 |
+| The simulator's overload | 90% of the sustained operations must settle, from 80% |
+| A saturated link | 900 ms for the whole run, from 2 s. The test of 0.3.0 had 700 ms, after an onset of up to 3 s |
+| A flood adds at most 60 ms | Not restored. It depended on learned ceilings, which quotas replaced |
+| Three of the Go SDK's credit tests, and one of TypeScript's | They now advance the cut, without which a trader stops earning. No expectation changed |

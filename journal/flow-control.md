@@ -80,7 +80,7 @@ The weighting of syncs, and the mean over the gateways, were not measured by the
 
 ## Second round: why the share dived
 
-Traces of one gateway per cut, with the `overload` mix at 1,500,000 and 3,000,000/s, showed five causes.
+Traces of one gateway per cut, with the `overload` mix at 1,500,000 and 3,000,000/s, showed six causes.
 
 | Cause | Evidence | Change |
 |---|---|---|
@@ -88,14 +88,49 @@ Traces of one gateway per cut, with the `overload` mix at 1,500,000 and 3,000,00
 | No Grant reaches a client while cuts are late, and the last one expired after 1.6 s | Cuts of 113,000 units at a share of 27 | The SDKs earn at most two intervals per cut, and an overload does not expire meanwhile |
 | The settled rate and the utilization covered different batches | Model: the capacity swung between 155 and 223 around 200 | Without a queue, it uses the cuts that the reports cover. With one, it leaves out idle time |
 | The cut deadline was estimated from 16 cuts, those of the queue included | Simulator: for 3 s after an overload, acknowledgments took 100 instead of 25 ms | The estimate starts again in the open state |
-| A low share hardly lowers the cost of 40,000 small traders, because it removes operations and not envelopes | At a share of 9, 3.5 operations per signature and 541,000/s | Two-batch bundles start when small traders would exceed 70% of the capacity, and not before, since they add 200 ms |
+| A low share hardly lowers the cost of 40,000 small traders, because it removes operations and not envelopes | At a share of 9, 3.5 operations per signature and 541,000/s | Two-batch bundles start when small traders would exceed 90% of the capacity, and not before, since they add 200 ms |
+| On one machine, stages slow each other down. A utilization of 0.5 implied 90,000 units per gateway, and a queue formed at 45,000 | A queue every 3 s, with delays of 400 to 1,300 ms | While limited, the capacity exceeds that of the last queue only in steps, and lateness counts as utilization |
 
 The SDK rule by itself, in the simulator: after a pause of every node during an overload, the gateways were open after 7 instead of 11 batches, and 4 instead of 373 envelopes failed.
 After a kill, they were open after 9 instead of 16.
 
+### Steps on real processes
+
+One run each of the `overload` mix on 32 vCPUs, with each overload's first 3 s left out. The first two rows alternated on an otherwise idle machine, at 1,500,000 and 3,000,000/s for 5 s.
+The others ran at 1,200,000 and 2,400,000/s for 9 s, with a higher scheduling weight than other jobs, at load averages above 100. So they only explore.
+
+| Commit | Twice: settled, 1,000/s | p99, ms | Four times: settled | p99, ms | Small traders failed | Expired, whole run |
+|---|---|---|---|---|---|---|
+| Before this round | 822 | 1,353 | 243 | 2,699 | 75% | 642,000 |
+| The first two changes | 979 | 735 | 541 | 1,787 | 32% | 128 |
+| The first five (30611d4) | 760 | 944 | 871 | 1,738 | 13% | 0 |
+| Capacity in steps (2cb0a49) | 1,006 | 827 | 1,119 | 967 | 0.4% | 0 |
+| Lateness as utilization (2c13b09) | 1,168 | 589 | 819 | 825 | 1.0% | 0 |
+
+With the first two changes, shortened `peak_order_floods` on the idle machine failed nothing. The small traders' p99 was 333, 271, 330 and 607 ms.
+
+### The three designs again
+
+One run each, in turn, on an otherwise idle machine with 32 vCPUs, with the same seed and the last 9 s of each 12 s overload. The host took about half a vCPU from the first and the third row.
+The last row is the whole `overload` workload with another seed, and the last 27 s of each overload. That machine held 900,000/s for 10 s at p99 427 ms, so the loads are at most 1.7 and 3.3 times its sustained rate.
+
+| Design | 1,500,000/s: settled, 1,000/s | p99, ms: all; small traders | Small traders failed | 3,000,000/s: settled | p99: all; small | Small failed | Cancels failed | Expired, whole run |
+|---|---|---|---|---|---|---|---|---|
+| Learned (7b85657) | 1,045 | 741; 782 | 0.7% | 782 | 1,226; 1,194 | 22% | 0.9% | 255,000 |
+| Fixed (9819eea) | 1,162 | 647; 675 | 0 | 751 | 9,044; 2,285 | 0.2% | 25% | 2,600 |
+| Utilization (2c13b09) | 986 | 954; 694 | 0 | 768 | 3,239; 1,085 | 14% | 52% | 21,000 |
+| The same, at full length | 1,062 | 891; 693 | 0 | 904 | 1,894; 1,023 | 3.5% | 41% | 768 |
+
+The controller no longer collapses, but it does not win. 0.3.0 has the lower p99 over all traders and spares the cancels, and the fixed budget is the best at the load that it was chosen for.
+The market makers set the p99. At the lower load, a gateway without the hot trader opens and limits again, and its clients then hold for eight batches. At the higher one, the slowest
+operations grew steadily to 3.9 s while batches took about 0.5 s. That suggests a lag in the hot trader's generator, and was not traced.
+
+On the same machine, a step from idle to 750,000/s refused nothing, with p99 321 ms. After every node was killed for 4 s at 250,000/s on three sites, 0.02% of the market makers' operations failed
+from 2.8 to 5.8 s after the nodes' start, and none of the others. From then on nothing failed, and p99 was 409 ms against 400 before.
+
 ### Each rule by itself
 
-One rule was switched off at a time, in the model's tests and in seeds 1 and 2 of the simulator's.
+One rule was switched off at a time, in the model's tests and in seeds 1 and 2 of the simulator's, before the sixth change.
 
 | Without | Result |
 |---|---|
@@ -125,9 +160,12 @@ One rule was switched off at a time, in the model's tests and in seeds 1 and 2 o
 
 ## What remains
 
-- The package has 516 lines of code (693 with comments), 339 of them in the controller and the gate, and 15 tuning constants besides the backlog bound and the log interval. The aim was 450 lines.
-- The first batches of a surge, and the orders that clients hold for eight batches, take 1 to 2 s. They set the p99 of a short overload.
-- A trader's cancels are limited by its own share. A market maker that cancels more than that loses some of them.
-- No stage shows a saturated link. Only the growing delay does, and the model then swings up to 1.7 s at 1.3 times the capacity.
+- The package has 549 lines of code, 123 of them in the meter, and 15 tuning constants besides the backlog bound and the log interval. The aim was 450 lines. Every rule in the table above has a test that needs it.
+- The first batches of a surge, and the orders that clients hold for eight batches, take 1 to 2 s. They set the p99 of a 30 s overload. A shorter hold would refuse orders after a stall.
+- At four times the sustained rate, the small traders alone are at the capacity. Bundling then alternates between one and two batches, and p99 exceeds 700 ms.
+- In the simulator, a stall of 600 ms at 80% of the sustained rate refuses nothing, nor one of 1 s at 40%. One of 1 s at 60% reaches the backlog bound.
+- A trader's cancels are limited by its own share. At 3,000,000/s, 41% of all cancels failed, retries included.
+- No stage shows a saturated link. Only the growing delay does, and the model then swings up to 780 ms at 1.3 times the capacity.
 - If fixed costs alone exceed a batch interval, as on a starved host, the budget falls although that does not help.
+- Envelopes that clients resend after an outage count as demand, so the share is low until they have settled.
 - Under rules 1 and 2 a gateway does not know the quotas, so only the share bounds a flood beyond one.
