@@ -116,6 +116,11 @@ With all three and the second flow controller, one run of `peak_site_faults` had
 | Power loss | | First settlement about 1.7 s after the start |
 | From 5 s after the start | 481 | Nothing failed. The limit is 476. Clients still held orders for 400 ms in its first half second, and the far site still led |
 
+**Open: a second stall on one machine.** In two runs on a busy machine, settlement resumed after 2.2 and 1.5 s, and then stopped for 3.1 and 1.9 s while the clients' backlog of about a million operations arrived.
+Orders were refused for over 5 s after the start. I blamed the heap's population, which began at readiness, and delayed it by 15 s after a restart. The second run had that change, so it was not the cause, or not the only one.
+During its stall, the user time of matchers, gateways and ledger nodes stood still while their system time grew by up to two cores each. That suggests page faults on heaps that had not been touched yet.
+Whether the kernel compacted memory for huge pages or waited for the host was not determined. Separate machines had no such gap in the last run. A smaller heap goal during the first seconds would reuse pages, and was not tried.
+
 ## A gateway's loss with 40,000 connections
 
 Separate machines cannot show it. Three gateways with 20,000 open files cannot hold the connections. With eight, the tunnels between the machines dropped packets, over 10% on a generator's,
