@@ -213,3 +213,10 @@ These changes had no second reader.
 | A saturated link | 900 ms for the whole run, from 2 s. The test of 0.3.0 had 700 ms, after an onset of up to 3 s |
 | A flood adds at most 60 ms | Not restored. It depended on learned ceilings, which quotas replaced |
 | Three of the Go SDK's credit tests, and one of TypeScript's | They now advance the cut, without which a trader stops earning. No expectation changed |
+
+### A quota that the SDK knows
+
+`TestTwoMatchersThatResumeAtAnyPointOfABatchLoseNoReveal` began to fail with an `overloaded` refusal. Bisection named d4075a7, which only changed the random draws: an operation of the load had
+set a trader's quota to 2 slots. The check accepts `over_quota` for that, but since 4f04444 the SDK learns such a quota, and refuses the excess after 5 s without sealing it. The check now accepts an
+unsealed `overloaded` refusal of a trader whose quota was set, and of no other. The trace also showed a false reason in both SDKs: an envelope that became overdue just as its obstacle
+disappeared was refused with "no gateway was available". It now names the obstacle.

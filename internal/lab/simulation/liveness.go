@@ -97,20 +97,36 @@ func (s *simulation) checkHistory() {
 	s.monitor.checkReleasedCounts(completeThrough)
 }
 
-// iterateRecords yields each record of kind that a client has received, with its batch.
-func (s *simulation) iterateRecords(kind protocol.RecordKind) iter.Seq2[uint64, *protocol.Record] {
-	return func(yield func(uint64, *protocol.Record) bool) {
+type recordSource struct {
+	batch     uint64
+	sectionID uint32
+}
+
+// iterateRecords yields each record of kind that a client has received.
+func (s *simulation) iterateRecords(kind protocol.RecordKind) iter.Seq2[recordSource, *protocol.Record] {
+	return func(yield func(recordSource, *protocol.Record) bool) {
 		var reader protocol.RecordReader
 		for _, settlement := range s.history.Settlements {
 			for _, section := range settlement.Sections {
 				for reader.Reset(&section); reader.Next(); {
-					if reader.Kind == kind && !yield(settlement.Batch, &reader.Record) {
+					if reader.Kind == kind && !yield(recordSource{settlement.Batch, section.ID}, &reader.Record) {
 						return
 					}
 				}
 			}
 		}
 	}
+}
+
+// findRestrictedTraders returns the traders whose quota a random operation has set, always to a few slots.
+func (s *simulation) findRestrictedTraders() map[protocol.TraderID]bool {
+	restrictedTraders := map[protocol.TraderID]bool{}
+	for source, record := range s.iterateRecords(protocol.RecordLimitChanged) {
+		if record.Limit.Kind == protocol.LimitQuotaSlots && record.Limit.Value != 0 {
+			restrictedTraders[protocol.TraderID(source.sectionID)] = true
+		}
+	}
+	return restrictedTraders
 }
 
 // checkFaultsWereMasked requires that clients could not tell that matchers failed:
@@ -122,8 +138,11 @@ func (s *simulation) checkFaultsWereMasked() {
 	if maxCuts := uint64(s.now*105/100/s.network.Parameters.BatchInterval()) + 1; s.monitor.chain.finalizedCut > maxCuts {
 		s.reportViolation("%d batches were cut, expected at most %d", s.monitor.chain.finalizedCut, maxCuts)
 	}
+	restrictedTraders := s.findRestrictedTraders()
 	for _, envelope := range s.history.Envelopes {
-		isServed := envelope.Status == protocol.OutcomeApplied || envelope.Status == protocol.OutcomeOverQuota
+		// An SDK that knows the quota refuses the excess before it seals it, instead of getting over_quota.
+		exceedsQuota := restrictedTraders[envelope.Trader] && envelope.SealedAt == 0 && envelope.RefusalCode == "overloaded"
+		isServed := envelope.Status == protocol.OutcomeApplied || envelope.Status == protocol.OutcomeOverQuota || exceedsQuota
 		if envelope.Behavior == history.BehaviorHonest && envelope.Disposition != history.DispositionUntracked && !isServed {
 			s.reportViolation("an honest envelope, sealed at %v, ended with disposition %d, status %v in batch %d, refusal %q",
 				envelope.SealedAt, envelope.Disposition, envelope.Status, envelope.Batch, envelope.RefusalCode)

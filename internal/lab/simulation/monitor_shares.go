@@ -47,9 +47,9 @@ func (m *monitor) observeRelease(from *machine, message node.Message) {
 // checkReleasedCounts requires that each batch has one share per envelope that it admitted first.
 func (m *monitor) checkReleasedCounts(lastBatch uint64) {
 	s, admittedCounts := m.simulation, map[uint64]int{}
-	for batch, record := range s.iterateRecords(protocol.RecordOutcome) {
+	for source, record := range s.iterateRecords(protocol.RecordOutcome) {
 		if status := record.Outcome.Status; status != protocol.OutcomeOverQuota && status != protocol.OutcomeNonceReused {
-			admittedCounts[batch]++
+			admittedCounts[source.batch]++
 		}
 	}
 	for _, batch := range slices.Sorted(maps.Keys(m.released)) {

@@ -181,8 +181,9 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 			obstacle := q.findObstacle(envelope, now)
 			isOverdue := now.Sub(envelope.queuedAt) >= deliveryTimeout
 			if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
-				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, errNoGateway))
+				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, trader.lastObstacle, errNoGateway))
 			} else if obstacle != nil {
+				trader.lastObstacle = obstacle
 				break
 			} else {
 				q.sealEnvelope(envelope, now)
@@ -194,7 +195,7 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 	}
 	clear(trader.queued[:takenCount])
 	if takenCount == len(trader.queued) {
-		trader.queued = trader.queued[:0]
+		trader.queued, trader.lastObstacle = trader.queued[:0], nil
 	} else {
 		trader.queued = trader.queued[takenCount:]
 	}

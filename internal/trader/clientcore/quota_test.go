@@ -146,3 +146,15 @@ func TestBundlesFitASmallQuota(t *testing.T) {
 		}
 	}
 }
+
+func TestOverdueEnvelopeNamesTheQuotaThatDelayedIt(t *testing.T) {
+	h := newQuotaHarness(t, protocol.MaxBodyOperations)
+	operations := slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, protocol.MaxBodyOperations)
+	first, second := h.submitOperations(1, operations...), h.submitOperations(1, operations...)
+	h.advanceTime(100 * time.Millisecond)
+	h.now = h.now.Add(deliveryTimeout)
+	h.deliverMessages(newVerdictsUnder(h.newHeader(startBatch+1, 1), protocol.VerdictAdmitted, first))
+	h.advanceTime(100 * time.Millisecond)
+	require.Equal(t, StatusRefused, second.Status)
+	require.ErrorIs(t, second.Err, errNoQuota)
+}

@@ -16,6 +16,8 @@ type traderState struct {
 	err error
 	// queued holds the unsealed envelopes, oldest first.
 	queued []*Envelope
+	// lastObstacle is the latest reason why an envelope in queued had to wait, or nil.
+	lastObstacle error
 	// lastOperationCount is the size of the last sealed envelope.
 	lastOperationCount int
 	credit             creditAccount

@@ -34,7 +34,8 @@ export class Queue {
   readonly schedule = new FlushSchedule();
   #queuedUnits = 0;
   /** Set if the last flush left a bundle. */
-  #hasObstacle = false;
+  /** Why the first bundle had to wait at the last flush. */
+  #obstacle: Error | undefined;
   /** Set while a flush is scheduled. */
   #cancelFlush?: () => void;
 
@@ -81,7 +82,7 @@ export class Queue {
 
   /** Follows an event that may have removed an obstacle. */
   retryFlush(): void {
-    if (this.#hasObstacle) {
+    if (this.#obstacle) {
       this.#flush();
     }
   }
@@ -144,8 +145,9 @@ export class Queue {
     for (let bundle = this.bundles[0]; bundle; bundle = this.bundles[0]) {
       const obstacle = this.#findObstacle(bundle);
       if (isUndeliverable(bundle) || (primary?.isTooSlow && view.revealWindowMs > 0)) {
-        bundle.fail({ status: "refused", cause: obstacle ?? createDeliveryError() });
+        bundle.fail({ status: "refused", cause: obstacle ?? this.#obstacle ?? createDeliveryError() });
       } else if (obstacle) {
+        this.#obstacle = obstacle;
         break;
       } else {
         this.sealBundle(bundle);
@@ -155,9 +157,10 @@ export class Queue {
       this.bundles.shift();
     }
     this.schedule.observeFlush(maxOperationCount);
-    this.#hasObstacle = this.bundles.length > 0;
-    if (this.#hasObstacle) {
+    if (this.bundles.length > 0) {
       this.#scheduleFlush(this.credit.intervalMs / RETRIES_PER_BATCH);
+    } else {
+      this.#obstacle = undefined;
     }
   }
 

@@ -137,6 +137,20 @@ test("after over_quota, one envelope at a time is sent until the quota has been 
   assert.equal(sealed.length, 1);
 });
 
+test("an overdue bundle names the quota that delayed it", async (context) => {
+  const { queue, add, advanceTime } = createQueue(context, { orderUnits: 1_000_000 });
+  queue.quota.applyAnnouncement(1024);
+  add(order, 1024);
+  add(order, 1024);
+  await advanceTime(200);
+  const [waiting] = queue.bundles;
+  assert.ok(waiting);
+  queue.quota.usedSlots = 0;
+  context.mock.timers.setTime(Date.now() + 5000);
+  await advanceTime(200);
+  await assertRefused(waiting, /quota/);
+});
+
 test("a bundle fits a small quota with its padding", async (context) => {
   const { queue, sealed, add, advanceTime } = createQueue(context, { orderUnits: 1_000_000 });
   queue.quota.applyAnnouncement(100);
