@@ -59,8 +59,14 @@ type Submission struct {
 
 // Submit appends operations to one envelope of trader.
 func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operation) (Submission, error) {
-	c.mutex.Lock()
+	if !c.mutex.TryLock() {
+		return c.submitQueued(trader, operations)
+	}
 	defer c.mutex.Unlock()
+	return c.submitLocked(trader, operations)
+}
+
+func (c *Client) submitLocked(trader protocol.TraderID, operations []protocol.Operation) (Submission, error) {
 	envelope, firstIndex, err := c.core.Submit(trader, 0, operations...)
 	if err != nil {
 		return Submission{}, err
