@@ -24,7 +24,6 @@ var sharedProofs clientcore.ProofCache
 // Client is a connection to one gateway at a time, on behalf of any number of traders.
 type Client struct {
 	callbacks  callbackQueue
-	submits    submitQueue
 	querySlots chan struct{}
 	// connected is closed when the first connection is ready.
 	connected chan struct{}

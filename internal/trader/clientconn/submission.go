@@ -59,14 +59,8 @@ type Submission struct {
 
 // Submit appends operations to one envelope of trader.
 func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operation) (Submission, error) {
-	if !c.mutex.TryLock() {
-		return c.submitQueued(trader, operations)
-	}
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.submitLocked(trader, operations)
-}
-
-func (c *Client) submitLocked(trader protocol.TraderID, operations []protocol.Operation) (Submission, error) {
 	envelope, firstIndex, err := c.core.Submit(trader, 0, operations...)
 	if err != nil {
 		return Submission{}, err
