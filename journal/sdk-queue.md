@@ -79,7 +79,7 @@ A profile on a busy host (p99 3,441 ms in 15 s) showed 24 us per call. The clien
 | A batch's 20,000 callers queue in `sync.Once` while the first indexes the records | 8% | The index is built before any caller wakes |
 
 Together they gave 13 us per call and p99 251 ms in 12 s on that host; they were not timed apart. A 60 s run there, at a load average of 75, still had p99 3,096 ms with no failure, and was not traced.
-Executing the contended calls on one goroutine (flat combining, 7575fcc) gained nothing: after a pause of 1 s both versions caught up at about 200,000 calls/s, in two runs each,
+Executing the contended calls on one goroutine (flat combining, 0a8c77d) gained nothing: after a pause of 1 s both versions caught up at about 200,000 calls/s, in two runs each,
 because the benchmark's one goroutine cannot start calls faster. It was not kept.
 
 On a quiet 32-vCPU machine the old code had met the target too, so the earlier failures needed a busy host. Alternating, with the three rows running at once and no failed call:
