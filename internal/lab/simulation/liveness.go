@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -98,8 +99,9 @@ func (s *simulation) checkHistory() {
 }
 
 type recordSource struct {
-	batch     uint64
-	sectionID uint32
+	batch      uint64
+	sectionID  uint32
+	receivedAt time.Duration
 }
 
 // iterateRecords yields each record of kind that a client has received.
@@ -109,7 +111,7 @@ func (s *simulation) iterateRecords(kind protocol.RecordKind) iter.Seq2[recordSo
 		for _, settlement := range s.history.Settlements {
 			for _, section := range settlement.Sections {
 				for reader.Reset(&section); reader.Next(); {
-					if reader.Kind == kind && !yield(recordSource{settlement.Batch, section.ID}, &reader.Record) {
+					if reader.Kind == kind && !yield(recordSource{settlement.Batch, section.ID, settlement.ReceivedAt}, &reader.Record) {
 						return
 					}
 				}
@@ -118,15 +120,15 @@ func (s *simulation) iterateRecords(kind protocol.RecordKind) iter.Seq2[recordSo
 	}
 }
 
-// findRestrictedTraders returns the traders whose quota a random operation has set, always to a few slots.
-func (s *simulation) findRestrictedTraders() map[protocol.TraderID]bool {
-	restrictedTraders := map[protocol.TraderID]bool{}
+// findRestrictionTimes returns when a random operation first set each trader's quota, which is always to a few slots.
+func (s *simulation) findRestrictionTimes() map[protocol.TraderID]time.Duration {
+	restrictionTimes := map[protocol.TraderID]time.Duration{}
 	for source, record := range s.iterateRecords(protocol.RecordLimitChanged) {
-		if record.Limit.Kind == protocol.LimitQuotaSlots && record.Limit.Value != 0 {
-			restrictedTraders[protocol.TraderID(source.sectionID)] = true
+		if trader := protocol.TraderID(source.sectionID); record.Limit.Kind == protocol.LimitQuotaSlots && record.Limit.Value != 0 {
+			restrictionTimes[trader] = cmp.Or(restrictionTimes[trader], source.receivedAt)
 		}
 	}
-	return restrictedTraders
+	return restrictionTimes
 }
 
 // checkFaultsWereMasked requires that clients could not tell that matchers failed:
@@ -138,10 +140,11 @@ func (s *simulation) checkFaultsWereMasked() {
 	if maxCuts := uint64(s.now*105/100/s.network.Parameters.BatchInterval()) + 1; s.monitor.chain.finalizedCut > maxCuts {
 		s.reportViolation("%d batches were cut, expected at most %d", s.monitor.chain.finalizedCut, maxCuts)
 	}
-	restrictedTraders := s.findRestrictedTraders()
+	restrictionTimes := s.findRestrictionTimes()
 	for _, envelope := range s.history.Envelopes {
+		restrictedAt, isRestricted := restrictionTimes[envelope.Trader]
 		// An SDK that knows the quota refuses the excess before it seals it, instead of getting over_quota.
-		exceedsQuota := restrictedTraders[envelope.Trader] && envelope.SealedAt == 0 && envelope.RefusalCode == "overloaded"
+		exceedsQuota := isRestricted && envelope.FinishedAt > restrictedAt && envelope.SealedAt == 0 && envelope.RefusalCode == "overloaded"
 		isServed := envelope.Status == protocol.OutcomeApplied || envelope.Status == protocol.OutcomeOverQuota || exceedsQuota
 		if envelope.Behavior == history.BehaviorHonest && envelope.Disposition != history.DispositionUntracked && !isServed {
 			s.reportViolation("an honest envelope, sealed at %v, ended with disposition %d, status %v in batch %d, refusal %q",
