@@ -33,7 +33,6 @@ export class Queue {
   readonly quota: QuotaWindow;
   readonly schedule = new FlushSchedule();
   #queuedUnits = 0;
-  /** Set if the last flush left a bundle. */
   /** Why the first bundle had to wait at the last flush. */
   #obstacle: Error | undefined;
   /** Set while a flush is scheduled. */
