@@ -203,8 +203,6 @@ By a model that wrote none of these changes.
 
 ### After the controller's second round
 
-These changes had no second reader.
-
 | Test | Now |
 |---|---|
 | The model's utilization | 0.9 in every overload again. With many small traders 0.85, from 0.8 |
@@ -220,3 +218,20 @@ These changes had no second reader.
 set a trader's quota to 2 slots. The check accepts `over_quota` for that, but since 4f04444 the SDK learns such a quota, and refuses the excess after 5 s without sealing it. The check now accepts an
 unsealed `overloaded` refusal of a trader whose quota was set, and of no other. The trace also showed a false reason in both SDKs: an envelope that became overdue just as its obstacle
 disappeared was refused with "no gateway was available". It now names the obstacle.
+
+## Second reading of the tests that changed after 3c30620
+
+By a model that wrote none of these changes. It read every changed or deleted test and check up to 1cb76f6, including those of the two sections above. The others are as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| `TestChangedQuotaIsReadAgain` got one more cut | Weaker, and it hid a defect. After `over_quota`, both SDKs filled another batch up to the former quota: 4,096 slots, against a quota of 2,048. They now send one envelope at a time until they have read the quota, and the test is restored |
+| The loss of a site began after 4 to 6 s, instead of 1 to 3 s | Weaker. The test now runs with both timings |
+| A book side was compared after one change in 30 or 500 | Weaker. A list is compared after every change again. Blocks are not, because a read merges their pending changes |
+| `checkFaultsWereMasked` accepts a refusal by the SDK of a trader whose quota was set | Weaker. It also accepted refusals from before that change, and no longer does. It still cannot tell a later refusal for credit from one for the quota |
+| `peak_killed_gateway` and both gateway faults with 40,000 connections have 60 s at full load, from 35 s | Weaker in percentiles and shares: the one fault is a smaller part of the run. Compare maximums and counts with earlier runs. Kept, since a figure needs 60 s |
+| The promise check's final reads have three timeouts instead of one, and retry each page of history | Weaker in time only. Kept: no promise bounds those reads, and they compare the same records |
+| `TestLargestBatchesAreNeverDelayed` expects three times a batch's bytes and solicits the slices | It fails with the former expectation. Kept: the factor is the assembler's `expectedEntryCopies`, and unsolicited large slices are now refused |
+| Two other tests of the limiter use other kinds and smaller responses, and one allows a poll's delay | They follow the smaller limits. The delay was exact, and may now be `maxPollDelay` longer |
+| `TestOrderScanPagesALargeTrader` runs under rules 2 only | Kept. Under rules 3 a large trader gets sums, which `TestLargeTraderGetsItsReservationsFromOneReply` checks |
+| The SDKs' credit tests advance the cut, and the flow model's clients save less | They follow the SDKs' behaviour. A new test in each SDK covers a trader that awaits a cut |
