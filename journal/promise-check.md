@@ -371,3 +371,53 @@ Each matcher sends its notice to all gateways at once, so the protocol adds no s
 |---|---|
 | A running 0.2.0 network with an amendment of a member, to 0.4.0 by the changelog | Its first step failed: clients of 0.4.0 refuse gateways of 0.2.0. With the nodes first, every step passed, through rules 2, escrow and rules 3, an audit and a restart |
 | 0.3.0 rolled to 0.4.0 under a flood, with two TypeScript clients of 0.3.0 at 20 orders/s each, then rules 3 | Escrow, with a new epoch: 2,706 of 2,706 settled. Trader reveals: 1,759 of 1,786 at a load average of about 80, with 27 unrevealed and no fee, which I did not trace; 1,838 of 1,838 in a second run. Streams and balances agreed |
+
+## The last check of 0.4.0
+
+Another model that wrote none of the system ran the unchanged check twice, on virtual machines whose network is tunnelled and loses packets.
+At 250,000/s, a gateway, every ledger node, every matcher and then every node lost power for 2 s; each node's log has the expected starts.
+The 16 local runs had an 8-core machine each, with the time limits: the five scenarios in each mode, `--archive` in each mode, and `--amend` with `mixed`, `tolerable`, `lying` and `--archive`.
+
+| Commit | Run | Seed | Applied operations | Honest misses that were attested | Violations |
+|---|---|---|---|---|---|
+| 06360a9 | Power loss, escrow | 9401 | 12.4 million | | None |
+| 06360a9 | Power loss, trader reveals | 9403 | 11.8 million | 29,793 of 768,523 | None |
+| 06360a9 | 16 local runs, 5 to 8 faults each | 9402 | 0.9 million | None | None |
+
+| Observation | Cause | State |
+|---|---|---|
+| `--amend`: 190 honest misses were not excused | In eight repetitions, all such misses were in batch 8, under rules 1, which excuse nothing | As documented |
+| With escrow, correct matchers bypassed each other 12 times, each within 0.5 s of the restart of every matcher | All exceeded the limit for shares. From the code, not reproduced: the allowance comes from chunks that the receiver has seen, and a restart resets it | Open. A bypass lasts 4 s and keeps a quorum. Its cost was not measured |
+| With escrow, a read-only key's CLI operation failed as unavailable after 5 s | Such a key gets no subkeys | The CLI now refuses it at once (8295a2e). The SDKs still time out |
+
+### Attested honest misses
+
+I added logs to copies of 06360a9: each attestation, and when each frame of reveals was queued, written to the socket and decoded by the gateway. The deadline is 113 ms after the acknowledgments.
+
+| Build, at 250,000/s with trader reveals | Seed | Honest misses that were attested | Of those, in batches with a backlog of 512 KiB after an outage | Charges |
+|---|---|---|---|---|
+| Without the rule for backlogs | 9451 | 157,722 | 85,317 | 7,874, from batch 141, just after the matchers' restart |
+| Without it | 9453 | 50,563 | 9,261 | 885, from batch 38, before any fault |
+| With it | 9404 | 8,408 | Spared | 0 |
+| With it | 9454 | 4,129 | Spared | 0 |
+
+- **The check's clients were late.** In the last two runs and two without faults (9405 and 9455, ended after the load), 113 frames above 20 KB arrived after their attestation. The earliest left its client 108 ms after the acknowledgments
+  were queued, and the median after 141 ms. From the write to the gateway's decoding took 8 ms in the median and at most 37 ms. `RevealedAt` hides that delay, because it precedes the write by up to 150 ms.
+  Eight clients share 8 cores with the record, and nearly every such batch of the first two runs overlaps one of its collections.
+- **The rule stays.** After an outage the clients had up to 7 MB unread, which the exchange caused. In 9451 that lasted four consecutive batches, and the charges began there. Two runs each do not give the size of its gain.
+- **The charges in 9453 are another case**, which the rule would not have prevented. Four times up to batch 38, up to 5.8 MB waited in the clients' send queues for about 250 ms, and twice the acknowledgments were late with nothing unread.
+  That suggests the network, where a load machine had over 300 fast retransmissions in three runs. It did not recur while I sampled the gateways' sockets, so it is not established.
+  Such delays look like withholding, as the manual says, so this run can fail on a lossy network.
+
+### Promises that the check does not cover
+
+| Promise | Gap |
+|---|---|
+| P1 in the bridges and the TypeScript SDK: a request in flight at a crash, idempotency keys, denial by two gateways | Only the Go SDK trades, and no gateway lies |
+| P2 on other CPU architectures; bands, the fill limit, the state limit's shrinking limits | One architecture, and a load that reaches none of them |
+| P6 with escrow: a gateway and f matchers cannot read an order | Not observable by clients |
+| P7 with digests of over 16,384 shares, and the limits per sender at the peak | Matchers lie only at 2,000/s |
+| P8 and P9: bounded memory, fair shares, isolation from other clients; floods by a gateway or ledger node | No disruptive client or node of those roles |
+| Live amendments of members, automatic standby leaders, sites, failover times, upgrades | `--amend` changes only rules, mode and epoch, and there is one site |
+| `orders_swept`, and `reserved` above 24,000 open orders | A trader has about 16 resting orders, and nothing asserts that a sweep occurred |
+| An audit after a power loss | `--network` compares replays and histories, but runs no audit |
