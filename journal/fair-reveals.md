@@ -67,3 +67,13 @@ is the client's doing and counts as written. A wait also ends after 16 turns of 
 The simulator had excused every fee during a gateway's own delay. It no longer does, and `TestDelayOfAGatewaysWritesChargesNoHonestTrader` fails with the old timer.
 
 Several traders can still use up a gateway's unreserved bytes with invalid reveals. A reveal through the gateway that carried the envelope is never dropped.
+
+## A partly failed authentication
+
+Seeds 52016579 and 52043915, two of 45,000, charged an honest trader. In both, a client of two traders sent `Authenticate` and `Submit` to a gateway during a ledger fault.
+One key lookup succeeded, and the other failed after 3 s. The SDK disconnected, as it does after any failed credential. The gateway then accepted the first
+trader's queued envelope, and attested its miss on the closed connection. The day's changes to the SDK's failover were the first guess, but the defect is in the gateway.
+
+The gateway now refuses a connection's envelopes after a transient failure of a credential, until that trader has authenticated.
+Excusing the connection was rejected: a trader can cause such a failure with an unregistered key and a high `min_batch`, and would then withhold without a fee.
+A rejected key also makes the SDKs disconnect, which can still cost the connection's other traders an incident.

@@ -157,6 +157,23 @@ func TestRevealDoesNotWaitForAnotherTradersAuthentication(t *testing.T) {
 	s.observer.requireApplied(sealed)
 }
 
+func TestEnvelopesAreRefusedWhileACredentialIsUnchecked(t *testing.T) {
+	s := startMissScenario(t)
+	s.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.From != node.Gateway(0) || packet.To.Role != node.RoleLedger
+	}
+	request := s.NewAuthenticate(s.trader.hello, 2, gatewaytest.DeriveTraderKey(2)).GetAuthenticate()
+	requestID := s.trader.sendRequest(request)
+	refused := s.trader.submitEnvelope(s.trader.sealBuy(1))
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, s.trader.waitForReply(requestID).GetAuthenticated().Failures[0].Error.Code)
+	s.Intercept = nil
+	s.RunFor(time.Second)
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, s.trader.refusals[refused.id].GetCode())
+
+	require.Empty(t, s.trader.callGateway(request).GetAuthenticated().Failures)
+	s.trader.settleOperations(1, newOrder(1, 1, protocol.SideBuy))
+}
+
 func TestSlowWriteExcusesOnlyItsOwnSession(t *testing.T) {
 	s := startMissScenario(t)
 	withholder := connectClient(t, s.Cluster, 0, 2)

@@ -95,6 +95,15 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 	if i.intake.isDraining.Load() {
 		return len(submissions)
 	}
+	// The client will fail over, so it would get no acknowledgment, and its other traders' misses would be attested.
+	if failure := client.CheckCredentials(); failure != nil && len(submissions) > 0 {
+		var refusedIDs []byte
+		for _, current := range submissions {
+			refusedIDs = append(refusedIDs, current.id[:]...)
+		}
+		i.refuseEnvelopes(client, refusedIDs, failure)
+		return len(submissions)
+	}
 	var unauthenticatedIDs, readOnlyIDs, overloadedIDs []byte
 	accepted, units := submissions[:0], 0
 	for _, current := range submissions {

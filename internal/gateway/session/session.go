@@ -86,6 +86,8 @@ type Session struct {
 	connectionRange memory.Range
 	// firstTrader is nil while the session is anonymous.
 	firstTrader atomic.Pointer[Trader]
+	// uncheckedTrader is the argument of the last RecordUncheckedCredential, or nil.
+	uncheckedTrader atomic.Pointer[protocol.TraderID]
 	// owner repeats that of firstTrader, which saves a cache miss.
 	owner atomic.Pointer[Owner]
 	// deliveryRank has the low half of a batch number above that batch's rank.
@@ -164,6 +166,19 @@ func (s *Session) FindTrader(id protocol.TraderID) *Trader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.traders[id]
+}
+
+// RecordUncheckedCredential is called when the credential of trader fails for a transient reason.
+func (s *Session) RecordUncheckedCredential(trader protocol.TraderID) {
+	s.uncheckedTrader.Store(&trader)
+}
+
+// CheckCredentials returns an error until the trader of the last RecordUncheckedCredential has authenticated on s.
+func (s *Session) CheckCredentials() *kiwarav1.Error {
+	if trader := s.uncheckedTrader.Load(); trader != nil && s.FindTrader(*trader) == nil {
+		return NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the credential of trader %d could not be checked; authenticate again and resend", *trader)
+	}
+	return nil
 }
 
 // CheckTrader returns an error unless trader has authenticated on s.
