@@ -148,3 +148,10 @@ The rows span about 25 batches, so no run covers a long sparse history.
 On a1e7d24, matcher 0 alone archived snapshot 28. Both copies were corrupted by injected faults, and its disk was wiped before it could replace them. The audit's finding was true, and every batch was recomputed, so
 the check was wrong. It now accepts that one finding only if every matcher that wrote the snapshot had its disk damaged afterwards, and no intact copy reached the store that is never damaged. Since 7b85657 the seed takes another course, which showed a real
 defect: after a restart a matcher could spool one object twice, and report the second as dropped.
+
+## Seed 52046036
+
+Matcher 4 had a full disk and skipped snapshot 27, so it alone archived snapshot 30 instead. A store corrupted the upload, and the power failed before the matcher had spooled it.
+After a restart, a matcher archived its stable snapshot only if the batch was a multiple of the period, so nobody replaced the corrupt copy. The check was right.
+A restarted matcher now archives its stable snapshot at any batch from the first period on. That costs at most one more snapshot per restart.
+The seed fails only under `simulate`'s overlay, so `TestRestartedMatcherRepairsAReplacementSnapshot` scripts the case.

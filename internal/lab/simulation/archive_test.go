@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func TestSnapshotIsAbandonedOnlyIfFaultsExplainItsLoss(t *testing.T) {
@@ -41,4 +44,25 @@ func TestDroppedSnapshotIsAbandonedOnlyIfTheDiskWasFull(t *testing.T) {
 	require.False(t, a.isAbandonedSnapshot(finding))
 	logDrop(writer, name, syscall.ENOSPC)
 	require.True(t, a.isAbandonedSnapshot(finding))
+}
+
+// A matcher that skipped the snapshot of batch 20 archives that of batch 30, and may restart before a store has an intact copy.
+func TestRestartedMatcherRepairsAReplacementSnapshot(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
+		genesis := protocoltest.NewGenesis()
+		genesis.Parameters.SnapshotIntervalBatches = 10
+		s.enableArchive()
+		s.archive.matcherPolicy.SnapshotStride = 2
+		s.startScriptedNetwork(genesis)
+		writer := s.getMachine(node.Matcher(0))
+		s.waitUntil("the snapshot of batch 30 is stable", recoveryTimeout, func() bool {
+			details, _ := writer.getStatus().Details.(matcher.Details)
+			return details.SnapshotBatch == 30
+		})
+		s.requireNoError(s.archive.stores[0].Put("snapshots/000000000030", []byte("corrupt")))
+		writer.cutPower()
+		s.finishRun()
+		s.checkArchive()
+	}).Err)
 }

@@ -26,7 +26,7 @@ var (
 	traderRegressionSeeds  = []uint64{10321853, 1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125, 40251113}
 	regressionSeeds        = []uint64{2183, 30000007, 30000510, 30000581, 52016579, 52043915}
 	rules1RegressionSeeds  = []uint64{6280087}
-	archiveRegressionSeeds = []uint64{21001777, 302, 41240192, 41250155}
+	archiveRegressionSeeds = []uint64{21001777, 302, 41240192, 41250155, 52046036}
 	ioRegressionSeeds      = []uint64{18, 81}
 )
 

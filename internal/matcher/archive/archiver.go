@@ -125,9 +125,10 @@ func (a *Archiver) Advance(settledBatch, snapshotBatch uint64) {
 		a.addSegment(a.collector.complete[0])
 		a.collector.complete = slices.Delete(a.collector.complete, 0, 1)
 	}
-	// A skipped snapshot is replaced by the next one.
+	// A skipped snapshot is replaced by the next one. After a restart a.snapshotBatch is 0, so the stable snapshot
+	// is archived whatever its batch: it may be such a replacement, whose upload no other matcher would finish.
 	period := a.config.SnapshotStride * a.config.Network.Parameters.SnapshotIntervalBatches
-	if snapshotBatch/period > a.snapshotBatch/period && (a.snapshotBatch > 0 || snapshotBatch%period == 0) {
+	if snapshotBatch/period > a.snapshotBatch/period {
 		a.addSnapshot(snapshotBatch)
 	}
 	a.snapshotBatch = snapshotBatch
