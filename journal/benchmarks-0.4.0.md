@@ -57,3 +57,82 @@ reveals, with 5% withheld, and 619b6e2 uses escrow. No run had a violation, and 
 ## Not in this series
 
 `overload`, `peak` at 700,000/s, `peak_two_valid_flooding`, `peak_two_dead`, `peak_sweep` and `peak_order_floods` were planned and not run.
+
+## After the second pass
+
+An AMD EPYC VM with 32 vCPUs runs every node and the load. Each group of six runs had a fresh VM; rows are in run order. Figures cover the full-load phase;
+failure counts, wall time and host wait cover the whole run. Host wait is the time that the vCPUs waited for the host's CPUs, summed over the vCPUs.
+M, G and L are the matchers, gateways and ledger.
+
+### 1,000,000/s for 60 s, 7b85657 and 1cb76f6 alternately
+
+`kiwara bench --workload workloads/peak.json --rate-scale 4 --reveal-mode escrow --seed N --json`
+
+The host was heavily contended: 3.0 to 9.2 vCPUs waited on average. The ranges overlap, so these runs neither rank the commits nor measure capacity.
+Every run exited with 0 and had no violation, crash or unchecked batch. 7b85657 does not report disk bytes.
+
+| Commit | Seed | Host wait / wall, s | Settled/s | Failed, % | p50 / p99 / p99.9 / max, ms | Other traders: p99, ms / failed, % | Gap, ms | Cores: M / G / L / generator / checker | Gateway RSS, MB | Disk bytes per operation: M / L | Overloaded / expired |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 7b85657 | 13798 | 1,162 / 153 | 557,467 | 41.7 | 453 / 4,440 / 5,087 / 6,718 | 4,456 / 24.6 | 1,312 | 11.42 / 1.93 / 2.59 / 2.84 / 0.93 | 584 | | 23,198,555 / 2,987,414 |
+| 1cb76f6 | 4547 | 1,159 / 125 | 322,729 | 67.7 | 576 / 2,687 / 3,211 / 5,835 | 2,769 / 23.8 | 674 | 9.55 / 1.82 / 2.59 / 4.37 / 1.57 | 589 | 527.1 / 106.6 | 40,735,384 / 50,671 |
+| 7b85657 | 22633 | 480 / 140 | 651,629 | 32.4 | 332 / 3,269 / 3,973 / 4,817 | 3,281 / 17.0 | 783 | 11.91 / 2.09 / 2.62 / 3.38 / 1.26 | 595 | | 18,012,480 / 1,387,570 |
+| 1cb76f6 | 22764 | 866 / 126 | 284,303 | 71.5 | 773 / 2,236 / 2,708 / 3,585 | 2,277 / 16.3 | 568 | 10.66 / 1.88 / 2.63 / 4.80 / 1.99 | 588 | 583.8 / 113.8 | 42,882,647 / 20,830 |
+| 7b85657 | 9398 | 703 / 122 | 227,869 | 77.2 | 809 / 1,999 / 2,417 / 5,699 | 2,038 / 32.7 | 611 | 10.17 / 1.89 / 2.14 / 2.73 / 0.76 | 592 | | 45,036,410 / 1,248,821 |
+| 1cb76f6 | 16339 | 446 / 149 | 621,681 | 37.8 | 399 / 1,702 / 2,150 / 4,363 | 1,755 / 5.0 | 512 | 12.66 / 2.34 / 3.09 / 5.39 / 3.70 | 585 | 434.2 / 91.2 | 22,674,105 / 1,562 |
+
+### FIX bridge and three workloads, 2592450
+
+`go test ./internal/lab/ratebench -run '^$' -bench 'TraderRate/fix' -benchtime 1x -cpu 4 -duration 60s`
+
+The benchmark has no seed, builds its nodes without PGO and does not run the checker. Every run exited with 0.
+
+| Commit | Host wait / wall, s | Offered orders/s | Failed calls | p1 / p50 / p99, ms | Bridge cores | Bridge RSS, MiB |
+|---|---|---|---|---|---|---|
+| 2592450 | 42 / 66 | 25,000 | 0 | 78 / 209 / 418 | 1.46 | 736 |
+| 2592450 | 24 / 66 | 25,000 | 0 | 67 / 188 / 335 | 1.33 | 761 |
+| 2592450 | 60 / 66 | 25,000 | 0 | 73 / 203 / 394 | 1.39 | 783 |
+
+`kiwara bench --workload workloads/NAME.json --seed N --json`, with escrow at 250,000/s, one run each, on the same VM.
+
+Every run exited with 0 and had no violation, crash or unchecked batch. In the first, 2.9 vCPUs on average waited for the host.
+The last has 125 s at full load, and all six of its faults occurred.
+
+| Commit | Workload | Seed | Host wait / wall, s | Settled/s | Failed, % | p50 / p99 / p99.9 / max, ms | Other traders: p99, ms / failed, % | Gap, ms | Cores: M / G / L / generator / checker | Gateway RSS, MB | Disk bytes per operation: M / L | Overloaded / expired |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 2592450 | `peak_40000_connections` | 30384 | 361 / 125 | 179,662 | 28.0 | 327 / 3,654 / 5,456 / 6,582 | 3,666 / 0.49 | 458 | 7.31 / 4.65 / 2.23 / 7.95 / 1.26 | 604 | 626.2 / 128.9 | 4,002,126 / 201,970 |
+| 2592450 | `peak_single_signature` | 29571 | 10 / 112 | 249,894 | 0 | 198 / 330 / 426 / 776 | 313 / 0 | 263 | 10.70 / 3.33 / 1.88 / 6.36 / 1.62 | 661 | 1,200.8 / 178.0 | 0 / 0 |
+| 2592450 | `peak_disruptive_market_maker` | 25743 | 1.5 / 186 | 250,042 | 0 | 160 / 263 / 300 / 376 | 263 / 0 | 294 | 5.92 / 1.70 / 1.37 / 3.54 / 1.53 | 605 | 643.6 / 120.5 | 0 / 0 |
+
+### `peak`, 92f2009 and 21db37f, one run each
+
+`kiwara bench --workload workloads/peak.json --seed N --json`
+
+Both runs exited with 0 and had no violation, crash or unchecked batch. They differ in reveal mode and in host wait (3.3 and 0.01 vCPUs on average),
+so the difference is not due to the code alone. 92f2009 does not report disk bytes.
+
+| Commit | Reveal mode | Seed | Host wait / wall, s | Settled/s | Failed, % | p50 / p99 / p99.9 / max, ms | Other traders: p99, ms / failed, % | Gap, ms | Cores: M / G / L / generator / checker | Gateway RSS, MB | Disk bytes per operation: M / L | Overloaded / unrevealed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 92f2009 | trader | 14675 | 292 / 88 | 69,375 | 70.0 | 1,446 / 9,699 / 11,158 / 11,236 | 8,749 / 50.6 | 1,143 | 17.68 / 2.54 / 1.33 / 4.94 / 0.75 | 246 | | 7,011,494 / 2,961,194 |
+| 21db37f | escrow | 20442 | 1.4 / 109 | 249,951 | 0 | 159 / 261 / 275 / 362 | 256 / 0 | 222 | 5.51 / 1.62 / 1.30 / 3.41 / 1.14 | 591 | 538.3 / 113.9 | 0 / 0 |
+
+Not run, for lack of time: two more pairs of this comparison, `peak_two_valid_flooding` on one core, `peak_two_dead`,
+trader reveals at 800,000/s, and `peak_single_signature` at 400,000/s.
+
+### 1,000,000/s on an otherwise idle Zen 5 VM, alternately
+
+Its host's wait time is not known. 7b85657 checks during the load and 21db37f after it, which leaves the latter about two more cores. In the second pair 0.3.0 had the lower
+median, 242 against 334 ms: it bundled 6.3 operations per signature against 5.0, and cleared in 44 ms against 62. The five workers per matcher (a017ad6) may cause the latter; they were never compared with seven.
+
+| Commit | Workload | Seed | Phase, s | Settled/s | Failed, % | p50 / p99 / p99.9 / max, ms | Gap, ms | Cores: M / G / L / generator / checker | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 21db37f | peak | 15886 | 60 | 996,815 | 0.000 | 364 / 698 / 902 / 1046 | 330 | 13.9 / 3.2 / 3.9 / 7.2 / 3.8 | 0 |
+| 7b85657 | peak | 29062 | 60 | 915,268 | 7.342 | 465 / 4039 / 6250 / 6742 | 437 | 13.9 / 2.4 / 3.4 / 3.3 / 1.7 | 0 |
+| 21db37f | peak | 18090 | 60 | 999,997 | 0.000 | 334 / 580 / 678 / 935 | 352 | 13.4 / 3.2 / 3.8 / 7.1 / 3.1 | 0 |
+| 7b85657 | peak | 4999 | 60 | 999,736 | 0.000 | 242 / 484 / 660 / 900 | 371 | 11.9 / 2.5 / 2.7 / 5.4 / 2.5 | 0 |
+| 21db37f | peak | 26469 | 60 | 997,139 | 0.000 | 282 / 491 / 581 / 770 | 292 | 13.1 / 3.3 / 3.6 / 7.3 / 2.9 | 0 |
+| 7b85657 | peak | 20748 | 60 | 935,580 | 1.222 | 315 / 2056 / 4686 / 4833 | 377 | 13.2 / 2.4 / 3.2 / 3.6 / 1.9 | 0 |
+
+### Other rows of `docs/benchmarks.md`
+
+They predate the last commits. Each topic's entry has its runs: `overload` at 2c13b09 (`flow-control.md`), the sweep and the tenfold population at d806592, the floods and disruptive clients at 3bd3366 to 64eae85
+(`flooding-matchers.md`), the sites at 30611d4 and 35fed74 (`sites.md`), and 40,000 connections for 15 s at 86668c5 (`message-cost.md`). The Go and TypeScript rates ran side by side at 91594de. Trader reveals are from 0cbe7d4.

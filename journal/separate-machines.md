@@ -354,3 +354,20 @@ Seven matchers, 8 gateways and 8 generators of 8 cores, 8 ledger machines of 4, 
 | a38381b | 1,600,000 | 1,597,532 | 276, 408 | 0 | 58 | |
 
 The pacing of snapshots and checkpoints was on in every run, so its own gain is unmeasured.
+
+### 8295a2e
+
+The same layout, with the build profile. No run had a violation.
+
+| Offered/s | Seed | At full load, s | Settled/s | p50 / p99 / p99.9 / max, ms | Failed | Cores: matchers / gateways / ledger | Report after, s |
+|---|---|---|---|---|---|---|---|
+| 1,000,000 | 7311 | 60 | 998,960 | 202 / 315 / 345 / 441 | 0 | 14.9 / 4.8 / 3.5 | 9 |
+| 1,000,000, matchers' and ledger's disks capped | 7314 | 300 | 999,668 | 232 / 378 / 438 / 595 | 0 | 18.5 / 4.9 / 4.0 | 9 |
+| 2,000,000 | 7312 | 60 | 1,704,849 | 283 / 4,661 / 5,456 / 5,690 | 9.4% | 24.4 / 7.8 / 7.5 | 38 |
+| 2,000,000 | 7313 | 30 | 1,989,165 | 305 / 513 / 614 / 675 | 0 | 27.0 / 7.4 / 7.3 | |
+
+**Open: a lasting backlog at 2,000,000/s.** In seed 7312 the slowest operation rose to 5 s within 12 s of the step and stayed above 4 s. The market makers had 13% refused, nearly all in their SDKs, while the other traders' p99 was 475 ms
+and no stage was slower than in the good run. No node was bypassed, and steal time was low. My guess is that the hot trader's gateway, once limited, never granted enough to drain that trader's queue, and never
+declared an overload, so the SDK held orders for its whole timeout. I sampled the shares only in seed 7313, where one gateway was limited once and recovered. 2c13b09, which slows the budget's growth, was not tested by itself.
+
+50,000 simulator seeds from 52000000, a tenth of them with the archive, had three failures. Both causes were defects, and e63b9af and 21db37f fix them.
