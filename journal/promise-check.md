@@ -382,17 +382,20 @@ The 16 local runs had an 8-core machine each, with the time limits: the five sce
 |---|---|---|---|---|---|
 | 06360a9 | Power loss, escrow | 9401 | 12.4 million | | None |
 | 06360a9 | Power loss, trader reveals | 9403 | 11.8 million | 29,793 of 768,523 | None |
-| 06360a9 | 16 local runs, 5 to 8 faults each | 9402 | 0.9 million | None | None |
+| 06360a9 | 16 local runs, 5 to 8 faults each | 9402 | 0.9 million | None outside `--amend` | None |
+| 21db37f | Power loss, escrow | 9501 | 13.2 million | | None |
+| 21db37f | Power loss, trader reveals | 9503 | 12.1 million | 46,141 of 553,067 | None |
+| 21db37f | 16 local runs, 5 to 8 faults each | 9502 | 1.0 million | None outside `--amend` | None |
 
 | Observation | Cause | State |
 |---|---|---|
-| `--amend`: 190 honest misses were not excused | In eight repetitions, all such misses were in batch 8, under rules 1, which excuse nothing | As documented |
-| With escrow, correct matchers bypassed each other 12 times, each within 0.5 s of the restart of every matcher | All exceeded the limit for shares. From the code, not reproduced: the allowance comes from chunks that the receiver has seen, and a restart resets it | Open. A bypass lasts 4 s and keeps a quorum. Its cost was not measured |
+| `--amend`: 190 honest misses were not excused, and on 21db37f 8 and 29 | In eight repetitions with seed 9402, all such misses were in batch 8, under rules 1, which excuse nothing | As documented. Those with seed 9502 were not traced |
+| With escrow, correct matchers bypassed each other 12 times, each within 0.5 s of the restart of every matcher; 10 times on 21db37f | All exceeded the limit for shares. From the code, not reproduced: the allowance comes from chunks that the receiver has seen, and a restart resets it | Open. A bypass lasts 4 s and keeps a quorum. Its cost was not measured |
 | With escrow, a read-only key's CLI operation failed as unavailable after 5 s | Such a key gets no subkeys | The CLI now refuses it at once (8295a2e). The SDKs still time out |
 
 ### Attested honest misses
 
-I added logs to copies of 06360a9: each attestation, and when each frame of reveals was queued, written to the socket and decoded by the gateway. The deadline is 113 ms after the acknowledgments.
+The unchanged runs keep no times, so I added logs to copies of 06360a9: each attestation, and when each frame of reveals was queued, written to the socket and decoded by the gateway. The deadline is 113 ms after the acknowledgments.
 
 | Build, at 250,000/s with trader reveals | Seed | Honest misses that were attested | Of those, in batches with a backlog of 512 KiB after an outage | Charges |
 |---|---|---|---|---|
