@@ -124,7 +124,8 @@ func (s *simulation) iterateRecords(kind protocol.RecordKind) iter.Seq2[recordSo
 func (s *simulation) findRestrictionTimes() map[protocol.TraderID]time.Duration {
 	restrictionTimes := map[protocol.TraderID]time.Duration{}
 	for source, record := range s.iterateRecords(protocol.RecordLimitChanged) {
-		if trader := protocol.TraderID(source.sectionID); record.Limit.Kind == protocol.LimitQuotaSlots && record.Limit.Value != 0 {
+		trader := protocol.TraderID(source.sectionID)
+		if record.Limit.Kind == protocol.LimitQuotaSlots && record.Limit.Value != 0 {
 			restrictionTimes[trader] = cmp.Or(restrictionTimes[trader], source.receivedAt)
 		}
 	}
@@ -162,20 +163,15 @@ func (s *simulation) overlapsLinkFault(envelope *history.Envelope) bool {
 
 // checkCharges requires that each charged trader withheld, delayed or corrupted a reveal in that batch.
 func (s *simulation) checkCharges() {
-	for _, settlement := range s.history.Settlements {
-		if s.network.RulesAt(settlement.Batch) == protocol.Rules1 {
+	for source := range s.iterateRecords(protocol.RecordWithholdingCharge) {
+		if s.network.RulesAt(source.batch) == protocol.Rules1 {
 			continue // Those rules charge without evidence.
 		}
-		for _, section := range settlement.Sections {
-			isCause := func(envelope history.Envelope) bool {
-				return envelope.Batch == settlement.Batch && uint32(envelope.Trader) == section.ID && (envelope.Behavior.AffectsReveal() || s.overlapsLinkFault(&envelope))
-			}
-			var reader protocol.RecordReader
-			for reader.Reset(&section); reader.Next(); {
-				if reader.Kind == protocol.RecordWithholdingCharge && !slices.ContainsFunc(s.history.Envelopes, isCause) {
-					s.reportViolation("the honest trader %d was charged in batch %d", section.ID, settlement.Batch)
-				}
-			}
+		isCause := func(envelope history.Envelope) bool {
+			return envelope.Batch == source.batch && uint32(envelope.Trader) == source.sectionID && (envelope.Behavior.AffectsReveal() || s.overlapsLinkFault(&envelope))
+		}
+		if !slices.ContainsFunc(s.history.Envelopes, isCause) {
+			s.reportViolation("the honest trader %d was charged in batch %d", source.sectionID, source.batch)
 		}
 	}
 }
