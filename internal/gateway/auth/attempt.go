@@ -56,7 +56,7 @@ func (a *attempt) lookUpKeys(group []*kiwarav1.Credential, finishJob func(cost t
 			if failure != nil {
 				a.failures = append(a.failures, &kiwarav1.CredentialFailure{Trader: credential.Trader, Error: failure})
 			}
-			if isTransient(failure) {
+			if failure.IsTransient() {
 				a.session.RecordUncheckedCredential(protocol.TraderID(credential.Trader))
 			}
 			if !isAdded {
@@ -126,11 +126,4 @@ func (a *attempt) sendResult() {
 	result := &kiwarav1.Authenticated{Failures: a.failures, Quotas: a.quotas}
 	a.session.SendMessage(a.requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Authenticated{Authenticated: result}})
 	a.done()
-}
-
-// isTransient reports whether a later attempt may not end with failure, which may be nil.
-func isTransient(failure *kiwarav1.Error) bool {
-	code := failure.GetCode()
-	return code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE || code == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED ||
-		code == kiwarav1.ErrorCode_ERROR_CODE_INTERNAL
 }

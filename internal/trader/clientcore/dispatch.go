@@ -179,7 +179,7 @@ func (c *Core) handleCredentialFailures(source *link, failures []*kiwarav1.Crede
 	for _, failure := range failures {
 		err = fmt.Errorf("authenticate trader %d: %w", failure.Trader, failure.Error)
 		trader := c.roster.findTrader(protocol.TraderID(failure.Trader))
-		if trader == nil || isTransient(failure.Error) || source != c.failover.primary {
+		if trader == nil || failure.Error.IsTransient() || source != c.failover.primary {
 			continue
 		}
 		trader.err = err

@@ -11,10 +11,3 @@ var errNoGateway = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no gatew
 func newError(code kiwarav1.ErrorCode, format string, arguments ...any) *kiwarav1.Error {
 	return &kiwarav1.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
-
-// isTransient reports whether another gateway, or a later attempt, may not fail with err.
-func isTransient(err *kiwarav1.Error) bool {
-	code := err.GetCode()
-	return code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE || code == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED ||
-		code == kiwarav1.ErrorCode_ERROR_CODE_INTERNAL
-}

@@ -88,7 +88,7 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 			envelope.copyCount--
 		}
 		envelope.sentAt, envelope.Err = time.Time{}, refusal.Error
-		if (needsFailover || isTransient(refusal.Error)) && !hasUsedOverloadRetries(envelope) {
+		if (needsFailover || refusal.Error.IsTransient()) && !hasUsedOverloadRetries(envelope) {
 			envelope.retryAt = retryAt
 		}
 		envelope.discountCopy()

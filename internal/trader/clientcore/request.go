@@ -217,7 +217,7 @@ func (t *requestTable) handleStreamMessage(stream *stream, message *kiwarav1.Ser
 	case *kiwarav1.ServerMessage_Error:
 		// A credential failure ends the settlement stream too; handleCredentialFailures decides on it.
 		isUnauthenticated := body.Error.Code == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
-		if isTransient(body.Error) || stream.onOpen != nil && isUnauthenticated {
+		if body.Error.IsTransient() || stream.onOpen != nil && isUnauthenticated {
 			return body.Error
 		}
 		t.removeStream(stream)

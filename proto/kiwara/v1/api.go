@@ -30,3 +30,9 @@ const (
 func (x *Error) Error() string {
 	return strings.ToLower(strings.TrimPrefix(x.GetCode().String(), "ERROR_CODE_")) + ": " + x.GetMessage()
 }
+
+// IsTransient reports whether a later attempt may succeed. It is false for nil.
+func (x *Error) IsTransient() bool {
+	code := x.GetCode()
+	return code == ErrorCode_ERROR_CODE_UNAVAILABLE || code == ErrorCode_ERROR_CODE_OVERLOADED || code == ErrorCode_ERROR_CODE_INTERNAL
+}
