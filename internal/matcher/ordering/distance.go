@@ -58,6 +58,8 @@ type distanceMeter struct {
 	links []measuredLink
 	// probedBatch is the cut after which the last requests were sent, or 0.
 	probedBatch uint64
+	// probedAtUS is the SentAtUS of those requests. Only a reply that repeats it is a sample.
+	probedAtUS uint32
 	// standbyLeaders has a bit per matcher.
 	standbyLeaders uint64
 }
@@ -67,6 +69,7 @@ type measuredLink struct {
 	distanceUS     uint32
 	announcedBatch uint64
 	roundTripsUS   []uint32
+	isReplyAwaited bool
 }
 
 func newDistanceMeter(environment node.Environment, network *protocol.Network, group *peers.Group) *distanceMeter {
@@ -83,10 +86,11 @@ func (m *distanceMeter) handleProbe(from int, payload []byte) error {
 	}
 	link := &m.links[from]
 	link.distanceUS, link.announcedBatch = probe.DistanceUS, m.probedBatch
-	if probe.IsReply {
-		link.roundTripsUS = append(slices.Delete(link.roundTripsUS, 0, len(link.roundTripsUS)/roundTripSampleCount), m.getTimeUS()-probe.SentAtUS)
-	} else {
+	if !probe.IsReply {
 		m.peers.Send(from, peers.KindProbe, Probe{SentAtUS: probe.SentAtUS, IsReply: true, DistanceUS: m.measureDistance()}.Append(nil))
+	} else if link.isReplyAwaited && probe.SentAtUS == m.probedAtUS {
+		link.isReplyAwaited = false
+		link.roundTripsUS = append(slices.Delete(link.roundTripsUS, 0, len(link.roundTripsUS)/roundTripSampleCount), m.getTimeUS()-m.probedAtUS)
 	}
 	m.selectStandbyLeaders()
 	return nil
@@ -96,13 +100,14 @@ func (m *distanceMeter) sendDueProbes(cutBatch uint64) {
 	if cutBatch == 0 || m.probedBatch != 0 && cutBatch < m.probedBatch+probeIntervalBatches {
 		return
 	}
-	m.probedBatch = cutBatch
+	m.probedBatch, m.probedAtUS = cutBatch, m.getTimeUS()
 	for matcher, link := range m.links {
 		if cutBatch > link.announcedBatch+probeLifetimeBatches {
 			m.links[matcher] = measuredLink{distanceUS: unknownUS}
 		}
+		m.links[matcher].isReplyAwaited = true
 	}
-	m.peers.Broadcast(peers.KindProbe, Probe{SentAtUS: m.getTimeUS(), DistanceUS: m.measureDistance()}.Append(nil))
+	m.peers.Broadcast(peers.KindProbe, Probe{SentAtUS: m.probedAtUS, DistanceUS: m.measureDistance()}.Append(nil))
 }
 
 func (m *distanceMeter) measureDistance() uint32 {
