@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -80,6 +81,32 @@ func TestRestartedMatchersWithLoggedKeysRepeatTheirShares(t *testing.T) {
 	require.Less(t, c.settledBatch, order.verdict.Batch)
 	c.Intercept = nil
 	require.True(t, c.waitUntilSettled(order))
+}
+
+// A peer that restarts faster repeats its shares while this matcher reads its disk, and would be bypassed for unexpected ones.
+func TestRestartedMatcherExpectsSharesBeforeItReadsItsDisk(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	c.gateways[0].copyCount = 100
+	c.waitUntilAcknowledged(c.gateways[0].placeOrder())
+	c.stopMatchers(0)
+	disk := c.disks[0].Crash(nil)
+	var environment *nodetest.Environment
+	var bytesAtDiskOperations []int
+	var mutex sync.Mutex
+	disk.SetHook(func(memoryfs.Operation, string) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		bytesAtDiskOperations = append(bytesAtDiskOperations, environment.ExpectedBytes[peers.KindShares])
+		return nil
+	})
+	c.StartNode(node.Matcher(0), func(started *nodetest.Environment) node.Core {
+		environment = started
+		return New(Config{Genesis: c.genesis, Network: c.network, Key: protocoltest.DeriveKey("matcher", 0), FS: disk.Root()}, started)
+	})
+	bytesPerEnvelope := (len(c.matchers) - 1) * crypto.KeyBytes
+	require.GreaterOrEqual(t, bytesAtDiskOperations[0], c.network.Parameters.GatewayBatchEnvelopes*bytesPerEnvelope)
+	require.GreaterOrEqual(t, environment.ExpectedBytes[peers.KindShares]-bytesAtDiskOperations[0], c.gateways[0].copyCount*bytesPerEnvelope)
 }
 
 func TestTwoWipedMatchersFetchTheirKeysAndResume(t *testing.T) {

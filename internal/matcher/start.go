@@ -26,6 +26,8 @@ import (
 
 // Start implements node.Core.
 func (m *Matcher) Start() {
+	expectations := chunks.Expectations{Limits: m.environment.PeerLimits(), Network: m.config.Network, Index: m.config.Index}
+	expectations.ExpectUnseenChunks()
 	state, err := m.openStore()
 	if err == nil {
 		err = m.createComponents(state)
@@ -48,8 +50,9 @@ func (m *Matcher) Start() {
 	for _, chunk := range m.store.Chunks.ListReadable(m.pool.IsMissing) {
 		m.pool.Add(chunk, m.config.Index)
 	}
-	storedBytes := 0
-	for _, chunk := range m.store.Chunks.List() {
+	storedChunks, storedBytes := m.store.Chunks.List(), 0
+	expectations.ExpectStoredChunks(storedChunks)
+	for _, chunk := range storedChunks {
 		storedBytes += chunk.GetMaxBytes()
 	}
 	m.environment.PeerLimits().RecordChunks(storedBytes)

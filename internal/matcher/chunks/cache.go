@@ -44,13 +44,14 @@ type intake struct {
 // Cache accepts chunks from the network into the store and the pool, and
 // keeps them in memory, verified, until a finalized marker consumes them.
 type Cache struct {
-	environment node.Environment
-	network     *protocol.Network
-	peers       *peers.Group
-	store       *store.Chunks
-	pool        *sequencer.Pool
-	verifier    *Verifier
-	callbacks   CacheCallbacks
+	environment  node.Environment
+	network      *protocol.Network
+	peers        *peers.Group
+	store        *store.Chunks
+	pool         *sequencer.Pool
+	verifier     *Verifier
+	callbacks    CacheCallbacks
+	expectations Expectations
 
 	handles map[protocol.Hash]*Handle
 	intakes map[node.ID]*intake
@@ -74,12 +75,10 @@ type CacheCallbacks struct {
 
 // NewCache returns an empty Cache.
 func NewCache(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks, pool *sequencer.Pool, verifier *Verifier, callbacks CacheCallbacks) *Cache {
-	c := &Cache{
+	return &Cache{
 		environment: environment, network: network, peers: group, store: log, pool: pool, verifier: verifier, callbacks: callbacks,
-		handles: map[protocol.Hash]*Handle{}, intakes: map[node.ID]*intake{},
+		handles: map[protocol.Hash]*Handle{}, intakes: map[node.ID]*intake{}, expectations: Expectations{environment.PeerLimits(), network, group.Index()},
 	}
-	c.expectUnseenChunks()
-	return c
 }
 
 // HandleChunk takes an encoded chunk from its gateway or from a matcher.
@@ -138,7 +137,7 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 		return
 	}
 	// A matcher that catches up may have no room for the chunk, but its peers still use it.
-	c.expectPeerMessages(chunk)
+	c.expectations.expectPeerMessages(chunk)
 	// A matcher of an earlier release could not read a chunk of later rules, so none is listed before they apply.
 	isPremature := chunk.MinRules > c.network.RulesAt(c.pool.GetNextBatch())
 	if !c.store.HasCapacity() || (!isRequired && (isPremature || !c.pool.HasCapacity(reference, supplier))) {
@@ -239,7 +238,7 @@ func (c *Cache) loadChunk(handle *Handle) {
 		case err != nil:
 			c.environment.Fail(fmt.Errorf("stored chunk %s: %w", digest, err))
 		case decoded != nil:
-			c.expectPeerMessages(decoded)
+			c.expectations.expectPeerMessages(decoded)
 			c.fillHandle(handle, decoded, false)
 		case c.store.HasDigest(digest) && c.handles[digest] == handle && !handle.isLoaded:
 			// No fetch replaces a stored chunk.
