@@ -12,12 +12,16 @@ const (
 	// MaxWrongParts bounds the verification work that a faulty source causes. It exceeds 1,
 	// because a correct source with a flipped bit still supplies its other parts.
 	MaxWrongParts = 8
+	// growthFactor bounds the memory of a content of untrusted length, as a multiple of the parts that were requested.
+	growthFactor = 4
 )
 
 // Config describes the content of a Download.
 type Config struct {
 	ContentID             uint64
 	TotalBytes, PartBytes int
+	// IsLengthUntrusted makes memory follow the parts that arrive. A part must then have been requested.
+	IsLengthUntrusted bool
 	// SourceCount bounds the indexes of the sources.
 	SourceCount int
 	// RequestTimeout is the time without a response after which a source needs another AddSource.
@@ -46,12 +50,22 @@ type source struct {
 	wrongPartCount int
 }
 
-// NewDownload allocates config.TotalBytes, so the caller must trust that length.
+// NewDownload allocates config.TotalBytes, unless config.IsLengthUntrusted.
 func NewDownload(config Config) *Download {
 	partCount := CountParts(config.TotalBytes, config.PartBytes)
-	return &Download{
-		config: config, content: make([]byte, config.TotalBytes),
-		isReceived: make([]bool, partCount), missingCount: partCount, sources: make([]source, config.SourceCount),
+	d := &Download{config: config, isReceived: make([]bool, partCount), missingCount: partCount, sources: make([]source, config.SourceCount)}
+	if !config.IsLengthUntrusted {
+		d.content = make([]byte, config.TotalBytes)
+	}
+	return d
+}
+
+// growContent makes content at least minBytes long.
+func (d *Download) growContent(minBytes int) {
+	if len(d.content) < minBytes {
+		grown := make([]byte, min(growthFactor*minBytes, d.config.TotalBytes))
+		copy(grown, d.content)
+		d.content = grown
 	}
 }
 
@@ -103,12 +117,16 @@ func (d *Download) AddPart(sourceIndex int, part Part) (isNew bool, err error) {
 		return false, fmt.Errorf("part index is %d, expected less than %d", part.Index, len(d.isReceived))
 	}
 	if isNew = !d.isReceived[part.Index]; isNew {
-		destination := d.content[part.Index*d.config.PartBytes:]
-		if len(part.Data) != min(len(destination), d.config.PartBytes) || (d.config.IsPartValid != nil && !d.config.IsPartValid(part)) {
+		if d.config.IsLengthUntrusted && !slices.Contains(source.requested, part.Index) {
+			return false, fmt.Errorf("part %d was not requested", part.Index)
+		}
+		offset := part.Index * d.config.PartBytes
+		if len(part.Data) != min(d.config.TotalBytes-offset, d.config.PartBytes) || (d.config.IsPartValid != nil && !d.config.IsPartValid(part)) {
 			source.wrongPartCount++
 			return false, fmt.Errorf("part %d does not match content %d", part.Index, part.ContentID)
 		}
-		copy(destination, part.Data)
+		d.growContent(offset + len(part.Data))
+		copy(d.content[offset:], part.Data)
 		d.isReceived[part.Index] = true
 		d.missingCount--
 	}

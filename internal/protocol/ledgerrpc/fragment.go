@@ -14,6 +14,8 @@ import (
 
 const (
 	fragmentBytes = 1 << 20
+	// maxTransferBytes exceeds the memory of any sender. It bounds the table of fragments that an offer allocates.
+	maxTransferBytes = 1 << 38
 	// transferTimeout ends a transfer in which the peer has stopped responding.
 	transferTimeout = 2 * time.Second
 	// offerLifetime exceeds the time in which a ledger node asks every signer. Without it, matchers that
@@ -35,7 +37,7 @@ func (o transferOffer) Message() node.Message {
 
 func decodeTransferOffer(payload []byte) (transferOffer, error) {
 	decoder := newDecoder(payload)
-	return transferOffer{decoder.Uint64(), node.Kind(decoder.Uint8()), decoder.Int(math.MaxInt)}, decoder.Finish()
+	return transferOffer{decoder.Uint64(), node.Kind(decoder.Uint8()), decoder.Int(min(maxTransferBytes, math.MaxInt))}, decoder.Finish()
 }
 
 // Fragmenter is a node.Environment that can send a message of any length. A slice
@@ -47,6 +49,7 @@ func decodeTransferOffer(payload []byte) (transferOffer, error) {
 //
 // A lying matcher must not be able to fill the receiver's memory. So a transfer from
 // a matcher is refused until f + 1 matchers have recently offered at least its length.
+// Nobody vouches for a ledger node's offer, so its transfer takes memory only as fragments arrive.
 type Fragmenter struct {
 	node.Environment
 	maxFaulty          int
@@ -154,6 +157,7 @@ func (f *Fragmenter) receiveOffer(from node.ID, offer transferOffer) {
 	}
 	download := bulk.NewDownload(bulk.Config{
 		ContentID: offer.id, TotalBytes: offer.totalBytes, PartBytes: fragmentBytes, SourceCount: 1, RequestTimeout: transferTimeout,
+		IsLengthUntrusted: from.Role == node.RoleLedger,
 	})
 	download.AddSource(0)
 	f.incoming[from] = &transfer{transferOffer: offer, download: download}
@@ -179,7 +183,7 @@ func (f *Fragmenter) requestFragments(from node.ID, download *bulk.Download) {
 	f.recordProgress(f.incoming, from, download.MissingCount() == 0)
 }
 
-// acceptTransfer records an offer, and reports whether a correct node has vouched for totalBytes.
+// acceptTransfer records an offer, and reports whether it is a ledger node's or a correct matcher has vouched for totalBytes.
 func (f *Fragmenter) acceptTransfer(from node.ID, totalBytes int) bool {
 	if from.Role != node.RoleMatcher {
 		return from.Role == node.RoleLedger

@@ -108,3 +108,15 @@ func TestRepeatedRequestGetsNoSecondFragmentAndDoesNotExtendTheTransfer(t *testi
 	require.Equal(t, 1, fragmentCount)
 	require.Empty(t, sender.outgoing)
 }
+
+func TestLedgerNodesTransferTakesMemoryOnlyAsFragmentsArrive(t *testing.T) {
+	const totalBytes = 1 << 30
+	receiver, sender := startReassembler(nodetest.NewCluster(t), node.Gateway(0)), node.Ledger(0)
+	receiver.Reassemble(sender, transferOffer{1, KindExcerpt, totalBytes}.Message())
+	download := receiver.incoming[sender].download
+	for _, index := range []int{totalBytes/fragmentBytes - 1, 0} {
+		require.Zero(t, cap(download.Content()))
+		receiver.Reassemble(sender, node.Message{Kind: KindFragment, Payload: bulk.Part{ContentID: 1, Index: index, Data: make([]byte, fragmentBytes)}.Encode()})
+	}
+	require.Equal(t, 4*fragmentBytes, cap(download.Content()))
+}
