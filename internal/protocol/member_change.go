@@ -55,6 +55,8 @@ func applyMember(topology *Topology, next *Period, arguments map[string]string) 
 		return fmt.Errorf("key %s belongs or belonged to another node", member.Key)
 	case previous == Member{}:
 		next.addedGatewayCount++
+	case hasNewKey:
+		next.formerMembers = append(slices.Clip(next.formerMembers), previous)
 	}
 	members := map[node.ID]Member{}
 	maps.Copy(members, next.members)
@@ -90,7 +92,7 @@ func computeEpoch(id node.ID, previous, next Member) uint32 {
 }
 
 func (p *Period) isKeyUsed(topology *Topology, key PublicKey) bool {
-	members := slices.Concat(topology.Matchers, topology.Ledgers, topology.Gateways, p.getPlacement(topology).AddedLedgers, slices.Collect(maps.Values(p.members)))
+	members := slices.Concat(topology.Matchers, topology.Ledgers, topology.Gateways, p.getPlacement(topology).AddedLedgers, p.formerMembers, slices.Collect(maps.Values(p.members)))
 	return slices.ContainsFunc(members, func(other Member) bool { return other.Key == key })
 }
 

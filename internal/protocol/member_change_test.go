@@ -85,6 +85,19 @@ func TestInvalidChangeOfAMemberIsRefused(t *testing.T) {
 	}
 }
 
+func TestReplacedKeyIsNotUsedAgain(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RulesVersion = protocol.Rules3
+	network := protocoltest.NewNetwork(genesis)
+	protocoltest.Amend(network, 100, network.ProposeMemberChange(node.Ledger(0), newReplacement(0)))
+	protocoltest.Amend(network, 200, network.ProposeMemberChange(node.Ledger(0), newReplacement(1)))
+	for _, id := range []node.ID{node.Ledger(0), node.Matcher(0)} {
+		earlier := network.LiveAmendments()
+		amendment := network.ProposeLiveAmendment(earlier, 200, network.ProposeMemberChange(id, newReplacement(0)), 300)
+		require.ErrorContains(t, amendment.Validate(network, earlier, 200), "belongs or belonged")
+	}
+}
+
 // TestMemberChangeFixture also gives the TypeScript SDK a certificate that needs the change.
 func TestMemberChangeFixture(t *testing.T) {
 	const effectiveBatch = 600

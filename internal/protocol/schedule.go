@@ -22,6 +22,8 @@ type Period struct {
 	// members holds the nodes that amendments of kind ChangeMember up to FirstBatch have changed or added.
 	members           map[node.ID]Member
 	addedGatewayCount int
+	// formerMembers holds what those amendments have replaced.
+	formerMembers []Member
 	// recoveries holds those up to FirstBatch.
 	recoveries []Recovery
 }
