@@ -183,8 +183,13 @@ func (c *amendmentApplyCommand) Run() error {
 	if network, err = config.ApplyAmendmentFiles(network, c.Files); err != nil {
 		return err
 	}
-	if err := jsonfile.Write(c.Network, network.BuildFile()); err != nil {
+	file := network.BuildFile()
+	if err := jsonfile.Write(c.Network, file); err != nil {
 		return err
+	}
+	for _, omitted := range network.LiveAmendments()[len(file.Confirmed):] {
+		fmt.Fprintf(os.Stderr, "warning: amendment %d changes no member, so it was not added to %s; clients get it from a gateway. Pass it again before a later change of a member.\n",
+			omitted.Sequence, c.Network)
 	}
 	return printNetwork(network, c.JSON)
 }

@@ -157,7 +157,8 @@ func TestMatcherIsReplacedWithoutRestartingOtherNodes(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(c.Shell.Directory, "proof.bin"), proof.Encoded, 0o600))
 	c.RequireFailure("the amendment that replaced that key is missing", "proof verify proof.bin")
 	c.RequireSuccess("proof verify proof.bin --amendment 1.json")
-	c.RequireSuccess("amendment apply 1.json --network %s", c.NetworkPath())
+	_, stderr := c.CaptureOutput("amendment apply 1.json 2.json --network %s", c.NetworkPath())
+	require.Regexp(t, `^warning: amendment 2 changes no member, so it was not added`, stderr)
 	c.RequireSuccess("proof verify proof.bin")
 	c.RequireSuccess("audit --genesis %s %s new/data", c.GenesisPath(), c.DataDirectory(node.Ledger(0)))
 }
