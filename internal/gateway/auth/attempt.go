@@ -24,9 +24,10 @@ type attempt struct {
 	minBatch uint64
 	deadline time.Duration
 
-	remaining []*kiwarav1.Credential
-	failures  []*kiwarav1.CredentialFailure
-	quotas    []*kiwarav1.TraderQuota
+	remaining       []*kiwarav1.Credential
+	failures        []*kiwarav1.CredentialFailure
+	quotas          []*kiwarav1.TraderQuota
+	readOnlyTraders []uint32
 }
 
 // checkNextGroup is a budget.Job.
@@ -93,7 +94,11 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 		case err != nil && !errors.Is(err, ledgerclient.ErrNotFound):
 			done(false, records.ConvertError(err))
 		case err == nil && record.HasKey(key):
-			isAdded, failure := a.authenticator.addLogin(a.session, trader, key, slices.Contains(record.Keys, protocol.TraderKey{Key: key, ReadOnly: true}), batch)
+			isReadOnly := slices.Contains(record.Keys, protocol.TraderKey{Key: key, ReadOnly: true})
+			isAdded, failure := a.authenticator.addLogin(a.session, trader, key, isReadOnly, batch)
+			if isReadOnly && isAdded {
+				a.readOnlyTraders = append(a.readOnlyTraders, credential.Trader)
+			}
 			if added := a.session.FindTrader(trader); added != nil {
 				storeQuota(added, record)
 			}
@@ -123,7 +128,7 @@ func (a *attempt) repeatLookupAtMinBatch(credential *kiwarav1.Credential, done f
 }
 
 func (a *attempt) sendResult() {
-	result := &kiwarav1.Authenticated{Failures: a.failures, Quotas: a.quotas}
+	result := &kiwarav1.Authenticated{Failures: a.failures, Quotas: a.quotas, ReadOnlyTraders: a.readOnlyTraders}
 	a.session.SendMessage(a.requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Authenticated{Authenticated: result}})
 	a.done()
 }

@@ -133,6 +133,6 @@ func checkReadOnlyKey(s *shell) {
 	s.expectOutput("trader add-key --read-only "+publicKey, `ok`)
 	s.expectOutput("trader keys --key reader.key", strings.TrimSpace(publicKey)+" false true")
 	s.expectOutput("balances --key reader.key", `12 USD`)
-	s.expectFailure("order cancel-all --key reader.key", "permission denied: --key is read-only")
+	s.expectFailure("order cancel-all --key reader.key", "has authenticated with a read-only key")
 	s.expectFailure("trader revoke-key "+protocoltest.DeriveKey("trader", 6).PublicKey().String(), "last_key")
 }

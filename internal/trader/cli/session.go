@@ -15,9 +15,6 @@ import (
 	"kiwara.example/kiwara/internal/trader/trading"
 )
 
-// keyQueryTimeout bounds the delay that checkKeyPermission adds to an operation.
-const keyQueryTimeout = 500 * time.Millisecond
-
 // networkFlags serve commands that need no connection.
 type networkFlags struct {
 	Network string `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file that the operators publish."`
@@ -94,26 +91,8 @@ func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc) err
 	return f.runSessionAs(ctx, []client.Trader{{ID: f.Trader, Key: key}}, run)
 }
 
-// checkKeyPermission refuses a read-only key. With escrow such a key gets no subkeys, so the SDK would only time out.
-// A failed query refuses nothing, because a cancel must not depend on the ledger.
-func (f *submitFlags) checkKeyPermission(ctx context.Context, s *session) error {
-	key, err := client.ReadKey(f.Key)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, keyQueryTimeout)
-	defer cancel()
-	if trader, err := s.Client.GetTrader(ctx, s.Trader); err == nil && trading.IsReadOnly(trader, key.PublicKey()) {
-		return errors.New("permission denied: --key is read-only, expected a key that can trade")
-	}
-	return nil
-}
-
 // executeOperations sends operations in one envelope, and prints its progress until it has settled.
 func (f *submitFlags) executeOperations(ctx context.Context, s *session, operations ...client.Operation) (*client.Result, error) {
-	if err := f.checkKeyPermission(ctx, s); err != nil {
-		return nil, err
-	}
 	if f.SaveAcknowledgment != "" {
 		release, err := reserveFile(f.SaveAcknowledgment)
 		if err != nil {

@@ -52,6 +52,7 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	case *kiwarav1.ServerMessage_Hello:
 		return c.handleHello(source, body.Hello)
 	case *kiwarav1.ServerMessage_Authenticated:
+		c.observeReadOnlyTraders(source, body.Authenticated.ReadOnlyTraders)
 		c.observeQuotas(source, body.Authenticated.Quotas)
 		return c.handleCredentialFailures(source, body.Authenticated.Failures)
 	case *kiwarav1.ServerMessage_Acknowledgments:
@@ -216,6 +217,17 @@ func (c *Core) observeQuotas(source *link, quotas []*kiwarav1.TraderQuota) {
 	for _, quota := range quotas {
 		if trader := c.roster.findTrader(protocol.TraderID(quota.Trader)); trader != nil && source == c.failover.primary {
 			c.queue.quotas.applyAnnouncement(&trader.quota, int(quota.QuotaSlots))
+		}
+	}
+}
+
+func (c *Core) observeReadOnlyTraders(source *link, ids []uint32) {
+	if len(ids) > 0 && source.readOnlyTraders == nil {
+		source.readOnlyTraders = map[*traderState]bool{}
+	}
+	for _, id := range ids {
+		if trader := c.roster.findTrader(protocol.TraderID(id)); trader != nil {
+			source.readOnlyTraders[trader] = true
 		}
 	}
 }

@@ -56,9 +56,13 @@ type link struct {
 	cutBatch uint64
 	// dropPenalty is how long the client stays away, because the gateway answered probes but lost envelopes or reveals.
 	dropPenalty time.Duration
+	// readOnlyTraders holds the traders whose envelopes the gateway would refuse.
+	readOnlyTraders map[*traderState]bool
 }
 
 func (l *link) canSend() bool { return l != nil && l.phase >= phaseAuthenticating }
+
+func (l *link) isKeyReadOnly(trader *traderState) bool { return l != nil && l.readOnlyTraders[trader] }
 
 func (l *link) getFrameCount() uint64 {
 	if l == nil {

@@ -180,7 +180,9 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 		if !envelope.isFinal() && envelope.Err == nil {
 			obstacle := q.findObstacle(envelope, now)
 			isOverdue := now.Sub(envelope.queuedAt) >= deliveryTimeout
-			if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
+			if q.failover.primary.isKeyReadOnly(trader) {
+				q.finisher.refuseLater(envelope, errReadOnlyKey)
+			} else if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
 				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, trader.lastObstacle, errNoGateway))
 			} else if obstacle != nil {
 				trader.lastObstacle = obstacle

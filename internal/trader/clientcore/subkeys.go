@@ -19,6 +19,9 @@ const (
 	maxRenewalDelay = 10 * time.Second
 )
 
+// errReadOnlyKey is the gateway's refusal. The client anticipates it, because such a key gets no subkeys to seal with.
+var errReadOnlyKey = newError(kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the trader has authenticated with a read-only key")
+
 var errNoSubkeys = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "too few matchers sent the trader's escrow subkeys within %s", deliveryTimeout)
 
 // subkeyFetch is one trader's pending request.

@@ -1394,9 +1394,11 @@ type Authenticated struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Failures []*CredentialFailure   `protobuf:"bytes,1,rep,name=failures,proto3" json:"failures,omitempty"`
 	// The authenticated traders whose quota_slots is not the network's default.
-	Quotas        []*TraderQuota `protobuf:"bytes,2,rep,name=quotas,proto3" json:"quotas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quotas []*TraderQuota `protobuf:"bytes,2,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	// The traders whose key is read-only. Their envelopes are refused, and they get no subkeys.
+	ReadOnlyTraders []uint32 `protobuf:"varint,3,rep,packed,name=read_only_traders,json=readOnlyTraders,proto3" json:"read_only_traders,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Authenticated) Reset() {
@@ -1439,6 +1441,13 @@ func (x *Authenticated) GetFailures() []*CredentialFailure {
 func (x *Authenticated) GetQuotas() []*TraderQuota {
 	if x != nil {
 		return x.Quotas
+	}
+	return nil
+}
+
+func (x *Authenticated) GetReadOnlyTraders() []uint32 {
+	if x != nil {
+		return x.ReadOnlyTraders
 	}
 	return nil
 }
@@ -2238,10 +2247,11 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"Credential\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"y\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa5\x01\n" +
 	"\rAuthenticated\x128\n" +
 	"\bfailures\x18\x01 \x03(\v2\x1c.kiwara.v1.CredentialFailureR\bfailures\x12.\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x16.kiwara.v1.TraderQuotaR\x06quotas\"F\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x16.kiwara.v1.TraderQuotaR\x06quotas\x12*\n" +
+	"\x11read_only_traders\x18\x03 \x03(\rR\x0freadOnlyTraders\"F\n" +
 	"\vTraderQuota\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x1f\n" +
 	"\vquota_slots\x18\x02 \x01(\rR\n" +

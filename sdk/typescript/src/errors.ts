@@ -24,6 +24,12 @@ export function createUnavailableError(message: string): GatewayError {
   return new GatewayError({ code: ErrorCode.UNAVAILABLE, message });
 }
 
+/** The gateway's refusal. The client anticipates it, because such a key gets no subkeys to seal with. */
+export function createReadOnlyKeyError(): GatewayError {
+  const message = "the trader has authenticated with a read-only key";
+  return new GatewayError({ code: ErrorCode.PERMISSION_DENIED, message });
+}
+
 export type FailureStatus =
   "unrevealed" | "malformed" | "key_revoked" | "over_quota" | "nonce_reused" | "refused" | "expired" | "unknown";
 

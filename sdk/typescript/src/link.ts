@@ -54,6 +54,7 @@ export class Link {
   isReady = false;
   hasHello = false;
   isStandby = false;
+  isKeyReadOnly = false;
   readonly openedAtMs = performance.now();
   frameCount = 0;
   /** The `performance.now()` of the last frame. */

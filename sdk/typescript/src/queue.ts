@@ -1,7 +1,7 @@
 import { Bundle, usesLongSlot } from "./bundle.js";
 import { CreditAccount, computeSlots, computeUnits, MAX_BUNDLE_BATCHES } from "./credit.js";
 import { LONG_SLOT_WEIGHT } from "./envelope.js";
-import { createUnavailableError } from "./errors.js";
+import { createReadOnlyKeyError, createUnavailableError } from "./errors.js";
 import { FlushSchedule } from "./flush-schedule.js";
 import { isCancel, MAX_BODY_OPERATIONS, type Operation } from "./operations.js";
 import { QuotaWindow } from "./quota.js";
@@ -143,7 +143,9 @@ export class Queue {
     let maxOperationCount = 0;
     for (let bundle = this.bundles[0]; bundle; bundle = this.bundles[0]) {
       const obstacle = this.#findObstacle(bundle);
-      if (isUndeliverable(bundle) || (primary?.isTooSlow && view.revealWindowMs > 0)) {
+      if (primary?.isKeyReadOnly) {
+        bundle.fail({ status: "refused", cause: createReadOnlyKeyError() });
+      } else if (isUndeliverable(bundle) || (primary?.isTooSlow && view.revealWindowMs > 0)) {
         bundle.fail({ status: "refused", cause: obstacle ?? this.#obstacle ?? createDeliveryError() });
       } else if (obstacle) {
         this.#obstacle = obstacle;

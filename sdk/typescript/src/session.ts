@@ -178,8 +178,11 @@ export class Session implements FailoverHandler {
         throw error;
       }
       this.stop(error);
-    } else if (body.case === "authenticated" && link === this.primary) {
-      await this.channels.get(0n)?.handleMessage(body, link);
+    } else if (body.case === "authenticated") {
+      link.isKeyReadOnly = body.value.readOnlyTraders.length > 0;
+      if (link === this.primary) {
+        await this.channels.get(0n)?.handleMessage(body, link);
+      }
     }
   }
 

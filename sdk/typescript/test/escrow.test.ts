@@ -9,6 +9,7 @@ import {
   Client,
   type ClientOptions,
   EnvelopeError,
+  type GatewayError,
   Network,
   PrivateKey,
   ResultCode,
@@ -311,4 +312,14 @@ test("transfers take effect once across a new epoch and switches of the reveal m
   }
   await Promise.all(settled);
   assert.equal(await getSourceBalance(client), initialBalance - BigInt(settled.length) * transfer.amount);
+});
+
+test("the operation of a read-only key is refused without waiting for subkeys", async (context) => {
+  const key = PrivateKey.generate();
+  await (await connectClient(context)).execute({ kind: "addReadOnlyKey", key: key.publicKey });
+  const reader = await connectClient(context, { trader: { id: trader.id, key } });
+  await assert.rejects(reader.execute({ kind: "cancelAll" }), (error: EnvelopeError) => {
+    assert.deepEqual([error.status, (error.cause as GatewayError).code], ["refused", ErrorCode.PERMISSION_DENIED]);
+    return true;
+  });
 });
