@@ -21,12 +21,33 @@ var isSpinningEnabled atomic.Bool
 // Call it in a process that has its cores to itself.
 func EnableSpinning() { isSpinningEnabled.Store(true) }
 
-// job is one call of Run.
+// job is one call of Run. It ends with its last iteration, and so never waits for a helper that has not been scheduled.
 type job struct {
-	work    func()
-	helpers sync.WaitGroup
-	// runningCount equals the counter of helpers, which cannot be read.
-	runningCount atomic.Int32
+	run                      func(index int)
+	count                    int64
+	nextIndex, finishedCount atomic.Int64
+	completion               sync.WaitGroup
+}
+
+func newJob(count int, run func(index int)) *job {
+	j := &job{run: run, count: int64(count)}
+	j.completion.Add(1)
+	return j
+}
+
+// runIterations returns once all iterations have started. The caller must pass runCount to finishIterations.
+func (j *job) runIterations() (runCount int64) {
+	for index := j.nextIndex.Add(1) - 1; index < j.count; index = j.nextIndex.Add(1) - 1 {
+		j.run(int(index))
+		runCount++
+	}
+	return runCount
+}
+
+func (j *job) finishIterations(runCount int64) {
+	if runCount > 0 && j.finishedCount.Add(runCount) == j.count {
+		j.completion.Done()
+	}
 }
 
 // helper is a goroutine that serves jobs.
@@ -42,8 +63,6 @@ var spinning struct {
 }
 
 func (j *job) startHelpers(count int) {
-	j.helpers.Add(count)
-	j.runningCount.Store(int32(count))
 	if isSpinningEnabled.Load() {
 		count -= j.assignSpinningHelpers(count)
 	}
@@ -65,19 +84,19 @@ func (j *job) assignSpinningHelpers(maxCount int) (count int) {
 
 func (j *job) workAndWait() {
 	var caller helper
-	caller.runWork(j)
-	caller.spinUntil(func() bool { return j.runningCount.Load() == 0 })
-	j.helpers.Wait()
+	j.finishIterations(caller.runWork(j))
+	caller.spinUntil(func() bool { return j.finishedCount.Load() == j.count })
+	j.completion.Wait()
 }
 
-func (h *helper) runWork(j *job) {
+func (h *helper) runWork(j *job) (runCount int64) {
 	if !isSpinningEnabled.Load() {
-		j.work()
-		return
+		return j.runIterations()
 	}
 	start := time.Now()
-	j.work()
+	runCount = j.runIterations()
 	h.spinBudget += time.Since(start) / workPerSpin
+	return runCount
 }
 
 func (h *helper) spinUntil(isDone func() bool) {
@@ -94,14 +113,13 @@ func (h *helper) spinUntil(isDone func() bool) {
 func (h *helper) serveJobs(j *job) {
 	GrowStack()
 	for j != nil {
-		h.runWork(j)
+		runCount := h.runWork(j)
 		// The caller may start its next job as soon as this one is done.
 		willSpin := h.spinBudget > 0
 		if willSpin {
 			h.startSpinning()
 		}
-		j.helpers.Done()
-		j.runningCount.Add(-1)
+		j.finishIterations(runCount)
 		if !willSpin {
 			return
 		}

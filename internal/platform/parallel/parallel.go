@@ -1,10 +1,7 @@
 // Package parallel runs the iterations of a loop on several goroutines, and waits for all of them.
 package parallel
 
-import (
-	"math"
-	"sync/atomic"
-)
+import "math"
 
 const (
 	maxWorkers        = 8
@@ -14,18 +11,14 @@ const (
 // Run calls run for each index below count on at most workerCount goroutines,
 // starting the calls in ascending order, and waits for all of them.
 func Run(count, workerCount int, run func(index int)) {
-	var nextIndex atomic.Int64
-	work := func() {
-		for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
-			run(index)
-		}
-	}
 	workerCount = min(count, workerCount)
 	if workerCount <= 1 {
-		work()
+		for index := range count {
+			run(index)
+		}
 		return
 	}
-	shared := &job{work: work}
+	shared := newJob(count, run)
 	shared.startHelpers(workerCount - 1)
 	shared.workAndWait()
 }
