@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -45,6 +46,30 @@ type nonceRun struct {
 	entries     []nonceEntry
 	// earlierHighestNonces has, for each of entries, at least every nonce of its trader in earlier runs.
 	earlierHighestNonces []uint64
+	// groupStarts has, for each value of trader >> groupShift up to the last entry's, the count of entries with a lower one.
+	groupStarts []uint32
+	groupShift  int
+}
+
+// indexTraders sets groupStarts, which saves a search most of its cache misses. r must have an entry.
+func (r *nonceRun) indexTraders() {
+	const entriesPerGroup = 2
+	lastTrader := r.entries[len(r.entries)-1].trader
+	r.groupShift = bits.Len(uint(lastTrader) * entriesPerGroup / uint(len(r.entries)))
+	r.groupStarts = make([]uint32, 0, lastTrader>>r.groupShift+1)
+	for i := range r.entries {
+		for len(r.groupStarts) <= int(r.entries[i].trader>>r.groupShift) {
+			r.groupStarts = append(r.groupStarts, uint32(i))
+		}
+	}
+}
+
+// findGroupStart returns an index before which every entry has a lower trader.
+func (r *nonceRun) findGroupStart(trader protocol.TraderID) int {
+	if group := int(trader >> r.groupShift); group < len(r.groupStarts) {
+		return int(r.groupStarts[group])
+	}
+	return len(r.entries)
 }
 
 // nonceTable holds the runs that have an unexpired entry. Traders normally use
@@ -89,7 +114,7 @@ func (s *nonceSearch) find(trader protocol.TraderID, nonce uint64, id *protocol.
 	s.trader, s.nextNonce = trader, math.MaxUint64
 	for index, mayBeEarlier := len(s.offsets)-1, true; index >= 0 && mayBeEarlier; index-- {
 		run := &s.table.runs[index]
-		start := run.skipEntries(s.offsets[index], func(e *nonceEntry) bool { return e.compare(trader, nonce) < 0 })
+		start := run.skipEntries(max(s.offsets[index], run.findGroupStart(trader)), func(e *nonceEntry) bool { return e.compare(trader, nonce) < 0 })
 		s.offsets[index], mayBeEarlier = start, run.mayBeEarlier(start, trader, nonce)
 		if start < len(run.entries) && run.entries[start].trader == trader {
 			s.nextNonce = min(s.nextNonce, run.entries[start].nonce)
@@ -156,5 +181,6 @@ func (t *nonceTable) add(batch uint64, entries []nonceEntry) {
 		t.highestNonces[first.trader][1] = max(t.highestNonces[first.trader][1], first.nonce)
 		entries = entries[count:]
 	}
+	run.indexTraders()
 	t.runs = append(t.runs, run)
 }

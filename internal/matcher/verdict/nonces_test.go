@@ -43,3 +43,23 @@ func TestExpiredHighNonceNoLongerCausesSearches(t *testing.T) {
 	}
 	require.EqualValues(t, 3*lifetime, table.getHighestNonce(0))
 }
+
+func TestSearchFindsEachTraderOfSparseAndDenseRuns(t *testing.T) {
+	const traderCount, nonce = 300, 7
+	for _, stride := range []protocol.TraderID{1, 3, 64, traderCount} {
+		var entries []nonceEntry
+		for trader := protocol.TraderID(0); trader < traderCount; trader += stride {
+			for offset := range uint64(1 + trader%5) {
+				entries = append(entries, nonceEntry{trader: trader, code: protocol.VerdictAdmitted, lifetime: 9, nonce: nonce + offset})
+			}
+		}
+		var table nonceTable
+		table.add(1, []nonceEntry{{trader: traderCount, code: protocol.VerdictAdmitted, lifetime: 9, nonce: nonce}})
+		table.add(2, entries)
+		for trader := range protocol.TraderID(traderCount + 1) {
+			search := table.newSearch(protocol.Rules3)
+			_, isUsed := search.find(trader, nonce, &protocol.Hash{}, 3)
+			require.Equal(t, trader%stride == 0 || trader == traderCount, isUsed, "trader %d, stride %d", trader, stride)
+		}
+	}
+}
