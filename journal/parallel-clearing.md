@@ -178,3 +178,32 @@ On an idle 32-vCPU VM of another type, `BenchmarkApplyBatch/four` scales much wo
 
 **So 20 ms, five times one core, and any gain beyond eight cores are all missed.** More workers change nothing, which suggests that the serial chain takes about 40 ms there: the hot trader's step 1, the hottest auction,
 and that trader's posting and commit. My guess is that those wait for lines in the caches of other chiplets. It is untested: the phases were timed only on the other host. Time them on such a VM first, and then try `PREFETCHW` again.
+
+## Fifth pass
+
+Recorded batches of 200,000 operations were replayed with cold caches on a quiet 32-vCPU Zen 5 VM. A cache line moves between two of its vCPUs in either 47 or 220 ns.
+The unchanged code took 111 ms on one thread and 15.7 on eight, so **both targets of `ApplyBatch` hold on this machine**. That is the machine's doing: Zen 3 was not measured again. Medians of one run, in ms:
+
+| Phase | CPU time | Wall time, 8 workers | 32 workers | Longest task |
+|---|---|---|---|---|
+| Validation, planning and preparing the hot trader | 5.5 | 1.4 | 1.2 | 0.2 |
+| Step 1 | 37.7 | 4.9 | 3.7 | 3.5 |
+| Routing, twice | 3.9 | 1.2 | 1.3 | 0.2 |
+| Auctions | 25.8 | 3.4 | 2.4 | 2.3 |
+| Posting | 11.6 | 1.5 | 1.3 | 1.2 |
+| Slices | 10.2 | 1.5 | 1.1 | 0.4 |
+| Commit | 11.9 | 1.6 | 1.1 | 0.5 |
+
+Eight workers take 1.2 times their roofline of 13.3 ms. On any number of cores, the longest tasks and the serial gaps take 9 ms. `BenchmarkMatcher` ran at 8.8 million operations/s on 8 threads, so 2.5 times that
+allows 9.1 ms per batch, and nothing for wake-ups. With 32 workers it ran at 11.7 million, in one run: **the ratio is 1.3, and 2.5 is missed.** It needs the hot trader's operations and the hottest auction divided.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| One worker per 16,000 of weight instead of 32,000, with the next row; 32 threads | 16.6, 15.9, 14.7 ms | 14.8, 13.1, 13.8, with 16% more CPU time | Yes |
+| `parallel.Run` waits for its iterations, and not for helpers that have not been scheduled; 8 idle cores | 14.8, 15.3, 15.3 | 15.5, 13.5, 15.4 | Yes |
+| One worker per 6,000; 32 threads | 16.4 | 12.2, 16.8 | No |
+| Helpers spin for up to 1.5 ms and half of their working time; 32 threads | 14.8, 13.1, 13.8 | 20.6, 12.3, 12.3 | No |
+| They spin for up to 3 ms; `BenchmarkMatcher` with spare threads on 32 | 11.5 million/s | 10.1, with twice the CPU time | No |
+| `batchhash.Sum` encodes four messages ahead, against a suspected store-forwarding stall | 66, 65, 65 ns per tree node | 66, 64, 64 | No |
+
+Streaming finished slices was not built: it hides at most their phase, 1.5 ms. Nor was opening shares in parts: it hides at most the 7 ms of checking and decrypting at 2,000,000/s, and needs a digest per part.

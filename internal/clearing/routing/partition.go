@@ -19,7 +19,7 @@ const (
 	lastTasksPerWorker = 2
 	// More than baseWorkers pay for their wake-ups only if each gets largeWorkerWeight.
 	baseWorkers       = 8
-	largeWorkerWeight = 32_000
+	largeWorkerWeight = 16_000
 )
 
 // CountWorkers returns the number of goroutines for a phase of a small or unknown weight.
