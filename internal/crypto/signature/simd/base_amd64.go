@@ -128,7 +128,8 @@ func (m *baseMultiplier) encodePoints(encodings [][32]byte, points []row) {
 		m.earlierZProducts[i] = *product
 		product.Multiply(product, &z)
 	}
-	inverse := product.Invert(product)
+	inverse := new(field.Element).Set(product)
+	invertElement(inverse)
 	for i := len(points) - 1; i >= 0; i-- {
 		x, y, z := points[i][0].toFieldElement(), points[i][1].toFieldElement(), points[i][2].toFieldElement()
 		inverseZ := new(field.Element).Multiply(inverse, &m.earlierZProducts[i])
