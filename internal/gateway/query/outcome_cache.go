@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// minCachedOutcomeQueries in one batch interval cost the ledger more than one read of a whole batch.
-	minCachedOutcomeQueries = 8
+	// About eight queries cost as much as one read of a whole batch. minCachedOutcomeQueries is higher, because
+	// one batch interval with that many makes the gateway read the next cachedOutcomeBatches.
+	minCachedOutcomeQueries = 32
 	// cachedOutcomeBatches is several times the lifetime of an SDK's envelope.
 	cachedOutcomeBatches = 100
 )
