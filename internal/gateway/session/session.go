@@ -101,7 +101,7 @@ type Session struct {
 
 	// mutex guards the remaining fields, and orders Send before Close.
 	mutex   sync.Mutex
-	traders map[protocol.TraderID]*Trader
+	traders traderList
 	element *list.Element
 	// deferred precedes the next frame.
 	deferred []byte
@@ -136,12 +136,12 @@ func (s *Session) AddTrader(trader *Trader) *kiwarav1.Error {
 	case len(s.traders) >= kiwarav1.MaxConnectionTraders:
 		return NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection already has %d traders", len(s.traders))
 	case s.traders == nil:
-		s.traders, s.element = map[protocol.TraderID]*Trader{}, s.registry.moveSession(s.element, true)
+		s.element = s.registry.moveSession(s.element, true)
 		s.isStandby.Store(true)
 		s.owner.Store(trader.owner)
 		s.firstTrader.Store(trader)
 	}
-	s.traders[trader.ID] = trader
+	s.traders.putTrader(trader)
 	return nil
 }
 
@@ -165,7 +165,7 @@ func (s *Session) FindTrader(id protocol.TraderID) *Trader {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.traders[id]
+	return s.traders.findTrader(id)
 }
 
 // RecordUncheckedCredential is called when the credential of trader fails for a transient reason.
