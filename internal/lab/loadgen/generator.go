@@ -21,6 +21,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -30,6 +31,8 @@ const (
 	// each waits whenever one of its connections is locked. The hot account's connection has its own.
 	minSharedSenders, maxSharedSenders = 2, 16
 	senderRate                         = 60_000
+	// maxPrefetchedArrivals is the number of operations whose cache misses overlap.
+	maxPrefetchedArrivals = 16
 	// senderInterval is the period at which senders wake. It counts in each operation's latency.
 	senderInterval     = 2 * time.Millisecond
 	maxConcurrentDials = 32
@@ -178,7 +181,12 @@ func (g *Generator) sendOperations(clock Clock, schedule *workload.Schedule) {
 	refusals := &refusalBuffer{generator: g, indexes: map[protocol.TraderID]int{}}
 	defer refusals.recordRefusals()
 	var now time.Duration
+	due := make([]workload.Arrival, 0, maxPrefetchedArrivals)
 	for arrival := range schedule.Arrivals() {
+		if arrival.At > now || len(due) == cap(due) {
+			g.sendArrivals(due, refusals)
+			due = due[:0]
+		}
 		if arrival.At > now {
 			refusals.recordRefusals()
 			// All senders wake at the same times, so that they share the wake-up of a thread.
@@ -187,6 +195,21 @@ func (g *Generator) sendOperations(clock Clock, schedule *workload.Schedule) {
 			}
 			now = clock.Elapsed()
 		}
+		memory.Prefetch(&g.traders[arrival.Trader])
+		due = append(due, arrival)
+	}
+	g.sendArrivals(due, refusals)
+}
+
+func (g *Generator) sendArrivals(arrivals []workload.Arrival, refusals *refusalBuffer) {
+	for _, arrival := range arrivals {
+		memory.PrefetchValue(g.traders[arrival.Trader].model)
+		memory.PrefetchValue(g.traders[arrival.Trader].connection)
+	}
+	for _, arrival := range arrivals {
+		memory.PrefetchValue(g.traders[arrival.Trader].connection.client)
+	}
+	for _, arrival := range arrivals {
 		g.traders[arrival.Trader].connection.sendOperation(arrival, refusals)
 	}
 }
