@@ -9,6 +9,7 @@ package flow
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -16,20 +17,23 @@ import (
 )
 
 const (
-	// historyBatches is all that the Controller remembers of the load. It removes a queue within drainBatches.
+	// historyBatches is all that the Controller remembers, and the time in which it removes a queue.
 	historyBatches = 4
 	// Clients hold what exceeds their share for holdBatches, and then refuse it.
 	holdBatches = 8
-	// Small traders bundle from highUtilization. One below minUtilization is mostly fixed costs, and does not show the capacity.
-	saturatedUtilization, highUtilization, minUtilization = 0.9, 0.6, 0.25
+	// A stage is saturated from targetUtilization, and small traders bundle from highUtilization.
+	// A utilization below minUtilization is mostly fixed costs, and does not show the capacity.
+	targetUtilization, highUtilization, minUtilization = 0.9, 0.6, 0.25
+	// lateUtilization is the aim while batches are late. Stages that share a machine slow each other down well before one saturates.
+	lateUtilization = 0.7
 	// targetDelayIntervals is what a loaded exchange takes from a cut to its settlement, apart from its messages.
 	targetDelayIntervals = 0.75
-	// minBudgetUnits is the floor of the budget.
-	minBudgetUnits = 2048
+	// A budget is at least minBudgetFactor of the capacity, and at least minBudgetUnits.
+	minBudgetFactor, minBudgetUnits = 0.5, 2048
 	// burstFactor times the capacity may arrive between two cuts without a new Grant.
 	burstFactor = 1.5
-	// A limit has room to spare if it is spareFactor times its use. Less is within the noise.
-	spareFactor = 1.25
+	// A trader's use of its share is uncertain by a factor of shareTolerance in each direction.
+	shareTolerance = 0.8
 	// A share below smallShare limits the traders that send a few operations per batch.
 	smallShare = 64
 	// openShareDivisor divides the ceiling to give the share in StateOpen.
@@ -57,19 +61,16 @@ type Controller struct {
 	parameters *protocol.Parameters
 	closedAt   time.Duration
 	reports    map[node.ID]receivedReport
-	// issued is the Grant apart from backlog.
-	issued  Grant
-	backlog uint64
-	// capacity is the last cut's rate at full utilization. A burst exceeds burstThreshold in pending units.
-	capacity, burstThreshold float64
-	episode                  episode
-}
-
-// episode is the time since the last Grant of StateOpen.
-type episode struct {
-	usage usage
-	// Of cutCount cuts, limitingCount had a trader at its share and no budget to spare. The last spareCount had no such trader.
-	cutCount, limitingCount, spareCount int
+	// issued is the Grant apart from backlog. earlierShare preceded its share: clients take a batch to use a higher one.
+	issued       Grant
+	backlog      uint64
+	earlierShare float64
+	// burstUnits may join the pending envelopes between two cuts, which then have burstThreshold.
+	burstUnits, burstThreshold float64
+	// smallRate is the small traders' mean at one envelope per batch. A change of bundling distorts a single cut.
+	smallRate float64
+	// Since StateOpen, a Grant has limited a trader limitingCount times at a high utilization, and nobody the last spareCount times.
+	limitingCount, spareCount int
 }
 
 // NewController returns a Controller in StateOpen. ceilingUnits bounds the envelopes that await a cut.
@@ -97,23 +98,22 @@ func (c *Controller) RecordCut(now time.Duration, cut Cut) {
 	intervals := max(float64(cut.ClosedAt-c.closedAt)/float64(c.issued.Interval), 1)
 	c.parameters, c.closedAt = c.network.ParametersAt(batch+1), max(c.closedAt, cut.ClosedAt)
 	utilization, cutUnits := c.takeReports(now)
-	latest := sample{batch: batch, closedAt: cut.ClosedAt, units: float64(cut.Units), meanUnits: cmp.Or(cutUnits/gatewayCount, float64(cut.Units)), utilization: max(utilization, cut.Utilization)}
-	c.unsettled = append(c.unsettled, latest)
-	// The batches before an episode had another load.
-	c.episode.cutCount++
-	measured := c.measureLoad(now, c.parameters, min(c.episode.cutCount, historyBatches))
-	c.capacity = max(latest.units, latest.meanUnits, measured.rate) / measured.utilization
-	if c.hasLightBatch() || c.capacity < minBudgetUnits {
-		c.capacity = max(c.capacity, float64(c.ceilingUnits)/gatewayCount)
+	// A gateway counts at least the mean of all, so that a flood elsewhere takes nothing from a light one.
+	c.addCut(sample{batch: batch, closedAt: cut.ClosedAt, units: max(float64(cut.Units), cutUnits/gatewayCount), utilization: max(utilization, cut.Utilization)})
+	pendingUnits := float64(c.pendingUnits.Load())
+	measured := c.measureLoad(now, c.parameters, pendingUnits, c.issued.State != StateOpen)
+	c.burstUnits = burstFactor * measured.capacity
+	if slices.Min(c.utilizations[:]) < minUtilization || measured.capacity < minBudgetUnits {
+		// The load was too light to show the capacity.
+		c.burstUnits = max(c.burstUnits, float64(c.ceilingUnits)/gatewayCount)
 	}
-	c.burstThreshold = float64(c.pendingUnits.Load()) + burstFactor*c.capacity
+	c.burstThreshold = pendingUnits + c.burstUnits
 
 	grant := c.newOpenGrant()
-	if measured.hasQueue() || c.issued.State != StateOpen {
-		c.episode.usage.addEnvelopes(cut.Envelopes, intervals)
-		grant = c.continueEpisode(measured)
+	if measured.hasQueue || c.issued.State != StateOpen {
+		grant = c.divideBudget(measured, measureDemand(cut.Envelopes, &c.issued, intervals))
 	}
-	if cut.Header.Epoch != 0 && measured.utilization >= highUtilization && cut.Units >= minBudgetUnits {
+	if cut.Header.Epoch != 0 && slices.Min(c.utilizations[historyBatches/2:]) >= highUtilization && cut.Units >= minBudgetUnits {
 		grant.BundleBatches = max(grant.BundleBatches, 1)
 	}
 	c.issueGrant(grant)
@@ -126,57 +126,57 @@ func (c *Controller) TryLimitBurst(age time.Duration, pending VisitEnvelopes) bo
 		return false
 	}
 	c.burstThreshold = math.Inf(1)
-	var burst usage
-	burst.addEnvelopes(pending, max(float64(age)/float64(c.issued.Interval), minUtilization))
-	c.issueGrant(c.divideBudget(burst.measureDemand(c.issued.Share), c.capacity, burstFactor*c.capacity))
+	assumed := load{capacity: c.burstUnits, budget: minBudgetFactor * c.burstUnits, utilization: 1, hasQueue: true}
+	c.issueGrant(c.divideBudget(assumed, measureDemand(pending, &c.issued, max(float64(age)/float64(c.issued.Interval), minUtilization))))
 	return true
 }
 
-// continueEpisode returns the Grant after a cut, which is of StateOpen once no trader needs its share.
-func (c *Controller) continueEpisode(measured load) Grant {
-	if c.episode.cutCount == 1 && !measured.hasQueue() {
-		// No batch of the burst has settled yet.
-		return c.issued
+// divideBudget grants the highest share at which the traders of used would stay within the budget.
+func (c *Controller) divideBudget(measured load, used *demand) Grant {
+	grant, previous, budget := c.newOpenGrant(), c.issued.Share, max(measured.budget, minBudgetUnits)
+	adoptedShare, loadFactor := min(previous, c.earlierShare), used.predictRate(previous)/max(measured.capacity, 1)
+	// The limited traders may cause all of the utilization, whatever their units suggest. That of a past queue is not theirs.
+	utilization := measured.utilization
+	if !measured.hasQueue && (c.issued.State == StateLimited || c.utilizations[historyBatches-1] < highUtilization) {
+		utilization = max(min(utilization, loadFactor), minUtilization)
 	}
-	rates, budget := c.episode.usage.measureDemand(c.issued.Share), measured.computeBudget(0)
-	c.episode.spareCount++
-	if spareFactor*rates.getMaxRate() >= c.issued.Share && measured.delay > measured.targetDelay/3 {
-		c.episode.spareCount = 0
-		if budget < spareFactor*measured.rate {
-			c.episode.limitingCount++
-		}
-	}
-	if !measured.hasQueue() && (c.episode.spareCount > holdBatches || c.episode.spareCount > 2 && measured.utilization < highUtilization) {
-		return c.newOpenGrant()
-	}
-	return c.divideBudget(rates, budget, measured.computeBudget(kExtra))
-}
+	spareShare := (1 - utilization) * budget / float64(historyBatches*max(used.saturatedCount, 1))
+	maxShare := min(grant.Share, max(previous, adoptedShare/min(utilization, shareTolerance)+spareShare))
+	// Removing a queue takes little from the traders that did not cause it, and from small traders only gradually.
+	minLargeShare := min(used.findShare(measured.capacity, grant.Share)/historyBatches, maxShare)
+	minSmallShare := min(previous, smallShare) * min(max(1/loadFactor, minBudgetFactor), shareTolerance)
 
-// divideBudget limits the large traders to keep budget, and the small ones only to keep the higher smallBudget.
-func (c *Controller) divideBudget(rates demand, budget, smallBudget float64) Grant {
-	grant := c.newOpenGrant()
-	grant.State, grant.BundleBatches = StateLimited, 1
-	grant.Share = min(max(rates.findShare(budget), min(min(c.issued.Share, smallShare)*smallBudget/rates.sumRates(), smallShare), 1), grant.Share)
-	grant.enforcedShare = max(grant.Share, c.issued.Share/2, c.issued.enforcedShare/historyBatches)
-	if c.episode.limitingCount > holdBatches {
+	c.spareCount++
+	if used.maxRate >= shareTolerance*adoptedShare {
+		c.spareCount = 0
+	}
+	if c.spareCount == 0 && measured.utilization >= highUtilization {
+		c.limitingCount++
+	}
+	if !measured.hasQueue && (c.spareCount > holdBatches || c.spareCount > 1 && max(loadFactor, c.utilizations[historyBatches-1]) < highUtilization) {
+		c.limitingCount, c.spareCount, c.smallRate = 0, 0, 0
+		return grant
+	}
+	grant.State, grant.Share, grant.BundleBatches = StateLimited, max(used.findShare(budget, maxShare), minLargeShare, minSmallShare, 1), 1
+	grant.enforcedShare = max(grant.Share, minBudgetFactor*previous, c.issued.enforcedShare/historyBatches)
+	if c.limitingCount > holdBatches {
 		grant.State = StateOverloaded
 	}
-	// Bundling two batches adds one to the latency, so it starts only when small traders would not fit otherwise.
-	if grant.Share < smallShare || grant.Share == smallShare && c.issued.BundleBatches > 1 {
+	// Bundling two batches adds one to the latency, so it is only for small traders that would not fit otherwise.
+	smallRate := used.predictRate(smallShare) + float64(protocol.EnvelopeCreditUnits*used.traderCount*max(c.issued.BundleBatches-1, 0))
+	c.smallRate = (cmp.Or(c.smallRate, smallRate)*(historyBatches-1) + smallRate) / historyBatches
+	if c.smallRate > targetUtilization*measured.capacity {
 		grant.BundleBatches++
 	}
-	if grant.Share < 2 {
+	if grant.Share == 1 {
 		// Too many traders are active for any share to limit them.
-		grant.maxPendingUnits = min(int(budget), c.ceilingUnits)
+		grant.maxPendingUnits = min(int(shareTolerance*budget), c.ceilingUnits)
 	}
 	return grant
 }
 
 func (c *Controller) issueGrant(grant Grant) {
-	c.issued = grant
-	if grant.State == StateOpen {
-		c.episode = episode{}
-	}
+	c.issued, c.earlierShare = grant, c.issued.Share
 	c.SetBacklog(c.backlog)
 }
 
@@ -192,5 +192,3 @@ func (c *Controller) SetBacklog(backlog uint64) {
 	c.backlog = backlog
 	c.grant.Store(&grant)
 }
-
-const drainBatches, usageDecay, kFilter, kSurplus, kExtra = 5, 0.6, 0.8, 1, 0.5

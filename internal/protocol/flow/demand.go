@@ -1,61 +1,51 @@
 package flow
 
 import (
-	"maps"
-	"slices"
+	"sort"
+
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // VisitEnvelopes calls visit with the trader and the cost of each of some envelopes.
 type VisitEnvelopes func(visit func(trader *Account, units int))
 
-// usage is what each trader has sent within intervals. Each cut halves the weight of those before it.
-type usage struct {
-	units     map[*Account]float64
-	intervals float64
+// demand is what traders have sent within intervals at share. Its sums are integers, so that their order does not matter.
+type demand struct {
+	share, intervals, maxRate float64
+	// saturatedUnits is the sum of the traders that need more than share, and others has each of the rest.
+	saturatedUnits, saturatedCount, traderCount int
+	others                                      []int
 }
 
-func (u *usage) addEnvelopes(envelopes VisitEnvelopes, intervals float64) {
-	earlier := u.units
-	u.units, u.intervals = make(map[*Account]float64, len(earlier)), u.intervals*usageDecay+intervals
-	for trader, units := range earlier {
-		if units >= 0.5 {
-			u.units[trader] = units * usageDecay
+// measureDemand ignores what a trader has sent beyond grant, since savings and an earlier Grant do not last.
+func measureDemand(envelopes VisitEnvelopes, grant *Grant, intervals float64) *demand {
+	usage := map[*Account]int{}
+	envelopes(func(trader *Account, units int) { usage[trader] += units })
+	measured := &demand{share: grant.Share, intervals: intervals, traderCount: len(usage)}
+	maxUnits := int(grant.Share*max(intervals, float64(grant.BundleBatches))/shareTolerance) + protocol.EnvelopeCreditUnits
+	for _, units := range usage {
+		measured.maxRate = max(measured.maxRate, float64(units)/intervals)
+		if float64(units) >= shareTolerance*grant.Share*intervals {
+			measured.saturatedUnits += min(units, maxUnits)
+			measured.saturatedCount++
+		} else {
+			measured.others = append(measured.others, units)
 		}
 	}
-	envelopes(func(trader *Account, units int) { u.units[trader] += float64(units) })
+	return measured
 }
 
-// measureDemand ignores what exceeds share, since savings and an earlier Grant do not last.
-func (u *usage) measureDemand(share float64) demand {
-	rates := slices.AppendSeq(demand{0}, maps.Values(u.units))
-	for index, units := range rates {
-		rates[index] = min(units/u.intervals, share)
-	}
-	slices.Sort(rates)
-	return rates
+// findShare returns the highest share up to maxShare whose rate is within budget, in steps of 1/smallShare.
+func (d *demand) findShare(budget, maxShare float64) float64 {
+	return float64(sort.Search(int(maxShare*smallShare), func(step int) bool { return d.predictRate(float64(step+1)/smallShare) > budget })) / smallShare
 }
 
-// demand is the traders' rates in ascending order. It is not empty.
-type demand []float64
-
-func (d demand) getMaxRate() float64 { return d[len(d)-1] }
-
-// findShare divides budget max-min fairly. A surplus goes to the heaviest traders, which may be holding more.
-func (d demand) findShare(budget float64) float64 {
-	for index, rate := range d {
-		if share := budget / float64(len(d)-index); share <= rate {
-			return share
-		}
-		budget -= rate
+// predictRate returns the traders' total at another share.
+func (d *demand) predictRate(share float64) float64 {
+	total := float64(d.saturatedUnits) * share / d.share
+	limit, othersTotal := int(share*d.intervals)+1, 0
+	for _, units := range d.others {
+		othersTotal += min(units, limit)
 	}
-	lightCount, _ := slices.BinarySearch(d, d.getMaxRate()/spareFactor)
-	surplus := budget / float64(len(d)-lightCount)
-	return d.getMaxRate() + min(surplus, d.getMaxRate()+surplus/kSurplus)
-}
-
-func (d demand) sumRates() (sum float64) {
-	for _, rate := range d {
-		sum += rate
-	}
-	return sum
+	return (total + float64(othersTotal)) / d.intervals
 }

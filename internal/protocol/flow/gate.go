@@ -112,7 +112,7 @@ func (a *Account) repayDebt(now time.Duration, grant *Grant) {
 	if grant.enforcedShare < a.share {
 		a.debt *= grant.enforcedShare / a.share
 	}
-	earnedUnits := grant.enforcedShare * spareFactor * float64(now-a.chargedAt) / float64(grant.Interval)
+	earnedUnits := grant.enforcedShare / shareTolerance * float64(now-a.chargedAt) / float64(grant.Interval)
 	a.debt, a.share, a.chargedAt = max(a.debt-earnedUnits, 0), grant.enforcedShare, now
 }
 

@@ -1,38 +1,25 @@
 package flow
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// load is what the last batches show of the exchange. Its times are in batch intervals.
+// load is what the last batches show of the exchange.
 type load struct {
-	// rate is what this gateway has settled, or the mean of all if that is more, so that a flood elsewhere takes nothing from a light one.
-	rate, utilization float64
-	// delay is the time from a cut to its settlement. backlog is what the unsettled batches will add to it.
-	delay, backlog, targetDelay float64
+	// utilization is at least minUtilization. capacity is this gateway's rate at full utilization.
+	utilization, capacity, budget float64
+	// hasQueue is set if a stage is saturated and batches are late. Either alone limits nobody.
+	hasQueue bool
 }
 
-// hasQueue is true if a stage is saturated and batches are late. Either alone limits nobody.
-func (l load) hasQueue() bool {
-	return l.utilization >= saturatedUtilization && l.delay > l.targetDelay
-}
-
-// computeBudget returns the rate that moves the delay to extraDelay above its target within drainBatches.
-// It is at least the rate of highUtilization, since a delay at a lower one is distance and not a queue.
-func (l load) computeBudget(extraDelay float64) float64 {
-	delayFactor := 1 + (l.targetDelay+extraDelay-l.delay-l.backlog)/drainBatches
-	utilizationFactor := min(highUtilization/l.utilization, max(l.targetDelay/l.delay, spareFactor))
-	return max(l.rate*max(delayFactor, utilizationFactor), minBudgetUnits)
-}
-
-// sample is one batch.
 type sample struct {
-	batch                         uint64
-	closedAt, settledAt           time.Duration
-	units, meanUnits, utilization float64
+	batch               uint64
+	closedAt, settledAt time.Duration
+	units, utilization  float64
 }
 
 func (s sample) getDelay() time.Duration { return s.settledAt - s.closedAt }
@@ -40,8 +27,17 @@ func (s sample) getDelay() time.Duration { return s.settledAt - s.closedAt }
 // history holds the unsettled batches, and the last historyBatches + 1 settled ones.
 type history struct {
 	unsettled, settled []sample
+	utilizations       [historyBatches]float64
+	cutUnits           [historyBatches + 1]float64
+	// capacity is the latest estimate.
+	capacity float64
 	// isLinkSaturated stands in for the Meter that a link lacks.
 	isLinkSaturated bool
+}
+
+func (h *history) addCut(cut sample) {
+	h.unsettled, h.utilizations = append(h.unsettled, cut), [historyBatches]float64(append(h.utilizations[1:], cut.utilization))
+	h.cutUnits = [historyBatches + 1]float64(append(h.cutUnits[1:], cut.units))
 }
 
 // RecordSettlement takes the last settled batch.
@@ -49,13 +45,11 @@ func (h *history) RecordSettlement(now time.Duration, settledBatch uint64) {
 	h.unsettled = slices.DeleteFunc(h.unsettled, func(cut sample) bool {
 		if cut.batch <= settledBatch {
 			cut.settledAt = now
-			h.settled = append(takeLast(h.settled, historyBatches), cut)
+			h.settled = append(h.settled[max(len(h.settled)-historyBatches, 0):], cut)
 		}
 		return cut.batch <= settledBatch
 	})
 }
-
-func takeLast[T any](values []T, count int) []T { return values[max(len(values)-count, 0):] }
 
 // computeTargetDelay takes the view timeout as the operators' statement of the network's distances.
 func computeTargetDelay(parameters *protocol.Parameters) time.Duration {
@@ -66,50 +60,70 @@ func computeTargetDelay(parameters *protocol.Parameters) time.Duration {
 	return delay
 }
 
-// measureLoad covers the last batchCount batches. There must be an unsettled one.
-func (h *history) measureLoad(now time.Duration, parameters *protocol.Parameters, batchCount int) load {
-	interval, targetDelay := float64(parameters.BatchInterval()), computeTargetDelay(parameters)
-	samples, settledCount := slices.Concat(h.settled, h.unsettled), len(h.settled)
-	measured := load{targetDelay: float64(targetDelay) / interval}
-	for _, cut := range takeLast(samples, batchCount) {
-		measured.utilization += max(cut.utilization, minUtilization) / float64(batchCount)
-	}
-	if settledCount == 0 {
-		return measured
-	}
-	// An overdue batch counts as if it settled now.
-	samples[settledCount].settledAt = now
-	if samples[settledCount].getDelay() > max(samples[settledCount-1].getDelay(), targetDelay) {
-		settledCount++
-	}
-	window := takeLast(samples[:settledCount], batchCount+1)
-	last, latest := samples[settledCount-1], samples[len(samples)-1]
-	// The queue is that of all gateways, and each gets the part of the settled rate that it has lately sent.
-	_, settledUnits := sumUnits(window[1:])
-	_, unsettledUnits := sumUnits(samples[settledCount:])
-	ownUnits, meanUnits := sumUnits(takeLast(samples, historyBatches))
-	meanRate := settledUnits / max(float64(last.settledAt-window[0].settledAt)/interval, kFilter*float64(last.closedAt-window[0].closedAt)/interval, 1)
-	measured.rate, measured.delay = meanRate*max(ownUnits/max(meanUnits, 1), 1), float64(last.getDelay())/interval
-	measured.backlog = unsettledUnits/max(meanRate, 1) - float64(latest.closedAt-last.closedAt)/interval
-	// Small batches can only remove a queue.
-	measured.backlog = max(measured.backlog, min(measured.targetDelay-measured.delay, 0))
-	h.isLinkSaturated = measured.delay > measured.targetDelay && h.isDelayMoving(parameters.BatchInterval())
+// measureLoad follows addCut.
+func (h *history) measureLoad(now time.Duration, parameters *protocol.Parameters, pendingUnits float64, isLimited bool) load {
+	interval, targetDelay, delay := parameters.BatchInterval(), computeTargetDelay(parameters), h.measureDelay(now)
+	h.isLinkSaturated = delay > targetDelay && h.utilizations[historyBatches-1] < targetUtilization && h.isDelayMoving(interval)
 	if h.isLinkSaturated {
-		measured.utilization = 1
+		h.utilizations = [historyBatches]float64{1, 1, 1, 1}
 	}
+	measured := load{utilization: max(h.utilizations[historyBatches-1], computeMean(h.utilizations[:]), minUtilization)}
+	measured.hasQueue = measured.utilization >= targetUtilization && delay > targetDelay
+	h.capacity = h.estimateCapacity(now, parameters, measured.hasQueue, isLimited)
+	measured.capacity = h.capacity
+	factor := 1.0
+	if delay > targetDelay {
+		factor = max(targetUtilization*float64(targetDelay)/float64(delay), lateUtilization)
+	}
+	if measured.utilization >= targetUtilization {
+		// The backlog shows the next batch's delay several batches before that is measured.
+		backlogUnits := pendingUnits
+		for _, cut := range h.unsettled {
+			backlogUnits += cut.units
+		}
+		excess := backlogUnits/max(measured.capacity, 1) - float64(targetDelay+interval)/float64(interval)
+		factor = min(factor, targetUtilization*max(1-excess/historyBatches, minBudgetFactor))
+	}
+	measured.budget = factor * measured.capacity
 	return measured
 }
 
-// hasLightBatch reports a load that was too light to show the capacity.
-func (h *history) hasLightBatch() bool {
-	return slices.ContainsFunc(takeLast(slices.Concat(h.settled, h.unsettled), historyBatches), func(cut sample) bool { return cut.utilization < minUtilization })
+// estimateCapacity divides a rate by its utilization.
+func (h *history) estimateCapacity(now time.Duration, parameters *protocol.Parameters, hasQueue, isLimited bool) float64 {
+	interval, targetDelay := parameters.BatchInterval(), computeTargetDelay(parameters)
+	settledUnits, elapsed, serviceTime := h.sumSettled(interval)
+	if oldest := h.unsettled[0]; hasQueue {
+		// After a step in the load, the oldest unsettled batch stands in for the settled ones.
+		return max(settledUnits/serviceTime, oldest.units*float64(interval)/float64(max(now-oldest.closedAt, targetDelay)))
+	}
+	// The reports cover the work on the cuts before the latest, or on a backlog.
+	utilization, rate := max(computeMean(h.utilizations[:]), minUtilization), max(computeMean(h.cutUnits[:historyBatches]), settledUnits/elapsed)
+	capacity, lateness := rate/utilization, float64(h.measureDelay(now))/float64(targetDelay)
+	if isLimited {
+		// Stages that share a machine slow each other down, so batches are late before one of them saturates.
+		// A rate above the last queue's is therefore tried in steps that shrink with the spare time.
+		usage := max(utilization, min(targetUtilization*lateness, utilization/lateUtilization, 1))
+		capacity = min(rate/usage, max(h.capacity, rate*(1+(1-usage)*math.Sqrt(1-usage))))
+	}
+	if len(h.settled) > 0 && lateness <= 1 && utilization < targetUtilization {
+		return max(capacity, h.settled[len(h.settled)-1].units)
+	}
+	return capacity
 }
 
-func sumUnits(samples []sample) (units, meanUnits float64) {
-	for _, cut := range samples {
-		units, meanUnits = units+cut.units, meanUnits+cut.meanUnits
+func computeMean(values []float64) (mean float64) {
+	for _, value := range values {
+		mean += value / float64(len(values))
 	}
-	return units, meanUnits
+	return mean
+}
+
+// measureDelay returns that of the last settled batch, or the age of the next if that is more.
+func (h *history) measureDelay(now time.Duration) time.Duration {
+	if len(h.settled) == 0 {
+		return 0
+	}
+	return max(h.settled[len(h.settled)-1].getDelay(), now-h.unsettled[0].closedAt)
 }
 
 // isDelayMoving reports a delay that grows with each batch, or still changes after that. Distance keeps it constant.
@@ -119,4 +133,15 @@ func (h *history) isDelayMoving(interval time.Duration) bool {
 		isGrowing = isGrowing && h.settled[i].getDelay() >= h.settled[i-1].getDelay()+minChange
 	}
 	return isGrowing || h.isLinkSaturated && (h.settled[historyBatches].getDelay()-h.settled[0].getDelay()).Abs() >= minChange
+}
+
+// sumSettled returns the last batches' units, the intervals that they cover, and those in which the exchange worked on them.
+func (h *history) sumSettled(interval time.Duration) (units, elapsed, serviceTime float64) {
+	for i := 1; i < len(h.settled); i++ {
+		gap := h.settled[i].settledAt - h.settled[i-1].settledAt
+		units += h.settled[i].units
+		elapsed += float64(gap) / float64(interval)
+		serviceTime += max(float64(min(gap, h.settled[i].getDelay())), float64(gap)*h.settled[i].utilization) / float64(interval)
+	}
+	return units, max(elapsed, 1), max(serviceTime, 1)
 }
