@@ -128,8 +128,7 @@ func (m *baseMultiplier) encodePoints(encodings [][32]byte, points []row) {
 		m.earlierZProducts[i] = *product
 		product.Multiply(product, &z)
 	}
-	inverse := new(field.Element).Set(product)
-	invertElement(inverse)
+	inverse := product.Invert(product)
 	for i := len(points) - 1; i >= 0; i-- {
 		x, y, z := points[i][0].toFieldElement(), points[i][1].toFieldElement(), points[i][2].toFieldElement()
 		inverseZ := new(field.Element).Multiply(inverse, &m.earlierZProducts[i])
