@@ -371,3 +371,35 @@ and no stage was slower than in the good run. No node was bypassed, and steal ti
 declared an overload, so the SDK held orders for its whole timeout. I sampled the shares only in seed 7313, where one gateway was limited once and recovered. 2c13b09, which slows the budget's growth, was not tested by itself.
 
 50,000 simulator seeds from 52000000, a tenth of them with the archive, had three failures. Both causes were defects, and e63b9af and 21db37f fix them.
+
+### e1db9bf and 4e06d5b
+
+The same layout, with 60 s at full load. No run had a violation. Runs of 4e06d5b traced the garbage collector.
+
+| Commit | Offered/s | Seed | Settled, 1,000/s | p50 / p99 / p99.9 / max, ms | Failed | A matcher's highest steal time |
+|---|---|---|---|---|---|---|
+| e1db9bf | 1,000,000 | 118423579 | 999 | 214 / 328 / 365 / 631 | 0 | 46% |
+| e1db9bf | 2,000,000 | 972918181 | 1,998 | 273 / 484 / 692 / 891 | 0 | 12% |
+| e1db9bf | 2,000,000 | 975028939 | 1,999 | 266 / 430 / 562 / 887 | 0 | 7% |
+| e1db9bf | 3,000,000 | 20883708 | 2,496 | 375 / 5,800 / 6,513 / 7,108 | 10.7% | 28% |
+| 4e06d5b | 3,000,000 | 131913836 | 2,348 | 334 / 6,046 / 6,562 / 6,708 | 15.3% | 10% |
+| e1db9bf | 1,500,000, trader reveals | 2913519320 | 1,420 | 366 / 490 / 551 / 664 | 0.27%, honest fees 10,145 | 26% |
+| 4e06d5b | 1,500,000, trader reveals | 2382616095 | 1,415 | 337 / 454 / 537 / 714 | 0.27%, honest fees 4,226 | 4% |
+
+**3,000,000/s reproduces the lasting backlog.** The other traders' p99 was 724 and 876 ms, and the matchers' machines were 54 to 71% busy. I expected a low credit, but in the second run
+the hot trader's gateway showed its highest level, about 174,000 units, in 57 of 60 samples. Whether that ceiling or the SDK limits the trader was not traced.
+
+**Trader reveals fail in three or four seconds of a run.** Most of those lose 54,000 to 70,000 operations at the hot trader's gateway, probably one batch of that trader.
+Collections on that gateway took under 10 ms. A retransmission timeout would fit, but segments were retransmitted in most other seconds too, and timeouts were not counted.
+
+These ramps of 4e06d5b have 12 s per step, so they overstate the sustained rate. Entries are the rate in thousands and p99 in ms. Nothing failed unless stated.
+
+| Matcher cores | Gateways | Steps |
+|---|---|---|
+| 2 of the machine's 8 | 8 | 400: 296. 500: 338. 600: 344. 750: 393. 900: 489 |
+| 4 of 8 | 8 | 1,000: 388. 1,250: 362. 1,500: 569. 1,750: 485. 2,000: 506 |
+| 8 | 8 | 1,500: 517. 2,000: 474. 2,500: 592. 3,000: 1,057, 3.0% failed |
+| 8 | 4 | 500: 299. 1,000: 333. 1,500: 382. 2,000: 441. 2,500: 4,067, 4.5% failed |
+| 8 | 2 | 500: 356. 1,000: 1,339, 0.47% failed. 1,500: 996, 2.6%. 2,000: 22,839, 52%. 2,500: 42,860, 64% |
+
+The tunnels of a confined matcher run on its machine's other cores, which favours the first two rows. Two overloaded gateways still collapse.

@@ -139,3 +139,21 @@ The same machines without delay or loss, and with single-site timing. No operati
 | A matcher wiped, then a machine with six ledger nodes, including a replica of shard 0 | 289 | 324 | 486 |
 | Later: two matchers paused, one killed, one wiped, then a machine with six ledger nodes wiped. No paused one was chosen for being the leader | 277 | 293 | 380 |
 | Later: one of three gateways paused for 12 s, then one killed | 281 | 481 | 749 |
+
+## Repeated runs on e1db9bf and 4e06d5b
+
+Matchers have 8 cores, and the other machines 4. In every run, a gateway or a generator lost over 20% of its time to steal. No run had a violation.
+
+Three healthy runs of 60 s had p99 473 and 422 (e1db9bf) and 412 (4e06d5b), and nothing failed. In the first, two matchers also lost 23 and 15%.
+Another had 501, and four of 25 s with a message trace had 464 to 532. In those five, the slowest order exceeded 540 in every second, the warm-up included.
+I infer that the generators had joined in the wrong order, which puts traders at another site than their gateway. The order was not logged.
+
+| Seed, on 4e06d5b | p99 before | Site loss and return: p99, slowest, gap | Gap at a power loss of about 3 s | p99 from about 5, 7 and 9 s after the start |
+|---|---|---|---|---|
+| 2304832119 | 459 | 468, 1,312, 290 | 4,794 | 483, 456, 410 |
+| 2138619497 | 516 | 499, 1,417, 362 | 4,809 | 476, 477, 429 |
+| 832721739 | 454 | 507, 1,355, 293 | 5,130 | 520, 774, 470 |
+
+Orders and reads failed only in the phase of the power loss. A fourth run was stopped before its report by the start of the next.
+
+In one trace, the five near matchers reported up to 29 ms apart, after correcting their clocks by the one-way delays. By calculation, aligning them would save the traders of two sites about 13 ms. It was not built.
