@@ -200,10 +200,13 @@ allows 9.1 ms per batch, and nothing for wake-ups. With 32 workers it ran at 11.
 | Change | Before | After | Kept |
 |---|---|---|---|
 | One worker per 16,000 of weight instead of 32,000, with the next row; 32 threads | 16.6, 15.9, 14.7 ms | 14.8, 13.1, 13.8, with 16% more CPU time | Yes |
-| `parallel.Run` waits for its iterations, and not for helpers that have not been scheduled; 8 idle cores | 14.8, 15.3, 15.3 | 15.5, 13.5, 15.4 | Yes |
+| `parallel.Run` waits for its iterations, and not for helpers that have not been scheduled; 8 idle cores | 14.8, 15.3, 15.3 | 15.5, 13.5, 15.4 | No |
 | One worker per 6,000; 32 threads | 16.4 | 12.2, 16.8 | No |
 | Helpers spin for up to 1.5 ms and half of their working time; 32 threads | 14.8, 13.1, 13.8 | 20.6, 12.3, 12.3 | No |
 | They spin for up to 3 ms; `BenchmarkMatcher` with spare threads on 32 | 11.5 million/s | 10.1, with twice the CPU time | No |
 | `batchhash.Sum` encodes four messages ahead, against a suspected store-forwarding stall | 66, 65, 65 ns per tree node | 66, 64, 64 | No |
 
 Streaming finished slices was not built: it hides at most their phase, 1.5 ms. Nor was opening shares in parts: it hides at most the 7 ms of checking and decrypting at 2,000,000/s, and needs a digest per part.
+
+One pair of 14 s runs at 1,000,000/s on one machine compared the change of `parallel.Run`, which was meant for a busy host, and an index of each nonce run by trader. The nonce search fell from 3.2 to 1.2% of a matcher's samples, and the index stays.
+But clearing took 45 ms against 37, and the p99 was 381 against 320. An earlier run of the old code gave 43 and 406, so that may be noise. It shows no gain, and the change of `parallel.Run` was reverted.

@@ -21,33 +21,12 @@ var isSpinningEnabled atomic.Bool
 // Call it in a process that has its cores to itself.
 func EnableSpinning() { isSpinningEnabled.Store(true) }
 
-// job is one call of Run. It ends with its last iteration, and so never waits for a helper that has not been scheduled.
+// job is one call of Run.
 type job struct {
-	run                      func(index int)
-	count                    int64
-	nextIndex, finishedCount atomic.Int64
-	completion               sync.WaitGroup
-}
-
-func newJob(count int, run func(index int)) *job {
-	j := &job{run: run, count: int64(count)}
-	j.completion.Add(1)
-	return j
-}
-
-// runIterations returns once all iterations have started. The caller must pass runCount to finishIterations.
-func (j *job) runIterations() (runCount int64) {
-	for index := j.nextIndex.Add(1) - 1; index < j.count; index = j.nextIndex.Add(1) - 1 {
-		j.run(int(index))
-		runCount++
-	}
-	return runCount
-}
-
-func (j *job) finishIterations(runCount int64) {
-	if runCount > 0 && j.finishedCount.Add(runCount) == j.count {
-		j.completion.Done()
-	}
+	work    func()
+	helpers sync.WaitGroup
+	// runningCount equals the counter of helpers, which cannot be read.
+	runningCount atomic.Int32
 }
 
 // helper is a goroutine that serves jobs.
@@ -63,6 +42,8 @@ var spinning struct {
 }
 
 func (j *job) startHelpers(count int) {
+	j.helpers.Add(count)
+	j.runningCount.Store(int32(count))
 	if isSpinningEnabled.Load() {
 		count -= j.assignSpinningHelpers(count)
 	}
@@ -84,19 +65,19 @@ func (j *job) assignSpinningHelpers(maxCount int) (count int) {
 
 func (j *job) workAndWait() {
 	var caller helper
-	j.finishIterations(caller.runWork(j))
-	caller.spinUntil(func() bool { return j.finishedCount.Load() == j.count })
-	j.completion.Wait()
+	caller.runWork(j)
+	caller.spinUntil(func() bool { return j.runningCount.Load() == 0 })
+	j.helpers.Wait()
 }
 
-func (h *helper) runWork(j *job) (runCount int64) {
+func (h *helper) runWork(j *job) {
 	if !isSpinningEnabled.Load() {
-		return j.runIterations()
+		j.work()
+		return
 	}
 	start := time.Now()
-	runCount = j.runIterations()
+	j.work()
 	h.spinBudget += time.Since(start) / workPerSpin
-	return runCount
 }
 
 func (h *helper) spinUntil(isDone func() bool) {
@@ -113,13 +94,14 @@ func (h *helper) spinUntil(isDone func() bool) {
 func (h *helper) serveJobs(j *job) {
 	GrowStack()
 	for j != nil {
-		runCount := h.runWork(j)
+		h.runWork(j)
 		// The caller may start its next job as soon as this one is done.
 		willSpin := h.spinBudget > 0
 		if willSpin {
 			h.startSpinning()
 		}
-		j.finishIterations(runCount)
+		j.helpers.Done()
+		j.runningCount.Add(-1)
 		if !willSpin {
 			return
 		}

@@ -26,17 +26,3 @@ func TestSpinningHelpersServeConcurrentAndNestedRuns(t *testing.T) {
 	}
 	callers.Wait()
 }
-
-func TestRunDoesNotWaitForAHelperThatIsNotScheduled(t *testing.T) {
-	EnableSpinning()
-	defer isSpinningEnabled.Store(false)
-	descheduled := new(helper)
-	spinning.Lock()
-	spinning.helpers = slices.Insert(spinning.helpers, 0, descheduled)
-	spinning.Unlock()
-
-	visits := make([]int, 3)
-	Run(len(visits), 2, func(index int) { visits[index]++ })
-	descheduled.serveJobs(descheduled.nextJob.Swap(nil))
-	assert.Equal(t, []int{1, 1, 1}, visits)
-}

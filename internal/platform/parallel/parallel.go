@@ -1,7 +1,10 @@
 // Package parallel runs the iterations of a loop on several goroutines, and waits for all of them.
 package parallel
 
-import "math"
+import (
+	"math"
+	"sync/atomic"
+)
 
 const (
 	maxWorkers        = 8
@@ -11,14 +14,18 @@ const (
 // Run calls run for each index below count on at most workerCount goroutines,
 // starting the calls in ascending order, and waits for all of them.
 func Run(count, workerCount int, run func(index int)) {
-	workerCount = min(count, workerCount)
-	if workerCount <= 1 {
-		for index := range count {
+	var nextIndex atomic.Int64
+	work := func() {
+		for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
 			run(index)
 		}
+	}
+	workerCount = min(count, workerCount)
+	if workerCount <= 1 {
+		work()
 		return
 	}
-	shared := newJob(count, run)
+	shared := &job{work: work}
 	shared.startHelpers(workerCount - 1)
 	shared.workAndWait()
 }
