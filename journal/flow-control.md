@@ -158,6 +158,22 @@ One rule was switched off at a time, in the model's tests and in seeds 1 and 2 o
 | A small share that falls by at most a fifth per batch | Model: many small traders built a queue of 2.7 s |
 | Telling a surge from a stall by the arrival rate, to refuse sooner | Not built. In the traces a doubled load raised the units of the first cuts by only a third, which is within their noise |
 
+## A budget from the settled rate and the delay (306a636, not kept)
+
+Traces at 2,000,000/s showed a cycle of about 2.5 s, in which the delay swung between 130 and 500 ms, and one gateway's share was 38 while another's was 6,282.
+So I tried one formula in place of the capacity estimate: the settled rate, times the larger of `1 + (target delay - predicted delay) / 5 intervals` and `0.6 / utilization`.
+Demand was a decaying mean per trader. Each row is one run on 32 vCPUs (Zen 5), seconds 2 to 10 of each overload, so it only explores.
+
+| Design | 2,000,000/s: settled, 1,000/s | p99, ms | 4,000,000/s: settled | p99, ms | Small traders failed |
+|---|---|---|---|---|---|
+| Measured capacity (e1db9bf) | 1,610 | 1,128 | 1,398 | 1,083 | 2.8% |
+| The formula | 1,386 | 1,765 | 878 | 1,810 | 29% |
+| The same, with the backlog of all gateways and a slower fall below a share of 64 (306a636) | 1,052 | 958 | 1,004 | 2,658 | 21% |
+
+The host took five times as much CPU time from the last run, whose p99 was already 517 instead of 298 ms at 800,000/s. No setting of twelve passed all of the model's and the simulator's tests.
+The settled rate misleads in both directions. It is too high while cheap batches catch up, and too low after a pause, which then takes the small traders' share to 5 without shortening the delay.
+At 4,000,000/s the hot trader still sent 150,000 units per batch after the load had ended, so its generator lags and adds to the p99.
+
 ## What remains
 
 - The package has 549 lines of code, 123 of them in the meter, and 15 tuning constants besides the backlog bound and the log interval. The aim was 450 lines. Every rule in the table above has a test that needs it.
@@ -169,3 +185,5 @@ One rule was switched off at a time, in the model's tests and in seeds 1 and 2 o
 - If fixed costs alone exceed a batch interval, as on a starved host, the budget falls although that does not help.
 - Envelopes that clients resend after an outage count as demand, so the share is low until they have settled.
 - Under rules 1 and 2 a gateway does not know the quotas, so only the share bounds a flood beyond one.
+- The open share of 174,705 units is close to the hot trader's demand at 3,000,000/s. In a run on separate machines that trader's gateway was limited for 2 s and then at that share, and the market makers' p99 was 6 s.
+  An open gateway never declares an overload, so the SDK keeps a queue up to its timeout of 5 s. That the share is what prevents the drain is an inference. Refusing in the SDK once a wait for credit lasts was not built.

@@ -78,3 +78,34 @@ The run was stopped by a time limit before its report, so it has no latency and 
 The `peak` mix was cleared offline for 29 minutes at 250,000/s, and applied to two ledger states. Balances and undo logs did not grow. A typical node's orders and levels grew from 2.7 to 4.0 MiB.
 The hot trader's open orders rise steadily, from 20,000 after one minute to 108,000, so its three nodes must grow. Their tables were a fifth full, and took 37 MiB at the end.
 Merging earlier took them from 14.0 to 8.1 MiB after five minutes. RSS over 30 minutes was not measured.
+
+## Second pass
+
+Zen 5, without the build's profile, beside other builds at low priority. Each run has 9 s at full load and no violation. A function's cost is from 5 s of `perf`, in cores of all processes of its role.
+Unchanged functions differ by up to 10% between runs, which exceeds the total gain, so each change is judged by its own functions.
+
+Generators and gateways were thought to have regressed from 5.4 and 2.5 cores at 1,000,000/s. Those figures of 0.3.0 did not reproduce:
+
+| One run each, with escrow | Generators | Gateways | Matchers | Ledger | Checker | p99, ms |
+|---|---|---|---|---|---|---|
+| 7b85657 | 7.1 | 3.0 | 11.1 | 2.2 | 2.0 | 343 |
+| e1db9bf | 7.0 | 3.1 | 11.3 | 2.8 | 2.8 | 322 |
+
+Most of the ledger's increase comes from the SDK's confirmation of expiries, which the workload's bad signatures cause. The checker's was not traced.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| The outcome cache starts at 32 queries in an interval instead of 8, which a normal load reached by chance | At 1,000,000/s, the gateways' cache 0.16 to 0, and the ledger's scans and writes to sockets 0.39 to 0.23 | Yes |
+| Inversion by constant-time division steps | A lone signature 8.2 to 6.1 us. At the peak, encoding points 0.17 to 0.11 | Yes |
+| A sorted list of a session's traders | The lookup 0.04 to 0.01 | Yes |
+| Senders prefetch 16 simulated traders | The senders 0.62 and 0.67 to 0.54 | Yes |
+| The callbacks of one millisecond share a goroutine, and so wait up to 1 ms | Callbacks and stack growth 0.39 to 0.27, half of it contention for the recorder. 0.3.0 shared one per 32 sockets, [without gain](sdk-queue.md) | Yes |
+| The SDK holds for 75 to 100% of the slack, and in a batch's second half until 20 ms before the deadline | Flushes, writes and the gateways' reads 1.63 to 1.38. At 1,000,000/s, with the rows above and below: 1.9% missed a cut instead of 0.7%, and p99 was 375 ms instead of 354 | No |
+| Chunks at least 6 ms apart instead of 3, and large ones at most 67 instead of 33 | The matchers' handling of chunks and frames 0.71 and 0.80, against 0.75 and 0.69 | No |
+
+The only run with 40,000 connections after these changes took 10.0 cores for the nodes instead of 8.6. Unchanged code, such as clearing and the ledger, was 16 to 39% slower in it, so it shows nothing.
+
+At the peak the matchers' 4.0 cores are: clearing 1.33, envelope signatures 0.62, TLS, sockets and the event loop 0.63, the scheduler 0.37, decoding chunks and computing shares 0.27, checkpoints 0.21 and verdicts 0.20.
+With 40,000 connections, 1.5 of the gateways' 3.2 cores are in the kernel, and 0.96 of those in one write per client and batch. The checker runs after the load, so `--profiles` misses its work.
+
+Two of these changes are not in the release. The shared callbacks were not merged. The inversion by division steps (681aa02) was reverted: it was unreviewed cryptographic code, and no end-to-end gain was measured.
