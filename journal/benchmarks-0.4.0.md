@@ -136,3 +136,18 @@ median, 242 against 334 ms: it bundled 6.3 operations per signature against 5.0,
 
 They predate the last commits. Each topic's entry has its runs: `overload` at 2c13b09 (`flow-control.md`), the sweep and the tenfold population at d806592, the floods and disruptive clients at 3bd3366 to 64eae85
 (`flooding-matchers.md`), the sites at 30611d4 and 35fed74 (`sites.md`), and 40,000 connections for 15 s at 86668c5 (`message-cost.md`). The Go and TypeScript rates ran side by side at 91594de. Trader reveals are from 0cbe7d4.
+
+## Runs on Zen 5
+
+One machine with 32 vCPUs, escrow, 60 s at full load. The host took 0.2 to 1 vCPU. No run had a violation.
+
+| Commit | Workload | Seeds | p99, ms | Longest gap, ms | Failed |
+|---|---|---|---|---|---|
+| e1db9bf | `peak_40000_connections` | 279622652 | 270 | 218 | 0 |
+| e1db9bf | `peak_single_signature` | 5220483 | 303 | 317 | 0 |
+| e1db9bf | `peak_two_dead` | 2939115015 | 279 | 244 | 0 |
+| a548eb4 | `peak_two_flooding` | 2048527974, 972926218, 112467072 | 246, 252, 245 | 215, 241, 215 | 0 |
+| a548eb4 | `peak_two_valid_flooding` | 148698436, 311473942, 117229489 | 252, 256, 254 | 234, 240, 252 | 0 |
+| a548eb4 | 1,000,000/s | 2960513850, 3173712138, 714919111 | 556, 708, 395 | 316, 496, 301 | 0, 0.16%, 0 |
+
+On a548eb4, runs of `peak_disruptive_market_maker` (seeds 1398318027 and 129325929) were stopped after 150 s, before their reports.

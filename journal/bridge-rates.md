@@ -53,3 +53,8 @@ Memory and the journal still grow until a sequence reset, so a session cannot ho
 On the quiet machine, beside the Go and TypeScript rows, three 60 s runs of 91594de had p99 378, 330 and 317 ms. In a profile, each batch took 29 ms to apply (14 of them to archive closed orders),
 24 ms to number its reports and 37 ms to encode its journal entries. The entries are now encoded in parallel, which leaves 23 ms on the goroutine that syncs. Its effect on p99 was not measured.
 Archiving after the reports have left is the next step, and was not built.
+
+## Work between a settlement and its reports
+
+Per batch, archiving takes 12 ms under the journal's lock, and encoding the reports 19 ms on the session's goroutine. Archiving in steps and encoding in parallel took the p99 from 288 to 272 ms
+in one pair of 15 s runs on a quiet machine. That change was not merged, since it lacks full runs.

@@ -172,7 +172,22 @@ Such a node repeats its last message of each kind at the limit, and requests the
 | A gateway | The ledger nodes used 3.7 cores instead of 1.5. p99 was 1,007 ms, with the flooder's own clients, and nothing failed | A quarter of the queries and subscriptions, and a third of the chunks |
 | A ledger node | p99 5.7 s and 14% failed. By reading, each matcher's event loop copied up to 256 results per interval | 8 fetches per interval |
 
-Still open: a ledger node's transfer offer is trusted, so it makes each gateway and sibling allocate 1 GiB. Its requests to siblings are bounded by one reader's time, not by bytes.
+A ledger node's transfer offer made each gateway and sibling allocate 1 GiB. Such a transfer now takes memory only as its requested fragments arrive.
+
+With these changes, one run with escrow at 250,000/s, with 9 s per fault. Without a fault, p99 was 239 ms, and matchers and ledger nodes used 4.0 and 0.9 cores:
+
+| Fault | p99, ms | Longest gap, ms | Failed | Cores of matchers, ledger nodes |
+|---|---|---|---|---|
+| A ledger node, `valid-flood` | 240 | 207 | 0 | 4.0, 1.2 |
+| A ledger node, `flood` | 245 | 213 | 0 | 4.3, 1.4 |
+| One of three gateways, `flood` | 241 | 212 | 0 | 3.9, 1.1 |
+| One of three gateways, `valid-flood` | 300 | 211 | 5.7% | 8.5, 2.8 |
+| The same for 13 s, in a second run | 443 | 359 | 4.4% | 8.3, 2.9 |
+
+Every failure was a refusal as overloaded. In the second run only the flooder's grant left the open state, and its clients moved to the other gateways. The report does not separate their latencies.
+
+Still open: such a gateway doubles the matchers' CPU time. By reading, each repeated chunk is hashed, verified and given shares before it is recognized.
+A ledger node's requests to siblings are bounded by one reader's time, not by bytes.
 
 ## The promise check without idle CPUs
 
@@ -186,3 +201,20 @@ Two `lying` clusters with escrow shared three cores of a busy host.
 
 The gap of 1.01 s explains the pause around `wrong-shares`: a former flooder was still catching up when two other matchers began to lie, so three matchers were missing.
 The flooder's fix above addresses that lag, but the one pair after it ran at the usual weight, and had 1.3 and 2.3% failed.
+
+## One core on a quiet host
+
+`scripts/bench-on-one-core` with `valid-flood` at e1db9bf, three clusters side by side for 60 s with different seeds: p99 362, 368 and 462 ms, and longest gaps of 333, 338 and 434 ms. Nothing failed, and there was no violation.
+In a pair of 30 s runs under `perf`, the core was busy for 46% of the time without a fault and 57% with the flood, at a p99 of 309 and 327 ms. The difference is spread over reading, handling and sending messages.
+So the limits bound the flood to the intended tenth of a core, and I changed none. The earlier 884 to 3,142 ms did not recur. Other work had shared that core.
+
+## Shares at a restart
+
+After a restart of every node at 250,000/s, correct matchers bypassed each other nine times. I first suspected that the allowance at a start was too small for ten repeated vectors.
+A log of each delayed frame showed that all had arrived while their receiver was still reading its disk, and the allowance was granted only after that.
+It is now granted first. The stored chunks then add the batches that may be unsettled, which this load does not need.
+
+| One run each | Delayed frames of shares | Bypasses | Expired operations | Gap, ms |
+|---|---|---|---|---|
+| Before | 15, for up to 315 ms | 9 | 52,573 | 1,811 |
+| After | 0 | 0 | 7,527 | 1,774 |

@@ -390,8 +390,8 @@ The 16 local runs had an 8-core machine each, with the time limits: the five sce
 | Observation | Cause | State |
 |---|---|---|
 | `--amend`: 190 honest misses were not excused, and on 21db37f 8 and 29 | In eight repetitions with seed 9402, all such misses were in batch 8, under rules 1, which excuse nothing | As documented. Those with seed 9502 were not traced |
-| With escrow, correct matchers bypassed each other 12 times, each within 0.5 s of the restart of every matcher; 10 times on 21db37f | All exceeded the limit for shares. From the code, not reproduced: the allowance comes from chunks that the receiver has seen, and a restart resets it | Open. A bypass lasts 4 s and keeps a quorum. Its cost was not measured |
-| With escrow, a read-only key's CLI operation failed as unavailable after 5 s | Such a key gets no subkeys | The CLI now refuses it at once (8295a2e). The SDKs still time out |
+| With escrow, correct matchers bypassed each other 12 times, each within 0.5 s of the restart of every matcher; 10 times on 21db37f | All exceeded the limit for shares. The receiver granted that allowance only after it had read its disk | [Fixed](flooding-matchers.md#shares-at-a-restart) |
+| With escrow, a read-only key's CLI operation failed as unavailable after 5 s | Such a key gets no subkeys | Both SDKs now refuse it at once |
 
 ### Attested honest misses
 
