@@ -218,3 +218,8 @@ It is now granted first. The stored chunks then add the batches that may be unse
 |---|---|---|---|---|
 | Before | 15, for up to 315 ms | 9 | 52,573 | 1,811 |
 | After | 0 | 0 | 7,527 | 1,774 |
+
+## One core of other machines
+
+On a548eb4, each run had its own 8-core VM. `flood` had p99 353, 382 and 393 ms with none failed (seeds 9748, 9750, 9752). `valid-flood` had 3,424, 7,651 and 595 ms,
+with 0.03%, 5.6% and none failed (9749, 9751, 9753). In the two misses the core was 90% busy, and 3 and 28% of the reads failed. So the limits lack a margin for such a core. The cause was not traced.

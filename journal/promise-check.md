@@ -424,3 +424,8 @@ The unchanged runs keep no times, so I added logs to copies of 06360a9: each att
 | Live amendments of members, automatic standby leaders, sites, failover times, upgrades | `--amend` changes only rules, mode and epoch, and there is one site |
 | `orders_swept`, and `reserved` above 24,000 open orders | A trader has about 16 resting orders, and nothing asserts that a sweep occurred |
 | An audit after a power loss | `--network` compares replays and histories, but runs no audit |
+
+### a548eb4
+
+Sixteen local runs with seed 9702, in both reveal modes and on a 4-core machine each, applied 1.89 million operations without a violation. All 1,620 honest misses were excused.
+The power-loss runs were not repeated: a wrong argument left their networks without load.
