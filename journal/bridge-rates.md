@@ -57,4 +57,4 @@ Archiving after the reports have left is the next step, and was not built.
 ## Work between a settlement and its reports
 
 Per batch, archiving takes 12 ms under the journal's lock, and encoding the reports 19 ms on the session's goroutine. Archiving in steps and encoding in parallel took the p99 from 288 to 272 ms
-in one pair of 15 s runs on a quiet machine. That change was not merged, since it lacks full runs.
+in one pair of 15 s runs on a quiet machine. Three concurrent 60 s runs had 339, 319 and 344 ms, without a matching baseline. The change was not merged.
