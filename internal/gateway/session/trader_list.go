@@ -1,8 +1,8 @@
 package session
 
 import (
+	"cmp"
 	"slices"
-	"sort"
 
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
@@ -23,8 +23,7 @@ func (l traderList) findIndex(id protocol.TraderID) (index int, isFound bool) {
 	if len(l) <= maxPrefetchedTraders {
 		memory.PrefetchSlice(l)
 	}
-	index = sort.Search(len(l), func(i int) bool { return l[i].id >= id })
-	return index, index < len(l) && l[index].id == id
+	return slices.BinarySearchFunc(l, id, func(entry traderEntry, id protocol.TraderID) int { return cmp.Compare(entry.id, id) })
 }
 
 // findTrader returns nil if l lacks id.
