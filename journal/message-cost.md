@@ -96,10 +96,10 @@ Most of the ledger's increase comes from the SDK's confirmation of expiries, whi
 | Change | Gain by itself | Kept |
 |---|---|---|
 | The outcome cache starts at 32 queries in an interval instead of 8, which a normal load reached by chance | At 1,000,000/s, the gateways' cache 0.16 to 0, and the ledger's scans and writes to sockets 0.39 to 0.23 | Yes |
-| Inversion by constant-time division steps | A lone signature 8.2 to 6.1 us. At the peak, encoding points 0.17 to 0.11 | Yes |
+| Inversion by constant-time division steps | A lone signature 8.2 to 6.1 us. At the peak, encoding points 0.17 to 0.11 | No |
 | A sorted list of a session's traders | The lookup 0.04 to 0.01 | Yes |
 | Senders prefetch 16 simulated traders | The senders 0.62 and 0.67 to 0.54 | Yes |
-| The callbacks of one millisecond share a goroutine, and so wait up to 1 ms | Callbacks and stack growth 0.39 to 0.27, half of it contention for the recorder. 0.3.0 shared one per 32 sockets, [without gain](sdk-queue.md) | Yes |
+| The callbacks of one millisecond share a goroutine, and so wait up to 1 ms | Callbacks and stack growth 0.39 to 0.27, half of it contention for the recorder. 0.3.0 shared one per 32 sockets, [without gain](sdk-queue.md) | No |
 | The SDK holds for 75 to 100% of the slack, and in a batch's second half until 20 ms before the deadline | Flushes, writes and the gateways' reads 1.63 to 1.38. At 1,000,000/s, with the rows above and below: 1.9% missed a cut instead of 0.7%, and p99 was 375 ms instead of 354 | No |
 | Chunks at least 6 ms apart instead of 3, and large ones at most 67 instead of 33 | The matchers' handling of chunks and frames 0.71 and 0.80, against 0.75 and 0.69 | No |
 
