@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +49,23 @@ func TestArchivedChainAnswersAsBefore(t *testing.T) {
 	}
 }
 
+func TestChainKeepsItsStatusIfItsLastVersionIsArchivedFirst(t *testing.T) {
+	s := newState(identity{})
+	for id, status := range map[uint64]enum.OrdStatus{1: enum.OrdStatus_CANCELED, 2: enum.OrdStatus_CANCELED, 3: enum.OrdStatus_FILLED} {
+		s.Orders[id] = &order{Order: client.Order{ClientOrderID: id}, ClOrdID: fmt.Sprint(id), OrderID: 1, Status: status, FilledValue: zeroValue, isNew: true}
+		s.ClOrdIDs[fmt.Sprint(id)] = id
+	}
+	s.restoreIndexes()
+	slices.Reverse(s.unarchivedIDs)
+	for len(s.unarchivedIDs) > 0 {
+		s.archiveOrders(1)
+		for _, clOrdID := range []string{"1", "2", "3"} {
+			require.Equal(t, enum.OrdStatus_FILLED, s.findChain(clOrdID).Status)
+		}
+	}
+	require.Zero(t, len(s.Orders)+len(s.ClOrdIDs)+len(s.laterVersions)+len(s.activeIDs))
+}
+
 func TestSequenceResetBoundsTheArchivedReceipts(t *testing.T) {
 	const orderCount = 2 * maxReceipts
 	h := newHarness(t)
@@ -56,7 +74,7 @@ func TestSequenceResetBoundsTheArchivedReceipts(t *testing.T) {
 		s.addRequest(&request{ID: id, ClOrdID: fmt.Sprint(id), Order: &order{Order: client.Order{ClientOrderID: id}, ClOrdID: fmt.Sprint(id), OrderID: id, FilledValue: zeroValue}},
 			testTime.UnixMilli()+int64(id))
 		s.takeRequest(id)
-		s.archiveOrders()
+		s.archiveOrders(1)
 	}
 	h.resetSessionAt(testTime.Add(time.Hour))
 	require.Len(t, h.journal.state.Orders, maxReceipts)

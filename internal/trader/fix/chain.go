@@ -11,6 +11,12 @@ import (
 // An order chain is a NewOrderSingle and its replacements. They share an OrderID. The chain's current version is the
 // last that the exchange opened, or the first if it opened none. Only the current version has the chain's status.
 
+// The requests pay for archiving in small steps, because a settlement would delay its reports by that time.
+const (
+	archiveStepsPerRequest    = 3
+	archiveStepsPerSettlement = 256
+)
+
 // getCurrentVersion returns the current version of the chain of o, and nil if o is nil.
 func (s *state) getCurrentVersion(o *order) *order {
 	if o == nil {
@@ -21,10 +27,14 @@ func (s *state) getCurrentVersion(o *order) *order {
 
 // getChain returns the current version of the chain with orderID, or nil.
 func (s *state) getChain(orderID uint64) *order {
-	if o := cmp.Or(s.laterVersions[orderID], s.Orders[orderID]); o != nil {
+	if o := s.getUnarchivedChain(orderID); o != nil {
 		return o
 	}
 	return s.archive.findChain(orderID)
+}
+
+func (s *state) getUnarchivedChain(orderID uint64) *order {
+	return cmp.Or(s.laterVersions[orderID], s.Orders[orderID])
 }
 
 // findChain returns the current version of the chain that clOrdID belongs to, or nil.
@@ -46,7 +56,10 @@ func (s *state) isClOrdIDUsed(clOrdID string) bool {
 }
 
 func (s *state) dropClosedIDs() {
-	s.activeIDs = slices.DeleteFunc(s.activeIDs, func(orderID uint64) bool { return !s.getChain(orderID).isActive() })
+	s.activeIDs = slices.DeleteFunc(s.activeIDs, func(orderID uint64) bool {
+		o := s.getUnarchivedChain(orderID)
+		return o == nil || !o.isActive()
+	})
 }
 
 // listActiveOrders returns the current versions of the open and pending chains in scope, oldest first.
@@ -81,8 +94,8 @@ func (s *state) indexQuote(o *order) {
 }
 
 func (s *state) indexCurrentVersions() {
-	s.laterVersions, s.activeIDs = map[uint64]*order{}, nil
-	for _, id := range slices.Sorted(maps.Keys(s.Orders)) {
+	s.laterVersions, s.activeIDs, s.unarchivedIDs = map[uint64]*order{}, nil, slices.Sorted(maps.Keys(s.Orders))
+	for _, id := range s.unarchivedIDs {
 		o := s.Orders[id]
 		wasOpened := o.Status != enum.OrdStatus_PENDING_NEW && o.Status != enum.OrdStatus_REJECTED
 		if id != o.OrderID && (wasOpened || s.getChain(o.OrderID) == nil) {
@@ -94,63 +107,81 @@ func (s *state) indexCurrentVersions() {
 	s.activeIDs = slices.Compact(s.activeIDs)
 }
 
-// listNamedOrders returns the client order IDs and the OrderIDs that pending requests target.
-func (s *state) listNamedOrders() (isTarget, isChainNamed map[uint64]bool) {
-	isTarget, isChainNamed = map[uint64]bool{}, map[uint64]bool{}
-	for _, r := range s.Requests {
-		for _, id := range r.listTargetIDs() {
-			isTarget[id], isChainNamed[s.Orders[id].OrderID] = true, true
-		}
+// countTargets adds change to the counts of the versions and chains that r targets.
+func (s *state) countTargets(r *request, change int) {
+	for _, id := range r.listTargetIDs() {
+		s.targetedVersions.addCount(id, change)
+		s.targetedChains.addCount(s.Orders[id].OrderID, change)
 	}
-	return isTarget, isChainNamed
 }
 
-// archiveOrders moves the closed versions that no request needs to the archive, whenever Orders has grown by half.
-func (s *state) archiveOrders() {
-	if len(s.Orders) < s.retainedCount+s.retainedCount/2 {
-		return
+// referenceCounts holds only positive counts.
+type referenceCounts map[uint64]int
+
+func (c referenceCounts) addCount(id uint64, change int) {
+	c[id] += change
+	if c[id] == 0 {
+		delete(c, id)
 	}
-	s.dropClosedIDs()
-	isTarget, isChainNamed := s.listNamedOrders()
-	var closedChainIDs []uint64
-	for id, o := range s.Orders {
-		if o.isActive() || isTarget[id] {
-			continue
+}
+
+// archiveOrders examines the next maxCount versions in turn, and archives the closed ones that no request needs.
+func (s *state) archiveOrders(maxCount int) {
+	for range min(maxCount, len(s.unarchivedIDs)) {
+		id := s.unarchivedIDs[0]
+		s.unarchivedIDs = s.unarchivedIDs[1:]
+		if o := s.Orders[id]; o != nil && !s.tryArchive(o) {
+			s.unarchivedIDs = append(s.unarchivedIDs, id)
 		}
-		if s.getCurrentVersion(o) == o {
-			if isChainNamed[o.OrderID] {
-				continue
-			}
-			s.archive.addChain(o)
-			closedChainIDs = append(closedChainIDs, o.OrderID)
-		}
-		if s.ClOrdIDs[o.ClOrdID] == id {
-			s.archive.addReceipt(o.ClOrdID, s.getReceipt(o))
-			delete(s.ClOrdIDs, o.ClOrdID)
-		}
-		delete(s.Orders, id)
 	}
-	for _, orderID := range closedChainIDs {
-		delete(s.laterVersions, orderID)
+	if len(s.activeIDs) > 2*len(s.Orders) {
+		s.dropClosedIDs()
 	}
-	s.retainedCount = len(s.Orders)
+}
+
+func (s *state) tryArchive(o *order) bool {
+	if o.isActive() || s.targetedVersions[o.ClientOrderID] > 0 {
+		return false
+	}
+	if s.getUnarchivedChain(o.OrderID) == o {
+		if s.targetedChains[o.OrderID] > 0 {
+			return false
+		}
+		// The first version would otherwise become the current one.
+		if first := s.Orders[o.OrderID]; first != nil && first != o {
+			s.archiveVersion(first)
+		}
+		s.archive.addChain(o)
+		delete(s.laterVersions, o.OrderID)
+	}
+	s.archiveVersion(o)
+	return true
+}
+
+func (s *state) archiveVersion(o *order) {
+	if s.ClOrdIDs[o.ClOrdID] == o.ClientOrderID {
+		s.archive.addReceipt(o.ClOrdID, s.getReceipt(o))
+		delete(s.ClOrdIDs, o.ClOrdID)
+	}
+	delete(s.Orders, o.ClientOrderID)
 }
 
 // pruneOrders empties the archive, and releases the ClOrdIDs of the closed versions that no request names. It deletes
 // these versions, except for the current one of a chain that a receipt or a request names.
 func (s *state) pruneOrders() {
-	isTarget, isChainNamed := s.listNamedOrders()
+	hasReceipt := map[uint64]bool{}
 	for _, r := range s.Receipts {
 		if o := s.archive.findChain(r.OrderID); o != nil {
 			s.Orders[o.ClientOrderID], s.laterVersions[o.OrderID] = o, o
 		}
-		isChainNamed[r.OrderID] = true
+		hasReceipt[r.OrderID] = true
 	}
-	s.archive, s.retainedCount = archive{}, 0
-	isReleased := func(id uint64) bool { return !s.Orders[id].isActive() && !isTarget[id] }
+	s.archive = archive{}
+	isReleased := func(id uint64) bool { return !s.Orders[id].isActive() && s.targetedVersions[id] == 0 }
 	maps.DeleteFunc(s.ClOrdIDs, func(_ string, id uint64) bool { return isReleased(id) })
 	maps.DeleteFunc(s.Orders, func(id uint64, o *order) bool {
-		return isReleased(id) && (!isChainNamed[o.OrderID] || s.getCurrentVersion(o) != o)
+		isChainNamed := hasReceipt[o.OrderID] || s.targetedChains[o.OrderID] > 0
+		return isReleased(id) && (!isChainNamed || s.getCurrentVersion(o) != o)
 	})
 	s.indexCurrentVersions()
 }

@@ -99,9 +99,11 @@ type state struct {
 	// BarrierID is above the IDs of the requests from before the last start. In a journal of 0.3.0 or earlier, the
 	// rejection of a cancel of this ID fails those requests.
 	BarrierID uint64
-	// archive takes the closed orders from Orders and ClOrdIDs. retainedCount is the size of Orders after that.
+	// archive takes the closed orders from Orders and ClOrdIDs. unarchivedIDs has every key of Orders, in the order of examination.
 	archive       archive
-	retainedCount int
+	unarchivedIDs []uint64
+	// targetedVersions and targetedChains count the pending requests that target a client order ID and an OrderID.
+	targetedVersions, targetedChains referenceCounts
 	// Orders is keyed by client order ID.
 	Orders   map[uint64]*order
 	Requests map[uint64]*request
@@ -131,6 +133,7 @@ func newState(id identity) *state {
 	return &state{
 		Identity: id, Orders: map[uint64]*order{}, Requests: map[uint64]*request{}, laterVersions: map[uint64]*order{},
 		replacementIDs: map[uint64][]uint64{}, quoteIDs: map[quoteKey][]uint64{}, ClOrdIDs: map[string]uint64{}, Receipts: map[string]receipt{},
+		targetedVersions: referenceCounts{}, targetedChains: referenceCounts{},
 	}
 }
 
@@ -138,7 +141,9 @@ func newState(id identity) *state {
 func (s *state) restoreIndexes() {
 	s.indexCurrentVersions()
 	s.replacementIDs, s.quoteIDs = map[uint64][]uint64{}, map[quoteKey][]uint64{}
+	s.targetedVersions, s.targetedChains = referenceCounts{}, referenceCounts{}
 	for _, id := range slices.Sorted(maps.Keys(s.Requests)) {
+		s.countTargets(s.Requests[id], 1)
 		if r := s.Requests[id]; r.isReplacement() {
 			s.replacementIDs[r.Order.OrderID] = append(s.replacementIDs[r.Order.OrderID], id)
 		}
@@ -202,8 +207,9 @@ func (s *state) apply(e *entry) {
 	}
 	if e.Batch != nil {
 		s.applySettlement(e)
-		s.archiveOrders()
+		s.archiveOrders(archiveStepsPerSettlement)
 	}
+	s.archiveOrders(archiveStepsPerRequest * len(e.Requests))
 	if e.BarrierID != 0 {
 		s.BarrierID, s.LastID = e.BarrierID, e.BarrierID
 	}
@@ -222,6 +228,7 @@ func (s *state) resetSession(now time.Time) {
 
 func (s *state) addRequest(r *request, timeMS int64) {
 	s.Requests[r.ID], s.LastID = r, r.ID
+	s.countTargets(r, 1)
 	if r.Order == nil {
 		for _, id := range r.listTargetIDs() {
 			s.Orders[id].PendingCancels = append(s.Orders[id].PendingCancels, r.ID)
@@ -233,6 +240,7 @@ func (s *state) addRequest(r *request, timeMS int64) {
 	}
 	s.Orders[r.ID], s.ClOrdIDs[r.ClOrdID] = new(*r.Order), r.ID
 	s.Orders[r.ID].isNew, s.Orders[r.ID].receivedMS = true, timeMS
+	s.unarchivedIDs = append(s.unarchivedIDs, r.ID)
 	if r.isReplacement() {
 		s.replacementIDs[r.Order.OrderID] = append(s.replacementIDs[r.Order.OrderID], r.ID)
 		return
@@ -246,13 +254,17 @@ func (s *state) addRequest(r *request, timeMS int64) {
 // takeRequest removes a pending request. It returns nil if there is none.
 func (s *state) takeRequest(id uint64) *request {
 	r := s.Requests[id]
+	if r == nil {
+		return nil
+	}
 	delete(s.Requests, id)
-	if r != nil && r.Order == nil {
+	s.countTargets(r, -1)
+	if r.Order == nil {
 		for _, targetID := range r.listTargetIDs() {
 			s.Orders[targetID].removePendingCancel(id)
 		}
 	}
-	if r != nil && r.isReplacement() {
+	if r.isReplacement() {
 		remaining := slices.DeleteFunc(s.replacementIDs[r.Order.OrderID], func(other uint64) bool { return other == id })
 		s.replacementIDs[r.Order.OrderID] = remaining
 		if len(remaining) == 0 {

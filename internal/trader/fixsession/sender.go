@@ -10,6 +10,8 @@ import (
 
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/tag"
+
+	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 const maxUnflushedBytes = 1 << 20
@@ -23,8 +25,7 @@ type sender struct {
 	logonRoute []Field
 	// maxMessageBytes is the initiator's MaxMessageSize (383), or 0.
 	maxMessageBytes int
-	// scratch is reused by encodeMessage, and sendingTime is the text of sendingTimeMS.
-	scratch       Message
+	// sendingTime is the text of sendingTimeMS.
 	sendingTime   string
 	sendingTimeMS int64
 	// unflushed holds the encoded messages that may not be durable yet, of unflushedBytes in all.
@@ -52,17 +53,21 @@ func (s *sender) storeAndWrite(sequence int, encoded []byte) {
 	s.writeMessage(encoded)
 }
 
-// encodeMessage completes the header, and shortens Text (58) if the message is too long for the initiator.
 func (s *sender) encodeMessage(m Message, sequence int) []byte {
-	complete := append(s.scratch[:0], m[0], Field{tag.SenderCompID, s.SenderCompID}, Field{tag.TargetCompID, s.TargetCompID},
-		Field{tag.MsgSeqNum, strconv.Itoa(sequence)}, Field{tag.SendingTime, s.formatSendingTime()})
+	return s.encodeMessageAt(m, sequence, s.formatSendingTime())
+}
+
+// encodeMessageAt completes the header, and shortens Text (58) if the message is too long for the initiator. It only reads s.
+func (s *sender) encodeMessageAt(m Message, sequence int, sendingTime string) []byte {
+	const usualFieldCount = 48
+	complete := append(make(Message, 0, usualFieldCount), m[0], Field{tag.SenderCompID, s.SenderCompID}, Field{tag.TargetCompID, s.TargetCompID},
+		Field{tag.MsgSeqNum, strconv.Itoa(sequence)}, Field{tag.SendingTime, sendingTime})
 	for _, f := range s.logonRoute {
 		if m.GetValue(f.Tag) == "" {
 			complete = append(complete, f)
 		}
 	}
 	complete = append(complete, m[1:]...)
-	s.scratch = complete
 	encoded := complete.Encode()
 	index := slices.IndexFunc(complete, func(f Field) bool { return f.Tag == tag.Text })
 	if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 && index >= 0 {
@@ -71,6 +76,14 @@ func (s *sender) encodeMessage(m Message, sequence int) []byte {
 		return complete.Encode()
 	}
 	return encoded
+}
+
+// encodeMessages is encodeMessage for consecutive sequence numbers, on several cores.
+func (s *sender) encodeMessages(messages []Message, firstSequence int) [][]byte {
+	frames := make([][]byte, len(messages))
+	sendingTime := s.formatSendingTime()
+	parallel.ForEach(len(messages), func(index int) { frames[index] = s.encodeMessageAt(messages[index], firstSequence+index, sendingTime) })
+	return frames
 }
 
 func (s *sender) formatSendingTime() string {

@@ -301,8 +301,7 @@ func (s *session) sendReports() {
 		return
 	}
 	sequence := s.Application.GetNextSenderSequence()
-	for _, report := range s.Application.PeekReports(maxReportsPerRound) {
-		encoded := s.encodeMessage(report, sequence)
+	for _, encoded := range s.encodeMessages(s.Application.PeekReports(maxReportsPerRound), sequence) {
 		if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 {
 			s.sendLogout(fmt.Sprintf("MaxMessageSize (383) is %d, and the next report needs %d", s.maxMessageBytes, s.maxMessageBytes+excessBytes))
 			return
