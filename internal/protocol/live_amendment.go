@@ -114,7 +114,7 @@ func (a *LiveAmendment) Validate(network *Network, previous []LiveAmendment, cut
 	if a.Change.Kind == ChangeRecovery {
 		return fmt.Errorf("kind %s applies only to a stopped network", ChangeRecovery)
 	}
-	replayed := newSchedule(network.Parameters)
+	replayed := newSchedule(&network.NetworkFile)
 	for i := range previous {
 		replayed = replayed.extend(&network.Topology, &previous[i])
 	}

@@ -91,8 +91,12 @@ func computeEpoch(id node.ID, previous, next Member) uint32 {
 	return previous.Epoch
 }
 
+// isKeyUsed includes replaced keys only from rules 3, so that the amendments of earlier rules stay valid.
 func (p *Period) isKeyUsed(topology *Topology, key PublicKey) bool {
-	members := slices.Concat(topology.Matchers, topology.Ledgers, topology.Gateways, p.getPlacement(topology).AddedLedgers, p.formerMembers, slices.Collect(maps.Values(p.members)))
+	members := slices.Concat(topology.Matchers, topology.Ledgers, topology.Gateways, p.getPlacement(topology).AddedLedgers, slices.Collect(maps.Values(p.members)))
+	if p.Parameters.RulesVersion >= Rules3 {
+		members = append(members, p.formerMembers...)
+	}
 	return slices.ContainsFunc(members, func(other Member) bool { return other.Key == key })
 }
 

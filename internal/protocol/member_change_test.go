@@ -98,6 +98,18 @@ func TestReplacedKeyIsNotUsedAgain(t *testing.T) {
 	}
 }
 
+func TestKeyThatAStoredAmendmentReplacedIsNotUsedAgain(t *testing.T) {
+	genesis, id := protocoltest.NewGenesis(), node.Matcher(6)
+	genesis.Parameters.RulesVersion = protocol.Rules3
+	original := protocoltest.NewNetwork(genesis)
+	network, err := original.Amend(protocoltest.SignAmendment(original, id, newReplacement(0), 100))
+	require.NoError(t, err)
+	reverted := newReplacement(0)
+	reverted.Key = original.GetMember(id).Key
+	amendment := network.ProposeLiveAmendment(nil, 200, network.ProposeMemberChange(id, reverted), 300)
+	require.ErrorContains(t, amendment.Validate(network, nil, 200), "belongs or belonged")
+}
+
 // TestMemberChangeFixture also gives the TypeScript SDK a certificate that needs the change.
 func TestMemberChangeFixture(t *testing.T) {
 	const effectiveBatch = 600

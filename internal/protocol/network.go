@@ -106,7 +106,7 @@ func NewNetwork(file NetworkFile) (*Network, error) {
 		return nil, err
 	}
 	network := &Network{NetworkFile: file}
-	network.schedule.Store(newSchedule(file.Parameters))
+	network.schedule.Store(newSchedule(&file))
 	for domain, name := range domainNames {
 		network.tags[domain] = computeTag(file.ID, name)
 	}

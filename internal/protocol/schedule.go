@@ -22,7 +22,7 @@ type Period struct {
 	// members holds the nodes that amendments of kind ChangeMember up to FirstBatch have changed or added.
 	members           map[node.ID]Member
 	addedGatewayCount int
-	// formerMembers holds what those amendments have replaced.
+	// formerMembers holds what those amendments and NetworkFile.Amendments have replaced.
 	formerMembers []Member
 	// recoveries holds those up to FirstBatch.
 	recoveries []Recovery
@@ -38,9 +38,13 @@ type schedule struct {
 	unsupported error
 }
 
-func newSchedule(parameters Parameters) *schedule {
-	parameters.RulesVersion = max(parameters.RulesVersion, Rules1)
-	return &schedule{periods: []*Period{{Parameters: parameters, startsEpochSetup: parameters.RevealMode == RevealEscrow}}}
+func newSchedule(file *NetworkFile) *schedule {
+	first := &Period{Parameters: file.Parameters, startsEpochSetup: file.Parameters.RevealMode == RevealEscrow}
+	first.Parameters.RulesVersion = max(first.Parameters.RulesVersion, Rules1)
+	for _, amendment := range file.Amendments {
+		first.formerMembers = append(first.formerMembers, amendment.Previous)
+	}
+	return &schedule{periods: []*Period{first}}
 }
 
 // checkOrder returns an error unless a can follow the amendments of s.
