@@ -32,6 +32,8 @@ const (
 	// overload the requests wait in the socket instead of the reports in memory.
 	maxRequestsPerRound = 512
 	maxReportsPerRound  = 2048
+	// maxReportRounds full rounds of reports precede the next request, which a settlement leaves most of a batch to wait.
+	maxReportRounds = 8
 	// reconnectTimeout is how long a logon waits for the previous connection to end.
 	reconnectTimeout = logoutTimeout + time.Second
 )
@@ -169,8 +171,8 @@ func runSession(ctx context.Context, s *session, c *connection) {
 	defer ticker.Stop()
 	defer s.flushMessages()
 	for shutdown := ctx.Done(); s.err == nil; {
-		if c.hasReportCapacity() {
-			s.sendReports()
+		for round := 0; round < maxReportRounds && c.hasReportCapacity() && s.sendReports() == maxReportsPerRound; round++ {
+			s.flushMessages()
 		}
 		s.flushMessages()
 		if s.err != nil {
@@ -194,15 +196,15 @@ func runSession(ctx context.Context, s *session, c *connection) {
 	}
 }
 
-// handleBurst handles m and the messages that wait behind it. The answer to a session-level message, such as a
-// Logout, follows the reports of the requests before it.
+// handleBurst handles m and the messages that wait behind it, until a report is queued. The answer to a session-level
+// message, such as a Logout, follows the reports of the requests before it.
 func handleBurst(s *session, c *connection, m Message) {
 	for count := 1; ; count++ {
 		if sessionMessages[m.GetType()] != nil && c.hasReportCapacity() {
 			s.sendReports()
 		}
 		s.handleMessage(m)
-		if count == maxRequestsPerRound || len(c.incoming) == 0 || s.err != nil {
+		if count == maxRequestsPerRound || len(c.incoming) == 0 || len(s.ReportQueued) > 0 || s.err != nil {
 			return
 		}
 		m = <-c.incoming

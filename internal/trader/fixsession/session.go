@@ -296,20 +296,22 @@ func (s *session) sendLogout(text string) {
 	}
 }
 
-func (s *session) sendReports() {
-	if s.logoutSequence != 0 {
-		return
+// sendReports returns the number of reports that it has sent.
+func (s *session) sendReports() (count int) {
+	if s.logoutSequence != 0 || s.err != nil {
+		return 0
 	}
-	sequence := s.Application.GetNextSenderSequence()
-	for _, encoded := range s.encodeMessages(s.Application.PeekReports(maxReportsPerRound), sequence) {
+	firstSequence := s.Application.GetNextSenderSequence()
+	for _, encoded := range s.encodeMessages(s.Application.PeekReports(maxReportsPerRound), firstSequence) {
 		if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 {
 			s.sendLogout(fmt.Sprintf("MaxMessageSize (383) is %d, and the next report needs %d", s.maxMessageBytes, s.maxMessageBytes+excessBytes))
-			return
+			break
 		}
-		s.storeAndWrite(sequence, encoded)
+		s.storeAndWrite(firstSequence+count, encoded)
 		s.scheduleConfirmation()
-		sequence++
+		count++
 	}
+	return count
 }
 
 func (s *session) scheduleConfirmation() {
