@@ -48,6 +48,8 @@ type Connection struct {
 	// next is guarded by the pool's mutex.
 	next    *Connection
 	isPaced bool
+	// isInBulkTransfer describes the last turn. It belongs to whoever has set eventScheduled.
+	isInBulkTransfer bool
 
 	// mutex guards the fields of this group.
 	mutex sync.Mutex
@@ -188,6 +190,7 @@ func (c *Connection) runTurn(buffers *workerBuffers) (needsTurn bool) {
 		c.pool.shortenPollDelay()
 	}
 	hasInput := c.stream.endTurn() && !c.input.isPaused
+	c.isInBulkTransfer = hasOutput || c.input.decoder.isInMessage
 	c.passBarriers(!hasInput && !hasOutput)
 	return hasInput || hasOutput || !c.events.CompareAndSwap(eventScheduled, 0)
 }

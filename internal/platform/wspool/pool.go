@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
@@ -61,10 +60,9 @@ type Pool struct {
 	bulkTransfers chan struct{}
 
 	// mutex guards the remaining fields.
-	mutex sync.Mutex
-	// The run queue is linked through Connection.next.
-	first, last              *Connection
-	queueLength, workerCount int
+	mutex       sync.Mutex
+	queue       runQueue
+	workerCount int
 	// dispatchDelay, unless it is 0, is the time within which the poller is certain to call dispatchQueue.
 	dispatchDelay time.Duration
 	// batchCount counts the calls of RunBatch in progress.
@@ -94,15 +92,15 @@ func (p *Pool) HasBacklog() bool {
 	const minBacklogTurns = 1024
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queueLength >= minBacklogTurns
+	return p.queue.length >= minBacklogTurns
 }
 
 // scheduleTurn queues connection, whose eventScheduled the caller has just set.
 func (p *Pool) scheduleTurn(connection *Connection) {
 	p.mutex.Lock()
-	p.pushConnection(connection)
+	p.queue.pushConnection(connection)
 	isUrgent := p.dispatchDelay == 0 || p.dispatchDelay > minPollDelay && p.workerCount == 0
-	p.unlockAndStartWorker(isUrgent && p.batchCount == 0 || p.queueLength%turnsPerWorker == 0)
+	p.unlockAndStartWorker(isUrgent && p.batchCount == 0 || p.queue.length%turnsPerWorker == 0)
 }
 
 // RunBatch calls send, which must not block, and then writes the messages that it has queued on the calling
@@ -114,7 +112,7 @@ func (p *Pool) RunBatch(send func()) {
 	send()
 	p.mutex.Lock()
 	p.batchCount--
-	isWorker := p.tryAddWorker(p.queueLength > 0)
+	isWorker := p.tryAddWorker(p.queue.length > 0)
 	p.mutex.Unlock()
 	if isWorker {
 		p.runWorker()
@@ -132,7 +130,7 @@ func (p *Pool) deferDispatch() {
 func (p *Pool) dispatchQueue(nextDelay time.Duration) {
 	p.mutex.Lock()
 	p.dispatchDelay = nextDelay
-	p.unlockAndStartWorker(p.queueLength > 0)
+	p.unlockAndStartWorker(p.queue.length > 0)
 }
 
 // shortenPollDelay limits the current or next delay of the poller to minPollDelay.
@@ -164,35 +162,17 @@ func (p *Pool) tryAddWorker(isNeeded bool) bool {
 	return true
 }
 
-// pushConnection needs the mutex.
-func (p *Pool) pushConnection(connection *Connection) {
-	if p.first == nil {
-		p.first = connection
-	} else {
-		p.last.next = connection
-	}
-	p.last = connection
-	p.queueLength++
-}
-
-// takeConnection queues unfinished, unless it is nil, and removes the first connection of the
+// takeConnection queues unfinished, unless it is nil, and removes the next connection of the
 // queue. If it returns nil, the calling worker must exit.
 func (p *Pool) takeConnection(unfinished *Connection) *Connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if unfinished != nil {
-		p.pushConnection(unfinished)
+		p.queue.pushConnection(unfinished)
 	}
-	taken := p.first
+	taken := p.queue.popConnection()
 	if taken == nil {
-		p.last = nil
 		p.workerCount--
-		return nil
-	}
-	p.first, taken.next = taken.next, nil
-	p.queueLength--
-	if p.first != nil {
-		memory.PrefetchValue(p.first)
 	}
 	return taken
 }

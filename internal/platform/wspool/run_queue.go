@@ -1,0 +1,62 @@
+package wspool
+
+import "kiwara.example/kiwara/internal/platform/memory"
+
+// turnsPerBulkTurn leaves about two thirds of the workers' time to small messages, if both kinds wait.
+const turnsPerBulkTurn = 16
+
+// runQueue holds the connections that need a turn. Those in a bulk transfer have a list of their own,
+// because each segment of a large message would otherwise wait for a whole burst of small ones.
+type runQueue struct {
+	small, bulk connectionList
+	length      int
+	// smallTurnCount counts the turns since the last of bulk.
+	smallTurnCount int
+}
+
+func (q *runQueue) pushConnection(connection *Connection) {
+	q.length++
+	if connection.isInBulkTransfer {
+		q.bulk.pushConnection(connection)
+	} else {
+		q.small.pushConnection(connection)
+	}
+}
+
+// popConnection returns nil if q is empty.
+func (q *runQueue) popConnection() *Connection {
+	if q.length == 0 {
+		return nil
+	}
+	q.length--
+	if q.small.first == nil || q.bulk.first != nil && q.smallTurnCount >= turnsPerBulkTurn {
+		q.smallTurnCount = 0
+		return q.bulk.popConnection()
+	}
+	q.smallTurnCount++
+	return q.small.popConnection()
+}
+
+// connectionList is linked through Connection.next.
+type connectionList struct{ first, last *Connection }
+
+func (l *connectionList) pushConnection(connection *Connection) {
+	if l.first == nil {
+		l.first = connection
+	} else {
+		l.last.next = connection
+	}
+	l.last = connection
+}
+
+// popConnection requires that l is not empty.
+func (l *connectionList) popConnection() *Connection {
+	popped := l.first
+	l.first, popped.next = popped.next, nil
+	if l.first == nil {
+		l.last = nil
+	} else {
+		memory.PrefetchValue(l.first)
+	}
+	return popped
+}
