@@ -57,4 +57,19 @@ Archiving after the reports have left is the next step, and was not built.
 ## Work between a settlement and its reports
 
 Per batch, archiving takes 12 ms under the journal's lock, and encoding the reports 19 ms on the session's goroutine. Archiving in steps and encoding in parallel took the p99 from 288 to 272 ms
-in one pair of 15 s runs on a quiet machine. Three concurrent 60 s runs had 339, 319 and 344 ms, without a matching baseline. The change was not merged.
+in one pair of 15 s runs on a quiet machine. Three concurrent 60 s runs had 339, 319 and 344 ms, without a matching baseline. 
+It was merged later as a prerequisite of the next step. Alternating 60 s runs on a Zen 5 VM with a busy host did not show a gain of its own: p99 333, 353 and 355 ms before, and 428, 346 and 327 after.
+
+## Reports before requests
+
+A timeline in the bridge showed 60 to 70 ms from a settlement to its last report: 12 ms to apply it, 10 for the requests that had queued meanwhile, five rounds of 2,048 reports, and a last sync.
+Between two rounds the session handled up to 512 requests at 15 us each. Those requests have most of a batch to spare, and the reports have none.
+
+| Change, 15 s each | Settlement to last report, typical ms | p99, ms |
+|---|---|---|
+| Before | 60 to 70 | 329 |
+| Up to eight full rounds of reports precede the next request | 50 to 60 | 318 |
+| And a queued report ends a burst of requests | 35 to 50 | 296 |
+
+Three 60 s runs with both changes had p99 300, 281 and 276 ms, with none failed. They did not alternate with the old code, and the host's speed varies.
+A garbage collection every second or third batch adds 20 to 40 ms to that batch. I left it, since a higher target would multiply the memory of the closed orders.

@@ -403,3 +403,18 @@ These ramps of 4e06d5b have 12 s per step, so they overstate the sustained rate.
 | 8 | 2 | 500: 356. 1,000: 1,339, 0.47% failed. 1,500: 996, 2.6%. 2,000: 22,839, 52%. 2,500: 42,860, 64% |
 
 The tunnels of a confined matcher run on its machine's other cores, which favours the first two rows. Two overloaded gateways still collapse.
+
+### Why honest traders paid at 1,500,000/s
+
+A copy of bd69035 logged each large acknowledgment, reveal and attestation, and every gateway and generator sampled its kernel's TCP counters each 20 ms.
+It ran with trader reveals on 7 matchers of 8 cores, 6 gateways of 4 and 4 generator machines: 1,423,000/s settled at p99 517 ms, with 0.007% failed and 2,712 units of honest fees.
+
+All 5,912 failed operations were in one second. In that second one gateway and one generator machine each counted over 100 retransmission timeouts, and lost retransmissions too.
+Apart from one timeout elsewhere, the run had no other. The hot trader, on another link, revealed within 15 ms of each acknowledgment there. So the path between a healthy gateway and its traders
+lost packets for about a second, which the gateway cannot tell from withholding. The two earlier runs lost whole batches of the hot trader and had no such counters, so for them this cause is an inference.
+
+I considered excusing a connection whose socket has retransmitted. A trader can cause that by dropping one packet, so withholding would be free. Escrow has no such failure.
+
+### Distant traders at e87784e
+
+Traders 80 ms away with 0.5% loss each way, at 250,000/s, with matchers and three gateways of 4 cores: p99 492, 513 and 522 ms (seeds 41001 to 41003). Nothing failed, and there was no violation.
