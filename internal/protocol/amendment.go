@@ -101,10 +101,11 @@ func (n *Network) applyAmendment(amendment *Amendment) (*Network, error) {
 	members, index := file.getMemberList(amendment.Node.Role), amendment.Node.Index
 	*members = slices.Replace(slices.Clone(*members), index, min(index+1, len(*members)), amendment.Member)
 	amended, err := NewNetwork(file)
-	if err == nil {
-		amended.schedule.Store(n.schedule.Load())
+	if err != nil {
+		return nil, err
 	}
-	return amended, err
+	amended.schedule.Store(replaySchedule(&file, n.schedule.Load().amendments))
+	return amended, nil
 }
 
 func (n *Network) validateAmendment(a *Amendment) error {

@@ -114,10 +114,7 @@ func (a *LiveAmendment) Validate(network *Network, previous []LiveAmendment, cut
 	if a.Change.Kind == ChangeRecovery {
 		return fmt.Errorf("kind %s applies only to a stopped network", ChangeRecovery)
 	}
-	replayed := newSchedule(&network.NetworkFile)
-	for i := range previous {
-		replayed = replayed.extend(&network.Topology, &previous[i])
-	}
+	replayed := replaySchedule(&network.NetworkFile, previous)
 	if err := errors.Join(replayed.checkOrder(a), CheckRange("key_batch", a.KeyBatch, 0, cutBatch), a.Change.checkSize()); err != nil {
 		return err
 	}

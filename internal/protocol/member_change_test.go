@@ -108,6 +108,8 @@ func TestKeyThatAStoredAmendmentReplacedIsNotUsedAgain(t *testing.T) {
 	reverted.Key = original.GetMember(id).Key
 	amendment := network.ProposeLiveAmendment(nil, 200, network.ProposeMemberChange(id, reverted), 300)
 	require.ErrorContains(t, amendment.Validate(network, nil, 200), "belongs or belonged")
+	require.NoError(t, network.AdoptFinalized(amendment))
+	require.ErrorContains(t, network.CheckSupported(300), "belongs or belonged")
 }
 
 // TestMemberChangeFixture also gives the TypeScript SDK a certificate that needs the change.

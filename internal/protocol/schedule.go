@@ -47,6 +47,14 @@ func newSchedule(file *NetworkFile) *schedule {
 	return &schedule{periods: []*Period{first}}
 }
 
+func replaySchedule(file *NetworkFile, amendments []LiveAmendment) *schedule {
+	replayed := newSchedule(file)
+	for i := range amendments {
+		replayed = replayed.extend(&file.Topology, &amendments[i])
+	}
+	return replayed
+}
+
 // checkOrder returns an error unless a can follow the amendments of s.
 func (s *schedule) checkOrder(a *LiveAmendment) error {
 	var last LiveAmendment

@@ -45,9 +45,10 @@ type Receiver interface {
 type Connection struct {
 	pool   *Pool
 	events atomic.Uint32
-	// next is guarded by the pool's mutex.
-	next    *Connection
-	isPaced bool
+	// next and queueIndex are guarded by the pool's mutex.
+	next       *Connection
+	queueIndex uint64
+	isPaced    bool
 	// isInBulkTransfer describes the last turn. It belongs to whoever has set eventScheduled.
 	isInBulkTransfer bool
 

@@ -7,15 +7,19 @@ const turnsPerBulkTurn = 16
 
 // runQueue holds the connections that need a turn. Those in a bulk transfer have a list of their own,
 // because each segment of a large message would otherwise wait for a whole burst of small ones.
+// Apart from the extra turns of that list, connections leave in the order of their arrival.
 type runQueue struct {
 	small, bulk connectionList
 	length      int
 	// smallTurnCount counts the turns since the last of bulk.
 	smallTurnCount int
+	pushCount      uint64
 }
 
 func (q *runQueue) pushConnection(connection *Connection) {
 	q.length++
+	q.pushCount++
+	connection.queueIndex = q.pushCount
 	if connection.isInBulkTransfer {
 		q.bulk.pushConnection(connection)
 	} else {
@@ -29,7 +33,7 @@ func (q *runQueue) popConnection() *Connection {
 		return nil
 	}
 	q.length--
-	if q.small.first == nil || q.bulk.first != nil && q.smallTurnCount >= turnsPerBulkTurn {
+	if q.small.first == nil || q.bulk.first != nil && (q.smallTurnCount >= turnsPerBulkTurn || q.bulk.first.queueIndex < q.small.first.queueIndex) {
 		q.smallTurnCount = 0
 		return q.bulk.popConnection()
 	}

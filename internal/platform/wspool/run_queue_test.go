@@ -30,3 +30,14 @@ func TestBulkAndSmallTransfersShareTheTurns(t *testing.T) {
 	require.Equal(t, []int{16, 33, 35, 36}, bulkTurns)
 	require.Nil(t, queue.popConnection())
 }
+
+func TestBulkTransferNeverWaitsForLaterSmallOnes(t *testing.T) {
+	var queue runQueue
+	connections := []*Connection{{isInBulkTransfer: true}, {}, {isInBulkTransfer: true}, {isInBulkTransfer: true}, {}}
+	for _, connection := range connections {
+		queue.pushConnection(connection)
+	}
+	for _, expected := range connections {
+		require.Same(t, expected, queue.popConnection())
+	}
+}

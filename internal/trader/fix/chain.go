@@ -140,7 +140,7 @@ func (s *state) archiveOrders(maxCount int) {
 }
 
 func (s *state) tryArchive(o *order) bool {
-	if o.isActive() || s.targetedVersions[o.ClientOrderID] > 0 {
+	if o.isActive() || s.Requests[o.ClientOrderID] != nil || s.targetedVersions[o.ClientOrderID] > 0 {
 		return false
 	}
 	if s.getUnarchivedChain(o.OrderID) == o {
