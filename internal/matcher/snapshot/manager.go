@@ -9,7 +9,6 @@ import (
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/bulk"
@@ -100,7 +99,7 @@ func (s *Manager) writeSnapshot(state *Capture) {
 	written := manifest{batch: batch}
 	var err error
 	s.fileQueue.Run(func() {
-		parallel.RunInBackground(func() { err = s.files.WriteContent(batch, storage.Pace(written.addParts(state.encodeParts()))) })
+		err = s.files.WriteContent(batch, storage.Pace(written.addParts(state.encodeParts())))
 	}, func() {
 		if s.isWriting = false; err != nil {
 			s.environment.Logger().Warn("storing a snapshot failed", "batch", batch, "error", err)

@@ -5,7 +5,6 @@ import (
 
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/shardstate"
 )
@@ -31,9 +30,7 @@ func (s *ShardStateSigner) SignRoots(state *Capture, manifest []byte) {
 	startedAt := s.Environment.Now()
 	var certificate *shardstate.Certificate
 	s.Environment.Run(func() {
-		parallel.RunInBackground(func() {
-			certificate = shardstate.NewCertificate(s.Network, state.Exchange.Header(), sha256.Sum256(manifest), state.Exchange.ScanShardState)
-		})
+		certificate = shardstate.NewCertificate(s.Network, state.Exchange.Header(), sha256.Sum256(manifest), state.Exchange.ScanShardState)
 	}, func() {
 		s.isHashing = false
 		state.Release()
