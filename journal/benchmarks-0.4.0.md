@@ -151,3 +151,35 @@ One machine with 32 vCPUs, escrow, 60 s at full load. The host took 0.2 to 1 vCP
 | a548eb4 | 1,000,000/s | 2960513850, 3173712138, 714919111 | 556, 708, 395 | 316, 496, 301 | 0, 0.16%, 0 |
 
 On a548eb4, runs of `peak_disruptive_market_maker` (seeds 1398318027 and 129325929) were stopped after 150 s, before their reports.
+
+## Alternating runs against the first two versions
+
+32 Zen 3 vCPUs that ran nothing else, 250,000/s for 60 s. The old versions have only trader reveals, and the new ones used escrow, so the difference includes the mode.
+
+| Workload | Commit | p99, ms | Failed, % | Other figures |
+|---|---|---|---|---|
+| `peak` | f114cb7 | 263, 260, 266 | 0 | 250,000/s settled on 8.3 to 9.0 cores |
+| `peak` | 92f2009 | 1,712, 6,742, 7,209 | 41, 52, 57 | 140,000, 111,000 and 99,000/s settled on 22.3 to 23.0 cores |
+| `peak_40000_connections` | bd69035 | 285, 302, 279 | 0 | p50 177, 186, 173 ms; 10.8 to 11.4 cores |
+| `peak_40000_connections` | 6e720e5 | 424, 516, 447 | | |
+| `peak_single_signature` | bd69035 | 314, 320, 347 | 0 | About 14.2 cores |
+| `peak_single_signature` | 6e720e5 | 984, 877, 1,106 | 13, 7, 6 | |
+
+## Zen 5 with a busy host, e87784e and f114cb7
+
+The host took 8 vCPUs or more at times. The runs lasted 60 s. None had a violation, and nothing failed unless stated.
+
+| Workload | p99, ms | Remarks |
+|---|---|---|
+| `peak_40000_connections` | 643, 289 at e87784e; 259, 3,510 at f114cb7 | The third had p50 158 ms on 9.4 cores. In the fourth, 65% failed while the host took much CPU time |
+| `peak_single_signature` | 664, 5,055 | In the second, 0.16% expired when the host slowed late in the run |
+| `peak_two_lying` | 274, 268, 257 | |
+| `peak_two_wrong_shares` | 264, 259, 258 | |
+| `peak_two_dead` | 353, 276, 260 | The first run's slow orders fell into the two matchers' catch-up |
+| `peak_distant_traders` | 437, 430, 445 | |
+| `peak_gateway_stalls`, 22 pauses | 473, 415, 400 | |
+| The same with trader reveals | 441 in 35 s; 437 | No honest fee. 1.1% unrevealed in the second |
+| `peak_disruptive_market_maker` | 256, 315 | Gaps of 358 and 439 ms |
+| Trader reveals: `flood`; `valid-flood`; disruptive clients; the market maker | 381; 473; 430; 324 | No honest fee |
+| Trader reveals at 800,000/s | 890 | 750,000/s settled, 1.2% failed |
+| `overload` at three times its rates | 1,047, 4,317 | 622,000 and 588,000/s settled. In the second, 30% of the small traders' operations failed |

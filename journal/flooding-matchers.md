@@ -224,7 +224,7 @@ It is now granted first. The stored chunks then add the batches that may be unse
 On a548eb4, each run had its own 8-core VM. `flood` had p99 353, 382 and 393 ms with none failed (seeds 9748, 9750, 9752). `valid-flood` had 3,424, 7,651 and 595 ms,
 with 0.03%, 5.6% and none failed (9749, 9751, 9753). In the two misses the core was 90% busy, and 3 and 28% of the reads failed. So the limits lack a margin for such a core. The cause was not traced.
 
-The cause is the core, not the flood. Four more such VMs ran side by side at e87784e, with 15 s of `perf` on the nodes' core, which adds to its load:
+The core seems to matter more than the flood. Four more such VMs ran side by side at e87784e, with 15 s of `perf` on the nodes' core, which adds to its load:
 
 | Fault | p99, ms | Failed | The core was idle for |
 |---|---|---|---|
@@ -232,6 +232,13 @@ The cause is the core, not the flood. Four more such VMs ran side by side at e87
 | `valid-flood`, with five | 11,682, 8,233, 2,621 | 18%, 13%, 0 | 0, 0, 4% |
 
 In the last run, the handlers of all matchers' messages, correct ones included, took 6% of the core. Writing snapshots and hashing state roots for 2,000,000 accounts took 20%, and the kernel's first use of pages 9%.
-The run without a fault has two more matchers on the core, so it is not an exact control. It shows that such a core cannot carry this population at 1,000/s. Pacing the hashing like the writes was not tried.
+The run without a fault has two more matchers on the core, so it is not an exact control. It shows that such a core cannot carry this population at 1,000/s.
+
+A lower thread priority for the snapshot's writer and the state root's hashing (42103a8) was reverted. In two runs each on such VMs, p99 was 12,059 and 13,173 ms with it, and 13,156 and 15,614 without.
+The median fell from about 1,400 to about 790 ms. On the 32-vCPU machine, while its host was busy, `valid-flood` had p99 8,815 ms with 12% failed, and 1,364 ms.
+
+One collapsed run at f114cb7 ended with 262 unchecked batches and `acknowledged_lost` of 13. That counter includes acknowledged operations that are still unanswered when the benchmark stops,
+and one connection had not caught up. The run's data was not kept, so those 13 were not confirmed in the ledger.
+Two runs that starved the core on purpose, with 8 and 40 busy loops, recovered with every batch checked and none lost.
 
 Recognizing a gateway's repeated chunks before hashing them was not built. The same gateway can send new chunks at that rate, which a correct one does at its largest batch, so the bound would not change.

@@ -89,3 +89,9 @@ System calls were 35% and 42% of a gateway's time, and no function of its own re
 |---|---|---|
 | Poll every 4 ms instead of every 1 ms | Three alternating runs of 8 s: 2.3, 2.3 and 2.5 gateway cores instead of 2.3, 2.4 and 2.4 | No |
 | One packet per client and batch also with 2,000 connections | Not built. All socket writes are 14% of a gateway's time, so it would save about 0.15 cores, and delay each acknowledgment until its outcome | No |
+
+## Bulk transfers in the poller's queue
+
+Since f114cb7, connections with a bulk transfer have their own run list, and e9be14c keeps the order of arrival between the two lists.
+In one pair of 24 s runs with 40,000 connections, p99 was 265 ms with the list and 281 without. The host's speed differed between the two,
+so the better figure is the market makers' p99 minus the other traders': 7 ms instead of 11.

@@ -418,3 +418,8 @@ I considered excusing a connection whose socket has retransmitted. A trader can 
 ### Distant traders at e87784e
 
 Traders 80 ms away with 0.5% loss each way, at 250,000/s, with matchers and three gateways of 4 cores: p99 492, 513 and 522 ms (seeds 41001 to 41003). Nothing failed, and there was no violation.
+
+### Thirty minutes at f114cb7
+
+250,000/s with matchers of 3 cores (seed 41011): p99 352 ms, and nothing failed. From minute 5 to minute 29, the matchers' RSS went from 4,392 to 4,394 MiB,
+the gateways' stayed at 766 MiB, and the ledger machines' grew by 0.5 to 1.7%.
