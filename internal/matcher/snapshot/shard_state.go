@@ -27,10 +27,12 @@ func (s *ShardStateSigner) SignRoots(state *Capture, manifest []byte) {
 		return
 	}
 	s.isHashing = true
-	startedAt := s.Environment.Now()
+	startedAt, parameters := s.Environment.Now(), s.Network.ParametersAt(state.getBatch())
 	var certificate *shardstate.Certificate
 	s.Environment.Run(func() {
-		certificate = shardstate.NewCertificate(s.Network, state.Exchange.Header(), sha256.Sum256(manifest), state.Exchange.ScanShardState)
+		certificate = shardstate.NewCertificate(s.Network, state.Exchange.Header(), sha256.Sum256(manifest), func(visitor shardstate.Visitor) {
+			state.Exchange.ScanShardState(shardstate.PaceVisitor(visitor, parameters))
+		})
 	}, func() {
 		s.isHashing = false
 		state.Release()
