@@ -72,20 +72,13 @@ func DecodeCertified(payload []byte) (Certified, error) {
 
 // Verify checks the certificate, and every shard against it.
 func (c Certified) Verify(network *protocol.Network) error {
-	return c.verifyThrough(network, func(visitor shardstate.Visitor) shardstate.Visitor { return visitor })
-}
-
-// verifyThrough passes the rows to the Visitor that wrapVisitor returns.
-func (c Certified) verifyThrough(network *protocol.Network, wrapVisitor func(shardstate.Visitor) shardstate.Visitor) error {
 	if err := c.Certificate.Verify(network); err != nil {
 		return err
 	}
 	if c.Batch() != c.Certificate.Header.Batch {
 		return fmt.Errorf("snapshot batch is %d, expected %d", c.Batch(), c.Certificate.Header.Batch)
 	}
-	return c.Certificate.CheckShards(c.Shards, func(visitor shardstate.Visitor) error {
-		return c.Scan(network.Parameters.ShardCount, wrapVisitor(visitor))
-	})
+	return c.Certificate.CheckShards(c.Shards, func(visitor shardstate.Visitor) error { return c.Scan(network.Parameters.ShardCount, visitor) })
 }
 
 // Files is the snapshots in one directory. Its methods block, and its writes must not overlap others in that directory.

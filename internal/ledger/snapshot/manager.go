@@ -200,13 +200,10 @@ func (m *Manager) checkSnapshot(batch uint64) {
 	if _, found := m.findFile(batch); !found || certified.Certificate == nil {
 		return
 	}
-	parameters := m.files.Network.ParametersAt(batch)
 	var err error
 	m.fileQueue.Run(func() {
 		if certified.Snapshot, err = m.files.read(formatName(batch, snapshotSuffix), nil); err == nil {
-			err = certified.verifyThrough(m.files.Network, func(visitor shardstate.Visitor) shardstate.Visitor {
-				return shardstate.PaceVisitor(visitor, parameters)
-			})
+			err = certified.Verify(m.files.Network)
 		} else {
 			m.writer.discardBase(batch)
 		}

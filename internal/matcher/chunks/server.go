@@ -7,7 +7,6 @@ import (
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -18,8 +17,6 @@ const (
 	maxReadBytes = requiredBudgetBytes
 	// maxWaitingDigests bounds one peer's requested chunks that wait for its running job.
 	maxWaitingDigests = 2 * maxRequestedChunks
-	// maxStepChunks small chunks take about a millisecond to read and send.
-	maxStepChunks = 32
 )
 
 // EncodeRequest returns the payload of peers.KindChunkRequest.
@@ -45,7 +42,6 @@ type Server struct {
 
 type peerReader struct {
 	queue   node.Queue
-	pacer   parallel.Pacer
 	isBusy  bool
 	waiting []protocol.Hash
 }
@@ -78,43 +74,30 @@ func (s *Server) startJob(peer int, reader *peerReader) {
 	digests := slices.DeleteFunc(reader.waiting, func(digest protocol.Hash) bool {
 		isRepeated := isListed[digest]
 		isListed[digest] = true
-		return isRepeated
+		return isRepeated || !s.store.HasDigest(digest)
 	})
 	reader.waiting, reader.isBusy = nil, true
-	s.sendChunks(peer, reader, digests, maxReadBytes)
-}
-
-// sendChunks sends the chunks of one job, up to byteLimit, in steps with pauses between them.
-func (s *Server) sendChunks(peer int, reader *peerReader, digests []protocol.Hash, byteLimit int) {
-	digests = slices.DeleteFunc(digests, func(digest protocol.Hash) bool { return !s.store.HasDigest(digest) })
-	if len(digests) == 0 || byteLimit <= 0 {
-		reader.isBusy = false
-		s.startJob(peer, reader)
-		return
+	reads := make([]func() ([]byte, error), len(digests))
+	for i, digest := range digests {
+		reads[i] = s.store.Locate(digest)
 	}
-	reads := make([]func() ([]byte, error), min(len(digests), maxStepChunks))
-	for i := range reads {
-		reads[i] = s.store.Locate(digests[i])
-	}
-	startedAt := s.environment.Now()
 	var chunks [][]byte
-	reader.queue.Run(func() { chunks = readChunks(reads, byteLimit) }, func() {
+	reader.queue.Run(func() { chunks = readChunks(reads) }, func() {
 		for i, encoded := range chunks {
 			if encoded != nil {
 				s.peers.Send(peer, node.KindChunk, encoded)
 			} else {
 				s.store.Read(digests[i], func([]byte) {}, func() {}) // That forgets an unreadable chunk.
 			}
-			byteLimit -= len(encoded)
 		}
-		pause := reader.pacer.TakePause(s.environment.Now() - startedAt)
-		s.environment.After(pause, func() { s.sendChunks(peer, reader, digests[len(chunks):], byteLimit) })
+		reader.isBusy = false
+		s.startJob(peer, reader)
 	})
 }
 
-// readChunks runs off the event loop. It stops at byteLimit, and returns nil for an unreadable chunk.
-func readChunks(reads []func() ([]byte, error), byteLimit int) (chunks [][]byte) {
-	for byteCount := 0; len(chunks) < len(reads) && byteCount < byteLimit; {
+// readChunks runs off the event loop. It stops at maxReadBytes, and returns nil for an unreadable chunk.
+func readChunks(reads []func() ([]byte, error)) (chunks [][]byte) {
+	for byteCount := 0; len(chunks) < len(reads) && byteCount < maxReadBytes; {
 		encoded, err := reads[len(chunks)]()
 		if err != nil {
 			encoded = nil

@@ -27,12 +27,10 @@ func (s *ShardStateSigner) SignRoots(state *Capture, manifest []byte) {
 		return
 	}
 	s.isHashing = true
-	startedAt, parameters := s.Environment.Now(), s.Network.ParametersAt(state.getBatch())
+	startedAt := s.Environment.Now()
 	var certificate *shardstate.Certificate
 	s.Environment.Run(func() {
-		certificate = shardstate.NewCertificate(s.Network, state.Exchange.Header(), sha256.Sum256(manifest), func(visitor shardstate.Visitor) {
-			state.Exchange.ScanShardState(shardstate.PaceVisitor(visitor, parameters))
-		})
+		certificate = shardstate.NewCertificate(s.Network, state.Exchange.Header(), sha256.Sum256(manifest), state.Exchange.ScanShardState)
 	}, func() {
 		s.isHashing = false
 		state.Release()
