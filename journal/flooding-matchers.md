@@ -242,3 +242,24 @@ and one connection had not caught up. The run's data was not kept, so those 13 w
 Two runs that starved the core on purpose, with 8 and 40 busy loops, recovered with every batch checked and none lost.
 
 Recognizing a gateway's repeated chunks before hashing them was not built. The same gateway can send new chunks at that rate, which a correct one does at its largest batch, so the bound would not change.
+
+### What fills the core
+
+On Zen 5 at 130a4f9, six runs by themselves had p99 423, 1,337, 800, 383, 438 and 458 ms. Nothing failed. In a profile by seconds, the core is about 68% busy between snapshots.
+For 14 s of every 30, the nine nodes' snapshots and state roots take the rest. The slowest second was nearly always the 39th of the load.
+
+That second is one of the flood's bursts, which come about every 5.5 s and add 10 to 12% of the core for a second. A liar's request names 512 chunks, and all five correct matchers answer both liars at once.
+The mean stays within the limits. A burst that meets the snapshots saturates the core, and the gateways then fall behind for up to 8 s, while a cut is still ordered in 140 to 300 ms at p99.
+
+| Variant | p99, ms, alternating | p99, ms, four clusters side by side |
+|---|---|---|
+| Unchanged | 383, 438, 458 | 400, 392, 1,991, 420 |
+| Hashing pauses for twice each step's duration, up to 5 s in all | 710, 523, 391 | |
+| For eight times that duration, up to 10 s | 366, 505, 621 | |
+| Paced hashing, and chunks served in paced steps of 32 (b4adeb2) | | 703, 388, 612, 2,708 |
+| A bound on the gain: requests of over 64 chunks are ignored | | 408, 449, 469, 451 |
+| The same with paced hashing | | 480, 386, 615, 476 |
+
+Neither pacing gained anything, so b4adeb2 was reverted. Pacing moves work but removes none, and nine paced nodes still fill the core.
+Two busy loops on the core between snapshots delayed no order beyond 560 ms, so it probably matters that the work runs inside a process with one thread.
+Not tried: reading a request's chunks through one open file, which is two thirds of a read's cost.

@@ -429,3 +429,15 @@ The unchanged runs keep no times, so I added logs to copies of 06360a9: each att
 
 Sixteen local runs with seed 9702, in both reveal modes and on a 4-core machine each, applied 1.89 million operations without a violation. All 1,620 honest misses were excused.
 The power-loss runs were not repeated: a wrong argument left their networks without load.
+
+### 130a4f9
+
+The unchanged check ran with the same power losses at 250,000/s, and the same sixteen local runs on 4-core machines. No run had a violation.
+
+| Run | Seed | Applied operations | Honest misses that were not excused |
+|---|---|---|---|
+| Power loss, escrow | 9801 | 15.7 million | |
+| Power loss, trader reveals | 9803 | 16.3 million | 2,396 of 28,827 |
+| 16 local runs | 9802 | 1.9 million | 143 of 1,261, all in one `--amend` run, which starts under rules 1. Their batches were not listed |
+
+The results of an earlier start of the local runs were lost before they were read.
