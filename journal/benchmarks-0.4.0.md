@@ -183,3 +183,22 @@ The host took 8 vCPUs or more at times. The runs lasted 60 s. None had a violati
 | Trader reveals: `flood`; `valid-flood`; disruptive clients; the market maker | 381; 473; 430; 324 | No honest fee |
 | Trader reveals at 800,000/s | 890 | 750,000/s settled, 1.2% failed |
 | `overload` at three times its rates | 1,047, 4,317 | 622,000 and 588,000/s settled. In the second, 30% of the small traders' operations failed |
+
+## Zen 5 at 130a4f9
+
+One machine with 32 vCPUs, escrow, 60 s at full load, in the order of the seeds. The host took 0.2 to 2 vCPUs. No run had a violation or lost an acknowledged operation.
+
+| Workload | Seeds | p99, ms | Longest gap, ms | Failed |
+|---|---|---|---|---|
+| `peak` | 23675, 31240, 29795 | 262, 247, 255 | 218, 225, 215 | 0 |
+| `peak_40000_connections` | 8212, 22577, 10652 | 268, 264, 254, at p50 163, 161, 154 | 217, 222, 212 | 0 |
+| `peak_two_dead` | 30018, 30918, 10383 | 291, 278, 265 | 261, 256, 244 | 0 |
+| `peak_single_signature` | 22818, 14424, 29974 | 307, 1,485, 269 | 242, 1,211, 261 | 0, 0.46%, 0 |
+| The same again, while sampling the disk's counters | 11671, 28109, 19879 | 281, 275, 277 | 229, 367, 233 | 0 |
+| `peak_disruptive_market_maker` | 18710, 13381, 5388 | 248, 268, 246 | 316, 323, 317 | 0 |
+| 1,000,000/s | 15115, 12583, 3131 | 1,025, 525, 1,468 | 570, 378, 1,001 | 2.5%, 0, 11% |
+
+**The virtual disk slows after 15 to 20 GB.** Without Kiwara, seven threads that wrote and synced 343 MB/s in all took at most 28 ms per write for 44 s, and then 69 to 131 ms in each second's worst case.
+With seed 3131, the device's mean write time was under 1 ms until second 42, and the slowest order of most seconds took under 420 ms. From second 44 the mean was 4 to 34 ms, and the slowest orders took 0.7 to 2.2 s.
+Seed 15115 had the same step at second 51, and also three slow seconds early with a fast disk. Seed 14424 has no such samples. Its stalls came at seconds 47 and 59,
+and a vote's sync took 116 ms at p99 against 9 with seed 22818, so I infer the same cause.

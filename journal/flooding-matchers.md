@@ -240,6 +240,8 @@ The median fell from about 1,400 to about 790 ms. On the 32-vCPU machine, while 
 One collapsed run at f114cb7 ended with 262 unchecked batches and `acknowledged_lost` of 13. That counter includes acknowledged operations that are still unanswered when the benchmark stops,
 and one connection had not caught up. The run's data was not kept, so those 13 were not confirmed in the ledger.
 Two runs that starved the core on purpose, with 8 and 40 busy loops, recovered with every batch checked and none lost.
+With 60 busy loops until the benchmark had stopped (130a4f9, seed 31), the report recurred: 35 unchecked batches and 35 lost operations, all unanswered.
+I logged their traders, nonces and batches, restarted the nodes on that data, and read each trader's history. All 35 were applied in their acknowledged batch.
 
 Recognizing a gateway's repeated chunks before hashing them was not built. The same gateway can send new chunks at that rate, which a correct one does at its largest batch, so the bound would not change.
 
