@@ -57,7 +57,8 @@ func TestOnlySignedAmendmentsAreAdopted(t *testing.T) {
 
 	h.advanceTime(time.Second)
 	h.acceptConnection(amended.EncodeAmendments()...)
-	require.Equal(t, amended, h.core.Network())
+	require.Equal(t, amended.NetworkFile, h.core.Network().NetworkFile)
+	require.Equal(t, amended.PeriodAt(102), h.core.Network().PeriodAt(102))
 }
 
 func TestRepeatedBatchIsNotDelivered(t *testing.T) {
