@@ -202,3 +202,16 @@ One machine with 32 vCPUs, escrow, 60 s at full load, in the order of the seeds.
 With seed 3131, the device's mean write time was under 1 ms until second 42, and the slowest order of most seconds took under 420 ms. From second 44 the mean was 4 to 34 ms, and the slowest orders took 0.7 to 2.2 s.
 Seed 15115 had the same step at second 51, and also three slow seconds early with a fast disk. Seed 14424 has no such samples. Its stalls came at seconds 47 and 59,
 and a vote's sync took 116 ms at p99 against 9 with seed 22818, so I infer the same cause.
+
+### Trader reveals are slower than in 0.2.0
+
+Alternating runs on the same machine. Nothing failed, and no honest trader paid a fee. The host took more time from the new version in five of the six pairs.
+
+| Workload | Commit | p99, ms | p50, ms | Cores |
+|---|---|---|---|---|
+| `peak` | 6e720e5 | 398, 389, 378 | 290, 285, 279 | 6.2 to 7.0 |
+| `peak` | 130a4f9 | 406, 390, 417 | 295, 286, 289 | 7.9 to 8.5 |
+| `peak_40000_connections` | 6e720e5 | 421, 400, 422 | 301, 291, 296 | 9.3 to 9.8 |
+| `peak_40000_connections` | 130a4f9 | 485, 478, 426 | 339, 329, 308 | 10.3 to 11.2 |
+
+With 40,000 connections, the median acknowledgment took 140 to 155 ms instead of 129 to 139. Ordering a cut took 9 to 16 ms instead of 6 to 9, and a close 5 to 11 instead of 4. The cause was not traced.
