@@ -438,6 +438,7 @@ The unchanged check ran with the same power losses at 250,000/s, and the same si
 |---|---|---|---|
 | Power loss, escrow | 9801 | 15.7 million | |
 | Power loss, trader reveals | 9803 | 16.3 million | 2,396 of 28,827 |
-| 16 local runs | 9802 | 1.9 million | 143 of 1,261, all in one `--amend` run, which starts under rules 1. Their batches were not listed |
+| 16 local runs | 9802 | 1.9 million | 143 of 1,261, all in one `--amend` run |
 
+That run did not list their batches. In eight repetitions that did, one had 59 such misses, all in batch 8, under rules 1, which excuse nothing. None had a violation.
 The results of an earlier start of the local runs were lost before they were read.
