@@ -104,7 +104,7 @@ func (n *Network) applyAmendment(amendment *Amendment) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	amended.schedule.Store(replaySchedule(&file, n.schedule.Load().amendments))
+	amended.schedule.Store(replaySchedule(&file, n.LiveAmendments()))
 	return amended, nil
 }
 

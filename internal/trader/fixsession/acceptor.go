@@ -171,7 +171,11 @@ func runSession(ctx context.Context, s *session, c *connection) {
 	defer ticker.Stop()
 	defer s.flushMessages()
 	for shutdown := ctx.Done(); s.err == nil; {
-		for round := 0; round < maxReportRounds && c.hasReportCapacity() && s.sendReports() == maxReportsPerRound; round++ {
+		for round := 0; round < maxReportRounds && c.hasReportCapacity(); round++ {
+			sentCount := s.sendReports()
+			if sentCount != maxReportsPerRound {
+				break
+			}
 			s.flushMessages()
 		}
 		s.flushMessages()
