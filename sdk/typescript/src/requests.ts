@@ -1,5 +1,6 @@
 /** Queries that survive a failover. */
 
+import { concatBytes } from "@noble/hashes/utils.js";
 import { GatewayError } from "./errors.js";
 import { ErrorCode, type ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import { RecordKindSchema } from "./generated/kiwara/v1/queries_pb.js";
@@ -144,9 +145,11 @@ export function joinFragment(partial: SettledBatch | undefined, fragment: Settle
     throw new Error(`gateway sent batch ${fragment.batch} before the last fragment of batch ${partial.batch}`);
   }
   const parts = [...partial.traders, ...fragment.traders];
+  const records = parts.flatMap((part) => part.records);
+  const provenSections = concatBytes(...parts.map((part) => part.provenSections));
   return {
     ...fragment,
-    traders: parts.slice(0, 1).map((first) => ({ ...first, records: parts.flatMap(({ records }) => records) })),
+    traders: parts.slice(0, 1).map((first) => ({ ...first, records, provenSections })),
     markets: [...partial.markets, ...fragment.markets],
     tickers: [...partial.tickers, ...fragment.tickers],
   };

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { SettledBatchSchema } from "../src/generated/kiwara/v1/records_pb.js";
 import { ErrorCode, GatewayError } from "../src/index.js";
-import { readPages } from "../src/requests.js";
+import { joinFragment, readPages } from "../src/requests.js";
 
 interface Page {
   batch: number;
@@ -24,4 +26,15 @@ test("a paged read starts again, at most twice, when its batch expires", async (
   const expected = [0, 1, 2].map((index) => ({ batch: 3, index }));
   assert.deepEqual((await readExpiringPages(3)).pages, expected);
   await assert.rejects(readExpiringPages(4), { code: ErrorCode.UNAVAILABLE });
+});
+
+test("the fragments of a batch keep all of their proven sections", () => {
+  const createFragment = (sectionBytes: number[], hasMore: boolean) =>
+    create(SettledBatchSchema, {
+      batch: 7n,
+      hasMore,
+      traders: [{ trader: 1, provenSections: Uint8Array.from(sectionBytes) }],
+    });
+  const partial = joinFragment(createFragment([1, 2], true), createFragment([3], true));
+  assert.deepEqual(joinFragment(partial, createFragment([4, 5], false)), createFragment([1, 2, 3, 4, 5], false));
 });
