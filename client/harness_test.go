@@ -33,6 +33,8 @@ func TestEndToEnd(t *testing.T) {
 		"balances of many accounts reflect one batch":       testBalancesOfManyAccounts,
 		"a result names the orders that its batch closed":   testClosures,
 		"another client resolves an unknown status":         testResolution,
+		"a stale gateway does not end a wait early":         testWaitThroughStaleGateway,
+		"a stale gateway does not end a history early":      testHistoryThroughStaleGateway,
 		"no operation fails across mode and epoch switches": testModeSwitches,
 	})
 	t.Run("a killed gateway costs no order and no fee", func(t *testing.T) {

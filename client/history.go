@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"time"
 
@@ -12,10 +13,19 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
+const (
+	// A read waits catchUpTimeout and catchUpBatches intervals for its LastBatch. That outlasts a change of gateways.
+	catchUpTimeout = 5 * time.Second
+	catchUpBatches = 15
+	// unreachableBatch takes 8,900 years at one batch per millisecond. A LastBatch from it on means no limit.
+	unreachableBatch = 1 << 48
+)
+
 // HistoryQuery selects settled records of one trader.
 type HistoryQuery struct {
 	Trader TraderID
-	// The range is inclusive. A LastBatch of 0 means the latest settled batch.
+	// The range is inclusive. A LastBatch of 0 means the latest settled batch. The read ends before any other LastBatch
+	// only if a cut from after the call shows that it had not settled. Without such a cut, it fails with UNAVAILABLE.
 	FirstBatch, LastBatch uint64
 	NewestFirst           bool
 	// Kinds is empty for every kind. RecordFill selects fills, and RecordPosting balance changes.
@@ -47,12 +57,41 @@ func (c *Client) GetHistory(ctx context.Context, query HistoryQuery) (*HistoryPa
 	return page, nil
 }
 
-func (c *Client) readHistoryPage(ctx context.Context, query HistoryQuery) (*HistoryPage, error) {
+// limitToSettled returns lastBatch once it has settled, or a lower settled batch that no batch before the call exceeds.
+// A gateway ends a range at its own last batch, so one that is behind would otherwise omit settled records.
+func (c *Client) limitToSettled(ctx context.Context, lastBatch uint64) (uint64, error) {
+	if lastBatch >= unreachableBatch {
+		return 0, nil
+	}
+	if lastBatch <= c.SettledBatch() {
+		return lastBatch, nil
+	}
+	bound := newCutBound(time.Now())
+	timeout := catchUpTimeout + catchUpBatches*c.Network().ParametersAt(c.SettledBatch()+1).BatchInterval()
+	var isCurrent bool
+	err := c.pollProgress(ctx, func(settledBatch uint64) bool {
+		cutBatch, isKnown := bound.observeCut(c.connection.GetCertifiedCut(), time.Now())
+		isCurrent = settledBatch >= lastBatch || isKnown && settledBatch >= cutBatch
+		return isCurrent || time.Since(bound.startTime) >= timeout
+	})
+	if err == nil && !isCurrent {
+		message := fmt.Sprintf("LastBatch is %d, but the gateway is at batch %d, and has settled no batch that was cut in the last %s; retry, or read up to that batch",
+			lastBatch, c.SettledBatch(), timeout)
+		err = &Error{Code: kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: message}
+	}
+	return min(lastBatch, c.SettledBatch()), err
+}
+
+func (c *Client) readHistoryPage(ctx context.Context, query HistoryQuery) (page *HistoryPage, err error) {
+	query.LastBatch, err = c.limitToSettled(ctx, query.LastBatch)
+	if err != nil {
+		return nil, err
+	}
 	reply, err := c.readWholeBatches(ctx, query, false)
 	if err != nil {
 		return nil, err
 	}
-	page := &HistoryPage{Settlements: make([]*Settlement, len(reply.Batches))}
+	page = &HistoryPage{Settlements: make([]*Settlement, len(reply.Batches))}
 	for i, batch := range reply.Batches {
 		settlement, err := clientcore.DecodeSettlement(batch, func(clientcore.TraderRecords, *protocol.Record) {})
 		if err != nil {

@@ -61,6 +61,9 @@ func VerifyProof(network *Network, encoded []byte) (*Proof, error) {
 // ProveRecords returns the proof of the records of trader in batch that isSelected accepts, such as a fill or a
 // movement. It also discloses the trader's other records that the batch stored in the same sections.
 func (c *Client) ProveRecords(ctx context.Context, trader TraderID, batch uint64, isSelected func(*Record) bool) (*Proof, error) {
+	if _, err := c.limitToSettled(ctx, batch); err != nil {
+		return nil, cmp.Or(c.CheckNotLost(batch), err)
+	}
 	history, err := c.readWholeBatches(ctx, HistoryQuery{Trader: trader, FirstBatch: batch, LastBatch: max(batch, 1)}, true)
 	if err := cmp.Or(c.CheckNotLost(batch), err); err != nil {
 		return nil, err

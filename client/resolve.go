@@ -96,13 +96,16 @@ func newResolution(handle *clientcore.Handle, batch uint64, outcome *protocol.Ou
 // WaitForEarlierEnvelopes waits until every envelope that was sent before the call has settled or
 // expired, provided that its client had no greater Config.ExpiryBatches. After a crash, call it before
 // concluding from a query that an operation did not take effect.
+//
+// It needs cuts from after the call, so it waits while the network is stopped, and as much longer as this machine's clock is ahead.
 func (c *Client) WaitForEarlierEnvelopes(ctx context.Context) error {
-	progress, err := c.GetProgress(ctx)
-	if err != nil {
-		return err
-	}
-	// The earlier client may have heard of a cut that this gateway has not.
-	return c.waitUntilSettled(ctx, progress.CutBatch+c.Network().Parameters.MaxUnsettledBatches+c.connection.ExpiryBatches())
+	// The margin covers this machine's clock being behind by a cut's delivery time.
+	batchCount := c.Network().Parameters.MaxUnsettledBatches + c.connection.ExpiryBatches()
+	bound := newCutBound(time.Now())
+	return c.pollProgress(ctx, func(settledBatch uint64) bool {
+		cutBatch, isKnown := bound.observeCut(c.connection.GetCertifiedCut(), time.Now())
+		return isKnown && settledBatch >= cutBatch+batchCount
+	})
 }
 
 // GetProgress returns the gateway's latest cut and settled batch, and brings SettledBatch up to date.
@@ -112,14 +115,19 @@ func (c *Client) GetProgress(ctx context.Context) (*kiwarav1.Progress, error) {
 	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetProgress)
 }
 
-// waitUntilSettled polls, because the settlement stream skips batches.
 func (c *Client) waitUntilSettled(ctx context.Context, batch uint64) error {
+	return c.pollProgress(ctx, func(settledBatch uint64) bool { return settledBatch >= batch })
+}
+
+// pollProgress returns once isReached accepts the gateway's settled batch. The settlement stream cannot replace it, because it skips batches.
+func (c *Client) pollProgress(ctx context.Context, isReached func(settledBatch uint64) bool) error {
 	for {
-		if progress, err := c.GetProgress(ctx); err != nil || progress.SettledBatch >= batch {
+		progress, err := c.GetProgress(ctx)
+		if err != nil || isReached(progress.SettledBatch) {
 			return err
 		}
 		select {
-		case <-time.After(c.Network().ParametersAt(batch).BatchInterval()):
+		case <-time.After(c.Network().ParametersAt(progress.CutBatch + 1).BatchInterval()):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -118,6 +118,12 @@ func (c *Client) SettledBatch() (batch uint64) {
 	return batch
 }
 
+// GetCertifiedCut returns the latest cut header that the client has verified.
+func (c *Client) GetCertifiedCut() (header protocol.CutHeader) {
+	c.runLocked(func() { header = c.core.GetCertifiedCut() })
+	return header
+}
+
 // ExpiryBatches returns Config.ExpiryBatches or its default.
 func (c *Client) ExpiryBatches() uint64 { return c.core.ExpiryBatches() }
 

@@ -139,7 +139,7 @@ func (v *chainView) observeProgress(progress *kiwarav1.Progress, isPrimary, need
 	}
 	claimed := protocol.ReadCutHeader(codec.NewDecoder(encoded))
 	isAhead := claimed.Batch > min(v.cutBatch+maxStandbyLeadBatches, v.estimateLastCut(now))
-	isNeeded := needsCertificate && claimed.Batch > v.certifiedBatch
+	isNeeded := needsCertificate && claimed.Batch > v.header.Batch
 	if claimed.Epoch == v.header.Epoch && !isNeeded && !isAhead && !v.isHeaderAging(now) {
 		return nil
 	}

@@ -142,6 +142,9 @@ func (c *Core) ExpiryBatches() uint64 { return c.config.ExpiryBatches }
 // SettledBatch returns the highest settled batch that c has seen.
 func (c *Core) SettledBatch() uint64 { return c.view.settledBatch }
 
+// GetCertifiedCut returns the latest cut header that c has verified.
+func (c *Core) GetCertifiedCut() protocol.CutHeader { return c.view.header }
+
 // CountPendingOperations returns the number of submitted operations without a final status.
 func (c *Core) CountPendingOperations() int { return c.finisher.pendingOperationCount }
 

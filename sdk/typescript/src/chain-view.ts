@@ -148,7 +148,7 @@ export class ChainView {
     const { batch, epoch } = certificate.header;
     const isAhead =
       !this.header || batch > this.cutBatch + MAX_STANDBY_LEAD_BATCHES || batch > this.#estimateLastCut(this.header);
-    const isNeeded = needsCertificate && batch > this.certifiedBatch;
+    const isNeeded = needsCertificate && batch > (this.header?.batch ?? 0);
     if (epoch !== this.header?.epoch || isNeeded || isAhead || this.#isHeaderAging) {
       await verifyCutCertificate(this.network, certificate);
       this.observeHeader(certificate.header);

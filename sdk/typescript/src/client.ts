@@ -1,8 +1,9 @@
 import { checkNoExtraArguments, checkProperties } from "./arguments.js";
 import { checkRange, checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
-import { maxBatch, minBatch } from "./chain-view.js";
-import { EnvelopeError, GatewayError } from "./errors.js";
+import { minBatch } from "./chain-view.js";
+import { CutBound } from "./cut-bound.js";
+import { createUnavailableError, EnvelopeError, GatewayError } from "./errors.js";
 import { confirmExpiries } from "./expiry.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import {
@@ -44,6 +45,11 @@ const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
 const SNAPSHOT_POLL_INTERVAL_MS = 500;
 /** Covers the 10 batches that an idle stream may skip, and one failover. */
 const EXPIRY_MARGIN_BATCHES = 15;
+/** A read waits this long and this many intervals for its `lastBatch`. That outlasts a change of gateways. */
+const CATCH_UP_TIMEOUT_MS = 5000;
+const CATCH_UP_BATCHES = 15;
+/** Takes 8,900 years at one batch per millisecond. A `lastBatch` from it on means no limit. */
+const UNREACHABLE_BATCH = 1n << 48n;
 
 /**
  * One trader's connection to the exchange. It seals each order for the network's reveal mode, verifies the matchers'
@@ -163,7 +169,7 @@ export class Client {
       throw new RangeError(`the handle belongs to trader ${parsed.trader}, expected ${trader}`);
     }
     for (let { firstBatch } = parsed; firstBatch <= parsed.expiryBatch;) {
-      await this.#waitUntilSettled(firstBatch);
+      await this.#pollProgress((settledBatch) => settledBatch >= firstBatch);
       const lastBatch = minBatch(this.settledBatch, parsed.expiryBatch);
       for await (const batch of this.#readBatches({ firstBatch, lastBatch, kinds: [RecordKind.OUTCOME] })) {
         const resolution = findResolution(parsed, batch);
@@ -186,15 +192,19 @@ export class Client {
 
   /**
    * Waits until every envelope that was sent before the call, with no greater `expiryBatches`, has settled or expired.
-   * After a crash, call it before concluding from a query that an operation did not take effect.
+   * After a crash, call it before concluding from a query that an operation did not take effect. It needs cuts from after
+   * the call, so it waits while the network is stopped, and as much longer as this machine's clock is ahead.
    */
   async waitForEarlierEnvelopes(...extraArguments: never[]): Promise<void> {
     checkNoExtraArguments("waitForEarlierEnvelopes", extraArguments);
-    const { cutBatch } = await this.#getProgress();
-    // The earlier client may have heard of a cut that this gateway has not.
-    await this.#waitUntilSettled(
-      cutBatch + BigInt(this.#session.view.parameters.max_unsettled_batches) + this.#expiryBatches,
-    );
+    const { view } = this.#session;
+    // The margin covers this machine's clock being behind by a cut's delivery time.
+    const batchCount = BigInt(view.parameters.max_unsettled_batches) + this.#expiryBatches;
+    const bound = new CutBound();
+    await this.#pollProgress((settledBatch) => {
+      const cutBatch = bound.observeCut(view.header);
+      return cutBatch !== undefined && settledBatch >= cutBatch + batchCount;
+    });
   }
 
   /** Converts `request` to ticks and lots, or throws a RangeError that names the tick or lot size. */
@@ -315,7 +325,8 @@ export class Client {
   /**
    * Yields the batches that have a selected record, and fetches them one page at a time. Rejects with BATCH_LOST if the
    * range continues a read that a disaster has voided: if the batch before `firstBatch` was lost or, with `newestFirst`,
-   * `lastBatch`.
+   * `lastBatch`. It ends before `lastBatch` only if a cut from after the call shows that this had not settled. Without
+   * such a cut, it rejects with UNAVAILABLE.
    */
   async *readHistory(query: HistoryQuery = {}, ...extraArguments: never[]): AsyncGenerator<SettledBatch> {
     checkNoExtraArguments("readHistory", extraArguments);
@@ -325,7 +336,10 @@ export class Client {
 
   /** `seenBatch` is the last batch of an earlier read that this one continues. */
   async *#readBatches(query: HistoryQuery & { proofs?: boolean }, seenBatch = 0n): AsyncGenerator<SettledBatch> {
-    const value = { ...query, trader: this.#getTrading().trader, ...RECORD_FEATURES, offset: 0n };
+    const { trader } = this.#getTrading();
+    this.#session.view.checkNotLost(BigInt(seenBatch));
+    const lastBatch = await this.#limitToSettled(BigInt(query.lastBatch ?? 0));
+    const value = { ...query, lastBatch, trader, ...RECORD_FEATURES, offset: 0n };
     let partial: SettledBatch | undefined;
     for (let hasMore = true; hasMore;) {
       const page = await runQuery(this.#session, { case: "getHistory", value }, "history");
@@ -456,21 +470,46 @@ export class Client {
     return new Subscription(this.#session, query, { deliverBatch }).stream;
   }
 
-  /** Returns a cut that is not below the last certified one, and a settled batch that is not above it. */
-  async #getProgress(): Promise<{ cutBatch: bigint; settledBatch: bigint }> {
+  /** Returns a settled batch that is not above the last certified cut. */
+  async #readSettledBatch(): Promise<bigint> {
     const { view } = this.#session;
     const progress = await runQuery(this.#session, { case: "getProgress", value: { certificate: true } }, "progress");
     await view.observeProgress(progress, false, true);
     const settledBatch = minBatch(progress.settledBatch, view.certifiedBatch);
     view.advanceSettled(settledBatch);
-    return { cutBatch: maxBatch(progress.cutBatch, view.certifiedBatch), settledBatch };
+    return settledBatch;
   }
 
-  /** Polls, because the settlement stream skips batches. */
-  async #waitUntilSettled(batch: bigint): Promise<void> {
-    while ((await this.#getProgress()).settledBatch < batch) {
+  /** Resolves once `isReached` accepts the gateway's settled batch. The settlement stream skips batches. */
+  async #pollProgress(isReached: (settledBatch: bigint) => boolean): Promise<void> {
+    while (!isReached(await this.#readSettledBatch())) {
       await new Promise((resolve) => setTimeout(resolve, this.#session.view.parameters.batch_interval_ms));
     }
+  }
+
+  /**
+   * Returns `lastBatch` once it has settled, or a lower settled batch that no batch before the call exceeds. A gateway
+   * ends a range at its own last batch, so one that is behind would otherwise omit settled records.
+   */
+  async #limitToSettled(lastBatch: bigint): Promise<bigint> {
+    if (lastBatch >= UNREACHABLE_BATCH) {
+      return 0n;
+    }
+    const { view } = this.#session;
+    const bound = new CutBound();
+    const timeoutMs = CATCH_UP_TIMEOUT_MS + CATCH_UP_BATCHES * view.parameters.batch_interval_ms;
+    if (lastBatch > view.settledBatch) {
+      await this.#pollProgress((settledBatch) => {
+        const isCurrent = settledBatch >= minBatch(lastBatch, bound.observeCut(view.header) ?? lastBatch);
+        if (!isCurrent && bound.elapsedMs >= timeoutMs) {
+          throw createUnavailableError(
+            `lastBatch is ${lastBatch}, but the gateway is at batch ${settledBatch}, and has settled no batch that was cut in the last ${timeoutMs} ms; retry, or read up to that batch`,
+          );
+        }
+        return isCurrent;
+      });
+    }
+    return minBatch(lastBatch, view.settledBatch);
   }
 
   #getTrading() {

@@ -31,8 +31,8 @@ export function createFixtureNetwork(): Network {
 }
 
 /** Signs with the keys of Go's protocoltest.DeriveKey. */
-function certifyCut(network: Network, batch: number): Uint8Array {
-  const header = encodeCutHeader({ batch, time_ms: Date.now(), root: "00".repeat(32) });
+function certifyCut(network: Network, batch: number, timeMs = Date.now()): Uint8Array {
+  const header = encodeCutHeader({ batch, time_ms: timeMs, root: "00".repeat(32) });
   const message = sha256(
     new Writer().writeRaw(network.computeDigest("cut", header)).writeUint("epoch", 0, 4).toBytes(),
   );
@@ -47,6 +47,8 @@ function certifyCut(network: Network, batch: number): Uint8Array {
 export interface Script {
   index?: number;
   cutBatch?: number;
+  /** The time of that cut. The default is the time of each reply. */
+  cutTimeMs?: number;
   liveAmendments?: Uint8Array[];
   /** Delays every message to the client. Infinity makes the gateway silent. */
   delayMs?: number;
@@ -58,16 +60,22 @@ export async function startScriptedGateway(
   context: TestContext,
   script: Script,
 ): Promise<{ url: string; index: number }> {
-  const { index = 0, cutBatch = 100, liveAmendments } = script;
+  const { index = 0, liveAmendments } = script;
   const network = createFixtureNetwork();
-  const batch = BigInt(cutBatch);
-  const progress = { cutBatch: batch, settledBatch: batch, cutCertificate: certifyCut(network, cutBatch) };
-  const replies: Partial<Record<string, Reply>> = {
-    getProgress: { case: "progress", value: progress },
-    subscribe: { case: "subscribed", value: { afterBatch: batch } },
-    getCatalog: { case: "catalog", value: { batch } },
-    getHistory: { case: "history", value: { batch } },
-    getTrades: { case: "trades", value: { batch, nextBatch: batch - 20n } },
+  const describeProgress = () => {
+    const { cutBatch = 100, cutTimeMs } = script;
+    const batch = BigInt(cutBatch);
+    return { cutBatch: batch, settledBatch: batch, cutCertificate: certifyCut(network, cutBatch, cutTimeMs) };
+  };
+  const buildReply = (kind = ""): Reply => {
+    const batch = BigInt(script.cutBatch ?? 100);
+    const replies: Partial<Record<string, Reply>> = {
+      subscribe: { case: "subscribed", value: { afterBatch: batch } },
+      getCatalog: { case: "catalog", value: { batch } },
+      getHistory: { case: "history", value: { batch } },
+      getTrades: { case: "trades", value: { batch, nextBatch: batch - 20n } },
+    };
+    return kind === "getProgress" ? { case: "progress", value: describeProgress() } : replies[kind];
   };
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   context.after(() => server.close());
@@ -81,11 +89,12 @@ export async function startScriptedGateway(
     };
     const networkId = Buffer.from(network.file.id, "hex");
     const challenge = new Uint8Array(32);
+    const progress = describeProgress();
     sendReply(0n, { case: "hello", value: { networkId, gateway: index, challenge, liveAmendments, progress } });
     socket.on("message", (frame: Buffer) => {
       for (const message of fromBinary(ClientFrameSchema, frame).messages) {
         script.onMessage?.(message);
-        sendReply(message.requestId, replies[message.body.case ?? ""]);
+        sendReply(message.requestId, buildReply(message.body.case));
       }
     });
   });

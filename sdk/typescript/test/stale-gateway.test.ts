@@ -1,0 +1,43 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { Client, ErrorCode } from "../src/index.js";
+import { createFixtureNetwork, fixtureTrader, type Script, startScriptedGateway } from "./scripted-gateway.js";
+
+/** The cuts before batch 100 are 10 s old. After its first reply to a progress query, the gateway has `cutBatches` in turn. */
+async function connectToStaleGateway(context: TestContext, cutBatches: number[]): Promise<Client> {
+  let queryCount = 0;
+  const script: Script = {
+    cutBatch: 50,
+    cutTimeMs: Date.now() - 10_000,
+    onMessage({ requestId, body }) {
+      if (body.case === "getProgress" && requestId < 1n << 63n) {
+        script.cutBatch = cutBatches[queryCount - 1] ?? script.cutBatch;
+        script.cutTimeMs = Number(script.cutBatch) < 100 ? script.cutTimeMs : undefined;
+        queryCount++;
+      }
+    },
+  };
+  const gateways = [await startScriptedGateway(context, script)];
+  const client = await Client.connect({ network: createFixtureNetwork(), trader: fixtureTrader, gateways });
+  context.after(() => client.close());
+  return client;
+}
+
+test("the wait for earlier envelopes starts from a cut after the call", async (context) => {
+  const client = await connectToStaleGateway(context, [90, 100, 124, 1000, 2000]);
+  await client.waitForEarlierEnvelopes();
+  assert(client.settledBatch >= 125n, `settledBatch is ${client.settledBatch}`);
+});
+
+test("a history fails if its gateway stays before lastBatch", async (context) => {
+  const client = await connectToStaleGateway(context, []);
+  await assert.rejects(client.readHistory({ lastBatch: 90n }).next(), { code: ErrorCode.UNAVAILABLE });
+  for (const lastBatch of [0n, 50n, BigInt(Number.MAX_SAFE_INTEGER)]) {
+    assert((await client.readHistory({ lastBatch }).next()).done);
+  }
+});
+
+test("a history ends before lastBatch if its gateway is current", async (context) => {
+  const client = await connectToStaleGateway(context, [100]);
+  assert((await client.readHistory({ lastBatch: 1_000_000n }).next()).done);
+});
