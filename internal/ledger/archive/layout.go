@@ -13,6 +13,8 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strconv"
+	"strings"
 
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -79,22 +81,23 @@ func readProgress(store objectstore.Store, shard int) (batch uint64, err error) 
 	return batch, nil
 }
 
-// findArchivedBatch returns the end of the consecutive segments of shard in store. Without a progress object, it lists them.
+// findArchivedBatch returns the end of the last segment of shard in store. The progress object may be lower, because a
+// repair restarts it, or higher, if the store has lost segments. A missing segment is an error when it is read.
 func findArchivedBatch(network *protocol.Network, store objectstore.Store, shard int) (uint64, error) {
 	batch, err := readProgress(store, shard)
-	if err != nil || batch > 0 {
-		return batch, err
+	if err != nil {
+		return 0, err
 	}
 	directory := path.Dir(formatProgressName(shard))
 	names, err := store.List(directory)
 	if err != nil {
 		return 0, fmt.Errorf("list %s in %s: %w", directory, store, err)
 	}
-	for {
-		next := findSegment(network, shard, batch+1)
-		if _, exists := slices.BinarySearch(names, path.Base(next.formatName())); !exists {
-			return batch, nil
+	for _, name := range slices.Backward(names) {
+		firstBatch, _ := strconv.ParseUint(strings.TrimSuffix(name, path.Ext(name)), 10, 64)
+		if id := findSegment(network, shard, max(firstBatch, 1)); name == path.Base(id.formatName()) {
+			return max(batch, id.getLastBatch()), nil
 		}
-		batch = next.getLastBatch()
 	}
+	return batch, nil
 }

@@ -47,7 +47,7 @@ func NewReader(network *protocol.Network, stores *objectstore.Group) *Reader {
 	return &Reader{network: network, stores: stores, shards: shards}
 }
 
-// FindLastBatch returns the batch up to which every shard is archived in some store of an objectstore.Survey.
+// FindLastBatch returns the last batch that every shard has reached in some store of an objectstore.Survey.
 func (r *Reader) FindLastBatch() (uint64, error) {
 	surveyed, err := objectstore.Survey(r.stores, func(store objectstore.Store) ([]uint64, error) {
 		batches, failures := make([]uint64, len(r.shards)), make([]error, len(r.shards))

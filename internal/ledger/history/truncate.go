@@ -1,9 +1,10 @@
 package history
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 // DiscardAfter durably removes the batches after lastBatch, and closes s. Nothing else may use s meanwhile.
@@ -11,17 +12,29 @@ func (s *Store) DiscardAfter(lastBatch uint64) error {
 	if s.LastBatch() <= lastBatch {
 		return s.Close()
 	}
-	return errors.Join(s.truncateLog(lastBatch), s.Close())
+	volume, position, err := s.findTruncation(lastBatch)
+	if err == nil {
+		err = volume.log.Truncate(position)
+	}
+	return errors.Join(err, s.Close())
 }
 
-func (s *Store) truncateLog(lastBatch uint64) error {
+// CheckDiscard returns an error if DiscardAfter cannot make the log end at lastBatch.
+func (s *Store) CheckDiscard(lastBatch uint64) (err error) {
+	if s.LastBatch() > lastBatch {
+		_, _, err = s.findTruncation(lastBatch)
+	}
+	return err
+}
+
+func (s *Store) findTruncation(lastBatch uint64) (*volume, storage.Position, error) {
 	volume := s.findVolume(s.LastBatch() + 1)
 	if volume.firstBatch > lastBatch+1 || s.FirstBatch() > lastBatch+1 {
-		return fmt.Errorf("the log resumes at batch %d, so it cannot end at batch %d", max(volume.firstBatch, s.FirstBatch()), lastBatch)
+		return nil, storage.Position{}, fmt.Errorf("the log resumes at batch %d, so it cannot end at batch %d", max(volume.firstBatch, s.FirstBatch()), lastBatch)
 	}
 	position, err := volume.index.getPosition(lastBatch + 1)
-	if err != nil || position.Segment == 0 {
-		return cmp.Or(err, fmt.Errorf("the record of batch %d is damaged", lastBatch+1))
+	if err == nil && position.Segment == 0 {
+		err = fmt.Errorf("the record of batch %d is damaged", lastBatch+1)
 	}
-	return volume.log.Truncate(position)
+	return volume, position, err
 }

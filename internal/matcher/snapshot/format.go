@@ -102,6 +102,11 @@ func readPosition(decoder *codec.Decoder) ordering.Position {
 	return ordering.Position{BlockID: consensus.ReadBlockID(decoder), State: sequencer.ReadState(decoder)}
 }
 
+// ReadAmendments returns the live amendments in a snapshot's verified content.
+func ReadAmendments(content []byte) []protocol.LiveAmendment {
+	return readPosition(codec.NewDecoder(content)).State.Amendments
+}
+
 // Restore returns the state in a snapshot's verified content. network adopts its live amendments.
 func Restore(genesis *protocol.Genesis, network *protocol.Network, content []byte, hashSeed uint64) (*State, error) {
 	decoder := codec.NewDecoder(content)

@@ -36,7 +36,8 @@ type Installation struct {
 	MissingBatch uint64
 }
 
-// Install verifies the plan, and writes the node's part of it. It may be repeated after an error.
+// Install verifies the plan, and writes the node's part of it. It writes nothing if the node's files or
+// stores contradict the plan. It may be repeated after an error.
 func (i *Installation) Install(ctx context.Context) error {
 	err := i.Plan.Validate(i.Network)
 	if err == nil {
@@ -47,12 +48,13 @@ func (i *Installation) Install(ctx context.Context) error {
 	}
 	switch {
 	case err != nil:
+		return err
 	case i.Target.Node.Role == node.RoleLedger:
-		err = i.installLedger(ctx)
+		return i.installLedger(ctx)
 	case i.Target.Node.Role == node.RoleMatcher && i.Plan.Snapshot != nil:
-		err = i.installMatcher()
+		return i.installMatcher()
 	}
-	return err
+	return i.storeAmendments()
 }
 
 // adoptAmendments refuses a plan that lacks an amendment of the node.
@@ -66,6 +68,10 @@ func (i *Installation) adoptAmendments() error {
 	if err = errors.Join(err, protocol.CheckRange("its count of live amendments", len(i.Network.LiveAmendments()), 0, len(i.Plan.Amendments))); err != nil {
 		return fmt.Errorf("%s has an amendment that the plan lacks; build the plan again with its directory: %w", i.Target.Node, err)
 	}
+	return nil
+}
+
+func (i *Installation) storeAmendments() error {
 	return governance.WriteStored(i.Target.FS, i.Plan.Amendments)
 }
 
@@ -76,6 +82,15 @@ func (i *Installation) installMatcher() error {
 	content, err := i.readSnapshot()
 	if err != nil {
 		return fmt.Errorf("%s: %w", snapshotName, err)
+	}
+	if err := i.checkStores(); err != nil {
+		return err
+	}
+	if err := i.checkNotResumed(); err != nil {
+		return err
+	}
+	if err := i.storeAmendments(); err != nil {
+		return err
 	}
 	batch := i.Plan.GetResumeBatch() - 1
 	files, err := store.OpenSnapshots(i.Target.FS)

@@ -5,7 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
+	"slices"
 	"sort"
 
 	"kiwara.example/kiwara/internal/ledger"
@@ -67,56 +67,127 @@ func (i *Installation) installLedger(ctx context.Context) (err error) {
 	if installer.archive, installer.archivedBatch, err = openResultArchive(i.Network, i.Stores); err != nil {
 		return err
 	}
-	if err := installer.discardVoidResults(); err != nil {
-		return fmt.Errorf("discard the batches after %d; move the data directory away and repeat this command: %w", i.Plan.LastBatch, err)
+	if err := i.checkStores(); err != nil {
+		return err
+	}
+	bases, err := installer.checkLogs()
+	if err == nil {
+		err = i.storeAmendments()
+	}
+	if err == nil {
+		err = installer.discardVoidResults(bases)
+	}
+	if err != nil {
+		return err
 	}
 	logs, err := openLogs(i.Network, i.Target, installer.archive)
 	for index := 0; index < len(logs) && err == nil; index++ {
-		if err = installer.skipArchivedBatches(logs[index]); err == nil {
-			err = installer.extendLog(ctx, logs[index])
-		}
+		err = installer.fillLog(ctx, logs[index])
 	}
 	return errors.Join(err, closeLogs(logs))
 }
 
-// discardVoidResults removes the skipped batches that reached this node and not every shard.
-func (i *ledgerInstaller) discardVoidResults() error {
+// checkLogs changes no record or snapshot. It returns, for each log, the snapshot without which it could not start, or nil.
+func (i *ledgerInstaller) checkLogs() (bases []*state.Snapshot, err error) {
 	logs, err := openLogs(i.Network, i.Target, i.archive)
-	for _, log := range logs {
-		if log.LastBatch()+1 >= i.Plan.GetResumeBatch() {
-			err = errors.Join(err, log.Close())
-			continue
+	defer func() { err = errors.Join(err, closeLogs(logs)) }()
+	if err == nil && !slices.ContainsFunc(logs, func(log *ledgerLog) bool { return log.LastBatch() > 0 }) {
+		err = i.checkNotResumed()
+	}
+	if err != nil {
+		return nil, err
+	}
+	bases = make([]*state.Snapshot, len(logs))
+	for index, log := range logs {
+		if err = i.checkLog(log); err == nil {
+			bases[index], err = i.buildMissingBase(log)
 		}
+		if storage.IsUnavailable(err) {
+			return nil, err
+		} else if err != nil {
+			return nil, fmt.Errorf("%w; build the plan again with this data directory, or move it away and repeat this command", err)
+		}
+	}
+	return bases, nil
+}
+
+// discardVoidResults removes the skipped batches that reached this node and not every shard. bases is the result of checkLogs.
+func (i *ledgerInstaller) discardVoidResults(bases []*state.Snapshot) error {
+	logs, err := openLogs(i.Network, i.Target, i.archive)
+	for index, log := range logs {
 		files := ledgersnapshot.Files{Directory: log.directory, Network: i.Network}
-		err = errors.Join(err, files.RemoveAfter(i.Plan.LastBatch), log.DiscardAfter(i.Plan.LastBatch))
+		if err == nil && bases[index] != nil {
+			err = files.Write(*bases[index])
+		}
+		if err == nil && i.endsBeforeResume(log) {
+			if err = files.RemoveAfter(i.Plan.LastBatch); err == nil {
+				err = log.DiscardAfter(i.Plan.LastBatch)
+				continue
+			}
+		}
+		err = errors.Join(err, log.Close())
 	}
 	return err
 }
 
-// skipArchivedBatches starts an empty log at the newest archived snapshot, so that the installation does not grow with
-// the network's age. A matcher's snapshot lacks some of what the ledger keeps of batches under rules 1.
-func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
-	if !i.IsPruning || log.LastBatch() > 0 || i.Network.RulesAt(1) == protocol.Rules1 {
-		return nil
-	}
-	snapshots, err := listArchivedSnapshots(i.Genesis, i.Network, i.Stores)
-	if err != nil {
+func (i *ledgerInstaller) fillLog(ctx context.Context, log *ledgerLog) error {
+	if err := i.skipArchivedBatches(log); err != nil {
 		return err
 	}
-	newest, err := snapshots.restoreNewest(min(i.archivedBatch, i.Plan.LastBatch))
-	if err != nil {
+	if err := i.fillGaps(ctx, log); err != nil {
 		return err
 	}
-	rows := newest.Snapshot()
-	batch := rows.Header().Batch
-	if batch == 0 {
-		return nil
-	}
-	imported := state.Import(state.Config{Genesis: i.Genesis, Shards: log.shards, HashSeed: mathrand.Uint64()}, batch, rows.ScanShardState)
-	if err := (ledgersnapshot.Files{Directory: log.directory, Network: i.Network}).Write(imported.TakeSnapshot(nil)); err != nil {
+	if err := i.repairRecords(log); err != nil {
 		return err
 	}
-	return log.Prune(batch - (batch-1)%resultarchive.CountSegmentBatches(i.Network))
+	return i.extendLog(ctx, log)
+}
+
+// fillGaps backfills each gap that has a recomputed batch, as far as the plan and the archive can. A ledger node
+// that has the batch before a recomputed one thus always gets that one too.
+func (i *ledgerInstaller) fillGaps(ctx context.Context, log *ledgerLog) error {
+	for _, gap := range log.ListGaps() {
+		var lastBatch uint64
+		for _, result := range i.Plan.Results {
+			if result.Header.Batch < gap.FirstBatch+gap.Count {
+				lastBatch = result.Header.Batch
+			}
+		}
+		for batch := gap.FirstBatch; batch <= lastBatch && ctx.Err() == nil; batch++ {
+			entry, err := i.readEntry(batch, log.shards)
+			if err != nil {
+				return err
+			} else if entry == nil {
+				i.MissingBatch = batch
+				break
+			}
+			if err := log.Backfill([]*ledgerrpc.Entry{entry}); err != nil {
+				return err
+			}
+			i.OnBatch(batch)
+		}
+	}
+	return ctx.Err()
+}
+
+// repairRecords replaces each damaged record of a recomputed batch.
+func (i *ledgerInstaller) repairRecords(log *ledgerLog) error {
+	for _, certificate := range i.Plan.Results {
+		_, err := log.Read(certificate.Header.Batch)
+		if storage.IsUnavailable(err) {
+			return err
+		} else if _, isDamaged := errors.AsType[*history.DamageError](err); !isDamaged {
+			continue
+		}
+		entry, err := i.readRecomputed(certificate, log.shards)
+		if err == nil {
+			err = log.Repair(entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // extendLog stops at a batch that only other ledger nodes have, which the node fetches once it runs.

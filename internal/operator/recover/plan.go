@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/certify"
@@ -85,12 +86,31 @@ func (p *Plan) listStatements(network *protocol.Network) (statements []statement
 	return statements
 }
 
+// GetRecovery returns the amendment of kind protocol.ChangeRecovery that p adds, or nil if the matchers keep their disks.
+func (p *Plan) GetRecovery() *protocol.LiveAmendment {
+	if p.Snapshot == nil || len(p.Amendments) == 0 {
+		return nil
+	}
+	return &p.Amendments[len(p.Amendments)-1]
+}
+
 // GetResumeBatch returns the batch that follows LastBatch and those that p skips.
 func (p *Plan) GetResumeBatch() uint64 {
-	if p.Snapshot == nil {
-		return p.LastBatch + 1
+	if recovery := p.GetRecovery(); recovery != nil {
+		return recovery.EffectiveBatch
 	}
-	return p.Amendments[len(p.Amendments)-1].EffectiveBatch
+	return p.LastBatch + 1
+}
+
+// amendNetwork returns a clone of network with the unverified amendments of p. They select the keys that sign p.
+func (p *Plan) amendNetwork(network *protocol.Network) (*protocol.Network, error) {
+	amended := network.Clone()
+	for i := range p.Amendments {
+		if err := amended.AdoptFinalized(&p.Amendments[i]); err != nil {
+			return nil, err
+		}
+	}
+	return amended, nil
 }
 
 // Validate checks all but the signatures. The other methods require that it has succeeded.
@@ -98,11 +118,9 @@ func (p *Plan) Validate(network *protocol.Network) error {
 	if p.NetworkID != network.ID {
 		return fmt.Errorf("network_id is %s, expected %s", p.NetworkID, network.ID)
 	}
-	amended := network.Clone()
-	for i := range p.Amendments {
-		if err := amended.AdoptFinalized(&p.Amendments[i]); err != nil {
-			return err
-		}
+	amended, err := p.amendNetwork(network)
+	if err != nil {
+		return err
 	}
 	if recovery := amended.FindRecovery(p.LastBatch + 1); p.Snapshot != nil && (recovery == nil || recovery.LastBatch != p.LastBatch || recovery.ResumeBatch != p.GetResumeBatch()) {
 		return fmt.Errorf("the last of the amendments is not a recovery of last_batch %d", p.LastBatch)
@@ -119,10 +137,18 @@ func (p *Plan) ComputeDigest(network *protocol.Network) protocol.Hash {
 	return sha256.Sum256(encoded)
 }
 
-// Sign adds the signatures of the matcher that has key. It skips the batches in which that matcher had another key.
+// Sign adds the signatures of the matcher that has key, and removes the invalid ones of any matcher. It skips the
+// batches in which that matcher had another key.
 func (p *Plan) Sign(network *protocol.Network, key *signature.PrivateKey) error {
+	network, err := p.amendNetwork(network)
+	if err != nil {
+		return err
+	}
 	statements, signedCount := p.listStatements(network), 0
 	for _, statement := range statements {
+		*statement.signatures = slices.DeleteFunc(slices.Clone(*statement.signatures), func(signed protocol.MatcherSignature) bool {
+			return network.VerifySignatures(statement.keyBatch, statement.digest, signed) != nil
+		})
 		if statement.signatures.Sign(network, key, statement.keyBatch, statement.digest) == nil {
 			signedCount++
 		}
@@ -142,6 +168,10 @@ func (p *Plan) CountMissingSignatures(network *protocol.Network) (count int) {
 }
 
 func (p *Plan) verifySignatures(network *protocol.Network) error {
+	network, err := p.amendNetwork(network)
+	if err != nil {
+		return err
+	}
 	for _, s := range p.listStatements(network) {
 		if err := errors.Join(
 			protocol.CheckRange("the count of operators' signatures", len(*s.signatures), s.requiredCount, len(network.Matchers)),

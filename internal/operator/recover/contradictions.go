@@ -1,0 +1,168 @@
+package recover
+
+import (
+	"fmt"
+	"slices"
+
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// listResultDigests returns the batches whose results the plan fixes, with the digests of their headers.
+func (i *Installation) listResultDigests() map[uint64]protocol.Hash {
+	digests := map[uint64]protocol.Hash{}
+	for _, result := range i.Plan.Results {
+		digests[result.Header.Batch] = result.Header.Digest(i.Network)
+	}
+	if i.Plan.Snapshot != nil {
+		digests[i.Plan.LastBatch] = i.Network.FindRecovery(i.Plan.LastBatch + 1).ResultDigest
+	}
+	return digests
+}
+
+// checkStores returns an error if the stores hold another result than the plan, a settled batch that it voids, or another recovery.
+func (i *Installation) checkStores() error {
+	if len(i.Stores) == 0 {
+		return nil
+	}
+	// The hash chain makes the last batch stand for the earlier ones.
+	if expected, isFixed := i.listResultDigests()[i.Plan.LastBatch]; isFixed {
+		header, err := resultarchive.NewReader(i.Network, newStoreGroup(i.Stores)).ReadHeader(i.Plan.LastBatch)
+		if storage.IsUnavailable(err) {
+			return err
+		} else if digest := header.Digest(i.Network); err == nil && digest != expected {
+			return fmt.Errorf("the archive has result %s for batch %d, and the plan has %s; build the plan again with every store", digest, i.Plan.LastBatch, expected)
+		}
+	}
+	if i.Plan.Snapshot == nil {
+		return nil
+	}
+	if err := i.checkArchivedAmendments(); err != nil {
+		return err
+	}
+	// Only a network without the plan's recovery accepts the results that it voids.
+	file := i.Network.NetworkFile
+	file.Confirmed = i.Plan.Amendments[:i.Plan.GetRecovery().Sequence-1]
+	earlier, err := protocol.NewNetwork(file)
+	if err != nil {
+		return err
+	}
+	voidBatch := i.Plan.LastBatch + 1
+	if _, err := resultarchive.NewReader(earlier, newStoreGroup(i.Stores)).ReadBatch(voidBatch); storage.IsUnavailable(err) {
+		return err
+	} else if err == nil {
+		return fmt.Errorf("the archive has the settled batch %d, which the plan voids; build the plan again with every store", voidBatch)
+	}
+	return nil
+}
+
+// checkArchivedAmendments reads the snapshots after the plan's last batch, up to the first that follows the skipped ones.
+func (i *Installation) checkArchivedAmendments() error {
+	inputs := inputarchive.Reader{Network: i.Network, Stores: newStoreGroup(i.Stores)}
+	batches, err := inputs.ListSnapshots()
+	if err != nil {
+		return err
+	}
+	for _, batch := range slices.DeleteFunc(batches, func(batch uint64) bool { return batch <= i.Plan.LastBatch }) {
+		content, _, err := inputs.ReadSnapshot(batch)
+		if storage.IsUnavailable(err) {
+			return err
+		} else if err != nil {
+			continue
+		}
+		archived := snapshot.ReadAmendments(content)
+		for index := range min(len(archived), len(i.Plan.Amendments)) {
+			if !archived[index].HasSameContent(&i.Plan.Amendments[index]) {
+				return fmt.Errorf("live amendment %d of the archived snapshot of batch %d is %s from batch %d, unlike the plan's; "+
+					"install the plan that wrote that snapshot, or build a new one with every store",
+					index+1, batch, archived[index].Change.Kind, archived[index].EffectiveBatch)
+			}
+		}
+		if batch >= i.Plan.GetResumeBatch() {
+			break
+		}
+	}
+	return nil
+}
+
+// checkNotResumed returns an error if the stores show that the network has run under the plan. Nodes that
+// started from the plan again would give its batches second results.
+func (i *Installation) checkNotResumed() error {
+	if len(i.Stores) == 0 || i.Plan.Snapshot == nil {
+		return nil
+	}
+	resumeBatch := i.Plan.GetResumeBatch()
+	inputs := inputarchive.Reader{Network: i.Network, Stores: newStoreGroup(i.Stores)}
+	results := resultarchive.NewReader(i.Network, newStoreGroup(i.Stores))
+	snapshotBatches, err := inputs.ListSnapshots()
+	if err != nil {
+		return err
+	}
+	archivedBatch, err := results.FindLastBatch()
+	if err != nil {
+		return err
+	}
+	type probe struct {
+		batch uint64
+		read  func(batch uint64) error
+	}
+	readResult := func(batch uint64) error { _, err := results.ReadHeader(batch); return err }
+	readInputs := func(batch uint64) error { _, err := inputs.ReadInputs(batch); return err }
+	readSnapshot := func(batch uint64) error { _, _, err := inputs.ReadSnapshot(batch); return err }
+	probes := []probe{{archivedBatch, readResult}, {resumeBatch, readResult}, {resumeBatch, readInputs}}
+	for _, batch := range slices.Backward(snapshotBatches) {
+		probes = append(probes, probe{batch, readSnapshot})
+	}
+	for _, probe := range probes {
+		if probe.batch < resumeBatch {
+			continue
+		}
+		if err := probe.read(probe.batch); storage.IsUnavailable(err) {
+			return err
+		} else if err == nil {
+			return fmt.Errorf("the plan resumes at batch %d, but the archive shows that the network has reached batch %d. "+
+				"If the other nodes have their data, start this one without the plan; otherwise build a new plan", resumeBatch, probe.batch)
+		}
+	}
+	return nil
+}
+
+// checkLog returns an error if log holds another result than the plan, or a settled batch that the plan could have kept.
+func (i *Installation) checkLog(log *ledgerLog) error {
+	for batch, expected := range i.listResultDigests() {
+		entry, err := log.Read(batch)
+		if storage.IsUnavailable(err) {
+			return err
+		} else if err != nil {
+			continue
+		}
+		if digest := entry.Certificate.Header.Digest(i.Network); digest != expected {
+			return fmt.Errorf("the log has result %s for batch %d, and the plan has %s", digest, batch, expected)
+		}
+		if err := entry.Certificate.Verify(i.Network); err != nil {
+			return fmt.Errorf("the log's certificate of batch %d: %w", batch, err)
+		}
+	}
+	if !i.endsBeforeResume(log) {
+		return nil
+	}
+	// A log with only some shards may be ahead of every complete batch.
+	voidBatch := i.Plan.LastBatch + 1
+	next, err := log.Read(voidBatch)
+	if storage.IsUnavailable(err) {
+		return err
+	}
+	isCompleteResult := err == nil && len(next.Slices) == i.Network.Parameters.ShardCount && next.Certificate.Verify(i.Network) != nil
+	if settledBatch := i.Network.ComputeProvenSettledBatch(log.LastBatch()); isCompleteResult && settledBatch >= voidBatch {
+		return fmt.Errorf("the log has the settled batches %d to %d, which the plan voids", voidBatch, settledBatch)
+	}
+	return log.CheckDiscard(i.Plan.LastBatch)
+}
+
+// endsBeforeResume reports whether log lacks some batch before the plan's first new one.
+func (i *Installation) endsBeforeResume(log *ledgerLog) bool {
+	return log.LastBatch()+1 < i.Plan.GetResumeBatch()
+}

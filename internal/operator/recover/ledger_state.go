@@ -1,0 +1,84 @@
+package recover
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"kiwara.example/kiwara/internal/ledger"
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
+	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+func (i *ledgerInstaller) newStateConfig(log *ledgerLog) state.Config {
+	return state.Config{Genesis: i.Genesis, Shards: log.shards, HashSeed: rand.Uint64()}
+}
+
+// importArchivedState returns the state of the newest archived snapshot up to lastBatch, or else that of the genesis.
+// A matcher's snapshot lacks some of what the ledger keeps of batches under rules 1.
+func (i *ledgerInstaller) importArchivedState(log *ledgerLog, lastBatch uint64) (*state.State, error) {
+	if i.Network.RulesAt(1) == protocol.Rules1 {
+		return state.New(i.newStateConfig(log)), nil
+	}
+	snapshots, err := listArchivedSnapshots(i.Genesis, i.Network, i.Stores)
+	if err != nil {
+		return nil, err
+	}
+	newest, err := snapshots.restoreNewest(lastBatch)
+	if err != nil {
+		return nil, err
+	}
+	rows := newest.Snapshot()
+	if batch := rows.Header().Batch; batch > 0 {
+		return state.Import(i.newStateConfig(log), batch, rows.ScanShardState), nil
+	}
+	return state.New(i.newStateConfig(log)), nil
+}
+
+// skipArchivedBatches starts an empty log at the newest archived snapshot, so that the installation does not grow with
+// the network's age.
+func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
+	if !i.IsPruning || log.LastBatch() > 0 {
+		return nil
+	}
+	imported, err := i.importArchivedState(log, min(i.archivedBatch, i.Plan.LastBatch))
+	if err != nil || imported.Batch() == 0 {
+		return err
+	}
+	if err := (ledgersnapshot.Files{Directory: log.directory, Network: i.Network}).Write(imported.TakeSnapshot(nil)); err != nil {
+		return err
+	}
+	return log.Prune(imported.Batch() - (imported.Batch()-1)%resultarchive.CountSegmentBatches(i.Network))
+}
+
+// buildMissingBase returns a snapshot from which a pruned log can be replayed, or nil if the log keeps one after the installation.
+func (i *ledgerInstaller) buildMissingBase(log *ledgerLog) (*state.Snapshot, error) {
+	prunedBatch, lastBatch := log.FirstBatch()-1, log.LastBatch()
+	if prunedBatch == 0 || ledger.IsHandedOver(log.directory) {
+		return nil, nil
+	}
+	if i.endsBeforeResume(log) {
+		lastBatch = min(lastBatch, i.Plan.LastBatch)
+	}
+	files := ledgersnapshot.Files{Directory: log.directory, Network: i.Network}
+	base, err := files.Restore(i.newStateConfig(log), lastBatch, slog.New(slog.DiscardHandler))
+	if err != nil || base.Batch() >= prunedBatch {
+		return nil, err
+	}
+	if base, err = i.importArchivedState(log, lastBatch); err != nil {
+		return nil, err
+	}
+	for base.Batch() < prunedBatch {
+		entry, err := i.archive.ReadEntry(base.Batch()+1, log.shards)
+		if err == nil {
+			err = base.Apply(entry)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the log is pruned up to batch %d and has no snapshot up to batch %d, and the archive cannot supply one: %w", prunedBatch, lastBatch, err)
+		}
+		i.OnBatch(base.Batch())
+	}
+	return new(base.TakeSnapshot(nil)), nil
+}
