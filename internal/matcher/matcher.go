@@ -202,7 +202,9 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 		return
 	}
 	m.certifiers[certify.SubjectResult].SignHeader(header.Append(nil), func(certificate *certify.Attestation) {
-		m.feed.AddCertificate(protocol.ResultCertificate{Header: header, Signatures: certificate.Signatures})
+		certified := protocol.ResultCertificate{Header: header, Signatures: certificate.Signatures}
+		m.feed.AddCertificate(certified)
+		m.archiver.AddCertificate(certified)
 	})
 	m.feed.AddResult(header, result.Slices, result.SliceTree)
 	m.meter.FinishBatch(header.Batch)

@@ -1,9 +1,10 @@
 // Package archive copies a matcher's inputs and some of its snapshots to object stores, and reads them
 // again. docs/archive.md specifies it. The objects are:
 //
-//	inputs/FIRST            the finalized blocks, chunks and envelope keys of up to 10 batches from FIRST
-//	snapshots/BATCH         a certified snapshot
-//	gaps/FIRST.matcher-N    a range of inputs that matcher N had to drop, as JSON
+//	inputs/FIRST               the finalized blocks, chunks and envelope keys of up to 10 batches from FIRST
+//	inputs/FIRST.certificate   the result certificate of the last of those batches, which authenticates their replay
+//	snapshots/BATCH            a certified snapshot
+//	gaps/FIRST.matcher-N       a range of inputs that matcher N had to drop, as JSON
 package archive
 
 import (

@@ -15,6 +15,8 @@ import (
 type Reader struct {
 	Network *protocol.Network
 	Stores  *objectstore.Group
+	// HasFixedOrder makes ReadInputs try the stores in their order, instead of starting with the one that answered last.
+	HasFixedOrder bool
 }
 
 // ListSnapshots returns the increasing batches of the archived snapshots.
@@ -41,8 +43,11 @@ func (r Reader) ReadSnapshot(batch uint64) (content, certificate []byte, err err
 
 // ReadInputs returns the segment that contains batch.
 func (r Reader) ReadInputs(batch uint64) (*Inputs, error) {
-	batches := FindSegment(r.Network, batch)
-	return objectstore.ReadValid(r.Stores, formatName(inputDirectory, batches.FirstBatch), func(frames []byte) (*Inputs, error) {
+	batches, stores := FindSegment(r.Network, batch), r.Stores
+	if r.HasFixedOrder {
+		stores = &objectstore.Group{Stores: stores.Stores, IsSequential: true}
+	}
+	return objectstore.ReadValid(stores, formatName(inputDirectory, batches.FirstBatch), func(frames []byte) (*Inputs, error) {
 		return decodeInputs(batches, frames)
 	})
 }

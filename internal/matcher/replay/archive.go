@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,11 +18,13 @@ import (
 	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 // OpenArchive replays the archived batches after the snapshot of snapshotBatch, or after the genesis
 // if that is 0, to at least lastBatch. reader.Network adopts the live amendments that the replay meets.
+// The archive does not show that a block was finalized, so only a certificate authenticates a result.
 func OpenArchive(genesis *protocol.Genesis, reader archive.Reader, snapshotBatch, lastBatch uint64) (*Replay, error) {
 	inputs := &archiveSource{network: reader.Network}
 	inputs.setCurrent(&checkedSegment{Inputs: &archive.Inputs{}, loadNext: newLoader(reader, snapshotBatch+1, lastBatch)})
@@ -114,16 +117,42 @@ func (s *archiveSource) readNextBlock(clearedBatch uint64) (*ordering.Block, err
 			s.setCurrent(next)
 		}
 	}
-	stored := s.current.Blocks[0]
-	block := consensus.NewBlock(s.network.ID, stored.View, s.position.BlockID, stored.Payload)
-	if block.BlockID != stored.BlockID {
-		return nil, fmt.Errorf("archived block %s does not follow block %s", stored.BlockID, s.position.BlockID)
-	}
-	verified, err := ordering.VerifyBlock(s.network, s.position.State, block)
+	verified, err := verifyArchivedBlock(s.network, s.position, &s.current.Blocks[0])
 	if err == nil {
 		s.position = verified.Position
 	}
 	return verified, err
+}
+
+func verifyArchivedBlock(network *protocol.Network, parent ordering.Position, stored *consensus.Block) (*ordering.Block, error) {
+	block := consensus.NewBlock(network.ID, stored.View, parent.BlockID, stored.Payload)
+	if block.BlockID != stored.BlockID {
+		return nil, fmt.Errorf("archived block %s does not follow block %s", stored.BlockID, parent.BlockID)
+	}
+	return ordering.VerifyBlock(network, parent.State, block)
+}
+
+// AdoptArchivedAmendments makes reader.Network adopt the live amendments, pending ones included, of the archived
+// blocks from position to the first missing or invalid one.
+func AdoptArchivedAmendments(reader archive.Reader, position ordering.Position) error {
+	var readErr error
+	for batch := position.State.CutBatch + 1; readErr == nil; batch = archive.FindSegment(reader.Network, batch).LastBatch + 1 {
+		var inputs *archive.Inputs
+		inputs, readErr = reader.ReadInputs(batch)
+		for i := 0; readErr == nil && i < len(inputs.Blocks); i++ {
+			if inputs.Blocks[i].Height <= position.BlockID.Height {
+				continue
+			}
+			var block *ordering.Block
+			if block, readErr = verifyArchivedBlock(reader.Network, position, &inputs.Blocks[i]); readErr == nil {
+				position = block.Position
+			}
+		}
+	}
+	if storage.IsUnavailable(readErr) {
+		return readErr
+	}
+	return position.State.AdoptAmendments(reader.Network, math.MaxUint64)
 }
 
 // findSegment searches from oldest to the last segment whose batches may be cut before the last close of current.

@@ -25,6 +25,8 @@ type Directory struct {
 	Evidence []certify.Evidence
 	// DivergedResult is the last result on which the matcher was outvoted, or nil.
 	DivergedResult *ledgerrpc.Entry
+	// ReadKeys returns the stored envelope keys of batch, which no signature covers.
+	ReadKeys func(batch uint64) (*store.BatchKeys, error)
 }
 
 // OpenDirectory starts at the oldest stable snapshot in root, or else at the genesis.
@@ -33,7 +35,7 @@ func OpenDirectory(genesis *protocol.Genesis, network *protocol.Network, root st
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{}
+	directory := &Directory{ReadKeys: files.ReadKeys}
 	if directory.Evidence, err = certify.ReadEvidence(network, files.Snapshots); err != nil {
 		return nil, err
 	}

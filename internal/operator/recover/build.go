@@ -1,6 +1,7 @@
 package recover
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -78,23 +80,29 @@ func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report
 	return &builder.Report, request.Network.CheckSupported(math.MaxUint64)
 }
 
+// openSources makes r.Network adopt every amendment before any result is applied, because results depend on the rules.
 func (r *Request) openSources(results *resultReader) (err error) {
+	inputStores := slices.Clone(r.Stores)
 	for _, source := range r.Sources {
-		if err := governance.AdoptStored(r.Network, source.FS); err != nil {
+		spool, err := inputarchive.OpenSpoolStore(source.Node, source.FS)
+		if err = cmp.Or(err, governance.AdoptStored(r.Network, source.FS)); err != nil {
 			return fmt.Errorf("%s: %w", source.Node, err)
+		} else if spool != nil {
+			inputStores = append(inputStores, spool)
 		}
 	}
-	results.replays = &replaySet{}
+	results.directories = directoryReplays{network: r.Network, findDigest: results.findCertifiedDigest}
+	results.inputs.findDigest = results.findCertifiedDigest
 	if results.archive, results.archivedBatch, err = openResultArchive(r.Network, r.Stores); err == nil {
-		results.replays.archivedSnapshots, err = listArchivedSnapshots(r.Genesis, r.Network, r.Stores)
+		results.inputs.archivedSnapshots, err = listArchivedSnapshots(r.Genesis, r.Network, inputStores)
 	}
 	if err == nil {
-		_, err = results.replays.restoreNewest(math.MaxUint64) // The network adopts its amendments, an earlier recovery included.
+		err = results.inputs.adoptAmendments()
 	}
 	for i := 0; i < len(r.Sources) && err == nil; i++ {
 		switch source := r.Sources[i]; source.Node.Role {
 		case node.RoleMatcher:
-			results.replays.addDirectory(source)
+			results.directories.addDirectory(r.Genesis, source)
 		case node.RoleLedger:
 			var logs []*ledgerLog
 			logs, err = openLogs(r.Network, source, results.archive)
@@ -130,12 +138,12 @@ func (b *planBuilder) getLastDigest() protocol.Hash {
 }
 
 func (b *planBuilder) collectResults(ctx context.Context) error {
-	base, err := b.results.replays.restoreNewest(b.results.archivedBatch)
+	base, err := b.results.inputs.restoreNewest(b.results.archivedBatch)
 	if err != nil {
 		return err
 	}
-	for b.LastHeader, b.rebuilder = base.Header(), exchange.NewRebuilder(base); ctx.Err() == nil; b.OnBatch(b.LastHeader.Batch) {
-		entry, err := b.results.readResult(b.LastHeader.Batch + 1)
+	for b.LastHeader, b.rebuilder = base.Exchange.Header(), exchange.NewRebuilder(base.Exchange); ctx.Err() == nil; b.OnBatch(b.LastHeader.Batch) {
+		entry, err := b.results.readResult(b.LastHeader.Batch+1, b.getLastDigest())
 		if storage.IsUnavailable(err) {
 			return err
 		} else if err != nil {
@@ -154,6 +162,9 @@ func (b *planBuilder) addResult(entry *ledgerrpc.Entry) error {
 	if expected := b.getLastDigest(); header.Previous != expected {
 		return fmt.Errorf("batch %d follows header %s, expected %s", header.Batch, header.Previous, expected)
 	}
+	if err := b.checkRules(entry); err != nil {
+		return err
+	}
 	if !entry.HasSignatures() {
 		b.Plan.Results = append(b.Plan.Results, entry.Certificate)
 		if err := storage.WriteFile(b.output, formatResultName(header.Batch), entry.EncodeParts()...); err != nil {
@@ -168,15 +179,29 @@ func (b *planBuilder) addResult(entry *ledgerrpc.Entry) error {
 	return b.rebuilder.ApplyResult(header, shardSlices)
 }
 
+// checkRules returns an error if the format of entry shows an amendment of the rules that the network lacks.
+func (b *planBuilder) checkRules(entry *ledgerrpc.Entry) error {
+	knownRules, shownRules, slice := b.Network.RulesAt(entry.Batch()), protocol.Rules1, entry.Slices[0].Data
+	if slice[0] == protocol.ProvableSliceVersion {
+		shownRules = protocol.Rules2
+	}
+	for sections := protocol.NewSliceReader(slice); knownRules < protocol.Rules3 && sections.Next(); {
+		if sections.Kind == protocol.SectionTerms {
+			shownRules = protocol.Rules3
+		}
+	}
+	if shownRules > knownRules {
+		return fmt.Errorf("batch %d has rules %d or later, but the sources' amendments give rules %d; pass the missing one as --amendment", entry.Batch(), shownRules, knownRules)
+	}
+	return nil
+}
+
 func (b *planBuilder) findHighestSeenBatch() uint64 {
-	batch := max(b.LastHeader.Batch, b.ReachedBatch, b.results.archivedBatch, slices.Max(b.results.replays.snapshotBatches))
+	batch := max(b.LastHeader.Batch, b.ReachedBatch, b.results.archivedBatch, slices.Max(b.results.inputs.snapshotBatches))
 	for _, log := range b.results.logs {
 		batch = max(batch, log.LastBatch())
 	}
-	for _, cursor := range b.results.replays.directories {
-		batch = max(batch, cursor.clearedBatch)
-	}
-	return batch
+	return max(batch, b.results.directories.findHighestBatch(), b.results.inputs.highestBatch)
 }
 
 // checkLoss returns an error if the plan could lose a settled batch although the request does not accept that.
@@ -187,7 +212,7 @@ func (b *planBuilder) checkLoss() error {
 	case settledBatch > b.Plan.LastBatch:
 		return fmt.Errorf("they show that batch %d has settled", settledBatch)
 	case b.Loss == LostLedger:
-		return b.results.replays.checkDirectoriesEndAt(b.Plan.LastBatch)
+		return b.results.directories.checkDirectoriesEndAt(b.Plan.LastBatch)
 	}
 	return b.results.checkLogsEndAt(b.Plan.LastBatch)
 }

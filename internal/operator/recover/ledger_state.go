@@ -30,7 +30,7 @@ func (i *ledgerInstaller) importArchivedState(log *ledgerLog, lastBatch uint64) 
 	if err != nil {
 		return nil, err
 	}
-	rows := newest.Snapshot()
+	rows := newest.Exchange.Snapshot()
 	if batch := rows.Header().Batch; batch > 0 {
 		return state.Import(i.newStateConfig(log), batch, rows.ScanShardState), nil
 	}

@@ -1,25 +1,17 @@
 package recover
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"math"
 
 	"kiwara.example/kiwara/internal/matcher/replay"
-	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// replaySet recomputes batches from the archived inputs and from the matchers' directories.
-type replaySet struct {
-	archivedSnapshots
-	// archived starts at archivedSnapshotBatch. It is nil before the first use.
-	archived              *replayCursor
-	archivedSnapshotBatch uint64
-	directories           []*replayCursor
-}
+// digestFinder returns the digest of the certified header of batch, or zero if no source has one.
+type digestFinder func(batch uint64) (protocol.Hash, error)
 
+// replayCursor is a position in one source of inputs.
 type replayCursor struct {
 	name   string
 	replay *replay.Replay
@@ -28,8 +20,9 @@ type replayCursor struct {
 	err          error
 }
 
+// clearBatch returns a result that is not yet authenticated.
 func (c *replayCursor) clearBatch(batch uint64) (*ledgerrpc.Entry, error) {
-	if c.clearedBatch >= batch {
+	if c.clearedBatch >= batch && c.err == nil {
 		return nil, fmt.Errorf("%s: the inputs start after batch %d", c.name, c.clearedBatch)
 	}
 	for c.err == nil {
@@ -41,63 +34,27 @@ func (c *replayCursor) clearBatch(batch uint64) (*ledgerrpc.Entry, error) {
 			return ledgerrpc.NewEntry(result.Header, result.Slices, result.SliceTree), nil
 		}
 	}
-	return nil, fmt.Errorf("%s: the inputs end at batch %d: %w", c.name, c.clearedBatch, c.err)
+	return nil, c.describeEnd()
 }
 
-func (s *replaySet) addDirectory(source Source) {
-	cursor := &replayCursor{name: source.Node.String()}
-	directory, err := replay.OpenDirectory(s.genesis, s.archive.Network, source.FS)
-	if cursor.err = err; err == nil {
-		cursor.replay, cursor.clearedBatch = directory.Replay, directory.Start.Batch
-	}
-	s.directories = append(s.directories, cursor)
+func (c *replayCursor) describeEnd() error {
+	return fmt.Errorf("%s: the inputs end at batch %d: %w", c.name, c.clearedBatch, c.err)
 }
 
-// openArchive starts a replay at the newest intact snapshot before batch, unless that one is running.
-func (s *replaySet) openArchive(batch uint64) {
-	batches := s.listSnapshotsUpTo(batch - 1)
-	newestBatch := batches[len(batches)-1]
-	if s.archived != nil && (s.archivedSnapshotBatch == newestBatch || s.archived.clearedBatch+1 == batch && s.archived.err == nil) {
-		return
-	}
-	s.archived, s.archivedSnapshotBatch = &replayCursor{name: "the archive"}, newestBatch
-	for i := len(batches) - 1; i >= 0 && s.archived.replay == nil && !storage.IsUnavailable(s.archived.err); i-- {
-		s.archived.clearedBatch = batches[i]
-		s.archived.replay, s.archived.err = replay.OpenArchive(s.genesis, s.archive, batches[i], math.MaxUint64)
-	}
+// rejectResult ends the replay before its last result.
+func (c *replayCursor) rejectResult(cause error) error {
+	c.clearedBatch, c.err = c.clearedBatch-1, cause
+	return c.describeEnd()
 }
 
-// recomputeBatch returns neither an entry nor an error if there is no source of inputs.
-func (s *replaySet) recomputeBatch(batch uint64) (*ledgerrpc.Entry, error) {
-	var failures error
-	for _, cursor := range s.directories {
-		entry, err := cursor.clearBatch(batch)
-		if err == nil {
-			return entry, nil
-		}
-		failures = errors.Join(failures, err)
+// compareWithCertified reports whether a certificate covers header, and returns an error if one contradicts it.
+func compareWithCertified(network *protocol.Network, findDigest digestFinder, header *protocol.ResultHeader) (isCertified bool, err error) {
+	certified, err := findDigest(header.Batch)
+	if err != nil || certified == (protocol.Hash{}) {
+		return false, err
 	}
-	if len(s.archive.Stores.Stores) == 0 {
-		return nil, failures
+	if digest := header.Digest(network); digest != certified {
+		return false, fmt.Errorf("altered inputs give result %s for batch %d, and the certified one is %s", digest, header.Batch, certified)
 	}
-	s.openArchive(batch)
-	entry, err := s.archived.clearBatch(batch)
-	if err != nil {
-		return nil, errors.Join(failures, err)
-	}
-	return entry, nil
-}
-
-// checkDirectoriesEndAt returns an error unless the matchers can continue a ledger that ends at lastBatch.
-func (s *replaySet) checkDirectoriesEndAt(lastBatch uint64) error {
-	err := errors.New("expected the directory of a matcher that was current")
-	for _, cursor := range s.directories {
-		if cursor.clearedBatch > lastBatch {
-			return fmt.Errorf("%s shows that batch %d has settled", cursor.name, cursor.clearedBatch)
-		}
-		if errors.Is(cursor.err, io.EOF) && cursor.clearedBatch >= s.archive.Network.ComputeProvenSettledBatch(lastBatch) {
-			err = nil
-		}
-	}
-	return err
+	return true, nil
 }

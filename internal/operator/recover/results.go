@@ -7,7 +7,9 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger"
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -19,17 +21,21 @@ type resultReader struct {
 	// archive is nil if there are no stores.
 	archive       *resultarchive.Reader
 	archivedBatch uint64
-	replays       *replaySet
+	directories   directoryReplays
+	inputs        archiveReplay
 }
 
 // readResult returns every shard's slice, without signatures if the batch was recomputed. The error
 // says why each source lacks the batch. Calls must be in increasing batch order.
-func (r *resultReader) readResult(batch uint64) (*ledgerrpc.Entry, error) {
+func (r *resultReader) readResult(batch uint64, previousDigest protocol.Hash) (*ledgerrpc.Entry, error) {
 	if placeholder := ledgerrpc.FindPlaceholder(r.network, batch); placeholder != nil {
 		return placeholder, nil
 	}
+	readDirectories := func(batch uint64) (*ledgerrpc.Entry, error) {
+		return r.directories.recomputeBatch(batch, previousDigest)
+	}
 	var failures error
-	for _, read := range []func(uint64) (*ledgerrpc.Entry, error){r.readLogs, r.readArchive, r.replays.recomputeBatch} {
+	for _, read := range []func(uint64) (*ledgerrpc.Entry, error){r.readLogs, r.readArchive, readDirectories, r.inputs.recomputeBatch} {
 		entry, err := read(batch)
 		if entry != nil {
 			return entry, nil
@@ -37,6 +43,53 @@ func (r *resultReader) readResult(batch uint64) (*ledgerrpc.Entry, error) {
 		failures = errors.Join(failures, err)
 	}
 	return nil, failures
+}
+
+// findCertifiedDigest is the digestFinder of every source. It asks the stores only for a batch that ends a segment of inputs.
+func (r *resultReader) findCertifiedDigest(batch uint64) (protocol.Hash, error) {
+	if recovery := r.network.FindRecovery(batch + 1); recovery != nil && recovery.LastBatch == batch {
+		return recovery.ResultDigest, nil
+	}
+	finders := []digestFinder{r.findLoggedDigest, func(batch uint64) (protocol.Hash, error) { return r.directories.findSnapshotDigest(batch), nil }}
+	if inputarchive.FindSegment(r.network, batch).LastBatch == batch {
+		finders = append(finders, r.inputs.findCertifiedDigest, r.findArchivedDigest)
+	}
+	for _, findDigest := range finders {
+		if digest, err := findDigest(batch); err != nil || digest != (protocol.Hash{}) {
+			return digest, err
+		}
+	}
+	return protocol.Hash{}, nil
+}
+
+func (r *resultReader) findLoggedDigest(batch uint64) (protocol.Hash, error) {
+	for _, log := range r.logs {
+		entry, err := log.Read(batch)
+		if storage.IsUnavailable(err) {
+			return protocol.Hash{}, err
+		} else if err == nil && entry.Certificate.Verify(r.network) == nil {
+			return entry.Certificate.Header.Digest(r.network), nil
+		}
+	}
+	return protocol.Hash{}, nil
+}
+
+func (r *resultReader) findArchivedDigest(batch uint64) (protocol.Hash, error) {
+	if r.archive == nil {
+		return protocol.Hash{}, nil
+	}
+	header, err := r.archive.ReadHeader(batch)
+	return selectDigest(r.network, header, err)
+}
+
+// selectDigest returns the result of a digestFinder that has read header with readErr.
+func selectDigest(network *protocol.Network, header protocol.ResultHeader, readErr error) (protocol.Hash, error) {
+	if storage.IsUnavailable(readErr) {
+		return protocol.Hash{}, readErr
+	} else if readErr != nil {
+		return protocol.Hash{}, nil
+	}
+	return header.Digest(network), nil
 }
 
 func (r *resultReader) readArchive(batch uint64) (*ledgerrpc.Entry, error) {

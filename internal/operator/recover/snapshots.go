@@ -3,9 +3,9 @@ package recover
 import (
 	"slices"
 
-	"kiwara.example/kiwara/internal/clearing/exchange"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -41,10 +41,10 @@ func (s *archivedSnapshots) listSnapshotsUpTo(lastBatch uint64) (batches []uint6
 }
 
 // restoreNewest returns the newest intact state up to lastBatch, which is at least that of the genesis.
-func (s *archivedSnapshots) restoreNewest(lastBatch uint64) (*exchange.Exchange, error) {
+func (s *archivedSnapshots) restoreNewest(lastBatch uint64) (*snapshot.State, error) {
 	for _, batch := range slices.Backward(s.listSnapshotsUpTo(lastBatch)) {
 		if state, err := replay.RestoreArchived(s.genesis, s.archive, batch); err == nil {
-			return state.Exchange, nil
+			return state, nil
 		} else if storage.IsUnavailable(err) {
 			return nil, err
 		}

@@ -1,0 +1,118 @@
+package recover
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// archiveReplay recomputes batches from the inputs in the stores and in the matchers' spools. Whoever can write those can
+// alter an envelope key or a block, so a result counts only once the hash chain leads from it to a certified header.
+type archiveReplay struct {
+	archivedSnapshots
+	findDigest digestFinder
+	// cursor is nil before the first use. It has cleared queue, whose batches up to authenticatedBatch are authenticated.
+	cursor             *replayCursor
+	queue              []*ledgerrpc.Entry
+	authenticatedBatch uint64
+	// highestBatch is the highest batch that any replay has cleared.
+	highestBatch uint64
+}
+
+// listReaders returns, for each store, a reader that prefers its inputs.
+func (a *archiveReplay) listReaders() (readers []inputarchive.Reader) {
+	stores := a.archive.Stores.Stores
+	for first := range stores {
+		rotated := slices.Concat(stores[first:], stores[:first])
+		readers = append(readers, inputarchive.Reader{Network: a.archive.Network, Stores: newStoreGroup(rotated), HasFixedOrder: true})
+	}
+	return readers
+}
+
+// adoptAmendments takes those of the newest snapshot, an earlier recovery included, and those of the blocks after it.
+func (a *archiveReplay) adoptAmendments() error {
+	newest, err := a.restoreNewest(math.MaxUint64)
+	for _, reader := range a.listReaders() {
+		if err == nil {
+			err = replay.AdoptArchivedAmendments(reader, newest.Position)
+		}
+	}
+	return err
+}
+
+// findCertifiedDigest is a digestFinder for the certificates and snapshots that accompany the inputs.
+func (a *archiveReplay) findCertifiedDigest(batch uint64) (protocol.Hash, error) {
+	network := a.archive.Network
+	header, err := a.archive.ReadCertifiedHeader(inputarchive.FindSegment(network, batch))
+	if err != nil && !storage.IsUnavailable(err) && slices.Contains(a.snapshotBatches, batch) {
+		var state *snapshot.State
+		if state, err = replay.RestoreArchived(a.genesis, a.archive, batch); err == nil {
+			header = state.Exchange.Header()
+		}
+	}
+	return selectDigest(network, header, err)
+}
+
+// recomputeBatch returns neither an entry nor an error if there is no store. Calls must be in increasing batch order.
+func (a *archiveReplay) recomputeBatch(batch uint64) (*ledgerrpc.Entry, error) {
+	snapshotBatches := a.listSnapshotsUpTo(batch - 1)
+	if a.cursor != nil && a.cursor.clearedBatch >= slices.Max(snapshotBatches) {
+		if entry, err := a.takeResult(batch); err == nil || storage.IsUnavailable(err) {
+			return entry, err
+		}
+	}
+	var firstErr error
+	for _, reader := range a.listReaders() {
+		a.openCursor(reader, snapshotBatches)
+		entry, err := a.takeResult(batch)
+		if err == nil || storage.IsUnavailable(err) {
+			return entry, err
+		}
+		firstErr = cmp.Or(firstErr, err)
+		if _, err := reader.ReadInputs(batch); errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return nil, firstErr
+}
+
+// openCursor starts a replay at the newest intact one of snapshotBatches.
+func (a *archiveReplay) openCursor(reader inputarchive.Reader, snapshotBatches []uint64) {
+	a.cursor, a.queue, a.authenticatedBatch = &replayCursor{name: "the archive"}, nil, 0
+	for i := len(snapshotBatches) - 1; i >= 0 && a.cursor.replay == nil && !storage.IsUnavailable(a.cursor.err); i-- {
+		a.cursor.clearedBatch = snapshotBatches[i]
+		a.cursor.replay, a.cursor.err = replay.OpenArchive(a.genesis, reader, snapshotBatches[i], math.MaxUint64)
+	}
+}
+
+// takeResult clears the batches from batch to the next one that has a certified header.
+func (a *archiveReplay) takeResult(batch uint64) (*ledgerrpc.Entry, error) {
+	a.queue = slices.DeleteFunc(a.queue, func(entry *ledgerrpc.Entry) bool { return entry.Batch() < batch })
+	for a.authenticatedBatch < batch {
+		entry, err := a.cursor.clearBatch(max(batch, a.cursor.clearedBatch+1))
+		if a.highestBatch = max(a.highestBatch, a.cursor.clearedBatch); err != nil && len(a.queue) > 0 {
+			return nil, fmt.Errorf("no certificate authenticates the archived inputs of batches %d to %d: %w", batch, a.cursor.clearedBatch, err)
+		} else if err != nil {
+			return nil, err
+		}
+		isCertified, err := compareWithCertified(a.archive.Network, a.findDigest, &entry.Certificate.Header)
+		if err != nil {
+			a.cursor.err = err
+			return nil, fmt.Errorf("the archived inputs of batches %d to %d: %w", batch, entry.Batch(), err)
+		}
+		if a.queue = append(a.queue, entry); isCertified {
+			a.authenticatedBatch = entry.Batch()
+		}
+	}
+	return a.queue[0], nil
+}

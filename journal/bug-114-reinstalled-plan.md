@@ -1,0 +1,11 @@
+# Bug 114: an old plan could be installed again
+
+**Found by** an independent test of the recovery tools. After a second total loss, the first plan was installed again. A batch number settled a second time, without its archived transfer.
+
+**Cause.** `install` compared the plan with nothing but the node's amendments and the existence of a vote log.
+
+**Fix.** Before it writes, `install` refuses on a matcher or an empty ledger node if the stores show a batch from the resume batch on. On both roles it refuses if they hold another result, a complete batch that the plan voids, or another plan's snapshot. A ledger node also refuses if its log has another result, an invalid certificate of a recomputed batch, or settled batches of every shard that the plan voids. A ledger node with data still accepts a late install, which can only remove void records.
+
+**Cost.** A matcher's install reads its stores. A node without stores has no evidence, so a network without an archive still depends on the manual's rule.
+
+**Tests.** `TestInstallRefusesAPlanThatTheNetworkHasRunPast` and `TestInstallRefusesAPlanThatAStoreOrLogContradicts` in `internal/operator/recover`.
