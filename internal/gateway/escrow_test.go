@@ -49,6 +49,11 @@ func TestCompactEnvelopeIsRefusedUnderRules2(t *testing.T) {
 	client.submitEnvelope(sealed)
 	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, client.refusals[sealed.id].GetCode())
 	require.ErrorContains(t, client.refusals[sealed.id], "needs rules version 3, but the next batch has version 2")
+
+	client.callGateway(&kiwarav1.GetProgress{Certificate: true})
+	clear(client.refusals)
+	client.submitEnvelope(sealed)
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, client.refusals[sealed.id].GetCode(), "a client that knows escrow is checked too")
 }
 
 func TestAcknowledgmentsOfManySessionsAccompanyTheirOutcomes(t *testing.T) {

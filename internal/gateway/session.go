@@ -203,8 +203,9 @@ func (s *Session) handleRequest(request *request) {
 func (s *Session) submitEnvelopes(submissions []ingest.Submission, previousGateway *uint32) {
 	now, receivedCount := s.loop.Now(), len(submissions)
 	if s.SetStandby(false); !s.knowsEscrow {
-		submissions = s.gateway.ingest.RequireRules(s.Session, s.gateway.ingest.RequireEscrow(s.Session, submissions))
+		submissions = s.gateway.ingest.RequireEscrow(s.Session, submissions)
 	}
+	submissions = s.gateway.ingest.RequireRules(s.Session, submissions)
 	refusedCount := receivedCount - len(submissions) + s.gateway.ingest.SubmitEnvelopes(now, s.Session, submissions, previousGateway)
 	if refusedCount > 0 {
 		s.ChargeInput(now, time.Duration(refusedCount)*refusedEnvelopeTime)
