@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/node/governance"
+	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/node/transport"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -97,7 +98,7 @@ func (d *daemon) recordProgress(ctx context.Context) error {
 func (d *daemon) updateLinks() {
 	current, batch := listPeers(d.network, d.id), d.highestBatch.Load()
 	for _, peer := range current {
-		d.transport.SetPeer(transport.Peer{ID: peer, Dial: isDialer(d.id, peer), Identities: d.network.ListMembersSince(peer, batch)})
+		d.transport.SetPeer(transport.Peer{ID: peer, Dial: isDialer(d.id, peer), VoteKinds: limits.ListVoteKinds(d.id.Role, peer.Role), Identities: d.network.ListMembersSince(peer, batch)})
 	}
 	for _, peer := range d.linkedPeers {
 		if !slices.Contains(current, peer) {

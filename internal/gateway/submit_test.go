@@ -383,6 +383,32 @@ func TestLargeEscrowEnvelopesAreSplitIntoChunksByBytes(t *testing.T) {
 func TestGatewayExpectsTheVerdictsOfItsEnvelopes(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	client := connectClient(t, cluster, 0, 1)
+	expectedBytes := cluster.GetEnvironment(node.Gateway(0)).ExpectedBytes
+	initialBytes := expectedBytes[node.KindCutNotice]
 	client.waitForVerdict(client.submitEnvelope(client.sealBuy(1)))
-	require.Equal(t, len(cluster.Network.Matchers)*protocol.MaxVerdictBytes, cluster.GetEnvironment(node.Gateway(0)).ExpectedBytes[node.KindCutNotice])
+	require.Equal(t, len(cluster.Network.Matchers)*protocol.MaxVerdictBytes, expectedBytes[node.KindCutNotice]-initialBytes)
+}
+
+func TestNewGatewayExpectsTheRetainedNoticesOfItsPreviousProcess(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	cluster.StartGateway(0)
+	retainedBytes := protocol.RetainedNoticeBatches * protocol.MaxVerdictBytes * cluster.Network.Parameters.GatewayBatchEnvelopes
+	require.GreaterOrEqual(t, cluster.GetEnvironment(node.Gateway(0)).ExpectedBytes[node.KindCutNotice], len(cluster.Network.Matchers)*retainedBytes)
+}
+
+func TestChunkThatNoCutIncludesDoesNotBlockTheChain(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	var unacceptable []byte
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == node.KindChunk && packet.From == node.Gateway(0) && unacceptable == nil {
+			unacceptable = packet.Payload
+		}
+		return !bytes.Equal(packet.Payload, unacceptable)
+	}
+	client.submitEnvelope(client.sealBuy(1))
+	cluster.RunFor(60 * cluster.Network.Parameters.BatchInterval())
+	require.True(t, client.closed)
+	require.Zero(t, getDetails(cluster, 0).PendingEnvelopes)
+	connectClient(t, cluster, 0, 2).settleOperations(2, newOrder(2, 1, protocol.SideBuy))
 }

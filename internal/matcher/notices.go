@@ -11,10 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// retainedNoticeBatches is the number of batches whose notices can be sent again.
-const retainedNoticeBatches = 64
-
-// retainedLeavesBatches is the number of those whose protocol.CutLeaves can be requested.
+// retainedLeavesBatches is the number of batches whose protocol.CutLeaves can be requested.
 const retainedLeavesBatches = 2
 
 // notifier sends the cut notices to the gateways.
@@ -45,7 +42,7 @@ func (n *notifier) sendNotices(cut *verdict.Cut, signatures protocol.Signatures)
 		chunks = chunks[notice.Cut.ChunkCount:]
 	}
 	n.retained = slices.Insert(n.retained, n.findBatch(notices.batch), notices)
-	n.retained = slices.Delete(n.retained, 0, max(0, len(n.retained)-retainedNoticeBatches))
+	n.retained = slices.Delete(n.retained, 0, max(0, len(n.retained)-protocol.RetainedNoticeBatches))
 	for i := range len(n.retained) - retainedLeavesBatches {
 		n.retained[i].encodeLeaves = nil
 	}

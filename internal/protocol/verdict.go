@@ -71,6 +71,9 @@ type Verdict struct {
 // MaxVerdictBytes bounds an encoded Verdict, which is at most Parameters.MaxExpiryBatches old.
 const MaxVerdictBytes = 3
 
+// RetainedNoticeBatches is the number of batches whose cut notices a matcher can send again.
+const RetainedNoticeBatches = 64
+
 // Append appends the canonical bytes of v, relative to a batch >= v.Batch.
 func (v Verdict) Append(buffer []byte, batch uint64) []byte {
 	return binary.AppendUvarint(append(buffer, byte(v.Code)), batch-v.Batch)

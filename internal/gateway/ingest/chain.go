@@ -17,6 +17,9 @@ const (
 	maxResendIntervals = 8
 	// maxNoticeRequests bounds the requests for the lost notice of an included chunk.
 	maxNoticeRequests = 14
+	// maxExcludedCuts is the number of cuts in a row after which a chunk that none included counts as
+	// unacceptable to the matchers. It would block every later chunk. By default its envelopes have expired by then.
+	maxExcludedCuts = 50
 )
 
 // chain is the gateway's sequence of commit chunks.
@@ -35,6 +38,8 @@ type chain struct {
 	includedSequence uint64
 	// advancedAt is when includedSequence last rose. Until that stops, a late chunk is only queued, and a copy would delay the others.
 	advancedAt time.Duration
+	// excludedCutCount counts the cuts since then that left a chunk out.
+	excludedCutCount uint64
 	// chunks holds the unacknowledged chunks by increasing sequence number.
 	chunks []*pendingChunk
 
@@ -125,6 +130,14 @@ func (c *chain) findExcludedChunk() *pendingChunk {
 	return nil
 }
 
+// countEnvelopes counts the envelopes of the unacknowledged chunks.
+func (c *chain) countEnvelopes() (envelopeCount int) {
+	for _, chunk := range c.chunks {
+		envelopeCount += len(chunk.submissions)
+	}
+	return envelopeCount
+}
+
 // getFirstMissingBatch returns the lowest batch whose notice may be needed.
 func (c *chain) getFirstMissingBatch() uint64 {
 	if len(c.chunks) > 0 && c.chunks[0].sequence < c.includedSequence {
@@ -135,25 +148,41 @@ func (c *chain) getFirstMissingBatch() uint64 {
 
 // adoptHead takes the certified position of the gateway's chain after batch, and reports
 // whether that is in this incarnation. If it belongs to a later one, or none was started
-// yet, it starts one above it.
+// yet, it starts one above it. It also starts a new one if the chain is blocked.
 func (c *chain) adoptHead(batch uint64, head protocol.ChainHead) (isOwn bool) {
-	c.cutBatch = max(c.cutBatch, batch)
+	if batch > c.cutBatch {
+		c.cutBatch = batch
+		c.excludedCutCount++
+	}
 	if c.next.Incarnation == 0 || head.Incarnation > c.next.Incarnation {
-		for _, chunk := range c.chunks {
-			c.onAbandon(chunk)
-		}
-		// The random half keeps this chain distinct from that of an earlier process
-		// that saw the same head, without a disk or a clock.
-		var suffix [4]byte
-		c.environment.FillRandom(suffix[:])
-		incarnation := (head.Incarnation>>32+1)<<32 | uint64(binary.BigEndian.Uint32(suffix[:]))
-		c.next = protocol.ChunkHeader{Gateway: uint16(c.config.Index), Incarnation: incarnation}
-		c.chunks, c.includedSequence = nil, 0
+		c.startIncarnation(head.Incarnation)
 	}
 	if isOwn = head.Incarnation == c.next.Incarnation; isOwn && head.NextSequence > c.includedSequence {
-		c.includedSequence, c.advancedAt = head.NextSequence, c.environment.Now()
+		c.includedSequence, c.advancedAt, c.excludedCutCount = head.NextSequence, c.environment.Now(), 0
+	}
+	if c.findExcludedChunk() == nil {
+		c.excludedCutCount = 0
+	}
+	if c.excludedCutCount > maxExcludedCuts {
+		c.environment.Logger().Warn("starting a new chain, because no cut includes a chunk", "sequence", c.includedSequence, "cut_count", c.excludedCutCount)
+		c.startIncarnation(c.next.Incarnation)
+		return false
 	}
 	return isOwn
+}
+
+// startIncarnation abandons the unacknowledged chunks, and starts a chain that supersedes that of previous.
+func (c *chain) startIncarnation(previous uint64) {
+	for _, chunk := range c.chunks {
+		c.onAbandon(chunk)
+	}
+	// The random half keeps this chain distinct from that of an earlier process
+	// that saw the same head, without a disk or a clock.
+	var suffix [4]byte
+	c.environment.FillRandom(suffix[:])
+	incarnation := (previous>>32+1)<<32 | uint64(binary.BigEndian.Uint32(suffix[:]))
+	c.next = protocol.ChunkHeader{Gateway: uint16(c.config.Index), Incarnation: incarnation}
+	c.chunks, c.includedSequence, c.excludedCutCount = nil, 0, 0
 }
 
 // retryChunks resends the overdue chunks, and reports whether a notice may have been lost.

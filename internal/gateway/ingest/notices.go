@@ -37,6 +37,8 @@ type noticeVerifier struct {
 
 type noticeSender struct {
 	queuedCount, queuedBytes int
+	// hasAnswered is set by the first notice from the matcher.
+	hasAnswered bool
 }
 
 type queuedNotice struct {
@@ -52,7 +54,14 @@ func newNoticeVerifier(environment node.Environment, config Config, chain *chain
 	}
 }
 
+// requestNotices expects every retained notice, with the verdicts of this process's envelopes. Until
+// the matcher has answered, it also expects those of an earlier process, whose load is unknown.
 func (v *noticeVerifier) requestNotices(matcher int) {
+	envelopeCount := v.chain.countEnvelopes()
+	if !v.senders[matcher].hasAnswered {
+		envelopeCount += protocol.RetainedNoticeBatches * v.config.Network.Parameters.GatewayBatchEnvelopes
+	}
+	v.environment.PeerLimits().ExpectMessages(node.Matcher(matcher), node.KindCutNotice, protocol.RetainedNoticeBatches, protocol.MaxVerdictBytes*envelopeCount)
 	payload := binary.BigEndian.AppendUint64(nil, v.chain.getFirstMissingBatch())
 	v.environment.Send(node.Matcher(matcher), node.Message{Kind: node.KindCutNoticeRequest, Payload: payload})
 }
@@ -64,6 +73,7 @@ func (v *noticeVerifier) requestNoticesInRotation() {
 
 func (v *noticeVerifier) addNotice(matcher int, payload []byte) {
 	sender := &v.senders[matcher]
+	sender.hasAnswered = true
 	if sender.queuedCount == maxQueuedNotices || sender.queuedBytes+len(payload) > maxQueuedNoticeBytes {
 		return
 	}

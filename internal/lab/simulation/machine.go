@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
+	"kiwara.example/kiwara/internal/node/limits/limitstest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -77,6 +78,7 @@ func (m *machine) start() {
 	m.poweredOff = false
 	s.updateConnections()
 	p := &process{simulation: s, machine: m, startedAt: s.now, logger: s.logger.With("node", m.id), connected: map[node.ID]bool{}}
+	p.limiter = limitstest.NewReceiver(p, m.id.Role, s.network)
 	m.process = p
 	network := s.genesisNetwork.Clone()
 	p.core = m.newCore(p, network)

@@ -18,7 +18,17 @@ func (m *monitor) checkLimits(from *machine, to node.ID, message node.Message) {
 
 func (p *process) PeerLimits() node.PeerLimits { return p }
 
-func (p *process) ExpectMessages(node.ID, node.Kind, int, int) {}
+func (p *process) ExpectMessages(from node.ID, kind node.Kind, messageCount, byteCount int) {
+	p.limiter.ExpectMessages(from, kind, messageCount, byteCount)
+}
+
+// checkVoteRates requires that the real rates admit a vote or report between correct matchers at once.
+func (p *process) checkVoteRates(from *machine, message node.Message) {
+	isVote := slices.Contains(limits.ListVoteKinds(from.id.Role, p.machine.id.Role), message.Kind)
+	if isVote && !from.faulty && !p.machine.faulty && !p.limiter.IsReadAtOnce(from.id, message) {
+		p.simulation.reportViolation("the limits of %v would delay %d bytes of kind %d from the correct %v", p.machine.id, len(message.Payload), message.Kind, from.id)
+	}
+}
 
 func (p *process) RecordChunks(int) {}
 

@@ -69,7 +69,14 @@ func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message
 		if s.getDistance != nil {
 			delay += s.getDistance(from.id, to)
 		}
-		receiver.post(delay, deliver)
+		// A paused process has lost its real connections within seconds, so its backlog is not checked.
+		arrivalTime := s.now + delay
+		receiver.post(delay, func() {
+			if s.now == arrivalTime {
+				receiver.checkVoteRates(from, message)
+			}
+			deliver()
+		})
 		if s.drawChance(s.conditions.duplicateRate) {
 			receiver.post(s.drawDuration(time.Second), deliver)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
+	"kiwara.example/kiwara/internal/node/limits/limitstest"
 )
 
 // process is one start of a node. It implements node.Environment and node.Metrics.
@@ -17,6 +18,7 @@ type process struct {
 	core       node.Core
 	// relay wraps core, as in a daemon.
 	relay     *governance.Relay
+	limiter   limitstest.Receiver
 	logger    *slog.Logger
 	startedAt time.Duration
 	// connected holds what the core has been told about each peer.
@@ -64,6 +66,7 @@ func (p *process) Send(to node.ID, message node.Message) {
 	}
 	p.simulation.monitor.observeMessage(p.machine, message)
 	p.simulation.monitor.checkLimits(p.machine, to, message)
+	p.limiter.RecordSent(to, message)
 	if p.connected[to] {
 		p.simulation.sendMessage(p.machine, to, message)
 	}

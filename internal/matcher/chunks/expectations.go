@@ -1,6 +1,8 @@
 package chunks
 
 import (
+	"slices"
+
 	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
@@ -63,7 +65,7 @@ func (e Expectations) expectPeerMessages(chunk *verdict.CheckedChunk) {
 	if envelopeCount >= MinSharedEnvelopes {
 		e.expectChecks(1, envelopeCount)
 	}
-	if envelopeCount > 0 && chunk.Envelopes[0].IsEscrowed() {
+	if slices.ContainsFunc(chunk.Envelopes, func(envelope protocol.Envelope) bool { return envelope.IsEscrowed() }) {
 		e.expectVectors(envelopeCount)
 	}
 }

@@ -47,6 +47,8 @@ type Fetcher struct {
 	sources []source
 	// reported holds the chunks of each report that were missing at the last look.
 	reported map[*sequencer.Report][]sequencer.Reference
+	// supplied holds the true references of the chunks that have arrived since the last scan, by digest.
+	supplied map[protocol.Hash]sequencer.Reference
 }
 
 // source is how a peer has answered requests.
@@ -101,11 +103,17 @@ type Demand struct {
 
 // NewFetcher returns a Fetcher that calls getDemand in each scan.
 func NewFetcher(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks, getDemand func() Demand) *Fetcher {
-	return &Fetcher{environment: environment, network: network, peers: group, store: log, getDemand: getDemand, sources: make([]source, len(network.Matchers))}
+	return &Fetcher{
+		environment: environment, network: network, peers: group, store: log, getDemand: getDemand,
+		sources: make([]source, len(network.Matchers)), supplied: map[protocol.Hash]sequencer.Reference{},
+	}
 }
 
 // RecordResponse notes that matcher has sent the valid chunk.
 func (f *Fetcher) RecordResponse(chunk sequencer.Reference, matcher int) {
+	if len(f.requests) > 0 {
+		f.supplied[chunk.Digest] = chunk
+	}
 	wasOutstanding := f.sources[matcher].removeOutstanding(chunk)
 	if wasOutstanding || f.requests[chunk] != nil {
 		f.sources[matcher].isUnresponsive = false
@@ -116,6 +124,10 @@ type chunkRequest struct {
 	reference sequencer.Reference
 	// isRequired is set if a proposed or finalized marker selects the chunk.
 	isRequired bool
+	// isProposed is set if a proposed marker selects the chunk. Its reference may then be a liar's.
+	isProposed bool
+	// isRefuted is set once the chunk with its digest has turned out to have another reference.
+	isRefuted bool
 	// reporters list the chunk in their reports.
 	reporters    []int
 	sendAt       time.Duration
@@ -144,23 +156,38 @@ func (f *Fetcher) requestMissing() {
 		return
 	}
 	f.ScheduleScan()
-	digests := make([][]protocol.Hash, len(f.network.Matchers))
+	requests := make([][]*chunkRequest, len(f.network.Matchers))
 	for _, request := range missing {
-		if f.environment.Now() < request.sendAt {
+		if request.isRefuted || f.environment.Now() < request.sendAt {
 			continue
 		}
 		f.startAttempt(request)
 		for _, target := range request.lastTargets {
-			digests[target] = append(digests[target], request.reference.Digest)
-			f.environment.PeerLimits().ExpectMessages(node.Matcher(target), node.KindChunk, 1, request.reference.GetMaxBytes())
+			requests[target] = append(requests[target], request)
 		}
 	}
-	for matcher := range digests {
-		for part := range slices.Chunk(digests[matcher], maxRequestedChunks) {
-			f.environment.Metrics().AddCounter("requested_chunks", uint64(len(part)))
-			f.peers.Send(matcher, peers.KindChunkRequest, EncodeRequest(part))
+	for matcher := range requests {
+		for part := range slices.Chunk(requests[matcher], maxRequestedChunks) {
+			f.sendRequest(matcher, part)
 		}
 	}
+}
+
+// sendRequest expects all that a correct matcher may answer. A Server goes by digests alone, so the
+// size in a reference bounds its answer only if the reference is finalized, or is that matcher's own.
+func (f *Fetcher) sendRequest(matcher int, requests []*chunkRequest) {
+	digests, expectedBytes := make([]protocol.Hash, len(requests)), 0
+	for i, request := range requests {
+		digests[i] = request.reference.Digest
+		if request.isProposed {
+			expectedBytes += protocol.MaxChunkBytes
+		} else {
+			expectedBytes += request.reference.GetMaxBytes()
+		}
+	}
+	f.environment.PeerLimits().ExpectMessages(node.Matcher(matcher), node.KindChunk, len(requests), min(expectedBytes, maxResponseBytes))
+	f.environment.Metrics().AddCounter("requested_chunks", uint64(len(requests)))
+	f.peers.Send(matcher, peers.KindChunkRequest, EncodeRequest(digests))
 }
 
 // expireOutstanding frees the budget of the requests whose chunk is stored or overdue.
@@ -189,24 +216,31 @@ func (f *Fetcher) findMissing() (missing []*chunkRequest) {
 			if request == nil {
 				request = &chunkRequest{reference: chunk, sendAt: f.environment.Now() + delay}
 			}
-			request.isRequired, request.reporters = false, nil
+			request.isRequired, request.isProposed, request.reporters = false, false, nil
+			if actual, isSupplied := f.supplied[chunk.Digest]; isSupplied && actual != chunk || f.store.HasDigest(chunk.Digest) {
+				request.isRefuted = true
+			}
 			f.requests[chunk], missing = request, append(missing, request)
 		}
 		return f.requests[chunk]
 	}
-	for _, chunks := range [][]sequencer.Reference{demand.Proposed, demand.Finalized} {
+	requireChunks := func(chunks []sequencer.Reference, isProposed bool) {
 		var usedBytes int
 		for _, chunk := range chunks {
 			if usedBytes < requiredBudgetBytes && !f.store.Contains(chunk) {
 				usedBytes += getFetchCost(chunk)
-				ensureRequest(chunk, 0).isRequired = true
+				request := ensureRequest(chunk, 0)
+				request.isRequired, request.isProposed = true, isProposed
 			}
 		}
 	}
+	requireChunks(demand.Proposed, true)
+	requireChunks(demand.Finalized, false)
 	f.visitReported(demand, func(chunk sequencer.Reference, reporter int) {
 		request := ensureRequest(chunk, fetchScanInterval)
 		request.reporters = append(request.reporters, reporter)
 	})
+	clear(f.supplied)
 	return missing
 }
 

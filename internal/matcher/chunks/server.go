@@ -15,6 +15,8 @@ const (
 	requestVersion = 1
 	// maxReadBytes bounds the chunks that one job reads. The peer requests the others again.
 	maxReadBytes = requiredBudgetBytes
+	// maxResponseBytes bounds the chunks that answer one request.
+	maxResponseBytes = maxReadBytes + protocol.MaxChunkBytes
 	// maxWaitingDigests bounds one peer's requested chunks that wait for its running job.
 	maxWaitingDigests = 2 * maxRequestedChunks
 )

@@ -13,7 +13,7 @@ const (
 	bypassDuration = 4 * time.Second
 )
 
-// bypassPeer tells the core that a matcher is disconnected, because its proposals, checks and slices
+// bypassPeer tells the core that a matcher is disconnected, because its checks, shares or slices
 // wait behind the frame of kind. Its messages are still read at the full rate. A quorum stays connected.
 func (l *Limiter) bypassPeer(p *peer, kind node.Kind) {
 	// A gateway waits for no single matcher, and would stop sending it chunks.

@@ -2,10 +2,14 @@ package limits
 
 import (
 	"context"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -41,4 +45,43 @@ func TestEveryRowBoundsTheBytesOfANewPeer(t *testing.T) {
 			})
 		}
 	}
+}
+
+// An allowance for any other kind is a guess, so no excess of one may delay a vote.
+func TestExcessOfAnotherKindDelaysNoVote(t *testing.T) {
+	for route, row := range NewTable(new(protocol.DefaultParameters())) {
+		if route.From != node.RoleMatcher || route.To != node.RoleMatcher || route.isVote() {
+			continue
+		}
+		for byteCount, kinds := range map[int][]node.Kind{1: {route.Kind, peers.KindChunkRequest, peers.KindVectorRequest}, row.MaxBytes: {route.Kind}} {
+			runReceiver(t, node.RoleMatcher, func(r *receiver) {
+				var lane sync.WaitGroup
+				lane.Go(func() { r.flood(node.Matcher(0), 2*burstIntervals, byteCount, kinds...) })
+				for range 2 * burstIntervals {
+					synctest.Wait()
+					for _, kind := range voteKinds {
+						r.requireReadAtOnce(node.Matcher(0), kind, min(2*SmallMessageBytes, r.rows[r.getRoute(node.Matcher(0), kind)].MaxBytes))
+					}
+					_, heartbeatDelay := r.admit(node.Matcher(0), 0, 0)
+					require.Zero(t, heartbeatDelay)
+					time.Sleep(r.getInterval())
+				}
+				lane.Wait()
+			})
+		}
+	}
+}
+
+func TestVotesAndOtherKindsTogetherStayWithinTheTotal(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		const intervalCount = 100
+		var lane sync.WaitGroup
+		var otherCount int
+		lane.Go(func() {
+			otherCount = r.flood(node.Matcher(0), intervalCount, 1, peers.KindChunkRequest, peers.KindVectorRequest)
+		})
+		voteCount := r.flood(node.Matcher(0), intervalCount, 1, peers.KindConsensus, peers.KindConsensus, peers.KindConsensus, peers.KindAttestation)
+		lane.Wait()
+		require.LessOrEqual(t, voteCount+otherCount, (intervalCount+2*burstIntervals)*MatcherRate.Count)
+	})
 }

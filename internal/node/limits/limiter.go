@@ -3,6 +3,8 @@
 // One Table, by the roles of sender and receiver and by message kind, gives the largest payload and a
 // rate of messages and bytes. A Limiter applies it to each frame's header, before the payload is
 // allocated. A peer above its rate is not read until it is within it again, which delays no other peer.
+// A matcher's votes and reports have a connection and a total of their own, so an excess of any other
+// kind, which may be the receiver's wrong guess, does not delay them.
 //
 // Traffic that grows with the load is not covered by a rate, which would let a liar send the bytes
 // of the largest batch to an idle network. The receiver expects it instead: a response after its
@@ -48,14 +50,15 @@ type Config struct {
 	MatcherCount, MaxFaulty int
 	Logger                  *slog.Logger
 	Metrics                 node.Metrics
+	// Now returns the time since the node's start. It is nil except in virtual time.
+	Now func() time.Duration
 }
 
 // Limiter is a transport.Receiver and the node.PeerLimits of one node. It is safe for concurrent use.
 type Limiter struct {
-	config    Config
-	loop      Loop
-	startTime time.Time
-	interval  atomic.Int64
+	config   Config
+	loop     Loop
+	interval atomic.Int64
 	// rows holds this node's part of the table. responses holds the same rows by their ResponseTo.
 	rows, responses map[Route]*Row
 	// pushes holds the rows that have a Push.
@@ -69,7 +72,11 @@ type Limiter struct {
 
 // New returns a Limiter at which every peer has its full burst.
 func New(config Config) *Limiter {
-	l := &Limiter{config: config, startTime: time.Now(), rows: map[Route]*Row{}, responses: map[Route]*Row{}}
+	if config.Now == nil {
+		startTime := time.Now()
+		config.Now = func() time.Duration { return time.Since(startTime) }
+	}
+	l := &Limiter{config: config, rows: map[Route]*Row{}, responses: map[Route]*Row{}}
 	l.peers.Store(&map[node.ID]*peer{})
 	l.SetParameters(config.Parameters)
 	for route, row := range NewTable(config.Parameters) {
@@ -102,7 +109,7 @@ func ComputeInterval(parameters *protocol.Parameters) time.Duration {
 
 func (l *Limiter) getInterval() time.Duration { return time.Duration(l.interval.Load()) }
 
-func (l *Limiter) getTime() time.Duration { return time.Since(l.startTime) }
+func (l *Limiter) getTime() time.Duration { return l.config.Now() }
 
 func (l *Limiter) getRoute(from node.ID, kind node.Kind) Route {
 	return Route{from.Role, l.config.Role, kind}
@@ -136,7 +143,7 @@ func (l *Limiter) AdmitFrame(ctx context.Context, from node.ID, kind node.Kind, 
 		l.SuspendPeer(from, fmt.Errorf("a message of kind %d has %d bytes, expected at most %d", kind, byteCount, row.MaxBytes))
 		row = nil
 	}
-	frame, startTime := admission{row: row, byteCount: byteCount}, l.getTime()
+	frame, startTime := admission{row: row, byteCount: byteCount, isHeartbeat: kind == 0 && byteCount == 0}, l.getTime()
 	if !p.tryAdmit(&frame, startTime, l.getInterval()) {
 		err = waitUntil(ctx, func() bool {
 			if l.getTime()-startTime >= maxAwaitedDelay {

@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -34,10 +35,11 @@ type peer struct {
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	quotas map[quotaKey]*quota
-	// total is nil unless the peer is a matcher.
-	total                 *quota
-	discards, connections *quota
-	suspension            suspension
+	// total is charged with every frame, and voteTotal with those of ListVoteKinds, which wait only for
+	// that. Both are nil unless the peer is a matcher.
+	total, voteTotal                  *quota
+	discards, heartbeats, connections *quota
+	suspension                        suspension
 	// bypassedUntil is the end of the time for which the core is told not to wait for the peer.
 	bypassedUntil time.Duration
 	// isConnected is the state of the link, and isReportedConnected what the core was told.
@@ -53,7 +55,8 @@ type quotaKey struct {
 func newPeer(id node.ID, rows map[Route]*Row, now, interval time.Duration) *peer {
 	p := &peer{
 		id: id, unhandled: semaphore.NewWeighted(maxUnhandledBytes), quotas: map[quotaKey]*quota{},
-		discards: newQuota(DiscardRate, now, interval), connections: newQuota(connectionRate, now, interval), requests: map[node.Kind]*requestQueue{},
+		discards: newQuota(DiscardRate, now, interval), heartbeats: newQuota(DiscardRate, now, interval),
+		connections: newQuota(connectionRate, now, interval), requests: map[node.Kind]*requestQueue{},
 	}
 	p.discards.addExpected(now, Rate{Bytes: staleResponseBytes})
 	for _, row := range rows {
@@ -62,7 +65,7 @@ func newPeer(id node.ID, rows map[Route]*Row, now, interval time.Duration) *peer
 		}
 	}
 	if id.Role == node.RoleMatcher {
-		p.total = newQuota(MatcherRate, now, interval)
+		p.total, p.voteTotal = newQuota(MatcherRate, now, interval), newQuota(MatcherRate, now, interval)
 	}
 	return p
 }
@@ -81,6 +84,8 @@ type admission struct {
 	// row is nil if no correct node sends the frame.
 	row       *Row
 	byteCount int
+	// isHeartbeat is set for an empty frame of kind 0, which also arrives among the votes.
+	isHeartbeat bool
 	// charged is nil until the frame has been charged, and shouldRead is then set.
 	charged    *quota
 	shouldRead bool
@@ -98,15 +103,16 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 	if !p.suspension.mayRead(now) {
 		return false
 	}
-	charged := p.discards.advance(now, interval)
-	if own := p.findQuota(frame, now, interval); own != nil {
-		charged = own
+	own := p.findQuota(frame, now, interval)
+	charged := cmp.Or(own, p.discards.advance(now, interval))
+	if frame.isHeartbeat {
+		charged = p.heartbeats.advance(now, interval)
 	}
 	isExpected := charged.isExpected(frame.byteCount)
-	if !isExpected && !charged.mayBorrow(now, frame.byteCount) && p.isInDebt(charged, frame.byteCount, now, interval) {
+	if !isExpected && !charged.mayBorrow(now, frame.byteCount) && p.isInDebt(charged, frame, now, interval) {
 		return false
 	}
-	frame.charged, frame.shouldRead = charged, charged != p.discards
+	frame.charged, frame.shouldRead = charged, own != nil
 	amount := Rate{1, frame.byteCount}
 	if frame.byteCount > largeMessageBytes && charged.messages.perInterval > 0 {
 		amount.Count = 0
@@ -115,9 +121,7 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 	if charged.getAllowedDebt(now) > 0 {
 		unexpected.Bytes = 0 // Only its own row is repaid when the message turns out to be expected.
 	}
-	if p.total != nil {
-		p.total.charge(now, unexpected)
-	}
+	p.visitTotals(frame.row, func(total *quota) { total.charge(now, unexpected) })
 	frame.owedBytes = unexpected.Bytes
 	p.suspension.recordRead(now)
 	return isExpected || p.isPaid(frame, now, interval)
@@ -125,7 +129,7 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 
 // isPaid reports whether a charged frame may be read. It requires p.mutex.
 func (p *peer) isPaid(frame *admission, now, interval time.Duration) bool {
-	return frame.charged.mayBorrow(now, 0) || !p.isInDebt(frame.charged, frame.byteCount, now, interval)
+	return frame.charged.mayBorrow(now, 0) || !p.isInDebt(frame.charged, frame, now, interval)
 }
 
 // findQuota returns the quota of frame's row, or nil if frame is to be discarded. It requires p.mutex.
@@ -148,14 +152,28 @@ func (p *peer) refundFrame(frame *admission, now time.Duration) {
 		return
 	}
 	frame.charged.bytes.bucket.Refund(now, frame.owedBytes)
+	p.visitTotals(frame.row, func(total *quota) { total.bytes.bucket.Refund(now, frame.owedBytes) })
+}
+
+// visitTotals visits the totals that a frame of row, which may be nil, is charged to.
+func (p *peer) visitTotals(row *Row, visit func(total *quota)) {
 	if p.total != nil {
-		p.total.bytes.bucket.Refund(now, frame.owedBytes)
+		visit(p.total)
+	}
+	if row != nil && row.isVote() {
+		visit(p.voteTotal)
 	}
 }
 
 // isInDebt requires p.mutex.
-func (p *peer) isInDebt(charged *quota, byteCount int, now, interval time.Duration) bool {
-	return charged.isInDebt(now, byteCount) || p.total != nil && p.total.advance(now, interval).isInDebt(now, byteCount)
+func (p *peer) isInDebt(charged *quota, frame *admission, now, interval time.Duration) bool {
+	total := p.total
+	if frame.isHeartbeat {
+		total = nil
+	} else if frame.row != nil && frame.row.isVote() {
+		total = p.voteTotal
+	}
+	return charged.isInDebt(now, frame.byteCount) || total != nil && total.advance(now, interval).isInDebt(now, frame.byteCount)
 }
 
 func (p *peer) admitConnection(now, interval time.Duration) bool {
@@ -180,9 +198,11 @@ func (p *peer) expectMessages(row *Row, amount Rate, now, interval time.Duration
 		amount.Bytes = min(amount.Bytes, amount.Count*row.Push.MaxUnsolicitedBytes)
 	}
 	repaid := p.getQuota(row, false, now, interval).addExpected(now, amount)
-	if p.total != nil && repaid != (Rate{}) {
-		p.total.messages.bucket.Refund(now, repaid.Count)
-		p.total.bytes.bucket.Refund(now, repaid.Bytes)
+	if repaid != (Rate{}) {
+		p.visitTotals(row, func(total *quota) {
+			total.messages.bucket.Refund(now, repaid.Count)
+			total.bytes.bucket.Refund(now, repaid.Bytes)
+		})
 	}
 }
 

@@ -1,6 +1,8 @@
 package limits
 
 import (
+	"slices"
+
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/peers"
@@ -78,11 +80,23 @@ var (
 	// MatcherRate bounds the sum of a matcher's rows. A correct matcher sends up to 25 messages
 	// per batch, and twice as many while it catches up.
 	MatcherRate = Rate{48, 256 * kiB}
-	// DiscardRate bounds heartbeats, unknown kinds, unexpected responses and oversized messages.
+	// DiscardRate bounds unknown kinds, unexpected responses and oversized messages. Heartbeats have the same rate to themselves.
 	DiscardRate = Rate{4, 32 * kiB}
 	// connectionRate bounds new connections.
 	connectionRate = Rate{Count: 1}
 )
+
+// voteKinds are the votes, reports and signatures between matchers, and the probes that time their path.
+var voteKinds = []node.Kind{peers.KindConsensus, peers.KindReport, peers.KindAttestation, peers.KindAttestationRetry, peers.KindProbe}
+
+// ListVoteKinds returns the kinds between two roles that no excess of another kind may delay. The
+// transport must carry them on a connection of their own.
+func ListVoteKinds(from, to node.Role) []node.Kind {
+	if from != node.RoleMatcher || to != node.RoleMatcher {
+		return nil
+	}
+	return voteKinds
+}
 
 // Table holds a Row for each Route that a correct node uses.
 type Table map[Route]Row
@@ -110,6 +124,8 @@ func NewTable(parameters *protocol.Parameters) Table {
 	addRows(node.RoleLedger, node.RoleGateway, listLedgerToGateway())
 	return table
 }
+
+func (r Route) isVote() bool { return slices.Contains(ListVoteKinds(r.From, r.To), r.Kind) }
 
 func newRow(kind node.Kind, maxBytes int, rate Rate) Row {
 	return Row{Route: Route{Kind: kind}, MaxBytes: maxBytes, Rate: rate}

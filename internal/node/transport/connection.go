@@ -115,7 +115,7 @@ func (t *Transport) writeFrames(ctx context.Context, c *connection) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-idleTimer.C:
-			if c.lane == controlLane {
+			if c.lane.hasHeartbeats() {
 				c.queueHeartbeatIfDue()
 				idleTimer.Reset(getHeartbeatDelay())
 			}

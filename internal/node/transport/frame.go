@@ -24,8 +24,15 @@ type lane uint8
 const (
 	controlLane lane = iota
 	bulkLane
+	voteLane
 	laneCount
 )
+
+// voteLaneVersion is the first protocol version with a vote lane.
+const voteLaneVersion = 4
+
+// hasHeartbeats reports whether the lane is closed after readTimeout without input.
+func (l lane) hasHeartbeats() bool { return l != bulkLane }
 
 // versionRange is the protocol versions that a node speaks. A version covers the framing and the
 // format of every node.Kind.
@@ -33,7 +40,7 @@ type versionRange struct{ lowest, highest uint8 }
 
 // supportedVersions must overlap the range of the previous release, so that nodes can be upgraded
 // one at a time. Version 2 had no negotiation.
-var supportedVersions = versionRange{3, 3}
+var supportedVersions = versionRange{3, voteLaneVersion}
 
 // hello is the first message of each side of a connection. Its layout never changes.
 type hello struct {
@@ -66,7 +73,7 @@ func (h hello) negotiate(reader io.Reader) (_ lane, version uint8, _ error) {
 		return 0, 0, fmt.Errorf("peer is on network %s, expected %s", peerNetworkID, h.networkID)
 	}
 	selected := lane(received[1+codec.HashBytes])
-	return selected, min(received[0], h.versions.highest), protocol.CheckRange("lane", selected, controlLane, bulkLane)
+	return selected, min(received[0], h.versions.highest), protocol.CheckRange("lane", selected, controlLane, voteLane)
 }
 
 func appendFrameHeader(buffer []byte, message node.Message) []byte {

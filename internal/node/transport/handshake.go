@@ -16,6 +16,8 @@ const (
 	handshakeTimeout = 3 * time.Second
 	minRedialDelay   = 10 * time.Millisecond
 	maxRedialDelay   = 250 * time.Millisecond
+	// voteLanePollDelay bounds the time from the connection of a control lane to the dial of its vote lane.
+	voteLanePollDelay = 25 * time.Millisecond
 	// maxPendingHandshakes bounds the memory that unauthenticated connections can hold.
 	maxPendingHandshakes = 256
 	// handshakesPerSecond takes about a twentieth of a core. The burst lets every peer connect at once.
@@ -28,6 +30,9 @@ const (
 func (t *Transport) redialLane(ctx context.Context, peerLink *link, selected lane) {
 	delay := minRedialDelay
 	for attempt := 0; ctx.Err() == nil; attempt++ {
+		for !peerLink.mayDial(selected) && ctx.Err() == nil {
+			waitForDelay(ctx, voteLanePollDelay)
+		}
 		startTime := time.Now()
 		if err := t.dialLane(ctx, peerLink, selected, attempt); err != nil {
 			peerLink.recordError(err)

@@ -23,6 +23,7 @@ type link struct {
 	transport *Transport
 	id        node.ID
 	dials     bool
+	voteKinds []node.Kind
 
 	// mutex guards the fields below. It is held across Receiver.DeliverConnection to order the calls.
 	mutex       sync.Mutex
@@ -39,7 +40,7 @@ func (l *link) serveConnection(ctx context.Context, c *connection) {
 	}
 	ctx, c.cancel = context.WithCancelCause(ctx)
 	defer c.cancel(nil)
-	c.socket.isEstablished, c.socket.hasReadTimeout = true, c.lane == controlLane
+	c.socket.isEstablished, c.socket.hasReadTimeout = true, c.lane.hasHeartbeats()
 	if l.attachConnection(c) {
 		err := l.transport.exchangeFrames(ctx, l.id, c)
 		l.mutex.Lock()
@@ -81,6 +82,7 @@ func (l *link) detachConnection(c *connection, cause error) {
 	}
 	// The bulk lane has no heartbeats, and after an outage it could stay in TCP backoff for minutes.
 	l.detachConnection(l.connections[bulkLane], errControlClosed)
+	l.detachConnection(l.connections[voteLane], errControlClosed)
 	l.lastError = cause
 	if !errors.Is(cause, context.Canceled) {
 		l.transport.config.Logger.Info("peer disconnected", "peer", l.id.String(), "error", cause)
@@ -89,15 +91,29 @@ func (l *link) detachConnection(c *connection, cause error) {
 	l.transport.receiver.DeliverConnection(l.id, false)
 }
 
-// selectConnection returns the lane for a payload, or nil if the peer is disconnected. The control
-// lane carries bulk messages while the bulk lane is connecting.
-func (l *link) selectConnection(payloadBytes int) *connection {
+// selectLane returns the lane that message belongs on.
+func (l *link) selectLane(message node.Message) lane {
+	switch {
+	case len(message.Payload) > maxControlPayloadBytes:
+		return bulkLane
+	case slices.Contains(l.voteKinds, message.Kind):
+		return voteLane
+	}
+	return controlLane
+}
+
+// selectConnection returns the connection of a lane, or nil if the peer is disconnected. The control
+// lane stands in for another while that is connecting, or if the peer's version lacks it.
+func (l *link) selectConnection(selected lane) *connection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if payloadBytes > maxControlPayloadBytes && l.connections[bulkLane] != nil {
-		return l.connections[bulkLane]
-	}
-	return l.connections[controlLane]
+	return cmp.Or(l.connections[selected], l.connections[controlLane])
+}
+
+// mayDial reports false for a lane that the peer is not known to accept.
+func (l *link) mayDial(selected lane) bool {
+	control := l.selectConnection(controlLane)
+	return selected != voteLane || control != nil && control.version >= voteLaneVersion
 }
 
 func (l *link) getIdentities() []protocol.Member {

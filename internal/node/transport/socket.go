@@ -23,7 +23,7 @@ type bufferedSocket struct {
 	net.Conn
 	reader *bufio.Reader
 	// isEstablished is false during the handshake, whose writes must not be held back.
-	// hasReadTimeout is set on an established control lane.
+	// hasReadTimeout is set on an established lane with heartbeats.
 	isEstablished, hasReadTimeout bool
 
 	// mutex guards the fields below, because reading from TLS can also write.

@@ -1,17 +1,18 @@
 // Package transport carries node.Messages between the nodes of a network.
 //
-// Two peers share a link of two TCP connections, called lanes. Messages above maxControlPayloadBytes
-// use the bulk lane and all others the control lane, so a vote never waits behind a snapshot, in
-// this process or in the kernel. Each lane delivers in order; the two are not ordered with respect
-// to each other. One side of a link dials both lanes, and redials until the transport stops.
+// Two peers share a link of two or three TCP connections, called lanes. Messages above
+// maxControlPayloadBytes use the bulk lane, other messages of Peer.VoteKinds the vote lane, and the
+// rest the control lane. So a vote never waits behind a snapshot, or behind a frame that the Receiver
+// does not admit yet. Each lane delivers in order; the lanes are not ordered with respect to each
+// other. One side of a link dials every lane, and redials until the transport stops.
 //
 // A connection starts with a mutual TLS 1.3 handshake, in which each side must prove a pinned key,
 // and a hello from each side, in which the network ID must match and the ranges of protocol versions
 // must overlap. Frames of the highest common version follow.
 //
-// A peer is connected while its control lane is. An idle control lane carries heartbeats, and one
-// that receives nothing for readTimeout is closed together with the bulk lane. Sending never blocks:
-// a message is dropped if the peer is disconnected or the lane's queue is full.
+// A peer is connected while its control lane is. An idle control or vote lane carries heartbeats, and
+// one that receives nothing for readTimeout is closed. The other lanes close with the control lane.
+// Sending never blocks: a message is dropped if the peer is disconnected or the lane's queue is full.
 package transport
 
 import (
@@ -41,6 +42,8 @@ type Peer struct {
 	// Identities lists the keys that the peer may use, each with its address. There is more than
 	// one only while a key or an address is being replaced.
 	Identities []protocol.Member
+	// VoteKinds are sent on the vote lane. Without any, the link has none.
+	VoteKinds []node.Kind
 }
 
 // Receiver takes what a Transport receives. Its methods are called from several goroutines.
@@ -119,6 +122,9 @@ func (t *Transport) Run(ctx context.Context, receiver Receiver) {
 		case peerLink := <-t.undialed:
 			group.Go(func() { t.redialLane(ctx, peerLink, controlLane) })
 			group.Go(func() { t.redialLane(ctx, peerLink, bulkLane) })
+			if len(peerLink.voteKinds) > 0 {
+				group.Go(func() { t.redialLane(ctx, peerLink, voteLane) })
+			}
 		}
 	}
 	group.Wait()
@@ -137,7 +143,7 @@ func (t *Transport) Send(to node.ID, message node.Message) {
 			"peer", to.String(), "kind", message.Kind, "payload_bytes", len(message.Payload))
 		return
 	}
-	if selected := peerLink.selectConnection(len(message.Payload)); selected == nil {
+	if selected := peerLink.selectConnection(peerLink.selectLane(message)); selected == nil {
 		t.config.Metrics.AddCounter("transport_disconnected_drops", 1)
 	} else if !selected.queue.push(message) {
 		t.config.Metrics.AddCounter("transport_queue_full_drops", 1)
@@ -163,7 +169,7 @@ func (t *Transport) SetPeer(peer Peer) {
 		return
 	}
 	links := maps.Clone(t.getLinks())
-	links[peer.ID] = &link{transport: t, id: peer.ID, dials: peer.Dial, identities: peer.Identities}
+	links[peer.ID] = &link{transport: t, id: peer.ID, dials: peer.Dial, voteKinds: peer.VoteKinds, identities: peer.Identities}
 	if t.links.Store(&links); peer.Dial {
 		t.undialed <- links[peer.ID]
 	}
@@ -199,7 +205,7 @@ func (t *Transport) ListDisconnected() map[node.ID]error {
 func (t *Transport) GetLowestVersion() uint8 {
 	version := supportedVersions.highest
 	for _, peerLink := range t.getLinks() {
-		if c := peerLink.selectConnection(0); c != nil {
+		if c := peerLink.selectConnection(controlLane); c != nil {
 			version = min(version, c.version)
 		}
 	}

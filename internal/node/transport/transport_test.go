@@ -41,12 +41,20 @@ type endpoint struct {
 	bulkMessages chan node.Message
 }
 
-// refusedKind is the one kind that an endpoint does not admit.
-const refusedKind = 99
+const (
+	// refusedKind is the one kind that an endpoint discards, and throttledKind the one that it never reads.
+	refusedKind   = 99
+	throttledKind = 98
+	voteKind      = 97
+)
 
 func (e *endpoint) AdmitConnection(node.ID) bool { return true }
 
-func (e *endpoint) AdmitFrame(_ context.Context, _ node.ID, kind node.Kind, _ int) (bool, error) {
+func (e *endpoint) AdmitFrame(ctx context.Context, _ node.ID, kind node.Kind, _ int) (bool, error) {
+	if kind == throttledKind {
+		<-ctx.Done()
+		return false, ctx.Err()
+	}
 	return kind != refusedKind, nil
 }
 
@@ -66,6 +74,7 @@ func (e *endpoint) DeliverMessage(ctx context.Context, _ node.ID, message node.M
 }
 
 func newTestTransport(t testing.TB, key *signature.PrivateKey, peer Peer, listener net.Listener) *Transport {
+	peer.VoteKinds = []node.Kind{voteKind}
 	created, err := New(Config{
 		NetworkID: testNetworkID, Key: key, Peers: []Peer{peer}, Listener: listener,
 		Dial: rawsocket.Dial, Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
@@ -181,6 +190,33 @@ func TestUnreadBulkLaneDelaysNoControlMessage(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+func TestThrottledFrameDelaysNoVote(t *testing.T) {
+	acceptor, dialer := startConnectedPair(t)
+	for sender, peer := range map[*endpoint]node.ID{acceptor: dialerID, dialer: acceptorID} {
+		require.Eventually(t, func() bool { return sender.getLinks()[peer].selectConnection(voteLane).lane == voteLane }, time.Minute, time.Millisecond)
+		sender.Send(peer, node.Message{Kind: throttledKind})
+		sender.Send(peer, node.Message{Kind: voteKind})
+	}
+	require.EqualValues(t, voteKind, (<-acceptor.messages).Kind)
+	require.EqualValues(t, voteKind, (<-dialer.messages).Kind)
+}
+
+func TestPeerOfVersion3GetsVotesOnTheControlLane(t *testing.T) {
+	acceptor := startAcceptor(t)
+	control := frameReader{source: dialRaw(t, acceptor, dialerKey, hello{versionRange{3, 3}, testNetworkID, controlLane}.encode())}
+	require.True(t, <-acceptor.connections)
+	require.False(t, acceptor.getLinks()[dialerID].mayDial(voteLane))
+	acceptor.Send(dialerID, node.Message{Kind: voteKind})
+
+	_, err := readHello(control.source, testNetworkID)
+	var actual node.Message
+	for err == nil && actual.Kind == heartbeatKind {
+		actual, err = control.readFrame()
+	}
+	require.NoError(t, err)
+	require.EqualValues(t, voteKind, actual.Kind)
+}
+
 func TestFlushDoesNotWaitForAFullSocket(t *testing.T) {
 	acceptor := startAcceptor(t)
 	control := frameReader{source: dialRaw(t, acceptor, dialerKey, encodeStream(controlLane, node.Message{Kind: 1}))}
@@ -204,7 +240,7 @@ func TestFlushDoesNotWaitForAFullSocket(t *testing.T) {
 
 func TestDialerReconnects(t *testing.T) {
 	acceptor, dialer := startConnectedPair(t)
-	acceptor.getLinks()[dialerID].selectConnection(0).socket.Close()
+	acceptor.getLinks()[dialerID].selectConnection(controlLane).socket.Close()
 	for _, side := range []*endpoint{acceptor, dialer} {
 		require.False(t, <-side.connections)
 		require.True(t, <-side.connections)

@@ -39,7 +39,7 @@ var smallLimitPatches = []patch{
 	overrideConstant("internal/matcher/chunks", "MinSharedEnvelopes", 1),
 	overrideConstant("internal/matcher/opening/escrow", "partEnvelopes", 2),
 	overrideConstant("internal/matcher/snapshot", "snapshotPartBytes", 256),
-	overrideConstant("internal/matcher", "retainedNoticeBatches", 12),
+	overrideConstant("internal/protocol", "RetainedNoticeBatches", 12),
 	overrideConstant("internal/matcher/store", "voteSegmentBytes", 8192),
 	overrideConstant("internal/matcher/store", "chunkSegmentBytes", 2048),
 	overrideConstant("internal/ledger/archive", "targetPartitionBytes", 256),

@@ -212,7 +212,7 @@ func (b *batchOpener) requestOmittedShares() {
 	b.hasRequestedOmitted = true
 	for matcher := range b.config.Network.Matchers {
 		if b.shares.bySender[matcher] == nil && b.config.Peers.IsConnected(matcher) {
-			b.config.Peers.Send(matcher, peers.KindVectorRequest, vectorRequest{batch: b.number, needsShares: true}.encode())
+			b.sendRequest(matcher, vectorRequest{batch: b.number, needsShares: true})
 		}
 	}
 }
@@ -231,6 +231,17 @@ func (b *batchOpener) requestOverdue() {
 
 func (b *batchOpener) requestVectors(matcher int) {
 	if b.phase == phaseCollecting && b.config.Peers.IsConnected(matcher) {
-		b.config.Peers.Send(matcher, peers.KindVectorRequest, vectorRequest{b.number, b.shares.lacksVector(matcher), b.keys.lacksVector(matcher)}.encode())
+		b.sendRequest(matcher, vectorRequest{b.number, b.shares.lacksVector(matcher), b.keys.lacksVector(matcher)})
 	}
+}
+
+// sendRequest expects the vectors that request asks for.
+func (b *batchOpener) sendRequest(matcher int, request vectorRequest) {
+	if request.needsShares {
+		expectVector(b.environment, matcher, peers.KindShares, b.admitted.count)
+	}
+	if request.needsKeys {
+		expectVector(b.environment, matcher, peers.KindEnvelopeKeys, b.admitted.count)
+	}
+	b.config.Peers.Send(matcher, peers.KindVectorRequest, request.encode())
 }

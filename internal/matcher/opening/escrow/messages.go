@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -14,6 +15,8 @@ const (
 	// partEnvelopes is the number of shares or keys in each part of a vector but the last.
 	partEnvelopes = 1 << 14
 	partBytes     = partEnvelopes * crypto.KeyBytes
+	// partHeaderBytes bounds an encoded VectorPart without its Data.
+	partHeaderBytes = 64
 )
 
 // VectorPart is a part of one matcher's shares, or of the keys, of a batch.
@@ -27,7 +30,7 @@ type VectorPart struct {
 
 // Encode returns the canonical bytes of p.
 func (p VectorPart) Encode() []byte {
-	buffer := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64+len(p.Data)), messageVersion), p.Batch)
+	buffer := binary.BigEndian.AppendUint64(append(make([]byte, 0, partHeaderBytes+len(p.Data)), messageVersion), p.Batch)
 	return codec.AppendBytes(binary.BigEndian.AppendUint32(append(buffer, p.Cut[:]...), p.Index), p.Data)
 }
 
@@ -45,6 +48,13 @@ func encodeVector(batch uint64, cut protocol.Hash, vector crypto.Vector) (messag
 		messages = append(messages, VectorPart{batch, cut, uint32(len(messages)), data}.Encode())
 	}
 	return messages
+}
+
+// expectVector raises matcher's limit of kind by one vector of envelopeCount elements.
+func expectVector(environment node.Environment, matcher int, kind node.Kind, envelopeCount int) {
+	if partCount := (envelopeCount + partEnvelopes - 1) / partEnvelopes; partCount > 0 {
+		environment.PeerLimits().ExpectMessages(node.Matcher(matcher), kind, partCount, partCount*partHeaderBytes+envelopeCount*crypto.KeyBytes)
+	}
 }
 
 // vectorRequest names the vectors of a batch that the sender lacks from the receiver.

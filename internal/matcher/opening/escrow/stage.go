@@ -104,8 +104,25 @@ func (s *Stage) NewChunkPreparer() func(chunk *verdict.CheckedChunk) {
 // HandleChunk implements opening.Stage.
 func (*Stage) HandleChunk(*verdict.CheckedChunk) {}
 
-// HandleFinalized implements opening.Stage.
-func (s *Stage) HandleFinalized(state sequencer.State, _ []sequencer.Decision) { s.finalized = state }
+// HandleFinalized implements opening.Stage. The peers send their shares of a cut when it is
+// finalized, however long ago its chunks arrived, and whether or not this matcher has them.
+func (s *Stage) HandleFinalized(state sequencer.State, decisions []sequencer.Decision) {
+	s.finalized = state
+	for _, decision := range decisions {
+		if decision.Phase != sequencer.PhaseCut || len(state.Epochs.Epochs) == 0 {
+			continue
+		}
+		envelopeCount := 0
+		for _, chunk := range decision.Chunks {
+			envelopeCount += chunk.Size
+		}
+		for matcher := range s.config.Network.Matchers {
+			if matcher != s.config.Peers.Index() {
+				expectVector(s.environment, matcher, peers.KindShares, envelopeCount)
+			}
+		}
+	}
+}
 
 // PrepareBatch implements opening.Stage.
 func (s *Stage) PrepareBatch(cut *verdict.Cut) {
