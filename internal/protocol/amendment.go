@@ -74,6 +74,19 @@ func (n *Network) Amend(amendment *Amendment) (*Network, error) {
 	return amended, nil
 }
 
+// AmendFromGateway is Amend for an amendment from an untrusted source. Its effective batch selects the keys
+// that verify it, and may precede every live amendment, so a signer whose key one of those replaces is refused.
+func (n *Network) AmendFromGateway(amendment *Amendment) (*Network, error) {
+	latest := n.getLatestPeriod()
+	for _, signed := range amendment.Signatures {
+		signer := node.Matcher(int(signed.Signer))
+		if latest.getMember(&n.Topology, signer).Key != n.Topology.GetMember(signer).Key {
+			return nil, fmt.Errorf("amendment %d: a live amendment replaces the key of its signer %s, so only a network file can supply it", amendment.Sequence, signer)
+		}
+	}
+	return n.Amend(amendment)
+}
+
 // EncodeAmendments returns the JSON of each of n's amendments, which gateways pass on to clients.
 func (n *Network) EncodeAmendments() [][]byte { return encodeEach(n.Amendments) }
 

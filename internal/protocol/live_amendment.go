@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
@@ -133,6 +134,14 @@ func (a *LiveAmendment) VerifyApproval(network *Network, cutBatch uint64) error 
 		return err
 	}
 	return network.VerifyQuorum(cutBatch, a.Digest(network), a.Signatures)
+}
+
+// HasReplacedSigner reports whether one of network's amendments, pending or not, replaces a key that has signed or confirmed a.
+func (a *LiveAmendment) HasReplacedSigner(network *Network) bool {
+	return slices.ContainsFunc(slices.Concat(a.Signatures, a.Confirmations), func(signed MatcherSignature) bool {
+		signer := int(signed.Signer)
+		return signer < len(network.Matchers) && network.MatcherAt(signer, a.KeyBatch).Key != network.MatcherAt(signer, math.MaxUint64).Key
+	})
 }
 
 // maxLeadDays bounds the time for which a mistyped effective batch delays every later amendment.

@@ -2,7 +2,8 @@
 //
 // A matcher adopts an amendment from a finalized block. Its Relay then signs a confirmation and
 // exchanges it with the other matchers. With f + 1 confirmations the amendment proves itself: every
-// node stores it, and sends it to each peer until that peer reports having it.
+// node stores it, and sends it to each peer until that peer reports having it. If an earlier amendment
+// replaces the key of one of its signers, it proves nothing by itself, and f + 1 matchers must send it.
 package governance
 
 import (
@@ -50,6 +51,8 @@ type Relay struct {
 type peer struct {
 	id             node.ID
 	confirmedCount int
+	// amendments are those of its last update that had any.
+	amendments []protocol.LiveAmendment
 }
 
 // NewRelay wraps core.
@@ -61,7 +64,7 @@ func NewRelay(environment node.Environment, config Config, core node.Core) *Rela
 func (r *Relay) Start() {
 	stored, err := r.store.read()
 	if err == nil {
-		err = r.addAmendments(stored)
+		err = r.addAmendments(stored, true)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.environment.Logger().Warn("skipped the stored live amendments", "error", err)
@@ -101,9 +104,12 @@ func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
 	}
 	if index := slices.IndexFunc(r.peers, func(other peer) bool { return other.id == from }); index >= 0 {
 		r.peers[index].confirmedCount = received.confirmedCount
+		if len(received.amendments) > 0 {
+			r.peers[index].amendments = received.amendments
+		}
 	}
 	if len(received.amendments) > 0 {
-		err = r.addAmendments(received.amendments)
+		err = r.addAmendments(received.amendments, false)
 		r.sendUpdate(from, nil)
 	}
 	return err
@@ -140,15 +146,36 @@ func (r *Relay) followNetwork() {
 	}
 }
 
-func (r *Relay) addAmendments(amendments []protocol.LiveAmendment) error {
+func (r *Relay) addAmendments(amendments []protocol.LiveAmendment, isStored bool) error {
 	r.followNetwork()
 	for i := range amendments {
+		if !isStored && r.needsMoreSenders(&amendments[i]) {
+			return nil
+		}
 		if err := r.addAmendment(&amendments[i]); err != nil {
 			return err
 		}
 		r.followNetwork()
 	}
 	return nil
+}
+
+// needsMoreSenders reports whether received is new, and may have been signed after the replacement of its signers' keys.
+func (r *Relay) needsMoreSenders(received *protocol.LiveAmendment) bool {
+	network := r.config.Network
+	if int(received.Sequence) <= len(r.amendments) || !received.HasReplacedSigner(network) {
+		return false
+	}
+	isConfirmedCopy := func(sent protocol.LiveAmendment) bool {
+		return len(sent.Confirmations) > network.MaxFaulty() && sent.HasSameContent(received)
+	}
+	senderCount := 0
+	for _, sender := range r.peers {
+		if sender.id.Role == node.RoleMatcher && slices.ContainsFunc(sender.amendments, isConfirmedCopy) {
+			senderCount++
+		}
+	}
+	return senderCount <= network.MaxFaulty()
 }
 
 func (r *Relay) addAmendment(received *protocol.LiveAmendment) error {

@@ -177,6 +177,30 @@ func TestTwoMatchersCannotConfirmAnUnorderedAmendment(t *testing.T) {
 	c.requireConfirmedCount(0)
 }
 
+func TestAmendmentOfAReplacedKeyNeedsThreeMatchersToSendIt(t *testing.T) {
+	c := startCluster(t)
+	c.submitChange(node.Matcher(0), 1000, protocol.SetParameters("rules_version", "3"))
+	network := c.relays[node.Matcher(0)].config.Network
+	replacement := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("replacement", 0).PublicKey(), Address: "new.example:7000"}
+	c.submitChange(node.Matcher(0), 2000, network.ProposeMemberChange(node.Matcher(0), replacement))
+	c.RunFor(time.Second)
+
+	unordered := protocoltest.SignLiveAmendment(network, 3000, protocol.SetParameters("batch_interval_ms", "50"))
+	unordered.Confirmations = protocoltest.SignQuorum(network, 0, unordered.ConfirmationDigest(network))
+	for _, sender := range []node.ID{node.Matcher(0), node.Matcher(1), node.Ledger(0)} {
+		for _, receiver := range []node.ID{node.Matcher(2), node.Ledger(1)} {
+			c.SendMessage(sender, receiver, node.Message{Kind: node.KindAmendments, Payload: update{3, []protocol.LiveAmendment{*unordered}}.encode()})
+		}
+	}
+	c.RunFor(time.Second)
+	c.requireConfirmedCount(2)
+
+	c.submitChange(node.Ledger(2), 3000, protocol.SetParameters("batch_interval_ms", "100"))
+	c.startNode(node.Ledger(0), memoryfs.New().Root())
+	c.RunFor(time.Second)
+	c.requireConfirmedCount(3)
+}
+
 func TestNodesStopBeforeAnUnknownRulesVersion(t *testing.T) {
 	c := startCluster(t)
 	// A ledger node that stopped would hold the matchers back before they reach their own limit.

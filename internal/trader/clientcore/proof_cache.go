@@ -60,7 +60,7 @@ func (p *ProofCache) amendNetwork(network *protocol.Network, encoded []byte) (*p
 		if err := json.Unmarshal(encoded, &amendment); err != nil {
 			return nil, fmt.Errorf("decode amendment: %w", err)
 		}
-		return network.Amend(&amendment)
+		return network.AmendFromGateway(&amendment)
 	})
 }
 
