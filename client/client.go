@@ -56,5 +56,8 @@ func (c *Client) Err() error { return c.connection.Err() }
 // Network returns Config.Network with the amendments that the client has verified since.
 func (c *Client) Network() *Network { return c.connection.Network() }
 
+// CountServingGateways returns the number of the network's gateways, without those whose addition is still pending.
+func (c *Client) CountServingGateways() int { return c.connection.CountServingGateways() }
+
 // SettledBatch returns the highest settled batch that the client has seen. No later read is older.
 func (c *Client) SettledBatch() uint64 { return c.connection.SettledBatch() }

@@ -170,6 +170,14 @@ func (n *Network) ListMembersSince(id node.ID, batch uint64) []Member {
 	return slices.DeleteFunc(members, func(member Member) bool { return member == Member{} })
 }
 
+// MemberAt returns the member that id is in batch or, for a node that is added later, its first one.
+func (n *Network) MemberAt(id node.ID, batch uint64) Member {
+	if members := n.ListMembersSince(id, batch); len(members) > 0 {
+		return members[0]
+	}
+	return Member{}
+}
+
 // BuildFile returns n's file with the live amendments up to the last that changes a member. Release 0.3.0
 // can read the result if there is none.
 func (n *Network) BuildFile() NetworkFile {

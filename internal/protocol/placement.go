@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,7 +73,12 @@ func (n *Network) ListPlacements() []*Placement {
 	return slices.Compact(placements)
 }
 
-// LatestPlacement returns the last of ListPlacements.
+// PlacementAt returns the placement that is in force in batch.
+func (n *Network) PlacementAt(batch uint64) *Placement {
+	return n.PeriodAt(batch).getPlacement(&n.Topology)
+}
+
+// LatestPlacement returns the last of ListPlacements, which may be pending.
 func (n *Network) LatestPlacement() *Placement {
 	return n.getLatestPeriod().getPlacement(&n.Topology)
 }
@@ -84,19 +90,34 @@ func (p *Period) getPlacement(topology *Topology) *Placement {
 	return p.placement
 }
 
-// ListNodes is Topology.ListNodes followed by the added nodes, without the revoked ones.
-func (n *Network) ListNodes() []node.ID {
-	ids, placement := n.Topology.ListNodes(), n.LatestPlacement()
+// IsRevoked reports whether p or an earlier placement revokes the node id.
+func (p *Placement) IsRevoked(id node.ID) bool {
+	return id.Role == node.RoleLedger && slices.Contains(p.RevokedLedgers, id.Index)
+}
+
+// ListKnownNodes is Topology.ListNodes followed by the added nodes. It includes pending and revoked ones.
+func (n *Network) ListKnownNodes() []node.ID {
+	ids := n.Topology.ListNodes()
 	for index := len(n.Gateways); index < n.CountGateways(); index++ {
 		ids = append(ids, node.Gateway(index))
 	}
-	for index := range placement.AddedLedgers {
+	for index := range n.LatestPlacement().AddedLedgers {
 		ids = append(ids, node.Ledger(len(n.Ledgers)+index))
 	}
-	return slices.DeleteFunc(ids, func(id node.ID) bool {
-		return id.Role == node.RoleLedger && slices.Contains(placement.RevokedLedgers, id.Index)
-	})
+	return ids
 }
+
+// ListNodesAt returns the nodes that have been added by batch, and are not revoked in it.
+func (n *Network) ListNodesAt(batch uint64) []node.ID {
+	placement := n.PlacementAt(batch)
+	counts := map[node.Role]int{
+		node.RoleMatcher: len(n.Matchers), node.RoleLedger: len(n.Ledgers) + len(placement.AddedLedgers), node.RoleGateway: n.GatewayCountAt(batch),
+	}
+	return slices.DeleteFunc(n.ListKnownNodes(), func(id node.ID) bool { return id.Index >= counts[id.Role] || placement.IsRevoked(id) })
+}
+
+// ListNodes is ListNodesAt after every live amendment, pending ones included.
+func (n *Network) ListNodes() []node.ID { return n.ListNodesAt(math.MaxUint64) }
 
 // NewPlacementChange returns the change from n's latest placement to one with the given hosts, added nodes and revoked indexes.
 func (n *Network) NewPlacementChange(hosts [][]int, added []Member, revoked []int) Change {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"slices"
 
@@ -31,12 +32,21 @@ func (t *Topology) GetSite(id node.ID) string {
 	return cmp.Or(t.Sites[id], member.GetHost())
 }
 
-// GetSite is Topology.GetSite after the live amendments.
-func (n *Network) GetSite(id node.ID) string {
-	if placement := n.getLatestPeriod().placement; placement != nil && placement.Sites[id] != "" {
+// GetSite is GetSiteAt after every live amendment, pending ones included.
+func (n *Network) GetSite(id node.ID) string { return n.GetSiteAt(id, math.MaxUint64) }
+
+// GetSiteAt is Topology.GetSite as of batch. A node that is added later has its first site.
+func (n *Network) GetSiteAt(id node.ID, batch uint64) string {
+	for _, period := range n.schedule.Load().periods {
+		if period.getMember(&n.Topology, id) != (Member{}) {
+			batch = max(batch, period.FirstBatch)
+			break
+		}
+	}
+	if placement := n.PeriodAt(batch).placement; placement != nil && placement.Sites[id] != "" {
 		return placement.Sites[id]
 	}
-	member := n.GetMember(id)
+	member := n.MemberAt(id, batch)
 	return cmp.Or(n.Sites[id], member.GetHost())
 }
 

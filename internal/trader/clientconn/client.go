@@ -163,7 +163,7 @@ func (c *Client) routeCallbacks(user clientcore.Config) clientcore.Config {
 		if err == nil {
 			markConnected()
 		} else {
-			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.core.Network().GetGateway(gateway).ClientAddress, err)
+			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.core.ListGatewayAddresses(gateway)[0], err)
 		}
 		if user.OnConnection != nil {
 			c.callbacks.push(func() { user.OnConnection(gateway, err) })

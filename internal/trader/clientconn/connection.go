@@ -51,7 +51,7 @@ func (e *environment) Connect(gateway int, receiver clientcore.Receiver) clientc
 	ctx, cancel := context.WithCancel(context.Background())
 	opened := &connection{client: e.client, receiver: receiver, cancelDial: cancel}
 	opened.onSend, opened.onReceive = e.interceptor(gateway, opened.writeFrame, opened.deliverFrame)
-	go opened.dialGateway(ctx, e.client.core.Network().GetGateway(gateway))
+	go opened.dialGateway(ctx, e.client.core.ListGatewayAddresses(gateway), e.client.core.Network().GetGateway(gateway).Key)
 	return opened
 }
 
@@ -66,8 +66,10 @@ func (c *connection) Close() {
 	}
 }
 
-func (c *connection) dialGateway(ctx context.Context, gateway protocol.Member) {
-	socket, err := sharedSockets.Dial(ctx, "wss://"+gateway.ClientAddress+kiwarav1.Path, pinnedtls.NewClientConfig(gateway.Key))
+func (c *connection) dialGateway(ctx context.Context, addresses []string, key protocol.PublicKey) {
+	socket, err := dialFirst(ctx, addresses, func(ctx context.Context, address string) (*wspool.Connection, error) {
+		return sharedSockets.Dial(ctx, "wss://"+address+kiwarav1.Path, pinnedtls.NewClientConfig(key))
+	})
 	if err != nil {
 		c.HandleClose(err)
 		return

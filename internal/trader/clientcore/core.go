@@ -70,11 +70,14 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 		return nil, err
 	}
 	c.config = config
-	getSite := func(gateway int) string { return c.view.network.GetSite(node.Gateway(gateway)) }
+	getSite := func(gateway int) string {
+		return c.view.network.GetSiteAt(node.Gateway(gateway), c.view.certifiedBatch)
+	}
 	c.failover = failover{
 		clock: &c.clock, handler: c, gateways: gatewayOrder{configured: slices.Clone(config.Gateways), getSite: getSite, isDefault: usesAllGateways},
 		stallTimeout: config.StallTimeout, allowsStandby: !config.DisableStandby, hasTraders: len(config.Traders) > 0,
 	}
+	c.failover.gateways.countServing = c.CountServingGateways
 	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox, requests: &c.requests}
 	c.requests = newRequestTable(&c.clock, &c.view, &c.failover)
 	c.expiries = expiryChecker{clock: &c.clock, failover: &c.failover, requests: &c.requests}

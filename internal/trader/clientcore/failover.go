@@ -222,7 +222,7 @@ func (f *failover) closeUnneededStandby() {
 	}
 }
 
-func (f *failover) hasSecondGateway() bool { return len(f.gateways.configured) > 1 }
+func (f *failover) hasSecondGateway() bool { return len(f.gateways.listUsable()) > 1 }
 
 func (f *failover) requireSecondLink(isRequired bool) {
 	f.needsSecondLink = isRequired

@@ -15,6 +15,8 @@ const failureMemory = 15 * time.Second
 type gatewayOrder struct {
 	configured []int
 	getSite    func(gateway int) string
+	// countServing, unless it is nil, returns the first index of the gateways whose addition is pending.
+	countServing func() int
 	// isDefault is set if the order is random. Gateways that an amendment adds are then used too.
 	isDefault bool
 	// nearSites holds the sites of the first two links, in the order of their Hello.
@@ -28,6 +30,19 @@ func (o *gatewayOrder) extendTo(gatewayCount int) {
 	for added := len(o.configured); o.isDefault && added < gatewayCount; added++ {
 		o.configured = append(o.configured, added)
 	}
+}
+
+// listUsable returns a copy of configured without the pending gateways, unless all of them are.
+func (o *gatewayOrder) listUsable() []int {
+	usable := slices.Clone(o.configured)
+	if o.countServing == nil {
+		return usable
+	}
+	servingCount := o.countServing()
+	if slices.Min(usable) >= servingCount {
+		return usable
+	}
+	return slices.DeleteFunc(usable, func(gateway int) bool { return gateway >= servingCount })
 }
 
 // listRacedGateways returns the gateways to dial first: one of each site, or the caller's first choice.
@@ -69,7 +84,7 @@ func (o *gatewayOrder) recordFailure(gateway int, now time.Time) {
 // selectGateway returns the best gateway outside linked, or noGateway. It prefers another site, which fails separately.
 func (o *gatewayOrder) selectGateway(linked []int, now time.Time) int {
 	o.forgetOldFailures(now)
-	candidates := slices.DeleteFunc(slices.Clone(o.configured), func(gateway int) bool { return slices.Contains(linked, gateway) })
+	candidates := slices.DeleteFunc(o.listUsable(), func(gateway int) bool { return slices.Contains(linked, gateway) })
 	if len(candidates) == 0 {
 		return noGateway
 	}
@@ -86,7 +101,7 @@ func (o *gatewayOrder) selectGateway(linked []int, now time.Time) int {
 }
 
 // isAtHome reports whether gateway is at the site of the first choice.
-func (o *gatewayOrder) isAtHome(gateway int) bool { return o.sharesSite(gateway, o.configured[:1]) }
+func (o *gatewayOrder) isAtHome(gateway int) bool { return o.sharesSite(gateway, o.listUsable()[:1]) }
 
 func (o *gatewayOrder) selectHomeGateway(now time.Time) int {
 	return o.selectGateway(slices.DeleteFunc(slices.Clone(o.configured), o.isAtHome), now)

@@ -2,6 +2,7 @@
 //
 // No certificate shows that a record is absent, and one gateway can omit it. So a bridge that sends an order again,
 // or reports that it had no effect, requires that two gateways lack it. A network's only gateway is trusted.
+// An added gateway counts from its effective batch.
 package witness
 
 import (
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -26,10 +28,10 @@ const (
 type Pool struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
-	config   client.Config
 	workers  sync.WaitGroup
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	config client.Config
 	// gateways is in order of preference: those that answered last are first.
 	gateways []*gatewayClient
 }
@@ -51,9 +53,6 @@ type dialResult struct {
 func NewPool(ctx context.Context, network *client.Network, traders ...client.Trader) *Pool {
 	p := &Pool{config: client.Config{Network: network, Traders: traders, DisableStandby: true}}
 	p.lifetime, p.cancel = context.WithCancel(ctx)
-	for _, index := range rand.Perm(network.CountGateways()) {
-		p.gateways = append(p.gateways, &gatewayClient{index: index})
-	}
 	return p
 }
 
@@ -71,24 +70,28 @@ func ReadTwice[Result any](ctx context.Context, p *Pool, read func(context.Conte
 		gateway *gatewayClient
 		result  Result
 		err     error
+		// servingCount is the number of gateways that the client knew to serve after the read.
+		servingCount int
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	unasked := p.listGateways()
-	requiredCount, pendingCount := min(requiredAnswerCount, len(unasked)), 0
-	answers := make(chan answer, len(unasked))
+	var askedGateways []*gatewayClient
+	requiredCount, pendingCount := min(requiredAnswerCount, p.getConfig().Network.CountGateways()), 0
+	answers := make(chan answer, protocol.MaxGateways)
 	askNextGateway := func() {
-		if len(unasked) == 0 {
+		asked := answer{gateway: p.selectGateway(askedGateways)}
+		if asked.gateway == nil {
 			return
 		}
-		asked := answer{gateway: unasked[0]}
-		unasked = unasked[1:]
+		askedGateways = append(askedGateways, asked.gateway)
 		pendingCount++
 		go func() {
 			var sdk *client.Client
 			sdk, asked.err = p.getClient(ctx, asked.gateway)
 			if asked.err == nil {
 				asked.result, asked.err = read(ctx, sdk)
+				asked.servingCount = max(sdk.CountServingGateways(), asked.gateway.index+1)
+				p.addGateways(sdk.Network())
 			}
 			answers <- asked
 		}()
@@ -106,7 +109,7 @@ func ReadTwice[Result any](ctx context.Context, p *Pool, read func(context.Conte
 		case received := <-answers:
 			pendingCount--
 			if received.err == nil {
-				results = append(results, received.result)
+				results, requiredCount = append(results, received.result), min(requiredAnswerCount, received.servingCount)
 				p.preferGateway(received.gateway)
 				continue
 			}
@@ -148,10 +151,37 @@ func WaitForBatch(ctx context.Context, sdk *client.Client, batch uint64) error {
 	return nil
 }
 
-func (p *Pool) listGateways() []*gatewayClient {
+// addGateways appends, in a random order, the gateways of network that p lacks.
+func (p *Pool) addGateways(network *client.Network) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.Clone(p.gateways)
+	knownCount, count := len(p.gateways), network.CountGateways()
+	if count <= knownCount {
+		return
+	}
+	p.config.Network = network
+	for _, offset := range rand.Perm(count - knownCount) {
+		p.gateways = append(p.gateways, &gatewayClient{index: knownCount + offset})
+	}
+}
+
+// selectGateway returns the preferred gateway outside excluded, or nil.
+func (p *Pool) selectGateway(excluded []*gatewayClient) *gatewayClient {
+	p.addGateways(p.getConfig().Network)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, gateway := range p.gateways {
+		if !slices.Contains(excluded, gateway) {
+			return gateway
+		}
+	}
+	return nil
+}
+
+func (p *Pool) getConfig() client.Config {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.config
 }
 
 func (p *Pool) preferGateway(preferred *gatewayClient) {
@@ -185,7 +215,7 @@ func (p *Pool) getClient(ctx context.Context, gateway *gatewayClient) (*client.C
 
 // runClient returns when the client or the pool stops. The client reconnects by itself until then.
 func (p *Pool) runClient(gateway *gatewayClient, dial *dialResult) {
-	config := p.config
+	config := p.getConfig()
 	config.Gateways = []int{gateway.index}
 	dial.client, dial.err = client.Dial(p.lifetime, config)
 	close(dial.done)

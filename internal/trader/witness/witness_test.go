@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/witness"
 )
@@ -55,4 +57,37 @@ func TestAnyTwoOfThreeGatewaysSuffice(t *testing.T) {
 		return 0, nil
 	})
 	require.ErrorContains(t, err, "injected failure")
+}
+
+func TestAddedGatewayIsRequiredOnlyFromItsEffectiveBatch(t *testing.T) {
+	const dayBatches = 432_000
+	added := protocol.Member{Name: "added", Key: protocoltest.DeriveKey("gateway", 9).PublicKey(), ClientAddress: clustertest.FindFreeAddress(t)}
+	for marginBatches, isPending := range map[uint64]bool{dayBatches: true, 50: false} {
+		genesis := protocoltest.NewGenesis()
+		genesis.Parameters.RulesVersion, genesis.Parameters.BatchIntervalMS = protocol.LatestRules, 100
+		started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})
+		earlierPool := witness.NewPool(t.Context(), started.Network().Clone())
+		t.Cleanup(earlierPool.Close)
+		effectiveBatch, err := started.Amend(t.Context(), started.Network().ProposeMemberChange(node.Gateway(1), added), marginBatches)
+		require.NoError(t, err)
+		if !isPending {
+			require.NoError(t, started.WaitForBatch(t.Context(), effectiveBatch, node.Gateway(0)))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err = witness.ReadTwice(ctx, earlierPool, queryClient)
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded, "the added gateway does not run")
+			continue
+		}
+		state, err := started.Admin(node.Matcher(0)).GetGovernance(t.Context())
+		require.NoError(t, err)
+		amended := started.Network().Clone()
+		require.NoError(t, amended.Adopt(&state.Amendments[0]))
+		pool := witness.NewPool(t.Context(), amended)
+		t.Cleanup(pool.Close)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		answers, err := witness.ReadTwice(ctx, pool, queryClient)
+		cancel()
+		require.NoError(t, err)
+		require.Len(t, answers, 1)
+	}
 }

@@ -58,6 +58,11 @@ export class ChainView {
     return Math.min(trader_quota_slots ?? Infinity, earlier.trader_quota_slots ?? Infinity);
   }
 
+  /** Leaves out an added gateway only if a certified cut and the clock show that its effective batch is still to come. */
+  get servingGatewayCount(): number {
+    return this.network.countGateways(this.header ? this.#estimateLastCut(this.header) : DISTANT_BATCH);
+  }
+
   /** 0 under escrow. */
   get revealWindowMs(): number {
     return this.header?.epoch ? 0 : this.parameters.reveal_window_ms;

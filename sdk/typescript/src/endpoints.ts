@@ -11,8 +11,9 @@ const API_PATH = "/v1/connect";
 export type GatewayOption = number | { url: string; index: number } | string;
 
 export interface Endpoint {
-  url: URL;
-  /** The only gateway for which a credential may be sent to `url`. Always set for a client with a trader. */
+  /** Returns the URL that applies in `batch`, followed by those of later amendments. */
+  listUrls(batch: bigint): URL[];
+  /** The only gateway for which a credential may be sent here. Always set for a client with a trader. */
   index?: number;
   pinnedKey?: string;
   /** Gateways of one site can fail together, and are equally far away. */
@@ -29,11 +30,11 @@ export function listEndpoints(network: Network, gateways: GatewayOption[] | unde
 
 function resolveEndpoint(network: Network, gateway: GatewayOption, hasTrader: boolean): Endpoint {
   if (typeof gateway === "number") {
-    const member = network.getGateway(gateway);
     return {
-      url: buildApiUrl(`wss://${member.client_address}`),
+      listUrls: (batch) =>
+        network.listGatewayAddresses(gateway, batch).map((address) => buildApiUrl(`wss://${address}`)),
       index: gateway,
-      pinnedKey: member.key,
+      pinnedKey: network.getGateway(gateway).key,
       site: getSite(network, gateway),
     };
   }
@@ -43,11 +44,13 @@ function resolveEndpoint(network: Network, gateway: GatewayOption, hasTrader: bo
         `an entry of gateways is ${JSON.stringify(gateway)}, expected { url, index } with the gateway's index in the network file, which a trader's credential is bound to`,
       );
     }
-    return { url: buildApiUrl(gateway), site: buildApiUrl(gateway).hostname };
+    const url = buildApiUrl(gateway);
+    return { listUrls: () => [url], site: url.hostname };
   }
   checkProperties("an entry of gateways", gateway, { url: true, index: true });
   const index = Number(checkRange("index", gateway.index, 0, network.gateways.length - 1));
-  return { url: buildApiUrl(gateway.url), index, site: getSite(network, index) };
+  const url = buildApiUrl(gateway.url);
+  return { listUrls: () => [url], index, site: getSite(network, index) };
 }
 
 /** Returns the site that the network file gives a gateway, or else its host. */

@@ -31,7 +31,7 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
   const found: FoundOutcomes<Location> = new Map();
   const witnesses = new Set(firstWitness === undefined ? [] : [firstWitness]);
   const { failover } = session;
-  const hasSecondGateway = new Set(failover.gateways.endpoints.map(({ index }) => index)).size > 1;
+  const hasSecondGateway = new Set(failover.gateways.usableEndpoints.map(({ index }) => index)).size > 1;
   let deadlineMs = performance.now() + (hasSecondGateway ? CONFIRMATION_TIMEOUT_MS : 0);
   const releaseSecondLink = failover.retainSecondLink();
   try {

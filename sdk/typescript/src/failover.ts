@@ -62,7 +62,7 @@ export class Failover {
 
   /** Whether an overdue answer justifies a second link. */
   get mayUseStandby(): boolean {
-    return this.policy.allowsStandby && this.gateways.endpoints.length > 1 && !this.#isStandbyEvicted;
+    return this.policy.allowsStandby && this.gateways.usableEndpoints.length > 1 && !this.#isStandbyEvicted;
   }
 
   get needsStandby(): boolean {
@@ -187,7 +187,7 @@ export class Failover {
   /** Also schedules a hedge, so that a client without a primary never waits for a connection timeout. */
   #dialEndpoint(endpoint: Endpoint): void {
     try {
-      const link: Link = new Link(endpoint, this.backoff, {
+      const link: Link = new Link(endpoint, this.gateways.selectUrl(endpoint), this.backoff, {
         handleMessage: (message) => this.handler.handleMessage(link, message),
         handleFailure: (error) => this.#replaceLink(link, error),
         handleStall: (error, isFirst) => this.#handleStall(error, isFirst),

@@ -1,3 +1,4 @@
+import type { ChainView } from "./chain-view.js";
 import type { Endpoint } from "./endpoints.js";
 
 /**
@@ -17,11 +18,34 @@ export class GatewayOrder {
   readonly #nearSites: string[] = [];
   #failed: Endpoint[] = [];
   #failedAtMs = 0;
+  /** The URL of each endpoint's last dial, and whether a hello followed. */
+  readonly #lastDials = new Map<Endpoint, { href: string; isGreeted: boolean }>();
 
   constructor(
     readonly endpoints: Endpoint[],
     private readonly isDefault: boolean,
+    private readonly view: Pick<ChainView, "certifiedBatch" | "servingGatewayCount">,
   ) {}
+
+  /** The endpoints without the gateways whose addition is pending, unless all of them are. */
+  get usableEndpoints(): Endpoint[] {
+    const { servingGatewayCount } = this.view;
+    const serving = this.endpoints.filter(({ index = 0 }) => index < servingGatewayCount);
+    return serving.length > 0 ? serving : this.endpoints;
+  }
+
+  /**
+   * Returns the URL for the next dial: the one in force at first, and the next after a dial without a hello. The
+   * client's batch may be old, and an operator may move a gateway early.
+   */
+  selectUrl(endpoint: Endpoint): URL {
+    const urls = endpoint.listUrls(this.view.certifiedBatch);
+    const lastDial = this.#lastDials.get(endpoint);
+    const lastIndex = urls.findIndex(({ href }) => href === lastDial?.href);
+    const url = urls[lastIndex < 0 ? 0 : (lastIndex + Number(!lastDial?.isGreeted)) % urls.length] as URL;
+    this.#lastDials.set(endpoint, { href: url.href, isGreeted: false });
+    return url;
+  }
 
   /** Returns the gateways to dial first: one of each site, or the caller's first choice. */
   listRaced(): Endpoint[] {
@@ -30,7 +54,12 @@ export class GatewayOrder {
     return this.endpoints.filter(isFirstOfSite).slice(0, this.isDefault ? MAX_DIAL_COUNT : 1);
   }
 
-  recordHello({ site }: Endpoint): void {
+  recordHello(greeted: Endpoint): void {
+    const lastDial = this.#lastDials.get(greeted);
+    if (lastDial) {
+      lastDial.isGreeted = true;
+    }
+    const { site } = greeted;
     const nearSites = this.#nearSites;
     if (this.isDefault && nearSites.length < RANKED_SITE_COUNT && !nearSites.includes(site)) {
       nearSites.push(site);
@@ -55,13 +84,13 @@ export class GatewayOrder {
       failed.includes(endpoint)
         ? 2 + failed.indexOf(endpoint)
         : Number(linked.some(({ site }) => site === endpoint.site));
-    const candidates = this.endpoints.filter((endpoint) => !linked.includes(endpoint));
+    const candidates = this.usableEndpoints.filter((endpoint) => !linked.includes(endpoint));
     return candidates.sort((first, second) => getRank(first) - getRank(second))[0];
   }
 
   /** Returns the best gateway of the first choice's site, unless one of `linked` is there. */
   selectHomeEndpoint(linked: Endpoint[]): Endpoint | undefined {
-    const isHome = ({ site }: Endpoint) => site === this.endpoints[0]?.site;
+    const isHome = ({ site }: Endpoint) => site === this.usableEndpoints[0]?.site;
     return linked.some(isHome) ? undefined : this.selectEndpoint(this.endpoints.filter((other) => !isHome(other)));
   }
 

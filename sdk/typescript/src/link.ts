@@ -92,12 +92,13 @@ export class Link {
 
   constructor(
     readonly endpoint: Endpoint,
+    url: URL,
     backoff: TimeoutBackoff,
     handler: LinkHandler,
   ) {
     this.#backoff = backoff;
     this.#handler = handler;
-    this.#socket = openSocket(endpoint.url, endpoint.pinnedKey);
+    this.#socket = openSocket(url, endpoint.pinnedKey);
     this.#socket.binaryType = "arraybuffer";
     let queue = Promise.resolve();
     const enqueueEvent = (handleEvent: () => Promise<void>) => {

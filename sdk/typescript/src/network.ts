@@ -70,6 +70,7 @@ export interface Recovery {
 /** What holds from the effective batch of one live amendment. */
 interface Period {
   firstBatch: number;
+  keyBatch: number;
   parameters: NetworkParameters;
   /** The nodes that live amendments have changed or added so far, by an ID such as "gateway:0". */
   members: ReadonlyMap<string, Member>;
@@ -131,6 +132,29 @@ export class Network {
     return getMember("gateway", this.gateways, index);
   }
 
+  /** Returns a gateway's address as of `batch`, or its first one, followed by its later ones. */
+  listGatewayAddresses(index: number, batch: bigint | number): string[] {
+    let members = this.file.gateways.slice(index, index + 1);
+    for (const period of this.#periods) {
+      const member = period.members.get(`gateway:${index}`);
+      if (member) {
+        members = period.firstBatch <= batch ? [member] : [...members, member];
+      }
+    }
+    const earlier = (this.file.amendments ?? []).filter(
+      (amendment) => amendment.node === `gateway:${index}` && batch < amendment.effective_batch,
+    );
+    const all = [...earlier.flatMap(({ previous }) => previous ?? []), ...members];
+    return [...new Set(all.map(({ client_address }) => String(client_address)))];
+  }
+
+  /** Returns the number of gateways without those that a live amendment adds after `batch`. */
+  countGateways(batch: bigint | number): number {
+    const members = this.#periods.findLast(({ firstBatch }) => firstBatch <= batch)?.members;
+    return this.gateways.filter((_, index) => index < this.file.gateways.length || members?.has(`gateway:${index}`))
+      .length;
+  }
+
   computeDigest(domain: Domain, preimage: Writer): Uint8Array {
     const tag = sha256(concatBytes(this.#tagPrefix, utf8ToBytes(domain)));
     return sha256(concatBytes(tag, preimage.toBytes()));
@@ -187,6 +211,14 @@ export class Network {
       amendments.at(-1)?.effective_batch ?? 1,
       Number.MAX_SAFE_INTEGER,
     );
+    // The effective batch selects the keys that verify the amendment, and may precede every live amendment.
+    for (const { signer } of amendment.signatures) {
+      if (this.#getMatcher(signer, Infinity).key !== file.matchers[signer]?.key) {
+        throw new Error(
+          `amendment ${amendment.sequence}: a live amendment replaces the key of its signer matcher:${signer}, so only a network file can supply it`,
+        );
+      }
+    }
     const digest = this.computeDigest("amendment", encodeAmendment(amendment));
     await this.verifyQuorum(amendment.effective_batch - 1, digest, amendment.signatures);
     // Another client of this network may have applied it in the meantime.
@@ -204,6 +236,11 @@ export class Network {
     if (checkRange("sequence", sequence, 1, knownCount + 1) <= knownCount) {
       return;
     }
+    // An earlier key_batch would select replaced keys. Only a recovery may precede a pending amendment.
+    const previous = this.#periods.at(-1);
+    const lastEffectiveBatch = amendment.change.kind === "recovery" ? 0 : (previous?.firstBatch ?? 0);
+    checkRange("key_batch", key_batch, previous?.keyBatch ?? 0, Number.MAX_SAFE_INTEGER);
+    checkRange("effective_batch", amendment.effective_batch, lastEffectiveBatch + 1, Number.MAX_SAFE_INTEGER);
     const computeDigest = (isConfirmation: boolean) =>
       this.computeDigest("live-amendment", encodeLiveAmendment(amendment, isConfirmation));
     await this.verifyQuorum(key_batch, computeDigest(false), signatures);
@@ -219,7 +256,7 @@ export class Network {
     }
   }
 
-  #appendPeriod({ effective_batch, change }: LiveAmendment): void {
+  #appendPeriod({ key_batch, effective_batch, change }: LiveAmendment): void {
     const previous = this.#periods.at(-1);
     const entries = Object.entries((change.kind === "parameters" && change.arguments) || {});
     const changed = Object.fromEntries(entries.map(([name, text]) => [name, /^\d+$/.test(text) ? Number(text) : text]));
@@ -232,6 +269,7 @@ export class Network {
     }
     this.#periods.push({
       firstBatch: effective_batch,
+      keyBatch: key_batch,
       members,
       parameters: { ...(previous?.parameters ?? this.file.parameters), ...changed },
       recovery: lastBatch ? { lastBatch: BigInt(lastBatch), resumeBatch: BigInt(effective_batch) } : undefined,

@@ -57,9 +57,9 @@ export class Session implements FailoverHandler {
   constructor(options: SessionOptions) {
     const { network, gateways, trader, disableStandby } = options;
     const hasTrader = Boolean(trader);
-    const order = new GatewayOrder(listEndpoints(network, gateways, hasTrader), !gateways?.length);
     this.#options = options;
     this.view = new ChainView(network);
+    const order = new GatewayOrder(listEndpoints(network, gateways, hasTrader), !gateways?.length, this.view);
     this.failover = new Failover(order, { allowsStandby: !disableStandby, hasTrader }, this);
     this.overdueMonitor = new OverdueMonitor(this.failover, this.view);
   }

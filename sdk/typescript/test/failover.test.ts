@@ -11,9 +11,10 @@ function createOrder(isDefault: boolean): { order: GatewayOrder; endpoints: Endp
   const endpoints = [0, 1, 2, 3, 4, 5].map((index) => ({
     index,
     site: `${index % 3}`,
-    url: new URL("ws://127.0.0.1"),
+    listUrls: () => [new URL("ws://127.0.0.1")],
   }));
-  return { order: new GatewayOrder([...endpoints], isDefault), endpoints };
+  const view = { certifiedBatch: 0n, servingGatewayCount: endpoints.length };
+  return { order: new GatewayOrder([...endpoints], isDefault, view), endpoints };
 }
 
 function listIndexes(endpoints: (Endpoint | undefined)[]) {

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { type Endpoint, listEndpoints } from "../src/endpoints.js";
+import { GatewayOrder } from "../src/gateway-order.js";
 import { Network } from "../src/index.js";
 
 function readFixture(path: string) {
@@ -45,4 +47,35 @@ test("a network file's live amendments add and move gateways", () => {
     network.gateways.map(({ client_address }) => client_address),
     ["moved.example:7000", file.gateways[1].client_address, "added.example:7000"],
   );
+});
+
+test("a gateway's future address is dialed only after its current one, and a pending gateway not at all", () => {
+  const { network: file } = readFixture("trader/clientcore/testdata/vectors.json");
+  const { amendments } = readFixture("protocol/testdata/member_change.json");
+  file.gateways[0].client_address = "current.example:7000";
+  const network = new Network({ ...file, live_amendments: amendments });
+  const moveBatch = BigInt(amendments[2].effective_batch);
+  const view = { certifiedBatch: moveBatch - 1n, servingGatewayCount: network.countGateways(moveBatch) };
+  const order = new GatewayOrder(listEndpoints(network, [0, 1, 2], true), false, view);
+  const moved = order.endpoints[0] as Endpoint;
+  const selectHost = () => order.selectUrl(moved).host;
+  const { client_address } = file.gateways[0];
+  assert.deepEqual([selectHost(), selectHost(), selectHost()], [client_address, "moved.example:7000", client_address]);
+  order.recordHello(moved);
+  assert.equal(selectHost(), client_address);
+  view.certifiedBatch = moveBatch;
+  assert.deepEqual([selectHost(), selectHost()], ["moved.example:7000", "moved.example:7000"]);
+
+  assert.equal(order.selectEndpoint(order.endpoints.slice(0, 2)), undefined);
+  view.servingGatewayCount = network.countGateways(moveBatch + 1n);
+  assert.equal(order.selectEndpoint(order.endpoints.slice(0, 2))?.index, 2);
+});
+
+test("an amendment cannot select keys that an earlier one has replaced", async () => {
+  const { network: file, amendments: stored } = readFixture("trader/clientcore/testdata/vectors.json");
+  const [rules, replacement, move] = readFixture("protocol/testdata/member_change.json").amendments;
+  const createNetwork = (keyBatch: number) =>
+    new Network({ ...file, live_amendments: [rules, { ...replacement, key_batch: keyBatch }] });
+  await assert.rejects(createNetwork(1).applyLiveAmendment(move), /key_batch is 0/);
+  await assert.rejects(createNetwork(0).applyAmendment(stored[0]), /replaces the key of its signer matcher:0/);
 });
