@@ -27,7 +27,7 @@ func (r *registry) recordSettings() {
 
 // recordTerms publishes the changed terms, and in the first batch of rules 3 all of them.
 func (r *registry) recordTerms() {
-	isFirstBatch := r.Network.RulesAt(r.LastHeader.Batch) < protocol.Rules3
+	isFirstBatch := r.GetLastRules() < protocol.Rules3
 	if r.Version < protocol.Rules3 || (len(r.hasNewTerms) == 0 && !isFirstBatch) {
 		return
 	}

@@ -219,12 +219,12 @@ func (r *registry) publishLimit(id protocol.TraderID, limit protocol.Limit) {
 
 // applyAmendedLimits follows a change of the default quota, and publishes the limits that were set before rules 3.
 func (r *registry) applyAmendedLimits() {
-	previous := r.Network.ParametersAt(r.LastHeader.Batch)
+	previous, isFirstBatch := r.Network.ParametersAt(r.LastHeader.Batch), r.GetLastRules() < protocol.Rules3
 	for id := range protocol.TraderID(len(r.Traders)) {
 		if previous.TraderQuotaSlots != r.Parameters.TraderQuotaSlots {
 			r.updateQuota(id)
 		}
-		if previous.RulesVersion < protocol.Rules3 {
+		if isFirstBatch {
 			for _, limit := range r.Traders[id].Limits.ListSet() {
 				r.publishLimit(id, limit)
 			}

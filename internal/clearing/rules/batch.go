@@ -73,7 +73,7 @@ func (b *Batch) SelectParameters(batch uint64) {
 // Finish makes the running batch the last committed one.
 func (b *Batch) Finish() {
 	copy(b.Bands, b.NextBands)
-	b.LastHeader, b.Running = b.Header, Running{}
+	b.LastHeader, b.LastClearedRules, b.Running = b.Header, 0, Running{}
 	b.CompactSparseStores()
 }
 

@@ -18,6 +18,16 @@ const (
 	snapshotVersion       = 2
 )
 
+// lastClearedRulesTag and state.State.LastClearedRules precede the version, unless that field is 0. The tag differs from every version.
+const lastClearedRulesTag = 0xB0
+
+func (s *Snapshot) encodePrefix() []byte {
+	if s.lastClearedRules == 0 {
+		return []byte{s.version}
+	}
+	return []byte{lastClearedRulesTag, byte(s.lastClearedRules), s.version}
+}
+
 func getSnapshotVersion(rules protocol.RulesVersion) uint8 {
 	if rules == protocol.Rules1 {
 		return rules1SnapshotVersion
@@ -71,7 +81,7 @@ const (
 func (s *Snapshot) Encode(write func(section int, piece []byte)) {
 	traderCount := protocol.TraderID(len(s.liveTraders))
 	defer s.requireUnreleased()
-	buffer := codec.AppendCount(s.appendMarkets([]byte{s.version}), len(s.liveTraders))
+	buffer := codec.AppendCount(s.appendMarkets(s.encodePrefix()), len(s.liveTraders))
 	write(sectionMarkets, buffer)
 	for id := range traderCount {
 		buffer = s.appendSettings(buffer[:0], s.getTrader(id))

@@ -39,7 +39,8 @@ type orderedSection struct {
 // ApplyResult takes the verified result of the next batch. shardSlices is indexed by shard.
 // After an error, r must be discarded.
 func (r *Rebuilder) ApplyResult(header protocol.ResultHeader, shardSlices [][]byte) error {
-	r.current.LastHeader, r.sequence = header, 0
+	r.setLastHeader(header)
+	r.sequence = 0
 	clear(r.sponsors)
 	sections, err := sortSections(shardSlices)
 	newOwners := map[protocol.AccountID]protocol.TraderID{}
@@ -57,6 +58,16 @@ func (r *Rebuilder) ApplyResult(header protocol.ResultHeader, shardSlices [][]by
 		return fmt.Errorf("apply the result of batch %d: %w", header.Batch, err)
 	}
 	return nil
+}
+
+// setLastHeader leaves it to the next cleared batch to publish what a skipped first batch of rules 3 or later would have.
+func (r *Rebuilder) setLastHeader(header protocol.ResultHeader) {
+	current, network := r.current, r.current.Network
+	lastRules, nextRules := current.GetLastRules(), network.RulesAt(header.Batch)
+	current.LastHeader, current.LastClearedRules = header, 0
+	if network.FindRecovery(header.Batch) != nil && nextRules >= protocol.Rules3 && lastRules < nextRules {
+		current.LastClearedRules = lastRules
+	}
 }
 
 // sortSections puts each trader's parts first, and then its sections from that of its own shard on.
@@ -217,7 +228,7 @@ func (r *Rebuilder) applyPosting(balances *portfolio.BalanceStore, posting proto
 // The batch after header closes every open order. r must not be used afterwards.
 func (r *Rebuilder) Finish(header protocol.ResultHeader) (snapshot *Snapshot, admissions []protocol.AdmissionUpdate) {
 	current := r.current
-	current.LastHeader = header
+	r.setLastHeader(header)
 	batch := rules.Batch{State: current}
 	batch.SelectParameters(header.Batch)
 	for id := range protocol.TraderID(len(current.Traders)) {

@@ -34,10 +34,14 @@ const (
 // hashSeed is as for state.New.
 func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, hashSeed uint64) (*state.State, error) {
 	r := restorer{State: state.NewEmpty(genesis, network, hashSeed), decoder: codec.NewDecoder(data)}
-	if r.hasRules2State = len(data) == 0 || data[0] != rules1SnapshotVersion; r.hasRules2State {
+	if r.decoder.SkipByte(lastClearedRulesTag) {
+		r.LastClearedRules = protocol.RulesVersion(r.decoder.Uint8())
+		if r.LastClearedRules == 0 {
+			r.decoder.Failf("last_cleared_rules is 0, expected a rules version")
+		}
+	}
+	if r.hasRules2State = !r.decoder.SkipByte(rules1SnapshotVersion); r.hasRules2State {
 		r.decoder.Version(snapshotVersion)
-	} else {
-		r.decoder.Version(rules1SnapshotVersion)
 	}
 	r.readMarkets()
 	traderCount := r.decoder.Count(minSettingsBytes)

@@ -24,11 +24,11 @@ const snapshotPageTraders = 64
 // batch that is about to change it. Balances are most of the state, so they are not copied: see balanceView.
 // A Snapshot is safe for concurrent use, also with its State.
 type Snapshot struct {
-	version     uint8
-	rules       protocol.RulesVersion
-	header      protocol.ResultHeader
-	assets      []protocol.Asset
-	instruments []market.Instrument
+	version                 uint8
+	rules, lastClearedRules protocol.RulesVersion
+	header                  protocol.ResultHeader
+	assets                  []protocol.Asset
+	instruments             []market.Instrument
 	// referencePrices, MarketData and bands are indexed by instrument.
 	referencePrices   []int64
 	marketData        []market.Records
@@ -63,7 +63,8 @@ func Take(current *state.State) *Snapshot {
 		version: getSnapshotVersion(current.Network.RulesAt(current.LastHeader.Batch)), header: current.LastHeader, assets: current.Assets, owners: current.Owners,
 		instruments: slices.Clone(current.Instruments), referencePrices: make([]int64, len(current.Books)), marketData: slices.Clone(current.MarketData),
 		defaultQuotaSlots: current.Network.Parameters.TraderQuotaSlots, bands: slices.Clone(current.Bands),
-		rules: current.Network.RulesAt(current.LastHeader.Batch), liveTraders: current.Traders, pages: make([]atomic.Pointer[snapshotPage], len(current.Traders)/snapshotPageTraders+1),
+		rules: current.GetLastRules(), lastClearedRules: current.LastClearedRules,
+		liveTraders: current.Traders, pages: make([]atomic.Pointer[snapshotPage], len(current.Traders)/snapshotPageTraders+1),
 	}
 	for id := range current.Books {
 		s.referencePrices[id] = current.Books[id].ReferencePrice

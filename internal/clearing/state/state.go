@@ -17,7 +17,9 @@ type State struct {
 	HashSeed            uint32
 
 	// LastHeader is that of the last committed batch.
-	LastHeader        protocol.ResultHeader
+	LastHeader protocol.ResultHeader
+	// LastClearedRules is 0 unless a recovery has skipped the first batch of later rules since the last cleared batch. See GetLastRules.
+	LastClearedRules  protocol.RulesVersion
 	Assets            []protocol.Asset
 	Instruments       []market.Instrument
 	AssetSymbols      map[string]bool
@@ -211,4 +213,13 @@ func (s *State) CountBookedOrders() (count int) {
 		count += s.Books[id].CountOrders()
 	}
 	return count
+}
+
+// GetLastRules returns the rules version under which the results so far describe s. The first batch of later rules
+// publishes what those add.
+func (s *State) GetLastRules() protocol.RulesVersion {
+	if s.LastClearedRules != 0 {
+		return s.LastClearedRules
+	}
+	return s.Network.RulesAt(s.LastHeader.Batch)
 }
