@@ -137,7 +137,10 @@ func printPlan(network *protocol.Network, plan *disaster.Plan) {
 	}
 	for i := range plan.Amendments {
 		fmt.Println(describeLiveAmendment(&plan.Amendments[i]))
+		later := disaster.FindLaterReplacement(plan.Amendments, i)
 		switch batch, replacesKey := plan.Amendments[i].EffectiveBatch, plan.Amendments[i].Change.Kind == protocol.ChangeTraderKey; {
+		case later != nil && plan.Snapshot != nil && batch > plan.LastBatch:
+			fmt.Printf("  Live amendment %d supersedes it.\n", later.Sequence)
 		case replacesKey && batch > plan.LastBatch && batch < plan.GetResumeBatch():
 			fmt.Println("  Its batch is skipped, so it must be proposed again.")
 		case !replacesKey && plan.Snapshot != nil && batch > plan.GetResumeBatch():
@@ -182,9 +185,19 @@ func (c *recoverSignCommand) Run() error {
 		return err
 	}
 	if printPlan(network, plan); plan.Snapshot != nil && plan.CountMissingSignatures(network) == 0 {
-		err = jsonfile.Write(filepath.Join(c.Directory, recoveryAmendmentName), &plan.Amendments[len(plan.Amendments)-1])
+		err = writeAddedAmendments(c.Directory, plan)
 	}
 	return errors.Join(err, jsonfile.Write(filepath.Join(c.Directory, planFileName), plan))
+}
+
+// writeAddedAmendments writes the plan's recovery, and each amendment after it.
+func writeAddedAmendments(directory string, plan *disaster.Plan) error {
+	recovery := plan.GetRecovery()
+	err := jsonfile.Write(filepath.Join(directory, recoveryAmendmentName), recovery)
+	for _, amendment := range plan.Amendments[recovery.Sequence:] {
+		err = errors.Join(err, jsonfile.Write(filepath.Join(directory, fmt.Sprintf("amendment-%d.json", amendment.Sequence)), &amendment))
+	}
+	return err
 }
 
 type recoverInstallCommand struct {

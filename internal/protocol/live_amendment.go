@@ -45,9 +45,12 @@ func (n *Network) ProposeLiveAmendment(previous []LiveAmendment, currentBatch ui
 			proposed.KeyBatch = max(proposed.KeyBatch, batch)
 		}
 	}
-	for i := range previous {
-		if batch := previous[i].EffectiveBatch; previous[i].Change.Kind == ChangeMember && batch <= currentBatch {
-			proposed.KeyBatch = max(proposed.KeyBatch, batch)
+	// A recovery makes the earlier amendments take effect by its own effective batch.
+	firstBatch := uint64(math.MaxUint64)
+	for i := range slices.Backward(previous) {
+		firstBatch = min(firstBatch, previous[i].EffectiveBatch)
+		if previous[i].Change.Kind == ChangeMember && firstBatch <= currentBatch {
+			proposed.KeyBatch = max(proposed.KeyBatch, firstBatch)
 		}
 	}
 	return proposed

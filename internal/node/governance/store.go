@@ -62,12 +62,18 @@ func (s *store) writeFile(content []byte) error {
 	return storage.WriteFile(directory, fileName, content)
 }
 
-// AdoptStored makes network adopt the amendments in a stopped node's files. It skips a corrupt file, as the node would.
-func AdoptStored(network *protocol.Network, root storage.FS) error {
+// ReadStored returns the unverified amendments in a node's files. It skips a corrupt file, as the node would.
+func ReadStored(root storage.FS) ([]protocol.LiveAmendment, error) {
 	amendments, err := (&store{root: root}).read()
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
-		return nil
+		return nil, nil
 	}
+	return amendments, err
+}
+
+// AdoptStored makes network adopt the result of ReadStored for a stopped node.
+func AdoptStored(network *protocol.Network, root storage.FS) error {
+	amendments, err := ReadStored(root)
 	for i := 0; i < len(amendments) && err == nil; i++ {
 		err = network.Adopt(&amendments[i])
 	}

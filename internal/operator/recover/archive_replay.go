@@ -21,6 +21,8 @@ import (
 type archiveReplay struct {
 	archivedSnapshots
 	findDigest digestFinder
+	// snapshotAmendments are those of the newest snapshot.
+	snapshotAmendments []protocol.LiveAmendment
 	// cursor is nil before the first use. It has cleared queue, whose batches up to authenticatedBatch are authenticated.
 	cursor             *replayCursor
 	queue              []*ledgerrpc.Entry
@@ -42,12 +44,16 @@ func (a *archiveReplay) listReaders() (readers []inputarchive.Reader) {
 // adoptAmendments takes those of the newest snapshot, an earlier recovery included, and those of the blocks after it.
 func (a *archiveReplay) adoptAmendments() error {
 	newest, err := a.restoreNewest(math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	a.snapshotAmendments = newest.Position.State.Amendments
 	for _, reader := range a.listReaders() {
-		if err == nil {
-			err = replay.AdoptArchivedAmendments(reader, newest.Position)
+		if err := replay.AdoptArchivedAmendments(reader, newest.Position); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // findCertifiedDigest is a digestFinder for the certificates and snapshots that accompany the inputs.

@@ -60,6 +60,7 @@ func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report
 	builder.Plan = &Plan{Version: planVersion, NetworkID: request.Network.ID}
 	err := request.openSources(results)
 	if err == nil {
+		builder.archivedAmendments = results.inputs.snapshotAmendments
 		err = builder.collectResults(ctx)
 	}
 	if storage.IsUnavailable(err) {
@@ -128,6 +129,8 @@ type planBuilder struct {
 	results   *resultReader
 	output    storage.FS
 	rebuilder *exchange.Rebuilder
+	// archivedAmendments are those of the newest archived snapshot.
+	archivedAmendments []protocol.LiveAmendment
 }
 
 func (b *planBuilder) getLastDigest() protocol.Hash {

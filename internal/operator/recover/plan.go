@@ -40,7 +40,8 @@ type Plan struct {
 	NetworkID protocol.Hash `json:"network_id"`
 	// LastBatch is the last batch that has a result.
 	LastBatch uint64 `json:"last_batch"`
-	// Amendments holds every live amendment. If the matchers are lost, the last is the protocol.Recovery.
+	// Amendments holds every live amendment. If the matchers are lost, they end with the protocol.Recovery and then the
+	// repeated replacements of traders' keys.
 	Amendments []protocol.LiveAmendment `json:"amendments"`
 	// Results holds the recomputed batches, in increasing order.
 	Results []protocol.ResultCertificate `json:"results"`
@@ -88,10 +89,12 @@ func (p *Plan) listStatements(network *protocol.Network) (statements []statement
 
 // GetRecovery returns the amendment of kind protocol.ChangeRecovery that p adds, or nil if the matchers keep their disks.
 func (p *Plan) GetRecovery() *protocol.LiveAmendment {
-	if p.Snapshot == nil || len(p.Amendments) == 0 {
-		return nil
+	for index := len(p.Amendments) - 1; index >= 0 && p.Snapshot != nil; index-- {
+		if p.Amendments[index].Change.Kind == protocol.ChangeRecovery {
+			return &p.Amendments[index]
+		}
 	}
-	return &p.Amendments[len(p.Amendments)-1]
+	return nil
 }
 
 // GetResumeBatch returns the batch that follows LastBatch and those that p skips.
@@ -123,7 +126,7 @@ func (p *Plan) Validate(network *protocol.Network) error {
 		return err
 	}
 	if recovery := amended.FindRecovery(p.LastBatch + 1); p.Snapshot != nil && (recovery == nil || recovery.LastBatch != p.LastBatch || recovery.ResumeBatch != p.GetResumeBatch()) {
-		return fmt.Errorf("the last of the amendments is not a recovery of last_batch %d", p.LastBatch)
+		return fmt.Errorf("the last amendment of kind recovery is missing or is not a recovery of last_batch %d", p.LastBatch)
 	}
 	return protocol.CheckRange("version", p.Version, 1, planVersion)
 }

@@ -55,12 +55,19 @@ func (b *planBuilder) planRestart() error {
 	if err := network.AdoptFinalized(amendment); err != nil {
 		return err
 	}
+	if err := repeatKeyReplacements(network, recovery); err != nil {
+		return err
+	}
+	amendments, err := b.listSnapshotAmendments()
+	if err != nil {
+		return err
+	}
 	placeholder, _, _ := recovery.BuildPlaceholder(network, batch)
 	state, admissions := b.rebuilder.Finish(placeholder.Header)
 	captured := snapshot.Capture{Exchange: state, Verdicts: verdict.NewSnapshot(network, batch, admissions), Position: ordering.Position{
 		BlockID: consensus.BlockID{View: batch * viewsPerBatch, Height: batch * viewsPerBatch, Digest: amendment.Digest(network)},
 		State: sequencer.State{
-			CutBatch: batch, ClosedBatch: batch, TimeMS: recovery.TimeMS, Amendments: network.LiveAmendments(), Epochs: escrow.RestartSchedule(network, batch),
+			CutBatch: batch, ClosedBatch: batch, TimeMS: recovery.TimeMS, Amendments: amendments, Epochs: escrow.RestartSchedule(network, batch),
 		},
 	}}
 	content, manifest := captured.EncodeWithManifest()
