@@ -83,25 +83,31 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 	require.Greater(t, min(reusedCount, rebuiltCount), 50)
 }
 
+// submitSweepBatch submits many small resting orders in every eighth batch, and a few large opposite ones in the others.
+func submitSweepBatch(h *harness, random *rand.Rand, batch int) (orderCount int) {
+	side := protocol.Side(batch / 8 % 2)
+	count, quantity := 60, int64(2)
+	if batch%8 > 0 {
+		side, count, quantity = side.Opposite(), random.IntN(3), 25
+	}
+	for range count {
+		trader := 1 + 3*protocol.TraderID(side) + protocol.TraderID(random.IntN(3))
+		order := placeOrder(h.lastNonce, protocol.AccountID(2*trader), side, 1+random.Int64N(quantity), 100+random.Int64N(3))
+		if random.IntN(4) == 0 {
+			order.Order.TimeInForce = protocol.OneBatch
+		}
+		h.submit(trader, setInstrument(protocol.InstrumentID(random.IntN(2)), order))
+	}
+	return count
+}
+
 func TestSweepsAreIndependentOfSpeculationAndRestores(t *testing.T) {
 	crossedCount := 0
 	for seed := range uint64(30) {
 		random, h := rand.New(rand.NewPCG(seed, 4)), newHarness(t, useRules(protocol.Rules2))
 		h.exchange.batch.Thresholds.SharedFillLimit = 6
 		for batch := range 40 {
-			side := protocol.Side(batch / 8 % 2)
-			count, quantity := 60, int64(2)
-			if batch%8 > 0 {
-				side, count, quantity = side.Opposite(), random.IntN(3), 25
-			}
-			for range count {
-				trader := 1 + 3*protocol.TraderID(side) + protocol.TraderID(random.IntN(3))
-				order := placeOrder(h.lastNonce, protocol.AccountID(2*trader), side, 1+random.Int64N(quantity), 100+random.Int64N(3))
-				if random.IntN(4) == 0 {
-					order.Order.TimeInForce = protocol.OneBatch
-				}
-				h.submit(trader, setInstrument(protocol.InstrumentID(random.IntN(2)), order))
-			}
+			count := submitSweepBatch(h, random, batch)
 			replica := h.restoreReplica(seed)
 			input := h.clearBatch()
 			speculateRandomly(t, replica, input, random)
@@ -165,4 +171,26 @@ func TestRunningBatchIsNotObservable(t *testing.T) {
 	require.ErrorContains(t, h.exchange.Commit(), "no computed result")
 	_, err := h.exchange.ApplyBatch(&protocol.BatchInput{Batch: 2})
 	require.ErrorContains(t, err, "batch 1 is not committed")
+}
+
+// The order of a book's entries is in no result or snapshot, and shows only when a later sweep ends inside a group.
+func TestLaterBatchesAreIndependentOfSpeculationAndRestores(t *testing.T) {
+	for rulesVersion := protocol.Rules1; rulesVersion <= protocol.LatestRules; rulesVersion++ {
+		for seed := range uint64(10) {
+			random, h := rand.New(rand.NewPCG(seed, 5)), newHarness(t, useRules(rulesVersion))
+			h.exchange.batch.Thresholds.SharedFillLimit = 6
+			speculating := h.restoreReplica(seed)
+			for batch := range 24 {
+				submitSweepBatch(h, random, batch)
+				restored := h.restoreReplica(seed)
+				input := h.clearBatch()
+				speculateRandomly(t, speculating, input, random)
+				for _, replica := range []*Exchange{speculating, restored} {
+					result, err := replica.ApplyBatch(input)
+					require.NoError(t, err)
+					require.Equal(t, h.result.Header, result.Header, "rules %d, seed %d, batch %d", rulesVersion, seed, batch)
+				}
+			}
+		}
+	}
 }

@@ -61,7 +61,6 @@ func (s *Step) CountFills() (count int) {
 
 // Run routes the book changes, and runs step 2 for each instrument whose changes are new.
 func (s *Step) Run() {
-	const outboxMessages = 1024
 	s.isBookStale = container.ResizeZeroed(s.isBookStale, len(s.Instruments))
 	for id := range s.isBookStale {
 		// A sweep depends on the other books.
@@ -72,9 +71,7 @@ func (s *Step) Run() {
 	for _, task := range s.traderStep.Tasks {
 		task.MarkStaleBooks(s.isBookStale, !s.hasRunAuctions)
 		withdrawals = append(withdrawals, task.Withdrawals)
-		for start, count := 0, len(task.BookChanges.Messages); start < count; start += outboxMessages {
-			outboxes = append(outboxes, task.BookChanges.GetSpan(container.NewSpan(start, min(start+outboxMessages, count))))
-		}
+		outboxes = task.AppendBookChanges(outboxes)
 	}
 	s.hasRunAuctions = true
 	s.withdrawals.Route(len(s.Instruments), withdrawals, nil)

@@ -122,6 +122,30 @@ func (t *Task) applyParticipants() {
 	t.step.workerScratches.Put(run.workerScratch)
 }
 
+// AppendBookChanges appends BookChanges in the order of their traders, which becomes that of a book's entries.
+// The buffer itself is in the order in which the traders ran, and so depends on speculation.
+func (t *Task) AppendBookChanges(outboxes []routing.Outbox[book.Change]) []routing.Outbox[book.Change] {
+	const maxOutboxMessages = 1024
+	var run container.Span
+	appendRun := func() {
+		for start, end := int(run.Start), int(run.End); start < end; start += maxOutboxMessages {
+			outboxes = append(outboxes, t.BookChanges.GetSpan(container.NewSpan(start, min(start+maxOutboxMessages, end))))
+		}
+	}
+	for i := range t.Participants {
+		switch changes := t.Participants[i].bookChanges; {
+		case changes.Start == changes.End:
+		case changes.Start == run.End:
+			run.End = changes.End
+		default:
+			appendRun()
+			run = changes
+		}
+	}
+	appendRun()
+	return outboxes
+}
+
 // MarkStaleBooks sets isStale for each instrument whose changes from this task differ from those at the last call.
 func (t *Task) MarkStaleBooks(isStale []bool, isFirstCall bool) {
 	if isFirstCall {
