@@ -22,3 +22,6 @@ Dropping a proposal's demand when its view ends could keep a distant matcher fro
 
 **Tests.** `TestFalseSizeInAProposalMakesNoResponseUnexpected` applies the real limits to a matcher; `TestExcessOfAnotherKindDelaysNoVote` and `TestThrottledFrameDelaysNoVote` cover the total and the connection.
 The simulator now applies the real rates to every vote and report between correct matchers. On real processes the longest gap was 39.9 s before and 0.3 s after.
+
+**What the simulator's check found.** Of 1,200 seeds, two exceeded a rate. In seed 419 a matcher that was 90 batches behind reported every cut that it had missed, at once; it now skips those that a proposed cut proves settled.
+In seed 1069 a matcher answered the backlog of an 8 s pause. A real one has lost its connections by then, which the simulator does not model, so the check leaves out the backlog of a paused sender or receiver.

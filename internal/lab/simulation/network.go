@@ -69,10 +69,10 @@ func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message
 		if s.getDistance != nil {
 			delay += s.getDistance(from.id, to)
 		}
-		// A paused process has lost its real connections within seconds, so its backlog is not checked.
-		arrivalTime := s.now + delay
+		// A real process loses its connections within 3 s of a pause, so it has no such backlog to read or to answer.
+		arrivalTime, answersBacklog := s.now+delay, from.process != nil && s.now < from.process.backlogEndsAt
 		receiver.post(delay, func() {
-			if s.now == arrivalTime {
+			if s.now == arrivalTime && !answersBacklog {
 				receiver.checkVoteRates(from, message)
 			}
 			deliver()

@@ -11,6 +11,9 @@ import (
 	"kiwara.example/kiwara/internal/node/limits/limitstest"
 )
 
+// backlogDuration bounds the time in which a process answers the messages that waited during its pause.
+const backlogDuration = time.Second
+
 // process is one start of a node. It implements node.Environment and node.Metrics.
 type process struct {
 	simulation *simulation
@@ -26,6 +29,8 @@ type process struct {
 	// While paused is set, the process's events collect in deferred.
 	paused   bool
 	deferred []*event
+	// backlogEndsAt is backlogDuration after the end of the last pause.
+	backlogEndsAt time.Duration
 	// verifiedAt is when the signatures so far are verified, one at a time. The next Run waits nextWorkDuration for that.
 	verifiedAt, nextWorkDuration time.Duration
 }
@@ -41,6 +46,9 @@ func (p *process) post(delay time.Duration, action func()) *event {
 
 func (p *process) resume() {
 	deferred := p.deferred
+	if p.paused {
+		p.backlogEndsAt = p.simulation.now + backlogDuration
+	}
 	p.paused, p.deferred = false, nil
 	for _, e := range deferred {
 		e.run()

@@ -119,6 +119,7 @@ func (r *Reporter) SendDueReports(progress Progress) (hasSigned bool) {
 	r.progress = progress
 	r.pending = slices.DeleteFunc(r.pending, r.observeFinalized)
 	r.scheduleCuts()
+	r.pending = slices.DeleteFunc(r.pending, r.isSettled)
 	for i := range r.pending {
 		report := &r.pending[i]
 		if !r.isWithinBacklogLimit(report.id) || !r.signer.MaySign(report.id.Batch) {
@@ -145,6 +146,12 @@ func (r *Reporter) observeFinalized(report pendingReport) bool {
 		node.ObserveSince(r.environment, "order_close", report.dueAt)
 	}
 	return true
+}
+
+// isSettled reports whether a proposed cut proves the marker's batch settled. A matcher that is far behind
+// would otherwise send a report for each batch that it has missed, and exceed its limit.
+func (r *Reporter) isSettled(report pendingReport) bool {
+	return report.id.Batch <= r.network.ComputeProvenSettledBatch(r.progress.ProposedCut)
 }
 
 // isWithinBacklogLimit is the backpressure rule. It never holds back a close.
