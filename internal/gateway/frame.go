@@ -12,8 +12,11 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// authenticateField is the field number of ClientMessage.authenticate.
-const authenticateField = 3
+// The field numbers of ClientFrame.messages and ClientMessage.authenticate.
+const (
+	messagesField     = 1
+	authenticateField = 3
+)
 
 // credentialBytes is the least encoded length of a valid Credential.
 const credentialBytes = len(protocol.PublicKey{}) + len(signature.Signature{})
@@ -24,14 +27,19 @@ type Frame struct {
 	err      error
 }
 
-// request is a ClientMessage with its canonical payload decoded and hashed.
+// request is a ClientMessage with its envelopes or reveals decoded and hashed, or a run of other messages.
 type request struct {
-	// ClientMessage is nil in the one request of an empty frame.
+	// ClientMessage is nil in a run, and in the one request of an empty frame.
 	*kiwarav1.ClientMessage
 	submissions []ingest.Submission
 	openings    []ingest.Opening
-	// unpaidTime is 0 once the session's owner has been charged.
-	unpaidTime time.Duration
+	// run holds valid encoded messages, each after its length. A decoded one can take a hundred times
+	// its length, so it is decoded again when its turn comes.
+	run []byte
+	// frameTime is the cost of the frame itself, which its first message bears.
+	frameTime time.Duration
+	// isCharged is set once the session's owner has been charged for the next message.
+	isCharged bool
 }
 
 // DecodeFrame decodes and hashes data, which it does not retain. It is safe for
@@ -44,23 +52,55 @@ func DecodeFrame(network *protocol.Network, data []byte) Frame {
 	if err := decoded.UnmarshalVT(data); err != nil {
 		return Frame{err: err}
 	}
-	frame := Frame{requests: make([]request, max(1, len(decoded.Messages)))}
-	frame.requests[0].unpaidTime = frameByteTime*time.Duration(len(data)) + messageTime
-	for i, message := range decoded.Messages {
-		request := &frame.requests[i]
-		request.ClientMessage, request.unpaidTime = message, request.unpaidTime+getRequestTime(message)
-		var err error
-		switch body := message.Body.(type) {
-		case *kiwarav1.ClientMessage_Submit:
-			request.submissions, err = ingest.DecodeSubmissions(network, body.Submit.GetEnvelopes())
-		case *kiwarav1.ClientMessage_Reveal:
-			request.openings, err = ingest.DecodeOpenings(network, body.Reveal.GetReveals())
+	var frame Frame
+	index := 0
+	visitFields(data, func(number protowire.Number, encoded []byte) {
+		if number != messagesField || frame.err != nil {
+			return
 		}
-		if err != nil {
-			return Frame{err: fmt.Errorf("messages[%d]: %w", i, err)}
+		if err := frame.addMessage(network, decoded.Messages[index], encoded); err != nil {
+			frame = Frame{err: fmt.Errorf("messages[%d]: %w", index, err)}
 		}
+		index++
+	})
+	if frame.err != nil {
+		return frame
 	}
+	if len(frame.requests) == 0 {
+		frame.requests = make([]request, 1)
+	}
+	frame.requests[0].frameTime = frameByteTime*time.Duration(len(data)) + messageTime
 	return frame
+}
+
+func (f *Frame) addMessage(network *protocol.Network, message *kiwarav1.ClientMessage, encoded []byte) (err error) {
+	added := request{ClientMessage: message}
+	switch last := len(f.requests) - 1; {
+	case len(message.GetSubmit().GetEnvelopes()) > 0:
+		added.submissions, err = ingest.DecodeSubmissions(network, message.GetSubmit().GetEnvelopes())
+	case len(message.GetReveal().GetReveals()) > 0:
+		added.openings, err = ingest.DecodeOpenings(network, message.GetReveal().GetReveals())
+	case last >= 0 && f.requests[last].run != nil:
+		f.requests[last].run = protowire.AppendBytes(f.requests[last].run, encoded)
+		return nil
+	default:
+		added = request{run: protowire.AppendBytes(nil, encoded)}
+	}
+	f.requests = append(f.requests, added)
+	return err
+}
+
+// peekMessage returns the next message of r, which may be nil, and the rest of its run.
+func (r *request) peekMessage() (message *kiwarav1.ClientMessage, rest []byte) {
+	if r.run == nil {
+		return r.ClientMessage, nil
+	}
+	encoded, length := protowire.ConsumeBytes(r.run)
+	message = new(kiwarav1.ClientMessage)
+	if err := message.UnmarshalVT(encoded); err != nil {
+		panic(fmt.Sprintf("a message that was decoded before is invalid: %v", err))
+	}
+	return message, r.run[length:]
 }
 
 // checkFrameLimits runs before decoding, because each two-byte empty message

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -47,4 +48,31 @@ func TestTraderPagesCoverEveryAccountRange(t *testing.T) {
 	second := client.callGateway(&kiwarav1.GetTrader{Trader: 1, Limit: 1, FirstAccount: *first.NextAccount, Batch: &first.Batch}).GetTrader()
 	second.Accounts = append(first.Accounts, second.Accounts...)
 	requireEqualMessages(t, client.callGateway(&kiwarav1.GetTrader{Trader: 1, Batch: &first.Batch}).GetTrader(), second)
+}
+
+// expireBatches runs the cluster until the ledger can no longer read the batches so far.
+func expireBatches(cluster *gatewaytest.Cluster) {
+	const readableBatches = 50
+	cluster.RunFor(readableBatches * cluster.Network.Parameters.BatchInterval())
+}
+
+func TestExpiredCatalogPageFailsNoOtherQuery(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	late, other := connectClient(t, cluster, 0, 0), connectClient(t, cluster, 0, 1)
+	late.settleOperations(0, protocol.Operation{Kind: protocol.OperationSetHalt, Instrument: 1, Halted: true})
+	expiredBatch := late.callGateway(&kiwarav1.GetTrader{}).GetTrader().Batch
+	expireBatches(cluster)
+	late.sendRequest(&kiwarav1.GetCatalog{Batch: &expiredBatch})
+	require.NotNil(t, other.callGateway(&kiwarav1.GetCatalog{}).GetCatalog())
+}
+
+func TestExpiredPageFailsAtOnce(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	expiredBatch := client.callGateway(&kiwarav1.GetTrader{Trader: 1}).GetTrader().Batch
+	expireBatches(cluster)
+	startedAt := cluster.Now()
+	reply := client.callGateway(&kiwarav1.GetBalances{Trader: 1, Accounts: []uint64{2, 3}, Batch: &expiredBatch})
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, reply.GetError().GetCode())
+	require.Less(t, cluster.Now()-startedAt, 50*time.Millisecond)
 }

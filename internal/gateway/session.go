@@ -130,21 +130,38 @@ func (s *Session) handleQueuedFrames() {
 			if s.frames = slices.Delete(s.frames, 0, 1); done != nil {
 				done()
 			}
-		case frame.requests[0].unpaidTime > 0:
-			s.chargeRequest(&frame.requests[0])
 		default:
-			request := &frame.requests[0]
-			frame.requests = frame.requests[1:]
-			s.handleRequest(request)
+			s.handleNextMessage(&frame.Frame)
 		}
 	}
 }
 
-// chargeRequest suspends s until its owner has earned the time for next. Sessions of one owner
+// handleNextMessage handles the first message of frame, unless its charge suspends s.
+func (s *Session) handleNextMessage(frame *Frame) {
+	next := &frame.requests[0]
+	message, rest := next.peekMessage()
+	if !next.isCharged {
+		s.chargeRequest(next.frameTime + getRequestTime(message))
+		next.frameTime, next.isCharged = 0, true
+	}
+	if s.isSuspended {
+		return
+	}
+	next.run, next.isCharged = rest, false
+	if len(rest) == 0 {
+		frame.requests = frame.requests[1:]
+	}
+	if message != nil {
+		s.handleRequest(message, next)
+	}
+}
+
+// chargeRequest suspends s until its owner has earned requestTime. Sessions of one owner
 // therefore resume in the order of their charges.
-func (s *Session) chargeRequest(next *request) {
-	charge := s.unpaidTime + next.unpaidTime
-	if s.requestCount, next.unpaidTime = s.requestCount+1, 0; s.requestCount <= freeRequestCount && !s.ConvertsToJSON {
+func (s *Session) chargeRequest(requestTime time.Duration) {
+	charge := s.unpaidTime + requestTime
+	s.requestCount++
+	if s.requestCount <= freeRequestCount && !s.ConvertsToJSON {
 		return
 	}
 	if s.unpaidTime = charge; charge < minCharge && !s.ConvertsToJSON {
@@ -160,6 +177,9 @@ func (s *Session) chargeRequest(next *request) {
 }
 
 func getRequestTime(request *kiwarav1.ClientMessage) time.Duration {
+	if request == nil {
+		return 0
+	}
 	switch body := request.Body.(type) {
 	case *kiwarav1.ClientMessage_Submit, *kiwarav1.ClientMessage_Reveal, *kiwarav1.ClientMessage_GetProgress:
 		return messageTime
@@ -173,11 +193,8 @@ func getRequestTime(request *kiwarav1.ClientMessage) time.Duration {
 	return readRequestTime + idTime*time.Duration(idCount)
 }
 
-func (s *Session) handleRequest(request *request) {
-	g, message := s.gateway, request.ClientMessage
-	if message == nil {
-		return
-	}
+func (s *Session) handleRequest(message *kiwarav1.ClientMessage, request *request) {
+	g := s.gateway
 	switch body := message.Body.(type) {
 	case *kiwarav1.ClientMessage_Submit:
 		s.submitEnvelopes(request.submissions, body.Submit.PreviousGateway)

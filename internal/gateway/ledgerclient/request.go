@@ -31,8 +31,10 @@ type request struct {
 	// nextReplica is where the next attempt starts to look for a usable replica.
 	nextReplica  int
 	attemptCount int
-	cancelTimer  func()
-	done         func(*ledgerrpc.Reply, error)
+	// maxAttempts falls to the number of replicas once a refusal means that the batch has expired there.
+	maxAttempts, refusalCount int
+	cancelTimer               func()
+	done                      func(*ledgerrpc.Reply, error)
 }
 
 // sendQuery sends query to the replicas of its shard until one answers.
@@ -47,14 +49,14 @@ func (r *Reader) sendQuery(query ledgerrpc.Query, done func(*ledgerrpc.Reply, er
 	default:
 		query.ID = r.nextRequestID
 		r.nextRequestID++
-		r.requests[query.ID] = &request{query: query, nextReplica: r.queryReplicas[query.Shard], done: done}
+		r.requests[query.ID] = &request{query: query, maxAttempts: maxRequestAttempts, nextReplica: r.queryReplicas[query.Shard], done: done}
 		r.attemptRequest(r.requests[query.ID])
 	}
 }
 
 func (r *Reader) attemptRequest(request *request) {
 	query := &request.query
-	if request.attemptCount == maxRequestAttempts {
+	if request.attemptCount >= request.maxAttempts {
 		r.finishRequest(request, &ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable})
 		return
 	}
@@ -95,8 +97,12 @@ func (r *Reader) runWork(isInline bool, work, done func()) {
 
 func (r *Reader) acceptReply(ledger int, request *request, reply *ledgerrpc.Reply) {
 	if reply.Status == ledgerrpc.StatusUnavailable {
+		request.refusalCount++
+		if r.mayHaveExpired(&request.query) {
+			request.maxAttempts = min(request.maxAttempts, r.network.Parameters.ReplicaCount)
+		}
 		// Once every replica may have been asked, the next attempt waits for the timer.
-		if request.attemptCount < r.network.Parameters.ReplicaCount {
+		if request.attemptCount < r.network.Parameters.ReplicaCount || request.refusalCount >= request.maxAttempts {
 			request.cancelTimer()
 			r.attemptRequest(request)
 		}
@@ -105,6 +111,13 @@ func (r *Reader) acceptReply(ledger int, request *request, reply *ledgerrpc.Repl
 	request.cancelTimer()
 	r.queryReplicas[request.query.Shard] = max(0, slices.Index(r.watermark.Hosts(request.query.Shard), ledger))
 	r.finishRequest(request, reply)
+}
+
+// mayHaveExpired reports whether query reads a state that no replica has to keep. A replica never regains
+// one, so waiting for it would only hold the query's part of the gateway's budget.
+func (r *Reader) mayHaveExpired(query *ledgerrpc.Query) bool {
+	readsState := !query.Kind.IsHistory() && query.Kind != ledgerrpc.QueryBalanceProof
+	return readsState && query.Batch+ledgerrpc.ReadableBatches < r.watermark.Batch()
 }
 
 func (r *Reader) finishRequest(request *request, reply *ledgerrpc.Reply) {

@@ -77,19 +77,22 @@ func (c *catalogCache) readCatalog(q *query) {
 	}
 }
 
-// loadVersion reads the catalog at q.batch, and charges q for it.
+// loadVersion reads the catalog of q.batch, and charges q for it. Other queries wait only for a read of the
+// current version, which is therefore at the published batch: q.batch is the client's choice, and may have expired.
 func (c *catalogCache) loadVersion(q *query, done func(*kiwarav1.Catalog, error)) {
 	version := &catalogVersion{firstBatch: q.batch, lastBatch: q.batch, waiters: []func(*kiwarav1.Catalog, error){done}}
-	if q.batch >= c.changedBatch && q.batch <= q.service.publishedBatch {
-		version.firstBatch, c.current = c.changedBatch, version
-	} else {
-		c.addOlderVersion(version)
+	readBatch, isCurrent := q.batch, q.batch >= c.changedBatch && q.batch <= q.service.publishedBatch
+	if isCurrent {
+		readBatch, version.firstBatch, c.current = q.service.publishedBatch, c.changedBatch, version
 	}
-	q.service.ledger.ReadCatalog(q.batch, func(catalog ledgerclient.Catalog, err error) {
+	q.service.ledger.ReadCatalog(readBatch, func(catalog ledgerclient.Catalog, err error) {
 		if err != nil {
 			c.removeVersion(version)
 			version.resumeWaiters(nil, err)
 			return
+		}
+		if !isCurrent {
+			c.addOlderVersion(version)
 		}
 		q.cost += 2*catalogEstimate + rowCost*time.Duration(len(catalog.Assets)+len(catalog.Listings))
 		var message *kiwarav1.Catalog

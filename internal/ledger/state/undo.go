@@ -12,7 +12,7 @@ import (
 const (
 	// settledVersionCount is the least number of batches below the watermark that stay
 	// readable, and the number of batches for which a read extends that.
-	settledVersionCount = 25
+	settledVersionCount = ledgerrpc.ReadableBatches
 	// Reads extend the undo logs to at most maxLeasedVersionCount batches and maxLeasedUndoEntries.
 	maxLeasedVersionCount = 300
 	maxLeasedUndoEntries  = 1 << 21

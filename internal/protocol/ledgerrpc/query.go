@@ -79,6 +79,9 @@ func (k QueryKind) IsHistory() bool {
 	return k == QueryHistory || k == QueryOrderEnd || k == QueryOrderEvents || k == QueryProvenHistory || k == QueryBatchTime
 }
 
+// ReadableBatches is the least number of batches below the watermark whose state a replica can read.
+const ReadableBatches = 25
+
 // ClientID names the party that a read is charged to. A ledger node shares its time equally between them.
 type ClientID uint64
 

@@ -1,0 +1,60 @@
+package gateway_test
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func measureHeapBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// A small frame reserves no input budget, so what it holds while it waits must follow from its length.
+func TestWaitingFrameHoldsLittleMoreThanItsLength(t *testing.T) {
+	const frameCount, maxExpansion = 256, 8
+	cluster := gatewaytest.StartCluster(t)
+	repeatMessage := func(message *kiwarav1.ClientMessage) []*kiwarav1.ClientMessage {
+		return slices.Repeat([]*kiwarav1.ClientMessage{message}, kiwarav1.MaxClientFrameMessages)
+	}
+	for name, messages := range map[string][]*kiwarav1.ClientMessage{
+		"queries": repeatMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetHistory{GetHistory: &kiwarav1.GetHistory{}}}),
+		"submits": repeatMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{}}}),
+		"credentials": {{Body: &kiwarav1.ClientMessage_Authenticate{
+			Authenticate: &kiwarav1.Authenticate{Credentials: slices.Repeat([]*kiwarav1.Credential{{}}, 8000)},
+		}}},
+	} {
+		encoded, frames := cluster.EncodeFrame(messages...), make([]gateway.Frame, frameCount)
+		initialBytes := measureHeapBytes()
+		for i := range frames {
+			frames[i] = gateway.DecodeFrame(cluster.Network, encoded)
+		}
+		require.Less(t, (measureHeapBytes()-initialBytes)/frameCount, maxExpansion*len(encoded), name)
+		runtime.KeepAlive(frames)
+	}
+}
+
+func TestQueriesAndEnvelopesOfOneFrameAreAllHandled(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	sealed := client.sealBuy(1)
+	newQuery := func(requestID uint64) *kiwarav1.ClientMessage {
+		return &kiwarav1.ClientMessage{RequestId: requestID, Body: &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{}}}
+	}
+	submit := &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{Envelopes: sealed.Append(nil)}}}
+	client.session.HandleFrame(gateway.DecodeFrame(cluster.Network, cluster.EncodeFrame(newQuery(100), newQuery(101), submit, newQuery(102))), nil)
+	require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(sealed).Code)
+	for requestID := uint64(100); requestID <= 102; requestID++ {
+		require.Len(t, client.replies[requestID], 1)
+	}
+}
