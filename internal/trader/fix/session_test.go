@@ -3,6 +3,7 @@ package fix_test
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -64,6 +65,9 @@ func (r *fillRecorder) receiveUntil(isDone func(messageType string) bool) {
 			require.False(r.t, r.fillIDs[message[17]], "a duplicate lacks PossResend: %v", message)
 		}
 		require.NotEqual(r.t, "8", message[150], message[58])
+		if message[35] == "1" {
+			r.SendMessage("35=0 112=" + message[112])
+		}
 		switch message[150] {
 		case "F":
 			r.fillIDs[message[17]] = true
@@ -110,8 +114,13 @@ func TestSession(t *testing.T) {
 	})
 	for name, disconnect := range map[string]func(*fillRecorder, *fixtest.Bridge){
 		"reset after an incomplete logout": func(r *fillRecorder, _ *fixtest.Bridge) { r.SendMessage("35=5"); r.Close() },
-		"reset after a disconnect":         func(r *fillRecorder, _ *fixtest.Bridge) { r.Close() },
-		"reset after a kill":               func(_ *fillRecorder, bridge *fixtest.Bridge) { bridge.Kill(); bridge.Start() },
+		"reset after a logout timeout": func(r *fillRecorder, _ *fixtest.Bridge) {
+			r.SendMessage("35=5")
+			_, _ = io.Copy(io.Discard, r.Conn) // Like a proxy, it reads what the application never gets.
+			r.Close()
+		},
+		"reset after a disconnect": func(r *fillRecorder, _ *fixtest.Bridge) { r.Close() },
+		"reset after a kill":       func(_ *fillRecorder, bridge *fixtest.Bridge) { bridge.Kill(); bridge.Start() },
 	} {
 		t.Run(name, func(t *testing.T) { require.Positive(t, checkFillsAcrossReset(t, e, disconnect)) })
 	}

@@ -3,8 +3,8 @@
 // A connection has no access to the session before its first message has authenticated it. From then on one goroutine
 // receives, numbers and sends all messages, so no report is numbered after a Logout.
 //
-// The initiator confirms the messages up to a TestRequest by answering it, and those up to a Logout by completing the
-// logout handshake. The application keeps unconfirmed reports across a sequence reset.
+// The initiator confirms the messages up to a TestRequest by answering it. A Logout confirms nothing, because it may
+// have been sent before they were read. The application keeps unconfirmed reports across a sequence reset.
 package fixsession
 
 import (
@@ -81,7 +81,7 @@ type acceptor struct {
 	Config
 	// logonSemaphore has one element while a connection is logged on.
 	logonSemaphore chan struct{}
-	// applicationMutex is held from a connection's logon until it is closed and its last confirmation is stored.
+	// applicationMutex is held from a connection's logon until it is closed.
 	applicationMutex sync.Mutex
 }
 
@@ -159,9 +159,7 @@ func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s sock
 	flushErr := c.finishRounds()
 	a.Application.HandleDisconnect()
 	<-a.logonSemaphore
-	if c.close() == nil && flushErr == nil && current.isLogoutComplete && !current.hasGapAtLogout {
-		return cmp.Or(a.Application.ConfirmMessages(current.logoutSequence), a.Application.PrepareFlush()(), errLoggedOut)
-	}
+	c.close()
 	return cmp.Or(flushErr, current.err)
 }
 
@@ -193,7 +191,7 @@ func runSession(ctx context.Context, s *session, c *connection) {
 			s.checkTimers()
 		case <-shutdown:
 			shutdown = nil
-			s.sendLogout("the acceptor is shutting down")
+			s.sendOrderlyLogout("the acceptor is shutting down")
 		case <-s.ReportQueued:
 		case <-c.written:
 		}

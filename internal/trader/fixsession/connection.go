@@ -3,7 +3,6 @@ package fixsession
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"net"
 	"time"
 )
@@ -15,8 +14,6 @@ const (
 	writeQueueLength = 64
 	// roundQueueLength bounds the rounds that the session handles ahead of the disk.
 	roundQueueLength = 16
-	// resetDelay is the time allowed for the TCP reset of a peer that closed before the last message reached it.
-	resetDelay = 250 * time.Millisecond
 )
 
 // socket is a TCP or TLS connection.
@@ -41,9 +38,8 @@ type connection struct {
 	// flushResult receives the first error of a round, or nil, after rounds is closed.
 	flushResult chan error
 	outgoing    chan []byte
-	// written signals progress of the writer. writeErr is set before written is closed.
-	written  chan struct{}
-	writeErr error
+	// written signals progress of the writer.
+	written chan struct{}
 }
 
 // startConnection takes over scanner, which reads from s. onGarbled is called once for each run of garbled input.
@@ -99,7 +95,6 @@ func (c *connection) writeMessages() {
 	for encoded := range c.outgoing {
 		_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed socket, as Write does.
 		if _, err := c.socket.Write(encoded); err != nil {
-			c.writeErr = err
 			c.socket.Close()
 		}
 		select {
@@ -111,17 +106,15 @@ func (c *connection) writeMessages() {
 
 func (c *connection) hasReportCapacity() bool { return len(c.outgoing) < writeQueueLength/2 }
 
-// close flushes the queue and closes the socket within logoutTimeout. It returns nil if the peer closed its side after
-// reading everything: a socket that is closed earlier answers with a TCP reset, which fails a read or CloseWrite.
-func (c *connection) close() error {
+// close flushes the queue and closes the socket within logoutTimeout. It reads the remaining input first, because
+// unread input causes a TCP reset, which discards the last messages.
+func (c *connection) close() {
 	defer c.socket.Close()
 	defer time.AfterFunc(logoutTimeout, func() { c.socket.Close() }).Stop()
 	close(c.outgoing)
 	drainChannel(c.written)
-	time.Sleep(resetDelay)
-	err := c.socket.CloseWrite()
+	_ = c.socket.CloseWrite() // The peer may have closed the connection.
 	drainChannel(c.incoming)
-	return errors.Join(c.writeErr, err, c.readErr)
 }
 
 func drainChannel[T any](channel <-chan T) {

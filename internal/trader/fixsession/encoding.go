@@ -113,6 +113,7 @@ func parseNumber(text string) int {
 }
 
 // Encode returns the frame of m, which starts with MsgType and has the header fields before the others.
+// A delimiter in a value, such as a gateway's error text, becomes a space. No outgoing message has a data field.
 func (m Message) Encode() []byte {
 	const maxFieldOverheadBytes = len("00000=" + delimiter)
 	// The prefix is written last, at the end of the space before the body.
@@ -123,7 +124,7 @@ func (m Message) Encode() []byte {
 	buffer := make([]byte, maxPrefixBytes, capacity)
 	for _, f := range m {
 		buffer = strconv.AppendInt(buffer, int64(f.Tag), 10)
-		buffer = append(append(append(buffer, '='), f.Value...), delimiter...)
+		buffer = append(append(append(buffer, '='), strings.ReplaceAll(f.Value, delimiter, " ")...), delimiter...)
 	}
 	prefix := "8=" + quickfix.BeginStringFIX44 + delimiter + "9=" + strconv.Itoa(len(buffer)-maxPrefixBytes) + delimiter
 	frame := buffer[maxPrefixBytes-len(prefix):]

@@ -53,10 +53,9 @@ type session struct {
 	logoutDeadline time.Time
 	// violation is the initiator's error that caused the Logout. After it, only a Logout is accepted.
 	violation error
-	// isLogoutComplete is set if both sides sent a Logout without a violation.
-	isLogoutComplete bool
-	// hasGapAtLogout is set if a resend request followed the Logout, so the initiator may disconnect before the answer.
-	hasGapAtLogout bool
+	// deferredLogoutSequence is that of an incoming Logout behind a gap, or 0. It is answered once the gap is filled,
+	// or at logoutDeadline.
+	deferredLogoutSequence int
 }
 
 func newSession(config *Config, rounds chan<- round) *session {
@@ -73,7 +72,7 @@ func (s *session) handleLogon(m Message) {
 		s.recordError(s.Application.ResetSequences())
 	}
 	s.heartbeatInterval = time.Duration(m.getNumber(tag.HeartBtInt)) * time.Second
-	s.testRequests, s.queued, s.resendEnd = map[string]int{}, map[int]Message{}, 0
+	s.testRequests, s.queued, s.resendEnd, s.deferredLogoutSequence = map[string]int{}, map[int]Message{}, 0, 0
 	s.maxMessageBytes = max(0, m.getNumber(tag.MaxMessageSize))
 	sequence, nextExpected := m.getNumber(tag.MsgSeqNum), m.getNumber(tag.NextExpectedMsgSeqNum)
 	replySequence := s.sendMessage(s.buildLogonReply(m))
@@ -150,6 +149,10 @@ func (s *session) handleMessage(m Message) {
 		s.abortSession(cause)
 	} else {
 		s.routeMessage(m)
+	}
+	if s.deferredLogoutSequence != 0 && s.Application.GetNextTargetSequence() > s.deferredLogoutSequence {
+		s.sendReports()
+		s.sendOrderlyLogout("")
 	}
 }
 
@@ -230,7 +233,6 @@ func (s *session) applyMessage(m Message) rejection {
 	case enum.MsgType_TEST_REQUEST:
 		s.sendMessage(NewMessage(enum.MsgType_HEARTBEAT, Field{tag.TestReqID, m.GetValue(tag.TestReqID)}))
 	case enum.MsgType_RESEND_REQUEST:
-		s.hasGapAtLogout = s.logoutSequence != 0
 		return s.answerResendRequest(m)
 	case enum.MsgType_REJECT:
 		s.Logger.Warn("the FIX initiator rejected a message", "sequence", m.getNumber(tag.RefSeqNum),
@@ -240,10 +242,7 @@ func (s *session) applyMessage(m Message) rejection {
 	case enum.MsgType_SEQUENCE_RESET:
 		return s.applySequenceReset(m)
 	case enum.MsgType_LOGOUT:
-		if s.isLogoutComplete = true; s.logoutSequence != 0 {
-			s.recordError(errLoggedOut)
-		}
-		s.sendLogout("")
+		s.applyLogout(m.getNumber(tag.MsgSeqNum))
 	case enum.MsgType_LOGON:
 		if !m.HasFlag(tag.PossDupFlag) {
 			s.abortSession(errors.New("the session is already logged on"))
@@ -254,6 +253,17 @@ func (s *session) applyMessage(m Message) rejection {
 		return cause
 	}
 	return nil
+}
+
+func (s *session) applyLogout(sequence int) {
+	switch {
+	case s.logoutSequence != 0:
+		s.recordError(errLoggedOut)
+	case sequence > s.Application.GetNextTargetSequence():
+		s.deferredLogoutSequence, s.logoutDeadline = sequence, time.Now().Add(logoutTimeout)
+	default:
+		s.sendOrderlyLogout("")
+	}
 }
 
 func (s *session) applyHeartbeat(m Message) {
@@ -286,6 +296,14 @@ func (s *session) handleReadError(err error) {
 func (s *session) abortSession(violation error) {
 	s.violation = violation
 	s.sendLogout(violation.Error())
+}
+
+// sendOrderlyLogout first lets the initiator confirm the latest reports, which a sequence reset would otherwise repeat.
+func (s *session) sendOrderlyLogout(text string) {
+	if s.logoutSequence == 0 && !s.confirmationTime.IsZero() {
+		s.sendTestRequest()
+	}
+	s.sendLogout(text)
 }
 
 // sendLogout has no effect if a Logout was already sent.
@@ -337,6 +355,10 @@ func (s *session) checkTimers() {
 	case s.logoutSequence != 0:
 		if now.After(s.logoutDeadline) {
 			s.recordError(cmp.Or(s.violation, errLoggedOut))
+		}
+	case s.deferredLogoutSequence != 0:
+		if now.After(s.logoutDeadline) {
+			s.sendOrderlyLogout(fmt.Sprintf("the messages from MsgSeqNum (34) %d on were not resent, and had no effect", s.Application.GetNextTargetSequence()))
 		}
 	case isIdle && s.isProbing:
 		s.recordError(errors.New("the initiator did not answer a TestRequest"))

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quickfixgo/enum"
+	"github.com/quickfixgo/tag"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
@@ -62,8 +64,10 @@ func TestMessagesAfterLogon(t *testing.T) {
 		"11b reset to same":          "> 35=4 123=N 36=2" + expectNextTarget(2),
 		"11c reset to lower":         "> 35=4 36=1; < 35=3 373=5" + expectNextTarget(2),
 		"13b Logout":                 "> 35=5; < 35=5; EOF",
-		"13b Logout behind a gap":    "> 35=5 34=9; < 35=5; EOF",
-		"13b resend after Logout":    "> 35=D 11=A; < 11=A; > 35=5; < 35=5; > 35=2 7=2 16=2; < 11=A; EOF",
+		"13b Logout behind a gap":    "> 35=5 34=9; < 35=2 7=2 16=0; < 35=5; EOF",
+		"13b gap before a Logout":    "> 35=5 34=3; < 35=2 7=2; > 35=D" + possDup + "11=A; < 11=A; < 35=1; < 35=5; EOF",
+		"13b gap fill over a Logout": "> 35=5 34=4; < 35=2 7=2; > 35=D" + possDup + "11=A; < 11=A; > 35=4 123=Y 36=5; < 35=1; < 35=5; EOF",
+		"13b resend after Logout":    "> 35=D 11=A; < 11=A; > 35=5; < 35=1; < 35=5; > 35=2 7=2 16=2; < 11=A; EOF",
 		"15 any order":               "> 35=D 56=KIWARA 34=2 49=BROKER 55=X 11=A; < 11=A",
 		"20 simultaneous resends":    "> 35=2 34=3 7=1 16=0; < 35=4 36=2; < 35=2 7=2; > 35=4 123=Y 36=3" + expectNextTarget(4),
 		"21 empty group":             "> 35=D 11=A 453=0; < 11=A",
@@ -175,7 +179,7 @@ func TestLogoutFollowsTheReportsOfItsBurst(t *testing.T) {
 	runWithAcceptor(t, func(_ *testing.T, h *harness) {
 		initiator := h.logOn()
 		initiator.SendBytes(initiator.EncodeMessage("35=D 11=A") + initiator.EncodeMessage("35=D 11=B") + initiator.EncodeMessage("35=5"))
-		initiator.RunScript("< 11=A; < 11=B; < 35=5")
+		initiator.RunScript("< 11=A; < 11=B; < 35=1; < 35=5")
 	})
 }
 
@@ -259,17 +263,38 @@ func TestHeartbeatIntervalLimits(t *testing.T) {
 	}
 }
 
-// Case 12.
-func TestShutdownConfirmsOnlyAfterTheLogoutHandshake(t *testing.T) {
-	for script, expectedSequence := range map[string]int{"> 35=5": 2, "EOF": 0, "> 35=2 7=1 16=0; < 35=4; > 35=5": 0} {
+// Case 12. An initiator may send its Logout before it has read the acceptor's, so no Logout confirms a report.
+func TestLogoutConfirmsReportsOnlyThroughItsTestRequest(t *testing.T) {
+	for _, test := range []struct {
+		isShutdown, isAnswered bool
+		expectedSequence       int
+	}{{false, false, 0}, {true, false, 0}, {false, true, 3}, {true, true, 3}} {
 		runWithAcceptor(t, func(t *testing.T, h *harness) {
 			initiator := h.logOn()
-			h.shutDown()
-			initiator.RunScript("< 35=5;" + script)
+			initiator.RunScript("> 35=D 11=A; < 34=2 11=A")
+			if test.isShutdown {
+				h.shutDown()
+			} else {
+				initiator.SendMessage("35=5")
+			}
+			testRequestID := initiator.ReceiveMessage()[112]
+			if test.isAnswered {
+				initiator.SendMessage("35=0 112=" + testRequestID)
+			}
+			initiator.RunScript("< 35=5")
+			if test.isShutdown {
+				initiator.SendMessage("35=5")
+			}
 			h.closeInitiator(initiator)
-			require.Equal(t, expectedSequence, h.application.confirmedSequence, script)
+			require.Equal(t, test.expectedSequence, h.application.confirmedSequence, "%+v", test)
 		})
 	}
+}
+
+func TestDelimiterInAValueInjectsNoField(t *testing.T) {
+	parsed, err := parseMessage(NewMessage(enum.MsgType_LOGOUT, Field{tag.Text, "a\x0139=2\x01b"}).Encode())
+	require.NoError(t, err)
+	require.Equal(t, Message{{tag.Text, "a 39=2 b"}}, parsed[3:])
 }
 
 func TestAnsweredTestRequestConfirmsEarlierReports(t *testing.T) {
