@@ -42,9 +42,10 @@ func (a *application) HandleRequest(message fixsession.Message) (rejection quick
 	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, nextID: a.client.NewOrderID()}
 	err = a.journal.stageEntry(func(s *state) *entry {
 		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
-		t.entry = entry{TimeMS: time.Now().UnixMilli(), NextTargetSequence: s.NextTargetSequence + 1}
-		if rejection = t.translate(); rejection != nil {
-			return nil
+		t.entry = entry{TimeMS: time.Now().UnixMilli()}
+		rejection = t.translate()
+		if rejection == nil {
+			t.entry.NextTargetSequence = s.NextTargetSequence + 1
 		}
 		return &t.entry
 	})

@@ -135,12 +135,13 @@ func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoin
 }
 
 // recordStart stores a new barrier and, on the first start, the batch after which a restart must resume.
+// A bridge with another directory may have received any request up to that start.
 func (b *bridge) recordStart(settledBatch uint64) error {
 	id := b.client.NewOrderID()
 	err := b.journal.stageEntry(func(s *state) *entry {
 		e := &entry{BarrierID: max(id, s.LastID+1)}
 		if s.Batch == nil {
-			e.Batch = &settledBatch
+			e.Batch, e.PrunedUntilMS = &settledBatch, time.Now().UnixMilli()
 		}
 		return e
 	})

@@ -45,7 +45,10 @@ func (s *state) findChain(clOrdID string) *order {
 	if archived, isArchived := s.archive.findReceipt(clOrdID); isArchived {
 		return s.getChain(archived.OrderID)
 	}
-	return s.getChain(s.Receipts[clOrdID].OrderID)
+	if earlier := s.Receipts[clOrdID]; !earlier.IsSuperseded {
+		return s.getChain(earlier.OrderID)
+	}
+	return nil
 }
 
 // isClOrdIDUsed reports whether an order has had clOrdID since the last sequence reset.

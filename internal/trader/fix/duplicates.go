@@ -2,14 +2,19 @@ package fix
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
 	"github.com/quickfixgo/tag"
+
+	"kiwara.example/kiwara/client"
 )
 
 const (
@@ -23,7 +28,13 @@ const (
 	massQuoteKeyPrefix  = "\x01\x01"
 )
 
-var errDuplicateClOrdID = errors.New("ClOrdID (11) is already in use")
+// amendmentTerms is the receipt.Terms of a cancel or a replace.
+const amendmentTerms = 1
+
+var (
+	errDuplicateClOrdID = errors.New("ClOrdID (11) is already in use")
+	errReusedClOrdID    = fmt.Errorf("%w by an earlier, different request, so the resent order needs a new one", errDuplicateClOrdID)
+)
 
 // receipt records that a request which is not idempotent was received. Unlike state.ClOrdIDs it outlives a sequence
 // reset, so that a resent request is recognized while a new request may reuse the ClOrdID.
@@ -31,14 +42,50 @@ type receipt struct {
 	TimeMS int64
 	// OrderID is 0 for a mass cancel or a mass quote.
 	OrderID uint64 `json:",omitempty"`
+	// Terms is hashTerms of a NewOrderSingle, or amendmentTerms. It is 0 in a journal of 0.4.0 or earlier.
+	Terms uint64 `json:",omitempty"`
+	// IsSuperseded is set if a rejected request has reused the ClOrdID, which then no longer names the chain.
+	IsSuperseded bool `json:",omitempty"`
+}
+
+// hashTerms omits the expiry, which depends on the arrival of a day order.
+func hashTerms(o *client.Order) uint64 {
+	terms := [...]uint64{uint64(o.Account), uint64(o.Instrument), uint64(o.Side), uint64(o.TimeInForce), uint64(o.Price), uint64(o.Quantity)}
+	var encoded [8 * len(terms)]byte
+	for index, term := range terms {
+		binary.BigEndian.PutUint64(encoded[8*index:], term)
+	}
+	digest := sha256.Sum256(encoded[:])
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // getReceipt takes a version whose ClOrdID is in use.
 func (s *state) getReceipt(o *order) receipt {
-	if o.isNew {
-		return receipt{o.receivedMS, o.OrderID}
+	switch {
+	case !o.isNew:
+		return s.Receipts[o.ClOrdID]
+	case o.ClientOrderID != o.OrderID:
+		return receipt{TimeMS: o.receivedMS, OrderID: o.OrderID, Terms: amendmentTerms}
 	}
-	return s.Receipts[o.ClOrdID]
+	return receipt{TimeMS: o.receivedMS, OrderID: o.OrderID, Terms: hashTerms(&o.Order)}
+}
+
+// linkClOrdID makes the ClOrdID of a request that creates no order name the chain of current, or none if that is nil,
+// because the next request may already use it. It has no effect on a ClOrdID that is in use.
+func (t *translator) linkClOrdID(current *order) {
+	clOrdID := t.getField(tag.ClOrdID)
+	linked, isReceived := t.state.Receipts[clOrdID]
+	switch {
+	case t.state.isClOrdIDUsed(clOrdID), current == nil && !isReceived:
+		return
+	case current == nil:
+		linked.IsSuperseded = true
+	case current.OrderID == linked.OrderID:
+		linked.IsSuperseded = false
+	default:
+		linked = receipt{TimeMS: t.entry.TimeMS, OrderID: current.OrderID, Terms: amendmentTerms}
+	}
+	t.entry.Receipts = map[string]receipt{clOrdID: linked}
 }
 
 // collectReceipts adds those of the orders since the last sequence reset to Receipts, or prunes them.
@@ -75,7 +122,7 @@ func (t *translator) isResent() bool {
 	return t.message.HasFlag(tag.PossDupFlag) || t.message.HasFlag(tag.PossResend)
 }
 
-// getOriginalTimeMS returns when a resent request was first sent, and 0 if the message does not say.
+// getOriginalTimeMS returns when a resent request was first sent, on the bridge's clock if the initiator's is ahead, and 0 if the message does not say.
 func (t *translator) getOriginalTimeMS() (timeMS int64) {
 	if sent, isValid := t.message.GetTime(tag.OrigSendingTime); isValid {
 		timeMS = max(1, sent.UnixMilli())
@@ -83,22 +130,26 @@ func (t *translator) getOriginalTimeMS() (timeMS int64) {
 	if created, isValid := t.message.GetTime(tag.TransactTime); isValid && (timeMS == 0 || created.UnixMilli() < timeMS) {
 		timeMS = max(1, created.UnixMilli())
 	}
+	if sent, isValid := t.message.GetTime(tag.SendingTime); isValid && timeMS != 0 {
+		timeMS = max(1, timeMS-max(0, sent.UnixMilli()-t.entry.TimeMS))
+	}
 	return timeMS
 }
 
-// checkResend fails unless the request is not resent, or is recent and provably was not received before. If its
-// receipt may have been pruned, the error is a quickfix.MessageRejectError, because no order status is known.
+// checkResend fails unless the request is not resent, or is recent and provably was not received before. If that is
+// unknown, the error is a quickfix.MessageRejectError, because no order status would be true.
 func (t *translator) checkResend(receiptKey string) error {
 	if !t.isResent() {
 		return nil
 	}
 	earlier, isReceived := t.state.Receipts[receiptKey]
 	switch originalMS := t.getOriginalTimeMS(); {
-	case isReceived && !t.isSentAfter(earlier):
-		return errDuplicateClOrdID
+	// PossResend may come with new times, so a later one does not show that the request is new.
+	case isReceived && (t.message.HasFlag(tag.PossResend) || !t.isSentAfter(earlier)):
+		return t.describeDuplicate(earlier)
 	case t.state.PrunedUntilMS != 0 && originalMS <= t.state.PrunedUntilMS:
-		text := fmt.Sprintf("the resent request may be a duplicate, because requests up to %s are no longer stored", formatTime(t.state.PrunedUntilMS))
-		return quickfix.NewBusinessMessageRejectErrorWithRefID(text, businessReasonOther, t.getRequestID(), nil)
+		return t.rejectPossibleDuplicate(fmt.Sprintf("the bridge stores no request from before %s, and neither OrigSendingTime (122) nor TransactTime (60) is later",
+			formatTime(t.state.PrunedUntilMS)))
 	case originalMS != 0 && t.entry.TimeMS-originalMS > maxResendAge.Milliseconds():
 		return fmt.Errorf("the resent request is stale: OrigSendingTime (122) or TransactTime (60) is %s, expected at most %s ago",
 			formatTime(originalMS), maxResendAge)
@@ -106,11 +157,36 @@ func (t *translator) checkResend(receiptKey string) error {
 	return nil
 }
 
-// isSentAfter reports whether the request was first sent after earlier, and so only reuses its ClOrdID. PossResend
-// rules that out, because it comes with new sending times.
+// describeDuplicate returns the rejection of a resent request that has the ClOrdID of earlier.
+func (t *translator) describeDuplicate(earlier receipt) error {
+	const timestampResolutionMS = 1000
+	if t.message.GetType() != enum.MsgType_ORDER_SINGLE {
+		return errDuplicateClOrdID
+	}
+	parsed, err := t.parseOrder(t.defaultAccount)
+	isSame, originalMS := earlier.Terms == hashTerms(&parsed), t.getOriginalTimeMS()
+	if chain := t.state.getChain(earlier.OrderID); earlier.Terms == 0 && chain != nil {
+		isSame = chain.Account == parsed.Account && chain.Instrument == parsed.Instrument && chain.Side == parsed.Side
+	}
+	switch isSentBefore := originalMS != 0 && originalMS+timestampResolutionMS <= earlier.TimeMS; {
+	// A change of the market's settings can invalidate an order that was placed.
+	case err != nil, isSame && t.isSentAfter(earlier), !isSame && isSentBefore:
+		return t.rejectPossibleDuplicate(fmt.Sprintf("a request for OrderID %d used its ClOrdID (11) at %s", earlier.OrderID, formatTime(earlier.TimeMS)))
+	case isSame:
+		return errDuplicateClOrdID
+	}
+	return errReusedClOrdID
+}
+
+func (t *translator) rejectPossibleDuplicate(cause string) error {
+	text := "the resent request may be a duplicate: " + cause + "; check with kiwara statement, and send it as a new request if it had no effect"
+	return quickfix.NewBusinessMessageRejectErrorWithRefID(text, businessReasonOther, t.getRequestID(), nil)
+}
+
+// isSentAfter reports whether the request's times are after the arrival of earlier.
 func (t *translator) isSentAfter(earlier receipt) bool {
 	const maxClockSkew = 2 * time.Minute
-	return !t.message.HasFlag(tag.PossResend) && t.getOriginalTimeMS()-earlier.TimeMS > maxClockSkew.Milliseconds()
+	return t.getOriginalTimeMS()-earlier.TimeMS > maxClockSkew.Milliseconds()
 }
 
 func formatTime(timeMS int64) string { return time.UnixMilli(timeMS).UTC().Format(time.RFC3339) }

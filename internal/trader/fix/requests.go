@@ -34,6 +34,7 @@ type translator struct {
 	entry entry
 }
 
+// translate leaves at most Receipts in the entry if it returns a rejection.
 func (t *translator) translate() quickfix.MessageRejectError {
 	rejection, route := t.addRequestsOrRejection(), t.message.GetReplyRoute()
 	for _, r := range t.entry.Reports {
@@ -56,6 +57,9 @@ func (t *translator) addRequestsOrRejection() quickfix.MessageRejectError {
 	}
 	if rejection := schemas[messageType].checkSyntax(t.message); rejection != nil {
 		if messageType != enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST || slices.Contains(schemas[messageType].required, *rejection.RefTagID()) {
+			if messageType == enum.MsgType_ORDER_SINGLE || messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST {
+				t.linkClOrdID(nil)
+			}
 			return rejection
 		}
 		// An OrderCancelReject repeats only the required fields, and links the ClOrdID to its chain.
@@ -188,9 +192,7 @@ func (t *translator) addAmendment(isReplace bool) error {
 	switch target := t.state.Orders[t.state.ClOrdIDs[origClOrdID]]; {
 	case !isReplace:
 		t.addCancel(t.getField(tag.ClOrdID), current)
-		if !t.state.isClOrdIDUsed(t.getField(tag.ClOrdID)) {
-			t.entry.Receipts = map[string]receipt{t.getField(tag.ClOrdID): {t.entry.TimeMS, current.OrderID}}
-		}
+		t.linkClOrdID(current)
 		return nil
 	case target == nil || !target.isActive():
 		return fmt.Errorf("OrigClOrdID (41) %.64q was replaced or rejected, expected %.64q", origClOrdID, current.ClOrdID)
@@ -270,29 +272,34 @@ func (t *translator) rejectRequest(messageType enum.MsgType, cause error) *repor
 	}
 }
 
-// rejectAmendment also links the ClOrdID of a replace to its chain, because the next request may already name it.
 func (t *translator) rejectAmendment(isReplace bool, cause error) *report {
 	clOrdID, origClOrdID := t.getField(tag.ClOrdID), t.getField(tag.OrigClOrdID)
 	current := t.state.findChain(origClOrdID)
 	r := newCancelRejection(clOrdID, origClOrdID, current, isReplace, cause.Error(), t.entry.TimeMS)
 	if errors.Is(cause, errDuplicateClOrdID) {
 		r.Fields[tag.CxlRejReason] = string(enum.CxlRejReason_DUPLICATE_CLORDID)
-	} else if isReplace && current != nil {
-		t.entry.Receipts = map[string]receipt{clOrdID: {t.entry.TimeMS, current.OrderID}}
 	}
+	t.linkClOrdID(current)
 	return r
 }
 
 func (t *translator) buildOrderRejection(cause error) *report {
 	clOrdID, execID := t.getField(tag.ClOrdID), fmt.Sprintf("R%d-%d-%d", t.entry.TimeMS, t.nextID, t.state.NextTargetSequence)
-	if errors.Is(cause, errDuplicateClOrdID) {
+	isReused := errors.Is(cause, errReusedClOrdID)
+	if errors.Is(cause, errDuplicateClOrdID) && !isReused {
 		// The report describes the existing chain, which stays as it is.
-		r := newOrderRejection(t.state.findChain(clOrdID), execID, cause.Error(), t.entry.TimeMS)
+		existing := cmp.Or(t.state.findChain(clOrdID), t.state.getChain(t.state.Receipts[clOrdID].OrderID))
+		t.linkClOrdID(existing)
+		r := newOrderRejection(existing, execID, cause.Error(), t.entry.TimeMS)
 		r.Fields[tag.ClOrdID], r.Fields[tag.OrdRejReason] = clOrdID, string(enum.OrdRejReason_DUPLICATE_ORDER)
 		return r
 	}
 	r := newOrderRejection(nil, execID, cause.Error(), t.entry.TimeMS)
 	maps.Copy(r.Fields, t.describeUnknownOrder())
+	if isReused {
+		r.Fields[tag.OrdRejReason] = string(enum.OrdRejReason_DUPLICATE_ORDER)
+	}
+	t.linkClOrdID(nil)
 	if value := t.getField(tag.TimeInForce); len(value) == 1 && strings.Contains(timeInForceValues, value) {
 		r.Fields[tag.TimeInForce] = value
 	}

@@ -170,7 +170,7 @@ func TestFillWithoutAFiniteDecimalPrice(t *testing.T) {
 }
 
 func TestJournalsOfEarlierReleasesOpen(t *testing.T) {
-	for _, release := range []string{"0.2.0", "0.3.0"} {
+	for _, release := range []string{"0.2.0", "0.3.0", "0.4.0"} {
 		t.Run(release, func(t *testing.T) { checkJournalOpens(t, "testdata/journal-"+release+".jsonl") })
 	}
 }

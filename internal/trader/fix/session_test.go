@@ -15,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
+	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 const streamedFillCount = 200
@@ -135,6 +136,13 @@ func TestSession(t *testing.T) {
 		initiator := bridge.ConnectRaw()
 		initiator.NextSequence = 4
 		initiator.RunScript("> " + fixtest.Logon + " 789=2; < 35=A 789=5; < 35=r 34=2 43=Y 11=A")
+	})
+	t.Run("resend to a new directory", func(t *testing.T) {
+		const resend = "> 35=D 97=Y 55=AAA-USD 54=1 40=2 38=1 44=1 59=3 60="
+		earlierTime, initiator := fixsession.FormatTime(time.Now()), e.startBridge(t).ConnectRaw()
+		initiator.RunScript(logOn + resend + earlierTime + " 11=A; < 35=j 379=A")
+		time.Sleep(time.Millisecond)
+		initiator.RunScript(resend + fixsession.FormatTime(time.Now()) + " 11=B; < 11=B 150=0")
 	})
 	t.Run("failed logon", func(t *testing.T) {
 		bridge := e.startBridge(t)

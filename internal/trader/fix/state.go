@@ -158,7 +158,7 @@ func (s *state) restoreIndexes() {
 	}
 	s.Receipts = map[string]receipt{}
 	for clOrdID, id := range s.ClOrdIDs {
-		s.Receipts[clOrdID] = receipt{s.SessionStart.UnixMilli(), s.Orders[id].OrderID}
+		s.Receipts[clOrdID] = receipt{TimeMS: s.SessionStart.UnixMilli(), OrderID: s.Orders[id].OrderID}
 	}
 	if s.LastID != 0 {
 		s.PrunedUntilMS = s.SessionStart.UnixMilli()
@@ -172,8 +172,10 @@ type entry struct {
 
 	TimeMS   int64      `json:",omitempty"`
 	Requests []*request `json:",omitempty"`
-	// Receipts are those that Requests does not imply: of a cancel, of a mass cancel, or of a replace that the bridge rejected.
+	// Receipts are those that Requests does not imply: of a cancel, of a mass cancel, or of a request that the bridge rejected.
 	Receipts map[string]receipt `json:",omitempty"`
+	// PrunedUntilMS raises that of the state.
+	PrunedUntilMS int64 `json:",omitempty"`
 	// Reports answer a FIX message without the exchange.
 	Reports []*report `json:",omitempty"`
 	// FailedIDs are requests that had no effect, because of Reason.
@@ -201,6 +203,7 @@ func (s *state) apply(e *entry) {
 		s.addRequest(r, e.TimeMS)
 	}
 	maps.Copy(s.Receipts, e.Receipts)
+	s.PrunedUntilMS = max(s.PrunedUntilMS, e.PrunedUntilMS)
 	s.Outbox = append(s.Outbox, e.Reports...)
 	for _, id := range e.FailedIDs {
 		s.failRequest(id, e.Reason, e.TimeMS)

@@ -64,9 +64,8 @@ func (h *harness) commit(e *entry) {
 func (h *harness) receiveMessage(text string) []client.Operation {
 	t := translator{state: h.journal.state, catalog: h.catalog, message: parseRequest(text), nextID: h.journal.state.LastID + 1}
 	t.entry.TimeMS = h.timeMS
-	if h.rejection = t.translate(); h.rejection == nil {
-		h.commit(&t.entry)
-	}
+	h.rejection = t.translate()
+	h.commit(&t.entry)
 	var operations []client.Operation
 	for _, id := range t.listRequestIDs() {
 		operations = append(operations, h.journal.state.buildOperations(id)...)

@@ -1,0 +1,72 @@
+package fix
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// newHarnessAfterReset leaves the free ClOrdIDs A, of a filled order, and B, of the first version of the open order C.
+func newHarnessAfterReset(t *testing.T) *harness {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	for _, request := range []string{newOrderA, newOrderA + "11=B", newOrderA + "35=G 11=C 41=B"} {
+		h.receiveMessage(request)
+	}
+	h.settleRecords(newOpening(1), newOpening(2), newClosure(2, protocol.CloseReplaced), newOpening(3), newFill(1, 10, 0))
+	h.takeReports()
+	h.resetSessionAt(testTime.Add(time.Hour))
+	return h
+}
+
+func TestRejectedRequestDoesNotNameAnEarlierOrder(t *testing.T) {
+	for _, request := range []string{
+		newOrderA + "44=1.001", newOrderA + "54=Z", newOrderA + "18=G", newOrderA + "38=7 97=Y",
+		newOrderA + "35=G 41=unknown", newOrderA + "35=G 41=unknown 97=Y", "35=F 41=unknown",
+	} {
+		t.Run(request, func(t *testing.T) {
+			h := newHarnessAfterReset(t)
+			require.Empty(t, h.receiveMessage(request+" 11=A"))
+			require.Empty(t, h.receiveMessage(request+" 11=B"))
+			h.takeReports()
+			h.resetSessionAt(testTime.Add(time.Hour))
+			h.receiveMessage("35=H 11=A")
+			require.Empty(t, h.receiveMessage("35=F 11=D 41=B"))
+			require.Empty(t, h.receiveMessage(newOrderA+"97=Y"), "the earlier order is still a duplicate")
+			h.expectReports("150=I 37=NONE 39=8 14=0", "35=9 37=NONE", "103=6 37=1 39=2 14=10")
+			require.Equal(t, []client.Operation{client.NewCancelOrder(3)}, h.receiveMessage("35=F 11=E 41=C"))
+		})
+	}
+}
+
+func TestResentOrderDoesNotGetAnotherOrdersStatus(t *testing.T) {
+	for _, difference := range []string{"54=2", "55=LOT3 38=30", "38=7", "44=2", "1=9", "59=3"} {
+		h := newHarnessAfterReset(t)
+		require.Empty(t, h.receiveMessage(newOrderA+"97=Y "+difference))
+		h.expectReports("150=8 37=NONE 39=8 14=0 103=6")
+	}
+	h := newHarnessAfterReset(t)
+	h.receiveMessage("35=F 11=D 41=C")
+	require.Empty(t, h.receiveMessage(newOrderA+"11=D 97=Y"))
+	require.Empty(t, h.receiveMessage(newOrderA+"11=B 97=Y"))
+	h.expectReports("11=D 37=NONE 39=8", "11=B 37=2 39=0 103=6")
+
+	for _, request := range []string{"60=20300102-13:00:00", "38=7 60=20300102-11:00:00"} {
+		require.Empty(t, h.receiveMessage(newOrderA+"97=Y "+request))
+		require.NotNil(t, h.rejection, "%s may or may not be a duplicate", request)
+		require.True(t, h.rejection.IsBusinessReject())
+	}
+}
+
+func TestResendIsDatedOnTheBridgesClock(t *testing.T) {
+	h := newHarness(t)
+	h.journal.state.PrunedUntilMS = testTime.UnixMilli()
+	h.resetSessionAt(testTime.Add(time.Second))
+	require.Empty(t, h.receiveMessage(newOrderA+"97=Y 52=20300102-12:01:01 60=20300102-12:00:59"))
+	require.True(t, h.rejection.IsBusinessReject())
+	require.Len(t, h.receiveMessage(newOrderA+"97=Y 52=20300102-12:01:01 60=20300102-12:01:01"), 1)
+}

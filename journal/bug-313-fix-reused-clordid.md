@@ -1,0 +1,14 @@
+# A reused ClOrdID named an earlier order
+
+**Found by** an independent test of the bridges, with a broker that restarts its numbering at a sequence reset. The status of a rejected order was that of an earlier, filled one,
+and its cancel closed an unrelated order. A resent sale of 70 was answered with the fill of a purchase of 10.
+
+**Cause.** A receipt outlives a reset to recognize resends, and was also how a ClOrdID found its order. A rejected request left it unchanged, and a resend was compared by ClOrdID only.
+
+**Fix.** Every order, cancel or replace that the bridge rejects links its ClOrdID to its own chain, or marks the receipt as superseded. The receipt stays, so the earlier order is still a duplicate.
+A receipt has a hash of its order's terms. A resend with other terms is rejected with nothing filled. If the times leave it open whether it is a duplicate, it gets a BusinessMessageReject.
+It is never placed, because only the latest use of a ClOrdID is stored. Receipts of 0.4.0 have no hash, and are compared by account, symbol and side.
+
+**Cost.** One SHA-256 and 16 bytes per order, and two optional fields in the journal.
+
+**Tests.** `TestRejectedRequestDoesNotNameAnEarlierOrder`, `TestResentOrderDoesNotGetAnotherOrdersStatus`. `TestArchivedChainAnswersAsBefore` resent a replace as a NewOrderSingle, and now resends it as a replace.
