@@ -46,15 +46,12 @@ func (a *application) HandleRequest(message fixsession.Message) (rejection quick
 		rejection = t.translate()
 		if rejection == nil {
 			t.entry.NextTargetSequence = s.NextTargetSequence + 1
+			a.stagedBundles = append(a.stagedBundles, t.listBundles()...)
 		}
 		return &t.entry
 	})
-	if err != nil || rejection != nil {
-		// A failed journal consumes no sequence number, so the initiator resends the message after the restart.
-		return rejection, err
-	}
-	a.stagedBundles = append(a.stagedBundles, t.listBundles()...)
-	return nil, nil
+	// A failed journal consumes no sequence number, so the initiator resends the message after the restart.
+	return rejection, err
 }
 
 func (a *application) PrepareFlush() func() error {
@@ -63,6 +60,9 @@ func (a *application) PrepareFlush() func() error {
 	return func() error {
 		if err := flush(); err != nil {
 			return err
+		}
+		if len(bundles) > 0 {
+			a.lastSubmittedID.Store(slices.Max(bundles[len(bundles)-1]))
 		}
 		a.submitBundles(bundles)
 		return nil

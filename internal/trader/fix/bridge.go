@@ -75,13 +75,15 @@ type bridge struct {
 	appliedCancelIDs []uint64
 	// bundles maps the tag of each submitted bundle with several requests to that bundle.
 	bundles sync.Map
-	// lastAbandonedID is the last request ID of a connection that has ended under CancelOnDisconnect.
-	lastAbandonedID atomic.Uint64
+	// lastSubmittedID is the last request that this process has passed to the client. A later one has not left it.
+	lastSubmittedID atomic.Uint64
+	abandoned       abandonedOrders
 	// outboxChanged wakes the FIX session.
 	outboxChanged chan struct{}
 }
 
 // Run serves the session until ctx ends, which is not an error, or until the journal or the key fails.
+// With CancelOnDisconnect, it also fails if it leaves an order open.
 func Run(ctx context.Context, options Options) error {
 	endpoint, err := listener.NewEndpoint(options.ListenAddress, options.Password, options.TLSCertificatePath, options.TLSKeyPath)
 	if err != nil {
@@ -101,11 +103,14 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("state directory %s: %w", options.Directory, err)
 	}
 	b := &bridge{Options: options, journal: opened, outboxChanged: make(chan struct{}, 1)}
+	if options.CancelOnDisconnect {
+		b.abandoned.lastID.Store(readState(opened, func(s *state) uint64 { return s.LastID }))
+	}
 	err = b.connectAndServe(ctx, endpoint)
 	if client.IsBatchLost(err) {
 		err = fmt.Errorf("%w; reconcile the session's orders and fills with kiwara statement, and use a new directory", err)
 	}
-	return errors.Join(err, opened.close())
+	return errors.Join(err, b.checkOrdersClosed(), opened.close())
 }
 
 func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoint) (err error) {
@@ -128,10 +133,22 @@ func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoin
 	if len(trader.Accounts) > 0 {
 		b.defaultAccount = client.AccountID(trader.Accounts[0].First)
 	}
-	if err := b.recordStart(trader.Batch); err != nil {
-		return err
+	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stopBackground()
+	if b.CancelOnDisconnect {
+		workers.Go(func() { b.retryCancels(background) })
 	}
-	return b.serve(ctx, endpoint)
+	err = b.recordStart(trader.Batch)
+	if earlier := readState(b.journal, listEarlierRequests); len(earlier.ids) > 0 {
+		workers.Go(func() { b.retryUntilResolved(background, earlier) })
+	}
+	if err == nil {
+		err = b.serve(ctx, endpoint, trader.Batch)
+	}
+	b.finishRequests(background)
+	return cmp.Or(err, b.client.Err())
 }
 
 // recordStart stores a new barrier and, on the first start, the batch after which a restart must resume.
@@ -148,40 +165,43 @@ func (b *bridge) recordStart(settledBatch uint64) error {
 	return cmp.Or(err, b.journal.flush())
 }
 
-func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint) error {
+// serve accepts connections, once the state includes settledBatch, until ctx ends or the journal or the client fails.
+func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint, settledBatch uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-b.journal.failed:
+		case <-b.client.Done():
+		}
+		cancel()
+	}()
+	b.waitUntilCurrent(ctx, settledBatch)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The caller reports a failure of the journal or the client.
+	}
 	socket, err := endpoint.Listen()
 	if err != nil {
 		return err
 	}
-	barrierID, earlier := readState(b.journal, func(s *state) uint64 { return s.BarrierID }), readState(b.journal, listEarlierRequests)
 	b.Logger.Info("accepting FIX connections", "address", b.ListenAddress, "session", b.sessionID().String())
-
-	ctx, cancel := context.WithCancel(ctx)
-	var workers sync.WaitGroup
-	if b.CancelOnDisconnect {
-		b.lastAbandonedID.Store(barrierID)
-		workers.Go(func() { b.retryCancels(ctx) })
-	}
-	workers.Go(func() {
-		fixsession.Serve(ctx, socket, fixsession.Config{
-			SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,
-			Application: &application{bridge: b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
-		})
+	fixsession.Serve(ctx, socket, fixsession.Config{
+		SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,
+		Application: &application{bridge: b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
 	})
-	if len(earlier.ids) > 0 {
-		workers.Go(func() { b.retryUntilResolved(ctx, earlier) })
-	}
-	select {
-	case <-ctx.Done():
-	case <-b.journal.failed:
-	case <-b.client.Done():
-	}
-	cancel()
-	workers.Wait()
-	for deadline := time.Now().Add(drainTimeout); b.hasPendingRequests() && time.Now().Before(deadline); {
+	return nil
+}
+
+// finishRequests closes the abandoned orders, and then waits for what is still in flight.
+func (b *bridge) finishRequests(ctx context.Context) {
+	b.waitForCancels()
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	for ctx.Err() == nil && b.hasPendingRequests() {
 		time.Sleep(retryInterval)
 	}
-	return b.client.Err()
+	_ = b.client.Drain(ctx) // A repeated cancel is no request, and needs its reveal too.
 }
 
 func (b *bridge) hasPendingRequests() bool {
@@ -211,7 +231,7 @@ func (b *bridge) failRequests(cause error, ids ...uint64) {
 
 // commitReports commits an entry that may queue reports. A failure ends serve through journal.failed.
 func (b *bridge) commitReports(e *entry) {
-	_ = b.journal.stageEntry(func(*state) *entry { return e })
+	b.journal.stageOutcome(e)
 	select { // The session numbers the reports during the sync, and writes them after it.
 	case b.outboxChanged <- struct{}{}:
 	default:

@@ -3,6 +3,7 @@ package fix_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -118,7 +119,14 @@ func checkFillDuringDowntime(t *testing.T, bridge *fixtest.Bridge, sdk *client.C
 
 	initiator.Stop()
 	sellToBridge(t, sdk, 1)
-	expectReplies(t, bridge.Connect("ResetOnLogon=Y"), "", "34=2 11=A 150=F 39=2 14=2")
+	// QuickFIX/Go answers no TestRequest after its Logout, so its latest reports are repeated.
+	initiator = bridge.Connect("ResetOnLogon=Y")
+	fields := fixtest.ListFields(receiveMessage(t, initiator))
+	for slices.Contains(fields, "97=Y") {
+		require.NotContains(t, fields, "14=2")
+		fields = fixtest.ListFields(receiveMessage(t, initiator))
+	}
+	require.Subset(t, fields, strings.Fields("11=A 150=F 39=2 14=2"))
 }
 
 // A withheld reveal stalls settlement for 20 batches, and the gateways refuse orders as overloaded after 8.

@@ -2,25 +2,141 @@ package fix
 
 import (
 	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quickfixgo/enum"
+
+	"kiwara.example/kiwara/client"
 )
 
-const cancelRetryInterval = time.Second
+const (
+	// cancelRepeatBatches is the age at which a cancel without an outcome no longer stands in for a further one. It is the
+	// SDK's default expiry. An outcome may wait for a second gateway, and a repeated cancel is safe.
+	cancelRepeatBatches = 25
+	// shutdownCancelTimeout ends the cancels of a shutdown if no order has closed for this long.
+	shutdownCancelTimeout = 30 * time.Second
+)
 
-// HandleDisconnect marks the orders so far for cancellation, if Options.CancelOnDisconnect is set.
-func (a *application) HandleDisconnect() {
-	if a.CancelOnDisconnect {
-		a.lastAbandonedID.Store(readState(a.journal, func(s *state) uint64 { return s.LastID }))
-		a.cancelAbandonedOrders(true)
+// abandonedOrders are those of the connections that have ended under CancelOnDisconnect. Their cancels are not
+// requests: they have no answer, need no journal, and are repeated until the settlement stream closes the order.
+type abandonedOrders struct {
+	// lastID is the highest OrderID among them.
+	lastID atomic.Uint64
+
+	mutex sync.Mutex
+	// cancels has, by OrderID, the last cancel that is not known to have failed.
+	cancels map[uint64]sentCancel
+}
+
+type sentCancel struct {
+	// afterBatch had settled when it was sent.
+	afterBatch uint64
+	// targetID was the chain's current version, and isPendingNew its status.
+	targetID     uint64
+	isPendingNew bool
+}
+
+// hasCancelInFlight reports whether this process has requested a cancel of o that may still take effect.
+func (s *state) hasCancelInFlight(o *order) bool {
+	for _, id := range o.PendingCancels {
+		if id > s.BarrierID && (s.Batch == nil || *s.Batch < s.Requests[id].AfterBatch+cancelRepeatBatches) {
+			return true
+		}
+	}
+	return false
+}
+
+// listOrders returns the current versions of the abandoned chains that are open or pending.
+func (a *abandonedOrders) listOrders(s *state) (orders []*order) {
+	for _, orderID := range s.activeIDs {
+		if orderID > a.lastID.Load() {
+			break
+		}
+		if o := s.getUnarchivedChain(orderID); o != nil && o.isActive() {
+			orders = append(orders, o)
+		}
+	}
+	return orders
+}
+
+// sendCancels passes enqueue the cancels that are due, until it fails. A tag is the negated OrderID. It returns the
+// number of orders that are open or pending.
+func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue func(tag int64, operations []client.Operation) error) int {
+	type dueCancel struct {
+		orderID    uint64
+		sent       sentCancel
+		operations []client.Operation
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var due []dueCancel
+	orderCount := readState(j, func(s *state) int {
+		orders := a.listOrders(s)
+		for _, o := range orders {
+			next := sentCancel{settledBatch, o.ClientOrderID, o.Status == enum.OrdStatus_PENDING_NEW}
+			// A cancel may have overtaken the version that has opened since.
+			last := a.cancels[o.OrderID]
+			if last.targetID == next.targetID && last.isPendingNew == next.isPendingNew && settledBatch < last.afterBatch+cancelRepeatBatches {
+				continue
+			}
+			operations := []client.Operation{client.NewCancelOrder(o.ClientOrderID)}
+			for _, id := range s.replacementIDs[o.OrderID] {
+				operations = append(operations, client.NewCancelOrder(id))
+			}
+			due = append(due, dueCancel{o.OrderID, next, operations})
+		}
+		return len(orders)
+	})
+	if orderCount == 0 {
+		a.cancels = nil
+	} else if a.cancels == nil {
+		a.cancels = map[uint64]sentCancel{}
+	}
+	for _, cancel := range due {
+		if enqueue(-int64(cancel.orderID), cancel.operations) != nil {
+			break
+		}
+		a.cancels[cancel.orderID] = cancel.sent
+	}
+	return orderCount
+}
+
+// handleEnvelope makes the cancels of an envelope that was not applied due again.
+func (a *abandonedOrders) handleEnvelope(envelope *client.Envelope) {
+	if envelope.Status == client.StatusApplied {
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, operationTag := range envelope.Tags {
+		if operationTag < 0 {
+			delete(a.cancels, uint64(-operationTag))
+		}
 	}
 }
 
-// retryCancels repeats failed cancels until ctx ends. It also cancels the orders of an earlier process.
+// HandleDisconnect abandons the orders so far, if Options.CancelOnDisconnect is set.
+func (a *application) HandleDisconnect() {
+	if a.CancelOnDisconnect {
+		a.abandoned.lastID.Store(max(a.abandoned.lastID.Load(), a.lastSubmittedID.Load()))
+		a.cancelAbandonedOrders()
+	}
+}
+
+// cancelAbandonedOrders returns the number of abandoned orders that are open or pending.
+func (b *bridge) cancelAbandonedOrders() int {
+	return b.abandoned.sendCancels(b.journal, b.client.SettledBatch(), func(tag int64, operations []client.Operation) error {
+		return b.client.Enqueue(b.Trader.ID, tag, operations...)
+	})
+}
+
+// retryCancels runs until ctx ends.
 func (b *bridge) retryCancels(ctx context.Context) {
-	for ticks := time.Tick(cancelRetryInterval); ctx.Err() == nil; {
-		b.cancelAbandonedOrders(false)
+	for ticks := time.Tick(retryInterval); ctx.Err() == nil; {
+		b.cancelAbandonedOrders()
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -28,22 +144,32 @@ func (b *bridge) retryCancels(ctx context.Context) {
 	}
 }
 
-// cancelAbandonedOrders cancels the orders up to lastAbandonedID that have no pending cancel. Without includePending,
-// it leaves those that the exchange has not opened to a later call.
-func (b *bridge) cancelAbandonedOrders(includePending bool) {
-	t := translator{nextID: b.client.NewOrderID(), entry: entry{TimeMS: time.Now().UnixMilli()}}
-	if b.journal.stageEntry(func(s *state) *entry {
-		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
-		for _, o := range s.listActiveOrders(orderScope{}) {
-			if o.OrderID <= b.lastAbandonedID.Load() && len(o.PendingCancels) == 0 && (includePending || o.Status != enum.OrdStatus_PENDING_NEW) {
-				t.addCancel(o.ClOrdID, o).Route = o.Route
-			}
+// waitForCancels returns once no abandoned order is left, the client has stopped, or shutdownCancelTimeout has passed.
+func (b *bridge) waitForCancels() {
+	lastCount, deadline := 0, time.Time{}
+	for orderCount := b.cancelAbandonedOrders(); orderCount > 0 && b.client.Err() == nil; orderCount = b.cancelAbandonedOrders() {
+		if orderCount != lastCount {
+			lastCount, deadline = orderCount, time.Now().Add(shutdownCancelTimeout)
+		} else if time.Now().After(deadline) {
+			return
 		}
-		if len(t.entry.Requests) == 0 {
-			return nil
-		}
-		return &t.entry
-	}) == nil && b.journal.flush() == nil {
-		b.submitBundles(t.listBundles())
+		time.Sleep(retryInterval)
 	}
+}
+
+// checkOrdersClosed fails if an abandoned order may be open, and logs each.
+func (b *bridge) checkOrdersClosed() error {
+	const maxNamedOrders = 20
+	ids := readState(b.journal, func(s *state) (ids []uint64) {
+		for _, o := range b.abandoned.listOrders(s) {
+			b.Logger.Error("an order may still be open", "cl_ord_id", o.ClOrdID, "order", o.ClientOrderID)
+			ids = append(ids, o.ClientOrderID)
+		}
+		return ids
+	})
+	if len(ids) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d orders may still be open despite --cancel-on-disconnect, among them %v, and the log names each; restart the bridge, or use kiwara order cancel",
+		len(ids), ids[:min(len(ids), maxNamedOrders)])
 }

@@ -104,6 +104,18 @@ func (j *journal) stageEntry(build func(*state) *entry) error {
 	return nil
 }
 
+// stageOutcome is stageEntry for what the exchange has decided. A failed journal still applies e in memory, so that the
+// bridge can follow its last cancels. No report leaves the process then, because every flush fails.
+func (j *journal) stageOutcome(e *entry) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.state.apply(e)
+	if j.err == nil {
+		j.staged = append(j.staged, e)
+		j.stagedCount++
+	}
+}
+
 // flush makes the staged entries durable. Further entries can be staged meanwhile.
 func (j *journal) flush() error { return j.prepareFlush()() }
 

@@ -52,11 +52,11 @@ func (t *translator) addQuoteEntries() error {
 	if index := slices.IndexFunc(t.message[:len(t.message)-countFields(entries)], isQuoteEntryField); index >= 0 {
 		return fmt.Errorf("tag %d is outside a quote entry", t.message[index].Tag)
 	}
-	scope, err := t.parseScope()
+	namedAccount, err := t.parseAccount()
 	if err != nil {
 		return err
 	}
-	account, isQuoted := *cmp.Or(scope.account, &t.defaultAccount), map[string]bool{}
+	account, isQuoted := *cmp.Or(namedAccount, &t.defaultAccount), map[string]bool{}
 	for _, entry := range entries {
 		symbol := entry.GetValue(tag.Symbol)
 		if isQuoted[symbol] {
@@ -67,11 +67,45 @@ func (t *translator) addQuoteEntries() error {
 			return fmt.Errorf("quote entry %.32q: %w", entry.GetValue(tag.QuoteEntryID), err)
 		}
 	}
-	operationCount := len(t.entry.Requests)
+	orderCount := 0
 	for _, r := range t.entry.Requests {
-		operationCount += len(r.ReplacementIDs)
+		if r.Order != nil {
+			orderCount++
+		}
 	}
-	return protocol.CheckRange("the number of orders and cancels", operationCount, 0, protocol.MaxBodyOperations)
+	return protocol.CheckRange("the number of orders", orderCount, 0, protocol.MaxBodyOperations)
+}
+
+// listQuoteBundles returns one bundle if the requests fit an envelope. Otherwise it divides them between entries, so
+// that a symbol's cancels and orders still share a batch, unless they alone exceed an envelope.
+func (t *translator) listQuoteBundles() (bundles []bundle) {
+	getInstrument := func(r *request) client.InstrumentID { return cmp.Or(r.Order, t.state.Orders[r.TargetID]).Instrument }
+	countOperations := func(requests []*request) (count int) {
+		for _, r := range requests {
+			count += 1 + len(r.ReplacementIDs)
+		}
+		return count
+	}
+	freeCount := 0
+	for remaining := t.entry.Requests; len(remaining) > 0; {
+		end := slices.IndexFunc(remaining, func(r *request) bool { return getInstrument(r) != getInstrument(remaining[0]) })
+		if end < 0 {
+			end = len(remaining)
+		}
+		if countOperations(remaining[:end]) > freeCount {
+			freeCount = 0
+		}
+		for index, r := range remaining[:end] {
+			operationCount := countOperations(remaining[index : index+1])
+			if operationCount > freeCount {
+				bundles, freeCount = append(bundles, nil), protocol.MaxBodyOperations
+			}
+			bundles[len(bundles)-1] = append(bundles[len(bundles)-1], r.ID)
+			freeCount -= operationCount
+		}
+		remaining = remaining[end:]
+	}
+	return bundles
 }
 
 func countFields(messages []fixsession.Message) (fieldCount int) {
@@ -99,14 +133,14 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 		expiryMS = expiry.UnixMilli()
 	}
 	for _, earlier := range t.state.listQuotes(quoteKey{account, instrument.ID}) {
-		if len(earlier.PendingCancels) == 0 {
+		if !t.state.hasCancelInFlight(earlier) {
 			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
 		}
 	}
 	var bidTicks int64
 	for _, side := range quoteSides {
 		price, size := entry.GetValue(side.priceTag), entry.GetValue(side.sizeTag)
-		if isZero := size != "" && strings.Trim(size, "0.") == ""; isZero || price+size == "" {
+		if strings.Trim(size, "0.") == "" {
 			continue
 		}
 		parsed, err := instrument.ParseOrder(account, side.side, size, price)

@@ -74,7 +74,7 @@ func TestInvalidMassQuoteHasNoEffect(t *testing.T) {
 		formatMassQuote("Q", twoSides+"299=F 55=ZZZ"):              `"ZZZ" is not listed`,
 		formatMassQuote("Q", twoSides+"299=F 55=LOT3 15=EUR"):      "Currency (15)",
 		formatMassQuote("Q", twoSides+"62=today"):                  "ValidUntilTime (62)",
-		formatMassQuote("Q", "55=AAA-USD 132=1"):                   `bid: quantity is ""`,
+		formatMassQuote("Q", "55=AAA-USD 134=1"):                   `bid: price is ""`,
 		formatMassQuote("Q", "55=AAA-USD 132=1 133=1 134=1 135=1"): "expected more than BidPx",
 		formatMassQuote("first", twoSides):                         "already in use",
 		"35=i 117=Q 296=0":                                         "no QuoteEntryID",
@@ -86,4 +86,49 @@ func TestInvalidMassQuoteHasNoEffect(t *testing.T) {
 		require.Contains(t, rejection, "297=5")
 		require.Contains(t, fmt.Sprint(rejection), expected)
 	}
+}
+
+func TestMassQuoteRepeatsACancelThatMayBeLost(t *testing.T) {
+	for name, e := range map[string]*entry{"restart": {BarrierID: 4}, "expiry": {Batch: new(uint64(1 + cancelRepeatBatches))}} {
+		h := newHarness(t)
+		h.receiveMessage(formatMassQuote("Q1", "55=AAA-USD 132=1 134=1"))
+		h.settleRecords(newOpening(1))
+		h.receiveMessage(formatMassQuote("Q2", "55=AAA-USD"))
+		require.Empty(t, h.receiveMessage(formatMassQuote("Q3", "55=AAA-USD")), name)
+		h.commit(e)
+		require.Equal(t, []string{"cancel 1"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q4", "55=AAA-USD"))), name)
+	}
+}
+
+// newHarnessWithSymbols lists the symbols from S0 on, of which only S1 is quoted in AAA.
+func newHarnessWithSymbols(t *testing.T, symbolCount int) *harness {
+	h, catalog := newHarness(t), &kiwarav1.Catalog{Assets: []*kiwarav1.Asset{{Symbol: "USD"}, {Symbol: "AAA"}}}
+	for index := range symbolCount {
+		catalog.Instruments = append(catalog.Instruments, &kiwarav1.Instrument{Symbol: fmt.Sprint("S", index), Base: 1, LotUnits: 1, TickUnits: 1})
+	}
+	catalog.Instruments[1].Base, catalog.Instruments[1].Quote = 0, 1
+	var err error
+	h.catalog, err = client.NewCatalog(catalog)
+	require.NoError(t, err)
+	return h
+}
+
+func TestMassQuoteEntryMayOmitASizeOrItsCurrency(t *testing.T) {
+	h := newHarnessWithSymbols(t, 2)
+	require.Equal(t, []string{"sell 5 at 2"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q1", "55=S0 132=1 133=2 135=5"))))
+	require.Equal(t, []string{"cancel 1", "buy 3 at 1"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q2", "55=S0 299=F 55=S1 15=AAA 132=1 134=3"))))
+}
+
+func TestMassQuoteBeyondOneEnvelopeIsDividedBetweenEntries(t *testing.T) {
+	const symbolCount = 257
+	h, entries := newHarnessWithSymbols(t, symbolCount), "55=S0 132=1 134=1"
+	for index := 1; index < symbolCount; index++ {
+		entries += fmt.Sprintf(" 299=E 55=S%d 132=1 133=2 134=1 135=1", index)
+	}
+	h.receiveMessage(formatMassQuote("Q1", entries))
+	update := translator{state: h.journal.state, catalog: h.catalog, message: parseRequest(formatMassQuote("Q2", entries)), nextID: h.journal.state.LastID + 1}
+	require.Nil(t, update.translate())
+	bundles := update.listBundles()
+	require.Len(t, bundles, 2)
+	require.Equal(t, []int{1022, 4}, []int{len(bundles[0]), len(bundles[1])})
 }

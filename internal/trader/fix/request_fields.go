@@ -36,13 +36,23 @@ func (s orderScope) matchesOrder(o *order) bool {
 		(s.side == nil || *s.side == o.Side)
 }
 
+// parseAccount returns nil if the field is absent.
+func (t *translator) parseAccount() (*client.AccountID, error) {
+	text := t.getField(tag.Account)
+	if text == "" {
+		return nil, nil
+	}
+	account, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return nil, fmt.Errorf("field Account (1) is %.32q, expected a decimal account ID", text)
+	}
+	return new(client.AccountID(account)), nil
+}
+
 func (t *translator) parseScope() (scope orderScope, err error) {
-	if text := t.getField(tag.Account); text != "" {
-		account, err := strconv.ParseUint(text, 10, 64)
-		if err != nil {
-			return scope, fmt.Errorf("field Account (1) is %.32q, expected a decimal account ID", text)
-		}
-		scope.account = new(client.AccountID(account))
+	scope.account, err = t.parseAccount()
+	if err != nil {
+		return scope, err
 	}
 	if text := t.getField(tag.Side); text != "" {
 		index := slices.Index(fixSides, enum.Side(text))

@@ -86,13 +86,12 @@ func (t *translator) listRequestIDs() (ids []uint64) {
 	return ids
 }
 
-// listBundles gives each request its own bundle, except in a MassQuote.
+// listBundles gives each request its own bundle, except in a MassQuote. It reads the state.
 func (t *translator) listBundles() []bundle {
-	ids := bundle(t.listRequestIDs())
-	if t.message.GetType() == enum.MsgType_MASS_QUOTE && len(ids) > 0 {
-		return []bundle{ids}
+	if t.message.GetType() == enum.MsgType_MASS_QUOTE {
+		return t.listQuoteBundles()
 	}
-	return slices.Collect(slices.Chunk(ids, 1))
+	return slices.Collect(slices.Chunk(bundle(t.listRequestIDs()), 1))
 }
 
 // addRequests adds nothing to the entry if it fails.

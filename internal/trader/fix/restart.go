@@ -25,6 +25,9 @@ type earlierRequests struct {
 }
 
 func listEarlierRequests(s *state) earlierRequests {
+	if len(s.Requests) == 0 {
+		return earlierRequests{}
+	}
 	earlier := earlierRequests{slices.Sorted(maps.Keys(s.Requests)), *s.Batch}
 	for _, r := range s.Requests {
 		earlier.afterBatch = min(earlier.afterBatch, cmp.Or(r.AfterBatch, earlier.afterBatch))

@@ -14,6 +14,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+const reasonOvertaken = "a later request replaced the order before the cancel reached a batch"
+
 // applySettlement turns the trader's records of one batch into reports. It ignores orders that others placed.
 func (s *state) applySettlement(e *entry) {
 	s.Batch = new(*e.Batch)
@@ -69,7 +71,7 @@ func (e orderEvent) applyOpening(id uint64) {
 	if r.TargetID != 0 {
 		target := e.Orders[r.TargetID]
 		target.IsReplaced = false // The chain stays open for the reports of these cancels.
-		e.failPendingCancels(target)
+		e.failPendingCancels(target, reasonOvertaken)
 		target.Status = enum.OrdStatus_CANCELED
 		e.laterVersions[o.OrderID] = o
 	}
@@ -117,7 +119,7 @@ func (e orderEvent) applyClosure(closure client.OrderClosure) {
 	default:
 		e.addReport(o, enum.ExecType_CANCELED).Fields = fields{tag.Text: closure.Reason.String()}
 	}
-	e.failPendingCancels(o)
+	e.failPendingCancels(o, client.ResultUnknownOrder.String())
 }
 
 // findAppliedCancel returns the pending cancel of o that caused the record, which does not name it. After a restart
@@ -130,18 +132,18 @@ func (e orderEvent) findAppliedCancel(o *order) uint64 {
 }
 
 // failPendingCancels fails the cancels of a version that the exchange does not hold.
-func (e orderEvent) failPendingCancels(o *order) {
+func (e orderEvent) failPendingCancels(o *order, reason string) {
 	for len(o.PendingCancels) > 0 {
-		e.failCancel(o, o.PendingCancels[0], client.ResultUnknownOrder)
+		e.failCancel(o, o.PendingCancels[0], reason)
 	}
 }
 
 // failCancel records that the cancel with id cannot close o. The request fails once it can close none of its targets.
-func (e orderEvent) failCancel(o *order, id uint64, code client.ResultCode) {
+func (e orderEvent) failCancel(o *order, id uint64, reason string) {
 	o.removePendingCancel(id)
 	isPending := func(targetID uint64) bool { return slices.Contains(e.Orders[targetID].PendingCancels, id) }
 	if !e.getCurrentVersion(o).isActive() || !slices.ContainsFunc(e.Requests[id].listTargetIDs(), isPending) {
-		e.failRequest(id, code.String(), e.timeMS)
+		e.failRequest(id, reason, e.timeMS)
 	}
 }
 
@@ -155,8 +157,8 @@ func (e orderEvent) applyRejection(rejection client.OrderRejection) {
 	case rejection.Operation != protocol.OperationCancelOrder:
 		e.failRequest(o.ClientOrderID, rejection.Code.String(), e.timeMS)
 	case !o.isActive():
-		e.failPendingCancels(o)
+		e.failPendingCancels(o, client.ResultUnknownOrder.String())
 	case len(o.PendingCancels) > 0:
-		e.failCancel(o, e.findAppliedCancel(o), rejection.Code)
+		e.failCancel(o, e.findAppliedCancel(o), rejection.Code.String())
 	}
 }

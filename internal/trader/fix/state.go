@@ -115,6 +115,8 @@ type state struct {
 	replacementIDs map[uint64][]uint64
 	// quoteIDs has the OrderID of every open or pending quote, and of some closed ones.
 	quoteIDs map[quoteKey][]uint64
+	// instrumentCount is above the instrument of every order and report.
+	instrumentCount int
 	// ClOrdIDs maps each ClOrdID that is in use, and not archived, to its client order ID.
 	ClOrdIDs map[string]uint64
 	// Receipts is keyed by ClOrdID. With ClOrdIDs and archive, it is complete for the requests that arrived after PrunedUntilMS.
@@ -148,6 +150,12 @@ func (s *state) restoreIndexes() {
 			s.replacementIDs[r.Order.OrderID] = append(s.replacementIDs[r.Order.OrderID], id)
 		}
 	}
+	for _, o := range s.Orders {
+		s.countInstrument(o)
+	}
+	for _, r := range s.Outbox {
+		s.countInstrument(r.Order)
+	}
 	for _, o := range s.listActiveOrders(orderScope{}) {
 		if o.QuoteEntryID != "" {
 			s.indexQuote(o)
@@ -162,6 +170,13 @@ func (s *state) restoreIndexes() {
 	}
 	if s.LastID != 0 {
 		s.PrunedUntilMS = s.SessionStart.UnixMilli()
+	}
+}
+
+// countInstrument accepts nil.
+func (s *state) countInstrument(o *order) {
+	if o != nil {
+		s.instrumentCount = max(s.instrumentCount, int(o.Instrument)+1)
 	}
 }
 
@@ -232,6 +247,7 @@ func (s *state) resetSession(now time.Time) {
 func (s *state) addRequest(r *request, timeMS int64) {
 	s.Requests[r.ID], s.LastID = r, r.ID
 	s.countTargets(r, 1)
+	s.countInstrument(r.Order)
 	if r.Order == nil {
 		for _, id := range r.listTargetIDs() {
 			s.Orders[id].PendingCancels = append(s.Orders[id].PendingCancels, r.ID)

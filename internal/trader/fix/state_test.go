@@ -232,3 +232,12 @@ func FuzzEveryRequestCanBeReported(f *testing.F) {
 		require.GreaterOrEqual(t, len(h.takeReports()), requestCount)
 	})
 }
+
+func TestCancelThatAReplaceOvertakesNamesThatCause(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA)
+	h.receiveMessage("35=F 11=B 41=A")
+	h.receiveMessage(newOrderA + "35=G 11=C 41=A")
+	h.settleRecords(newOpening(1), newClosure(1, protocol.CloseReplaced), newOpening(3))
+	require.Subset(t, h.takeReports()[1], []string{"35=9", "11=B", "39=0", "58=" + reasonOvertaken})
+}

@@ -64,9 +64,15 @@ func (b *bridge) takeBundle(firstID uint64) bundle {
 
 // handleEnvelope retries or fails the requests of an envelope that was not applied.
 func (b *bridge) handleEnvelope(envelope *client.Envelope) {
+	b.abandoned.handleEnvelope(envelope)
 	var bundles []bundle
 	for _, operationTag := range slices.Compact(slices.Clone(envelope.Tags)) {
-		bundles = append(bundles, b.takeBundle(uint64(operationTag)))
+		if operationTag > 0 {
+			bundles = append(bundles, b.takeBundle(uint64(operationTag)))
+		}
+	}
+	if bundles == nil {
+		return
 	}
 	switch envelope.Status {
 	case client.StatusUnknown:
@@ -87,7 +93,7 @@ func (b *bridge) listPendingCancels(bundles []bundle) []uint64 {
 }
 
 // handleUnknownStatus takes an envelope that can no longer take effect, but may have. Its orders are left to the next start.
-// Its cancels fail, because a pending one suppresses those of a MassQuote and of CancelOnDisconnect, and a repetition is safe.
+// Its cancels fail, because a pending one suppresses those of a MassQuote, and a repetition is safe.
 func (b *bridge) handleUnknownStatus(envelope *client.Envelope, bundles []bundle) {
 	b.Logger.Warn("requests have an unknown status; check it with kiwara resolve", "handle", envelope.Handle, "error", envelope.Err)
 	b.failRequests(&client.EnvelopeError{Status: envelope.Status, Cause: envelope.Err}, b.listPendingCancels(bundles)...)
@@ -110,7 +116,7 @@ func (b *bridge) failUnlessRetriable(err error, bundles []bundle, retryTime time
 	for _, ids := range bundles {
 		var retriedIDs bundle
 		for _, id := range ids {
-			if client.IsOverloaded(err) && readState(b.journal, func(s *state) bool { return s.canRetry(id, retryTime) }) {
+			if client.IsOverloaded(err) && readState(b.journal, func(s *state) bool { return s.canRetry(id, retryTime) && !b.isAbandonedOrder(s, id) }) {
 				retriedIDs = append(retriedIDs, id)
 			} else {
 				failedIDs = append(failedIDs, id)
@@ -124,6 +130,11 @@ func (b *bridge) failUnlessRetriable(err error, bundles []bundle, retryTime time
 		b.failRequests(err, failedIDs...)
 	}
 	return retried
+}
+
+func (b *bridge) isAbandonedOrder(s *state, id uint64) bool {
+	o := s.Requests[id].Order
+	return o != nil && o.OrderID <= b.abandoned.lastID.Load()
 }
 
 // canRetry is false for an order that a cancel has named, because the cancel would overtake it.

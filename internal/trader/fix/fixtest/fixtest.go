@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
@@ -92,7 +93,10 @@ type Initiator struct {
 }
 
 // Connect starts an initiator at sequence number 1. settings are additional NAME=value lines.
+// It waits until the bridge listens, because a new directory refuses the resend of a request from before its start.
 func (b *Bridge) Connect(settings ...string) *Initiator {
+	b.ConnectRaw().Close()
+	time.Sleep(time.Millisecond) // That is the resolution of SendingTime.
 	parsed, err := quickfix.ParseSettings(strings.NewReader(fmt.Sprintf(
 		"[SESSION]\nBeginString=FIX.4.4\nSenderCompID=%s\nTargetCompID=KIWARA\nSocketConnectHost=127.0.0.1\nSocketConnectPort=%d\n"+
 			"HeartBtInt=30\nReconnectInterval=1\n%s", b.compID, b.Address.Port(), strings.Join(settings, "\n"))))
