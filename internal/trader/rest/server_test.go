@@ -112,6 +112,12 @@ func TestOperationsShareABatch(t *testing.T) {
 	}
 	_, summaries = sendOperations(fmt.Sprintf(replace, 1, 10, 98, 10), fmt.Sprintf(replace, 4, 1, 98, 1), fmt.Sprintf(replace, 2, 7, 102, 10))
 	require.Equal(t, []string{"replace_mismatch", "unknown_order", "ok open 0 7"}, summaries)
+	var timedOut errorReply
+	b.pauseMatchers(func() {
+		request := fmt.Sprintf(`POST /v1/operations {"timeout":"2s","operations":[`+replace+`,{"operation":"set_dead_man_switch","delay":"1h"}]}`, 4, 1, 98, 1)
+		require.NoError(t, json.Unmarshal([]byte(b.expectReply(request, 504, `"unknown"`)), &timedOut))
+	})
+	b.expectReply("GET /v1/resolutions/"+string(timedOut.Handle), 200, `"result":"unknown_order ok"`)
 	b.expectReply(`PUT /v1/orders/4 {"quantity":"1","price":"1"}`, 422, `"code":"unknown_order".* is filled`)
 	b.expectReply(`PUT /v1/orders/1 {"quantity":"1","price":"1","expected_open":"10"}`, 422, `"code":"replace_mismatch"`)
 
@@ -182,28 +188,29 @@ func TestInvalidRequestsPlaceNothing(t *testing.T) {
 	const order = `POST /v1/orders {"symbol":"AAA-USD","quantity":"1",`
 	const placement = `{"operation":"place_order","symbol":"AAA-USD","quantity":"1","side":"buy","price":"1","id":1}`
 	for line, pattern := range map[string]string{
-		order + `"side":"buy"}`:                                                               `price.* is required`,
-		order + `"side":"cancel-all","price":"1"}`:                                            `side is .*expected one of`,
-		order + `"side":"buy","price":"1","post_only":true}`:                                  `post_only.* is unknown`,
-		order + `"side":"buy","price":"1","save_acknowledgment":"saved"}`:                     `save_acknowledgment.* is unknown`,
-		order + `"side":"buy","price":"1","price":"2"}`:                                       `price.* is repeated`,
-		order + `"side":"buy","price":"1","account":null}`:                                    `account.* is null`,
-		order + `"side":"buy","price":"1","account":"0x2"}`:                                   `account.*0x2`,
-		order + `"side":"buy","price":1e2}`:                                                   `price is .*1e2`,
-		order + `"side":"buy","price":"--one-batch"}`:                                         `price is .*--one-batch`,
-		order + strings.Repeat(" ", maxBodyBytes):                                             `exceeds the limit`,
-		order + `"side":"buy","price":"1","expires_in":60}`:                                   `"expires_in: got`,
-		`POST /v1/transfers {"symbol":"USD","amount":"1"}`:                                    `to.* is required`,
-		`POST /v1/operations {"operations":[]}`:                                               `length of operations is 0`,
-		`POST /v1/operations {"operations":[{"id":1}]}`:                                       `operations\[0\].*expected one of`,
-		`POST /v1/operations {"operations":[` + placement + `,{"operation":"cancel_order"}]}`: `operations\[1\].*id.* is required`,
-		`POST /v1/operations {"operations":[{"operation":"cancel_order","id":1,"id":2}]}`:     `id.* is repeated`,
-		`POST /v1/operations {"operations":[` + placement + `,` + placement + `]}`:            `operations\[1\].*also opens order 1`,
-		`GET /v1/events?after_batch=20300131`:                                                 `expected at most the settled batch`,
-		`GET /v1/statement?from=20300131`:                                                     `expected at most the settled batch`,
-		`GET /v1/orders/first`:                                                                `"id: got`,
-		`GET /v1/events?after_batch=1;`:                                                       `semicolon`,
-		`GET /v1/events?after_batch=-1`:                                                       `after_batch`,
+		order + `"side":"buy"}`:                                                                                              `price.* is required`,
+		order + `"side":"cancel-all","price":"1"}`:                                                                           `side is .*expected one of`,
+		order + `"side":"buy","price":"1","post_only":true}`:                                                                 `post_only.* is unknown`,
+		order + `"side":"buy","price":"1","save_acknowledgment":"saved"}`:                                                    `save_acknowledgment.* is unknown`,
+		order + `"side":"buy","price":"1","price":"2"}`:                                                                      `price.* is repeated`,
+		order + `"side":"buy","price":"1","account":null}`:                                                                   `account.* is null`,
+		order + `"side":"buy","price":"1","account":"0x2"}`:                                                                  `account.*0x2`,
+		order + `"side":"buy","price":1e2}`:                                                                                  `price is .*1e2`,
+		order + `"side":"buy","price":"--one-batch"}`:                                                                        `price is .*--one-batch`,
+		order + strings.Repeat(" ", maxBodyBytes):                                                                            `exceeds the limit`,
+		order + `"side":"buy","price":"1","expires_in":60}`:                                                                  `"expires_in: got`,
+		`POST /v1/transfers {"symbol":"USD","amount":"1"}`:                                                                   `to.* is required`,
+		`POST /v1/operations {"operations":[]}`:                                                                              `length of operations is 0`,
+		`POST /v1/operations {"operations":[{"id":1}]}`:                                                                      `operations\[0\].*expected one of`,
+		`POST /v1/operations {"operations":[` + placement + `,{"operation":"cancel_order"}]}`:                                `operations\[1\].*id.* is required`,
+		`POST /v1/operations {"operations":[{"operation":"cancel_order","id":1,"id":2}]}`:                                    `id.* is repeated`,
+		`POST /v1/operations {"operations":[` + placement + `,` + placement + `]}`:                                           `operations\[1\].*also opens order 1`,
+		`POST /v1/operations {"operations":[` + placement + `,{"operation":"replace_order","id":1,"quantity":1,"price":1}]}`: `operations\[1\].*also opens order 1`,
+		`GET /v1/events?after_batch=20300131`:                                                                                `expected at most the settled batch`,
+		`GET /v1/statement?from=20300131`:                                                                                    `expected at most the settled batch`,
+		`GET /v1/orders/first`:                                                                                               `"id: got`,
+		`GET /v1/events?after_batch=1;`:                                                                                      `semicolon`,
+		`GET /v1/events?after_batch=-1`:                                                                                      `after_batch`,
 	} {
 		b.expectReply(line, 400, pattern)
 	}

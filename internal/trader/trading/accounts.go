@@ -41,16 +41,12 @@ type Balance struct {
 
 // ListBalances reads accounts at one batch, or all of the trader's accounts if there are none.
 func (s *Service) ListBalances(ctx context.Context, accounts []client.AccountID) (list List[Balance], err error) {
+	var reply *kiwarav1.Balances
 	if len(accounts) == 0 {
-		all, err := s.ListAccounts(ctx)
-		if err != nil {
-			return list, err
-		}
-		for _, row := range all.Rows {
-			accounts = append(accounts, row.Account)
-		}
+		reply, err = s.getAllBalances(ctx)
+	} else {
+		reply, err = s.Client.GetBalances(ctx, s.Trader, accounts...)
 	}
-	reply, err := s.Client.GetBalances(ctx, s.Trader, accounts...)
 	if err != nil {
 		return list, err
 	}
@@ -66,6 +62,25 @@ func (s *Service) ListBalances(ctx context.Context, accounts []client.AccountID)
 		})
 	}
 	return list, nil
+}
+
+// getAllBalances repeats the read if the trader has gained an account during it. Accounts are never deleted.
+func (s *Service) getAllBalances(ctx context.Context) (reply *kiwarav1.Balances, err error) {
+	var accounts []client.AccountID
+	for {
+		all, err := s.ListAccounts(ctx)
+		if err != nil || reply != nil && len(all.Rows) == len(accounts) {
+			return reply, err
+		}
+		accounts = accounts[:0]
+		for _, row := range all.Rows {
+			accounts = append(accounts, row.Account)
+		}
+		reply, err = s.Client.GetBalances(ctx, s.Trader, accounts...)
+		if err != nil || reply.Batch == all.Batch {
+			return reply, err
+		}
+	}
 }
 
 // TraderStatus is what the administrator and the operators have imposed on the trader.

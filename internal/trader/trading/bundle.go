@@ -30,30 +30,25 @@ type BundleResult struct {
 }
 
 // ExecuteBundle sends requests in one envelope, so that they are applied in order in one batch. Each succeeds or fails
-// by itself. A replacement whose target is not open beforehand fails without being sent.
+// by itself, and has the same index in the envelope, so that a resolution lists them all.
 func (s *Service) ExecuteBundle(ctx context.Context, requests []Request) ([]BundleResult, error) {
-	rows := make([]BundleResult, len(requests))
-	operations, rowIndexes := make([]client.Operation, 0, len(requests)), make([]int, 0, len(requests))
+	rows, operations := make([]BundleResult, len(requests)), make([]client.Operation, len(requests))
 	buildOperation, isOpened := s.newBundleBuilder(ctx, requests), make(map[uint64]bool, len(requests))
 	for i, request := range requests {
 		operation, err := buildOperation(request)
 		if closed, isClosed := errors.AsType[*ClosedOrderError](err); isClosed {
-			rows[i] = BundleResult{Operation: protocol.OperationReplaceOrder.String(), Result: client.ResultUnknownOrder.String(), Batch: closed.Batch, Order: &closed.ID}
-			continue
+			operation, err = newFailingReplacement(closed.ID), nil
 		}
 		if id := operation.Order.ClientOrderID; err == nil && opensOrder(operation.Kind) {
 			if isOpened[id] {
-				err = fmt.Errorf("an earlier operation also opens order %d", id)
+				err = fmt.Errorf("an earlier operation also opens order %d, expected one placement or replacement per ID", id)
 			}
 			isOpened[id] = true
 		}
 		if err != nil {
 			return nil, fmt.Errorf("operations[%d]: %w", i, err)
 		}
-		operations, rowIndexes = append(operations, operation), append(rowIndexes, i)
-	}
-	if len(operations) == 0 {
-		return rows, nil
+		operations[i] = operation
 	}
 	result, err := s.ExecuteOperations(ctx, operations...)
 	if result == nil {
@@ -64,12 +59,20 @@ func (s *Service) ExecuteBundle(ctx context.Context, requests []Request) ([]Bund
 		fills[fill.ClientOrderID] = fill
 	}
 	for i := range operations {
-		rows[rowIndexes[i]], err = s.describeBundled(ctx, &operations[i], result.Codes[i], fills, result)
+		rows[i], err = s.describeBundled(ctx, &operations[i], result.Codes[i], fills, result)
 		if err != nil {
 			return nil, err
 		}
 	}
 	return rows, nil
+}
+
+// newFailingReplacement stands for the replacement of an order that is not open, whose market is therefore unknown. It
+// fails with unknown_order, or with replace_mismatch if another request has opened the ID meanwhile.
+func newFailingReplacement(id uint64) client.Operation {
+	operation := client.NewReplaceOrder(id, client.Order{ClientOrderID: id})
+	operation.TargetQuantity = protocol.MaxOrderLots + 1
+	return operation
 }
 
 func opensOrder(kind client.OperationKind) bool {

@@ -1,8 +1,10 @@
 package trading
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/platform/batchrange"
@@ -79,17 +81,31 @@ type MarketSettings struct {
 	Batch         uint64  `json:"batch" table:"-"`
 }
 
+// readAtOneBatch sends both queries together, so that they rarely need a repetition, however long the round trip is.
+func (s *Service) readAtOneBatch(ctx context.Context, id client.InstrumentID) (catalog *client.Catalog, market *kiwarav1.Market, err error) {
+	for {
+		var marketErr error
+		var marketRead sync.WaitGroup
+		marketRead.Go(func() { market, marketErr = s.Client.GetMarket(ctx, id) })
+		catalog, err = s.LoadCatalog(ctx)
+		marketRead.Wait()
+		if err := cmp.Or(err, marketErr); err != nil || catalog.Batch == market.Batch {
+			return catalog, market, err
+		}
+	}
+}
+
 // GetMarketSettings reads the current settings of the market with symbol.
 func (s *Service) GetMarketSettings(ctx context.Context, symbol string) (MarketSettings, error) {
-	catalog, err := s.LoadCatalog(ctx)
+	instrument, err := s.FindInstrument(ctx, symbol)
 	if err != nil {
 		return MarketSettings{}, err
 	}
-	instrument, err := catalog.FindInstrument(symbol)
+	catalog, market, err := s.readAtOneBatch(ctx, instrument.ID)
 	if err != nil {
 		return MarketSettings{}, err
 	}
-	market, err := s.Client.GetMarket(ctx, instrument.ID)
+	instrument, err = catalog.FindInstrument(symbol)
 	if err != nil {
 		return MarketSettings{}, err
 	}
@@ -182,7 +198,7 @@ func (s *Service) ListTrades(ctx context.Context, symbol string, limit int, last
 		if err != nil {
 			return list, err
 		}
-		list.Batch, list.NextBatch = page.Batch, page.NextBatch
+		list.Batch, list.NextBatch = cmp.Or(list.Batch, page.Batch), page.NextBatch // The later pages have only older trades.
 		for _, trade := range page.Trades {
 			list.Rows = append(list.Rows, Trade{batchrange.FormatTime(trade.TimeMs), trade.Batch, instrument.FormatPrice(trade.Price), instrument.FormatQuantity(trade.Volume)})
 		}
