@@ -56,7 +56,7 @@ func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
 	if request.Genesis, request.Network, err = config.ReadGenesis(c.Genesis, c.Amendments...); err != nil {
 		return err
 	}
-	if request.Stores, err = objectstore.Open(request.Network.ID.String(), c.Archive...); err != nil {
+	if request.Stores, err = objectstore.OpenExisting(request.Network.ID.String(), c.Archive...); err != nil {
 		return err
 	}
 	for _, directory := range c.Directories {
@@ -218,7 +218,7 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 	var planErr, filesErr, storesErr error
 	installation.Plan, planErr = readPlan(c.Directory, network)
 	installation.Files, filesErr = storage.OpenDirectory(c.Directory)
-	installation.Stores, storesErr = objectstore.Open(network.ID.String(), configuration.Archive.Stores...)
+	installation.Stores, storesErr = objectstore.OpenExisting(network.ID.String(), configuration.Archive.Stores...)
 	if err := errors.Join(planErr, filesErr, storesErr); err != nil {
 		return err
 	}

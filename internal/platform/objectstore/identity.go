@@ -1,0 +1,186 @@
+package objectstore
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"kiwara.example/kiwara/internal/platform/storage"
+)
+
+// The mount point of an unmounted volume is an empty directory, like a new store. So a directory store has a marker, an empty
+// object with a random name, and each node records the first marker that it sees. Nodes that start together may each create one.
+const (
+	markerDirectory = "identity"
+	// recordDirectory, in a node's data directory, has one file per store, which holds the name of its marker.
+	recordDirectory = "stores"
+	recordNameBytes = 16
+)
+
+// OpenExisting is Open for a reader. A directory without any object of namespace is unavailable, and not an empty store.
+func OpenExisting(namespace string, locations ...string) ([]Store, error) {
+	stores, err := Open(namespace, locations...)
+	return guardDirectories(stores, func(store directoryStore) func(bool) error {
+		return func(bool) error { return store.checkNamespace() }
+	}), err
+}
+
+// OpenForNode is Open for the node with dataDirectory. A directory is unavailable while it lacks the marker that the node has seen in it.
+func OpenForNode(dataDirectory storage.FS, namespace string, locations ...string) ([]Store, error) {
+	stores, err := Open(namespace, locations...)
+	recordMutex := &sync.Mutex{}
+	return guardDirectories(stores, func(store directoryStore) func(bool) error {
+		return (&identity{store: store, dataDirectory: dataDirectory, recordMutex: recordMutex}).checkMarker
+	}), err
+}
+
+func guardDirectories(stores []Store, newCheck func(directoryStore) func(isWrite bool) error) []Store {
+	for index, store := range stores {
+		if directory, isDirectory := store.(directoryStore); isDirectory {
+			stores[index] = guardedStore{directory, newCheck(directory)}
+		}
+	}
+	return stores
+}
+
+func (s directoryStore) checkNamespace() error {
+	_, err := os.Stat(s.getPath(""))
+	if err = s.classifyError(err); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s holds no archive of this network: mount its volume or, if it is a new store, create the directory %s",
+			storage.ErrUnavailable, s.root, s.getPath(""))
+	}
+	return err
+}
+
+// guardedStore calls check before and after each access, during which the volume may be mounted or unmounted.
+type guardedStore struct {
+	directoryStore
+	check func(isWrite bool) error
+}
+
+func runGuarded[T any](s guardedStore, isWrite bool, access func() (T, error)) (T, error) {
+	var zero T
+	if err := s.check(isWrite); err != nil {
+		return zero, err
+	}
+	result, accessErr := access()
+	if err := s.check(isWrite); err != nil {
+		return zero, err
+	}
+	return result, accessErr
+}
+
+func (s guardedStore) Put(name string, content []byte) error {
+	_, err := runGuarded(s, true, func() (struct{}, error) { return struct{}{}, s.directoryStore.Put(name, content) })
+	return err
+}
+
+func (s guardedStore) Get(name string) ([]byte, error) {
+	return runGuarded(s, false, func() ([]byte, error) { return s.directoryStore.Get(name) })
+}
+
+func (s guardedStore) GetRange(name string, offset, length int64) ([]byte, error) {
+	return runGuarded(s, false, func() ([]byte, error) { return s.directoryStore.GetRange(name, offset, length) })
+}
+
+func (s guardedStore) List(directory string) ([]string, error) {
+	return runGuarded(s, false, func() ([]string, error) { return s.directoryStore.List(directory) })
+}
+
+// identity is what one node knows of one directory store.
+type identity struct {
+	store         directoryStore
+	dataDirectory storage.FS
+	// recordMutex serializes the writes of all records. It is never held during an access to a store.
+	recordMutex *sync.Mutex
+
+	// mutex guards marker, which is empty until the node has seen one, and isRecorded.
+	mutex      sync.Mutex
+	marker     string
+	isRecorded bool
+}
+
+func (i *identity) formatRecordName() string {
+	digest := sha256.Sum256([]byte(filepath.Clean(i.store.root)))
+	return fmt.Sprintf("%x", digest[:recordNameBytes])
+}
+
+func (i *identity) checkMarker(isWrite bool) error {
+	marker, err := i.loadMarker(isWrite)
+	if marker == "" || err != nil {
+		return err
+	}
+	path := i.store.getPath(markerDirectory + "/" + marker)
+	_, err = os.Stat(path)
+	if err = i.store.classifyError(err); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s is not the store that this node has used there: mount its volume or, if it replaces that store, create the empty file %s",
+			storage.ErrUnavailable, i.store.root, path)
+	}
+	return err
+}
+
+// loadMarker returns an empty name only for a read of a store in which the node has never seen a marker.
+func (i *identity) loadMarker(isWrite bool) (marker string, err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.marker == "" {
+		i.marker, err = i.readRecord()
+		i.isRecorded = i.marker != ""
+	}
+	if i.marker == "" && err == nil {
+		i.marker, err = i.findMarker(isWrite)
+	}
+	if i.marker != "" && !i.isRecorded {
+		// A node with a full disk must still upload. The next access tries again.
+		i.isRecorded = i.writeRecord() == nil
+	}
+	return i.marker, err
+}
+
+// findMarker creates a marker for a write, and in a store that release 0.4.0 or earlier has written to.
+func (i *identity) findMarker(isWrite bool) (string, error) {
+	markers, err := i.store.List(markerDirectory)
+	if err != nil || (len(markers) == 0 && !isWrite && i.store.checkNamespace() != nil) {
+		return "", err
+	}
+	if len(markers) > 0 {
+		return markers[0], nil
+	}
+	marker := rand.Text()
+	if err := i.store.Put(markerDirectory+"/"+marker, nil); err == nil {
+		return marker, nil
+	} else if isWrite {
+		return "", err
+	}
+	return "", nil // A read-only or full store is still readable.
+}
+
+// readRecord returns an empty name if the record is missing or damaged.
+func (i *identity) readRecord() (string, error) {
+	directory, err := i.dataDirectory.OpenSub(recordDirectory)
+	var content []byte
+	if err == nil {
+		content, err = storage.ReadFile(directory, i.formatRecordName())
+	}
+	if storage.IsUnavailable(err) {
+		return "", err
+	} else if err != nil {
+		return "", nil
+	}
+	return string(content), nil
+}
+
+func (i *identity) writeRecord() error {
+	i.recordMutex.Lock()
+	defer i.recordMutex.Unlock()
+	directory, err := i.dataDirectory.Sub(recordDirectory)
+	if err != nil {
+		return err
+	}
+	return storage.WriteFile(directory, i.formatRecordName(), []byte(i.marker))
+}

@@ -1,0 +1,91 @@
+package objectstore
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+)
+
+func openNodeStore(t *testing.T, disk *memoryfs.Disk, root string) Store {
+	stores, err := OpenForNode(disk.Root(), "network", root)
+	require.NoError(t, err)
+	return stores[0]
+}
+
+// unmountVolume leaves an empty directory at root, and returns the function that reverts that.
+func unmountVolume(t *testing.T, root string) (mount func()) {
+	volume := filepath.Join(t.TempDir(), "volume")
+	require.NoError(t, os.Rename(root, volume))
+	require.NoError(t, os.Mkdir(root, 0o700))
+	return func() {
+		require.NoError(t, os.RemoveAll(root))
+		require.NoError(t, os.Rename(volume, root))
+	}
+}
+
+func TestNodeRefusesTheMountPointOfItsStore(t *testing.T) {
+	root, disk := t.TempDir(), memoryfs.New()
+	store := openNodeStore(t, disk, root)
+	checkContract(t, store)
+
+	mount := unmountVolume(t, root)
+	requireUnavailable(t, store)
+	requireUnavailable(t, openNodeStore(t, disk, root+"/"))
+	require.NoDirExists(t, filepath.Join(root, "network"))
+
+	// A node with an empty disk cannot know better. It convinces no other node, and notices its mistake after the mount.
+	wipedNodeStore := openNodeStore(t, memoryfs.New(), root)
+	require.NoError(t, wipedNodeStore.Put("a/9", nil))
+	requireUnavailable(t, store)
+	mount()
+	requireUnavailable(t, wipedNodeStore)
+	require.NoError(t, store.Put("a/9", nil))
+}
+
+func TestNodeThatOnlyReadsAStoreOfRelease040RefusesItsMountPoint(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, openStores(t, root)[0].Put("a/1", []byte("x")))
+	store := openNodeStore(t, memoryfs.New(), root)
+	_, err := store.Get("a/1")
+	require.NoError(t, err)
+	unmountVolume(t, root)
+	requireUnavailable(t, store)
+}
+
+func TestRefusalSaysHowToAcceptAReplacedStore(t *testing.T) {
+	root := t.TempDir()
+	store := openNodeStore(t, memoryfs.New(), root)
+	require.NoError(t, store.Put("a/1", nil))
+	unmountVolume(t, root)
+	path := regexp.MustCompile("create the empty file (.*)").FindStringSubmatch(store.Put("a/1", nil).Error())[1]
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	checkContract(t, store)
+}
+
+func TestNodeWithAFullDiskUploadsAndRecordsItsStoreLater(t *testing.T) {
+	root, disk := t.TempDir(), memoryfs.New()
+	disk.SetCapacity(0)
+	store := openNodeStore(t, disk, root)
+	require.NoError(t, store.Put("a/1", nil))
+	disk.SetCapacity(1 << 20)
+	require.NoError(t, store.Put("a/2", nil))
+	unmountVolume(t, root)
+	requireUnavailable(t, openNodeStore(t, disk, root))
+}
+
+func TestReaderRefusesADirectoryWithoutAnArchive(t *testing.T) {
+	root := t.TempDir()
+	stores, err := OpenExisting("network", root)
+	require.NoError(t, err)
+	requireUnavailable(t, stores[0])
+	require.NoError(t, openStores(t, root)[0].Put("a/1", nil))
+	_, err = stores[0].Get("a/2")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}

@@ -1,0 +1,18 @@
+# Bug 104: an empty mount point passed for a store
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** With the volumes unmounted, ledger nodes filled the mount points and pruned, matchers counted their inputs as archived, and a plan restored an old backup.
+
+**Cause.** A directory store checked only that its root exists.
+
+**Fix.** The first node to use a directory puts a marker with a random name into `identity/`. Each node records the marker in its data directory, and checks it before and after every access. Without it, the store is unreachable.
+`audit`, `recover plan` and `recover install` refuse a directory that has no subdirectory for the network. Existing stores get their marker at the first access.
+
+**Wrong guess.** The network's subdirectory is not enough for nodes: one wiped node would create it under the mount point, and convince the others.
+
+**Cost.** Two `stat` calls per access. Replacing a store at the same path, or recovering into an empty one, takes creating the file or directory that the refusal names.
+
+**Not covered.** A node with an empty data directory cannot tell a mount point from a new store. It writes there, and reports the store once the volume is mounted. A plan would accept a mount point that such a node has written to.
+
+**Tests.** `identity_test.go` in `internal/platform/objectstore`. The three reproductions on real processes pass.
