@@ -79,7 +79,7 @@ func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry) (err error) {
 }
 
 func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
-	groups := n.replicas.listGroups(fetch.Shards...)
+	groups := n.replicas.listStoringGroups(fetch.Shards)
 	if len(fetch.Shards) == 0 && len(n.replicas.groups) > 0 {
 		groups = append(groups, slices.MaxFunc(n.replicas.groups, func(a, b *group) int { return cmp.Compare(a.history.LastBatch(), b.history.LastBatch()) }))
 	}

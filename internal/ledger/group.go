@@ -83,6 +83,8 @@ type group struct {
 	openedAt     time.Duration
 	// isAnnounced is set once the group has caught up with what its node announces.
 	isAnnounced bool
+	// withdrawnBatches holds, for each shard that the group no longer announces, the highest batch that the node knew by then.
+	withdrawnBatches map[int]uint64
 }
 
 // openGroup loads the newest snapshot and replays the log after it.
@@ -95,6 +97,7 @@ func openGroup(config groupConfig) (*group, error) {
 		return nil, err
 	}
 	g := &group{groupConfig: config, history: store, stateQueue: commit.NewLazyQueue(config.environment, config.meter), fileQueue: config.environment.NewQueue()}
+	g.withdrawnBatches = map[int]uint64{}
 	if err := g.createComponents(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -121,6 +124,8 @@ func (g *group) createComponents() (err error) {
 	if g.state, err = files.Restore(g.stateConfig, g.history.LastBatch(), g.environment.Logger()); err != nil {
 		return err
 	}
+	// The state may be older than a handover, and a download can replace it before the replay gets there.
+	g.state.KeepShards(g.history.SelectStoredShards(g.state.Shards()))
 	if g.snapshots, err = snapshot.NewManager(g.environment, g.peers, files, g.fileQueue); err != nil {
 		return err
 	}
@@ -148,7 +153,12 @@ func (g *group) getShards() []int { return g.recovery.Shards() }
 
 func (g *group) hostsShard(shard int) bool { return slices.Contains(g.getShards(), shard) }
 
+func (g *group) listAnnouncedShards() []int {
+	return slices.DeleteFunc(slices.Clone(g.getShards()), func(shard int) bool { return g.withdrawnBatches[shard] != 0 })
+}
+
 func (g *group) removeShard(shard int) {
+	delete(g.withdrawnBatches, shard)
 	if g.recovery.RemoveShard(shard); len(g.getShards()) == 0 {
 		// Without the file, the next start opens the group and hands its shards over again.
 		g.fileQueue.Run(func() { _ = storage.WriteFile(g.directory, handedOverName) }, nil)
@@ -204,32 +214,48 @@ func (g *group) runMaintenance() {
 	g.downloader.Poll(g.getShards(), g.pipeline.AppliedBatch())
 	g.recovery.Advance()
 	g.backfiller.Advance()
+	g.repairer.AdvanceRepairs()
 	if g.pipeline.DurableBatch() > g.initialBatch || g.environment.Now() >= g.openedAt+maxBackgroundDelay {
 		g.repairer.AdvanceIndex(g.pipeline.AppliedBatch())
-		g.repairer.AdvanceScrub()
+		g.repairer.AdvanceScrub(g.getShards())
 	}
-	g.archiver.Advance(archive.Progress{
-		Shards: g.getShards(), SettledBatch: min(g.peers.SettledBatch(), g.history.LastBatch()), SnapshotBatch: g.snapshots.OldestBatch(),
-	})
+	g.archiver.Advance(archive.Progress{Shards: g.getShards(), SettledBatch: g.findArchivableBatch(), SnapshotBatch: g.snapshots.OldestBatch()})
+}
+
+// findArchivableBatch returns the last settled batch in the history. The placeholders of a recovery count only
+// once a certified batch follows them, which proves that the matchers have installed the same plan.
+func (g *group) findArchivableBatch() uint64 {
+	lastBatch := g.history.LastBatch()
+	if unconfirmed := g.network.FindRecovery(lastBatch); unconfirmed != nil {
+		lastBatch = unconfirmed.LastBatch
+	}
+	return min(g.peers.SettledBatch(), lastBatch)
+}
+
+// findHeldBatch returns the highest N for which the group holds every batch of its shards through N: each is either
+// verified in the archive and pruned, or has an intact record that this process has written or read back.
+// Every claim that the node's history is complete derives from it.
+func (g *group) findHeldBatch() uint64 {
+	return min(g.repairer.FindIntactBatch(), g.pipeline.DurableBatch())
 }
 
 // countMissingBatches returns the number of certified batches of which the group has no intact
-// copy. It is at least 1 while the node does not know how far the network is.
+// copy. It is at least 1 while the node does not know how far the network is, or has not verified its copies.
 func (g *group) countMissingBatches() uint64 {
 	certifiedBatch := g.peers.CertifiedBatch()
 	count := certifiedBatch - min(certifiedBatch, g.history.LastBatch()) + uint64(g.repairer.DamagedCount())
 	for _, gap := range g.history.ListGaps() {
 		count += gap.Count
 	}
-	if !g.peers.IsCurrent(g.getShards()) {
+	if g.findHeldBatch() < certifiedBatch || !g.peers.IsCurrent(g.getShards()) {
 		return max(count, 1)
 	}
 	return count
 }
 
-// isComplete reports whether the group is current and has every earlier batch.
+// isComplete reports whether the group is ready and holds every batch that it has announced.
 func (g *group) isComplete() bool {
-	return g.findUnreadyReason() == "" && len(g.history.ListGaps()) == 0 && g.repairer.DamagedCount() == 0
+	return g.findUnreadyReason() == "" && g.findHeldBatch() == g.pipeline.DurableBatch()
 }
 
 func (g *group) findUnreadyReason() string {

@@ -36,6 +36,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
+// firstPollIntervals is the number of batch intervals after the start in which the answers to HandleConnection's requests are awaited.
+const firstPollIntervals = 5
+
 // Config identifies a ledger node and its disk.
 type Config struct {
 	Genesis *protocol.Genesis
@@ -63,9 +66,7 @@ type Node struct {
 	// subscriptions is keyed by gateway. It is replaced and never modified.
 	subscriptions map[int]*ledgerrpc.Subscription
 	tickedAt      time.Duration
-	// currentAt is the last tick at which the node knew the latest certificate.
-	currentAt  time.Duration
-	cancelTick func()
+	cancelTick    func()
 }
 
 // New returns a node that has not yet read its disk.
@@ -148,10 +149,7 @@ func (n *Node) runTick(timeout time.Duration) {
 		n.announcer.announceToAll()
 	}
 	// Batches can keep arriving from too few matchers to prove that they are the latest.
-	if n.peers.IsCurrent(details.Shards) {
-		n.currentAt = n.tickedAt
-	}
-	if isIdle || n.tickedAt-n.currentAt >= 5*interval {
+	if isIdle || (n.peers.NeedsPoll() && n.tickedAt >= firstPollIntervals*interval) {
 		n.peers.PollCertificates(details.Shards)
 	}
 	n.openErr = n.replicas.openNewGroups()

@@ -5,18 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"kiwara.example/kiwara/internal/ledger/peers"
-	"kiwara.example/kiwara/internal/ledger/recovery"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
-
-// handoverIntervals is the number of batch intervals for which a sibling's Handover counts.
-const handoverIntervals = 3
 
 // replicaSet makes a node's groups follow the placement.
 //
@@ -36,11 +31,6 @@ type replicaSet struct {
 	// announcedBatch never decreases.
 	announcedBatch uint64
 	handovers      map[int]handover
-}
-
-type handover struct {
-	ledgerrpc.Handover
-	receivedAt time.Duration
 }
 
 // openNewGroups may be repeated after an error.
@@ -76,13 +66,20 @@ func (r *replicaSet) listGroups(shards ...int) (groups []*group) {
 	return groups
 }
 
+// listStoringGroups returns the groups whose log may have a slice of one of shards, also from before a handover.
+func (r *replicaSet) listStoringGroups(shards []int) []*group {
+	return slices.DeleteFunc(slices.Clone(r.groups), func(g *group) bool {
+		return !slices.ContainsFunc(shards, func(shard int) bool { return slices.Contains(g.assignment.Shards, shard) })
+	})
+}
+
 // getProgress returns the durable batch and the shards of the announced groups.
 func (r *replicaSet) getProgress() ledgerrpc.Progress {
 	var shards []int
 	durableBatch := uint64(math.MaxUint64)
 	for _, g := range r.groups {
 		if g.isAnnounced = g.pipeline.DurableBatch() >= r.announcedBatch; g.isAnnounced {
-			shards, durableBatch = append(shards, g.getShards()...), min(durableBatch, g.pipeline.DurableBatch())
+			shards, durableBatch = append(shards, g.listAnnouncedShards()...), min(durableBatch, g.pipeline.DurableBatch())
 		}
 	}
 	if slices.Sort(shards); shards != nil {
@@ -103,62 +100,6 @@ func (r *replicaSet) isAssigned(g *group, shard int) bool {
 
 func (r *replicaSet) getLatestPlacement() *protocol.Placement {
 	return r.placements[len(r.placements)-1]
-}
-
-func (r *replicaSet) buildHandover() ledgerrpc.Handover {
-	built := ledgerrpc.Handover{PlacementBatch: r.getLatestPlacement().FirstBatch}
-	for _, g := range r.groups {
-		if g.isAnnounced && g.isComplete() {
-			built.CompleteShards = append(built.CompleteShards, slices.DeleteFunc(slices.Clone(g.getShards()), func(shard int) bool { return !r.isAssigned(g, shard) })...)
-		}
-	}
-	slices.Sort(built.CompleteShards)
-	return built
-}
-
-func (r *replicaSet) handleHandover(from node.ID, message ledgerrpc.Handover) error {
-	if message.IsRequest {
-		r.environment.Send(from, r.buildHandover().Message())
-	} else {
-		r.handovers[from.Index] = handover{message, r.environment.Now()}
-	}
-	return nil
-}
-
-// releaseShards drops the shards that their new hosts have taken over, and asks about the others.
-// It must be called once per batch interval.
-func (r *replicaSet) releaseShards() {
-	var awaitedHosts []int
-	for _, g := range r.groups {
-		for _, shard := range g.getShards() {
-			switch latest := r.getLatestPlacement(); {
-			case r.isAssigned(g, shard) || r.peers.CertifiedBatch() < latest.FirstBatch:
-			case r.isTakenOver(shard) && g.recovery.Phase() == recovery.Following:
-				r.environment.Logger().Info("handed over a shard", "shard", shard, "hosts", latest.Hosts[shard])
-				g.removeShard(shard)
-			default:
-				awaitedHosts = append(awaitedHosts, latest.Hosts[shard]...)
-			}
-		}
-	}
-	r.groups = slices.DeleteFunc(slices.Clone(r.groups), func(g *group) bool { return len(g.getShards()) == 0 })
-	slices.Sort(awaitedHosts)
-	for _, host := range slices.Compact(awaitedHosts) {
-		if host == r.peers.Index() {
-			r.handovers[host] = handover{r.buildHandover(), r.environment.Now()}
-		} else if r.peers.IsConnected(node.Ledger(host)) {
-			r.environment.Send(node.Ledger(host), ledgerrpc.Handover{IsRequest: true}.Message())
-		}
-	}
-}
-
-func (r *replicaSet) isTakenOver(shard int) bool {
-	latest := r.getLatestPlacement()
-	return !slices.ContainsFunc(latest.Hosts[shard], func(host int) bool {
-		answer := r.handovers[host]
-		isRecent := r.environment.Now()-answer.receivedAt <= handoverIntervals*r.peers.BatchInterval()
-		return !isRecent || answer.PlacementBatch != latest.FirstBatch || !slices.Contains(answer.CompleteShards, shard)
-	})
 }
 
 // OpenGroupDirectory returns the directory of an assignment's log and snapshots, under a node's root.

@@ -18,6 +18,11 @@ type Details struct {
 	SnapshotBatch  uint64 `json:"snapshot_batch"`
 	// VerifiedBatch is the last batch at which the state has matched the matchers' certified roots.
 	VerifiedBatch uint64 `json:"verified_batch"`
+	// HeldBatch is the batch through which the node holds a verified copy of every batch of Shards.
+	// It is nil in the status of release 0.4.0 and earlier.
+	HeldBatch *uint64 `json:"held_batch"`
+	// IsConfirmedByMatchers is set if f + 1 matchers have recently confirmed CertifiedBatch.
+	IsConfirmedByMatchers bool `json:"confirmed_by_matchers"`
 	// RepairedCount is the number of damaged batches replaced since the start.
 	RepairedCount uint64 `json:"repaired_count"`
 	// MissingCount is the number of certified batches that the node lacks, and at least 1 while that is unknown.
@@ -47,7 +52,9 @@ func (n *Node) Status() node.Status {
 // collectDetails gives each batch number of the group that is furthest behind.
 func (n *Node) collectDetails() Details {
 	details := Details{Shards: []int{}, CertifiedBatch: n.peers.CertifiedBatch(), Phase: recovery.Following}
+	details.HeldBatch, details.IsConfirmedByMatchers = new(details.CertifiedBatch), n.peers.IsConfirmedByMatchers()
 	for i, g := range n.replicas.groups {
+		*details.HeldBatch = min(*details.HeldBatch, g.findHeldBatch())
 		if snapshotBatch, verifiedBatch := g.snapshots.LatestBatches(); i == 0 || verifiedBatch < details.VerifiedBatch {
 			details.SnapshotBatch, details.VerifiedBatch = snapshotBatch, verifiedBatch
 		}

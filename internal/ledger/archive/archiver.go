@@ -33,7 +33,7 @@ func New(config Config) *Archiver {
 		})
 	}
 	if config.RetainedBatches > 0 && len(config.Stores) >= MinPruningStoreCount {
-		archiver.pruner = &pruner{Config: &config, worker: config.newWorker()}
+		archiver.pruner = &pruner{Config: &config, worker: config.newWorker(), skipWorker: config.newWorker()}
 	}
 	return archiver
 }
@@ -52,6 +52,7 @@ func (a *Archiver) Advance(progress Progress) {
 	if a.pruner != nil {
 		a.pruner.progress, a.pruner.archivedBatch = progress, a.Status().ArchivedBatch
 		a.pruner.startCheck()
+		a.pruner.startSkipCheck()
 	}
 }
 
@@ -62,7 +63,7 @@ func (a *Archiver) Status() *archiving.Status {
 	}
 	var err error
 	if a.pruner != nil {
-		err = a.pruner.worker.Err()
+		err = errors.Join(a.pruner.worker.Err(), a.pruner.skipWorker.Err())
 	}
 	archivedBatch := a.uploaders[0].progress.SettledBatch
 	for _, uploader := range a.uploaders {

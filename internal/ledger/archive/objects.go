@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
@@ -42,17 +43,27 @@ func (p *Policy) NewStoreGroup(environment node.Environment) *objectstore.Group 
 	return &objectstore.Group{Stores: p.Stores, OnFault: archiving.NewFaultReporter(environment), IsSequential: p.IsSequential}
 }
 
-// newSegmentObject takes a segment from the history or, if that lacks a batch, from any store. It replaces a copy without a
-// valid seal, whose index no query can use.
 func (c *Config) newSegmentObject(id segmentID) *objectstore.Object {
+	return c.newRecordChecker().newCheckedObject(id)
+}
+
+// newCheckedObject takes a segment from the history or, if that lacks a batch, from any store. It replaces a copy without a
+// valid seal, whose index no query can use.
+func (c *recordChecker) newCheckedObject(id segmentID) *objectstore.Object {
 	object := &objectstore.Object{Name: id.formatName()}
 	object.OnCorrupt = func(err error) {
 		if !errors.Is(err, errUnsealed) {
 			archiving.NewFaultReporter(c.Environment)(err)
 		}
 	}
+	// built is the copy that was built from the history, so it needs no comparison with it. The mutex of object guards it.
+	var built []byte
 	object.Verify = func(content []byte) error {
-		if err := verifySegment(c.Network, id, content); err != nil || hasValidSeal(c.Network, id, content) {
+		check := c.checkSegment
+		if built != nil && bytes.Equal(content, built) {
+			check = func(id segmentID, content []byte) error { return verifySegment(c.Network, id, content) }
+		}
+		if err := check(id, content); err != nil || hasValidSeal(c.Network, id, content) {
 			return err
 		}
 		return errUnsealed
@@ -60,7 +71,8 @@ func (c *Config) newSegmentObject(id segmentID) *objectstore.Object {
 	object.Build = func() ([]byte, error) {
 		content, buildErr := buildSegment(id, c.History.Read)
 		if buildErr == nil {
-			return c.writeSeal(id, content), nil
+			built = c.writeSeal(id, content)
+			return built, nil
 		}
 		stores := &objectstore.Group{Stores: c.Stores, IsSequential: c.IsSequential}
 		content, err := objectstore.ReadValid(stores, object.Name, func(content []byte) ([]byte, error) { return c.resealSegment(id, content) })
@@ -73,8 +85,8 @@ func (c *Config) newSegmentObject(id segmentID) *objectstore.Object {
 }
 
 // resealSegment returns an intact copy, which it builds again from its certified entries unless its seal is valid.
-func (c *Config) resealSegment(id segmentID, content []byte) ([]byte, error) {
-	if err := verifySegment(c.Network, id, content); err != nil || hasValidSeal(c.Network, id, content) {
+func (c *recordChecker) resealSegment(id segmentID, content []byte) ([]byte, error) {
+	if err := c.checkSegment(id, content); err != nil || hasValidSeal(c.Network, id, content) {
 		return content, err
 	}
 	header, err := decodeHeader(c.Network, id, content)

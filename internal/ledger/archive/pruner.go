@@ -10,15 +10,20 @@ import (
 // MinPruningStoreCount is the number of independent stores that pruning requires.
 const MinPruningStoreCount = 2
 
+// maxSkippedSegments bounds the segments without a local copy that one task verifies.
+const maxSkippedSegments = 64
+
 // pruner deletes the oldest segment of the history directly after it has read every hosted shard's part
 // of it back from every store. An earlier upload proves nothing, because the object may have been lost since.
+// The same check precedes skipping the backfill of a segment, because the siblings may then delete their copies.
 type pruner struct {
 	*Config
-	worker   *archiving.Worker
-	progress Progress
+	// worker prunes, and skipWorker verifies what history.Store.Skip has left out.
+	worker, skipWorker *archiving.Worker
+	progress           Progress
 	// archivedBatch is the lowest of the progress objects of all stores and shards.
-	archivedBatch uint64
-	isDeleting    bool
+	archivedBatch          uint64
+	isDeleting, isClearing bool
 }
 
 func (p *pruner) startCheck() {
@@ -27,33 +32,57 @@ func (p *pruner) startCheck() {
 	}
 	lastBatch, firstBatch, shards := p.History.LastBatch(), p.History.FirstBatch(), p.progress.Shards
 	limit := min(lastBatch-min(lastBatch, p.RetainedBatches), p.progress.SnapshotBatch, p.archivedBatch)
-	if gaps := p.History.ListGaps(); len(gaps) > 0 && gaps[0].FirstBatch == firstBatch {
-		// The node has no copy of these batches, so it skips their backfill and deletes nothing.
-		if next := findSegment(p.Network, 0, min(limit+1, firstBatch+gaps[0].Count)); next.firstBatch > firstBatch {
-			p.deleteBefore(next.firstBatch)
-			return
+	checkedBatch := findSegment(p.Network, 0, firstBatch).getLastBatch()
+	if checkedBatch > limit {
+		return
+	}
+	// Each deletion inside a gap creates a volume, so one task takes several such segments.
+	if gaps := p.History.ListGaps(); len(gaps) > 0 && gaps[0].FirstBatch <= checkedBatch+1 {
+		checkedBatch = max(checkedBatch, min(limit, gaps[0].FirstBatch+gaps[0].Count-1))
+	}
+	var nextBatch uint64
+	p.worker.Run(func() (err error) {
+		nextBatch, err = p.readBackRange(firstBatch, checkedBatch, func(batch uint64) error { return p.readBack(shards, batch) })
+		return err
+	}, func(error) {
+		if nextBatch > firstBatch {
+			p.deleteBefore(nextBatch)
 		}
-	}
-	if segmentEnd := findSegment(p.Network, 0, firstBatch).getLastBatch(); segmentEnd <= limit {
-		p.worker.Run(func() error { return p.readBack(shards, firstBatch) }, func(err error) {
-			if err == nil {
-				p.deleteBefore(segmentEnd + 1)
-			}
-		})
-	}
+	})
 }
 
-// readBack replaces a copy that is missing or corrupt.
+// readBackRange calls readBack for the segments that lie between firstBatch and lastBatch, up to
+// maxSkippedSegments or the first error. It returns the batch after those for which it has succeeded.
+func (p *pruner) readBackRange(firstBatch, lastBatch uint64, readBack func(batch uint64) error) (uint64, error) {
+	for range maxSkippedSegments {
+		segmentEnd := findSegment(p.Network, 0, firstBatch).getLastBatch()
+		if segmentEnd > lastBatch {
+			break
+		}
+		if err := readBack(firstBatch); err != nil {
+			return firstBatch, err
+		}
+		firstBatch = segmentEnd + 1
+	}
+	return firstBatch, nil
+}
+
 func (p *pruner) readBack(shards []int, batch uint64) error {
+	return p.verifyCopies(shards, batch, fmt.Sprintf("probes/ledger-%d-%d", p.Index, shards[0]))
+}
+
+// verifyCopies replaces a copy that is missing, corrupt or not certified. Concurrent calls need different values of probeName.
+func (p *pruner) verifyCopies(shards []int, batch uint64, probeName string) error {
+	checker := p.newRecordChecker()
 	for _, shard := range shards {
-		object := p.newSegmentObject(findSegment(p.Network, shard, batch))
+		object := checker.newCheckedObject(findSegment(p.Network, shard, batch))
 		for _, store := range p.Stores {
 			if err := object.Replicate(store); err != nil {
 				return err
 			}
 		}
 	}
-	return objectstore.CheckIndependence(p.Stores, fmt.Sprintf("probes/ledger-%d-%d", p.Index, shards[0]))
+	return objectstore.CheckIndependence(p.Stores, probeName)
 }
 
 func (p *pruner) deleteBefore(batch uint64) {
@@ -66,5 +95,34 @@ func (p *pruner) deleteBefore(batch uint64) {
 		}
 		p.Environment.Metrics().AddCounter("ledger_prunings", 1)
 		p.startCheck()
+	})
+}
+
+// startSkipCheck verifies the next segments that were skipped without a check.
+func (p *pruner) startSkipCheck() {
+	firstBatch, shards := p.History.GetUnverifiedBatch(), p.progress.Shards
+	if firstBatch == 0 || !p.skipWorker.IsAvailable() || p.isClearing || len(shards) == 0 {
+		return
+	}
+	probeName := fmt.Sprintf("probes/ledger-%d-%d-skipped", p.Index, shards[0])
+	var nextBatch uint64
+	p.skipWorker.Run(func() (err error) {
+		nextBatch, err = p.readBackRange(firstBatch, p.History.FirstBatch()-1, func(batch uint64) error { return p.verifyCopies(shards, batch, probeName) })
+		return err
+	}, func(err error) {
+		if err == nil || nextBatch > firstBatch {
+			p.clearUnverified(nextBatch)
+		}
+	})
+}
+
+func (p *pruner) clearUnverified(nextBatch uint64) {
+	var err error
+	p.isClearing = true
+	p.FileQueue.Run(func() { err = p.History.MarkVerifiedBefore(nextBatch) }, func() {
+		p.isClearing = false
+		if err != nil {
+			p.skipWorker.RecordResult(fmt.Errorf("record that the batches before %d are verified: %w", nextBatch, err))
+		}
 	})
 }

@@ -114,7 +114,8 @@ func (h *segmentHeader) verifyEntries(network *protocol.Network, id segmentID, c
 			return err
 		}
 		for _, entry := range entries {
-			if err := verifyEntry(network, entry); err != nil {
+			// A reader replaces the record of a batch that a recovery skips by its placeholder.
+			if err := verifyEntry(network, entry); err != nil && network.FindRecovery(entry.Batch()) == nil {
 				return err
 			}
 			index.AddEntry(history.CollectIndexInput(entry), int(entry.Batch()-id.firstBatch))

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	floorSuffix  = ".floor"
-	indexSuffix  = ".index"
-	repairSuffix = ".repair"
-	volumeSuffix = ".volume"
+	floorSuffix   = ".floor"
+	indexSuffix   = ".index"
+	repairSuffix  = ".repair"
+	skippedSuffix = ".skipped"
+	volumeSuffix  = ".volume"
 )
 
 func formatName(number uint64, suffix string) string { return fmt.Sprintf("%012d%s", number, suffix) }

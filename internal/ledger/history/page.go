@@ -42,6 +42,7 @@ const lookupsPerRecord = 256
 type pageScan struct {
 	store                           *Store
 	query                           *ledgerrpc.Query
+	shards                          []int
 	reply                           ledgerrpc.Reply
 	readCount, readBytes, pageBytes int
 	candidates                      Candidates
@@ -51,6 +52,7 @@ type pageScan struct {
 // one batch unless the range is empty. A page is either all pruned or all local.
 func (s *Store) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
 	scan, scanBatches := pageScan{store: s, query: query, reply: ledgerrpc.Reply{Cost: pageCost}}, (*pageScan).scanLog
+	scan.shards = append([]int{query.Shard}, query.ExtraShards...)
 	if query.BatchCount() > 0 && s.IsPruned(query.GetScanBatch(0)) {
 		scanBatches = (*pageScan).scanArchive
 	}
@@ -75,6 +77,9 @@ func (p *pageScan) scanLog(maxBatchCount uint64) error {
 			break
 		}
 		entry, err := p.store.readInto(buffer, batch)
+		if err == nil {
+			err = CheckSlices(entry, p.shards)
+		}
 		if err != nil {
 			return err
 		}
@@ -114,14 +119,13 @@ func (p *pageScan) isFull() bool {
 
 // addEntry retains none of the slices of entry.
 func (p *pageScan) addEntry(entry *ledgerrpc.Entry) {
-	shards := append([]int{p.query.Shard}, p.query.ExtraShards...)
 	p.readCount, p.readBytes = p.readCount+1, p.readBytes+entry.DataBytes()
 	p.reply.Cost += recordCost + time.Duration(entry.DataBytes())*byteCost
 	if p.query.Kind == ledgerrpc.QueryBatchTime {
 		p.reply.TimeMS = entry.Certificate.Header.TimeMS
 	}
 	selected := ledgerrpc.Entry{Certificate: entry.Certificate}
-	for _, slice := range entry.SelectShards(shards).Slices {
+	for _, slice := range entry.SelectShards(p.shards).Slices {
 		if data := p.selectRecords(&slice); data != nil {
 			selected.Slices = append(selected.Slices, ledgerrpc.Slice{Shard: slice.Shard, Data: data})
 		}

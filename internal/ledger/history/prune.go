@@ -15,7 +15,7 @@ func (s *Store) FirstBatch() uint64 { return s.firstBatch.Load() }
 func (s *Store) IsPruned(batch uint64) bool { return batch > 0 && batch < s.FirstBatch() }
 
 // Prune deletes the batches below firstBatch, which must be at most LastBatch, and ends the backfill
-// of those that are missing. The caller must have found them in the archive. It may be repeated after an error.
+// of those that are missing. The caller must have verified them in the archive. It may be repeated after an error.
 func (s *Store) Prune(firstBatch uint64) error {
 	if firstBatch < s.FirstBatch() {
 		return nil

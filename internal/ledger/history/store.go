@@ -15,6 +15,7 @@
 //   - *.repair: a copy, fetched from siblings, of a batch that became unreadable.
 //
 // The empty file N.floor says that the batches before N are pruned. An Archive serves those.
+// The empty file N.skipped says that the pruned batches from N are not yet verified in the archive.
 //
 // Three sequences of calls may run concurrently: Append and Sync; IndexEntry;
 // and UpdateIndex, WriteIndexes, RebuildIndex, Repair, Backfill and Prune. StartVolume must overlap
@@ -63,6 +64,8 @@ type Store struct {
 	directory  storage.FS
 	options    Options
 	firstBatch atomic.Uint64
+	// unverifiedBatch is the result of GetUnverifiedBatch.
+	unverifiedBatch atomic.Uint64
 	// volumes points to an immutable list in batch order.
 	volumes atomic.Pointer[[]*volume]
 }
@@ -79,7 +82,12 @@ func Open(directory storage.FS, options Options) (*Store, error) {
 	if firstRetainedBatch > 1 && options.Archive == nil {
 		return nil, fmt.Errorf("the batches before %d are pruned, so archive.stores must name the stores that hold them", firstRetainedBatch)
 	}
+	unverifiedBatch, err := readUnverifiedBatch(directory)
+	if err != nil {
+		return nil, err
+	}
 	store.firstBatch.Store(firstRetainedBatch)
+	store.unverifiedBatch.Store(unverifiedBatch)
 	for _, firstBatch := range firstBatches {
 		if err := store.addVolume(firstBatch); err != nil {
 			return nil, errors.Join(err, store.Close())

@@ -166,7 +166,11 @@ func (v *volume) readEntry(batch uint64, buffer *[]byte) (*ledgerrpc.Entry, erro
 		return nil, err
 	}
 	*buffer = record
-	return decodeRecord(record, batch)
+	entry, err := decodeRecord(record, batch)
+	if err != nil {
+		return readRepair(v.directory, batch, err)
+	}
+	return entry, nil
 }
 
 func isDamage(err error) bool {
@@ -181,5 +185,9 @@ func readRepair(directory storage.FS, batch uint64, cause error) (*ledgerrpc.Ent
 	} else if err != nil {
 		return nil, &DamageError{Batch: batch, Cause: cause}
 	}
-	return decodeRecord(record, batch)
+	entry, err := decodeRecord(record, batch)
+	if err != nil {
+		return nil, &DamageError{Batch: batch, Cause: err}
+	}
+	return entry, nil
 }

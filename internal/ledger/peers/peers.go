@@ -11,7 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// minContactTimeout is the time without any certificate after which a node counts as isolated.
+// minContactTimeout is the time for which a peer's certificate shows how far that peer is.
 const minContactTimeout = 5 * time.Second
 
 // Set is one ledger node's view of the other nodes. Call its methods on the event loop.
@@ -28,16 +28,15 @@ type Set struct {
 
 	// latest is the verified certificate of the highest batch.
 	latest protocol.ResultCertificate
-	// certificateSenders holds the peers that have sent a certificate, the last at contactedAt.
-	certificateSenders map[node.ID]bool
-	contactedAt        time.Duration
+	// contactedAt holds the time of each peer's last certificate.
+	contactedAt map[node.ID]time.Duration
 }
 
 // NewSet returns the Set of the ledger node at index, with every peer disconnected.
 func NewSet(environment node.Environment, network *protocol.Network, index int) *Set {
 	return &Set{
 		environment: environment, network: network, index: index, pushMatcher: node.Matcher(0),
-		connected: map[node.ID]bool{}, certificateSenders: map[node.ID]bool{},
+		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{},
 	}
 }
 
@@ -138,26 +137,62 @@ func (s *Set) AddCertificate(from node.ID, certificate *protocol.ResultCertifica
 			return fmt.Errorf("certificate of batch %d: %w", certificate.Header.Batch, err)
 		}
 	}
-	if s.certificateSenders[from], s.contactedAt = true, s.environment.Now(); isHighest {
+	s.contactedAt[from] = s.environment.Now()
+	if isHighest {
 		s.latest = *certificate
 	}
 	return nil
 }
 
-// IsCurrent reports whether CertifiedBatch can be taken for the network's: f + 1 matchers, or
-// a sibling for each of shards, have sent a certificate, and some peer did so recently.
-func (s *Set) IsCurrent(shards []int) bool {
+func (s *Set) getContactTimeout() time.Duration {
+	const contactIntervals = 4
+	return minContactTimeout + contactIntervals*s.BatchInterval()
+}
+
+func (s *Set) hasContact(peer node.ID, timeout time.Duration) bool {
+	contactedAt, found := s.contactedAt[peer]
+	return found && s.environment.Now()-contactedAt < timeout
+}
+
+func (s *Set) hasCorrectMatcherContact(timeout time.Duration) bool {
 	matcherCount := 0
 	for index := range s.network.Matchers {
-		if s.certificateSenders[node.Matcher(index)] {
+		if s.hasContact(node.Matcher(index), timeout) {
 			matcherCount++
 		}
 	}
-	isUnconfirmed := func(shard int) bool {
-		return !slices.ContainsFunc(s.listHosts(shard), func(host int) bool { return s.certificateSenders[node.Ledger(host)] })
+	return matcherCount > s.network.MaxFaulty()
+}
+
+// IsConfirmedByMatchers reports whether f + 1 matchers have recently sent a certificate.
+func (s *Set) IsConfirmedByMatchers() bool { return s.hasCorrectMatcherContact(s.getContactTimeout()) }
+
+// NeedsPoll reports whether IsConfirmedByMatchers is false, or has less than half of its timeout left.
+func (s *Set) NeedsPoll() bool { return !s.hasCorrectMatcherContact(s.getContactTimeout() / 2) }
+
+// isConfirmedBySiblings reports whether a sibling has recently sent a certificate, and the silent
+// hosts of shard in all placements are too few to have settled a later batch among themselves.
+func (s *Set) isConfirmedBySiblings(shard int, revokedHosts []int) bool {
+	contactCount, silentCount := 0, 0
+	for _, host := range s.listHosts(shard) {
+		switch {
+		case host == s.index || slices.Contains(revokedHosts, host):
+		case s.hasContact(node.Ledger(host), s.getContactTimeout()):
+			contactCount++
+		default:
+			silentCount++
+		}
 	}
-	isRecent := s.environment.Now()-s.contactedAt < minContactTimeout+4*s.BatchInterval()
-	return isRecent && (matcherCount > s.network.MaxFaulty() || !slices.ContainsFunc(shards, isUnconfirmed))
+	return contactCount > 0 && silentCount < s.network.ReplicaQuorum()
+}
+
+// IsCurrent reports whether CertifiedBatch can be taken for the network's: the matchers, or the siblings of each of shards, confirm it.
+func (s *Set) IsCurrent(shards []int) bool {
+	if s.IsConfirmedByMatchers() {
+		return true
+	}
+	revokedHosts := s.network.LatestPlacement().RevokedLedgers
+	return !slices.ContainsFunc(shards, func(shard int) bool { return !s.isConfirmedBySiblings(shard, revokedHosts) })
 }
 
 // RequestCertificate asks peer for its latest certificate.
@@ -165,8 +200,8 @@ func (s *Set) RequestCertificate(peer node.ID) {
 	s.environment.Send(peer, ledgerrpc.Fetch{Batch: s.CertifiedBatch()}.Message())
 }
 
-// PollCertificates asks enough matchers to include a correct one, and one sibling for each
-// of shards, for their latest certificate. Each call chooses other peers.
+// PollCertificates asks enough matchers to include a correct one, and the siblings of
+// shards, for their latest certificate. Each call chooses other matchers.
 func (s *Set) PollCertificates(shards []int) {
 	s.pollCount++
 	matcher := node.Matcher(s.pollCount * (s.network.MaxFaulty() + 1))
@@ -174,9 +209,13 @@ func (s *Set) PollCertificates(shards []int) {
 		matcher = s.FindConnectedMatcher(matcher.Index + 1)
 		s.RequestCertificate(matcher)
 	}
+	isAsked := map[node.ID]bool{}
 	for _, shard := range shards {
-		if siblings := s.ListSiblings(shard); len(siblings) > 0 {
-			s.RequestCertificate(siblings[s.pollCount%len(siblings)])
+		for _, sibling := range s.ListSiblings(shard) {
+			if !isAsked[sibling] {
+				isAsked[sibling] = true
+				s.RequestCertificate(sibling)
+			}
 		}
 	}
 }

@@ -2,21 +2,16 @@ package recovery
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"syscall"
-	"time"
 
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-const (
-	maxRepairs = 16
-	// A scrub reads the whole history to find damage that no query has met. It
-	// reads scrubStepBatches per batch interval, and starts again after scrubPause.
-	scrubStepBatches = 16
-	scrubPause       = time.Hour
-)
+const maxRepairs = 16
 
 // Repairer finds and replaces damaged batches and index files. Call its methods on the event loop.
 type Repairer struct {
@@ -25,38 +20,90 @@ type Repairer struct {
 	fileQueue   node.Queue
 	fetch       FetchFunc
 
-	damagedCount                       int
+	// A batch stays in damaged from its first failed read until its replacement is durable.
+	// repairing holds the batches that are being fetched or written.
+	damaged, repairing                 map[uint64]bool
 	repairedCount                      uint64
 	isRebuildingIndex, isUpdatingIndex bool
-
-	// The scrub continues at scrubAt, with the batches from nextScrubBatch to lastScrubBatch.
-	nextScrubBatch, lastScrubBatch uint64
-	scrubAt                        time.Duration
-	isScrubbing                    bool
+	// incompleteShards holds the shards of which a stored record has no slice.
+	incompleteShards map[int]bool
+	scrub            scrub
 }
 
 // NewRepairer returns a Repairer that writes to store in fileQueue.
 func NewRepairer(environment node.Environment, store *history.Store, fileQueue node.Queue, fetch FetchFunc) *Repairer {
-	return &Repairer{environment: environment, history: store, fileQueue: fileQueue, fetch: fetch}
+	return &Repairer{
+		environment: environment, history: store, fileQueue: fileQueue, fetch: fetch,
+		damaged: map[uint64]bool{}, repairing: map[uint64]bool{}, incompleteShards: map[int]bool{},
+		scrub: scrub{nextBatch: store.FirstBatch(), lastBatch: store.LastBatch(), isFirstPass: true},
+	}
 }
 
-// DamagedCount returns the number of batches that are being repaired.
-func (r *Repairer) DamagedCount() int { return r.damagedCount }
+// DamagedCount returns the number of batches that are known to be damaged.
+func (r *Repairer) DamagedCount() int { return len(r.damaged) }
 
 // RepairedCount returns the number of batches that have been replaced.
 func (r *Repairer) RepairedCount() uint64 { return r.repairedCount }
 
-// HandleReadError starts the repair of a damaged batch. That of urgentBatch may exceed the limit on repairs.
+// IsIncomplete reports whether a read has found a record without a slice of shard.
+func (r *Repairer) IsIncomplete(shard int) bool { return r.incompleteShards[shard] }
+
+// FindIntactBatch returns the batch up to which each record is verified in the archive and pruned,
+// or has been written or read back since the start and has failed no later read.
+func (r *Repairer) FindIntactBatch() uint64 {
+	intactBatch := r.history.LastBatch()
+	if r.scrub.isFirstPass && r.scrub.nextBatch <= r.scrub.lastBatch {
+		intactBatch = min(intactBatch, r.scrub.nextBatch-1)
+	}
+	for batch := range r.damaged {
+		intactBatch = min(intactBatch, batch-1)
+	}
+	if gaps := r.history.ListGaps(); len(gaps) > 0 {
+		intactBatch = min(intactBatch, gaps[0].FirstBatch-1)
+	}
+	if unverifiedBatch := r.history.GetUnverifiedBatch(); unverifiedBatch > 0 && r.history.IsPruned(unverifiedBatch) {
+		intactBatch = min(intactBatch, unverifiedBatch-1)
+	}
+	return intactBatch
+}
+
+// HandleReadError records a damaged batch and starts its repair. That of urgentBatch may exceed the limit on repairs.
 func (r *Repairer) HandleReadError(err error, urgentBatch uint64) {
-	switch damage, isDamage := errors.AsType[*history.DamageError](err); {
+	damage, isDamage := errors.AsType[*history.DamageError](err)
+	missing, isSliceMissing := errors.AsType[*history.MissingSliceError](err)
+	switch {
 	case errors.Is(err, history.ErrMissing):
+	case isSliceMissing:
+		r.incompleteShards[missing.Shard] = true
 	case !isDamage:
 		r.environment.Logger().Error("cannot read the history", "error", err)
 	case damage.IsIndex:
 		r.rebuildIndex(damage)
-	case (r.damagedCount < maxRepairs || damage.Batch == urgentBatch) && r.fetch(damage.Batch, r.storeRepair):
-		r.environment.Logger().Error("repairing a damaged batch from other nodes", "error", err)
-		r.damagedCount++
+	default:
+		if !r.damaged[damage.Batch] {
+			r.environment.Logger().Error("repairing a damaged batch from other nodes", "error", err)
+		}
+		r.damaged[damage.Batch] = true
+		if len(r.repairing) < maxRepairs || damage.Batch == urgentBatch {
+			r.startRepair(damage.Batch)
+		}
+	}
+}
+
+// AdvanceRepairs starts the repairs that had no free slot or have failed. It must be called once per batch interval.
+func (r *Repairer) AdvanceRepairs() {
+	maps.DeleteFunc(r.damaged, func(batch uint64, _ bool) bool { return r.history.IsPruned(batch) })
+	for _, batch := range slices.Sorted(maps.Keys(r.damaged)) {
+		if len(r.repairing) >= maxRepairs {
+			return
+		}
+		r.startRepair(batch)
+	}
+}
+
+func (r *Repairer) startRepair(batch uint64) {
+	if !r.repairing[batch] && r.fetch(batch, r.storeRepair) {
+		r.repairing[batch] = true
 	}
 }
 
@@ -74,14 +121,16 @@ func (r *Repairer) rebuildIndex(damage *history.DamageError) {
 	})
 }
 
-// storeRepair does not retry: the next read of the batch starts another repair.
+// storeRepair leaves the batch in damaged after an error, so that AdvanceRepairs fetches it again.
 func (r *Repairer) storeRepair(entry *ledgerrpc.Entry) {
 	var err error
 	r.fileQueue.Run(func() { err = r.history.Repair(entry) }, func() {
-		if r.damagedCount--; err != nil {
+		delete(r.repairing, entry.Batch())
+		if err != nil {
 			r.environment.Logger().Error("cannot store a repaired batch", "batch", entry.Batch(), "error", err)
 			return
 		}
+		delete(r.damaged, entry.Batch())
 		r.repairedCount++
 		r.environment.Metrics().AddCounter("ledger_repaired_batches", 1)
 	})
@@ -97,36 +146,6 @@ func (r *Repairer) AdvanceIndex(appliedBatch uint64) {
 	r.fileQueue.Run(func() { err = r.history.UpdateIndex() }, func() {
 		// A full disk is reported by the commit path.
 		if r.isUpdatingIndex = false; err != nil && !errors.Is(err, syscall.ENOSPC) {
-			r.HandleReadError(err, 0)
-		}
-	})
-}
-
-// AdvanceScrub reads the next batches. It must be called once per batch interval.
-func (r *Repairer) AdvanceScrub() {
-	if r.isScrubbing || r.environment.Now() < r.scrubAt {
-		return
-	}
-	if r.nextScrubBatch == 0 {
-		r.nextScrubBatch, r.lastScrubBatch = r.history.FirstBatch(), r.history.LastBatch()
-	}
-	if r.nextScrubBatch > r.lastScrubBatch {
-		r.nextScrubBatch, r.scrubAt = 0, r.environment.Now()+scrubPause
-		return
-	}
-	firstBatch := r.nextScrubBatch
-	endBatch := min(firstBatch+uint64(min(scrubStepBatches, max(0, maxRepairs-r.damagedCount))), r.lastScrubBatch+1)
-	r.nextScrubBatch, r.isScrubbing = endBatch, true
-	var readErrs []error
-	r.fileQueue.Run(func() {
-		for batch := firstBatch; batch < endBatch; batch++ {
-			if _, err := r.history.Read(batch); err != nil {
-				readErrs = append(readErrs, err)
-			}
-		}
-	}, func() {
-		r.isScrubbing = false
-		for _, err := range readErrs {
 			r.HandleReadError(err, 0)
 		}
 	})

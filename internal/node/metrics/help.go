@@ -52,7 +52,7 @@ var helpByName = map[string]string{
 	"ledger_installed_states":      "Certified shard states that were downloaded and installed.",
 	"ledger_lag_batches":           "Certified batches that are not yet durable on this node.",
 	"ledger_matcher_fetches":       "Requests to a matcher for a batch's slices.",
-	"ledger_missing_batches":       "Certified batches that this node should hold and does not.",
+	"ledger_missing_batches":       "Certified batches that this node should hold and does not, and at least 1 while it has not verified them.",
 	"ledger_pruned_batch":          "The last batch that was pruned from the local disk.",
 	"ledger_prunings":              "Times that archived history was pruned.",
 	"ledger_refused_queries":       "Queries that were refused at a queue's limit.",

@@ -25,10 +25,11 @@ type Action struct {
 // Check returns nil if settlement continues without a.Node and, for a wipe, a quorum of the other
 // nodes holds all of its data. Otherwise the error lists the nodes that prevent it.
 func (a Action) Check(network *protocol.Network, statuses []admin.Status) error {
-	c := check{a, network, map[node.ID]admin.Status{}}
+	c := check{Action: a, network: network, statuses: map[node.ID]admin.Status{}}
 	for _, status := range statuses {
 		if status.Network == network.ID {
 			c.statuses[status.Node] = status
+			c.highest.addStatus(status, a.Node)
 		}
 	}
 	switch a.Node.Role {
@@ -45,6 +46,7 @@ type check struct {
 	Action
 	network  *protocol.Network
 	statuses map[node.ID]admin.Status
+	highest  highestBatch
 }
 
 func (c check) listRoleNodes() []node.ID {
@@ -72,6 +74,10 @@ func (c check) checkShards() error {
 		if err := c.requireOthers(fmt.Sprint("replicas of shard ", shard), hosts, c.network.ReplicaQuorum(), checkReplica); err != nil {
 			return err
 		}
+		if c.Wipe && !isReported && !c.isHighestBatchConfirmed() {
+			return fmt.Errorf("it does not report its batches of shard %d, and too few matchers confirm that none follows batch %d: "+
+				"start the matchers, and list them among the targets", shard, c.highest.batch)
+		}
 	}
 	return nil
 }
@@ -96,8 +102,8 @@ func (c check) requireOthers(description string, ids []node.ID, minCount int, ch
 }
 
 func (c check) checkBatch(status admin.Status) error {
-	if batch := c.statuses[c.Node].Batch; c.Wipe && status.Batch < batch {
-		return fmt.Errorf("is at batch %d, behind batch %d of %s", status.Batch, batch, c.Node)
+	if c.Wipe && status.Batch < c.highest.batch {
+		return fmt.Errorf("is at batch %d, behind batch %d of %s", status.Batch, c.highest.batch, c.highest.reporter)
 	}
 	return nil
 }
@@ -109,8 +115,12 @@ func (c check) checkReplica(shard int, status admin.Status) error {
 		return fmt.Errorf("reports unreadable details: %w", err)
 	case !slices.Contains(details.Shards, shard):
 		return fmt.Errorf("does not host shard %d", shard)
-	case c.Wipe && details.MissingCount > 0:
+	case !c.Wipe:
+		return nil
+	case details.HeldBatch == nil && details.MissingCount > 0:
 		return fmt.Errorf("lacks %d batches", details.MissingCount)
+	case details.HeldBatch != nil && *details.HeldBatch < c.highest.batch:
+		return fmt.Errorf("holds a verified history through batch %d, expected batch %d, which %s reports", *details.HeldBatch, c.highest.batch, c.highest.reporter)
 	}
 	return c.checkBatch(status)
 }

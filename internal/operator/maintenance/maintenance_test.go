@@ -61,7 +61,7 @@ func TestRemovedLedgerNodeWithoutAStatusNeedsCompleteSuccessors(t *testing.T) {
 	protocoltest.Amend(network, 90, network.NewPlacementChange(slices.Repeat([][]int{hosts}, network.Parameters.ShardCount), []protocol.Member{added}, nil))
 	var statuses []admin.Status
 	for _, host := range hosts {
-		statuses = append(statuses, admin.Status{Node: node.Ledger(host), Network: network.ID, Ready: true, Details: []byte(`{"shards": [0, 1, 2, 3]}`)})
+		statuses = append(statuses, admin.Status{Node: node.Ledger(host), Network: network.ID, Ready: true, Details: []byte(`{"shards": [0, 1, 2, 3], "confirmed_by_matchers": true}`)})
 	}
 	stop, wipe := Action{node.Ledger(0), false}, Action{node.Ledger(0), true}
 	require.NoError(t, wipe.Check(network, statuses))

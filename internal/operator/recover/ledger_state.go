@@ -38,7 +38,7 @@ func (i *ledgerInstaller) importArchivedState(log *ledgerLog, lastBatch uint64) 
 }
 
 // skipArchivedBatches starts an empty log at the newest archived snapshot, so that the installation does not grow with
-// the network's age.
+// the network's age. The node verifies the skipped batches in the archive once it runs.
 func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
 	if !i.IsPruning || log.LastBatch() > 0 {
 		return nil
@@ -50,7 +50,7 @@ func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
 	if err := (ledgersnapshot.Files{Directory: log.directory, Network: i.Network}).Write(imported.TakeSnapshot(nil)); err != nil {
 		return err
 	}
-	return log.Prune(imported.Batch() - (imported.Batch()-1)%resultarchive.CountSegmentBatches(i.Network))
+	return log.Skip(imported.Batch() - (imported.Batch()-1)%resultarchive.CountSegmentBatches(i.Network))
 }
 
 // buildMissingBase returns a snapshot from which a pruned log can be replayed, or nil if the log keeps one after the installation.

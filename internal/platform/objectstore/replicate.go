@@ -14,6 +14,9 @@ import (
 // ErrNoSource is wrapped by the error of Object.Replicate if the store needs a copy and Build failed.
 var ErrNoSource = errors.New("no intact copy is available to upload")
 
+// ErrConflict is wrapped by an error of Object.Verify for a copy that is authentic and contradicts another. Replicate keeps such a copy, and fails.
+var ErrConflict = errors.New("two authentic copies differ")
+
 // Object is content that several nodes may upload under one name. Their bytes may differ, and any
 // copy that passes Verify is as good as another. An Object is safe for concurrent use.
 type Object struct {
@@ -57,7 +60,7 @@ func (o *Object) upload(store Store) error {
 	return err
 }
 
-// checkCopy returns an error only if store does not say what it holds, or Verify cannot access its own data.
+// checkCopy returns an error only if store does not say what it holds, or Verify cannot access its own data or finds a conflict.
 func (o *Object) checkCopy(store Store) (isValid bool, err error) {
 	content, err := store.Get(o.Name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -70,7 +73,7 @@ func (o *Object) checkCopy(store Store) (isValid bool, err error) {
 	if verified := o.verified.Load(); verified != nil && bytes.Equal(content, *verified) {
 		return true, nil
 	}
-	if err := o.Verify(content); storage.IsUnavailable(err) {
+	if err := o.Verify(content); storage.IsUnavailable(err) || errors.Is(err, ErrConflict) {
 		return false, err
 	} else if err != nil {
 		o.OnCorrupt(fmt.Errorf("%s in %s: %w", o.Name, store, err))

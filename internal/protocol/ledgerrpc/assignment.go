@@ -52,20 +52,34 @@ func ListPossibleHosts(network *protocol.Network) [][]int {
 // Handover asks a sibling which shards it has taken over, or answers that.
 type Handover struct {
 	IsRequest bool
-	// PlacementBatch is the FirstBatch of the sender's latest placement.
+	// PlacementBatch is the FirstBatch of the sender's latest placement. It is 0 in a request of release 0.4.0 or earlier.
 	PlacementBatch uint64
 	// CompleteShards lists the shards of that placement that the sender serves with their whole history.
 	CompleteShards []int
+	// HeldBatch is the batch through which the sender holds every batch of CompleteShards. It is encoded
+	// unless it is 0, as it is in messages to and from release 0.4.0 and earlier.
+	HeldBatch uint64
 }
 
 // Message returns h as a message.
 func (h Handover) Message() node.Message {
 	payload := appendUvarints(codec.AppendBool([]byte{FormatVersion}, h.IsRequest), h.PlacementBatch)
-	return node.Message{Kind: KindHandover, Payload: appendIDs(payload, h.CompleteShards)}
+	payload = appendIDs(payload, h.CompleteShards)
+	if h.HeldBatch != 0 {
+		payload = appendUvarints(payload, h.HeldBatch)
+	}
+	return node.Message{Kind: KindHandover, Payload: payload}
 }
 
 // DecodeHandover decodes the payload of a KindHandover message.
 func DecodeHandover(payload []byte) (Handover, error) {
 	decoder := newDecoder(payload)
-	return Handover{decoder.Bool(), decoder.Uvarint(), readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
+	handover := Handover{IsRequest: decoder.Bool(), PlacementBatch: decoder.Uvarint(), CompleteShards: readIDs[int](decoder, math.MaxUint16)}
+	if decoder.Remaining() > 0 {
+		handover.HeldBatch = decoder.Uvarint()
+		if handover.HeldBatch == 0 {
+			decoder.Failf("held batch is 0, expected it to be omitted")
+		}
+	}
+	return handover, decoder.Finish()
 }

@@ -135,3 +135,11 @@ func TestProgressOfAReassignedNodeListsItsShards(t *testing.T) {
 	watermark.Update(7, decoded)
 	require.Equal(t, []uint64{0, 300, 0, 300}, watermark.ShardBatches())
 }
+
+func TestHandoverWithAHeldBatchMatchesItsFixture(t *testing.T) {
+	handover := Handover{PlacementBatch: 300, CompleteShards: []int{2}, HeldBatch: 301}
+	fixture.CheckBytes(t, "held_handover", handover.Message().Payload)
+	decoded, err := DecodeHandover(handover.Message().Payload)
+	require.NoError(t, err)
+	require.Equal(t, handover, decoded)
+}
