@@ -178,12 +178,12 @@ func (n *Network) MemberAt(id node.ID, batch uint64) Member {
 	return Member{}
 }
 
-// BuildFile returns n's file with the live amendments up to the last that changes a member. Release 0.3.0
-// can read the result if there is none.
+// BuildFile returns n's file with the live amendments up to the last that changes which certificates are valid: a change
+// of a member, or a recovery. Release 0.3.0 can read the result if there is none.
 func (n *Network) BuildFile() NetworkFile {
 	file, amendments := n.NetworkFile, n.LiveAmendments()
 	for i := range amendments {
-		if amendments[i].Change.Kind == ChangeMember {
+		if kind := amendments[i].Change.Kind; kind == ChangeMember || kind == ChangeRecovery {
 			file.Confirmed = amendments[:i+1]
 		}
 	}

@@ -130,3 +130,17 @@ func TestMemberChangeFixture(t *testing.T) {
 	require.NoError(t, err)
 	fixture.CheckText(t, "member_change.json", string(text)+"\n")
 }
+
+func TestRecoveryMovesAPendingKeyInTheFileAndInLaterAmendments(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	protocoltest.Amend(network, 100_000, network.ProposeMemberChange(node.Matcher(6), newReplacement(0)))
+	protocoltest.Amend(network, 500, protocol.Recovery{LastBatch: 10}.Change())
+	published, err := protocol.NewNetwork(network.BuildFile())
+	require.NoError(t, err)
+	require.NotNil(t, published.FindRecovery(11), "the file shows which proofs are void")
+	require.Equal(t, newReplacement(0).Key, published.MatcherAt(6, 500).Key)
+
+	change := protocol.SetParameters("batch_interval_ms", "100")
+	require.Zero(t, published.ProposeLiveAmendment(published.LiveAmendments(), 499, change, 600).KeyBatch)
+	require.NoError(t, published.ProposeLiveAmendment(published.LiveAmendments(), 500, change, 600).Sign(published, protocoltest.DeriveKey("replacement", 0)))
+}
