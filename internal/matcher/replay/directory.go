@@ -25,6 +25,8 @@ type Directory struct {
 	Evidence []certify.Evidence
 	// DivergedResult is the last result on which the matcher was outvoted, or nil.
 	DivergedResult *ledgerrpc.Entry
+	// ClosedBatch is the last batch that the finalized blocks close, or 0 without any.
+	ClosedBatch uint64
 	// ReadKeys returns the stored envelope keys of batch, which no signature covers.
 	ReadKeys func(batch uint64) (*store.BatchKeys, error)
 }
@@ -47,6 +49,9 @@ func OpenDirectory(genesis *protocol.Genesis, network *protocol.Network, root st
 		return nil, err
 	}
 	blocks, err := ordering.ReadFinalizedBlocks(network, state.Position, files.VoteRecords)
+	if len(blocks) > 0 {
+		directory.ClosedBatch = blocks[len(blocks)-1].State.ClosedBatch
+	}
 	directory.Replay = newReplay(network, state, &directorySource{network, files, blocks})
 	return directory, err
 }

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/node"
@@ -35,9 +36,11 @@ type Report struct {
 	// PrunedBatch is the last batch that some ledger node has pruned. The audit starts after it.
 	PrunedBatch uint64 `json:"pruned_batch,omitempty"`
 	// LastBatch is the last batch that was verified on every one of Shards.
-	LastBatch  uint64 `json:"last_batch"`
-	Shards     []int  `json:"shards"`
-	ShardCount int    `json:"shard_count"`
+	LastBatch uint64 `json:"last_batch"`
+	// LastPartialBatch, if not 0, is the last of the later batches, which were verified on the shards that the logs have.
+	LastPartialBatch uint64 `json:"last_partial_batch,omitempty"`
+	Shards           []int  `json:"shards"`
+	ShardCount       int    `json:"shard_count"`
 	// Assets is as of LastBatch. It is empty unless Shards holds every shard and PrunedBatch is 0.
 	Assets  []AssetTotal    `json:"assets,omitempty"`
 	Replays []ReplaySummary `json:"replays,omitempty"`
@@ -96,21 +99,39 @@ func Run(ctx context.Context, genesis *protocol.Genesis, network *protocol.Netwo
 	if len(sourcesByRole[node.RoleLedger]) == 0 {
 		return nil, fmt.Errorf("got %d data directories and none of a ledger node, expected at least one for the certified results", len(sources))
 	}
-	report := &Report{ShardCount: network.Parameters.ShardCount, Findings: []string{}}
+	initial := Report{ShardCount: network.Parameters.ShardCount, Findings: []string{}}
 	for _, source := range sources {
 		if err := governance.AdoptStored(network, source.FS); err != nil {
-			report.addFailure(source.Node, err)
+			initial.addFailure(source.Node, err)
 		}
 	}
-	ledger := newLedgerAudit(genesis, network, sourcesByRole[node.RoleLedger], report)
-	defer ledger.closeLogs()
-	var replays []*replayAudit
+	var recomputations []*recomputation
 	for _, source := range sourcesByRole[node.RoleMatcher] {
-		replays = append(replays, newReplayAudit(genesis, network, source, report))
+		recomputations = append(recomputations, recomputeDirectory(ctx, genesis, network, source))
+	}
+	for attempt := 1; ; attempt++ {
+		report := new(initial)
+		report.Findings = slices.Clone(initial.Findings)
+		err := scanLedger(ctx, newLedgerAudit(genesis, network, sourcesByRole[node.RoleLedger], report), recomputations, onBatch)
+		if err == nil || attempt == maxAttempts {
+			return report, cmp.Or(ctx.Err(), report.accessErr, err)
+		}
+	}
+}
+
+// scanLedger completes ledger.report. An error means that a node has pruned batches before they were read.
+func scanLedger(ctx context.Context, ledger *ledgerAudit, recomputations []*recomputation, onBatch func(batch uint64)) error {
+	defer ledger.closeLogs()
+	report := ledger.report
+	var replays []*replayAudit
+	for _, recomputed := range recomputations {
+		replays = append(replays, &replayAudit{recomputation: recomputed, report: report})
 	}
 	for ctx.Err() == nil && report.accessErr == nil {
 		certified, err := ledger.checkNextBatch()
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, errPruned) {
+			return err
+		} else if errors.Is(err, io.EOF) {
 			ledger.sumAssets()
 			break
 		} else if err != nil {
@@ -120,14 +141,18 @@ func Run(ctx context.Context, genesis *protocol.Genesis, network *protocol.Netwo
 		for _, replay := range replays {
 			replay.compareBatch(certified)
 		}
-		report.LastBatch = certified.Batch()
-		onBatch(report.LastBatch)
+		if len(certified.Slices) == len(report.Shards) {
+			report.LastBatch = certified.Batch()
+		} else {
+			report.LastPartialBatch = certified.Batch()
+		}
+		onBatch(certified.Batch())
 	}
 	if report.LastBatch == 0 {
 		report.addFinding("no batch was verified; expected batch %d of each of the shards %v", report.PrunedBatch+1, report.Shards)
 	}
 	for _, replay := range replays {
-		replay.finishReport()
+		replay.finishReport(ledger.network)
 	}
-	return report, cmp.Or(ctx.Err(), report.accessErr)
+	return nil
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -13,9 +14,12 @@ import (
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
+
+var errPruned = errors.New("the node prunes faster than the audit starts; stop it or audit a copy")
 
 // ledgerAudit reads the logs of several ledger nodes in step, and applies each
 // batch to one state that covers all of their shards.
@@ -23,7 +27,11 @@ type ledgerAudit struct {
 	network *protocol.Network
 	report  *Report
 	// logs holds the logs that have neither ended nor failed a check.
-	logs []ledgerLog
+	logs []*ledgerLog
+	// shards holds those of report.Shards that every batch so far has had, and keptShards the hostedShards of all logs.
+	shards, keptShards []int
+	// nextBatch is the batch that checkNextBatch reads.
+	nextBatch uint64
 	// state is nil if a log is pruned.
 	state     *state.State
 	validator *state.Validator
@@ -34,9 +42,12 @@ type ledgerAudit struct {
 }
 
 type ledgerLog struct {
-	node     node.ID
-	readNext func() (*ledgerrpc.Entry, error, bool)
-	stopScan func()
+	node      node.ID
+	directory storage.FS
+	// nextBatch follows the last batch that was read.
+	nextBatch uint64
+	readNext  func() (*ledgerrpc.Entry, error, bool)
+	stopScan  func()
 	// hostedShards are those of its shards that the node has kept in every later placement. Each record must have them.
 	hostedShards []int
 }
@@ -46,8 +57,8 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 	for _, source := range sources {
 		for _, assignment := range ledgerrpc.ListAssignments(network, source.Node.Index) {
 			directory, err := ledger.OpenGroupDirectory(source.FS, assignment)
+			var firstBatch uint64
 			if err == nil {
-				var firstBatch uint64
 				firstBatch, err = history.ReadFirstBatch(directory)
 				report.PrunedBatch = max(report.PrunedBatch, firstBatch-1)
 			}
@@ -56,12 +67,14 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 				continue
 			}
 			readNext, stopScan := iter.Pull2(history.ScanEntries(directory))
-			audit.logs = append(audit.logs, ledgerLog{source.Node, readNext, stopScan, listKeptShards(network, source.Node.Index, assignment)})
+			log := &ledgerLog{source.Node, directory, firstBatch, readNext, stopScan, listKeptShards(network, source.Node.Index, assignment)}
+			audit.logs, audit.keptShards = append(audit.logs, log), append(audit.keptShards, log.hostedShards...)
 			report.Shards = append(report.Shards, assignment.Shards...)
 		}
 	}
 	slices.Sort(report.Shards)
 	report.Shards = slices.Compact(report.Shards)
+	audit.shards, audit.nextBatch = report.Shards, report.PrunedBatch+1
 	if report.PrunedBatch > 0 {
 		return audit
 	}
@@ -85,43 +98,69 @@ func (a *ledgerAudit) closeLogs() {
 	}
 }
 
-func (a *ledgerAudit) hasEveryShard() bool { return len(a.report.Shards) == a.report.ShardCount }
+func (a *ledgerAudit) hasEveryShard() bool { return len(a.shards) == a.report.ShardCount }
 
-// checkNextBatch returns the next batch, or io.EOF once no log has it for some shard.
-func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
-	merged := &ledgerrpc.Entry{}
-	var endedNodes []node.ID
-	a.logs = slices.DeleteFunc(a.logs, func(log ledgerLog) bool {
-		entry, err, hasNext := log.readNext()
-		for hasNext && err == nil && entry.Batch() <= a.report.PrunedBatch {
-			entry, err, hasNext = log.readNext()
+// readBatch returns io.EOF if l ends before batch, and errPruned if its node has pruned what it needs.
+func (l *ledgerLog) readBatch(batch uint64) (*ledgerrpc.Entry, error) {
+	entry, err, hasNext := l.readNext()
+	for hasNext && err == nil && entry.Batch() < batch {
+		l.nextBatch = entry.Batch() + 1
+		entry, err, hasNext = l.readNext()
+	}
+	switch {
+	case !hasNext:
+		err = io.EOF
+	case err == nil && entry.Batch() == batch:
+		l.nextBatch = batch + 1
+		return entry, nil
+	case err == nil:
+		err = fmt.Errorf("the log continues at batch %d, expected %d", entry.Batch(), batch)
+	}
+	if firstBatch, _ := history.ReadFirstBatch(l.directory); firstBatch > l.nextBatch {
+		return nil, fmt.Errorf("%s has pruned batch %d: %w", l.node, l.nextBatch, errPruned)
+	}
+	return nil, err
+}
+
+// readNextBatch merges the verified records of the logs, and closes each log that ends or fails a check.
+func (a *ledgerAudit) readNextBatch() (merged *ledgerrpc.Entry, endedNodes []node.ID, prunedErr error) {
+	merged = &ledgerrpc.Entry{}
+	a.logs = slices.DeleteFunc(a.logs, func(log *ledgerLog) bool {
+		entry, err := log.readBatch(a.nextBatch)
+		if err == nil {
+			err = a.mergeEntry(merged, entry, log.hostedShards)
 		}
-		if hasNext && err == nil {
-			if err = a.mergeEntry(merged, entry, log.hostedShards); err == nil {
-				return false
-			}
-		}
-		if log.stopScan(); err != nil {
+		switch {
+		case err == nil:
+			return false
+		case errors.Is(err, errPruned):
+			prunedErr = err
+		case err != io.EOF: //nolint:errorlint // Damage may wrap it.
 			a.report.addFailure(log.node, err)
-		} else if len(log.hostedShards) > 0 {
+		case len(log.hostedShards) > 0:
 			endedNodes = append(endedNodes, log.node)
 		}
+		log.stopScan()
 		return true
 	})
 	slices.SortFunc(merged.Slices, func(a, b ledgerrpc.Slice) int { return a.Shard - b.Shard })
 	merged.Slices = slices.CompactFunc(merged.Slices, func(a, b ledgerrpc.Slice) bool { return a.Shard == b.Shard })
-	if len(a.logs) == 0 {
-		return nil, io.EOF
+	return merged.SelectShards(a.shards), slices.Compact(endedNodes), prunedErr
+}
+
+// checkNextBatch returns the next batch, or io.EOF once no log has it.
+func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
+	merged, endedNodes, err := a.readNextBatch()
+	if err != nil || len(merged.Slices) == 0 {
+		return nil, cmp.Or(err, io.EOF)
 	}
-	if len(merged.Slices) < len(a.report.Shards) {
-		a.report.addUnchecked("the batches after %d, which the ledger nodes have for only %d of their %d shards", a.report.LastBatch, len(merged.Slices), len(a.report.Shards))
-		return nil, io.EOF
+	if len(merged.Slices) < len(a.shards) {
+		a.keepShardsOf(merged)
 	}
-	for _, id := range slices.Compact(endedNodes) {
-		a.report.addUnchecked("%s has no batch after %d, so other replicas supplied the later ones", id, merged.Batch()-1)
+	for _, id := range endedNodes {
+		a.report.addUnchecked("%s has no batch after %d, so other nodes supplied the later ones", id, merged.Batch()-1)
 	}
-	a.previousDigest = merged.Certificate.Header.Digest(a.network)
-	var err error
+	a.previousDigest, a.nextBatch = merged.Certificate.Header.Digest(a.network), a.nextBatch+1
 	if a.state != nil {
 		_, err = a.validator.Validate(merged)
 		err = cmp.Or(err, a.state.Apply(merged))
@@ -130,6 +169,31 @@ func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 		err = cmp.Or(err, checkZeroSum(merged))
 	}
 	return merged, err
+}
+
+// keepShardsOf continues without the shards that entry lacks, because their nodes have handed them over or their logs have ended.
+func (a *ledgerAudit) keepShardsOf(entry *ledgerrpc.Entry) {
+	a.sumAssets()
+	var remaining, ended []int
+	for _, shard := range a.shards {
+		if len(entry.SelectShards([]int{shard}).Slices) > 0 {
+			remaining = append(remaining, shard)
+		} else {
+			ended = append(ended, shard)
+		}
+	}
+	a.shards = remaining
+	a.report.addUnchecked("the batches after %d on the shards %v, which no given log has", entry.Batch()-1, ended)
+	if entry.Batch() == a.report.PrunedBatch+1 {
+		// A shard that was handed over before the first batch is not expected.
+		a.report.Shards = slices.DeleteFunc(slices.Clone(a.report.Shards), func(shard int) bool {
+			return slices.Contains(ended, shard) && !slices.Contains(a.keptShards, shard)
+		})
+	}
+	if a.state != nil {
+		a.state.KeepShards(remaining)
+		a.validator = a.state.NewValidator()
+	}
 }
 
 // mergeEntry verifies one node's record and adds its slices to merged.
@@ -188,7 +252,7 @@ func checkZeroSum(entry *ledgerrpc.Entry) error {
 	return nil
 }
 
-// sumAssets adds up the final balances.
+// sumAssets adds up the balances after the last batch of every shard.
 func (a *ledgerAudit) sumAssets() {
 	if !a.hasEveryShard() || a.state == nil {
 		return

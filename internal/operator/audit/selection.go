@@ -49,10 +49,10 @@ type Bound = batchrange.Bound
 // adoptArchivedAmendments takes the live amendments from the newest intact snapshot, because no block holds a
 // disaster recovery. Without one, the batches that a recovery has skipped are findings.
 func (a *Archive) adoptArchivedAmendments() error {
-	const maxAttempts = 3
+	const maxSnapshotCount = 3
 	reader := inputarchive.Reader{Network: a.Network, Stores: a.Stores}
 	batches, err := reader.ListSnapshots()
-	for _, batch := range slices.Backward(batches[max(0, len(batches)-maxAttempts):]) {
+	for _, batch := range slices.Backward(batches[max(0, len(batches)-maxSnapshotCount):]) {
 		if _, err := replay.RestoreArchived(a.Genesis, reader, batch); err == nil || storage.IsUnavailable(err) {
 			return err
 		}

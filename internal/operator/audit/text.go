@@ -9,6 +9,9 @@ import (
 func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "ledger: verified %d batches on %d of %d shards\n", max(r.LastBatch, r.PrunedBatch)-r.PrunedBatch, len(r.Shards), r.ShardCount)
+	if r.LastPartialBatch > 0 {
+		fmt.Fprintf(&text, "ledger: verified the later batches up to %d on fewer shards\n", r.LastPartialBatch)
+	}
 	if r.PrunedBatch > 0 {
 		fmt.Fprintf(&text, "ledger: the batches up to %d are pruned, so no state was replayed; audit the archive for that\n", r.PrunedBatch)
 	}

@@ -40,7 +40,7 @@ func (c *testCluster) replaceReport(store *memorystore.Store, name string, batch
 		block.BlockID = consensus.NewBlock(c.Network.ID, block.View, blocks[index-1].BlockID, block.Payload).BlockID
 	}
 	content = codec.AppendList(content[:1:1], blocks, func(block *consensus.Block, buffer []byte) []byte {
-		return codec.AppendBytes(block.BlockID.Append(buffer), block.Payload)
+		return codec.AppendBytes(block.Append(buffer), block.Payload)
 	})
 	require.NoError(c.t, store.Put(name, append(objectstore.AppendFrame(nil, content), frames...)))
 }

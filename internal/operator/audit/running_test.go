@@ -1,0 +1,113 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger/history"
+	"kiwara.example/kiwara/internal/matcher/matchertest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func removeChunks(t *testing.T, root storage.FS) {
+	directory, err := root.OpenSub("chunks")
+	require.NoError(t, err)
+	names, err := directory.List()
+	require.NoError(t, err)
+	for _, name := range names {
+		require.NoError(t, directory.Remove(name))
+	}
+}
+
+func TestMatcherMayDeleteItsInputsDuringTheScan(t *testing.T) {
+	cluster := runCluster(t, newHonestMatcher)
+	sources := []Source{{node.Matcher(0), cluster.Directories[node.Matcher(0)]}, {node.Ledger(0), cluster.Directories[node.Ledger(0)]}}
+	report, err := Run(t.Context(), cluster.Genesis, cluster.Network, sources, func(uint64) { removeChunks(t, sources[0].FS) })
+	require.NoError(t, err)
+	require.Empty(t, report.Findings)
+	require.Greater(t, report.Replays[0].MatchedCount, uint64(5))
+}
+
+func TestAuditThatRecomputesNothingHasAFinding(t *testing.T) {
+	cluster := runCluster(t, newHonestMatcher)
+	removeChunks(t, cluster.Directories[node.Matcher(0)])
+	require.Contains(t, auditNodes(t, cluster, node.Matcher(0), node.Ledger(0)).String(), "FINDING: matcher:0")
+
+	cluster.StopNode(node.Ledger(0))
+	cluster.RunFor(12 * time.Second)
+	require.Contains(t, auditNodes(t, cluster, node.Matcher(1), node.Ledger(0)).String(), "FINDING: matcher:1: no certified result was recomputed")
+}
+
+// copyLog replaces the log of ledger node 0 by the edited records of node 1.
+func copyLog(t *testing.T, cluster *matchertest.Cluster, editEntry func(*ledgerrpc.Entry)) *history.Store {
+	cluster.Directories[node.Ledger(0)] = memoryfs.New().Root()
+	copied, err := history.Open(cluster.Directories[node.Ledger(0)], history.Options{FillRandom: func([]byte) {}})
+	require.NoError(t, err)
+	for entry, err := range history.ScanEntries(cluster.Directories[node.Ledger(1)]) {
+		require.NoError(t, err)
+		editEntry(entry)
+		copied.Append(entry)
+		require.NoError(t, copied.Sync())
+	}
+	return copied
+}
+
+func TestAuditContinuesAfterAHandover(t *testing.T) {
+	cluster := runCluster(t, newHonestMatcher)
+	cluster.Network = cluster.Network.Clone()
+	hosts := slices.Repeat([][]int{{0, 1, 2}}, cluster.Network.Parameters.ShardCount)
+	hosts[0] = []int{1, 2, 3}
+	protocoltest.Amend(cluster.Network, 10, cluster.Network.NewPlacementChange(hosts, []protocol.Member{protocoltest.NewLedgerMember(3)}, nil))
+	handOver := func(entry *ledgerrpc.Entry) {
+		if entry.Batch() > 10 {
+			entry.Slices = entry.Slices[1:]
+		}
+	}
+	log := copyLog(t, cluster, handOver)
+	report := auditNodes(t, cluster, node.Ledger(0))
+	require.Empty(t, report.Findings)
+	require.EqualValues(t, 10, report.LastBatch)
+	require.NotEmpty(t, report.Assets)
+
+	require.NoError(t, log.Prune(15))
+	report = auditNodes(t, cluster, node.Ledger(0))
+	require.Empty(t, report.Findings)
+	require.Equal(t, []int{1, 2, 3}, report.Shards)
+
+	copyLog(t, cluster, func(entry *ledgerrpc.Entry) {
+		if handOver(entry); entry.Batch() == 25 {
+			entry.Slices[0].Data = protocol.AppendSliceHeader(nil)
+		}
+	})
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), "FINDING: ledger:0: slice of shard 1 in batch 25")
+}
+
+// listingFS calls onList after each listing.
+type listingFS struct {
+	storage.FS
+	onList func()
+}
+
+func (f listingFS) List() ([]string, error) {
+	defer f.onList()
+	return f.FS.List()
+}
+
+func TestPruningDuringTheAuditIsNoFinding(t *testing.T) {
+	cluster := runCluster(t, newHonestMatcher)
+	log := copyLog(t, cluster, func(*ledgerrpc.Entry) {})
+	pruning := listingFS{cluster.Directories[node.Ledger(0)], func() { require.NoError(t, log.Prune(15)) }}
+	sources := []Source{{node.Ledger(0), pruning}, {node.Ledger(1), cluster.Directories[node.Ledger(1)]}}
+	report, err := Run(t.Context(), cluster.Genesis, cluster.Network, sources, func(uint64) {})
+	require.NoError(t, err)
+	require.Empty(t, report.Findings)
+	require.EqualValues(t, 14, report.PrunedBatch)
+}
