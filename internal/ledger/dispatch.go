@@ -15,7 +15,7 @@ import (
 
 // HandleMessage implements node.Core.
 func (n *Node) HandleMessage(from node.ID, message node.Message) {
-	if !n.isOpen {
+	if !n.isOpen || n.stopIfVoid() {
 		return
 	}
 	switch err := n.dispatchMessage(from, message); {

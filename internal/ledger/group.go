@@ -92,7 +92,7 @@ func openGroup(config groupConfig) (*group, error) {
 	if IsHandedOver(config.directory) {
 		return nil, errHandedOver
 	}
-	store, err := config.openHistory()
+	store, err := config.openValidHistory()
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +110,7 @@ func openGroup(config groupConfig) (*group, error) {
 
 func (c *groupConfig) openHistory() (*history.Store, error) {
 	options := history.Options{FillRandom: c.environment.FillRandom, SegmentBytes: c.archivePolicy.LogSegmentBytes}
+	options.FindPlaceholder = func(batch uint64) *ledgerrpc.Entry { return ledgerrpc.FindPlaceholder(c.network, batch) }
 	if len(c.archivePolicy.Stores) > 0 {
 		options.Archive = archive.NewReader(c.network, c.archivePolicy.NewStoreGroup(c.environment))
 	}

@@ -62,6 +62,9 @@ type Node struct {
 	// isOpen is set once the disk has been read. openErr is set while opening a group fails.
 	isOpen  bool
 	openErr error
+	// recoveryCount is the number of recoveries that the groups are known to agree with. voidErr is set once another voids their results.
+	recoveryCount int
+	voidErr       error
 
 	// subscriptions is keyed by gateway. It is replaced and never modified.
 	subscriptions map[int]*ledgerrpc.Subscription
@@ -81,6 +84,9 @@ func New(environment node.Environment, config Config) *Node {
 
 // Start implements node.Core.
 func (n *Node) Start() {
+	if len(n.replicas.groups) == 0 {
+		n.recoveryCount = len(n.config.Network.ListRecoveries())
+	}
 	switch n.openErr = n.replicas.openNewGroups(); {
 	case errors.Is(n.openErr, syscall.ENOSPC):
 		n.environment.After(commit.DiskRetryInterval, n.Start)
@@ -127,7 +133,7 @@ func (n *Node) listSubscriptions(batch uint64) map[int]*ledgerrpc.Subscription {
 // HandleConnection implements node.Core.
 func (n *Node) HandleConnection(peer node.ID, connected bool) {
 	switch hasNewPushMatcher := n.peers.SetConnected(peer, connected); {
-	case !n.isOpen:
+	case !n.isOpen || n.stopIfVoid():
 	case hasNewPushMatcher:
 		n.announcer.announceToAll()
 	case connected && peer.Role != node.RoleLedger:
@@ -142,6 +148,9 @@ func (n *Node) HandleConnection(peer node.ID, connected bool) {
 // no batch is being committed, recovers from a lost announcement or certificate.
 // The next tick follows after at most timeout.
 func (n *Node) runTick(timeout time.Duration) {
+	if n.stopIfVoid() {
+		return
+	}
 	interval, details := n.peers.BatchInterval(), n.collectDetails()
 	n.tickedAt = n.environment.Now()
 	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2

@@ -35,6 +35,9 @@ type Details struct {
 
 // Status implements node.Core.
 func (n *Node) Status() node.Status {
+	if n.voidErr != nil {
+		return node.Status{Reason: n.voidErr.Error(), Details: Details{MissingCount: 1}}
+	}
 	if !n.isOpen || n.openErr != nil {
 		return node.Status{Reason: fmt.Sprintf("cannot write the log: %v", n.openErr), Details: Details{MissingCount: 1}}
 	}

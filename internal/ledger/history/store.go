@@ -57,6 +57,8 @@ type Options struct {
 	Archive Archive
 	// SegmentBytes, if not 0, replaces the size of a log file, which is the unit of deletion.
 	SegmentBytes int64
+	// FindPlaceholder, if not nil, is ledgerrpc.FindPlaceholder. Reads then return no void result.
+	FindPlaceholder func(batch uint64) *ledgerrpc.Entry
 }
 
 // Store is the stored history of one ledger node.
@@ -232,7 +234,7 @@ func (s *Store) readInto(buffer *[]byte, batch uint64) (*ledgerrpc.Entry, error)
 	if batch >= s.FirstBatch() {
 		// A read that overlaps Prune has found no damage.
 		if entry, err := s.findVolume(batch).readEntry(batch, buffer); err == nil || batch >= s.FirstBatch() {
-			return entry, err
+			return s.replaceVoid(entry, err)
 		}
 	}
 	return nil, fmt.Errorf("batch %d: %w", batch, ErrMissing)

@@ -1,0 +1,41 @@
+package history
+
+import (
+	"cmp"
+
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// A node that has missed a disaster recovery holds void results of the batches that it skips. DiscardAfter
+// removes those at the end of the log. The others stay, and are read as their placeholders.
+
+// findReplacement returns the placeholder that replaces stored, or nil if stored is not void.
+func (s *Store) findReplacement(stored *ledgerrpc.Entry) *ledgerrpc.Entry {
+	if s.options.FindPlaceholder == nil {
+		return nil
+	}
+	placeholder := s.options.FindPlaceholder(stored.Batch())
+	if placeholder == nil || placeholder.Certificate.Header == stored.Certificate.Header {
+		return nil
+	}
+	var shards []int
+	for _, slice := range stored.Slices {
+		shards = append(shards, slice.Shard)
+	}
+	return placeholder.SelectShards(shards)
+}
+
+// replaceVoid returns the result of a read, with the placeholder instead of a void entry.
+func (s *Store) replaceVoid(stored *ledgerrpc.Entry, readErr error) (*ledgerrpc.Entry, error) {
+	if readErr != nil {
+		return nil, readErr
+	}
+	return cmp.Or(s.findReplacement(stored), stored), nil
+}
+
+// EndsWithPlaceholder reports whether the record of LastBatch is intact and is the placeholder of a skipped batch.
+func (s *Store) EndsWithPlaceholder() bool {
+	batch := s.LastBatch()
+	stored, err := s.findVolume(batch).readEntry(batch, new([]byte))
+	return err == nil && s.options.FindPlaceholder(batch) != nil && s.findReplacement(stored) == nil
+}

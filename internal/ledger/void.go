@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/ledger/history"
+	"kiwara.example/kiwara/internal/ledger/snapshot"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// voidExitDelay lets the node store the recovery's amendment before it exits. If that takes longer, the next start learns of it again.
+const voidExitDelay = time.Second
+
+// openValidHistory is openHistory after discarding the last records and the snapshots that a recovery has voided.
+func (c *groupConfig) openValidHistory() (*history.Store, error) {
+	store, err := c.openHistory()
+	if err != nil {
+		return nil, err
+	}
+	recovery := c.network.FindRecovery(store.LastBatch())
+	if recovery == nil || c.network.CheckNotLost(store.LastBatch()) == nil || store.EndsWithPlaceholder() {
+		return store, nil
+	}
+	c.environment.Logger().Warn("discarding the results that a disaster recovery has voided", "first_batch", recovery.LastBatch+1, "last_batch", store.LastBatch())
+	if err := (snapshot.Files{Directory: c.directory, Network: c.network}).RemoveAfter(recovery.LastBatch); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	// A log that cannot be truncated there is replayed with placeholders.
+	if store.CheckDiscard(recovery.LastBatch) != nil {
+		return store, nil
+	}
+	if err := store.DiscardAfter(recovery.LastBatch); err != nil {
+		return nil, err
+	}
+	return c.openHistory()
+}
+
+// findVoidingRecovery returns a recovery that the network has adopted since the last call, and that skips a batch that the node holds or has verified.
+func (n *Node) findVoidingRecovery() *protocol.Recovery {
+	added := n.config.Network.ListRecoveries()[n.recoveryCount:]
+	if n.recoveryCount += len(added); len(added) == 0 {
+		return nil
+	}
+	batches := []uint64{n.peers.CertifiedBatch()}
+	for _, g := range n.replicas.groups {
+		batches = append(batches, g.history.LastBatch(), g.pipeline.AppliedBatch())
+	}
+	for i, recovery := range added {
+		if slices.ContainsFunc(batches, func(batch uint64) bool { return recovery.LastBatch < batch && batch < recovery.ResumeBatch }) {
+			return &added[i]
+		}
+	}
+	return nil
+}
+
+// stopIfVoid must precede each message and tick, and reports whether the node has stopped. A running node cannot take
+// void results out of its state, so it answers nothing more and exits.
+func (n *Node) stopIfVoid() bool {
+	if n.voidErr != nil {
+		return true
+	}
+	if recovery := n.findVoidingRecovery(); recovery != nil {
+		n.voidErr = fmt.Errorf("a disaster recovery has voided this node's batches after %d; a restart discards them", recovery.LastBatch)
+		n.environment.After(voidExitDelay, func() { n.environment.Fail(n.voidErr) })
+	}
+	return n.voidErr != nil
+}
