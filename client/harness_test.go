@@ -32,6 +32,7 @@ func TestEndToEnd(t *testing.T) {
 		"a large batch arrives in order":                    testLargeBatch,
 		"balances of many accounts reflect one batch":       testBalancesOfManyAccounts,
 		"a result names the orders that its batch closed":   testClosures,
+		"a result has no fill of a later order with its ID": testReusedOrderID,
 		"another client resolves an unknown status":         testResolution,
 		"a stale gateway does not end a wait early":         testWaitThroughStaleGateway,
 		"a stale gateway does not end a history early":      testHistoryThroughStaleGateway,

@@ -37,7 +37,8 @@ type Result struct {
 	Creations []Creation
 	// Fills lists the executions, in Batch, of the orders that the submission opened.
 	Fills []Fill
-	// Closures holds those of the same orders that Batch cancelled or expired, by client order ID.
+	// Closures holds those of the same orders that Batch cancelled, replaced or expired, by client order ID.
+	// If the submission opened several orders with one ID, it describes the last of them.
 	Closures map[uint64]OrderClosure
 }
 
@@ -72,7 +73,7 @@ func (c *Client) PlaceOrder(ctx context.Context, trader TraderID, order Order) (
 	if code := envelope.Results[submission.operations.FirstIndex]; !isSuccess(code) {
 		return placed, &OperationError{Kind: protocol.OperationPlaceOrder, Code: code, Batch: envelope.Batch}
 	}
-	state := orders.GetState(order.ClientOrderID)
+	state := orders.GetState(envelope, submission.operations.FirstIndex, order.ClientOrderID)
 	placed.Batch, placed.OpenQuantity = envelope.Batch, state.OpenQuantity
 	if state.FillNumber != 0 {
 		placed.Fill = new(Fill(orders.GetFill(state.FillNumber)))
@@ -200,7 +201,7 @@ func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
 	}
 	result := &Result{Batch: s.envelope.Batch}
 	result.Codes, result.Creations = selectResults(s.operations, s.envelope.Results, s.envelope.Creations)
-	result.collectOrderEvents(s.submitted, s.signals.Orders)
+	result.collectOrderEvents(s)
 	if index := slices.IndexFunc(result.Codes, func(code ResultCode) bool { return !isSuccess(code) }); index >= 0 {
 		return result, &OperationError{index, s.submitted[index].kind, result.Codes[index], result.Batch}
 	}
@@ -235,16 +236,18 @@ func selectResults(operations clientcore.OperationRange, allCodes []ResultCode, 
 	return slices.Clone(allCodes[min(operations.FirstIndex, endIndex):endIndex]), creations
 }
 
-// collectOrderEvents finds what happened in the batch to the orders that operations opened.
-func (r *Result) collectOrderEvents(operations []submittedOperation, orders *clientconn.SettledOrders) {
+// collectOrderEvents finds what happened in the batch to the orders that s opened.
+func (r *Result) collectOrderEvents(s *Submission) {
 	r.Closures = map[uint64]OrderClosure{}
+	orders := s.signals.Orders
 	var fillNumbers []int32
-	for i, operation := range operations {
+	for i, operation := range s.submitted {
 		opensOrder := operation.kind == protocol.OperationPlaceOrder || operation.kind == protocol.OperationReplaceOrder
 		if !opensOrder || r.Codes[i] != ResultOK {
 			continue
 		}
-		state := orders.GetState(operation.clientOrderID)
+		state := orders.GetState(s.envelope, s.operations.FirstIndex+i, operation.clientOrderID)
+		delete(r.Closures, operation.clientOrderID)
 		if state.IsClosed {
 			r.Closures[operation.clientOrderID] = OrderClosure(state.Closure)
 		}
@@ -253,7 +256,7 @@ func (r *Result) collectOrderEvents(operations []submittedOperation, orders *cli
 		}
 	}
 	slices.Sort(fillNumbers)
-	for _, fillNumber := range slices.Compact(fillNumbers) {
+	for _, fillNumber := range fillNumbers {
 		r.Fills = append(r.Fills, Fill(orders.GetFill(fillNumber)))
 	}
 }

@@ -219,3 +219,20 @@ func testClosures(t *testing.T, c *testCluster) {
 	order.TimeInForce = client.OneBatch
 	require.Equal(t, client.CloseExpired, c.mustExecute(t, sdk, 1, client.NewPlaceOrder(order)).Closures[7].Reason)
 }
+
+// The two submissions share an envelope, since the client is busy.
+func testReusedOrderID(t *testing.T, c *testCluster) {
+	c.mustExecute(t, c.dialTraders(t, 2), 2, client.NewPlaceOrder(newOrder(2, 1, client.Sell, 80, 100)))
+	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(1), BundleInterval: 2 * time.Second})
+	require.NoError(t, sdk.Enqueue(1, 0, client.NewPlaceOrder(newOrder(1, 7, client.Buy, 1, 1))))
+	replaced, err := sdk.Submit(1, client.NewReplaceOrder(7, newOrder(1, 7, client.Buy, 5, 99)))
+	require.NoError(t, err)
+	filled := c.mustExecute(t, sdk, 1, client.NewReplaceOrder(7, newOrder(1, 7, client.Buy, 80, 100)))
+	require.Len(t, filled.Fills, 1)
+	result, err := replaced.WaitSettled(c.ctx)
+	require.NoError(t, err)
+	require.Empty(t, result.Fills)
+	if result.Batch == filled.Batch {
+		require.Equal(t, map[uint64]client.OrderClosure{7: {ClientOrderID: 7, Reason: client.CloseReplaced, Remaining: 5}}, result.Closures)
+	}
+}

@@ -35,8 +35,9 @@ type Client struct {
 	mutex             sync.Mutex
 	core              *clientcore.Core
 	signals           map[*clientcore.Envelope]*Signals
-	lastOrders        *SettledOrders
 	lastConnectionErr error
+	// applied holds the envelopes of one trader and batch that await signalApplied. It is empty while mutex is free.
+	applied []*clientcore.Envelope
 	// drained is not nil while a Drain waits.
 	drained chan struct{}
 }
@@ -137,6 +138,7 @@ func (c *Client) runLocked(action func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	action()
+	c.signalApplied()
 	if err := c.core.Err(); err != nil {
 		c.endLifetime(err)
 	}

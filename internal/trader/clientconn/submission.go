@@ -106,18 +106,33 @@ func (c *Client) signalAcknowledged(envelope *clientcore.Envelope) {
 }
 
 func (c *Client) signalDone(envelope *clientcore.Envelope) {
-	signals := c.signals[envelope]
-	if signals == nil {
-		return
-	}
 	if envelope.Status == clientcore.StatusApplied {
 		// The outcomes of one trader and batch are consecutive.
-		if last := c.lastOrders; last == nil || last.batch != envelope.Batch || last.trader != envelope.Trader {
-			c.lastOrders = indexOrders(envelope.Batch, envelope.Settled)
+		if len(c.applied) > 0 && (c.applied[0].Batch != envelope.Batch || c.applied[0].Trader != envelope.Trader) {
+			c.signalApplied()
 		}
-		signals.Orders = c.lastOrders
+		c.applied = append(c.applied, envelope)
+	} else if signals := c.signals[envelope]; signals != nil {
+		c.closeSignal(envelope, signals, signals.Done)
 	}
-	c.closeSignal(envelope, signals, signals.Done)
+}
+
+// signalApplied follows the last outcome of a trader in a batch, because indexOrders needs all of them.
+func (c *Client) signalApplied() {
+	var orders *SettledOrders
+	for _, envelope := range c.applied {
+		signals := c.signals[envelope]
+		if signals == nil {
+			continue
+		}
+		if orders == nil {
+			orders = indexOrders(c.applied)
+		}
+		signals.Orders = orders
+		c.closeSignal(envelope, signals, signals.Done)
+	}
+	clear(c.applied)
+	c.applied = c.applied[:0]
 }
 
 func (c *Client) closeSignal(envelope *clientcore.Envelope, signals *Signals, signal chan struct{}) {

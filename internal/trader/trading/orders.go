@@ -106,7 +106,10 @@ func (s *Service) FindFirstAuction(ctx context.Context, id, firstBatch uint64) (
 			continue
 		}
 		order, result = records[index].Order, &client.Result{Batch: settlement.Batch}
-		for _, record := range records[index:] {
+		for _, record := range records[index+1:] {
+			if record.Kind == client.RecordOrderOpened {
+				break // The remaining records belong to a later order with that ID.
+			}
 			switch record.Kind {
 			case client.RecordFill:
 				result.Fills = []client.Fill{record.Fill}

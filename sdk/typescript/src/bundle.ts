@@ -48,8 +48,7 @@ export class Bundle {
 /** The operations of one submission, which `bundle` ends with at first. */
 export class BundlePart {
   readonly #firstIndex: number;
-  /** The ID of the order that each operation opens, if any. */
-  readonly #orderIds: (bigint | undefined)[];
+  readonly #endIndex: number;
 
   constructor(
     private readonly network: Network,
@@ -57,11 +56,7 @@ export class BundlePart {
     operations: Operation[],
   ) {
     this.#firstIndex = bundle.operationCount - operations.length;
-    this.#orderIds = operations.map((operation) =>
-      operation.kind === "placeOrder" || operation.kind === "replaceOrder"
-        ? BigInt(operation.order.clientOrderId)
-        : undefined,
-    );
+    this.#endIndex = bundle.operationCount;
   }
 
   waitAcknowledged(): Promise<Acknowledgment> {
@@ -70,12 +65,12 @@ export class BundlePart {
 
   waitSettled(): Promise<Result> {
     return this.bundle.applied.promise.then((value) =>
-      "status" in value ? this.#throwFailure(value) : extractResult(value, this.#firstIndex, this.#orderIds),
+      "status" in value ? this.#throwFailure(value) : extractResult(value, this.#firstIndex, this.#endIndex),
     );
   }
 
   #throwFailure({ status, batch, cause, location }: Failure): never {
-    const range = { firstIndex: this.#firstIndex, endIndex: this.#firstIndex + this.#orderIds.length };
+    const range = { firstIndex: this.#firstIndex, endIndex: this.#endIndex };
     throw new EnvelopeError(status, batch, cause, location && formatHandle(this.network, { ...location, ...range }));
   }
 }

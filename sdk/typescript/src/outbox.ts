@@ -17,9 +17,10 @@ import { countQuotaSlots, mayExecuteUnacknowledged, mayTakeEffect, type PendingE
 import { createDeliveryError, isUndeliverable, Queue } from "./queue.js";
 import { RevealHealth } from "./reveal-health.js";
 import type { Channel, Session } from "./session.js";
+import { SettledOrders } from "./settled-orders.js";
 import type { Subscription } from "./stream.js";
 import { SubkeyFetcher } from "./subkey-fetcher.js";
-import { type AppliedEnvelope, type Result, SettledOrders, type Submission } from "./submission.js";
+import type { AppliedEnvelope, Result, Submission } from "./submission.js";
 
 const HEARTBEAT_BATCHES = 2;
 const MAX_HEARTBEAT_MS = 400;
@@ -444,6 +445,7 @@ export class Outbox implements Channel {
       this.#failEnvelope(envelope, "unknown", undefined, new Error(message));
       return;
     }
+    applied.orders.addEnvelope(applied.outcome, bundle.operations);
     bundle.applied.resolve(applied);
     if (envelope.admittedBatch === undefined) {
       this.#pending.delete(envelope.nonce);
