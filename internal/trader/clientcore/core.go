@@ -12,7 +12,7 @@
 //
 //   - the settlement stream delivers the envelope's outcome;
 //   - a certified verdict rejects it for good;
-//   - no copy has left the process, or it needs a reveal and every copy has been refused;
+//   - no copy has left the process, or it needs a reveal and every copy has been refused, or rejected and overtaken;
 //   - the settlement stream passes its expiry batch without an outcome and, if the envelope needs no
 //     reveal, the expiryChecker has asked a second gateway.
 //

@@ -24,7 +24,7 @@ const (
 const (
 	// StatusPending is the only status that is not final.
 	StatusPending Status = 0
-	// StatusRefused: the envelope never left the process, or it needs a reveal and no gateway forwarded it.
+	// StatusRefused: the envelope never left the process, or it needs a reveal and no copy can be admitted.
 	StatusRefused Status = iota + 128
 	// StatusExpired: the expiry batch settled, and the envelope was never revealed, or two gateways deny that
 	// it has an outcome, or the batch that admitted it was lost.
@@ -96,6 +96,8 @@ type Envelope struct {
 	copyCount int
 	// unansweredCopyCount is the number of sent copies without a refusal or a verdict.
 	unansweredCopyCount int
+	// isSkipped is set if the last copy was refused or rejected, so that later envelopes can be admitted without it.
+	isSkipped bool
 	// sentAt is the time of the last copy, and zero once that has been answered.
 	sentAt time.Time
 	// retryAt is when to send another copy, and zero if none is due.

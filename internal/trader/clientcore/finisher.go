@@ -25,6 +25,7 @@ func (f *finisher) finishEnvelope(envelope *Envelope, status Status, batch uint6
 	envelope.Status, envelope.Batch, envelope.Err, envelope.DoneAt = status, batch, cause, f.clock.Now()
 	f.pendingOperationCount -= len(envelope.Tags)
 	envelope.releaseQuota()
+	envelope.sender.order.observeFinalStatus(envelope)
 	if f.onEnvelope != nil {
 		f.onEnvelope(envelope)
 	}

@@ -63,6 +63,7 @@ func (o *outbox) sendCopies(envelopes []*Envelope, previousGateway *uint32) {
 	for i, envelope := range envelopes {
 		envelope.copyCount, envelope.sentAt, envelope.retryAt = envelope.copyCount+1, now, time.Time{}
 		envelope.unansweredCopyCount++
+		envelope.isSkipped = false
 		encoded = envelope.Append(encoded)
 		if i+1 == len(envelopes) || len(encoded) >= messagePayloadBytes {
 			o.sender.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{Envelopes: encoded, PreviousGateway: previousGateway}}})
@@ -103,23 +104,25 @@ func (o *outbox) resendEnvelopes(gateway int) {
 	previousGateway := o.gateway
 	o.gateway, o.reveals = new(uint32(gateway)), revealHealth{connectedAt: o.clock.Now()}
 	o.sendReveals(o.sender, o.selectPending((*Envelope).isAcknowledged))
-	o.sendCopies(o.selectPending(o.needsVerdict), previousGateway)
+	o.sendCopies(o.keepOrder(o.selectPending(o.needsVerdict)), previousGateway)
 }
 
-func (o *outbox) needsVerdict(envelope *Envelope) bool {
-	return !envelope.isAcknowledged() && envelope.ExpiryBatch > o.view.cutBatch
-}
+func (o *outbox) needsVerdict(envelope *Envelope) bool { return envelope.needsVerdict(o.view.cutBatch) }
 
 // retryEnvelopes sends the copies that are due, and refuses the envelopes that no gateway took in time.
 func (o *outbox) retryEnvelopes() {
 	now := o.clock.Now()
-	o.sendEnvelopes(o.selectPending(func(envelope *Envelope) bool {
+	due := o.selectPending(func(envelope *Envelope) bool {
 		if !envelope.mayTakeEffect() && now.Sub(envelope.SealedAt) >= deliveryTimeout {
 			o.finisher.abandonEnvelope(envelope, errNoGateway)
 			return false
 		}
+		if envelope.isOvertaken() {
+			o.endRetries(envelope)
+		}
 		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && o.needsVerdict(envelope)
-	}))
+	})
+	o.sendEnvelopes(o.keepOrder(due))
 }
 
 func hasUsedOverloadRetries(envelope *Envelope) bool {
@@ -137,16 +140,21 @@ func (o *outbox) resealEnvelopes(reseal func(*Envelope) bool) {
 	}
 	o.hasWrongEpoch = false
 	var resealed []*Envelope
-	rejectedEpochs := map[uint32]bool{}
+	// rejectedNonces has the first rejected envelope of each epoch.
+	rejectedNonces := map[uint32]uint64{}
+	for _, entry := range slices.Backward(o.pending) {
+		if envelope := entry.envelope; envelope.Verdict.Code == protocol.VerdictWrongEpoch && envelope.Epoch != o.view.header.Epoch {
+			rejectedNonces[envelope.Epoch] = envelope.Nonce
+		}
+	}
+	unansweredNonces := o.findUnansweredNonces(func(envelope *Envelope) bool { return rejectedNonces[envelope.Epoch] == 0 })
 	for i, entry := range o.pending {
 		envelope, id := entry.envelope, entry.envelope.ID
-		if envelope.Verdict.Code == protocol.VerdictWrongEpoch && envelope.Epoch != o.view.header.Epoch {
-			rejectedEpochs[envelope.Epoch] = true
-		}
-		if !rejectedEpochs[envelope.Epoch] || !envelope.canReseal() || !o.needsVerdict(envelope) {
+		rejectedNonce := rejectedNonces[envelope.Epoch]
+		if rejectedNonce == 0 || envelope.Nonce < rejectedNonce || !envelope.canReseal() || !o.needsVerdict(envelope) {
 			continue
 		}
-		if !reseal(envelope) {
+		if envelope.Nonce < unansweredNonces[envelope.sender] || !reseal(envelope) {
 			o.hasWrongEpoch = true
 			continue
 		}

@@ -40,10 +40,12 @@ func (o *outbox) applyVerdicts(proof *verdictProof) []*Envelope {
 // rejects only one of several versions, the envelope stays pending until it is admitted or expires.
 func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int, now time.Time) {
 	envelope.Verdict, envelope.sentAt = proof.verdicts[index], time.Time{}
+	envelope.isSkipped = envelope.Verdict.Code != protocol.VerdictAdmitted
 	switch code, hasOneVersion := envelope.Verdict.Code, len(envelope.otherVersions) == 0; {
 	case code == protocol.VerdictAdmitted:
 		envelope.selectVersion(protocol.EnvelopeIDPrefix(proof.ids[index][:]))
 		envelope.AcknowledgedAt = now
+		envelope.sender.order.observeAdmission(envelope)
 		envelope.releaseQuota()
 		o.finisher.setAcknowledgment(envelope, proof, index)
 	case code == protocol.VerdictOverQuota && hasOneVersion:
@@ -57,9 +59,11 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 	case code == protocol.VerdictUnknownKey:
 		// Verdicts use the keys of max_unsettled_batches ago, so a new key becomes known soon.
 		envelope.retryAt = now
+		envelope.sender.order.observeRejection(envelope)
 	case code == protocol.VerdictWrongEpoch:
 		// A new network admits nothing before its first epoch, of which the retry's verdict tells.
 		envelope.retryAt, o.hasWrongEpoch = now, true
+		envelope.sender.order.observeRejection(envelope)
 		o.view.retireEpoch(envelope.Epoch)
 	}
 	envelope.discountCopy()
@@ -88,6 +92,9 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 			envelope.copyCount--
 		}
 		envelope.sentAt, envelope.Err = time.Time{}, refusal.Error
+		// A gateway that must be left refuses the connection's later envelopes too.
+		envelope.isSkipped = envelope.isSkipped || !needsFailover
+		envelope.sender.order.observeRefusal(envelope)
 		if (needsFailover || refusal.Error.IsTransient()) && !hasUsedOverloadRetries(envelope) {
 			envelope.retryAt = retryAt
 		}

@@ -21,8 +21,8 @@ const (
 
 // queue is the only component that holds operations. Each trader's operations wait in order, in unsealed envelopes.
 //
-// A flush seals every trader's envelopes up to the first that has an obstacle: no recent cut, no subkeys, no
-// credit or no quota. The flushSchedule decides when to flush. An envelope is refused after deliveryTimeout.
+// A flush seals every trader's envelopes up to the first that has an obstacle: no recent cut, no subkeys, an
+// earlier envelope's retry, no credit or no quota. The flushSchedule decides when to flush. An envelope is refused after deliveryTimeout.
 type queue struct {
 	clock    *clock
 	view     *chainView
@@ -207,6 +207,7 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 	q.seal(envelope, now)
 	envelope.sender.lastOperationCount = len(envelope.Tags)
+	envelope.sender.order.lastSealed = envelope
 	envelope.sender.credit.balance -= float64(envelope.CreditUnits())
 	envelope.reserveQuota()
 }
@@ -221,6 +222,9 @@ func (q *queue) findObstacle(envelope *Envelope, now time.Time) error {
 		return err
 	}
 	if err := q.subkeys.checkTrader(envelope.sender, now); err != nil {
+		return err
+	}
+	if err := envelope.sender.order.checkNewEnvelope(q.view); err != nil {
 		return err
 	}
 	if err := q.credit.checkBalance(envelope.sender, envelope.sender.credit.balance, envelope.CancelOnly, now); err != nil {

@@ -22,6 +22,7 @@ type traderState struct {
 	lastOperationCount int
 	credit             creditAccount
 	quota              quotaWindow
+	order              submissionOrder
 	// subkeys are the latest that the subkeyFetcher obtained, and fetch is its pending request. Both may be nil.
 	subkeys *escrow.Subkeys
 	fetch   *subkeyFetch

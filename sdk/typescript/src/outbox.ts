@@ -13,7 +13,13 @@ import { createNonceGenerator } from "./identifiers.js";
 import { encodeFrame, type Link } from "./link.js";
 import type { Network } from "./network.js";
 import { checkRules, copyOperation, encodeBody, type Operation } from "./operations.js";
-import { countQuotaSlots, mayExecuteUnacknowledged, mayTakeEffect, type PendingEnvelope } from "./pending-envelope.js";
+import {
+  canReseal,
+  countQuotaSlots,
+  mayExecuteUnacknowledged,
+  mayTakeEffect,
+  type PendingEnvelope,
+} from "./pending-envelope.js";
 import { createDeliveryError, isUndeliverable, Queue } from "./queue.js";
 import { RevealHealth } from "./reveal-health.js";
 import type { Channel, Session } from "./session.js";
@@ -21,17 +27,18 @@ import { SettledOrders } from "./settled-orders.js";
 import type { Subscription } from "./stream.js";
 import { SubkeyFetcher } from "./subkey-fetcher.js";
 import type { AppliedEnvelope, Result, Submission } from "./submission.js";
+import { SubmissionOrder } from "./submission-order.js";
 
 const HEARTBEAT_BATCHES = 2;
 const MAX_HEARTBEAT_MS = 400;
 const MAX_PENDING_ENVELOPES = 1 << 16;
-const MAX_SEALS = 4;
 const LATE_ACKNOWLEDGMENT_TIMEOUT_MS = 5000;
 
 /** Seals one trader's operations, and follows each envelope until its status is final. */
 export class Outbox implements Channel {
   /** By nonce, in increasing order. */
   readonly #pending = new Map<bigint, PendingEnvelope>();
+  readonly #order = new SubmissionOrder(this.#pending);
   /** By the ID of each seal. */
   readonly #pendingById = new Map<string, PendingEnvelope>();
   /** The applied envelopes whose outcomes have overtaken their acknowledgments, with the deadline of each. */
@@ -52,7 +59,7 @@ export class Outbox implements Channel {
     private readonly expiryBatches: bigint,
   ) {
     this.#subkeyFetcher = new SubkeyFetcher(session, network, trader);
-    this.#queue = new Queue(session, trader.id, this.#subkeyFetcher, (bundle) => this.#sealBundle(bundle));
+    this.#queue = new Queue(session, trader.id, this.#subkeyFetcher, this.#order, (bundle) => this.#sealBundle(bundle));
     this.#scheduleHeartbeat();
   }
 
@@ -79,7 +86,7 @@ export class Outbox implements Channel {
 
   resend(): void {
     this.#revealHealth.pauseRating();
-    for (const envelope of this.#pending.values()) {
+    for (const envelope of this.#order.keepOrder([...this.#pending.values()])) {
       this.#sendNextStep(envelope);
     }
     this.#subkeyFetcher.expireRequest();
@@ -238,6 +245,7 @@ export class Outbox implements Channel {
     this.#queue.credit.balance -= seal.creditUnits;
     this.#reserveQuota(envelope);
     this.#pending.set(nonce, envelope);
+    this.#order.observeSeal(envelope);
     this.#sendNewSeal(envelope);
     this.session.overdueMonitor.monitorEnvelopes(this.#pending);
   }
@@ -262,6 +270,7 @@ export class Outbox implements Channel {
       if (this.session.sendMessage({ body: { case: "submit", value: { envelopes: envelope, previousGateway } } })) {
         pending.copyCount++;
         pending.unansweredCopyCount++;
+        pending.isSkipped = false;
         pending.gateway = gateway;
         pending.waitStartMs = performance.now();
       }
@@ -287,16 +296,26 @@ export class Outbox implements Channel {
 
   /** Includes the envelopes that follow a rejected one, since new envelopes would otherwise overtake them. */
   #resealEnvelopes(epoch: number): void {
-    let followsRejection = false;
+    const rejectedEpochs = new Set<number>();
+    const candidates: PendingEnvelope[] = [];
     for (const envelope of this.#pending.values()) {
-      const { bundle, nonce, expiryBatch, seals, admittedBatch, hasWrongEpoch = false } = envelope;
-      followsRejection ||= hasWrongEpoch;
-      const canReseal = admittedBatch === undefined && !envelope.hasExpiryCheck;
-      if (followsRejection && canReseal && seals[0].epoch !== epoch && seals.length < MAX_SEALS) {
-        envelope.hasWrongEpoch = false;
-        seals.unshift(this.#createSeal(bundle, nonce, expiryBatch));
-        this.#sendNewSeal(envelope);
+      const sealedEpoch = envelope.seals[0].epoch;
+      if (envelope.hasWrongEpoch && sealedEpoch !== epoch) {
+        rejectedEpochs.add(sealedEpoch);
       }
+      if (rejectedEpochs.has(sealedEpoch) && canReseal(envelope) && !this.#order.isOvertaken(envelope)) {
+        candidates.push(envelope);
+      }
+    }
+    if (candidates.length === 0) {
+      return;
+    }
+    const unansweredNonce = this.#order.findUnansweredNonce(({ seals }) => !rejectedEpochs.has(seals[0].epoch));
+    for (const envelope of candidates.filter(({ nonce }) => nonce > unansweredNonce)) {
+      envelope.hasWrongEpoch = false;
+      envelope.seals.unshift(this.#createSeal(envelope.bundle, envelope.nonce, envelope.expiryBatch));
+      this.#order.clearRejection(envelope);
+      this.#sendNewSeal(envelope);
     }
   }
 
@@ -337,9 +356,26 @@ export class Outbox implements Channel {
     for (const envelope of this.#pending.values()) {
       if (!mayTakeEffect(envelope) && isUndeliverable(envelope.bundle)) {
         this.#failEnvelope(envelope, "refused", undefined, createDeliveryError());
-      } else if (envelope.retryAtMs <= Date.now()) {
-        this.#sendNextStep(envelope);
+      } else if (this.#order.isOvertaken(envelope)) {
+        this.#endRetries(envelope);
       }
+    }
+    const due = [...this.#pending.values()].filter(({ retryAtMs }) => retryAtMs <= Date.now());
+    for (const envelope of this.#order.keepOrder(due)) {
+      this.#sendNextStep(envelope);
+    }
+  }
+
+  /** Takes an overtaken envelope. One that needs no reveal stays pending, because a gateway may have forwarded it. */
+  #endRetries(envelope: PendingEnvelope): void {
+    envelope.retryAtMs = envelope.waitStartMs = Infinity;
+    if (envelope.unansweredCopyCount > 0) {
+      return;
+    }
+    this.#releaseQuota(envelope);
+    if (!mayExecuteUnacknowledged(envelope)) {
+      const message = "a later envelope of the trader was admitted first, so this one was not sent again";
+      this.#failEnvelope(envelope, "refused", undefined, createUnavailableError(message));
     }
   }
 
@@ -360,7 +396,9 @@ export class Outbox implements Channel {
     }
     const { seals } = envelope;
     envelope.waitStartMs = Infinity;
+    envelope.isSkipped = verdict !== Verdict.ADMITTED;
     if (verdict === Verdict.ADMITTED) {
+      this.#order.observeAdmission(envelope);
       seals.unshift(
         ...seals.splice(
           seals.findIndex(({ id }) => id === proof.envelope_id),
@@ -383,10 +421,12 @@ export class Outbox implements Channel {
     } else if (verdict === Verdict.UNKNOWN_KEY) {
       // Verdicts use the keys of max_unsettled_batches ago, so a new key becomes known soon.
       envelope.retryAtMs = Date.now();
+      this.#order.observeRejection(envelope);
     } else if (verdict === Verdict.WRONG_EPOCH) {
       // A new network admits nothing before its first epoch, of which the retry's verdict tells.
       envelope.retryAtMs = Date.now();
       envelope.hasWrongEpoch = true;
+      this.#order.observeRejection(envelope);
       this.#subkeyFetcher.retireEpoch(seals[0].epoch);
     }
     this.#discountCopy(envelope);
@@ -412,6 +452,9 @@ export class Outbox implements Channel {
       envelope.retryAtMs = hasRetried ? Infinity : Date.now() + error.retryAfterMs;
       envelope.waitStartMs = Infinity;
       envelope.lastRefusal = error;
+      // A gateway that must be left refuses the connection's later envelopes too.
+      envelope.isSkipped ||= !needsFailover;
+      this.#order.clearRejection(envelope);
       this.#discountCopy(envelope);
       if (!mayExecuteUnacknowledged(envelope)) {
         envelope.copyCount = Math.max(envelope.copyCount - 1, 0);
@@ -445,6 +488,7 @@ export class Outbox implements Channel {
       this.#failEnvelope(envelope, "unknown", undefined, new Error(message));
       return;
     }
+    this.#order.observeAdmission(envelope);
     applied.orders.addEnvelope(applied.outcome, bundle.operations);
     bundle.applied.resolve(applied);
     if (envelope.admittedBatch === undefined) {
@@ -466,6 +510,8 @@ export class Outbox implements Channel {
     this.#forgetEnvelope(envelope);
     if (status === "over_quota") {
       this.#queue.quota.observeOverQuota();
+    } else if (status === "unknown") {
+      this.#order.observeAdmission(envelope);
     }
     envelope.bundle.fail({ status, batch, cause, location: status === "unknown" ? envelope : undefined });
   }

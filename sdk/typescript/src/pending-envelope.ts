@@ -4,6 +4,8 @@ import type { SealedEnvelope } from "./envelope.js";
 import type { EnvelopeLocation } from "./handle.js";
 import type { Wait } from "./overdue-monitor.js";
 
+const MAX_SEALS = 4;
+
 /** A sealed envelope without a final status. */
 export interface PendingEnvelope extends EnvelopeLocation, Wait {
   bundle: Bundle;
@@ -20,6 +22,8 @@ export interface PendingEnvelope extends EnvelopeLocation, Wait {
   gateway?: number;
   /** When to send another copy. */
   retryAtMs: number;
+  /** Set if the last copy was refused or rejected, so that later envelopes can be admitted without it. */
+  isSkipped?: boolean;
   hasWrongEpoch?: boolean;
   lastRefusal?: Error;
   hasExpiryCheck?: boolean;
@@ -39,4 +43,8 @@ export function mayExecuteUnacknowledged({ copyCount, seals }: PendingEnvelope):
 
 export function countQuotaSlots({ seals }: PendingEnvelope): number {
   return seals[0].creditUnits - ENVELOPE_UNITS;
+}
+
+export function canReseal({ admittedBatch, hasExpiryCheck, seals }: PendingEnvelope): boolean {
+  return admittedBatch === undefined && !hasExpiryCheck && seals.length < MAX_SEALS;
 }

@@ -7,6 +7,7 @@ import { isCancel, MAX_BODY_OPERATIONS, type Operation } from "./operations.js";
 import { QuotaWindow } from "./quota.js";
 import type { Session } from "./session.js";
 import type { SubkeyFetcher } from "./subkey-fetcher.js";
+import type { SubmissionOrder } from "./submission-order.js";
 
 /** Bounds the wait for a gateway, so that an order is not placed long after an outage began. */
 const DELIVERY_TIMEOUT_MS = 5000;
@@ -25,7 +26,8 @@ export function createDeliveryError(): Error {
 
 /**
  * The only component that holds operations. They wait in order, in unsealed bundles. A flush seals the bundles up to the
- * first that has an obstacle: no recent cut, no subkeys, no credit or no quota. The schedule decides when to flush.
+ * first that has an obstacle: no recent cut, no subkeys, an earlier envelope's retry, no credit or no quota. The
+ * schedule decides when to flush.
  */
 export class Queue {
   bundles: Bundle[] = [];
@@ -43,6 +45,7 @@ export class Queue {
     private readonly session: Session,
     trader: number,
     private readonly subkeyFetcher: SubkeyFetcher,
+    private readonly order: SubmissionOrder,
     private readonly sealBundle: (bundle: Bundle) => void,
   ) {
     this.credit = new CreditAccount(session.view.parameters.batch_interval_ms);
@@ -175,6 +178,7 @@ export class Queue {
     return (
       primary?.checkRoundTrip(view.revealWindowMs) ??
       this.subkeyFetcher.obstacle ??
+      this.order.checkNewBundle(view.cutBatch, Boolean(view.header?.epoch)) ??
       this.credit.checkBalance(this.credit.balance, isCancelOnly) ??
       this.quota.checkSlots(this.#estimateSlots(operationCount, hasLongKind))
     );

@@ -10,6 +10,7 @@ import type { Operation } from "../src/index.js";
 import { Queue } from "../src/queue.js";
 import { joinFragment } from "../src/requests.js";
 import { Session } from "../src/session.js";
+import { SubmissionOrder } from "../src/submission-order.js";
 import { createFixtureNetwork } from "./scripted-gateway.js";
 
 const order: Operation = { kind: "createAccount" };
@@ -23,7 +24,7 @@ function createQueue(context: TestContext, credit: MessageInitShape<typeof Credi
   const session = new Session({ network, gateways: ["ws://127.0.0.1"] });
   session.view.cutCurrentAtMs = Infinity;
   const sealed: Bundle[] = [];
-  const queue: Queue = new Queue(session, 1, {} as never, (bundle) => {
+  const queue: Queue = new Queue(session, 1, {} as never, new SubmissionOrder(new Map()), (bundle) => {
     queue.credit.balance -= computeUnits(bundle.operationCount);
     queue.quota.usedSlots += computeSlots(bundle.operationCount);
     sealed.push(bundle);

@@ -216,6 +216,30 @@ test("a refusal frees no slot while a copy at a lost gateway can be cut", async 
   assert.equal(new Set(refusedIds).size, 1);
 });
 
+test("a refused envelope is not sent again after a later one", async (context) => {
+  const answeredIds: string[] = [];
+  const [refused, hidden] = [new Deferred<void>(), new Deferred<void>()];
+  let isHidden = false;
+  const editReply: ProxyFault["editReply"] = (message) => {
+    const { body } = message;
+    if (body.case === "settledBatch" && body.value.traders.length > 0 && !isHidden) {
+      [body.value.traders, isHidden] = [[], true];
+      hidden.resolve();
+    } else if (body.case === "acknowledgments" && answeredIds.push(body.value.envelopeIds.join()) === 1) {
+      const error = { code: ErrorCode.OVERLOADED, retryAfterMs: 2000 };
+      message.body = { case: "refusal", value: create(RefusalSchema, { envelopeIds: body.value.envelopeIds, error }) };
+      refused.resolve();
+    }
+  };
+  const client = await connectClient(context, { gateways: [await startProxyGateway(context, { editReply })] });
+  client.submit(transfer);
+  await Promise.all([refused.promise, hidden.promise]);
+  await client.submit({ kind: "cancelAll" }).acknowledged;
+  const laterIndex = answeredIds.length;
+  await sleep(3000);
+  assert(!answeredIds.slice(laterIndex).includes(answeredIds[0] ?? ""));
+});
+
 /** Starts a gateway that forwards envelopes, claims to have refused them, and hides all records. */
 function startHidingGateway(context: TestContext, batchLead: bigint) {
   return startProxyGateway(context, {
