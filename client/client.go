@@ -12,7 +12,8 @@
 //   - Enqueue needs no channel or goroutine per operation, and reports through Config.OnEnvelope.
 //
 // A Client is safe for concurrent use. The callbacks in Config run one at a time, in order, on a
-// goroutine of their own, so they may call the client. Slow ones delay no reveal until 16,384 are queued.
+// goroutine of their own, so they may call the client. Slow ones delay no reveal or reply. Above 16,384
+// queued callbacks, settlements are fetched later, and above 2^20, operations are refused as overloaded.
 package client
 
 import (

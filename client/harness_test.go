@@ -38,6 +38,7 @@ func TestEndToEnd(t *testing.T) {
 		"a stale gateway does not end a history early":      testHistoryThroughStaleGateway,
 		"no operation fails across mode and epoch switches": testModeSwitches,
 	})
+	t.Run("a callback calls the client during a backlog", func(t *testing.T) { testCallbackWithBacklog(t, startCluster(t, executable)) })
 	t.Run("a killed gateway costs no order and no fee", func(t *testing.T) {
 		testGatewayLoss(t, startCluster(t, executable, func(parameters *protocol.Parameters) { parameters.FreeWithholdingIncidents = 0 }))
 	})

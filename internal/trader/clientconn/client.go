@@ -38,6 +38,8 @@ type Client struct {
 	lastConnectionErr error
 	// applied holds the envelopes of one trader and batch that await signalApplied. It is empty while mutex is free.
 	applied []*clientcore.Envelope
+	// isBacklogged is set while resumeAfterBacklog waits.
+	isBacklogged bool
 	// drained is not nil while a Drain waits.
 	drained chan struct{}
 }

@@ -13,9 +13,6 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// maxQueuedCallbacks is the backlog of callbacks at which the client stops reading its socket.
-const maxQueuedCallbacks = 1 << 14
-
 // All clients of a process share a few goroutines for their sockets and timers.
 var (
 	sharedSockets = wspool.New(wspool.Config{MaxMessageBytes: kiwarav1.MaxServerFrameBytes, WritesPerSecond: wspool.GetDefaultWriteRate()})
@@ -84,20 +81,16 @@ func (c *connection) dialGateway(ctx context.Context, addresses []string, key pr
 func (c *connection) ReserveBytes(int) error { return nil }
 
 func (c *connection) deliverFrame(frame []byte) {
-	c.client.runLocked(func() { c.receiver.HandleFrame(frame) })
+	c.client.runLocked(func() {
+		c.receiver.HandleFrame(frame)
+		c.client.limitBacklog()
+	})
 }
 
+// HandleMessage never pauses the socket, because the running callback may await a reply from it.
 func (c *connection) HandleMessage(frame []byte) (shouldPause bool) {
-	client := c.client
 	c.onReceive(frame)
-	shouldPause = client.callbacks.getLength() > maxQueuedCallbacks
-	if shouldPause {
-		go func() {
-			client.callbacks.waitForLength(maxQueuedCallbacks)
-			c.socket.ResumeInput()
-		}()
-	}
-	return shouldPause
+	return false
 }
 
 func (c *connection) HandleClose(cause error) {

@@ -61,6 +61,9 @@ type Submission struct {
 func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operation) (Submission, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err := c.checkBacklog(); err != nil {
+		return Submission{}, err
+	}
 	envelope, firstIndex, err := c.core.Submit(trader, 0, operations...)
 	if err != nil {
 		return Submission{}, err
@@ -77,6 +80,9 @@ func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operati
 func (c *Client) Enqueue(trader protocol.TraderID, tag int64, operations ...protocol.Operation) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err := c.checkBacklog(); err != nil {
+		return err
+	}
 	_, _, err := c.core.Submit(trader, tag, operations...)
 	return err
 }

@@ -39,6 +39,8 @@ type Core struct {
 	// err is the reason why the Core stopped.
 	err          error
 	hasConnected bool
+	// isBacklogged is the argument of SetBacklogged.
+	isBacklogged bool
 
 	clock    clock
 	view     chainView
@@ -164,6 +166,7 @@ func (c *Core) Submit(traderID protocol.TraderID, tag int64, operations ...proto
 	envelope, firstIndex, err = c.queue.addOperations(trader, tag, operations)
 	if err == nil {
 		c.finisher.pendingOperationCount += len(operations)
+		c.updateStreamPause()
 	}
 	return envelope, firstIndex, err
 }
@@ -269,7 +272,7 @@ func (c *Core) scheduleHeartbeat() {
 // During a stall the cut becomes stale, so that new envelopes wait and can be refused.
 func (c *Core) refreshView(now time.Time) {
 	primary := c.failover.primary
-	if !primary.canSend() || primary.isStalled {
+	if !primary.canSend() || primary.isStalled || c.settlements.isPaused {
 		return
 	}
 	if !c.view.isCutStale(now) {

@@ -120,6 +120,7 @@ func (t *requestTable) sendSubscribe(stream *stream) {
 
 func (t *requestTable) resendAll() {
 	for _, stream := range t.streams {
+		stream.wasPaused = false
 		t.sendSubscribe(stream)
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.queries)) {

@@ -18,6 +18,8 @@ type stream struct {
 	end     func(error)
 	// onOpen is set for the settlement stream only.
 	onOpen func()
+	// isPaused is set while Core.SetBacklogged keeps the stream closed, and wasPaused from then until the primary changes.
+	isPaused, wasPaused bool
 
 	// The current gateway has sent the batches after openedBatch, up to receivedBatch.
 	openedBatch, receivedBatch uint64
@@ -34,6 +36,7 @@ type receivedBatch struct {
 
 // restart discards what the previous gateway has sent and the stream has not delivered.
 func (s *stream) restart() {
+	s.isPaused = false
 	s.request.Fragments = true
 	s.request.Certificates = true
 	s.openedBatch = s.request.GetAfterBatch()
@@ -49,7 +52,7 @@ func (s *stream) handleSubscribed(afterBatch uint64, view *chainView) {
 		s.request.AfterBatch = new(min(afterBatch, view.certifiedBatch))
 		view.advanceSettled(s.request.GetAfterBatch())
 	}
-	if s.onOpen != nil {
+	if s.onOpen != nil && !s.wasPaused {
 		s.onOpen()
 	}
 }
