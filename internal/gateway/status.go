@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/ingest"
@@ -38,9 +37,9 @@ func (g *Gateway) Status() node.Status {
 // getUnavailableReason says why clients should use another gateway, or returns "". It
 // is safe for concurrent use.
 func (g *Gateway) getUnavailableReason() string {
-	ledger, cut := g.reads.getState(), g.ingest.GetLatestCut()
+	ledger, cut, matcherCount := g.reads.getState(), g.ingest.GetLatestCut(), g.countConnectedMatchers()
 	switch {
-	case !slices.Contains(g.ingest.GetMatchersConnected(), true):
+	case matcherCount == 0:
 		return "no matcher is connected"
 	case !ledger.hasWatermark:
 		return "waiting for the watermark"
@@ -54,16 +53,28 @@ func (g *Gateway) getUnavailableReason() string {
 		return fmt.Sprintf("watermark %d is out of date at cut %d", ledger.watermark, cut.Batch)
 	case ledger.watermark > cut.Batch+2*g.config.Network.Parameters.MaxUnsettledBatches:
 		return fmt.Sprintf("cut %d is out of date at watermark %d", cut.Batch, ledger.watermark)
+	case ledger.unreachableShard >= 0 && len(g.config.Network.Matchers)-matcherCount >= g.config.Network.Quorum():
+		// The nodes that this gateway does not reach suffice to settle batches, as when its site is partitioned.
+		return fmt.Sprintf("batch %d may be out of date: %d matchers are connected, and most replicas of shard %d do not respond", ledger.watermark, matcherCount, ledger.unreachableShard)
 	case ledger.isCatchingUp:
 		return fmt.Sprintf("catching up: batch %d of %d", ledger.publishedBatch, ledger.watermark)
 	}
 	return ""
 }
 
+func (g *Gateway) countConnectedMatchers() (count int) {
+	for _, isConnected := range g.ingest.GetMatchersConnected() {
+		if isConnected {
+			count++
+		}
+	}
+	return count
+}
+
 // getDegradedReason says why orders cannot settle, or returns "". The other gateways are
 // probably no better, so the sessions stay open.
 func (g *Gateway) getDegradedReason() string {
-	matcherCount := len(slices.DeleteFunc(slices.Clone(g.ingest.GetMatchersConnected()), func(isConnected bool) bool { return !isConnected }))
+	matcherCount := g.countConnectedMatchers()
 	switch shard := g.reads.getState().unreachableShard; {
 	case shard >= 0:
 		return fmt.Sprintf("most replicas of shard %d do not respond", shard)

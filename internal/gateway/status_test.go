@@ -62,3 +62,17 @@ func TestGatewayIsNotReadyWhileOrdersCannotSettle(t *testing.T) {
 		require.Equal(t, name != "matchers stopped", status.UnreachableShard != nil, name)
 	}
 }
+
+// The gateway cannot tell stopped nodes from those behind a partition.
+func TestGatewayClosesSessionsOnceBatchesCanSettleWithoutIt(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	for _, id := range []node.ID{node.Ledger(0), node.Ledger(1), node.Matcher(0), node.Matcher(1), node.Matcher(2), node.Matcher(3)} {
+		cluster.StopNode(id)
+	}
+	cluster.RunFor(3 * time.Second)
+	require.False(t, client.closed, "four matchers are no quorum")
+	cluster.StopNode(node.Matcher(4))
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, client.waitForClose())
+	require.Contains(t, cluster.Gateways[0].Status().Reason, "may be out of date")
+}

@@ -47,6 +47,7 @@ type Core struct {
 	roster   roster
 	failover failover
 	overdue  overdueMonitor
+	lag      lagMonitor
 	requests requestTable
 	expiries expiryChecker
 	// settlements is the stream of the traders' own records.
@@ -87,6 +88,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	subscription.Proofs = config.VerifySettlements
 	c.settlements = c.requests.addStream(subscription, c.handleSettlement, c.Stop)
 	c.settlements.onOpen = c.markReady
+	c.lag = lagMonitor{view: &c.view, failover: &c.failover, stream: c.settlements}
 	c.view.settledBatch = c.settlements.request.GetAfterBatch()
 	c.wireOrderPath()
 	return c, nil
@@ -259,6 +261,7 @@ func (c *Core) scheduleHeartbeat() {
 	c.clock.schedule(interval, func() {
 		c.scheduleHeartbeat()
 		c.failover.checkLinks(interval)
+		c.lag.checkProgress(interval)
 		c.refreshView(c.clock.Now())
 		c.releaseEnvelopes()
 		c.outbox.retryEnvelopes()

@@ -162,7 +162,7 @@ func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) err
 	}
 	c.view.markCurrent(sentAt)
 	c.observeCredit(source, progress.Credit)
-	source.cutBatch = progress.CutBatch
+	source.cutBatch, source.settledBatch = progress.CutBatch, progress.SettledBatch
 	if source.roundTrip.addSample(now.Sub(sentAt), c.view.getRevealWindow()); source.roundTrip.needsSample() {
 		source.sendProbe()
 	}

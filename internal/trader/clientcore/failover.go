@@ -71,6 +71,8 @@ type failover struct {
 	isStandbyEvicted bool
 	// needsSecondLink keeps a standby for an expiryChecker, even if the client has none otherwise.
 	needsSecondLink bool
+	// isLagSuspected does the same for a lagMonitor.
+	isLagSuspected bool
 	// standbyProbeInterval is random, so that clients return to a gateway gradually.
 	standbyProbeInterval time.Duration
 	// backoff grows when a reply is late, and answerBackoff when a timeout expires although the primary is healthy,
@@ -215,7 +217,7 @@ func (f *failover) endStall() {
 }
 
 func (f *failover) closeUnneededStandby() {
-	if f.primary != nil && !f.primary.isStalled && !f.primary.isSuspected && !f.needsStandby() && !f.needsSecondLink {
+	if f.primary != nil && !f.primary.isStalled && !f.primary.isSuspected && !f.needsStandby() && !f.needsSecondLink && !f.isLagSuspected {
 		f.standby.close()
 		f.standby = nil
 		f.cancelDials()

@@ -52,8 +52,8 @@ type link struct {
 	// probedAt is the time of the unanswered probe, and zero if there is none.
 	probedAt  time.Time
 	roundTrip roundTrip
-	// cutBatch is the last cut that Hello or a probe's reply named.
-	cutBatch uint64
+	// cutBatch is the last cut that Hello or a probe's reply named, and settledBatch the last settled batch that the latter named.
+	cutBatch, settledBatch uint64
 	// dropPenalty is how long the client stays away, because the gateway answered probes but lost envelopes or reveals.
 	dropPenalty time.Duration
 	// readOnlyTraders holds the traders whose envelopes the gateway would refuse.

@@ -23,6 +23,7 @@ import {
 import { type SettledBatch, TimeInForce, type Record as TraderRecord } from "./generated/kiwara/v1/records_pb.js";
 import { buildResolution, findResolution, parseHandle, type Resolution } from "./handle.js";
 import { createOrderIdGenerator } from "./identifiers.js";
+import { LagMonitor } from "./lag-monitor.js";
 import type { Network } from "./network.js";
 import { type LimitOrder, type Operation, ORDER_PROPERTIES } from "./operations.js";
 import {
@@ -94,6 +95,7 @@ export class Client {
       this.#session.channels.set(0n, this.#trading.outbox);
     }
     this.#session.failover.start();
+    new LagMonitor(this.#session.failover, this.#session.view, subscription).start();
   }
 
   /** Connects to a gateway, authenticates and loads the catalog. */

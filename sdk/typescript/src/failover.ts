@@ -65,6 +65,10 @@ export class Failover {
     return this.policy.allowsStandby && this.gateways.usableEndpoints.length > 1 && !this.#isStandbyEvicted;
   }
 
+  get isStandbyEvicted(): boolean {
+    return this.#isStandbyEvicted;
+  }
+
   get needsStandby(): boolean {
     return this.policy.hasTrader && this.mayUseStandby;
   }

@@ -61,8 +61,9 @@ export class Link {
   receivedAtMs = -Infinity;
   /** How long the client stays away, because the gateway answered probes while cuts passed without its envelopes. */
   dropPenaltyMs = 0;
-  /** The last cut that a probe's reply named. */
+  /** The last cut and settled batch that a probe's reply named. */
   cutBatch = 0n;
+  settledBatch = 0n;
   shortestRoundTripMs = 0;
   latestRoundTripMs = 0;
   slowSampleCount = 0;

@@ -192,6 +192,7 @@ export class Session implements FailoverHandler {
     const sentAtDateMs = Date.now() - link.latestRoundTripMs;
     if (body.case === "progress") {
       link.cutBatch = body.value.cutBatch;
+      link.settledBatch = body.value.settledBatch;
       link.isReady ||= link.isStandby;
       await this.view.observeProgress(body.value, link === this.primary, link.needsCertificate);
       link.needsCertificate = false;

@@ -63,6 +63,11 @@ export class Subscription implements Channel {
     return this.#request.afterBatch ?? 0n;
   }
 
+  /** The last batch that the current gateway has sent. */
+  get receivedBatch(): bigint {
+    return this.#receivedBatch;
+  }
+
   /** Whether the current gateway has sent or skipped every batch from `firstBatch` to `lastBatch`. */
   hasReceived(firstBatch: bigint, lastBatch: bigint): boolean {
     return this.#openedBatch < firstBatch && lastBatch <= this.#receivedBatch;

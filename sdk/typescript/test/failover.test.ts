@@ -89,3 +89,16 @@ for (const trader of [fixtureTrader, undefined]) {
     }
   });
 }
+
+for (const trader of [fixtureTrader, undefined]) {
+  test(`a client ${trader ? "with" : "without"} a trader leaves a gateway that is behind another`, async (context) => {
+    const ahead: Script = {};
+    const failures: Error[] = [];
+    const onConnection = (error?: Error) => error && failures.push(error);
+    const { takeSubscription } = await connectToScripts(context, [{}, ahead], { trader, onConnection });
+    assert.equal(await takeSubscription(), 0);
+    ahead.cutBatch = 101;
+    assert.equal(await takeSubscription(), 1);
+    assert.match(failures.join(), /gateway is at batch 100, but gateway 1 has settled batch 101/);
+  });
+}
