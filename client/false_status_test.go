@@ -16,6 +16,19 @@ import (
 // withLyingGateway returns c with connections on which gateway 0 forwards envelopes, claims to have refused
 // them, and hides all records. It adds batchLead to the number of each batch that had some, without a certificate.
 func (c *testCluster) withLyingGateway(batchLead uint64) *testCluster {
+	return c.withEditedGateway(func(message *kiwarav1.ServerMessage) { falsifyMessage(message, batchLead) })
+}
+
+// hideRecords is falsifyMessage with the true number and certificate of each batch, which a verifying client accepts.
+func hideRecords(message *kiwarav1.ServerMessage) {
+	if batch := message.GetSettledBatch(); batch != nil {
+		batch.Traders = nil
+	}
+	falsifyMessage(message, 0)
+}
+
+// withEditedGateway returns c with connections that apply edit to each message of gateway 0.
+func (c *testCluster) withEditedGateway(edit func(*kiwarav1.ServerMessage)) *testCluster {
 	return &testCluster{c.Cluster, clientconn.WithInterceptor(c.ctx, func(gateway int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
 		if gateway != 0 {
 			return send, deliver
@@ -26,7 +39,7 @@ func (c *testCluster) withLyingGateway(batchLead uint64) *testCluster {
 				return
 			}
 			for _, message := range frame.Messages {
-				falsifyMessage(message, batchLead)
+				edit(message)
 			}
 			edited, _ := frame.MarshalVT() // The encoder has no failing case.
 			deliver(edited)
@@ -67,7 +80,7 @@ func testLyingGateway(t *testing.T, c *testCluster) {
 		require.Equal(t, 1, fillCount, "lead %d", batchLead)
 	}
 
-	alone := c.withLyingGateway(0).dialConfig(t, client.Config{Traders: deriveTraders(1), Gateways: []int{0}, ExpiryBatches: 10})
+	alone := c.withEditedGateway(hideRecords).dialConfig(t, client.Config{Traders: deriveTraders(1), Gateways: []int{0}, ExpiryBatches: 10, VerifySettlements: true})
 	_, err := alone.Execute(c.ctx, 1, client.NewTransfer(2, 3, 0, 1))
 	failure := requireErrorType[*client.EnvelopeError](t, err)
 	require.Equal(t, client.StatusUnknown, failure.Status)

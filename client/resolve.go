@@ -23,7 +23,7 @@ const (
 	ResolvedApplied ResolvedState = "applied"
 	// ResolvedRejected: the matchers rejected the envelope, or clearing rejected all of its operations.
 	ResolvedRejected ResolvedState = "rejected"
-	// ResolvedExpired: no batch admitted the envelope, and none can, according to two gateways.
+	// ResolvedExpired: no batch admitted the envelope, and none can, according to two gateways or the client's only one.
 	ResolvedExpired ResolvedState = "expired"
 )
 
@@ -40,8 +40,8 @@ type Resolution struct {
 }
 
 // Resolve waits until the envelope that handle names has an outcome or has expired. Any client of the
-// envelope's trader can call it, in any process and at any later time. If only one gateway denies an
-// outcome, the error is an *EnvelopeError with StatusUnknown.
+// envelope's trader can call it, in any process and at any later time. If one gateway denies an outcome,
+// and the client has another that does not answer or sets VerifySettlements, the error is an *EnvelopeError with StatusUnknown.
 func (c *Client) Resolve(ctx context.Context, handle Handle) (*Resolution, error) {
 	parsed, err := clientcore.ParseHandle(c.Network(), string(handle))
 	if err != nil {

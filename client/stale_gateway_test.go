@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/trader/clientconn"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -28,23 +27,11 @@ func (c *testCluster) startStaleGateway(t *testing.T, replyCount int64) *staleGa
 	return stale
 }
 
-func (c *testCluster) withStaleGateway(stale *staleGateway) *testCluster {
-	return &testCluster{c.Cluster, clientconn.WithInterceptor(c.ctx, func(gateway int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
-		return send, func(encoded []byte) {
-			var frame kiwarav1.ServerFrame
-			if gateway == 0 && stale.replyCount.Load() > 0 && frame.UnmarshalVT(encoded) == nil {
-				for _, message := range frame.Messages {
-					stale.editMessage(message)
-				}
-				encoded, _ = frame.MarshalVT() // The encoder has no failing case.
-			}
-			deliver(encoded)
-		}
-	})}
-}
-
 func (s *staleGateway) editMessage(message *kiwarav1.ServerMessage) {
 	const minProbeID = 1 << 63
+	if s.replyCount.Load() <= 0 {
+		return
+	}
 	switch body := message.Body.(type) {
 	case *kiwarav1.ServerMessage_Hello:
 		body.Hello.Progress = s.progress
@@ -64,7 +51,7 @@ func (s *staleGateway) editMessage(message *kiwarav1.ServerMessage) {
 
 func testWaitThroughStaleGateway(t *testing.T, c *testCluster) {
 	const expiryBatches = 10
-	sdk := c.withStaleGateway(c.startStaleGateway(t, 1)).dialConfig(t, client.Config{Gateways: []int{0}, ExpiryBatches: expiryBatches})
+	sdk := c.withEditedGateway(c.startStaleGateway(t, 1).editMessage).dialConfig(t, client.Config{Gateways: []int{0}, ExpiryBatches: expiryBatches})
 	current, err := c.dialTraders(t).GetProgress(c.ctx)
 	require.NoError(t, err)
 	require.NoError(t, sdk.WaitForEarlierEnvelopes(c.ctx))
@@ -74,7 +61,7 @@ func testWaitThroughStaleGateway(t *testing.T, c *testCluster) {
 func testHistoryThroughStaleGateway(t *testing.T, c *testCluster) {
 	stale, current := c.startStaleGateway(t, 1<<30), c.dialTraders(t, 1)
 	transferBatch := c.mustExecute(t, current, 1, client.NewTransfer(2, 3, 0, 1)).Batch
-	sdk := c.withStaleGateway(stale).dialConfig(t, client.Config{Traders: deriveTraders(1), Gateways: []int{0}})
+	sdk := c.withEditedGateway(stale.editMessage).dialConfig(t, client.Config{Traders: deriveTraders(1), Gateways: []int{0}})
 	_, err := sdk.GetHistory(c.ctx, client.HistoryQuery{Trader: 1, LastBatch: transferBatch})
 	requireErrorCode(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, err)
 

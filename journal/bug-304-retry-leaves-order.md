@@ -10,6 +10,8 @@
   3. New envelopes wait while the matchers reject an earlier one for its key or mode. Without this, a busy client would lose all orders of a new key's first 2 s.
 - **Rejected.** Holding new envelopes after `OVERLOADED` too would hold cancels behind an order that a stall keeps refusing.
 - **Cost.** A busy trader's refused envelope usually gets no retry, and expires. An envelope that is rejected in the last batch before its key becomes known can be refused. A change of mode delays new envelopes by up to one batch.
+  Like any unacknowledged escrowed envelope, an overtaken one expires only on two gateways' word. The reproduction with a cancel-all killed one of its clients' two gateways, so its orders stayed pending.
+  It was rerun with all three gateways in the clients' lists.
 - **Still open.** A failover sends both envelopes through two gateways. If one of them refuses the first and forwards the second, and the client has not heard of it, the other's copy of the first can land later.
   No choice of the client is safe. If it resends the first, a lost refusal reverses the order. If it does not, a paused gateway's late copy does. Holding the second until the first expires would
   stop every cancel for 5 s after each failover. A complete fix needs matchers that reject a nonce below an admitted one of the same client, and envelopes do not identify their client.

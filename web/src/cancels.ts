@@ -1,6 +1,6 @@
-import type { Client, Order } from "@kiwara/sdk";
+import { type Client, EnvelopeError, type Order, type Resolution } from "@kiwara/sdk";
 import { useEffect, useState } from "preact/hooks";
-import { describeOrder, explainError } from "./explanations.js";
+import { describeOrder, explainError, explainRejection, isUnknownStatus } from "./explanations.js";
 
 const ERROR_DISPLAY_MS = 10_000;
 const CANCELLED_MARK_MS = 2000;
@@ -19,7 +19,7 @@ export function useCancels(client: Client) {
     setCancelError(undefined);
     setMarkedKeys((keys) => [...keys, key]);
     try {
-      await client.cancelOrder(order.clientOrderId);
+      await executeCancel(client, order);
       setTimeout(unmarkOrder, CANCELLED_MARK_MS);
     } catch (error) {
       unmarkOrder();
@@ -27,4 +27,25 @@ export function useCancels(client: Client) {
     }
   };
   return { cancelOrder, cancelError, isCancelling: (order: Order) => markedKeys.includes(`${order.clientOrderId}`) };
+}
+
+/** Resolves an unknown status, so that the cancel ends with a definite outcome once the gateway answers. */
+async function executeCancel(client: Client, order: Order): Promise<void> {
+  let failure: unknown = await client.cancelOrder(order.clientOrderId).then(
+    () => undefined,
+    (error) => error,
+  );
+  while (isUnknownStatus(failure)) {
+    failure = await client.resolve(failure.handle).then(describeFailure, (error) => error);
+  }
+  if (failure) {
+    throw failure;
+  }
+}
+
+function describeFailure({ state, status, batch, codes }: Resolution): Error | undefined {
+  if (status !== "applied") {
+    return new EnvelopeError(status, batch);
+  }
+  return state === "rejected" && codes[0] !== undefined ? new Error(explainRejection(codes[0])) : undefined;
 }

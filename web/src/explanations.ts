@@ -52,6 +52,10 @@ export function explainClosure(reason: CloseReason): string {
   return formatName(CloseReason[reason]);
 }
 
+export function isUnknownStatus(error: unknown): error is EnvelopeError & { handle: string } {
+  return error instanceof EnvelopeError && error.status === "unknown" && error.handle !== undefined;
+}
+
 export function explainError(error: Error): string {
   if (error instanceof OperationError) {
     return explainRejection(error.code);

@@ -7,7 +7,7 @@ import {
   CloseReason,
 } from "@kiwara/sdk";
 import { useEffect, useState } from "preact/hooks";
-import { describeOrder, explainClosure, explainRejection } from "./explanations.js";
+import { describeOrder, explainClosure, explainRejection, isUnknownStatus } from "./explanations.js";
 
 const STATUS_INTERVAL_MS = 400;
 
@@ -51,7 +51,11 @@ export function useOrderProgress(client: Client, storageKey: string) {
   useEffect(() => {
     const stored = sessionStorage.getItem(storageKey);
     if (stored) {
-      followOrder((reportStep) => followEarlierOrder(client, JSON.parse(stored), reportStep));
+      const pending: PendingOrder = JSON.parse(stored);
+      followOrder((reportStep) => {
+        reportStep(`${pending.description}: sent before the reload`);
+        return followEarlierOrder(client, pending);
+      });
     }
   }, [client, storageKey]);
   const placeOrder = (request: OrderRequest) =>
@@ -64,7 +68,13 @@ export function useOrderProgress(client: Client, storageKey: string) {
         description: describeOrder(client.catalog, order),
       };
       sessionStorage.setItem(storageKey, JSON.stringify(pending));
-      return submitOrder(client, order, pending.description, reportStep);
+      return submitOrder(client, order, pending.description, reportStep).catch((error) => {
+        if (!isUnknownStatus(error)) {
+          throw error;
+        }
+        reportStep("Its outcome is not known yet");
+        return followEarlierOrder(client, pending);
+      });
     });
   return { steps: outcomeText ? [...steps, outcomeText] : steps, error, isPending, placeOrder };
 }
@@ -139,8 +149,7 @@ async function submitOrder(
   };
 }
 
-async function followEarlierOrder(client: Client, pending: PendingOrder, reportStep: ReportStep): Promise<Outcome> {
-  reportStep(`${pending.description}: sent before the reload`);
+async function followEarlierOrder(client: Client, pending: PendingOrder): Promise<Outcome> {
   let hasExpired = false;
   const expired = client.waitForEarlierEnvelopes().then(() => true);
   expired.catch(() => {}); // Only the loop below needs its result.

@@ -251,6 +251,23 @@ test("a stop is explained, and a pending order survives a change of instrument a
   );
 });
 
+test("an order that is sent during a stop gets its outcome without a reload", async () => {
+  for (const matcher of [0, 1, 2]) {
+    await setBehaviour(matcher, "killed");
+  }
+  await page.getByRole("alert").getByText("Settlement has stopped").waitFor();
+  await page.getByLabel("Limit price").fill("3.02");
+  await page.getByRole("button", { name: "Buy" }).click();
+  await page.waitForTimeout(5000);
+  for (const matcher of [0, 1, 2]) {
+    await setBehaviour(matcher, "running");
+  }
+  await page.getByRole("button", { name: "Buy", disabled: false }).waitFor();
+  const text = await page.locator("body").innerText();
+  assert.doesNotMatch(text, /outcome is not known yet/);
+  assert.match(text, /Settled after|had no effect|could not be sent/);
+});
+
 test("a paused, halted or delisted market is marked", async () => {
   const flags = ["--network", "network.json", "--trader", "0", "--key", "administrator.key"];
   const changeMarket = (...command: string[]) =>

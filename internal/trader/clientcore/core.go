@@ -14,7 +14,7 @@
 //   - a certified verdict rejects it for good;
 //   - no copy has left the process, or it needs a reveal and every copy has been refused, or rejected and overtaken;
 //   - the settlement stream passes its expiry batch without an outcome and, if the envelope needs no
-//     reveal, the expiryChecker has asked a second gateway.
+//     reveal, the expiryChecker has asked a second gateway, if there is one.
 //
 // The failover component keeps a primary link and a standby. When the primary changes, the Core
 // repeats everything that is pending: the same envelope bytes, reveals, queries, and each stream
@@ -83,7 +83,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	c.failover.gateways.countServing = c.CountServingGateways
 	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox, requests: &c.requests}
 	c.requests = newRequestTable(&c.clock, &c.view, &c.failover)
-	c.expiries = expiryChecker{clock: &c.clock, failover: &c.failover, requests: &c.requests}
+	c.expiries = expiryChecker{clock: &c.clock, failover: &c.failover, requests: &c.requests, verifiesSettlements: config.VerifySettlements}
 	subscription := &kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true, LastRecordKind: uint32(protocol.GetLastRecordKind())}
 	subscription.Proofs = config.VerifySettlements
 	c.settlements = c.requests.addStream(subscription, c.handleSettlement, c.Stop)
@@ -208,7 +208,7 @@ func (c *Core) ExportHandle(envelope *Envelope, operations OperationRange, cause
 	return envelope.FormatHandle(c.view.network, operations)
 }
 
-// ConfirmExpiry searches two gateways for the outcome of handle, whose expiry batch has settled. It calls done once.
+// ConfirmExpiry searches two gateways, or the only one, for the outcome of handle, whose expiry batch has settled. It calls done once.
 func (c *Core) ConfirmExpiry(handle *Handle, done func(ExpiryResult)) {
 	c.expiries.addCheck(handle, noGateway, done)
 	if c.err != nil {

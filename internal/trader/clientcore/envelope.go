@@ -26,8 +26,8 @@ const (
 	StatusPending Status = 0
 	// StatusRefused: the envelope never left the process, or it needs a reveal and no copy can be admitted.
 	StatusRefused Status = iota + 128
-	// StatusExpired: the expiry batch settled, and the envelope was never revealed, or two gateways deny that
-	// it has an outcome, or the batch that admitted it was lost.
+	// StatusExpired: the expiry batch settled, and the envelope was never revealed, or two gateways or the only one
+	// deny that it has an outcome, or the batch that admitted it was lost.
 	StatusExpired
 	// StatusUnknown: the client stopped following the envelope after it may have been admitted.
 	StatusUnknown

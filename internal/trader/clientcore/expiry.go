@@ -18,7 +18,7 @@ const (
 	expiryConfirmationTimeout = 5 * time.Minute
 )
 
-var errUnconfirmedExpiry = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no second gateway has confirmed that the envelope expired")
+var errUnconfirmedExpiry = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no second gateway has confirmed that the envelope expired, or the only one has not answered")
 
 // ExpiryResult is the answer of ConfirmExpiry. The zero value confirms the expiry.
 type ExpiryResult struct {
@@ -52,20 +52,29 @@ type expiryQuery struct {
 }
 
 // expiryChecker confirms that envelopes have expired. No certificate shows that an outcome is absent, and one
-// gateway can forward an escrowed envelope and hide its outcome. So two gateways must deny it.
+// gateway can forward an escrowed envelope and hide its outcome. So two gateways must deny it. A client's only gateway
+// is trusted for this as for any read, unless the client verifies settlements.
 type expiryChecker struct {
 	clock    *clock
 	failover *failover
 	requests *requestTable
+	// verifiesSettlements is Config.VerifySettlements.
+	verifiesSettlements bool
 
 	checks  []*expiryCheck
 	queries []*expiryQuery
 }
 
+// hasSecondWitness allows for a Config.Gateways that repeats one index.
+func (c *expiryChecker) hasSecondWitness() bool {
+	usable := c.failover.gateways.listUsable()
+	return slices.Min(usable) != slices.Max(usable)
+}
+
 // addCheck calls done once, from advanceChecks, handleReply or abortChecks.
 func (c *expiryChecker) addCheck(handle *Handle, firstWitness int, done func(ExpiryResult)) {
 	deadline := c.clock.Now()
-	if c.failover.hasSecondGateway() {
+	if c.hasSecondWitness() || !c.verifiesSettlements {
 		deadline = deadline.Add(expiryConfirmationTimeout)
 	}
 	c.checks = append(c.checks, &expiryCheck{handle: handle, deadline: deadline, firstWitness: firstWitness, done: done})
@@ -84,13 +93,16 @@ func (c *expiryChecker) advanceChecks() {
 			query.target.sendProbe() // A standby's own probe may be maxStandbyProbeInterval away.
 		}
 	}
+	needsTwoDenials := c.verifiesSettlements || c.hasSecondWitness()
 	for _, check := range c.checks {
-		if !now.Before(check.deadline) {
+		if check.firstWitness != noGateway && !needsTwoDenials {
+			check.finish(ExpiryResult{})
+		} else if !now.Before(check.deadline) {
 			check.finish(ExpiryResult{Err: errUnconfirmedExpiry})
 		}
 	}
 	c.checks = slices.DeleteFunc(c.checks, func(check *expiryCheck) bool { return check.done == nil })
-	c.failover.requireSecondLink(len(c.checks) > 0)
+	c.failover.requireSecondLink(len(c.checks) > 0 && needsTwoDenials)
 	for index, check := range c.checks {
 		if len(c.queries) == maxExpiryQueries {
 			break

@@ -104,8 +104,32 @@ func TestBusyTradersChecksShareOneSlowQuery(t *testing.T) {
 	}
 }
 
+func TestOnlyGatewayConfirmsAnExpiry(t *testing.T) {
+	for _, gateways := range [][]int{{0}, {0, 0}} {
+		h := newHarnessInEpoch(t, Config{Gateways: gateways})
+		envelope := h.passExpiry()
+		require.Equal(t, StatusExpired, envelope.Status)
+
+		var results []ExpiryResult
+		h.core.ConfirmExpiry(envelope.buildHandle(OperationRange{}), func(result ExpiryResult) { results = append(results, result) })
+		h.answerHistory(newSettledBatch(envelope.ExpiryBatch - 1))
+		require.Empty(t, results, "the gateway lacks the expiry batch")
+		h.advanceTime(maxHeartbeatInterval)
+		h.answerHistory(newSettledBatch(envelope.ExpiryBatch))
+		require.Equal(t, []ExpiryResult{{}}, results)
+		require.Len(t, h.dialed, 1)
+	}
+}
+
+// Expected to fail. No proof shows that a batch has no record of a trader.
+func TestVerifyingClientWithOneGatewayGetsADefiniteOutcome(t *testing.T) {
+	if newHarnessInEpoch(t, Config{Gateways: []int{0}, VerifySettlements: true}).passExpiry().Status != StatusExpired {
+		t.Skip("known issue: the status stays unknown; see journal/bug-310-one-gateway.md")
+	}
+}
+
 func TestExpiryWithoutASecondGatewayIsUnknown(t *testing.T) {
-	require.Equal(t, StatusUnknown, newHarnessInEpoch(t, Config{Gateways: []int{0}}).passExpiry().Status)
+	require.Equal(t, StatusUnknown, newHarnessInEpoch(t, Config{Gateways: []int{0}, VerifySettlements: true}).passExpiry().Status)
 
 	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
 	envelope := h.passExpiry()

@@ -108,8 +108,7 @@ func TestEscrowedOrderThatArrivesAfterARestartIsReportedOnce(t *testing.T) {
 	expectReplies(t, initiator, "35=F 11=cancel 41=late 55=BBB-USD 54=1", "11=cancel 150=4")
 }
 
-// With one gateway, no expiry can be confirmed.
-func TestCancelWithAnUnknownStatusIsRejected(t *testing.T) {
+func TestDroppedRequestsAreRejectedWithOneGateway(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})
@@ -121,10 +120,9 @@ func TestCancelWithAnUnknownStatusIsRejected(t *testing.T) {
 	expectReplies(t, initiator, "35=D 11=open 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", "11=open 150=0")
 
 	dropsEnvelopes.Store(true)
-	expectReplies(t, initiator, "35=D 11=dropped 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
+	expectReplies(t, initiator, "35=D 11=dropped 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", "11=dropped 150=8")
 	expectReplies(t, initiator, "35=F 11=cancel 41=open 55=BBB-USD 54=1", "35=9 11=cancel 39=0")
 	dropsEnvelopes.Store(false)
-	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
 	expectReplies(t, initiator, "35=F 11=again 41=open 55=BBB-USD 54=1", "11=again 150=4")
 }
 

@@ -74,7 +74,7 @@ export class Client {
     const { expiryBatches = Math.min(max_unsettled_batches + EXPIRY_MARGIN_BATCHES, max_expiry_batches) } = options;
     this.#expiryBatches = checkRange("expiryBatches", expiryBatches, 1, max_expiry_batches);
     this.#network = network;
-    this.#session = new Session(options);
+    this.#session = new Session(options, options.verifySettlements);
     this.#session.view.settledBatch = afterBatch ?? 0n;
     const selection = { afterBatch, traders: trader ? [trader.id] : [] };
     const subscription = new Subscription(this.#session, selection, {
@@ -160,8 +160,8 @@ export class Client {
 
   /**
    * Waits until the submission that `handle` names has an outcome or has expired. The handle is that of an
-   * EnvelopeError with the status "unknown", from any client of this trader. If only one gateway denies an outcome,
-   * it rejects with such an error again.
+   * EnvelopeError with the status "unknown", from any client of this trader. If one gateway denies an outcome, and
+   * the client has another that does not answer or sets `verifySettlements`, it rejects with such an error again.
    */
   async resolve(handle: string, ...extraArguments: never[]): Promise<Resolution> {
     checkNoExtraArguments("resolve", extraArguments);

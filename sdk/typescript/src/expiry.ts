@@ -1,6 +1,7 @@
 /**
  * Confirms that envelopes have expired. No certificate shows that an outcome is absent, and one gateway can forward
- * an escrowed envelope and hide its outcome. So two gateways must deny it.
+ * an escrowed envelope and hide its outcome. So two gateways must deny it. A client's only gateway is trusted for this
+ * as for any read, unless the client verifies settlements.
  */
 
 import { maxBatch, minBatch } from "./chain-view.js";
@@ -20,7 +21,7 @@ const RETRY_INTERVAL_MS = 200;
 export type FoundOutcomes<Location> = Map<Location, { batch: bigint; outcome: Outcome }>;
 
 /**
- * Searches two gateways for the outcomes of `locations`, whose expiry batches have settled. `firstWitness` is a gateway
+ * Searches the gateways for the outcomes of `locations`, whose expiry batches have settled. `firstWitness` is a gateway
  * that has denied them already. Those that are not `found` have expired, unless there is an `error`.
  */
 export async function confirmExpiries<Location extends EnvelopeLocation>(
@@ -32,15 +33,20 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
   const witnesses = new Set(firstWitness === undefined ? [] : [firstWitness]);
   const { failover } = session;
   const hasSecondGateway = new Set(failover.gateways.usableEndpoints.map(({ index }) => index)).size > 1;
-  let deadlineMs = performance.now() + (hasSecondGateway ? CONFIRMATION_TIMEOUT_MS : 0);
+  const witnessCount = hasSecondGateway || session.verifiesSettlements ? 2 : 1;
+  let deadlineMs = performance.now() + (hasSecondGateway || witnessCount === 1 ? CONFIRMATION_TIMEOUT_MS : 0);
   const releaseSecondLink = failover.retainSecondLink();
   try {
-    while (witnesses.size < 2 && found.size < locations.length) {
+    while (witnesses.size < witnessCount && found.size < locations.length) {
       session.throwIfStopped();
       if (performance.now() >= deadlineMs) {
-        throw createUnavailableError("no second gateway has confirmed that the envelope expired");
+        throw createUnavailableError(
+          "no second gateway has confirmed that the envelope expired, or the only one has not answered",
+        );
       }
-      failover.dialSecondLink();
+      if (hasSecondGateway) {
+        failover.dialSecondLink();
+      }
       const link = [failover.standby, failover.primary].find(
         (link) => link && !witnesses.has(link.endpoint.index ?? 0),
       );

@@ -45,7 +45,7 @@ export class LagMonitor {
       this.#releaseSecondLink?.();
       this.#releaseSecondLink = undefined;
     }
-    if (!primary || primary.stallError || gateways.endpoints.length < 2) {
+    if (!primary || primary.stallError || gateways.usableEndpoints.length < 2) {
       return;
     }
     if (this.#releaseSecondLink && standby) {

@@ -54,7 +54,10 @@ export class Session implements FailoverHandler {
   #lastRequestId = 0n;
   #stopReason?: Error;
 
-  constructor(options: SessionOptions) {
+  constructor(
+    options: SessionOptions,
+    readonly verifiesSettlements = false,
+  ) {
     const { network, gateways, trader, disableStandby } = options;
     const hasTrader = Boolean(trader);
     this.#options = options;

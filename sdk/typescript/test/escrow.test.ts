@@ -241,7 +241,7 @@ test("a refused envelope is not sent again after a later one", async (context) =
 });
 
 /** Starts a gateway that forwards envelopes, claims to have refused them, and hides all records. */
-function startHidingGateway(context: TestContext, batchLead: bigint) {
+function startHidingGateway(context: TestContext, batchLead: bigint, keepsCertificate = false) {
   return startProxyGateway(context, {
     editReply(message) {
       const { body } = message;
@@ -254,7 +254,8 @@ function startHidingGateway(context: TestContext, batchLead: bigint) {
       } else if (body.case === "history") {
         body.value.batches = [];
       } else if (body.case === "settledBatch" && body.value.traders.length > 0) {
-        Object.assign(body.value, { batch: body.value.batch + batchLead, traders: [], certificate: new Uint8Array() });
+        const certificate = keepsCertificate ? body.value.certificate : new Uint8Array();
+        Object.assign(body.value, { batch: body.value.batch + batchLead, traders: [], certificate });
       }
     },
   });
@@ -273,14 +274,21 @@ for (const batchLead of [0n, 8n]) {
   });
 }
 
-test("one gateway's denial of an outcome gives the status unknown", async (context) => {
-  const gateway = await startHidingGateway(context, 0n);
-  const alone = await connectClient(context, { gateways: [gateway], expiryBatches: 10 });
+test("one gateway's denial of an outcome gives a verifying client the status unknown", async (context) => {
+  const gateway = await startHidingGateway(context, 0n, true);
+  const alone = await connectClient(context, { gateways: [gateway], expiryBatches: 10, verifySettlements: true });
   const error: unknown = await alone.execute(transfer).catch((reason: unknown) => reason);
   assert(error instanceof EnvelopeError && error.status === "unknown" && error.handle);
   await assert.rejects(alone.resolve(error.handle), { status: "unknown", handle: error.handle });
   const client = await connectClient(context, { gateways: [gateway, 1], disableStandby: true });
   assert.equal((await client.resolve(error.handle)).state, "applied");
+});
+
+test("the only gateway's denial of an outcome is definite", async (context) => {
+  const gateways = [await startProxyGateway(context, { trigger: "submit", keepsForwarding: true })];
+  const alone = await connectClient(context, { gateways, expiryBatches: 10 });
+  await assert.rejects(alone.execute(transfer), { status: "expired" });
+  assert.equal((await alone.resolve(await abandonTransfer(context, {}, 5))).state, "expired");
 });
 
 test("an envelope that never arrives resolves to expired", async (context) => {

@@ -1,0 +1,12 @@
+# With one gateway, an unacknowledged order never got an outcome
+
+- **Found by** independent tests of the clients' histories, the FIX bridge and the console.
+- **Symptom.** An order that was sent during a stall ended as `unknown`, and `kiwara resolve` said the same 50 batches after its expiry. FIX orders stayed Pending New and blocked every MassQuote, and the console's ticket never resolved.
+- **Cause.** An expiry needed two gateways' denial, also where only one existed. The FIX bridge and the console took `unknown` as final.
+- **Fix.** The fault model trusts a gateway for reads. So a client with one gateway in force, or whose caller named one, accepts its denial once the certified expiry batch has settled. With a second, two are still needed.
+  The FIX bridge and the console resolve an `unknown` by themselves.
+- **Cost.** A client's only gateway can forward an escrowed envelope and have it reported as `expired`. Two tests of such a gateway expected `unknown`. They now set `VerifySettlements`, their gateway keeps the certificates, and they expect the same.
+- **Still open.** A client with one gateway and `VerifySettlements` has declined that trust, and still gets `unknown`. It would need a proof, for each batch up to the expiry, that the trader has no outcome.
+  A section's proof shows only that it is present. Absence would take the neighbouring leaves, which are other traders' sections, are salted so that proofs disclose nothing of them, and hold their trader's ID under the same hash.
+  That needs a new slice format. `TestVerifyingClientWithOneGatewayGetsADefiniteOutcome` shows it, and is expected to fail.
+- **Tests.** `TestOnlyGatewayConfirmsAnExpiry`, `TestDroppedRequestsAreRejectedWithOneGateway`, `TestUnknownStatusResolvesWithoutARestart`, "the only gateway's denial of an outcome is definite" in the TypeScript SDK, and "an order that is sent during a stop gets its outcome without a reload" in the console.
