@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 )
@@ -43,4 +44,21 @@ func TestOnlyTheLastOrderWithAnIDHasItsFill(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The same records would follow if the first envelope had opened nothing, and the last one the second order.
+func TestEqualOrdersOfThreeClientsAreToldApart(t *testing.T) {
+	envelopes := settleReplacements(9, 9)
+	own := envelopes[1]
+	var encoded []byte
+	for record := range own.Settled.All() {
+		encoded = record.Append(encoded)
+		if record.Kind == protocol.RecordOutcome && record.Outcome.Nonce == own.Nonce {
+			outcome := protocol.Outcome{Nonce: own.Nonce + 1, Status: protocol.OutcomeApplied, Results: own.Results}
+			encoded = (&protocol.Record{Kind: protocol.RecordOutcome, Outcome: outcome}).Append(encoded)
+		}
+	}
+	own.Settled.Encoded = encoded
+	state := indexOrders(envelopes[1:]).GetState(own, 0, 7)
+	knownissue.ExpectFailure(t, 303, func(t testing.TB) { require.EqualValues(t, 1, state.FillNumber) })
 }

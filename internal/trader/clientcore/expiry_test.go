@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -121,11 +122,10 @@ func TestOnlyGatewayConfirmsAnExpiry(t *testing.T) {
 	}
 }
 
-// Expected to fail. No proof shows that a batch has no record of a trader.
+// No proof shows that a batch has no record of a trader.
 func TestVerifyingClientWithOneGatewayGetsADefiniteOutcome(t *testing.T) {
-	if newHarnessInEpoch(t, Config{Gateways: []int{0}, VerifySettlements: true}).passExpiry().Status != StatusExpired {
-		t.Skip("known issue: the status stays unknown; see journal/bug-310-one-gateway.md")
-	}
+	envelope := newHarnessInEpoch(t, Config{Gateways: []int{0}, VerifySettlements: true}).passExpiry()
+	knownissue.ExpectFailure(t, 310, func(t testing.TB) { require.Equal(t, StatusExpired, envelope.Status) })
 }
 
 func TestExpiryWithoutASecondGatewayIsUnknown(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -101,14 +102,12 @@ func TestUnavailableGatewayCostsNoEnvelope(t *testing.T) {
 	h.requireLastCopiesInOrder(order, cancel)
 }
 
-// Expected to fail. The client cannot tell this from a gateway that lost both envelopes, or that forwards both later.
+// The client cannot tell this from a gateway that lost both envelopes, or that forwards both later.
 func TestOrderWhoseRefusalIsLostIsNotSentAfterItsCancel(t *testing.T) {
 	h := newEscrowHarness(t)
 	order := h.submitOperations(1, newPlaceOrder(1))
 	h.submitOperations(1, newCancelOrder(1))
 	h.HandleDisconnect(io.EOF) // The gateway has refused the order and forwarded the cancel.
 	h.acceptConnection()
-	if h.countCopies(order) > 0 {
-		t.Skip("known issue: a failover repeats an envelope whose refusal was lost; see journal/bug-304-retry-leaves-order.md")
-	}
+	knownissue.ExpectFailure(t, 304, func(t testing.TB) { require.Zero(t, h.countCopies(order)) })
 }

@@ -126,6 +126,43 @@ func TestDroppedRequestsAreRejectedWithOneGateway(t *testing.T) {
 	expectReplies(t, initiator, "35=F 11=again 41=open 55=BBB-USD 54=1", "11=again 150=4")
 }
 
+// The reveals are lost, and the stream omits the outcomes. The history has them.
+func TestUnknownStatusResolvesWithoutARestart(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = protocol.RevealTrader, 100, 2000
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})
+	var isFaulty atomic.Bool
+	ctx := clientconn.WithInterceptor(t.Context(), func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+		onSend = func(encoded []byte) {
+			var frame kiwarav1.ClientFrame
+			if frame.UnmarshalVT(encoded) != nil || frame.Messages[0].GetReveal() == nil || !isFaulty.Load() {
+				send(encoded)
+			}
+		}
+		return onSend, func(encoded []byte) {
+			var frame kiwarav1.ServerFrame
+			_ = frame.UnmarshalVT(encoded) // The gateway encoded it.
+			for _, message := range frame.Messages {
+				if batch := message.GetSettledBatch(); batch != nil && isFaulty.Load() {
+					batch.Traders = nil
+				}
+			}
+			edited, _ := frame.MarshalVT() // The encoder has no failing case.
+			deliver(edited)
+		}
+	})
+	bridge := fixtest.NewBridge(t, 7)
+	runBridge(ctx, t, newBridgeOptions(t, started, bridge))
+	initiator := bridge.Connect()
+	expectReplies(t, initiator, "35=D 11=open 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", "11=open 150=0")
+
+	isFaulty.Store(true)
+	expectReplies(t, initiator, "35=D 11=omitted 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", "11=omitted 150=8")
+	expectReplies(t, initiator, "35=F 11=cancel 41=open 55=BBB-USD 54=1", "35=9 11=cancel 39=0")
+	isFaulty.Store(false)
+	expectReplies(t, initiator, "35=F 11=again 41=open 55=BBB-USD 54=1", "11=again 150=4")
+}
+
 func TestOneGatewayCannotCauseAFalseRejection(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100

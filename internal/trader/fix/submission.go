@@ -1,7 +1,9 @@
 package fix
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -92,11 +94,32 @@ func (b *bridge) listPendingCancels(bundles []bundle) []uint64 {
 	})
 }
 
-// handleUnknownStatus takes an envelope that can no longer take effect, but may have. Its orders are left to the next start.
+// handleUnknownStatus takes an envelope that can no longer take effect, but may have. Its orders await resolveEnvelope.
 // Its cancels fail, because a pending one suppresses those of a MassQuote, and a repetition is safe.
 func (b *bridge) handleUnknownStatus(envelope *client.Envelope, bundles []bundle) {
 	b.Logger.Warn("requests have an unknown status; check it with kiwara resolve", "handle", envelope.Handle, "error", envelope.Err)
 	b.failRequests(&client.EnvelopeError{Status: envelope.Status, Cause: envelope.Err}, b.listPendingCancels(bundles)...)
+	go b.resolveEnvelope(envelope.Handle, slices.Concat(bundles...))
+}
+
+// resolveEnvelope rejects the requests with ids once the gateways show that their envelope had no effect.
+// If the client stops first, they are left to the next start.
+func (b *bridge) resolveEnvelope(handle client.Handle, ids []uint64) {
+	for b.client.Err() == nil {
+		resolution, err := b.client.Resolve(context.Background(), handle)
+		switch {
+		case err != nil:
+			time.Sleep(historyRetryInterval)
+			continue
+		case resolution.State == client.ResolvedApplied:
+			b.Logger.Error("a gateway omitted the outcome of requests, whose orders stay Pending New; reconcile them with kiwara statement", "handle", handle, "batch", resolution.Batch)
+		case resolution.Status == client.StatusApplied:
+			b.failRequests(fmt.Errorf("batch %d rejected the envelope's operations with %v", resolution.Batch, slices.Compact(resolution.Codes)), ids...)
+		default:
+			b.failRequests(&client.EnvelopeError{Status: resolution.Status, Batch: resolution.Batch}, ids...)
+		}
+		return
+	}
 }
 
 // handleFailure may submit a request a second time, because a refused envelope is final and had no effect.
