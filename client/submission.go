@@ -62,7 +62,7 @@ func (c *Client) PlaceOrder(ctx context.Context, trader TraderID, order Order) (
 	if err := ctx.Err(); err != nil {
 		return placed, err
 	}
-	submission, err := c.sendOperations(trader, NewPlaceOrder(order))
+	submission, err := c.sendOperations(trader, nil, NewPlaceOrder(order))
 	if err == nil {
 		err = submission.waitApplied(ctx)
 	}
@@ -100,7 +100,7 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	submission, err := c.Submit(trader, operations...)
+	submission, err := c.submitExclusive(trader, clientconn.GetExclusion(ctx), operations)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,12 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 // batch. Each succeeds or fails by itself. Submit does not block; after an error nothing was sent.
 // Under overload, that error is an *EnvelopeError with StatusRefused.
 func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, error) {
-	submission, err := c.sendOperations(trader, operations...)
+	return c.submitExclusive(trader, nil, operations)
+}
+
+// submitExclusive accepts a nil exclusion.
+func (c *Client) submitExclusive(trader TraderID, exclusion *clientcore.Exclusion, operations []Operation) (*Submission, error) {
+	submission, err := c.sendOperations(trader, exclusion, operations...)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +127,8 @@ func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, 
 }
 
 // sendOperations returns a Submission without its submitted operations.
-func (c *Client) sendOperations(trader TraderID, operations ...Operation) (Submission, error) {
-	sent, err := c.connection.Submit(trader, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
+func (c *Client) sendOperations(trader TraderID, exclusion *clientcore.Exclusion, operations ...Operation) (Submission, error) {
+	sent, err := c.connection.SubmitExclusive(trader, exclusion, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
 	if err != nil {
 		return Submission{}, wrapOverload(err)
 	}

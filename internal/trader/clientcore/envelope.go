@@ -80,6 +80,9 @@ type Envelope struct {
 
 	sender *traderState
 	salt   protocol.Salt
+	// sequence orders the client's sealed envelopes. It equals Nonce, unless exclusion is set.
+	sequence  uint64
+	exclusion *Exclusion
 	// otherVersions are the envelope's other seals, for other reveal modes or epochs.
 	otherVersions []envelopeVersion
 	// firstBatch is the first batch that can admit the envelope.

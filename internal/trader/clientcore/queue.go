@@ -49,10 +49,10 @@ type queue struct {
 	flushCount       uint64
 }
 
-func (q *queue) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
+func (q *queue) addOperations(trader *traderState, tag int64, exclusion *Exclusion, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
 	isCancelOnly, hasLongKind := classifyOperations(operations)
 	envelope = trader.getOpenEnvelope()
-	if envelope != nil && q.canAppend(envelope, len(operations), hasLongKind) {
+	if envelope != nil && envelope.exclusion == nil && exclusion == nil && q.canAppend(envelope, len(operations), hasLongKind) {
 		firstIndex = len(envelope.Tags)
 	}
 	addedUnits := computeCreditUnits(firstIndex+len(operations)) - computeCreditUnits(firstIndex)
@@ -64,6 +64,7 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 	}
 	if firstIndex == 0 {
 		envelope = q.openEnvelope(trader)
+		envelope.exclusion = exclusion
 	}
 	for i := range operations {
 		envelope.Body = operations[i].Append(envelope.Body)
@@ -182,6 +183,8 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 			isOverdue := now.Sub(envelope.queuedAt) >= deliveryTimeout
 			if q.failover.primary.isKeyReadOnly(trader) {
 				q.finisher.refuseLater(envelope, errReadOnlyKey)
+			} else if envelope.exclusion != nil && envelope.exclusion.ExpiryBatch <= q.view.cutBatch {
+				q.finisher.refuseLater(envelope, ErrExclusionExpired)
 			} else if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
 				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, trader.lastObstacle, errNoGateway))
 			} else if obstacle != nil {

@@ -24,6 +24,10 @@ func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
 	s.lastNonceUS = max(s.lastNonceUS+1, uint64(max(now.UnixMicro(), 0)))
 	envelope.Nonce = s.lastNonceUS<<nonceSuffixBits | s.nonceSuffix
 	envelope.firstBatch, envelope.ExpiryBatch = s.view.getConfirmedBatch()+1, s.view.cutBatch+s.expiryBatches
+	envelope.sequence = envelope.Nonce
+	if envelope.exclusion != nil {
+		envelope.Nonce, envelope.ExpiryBatch = envelope.exclusion.Nonce, envelope.exclusion.ExpiryBatch
+	}
 	envelope.Key, envelope.SealedAt = envelope.sender.Key.PublicKey(), now
 	s.commitToBody(envelope)
 }

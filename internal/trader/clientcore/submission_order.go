@@ -15,6 +15,8 @@ import (
 //   - An envelope that was refused or rejected is sent again only while no later one awaits an answer.
 //   - The queue holds new envelopes while the matchers reject an earlier one for its key or epoch, since
 //     they would make its retry impossible. It holds none for a refusal, so that a cancel passes an overload.
+//
+// An envelope with an Exclusion follows these rules under the nonce that it would otherwise have, Envelope.sequence.
 
 var (
 	errOvertaken       = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "a later envelope of the trader was admitted first, so this one was not sent again")
@@ -30,11 +32,11 @@ type submissionOrder struct {
 }
 
 func (s *submissionOrder) observeAdmission(envelope *Envelope) {
-	s.admittedNonce = max(s.admittedNonce, envelope.Nonce)
+	s.admittedNonce = max(s.admittedNonce, envelope.sequence)
 }
 
 func (s *submissionOrder) observeRejection(envelope *Envelope) {
-	if s.lastRejected == nil || s.lastRejected.Nonce < envelope.Nonce {
+	if s.lastRejected == nil || s.lastRejected.sequence < envelope.sequence {
 		s.lastRejected = envelope
 	}
 }
@@ -73,7 +75,7 @@ func (s *submissionOrder) checkNewEnvelope(view *chainView) error {
 }
 
 func (e *Envelope) isOvertaken() bool {
-	return !e.isAcknowledged() && e.Nonce < e.sender.order.admittedNonce
+	return !e.isAcknowledged() && e.sequence < e.sender.order.admittedNonce
 }
 
 // needsVerdict reports whether another copy of e can be admitted after cutBatch, and in order.
@@ -86,7 +88,7 @@ func (o *outbox) findUnansweredNonces(isSelected func(*Envelope) bool) map[*trad
 	nonces := map[*traderState]uint64{}
 	for _, entry := range o.pending {
 		if envelope := entry.envelope; !envelope.isFinal() && envelope.unansweredCopyCount > 0 && isSelected(envelope) {
-			nonces[envelope.sender] = envelope.Nonce
+			nonces[envelope.sender] = envelope.sequence
 		}
 	}
 	return nonces
@@ -99,7 +101,7 @@ func (o *outbox) keepOrder(envelopes []*Envelope) []*Envelope {
 	}
 	unansweredNonces := o.findUnansweredNonces(func(*Envelope) bool { return true })
 	return slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
-		return envelope.isSkipped && envelope.Nonce < unansweredNonces[envelope.sender]
+		return envelope.isSkipped && envelope.sequence < unansweredNonces[envelope.sender]
 	})
 }
 

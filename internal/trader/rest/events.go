@@ -23,6 +23,8 @@ const (
 type settlementSignal struct {
 	// next is closed and replaced at each such batch.
 	next atomic.Pointer[chan struct{}]
+	// lastTimeMS is the time of the stream's last batch, and 0 before the first.
+	lastTimeMS atomic.Int64
 }
 
 func newSettlementSignal() *settlementSignal {
@@ -32,6 +34,7 @@ func newSettlementSignal() *settlementSignal {
 }
 
 func (s *settlementSignal) handleSettlement(settlement *client.Settlement) {
+	s.lastTimeMS.Store(settlement.TimeMS)
 	if len(settlement.Traders) > 0 {
 		close(*s.next.Swap(new(make(chan struct{}))))
 	}

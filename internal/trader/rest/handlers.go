@@ -58,8 +58,11 @@ func executeOperation[Request trading.Request](ctx context.Context, c *call, req
 }
 
 func transferAmount(ctx context.Context, c *call, request *trading.TransferRequest) (trading.OperationResult, error) {
-	if request.ID == nil {
-		request.ID = c.getIdempotentID()
+	if id := c.getIdempotentID(); id != nil {
+		if request.ID != nil {
+			return trading.OperationResult{}, errIDWithKey
+		}
+		request.ID = id
 	}
 	return executeOperation(ctx, c, request)
 }

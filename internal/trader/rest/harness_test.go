@@ -35,8 +35,9 @@ type bridge struct {
 	idempotencyKey string
 }
 
-func startBridge(t *testing.T) *bridge {
-	genesis := protocoltest.NewGenesis()
+func startBridge(t *testing.T) *bridge { return startBridgeOn(t, protocoltest.NewGenesis()) }
+
+func startBridgeOn(t *testing.T, genesis *protocol.Genesis) *bridge {
 	genesis.Parameters.RevealMode = protocol.RevealEscrow
 	b := &bridge{t: t, shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
 	b.cluster = clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: b.shell.Executable, LedgerCount: 3})

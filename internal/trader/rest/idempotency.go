@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,12 +18,12 @@ import (
 
 const (
 	idempotencyHeader = "Idempotency-Key"
-	// orderKeyLifetime is how far back a key's order is searched for.
-	orderKeyLifetime = time.Hour
 	// keyedIDFlag separates the IDs that keys give from those that the SDKs generate.
 	keyedIDFlag         = 1 << 63
 	expiryRetryInterval = time.Second
 )
+
+var errIDWithKey = fmt.Errorf("field \"id\" cannot be used with the header %s, which gives the ID; send only one of them", idempotencyHeader)
 
 // idempotency says what idempotencyHeader means for a route.
 type idempotency uint8
@@ -71,6 +70,8 @@ type keyedOrders struct {
 	unknownIDs chan uint64
 	// expiryBatch is the last batch in which an envelope with an unknown status can have taken effect.
 	expiryBatch atomic.Uint64
+	// searchStart is nil before the first keyed order.
+	searchStart atomic.Pointer[searchStart]
 	// witnesses read the history, because one gateway could omit an order.
 	witnesses *witness.Pool
 }
@@ -120,7 +121,7 @@ func (s *server) waitForEarlierEnvelopes() bool {
 
 func (s *server) placeOrderOnce(ctx context.Context, request *trading.PlaceRequest, id uint64) (trading.OrderResult, error) {
 	if request.ID != nil {
-		return trading.OrderResult{}, fmt.Errorf("field \"id\" cannot be used with the header %s, which gives the order its ID", idempotencyHeader)
+		return trading.OrderResult{}, errIDWithKey
 	}
 	request.ID = &id
 	operation, err := request.BuildOperation(ctx, s.service)
@@ -142,46 +143,4 @@ func (s *server) placeOrderOnce(ctx context.Context, request *trading.PlaceReque
 		}
 	}()
 	return reply, err
-}
-
-func (s *server) findOrSendOrder(ctx context.Context, operation client.Operation) (trading.OrderResult, error) {
-	select {
-	case <-s.keyedOrders.earlierExpired:
-	case <-ctx.Done():
-		return trading.OrderResult{}, ctx.Err()
-	}
-	earlier, result, err := s.findKeyedOrder(ctx, operation.Order.ClientOrderID)
-	if err != nil {
-		return trading.OrderResult{}, err
-	} else if result == nil {
-		return s.sendOrder(ctx, operation)
-	}
-	operation.Order.ExpiryMS = earlier.ExpiryMS // It is relative to the request's arrival.
-	if operation.Order != earlier {
-		message := fmt.Sprintf("a different order used this key in batch %d", result.Batch)
-		return trading.OrderResult{}, &errorReply{status: http.StatusUnprocessableEntity, Code: "idempotency_key_conflict", Message: message}
-	}
-	return s.service.DescribeOrder(ctx, earlier, result)
-}
-
-// findKeyedOrder returns a nil result only if no witness has an opening of id.
-func (s *server) findKeyedOrder(ctx context.Context, id uint64) (client.Order, *client.Result, error) {
-	type auction struct {
-		order  client.Order
-		result *client.Result
-	}
-	lastBatch := max(s.service.Client.SettledBatch(), s.keyedOrders.expiryBatch.Load())
-	batchCount := uint64(orderKeyLifetime / s.service.Client.Network().ParametersAt(lastBatch).BatchInterval())
-	answers, err := witness.ReadTwice(ctx, s.keyedOrders.witnesses, func(ctx context.Context, sdk *client.Client) (found auction, err error) {
-		if err := witness.WaitForBatch(ctx, sdk, lastBatch); err != nil {
-			return found, err
-		}
-		found.order, found.result, err = trading.NewService(sdk, s.service.Trader).FindFirstAuction(ctx, id, lastBatch-min(lastBatch, batchCount))
-		return found, err
-	})
-	if err != nil {
-		return client.Order{}, nil, err
-	}
-	found := answers[max(0, slices.IndexFunc(answers, func(answer auction) bool { return answer.result != nil }))]
-	return found.order, found.result, nil
 }

@@ -96,7 +96,7 @@ func describeError(err error) *errorReply {
 		return &errorReply{http.StatusServiceUnavailable, failure.Status.String(), err.Error(), ""}
 	case isGatewayError:
 		return reply.withMessage(err.Error())
-	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, client.ErrClosed):
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed):
 		return unavailable.withMessage(err.Error())
 	default:
 		return &errorReply{http.StatusBadRequest, "invalid_request", err.Error(), ""}

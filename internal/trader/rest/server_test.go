@@ -143,6 +143,7 @@ func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
 	require.Equal(t, reply, b.expectReply(order+`}`, 200, ``))
 	b.expectReply(strings.Replace(transfer, `"1"`, `"2"`, 1), 422, `movement_id_conflict`)
 	b.expectReply(order+`,"one_batch":true}`, 422, `idempotency_key_conflict`)
+	b.expectReply(strings.Replace(transfer, `}`, `,"id":1}`, 1), 400, `cannot be used with the header`)
 	b.expectReply(order+`,"id":1}`, 400, `cannot be used with the header`)
 	b.expectReply(`PUT /v1/orders/1 {"quantity":"1","price":"1"}`, 400, `does not support the header`)
 
