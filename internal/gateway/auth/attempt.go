@@ -94,9 +94,9 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 		case err != nil && !errors.Is(err, ledgerclient.ErrNotFound):
 			done(false, records.ConvertError(err))
 		case err == nil && record.HasKey(key):
-			isReadOnly := slices.Contains(record.Keys, protocol.TraderKey{Key: key, ReadOnly: true})
-			isAdded, failure := a.authenticator.addLogin(a.session, trader, key, isReadOnly, batch)
-			if isReadOnly && isAdded {
+			kind := getKeyKind(record.Keys[slices.IndexFunc(record.Keys, func(other protocol.TraderKey) bool { return other.Key == key })])
+			isAdded, failure := a.authenticator.addLogin(a.session, trader, key, kind, batch)
+			if kind == readOnlyKey && isAdded {
 				a.readOnlyTraders = append(a.readOnlyTraders, credential.Trader)
 			}
 			if added := a.session.FindTrader(trader); added != nil {

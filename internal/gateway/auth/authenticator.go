@@ -4,6 +4,7 @@ package auth
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/budget"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// maxTraderLogins bounds one trader's connections to one gateway.
+	// maxTraderLogins bounds one trader's connections to one gateway with each kind of key.
 	maxTraderLogins = 256
 	// groupSize is the number of one Authenticate's credentials that are checked at a time.
 	groupSize = 64
@@ -40,26 +41,55 @@ type Authenticator struct {
 	verifier    *verifier
 	lookups     lookupQueue
 	traders     map[protocol.TraderID]*traderLogins
+	traderCount atomic.Int64
 }
 
 type traderLogins struct {
-	// shared and readOnly are nil before the first login with their kind of key.
-	shared, readOnly *session.Trader
+	// shared is indexed by keyKind, and nil before the first login with that kind of key.
+	shared [keyKindCount]*session.Trader
 	// logins may hold closed sessions.
 	logins []login
 	// lastRevocationBatch is the last published batch that revoked one of the trader's keys.
 	lastRevocationBatch uint64
 }
 
+// keyKind separates the connections, credit and budgets of a trader's keys, so that the holder of a
+// weaker key cannot keep a full key from revoking it.
+type keyKind uint8
+
+const (
+	fullKey keyKind = iota
+	tradeOnlyKey
+	readOnlyKey
+	keyKindCount
+)
+
+func getKeyKind(key protocol.TraderKey) keyKind {
+	switch {
+	case key.ReadOnly:
+		return readOnlyKey
+	case key.TradeOnly:
+		return tradeOnlyKey
+	}
+	return fullKey
+}
+
 type login struct {
 	session *session.Session
 	key     protocol.PublicKey
+	kind    keyKind
 }
 
 // New returns the Authenticator of the gateway that has gatewayKey.
 func New(environment node.Environment, network *protocol.Network, gatewayKey protocol.PublicKey, ledger Ledger, scheduler *budget.Scheduler) *Authenticator {
-	return &Authenticator{environment, network, ledger, scheduler, newVerifier(environment, network, gatewayKey), lookupQueue{}, map[protocol.TraderID]*traderLogins{}}
+	return &Authenticator{
+		environment: environment, network: network, ledger: ledger, scheduler: scheduler,
+		verifier: newVerifier(environment, network, gatewayKey), traders: map[protocol.TraderID]*traderLogins{},
+	}
 }
+
+// CountTraders returns the number of traders that have authenticated since the start. It is safe for concurrent use.
+func (a *Authenticator) CountTraders() int { return int(a.traderCount.Load()) }
 
 // AuthenticateSession answers an Authenticate, and then calls done. cutBatch is the latest
 // cut. An invalid signature closes the session, because no correct client sends one.
@@ -85,34 +115,43 @@ func (a *Authenticator) getTrader(id protocol.TraderID) *traderLogins {
 	return a.traders[id]
 }
 
-func (t *traderLogins) useShared(id protocol.TraderID, isReadOnly bool) *session.Trader {
-	shared := &t.shared
-	if isReadOnly {
-		shared = &t.readOnly
+func (a *Authenticator) useShared(id protocol.TraderID, kind keyKind) *session.Trader {
+	shared := &a.getTrader(id).shared
+	if *shared == [keyKindCount]*session.Trader{} {
+		a.traderCount.Add(1)
 	}
-	if *shared == nil {
-		*shared = session.NewTrader(id)
-		(*shared).IsReadOnly = isReadOnly
+	if shared[kind] == nil {
+		shared[kind] = session.NewTrader(id)
+		shared[kind].IsReadOnly = kind == readOnlyKey
 	}
-	return *shared
+	return shared[kind]
+}
+
+func (t *traderLogins) countLogins(kind keyKind) (count int) {
+	for _, current := range t.logins {
+		if current.kind == kind {
+			count++
+		}
+	}
+	return count
 }
 
 // addLogin adds the trader id to client, given that key was registered as of batch.
-func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, key protocol.PublicKey, isReadOnly bool, batch uint64) (isAdded bool, failure *kiwarav1.Error) {
+func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, key protocol.PublicKey, kind keyKind, batch uint64) (isAdded bool, failure *kiwarav1.Error) {
 	trader := a.getTrader(id)
 	trader.logins = slices.DeleteFunc(trader.logins, func(old login) bool { return old.session.IsClosed() })
 	switch {
-	case client.IsClosed() || slices.Contains(trader.logins, login{client, key}):
+	case client.IsClosed() || slices.Contains(trader.logins, login{client, key, kind}):
 		return false, nil
 	case trader.lastRevocationBatch > batch:
 		return false, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "batch %d changed the keys of trader %d", trader.lastRevocationBatch, id)
-	case len(trader.logins) >= maxTraderLogins || (isReadOnly && len(trader.logins) >= maxTraderLogins/2):
-		return false, session.NewOverloadedError(session.RetryDelay, "trader %d has %d connections", id, len(trader.logins))
+	case trader.countLogins(kind) >= maxTraderLogins:
+		return false, session.NewOverloadedError(session.RetryDelay, "trader %d has %d connections with this kind of key", id, maxTraderLogins)
 	}
-	if failure = client.AddTrader(trader.useShared(id, isReadOnly)); failure != nil {
+	if failure = client.AddTrader(a.useShared(id, kind)); failure != nil {
 		return false, failure
 	}
-	trader.logins = append(trader.logins, login{client, key})
+	trader.logins = append(trader.logins, login{client, key, kind})
 	return true, nil
 }
 

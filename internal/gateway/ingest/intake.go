@@ -34,6 +34,8 @@ type Submission struct {
 type Opening struct {
 	reveal     protocol.Reveal
 	commitment protocol.Hash
+	// account is set by SubmitReveals.
+	account *flow.Account
 }
 
 type sessionOpenings struct {
@@ -84,7 +86,7 @@ func DecodeOpenings(network *protocol.Network, reveals []byte) ([]Opening, error
 	decoder := codec.NewDecoder(reveals)
 	for decoder.Remaining() > 0 && decoder.Err() == nil {
 		reveal := protocol.ReadReveal(decoder)
-		openings = append(openings, Opening{reveal, reveal.Commitment(network)})
+		openings = append(openings, Opening{reveal: reveal, commitment: reveal.Commitment(network)})
 	}
 	return openings, decoder.Finish()
 }
@@ -153,7 +155,7 @@ func (i *Ingest) tryCharge(now time.Duration, trader *session.Trader, envelope *
 // RequireEscrow refuses the submissions that need a reveal if the next batch admits none, and returns the others.
 // A client that does not know escrow would not understand their verdict. It is safe for concurrent use.
 func (i *Ingest) RequireEscrow(client *session.Session, submissions []Submission) []Submission {
-	if latest := i.GetLatestCut(); latest.Epoch == 0 || i.config.Network.RevealModeAt(latest.Batch+1) != protocol.RevealEscrow {
+	if !i.isEscrowBatch(i.GetLatestCut().Batch + 1) {
 		return submissions
 	}
 	var refusedIDs []byte
@@ -168,6 +170,12 @@ func (i *Ingest) RequireEscrow(client *session.Session, submissions []Submission
 			"the network's reveal_mode is escrow, but the envelope is not escrowed; upgrade the client to release 0.3.0 or later"))
 	}
 	return submissions
+}
+
+// isEscrowBatch reports whether batch is known to admit only escrowed envelopes. It is safe for concurrent use.
+func (i *Ingest) isEscrowBatch(batch uint64) bool {
+	latest := i.GetLatestCut()
+	return latest.Epoch != 0 && batch >= latest.Batch && i.config.Network.RevealModeAt(batch) == protocol.RevealEscrow
 }
 
 // trackResend ignores a gateway that this one does not know yet.
@@ -243,16 +251,26 @@ func (i *Ingest) abandonSubmissions(chunk *pendingChunk) {
 
 // CanReveal reports whether client may send each of openings.
 func CanReveal(client *session.Session, openings ...Opening) bool {
-	return !slices.ContainsFunc(openings, func(candidate Opening) bool {
-		trader := client.FindTrader(candidate.reveal.Trader)
-		return trader == nil || trader.IsReadOnly
-	})
+	return !slices.ContainsFunc(openings, func(candidate Opening) bool { return findRevealingTrader(client, &candidate) == nil })
+}
+
+// findRevealingTrader returns the trader of opening, or nil if client may not reveal for it.
+func findRevealingTrader(client *session.Session, opening *Opening) *session.Trader {
+	if trader := client.FindTrader(opening.reveal.Trader); trader != nil && !trader.IsReadOnly {
+		return trader
+	}
+	return nil
 }
 
 // SubmitReveals forwards openings, and retains the slice. It is safe for concurrent use.
 func (i *Ingest) SubmitReveals(client *session.Session, batch uint64, openings []Opening) {
 	receivedCount := len(openings)
-	openings = slices.DeleteFunc(openings, func(candidate Opening) bool { return !CanReveal(client, candidate) })
+	for index := range openings {
+		if trader := findRevealingTrader(client, &openings[index]); trader != nil {
+			openings[index].account = &trader.Credit
+		}
+	}
+	openings = slices.DeleteFunc(openings, func(candidate Opening) bool { return candidate.account == nil })
 	if len(openings) < receivedCount {
 		i.loop.Metrics().AddCounter("dropped_reveals", uint64(receivedCount-len(openings)))
 		cloneBodies(openings)

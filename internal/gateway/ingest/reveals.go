@@ -3,12 +3,14 @@ package ingest
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 )
 
 const (
@@ -59,6 +61,9 @@ type revealPacker struct {
 	environment node.Environment
 	config      Config
 	matchers    *matcherLinks
+	getGrant    func() *flow.Grant
+	// isEscrowBatch reports whether a batch is known to admit only escrowed envelopes.
+	isEscrowBatch func(batch uint64) bool
 
 	cutBatch, settledBatch uint64
 	// incarnation is that of the commit chain.
@@ -70,10 +75,8 @@ type batchReveals struct {
 	batch    uint64
 	unopened commitments
 	// deadline, if not 0, leaves a reveal the time to reach the matchers. Later ones are still forwarded.
-	deadline time.Duration
-	// unreservedBytes is the sum of traderBytes.
-	unreservedBytes int
-	traderBytes     map[protocol.TraderID]int
+	deadline   time.Duration
+	unreserved unreservedBytes
 
 	buffer      []protocol.Reveal
 	bufferBytes int
@@ -84,7 +87,7 @@ type batchReveals struct {
 
 func (p *revealPacker) getReveals(batch uint64) *batchReveals {
 	if p.batches[batch] == nil {
-		p.batches[batch] = &batchReveals{batch: batch, traderBytes: map[protocol.TraderID]int{}}
+		p.batches[batch] = &batchReveals{batch: batch}
 	}
 	return p.batches[batch]
 }
@@ -109,6 +112,10 @@ func (p *revealPacker) forwardOpenings(received sessionOpenings) {
 		p.dropOpenings(received.session, received.openings)
 		return
 	}
+	if p.isEscrowBatch(received.batch) {
+		p.dropOpenings(received.session, received.openings)
+		return
+	}
 	reveals := p.getReveals(received.batch)
 	if reveals.deadline > 0 && p.environment.Now() > reveals.deadline {
 		p.environment.Metrics().AddCounter("late_reveals", uint64(len(received.openings)))
@@ -116,7 +123,7 @@ func (p *revealPacker) forwardOpenings(received sessionOpenings) {
 	hadUnopened := len(reveals.unopened) > 0
 	var dropped []Opening
 	accepted := slices.DeleteFunc(received.openings, func(candidate Opening) bool {
-		isDropped := !reveals.tryAccept(&candidate, &p.config.Network.Parameters)
+		isDropped := !p.tryAccept(reveals, &candidate)
 		if isDropped {
 			dropped = append(dropped, candidate)
 		}
@@ -152,22 +159,20 @@ func (p *revealPacker) dropOpenings(client *session.Session, dropped []Opening) 
 	client.ChargeInput(p.environment.Now(), time.Duration(itemCount)*droppedRevealTime)
 }
 
-// tryAccept charges candidate to its commitment's reservation or to the unreserved bytes, of which
-// a trader may have as many as are still free. One that fails over brings a whole batch of reveals.
-func (r *batchReveals) tryAccept(candidate *Opening, parameters *protocol.Parameters) bool {
+// tryAccept charges candidate to its commitment's reservation or to the unreserved bytes.
+func (p *revealPacker) tryAccept(reveals *batchReveals, candidate *Opening) bool {
 	trader, bodyBytes := candidate.reveal.Trader, len(candidate.reveal.Body)
 	key := commitment{trader, candidate.reveal.Nonce, candidate.commitment}
-	if opened, found := r.unopened[key]; found && bodyBytes <= protocol.MaxBodyBytesPerSlot<<opened.envelope.SizeClass {
-		delete(r.unopened, key)
+	if opened, found := reveals.unopened[key]; found && bodyBytes <= protocol.MaxBodyBytesPerSlot<<opened.envelope.SizeClass {
+		delete(reveals.unopened, key)
 		return true
 	}
-	size, freeBytes := protocol.RevealOverheadBytes+bodyBytes, getUnreservedRevealBytes(parameters)-r.unreservedBytes
-	if r.traderBytes[trader]+size > freeBytes {
-		return false
+	limits := unreservedLimits{getUnreservedRevealBytes(&p.config.Network.Parameters), p.config.CountTraders(), math.MaxInt}
+	// No batch admits more of a trader than its quota, so valid reveals stay within this.
+	if quotaSlots := p.getGrant().GetQuotaSlots(candidate.account); quotaSlots > 0 {
+		limits.quotaBytes = quotaSlots * (protocol.MaxBodyBytesPerSlot + protocol.RevealOverheadBytes)
 	}
-	r.unreservedBytes += size
-	r.traderBytes[trader] += size
-	return true
+	return reveals.unreserved.tryTake(trader, protocol.RevealOverheadBytes+bodyBytes, limits)
 }
 
 func (p *revealPacker) appendReveal(reveals *batchReveals, reveal protocol.Reveal) {

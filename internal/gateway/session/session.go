@@ -57,7 +57,7 @@ func newInputTime() tokenbucket.Bucket {
 	return tokenbucket.NewTimeShare(inputTimeShare, inputTimeBurst, maxInputTimeDebt)
 }
 
-// Trader is what the sessions of one trader share. Those with a read-only key share another, with its own budgets.
+// Trader is what the sessions of one trader share. Each kind of key has its own, with its own credit and budgets.
 type Trader struct {
 	ID         protocol.TraderID
 	Credit     flow.Account

@@ -13,7 +13,8 @@ import (
 const (
 	maxQueuedRequests       = 1 << 16
 	maxQueuedTraderRequests = 16
-	// A trader may have maxWindowRequests requests queued in each rateWindow.
+	// The limits are per key, so that a trader's leaked key cannot keep a full one from sealing its revocation.
+	// A key may have maxWindowRequests requests queued in each rateWindow.
 	maxWindowRequests = 32
 	rateWindow        = time.Second
 	// maxTaskRequests bounds the requests that are answered before those of the next gateway.
@@ -38,28 +39,37 @@ type subkeyJob struct {
 	keyring *escrow.Keyring
 }
 
+type requester struct {
+	trader protocol.TraderID
+	key    protocol.PublicKey
+}
+
+func getRequester(request *escrow.SubkeyRequest) requester {
+	return requester{request.Trader, request.Key}
+}
+
 // requestQueue holds the unanswered requests of one gateway.
 type requestQueue struct {
 	gateway      int
 	jobs         []subkeyJob
 	isQueued     map[escrow.SubkeyRequest]bool
-	queuedCounts map[protocol.TraderID]int
+	queuedCounts map[requester]int
 	// windowCounts holds the requests since windowStart.
-	windowCounts map[protocol.TraderID]int
+	windowCounts map[requester]int
 	windowStart  time.Duration
 }
 
 // add reports whether job is within the limits, and if so queues it.
 func (q *requestQueue) add(job subkeyJob, now time.Duration) bool {
 	if q.windowCounts == nil || now-q.windowStart >= rateWindow {
-		q.windowCounts, q.windowStart = map[protocol.TraderID]int{}, now
+		q.windowCounts, q.windowStart = map[requester]int{}, now
 	}
-	trader := job.request.Trader
+	trader := getRequester(&job.request)
 	if len(q.jobs) == maxQueuedRequests || q.queuedCounts[trader] == maxQueuedTraderRequests || q.windowCounts[trader] == maxWindowRequests {
 		return false
 	}
 	if len(q.jobs) == 0 {
-		q.isQueued, q.queuedCounts = map[escrow.SubkeyRequest]bool{}, map[protocol.TraderID]int{}
+		q.isQueued, q.queuedCounts = map[escrow.SubkeyRequest]bool{}, map[requester]int{}
 	}
 	q.jobs, q.isQueued[job.request] = append(q.jobs, job), true
 	q.queuedCounts[trader]++
@@ -71,7 +81,7 @@ func (q *requestQueue) add(job subkeyJob, now time.Duration) bool {
 func (q *requestQueue) removeFirst(count int) {
 	for i := range count {
 		delete(q.isQueued, q.jobs[i].request)
-		q.queuedCounts[q.jobs[i].request.Trader]--
+		q.queuedCounts[getRequester(&q.jobs[i].request)]--
 	}
 	if q.jobs = q.jobs[count:]; len(q.jobs) == 0 {
 		q.jobs, q.isQueued, q.queuedCounts = nil, nil, nil

@@ -51,6 +51,11 @@ type Grant struct {
 // GetLifetime returns for how long a client keeps to a limiting Grant that no other replaces.
 func (g *Grant) GetLifetime() time.Duration { return holdBatches * g.Interval }
 
+// GetQuotaSlots returns the quota of account's trader, or 0 if the gateway cannot know it.
+func (g *Grant) GetQuotaSlots(account *Account) int {
+	return cmp.Or(int(account.QuotaSlots.Load()), g.defaultQuotaSlots)
+}
+
 // Account is one trader's credit at one gateway. The zero value is full.
 type Account struct {
 	// QuotaSlots is the trader's provisioned limit per batch, or 0 for the default.
@@ -89,7 +94,7 @@ func (g *Gate) TryCharge(now time.Duration, account *Account, envelope *protocol
 		maxDebt, maxPendingUnits, maxState = maxDebt+protocol.DefaultCancelUnits, min(2*grant.maxPendingUnits, g.ceilingUnits), StateStalled
 	}
 	// Two cuts can fall into one interval.
-	quota := 2 * cmp.Or(int(account.QuotaSlots.Load()), grant.defaultQuotaSlots)
+	quota := 2 * grant.GetQuotaSlots(account)
 	if account.debt >= maxDebt || grant.State > maxState || quota > 0 && account.recentSlots >= quota+minBurstUnits {
 		return false
 	}

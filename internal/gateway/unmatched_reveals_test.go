@@ -1,0 +1,45 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// measureForwardedBytes returns what a matcher receives of 7 MB of reveals that open nothing, for one batch.
+func measureForwardedBytes(t *testing.T, cluster *gatewaytest.Cluster) (byteCount int) {
+	client := connectClient(t, cluster, 0, 1)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == node.KindChunk && packet.From == node.Gateway(0) && packet.To == node.Matcher(0) {
+			byteCount += len(packet.Payload)
+		}
+		return true
+	}
+	batch := client.callGateway(&kiwarav1.GetProgress{}).GetProgress().CutBatch + 2
+	for range 8 {
+		client.sendRequest(&kiwarav1.Reveal{Batch: batch, Reveals: newFloodReveals(1)})
+	}
+	cluster.RunFor(time.Second)
+	return byteCount
+}
+
+func TestRevealsForAnEscrowBatchAreDropped(t *testing.T) {
+	require.Zero(t, measureForwardedBytes(t, startEscrowCluster(t)))
+}
+
+func TestUnmatchedRevealsAreBoundedByTheQuota(t *testing.T) {
+	const quotaSlots = 1024
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) {
+		parameters.RulesVersion, parameters.TraderQuotaSlots = protocol.Rules3, quotaSlots
+	})
+	byteCount := measureForwardedBytes(t, cluster)
+	require.Positive(t, byteCount)
+	require.Less(t, byteCount, quotaSlots*(protocol.MaxBodyBytesPerSlot+protocol.RevealOverheadBytes)+protocol.ChunkOverheadBytes)
+}
