@@ -102,7 +102,7 @@ func (c *amendmentProposeCommand) Run(ctx context.Context) error {
 
 func (f *amendmentFlags) writeProposal(network *protocol.Network, state admin.Governance, change protocol.Change, effectiveBatch uint64) error {
 	amendment := network.ProposeLiveAmendment(state.Amendments, state.Batch, change, effectiveBatch)
-	if err := amendment.Validate(network, state.Amendments, state.Batch); err != nil {
+	if err := amendment.ValidateProposal(network, state.Amendments, state.Batch); err != nil {
 		return err
 	}
 	return f.writeAmendment(jsonfile.Create, network, amendment)
@@ -159,7 +159,7 @@ func (c *amendmentSignCommand) Run(ctx context.Context) error {
 	}
 	if c.CheckWith != "" {
 		state, err := c.syncNetwork(ctx, network)
-		if err = cmp.Or(err, amendment.Validate(network, state.Amendments, state.Batch)); err != nil {
+		if err = cmp.Or(err, amendment.ValidateProposal(network, state.Amendments, state.Batch)); err != nil {
 			return err
 		}
 	}

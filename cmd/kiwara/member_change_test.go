@@ -58,16 +58,20 @@ func (c *amendedCluster) dialClient(gateways ...int) {
 }
 
 func (c *amendedCluster) submitChange(changeFlags string) (effectiveBatch uint64) {
+	effectiveBatch = c.connected.SettledBatch() + amendmentLeadBatches
+	c.submitAmendment("propose", changeFlags, effectiveBatch)
+	return effectiveBatch
+}
+
+func (c *amendedCluster) submitAmendment(verb, changeFlags string, effectiveBatch uint64) {
 	path, target := filepath.Join(c.Shell.Directory, fmt.Sprint(len(c.amendmentPaths)+1, ".json")), c.ConfigPath(node.Matcher(2))
 	flags := fmt.Sprintf("%s --network %s --check-with %s", path, c.NetworkPath(), target)
-	effectiveBatch = c.connected.SettledBatch() + amendmentLeadBatches
-	c.RequireSuccess("amendment propose %s --effective-batch %d %s", flags, effectiveBatch, changeFlags)
+	c.RequireSuccess("amendment %s %s --effective-batch %d %s", verb, flags, effectiveBatch, changeFlags)
 	for _, directory := range c.signerDirectories {
 		c.RequireSuccess("amendment sign %s --key %s/node.key", flags, directory)
 	}
 	c.RequireSuccess("amendment submit %s %s", path, target)
 	c.amendmentPaths = append(c.amendmentPaths, path)
-	return effectiveBatch
 }
 
 // startNode starts the node in directory with every amendment so far. The end of the test kills it.

@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,7 +74,11 @@ func TestRunningNetworkNamesItsSitesAndThenSurvivesTheLossOfOne(t *testing.T) {
 	effectiveBatch, err := running.Amend(t.Context(), file.Live.Change, 10)
 	require.NoError(t, err)
 	require.NoError(t, running.WaitForBatch(t.Context(), effectiveBatch))
-	require.Contains(t, s.RequireSuccess("status %s", running.Directory()), "The network continues after the loss of any one of its 4 sites.")
+	// The status counts a shard's new hosts once they serve it.
+	const expected = "The network continues after the loss of any one of its 4 sites."
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(s.RequireSuccess("status %s", running.Directory()), expected); time.Sleep(100 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the status lacks %q", expected)
+	}
 
 	for _, id := range lostNodes {
 		require.NoError(t, running.Kill(id))

@@ -144,15 +144,18 @@ func (c *statusCommand) printReports(reports []*statusReport) error {
 	return table.Flush()
 }
 
-// findSiteLosses returns those of the node with the highest batch, which knows the latest placement.
-func findSiteLosses(reports []*statusReport) (losses []protocol.SiteLoss) {
-	var highestBatch uint64
-	for _, report := range reports {
-		if report.Status != nil && report.SiteLosses != nil && report.Batch >= highestBatch {
-			losses, highestBatch = report.SiteLosses, report.Batch
-		}
+// findSiteLosses returns those of the node with the highest batch, which knows the placement in force.
+// It prefers matchers and gateways, which also know the ledger nodes that serve each shard.
+func findSiteLosses(reports []*statusReport) []protocol.SiteLoss {
+	reports = slices.DeleteFunc(slices.Clone(reports), func(report *statusReport) bool { return report.Status == nil || report.SiteLosses == nil })
+	if len(reports) == 0 {
+		return nil
 	}
-	return losses
+	isLedger := func(report *statusReport) bool { return report.Node.Role == node.RoleLedger }
+	if others := slices.DeleteFunc(slices.Clone(reports), isLedger); slices.ContainsFunc(others, (*statusReport).isReady) {
+		reports = others
+	}
+	return slices.MaxFunc(reports, func(left, right *statusReport) int { return cmp.Compare(left.Batch, right.Batch) }).SiteLosses
 }
 
 func describeState(status *admin.Status) string {

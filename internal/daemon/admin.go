@@ -46,19 +46,23 @@ func (d *daemon) createAdminServer() error {
 func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 	type loopState struct {
 		node.Status
-		faults admin.Faults
+		faults     admin.Faults
+		siteLosses []protocol.SiteLoss
 	}
-	state, err := eventloop.Call(ctx, d.loop, func() loopState { return loopState{d.core.Status(), d.faults} })
+	state, err := eventloop.Call(ctx, d.loop, func() loopState {
+		status := d.core.Status()
+		return loopState{status, d.faults, d.membership.listSiteLosses(status)}
+	})
 	if err != nil {
 		return admin.Status{}, err
 	}
 	status := admin.Status{
 		Node: d.id, Name: d.member.Name, Network: d.network.ID, AmendmentCount: len(d.network.Amendments),
 		Version: buildinfo.FormatVersion(protocol.Release), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: d.transport.GetLowestVersion(),
-		Site: d.network.GetSite(d.id), SiteLosses: d.network.ListSiteLosses(),
+		Site: d.network.GetSiteAt(d.id, state.Batch), SiteLosses: state.siteLosses,
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
-		PeerCount: len(listPeers(d.network, d.id)), Faults: state.faults, PreviousFailure: d.previousFailure,
-		DisconnectedPeers: formatErrors(d.transport.ListDisconnected()), SuspendedPeers: formatErrors(d.limiter.ListSuspended()),
+		PeerCount: len(d.listCurrentPeers()), Faults: state.faults, PreviousFailure: d.previousFailure,
+		DisconnectedPeers: formatErrors(d.listDisconnectedPeers()), SuspendedPeers: formatErrors(d.limiter.ListSuspended()),
 	}
 	if err := d.network.CheckSupported(math.MaxUint64); err != nil {
 		status.UpgradeRequired = err.Error()
@@ -106,21 +110,20 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 		populationDelay = restartPopulationDelay
 	}
 	for ticks := time.Tick(statusInterval); ; {
-		status, err := eventloop.Call(ctx, d.loop, d.core.Status)
-		if err != nil {
+		var status node.Status
+		keyErr, err := eventloop.Call(ctx, d.loop, func() (err error) {
+			status, err = d.followMembership()
 			return err
+		})
+		if err != nil || keyErr != nil {
+			return cmp.Or(err, keyErr)
 		}
 		d.exportStatus(status)
 		if status.Ready && d.populateHeap != nil {
 			time.AfterFunc(populationDelay, d.populateHeap)
 			d.populateHeap = nil
 		}
-		d.highestBatch.Store(max(d.highestBatch.Load(), status.Batch))
-		d.updateLinks()
 		d.limiter.SetParameters(d.network.ParametersAt(status.Batch))
-		if err := d.checkOwnKey(status.Batch); err != nil {
-			return err
-		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -134,7 +137,7 @@ func (d *daemon) exportStatus(status node.Status) {
 	d.metrics.SetGauge("disk_used_ratio", measureDiskUse(d.configuration.DataDirectory))
 	d.metrics.SetGauge("node_batch", float64(status.Batch))
 	d.metrics.SetGauge("suspended_peers", float64(len(d.limiter.ListSuspended())))
-	d.metrics.SetGauge("transport_disconnected_peers", float64(len(d.transport.ListDisconnected())))
+	d.metrics.SetGauge("transport_disconnected_peers", float64(len(d.listDisconnectedPeers())))
 }
 
 // computeDistances returns the one-way delay that site_delays_ms gives each node.
@@ -146,8 +149,8 @@ func (d *daemon) computeDistances() (map[node.ID]time.Duration, error) {
 		return nil, errors.New("site_delays_ms requires test_network in the genesis")
 	}
 	distances := map[node.ID]time.Duration{}
-	for _, id := range d.network.ListNodes() {
-		site := d.network.GetSite(id)
+	for _, id := range d.network.ListKnownNodes() {
+		site := d.network.GetSiteAt(id, d.highestBatch.Load())
 		delayMS := d.configuration.SiteDelaysMS[site]
 		if err := protocol.CheckRange(fmt.Sprintf("site_delays_ms[%q]", site), delayMS, 0, maxFaultDelayMS); err != nil {
 			return nil, err

@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/node/governance"
@@ -19,9 +21,10 @@ import (
 )
 
 const (
-	progressFileName = "progress"
-	progressVersion  = 1
-	progressInterval = 10 * time.Second
+	progressFileName   = "progress"
+	retirementFileName = "retirement"
+	progressVersion    = 1
+	progressInterval   = 10 * time.Second
 )
 
 // progress records that a node reached batch while it knew amendmentCount amendments.
@@ -44,7 +47,11 @@ func decodeProgress(data []byte) (progress, error) {
 
 // readProgress returns zero if the record is missing or corrupt.
 func readProgress(files storage.FS) (progress, error) {
-	content, err := storage.ReadFile(files, progressFileName)
+	return readProgressFile(files, progressFileName)
+}
+
+func readProgressFile(files storage.FS, name string) (progress, error) {
+	content, err := storage.ReadFile(files, name)
 	if storage.IsUnavailable(err) {
 		return progress{}, err
 	}
@@ -68,6 +75,11 @@ func (d *daemon) checkAmendments() error {
 		return err
 	}
 	d.highestBatch.Store(stored.batch)
+	retirement, err := readProgressFile(d.fileSystem, retirementFileName)
+	if err != nil {
+		return err
+	}
+	d.retirementBatch.Store(retirement.batch)
 	for index, amendment := range d.network.Amendments {
 		if amendment.Sequence <= stored.amendmentCount || !amendment.AffectsCertificates() || d.configuration.AcceptLateAmendments {
 			continue
@@ -79,42 +91,74 @@ func (d *daemon) checkAmendments() error {
 	return nil
 }
 
-// recordProgress stores the node's progress periodically and when ctx ends.
+// recordProgress stores the node's progress periodically and when ctx ends, and retirementBatch when it has passed an amendment.
 func (d *daemon) recordProgress(ctx context.Context) error {
+	storedRetirementBatch := d.retirementBatch.Load()
 	for ticks := time.Tick(progressInterval); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-ticks:
 		}
-		content := progress{uint32(len(d.network.Amendments)), d.highestBatch.Load()}.encode()
-		if err := storage.OverwriteFile(d.fileSystem, progressFileName, slices.Values([][]byte{content})); err != nil {
+		err := d.writeProgress(progressFileName, d.highestBatch.Load())
+		if batch := d.retirementBatch.Load(); err == nil && d.network.PeriodAt(batch).FirstBatch > storedRetirementBatch {
+			err = d.writeProgress(retirementFileName, batch)
+			if err == nil {
+				storedRetirementBatch = batch
+			}
+		}
+		if err != nil {
 			d.logger.Warn("storing the progress failed", "error", err)
 		}
 	}
 	return nil
 }
 
-// updateLinks follows the placement, and stops accepting the peer keys that were replaced by highestBatch or revoked.
-func (d *daemon) updateLinks() {
-	current, batch := listPeers(d.network, d.id), d.highestBatch.Load()
-	for _, peer := range current {
-		d.transport.SetPeer(transport.Peer{ID: peer, Dial: isDialer(d.id, peer), VoteKinds: limits.ListVoteKinds(d.id.Role, peer.Role), Identities: d.network.ListMembersSince(peer, batch)})
-	}
-	for _, peer := range d.linkedPeers {
-		if !slices.Contains(current, peer) {
-			d.transport.SetIdentities(peer, nil)
-		}
-	}
-	d.linkedPeers = current
+func (d *daemon) writeProgress(name string, batch uint64) error {
+	content := progress{uint32(len(d.network.Amendments)), batch}.encode()
+	return storage.OverwriteFile(d.fileSystem, name, slices.Values([][]byte{content}))
 }
 
-// checkOwnKey fails if this node's key was replaced by batch.
-func (d *daemon) checkOwnKey(batch uint64) error {
-	hasOwnKey := func(member protocol.Member) bool { return member.Key == d.member.Key }
-	if !slices.ContainsFunc(d.network.ListMembersSince(d.id, batch), hasOwnKey) {
-		return fmt.Errorf("key_file %s: an amendment has replaced the key of %s as of batch %d", d.configuration.KeyFile, d.id, batch)
+func (d *daemon) createMembership() error {
+	d.membership = &membership{
+		Core: d.core, network: d.network, id: d.id, key: d.member.Key, getTime: d.loop.Now,
+		highestBatch: d.highestBatch.Load(), retirementBatch: d.retirementBatch.Load(),
 	}
+	d.core = d.membership
+	d.network.SetReachedBatch(d.highestBatch.Load())
+	d.updateLinks()
 	return nil
+}
+
+// followMembership returns the status, after which it has updated the links. It runs on the event loop.
+func (d *daemon) followMembership() (node.Status, error) {
+	status := d.core.Status()
+	if err := d.membership.observeStatus(status); err != nil {
+		return status, fmt.Errorf("key_file %s: %w", d.configuration.KeyFile, err)
+	}
+	d.highestBatch.Store(d.membership.highestBatch)
+	d.retirementBatch.Store(d.membership.retirementBatch)
+	d.updateLinks()
+	return status, nil
+}
+
+func (d *daemon) updateLinks() {
+	for _, peer := range listPeers(d.network, d.id) {
+		d.transport.SetPeer(transport.Peer{
+			ID: peer, Dial: isDialer(d.id, peer), VoteKinds: limits.ListVoteKinds(d.id.Role, peer.Role), Identities: d.membership.listIdentities(peer),
+		})
+	}
+}
+
+// listCurrentPeers leaves out the peers that are revoked, or whose addition is pending.
+func (d *daemon) listCurrentPeers() []node.ID {
+	current := d.network.ListNodesAt(d.highestBatch.Load())
+	return slices.DeleteFunc(listPeers(d.network, d.id), func(peer node.ID) bool { return !slices.Contains(current, peer) })
+}
+
+func (d *daemon) listDisconnectedPeers() map[node.ID]error {
+	disconnected, current := d.transport.ListDisconnected(), d.listCurrentPeers()
+	maps.DeleteFunc(disconnected, func(peer node.ID, _ error) bool { return !slices.Contains(current, peer) })
+	return disconnected
 }
 
 func (d *daemon) createRelay() error {

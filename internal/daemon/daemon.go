@@ -36,7 +36,7 @@ import (
 
 const drainTimeout = 3 * time.Second
 
-// daemon is the wiring of one node. Only faults, populateHeap, linkedPeers and highestBatch change after the services have started.
+// daemon is the wiring of one node. Only faults, populateHeap, highestBatch and retirementBatch change after the services have started.
 type daemon struct {
 	*identity
 	configuration *config.Node
@@ -47,8 +47,9 @@ type daemon struct {
 	limiter       *limits.Limiter
 	loop          *eventloop.Loop
 	core          node.Core
-	// relay wraps the core of the role, and then replaces it as core.
-	relay *governance.Relay
+	// relay wraps the core of the role, and membership wraps relay. Each then replaces core.
+	relay      *governance.Relay
+	membership *membership
 
 	// environment and partition pass everything through until a test network injects a fault.
 	environment *netfault.DelayedEnvironment
@@ -63,10 +64,8 @@ type daemon struct {
 	previousFailure string
 	// faults belongs to the event loop.
 	faults admin.Faults
-	// linkedPeers belongs to updateLinks.
-	linkedPeers []node.ID
-	// highestBatch is the highest batch of any status so far, also of earlier runs.
-	highestBatch atomic.Uint64
+	// highestBatch and retirementBatch are copies of those of membership, for other goroutines.
+	highestBatch, retirementBatch atomic.Uint64
 
 	// services run concurrently until their context ends. One that fails stops the others.
 	services []func(ctx context.Context) error
@@ -103,7 +102,9 @@ func runNode(ctx context.Context, role node.Role, configPath string, logOutput i
 	prepareProcess(d)
 	d.partition = netfault.NewPartition(d.metrics)
 	defer d.close()
-	for _, step := range []func() error{d.openStorage, d.loadFailure, d.checkAmendments, d.createEnvironment, d.createCore, d.createRelay, d.createAdminServer} {
+	for _, step := range []func() error{
+		d.openStorage, d.loadFailure, d.checkAmendments, d.checkOtherProcess, d.createEnvironment, d.createCore, d.createRelay, d.createMembership, d.createAdminServer,
+	} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -140,7 +141,6 @@ func (d *daemon) createEnvironment() (err error) {
 	if d.transport, err = transport.New(settings); err != nil {
 		return err
 	}
-	d.updateLinks()
 	d.limiter = limits.New(limits.Config{
 		Role: d.id.Role, Parameters: &d.network.Parameters, MatcherCount: len(d.network.Matchers), MaxFaulty: d.network.MaxFaulty(),
 		Logger: d.logger, Metrics: d.metrics,

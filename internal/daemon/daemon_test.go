@@ -72,7 +72,7 @@ func TestNodeStopsWhenItsKeyIsReplaced(t *testing.T) {
 	replacement := protocol.Member{Key: protocoltest.DeriveKey("replacement", 0).PublicKey()}
 	network, err := original.Amend(protocoltest.SignAmendment(original, id, replacement, 100))
 	require.NoError(t, err)
-	d := &daemon{identity: &identity{network: network, id: id, member: original.GetMember(id)}, configuration: &config.Node{}}
-	require.NoError(t, d.checkOwnKey(99))
-	require.ErrorContains(t, d.checkOwnKey(100), "replaced the key of matcher:2 as of batch 100")
+	m := &membership{network: network, id: id, key: original.GetMember(id).Key}
+	require.NoError(t, m.checkOwnKey(node.Status{Batch: 99}))
+	require.ErrorContains(t, m.checkOwnKey(node.Status{Batch: 100}), "replaced the key of matcher:2 as of batch 100")
 }

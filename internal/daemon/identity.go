@@ -1,17 +1,24 @@
 package daemon
 
 import (
+	"cmp"
+	"crypto/tls"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/keyfile"
+	"kiwara.example/kiwara/internal/platform/pinnedtls"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
+
+const otherProcessTimeout = time.Second
 
 // identity is a node's network and its position in it.
 type identity struct {
@@ -64,7 +71,7 @@ func readIdentity(configuration *config.Node) (*identity, error) {
 
 // findMember returns the latest member that has key, which an amendment may be about to replace.
 func findMember(network *protocol.Network, key protocol.PublicKey) (node.ID, protocol.Member, bool) {
-	for _, id := range network.ListNodes() {
+	for _, id := range network.ListKnownNodes() {
 		for _, member := range slices.Backward(network.ListMembersSince(id, 0)) {
 			if member.Key == key {
 				return id, member, true
@@ -75,10 +82,10 @@ func findMember(network *protocol.Network, key protocol.PublicKey) (node.ID, pro
 }
 
 // listPeers returns the nodes that self exchanges messages with: every other node, except that
-// gateways do not link to each other, and ledger nodes only if they share a shard.
+// gateways do not link to each other, and ledger nodes only if they share a shard. It includes pending and revoked nodes.
 func listPeers(network *protocol.Network, self node.ID) []node.ID {
 	possibleHosts := ledgerrpc.ListPossibleHosts(network)
-	return slices.DeleteFunc(network.ListNodes(), func(peer node.ID) bool {
+	return slices.DeleteFunc(network.ListKnownNodes(), func(peer node.ID) bool {
 		if peer.Role != self.Role {
 			return false
 		}
@@ -96,4 +103,24 @@ func hasCommonShard(possibleHosts [][]int, firstLedger, secondLedger int) bool {
 // isDialer reports whether self dials peer. Gateways dial every peer, so they need no peer listener.
 func isDialer(self, peer node.ID) bool {
 	return self.Role > peer.Role || self.Role == peer.Role && self.Index > peer.Index
+}
+
+// checkOtherProcess refuses to start a moved node beside the process that it replaces. Its peers could not tell the two apart.
+func (d *daemon) checkOtherProcess() error {
+	var addresses []string
+	for _, member := range d.network.ListMembersSince(d.id, d.highestBatch.Load()) {
+		if address := cmp.Or(member.Address, member.ClientAddress); member.Key == d.member.Key && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	if len(addresses) < 2 {
+		return nil
+	}
+	for _, address := range addresses {
+		if connection, err := tls.DialWithDialer(&net.Dialer{Timeout: otherProcessTimeout}, "tcp", address, pinnedtls.NewClientConfig(d.member.Key)); err == nil {
+			connection.Close()
+			return fmt.Errorf("another process with the key of %s runs at %s; stop it before this one starts", d.id, address)
+		}
+	}
+	return nil
 }

@@ -62,11 +62,12 @@ func (r *replicaSet) releaseShards() {
 	var awaitedHosts []int
 	for _, g := range r.groups {
 		for _, shard := range g.getShards() {
-			isMoved := !r.isAssigned(g, shard) && r.peers.CertifiedBatch() >= latest.FirstBatch
+			moveBatch := r.findMoveBatch(shard)
+			isMoved := !r.isAssigned(g, shard) && r.peers.CertifiedBatch() >= moveBatch
 			if isMoved {
 				awaitedHosts = append(awaitedHosts, latest.Hosts[shard]...)
 			}
-			if !isMoved || r.findTakenOverBatch(shard) < latest.FirstBatch {
+			if !isMoved || r.findTakenOverBatch(shard) < moveBatch {
 				delete(g.withdrawnBatches, shard)
 			} else if g.withdrawnBatches[shard] == 0 {
 				g.withdrawnBatches[shard] = r.peers.CertifiedBatch()
@@ -82,6 +83,15 @@ func (r *replicaSet) releaseShards() {
 		}
 	}
 	r.dropShards()
+}
+
+// findMoveBatch returns the effective batch of the last amendment that changes the hosts of shard. A later one does not postpone its handover.
+func (r *replicaSet) findMoveBatch(shard int) uint64 {
+	index := len(r.placements) - 1
+	for index > 0 && slices.Equal(r.placements[index-1].Hosts[shard], r.placements[index].Hosts[shard]) {
+		index--
+	}
+	return r.placements[index].FirstBatch
 }
 
 // dropShards drops the withdrawn shards that their new hosts have taken over, and those that the log shows to be handed over already.

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // keyReplacementBatches exceeds the time for which a replaced key's signatures are still sent.
@@ -31,7 +32,7 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 		m.feed.HandleMessage(from, message)
 	case m.store.Err() != nil && (message.Kind == node.KindChunk || message.Kind == peers.KindConsensus || message.Kind == peers.KindSnapshotOffer):
 		return
-	case from.Role == node.RoleMatcher && m.isKeyRetired(from.Index, message.KeyEpoch):
+	case from.Role == node.RoleMatcher && m.isKeyRetired(from.Index, message):
 		return
 	case from.Role == node.RoleGateway:
 		err = m.handleGatewayMessage(from, message)
@@ -53,22 +54,26 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 func (m *Matcher) isReplacingKey() bool {
 	network, cutBatch := m.config.Network, m.orderer.Finalized().CutBatch
 	for matcher := range network.Matchers {
-		if len(network.ListMembersSince(node.Matcher(matcher), cutBatch-min(cutBatch, keyReplacementBatches))) > 1 {
+		if network.MatcherAt(matcher, cutBatch-min(cutBatch, keyReplacementBatches)).Key != network.MatcherAt(matcher, cutBatch+keyReplacementBatches).Key {
 			return true
 		}
 	}
 	return false
 }
 
-// isKeyRetired reports whether the key of keyEpoch may have been replaced. Only the link authenticates shares, key
-// vectors and signature checks. The ledger supplies the current batch, because this matcher's disk may be old.
-func (m *Matcher) isKeyRetired(matcher int, keyEpoch uint32) bool {
+// isKeyRetired reports whether the key of the link that delivered message may have been replaced. Only the link authenticates
+// shares, key vectors and signature checks. The ledger supplies the current batch, because this matcher's disk may be old.
+func (m *Matcher) isKeyRetired(matcher int, message node.Message) bool {
 	network, batch := m.config.Network, uint64(math.MaxUint64)
 	if survey := m.feed.Survey(); survey.IsComplete() {
-		// The lag lets the replaced process clear the effective batch, at which it exits.
-		batch = network.ComputeProvenSettledBatch(survey.CertifiedBatch())
+		// The lag lets the replaced process clear the effective batch, and vote until its handover.
+		certifiedBatch := survey.CertifiedBatch()
+		batch = network.ComputeProvenSettledBatch(certifiedBatch)
+		if message.Kind == peers.KindConsensus {
+			batch = min(batch, certifiedBatch-min(certifiedBatch, protocol.KeyRetirementBatches))
+		}
 	}
-	return keyEpoch < network.MatcherAt(matcher, batch).Epoch
+	return message.KeyEpoch < network.MatcherAt(matcher, batch).Epoch
 }
 
 func (m *Matcher) handleGatewayMessage(from node.ID, message node.Message) error {

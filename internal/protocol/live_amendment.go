@@ -131,6 +131,14 @@ func (a *LiveAmendment) Validate(network *Network, previous []LiveAmendment, cut
 	return replayed.extend(&network.Topology, a).unsupported
 }
 
+// ValidateProposal is Validate for an amendment that no block carries yet, which must also be safe to apply.
+func (a *LiveAmendment) ValidateProposal(network *Network, previous []LiveAmendment, cutBatch uint64) error {
+	if err := a.Validate(network, previous, cutBatch); err != nil {
+		return err
+	}
+	return a.CheckKeyReplacementGap(network, previous)
+}
+
 // VerifyApproval returns an error unless a quorum has signed a with keys that are still theirs in cutBatch.
 func (a *LiveAmendment) VerifyApproval(network *Network, cutBatch uint64) error {
 	if err := network.VerifyQuorum(a.KeyBatch, a.Digest(network), a.Signatures); err != nil {

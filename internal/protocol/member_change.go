@@ -178,6 +178,11 @@ func (n *Network) MemberAt(id node.ID, batch uint64) Member {
 	return Member{}
 }
 
+// IsKeyPending reports whether key becomes that of the node id after batch.
+func (n *Network) IsKeyPending(id node.ID, key PublicKey, batch uint64) bool {
+	return slices.IndexFunc(n.ListMembersSince(id, batch), func(member Member) bool { return member.Key == key }) > 0
+}
+
 // BuildFile returns n's file with the live amendments up to the last that changes which certificates are valid: a change
 // of a member, or a recovery. Release 0.3.0 can read the result if there is none.
 func (n *Network) BuildFile() NetworkFile {

@@ -98,6 +98,8 @@ type Network struct {
 	tags [domainCount]Hash
 	// schedule is replaced whole when a LiveAmendment is adopted.
 	schedule atomic.Pointer[schedule]
+	// reachedBatch is 0 until SetReachedBatch is called.
+	reachedBatch atomic.Uint64
 }
 
 // NewNetwork validates file and returns its Network.

@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/node"
@@ -181,6 +183,12 @@ func (n *Network) listEpochSetups() (batches []uint64) {
 	slices.Sort(batches)
 	return slices.Compact(batches)
 }
+
+// SetReachedBatch records the highest batch that this process knows to exist, for the checks of data that names no batch of its own.
+func (n *Network) SetReachedBatch(batch uint64) { n.reachedBatch.Store(batch) }
+
+// GetReachedBatch returns the batch of SetReachedBatch. Without one it returns math.MaxUint64, so that every replaced key counts as retired.
+func (n *Network) GetReachedBatch() uint64 { return cmp.Or(n.reachedBatch.Load(), math.MaxUint64) }
 
 // Clone returns a Network that equals n and adopts amendments independently of it.
 func (n *Network) Clone() *Network {

@@ -87,38 +87,48 @@ type SiteLoss struct {
 	StopReasons []string `json:"stop_reasons,omitempty"`
 }
 
-// ListSiteLosses returns the effect of each site's loss under the latest placement, in the order of the site names.
-func (n *Network) ListSiteLosses() (losses []SiteLoss) {
+// ListSiteLosses is ListSiteLossesAt after every live amendment, pending ones included.
+func (n *Network) ListSiteLosses() []SiteLoss {
+	return n.ListSiteLossesAt(math.MaxUint64, n.LatestPlacement().Hosts)
+}
+
+// ListSiteLossesAt returns the effect of each site's loss in batch, in the order of the site names. hosts holds the ledger nodes that serve each shard.
+func (n *Network) ListSiteLossesAt(batch uint64, hosts [][]int) (losses []SiteLoss) {
+	ids := n.ListNodesAt(batch)
+	for _, ledger := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts...)))) {
+		if !slices.Contains(ids, node.Ledger(ledger)) {
+			ids = append(ids, node.Ledger(ledger))
+		}
+	}
 	nodesBySite := map[string][]node.ID{}
-	for _, id := range n.ListNodes() {
-		site := n.GetSite(id)
+	for _, id := range ids {
+		site := n.GetSiteAt(id, batch)
 		nodesBySite[site] = append(nodesBySite[site], id)
 	}
-	placement := n.LatestPlacement()
 	for _, site := range slices.Sorted(maps.Keys(nodesBySite)) {
-		losses = append(losses, SiteLoss{site, n.listStopReasons(placement, nodesBySite[site])})
+		losses = append(losses, SiteLoss{site, n.listStopReasons(batch, hosts, nodesBySite[site])})
 	}
 	return losses
 }
 
-func (n *Network) listStopReasons(placement *Placement, lostNodes []node.ID) (reasons []string) {
-	lostCounts, lostReplicaCounts := map[node.Role]int{}, map[int]int{}
+func (n *Network) listStopReasons(batch uint64, hosts [][]int, lostNodes []node.ID) (reasons []string) {
+	lostCounts, lostShardCount := map[node.Role]int{}, 0
 	for _, id := range lostNodes {
 		lostCounts[id.Role]++
-		if id.Role == node.RoleLedger {
-			for _, shard := range placement.ListShards(id.Index) {
-				lostReplicaCounts[shard]++
-			}
+	}
+	for _, shardHosts := range hosts {
+		remaining := slices.DeleteFunc(slices.Clone(shardHosts), func(host int) bool { return slices.Contains(lostNodes, node.Ledger(host)) })
+		if len(remaining) < n.ReplicaQuorum() {
+			lostShardCount++
 		}
 	}
 	if remainingCount := len(n.Matchers) - lostCounts[node.RoleMatcher]; remainingCount < n.Quorum() {
 		reasons = append(reasons, fmt.Sprintf("%d of %d matchers remain and %d are needed", remainingCount, len(n.Matchers), n.Quorum()))
 	}
-	maps.DeleteFunc(lostReplicaCounts, func(_, lostCount int) bool { return n.Parameters.ReplicaCount-lostCount >= n.ReplicaQuorum() })
-	if len(lostReplicaCounts) > 0 {
-		reasons = append(reasons, fmt.Sprintf("%d of %d shards lose their majority of replicas", len(lostReplicaCounts), len(placement.Hosts)))
+	if lostShardCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d of %d shards lose their majority of replicas", lostShardCount, len(hosts)))
 	}
-	if lostCounts[node.RoleGateway] == n.CountGateways() {
+	if lostCounts[node.RoleGateway] == n.GatewayCountAt(batch) {
 		reasons = append(reasons, "no gateway remains")
 	}
 	return reasons

@@ -168,10 +168,10 @@ func (r *Reader) findReplica(shard, firstReplica int, batch uint64) (replica, ho
 // getHomeReplica prefers a replica at this gateway's site. Beyond that it spreads the gateways over
 // the replicas, and gives consecutive shards the same host, so that their slices share a message.
 func (r *Reader) getHomeReplica(shard int) int {
-	replicaCount, hosts, site := r.network.Parameters.ReplicaCount, r.watermark.Hosts(shard), r.network.GetSite(node.Gateway(r.gateway))
+	replicaCount, hosts, site := r.network.Parameters.ReplicaCount, r.watermark.Hosts(shard), r.network.GetSiteAt(node.Gateway(r.gateway), r.network.GetReachedBatch())
 	firstReplica := (r.gateway + replicaCount - shard%replicaCount) % replicaCount
 	for offset := range hosts {
-		if replica := (firstReplica + offset) % len(hosts); r.network.GetSite(node.Ledger(hosts[replica])) == site {
+		if replica := (firstReplica + offset) % len(hosts); r.network.GetSiteAt(node.Ledger(hosts[replica]), r.network.GetReachedBatch()) == site {
 			return replica
 		}
 	}

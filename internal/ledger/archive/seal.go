@@ -30,14 +30,15 @@ func (c *Config) signFrame(name string, frame []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(nil, uint16(c.Index)), signed[:]...)
 }
 
-// isValidSeal is false also if the signer's key has been replaced or revoked.
+// isValidSeal is false also if the signer's key has been replaced or revoked by the batch that this process has reached.
 func isValidSeal(network *protocol.Network, name string, frame, seal []byte) bool {
 	if len(seal) != sealBytes {
 		return false
 	}
-	signer := node.Ledger(int(binary.BigEndian.Uint16(seal)))
-	return slices.Contains(network.ListNodes(), signer) &&
-		signature.Verify(network.GetMember(signer).Key, digestFrame(network, name, frame), signature.Signature(seal[signerBytes:]))
+	signer, batch := node.Ledger(int(binary.BigEndian.Uint16(seal))), network.GetReachedBatch()
+	return !network.PlacementAt(batch).IsRevoked(signer) && slices.ContainsFunc(network.ListMembersSince(signer, batch), func(member protocol.Member) bool {
+		return signature.Verify(member.Key, digestFrame(network, name, frame), signature.Signature(seal[signerBytes:]))
+	})
 }
 
 // getHeaderFrame requires that segment includes its header.

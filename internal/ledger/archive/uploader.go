@@ -24,7 +24,7 @@ type uploader struct {
 // computeDelayBatches spreads the shards' uploads over half a segment. A later replica acts
 // only if the earlier ones have not done so by its turn.
 func (u *uploader) computeDelayBatches(shard int) uint64 {
-	shardCount, replica := u.Network.Parameters.ShardCount, max(0, slices.Index(u.Network.LatestPlacement().Hosts[shard], u.Index))
+	shardCount, replica := u.Network.Parameters.ShardCount, max(0, slices.Index(u.Network.PlacementAt(u.progress.SettledBatch).Hosts[shard], u.Index))
 	return CountSegmentBatches(u.Network) * uint64(4*shard+replica*shardCount) / uint64(8*shardCount)
 }
 

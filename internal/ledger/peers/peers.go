@@ -72,7 +72,7 @@ func (s *Set) findNearestMatcher() node.ID {
 }
 
 func (s *Set) isLocal(peer node.ID) bool {
-	return s.network.GetSite(peer) == s.network.GetSite(node.Ledger(s.index))
+	return s.network.GetSiteAt(peer, s.CertifiedBatch()) == s.network.GetSiteAt(node.Ledger(s.index), s.CertifiedBatch())
 }
 
 // IsConnected reports whether the link to peer is up.
@@ -191,7 +191,7 @@ func (s *Set) IsCurrent(shards []int) bool {
 	if s.IsConfirmedByMatchers() {
 		return true
 	}
-	revokedHosts := s.network.LatestPlacement().RevokedLedgers
+	revokedHosts := s.network.PlacementAt(s.CertifiedBatch()).RevokedLedgers
 	return !slices.ContainsFunc(shards, func(shard int) bool { return !s.isConfirmedBySiblings(shard, revokedHosts) })
 }
 

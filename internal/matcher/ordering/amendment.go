@@ -20,6 +20,9 @@ func (p *amendmentPool) addProposal(network *protocol.Network, finalized sequenc
 	if err := finalized.CheckAmendment(network, &amendment); err != nil {
 		return err
 	}
+	if err := amendment.CheckKeyReplacementGap(network, finalized.Amendments); err != nil {
+		return err
+	}
 	p.pending = &amendment
 	return nil
 }

@@ -25,6 +25,7 @@ type Orderer struct {
 	pool        *sequencer.Pool
 	reports     *sequencer.ReportSet
 	callbacks   Callbacks
+	key         protocol.PublicKey
 
 	machine   *consensus.Machine
 	timer     node.DeadlineTimer
@@ -72,7 +73,7 @@ func (o *Orderer) Start(key *signature.PrivateKey, base Position, trustLog bool)
 	if config.TrustLog = trustLog; trustLog {
 		o.environment.Logger().Warn("trust_vote_log is set; remove it once the network has resumed")
 	}
-	o.evaluated = map[consensus.BlockID]*Block{}
+	o.key, o.evaluated = key.PublicKey(), map[consensus.BlockID]*Block{}
 	o.setFinalized(base)
 	o.machine, err = consensus.New(config, o, base.BlockID, o.store.Votes.TakeRecovered(), o.environment.Now())
 	return err
@@ -201,9 +202,11 @@ func (o *Orderer) computeParentState(ancestors []*consensus.Block) sequencer.Sta
 	return state
 }
 
-// IsChainCurrent implements consensus.Application.
+// IsChainCurrent implements consensus.Application. It is false until the matcher's key is in force, because
+// the process with the previous key casts this matcher's votes until then.
 func (o *Orderer) IsChainCurrent(ancestors []*consensus.Block) bool {
-	return o.callbacks.CoversLedger(o.computeParentState(ancestors).ClosedBatch)
+	state := o.computeParentState(ancestors)
+	return o.callbacks.CoversLedger(state.ClosedBatch) && !o.network.IsKeyPending(node.Matcher(o.peers.Index()), o.key, state.CutBatch+1)
 }
 
 // IsPayloadDue implements consensus.Application.

@@ -223,7 +223,7 @@ func (r *Relay) Submit(amendment protocol.LiveAmendment) error {
 	if slices.ContainsFunc(network.LiveAmendments(), func(held protocol.LiveAmendment) bool { return held.HasSameContent(&amendment) }) {
 		return nil
 	}
-	if err := errors.Join(amendment.Validate(network, network.LiveAmendments(), batch), amendment.VerifyApproval(network, batch)); err != nil {
+	if err := errors.Join(amendment.ValidateProposal(network, network.LiveAmendments(), batch), amendment.VerifyApproval(network, batch)); err != nil {
 		return fmt.Errorf("live amendment %d: %w", amendment.Sequence, err)
 	}
 	amendment.Confirmations = nil

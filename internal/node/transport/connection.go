@@ -170,5 +170,6 @@ func (t *Transport) encryptQueue(c *connection) error {
 var (
 	errReplaced      = errors.New("replaced by a newer connection")
 	errControlClosed = errors.New("the control lane closed")
+	errOtherKey      = errors.New("the peer connected with another of its keys")
 	errKeyRetired    = errors.New("the peer's key was replaced")
 )

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -47,26 +48,66 @@ func (t *Transport) redialLane(ctx context.Context, peerLink *link, selected lan
 
 // dialLane connects to one of the peer's identities, and serves the connection until it ends.
 func (t *Transport) dialLane(ctx context.Context, peerLink *link, selected lane, attempt int) error {
-	identities := peerLink.getIdentities()
+	identities := peerLink.listAttachable(selected)
 	if len(identities) == 0 {
 		return errKeyRetired
 	}
-	identity := identities[attempt%len(identities)]
+	c, err := t.openConnection(ctx, identities[attempt%len(identities)], selected)
+	for c != nil {
+		c = t.serveDialed(ctx, peerLink, c)
+	}
+	return err
+}
+
+func (t *Transport) openConnection(ctx context.Context, identity protocol.Member, selected lane) (*connection, error) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	socket, err := t.config.Dial(dialContext, "tcp", identity.Address)
 	cancel()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer socket.Close()
 	clientTLS := pinnedtls.NewClientConfig(identity.Key)
 	clientTLS.Certificates = t.serverTLS.Certificates
 	c := newConnection(socket, tls.Client, clientTLS)
 	c.lane = selected
 	if _, err := t.performHandshake(ctx, c); err != nil {
-		return err
+		socket.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// serveDialed serves c until it ends and returns nil, or until it can return a control lane to an earlier key of the peer.
+func (t *Transport) serveDialed(ctx context.Context, peerLink *link, c *connection) (earlier *connection) {
+	defer c.socket.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	var group sync.WaitGroup
+	if c.lane == controlLane {
+		group.Go(func() {
+			earlier = t.dialEarlierKey(ctx, peerLink, c.peerKey)
+			if earlier != nil {
+				cancel(errOtherKey)
+			}
+		})
 	}
 	peerLink.serveConnection(ctx, c)
+	cancel(nil)
+	group.Wait()
+	return earlier
+}
+
+// dialEarlierKey returns nil once ctx ends or no identity precedes key.
+func (t *Transport) dialEarlierKey(ctx context.Context, peerLink *link, key protocol.PublicKey) *connection {
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		identities := peerLink.listEarlier(key)
+		if len(identities) == 0 {
+			break
+		}
+		if c, err := t.openConnection(ctx, identities[attempt%len(identities)], controlLane); err == nil {
+			return c
+		}
+		waitForDelay(ctx, maxRedialDelay)
+	}
 	return nil
 }
 
@@ -108,9 +149,14 @@ func (t *Transport) findLink(state tls.ConnectionState) (*link, error) {
 		return nil, err
 	}
 	for _, peerLink := range t.getLinks() {
-		if !peerLink.dials && hasKey(peerLink.getIdentities(), key) {
-			return peerLink, nil
+		if peerLink.dials || !hasKey(peerLink.getIdentities(), key) {
+			continue
 		}
+		// This refusal precedes Receiver.AdmitConnection, whose limit the earlier key needs.
+		if !hasKey(peerLink.listAttachable(controlLane), key) {
+			return nil, fmt.Errorf("key %s follows the key with which %s is connected", key, peerLink.id)
+		}
+		return peerLink, nil
 	}
 	return nil, fmt.Errorf("key %s belongs to no peer that dials this node on network %s", key, t.config.NetworkID)
 }

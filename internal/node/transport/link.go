@@ -49,12 +49,17 @@ func (l *link) serveConnection(ctx context.Context, c *connection) {
 	}
 }
 
-// attachConnection replaces the connection of c's lane, unless c's key was retired meanwhile.
+// attachConnection replaces the connection of c's lane, unless c's key was retired or another key has the link.
 func (l *link) attachConnection(c *connection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !hasKey(l.identities, c.peerKey) {
+	if !l.mayAttach(c.peerKey, c.lane) {
 		return false
+	}
+	for _, other := range l.connections {
+		if c.lane == controlLane && other != nil && other.peerKey != c.peerKey {
+			l.detachConnection(other, errOtherKey)
+		}
 	}
 	for _, member := range l.identities {
 		if member.Key == c.peerKey {
@@ -68,6 +73,28 @@ func (l *link) attachConnection(c *connection) bool {
 		l.transport.receiver.DeliverConnection(l.id, true)
 	}
 	return true
+}
+
+// mayAttach reports whether key may have a lane now. Only a control lane takes the link from a later key. It requires l.mutex.
+func (l *link) mayAttach(key protocol.PublicKey, selected lane) bool {
+	index, control := findKey(l.identities, key), l.connections[controlLane]
+	if index < 0 || control == nil || control.peerKey == key {
+		return index >= 0
+	}
+	return selected == controlLane && index < findKey(l.identities, control.peerKey)
+}
+
+// listAttachable returns the identities that may have a lane now.
+func (l *link) listAttachable(selected lane) []protocol.Member {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(l.identities), func(member protocol.Member) bool { return !l.mayAttach(member.Key, selected) })
+}
+
+// listEarlier returns the identities that precede the first one with key.
+func (l *link) listEarlier(key protocol.PublicKey) []protocol.Member {
+	identities := l.getIdentities()
+	return identities[:max(0, findKey(identities, key))]
 }
 
 // detachConnection closes c if it is attached. It requires l.mutex.
@@ -133,8 +160,12 @@ func (l *link) setIdentities(identities []protocol.Member) {
 	}
 }
 
+func findKey(identities []protocol.Member, key protocol.PublicKey) int {
+	return slices.IndexFunc(identities, func(member protocol.Member) bool { return member.Key == key })
+}
+
 func hasKey(identities []protocol.Member, key protocol.PublicKey) bool {
-	return slices.ContainsFunc(identities, func(member protocol.Member) bool { return member.Key == key })
+	return findKey(identities, key) >= 0
 }
 
 func (l *link) recordError(err error) {

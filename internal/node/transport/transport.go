@@ -40,7 +40,8 @@ type Peer struct {
 	// Dial is set on exactly one side of a link.
 	Dial bool
 	// Identities lists the keys that the peer may use, each with its address. There is more than
-	// one only while a key or an address is being replaced.
+	// one only while a key or an address is being replaced. A later key gets the link only while
+	// no earlier one is connected, because each key may belong to another process.
 	Identities []protocol.Member
 	// VoteKinds are sent on the vote lane. Without any, the link has none.
 	VoteKinds []node.Kind

@@ -346,3 +346,39 @@ func TestHandshakesAboveTheBurstWaitForTheRate(t *testing.T) {
 		time.Sleep(time.Second) // The granting goroutine exits.
 	})
 }
+
+// Two processes of one peer run at once, the later key first. Each side of the link must prefer the earlier key.
+func TestEarlierKeyTakesAndKeepsTheLink(t *testing.T) {
+	for _, isPeerDialer := range []bool{true, false} {
+		listeners := map[*signature.PrivateKey]net.Listener{}
+		getMember := func(key *signature.PrivateKey, epoch uint32) protocol.Member {
+			return protocol.Member{Key: key.PublicKey(), Address: listeners[key].Addr().String(), Epoch: epoch}
+		}
+		for _, key := range []*signature.PrivateKey{acceptorKey, dialerKey, unknownKey} {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			listeners[key] = rawsocket.WrapListener(listener)
+		}
+		startProcess := func(key *signature.PrivateKey) *endpoint {
+			peer := Peer{ID: acceptorID, Dial: isPeerDialer, Identities: []protocol.Member{getMember(acceptorKey, 0)}}
+			return startEndpoint(t, newTestTransport(t, key, peer, listeners[key]))
+		}
+		peer := Peer{ID: dialerID, Dial: !isPeerDialer, Identities: []protocol.Member{getMember(unknownKey, 2)}}
+		own := startEndpoint(t, newTestTransport(t, acceptorKey, peer, listeners[acceptorKey]))
+		own.SetIdentities(dialerID, []protocol.Member{getMember(dialerKey, 1), getMember(unknownKey, 2)})
+		later := startProcess(unknownKey)
+		require.True(t, <-own.connections)
+
+		earlier := startProcess(dialerKey)
+		require.False(t, <-own.connections)
+		for control := (*connection)(nil); control == nil || control.peerKey != dialerKey.PublicKey(); {
+			<-own.connections
+			control = own.getLinks()[dialerID].selectConnection(controlLane)
+		}
+		for _, selected := range []lane{controlLane, bulkLane, voteLane} {
+			require.Equal(t, []protocol.Member{getMember(dialerKey, 1)}, own.getLinks()[dialerID].listAttachable(selected))
+		}
+		later.stop()
+		earlier.stop()
+	}
+}

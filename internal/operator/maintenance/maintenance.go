@@ -27,10 +27,14 @@ type Action struct {
 func (a Action) Check(network *protocol.Network, statuses []admin.Status) error {
 	c := check{Action: a, network: network, statuses: map[node.ID]admin.Status{}}
 	for _, status := range statuses {
-		if status.Network == network.ID {
-			c.statuses[status.Node] = status
-			c.highest.addStatus(status, a.Node)
+		if status.Network != network.ID {
+			continue
 		}
+		// Around the replacement of a key, a node has two processes, of which at most one is ready.
+		if other, hasOther := c.statuses[status.Node]; !hasOther || !other.Ready && (status.Ready || status.Batch > other.Batch) {
+			c.statuses[status.Node] = status
+		}
+		c.highest.addStatus(status, a.Node)
 	}
 	switch a.Node.Role {
 	case node.RoleMatcher:

@@ -76,3 +76,13 @@ func TestRemovedLedgerNodeWithoutAStatusNeedsCompleteSuccessors(t *testing.T) {
 	require.NoError(t, stop.Check(network, []admin.Status{handedOver}))
 	require.ErrorContains(t, wipe.Check(network, append(statuses, handedOver)), "lacks 7 batches")
 }
+
+func TestProcessWithAPendingKeyDoesNotHideTheCurrentOne(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	var statuses []admin.Status
+	for index := 1; index <= network.Quorum(); index++ {
+		statuses = append(statuses, admin.Status{Node: node.Matcher(index), Network: network.ID, Ready: true, Batch: 100})
+	}
+	pending := []admin.Status{{Node: node.Matcher(1), Network: network.ID, Reason: "waiting for the effective batch"}}
+	require.NoError(t, Action{Node: node.Matcher(0)}.Check(network, slices.Concat(pending, statuses, pending)))
+}

@@ -147,12 +147,12 @@ func (r *resultReader) checkLogsEndAt(lastBatch uint64) error {
 		}
 	}
 	// The host of an earlier placement counts towards the watermark until it has handed the shard over or is revoked.
-	unrevoked := r.network.ListNodes()
+	placement := r.network.PlacementAt(lastBatch)
 	var possibleHolders []node.ID
 	for shard, hosts := range ledgerrpc.ListPossibleHosts(r.network) {
 		possibleHolders = nil
 		for _, host := range hosts {
-			if id := node.Ledger(host); slices.Contains(unrevoked, id) && !r.isReplicaEndingAt(id, shard, lastBatch) {
+			if id := node.Ledger(host); !placement.IsRevoked(id) && !r.isReplicaEndingAt(id, shard, lastBatch) {
 				possibleHolders = append(possibleHolders, id)
 			}
 		}

@@ -97,7 +97,7 @@ func (c *Controller) RecordCut(now time.Duration, cut Cut) {
 	batch, gatewayCount := cut.Header.Batch, float64(c.network.GatewayCountAt(cut.Header.Batch))
 	intervals := max(float64(cut.ClosedAt-c.closedAt)/float64(c.issued.Interval), 1)
 	c.parameters, c.closedAt = c.network.ParametersAt(batch+1), max(c.closedAt, cut.ClosedAt)
-	utilization, cutUnits := c.takeReports(now)
+	utilization, cutUnits := c.takeReports(now, batch)
 	// A gateway counts at least the mean of all, so that a flood elsewhere takes nothing from a light one.
 	c.addCut(sample{batch: batch, closedAt: cut.ClosedAt, units: max(float64(cut.Units), cutUnits/gatewayCount), utilization: max(utilization, cut.Utilization)})
 	pendingUnits := float64(c.pendingUnits.Load())

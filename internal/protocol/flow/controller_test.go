@@ -232,12 +232,12 @@ func TestFaultyNodesCannotSetTheUtilization(t *testing.T) {
 			controller.RecordReport(0, node.Matcher(matcher), report.Encode())
 		}
 		controller.RecordReport(0, node.Ledger(0), Report{Utilization: 1}.Encode())
-		utilization, cutUnits := controller.takeReports(0)
+		utilization, cutUnits := controller.takeReports(0, 1)
 		require.InEpsilonSlice(t, []float64{0.52, 502}, []float64{utilization, cutUnits}, 0.05)
 		controller.RecordReport(0, node.Ledger(1), Report{Utilization: 0.8}.Encode())
-		utilization, _ = controller.takeReports(0)
+		utilization, _ = controller.takeReports(0, 1)
 		require.InDelta(t, 0.8, utilization, 0.01)
-		utilization, _ = controller.takeReports(time.Second)
+		utilization, _ = controller.takeReports(time.Second, 1)
 		assert.Zero(t, utilization)
 	}
 }

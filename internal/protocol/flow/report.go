@@ -43,7 +43,7 @@ func (c *Controller) RecordReport(now time.Duration, sender node.ID, payload []b
 
 // takeReports returns the values of the nodes that complete the quorums, which faulty matchers cannot
 // move beyond the correct ones' range. A silent node counts as idle, and Report.CutUnits counts once.
-func (c *Controller) takeReports(now time.Duration) (utilization, cutUnits float64) {
+func (c *Controller) takeReports(now time.Duration, batch uint64) (utilization, cutUnits float64) {
 	maps.DeleteFunc(c.reports, func(_ node.ID, report receivedReport) bool { return now >= report.expiresAt })
 	var utilizations, units []float64
 	for matcher := range c.network.Matchers {
@@ -52,7 +52,7 @@ func (c *Controller) takeReports(now time.Duration) (utilization, cutUnits float
 		c.reports[node.Matcher(matcher)] = receivedReport{Report{Utilization: report.Utilization}, report.expiresAt}
 	}
 	utilization = selectLowest(utilizations, c.network.Quorum())
-	for _, hosts := range c.network.LatestPlacement().Hosts {
+	for _, hosts := range c.network.PlacementAt(batch).Hosts {
 		utilizations = utilizations[:0]
 		for _, host := range hosts {
 			utilizations = append(utilizations, float64(c.reports[node.Ledger(host)].Utilization))

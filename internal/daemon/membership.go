@@ -1,0 +1,248 @@
+package daemon
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	// A node that has completed no batch for minStallDuration and stallIntervals batch intervals is not ready.
+	minStallDuration = 5 * time.Second
+	stallIntervals   = 3
+	// siblingTimeout is how long a process with a replaced key keeps running without a link to a node of its role.
+	siblingTimeout = 2 * time.Second
+	// retirementDelay covers the batches that retired ledger nodes settle until every matcher has closed their links.
+	retirementDelay = 2 * statusInterval
+)
+
+// membership is a node.Core that passes all events to the core that it wraps, and derives from them
+// which keys are in force. It belongs to the event loop.
+type membership struct {
+	node.Core
+	network *protocol.Network
+	id      node.ID
+	key     protocol.PublicKey
+	getTime func() time.Duration
+
+	// highestBatch is the highest batch of any status so far, also of earlier runs.
+	highestBatch uint64
+	// retirementBatch is the batch as of which this node refuses revoked ledger nodes and, on a ledger node, its
+	// siblings' replaced keys. It follows highestBatch only as far as this node does not depend on them.
+	retirementBatch uint64
+	// lastBatch is that of the last status, which first had it at lastBatchAt.
+	lastBatch   uint64
+	lastBatchAt time.Duration
+	// isCurrent is set if the last status was ready.
+	isCurrent bool
+	// heldBatch is a batch through which a ledger node held its whole history at heldAt.
+	heldBatch uint64
+	heldAt    time.Duration
+	// connectedPeers holds each peer's last announcement, or nil.
+	connectedPeers map[node.ID]*ledgerrpc.Progress
+	// siblingLostAt is the time of the start, or of the last disconnection of a node of this role.
+	siblingLostAt time.Duration
+}
+
+// Start implements node.Core.
+func (m *membership) Start() {
+	m.connectedPeers = map[node.ID]*ledgerrpc.Progress{}
+	m.Core.Start()
+	m.lastBatchAt, m.siblingLostAt = m.getTime(), m.getTime()
+}
+
+// HandleConnection implements node.Core.
+func (m *membership) HandleConnection(peer node.ID, connected bool) {
+	delete(m.connectedPeers, peer)
+	if connected {
+		m.connectedPeers[peer] = nil
+	} else if peer.Role == m.id.Role {
+		m.siblingLostAt = m.getTime()
+	}
+	m.Core.HandleConnection(peer, connected)
+}
+
+func (m *membership) isConnected(peer node.ID) bool {
+	_, isConnected := m.connectedPeers[peer]
+	return isConnected
+}
+
+// HandleMessage implements node.Core.
+func (m *membership) HandleMessage(from node.ID, message node.Message) {
+	if from.Role == node.RoleLedger && message.Kind == ledgerrpc.KindProgress && m.isConnected(from) {
+		if progress, err := ledgerrpc.DecodeProgress(message.Payload); err == nil {
+			m.connectedPeers[from] = &progress
+		}
+	}
+	m.Core.HandleMessage(from, message)
+}
+
+// Status implements node.Core. A node is not ready while its key is not in force, or while batches do not advance.
+func (m *membership) Status() node.Status {
+	status := m.Core.Status()
+	if status.Batch != m.lastBatch {
+		m.lastBatch, m.lastBatchAt = status.Batch, m.getTime()
+	}
+	if reason := m.describeUnusableKey(status.Batch); reason != "" {
+		status.Ready, status.Reason = false, reason
+	} else if status.Ready && m.isStalled(status) {
+		status.Ready, status.Reason = false, fmt.Sprintf("no batch has followed batch %d for %s", status.Batch, (m.getTime()-m.lastBatchAt).Truncate(time.Second))
+	}
+	return status
+}
+
+func (m *membership) describeUnusableKey(batch uint64) string {
+	switch {
+	case m.network.MemberAt(m.id, batch+1).Key == m.key:
+		return ""
+	case m.network.IsKeyPending(m.id, m.key, batch+1):
+		return fmt.Sprintf("waiting for the effective batch of the amendment that gives %s this key; this process has reached batch %d", m.id, batch)
+	}
+	return fmt.Sprintf("an amendment replaces this key by batch %d; the process exits once the others no longer need it", batch+1)
+}
+
+// isStalled leaves out the nodes that only wait for another role: a ledger node, and a matcher at its backlog limit.
+func (m *membership) isStalled(status node.Status) bool {
+	details, isMatcher := status.Details.(matcher.Details)
+	if m.id.Role == node.RoleLedger || isMatcher && details.CutBatch >= details.Watermark+m.network.Parameters.MaxUnsettledBatches {
+		return false
+	}
+	return !m.isAdvancing()
+}
+
+func (m *membership) isAdvancing() bool {
+	interval := max(m.network.ParametersAt(m.lastBatch).BatchInterval(), m.network.ParametersAt(m.lastBatch+1).BatchInterval())
+	return m.getTime()-m.lastBatchAt < minStallDuration+stallIntervals*interval
+}
+
+// observeStatus must be called periodically. It returns an error once the process must exit because its key was replaced.
+func (m *membership) observeStatus(status node.Status) error {
+	m.highestBatch, m.isCurrent = max(m.highestBatch, status.Batch), status.Ready && m.isAdvancing()
+	details, isLedger := status.Details.(ledger.Details)
+	m.network.SetReachedBatch(max(m.highestBatch, details.CertifiedBatch))
+	switch {
+	case !isLedger:
+		m.retireSettledRevocations()
+	case m.isKeyReplaced(status.Batch):
+		m.retirementBatch = max(m.retirementBatch, status.Batch)
+	case status.Ready && hasHistory(details) && m.getTime()-m.heldAt >= retirementDelay:
+		m.retirementBatch = max(m.retirementBatch, m.heldBatch)
+		m.heldBatch, m.heldAt = status.Batch, m.getTime()
+	}
+	return m.checkOwnKey(status)
+}
+
+// hasHistory reports whether a ledger node has nothing left to fetch. It allows the one missing batch that stands
+// for a batch in transit or for records that are not reread yet, which takes a sixteenth of the network's age.
+func hasHistory(details ledger.Details) bool {
+	return details.IsConfirmedByMatchers && details.MissingCount <= 1
+}
+
+// retireSettledRevocations advances retirementBatch as far as batches have settled without the revoked nodes.
+func (m *membership) retireSettledRevocations() {
+	placement := m.network.PlacementAt(m.highestBatch)
+	if len(placement.RevokedLedgers) > len(m.network.PlacementAt(m.retirementBatch).RevokedLedgers) {
+		m.retirementBatch = max(m.retirementBatch, min(m.highestBatch, m.computeWatermark(placement).Batch()))
+	}
+}
+
+// computeWatermark uses the announcements of the connected ledger nodes that placement does not revoke.
+func (m *membership) computeWatermark(placement *protocol.Placement) *ledgerrpc.Watermark {
+	watermark := ledgerrpc.NewWatermark(m.network)
+	for peer, progress := range m.connectedPeers {
+		if progress != nil && !placement.IsRevoked(peer) {
+			watermark.Update(peer.Index, *progress)
+		}
+	}
+	return watermark
+}
+
+func (m *membership) isKeyReplaced(batch uint64) bool {
+	return !slices.ContainsFunc(m.network.ListMembersSince(m.id, batch), func(member protocol.Member) bool { return member.Key == m.key })
+}
+
+// checkOwnKey fails if this node's key was replaced, unless the others still use this process:
+// a matcher for its votes until its handover, and a ledger node for its history.
+func (m *membership) checkOwnKey(status node.Status) error {
+	details, _ := status.Details.(matcher.Details)
+	batch := max(status.Batch, details.CutBatch)
+	if !m.isKeyReplaced(batch) {
+		return nil
+	}
+	isNeeded := m.id.Role == node.RoleLedger || !m.isKeyReplaced(m.network.GetVoterBatch(m.id.Index, batch, protocol.KeyHandoverBatches))
+	if isNeeded && (m.hasSibling() || m.getTime()-m.siblingLostAt < siblingTimeout) {
+		return nil
+	}
+	return fmt.Errorf("an amendment has replaced the key of %s as of batch %d", m.id, batch)
+}
+
+func (m *membership) hasSibling() bool {
+	for peer := range m.connectedPeers {
+		if peer.Role == m.id.Role {
+			return true
+		}
+	}
+	return false
+}
+
+// listIdentities returns the members as which peer may connect, the one in force first. It is empty for a revoked peer.
+// A node that may lag behind the network also accepts every later key, because its peers may have no other.
+func (m *membership) listIdentities(peer node.ID) []protocol.Member {
+	batch := m.highestBatch
+	switch {
+	case m.network.PlacementAt(m.retirementBatch).IsRevoked(peer):
+		return nil
+	case peer.Role == node.RoleMatcher:
+		batch = m.network.GetVoterBatch(peer.Index, batch, protocol.KeyRetirementBatches)
+	case peer.Role == node.RoleLedger && m.id.Role == node.RoleLedger:
+		batch = m.retirementBatch
+	}
+	return slices.DeleteFunc(m.network.ListMembersSince(peer, batch), func(member protocol.Member) bool {
+		return m.isCurrent && m.network.IsKeyPending(peer, member.Key, m.highestBatch+m.network.Parameters.MaxUnsettledBatches)
+	})
+}
+
+// listSiteLosses counts a shard's earlier hosts while more of them serve it than of its assigned ones.
+// A ledger node receives no announcements, so it returns nil while it can see that a move may be unfinished.
+func (m *membership) listSiteLosses(status node.Status) []protocol.SiteLoss {
+	batch := max(m.highestBatch, status.Batch)
+	placement := m.network.PlacementAt(batch)
+	if details, isLedger := status.Details.(ledger.Details); isLedger && m.mayBeMoving(details.Shards, placement) {
+		return nil
+	}
+	watermark, hosts := m.computeWatermark(m.network.PlacementAt(m.retirementBatch)), slices.Clone(placement.Hosts)
+	placements := m.network.ListPlacements()
+	for shard := range hosts {
+		isServing := func(host int) bool {
+			return watermark.HasBatch(host, 0) && slices.Contains(watermark.Hosts(shard), host)
+		}
+		for _, earlier := range slices.Backward(placements) {
+			if earlier.FirstBatch < placement.FirstBatch && countMatches(earlier.Hosts[shard], isServing) > countMatches(hosts[shard], isServing) {
+				hosts[shard] = earlier.Hosts[shard]
+			}
+		}
+	}
+	return m.network.ListSiteLossesAt(batch, hosts)
+}
+
+func countMatches(hosts []int, isMatch func(host int) bool) (count int) {
+	for _, host := range hosts {
+		if isMatch(host) {
+			count++
+		}
+	}
+	return count
+}
+
+// mayBeMoving reports whether this ledger node's shards differ from those of placement, or an amendment has given one of them a host that is not connected.
+func (m *membership) mayBeMoving(shards []int, placement *protocol.Placement) bool {
+	isAbsent := func(host int) bool { return host != m.id.Index && !m.isConnected(node.Ledger(host)) }
+	hasAbsentHost := slices.ContainsFunc(shards, func(shard int) bool { return slices.ContainsFunc(placement.Hosts[shard], isAbsent) })
+	return !slices.Equal(shards, placement.ListShards(m.id.Index)) || placement.FirstBatch > 0 && hasAbsentHost
+}

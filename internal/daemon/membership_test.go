@@ -1,0 +1,186 @@
+package daemon
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+const testEffectiveBatch = 1000
+
+// scriptedCore reports the status that a test sets.
+type scriptedCore struct{ status node.Status }
+
+func (*scriptedCore) Start()                              {}
+func (*scriptedCore) HandleMessage(node.ID, node.Message) {}
+func (*scriptedCore) HandleConnection(node.ID, bool)      {}
+func (c *scriptedCore) Status() node.Status               { return c.status }
+
+type testMembership struct {
+	*membership
+	core scriptedCore
+	now  time.Duration
+}
+
+func startMembership(network *protocol.Network, id node.ID, key protocol.PublicKey) *testMembership {
+	m := &testMembership{}
+	m.membership = &membership{Core: &m.core, network: network, id: id, key: key, getTime: func() time.Duration { return m.now }}
+	m.Start()
+	return m
+}
+
+// observeBatch lets the core report batch as ready, for long enough that every delay of a retirement ends.
+func (m *testMembership) observeBatch(batch uint64, details any) (err error) {
+	m.core.status = node.Status{Ready: true, Batch: batch, Details: details}
+	for range 2 * retirementDelay / statusInterval {
+		m.now += statusInterval
+		err = m.observeStatus(m.Status())
+	}
+	return err
+}
+
+func (m *testMembership) announceShards(batch uint64, shards []int, ledgers ...int) {
+	for _, index := range ledgers {
+		m.HandleConnection(node.Ledger(index), true)
+		m.HandleMessage(node.Ledger(index), ledgerrpc.Progress{DurableBatch: batch, IsReassigned: true, Shards: shards}.Message())
+	}
+}
+
+func newAmendableNetwork() *protocol.Network {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RulesVersion, genesis.Ledgers = protocol.Rules3, genesis.Ledgers[:3]
+	return protocoltest.NewNetwork(genesis)
+}
+
+// replaceKey returns a network in which id has a new key from testEffectiveBatch.
+func replaceKey(id node.ID) (network *protocol.Network, previous, next protocol.Member) {
+	network = newAmendableNetwork()
+	previous = network.GetMember(id)
+	replacement := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("replacement", 0).PublicKey(), Address: "new.example:7000"}
+	protocoltest.Amend(network, testEffectiveBatch, network.ProposeMemberChange(id, replacement))
+	return network, previous, network.GetMember(id)
+}
+
+// replaceLedgers returns a network whose shards move to the ledger nodes 3 to 5, and which revokes the others at testEffectiveBatch.
+func replaceLedgers() (network *protocol.Network, shards []int) {
+	network = newAmendableNetwork()
+	added := []protocol.Member{protocoltest.NewLedgerMember(3), protocoltest.NewLedgerMember(4), protocoltest.NewLedgerMember(5)}
+	hosts := slices.Repeat([][]int{{3, 4, 5}}, network.Parameters.ShardCount)
+	move := network.NewPlacementChange(hosts, added, nil)
+	for index, site := range []string{"a", "b", "c"} {
+		move.SetSite(node.Ledger(3+index), site)
+	}
+	protocoltest.Amend(network, testEffectiveBatch-1, move)
+	protocoltest.Amend(network, testEffectiveBatch, network.NewPlacementChange(hosts, nil, []int{0, 1, 2}))
+	return network, network.LatestPlacement().ListShards(3)
+}
+
+func TestPendingKeyIsAcceptedOnlyByANodeThatMayLag(t *testing.T) {
+	replaced := node.Matcher(6)
+	network, previous, next := replaceKey(replaced)
+	m := startMembership(network, node.Gateway(0), network.Gateways[0].Key)
+	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
+	require.NoError(t, m.observeBatch(100, nil))
+	require.Equal(t, []protocol.Member{previous}, m.listIdentities(replaced))
+	require.True(t, m.Status().Ready)
+
+	m.now += time.Minute
+	require.NoError(t, m.observeBatch(100, nil))
+	require.Contains(t, m.Status().Reason, "no batch has followed batch 100")
+	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
+
+	require.NoError(t, m.observeBatch(testEffectiveBatch+protocol.KeyHandoverBatches, nil))
+	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
+	require.NoError(t, m.observeBatch(testEffectiveBatch+protocol.KeyRetirementBatches, nil))
+	require.Equal(t, []protocol.Member{next}, m.listIdentities(replaced))
+}
+
+func TestProcessIsReadyOnlyWhileItsKeyIsInForce(t *testing.T) {
+	for _, id := range []node.ID{node.Matcher(6), node.Ledger(1)} {
+		network, previous, next := replaceKey(id)
+		original, replacement := startMembership(network, id, previous.Key), startMembership(network, id, next.Key)
+		for batch, isReplaced := range map[uint64]bool{100: false, testEffectiveBatch: true} {
+			original.core.status = node.Status{Ready: true, Batch: batch}
+			replacement.core.status = original.core.status
+			require.Equal(t, !isReplaced, original.Status().Ready)
+			require.Equal(t, isReplaced, replacement.Status().Ready)
+		}
+	}
+}
+
+func TestReplacedMatcherRunsUntilAQuorumHasCertifiedBatchesWithoutIt(t *testing.T) {
+	id := node.Matcher(6)
+	network, previous, _ := replaceKey(id)
+	m := startMembership(network, id, previous.Key)
+	m.HandleConnection(node.Matcher(0), true)
+	require.NoError(t, m.observeBatch(testEffectiveBatch, matcher.Details{CutBatch: testEffectiveBatch + protocol.KeyHandoverBatches - 1}))
+	require.Error(t, m.observeBatch(testEffectiveBatch, matcher.Details{CutBatch: testEffectiveBatch + protocol.KeyHandoverBatches}))
+
+	m.HandleConnection(node.Matcher(0), false)
+	require.Error(t, m.observeBatch(testEffectiveBatch, matcher.Details{}), "peers of release 0.4.0 close its links at the effective batch")
+}
+
+func TestRevokedNodesServeUntilTheEffectiveBatchSettlesWithoutThem(t *testing.T) {
+	network, shards := replaceLedgers()
+	m := startMembership(network, node.Gateway(0), network.Gateways[0].Key)
+	m.announceShards(testEffectiveBatch-1, shards, 0, 1, 2, 3, 4, 5)
+	require.NoError(t, m.observeBatch(testEffectiveBatch-1, nil))
+	require.NotEmpty(t, m.listIdentities(node.Ledger(0)))
+
+	m.announceShards(2*testEffectiveBatch, shards, 0, 1, 2, 3)
+	require.NoError(t, m.observeBatch(2*testEffectiveBatch, nil))
+	require.NotEmpty(t, m.listIdentities(node.Ledger(0)))
+
+	m.announceShards(2*testEffectiveBatch, shards, 4)
+	require.NoError(t, m.observeBatch(2*testEffectiveBatch, nil))
+	require.Empty(t, m.listIdentities(node.Ledger(0)))
+}
+
+func TestLedgerNodeRetiresASiblingOnlyOnceItHoldsItsHistory(t *testing.T) {
+	const batch = 2 * testEffectiveBatch
+	incomplete, complete := ledger.Details{IsConfirmedByMatchers: true, MissingCount: 500}, ledger.Details{IsConfirmedByMatchers: true}
+	network, _ := replaceLedgers()
+	m := startMembership(network, node.Ledger(3), network.GetMember(node.Ledger(3)).Key)
+	require.NoError(t, m.observeBatch(batch, incomplete))
+	require.NotEmpty(t, m.listIdentities(node.Ledger(0)))
+	require.NoError(t, m.observeBatch(batch, complete))
+	require.Empty(t, m.listIdentities(node.Ledger(0)))
+
+	network, previous, next := replaceKey(node.Ledger(0))
+	m = startMembership(network, node.Ledger(1), network.Ledgers[1].Key)
+	replaced := startMembership(network, node.Ledger(0), previous.Key)
+	replaced.HandleConnection(node.Ledger(1), true)
+	require.NoError(t, m.observeBatch(batch, incomplete))
+	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(node.Ledger(0)))
+	require.NoError(t, replaced.observeBatch(batch, complete))
+	require.NoError(t, m.observeBatch(batch, complete))
+	require.Equal(t, []protocol.Member{next}, m.listIdentities(node.Ledger(0)))
+	replaced.HandleConnection(node.Ledger(1), false)
+	require.Error(t, replaced.observeBatch(batch, complete))
+}
+
+func TestSiteLossesCountTheNodesThatServe(t *testing.T) {
+	network, shards := replaceLedgers()
+	m := startMembership(network, node.Gateway(0), network.Gateways[0].Key)
+	losesShards := func(batch uint64) bool {
+		require.NoError(t, m.observeBatch(batch, nil))
+		return slices.ContainsFunc(m.listSiteLosses(m.Status()), func(loss protocol.SiteLoss) bool {
+			return slices.Contains(loss.StopReasons, fmt.Sprintf("%[1]d of %[1]d shards lose their majority of replicas", len(shards)))
+		})
+	}
+	m.announceShards(100, shards, 0, 1, 2)
+	require.True(t, losesShards(100))
+	require.True(t, losesShards(testEffectiveBatch-1), "the new hosts do not run yet")
+	m.announceShards(testEffectiveBatch, shards, 3, 4, 5)
+	require.False(t, losesShards(testEffectiveBatch))
+}

@@ -1,0 +1,66 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// A matcher's new process has no record of the old one's votes, so it abstains until three more blocks are final.
+// Those need a quorum without it. So the old process keeps voting after its effective batch. It cannot certify
+// those batches, and they prove that a quorum of other matchers runs and has had the time to end its own abstention.
+const (
+	// KeyHandoverBatches is how long the process of a replaced matcher key keeps running.
+	KeyHandoverBatches = 8
+	// KeyRetirementBatches is when its peers close its links, if it has not exited.
+	KeyRetirementBatches = 2 * KeyHandoverBatches
+	// MinKeyReplacementGapBatches keeps two handovers from overlapping.
+	MinKeyReplacementGapBatches = 20
+)
+
+// keyChange is the replacement of a matcher's key by a live amendment.
+type keyChange struct {
+	matcher        int
+	effectiveBatch uint64
+}
+
+func (s *schedule) listKeyChanges(topology *Topology) (changes []keyChange) {
+	for index, period := range s.periods[1:] {
+		for matcher := range topology.Matchers {
+			if id := node.Matcher(matcher); period.getMember(topology, id).Key != s.periods[index].getMember(topology, id).Key {
+				changes = append(changes, keyChange{matcher, period.FirstBatch})
+			}
+		}
+	}
+	return changes
+}
+
+// GetVoterBatch returns batch or, if the key of matcher was replaced less than delayBatches before, the last batch of
+// that key. At most f matchers are delayed at once, because a quorum of keys must be able to certify each batch.
+func (n *Network) GetVoterBatch(matcher int, batch, delayBatches uint64) uint64 {
+	changes := n.schedule.Load().listKeyChanges(&n.Topology)
+	changes = slices.DeleteFunc(changes, func(change keyChange) bool { return change.effectiveBatch > batch+1 })
+	for _, change := range changes[max(0, len(changes)-n.MaxFaulty()):] {
+		if change.matcher == matcher && batch < change.effectiveBatch+delayBatches {
+			return change.effectiveBatch - 1
+		}
+	}
+	return batch
+}
+
+// CheckKeyReplacementGap returns an error if a, as the successor of previous, replaces a matcher's key before the last
+// handover has ended. It is no condition of a block's validity, because release 0.4.0 has no such limit.
+func (a *LiveAmendment) CheckKeyReplacementGap(network *Network, previous []LiveAmendment) error {
+	replayed := replaySchedule(&network.NetworkFile, previous)
+	earlier := replayed.listKeyChanges(&network.Topology)
+	if len(earlier) == 0 || len(replayed.extend(&network.Topology, a).listKeyChanges(&network.Topology)) == len(earlier) {
+		return nil
+	}
+	last := earlier[len(earlier)-1]
+	if minBatch := last.effectiveBatch + MinKeyReplacementGapBatches; a.EffectiveBatch < minBatch {
+		return fmt.Errorf("effective_batch is %d, expected at least %d: the key of %s is replaced in batch %d, and its new process cannot vote at once",
+			a.EffectiveBatch, minBatch, node.Matcher(last.matcher), last.effectiveBatch)
+	}
+	return nil
+}

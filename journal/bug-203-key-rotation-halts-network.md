@@ -1,0 +1,14 @@
+# Replacing matcher keys in consecutive batches halted the network for good
+
+- **Found by** an independent test of the clients' history.
+- **Symptom.** Four old processes exited within a second. Their replacements abstained until a new view was finalized, which took five voters.
+- **Cause.** The old process left at its effective batch, whether or not a quorum of others could vote.
+- **Wrong guess.** That a minimum gap between replacements suffices. If two new processes start late, the third old one still leaves after a single block, and they need three.
+- **Fix.** The old process votes for 8 more batches. It cannot certify them, so they prove that five other matchers run and have ended their abstention. Without those, the network waits and loses no voter.
+  A replacement within 20 batches of the last is refused by the commands, by `submit` and by the matchers' pool. Blocks with one stay valid, and of those at most f old processes vote at once.
+- **Same mistake.** Three ledger keys in consecutive batches left the only history with processes that had exited. An old ledger process now runs while a sibling is linked to it, and a sibling keeps that link until it has its history.
+  A first version waited 10 more batches for that. With another replica down those never come, so the delay is a time.
+- **Cost.** A replaced matcher key keeps its links for up to 16 more batches, and a ledger key those to its siblings for 2 to 4 s.
+  Five or more replacements in consecutive batches that 0.4.0 has finalized can still leave too few voters; starting the new keys on the old data directories ends that.
+- **Measured.** Seven keys 20 batches apart: a longest gap of 0.3 s. With no new process started until the network had waited 9 s, it resumed within 1.3 s. Three ledger keys in consecutive batches: 0.3 s, with the history intact.
+- **Tests.** `TestOverlappingKeyReplacementIsRefusedButValidInABlock`, `TestAQuorumOfKeysCanCertifyEachBatchOfOverlappingHandovers`, `TestReplacedMatcherRunsUntilAQuorumHasCertifiedBatchesWithoutIt`, `TestLedgerNodeRetiresASiblingOnlyOnceItHoldsItsHistory`.
