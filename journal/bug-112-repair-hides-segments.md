@@ -4,8 +4,8 @@
 
 **Cause.** `findArchivedBatch` listed the segments only if `progress` was missing. A repair rewrites `progress` from the first segment.
 
-**Fix.** It always lists, and returns the later of `progress` and the last segment. Stopping at the first missing segment would hide the rest in the very case that a repair is for; a missing segment is now an error or a finding when it is read.
+**Fix.** It always lists, and returns the later of `progress` and the last segment. Stopping at the first missing segment would hide the rest in the very case that a repair is for; a missing segment is now an error or a finding when it is read. The planner recomputes the batches of a segment that every store has lost, because an empty ledger node needs them, and names the first that it cannot.
 
-**Cost.** A plan, an install and an audit list each shard's directory once per store.
+**Cost.** A plan, an install and an audit list each shard's directory in each store.
 
-**Test.** `TestRestartedProgressHidesNoSegment` in `internal/operator/recover`.
+**Tests.** `TestRestartedProgressHidesNoSegment` and `TestPlanRecomputesASegmentThatEveryStoreHasLost` in `internal/operator/recover`.

@@ -117,8 +117,14 @@ func printRecoveryReport(request disaster.Request, report *disaster.Report) {
 	for line := range strings.Lines(report.EndReason.Error()) {
 		fmt.Println("  " + escapeText(strings.TrimSpace(line)))
 	}
+	if report.MissingBatch != 0 {
+		fmt.Printf("MISSING: the archived records of batch %d, which no source has. Balances include it. "+
+			"Add a store that has it; otherwise an empty ledger node needs archive.retained_batches.\n", report.MissingBatch)
+	}
 	if request.Loss != disaster.LostEverything {
-		fmt.Println("No settled batch is missing, unless the directories are backups.")
+		if report.MissingBatch == 0 {
+			fmt.Println("No settled batch is missing, unless the directories are backups.")
+		}
 	} else {
 		fmt.Printf("MISSING: batch %d and every later one, with all orders, fills, transfers and key changes after %s and until the stop, at %s at the latest.\n",
 			plan.LastBatch+1, lastTime.Format(time.RFC3339Nano), stoppedAt)

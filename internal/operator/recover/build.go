@@ -50,6 +50,8 @@ type Report struct {
 	EndReason error
 	// HighestSeenBatch is the highest batch that is known to have been cleared.
 	HighestSeenBatch uint64
+	// MissingBatch, if not 0, is the first batch before Plan.LastBatch whose segment is lost and that no source has.
+	MissingBatch uint64
 }
 
 // BuildPlan returns an unsigned plan, and writes the files that accompany it to output. Equal requests give equal plans.
@@ -145,6 +147,9 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := b.recomputeMissingSegments(ctx, base.Exchange.Header().Batch); err != nil {
+		return err
+	}
 	for b.LastHeader, b.rebuilder = base.Exchange.Header(), exchange.NewRebuilder(base.Exchange); ctx.Err() == nil; b.OnBatch(b.LastHeader.Batch) {
 		entry, err := b.results.readResult(b.LastHeader.Batch+1, b.getLastDigest())
 		if storage.IsUnavailable(err) {
@@ -160,6 +165,42 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// recomputeMissingSegments adds the batches up to baseBatch that the stores have lost and no log has. The
+// state does not need them, but an empty ledger node's history does.
+func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch uint64) error {
+	if b.results.archive == nil {
+		return nil
+	}
+	firstBatches, err := b.results.archive.ListMissingSegments(baseBatch)
+	if err != nil {
+		return err
+	}
+	for _, firstBatch := range firstBatches {
+		lastBatch := min(firstBatch+resultarchive.CountSegmentBatches(b.Network)-1, baseBatch)
+		for batch := firstBatch; batch <= lastBatch && ctx.Err() == nil; batch++ {
+			if logged, _ := b.results.readLogs(batch); logged != nil || b.Network.FindRecovery(batch) != nil {
+				continue
+			}
+			entry, err := b.results.inputs.recomputeBatch(batch)
+			if storage.IsUnavailable(err) {
+				return err
+			} else if err != nil {
+				b.MissingBatch = cmp.Or(b.MissingBatch, batch)
+				break
+			}
+			if err := b.writeRecomputed(entry); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (b *planBuilder) writeRecomputed(entry *ledgerrpc.Entry) error {
+	b.Plan.Results = append(b.Plan.Results, entry.Certificate)
+	return storage.WriteFile(b.output, formatResultName(entry.Batch()), entry.EncodeParts()...)
+}
+
 func (b *planBuilder) addResult(entry *ledgerrpc.Entry) error {
 	header := entry.Certificate.Header
 	if expected := b.getLastDigest(); header.Previous != expected {
@@ -169,8 +210,7 @@ func (b *planBuilder) addResult(entry *ledgerrpc.Entry) error {
 		return err
 	}
 	if !entry.HasSignatures() {
-		b.Plan.Results = append(b.Plan.Results, entry.Certificate)
-		if err := storage.WriteFile(b.output, formatResultName(header.Batch), entry.EncodeParts()...); err != nil {
+		if err := b.writeRecomputed(entry); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -139,4 +140,18 @@ func TestRestartedProgressHidesNoSegment(t *testing.T) {
 		require.NoError(t, store.Put("results/0001/progress", progress))
 	}
 	require.EqualValues(t, 120, buildSignedPlan(t, c.newRequest(LostEverything)).Plan.LastBatch)
+}
+
+func TestPlanRecomputesASegmentThatEveryStoreHasLost(t *testing.T) {
+	c := startCluster(t)
+	c.runUntilBatch(150)
+	c.removeObjects(func(name string) bool { return name == "results/0001/000000000041.segment" })
+	plan := buildSignedPlan(t, c.newRequest(LostEverything))
+	require.Greater(t, plan.Plan.LastBatch, uint64(120))
+	require.NoError(t, c.installPlan(plan, node.Ledger(0), memoryfs.New().Root()))
+
+	c.removeObjects(func(name string) bool { return name == "inputs/000000000051" })
+	incomplete := buildSignedPlan(t, c.newRequest(LostEverything))
+	require.Equal(t, plan.LastHeader, incomplete.LastHeader)
+	require.EqualValues(t, 51, incomplete.MissingBatch)
 }
