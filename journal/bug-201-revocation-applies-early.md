@@ -10,4 +10,4 @@
   Waiting until the revoked node announces no shard would let a stolen key postpone its own revocation.
 - **Cost.** A node with an empty disk, and each node at its first start after the upgrade, accepts a revoked key until it meets its condition. After an early revocation, reads of history that is still being copied fail.
 - **Measured.** With the revocation one batch after the move, and the new nodes started 80 batches later, the longest gap was 0.4 s, and every peer then refused the old nodes.
-- **Tests.** `TestRevokedNodesServeUntilTheEffectiveBatchSettlesWithoutThem`, `TestLedgerNodeRetiresASiblingOnlyOnceItHoldsItsHistory`, `TestPendingAmendmentsChangeNothing`.
+- **Tests.** `TestRevokedNodesServeUntilTheEffectiveBatchSettlesWithoutThem`, `TestLedgerNodeRetiresASiblingOnlyOnceItHoldsItsHistory`, `TestPendingRevocationDoesNotPostponeAHandover`, `TestPendingAmendmentsChangeNothing`.

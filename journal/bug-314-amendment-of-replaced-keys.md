@@ -8,6 +8,6 @@
 - **What remains.** A client still accepts the keys as of the `key_batch` of the last amendment that it knows. If several replacements were submitted before the first took effect, that includes all of their old keys.
   A valid amendment that was submitted during that notice has exactly the same form, and 0.4.0 has finalized such amendments, so a client cannot refuse one without refusing the other.
   Requiring f + 1 signers with unreplaced keys fails for valid amendments once five replacements are pending. Closing it needs confirmations by the new keys, which is a new format.
-  Any amendment of a member after the last effective batch, added to the network file, ends it.
+  Any amendment of a member after the last effective batch, added to the network file, ends it. `TestAmendmentOfKeysThatWereReplacedTogetherIsRefused` shows it, and is expected to fail.
 - **Cost.** A node that reaches no f + 1 matchers learns such an amendment later.
 - **Tests.** `TestStoredAmendmentOfAReplacedKeyIsRefused`, `TestAmendmentOfAReplacedKeyNeedsThreeMatchersToSendIt`, and "an amendment cannot select keys that an earlier one has replaced" in `live-amendment.test.ts`.

@@ -3,6 +3,7 @@ package daemon
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger"
@@ -90,7 +91,7 @@ func (m *membership) Status() node.Status {
 		m.lastBatch, m.lastBatchAt = status.Batch, m.getTime()
 	}
 	if reason := m.describeUnusableKey(status.Batch); reason != "" {
-		status.Ready, status.Reason = false, reason
+		status.Ready, status.Reason = false, strings.TrimSuffix(reason+"; "+status.Reason, "; ")
 	} else if status.Ready && m.isStalled(status) {
 		status.Ready, status.Reason = false, fmt.Sprintf("no batch has followed batch %d for %s", status.Batch, (m.getTime()-m.lastBatchAt).Truncate(time.Second))
 	}

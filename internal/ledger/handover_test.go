@@ -15,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 const oldHostCount = 4
@@ -54,6 +55,15 @@ func TestOldHostsKeepShardsUntilTheNewOnesHoldEveryAnnouncedBatch(t *testing.T) 
 	h.RunFor(recoveryTimeout)
 	require.Zero(t, h.countOldReplicas())
 	h.settleUntilMoved(3)
+}
+
+func TestPendingRevocationDoesNotPostponeAHandover(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(10, promptTimeout)
+	h.moveEveryShard()
+	protocoltest.Amend(h.Network, 1_000_000, h.Network.NewPlacementChange(nil, nil, []int{0}))
+	h.settleUntilMoved(3)
+	require.Zero(t, h.countOldReplicas())
 }
 
 func TestHandoverEndsAlthoughTheNewHostsAreAlwaysBehind(t *testing.T) {
