@@ -21,3 +21,6 @@ A bridge sends only after two gateways lack the order in all earlier windows. Wi
 
 **Cost.** Keyed orders no longer share envelopes, and need one more query. One that arrives in a window's last batches waits for the next window, and a retry after a rejection waits up to 5 s.
 Within a batch, a keyed order is applied before the trader's other requests. A bridge of 0.4.0 takes no part in the exclusion.
+
+One run per reveal mode sent each of 600 keys to three bridges, which were paused at random for up to 6 s. Every key filled once. With one bridge per key and no pause,
+500 orders in escrow mode took 0.16 s at the median and 0.58 s at the 99th percentile, on a busy machine.

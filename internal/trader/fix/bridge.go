@@ -158,7 +158,10 @@ func (b *bridge) recordStart(settledBatch uint64) error {
 	err := b.journal.stageEntry(func(s *state) *entry {
 		e := &entry{BarrierID: max(id, s.LastID+1)}
 		if s.Batch == nil {
-			e.Batch, e.PrunedUntilMS = &settledBatch, time.Now().UnixMilli()
+			e.Batch = &settledBatch
+		}
+		if s.LastID == 0 { // The stream may have set Batch already.
+			e.PrunedUntilMS = time.Now().UnixMilli()
 		}
 		return e
 	})

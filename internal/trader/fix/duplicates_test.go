@@ -70,3 +70,15 @@ func TestResendIsDatedOnTheBridgesClock(t *testing.T) {
 	require.True(t, h.rejection.IsBusinessReject())
 	require.Len(t, h.receiveMessage(newOrderA+"97=Y 52=20300102-12:01:01 60=20300102-12:01:01"), 1)
 }
+
+func TestFirstStartIsRecordedAfterAnEarlySettlement(t *testing.T) {
+	h := newHarness(t)
+	h.settleRecords()
+	b := &bridge{journal: h.journal, client: &client.Client{}}
+	require.NoError(t, b.recordStart(1))
+	require.NotZero(t, h.journal.state.PrunedUntilMS)
+
+	h.journal.state.PrunedUntilMS = 1
+	require.NoError(t, b.recordStart(1))
+	require.EqualValues(t, 1, h.journal.state.PrunedUntilMS, "a restart loses no request")
+}

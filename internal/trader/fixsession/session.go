@@ -358,7 +358,7 @@ func (s *session) checkTimers() {
 		}
 	case s.deferredLogoutSequence != 0:
 		if now.After(s.logoutDeadline) {
-			s.sendOrderlyLogout(fmt.Sprintf("the messages from MsgSeqNum (34) %d on were not resent, and had no effect", s.Application.GetNextTargetSequence()))
+			s.sendOrderlyLogout(fmt.Sprintf("MsgSeqNum (34) %d was not resent within %s", s.Application.GetNextTargetSequence(), logoutTimeout))
 		}
 	case isIdle && s.isProbing:
 		s.recordError(errors.New("the initiator did not answer a TestRequest"))
