@@ -102,6 +102,12 @@ func (s *Session) HandleFrame(frame Frame, done func()) {
 	}
 }
 
+// HandleClose closes s, and finishes its waiting frames at once. It must be called on its loop.
+func (s *Session) HandleClose() {
+	s.Close()
+	s.resumeInput()
+}
+
 // forwardReveals takes the reveals out of requests that must wait, because a suspension can outlast
 // the reveal window. Their time is still charged in order.
 func (s *Session) forwardReveals(requests []request) {

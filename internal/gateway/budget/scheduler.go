@@ -5,13 +5,10 @@
 package budget
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/tokenbucket"
 )
 
 const (
@@ -20,9 +17,11 @@ const (
 	burstCost   = 100 * time.Millisecond
 	maxDebtCost = 10 * time.Second
 	// The estimates of the running jobs are bounded, which bounds their memory. A larger job runs alone.
-	maxOwnerRunningCost = 10 * time.Millisecond
-	maxOwnerRunningJobs = 32
+	maxPartyRunningCost = 10 * time.Millisecond
+	maxPartyRunningJobs = 32
 	maxRunningCost      = 250 * time.Millisecond
+	// An owner's parties together may run as much as maxOwnerRunningParties of them.
+	maxOwnerRunningParties = 4
 	// outputPollInterval is the period at which a session that does not read is checked.
 	outputPollInterval = 50 * time.Millisecond
 )
@@ -30,35 +29,7 @@ const (
 // Job does some work for a session, and calls finish once with its cost, possibly before returning.
 type Job func(finish func(cost time.Duration))
 
-type waitingJob struct {
-	start    Job
-	estimate time.Duration
-	isUrgent bool
-}
-
-// flow holds the waiting jobs of one session.
-type flow struct {
-	session *session.Session
-	jobs    []waitingJob
-	// finishTime is the virtual time at which jobs[0] would end if all flows ran concurrently.
-	finishTime time.Duration
-}
-
-type owner struct {
-	time  tokenbucket.Bucket
-	flows map[*session.Session]*flow
-	// ready holds the flows that do not wait for their clients to read, by increasing finishTime.
-	ready []*flow
-	// sourceFlowCounts holds the number of flows of each source.
-	sourceFlowCounts map[session.Source]int
-	virtualTime      time.Duration
-	runningCount     int
-	runningCost      time.Duration
-	// isQueued is set while the owner is in Scheduler.queue, or a timer will put it there.
-	isQueued bool
-}
-
-// Scheduler starts jobs in rotation between owners, and by fair queueing between the sources
+// Scheduler starts jobs in rotation between owners, and by fair queueing between the parties
 // of one owner and then between their sessions. One event loop must make all calls.
 type Scheduler struct {
 	environment node.Environment
@@ -85,38 +56,24 @@ func (s *Scheduler) SubmitUrgentJob(client *session.Session, estimate time.Durat
 }
 
 func (s *Scheduler) addJob(client *session.Session, job waitingJob) {
-	key := client.GetOwner()
-	if s.owners[key] == nil {
-		s.owners[key] = &owner{time: tokenbucket.NewTimeShare(timeShare, burstCost, maxDebtCost), flows: map[*session.Session]*flow{}, sourceFlowCounts: map[session.Source]int{}}
+	key := client.GetParty()
+	if s.owners[key.Owner] == nil {
+		s.owners[key.Owner] = newOwner()
 	}
-	charged := s.owners[key]
-	if waiting := charged.flows[client]; waiting != nil {
+	charged := s.owners[key.Owner]
+	sender := charged.getParty(s.environment.Now(), key.Source)
+	if waiting := sender.flows[client]; waiting != nil {
 		waiting.jobs = append(waiting.jobs, job)
 		return
 	}
-	charged.flows[client] = &flow{session: client, jobs: []waitingJob{job}}
-	charged.sourceFlowCounts[client.Source]++
-	charged.addReadyFlow(charged.flows[client])
+	sender.flows[client] = &flow{session: client, jobs: []waitingJob{job}}
+	s.addReadyFlow(charged, sender, sender.flows[client])
+}
+
+func (s *Scheduler) addReadyFlow(charged *owner, sender *party, added *flow) {
+	sender.addReadyFlow(added)
+	charged.updateParty(sender)
 	s.queueOwner(charged)
-}
-
-func (o *owner) addReadyFlow(added *flow) {
-	added.finishTime = o.virtualTime + added.jobs[0].estimate*time.Duration(o.sourceFlowCounts[added.session.Source])
-	if added.jobs[0].isUrgent {
-		added.finishTime = 0
-	}
-	index, _ := slices.BinarySearchFunc(o.ready, added.finishTime+1, func(other *flow, time time.Duration) int {
-		return cmp.Compare(other.finishTime, time)
-	})
-	o.ready = slices.Insert(o.ready, index, added)
-}
-
-func (o *owner) removeFlow(client *session.Session) {
-	delete(o.flows, client)
-	o.sourceFlowCounts[client.Source]--
-	if o.sourceFlowCounts[client.Source] == 0 {
-		delete(o.sourceFlowCounts, client.Source)
-	}
 }
 
 func (s *Scheduler) queueOwner(queued *owner) {
@@ -146,37 +103,45 @@ func (s *Scheduler) serveOwner(served *owner) {
 		return
 	}
 	served.isQueued = false
-	next := served.ready[0]
-	if served.runningCount >= maxOwnerRunningJobs || served.runningCount > 0 && served.runningCost+next.jobs[0].estimate > maxOwnerRunningCost {
+	if len(served.ready) == 0 {
 		return
 	}
-	served.ready[0], served.ready = nil, served.ready[1:]
-	if next.session.IsClosed() || next.session.IsWritable() {
-		s.startJob(served, next)
+	sender := served.ready[0]
+	predictedCost := sender.predictCost()
+	if !served.running.hasRoom(min(predictedCost, maxPartyRunningCost), maxOwnerRunningParties) {
+		return
+	}
+	if next := sender.takeReadyFlow(); next.session.IsClosed() || next.session.IsWritable() {
+		s.startJob(served, sender, sender.takeJob(next), predictedCost)
 	} else {
-		s.environment.After(outputPollInterval, func() {
-			served.addReadyFlow(next)
-			s.queueOwner(served)
-		})
+		served.updateParty(sender)
+		s.environment.After(outputPollInterval, func() { s.addReadyFlow(served, sender, next) })
 	}
 	s.queueOwner(served)
 }
 
-func (s *Scheduler) startJob(charged *owner, source *flow) {
-	job := source.jobs[0]
-	source.jobs[0], source.jobs = waitingJob{}, source.jobs[1:]
-	charged.virtualTime += job.estimate / time.Duration(len(charged.sourceFlowCounts))
-	if len(source.jobs) > 0 {
-		charged.addReadyFlow(source)
-	} else {
-		charged.removeFlow(source.session)
+func (s *Scheduler) startJob(charged *owner, sender *party, job waitingJob, predictedCost time.Duration) {
+	// The owner pays part of the cost in advance, so that at its limit the jobs start one at a time, in fair order.
+	// That part is also what a job takes of the owner's running limit, which leaves the other parties their room.
+	advanceCost := min(predictedCost, maxPartyRunningCost)
+	charged.time.Charge(s.environment.Now(), int(advanceCost))
+	countJobs := func(count int) {
+		sender.running.addJobs(count, predictedCost)
+		charged.running.addJobs(count, advanceCost)
+		s.runningCost += job.estimate * time.Duration(count)
+		charged.updateParty(sender)
 	}
-	charged.runningCount++
-	charged.runningCost, s.runningCost = charged.runningCost+job.estimate, s.runningCost+job.estimate
+	charged.virtualTime = max(charged.virtualTime, sender.chargedTime)
+	countJobs(1)
 	job.start(func(cost time.Duration) {
-		charged.runningCount--
-		charged.runningCost, s.runningCost = charged.runningCost-job.estimate, s.runningCost-job.estimate
-		charged.time.Charge(s.environment.Now(), int(cost))
+		sender.chargedTime += cost - job.estimate
+		sender.estimateError = max(cost-job.estimate, sender.estimateError-sender.estimateError/errorDecayDivisor)
+		countJobs(-1)
+		if cost > advanceCost {
+			charged.time.Charge(s.environment.Now(), int(cost-advanceCost))
+		} else {
+			charged.time.Refund(s.environment.Now(), int(advanceCost-cost))
+		}
 		s.queueOwner(charged)
 	})
 }

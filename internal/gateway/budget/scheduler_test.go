@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -98,6 +99,59 @@ func TestJobWaitsWhileItsClientDoesNotRead(t *testing.T) {
 	connection.IsBlocked = false
 	h.RunFor(time.Second)
 	require.Positive(t, total)
+}
+
+func TestUnderestimatedJobsOfOneSourceTakeOnlyItsShare(t *testing.T) {
+	const estimate, heavyCost, lightCost = 500 * time.Microsecond, 15 * time.Millisecond, time.Millisecond
+	h := newHarness(t)
+	var heavyTotal, lightTotal, maxWait time.Duration
+	var repeatJob func(client *session.Session, cost time.Duration, total *time.Duration)
+	repeatJob = func(client *session.Session, cost time.Duration, total *time.Duration) {
+		h.scheduler.SubmitJob(client, estimate, func(finish func(time.Duration)) {
+			h.Environment.After(time.Millisecond, func() {
+				*total += cost
+				finish(cost)
+				repeatJob(client, cost, total)
+			})
+		})
+	}
+	for range 40 {
+		heavy, _ := h.OpenSession()
+		light, _ := h.OpenSession()
+		light.Source = handshake.ParseSource("192.0.2.1:1")
+		repeatJob(heavy, heavyCost, &heavyTotal)
+		repeatJob(light, lightCost, &lightTotal)
+	}
+	occasional, _ := h.OpenSession()
+	occasional.Source = handshake.ParseSource("192.0.2.2:1")
+	for range 30 {
+		h.RunFor(2 * time.Second)
+		maxWait = max(maxWait, h.measureWait(occasional))
+	}
+	require.InEpsilon(t, heavyTotal, lightTotal, 0.1)
+	require.InEpsilon(t, timeShare*h.Now().Seconds(), (heavyTotal + lightTotal).Seconds(), 0.1)
+	require.Less(t, maxWait, 250*time.Millisecond)
+}
+
+func TestWaitingJobOfOneSourceDelaysNoOtherSource(t *testing.T) {
+	h := newHarness(t)
+	for range 4 {
+		client, _ := h.OpenSession()
+		h.scheduler.SubmitJob(client, 5*maxPartyRunningCost, func(func(time.Duration)) {})
+	}
+	other, _ := h.OpenSession()
+	other.Source = handshake.ParseSource("192.0.2.1:1")
+	require.Zero(t, h.measureWait(other))
+}
+
+func TestIdleSourcesAreForgotten(t *testing.T) {
+	h := newHarness(t)
+	client, _ := h.OpenSession()
+	for index := range 1000 {
+		client.Source = handshake.ParseSource(fmt.Sprintf("10.0.%d.%d:1", index/256, index%256))
+		h.measureWait(client)
+	}
+	require.LessOrEqual(t, len(h.scheduler.owners[client.GetOwner()].parties), minPrunedPartyCount)
 }
 
 func TestAnonymousSourceWithManySessionsGetsNoMoreThanAnother(t *testing.T) {

@@ -20,11 +20,12 @@ import (
 )
 
 const (
-	// An owner may have maxOwnerQueries unanswered queries, and beyond that each of its
-	// sessions guaranteedQueries, because anonymous clients share an owner.
+	// A session.Party may have maxOwnerQueries unanswered queries, and beyond that each of its
+	// sessions guaranteedQueries, because the clients behind one proxy share a party.
 	maxOwnerQueries   = 1024
 	guaranteedQueries = 4
 	// maxTotalOwnerQueries ends that guarantee, since the queries of closed sessions also wait.
+	// An anonymous source may have as many as are left of it.
 	maxTotalOwnerQueries = 1 << 16
 	// maxRequestBytes bounds a waiting query, apart from its accounts.
 	maxRequestBytes = 1 << 10
@@ -64,6 +65,7 @@ type Service struct {
 	publishedBatch uint64
 	sessionCounts  map[*session.Session]int
 	ownerCounts    map[*session.Owner]int
+	partyCounts    map[session.Party]int
 	// waiters holds the queries whose batch is not published yet.
 	waiters []*query
 }
@@ -72,7 +74,7 @@ type Service struct {
 type query struct {
 	service *Service
 	session *session.Session
-	owner   *session.Owner
+	party   session.Party
 	request *kiwarav1.ClientMessage
 	// batch is the lowest acceptable batch while the query waits, and then the one that is read.
 	batch    uint64
@@ -93,27 +95,31 @@ type plan struct {
 func NewService(environment node.Environment, ledger *ledgerclient.Reader, scheduler *budget.Scheduler, getStatus func() *kiwarav1.NetworkStatus) *Service {
 	return &Service{
 		environment: environment, ledger: ledger, scheduler: scheduler, getStatus: getStatus, outcomes: newOutcomeCache(environment, ledger),
-		sessionCounts: map[*session.Session]int{}, ownerCounts: map[*session.Owner]int{},
+		sessionCounts: map[*session.Session]int{}, ownerCounts: map[*session.Owner]int{}, partyCounts: map[session.Party]int{},
 	}
 }
 
 // StartQuery reads at the watermark or later, which covers every batch that this
 // gateway has shown to anyone.
 func (s *Service) StartQuery(client *session.Session, request *kiwarav1.ClientMessage) {
-	owner, sessionCount := client.GetOwner(), s.sessionCounts[client]
-	ownerLimit := maxOwnerQueries
+	party, sessionCount := client.GetParty(), s.sessionCounts[client]
+	partyLimit := maxOwnerQueries
 	if sessionCount < guaranteedQueries {
-		ownerLimit = maxTotalOwnerQueries
+		partyLimit = maxTotalOwnerQueries
 	}
-	if sessionCount >= kiwarav1.MaxConnectionQueries || s.ownerCounts[owner] >= ownerLimit {
+	if party.IsAnonymous {
+		partyLimit = min(partyLimit, maxTotalOwnerQueries-s.ownerCounts[party.Owner])
+	}
+	if sessionCount >= kiwarav1.MaxConnectionQueries || s.partyCounts[party] >= partyLimit {
 		client.SendError(request.RequestId, session.NewOverloadedError(session.RetryDelay,
-			"the client has %d queries in progress, %d of them on this connection", s.ownerCounts[owner], sessionCount))
+			"the client has %d queries in progress, %d of them on this connection", s.partyCounts[party], sessionCount))
 		return
 	}
 	s.sessionCounts[client]++
-	s.ownerCounts[owner]++
+	s.ownerCounts[party.Owner]++
+	s.partyCounts[party]++
 	started := &query{
-		service: s, session: client, owner: owner, request: request,
+		service: s, session: client, party: party, request: request,
 		batch: max(request.MinBatch, s.ledger.Watermark()), deadline: s.environment.Now() + minBatchTimeout,
 	}
 	maxBytes := maxRequestBytes + binary.MaxVarintLen64*len(request.GetGetBalances().GetAccounts())
@@ -215,7 +221,8 @@ func (q *query) finish(frame []byte) {
 		q.cost += jsonByteCost * time.Duration(len(frame))
 	}
 	decrementCount(q.service.sessionCounts, q.session)
-	decrementCount(q.service.ownerCounts, q.owner)
+	decrementCount(q.service.ownerCounts, q.party.Owner)
+	decrementCount(q.service.partyCounts, q.party)
 	if q.session.SendFrame(frame); q.finishJob != nil {
 		q.finishJob(queryCost + q.cost + replyByteCost*time.Duration(len(frame)))
 	}

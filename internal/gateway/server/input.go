@@ -45,7 +45,7 @@ func (s *shard) dispatchEvents() {
 
 func handleEvent(event inputEvent) {
 	if event.done == nil {
-		event.source.session.Close()
+		event.source.session.HandleClose()
 	} else {
 		event.source.session.HandleFrame(event.frame, event.done)
 	}
@@ -69,9 +69,9 @@ type input struct {
 // ReserveBytes implements wspool.Receiver.
 func (i *input) ReserveBytes(count int) error {
 	if i.reserved.bytes == 0 {
-		i.reserved.owner = i.session.GetOwner()
+		i.reserved.party = i.session.GetParty()
 	}
-	if !i.handler.inputBudget.tryExtend(&i.reserved, count, i.handler.limits.inputBytes) {
+	if !i.handler.inputBudget.tryExtend(&i.reserved, i.socket, count, i.handler.limits.inputBytes) {
 		return errInputBudget
 	}
 	return nil
@@ -107,12 +107,13 @@ func (i *input) PollInput(done func()) {
 // HandleClose implements wspool.Receiver.
 func (i *input) HandleClose(error) {
 	i.handler.inputBudget.releaseReservation(i.reserved)
+	i.releaseSource()
 	i.shard.addEvent(inputEvent{source: i})
 }
 
 // finishFrame runs on the session loop.
 func (i *input) finishFrame(reserved reservation) {
-	i.setOwner(i.session.GetOwner())
+	i.setParty(i.session.GetParty())
 	i.handler.inputBudget.releaseReservation(reserved)
 	if i.unhandledCount.Add(-1) == maxUnhandledFrames-1 {
 		i.socket.ResumeInput()

@@ -13,28 +13,65 @@ import (
 type output struct {
 	handler *Handler
 	socket  *wspool.Connection
-	// owner is nil until the session is open.
-	owner atomic.Pointer[session.Owner]
+	// owner is nil until the session is open. source is nil unless the session is open and anonymous.
+	owner  atomic.Pointer[session.Owner]
+	source atomic.Pointer[sourceOutput]
+	// isCheckDue is set while a timer will call checkBacklog.
+	isCheckDue atomic.Bool
 }
 
-func (o *output) setOwner(owner *session.Owner) {
-	if o.owner.Load() != owner {
-		o.owner.Store(owner)
-		o.socket.SetQueueCounter(&owner.UnreadBytes)
+// setParty runs on the session loop.
+func (o *output) setParty(party session.Party) {
+	if o.owner.Load() == party.Owner {
+		return
+	}
+	o.owner.Store(party.Owner)
+	if !party.IsAnonymous {
+		o.releaseSource()
+		o.socket.SetQueueCounters(&party.Owner.UnreadBytes, nil)
+		return
+	}
+	source := o.handler.socketSources.addConnection(party.Source)
+	o.source.Store(source)
+	o.socket.SetQueueCounters(&party.Owner.UnreadBytes, &source.unreadBytes)
+}
+
+func (o *output) releaseSource() {
+	if source := o.source.Swap(nil); source != nil {
+		o.handler.socketSources.removeConnection(source)
 	}
 }
 
-func (o *output) getOwnerBytes() int64 {
-	if owner := o.owner.Load(); owner != nil {
-		return owner.UnreadBytes.Load()
+// exceedsLimit reports whether the owner has more than limitBytes unread or, if it is anonymous, the source more than its part of that.
+func (o *output) exceedsLimit(limitBytes int64) bool {
+	owner := o.owner.Load()
+	if owner == nil {
+		return false
 	}
-	return 0
+	unreadBytes := owner.UnreadBytes.Load()
+	if source := o.source.Load(); source != nil {
+		unreadBytes, limitBytes = source.unreadBytes.Load(), o.handler.socketSources.getSourceLimit(limitBytes, unreadBytes)
+	}
+	return unreadBytes > max(limitBytes, wspool.SmallMessageBytes)
 }
 
-// exceedsShare reports whether the owner has more unread than its limit, or than is left of the total.
+// exceedsShare is exceedsLimit for an owner's limit, or what is left of the total.
 func (o *output) exceedsShare() bool {
 	limits := &o.handler.limits
-	return o.getOwnerBytes() > max(min(limits.ownerOutputBytes, limits.outputBytes-o.handler.sockets.QueuedBytes()), wspool.SmallMessageBytes)
+	return o.exceedsLimit(min(limits.ownerOutputBytes, limits.outputBytes-o.handler.sockets.QueuedBytes()))
+}
+
+// scheduleCheck repeats checkBacklog while the socket has a large backlog, because nothing more may be sent to it.
+func (o *output) scheduleCheck() {
+	if o.isCheckDue.Swap(true) {
+		return
+	}
+	time.AfterFunc(o.handler.limits.congestedWriteTimeout, func() {
+		o.isCheckDue.Store(false)
+		if queuedBytes, isOpen := o.checkBacklog(); isOpen && queuedBytes > wspool.SmallMessageBytes {
+			o.scheduleCheck()
+		}
+	})
 }
 
 // checkBacklog ends a connection that holds memory and does not read, and returns its unread bytes otherwise.
@@ -44,7 +81,7 @@ func (o *output) checkBacklog() (queuedBytes int, isOpen bool) {
 	if queuedBytes == 0 || !o.exceedsShare() {
 		return queuedBytes, true
 	}
-	if time.Since(waitingSince) > limits.congestedWriteTimeout || o.getOwnerBytes() > limits.maxOwnerOutputBytes && queuedBytes > wspool.SmallMessageBytes {
+	if time.Since(waitingSince) > limits.congestedWriteTimeout || o.exceedsLimit(limits.maxOwnerOutputBytes) && queuedBytes > wspool.SmallMessageBytes {
 		o.socket.Abort(fmt.Errorf("the client has left %d bytes unread", queuedBytes))
 		return queuedBytes, false
 	}
@@ -53,8 +90,13 @@ func (o *output) checkBacklog() (queuedBytes int, isOpen bool) {
 
 // Send implements session.Connection.
 func (o *output) Send(frame []byte) {
-	if _, isOpen := o.checkBacklog(); isOpen {
-		o.socket.Send(frame)
+	queuedBytes, isOpen := o.checkBacklog()
+	if !isOpen {
+		return
+	}
+	o.socket.Send(frame)
+	if queuedBytes+len(frame) > wspool.SmallMessageBytes {
+		o.scheduleCheck()
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -18,9 +17,6 @@ import (
 	"kiwara.example/kiwara/internal/platform/handshake"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
-
-// maxUnreadJSONBytes bounds the replies that HTTP clients have not read. Further HTTP queries wait.
-const maxUnreadJSONBytes = 32 << 20
 
 // publicQueries maps each URL path to its field of ClientMessage.
 var publicQueries = map[string]protoreflect.Name{
@@ -39,10 +35,10 @@ var httpStatuses = map[kiwarav1.ErrorCode]int{
 // RegisterPublicQueries serves the queries that need no authentication as JSON. Each request is
 // an anonymous session with one query, so it shares the limits of anonymous WebSockets.
 func (h *Handler) RegisterPublicQueries(mux *http.ServeMux) {
-	unreadBytes := new(atomic.Int64)
 	for path, field := range publicQueries {
 		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
-			connection := &httpConnection{unreadBytes: unreadBytes, frames: make(chan []byte, 8)}
+			connection := &httpConnection{handler: h, source: h.httpSources.addConnection(handshake.ParseSource(request.RemoteAddr)), frames: make(chan []byte, 8)}
+			defer h.httpSources.removeConnection(connection.source)
 			var reply proto.Message
 			if query, err := parseQuery(field, request.URL.RawQuery); err != nil {
 				reply = session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
@@ -86,7 +82,7 @@ func (h *Handler) runQuery(request *http.Request, connection *httpConnection, qu
 	var opened *gateway.Session
 	h.shards[loopIndex].dispatch(func() {
 		opened = h.core.OpenSessionOnLoop(loopIndex, connection)
-		opened.ConvertsToJSON, opened.Source = true, handshake.ParseSource(request.RemoteAddr)
+		opened.ConvertsToJSON, opened.Source = true, connection.source.source
 		opened.HandleFrame(frame, nil)
 	})
 	defer h.shards[loopIndex].dispatch(func() { opened.Close() })
@@ -120,9 +116,9 @@ func findReply(encoded []byte) proto.Message {
 
 // httpConnection implements session.Connection for one request.
 type httpConnection struct {
-	// unreadBytes is shared by all requests.
-	unreadBytes *atomic.Int64
-	frames      chan []byte
+	handler *Handler
+	source  *sourceOutput
+	frames  chan []byte
 }
 
 func (c *httpConnection) Send(frame []byte) {
@@ -132,7 +128,14 @@ func (c *httpConnection) Send(frame []byte) {
 	}
 }
 
-func (c *httpConnection) IsWritable() bool { return c.unreadBytes.Load() < maxUnreadJSONBytes }
+func (c *httpConnection) IsWritable() bool {
+	return c.source.unreadBytes.Load() <= c.handler.httpSources.getSourceLimit(c.handler.limits.jsonBytes, c.handler.unreadJSONBytes.Load())
+}
+
+func (c *httpConnection) addUnreadBytes(delta int) {
+	c.handler.unreadJSONBytes.Add(int64(delta))
+	c.source.unreadBytes.Add(int64(delta))
+}
 
 func (*httpConnection) Flush(done func()) { done() }
 
@@ -146,8 +149,8 @@ func (c *httpConnection) writeReply(writer http.ResponseWriter, reply proto.Mess
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	c.unreadBytes.Add(int64(len(encoded)))
-	defer c.unreadBytes.Add(-int64(len(encoded)))
+	c.addUnreadBytes(len(encoded))
+	defer c.addUnreadBytes(-len(encoded))
 	header := writer.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("X-Content-Type-Options", "nosniff")

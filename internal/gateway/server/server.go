@@ -7,6 +7,7 @@ package server
 
 import (
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway"
@@ -31,6 +32,8 @@ type limits struct {
 	// congestedWriteTimeout ago, or if the owner has maxOwnerOutputBytes unread.
 	congestedWriteTimeout time.Duration
 	maxOwnerOutputBytes   int64
+	// The HTTP queries of a source wait while its unread replies exceed its part of jsonBytes.
+	jsonBytes int64
 	// inputBytes is the capacity of the inputBudget.
 	inputBytes int
 	// frameTimeout bounds the time to read or write a message once it has begun.
@@ -48,6 +51,7 @@ var defaultLimits = limits{
 	outputBytes:           192 << 20,
 	maxOwnerOutputBytes:   128 << 20,
 	congestedWriteTimeout: 250 * time.Millisecond,
+	jsonBytes:             32 << 20,
 	inputBytes:            128 << 20,
 	frameTimeout:          10 * time.Second,
 	startTimeout:          3 * time.Second,
@@ -64,6 +68,9 @@ type Handler struct {
 	shards      []shard
 	inputBudget inputBudget
 	handshakes  handshake.Pending
+	// socketSources counts the unread output of WebSockets, and httpSources that of HTTP queries, whose sum is unreadJSONBytes.
+	socketSources, httpSources sourceOutputs
+	unreadJSONBytes            atomic.Int64
 }
 
 // NewHandler returns the Handler of core. Each of dispatchers must run its argument on the session
@@ -119,7 +126,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	opened.shard.dispatch(func() {
 		opened.session = h.core.OpenSessionOnLoop(loopIndex, opened)
 		opened.session.Source, opened.sharedSession = source, opened.session.Session
-		opened.setOwner(opened.session.GetOwner())
+		opened.setParty(opened.session.GetParty())
 		socket.Start(opened)
 	})
 }

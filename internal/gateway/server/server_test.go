@@ -52,7 +52,10 @@ func serveCluster(t *testing.T, cluster *gatewaytest.Cluster, adjust func(*limit
 	adjusted := defaultLimits
 	adjust(&adjusted)
 	handler := newLimitedHandler(cluster.Gateways[0], []func(func()){post, post}, nil, adjusted)
-	listener := httptest.NewUnstartedServer(handler)
+	mux := http.NewServeMux()
+	mux.Handle("/", handler)
+	handler.RegisterPublicQueries(mux)
+	listener := httptest.NewUnstartedServer(applySourceHeader(mux))
 	listener.Listener = wspool.WrapListener(listener.Listener)
 	listener.Config.ConnState = handler.TrackConnection
 	listener.Start()
@@ -68,7 +71,7 @@ func serveCluster(t *testing.T, cluster *gatewaytest.Cluster, adjust func(*limit
 		clock.Wait()
 		listener.Close()
 		require.Eventually(t, func() bool {
-			return handler.sockets.ConnectionCount() == 0 && handler.sockets.QueuedBytes() == 0 && countInputBytes(handler) == 0
+			return handler.sockets.ConnectionCount() == 0 && handler.sockets.QueuedBytes() == 0 && countInputBytes(handler) == 0 && handler.socketSources.sourceCount.Load() == 0
 		}, testTimeout, time.Millisecond, "closed connections must release every budget")
 	})
 	return &testServer{t, ctx, cluster, handler, listener.URL}
@@ -81,7 +84,12 @@ func countInputBytes(handler *Handler) int {
 }
 
 func (s *testServer) connectClient() (*websocket.Conn, *kiwarav1.Hello) {
-	socket, _, err := websocket.Dial(s.ctx, s.url, nil)
+	return s.connectFrom("")
+}
+
+// connectFrom connects as the IP address source, or as the real one if that is empty.
+func (s *testServer) connectFrom(source string) (*websocket.Conn, *kiwarav1.Hello) {
+	socket, _, err := websocket.Dial(s.ctx, s.url, &websocket.DialOptions{HTTPHeader: http.Header{sourceHeader: {source}}})
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = socket.CloseNow() })
 	socket.SetReadLimit(kiwarav1.MaxServerFrameBytes)

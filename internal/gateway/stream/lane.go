@@ -59,6 +59,8 @@ type delivery struct {
 	isTrading bool
 	// cost is at first the stream's liveCost.
 	cost time.Duration
+	// priorityCost orders the admission.
+	priorityCost time.Duration
 	// isAdmitted is set if the batch fits the limits. frame is nil if the stream skips it.
 	isAdmitted, needsFrame bool
 	frame                  []byte
@@ -159,11 +161,30 @@ func (d *delivery) getPriorityCost() time.Duration {
 	return d.cost
 }
 
-// admitDeliveries applies the limits before any frame is built. Cheap streams go first, so that
-// among anonymous clients only the expensive ones fall behind.
+// sortForAdmission puts cheap streams first. An anonymous stream counts with the cheaper ones of its source,
+// so that only the sources that use the most fall behind.
+func sortForAdmission(deliveries []delivery) {
+	comparePriorities := func(a, b delivery) int { return cmp.Compare(a.priorityCost, b.priorityCost) }
+	for i := range deliveries {
+		deliveries[i].priorityCost = deliveries[i].getPriorityCost()
+	}
+	slices.SortStableFunc(deliveries, comparePriorities)
+	sourceCosts := map[session.Source]time.Duration{}
+	for i := range deliveries {
+		if current := &deliveries[i]; current.soleTrader < 0 && current.stream.party.IsAnonymous {
+			sourceCosts[current.stream.party.Source] += current.priorityCost
+			current.priorityCost = sourceCosts[current.stream.party.Source]
+		}
+	}
+	if len(sourceCosts) > 0 {
+		slices.SortStableFunc(deliveries, comparePriorities)
+	}
+}
+
+// admitDeliveries applies the limits before any frame is built.
 func admitDeliveries(meter *records.Meter, deliveries []delivery) {
 	type ownerCost struct{ own, extra time.Duration }
-	slices.SortStableFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.getPriorityCost(), b.getPriorityCost()) })
+	sortForAdmission(deliveries)
 	ownerCosts, totalExtraCost := make(map[*session.Owner]ownerCost, len(deliveries)), time.Duration(0)
 	for i := range deliveries {
 		current := &deliveries[i]

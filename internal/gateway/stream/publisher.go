@@ -60,7 +60,7 @@ type Publisher struct {
 func NewPublisher(environment node.Environment, ledger Ledger, scheduler *budget.Scheduler, onPublish func(*ledgerclient.Batch)) *Publisher {
 	p := &Publisher{
 		environment: environment, ledger: ledger, onPublish: onPublish,
-		registry:    registry{map[*session.Session][]*stream{}, map[*session.Owner]int{}},
+		registry:    registry{sessionStreams: map[*session.Session][]*stream{}, partyWeights: map[session.Party]int{}},
 		settlements: lane{environment: environment, queue: environment.NewQueue(), workerCount: settlementWorkerCount},
 		markets:     lane{environment: environment, queue: environment.NewQueue(), workerCount: 1},
 	}
@@ -87,9 +87,13 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 			ExcludedKinds: records.GetUnknownKinds(request.LastRecordKind),
 			Tickers:       request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
 		},
-		requestID: requestID, session: client, owner: client.GetOwner(), everyBatch: request.EveryBatch, lane: &p.settlements,
+		requestID: requestID, session: client, party: client.GetParty(), everyBatch: request.EveryBatch, lane: &p.settlements,
 		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), liveCost: maxOwnerExtraCost / 64, soleTrader: -1,
 		needsCertificates: request.Certificates,
+	}
+	if failure := p.registry.addStream(opened); failure != nil {
+		client.SendError(requestID, failure)
+		return
 	}
 	if len(request.Traders) == 1 && len(request.Instruments) == 0 && !request.Tickers {
 		opened.soleTrader = int64(request.Traders[0])
@@ -103,7 +107,6 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 	if request.AfterBatch != nil {
 		opened.position = *request.AfterBatch
 	}
-	p.registry.addStream(opened)
 	opened.lane.streams = append(opened.lane.streams, opened)
 	client.SendMessage(requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: opened.position}}})
 	p.continueStream(opened, nil)

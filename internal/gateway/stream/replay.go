@@ -154,7 +154,7 @@ func (r *replayer) readPage(executor node.Queue, group []*replay, done func()) {
 	if trader := group[0].stream.session.GetFirstTrader(); trader != nil {
 		query.Client = ledgerrpc.GetTraderClient(trader.ID)
 	}
-	if slices.ContainsFunc(group, func(other *replay) bool { return other.stream.owner != group[0].stream.owner }) {
+	if slices.ContainsFunc(group, func(other *replay) bool { return other.stream.party.Owner != group[0].stream.party.Owner }) {
 		query.Client = ledgerrpc.GatewayClient
 	}
 	if query.Proofs {

@@ -14,14 +14,16 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/records"
 	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/platform/fairqueue"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
 	// progressIntervalBatches is the longest distance between a live stream's messages.
 	progressIntervalBatches = 10
-	// A stream's memory counts as streamWeight IDs plus its own. One owner's streams may weigh
-	// maxOwnerWeight, and light sessions may add more, because anonymous clients share an owner.
+	// A stream's memory counts as streamWeight IDs plus its own. One session.Party's streams may weigh
+	// maxOwnerWeight, and light sessions may add more, because the clients behind one proxy share a party.
+	// All anonymous sources together have maxLightOwnerWeight.
 	streamWeight        = 64
 	maxOwnerWeight      = 1 << 21
 	maxLightOwnerWeight = 1 << 23
@@ -41,14 +43,16 @@ type stream struct {
 	needsCertificates bool
 	// soleTrader is the trader of a selection that has nothing else, or -1.
 	soleTrader int64
-	// owner is the one that the stream's weight counts against.
-	owner *session.Owner
+	// party is the one that the stream's weight counts against.
+	party session.Party
 	// openedBatch is the watermark at which the stream was opened.
 	openedBatch uint64
 	// filterVersion is the version from which the ledger filter covers selection.
 	filterVersion uint64
 	lane          *lane
 
+	// anonymousItem is the position of an anonymous stream in registry.anonymous.
+	anonymousItem *fairqueue.WeightedItem[session.Source, *stream]
 	// position is the last batch that was sent or skipped, and offset the part of the next one that was sent.
 	position uint64
 	offset   int
@@ -70,7 +74,9 @@ func (s *stream) getWeight() int { return streamWeight + s.selection.CountIDs() 
 // registry holds the streams of each session, and applies the limits on their number and size.
 type registry struct {
 	sessionStreams map[*session.Session][]*stream
-	ownerWeights   map[*session.Owner]int
+	partyWeights   map[session.Party]int
+	// anonymous holds the anonymous streams that have not been released or evicted.
+	anonymous fairqueue.WeightedSet[session.Source, *stream]
 }
 
 func (r *registry) checkSubscription(client *session.Session, request *kiwarav1.Subscribe) *kiwarav1.Error {
@@ -90,15 +96,32 @@ func (r *registry) checkSubscription(client *session.Session, request *kiwarav1.
 	if len(streams)*streamWeight+idCount <= lightSessionWeight {
 		maxWeight = maxLightOwnerWeight
 	}
-	if failure == nil && r.ownerWeights[client.GetOwner()]+addedCount > maxWeight {
-		return session.NewOverloadedError(session.RetryDelay, "the streams of this trader, or of all anonymous clients, exceed %d identifiers", maxWeight)
+	if failure == nil && r.partyWeights[client.GetParty()]+addedCount > maxWeight {
+		return session.NewOverloadedError(session.RetryDelay, "the streams of this trader, or of this anonymous source, exceed %d identifiers", maxWeight)
 	}
 	return failure
 }
 
-func (r *registry) addStream(added *stream) {
+// addStream fails if the anonymous streams are at their limit, unless it can end those of a source that has more.
+func (r *registry) addStream(added *stream) *kiwarav1.Error {
+	if added.party.IsAnonymous {
+		for r.anonymous.GetTotalWeight()+added.getWeight() > maxLightOwnerWeight {
+			failure := session.NewOverloadedError(session.RetryDelay,
+				"the streams of all anonymous clients exceed %d identifiers, and no source has more than this one", maxLightOwnerWeight)
+			evicted, isEvicted := r.anonymous.EvictFor(added.party.Source, added.getWeight())
+			if !isEvicted {
+				return failure
+			}
+			if !evicted.isClosed {
+				evicted.session.SendError(evicted.requestID, failure)
+				r.closeStream(evicted)
+			}
+		}
+		added.anonymousItem = r.anonymous.Add(added.party.Source, added, added.getWeight())
+	}
 	r.sessionStreams[added.session] = append(r.sessionStreams[added.session], added)
-	r.ownerWeights[added.owner] += added.getWeight()
+	r.partyWeights[added.party] += added.getWeight()
+	return nil
 }
 
 // findStream returns the stream that requestID names, or nil.
@@ -122,7 +145,9 @@ func (r *registry) closeStream(closed *stream) {
 
 // releaseWeight follows the removal of the last reference to a stream.
 func (r *registry) releaseWeight(removed *stream) {
-	if r.ownerWeights[removed.owner] -= removed.getWeight(); r.ownerWeights[removed.owner] == 0 {
-		delete(r.ownerWeights, removed.owner)
+	r.anonymous.Remove(removed.anonymousItem)
+	r.partyWeights[removed.party] -= removed.getWeight()
+	if r.partyWeights[removed.party] == 0 {
+		delete(r.partyWeights, removed.party)
 	}
 }

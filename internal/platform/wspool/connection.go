@@ -59,8 +59,8 @@ type Connection struct {
 	inlineQueues [2][2][]byte
 	// queuedBytes covers queue and the message that is being written.
 	queuedBytes int
-	// queueCounter, if not nil, includes queuedBytes.
-	queueCounter *atomic.Int64
+	// Each of queueCounters that is not nil includes queuedBytes.
+	queueCounters [2]*atomic.Int64
 	// waitingSince is when a message was last finished or queuedBytes last became positive.
 	waitingSince time.Time
 	isClosing    bool
@@ -122,15 +122,22 @@ func (c *Connection) Backlog() (queuedBytes int, waitingSince time.Time) {
 	return c.queuedBytes, c.waitingSince
 }
 
-// SetQueueCounter makes counter include the length of the unwritten messages, in place of the previous counter.
-func (c *Connection) SetQueueCounter(counter *atomic.Int64) {
+// SetQueueCounters makes two counters include the length of the unwritten messages, in place of the previous ones. Either may be nil.
+func (c *Connection) SetQueueCounters(first, second *atomic.Int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.queueCounter != nil {
-		c.queueCounter.Add(-int64(c.queuedBytes))
+	c.addToCounters(-c.queuedBytes)
+	c.queueCounters = [...]*atomic.Int64{first, second}
+	c.addToCounters(c.queuedBytes)
+}
+
+// addToCounters needs the mutex.
+func (c *Connection) addToCounters(delta int) {
+	for _, counter := range c.queueCounters {
+		if counter != nil {
+			counter.Add(int64(delta))
+		}
 	}
-	c.queueCounter = counter
-	counter.Add(int64(c.queuedBytes))
 }
 
 // ResumeInput ends the pause that Receiver.HandleMessage requested.
@@ -162,9 +169,7 @@ func (c *Connection) addQueuedBytes(delta int) {
 	}
 	c.queuedBytes += delta
 	c.pool.queuedBytes.Add(int64(delta))
-	if c.queueCounter != nil {
-		c.queueCounter.Add(int64(delta))
-	}
+	c.addToCounters(delta)
 }
 
 // runTurn reads before it writes, so that the receiver's replies leave in the same turn.
