@@ -37,8 +37,8 @@ const (
 	pageByteCost     = 2 * time.Nanosecond
 )
 
-// freeCopyCount is the number of streams that get a trader's records as its own settlements.
-const freeCopyCount = 3
+// FreeCopyCount is the number of streams that get a trader's records as its own settlements.
+const FreeCopyCount = 3
 
 // Selection is the part of each batch that a client has requested. It is immutable.
 type Selection struct {
@@ -132,12 +132,12 @@ type Meter struct {
 func NewMeter(view *View) *Meter { return &Meter{view, make([]uint8, len(view.sections))} }
 
 // MeasureSelection returns the cost of encoding selected. ownCost is for the records that fewer
-// than freeCopyCount earlier selections had, and extraCost for the rest and for market data.
+// than FreeCopyCount earlier selections had, and extraCost for the rest and for market data.
 func (m *Meter) MeasureSelection(selected *Selection) (ownCost, extraCost time.Duration) {
 	byteCost := selected.getRecordByteCost()
 	for _, trader := range selected.Traders {
 		m.view.visitSections(trader, func(index int32) {
-			if cost := byteCost * time.Duration(len(m.view.sections[index].records)); m.copyCounts[index] < freeCopyCount {
+			if cost := byteCost * time.Duration(len(m.view.sections[index].records)); m.copyCounts[index] < FreeCopyCount {
 				ownCost += cost
 				m.copyCounts[index]++
 			} else {

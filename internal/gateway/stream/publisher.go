@@ -60,7 +60,7 @@ type Publisher struct {
 func NewPublisher(environment node.Environment, ledger Ledger, scheduler *budget.Scheduler, onPublish func(*ledgerclient.Batch)) *Publisher {
 	p := &Publisher{
 		environment: environment, ledger: ledger, onPublish: onPublish,
-		registry:    registry{sessionStreams: map[*session.Session][]*stream{}, partyWeights: map[session.Party]int{}},
+		registry:    registry{sessionStreams: map[*session.Session][]*stream{}, partyWeights: map[session.Party]int{}, freeCopyCounts: map[*session.Trader]int{}},
 		settlements: lane{environment: environment, queue: environment.NewQueue(), workerCount: settlementWorkerCount},
 		markets:     lane{environment: environment, queue: environment.NewQueue(), workerCount: 1},
 	}

@@ -69,6 +69,10 @@ func (h *harness) settleBatch(marketCount int, fillCounts ...int) {
 	for trader, count := range fillCounts {
 		slice = protocol.AppendSection(slice, protocol.SectionTrader, uint32(trader), bytes.Repeat(encodedFill, count))
 	}
+	h.settleSlice(slice)
+}
+
+func (h *harness) settleSlice(slice []byte) {
 	batch := &ledgerclient.Batch{Slices: [][]byte{slice}}
 	batch.Certificate.Header.Batch = h.ledger.Watermark() + 1
 	h.ledger.batches = append(h.ledger.batches, batch)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/batchcache"
@@ -29,6 +30,8 @@ const (
 	maxStreamPageCost  = 20 * time.Millisecond
 	maxStreamPageBytes = 4 << 20
 	maxPageBytes       = 16 << 20
+	// A fragment below minCreditedFragmentBytes fits the budget, and is not searched for credits.
+	minCreditedFragmentBytes = 16 << 10
 	// minReplayCost is charged for any page.
 	minReplayCost = 50 * time.Microsecond
 	// The cache holds cachedBatchCount batches in full, after one in which minCachedReplays streams replayed.
@@ -67,7 +70,9 @@ type replay struct {
 	frameBytes          int
 	// cost is that of the encoding, and readCost the stream's part of the read.
 	cost, readCost time.Duration
-	err            error
+	// creditCost is the part of cost that the owner is not charged for.
+	creditCost time.Duration
+	err        error
 }
 
 func (r *replayer) startIfBehind(current *stream) {
@@ -107,6 +112,15 @@ func (s *stream) estimateReplayCost() time.Duration {
 
 // sharesPages ignores the cost of the read, which sharing divides.
 func (s *stream) sharesPages() bool { return s.estimateReplayCost() <= maxSharedReplayCost }
+
+// measureCreditShare returns the part of a batch that is not charged, because other traders can cause any amount of it.
+// Batches before the opening and further copies are the client's choice, and are charged in full.
+func (s *stream) measureCreditShare(view *records.View) float64 {
+	if len(s.freeTraders) == 0 || view.GetBatch() <= s.openedBatch {
+		return 0
+	}
+	return view.MeasureCreditShare(&s.selection)
+}
 
 // needsTickers excludes a stream that is still replaying what preceded its opening.
 func (s *stream) needsTickers() bool { return s.selection.Tickers && s.position >= s.openedBatch }
@@ -198,7 +212,8 @@ func (r *replayer) finishReplay(finished *replay) {
 	}
 	current.position, current.offset, current.replayCost, current.isReplaying = finished.position, finished.offset, minReplayCost+finished.cost, false
 	current.readCost = finished.readCost
-	finished.finishJob(current.replayCost + current.readCost)
+	chargedShare := 1 - float64(finished.creditCost)/float64(current.replayCost)
+	finished.finishJob(time.Duration(chargedShare * float64(current.replayCost+current.readCost)))
 	r.onPage(current, finished.err)
 }
 
@@ -234,13 +249,17 @@ func (r *replay) encodeBatches(encoder *records.Encoder, views []*records.View, 
 	for _, view := range views {
 		// The gateway's last cut certificate, which covers older batches, may be behind a recent one.
 		selected.Certificate = r.stream.needsCertificates && view.GetBatch()+ledgerrpc.RecentHistoryBatches > r.lastBatch
+		getCreditShare := sync.OnceValue(func() float64 { return r.stream.measureCreditShare(view) })
 		for r.position < view.GetBatch() && view.GetBatch() <= r.lastBatch {
-			if r.position = view.GetBatch() - 1; r.cost > maxStreamPageCost || r.frameBytes > maxStreamPageBytes {
+			if r.position = view.GetBatch() - 1; r.cost-r.creditCost > maxStreamPageCost || r.frameBytes > maxStreamPageBytes {
 				return
 			}
 			fragment, err := encoder.EncodeFragment(view, &selected, r.offset)
 			if r.cost, r.err = r.cost+fragment.Cost, err; err != nil {
 				return
+			}
+			if len(fragment.Body) >= minCreditedFragmentBytes {
+				r.creditCost += time.Duration(getCreditShare() * float64(fragment.Cost))
 			}
 			if !fragment.IsEmpty {
 				r.frames, r.frameBytes = append(r.frames, session.WrapBody(r.stream.requestID, settledBatchField, fragment.Body)), r.frameBytes+len(fragment.Body)

@@ -45,6 +45,8 @@ type stream struct {
 	soleTrader int64
 	// party is the one that the stream's weight counts against.
 	party session.Party
+	// freeTraders holds the traders of selection if the stream is among the first records.FreeCopyCount of each, and is empty otherwise.
+	freeTraders []*session.Trader
 	// openedBatch is the watermark at which the stream was opened.
 	openedBatch uint64
 	// filterVersion is the version from which the ledger filter covers selection.
@@ -75,6 +77,8 @@ func (s *stream) getWeight() int { return streamWeight + s.selection.CountIDs() 
 type registry struct {
 	sessionStreams map[*session.Session][]*stream
 	partyWeights   map[session.Party]int
+	// freeCopyCounts counts the streams that have each trader in freeTraders.
+	freeCopyCounts map[*session.Trader]int
 	// anonymous holds the anonymous streams that have not been released or evicted.
 	anonymous fairqueue.WeightedSet[session.Source, *stream]
 }
@@ -121,7 +125,22 @@ func (r *registry) addStream(added *stream) *kiwarav1.Error {
 	}
 	r.sessionStreams[added.session] = append(r.sessionStreams[added.session], added)
 	r.partyWeights[added.party] += added.getWeight()
+	r.assignFreeCopy(added)
 	return nil
+}
+
+func (r *registry) assignFreeCopy(added *stream) {
+	traders := make([]*session.Trader, len(added.selection.Traders))
+	for i, id := range added.selection.Traders {
+		traders[i] = added.session.FindTrader(id)
+		if r.freeCopyCounts[traders[i]] >= records.FreeCopyCount {
+			return
+		}
+	}
+	for _, trader := range traders {
+		r.freeCopyCounts[trader]++
+	}
+	added.freeTraders = traders
 }
 
 // findStream returns the stream that requestID names, or nil.
@@ -145,6 +164,12 @@ func (r *registry) closeStream(closed *stream) {
 
 // releaseWeight follows the removal of the last reference to a stream.
 func (r *registry) releaseWeight(removed *stream) {
+	for _, trader := range removed.freeTraders {
+		r.freeCopyCounts[trader]--
+		if r.freeCopyCounts[trader] == 0 {
+			delete(r.freeCopyCounts, trader)
+		}
+	}
 	r.anonymous.Remove(removed.anonymousItem)
 	r.partyWeights[removed.party] -= removed.getWeight()
 	if r.partyWeights[removed.party] == 0 {
