@@ -174,6 +174,25 @@ func TestEnvelopesAreRefusedWhileACredentialIsUnchecked(t *testing.T) {
 	s.trader.settleOperations(1, newOrder(1, 1, protocol.SideBuy))
 }
 
+func TestRevocationExcusesOnlyTheOtherTradersOfAConnection(t *testing.T) {
+	for trader, isExcused := range map[protocol.TraderID]bool{1: true, 2: false} {
+		s := startMissScenario(t)
+		revoker, key := connectClient(t, s.Cluster, 1, 2), protocoltest.DeriveKey("trade-only", 2)
+		revoker.settleOperations(2, protocol.Operation{Kind: protocol.OperationAddKey, Key: key.PublicKey(), TradeOnly: true})
+		require.Empty(t, s.trader.callGateway(s.NewAuthenticate(s.trader.hello, 2, key).GetAuthenticate()).GetAuthenticated().Failures)
+		revocation := revoker.submitEnvelope(revoker.sealOperations(2, protocol.Operation{Kind: protocol.OperationRevokeKey, Key: key.PublicKey()}))
+		revoker.revealEnvelope(revocation, revoker.waitForVerdict(revocation).Batch)
+		// Each client counts its nonces from the same start.
+		s.trader.sealBuy(trader)
+		s.trader.sealBuy(trader)
+		sealed := s.trader.submitEnvelope(s.trader.sealBuy(trader))
+		require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, s.trader.waitForClose())
+		observer := map[protocol.TraderID]*testClient{1: s.observer, 2: revoker}[trader]
+		require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_UNREVEALED, observer.waitForOutcome(sealed).Status)
+		require.Equal(t, isExcused, s.GetEnvironment(node.Matcher(0)).Counters["excused_misses"] == 1, "trader %d", trader)
+	}
+}
+
 func TestSlowWriteExcusesOnlyItsOwnSession(t *testing.T) {
 	s := startMissScenario(t)
 	withholder := connectClient(t, s.Cluster, 0, 2)

@@ -190,6 +190,7 @@ func (a *Authenticator) ApplyRevocations(batch uint64, revocations []ledgerrpc.R
 func (t *traderLogins) closeLogins(batch uint64, revoked ledgerrpc.Revocation) {
 	for _, current := range t.logins {
 		if current.key == revoked.Key {
+			current.session.RecordForcedClose(&revoked.Trader)
 			current.session.Fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
 				"batch %d revoked key %s of trader %d", batch, revoked.Key, revoked.Trader))
 		}

@@ -128,6 +128,9 @@ func (i *Ingest) attestMisses(cut *acknowledgedCut, queuedAt time.Duration, serv
 	// Clients may still be leaving because of a disruption until its batches have settled.
 	coversClosedSessions := healthyTime > i.disruptions.getBacklogTime()
 	i.reveals.attestMisses(batch, func(missed *Submission) bool {
+		if missed.session.IsCloseExcused(missed.envelope.Trader) {
+			return false
+		}
 		// After an outage, a client must read the records of its backlog before its next acknowledgment.
 		if queuedAt < i.disruptions.backlogReadAt && missed.session.GetSentBytes() >= minBacklogBytes {
 			return false

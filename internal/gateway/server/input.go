@@ -105,7 +105,11 @@ func (i *input) PollInput(done func()) {
 }
 
 // HandleClose implements wspool.Receiver.
-func (i *input) HandleClose(error) {
+func (i *input) HandleClose(cause error) {
+	if errors.Is(cause, errInputBudget) || errors.Is(cause, errInputEvicted) {
+		// Other clients decide how much of the budget is left.
+		i.sharedSession.RecordForcedClose(nil)
+	}
 	i.handler.inputBudget.releaseReservation(i.reserved)
 	i.releaseSource()
 	i.shard.addEvent(inputEvent{source: i})

@@ -88,6 +88,8 @@ type Session struct {
 	firstTrader atomic.Pointer[Trader]
 	// uncheckedTrader is the argument of the last RecordUncheckedCredential, or nil.
 	uncheckedTrader atomic.Pointer[protocol.TraderID]
+	// forcedClose is nil before RecordForcedClose.
+	forcedClose atomic.Pointer[forcedClose]
 	// owner repeats that of firstTrader, which saves a cache miss.
 	owner atomic.Pointer[Owner]
 	// deliveryRank has the low half of a batch number above that batch's rank.
