@@ -76,6 +76,10 @@ func (r *Relay) Start() { node.RunPeriodically(r.environment, routePeriod, r.rot
 
 func (r *Relay) rotateRoutes() { r.routes, r.oldRoutes = map[protocol.Hash]*route{}, r.routes }
 
+func (r *Relay) findRoute(digest protocol.Hash) *route {
+	return cmp.Or(r.routes[digest], r.oldRoutes[digest])
+}
+
 // ForwardRequests sends the encoded requests of client's traders to every matcher, and ignores others.
 func (r *Relay) ForwardRequests(client *session.Session, requestID uint64, encoded []byte) {
 	requests, err := escrow.DecodeSubkeyRequests(encoded)
@@ -128,6 +132,12 @@ func (r *Relay) sendRequests(requests []queuedRequest, items []signature.Item, i
 	for i := range requests {
 		if !isValid[i] {
 			r.refuseRequest(&requests[i], items[i].Digest)
+			continue
+		}
+		if earlier := r.findRoute(items[i].Digest); earlier != nil && earlier.missingCount > 0 {
+			// Responses name only the digest, so a second route would take those of the first, which would then stay outstanding.
+			earlier.queuedRequest = requests[i]
+			r.outstandingCount--
 			continue
 		}
 		if len(r.routes) == maxRoutes {
@@ -188,8 +198,7 @@ func (r *Relay) HandleResponses(matcher int, payload []byte) {
 		return
 	}
 	for i := range responses {
-		digest := responses[i].RequestDigest
-		target := cmp.Or(r.routes[digest], r.oldRoutes[digest])
+		target := r.findRoute(responses[i].RequestDigest)
 		if target == nil || int(responses[i].Matcher) != matcher || target.hasResponded[matcher] {
 			continue
 		}

@@ -93,6 +93,29 @@ func TestRequestWaitsOnlyForTheOutstandingOnesOfAnotherSource(t *testing.T) {
 	require.Equal(t, maxOutstandingRequests+1, slices.Index(*forwarded, expected))
 }
 
+func TestCopiesOfAnOutstandingRequestTakeNoSlot(t *testing.T) {
+	h, relay, forwarded := startRelay(t)
+	heavy, _ := h.OpenSession(session.NewTrader(1))
+	light, _ := h.OpenSession(session.NewTrader(2))
+	repeated, expected := signRequest(relay.network, 1, 1), signRequest(relay.network, 2, 1)
+	for range maxOutstandingRequests {
+		relay.ForwardRequests(heavy, 0, repeated.Append(nil))
+		for len(relay.isQueued) > 0 {
+			relay.verifyNextRequests()
+		}
+	}
+	h.RunFor(outstandingTimeout / 4)
+	relay.ForwardRequests(light, 0, expected.Append(nil))
+	h.RunFor(outstandingTimeout / 4)
+	require.Equal(t, []escrow.SubkeyRequest{repeated, expected}, *forwarded)
+
+	h.RunFor(outstandingTimeout)
+	require.Zero(t, relay.outstandingCount)
+	relay.ForwardRequests(heavy, 0, repeated.Append(nil))
+	h.RunFor(outstandingTimeout / 4)
+	require.Len(t, *forwarded, 3, "a repetition after the timeout is forwarded")
+}
+
 func TestQueuedRepetitionOfAnAnsweredRequestIsDropped(t *testing.T) {
 	h, relay, forwarded := startRelay(t)
 	client, _ := h.OpenSession(session.NewTrader(1))
