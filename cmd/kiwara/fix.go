@@ -19,6 +19,7 @@ type fixCommand struct {
 }
 
 func (c *fixCommand) Run(ctx context.Context) error {
+	surviveClosedLog()
 	network, trader, err := c.readCredentials()
 	if err != nil {
 		return err

@@ -78,6 +78,10 @@ func main() {
 	command.FatalIfErrorf(command.Run())
 }
 
+// surviveClosedLog makes a write to a closed stdout or stderr fail, where it would end the process with SIGPIPE.
+// Servers call it. signal.Ignore would also apply to child processes.
+func surviveClosedLog() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
 // rejectEmptyArguments keeps an unset shell variable from acting like an absent flag.
 func rejectEmptyArguments(arguments []string) error {
 	for i, argument := range arguments[1:] {

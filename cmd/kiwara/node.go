@@ -19,6 +19,7 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	surviveClosedLog()
 	var role node.Role
 	if err := role.UnmarshalText([]byte(parsed.Selected().Name)); err != nil {
 		return err

@@ -15,6 +15,7 @@ type restCommand struct {
 }
 
 func (c *restCommand) Run(ctx context.Context) error {
+	surviveClosedLog()
 	network, trader, err := c.readCredentials()
 	if err != nil {
 		return err
