@@ -188,8 +188,17 @@ func TestRejectedKeyStopsOnlyItsTrader(t *testing.T) {
 	}
 	h := newHarness(t, Config{})
 	abandoned := h.submitOperations(1, newPlaceOrder(1))
-	h.deliverMessages(rejectTrader(1))
-	h.acceptConnection()
+	other := h.submitOperations(2, newPlaceOrder(1))
+	h.advanceTime(100 * time.Millisecond)
+	require.Equal(t, 1, h.countCopies(other))
+	connection, streamID, failure := h.testConnection, h.core.settlements.id, newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "trader 1")
+	h.sent = nil
+	h.deliverMessages(rejectTrader(1),
+		&kiwarav1.ServerMessage{RequestId: streamID, Body: &kiwarav1.ServerMessage_Error{Error: failure}},
+		&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Refusal{Refusal: &kiwarav1.Refusal{EnvelopeIds: abandoned.ID[:], Error: failure}}})
+	require.False(t, connection.isClosed, "the gateway would attest a miss of trader 2")
+	h.deliverMessages(newVerdicts(startBatch+1, protocol.VerdictAdmitted, other))
+	require.True(t, h.hasSentPlaintext(other))
 	require.Equal(t, StatusUnknown, abandoned.Status)
 	require.Equal(t, []uint32{2}, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].Traders)
 	_, _, err := h.core.Submit(1, 0, newPlaceOrder(2))

@@ -59,7 +59,7 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 		return c.handleAcknowledgments(source, body.Acknowledgments)
 	case *kiwarav1.ServerMessage_Refusal:
 		c.observeCredit(source, body.Refusal.Credit)
-		return c.outbox.applyRefusal(body.Refusal)
+		return c.handleRefusal(source, body.Refusal)
 	case *kiwarav1.ServerMessage_SubkeyResponses:
 		return c.handleSubkeyResponses(body.SubkeyResponses)
 	case *kiwarav1.ServerMessage_LiveAmendments:
@@ -174,20 +174,35 @@ func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) err
 	return nil
 }
 
-// handleCredentialFailures stops c if a key is rejected on the first connection or no trader is
-// left. Otherwise it drops the rejected traders, and the others continue on a new connection.
-func (c *Core) handleCredentialFailures(source *link, failures []*kiwarav1.CredentialFailure) (err error) {
+// handleCredentialFailures stops c if a key is rejected on the first connection or no trader is left. Otherwise it drops the
+// rejected traders. The others keep the connection: the gateway has accepted their envelopes, and would attest missing reveals.
+func (c *Core) handleCredentialFailures(source *link, failures []*kiwarav1.CredentialFailure) (linkErr error) {
 	for _, failure := range failures {
-		err = fmt.Errorf("authenticate trader %d: %w", failure.Trader, failure.Error)
+		err := fmt.Errorf("authenticate trader %d: %w", failure.Trader, failure.Error)
 		trader := c.roster.findTrader(protocol.TraderID(failure.Trader))
 		if trader == nil || failure.Error.IsTransient() || source != c.failover.primary {
+			linkErr = err
 			continue
 		}
-		trader.err = err
+		trader.err, source.hasRejectedKey = err, true
 		c.abandonEnvelopes(err, func(envelope *Envelope) bool { return envelope.Trader == trader.ID })
 		if !c.hasConnected || len(c.roster.listAcceptedIDs()) == 0 {
 			c.Stop(err)
+			return err
 		}
+	}
+	if linkErr == nil && len(failures) > 0 {
+		c.settlements.request.Traders = c.roster.listAcceptedIDs()
+		c.requests.replaceSubscription(c.settlements)
+	}
+	return linkErr
+}
+
+// handleRefusal keeps source if it only refuses the envelopes that followed a rejected credential.
+func (c *Core) handleRefusal(source *link, refusal *kiwarav1.Refusal) error {
+	err := c.outbox.applyRefusal(refusal)
+	if source.hasRejectedKey && refusal.Error.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED && errors.Is(err, refusal.Error) {
+		return nil
 	}
 	return err
 }

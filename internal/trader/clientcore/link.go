@@ -58,6 +58,8 @@ type link struct {
 	dropPenalty time.Duration
 	// readOnlyTraders holds the traders whose envelopes the gateway would refuse.
 	readOnlyTraders map[*traderState]bool
+	// hasRejectedKey is set once the gateway has rejected a credential for good.
+	hasRejectedKey bool
 }
 
 func (l *link) canSend() bool { return l != nil && l.phase >= phaseAuthenticating }

@@ -118,6 +118,13 @@ func (t *requestTable) sendSubscribe(stream *stream) {
 	t.failover.sendMessage(&kiwarav1.ClientMessage{RequestId: stream.id, Body: &kiwarav1.ClientMessage_Subscribe{Subscribe: stream.request}})
 }
 
+// replaceSubscription sends the changed request of stream under a new ID, so that the answers to the previous one are ignored.
+func (t *requestTable) replaceSubscription(stream *stream) {
+	sendUnsubscribe(t.failover, stream.id)
+	stream.id = t.allocateID()
+	t.sendSubscribe(stream)
+}
+
 func (t *requestTable) resendAll() {
 	for _, stream := range t.streams {
 		stream.wasPaused = false
