@@ -1,0 +1,103 @@
+package exchange
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// firstCreatedAccount follows the accounts of the genesis.
+const firstCreatedAccount = 16
+
+// applyOperations clears a batch with one more envelope, and returns its results.
+func (h *harness) applyOperations(trader protocol.TraderID, operations ...protocol.Operation) []protocol.ResultCode {
+	envelope := h.submit(trader, operations...)
+	h.clearBatch()
+	return h.observer.outcomes[envelope.Nonce].Results
+}
+
+func TestEmptiedBalancesAreFreedOrCounted(t *testing.T) {
+	const accountCount, balanceStateBytes = 200, 64
+	h := newHarness(t)
+	h.applyOperations(1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, accountCount)...)
+	h.clearBatch()
+	balances := &h.exchange.batch.Traders[1].Balances
+	initialBytes, initialCount := h.exchange.batch.StateBytes, len(balances.Holdings)
+	var credits, debits []protocol.Operation
+	for account := range protocol.AccountID(accountCount) {
+		credits = append(credits, transferWithID(0, 2, firstCreatedAccount+account, 1))
+		debits = append(debits, transferWithID(0, firstCreatedAccount+account, 2, 1))
+	}
+	for _, transfers := range [][]protocol.Operation{credits, debits} {
+		require.Equal(t, slices.Repeat([]protocol.ResultCode{protocol.ResultOK}, accountCount), h.applyOperations(1, transfers...))
+	}
+	h.clearBatch()
+	knownissue.ExpectFailure(t, 410, func(t testing.TB) {
+		require.GreaterOrEqual(t, h.exchange.batch.StateBytes-initialBytes, int64(balanceStateBytes*(len(balances.Holdings)-initialCount)))
+	})
+}
+
+func TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient(t *testing.T) {
+	const genesisBalances = 6
+	h := newHarness(t)
+	h.expectResults("ok", 0, setLimit(1, protocol.LimitBalances, genesisBalances+1))
+	h.expectResults("ok ok", 1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, 2)...)
+	h.expectResults("ok", 1, transferWithID(0, 2, firstCreatedAccount, 5))
+	h.submit(2, transferWithID(0, 4, firstCreatedAccount, 1))
+	h.expectResults("ok", 1, transferWithID(0, firstCreatedAccount, 2, 5))
+	results := h.applyOperations(1, transferWithID(0, 2, firstCreatedAccount+1, 5))
+	knownissue.ExpectFailure(t, 411, func(t testing.TB) { require.Equal(t, []protocol.ResultCode{protocol.ResultOK}, results) })
+}
+
+// An escrowed key operation takes three slots. Refusing the lower limit would also be correct.
+func TestEveryQuotaAdmitsAKeyOperation(t *testing.T) {
+	const keyOperationSlots = 3
+	h := newHarness(t)
+	h.applyOperations(0, setLimit(1, protocol.LimitQuotaSlots, keyOperationSlots-1))
+	knownissue.ExpectFailure(t, 415, func(t testing.TB) {
+		require.GreaterOrEqual(t, h.exchange.batch.GetQuota(1), uint32(keyOperationSlots))
+	})
+}
+
+func TestReplaceKeepsToALoweredLimit(t *testing.T) {
+	h := newHarness(t)
+	h.expectResults("ok ok ok", 1, placeOrder(1, 2, buy, 1, 1), placeOrder(2, 2, buy, 1, 1), placeOrder(3, 2, buy, 1, 1))
+	h.expectResults("ok", 0, setLimit(1, protocol.LimitOpenOrders, 1))
+	results := h.applyOperations(1, replaceOrder(1, placeOrder(4, 2, buy, 1, 1)))
+	knownissue.ExpectFailure(t, 415, func(t testing.TB) { require.Equal(t, []protocol.ResultCode{protocol.ResultLimitExceeded}, results) })
+}
+
+// The orders never fill, so they pay no fee, and each adds two records to the history.
+func TestOrdersThatOnlyAddHistoryThrottleTheirSender(t *testing.T) {
+	const ordersPerBatch, batchCount = 32, 200
+	h := newHarness(t)
+	h.expectResults("ok", 0, setLimit(1, protocol.LimitHistoryRate, 1))
+	var operations []protocol.Operation
+	for id := range uint64(ordersPerBatch) {
+		operations = append(operations, placeOrder(id+1, 2, buy, 1, 1), cancelOrder(id+1))
+	}
+	for range batchCount {
+		require.Equal(t, slices.Repeat([]protocol.ResultCode{protocol.ResultOK}, len(operations)), h.applyOperations(1, operations...))
+	}
+	knownissue.ExpectFailure(t, 416, func(t testing.TB) { require.True(t, h.exchange.batch.Traders[1].IsThrottled) })
+}
+
+func TestOtherTradersStateLowersNoLimit(t *testing.T) {
+	const smallOrderCount = 100
+	h := newHarness(t, func(genesis *protocol.Genesis) { genesis.Parameters.StateLimitMiB = 1 })
+	listOrders := func(firstID uint64, account protocol.AccountID, count uint64) (orders []protocol.Operation) {
+		for id := range count {
+			orders = append(orders, placeOrder(firstID+id, account, buy, 1, 1))
+		}
+		return orders
+	}
+	h.submit(1, listOrders(1, 2, protocol.MaxBodyOperations)...)
+	h.applyOperations(1, listOrders(1+protocol.MaxBodyOperations, 2, protocol.MaxBodyOperations)...)
+	results := h.applyOperations(2, listOrders(1, 4, smallOrderCount)...)
+	require.Len(t, results, smallOrderCount)
+	knownissue.ExpectFailure(t, 417, func(t testing.TB) { require.Equal(t, protocol.ResultOK, results[smallOrderCount-1]) })
+}
