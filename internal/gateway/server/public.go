@@ -82,7 +82,8 @@ func (h *Handler) runQuery(request *http.Request, connection *httpConnection, qu
 	var opened *gateway.Session
 	h.shards[loopIndex].dispatch(func() {
 		opened = h.core.OpenSessionOnLoop(loopIndex, connection)
-		opened.ConvertsToJSON, opened.Source = true, connection.source.source
+		opened.ConvertsToJSON = true
+		opened.SetSource(connection.source.source)
 		opened.HandleFrame(frame, nil)
 	})
 	defer h.shards[loopIndex].dispatch(func() { opened.Close() })

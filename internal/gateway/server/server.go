@@ -125,7 +125,8 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	opened.finishSmallFrame = func() { opened.finishFrame(reservation{}) }
 	opened.shard.dispatch(func() {
 		opened.session = h.core.OpenSessionOnLoop(loopIndex, opened)
-		opened.session.Source, opened.sharedSession = source, opened.session.Session
+		opened.sharedSession = opened.session.Session
+		opened.session.SetSource(source)
 		opened.setParty(opened.session.GetParty())
 		socket.Start(opened)
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/fairqueue"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -25,15 +26,21 @@ type Registry struct {
 	// mutex guards the lists, which are oldest first. It is taken after a Session's.
 	mutex                             sync.Mutex
 	anonymous, standby, authenticated list.List
+	// bySource holds the elements of anonymous that have a source, at the positions in sourceItems.
+	bySource    fairqueue.Queue[Source, *list.Element]
+	sourceItems map[*list.Element]*fairqueue.Item[Source, *list.Element]
 }
 
 // NewRegistry returns a Registry for at most maxSessions sessions.
 func NewRegistry(metrics node.Metrics, maxSessions int) *Registry {
-	return &Registry{metrics: metrics, maxSessions: maxSessions, anonymousOwner: newOwner(), anonymousInput: anonymousInput{sources: map[Source]*sourceInput{}}}
+	return &Registry{
+		metrics: metrics, maxSessions: maxSessions, anonymousOwner: newOwner(), anonymousInput: anonymousInput{sources: map[Source]*sourceInput{}},
+		sourceItems: map[*list.Element]*fairqueue.Item[Source, *list.Element]{},
+	}
 }
 
 // OpenSession adds an anonymous session. Beyond the limit it closes the oldest standby or the oldest
-// anonymous session, possibly the new one, so that neither kind can keep a trader out.
+// anonymous session of the source that has the most, or else the new one, so that neither kind can keep a trader out.
 func (r *Registry) OpenSession(connection Connection, challenge protocol.Challenge) *Session {
 	opened := &Session{Challenge: challenge, registry: r, connection: connection}
 	opened.connectionRange = memory.GetRange(reflect.ValueOf(connection), maxPrefetchedBytes)
@@ -60,7 +67,25 @@ func (r *Registry) selectEviction() (*Session, *kiwarav1.Error) {
 	case r.standby.Len() > 0 && r.anonymous.Len() <= 1+r.maxSessions/anonymousDivisor:
 		return r.standby.Remove(r.standby.Front()).(*Session), NewOverloadedError(standbyRetryDelay, format, r.maxSessions)
 	}
-	return r.anonymous.Remove(r.anonymous.Front()).(*Session), NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, format, r.maxSessions)
+	element := r.anonymous.Front()
+	if r.bySource.Len() > 0 {
+		element = r.bySource.Evict()
+	}
+	r.removeElement(element)
+	return element.Value.(*Session), NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, format, r.maxSessions)
+}
+
+// SetSource sets the Source of a new session.
+func (s *Session) SetSource(source Source) {
+	s.Source = source
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.IsClosed() {
+		return
+	}
+	s.registry.mutex.Lock()
+	defer s.registry.mutex.Unlock()
+	s.registry.sourceItems[s.element] = s.registry.bySource.Push(source, s.element)
 }
 
 // moveSession takes the element of an authenticated session, and returns its new one.
@@ -81,6 +106,10 @@ func (r *Registry) removeSession(element *list.Element) {
 
 // removeElement needs the mutex. A list ignores an element of another one.
 func (r *Registry) removeElement(element *list.Element) {
+	if item := r.sourceItems[element]; item != nil {
+		r.bySource.Remove(item)
+		delete(r.sourceItems, element)
+	}
 	r.anonymous.Remove(element)
 	r.standby.Remove(element)
 	r.authenticated.Remove(element)

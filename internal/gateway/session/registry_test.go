@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/gateway/session/sessiontest"
+	"kiwara.example/kiwara/internal/platform/handshake"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -21,6 +22,18 @@ func TestAnonymousSessionsCannotKeepATraderOut(t *testing.T) {
 	h.OpenSession(session.NewTrader(3))
 	_, excess := h.OpenSession()
 	require.True(t, excess.IsClosed)
+	require.Equal(t, 3, h.Registry.CountSessions())
+}
+
+func TestFullGatewayClosesAnAnonymousSessionOfTheSourceWithTheMost(t *testing.T) {
+	h := sessiontest.NewHarness(t, 3)
+	light, lightConnection := h.OpenSession()
+	light.SetSource(handshake.ParseSource("192.0.2.1:1"))
+	for range 10 {
+		heavy, _ := h.OpenSession()
+		heavy.SetSource(handshake.ParseSource("192.0.2.2:1"))
+	}
+	require.False(t, lightConnection.IsClosed)
 	require.Equal(t, 3, h.Registry.CountSessions())
 }
 
