@@ -33,8 +33,8 @@ func newOwner() *owner {
 	return &owner{time: tokenbucket.NewTimeShare(timeShare, burstCost, maxDebtCost), parties: map[session.Source]*party{}}
 }
 
-// getParty adds the party of source if it is missing.
-func (o *owner) getParty(now time.Duration, source session.Source) *party {
+// getParty adds the party of key if it is missing.
+func (o *owner) getParty(now time.Duration, key session.Party) *party {
 	if len(o.ready) == 0 && o.running.count == 0 && o.time.GetDelay(now) <= 0 {
 		// The earlier costs have been repaid, and delay nobody any more.
 		o.virtualTime = max(o.virtualTime, o.maxChargedTime)
@@ -45,10 +45,10 @@ func (o *owner) getParty(now time.Duration, source session.Source) *party {
 		})
 		o.keptPartyCount = len(o.parties)
 	}
-	if o.parties[source] == nil {
-		o.parties[source] = &party{flows: map[*session.Session]*flow{}}
+	if o.parties[key.Source] == nil {
+		o.parties[key.Source] = &party{flows: map[*session.Session]*flow{}, isAnonymous: key.IsAnonymous}
 	}
-	return o.parties[source]
+	return o.parties[key.Source]
 }
 
 // updateParty follows every change of changed, and gives it its position in o.ready.

@@ -48,8 +48,10 @@ type party struct {
 	ready       []*flow
 	virtualTime time.Duration
 	running     runningJobs
-	// estimateError is the most by which recent jobs have cost more than their estimates.
+	// estimateError is the most by which recent jobs have cost more than their estimates. It stays 0 for a
+	// trader, whose debt delays nobody else.
 	estimateError time.Duration
+	isAnonymous   bool
 
 	// chargedTime is the owner's virtual time up to which the party has been served. A job adds its
 	// estimate when it starts, and the difference to its cost when it finishes.
@@ -73,6 +75,14 @@ func (p *party) addReadyFlow(added *flow) {
 // predictCost returns the expected cost of the next ready job. The error counts only as far as it makes a job run alone.
 func (p *party) predictCost() time.Duration {
 	return p.ready[0].jobs[0].estimate + min(p.estimateError, maxPartyRunningCost)
+}
+
+// recordCost takes what a job has cost beyond its estimate, which may be negative.
+func (p *party) recordCost(excessCost time.Duration) {
+	p.chargedTime += excessCost
+	if p.isAnonymous {
+		p.estimateError = max(excessCost, p.estimateError-p.estimateError/errorDecayDivisor)
+	}
 }
 
 func (p *party) takeReadyFlow() *flow {

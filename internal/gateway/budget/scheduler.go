@@ -61,7 +61,7 @@ func (s *Scheduler) addJob(client *session.Session, job waitingJob) {
 		s.owners[key.Owner] = newOwner()
 	}
 	charged := s.owners[key.Owner]
-	sender := charged.getParty(s.environment.Now(), key.Source)
+	sender := charged.getParty(s.environment.Now(), key)
 	if waiting := sender.flows[client]; waiting != nil {
 		waiting.jobs = append(waiting.jobs, job)
 		return
@@ -134,8 +134,7 @@ func (s *Scheduler) startJob(charged *owner, sender *party, job waitingJob, pred
 	charged.virtualTime = max(charged.virtualTime, sender.chargedTime)
 	countJobs(1)
 	job.start(func(cost time.Duration) {
-		sender.chargedTime += cost - job.estimate
-		sender.estimateError = max(cost-job.estimate, sender.estimateError-sender.estimateError/errorDecayDivisor)
+		sender.recordCost(cost - job.estimate)
 		countJobs(-1)
 		if cost > advanceCost {
 			charged.time.Charge(s.environment.Now(), int(cost-advanceCost))
