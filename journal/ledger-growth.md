@@ -9,7 +9,7 @@ The placement was a formula of the node count, and a node has one log record per
 | When the old host stops | At the effective batch; at a second amendment; when all new hosts report that they are complete | The last. The first has fewer copies for the whole backfill, and the second depends on an operator's check |
 
 During a move, two of up to six copies settle a batch, so two such pairs need not intersect. Replicas never vote, so only a starting gateway
-or matcher could care, and both already distrust a bare majority because a replica may have been restored from a backup.
+or matcher could care, and both already distrust a bare majority because a replica may have been restored from a backup. That argument was wrong: see [bug 107](bug-107-restored-matchers-fork.md).
 
 The first version did not record that a log had handed over its last shard. A restart reopened it, gateways subscribed to it, and
 one batch waited for a fetch. The file `handed-over` prevents that.

@@ -79,6 +79,9 @@ func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry) (err error) {
 }
 
 func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
+	if from.Role == node.RoleMatcher && !n.isWitness {
+		return nil // The matcher repeats its request at each announcement.
+	}
 	groups := n.replicas.listStoringGroups(fetch.Shards)
 	if len(fetch.Shards) == 0 && len(n.replicas.groups) > 0 {
 		groups = append(groups, slices.MaxFunc(n.replicas.groups, func(a, b *group) int { return cmp.Compare(a.history.LastBatch(), b.history.LastBatch()) }))

@@ -46,7 +46,14 @@ func TestOldHostsKeepShardsUntilTheNewOnesHoldEveryAnnouncedBatch(t *testing.T) 
 		return packet.Kind != ledgerrpc.KindHandover || !areAnswersDropped
 	}
 	h.moveEveryShard()
-	h.settleBatches(5, batchInterval)
+	// The reader awaits the new hosts from the effective batch on, but one of release 0.4.0 settles what the old ones announce.
+	for range 5 {
+		h.publishBatch(h.GenerateBatch())
+		h.RunFor(batchInterval)
+	}
+	for _, ledger := range h.nodes[:oldHostCount] {
+		require.EqualValues(t, 15, ledger.announcer.committed.DurableBatch)
+	}
 	areAnswersDropped = false
 	h.RunFor(5 * batchInterval)
 	require.Equal(t, 12, h.countOldReplicas())

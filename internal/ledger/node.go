@@ -62,6 +62,9 @@ type Node struct {
 	// isOpen is set once the disk has been read. openErr is set while opening a group fails.
 	isOpen  bool
 	openErr error
+	// isWitness is set once the node's last certificate covers every batch that it has helped to settle. Until then it
+	// does not give that to a starting matcher, which could take a copy of a lagging sibling for a second opinion.
+	isWitness bool
 	// recoveryCount is the number of recoveries that the groups are known to agree with. voidErr is set once another voids their results.
 	recoveryCount int
 	voidErr       error
@@ -94,6 +97,7 @@ func (n *Node) Start() {
 		n.environment.Fail(fmt.Errorf("read the ledger's data directory: %w", n.openErr))
 	default:
 		n.isOpen, n.announcer.incarnation = true, ledgerrpc.NewRandomID(n.environment)
+		n.isWitness = n.replicas.announcedBatch > 0
 		n.announcer.announceToAll()
 		n.runTick(n.peers.BatchInterval())
 	}
@@ -153,6 +157,7 @@ func (n *Node) runTick(timeout time.Duration) {
 	}
 	interval, details := n.peers.BatchInterval(), n.collectDetails()
 	n.tickedAt = n.environment.Now()
+	n.isWitness = n.isWitness || n.peers.IsCurrentWithoutOwnDisk(details.Shards)
 	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2
 	if isIdle {
 		n.announcer.announceToAll()

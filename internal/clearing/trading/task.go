@@ -133,9 +133,9 @@ func (t *Task) AppendBookChanges(outboxes []routing.Outbox[book.Change]) []routi
 		}
 	}
 	for i := range t.Participants {
-		switch changes := t.Participants[i].bookChanges; {
-		case changes.Start == changes.End:
-		case changes.Start == run.End:
+		switch changes := t.Participants[i].bookChanges; changes.Start {
+		case changes.End: // The trader has no change.
+		case run.End:
 			run.End = changes.End
 		default:
 			appendRun()

@@ -11,7 +11,7 @@ import (
 )
 
 // surveyTimeout is how long the other ledger nodes are awaited once a majority of every shard
-// has answered. That majority may have old or empty disks, but a dead node must not block a start.
+// has answered. That majority may have old disks, but a dead node must not block a start.
 const surveyTimeout = 2 * time.Second
 
 // Survey finds the latest certified result that the ledger nodes know. A matcher's
@@ -30,12 +30,14 @@ type Survey struct {
 
 type answer struct {
 	incarnation uint64
-	// isReceived is set once that incarnation has sent its last stored certificate, or announced that it has none.
+	// isReceived is set once that incarnation has sent its last stored certificate.
 	isReceived bool
+	// isEmpty is set while it announces that it has none. It may have lost its disk, so it is no witness.
+	isEmpty bool
 }
 
-// IsComplete reports whether every ledger node has answered, or a majority of
-// every shard's replicas did so surveyTimeout ago. It never becomes false again.
+// IsComplete reports whether every ledger node has answered, or a majority of every set of replicas
+// that may have settled a batch did so surveyTimeout ago. It never becomes false again.
 func (s *Survey) IsComplete() bool { return s.isComplete }
 
 // CertifiedBatch returns the highest batch whose certificate a ledger node has verified. It never decreases.
@@ -49,22 +51,23 @@ func (s *Survey) LatestHeader() protocol.ResultHeader { return s.latestHeader }
 func (s *Survey) ListAwaitedLedgers() []int {
 	ledgers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(ledgerrpc.ListPossibleHosts(s.network)...))))
 	revoked := s.network.LatestPlacement().RevokedLedgers
-	return slices.DeleteFunc(ledgers, func(ledger int) bool { return s.answers[ledger].isReceived || slices.Contains(revoked, ledger) })
+	return slices.DeleteFunc(ledgers, func(ledger int) bool {
+		return s.answers[ledger].isReceived || s.answers[ledger].isEmpty || slices.Contains(revoked, ledger)
+	})
 }
 
 // handleProgress requests the certificate at every announcement until it arrives.
 func (s *Survey) handleProgress(ledger int, progress ledgerrpc.Progress) {
-	s.certifiedBatch = max(s.certifiedBatch, progress.CertifiedBatch)
-	if s.answers[ledger].incarnation != progress.Incarnation {
-		s.answers[ledger] = answer{incarnation: progress.Incarnation}
+	s.certifiedBatch = max(s.certifiedBatch, progress.CertifiedBatch, progress.DurableBatch)
+	previous := s.answers[ledger]
+	hasAnswered := previous.incarnation == progress.Incarnation && (previous.isReceived || previous.isEmpty && s.isComplete)
+	if !hasAnswered {
+		s.answers[ledger] = answer{incarnation: progress.Incarnation, isEmpty: progress.DurableBatch == 0}
+		if progress.DurableBatch > 0 {
+			s.environment.Send(node.Ledger(ledger), ledgerrpc.Fetch{}.Message())
+		}
 	}
-	switch {
-	case s.answers[ledger].isReceived:
-	case progress.DurableBatch == 0:
-		s.recordAnswer(ledger)
-	default:
-		s.environment.Send(node.Ledger(ledger), ledgerrpc.Fetch{}.Message())
-	}
+	s.checkCompletion()
 }
 
 func (s *Survey) handleEntry(ledger int, payload []byte) error {
@@ -78,33 +81,42 @@ func (s *Survey) handleEntry(ledger int, payload []byte) error {
 		}
 		s.latestHeader = entry.Certificate.Header
 	}
-	s.recordAnswer(ledger)
+	s.answers[ledger] = answer{incarnation: s.answers[ledger].incarnation, isReceived: true}
+	s.checkCompletion()
 	return nil
 }
 
-func (s *Survey) recordAnswer(ledger int) {
-	s.answers[ledger] = answer{s.answers[ledger].incarnation, true}
-	if len(s.ListAwaitedLedgers()) == 0 {
+func (s *Survey) checkCompletion() {
+	switch {
+	case s.isComplete:
+	case len(s.ListAwaitedLedgers()) == 0:
 		s.isComplete = true
-	} else if !s.hasMajority && s.hasMajorityOfEveryShard() {
+	case !s.hasMajority && s.hasMajorityOfEveryShard():
 		s.hasMajority = true
-		s.environment.After(surveyTimeout, func() { s.isComplete = true })
+		// A later answer can show that the network is not new, or that a later placement is in force.
+		s.environment.After(surveyTimeout, func() {
+			s.hasMajority = s.hasMajorityOfEveryShard()
+			s.isComplete = s.isComplete || s.hasMajority
+		})
 	}
 }
 
-// hasMajorityOfEveryShard accepts the hosts that serve a shard as well as the assigned ones, which may not run yet.
+// hasMajorityOfEveryShard reports whether the witnesses intersect every majority that may have settled a batch.
 func (s *Survey) hasMajorityOfEveryShard() bool {
-	for shard, assignedHosts := range s.network.LatestPlacement().Hosts {
-		if max(s.countAnswers(assignedHosts), s.countAnswers(s.watermark.Hosts(shard))) < s.network.ReplicaQuorum() {
-			return false
+	for shard := range s.network.Parameters.ShardCount {
+		for _, hosts := range s.watermark.ListPossibleSettlers(shard) {
+			if s.countWitnesses(shard, hosts) < s.network.ReplicaQuorum() {
+				return false
+			}
 		}
 	}
 	return true
 }
 
-func (s *Survey) countAnswers(ledgers []int) (count int) {
+// countWitnesses counts an empty disk only at the network's first start, when no node knows of a batch.
+func (s *Survey) countWitnesses(shard int, ledgers []int) (count int) {
 	for _, ledger := range ledgers {
-		if s.answers[ledger].isReceived {
+		if current := s.answers[ledger]; current.isReceived && s.watermark.HasAnnouncedShard(ledger, shard) || current.isEmpty && s.CertifiedBatch() == 0 {
 			count++
 		}
 	}

@@ -10,6 +10,10 @@ import (
 // Watermark computes the last settled batch from the ledger nodes' Progress: a
 // shard has a batch when a majority of its replicas hold it durably, and a
 // batch is settled when every shard has it.
+//
+// While a shard moves, the majority must be that of one placement, so that a starting node can tell
+// whose answers cover every settled batch. A placement counts from its first batch, and until a later
+// one has taken over: a majority of that one's hosts, with a host that it added, holds its first batch.
 type Watermark struct {
 	network       *protocol.Network
 	genesisShards [][]int
@@ -23,6 +27,11 @@ type Watermark struct {
 	shardBatches []uint64
 	// shardReported is set once a majority of the shard's replicas has announced.
 	shardReported []bool
+	// replicaSets, by shard, is that of the first amendmentCount live amendments.
+	replicaSets    [][]replicaSet
+	amendmentCount int
+	// firstSets holds, by shard, the index of the first of replicaSets that still counts. It never decreases.
+	firstSets []int
 }
 
 // NewWatermark returns a Watermark at batch 0.
@@ -34,6 +43,7 @@ func NewWatermark(network *protocol.Network) *Watermark {
 		progress:      map[int]*Progress{},
 		shardBatches:  make([]uint64, network.Parameters.ShardCount),
 		shardReported: make([]bool, network.Parameters.ShardCount),
+		firstSets:     make([]int, network.Parameters.ShardCount),
 	}
 	for shard, hosts := range watermark.hosts {
 		for _, host := range hosts {
@@ -80,18 +90,54 @@ func (w *Watermark) setHostedShards(ledger int, shards []int) {
 	}
 }
 
+func (w *Watermark) getReplicaSets(shard int) []replicaSet {
+	if count := len(w.network.LiveAmendments()); w.replicaSets == nil || count != w.amendmentCount {
+		w.replicaSets, w.amendmentCount = listReplicaSets(w.network), count
+	}
+	return w.replicaSets[shard]
+}
+
+// HasAnnouncedShard reports whether the latest announcement of the node at index ledger covers shard.
+func (w *Watermark) HasAnnouncedShard(ledger, shard int) bool {
+	return w.progress[ledger] != nil && slices.Contains(w.hosts[shard], ledger)
+}
+
 func (w *Watermark) updateShard(shard int) {
-	batches := make([]uint64, 0, 8)
-	for _, host := range w.hosts[shard] {
-		if progress := w.progress[host]; progress != nil {
-			batches = append(batches, progress.DurableBatch)
+	sets := w.getReplicaSets(shard)
+	getDurableBatch := func(ledger int) uint64 {
+		if !w.HasAnnouncedShard(ledger, shard) {
+			return 0
+		}
+		return w.progress[ledger].DurableBatch
+	}
+	w.firstSets[shard] = max(w.firstSets[shard], findFirstSettlingSet(sets, w.network.ReplicaQuorum(), getDurableBatch))
+	for index := w.firstSets[shard]; index < len(sets); index++ {
+		batches := make([]uint64, 0, 8)
+		for _, host := range w.hosts[shard] {
+			// A host of no known placement has its shard from an amendment that this node has yet to receive.
+			isOfLaterPlacement := index == len(sets)-1 && !slices.ContainsFunc(sets, func(set replicaSet) bool { return slices.Contains(set.hosts, host) })
+			if progress := w.progress[host]; progress != nil && (slices.Contains(sets[index].hosts, host) || isOfLaterPlacement) {
+				batches = append(batches, progress.DurableBatch)
+			}
+		}
+		slices.Sort(batches)
+		if majority := len(batches) - w.network.ReplicaQuorum(); majority >= 0 && batches[majority] >= sets[index].firstBatch {
+			w.shardBatches[shard] = max(w.shardBatches[shard], batches[majority])
+			w.shardReported[shard] = true
 		}
 	}
-	if index := len(batches) - w.network.ReplicaQuorum(); index >= 0 {
-		slices.Sort(batches)
-		w.shardBatches[shard] = max(w.shardBatches[shard], batches[index])
-		w.shardReported[shard] = true
+}
+
+// ListPossibleSettlers returns the read-only sets of hosts of which a majority may have settled a batch of
+// shard. A set is omitted if the announcements prove that its first batch cannot have been cut, provided
+// that they cover the batches of the earlier sets.
+func (w *Watermark) ListPossibleSettlers(shard int) (hostSets [][]int) {
+	for _, set := range w.getReplicaSets(shard)[w.firstSets[shard]:] {
+		if w.network.ComputeProvenSettledBatch(set.firstBatch) <= w.getHighestBatch() {
+			hostSets = append(hostSets, set.hosts)
+		}
 	}
+	return hostSets
 }
 
 // Batch returns the last settled batch. It never decreases.
@@ -115,11 +161,11 @@ func (w *Watermark) getHighestBatch() (batch uint64) {
 }
 
 // GetUpperBound returns a batch above which none had settled before the announcements, or
-// math.MaxUint64. That takes every replica of some shard, of which one keeps each settled batch.
+// math.MaxUint64. That takes every possible settler of some shard, of which one keeps each settled batch.
 func (w *Watermark) GetUpperBound() uint64 {
-	isSilent := func(host int) bool { return w.progress[host] == nil }
-	for shard, assignedHosts := range w.network.LatestPlacement().Hosts {
-		if hosts := w.hosts[shard]; len(hosts) >= len(assignedHosts) && !slices.ContainsFunc(slices.Concat(hosts, assignedHosts), isSilent) {
+	for shard := range w.hosts {
+		isSilent := func(host int) bool { return !w.HasAnnouncedShard(host, shard) }
+		if !slices.ContainsFunc(slices.Concat(w.ListPossibleSettlers(shard)...), isSilent) {
 			return w.getHighestBatch()
 		}
 	}

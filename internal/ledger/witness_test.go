@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/matcher/feed"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// startSurvey starts matcher 0 without any result, as after a restore.
+func (h *harness) startSurvey() *feed.Survey {
+	h.StartNode(node.Matcher(0), func(environment *nodetest.Environment) node.Core {
+		h.feeds[0] = feed.New(environment, h.Network, 0)
+		return feedCore{h.feeds[0]}
+	})
+	return h.feeds[0].Survey()
+}
+
+func TestNodeThatWasRebuiltFromALaggingSiblingIsNoWitness(t *testing.T) {
+	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
+	h.settleBatches(3, recoveryTimeout)
+	h.StopNode(node.Ledger(0))
+	h.settleBatches(3, recoveryTimeout)
+	h.stopMatchers()
+	h.StopNode(node.Gateway(0))
+	h.StopNode(node.Ledger(2))
+	h.startLedger(1, memoryfs.New())
+	h.startLedger(0, h.disks[0])
+	h.RunFor(recoveryTimeout)
+	require.EqualValues(t, 3, h.getAppliedBatch(1))
+
+	survey := h.startSurvey()
+	h.RunFor(recoveryTimeout)
+	require.False(t, survey.IsComplete())
+	h.startLedger(2, h.disks[2])
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.EqualValues(t, 6, survey.CertifiedBatch())
+}
+
+func TestNodesOfARunningNetworkAreWitnessesAfterAnOutage(t *testing.T) {
+	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
+	h.StopNode(node.Ledger(2))
+	h.settleBatches(3, recoveryTimeout)
+	h.stopMatchers()
+	h.RunFor(recoveryTimeout)
+	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+}

@@ -1,0 +1,60 @@
+package ledgerrpc
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// replicaSet is the hosts of one shard in one placement.
+type replicaSet struct {
+	firstBatch uint64
+	hosts      []int
+}
+
+// listReplicaSets returns the distinct consecutive hosts of each shard, oldest first.
+func listReplicaSets(network *protocol.Network) [][]replicaSet {
+	sets := make([][]replicaSet, network.Parameters.ShardCount)
+	for _, placement := range network.ListPlacements() {
+		for shard, hosts := range placement.Hosts {
+			hosts = slices.Sorted(slices.Values(hosts))
+			if last := len(sets[shard]) - 1; last < 0 {
+				sets[shard] = []replicaSet{{0, hosts}}
+			} else if !slices.Equal(sets[shard][last].hosts, hosts) {
+				sets[shard] = append(sets[shard], replicaSet{placement.FirstBatch, hosts})
+			}
+		}
+	}
+	return sets
+}
+
+// ListSettlingHosts returns the sets of hosts of which a majority can settle a batch of shard, when no
+// batch above highestBatch has settled. getDurableBatch returns what a ledger node holds of the shard, or 0.
+// See Watermark for the rule.
+func ListSettlingHosts(network *protocol.Network, shard int, highestBatch uint64, getDurableBatch func(ledger int) uint64) (hostSets [][]int) {
+	sets := listReplicaSets(network)[shard]
+	for _, set := range sets[findFirstSettlingSet(sets, network.ReplicaQuorum(), getDurableBatch):] {
+		if set.firstBatch <= highestBatch {
+			hostSets = append(hostSets, set.hosts)
+		}
+	}
+	return hostSets
+}
+
+// findFirstSettlingSet returns the index of the last set that has taken over: a majority of its hosts,
+// with one that it added, holds its first batch. It returns 0 if no later set has.
+func findFirstSettlingSet(sets []replicaSet, quorum int, getDurableBatch func(ledger int) uint64) int {
+	for index := len(sets) - 1; index > 0; index-- {
+		holderCount, hasAddedHolder := 0, false
+		for _, host := range sets[index].hosts {
+			if getDurableBatch(host) >= sets[index].firstBatch {
+				holderCount++
+				hasAddedHolder = hasAddedHolder || !slices.Contains(sets[index-1].hosts, host)
+			}
+		}
+		if holderCount >= quorum && hasAddedHolder {
+			return index
+		}
+	}
+	return 0
+}

@@ -1,0 +1,25 @@
+# Bug 107: matchers that were restored together forked the network
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** Restored matchers signed a second result for settled batches in two cases: (a) a move was pending, and its stale new hosts answered before the old ones; (b) one replica lagged, one had lost its disk, and the current one was paused for 8 s.
+
+**Cause.** Any two announcing hosts of a shard settled a batch, and any two answers completed a starting matcher's survey, so the two pairs need not intersect. [ledger-growth.md](ledger-growth.md) accepted that by a wrong argument. An empty disk also counted as an answer.
+
+**Fix.**
+
+1. A batch settles on a majority of one placement. A placement counts from its effective batch, and until the next has taken over: a majority of that one's hosts, with an added one, holds its first batch.
+2. The survey needs a majority of witnesses in every placement that counts. One whose first batch is more than `max_unsettled_batches` above the highest announced batch cannot have settled anything.
+3. An empty disk is a witness only while no node knows of any batch. A ledger node that started empty withholds its certificate until f + 1 matchers or all siblings have sent theirs.
+
+**Wrong guesses.** Part 3 at the matcher alone did not fix (b): the empty node had copied its lagging sibling before the matchers asked.
+Waiting for all but one of the hosts of every placement would block each restart after two nodes had been removed, or while a pending move's hosts do not run.
+Letting only the new placement settle from its effective batch would halt a network whose new hosts are late. Mixed pairs of one old and one new host cannot stay, because then a removed host and one dead replica would block a start.
+
+**Cost.** Settlement during a move tolerates one failed host per placement, as it does otherwise, instead of all but two of up to six. Matchers that restart after the effective batch wait for a majority of the new hosts.
+After a stop of every node, one lost disk together with one dead replica of the same shard blocks the matchers until that replica returns.
+
+**Limits.** A rebuilt node that restarts before it has been confirmed counts as a witness, like a restored backup. If the new hosts stop after storing the effective batch and before announcing it, the old hosts settle on, and a survey that hears only the new ones misses that.
+Matchers and gateways of 0.4.0 still settle on any two hosts.
+
+**Tests.** `TestSurveyWaitsForAWitnessOfEverySettledBatch`, `TestNodeThatWasRebuiltFromALaggingSiblingIsNoWitness` and `TestMajorityOfOnePlacementSettlesUntilTheNextHasTakenOver`.
