@@ -12,6 +12,8 @@
 2. The survey needs a majority of witnesses in every placement that counts. One whose first batch is more than `max_unsettled_batches` above the highest announced batch cannot have settled anything.
 3. An empty disk is a witness only while no node knows of any batch. A ledger node that started empty withholds its certificate until f + 1 matchers or all siblings have sent theirs.
 
+`can-stop` applies the rule of part 1 too (`TestStopDuringAMoveNeedsAMajorityOfOnePlacement`).
+
 **Wrong guesses.** Part 3 at the matcher alone did not fix (b): the empty node had copied its lagging sibling before the matchers asked.
 Waiting for all but one of the hosts of every placement would block each restart after two nodes had been removed, or while a pending move's hosts do not run.
 Letting only the new placement settle from its effective batch would halt a network whose new hosts are late. Mixed pairs of one old and one new host cannot stay, because then a removed host and one dead replica would block a start.

@@ -70,12 +70,7 @@ func (c check) checkShards() error {
 		case c.Wipe && isReported && !isAssigned:
 			return fmt.Errorf("it is still handing over shard %d", shard)
 		}
-		var hosts []node.ID
-		for _, host := range possibleHosts {
-			hosts = append(hosts, node.Ledger(host))
-		}
-		checkReplica := func(status admin.Status) error { return c.checkReplica(shard, status) }
-		if err := c.requireOthers(fmt.Sprint("replicas of shard ", shard), hosts, c.network.ReplicaQuorum(), checkReplica); err != nil {
+		if err := c.requireSettlingMajority(shard); err != nil {
 			return err
 		}
 		if c.Wipe && !isReported && !c.isHighestBatchConfirmed() {
@@ -84,6 +79,29 @@ func (c check) checkShards() error {
 		}
 	}
 	return nil
+}
+
+// requireSettlingMajority returns an error unless the other hosts of one placement can settle shard.
+func (c check) requireSettlingMajority(shard int) (err error) {
+	getDurableBatch := func(host int) uint64 {
+		status := c.statuses[node.Ledger(host)]
+		var details ledger.Details
+		if json.Unmarshal(status.Details, &details) != nil || !slices.Contains(details.Shards, shard) {
+			return 0
+		}
+		return status.Batch
+	}
+	checkReplica := func(status admin.Status) error { return c.checkReplica(shard, status) }
+	for _, hostIndexes := range ledgerrpc.ListSettlingHosts(c.network, shard, c.highest.batch, getDurableBatch) {
+		var hosts []node.ID
+		for _, host := range hostIndexes {
+			hosts = append(hosts, node.Ledger(host))
+		}
+		if err = c.requireOthers(fmt.Sprint("replicas of shard ", shard), hosts, c.network.ReplicaQuorum(), checkReplica); err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // requireOthers returns an error unless minCount of ids, without c.Node, are ready and pass checkStatus.

@@ -33,8 +33,8 @@ func listReplicaSets(network *protocol.Network) [][]replicaSet {
 // See Watermark for the rule.
 func ListSettlingHosts(network *protocol.Network, shard int, highestBatch uint64, getDurableBatch func(ledger int) uint64) (hostSets [][]int) {
 	sets := listReplicaSets(network)[shard]
-	for _, set := range sets[findFirstSettlingSet(sets, network.ReplicaQuorum(), getDurableBatch):] {
-		if set.firstBatch <= highestBatch {
+	for index, set := range sets[findFirstSettlingSet(sets, network.ReplicaQuorum(), getDurableBatch):] {
+		if index == 0 || set.firstBatch <= highestBatch {
 			hostSets = append(hostSets, set.hosts)
 		}
 	}

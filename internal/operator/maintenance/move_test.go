@@ -1,0 +1,39 @@
+package maintenance
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func TestStopDuringAMoveNeedsAMajorityOfOnePlacement(t *testing.T) {
+	const moveBatch = 1000
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	added := []protocol.Member{protocoltest.NewLedgerMember(3), protocoltest.NewLedgerMember(4)}
+	protocoltest.Amend(network, moveBatch, network.NewPlacementChange(slices.Repeat([][]int{{0, 3, 4}}, network.Parameters.ShardCount), added, nil))
+	for _, test := range []struct {
+		batch          uint64
+		runningLedgers []int
+		isApproved     bool
+	}{
+		{moveBatch - 1, []int{0, 1, 2}, true},
+		{moveBatch - 1, []int{0, 1, 3, 4}, false},
+		{moveBatch, []int{0, 1, 2}, true},
+		{moveBatch, []int{0, 1, 2, 3}, false},
+		{moveBatch, []int{0, 3, 4}, true},
+	} {
+		var statuses []admin.Status
+		for _, ledger := range test.runningLedgers {
+			status := admin.Status{Network: network.ID, Node: node.Ledger(ledger)}
+			status.Ready, status.Batch, status.Details = true, test.batch, []byte(`{"shards": [0, 1, 2, 3]}`)
+			statuses = append(statuses, status)
+		}
+		require.Equal(t, test.isApproved, Action{Node: node.Ledger(0)}.Check(network, statuses) == nil, "%+v", test)
+	}
+}
