@@ -9,6 +9,7 @@
 - **Same mistake.** Three ledger keys in consecutive batches left the only history with processes that had exited. An old ledger process now runs while a sibling is linked to it, and a sibling keeps that link until it has its history.
   A first version waited 10 more batches for that. With another replica down those never come, so the delay is a time.
 - **Cost.** A replaced matcher key keeps its links for up to 16 more batches, and a ledger key those to its siblings for 2 to 4 s.
-  Five or more replacements in consecutive batches that 0.4.0 has finalized can still leave too few voters; starting the new keys on the old data directories ends that.
+  Of the replacements in consecutive batches that 0.4.0 has finalized, four pass with a gap of 1.1 s, but seven still leave too few voters. Starting one abstaining key on its old data directory ended that.
+  Doing so with all seven at once lost an epoch's escrow keys, which are encrypted for the old node keys.
 - **Measured.** Seven keys 20 batches apart: a longest gap of 0.3 s. With no new process started until the network had waited 9 s, it resumed within 1.3 s. Three ledger keys in consecutive batches: 0.3 s, with the history intact.
 - **Tests.** `TestOverlappingKeyReplacementIsRefusedButValidInABlock`, `TestAQuorumOfKeysCanCertifyEachBatchOfOverlappingHandovers`, `TestReplacedMatcherRunsUntilAQuorumHasCertifiedBatchesWithoutIt`, `TestLedgerNodeRetiresASiblingOnlyOnceItHoldsItsHistory`.

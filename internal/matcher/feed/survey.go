@@ -50,7 +50,7 @@ func (s *Survey) LatestHeader() protocol.ResultHeader { return s.latestHeader }
 // ListAwaitedLedgers returns the indexes of the ledger nodes that have not answered. A removed one counts until it is revoked.
 func (s *Survey) ListAwaitedLedgers() []int {
 	ledgers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(ledgerrpc.ListPossibleHosts(s.network)...))))
-	revoked := s.network.LatestPlacement().RevokedLedgers
+	revoked := s.network.PlacementAt(s.CertifiedBatch()).RevokedLedgers
 	return slices.DeleteFunc(ledgers, func(ledger int) bool {
 		return s.answers[ledger].isReceived || s.answers[ledger].isEmpty || slices.Contains(revoked, ledger)
 	})

@@ -66,3 +66,14 @@ func TestSurveyWaitsForAWitnessOfEverySettledBatch(t *testing.T) {
 		})
 	}
 }
+
+func TestSurveyAwaitsANodeUntilItsRevocationIsInForce(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	added := protocoltest.NewLedgerMember(len(network.Ledgers))
+	protocoltest.Amend(network, 100, network.NewPlacementChange(slices.Repeat([][]int{{1, 2, len(network.Ledgers)}}, network.Parameters.ShardCount), []protocol.Member{added}, nil))
+	protocoltest.Amend(network, 200, network.NewPlacementChange(nil, nil, []int{0}))
+	survey := Survey{network: network, certifiedBatch: 199}
+	require.Contains(t, survey.ListAwaitedLedgers(), 0)
+	survey.certifiedBatch = 200
+	require.NotContains(t, survey.ListAwaitedLedgers(), 0)
+}

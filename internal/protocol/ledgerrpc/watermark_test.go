@@ -67,3 +67,15 @@ func TestRemovedHostsAreNotAwaited(t *testing.T) {
 	announce(2*moveBatch, 0, 3, 4)
 	require.EqualValues(t, 2*moveBatch, watermark.GetUpperBound())
 }
+
+// A starting node creates its Watermark before it adopts its stored amendments.
+func TestHostThatALaterAdoptedAmendmentRemovesIsNotAwaited(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	watermark := NewWatermark(network)
+	hosts := slices.Repeat([][]int{{1, 2, 3}}, network.Parameters.ShardCount)
+	protocoltest.Amend(network, moveBatch, network.NewPlacementChange(hosts, []protocol.Member{protocoltest.NewLedgerMember(3)}, nil))
+	for _, ledger := range hosts[0] {
+		watermark.Update(ledger, Progress{DurableBatch: 2 * moveBatch, IsReassigned: true, Shards: network.LatestPlacement().ListShards(ledger)})
+	}
+	require.EqualValues(t, 2*moveBatch, watermark.GetUpperBound())
+}
