@@ -6,6 +6,7 @@ import (
 	"compress/bzip2"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net"
@@ -36,7 +37,7 @@ type releaseFixture struct {
 
 func TestNetworkOfAnEarlierRelease(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
-	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0"} {
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"} {
 		t.Run(release, func(t *testing.T) {
 			f := releaseFixture{clustertest.NewShell(t, executable), t}
 			f.extractArchive("testdata/release-" + release + ".tar.bz2")
@@ -68,7 +69,7 @@ func checkUpgrade(t *testing.T, f releaseFixture) {
 	require.Greater(t, report.LastBatch, effectiveBatch)
 }
 
-// amendRulesUnderLoad trades before, in and after the first batch of rules 3, and returns that batch.
+// amendRulesUnderLoad trades before, in and after the first batch of the latest rules, and returns that batch.
 // KIWARA_PREVIOUS_RELEASE may name the binary of an earlier release, which then does the trading.
 func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBatch uint64) {
 	const marginBatches = 10
@@ -78,13 +79,13 @@ func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBat
 		return state
 	}
 	const propose = "amendment propose rules.json --network network.json --check-with gateway0"
-	f.RequireFailure("effective_batch is 5, expected at least", "%s --effective-batch 5 --set rules_version=3", propose)
+	f.RequireFailure("effective_batch is 5, expected at least", "%s --effective-batch 5 --set rules_version=%d", propose, protocol.LatestRules)
 	f.RequireFailure("shard_count is fixed", "%s --effective-batch 9999 --set shard_count=2", propose)
 	if getState().Parameters.RevealMode == protocol.RevealTrader {
 		f.RequireFailure("requires reveal_mode escrow", "%s --effective-batch 9999 --escrow-epoch", propose)
 	}
 	effectiveBatch = getState().Batch + 4*marginBatches
-	f.RequireSuccess("%s --effective-batch %d --set rules_version=3 --set batch_interval_ms=100", propose, effectiveBatch)
+	f.RequireSuccess("%s --effective-batch %d --set rules_version=%d --set batch_interval_ms=100", propose, effectiveBatch, protocol.LatestRules)
 	f.RequireFailure("signature count is 0", "amendment submit rules.json gateway0")
 	for signer := range 5 {
 		f.RequireSuccess("amendment sign rules.json --network network.json --key matcher%d/node.key", signer)
@@ -101,7 +102,7 @@ func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBat
 		trader.RequireSuccess("statement --network network.json --trader 2 --key 2.key")
 	}
 	require.Equal(f.t, 100, getState().Parameters.BatchIntervalMS)
-	require.Contains(f.t, f.RequireSuccess("amendment list gateway0"), "has rules_version 3")
+	require.Contains(f.t, f.RequireSuccess("amendment list gateway0"), fmt.Sprint("has rules_version ", protocol.LatestRules))
 	require.Contains(f.t, f.RequireSuccess("amendment submit rules.json gateway0"), "Confirmed by", "a repeated submission succeeds")
 	return effectiveBatch
 }
