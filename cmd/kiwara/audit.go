@@ -49,9 +49,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		if sources[i].Node, path, err = datadir.Find(directory, network.ID); err != nil {
 			return err
 		}
-		if sources[i].FS, err = storage.OpenDirectory(path); err != nil {
-			return err
-		}
+		sources[i].FS = storage.OpenReadOnlyDirectory(path)
 	}
 	report, err := audit.Run(ctx, genesis, network, sources, func(batch uint64) {
 		if batch%auditProgressBatches == 0 {

@@ -48,6 +48,8 @@ type Reader struct {
 
 	requests      map[uint64]*request
 	nextRequestID uint64
+	// renewedBatches maps a batch to the watermark at its last renewLease.
+	renewedBatches map[uint64]uint64
 	// queryReplicas holds, for each shard, the replica that replied last. Each subscriptionInterval resets it to the home replica.
 	queryReplicas []int
 }
@@ -56,17 +58,18 @@ type Reader struct {
 // when it becomes ready, when the watermark rises, and when a batch is complete.
 func New(environment node.Environment, network *protocol.Network, gateway int, onProgress func()) *Reader {
 	return &Reader{
-		environment:   ledgerrpc.NewFragmenter(environment, network.MaxFaulty()),
-		network:       network,
-		gateway:       gateway,
-		onProgress:    onProgress,
-		watermark:     ledgerrpc.NewWatermark(network),
-		connected:     map[int]bool{},
-		announcedAt:   map[int]time.Duration{},
-		settledBound:  math.MaxUint64,
-		pending:       map[uint64]*pendingBatch{},
-		requests:      map[uint64]*request{},
-		queryReplicas: make([]int, network.Parameters.ShardCount),
+		environment:    ledgerrpc.NewFragmenter(environment, network.MaxFaulty()),
+		network:        network,
+		gateway:        gateway,
+		onProgress:     onProgress,
+		watermark:      ledgerrpc.NewWatermark(network),
+		connected:      map[int]bool{},
+		announcedAt:    map[int]time.Duration{},
+		settledBound:   math.MaxUint64,
+		pending:        map[uint64]*pendingBatch{},
+		renewedBatches: map[uint64]uint64{},
+		requests:       map[uint64]*request{},
+		queryReplicas:  make([]int, network.Parameters.ShardCount),
 	}
 }
 

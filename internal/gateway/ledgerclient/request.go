@@ -47,6 +47,7 @@ func (r *Reader) sendQuery(query ledgerrpc.Query, done func(*ledgerrpc.Reply, er
 	case idCount > ledgerrpc.MaxQueryIDs:
 		done(nil, fmt.Errorf("query has %d identifiers, expected at most %d: %w", idCount, ledgerrpc.MaxQueryIDs, ErrTooLarge))
 	default:
+		r.renewLease(&query)
 		query.ID = r.nextRequestID
 		r.nextRequestID++
 		r.requests[query.ID] = &request{query: query, maxAttempts: maxRequestAttempts, nextReplica: r.queryReplicas[query.Shard], done: done}
@@ -116,8 +117,7 @@ func (r *Reader) acceptReply(ledger int, request *request, reply *ledgerrpc.Repl
 // mayHaveExpired reports whether query reads a state that no replica has to keep. A replica never regains
 // one, so waiting for it would only hold the query's part of the gateway's budget.
 func (r *Reader) mayHaveExpired(query *ledgerrpc.Query) bool {
-	readsState := !query.Kind.IsHistory() && query.Kind != ledgerrpc.QueryBalanceProof
-	return readsState && query.Batch+ledgerrpc.ReadableBatches < r.watermark.Batch()
+	return readsState(query) && query.Batch+ledgerrpc.ReadableBatches < r.watermark.Batch()
 }
 
 func (r *Reader) finishRequest(request *request, reply *ledgerrpc.Reply) {

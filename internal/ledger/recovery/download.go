@@ -82,6 +82,7 @@ func (d *Downloader) Poll(shards []int, appliedBatch uint64) {
 		d.Reset()
 	default:
 		d.minBatch = appliedBatch + interval
+		d.requestNext()
 		for _, shard := range shards {
 			for _, sibling := range d.peers.ListSiblings(shard) {
 				d.environment.Send(sibling, ledgerrpc.SnapshotRequest{Shard: shard}.Message())
@@ -90,10 +91,14 @@ func (d *Downloader) Poll(shards []int, appliedBatch uint64) {
 	}
 }
 
-// HandleOffer records a sibling's offer, and requests a snapshot if none is outstanding.
+// HandleOffer records a sibling's offer. Choosing a snapshot takes a look at every shard, so it waits
+// for the offer of the last one, or for the next Poll.
 func (d *Downloader) HandleOffer(from node.ID, offer ledgerrpc.SnapshotOffer) {
-	if d.minBatch != 0 {
-		d.offers[source{from, offer.Shard}] = offer.Batches
+	if d.minBatch == 0 {
+		return
+	}
+	d.offers[source{from, offer.Shard}] = offer.Batches
+	if len(d.shards) > 0 && offer.Shard == d.shards[len(d.shards)-1] {
 		d.requestNext()
 	}
 }
@@ -108,8 +113,8 @@ func (d *Downloader) isOffered(shards []int, batch uint64) bool {
 
 // chooseBatch returns the highest useful and settled batch that is offered for every shard, or 0.
 func (d *Downloader) chooseBatch() (chosen uint64) {
-	for _, batches := range d.offers {
-		for _, batch := range batches {
+	for _, sibling := range d.peers.ListSiblings(d.shards[0]) {
+		for _, batch := range d.offers[source{sibling, d.shards[0]}] {
 			if batch > max(chosen, d.minBatch) && batch <= d.peers.SettledBatch() && d.isOffered(d.shards, batch) {
 				chosen = batch
 			}

@@ -94,7 +94,7 @@ func (m *Machine) DiskErr() error { return m.diskErr }
 func (m *Machine) Start() error {
 	m.config.State.PrepareReplay(m.config.History.LastBatch())
 	step := m.replayLog(StartReplayBatches)
-	m.setShards(step.shards)
+	m.adoptStep(step)
 	m.resume(step.position)
 	return step.fatalErr
 }

@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/commit"
 	"kiwara.example/kiwara/internal/ledger/history"
+	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -14,6 +15,8 @@ import (
 type replayStep struct {
 	position commit.Position
 	shards   []int
+	// capture is nil unless the step has passed the newest stored snapshot batch.
+	capture *state.Capture
 	// readErr is set if the next batch must first be repaired or backfilled.
 	readErr, fatalErr error
 }
@@ -28,6 +31,10 @@ func (m *Machine) replayLog(batchCount uint64) (step replayStep) {
 			break
 		} else if err != nil {
 			return replayStep{fatalErr: err}
+		}
+		// The node may have stopped before it wrote the newest snapshot.
+		if interval := m.config.Network.Parameters.SnapshotIntervalBatches; current.Batch()%interval == 0 && current.Batch()+interval > m.config.History.LastBatch() {
+			step.capture = current.StartCapture()
 		}
 	}
 	step.shards = current.Shards()
@@ -63,6 +70,13 @@ func (m *Machine) readDigest(batch uint64) (digest protocol.Hash) {
 	return digest
 }
 
+func (m *Machine) adoptStep(step replayStep) {
+	m.setShards(step.shards)
+	if step.capture != nil {
+		m.config.Snapshots.ScheduleWrite(step.capture, m.config.StateQueue)
+	}
+}
+
 func (m *Machine) startReplayStep() {
 	m.isStepRunning = true
 	var step replayStep
@@ -72,7 +86,7 @@ func (m *Machine) startReplayStep() {
 			return
 		}
 		m.isStepRunning = false
-		m.setShards(step.shards)
+		m.adoptStep(step)
 		if m.resume(step.position); step.readErr != nil {
 			m.config.OnReadError(step.readErr) // The next Advance continues.
 		} else {

@@ -78,19 +78,22 @@ func (m *Manager) OldestBatch() uint64 {
 }
 
 // CaptureIfDue must directly follow the work in stateQueue that applies batch to current.
-// Each node encodes and writes after another delay, so that the nodes of a host or a shard are not busy together.
 func (m *Manager) CaptureIfDue(batch uint64, current *state.State, stateQueue node.Queue) {
 	if batch%m.files.Network.Parameters.SnapshotIntervalBatches != 0 {
 		return
 	}
 	var capture *state.Capture
-	stateQueue.Run(func() { capture = current.StartCapture() }, func() {
-		m.scheduled = capture
-		if !m.isBusy {
-			m.isBusy = true
-			m.environment.After(m.computeDelay(writeSpreadDivisor), func() { m.encodeScheduled(stateQueue) })
-		}
-	})
+	stateQueue.Run(func() { capture = current.StartCapture() }, func() { m.ScheduleWrite(capture, stateQueue) })
+}
+
+// ScheduleWrite takes a capture of a snapshot batch. Each node encodes and writes after another delay, so that the
+// nodes of a host or a shard are not busy together.
+func (m *Manager) ScheduleWrite(capture *state.Capture, stateQueue node.Queue) {
+	m.scheduled = capture
+	if !m.isBusy {
+		m.isBusy = true
+		m.environment.After(m.computeDelay(writeSpreadDivisor), func() { m.encodeScheduled(stateQueue) })
+	}
 }
 
 // computeDelay returns this node's part of the snapshot interval divided by spreadDivisor.

@@ -1,0 +1,56 @@
+package ledgerclient
+
+import (
+	"maps"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	// leaseRenewalBatches is the age from which a read renews its batch, and the least distance between two renewals.
+	leaseRenewalBatches = 4
+	// maxRenewedBatches bounds the renewals within that distance. It exceeds the batches that a ledger node keeps.
+	maxRenewedBatches = 512
+)
+
+// renewLease keeps the state of query.Batch readable on every ledger node. A node keeps an old state only while
+// it is read there, but the next page may need another shard, or another replica.
+func (r *Reader) renewLease(query *ledgerrpc.Query) {
+	watermark := r.watermark.Batch()
+	if !readsState(query) || watermark < max(query.Batch, r.renewedBatches[query.Batch])+leaseRenewalBatches {
+		return
+	}
+	maps.DeleteFunc(r.renewedBatches, func(_, renewedAt uint64) bool { return renewedAt+leaseRenewalBatches <= watermark })
+	if len(r.renewedBatches) == maxRenewedBatches {
+		return
+	}
+	r.renewedBatches[query.Batch] = watermark
+	for _, id := range r.network.ListKnownNodes() {
+		if id.Role != node.RoleLedger || !r.connected[id.Index] {
+			continue
+		}
+		// The shards of one assignment share a state. No request waits for the reply.
+		for _, shard := range r.listAssignmentShards(id.Index) {
+			r.environment.Send(id, (&ledgerrpc.Query{ID: r.nextRequestID, Kind: ledgerrpc.QueryOpenOrder, Shard: shard, Batch: query.Batch, Client: query.Client}).Message())
+			r.nextRequestID++
+		}
+	}
+}
+
+// listAssignmentShards returns one shard that the ledger node still hosts from each of its assignments.
+func (r *Reader) listAssignmentShards(ledger int) (shards []int) {
+	for _, assignment := range ledgerrpc.ListAssignments(r.network, ledger) {
+		for _, shard := range assignment.Shards {
+			if r.watermark.HasAnnouncedShard(ledger, shard) {
+				shards = append(shards, shard)
+				break
+			}
+		}
+	}
+	return shards
+}
+
+func readsState(query *ledgerrpc.Query) bool {
+	return !query.Kind.IsHistory() && query.Kind != ledgerrpc.QueryBalanceProof
+}
