@@ -41,7 +41,10 @@ func (e *Envelope) SetCompactCiphertext(ciphertext []byte) {
 
 // GetMinRules returns the first rules version under which a chunk may carry e.
 func (e *Envelope) GetMinRules() RulesVersion {
-	if e.IsCompact {
+	switch {
+	case e.IsGatewayBound:
+		return Rules4
+	case e.IsCompact:
 		return Rules3
 	}
 	return Rules1
@@ -81,13 +84,14 @@ func (e *Envelope) readValidity(decoder *codec.Decoder) {
 
 func (e *Envelope) getFlags() uint8 {
 	if e.CancelOnly {
-		return e.SizeClass | cancelOnlyFlag
+		return e.encodeSizeClass() | cancelOnlyFlag
 	}
-	return e.SizeClass
+	return e.encodeSizeClass()
 }
 
 func (e *Envelope) setFlags(decoder *codec.Decoder, flags uint8) {
-	e.SizeClass, e.CancelOnly = checkSizeClass(decoder, flags&^cancelOnlyFlag), flags&cancelOnlyFlag != 0
+	e.decodeSizeClass(decoder, flags&^cancelOnlyFlag)
+	e.CancelOnly = flags&cancelOnlyFlag != 0
 }
 
 func (e *Envelope) appendCiphertextPrefix(buffer []byte) []byte {

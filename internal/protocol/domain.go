@@ -34,6 +34,7 @@ const (
 	DomainEscrowResponse
 	DomainShardState
 	DomainArchiveSegment
+	DomainGatewayBinding
 	domainCount
 )
 
@@ -61,6 +62,7 @@ var domainNames = [domainCount]string{
 	DomainEscrowRequest:  "escrow-request",
 	DomainEscrowResponse: "escrow-response",
 	DomainLiveAmendment:  "live-amendment",
+	DomainGatewayBinding: "gateway-binding",
 }
 
 func (d Domain) String() string { return domainNames[d] }

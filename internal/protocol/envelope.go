@@ -30,10 +30,15 @@ const (
 // escrowEnvelopeVersion replaces EnvelopeVersion in an escrowed envelope.
 const escrowEnvelopeVersion = 2
 
+// gatewayBoundFlag is added to the size class of an envelope of any version. Release 0.4.0 cannot decode it.
+const gatewayBoundFlag = 0x10
+
 // Envelope is a trader's signed commitment to a hidden body of operations.
 type Envelope struct {
 	Trader TraderID
 	Key    PublicKey
+	// IsGatewayBound makes Signature valid only in the chunks of one gateway. The ID does not depend on which.
+	IsGatewayBound bool
 	// Nonce takes effect at most once per trader while the envelope is
 	// unexpired, and orders the trader's envelopes within a batch.
 	Nonce uint64
@@ -54,7 +59,7 @@ type Envelope struct {
 	KeySalt    KeySalt
 	// Commitment is Reveal.Commitment of the hidden body.
 	Commitment Hash
-	// Signature is Key's signature of the envelope ID.
+	// Signature is Key's signature of ComputeSignedDigest.
 	Signature signature.Signature
 }
 
@@ -113,12 +118,28 @@ func ComputeEnvelopeIDs(network *Network, ids []Hash, getEnvelope func(index int
 	network.DigestEach(DomainEnvelope, ids, func(buffer []byte, i int) []byte { return getEnvelope(i).appendUnsigned(buffer, ids[i][:]) })
 }
 
-// Sign sets Key and Signature, and returns the envelope ID.
+// Sign is SignForGateway for an envelope that is not bound to a gateway.
 func (e *Envelope) Sign(network *Network, key *signature.PrivateKey) Hash {
+	e.IsGatewayBound = false
+	return e.SignForGateway(network, key, 0)
+}
+
+// SignForGateway sets Key and Signature, and returns the envelope ID.
+func (e *Envelope) SignForGateway(network *Network, key *signature.PrivateKey, gateway uint16) Hash {
 	e.Key = key.PublicKey()
 	id := e.ID(network)
-	e.Signature = key.Sign(id)
+	e.Signature = key.Sign(e.ComputeSignedDigest(network, id, gateway))
 	return id
+}
+
+// ComputeSignedDigest returns what Signature must sign in a chunk of gateway. id is the ID of e.
+func (e *Envelope) ComputeSignedDigest(network *Network, id Hash, gateway uint16) Hash {
+	if !e.IsGatewayBound {
+		return id
+	}
+	var index [2]byte
+	binary.BigEndian.PutUint16(index[:], gateway)
+	return network.Digest(DomainGatewayBinding, id[:], index[:])
 }
 
 // appendUnsigned appends every field but Signature. An escrowed envelope ends with
@@ -139,7 +160,7 @@ func (e *Envelope) appendCommonFields(buffer []byte) []byte {
 	buffer = Hash(e.Key).Append(buffer)
 	buffer = binary.BigEndian.AppendUint64(buffer, e.Nonce)
 	buffer = binary.BigEndian.AppendUint64(buffer, e.ExpiryBatch)
-	buffer = codec.AppendBool(append(buffer, e.SizeClass), e.CancelOnly)
+	buffer = codec.AppendBool(append(buffer, e.encodeSizeClass()), e.CancelOnly)
 	return e.Commitment.Append(buffer)
 }
 
@@ -168,7 +189,7 @@ func (e *Envelope) readFields(decoder *codec.Decoder, version uint8) {
 	decoder.Fill(e.Key[:])
 	e.Nonce = decoder.Uint64()
 	e.ExpiryBatch = decoder.Uint64()
-	e.SizeClass = checkSizeClass(decoder, decoder.Uint8())
+	e.decodeSizeClass(decoder, decoder.Uint8())
 	e.CancelOnly = decoder.Bool()
 	decoder.Fill(e.Commitment[:])
 	if version == escrowEnvelopeVersion {
@@ -180,11 +201,18 @@ func (e *Envelope) readFields(decoder *codec.Decoder, version uint8) {
 	}
 }
 
-func checkSizeClass(decoder *codec.Decoder, sizeClass uint8) uint8 {
-	if sizeClass > MaxSizeClass {
-		decoder.Failf("size_class is %d, expected 0 to %d", sizeClass, MaxSizeClass)
+func (e *Envelope) encodeSizeClass() uint8 {
+	if e.IsGatewayBound {
+		return e.SizeClass | gatewayBoundFlag
 	}
-	return sizeClass
+	return e.SizeClass
+}
+
+func (e *Envelope) decodeSizeClass(decoder *codec.Decoder, encoded uint8) {
+	e.SizeClass, e.IsGatewayBound = encoded&^gatewayBoundFlag, encoded&gatewayBoundFlag != 0
+	if e.SizeClass > MaxSizeClass {
+		decoder.Failf("size_class is %d, expected 0 to %d", e.SizeClass, MaxSizeClass)
+	}
 }
 
 // ReadEpoch reads the number of an escrow epoch, a positive big-endian uint32.

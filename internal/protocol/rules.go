@@ -17,8 +17,10 @@ const (
 	// Rules2 is that of release 0.3.0.
 	Rules2 RulesVersion = 2
 	// Rules3 is that of release 0.4.0.
-	Rules3      RulesVersion = 3
-	LatestRules              = Rules3
+	Rules3 RulesVersion = 3
+	// Rules4 admits envelopes that are bound to a gateway.
+	Rules4      RulesVersion = 4
+	LatestRules              = Rules4
 )
 
 // ErrUnsupported marks a rules version, parameter or kind of amendment that only a later release may know.

@@ -81,7 +81,7 @@ func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *I
 		i.RecordDisruption()
 		i.abandonSubmissions(chunk)
 	}}
-	i.screening = newScreening(loop, i.appendScreened)
+	i.screening = newScreening(loop, config, i.appendScreened)
 	i.notices = newNoticeVerifier(i.control.meter.WrapEnvironment(flow.StageAcknowledge), config, i.chain, i.applyCut)
 	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, getGrant: i.GetGrant, isEscrowBatch: i.isEscrowBatch, batches: map[uint64]*batchReveals{}}
 	i.disruptions = disruptionMonitor{environment: loop, getParameters: i.getParameters, disruptedAt: loop.Now()}

@@ -17,9 +17,11 @@ func (i *Ingest) RequireRules(client *session.Session, submissions []Submission)
 		return submissions
 	}
 	var refusedIDs []byte
+	requiredRules := rules
 	submissions = slices.DeleteFunc(submissions, func(current Submission) bool {
 		if current.envelope.GetMinRules() > rules {
 			refusedIDs = append(refusedIDs, current.id[:]...)
+			requiredRules = max(requiredRules, current.envelope.GetMinRules())
 		}
 		return current.envelope.GetMinRules() > rules
 	})
@@ -27,9 +29,9 @@ func (i *Ingest) RequireRules(client *session.Session, submissions []Submission)
 		return submissions
 	}
 	code := kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
-	if i.config.Network.RulesAt(math.MaxUint64) > rules {
+	if i.config.Network.RulesAt(math.MaxUint64) >= requiredRules {
 		code = kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE
 	}
-	i.refuseEnvelopes(client, refusedIDs, session.NewError(code, "a compact envelope needs rules version %d, but the next batch has version %d", protocol.Rules3, rules))
+	i.refuseEnvelopes(client, refusedIDs, session.NewError(code, "the envelope's format needs rules version %d, but the next batch has version %d", requiredRules, rules))
 	return submissions
 }

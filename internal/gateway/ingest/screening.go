@@ -26,6 +26,7 @@ const (
 // which slow down the matchers' batch verification. It has its own queue, so they delay nobody else.
 type screening struct {
 	environment node.Environment
+	config      Config
 	queue       node.Queue
 	onVerdict   func(screened *Submission, isValid bool)
 
@@ -42,8 +43,8 @@ type screenedTrader struct {
 	envelopeCount int
 }
 
-func newScreening(environment node.Environment, onVerdict func(*Submission, bool)) *screening {
-	return &screening{environment: environment, queue: environment.NewQueue(), onVerdict: onVerdict, traders: map[protocol.TraderID]*screenedTrader{}}
+func newScreening(environment node.Environment, config Config, onVerdict func(*Submission, bool)) *screening {
+	return &screening{environment: environment, config: config, queue: environment.NewQueue(), onVerdict: onVerdict, traders: map[protocol.TraderID]*screenedTrader{}}
 }
 
 // listBadSigners returns the traders that are to be screened. It runs off the event loop.
@@ -101,7 +102,8 @@ func (s *screening) verifyWaitingSubmissions() time.Duration {
 	s.queue.Run(func() {
 		items := make([]signature.Item, len(submissions))
 		for i, screened := range submissions {
-			items[i] = signature.Item{Key: screened.envelope.Key, Digest: screened.id, Signature: screened.envelope.Signature, IsKeyRare: true}
+			digest := screened.envelope.ComputeSignedDigest(s.config.Network, screened.id, uint16(s.config.Index))
+			items[i] = signature.Item{Key: screened.envelope.Key, Digest: digest, Signature: screened.envelope.Signature, IsKeyRare: true}
 		}
 		verdicts = signature.VerifyBatch(items)
 	}, func() { s.reportVerdicts(submissions, verdicts) })

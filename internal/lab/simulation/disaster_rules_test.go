@@ -24,6 +24,7 @@ func TestRecoveryAcrossAChangeOfRules(t *testing.T) {
 	}{
 		"skipped 1 to 2":  {protocol.Rules1, protocol.Rules2, disaster.LostMatchers},
 		"skipped 1 to 3":  {protocol.Rules1, protocol.Rules3, disaster.LostMatchers},
+		"skipped 3 to 4":  {protocol.Rules3, protocol.Rules4, disaster.LostMatchers},
 		"skipped 2 to 3":  {protocol.Rules2, protocol.Rules3, disaster.LostMatchers},
 		"archived 1 to 2": {protocol.Rules1, protocol.Rules2, disaster.LostEverything},
 	} {

@@ -17,6 +17,7 @@ const maxVerifiedPartEnvelopes = 511
 // chunk alone, so that this work can be done on arrival. Afterwards only OpeningCache changes.
 type CheckedChunk struct {
 	*protocol.Chunk
+	network *protocol.Network
 	// Digests holds each envelope's ID, or each reveal's commitment.
 	Digests         []protocol.Hash
 	validSignatures []bool
@@ -41,7 +42,7 @@ func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk 
 
 // HashChunk is the first step of CheckChunk. A commit chunk then needs VerifySignatures or AdoptSignatures.
 func HashChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
-	checked := &CheckedChunk{Chunk: chunk, Digests: chunk.HashEntries(network)}
+	checked := &CheckedChunk{Chunk: chunk, network: network, Digests: chunk.HashEntries(network)}
 	for i := range chunk.Envelopes {
 		checked.CreditUnits += chunk.Envelopes[i].CreditUnits()
 		checked.MinRules = max(checked.MinRules, chunk.Envelopes[i].GetMinRules())
@@ -72,7 +73,8 @@ func (c *CheckedChunk) verifyEnvelopes(start, end int) {
 	items := buffer[:0]
 	for i := start; i < end; i++ {
 		envelope := &c.Envelopes[i]
-		items = append(items, signature.Item{Key: envelope.Key, Digest: c.Digests[i], Signature: envelope.Signature})
+		digest := envelope.ComputeSignedDigest(c.network, c.Digests[i], c.Gateway)
+		items = append(items, signature.Item{Key: envelope.Key, Digest: digest, Signature: envelope.Signature})
 	}
 	copy(c.validSignatures[start:], signature.VerifyBatch(items))
 }

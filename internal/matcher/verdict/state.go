@@ -4,7 +4,8 @@
 // Each included copy of an envelope in batch N gets the first verdict that applies:
 //
 //  1. bad_signature, unknown_key, expired, expiry_too_far or wrong_epoch. Such a copy
-//     leaves no trace, so it can never shadow the real envelope.
+//     leaves no trace, so it can never shadow the real envelope. The signature of a
+//     gateway-bound envelope is bad in the chunk of any other gateway.
 //  2. The earlier verdict of the same envelope ID, with its batch.
 //  3. nonce_reused, if an unexpired envelope of an earlier batch, or one with a
 //     lower ID in this batch, has the same trader and nonce.

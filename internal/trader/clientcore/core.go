@@ -17,8 +17,8 @@
 //     reveal, the expiryChecker has asked a second gateway, if there is one.
 //
 // The failover component keeps a primary link and a standby. When the primary changes, the Core
-// repeats everything that is pending: the same envelope bytes, reveals, queries, and each stream
-// from its last batch.
+// repeats everything that is pending: the same envelopes (signed for the new gateway), reveals,
+// queries, and each stream from its last batch.
 //
 // A Core is single-threaded. Callbacks run inside its methods and must not call it.
 package clientcore
@@ -107,8 +107,11 @@ func (c *Core) wireOrderPath() {
 	}
 	c.subkeys = subkeyFetcher{clock: &c.clock, view: &c.view, roster: &c.roster, sender: &c.failover}
 	c.sealer = sealer{clock: &c.clock, view: &c.view, expiryBatches: config.ExpiryBatches, nonceSuffix: uint64(random) % (1 << nonceSuffixBits)}
-	c.signer = signer{offload: config.Offload, emit: c.sendSigned}
-	c.outbox = outbox{clock: &c.clock, view: &c.view, sender: &c.failover, finisher: &c.finisher, quotas: &c.queue.quotas, exclusive: map[uint64]*Envelope{}}
+	c.signer = signer{view: &c.view, getGateway: c.failover.getPrimaryGateway, offload: config.Offload, emit: c.sendSigned}
+	c.outbox = outbox{
+		clock: &c.clock, view: &c.view, sender: &c.failover, signer: &c.signer, finisher: &c.finisher, quotas: &c.queue.quotas,
+		exclusive: map[uint64]*Envelope{},
+	}
 }
 
 // Start connects to the first gateway.

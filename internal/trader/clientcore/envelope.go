@@ -83,6 +83,8 @@ type Envelope struct {
 	// sequence orders the client's sealed envelopes. It equals Nonce, unless exclusion is set.
 	sequence  uint64
 	exclusion *Exclusion
+	// signedGateway is the gateway for which Signature is valid, if the envelope is bound to one.
+	signedGateway uint16
 	// otherVersions are the envelope's other seals, for other reveal modes or epochs.
 	otherVersions []envelopeVersion
 	// firstBatch is the first batch that can admit the envelope.

@@ -85,6 +85,14 @@ type failover struct {
 
 func (f *failover) canSend() bool { return f.primary.canSend() }
 
+// getPrimaryGateway returns 0 if there is no primary.
+func (f *failover) getPrimaryGateway() uint16 {
+	if f.primary == nil {
+		return 0
+	}
+	return uint16(f.primary.gateway)
+}
+
 // isTooDistant reports whether several round trips to the primary have been too long for a reveal.
 func (f *failover) isTooDistant() bool { return f.primary != nil && f.primary.roundTrip.isTooSlow() }
 

@@ -30,6 +30,7 @@ type outbox struct {
 	clock    *clock
 	view     *chainView
 	sender   sender
+	signer   *signer
 	finisher *finisher
 	quotas   *quotaLimiter
 
@@ -62,6 +63,7 @@ func (o *outbox) sendCopies(envelopes []*Envelope, previousGateway *uint32) {
 		return
 	}
 	envelopes = slices.DeleteFunc(envelopes, func(envelope *Envelope) bool { return !o.quotas.tryReserve(envelope) })
+	o.signer.rebindEnvelopes(envelopes)
 	buffer := payloadBuffers.Get().(*[]byte)
 	defer payloadBuffers.Put(buffer)
 	encoded, now := (*buffer)[:0], o.clock.Now()

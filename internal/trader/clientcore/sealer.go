@@ -35,6 +35,7 @@ func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
 func (s *sealer) commitToBody(envelope *Envelope) {
 	s.clock.FillRandom(envelope.salt[:])
 	envelope.SizeClass = protocol.SizeClassFor(len(envelope.Tags))
+	envelope.IsGatewayBound = s.view.network.RulesAt(s.view.header.Batch) >= protocol.Rules4
 	if !s.trySealCompact(envelope) {
 		reveal := envelope.buildReveal()
 		envelope.Commitment = reveal.Commitment(s.view.network)
@@ -64,6 +65,6 @@ func (s *sealer) resealEnvelope(envelope *Envelope) bool {
 	envelope.otherVersions = append(envelope.otherVersions, envelopeVersion{envelope.Envelope, envelope.ID, envelope.salt})
 	envelope.Epoch, envelope.SlotBytes, envelope.IsCompact, envelope.Ciphertext = 0, 0, false, nil
 	s.commitToBody(envelope)
-	envelope.Signature = envelope.sender.Key.Sign(envelope.ID)
+	envelope.Signature = envelope.sender.Key.Sign(envelope.ComputeSignedDigest(s.view.network, envelope.ID, envelope.signedGateway))
 	return true
 }

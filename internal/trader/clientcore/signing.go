@@ -22,8 +22,11 @@ type signingJob struct {
 
 // signer signs sealed envelopes, on other threads if there are many.
 type signer struct {
-	offload func(work, done func())
-	emit    func([]*Envelope)
+	view *chainView
+	// getGateway returns the gateway to which envelopes are sent now.
+	getGateway func() uint16
+	offload    func(work, done func())
+	emit       func([]*Envelope)
 	// jobs is in nonce order.
 	jobs []*signingJob
 }
@@ -33,10 +36,7 @@ func (s *signer) signEnvelopes(envelopes []*Envelope) {
 	if len(envelopes) == 0 {
 		return
 	}
-	job, requests := &signingJob{envelopes: envelopes}, make([]signature.Request, len(envelopes))
-	for i, envelope := range envelopes {
-		requests[i] = signature.Request{Key: envelope.sender.Key, Digest: envelope.ID}
-	}
+	job, requests := &signingJob{envelopes: envelopes}, s.prepareRequests(envelopes)
 	s.jobs = append(s.jobs, job)
 	if s.offload == nil || len(envelopes) < minOffloadedSignatures || len(s.jobs) > maxOffloadedJobs {
 		s.finishJob(job, signature.SignBatch(requests))
@@ -44,6 +44,33 @@ func (s *signer) signEnvelopes(envelopes []*Envelope) {
 	}
 	var signatures []signature.Signature
 	s.offload(func() { signatures = signature.SignBatch(requests) }, func() { s.finishJob(job, signatures) })
+}
+
+// prepareRequests sets the signedGateway of envelopes, and returns the requests for their signatures.
+func (s *signer) prepareRequests(envelopes []*Envelope) []signature.Request {
+	requests, gateway := make([]signature.Request, len(envelopes)), s.getGateway()
+	for i, envelope := range envelopes {
+		envelope.signedGateway = gateway
+		requests[i] = signature.Request{Key: envelope.sender.Key, Digest: envelope.ComputeSignedDigest(s.view.network, envelope.ID, gateway)}
+	}
+	return requests
+}
+
+// rebindEnvelopes signs again those of envelopes that are bound to another gateway than the current one. Their IDs stay the same.
+func (s *signer) rebindEnvelopes(envelopes []*Envelope) {
+	var stale []*Envelope
+	gateway := s.getGateway()
+	for _, envelope := range envelopes {
+		if envelope.IsGatewayBound && envelope.signedGateway != gateway {
+			stale = append(stale, envelope)
+		}
+	}
+	if len(stale) == 0 {
+		return
+	}
+	for i, signed := range signature.SignBatch(s.prepareRequests(stale)) {
+		stale[i].Signature = signed
+	}
 }
 
 func (s *signer) finishJob(finished *signingJob, signatures []signature.Signature) {

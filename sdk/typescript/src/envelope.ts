@@ -1,6 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
-import { FORMAT_VERSION, KEY_BYTES, Writer } from "./bytes.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { FORMAT_VERSION, KEY_BYTES, SIGNATURE_BYTES, Writer } from "./bytes.js";
 import { computeUnits } from "./credit.js";
 import { applyKeystream, type Subkeys } from "./escrow.js";
 import type { PrivateKey } from "./key.js";
@@ -13,7 +13,10 @@ const ESCROW_ENVELOPE_VERSION = 2;
 const COMPACT_ENVELOPE_VERSION = 3;
 /** The first rules version that admits compact envelopes. */
 const COMPACT_RULES_VERSION = 3;
+/** The first rules version that admits envelopes whose signature is valid at one gateway only. */
+const BINDING_RULES_VERSION = 4;
 const CANCEL_ONLY_FLAG = 0x80;
+const GATEWAY_BOUND_FLAG = 0x10;
 const KEY_SALT_BYTES = 8;
 const KEY_CHECK_BYTES = 8;
 const SHORT_SLOT_BYTES = 32;
@@ -37,12 +40,16 @@ export interface SealParameters {
   subkeys?: Subkeys;
   /** The rules version of a certified cut. */
   rulesVersion?: number;
+  /** The index of the gateway that is to carry the envelope. The default is 0. */
+  gateway?: number;
 }
 
 export interface SealedEnvelope {
   id: string;
   /** The signed commitment, which is public. */
   envelope: Uint8Array;
+  /** The only gateway for which the signature is valid. Absent if it is valid for all. */
+  boundGateway?: number;
   /** The escrow epoch, or 0. */
   epoch: number;
   creditUnits: number;
@@ -78,8 +85,10 @@ function sealCompact(
   network: Network,
   trader: Signer,
   packed: Body,
-  { nonce, expiryBatch, salt, subkeys }: SealParameters & { subkeys: Subkeys },
+  parameters: SealParameters & { subkeys: Subkeys },
 ): SealedEnvelope {
+  const { nonce, expiryBatch, salt, subkeys } = parameters;
+  const boundGateway = selectBoundGateway(parameters);
   const sizeClass = computeSizeClass(packed);
   const keySalt = salt.subarray(0, KEY_SALT_BYTES);
   const text = concatBytes(new Uint8Array(KEY_CHECK_BYTES), packed.bytes);
@@ -90,13 +99,13 @@ function sealCompact(
     .writeHex("key", trader.key.publicKey, KEY_BYTES)
     .writeUint("nonce", nonce, 8)
     .writeUvarints({ expiryBatch, epoch: subkeys.epoch })
-    .writeRaw([sizeClass + (packed.isCancelOnly ? CANCEL_ONLY_FLAG : 0)])
+    .writeRaw([encodeSizeClass(sizeClass, boundGateway) + (packed.isCancelOnly ? CANCEL_ONLY_FLAG : 0)])
     .writeRaw(keySalt)
     .writeUvarints({ length: packed.bytes.length })
     .writeRaw(text);
   const slotBytes = Math.max(SHORT_SLOT_BYTES, Math.ceil(packed.bytes.length / 2 ** sizeClass));
   return {
-    ...signEnvelope(trader, envelope, network.computeDigest("envelope", envelope)),
+    ...signEnvelope(network, trader, envelope.toBytes(), network.computeDigest("envelope", envelope), boundGateway),
     epoch: subkeys.epoch,
     creditUnits: Math.ceil(computeUnits(2 ** sizeClass, slotBytes / SHORT_SLOT_BYTES)),
   };
@@ -106,16 +115,45 @@ function computeSizeClass(body: Body): number {
   return 32 - Math.clz32(Math.max(body.operationCount, Math.ceil(body.bytes.length / LONG_SLOT_BYTES)) - 1);
 }
 
-function signEnvelope(trader: Signer, unsigned: Writer, id: Uint8Array): Pick<SealedEnvelope, "id" | "envelope"> {
-  return { id: bytesToHex(id), envelope: unsigned.writeRaw(trader.key.signDigest(id)).toBytes() };
+function selectBoundGateway({ rulesVersion = 1, gateway = 0 }: SealParameters): number | undefined {
+  return rulesVersion >= BINDING_RULES_VERSION ? gateway : undefined;
 }
 
-export function sealBody(
+function encodeSizeClass(sizeClass: number, boundGateway: number | undefined): number {
+  return boundGateway === undefined ? sizeClass : sizeClass + GATEWAY_BOUND_FLAG;
+}
+
+function signEnvelope(
   network: Network,
   trader: Signer,
-  body: Body,
-  { nonce, expiryBatch, salt, subkeys }: SealParameters,
+  unsigned: Uint8Array,
+  id: Uint8Array,
+  boundGateway: number | undefined,
+): Pick<SealedEnvelope, "id" | "envelope" | "boundGateway"> {
+  const digest =
+    boundGateway === undefined
+      ? id
+      : network.computeDigest("gateway-binding", new Writer().writeRaw(id).writeUint("gateway", boundGateway, 2));
+  return { id: bytesToHex(id), envelope: concatBytes(unsigned, trader.key.signDigest(digest)), boundGateway };
+}
+
+/** Returns `seal` with a signature that is valid for `gateway`. Its ID stays the same. */
+export function rebindEnvelope(
+  network: Network,
+  trader: Signer,
+  seal: SealedEnvelope,
+  gateway: number,
 ): SealedEnvelope {
+  if (seal.boundGateway === undefined || seal.boundGateway === gateway) {
+    return seal;
+  }
+  const unsigned = seal.envelope.subarray(0, -SIGNATURE_BYTES);
+  return { ...seal, ...signEnvelope(network, trader, unsigned, hexToBytes(seal.id), gateway) };
+}
+
+export function sealBody(network: Network, trader: Signer, body: Body, parameters: SealParameters): SealedEnvelope {
+  const { nonce, expiryBatch, salt, subkeys } = parameters;
+  const boundGateway = selectBoundGateway(parameters);
   const writePrefix = () => new Writer().writeUint("trader", trader.id, 4).writeUint("nonce", nonce, 8).writeRaw(salt);
   const commitment = network.computeDigest("commitment", writePrefix().writeRaw(body.bytes));
   const sizeClass = computeSizeClass(body);
@@ -125,12 +163,12 @@ export function sealBody(
     .writeHex("key", trader.key.publicKey, KEY_BYTES)
     .writeUint("nonce", nonce, 8)
     .writeUint("expiryBatch", expiryBatch, 8)
-    .writeUint("sizeClass", sizeClass, 1)
+    .writeUint("sizeClass", encodeSizeClass(sizeClass, boundGateway), 1)
     .writeBool(body.isCancelOnly)
     .writeRaw(commitment);
   if (!subkeys) {
     return {
-      ...signEnvelope(trader, envelope, network.computeDigest("envelope", envelope)),
+      ...signEnvelope(network, trader, envelope.toBytes(), network.computeDigest("envelope", envelope), boundGateway),
       epoch: 0,
       creditUnits: computeUnits(2 ** sizeClass),
       reveal: writePrefix().writeBytes(body.bytes).toBytes(),
@@ -142,7 +180,7 @@ export function sealBody(
   const id = network.computeDigest("envelope", new Writer().writeRaw(envelope.toBytes()).writeRaw(sha256(text)));
   envelope.writeRaw(text);
   const creditUnits = computeUnits(2 ** sizeClass, slotBytes / SHORT_SLOT_BYTES);
-  return { ...signEnvelope(trader, envelope, id), epoch: subkeys.epoch, creditUnits };
+  return { ...signEnvelope(network, trader, envelope.toBytes(), id, boundGateway), epoch: subkeys.epoch, creditUnits };
 }
 
 function padOpening(salt: Uint8Array, body: Body, sizeClass: number): { slotBytes: number; text: Uint8Array } {

@@ -49,6 +49,7 @@ export interface MatcherSignature {
 export type Domain =
   | "envelope"
   | "commitment"
+  | "gateway-binding"
   | "cut-leaf"
   | "cut-gateway"
   | "cut"

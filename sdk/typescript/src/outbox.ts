@@ -3,7 +3,7 @@ import { type ProvenVerdict, verifyVerdicts } from "./acknowledgment.js";
 import { type Bundle, BundlePart } from "./bundle.js";
 import { splitHashes } from "./bytes.js";
 import { allowIgnoring } from "./deferred.js";
-import { SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
+import { rebindEnvelope, SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
 import { createUnavailableError, type FailureStatus, GatewayError } from "./errors.js";
 import { confirmExpiries } from "./expiry.js";
 import { ErrorCode, type Refusal, type ServerMessage, Verdict } from "./generated/kiwara/v1/gateway_pb.js";
@@ -220,7 +220,8 @@ export class Outbox implements Channel {
   #createSeal(bundle: Bundle, nonce: bigint, expiryBatch: bigint): SealedEnvelope {
     const parameters = { nonce, expiryBatch, salt: randomBytes(SALT_BYTES), subkeys: this.#subkeyFetcher.subkeys };
     const rulesVersion = this.network.getParameters(this.session.view.header?.batch ?? 0).rules_version;
-    return sealEnvelope(this.network, this.trader, bundle.operations, { ...parameters, rulesVersion });
+    const gateway = this.session.primary?.endpoint.index;
+    return sealEnvelope(this.network, this.trader, bundle.operations, { ...parameters, rulesVersion, gateway });
   }
 
   #sealBundle(bundle: Bundle): void {
@@ -259,7 +260,6 @@ export class Outbox implements Channel {
 
   /** Sends the reveal if the envelope is acknowledged, and otherwise the envelope. */
   #sendNextStep(pending: PendingEnvelope): void {
-    const { envelope } = pending.seals[0];
     pending.retryAtMs = Infinity;
     if (pending.admittedBatch !== undefined) {
       this.#sendReveal(pending, this.session.primary);
@@ -267,6 +267,10 @@ export class Outbox implements Channel {
       this.#reserveQuota(pending);
       const gateway = this.session.primary?.endpoint.index;
       const previousGateway = pending.gateway === gateway ? undefined : pending.gateway;
+      if (gateway !== undefined) {
+        pending.seals[0] = rebindEnvelope(this.network, this.trader, pending.seals[0], gateway);
+      }
+      const { envelope } = pending.seals[0];
       if (this.session.sendMessage({ body: { case: "submit", value: { envelopes: envelope, previousGateway } } })) {
         pending.copyCount++;
         pending.unansweredCopyCount++;

@@ -6,11 +6,12 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { type CutHeader, encodeCutHeader } from "../src/acknowledgment.js";
 import * as browserAes from "../src/aes.browser.js";
 import * as nodeAes from "../src/aes.js";
-import { sealBody, sealEnvelope } from "../src/envelope.js";
+import { rebindEnvelope, sealBody, sealEnvelope } from "../src/envelope.js";
 import { decodeSubkeyResponses, SubkeyCollector, type SubkeyResponse } from "../src/escrow.js";
 import { OutcomeSchema, OutcomeStatus } from "../src/generated/kiwara/v1/records_pb.js";
 import { type EnvelopeLocation, matchesOutcome } from "../src/handle.js";
 import { Network, type NetworkFile, type Operation, PrivateKey, Side, TimeInForce } from "../src/index.js";
+import { encodeBody } from "../src/operations.js";
 import { Session } from "../src/session.js";
 import { SubkeyFetcher } from "../src/subkey-fetcher.js";
 
@@ -88,6 +89,23 @@ test("compact envelopes match the vectors", () => {
     const { id, envelope, creditUnits } = sealEnvelope(network, trader, operations, parameters);
     assert.deepEqual([id, bytesToHex(envelope), creditUnits], [vector.id, vector.envelope, vector.credit_units]);
   }
+});
+
+test("bound envelopes match the vectors, for the first gateway and after a failover", () => {
+  const salt = hexToBytes("01000000000000090000000000000000");
+  const parameters = { nonce: 1n, expiryBatch: 300n, salt, rulesVersion: 4, gateway: 1 };
+  const cancel: Operation[] = [{ kind: "cancelOrder", clientOrderId: 7 }];
+  const body = { bytes: encodeBody(cancel), operationCount: 1, isCancelOnly: true, hasLongKind: false };
+  const seals = [
+    sealEnvelope(network, trader, cancel, parameters),
+    sealBody(network, trader, body, { ...parameters, subkeys }),
+    sealEnvelope(network, trader, cancel, { ...parameters, subkeys }),
+  ];
+  const actual = seals.map((seal) => ({
+    id: seal.id,
+    envelopes_by_gateway: [rebindEnvelope(network, trader, seal, 0), seal].map(({ envelope }) => bytesToHex(envelope)),
+  }));
+  assert.deepEqual(actual, readVectors("bound_vectors.json"));
 });
 
 test("the AES of browsers agrees with that of Node.js", () => {
