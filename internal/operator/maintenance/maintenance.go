@@ -3,6 +3,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func (a Action) Check(network *protocol.Network, statuses []admin.Status) error 
 	}
 	switch a.Node.Role {
 	case node.RoleMatcher:
-		return c.requireOthers("matchers", c.listRoleNodes(), network.Quorum(), c.checkBatch)
+		return errors.Join(c.requireOthers("matchers", c.listRoleNodes(), network.Quorum(), c.checkBatch), c.checkSpools())
 	case node.RoleGateway:
 		return c.requireOthers("gateways", c.listRoleNodes(), 1, func(admin.Status) error { return nil })
 	default:
@@ -97,7 +98,8 @@ func (c check) requireSettlingMajority(shard int) (err error) {
 		for _, host := range hostIndexes {
 			hosts = append(hosts, node.Ledger(host))
 		}
-		if err = c.requireOthers(fmt.Sprint("replicas of shard ", shard), hosts, c.network.ReplicaQuorum(), checkReplica); err == nil {
+		err = cmp.Or(c.requireOthers(fmt.Sprint("replicas of shard ", shard), slices.Clone(hosts), c.network.ReplicaQuorum(), checkReplica), c.checkLinks(shard, hosts))
+		if err == nil {
 			break
 		}
 	}
