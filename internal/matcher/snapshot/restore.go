@@ -81,11 +81,28 @@ func readStableSnapshot(network *protocol.Network, files *store.Snapshots, batch
 	content, certificate, err := files.ReadStable(batch)
 	if err == nil {
 		snapshot, err = verifySnapshotCertificate(network, certificate)
+		if err != nil && adoptApprovedAmendments(network, content) {
+			snapshot, err = verifySnapshotCertificate(network, certificate)
+		}
 	}
 	if err != nil {
 		return snapshot, nil, fmt.Errorf("snapshot of batch %d: %w", batch, err)
 	}
 	return snapshot, content, nil
+}
+
+// adoptApprovedAmendments makes network adopt the amendments in a stored snapshot that it lacks and that a quorum has signed.
+// The snapshot's signers may have their keys from them, and the node's own file of amendments may be damaged or behind.
+func adoptApprovedAmendments(network *protocol.Network, content []byte) (hasAdopted bool) {
+	amendments := ReadAmendments(content)
+	for i := len(network.LiveAmendments()); i < len(amendments); i++ {
+		amendment := &amendments[i]
+		if network.VerifyQuorum(amendment.KeyBatch, amendment.Digest(network), amendment.Signatures) != nil || network.AdoptFinalized(amendment) != nil {
+			break
+		}
+		hasAdopted = true
+	}
+	return hasAdopted
 }
 
 // RestoreOldest returns the state of the oldest stable snapshot, verified against its certificate, or else the genesis.
