@@ -49,7 +49,8 @@ func (r *replicaSet) openNewGroups() error {
 		}
 		r.groups, r.openedCount = append(r.groups, opened), r.openedCount+1
 		if r.placements == nil {
-			r.announcedBatch = max(r.announcedBatch, opened.pipeline.DurableBatch())
+			// A gateway takes announcements for upper bounds, so a group is not announced until it has replayed its log.
+			r.announcedBatch = max(r.announcedBatch, opened.pipeline.DurableBatch(), opened.initialBatch)
 		}
 	}
 	r.placements, r.amendmentCount = r.network.ListPlacements(), amendmentCount
