@@ -25,6 +25,9 @@ type Config struct {
 	RecoveryNonce uint64
 	// TrustLog disables abstention. A voter that lost votes then counts as faulty.
 	TrustLog bool
+	// IsLogUnreadable says that the host could not read a part of the log, and has left the log unchanged.
+	// An abstention for a gap is then not logged, because the next start finds either the gap or the records.
+	IsLogUnreadable bool
 	// Timing defaults to DefaultTiming when it is the zero value.
 	Timing Timing
 }

@@ -52,7 +52,9 @@ func (m *Machine) beginRecovery() {
 	for kind := range r.coveredViews {
 		r.coveredViews[kind] = max(r.coveredViews[kind], m.finalized.View)
 	}
-	if r.lastGapView > m.finalized.View {
+	if r.lastGapView > m.finalized.View && m.config.IsLogUnreadable {
+		r.logState = logUntrusted
+	} else if r.lastGapView > m.finalized.View {
 		m.setLogState(logUntrusted)
 	}
 }

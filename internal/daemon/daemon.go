@@ -12,7 +12,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +45,7 @@ type daemon struct {
 	logger        *slog.Logger
 	metrics       *metrics.Registry
 	fileSystem    storage.FS
+	readMonitor   storage.ReadMonitor
 	transport     *transport.Transport
 	limiter       *limits.Limiter
 	loop          *eventloop.Loop
@@ -80,13 +83,22 @@ func Run(ctx context.Context, role node.Role, configPath string, logOutput io.Wr
 }
 
 // RunProcess is Run for the only node of a process, whose threads and heap it also sizes.
+// If the node must restart, it replaces the process with a new one that has the same arguments.
 func RunProcess(ctx context.Context, role node.Role, configPath string, logOutput io.Writer) error {
-	return runNode(ctx, role, configPath, logOutput, func(d *daemon) {
+	err := runNode(ctx, role, configPath, logOutput, func(d *daemon) {
 		plan := sizing.ComputePlan(sizing.ReadMachine(), d.network, d.id, len(d.genesis.Traders))
 		plan.HeapBytes = cmp.Or(d.configuration.ReservedHeapMiB<<20, plan.HeapBytes)
 		d.logger.Info("sizing the process", "workers", plan.WorkerCount, "reserved_heap_mib", plan.HeapBytes>>20, "memory_limit_mib", plan.MemoryLimitBytes>>20)
 		d.populateHeap = plan.Apply()
 	})
+	if !errors.Is(err, errRestartRequired) || ctx.Err() != nil {
+		return err
+	}
+	executable, execErr := os.Executable()
+	if execErr == nil {
+		execErr = syscall.Exec(executable, os.Args, os.Environ())
+	}
+	return errors.Join(err, execErr)
 }
 
 func runNode(ctx context.Context, role node.Role, configPath string, logOutput io.Writer, prepareProcess func(*daemon)) error {
@@ -119,7 +131,7 @@ func (d *daemon) openStorage() error {
 	if err != nil {
 		return err
 	}
-	d.fileSystem, d.closers = fileSystem, append(d.closers, lock)
+	d.fileSystem, d.closers = d.readMonitor.Wrap(fileSystem), append(d.closers, lock)
 	if err := d.writeGenesisCache(); err != nil {
 		d.logger.Warn("caching the genesis failed", "error", err)
 	}
@@ -165,7 +177,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 	defer stopServices()
 	defer context.AfterFunc(ctx, func() { d.beginShutdown(stopServices) })()
 	group, ctx := errgroup.WithContext(serviceContext)
-	for _, service := range append(d.services, d.runCore, d.runTransport, d.monitorStatus, d.recordProgress) {
+	for _, service := range append(d.services, d.runCore, d.runTransport, d.monitorStatus, d.monitorFailedReads, d.recordProgress) {
 		group.Go(func() error { return service(ctx) })
 	}
 	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {

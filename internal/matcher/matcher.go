@@ -239,6 +239,9 @@ func (m *Matcher) handleRestored(state *snapshot.State) {
 }
 
 func (m *Matcher) pruneLogs(base ordering.Position) {
+	if !m.store.PermitsPruning(base.State.CutBatch, m.orderer.Finalized().CutBatch) {
+		return
+	}
 	m.orderer.Prune(base)
 	cleared := base.State
 	cleared.ClosedBatch = cleared.CutBatch

@@ -9,6 +9,10 @@ import (
 	"kiwara.example/kiwara/internal/node/archiving"
 )
 
+// maxWatermarkLag is the number of cuts that a ready matcher may have failed to report for its own watermark.
+// Under backpressure, an announcement that reaches the others first holds back one.
+const maxWatermarkLag = 2
+
 // Details is the role-specific part of a matcher's node.Status.
 type Details struct {
 	View   uint64 `json:"view"`
@@ -43,8 +47,8 @@ func (m *Matcher) Status() node.Status {
 
 func (m *Matcher) findUnreadyReason() string {
 	switch status := m.orderer.Status(); {
-	case m.store.Err() != nil:
-		return fmt.Sprintf("cannot write to the data directory: %v", m.store.Err())
+	case m.store.CheckResponsive() != nil:
+		return fmt.Sprintf("cannot write to the data directory: %v", m.store.CheckResponsive())
 	case m.downloader.ActiveBatch() != 0:
 		return fmt.Sprintf("downloading the snapshot of batch %d", m.downloader.ActiveBatch())
 	case !m.guard.PermitsSigning():
@@ -57,6 +61,9 @@ func (m *Matcher) findUnreadyReason() string {
 		return fmt.Sprintf("only %d matchers are connected, this one included; a quorum is %d", m.peers.CountConnected(), m.config.Network.Quorum())
 	case m.pipeline.IsCatchingUp():
 		return fmt.Sprintf("replaying batch %d of %d", m.pipeline.ClearedBatch()+1, m.orderer.Finalized().CutBatch)
+	case m.getProvenSettledBatch() > m.feed.Watermark()+maxWatermarkLag:
+		return fmt.Sprintf("reporting no cut, because the ledger nodes have announced batch %d to this matcher, and at least batch %d to others: check its links to them",
+			m.feed.Watermark(), m.getProvenSettledBatch())
 	}
 	return m.epochs.FindUnreadyReason()
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -23,6 +24,8 @@ type volume struct {
 	// appendedBatch and syncedBatch are firstBatch - 1 in an empty volume.
 	appendedBatch uint64
 	syncedBatch   atomic.Uint64
+	// unindexed caches findUnindexed by batch.
+	unindexed sync.Map
 }
 
 // open reads the log from the last of the consecutive index files. It goes further
@@ -155,6 +158,9 @@ func (v *volume) readEntry(batch uint64, buffer *[]byte) (*ledgerrpc.Entry, erro
 		return nil, &DamageError{Batch: batch, IsIndex: true, Cause: err}
 	} else if err != nil {
 		return nil, err
+	}
+	if position == (storage.Position{}) {
+		position = v.findUnindexed(batch)
 	}
 	if position == (storage.Position{}) {
 		return readRepair(v.directory, batch, storage.ErrCorrupt)

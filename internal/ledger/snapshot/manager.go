@@ -273,7 +273,7 @@ func (m *Manager) sendSnapshot(to node.ID, batch uint64) {
 	m.environment.Run(func() { certified, err = m.files.ReadCertified(batch) }, func() {
 		if delete(m.servedPeers, to); err == nil {
 			m.environment.SendParts(to, ledgerrpc.KindSnapshot, certified.encodeParts()...)
-		} else if m.environment.Logger().Error("cannot read a snapshot", "batch", batch, "error", err); errors.Is(err, storage.ErrCorrupt) {
+		} else if m.environment.Logger().Error("cannot read a snapshot", "batch", batch, "error", err); errors.Is(err, storage.ErrCorrupt) && !storage.IsUnreadable(err) {
 			m.removeFiles([]fileInfo{{batch, true}}, nil)
 		}
 	})

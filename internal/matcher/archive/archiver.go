@@ -22,6 +22,9 @@ const (
 	DefaultMaxSpoolBytes  = 16 << 30
 )
 
+// maxSpoolDelays bounds, in spool delays, how long an upload that gives EIO keeps the logs from being pruned.
+const maxSpoolDelays = 3
+
 // Policy says what a matcher archives. Without Stores it archives nothing.
 type Policy struct {
 	Stores []objectstore.Store
@@ -53,6 +56,9 @@ type upload struct {
 	createdAt   time.Duration
 	// byteCount is the length of the object in the spool.
 	byteCount int64
+	// readErrorCount is the number of attempts in which the spooled file gave EIO. The next one waits for retryAt.
+	readErrorCount int
+	retryAt        time.Duration
 }
 
 func (u *upload) isComplete() bool { return !slices.Contains(u.isStored, false) }
@@ -203,7 +209,7 @@ func (a *Archiver) spoolOverdue() {
 		return
 	}
 	overdue := a.pending[0]
-	a.spool.addUpload(overdue, func(err error) {
+	a.spool.addUpload(overdue, overdue.createdAt+maxSpoolDelays*a.getSpoolDelay(), func(err error) {
 		if err != nil {
 			if a.spoolErr == nil {
 				a.config.Environment.Logger().Warn("spooling failed; retrying", "error", err)

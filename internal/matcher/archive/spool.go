@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -54,6 +55,9 @@ func openSpool(config *Config) (*spool, error) {
 	slices.SortStableFunc(s.uploads, func(a, b *upload) int { return cmp.Compare(path.Base(a.object.Name), path.Base(b.object.Name)) })
 	return s, err
 }
+
+// maxRereadCount is how often a spooled file that gives EIO is read again. The delays double from 1 s, and add up to 68 minutes.
+const maxRereadCount = 12
 
 // restoreUpload counts a damaged file as empty. Its upload fails, and then it is dropped.
 func (s *spool) restoreUpload(kind, base string) error {
@@ -98,7 +102,8 @@ func (s *spool) newObject(name string, content []byte) *objectstore.Object {
 
 // addUpload moves an upload from the logs to a file, and then calls done. If the logs are damaged or the disk is
 // full, it drops the upload. After any other failure, done receives the error, and the upload is unchanged.
-func (s *spool) addUpload(added *upload, done func(error)) {
+// EIO may be transient, so it counts as damage only from retryDeadline.
+func (s *spool) addUpload(added *upload, retryDeadline time.Duration, done func(error)) {
 	var content []byte
 	var err error
 	object := added.object
@@ -109,7 +114,8 @@ func (s *spool) addUpload(added *upload, done func(error)) {
 		}
 	}, func() {
 		s.isWriting = false
-		if storage.IsUnavailable(err) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		mayBeTransient := storage.IsUnavailable(err) || storage.IsUnreadable(err) && s.config.Environment.Now() < retryDeadline
+		if mayBeTransient && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			done(err)
 			return
 		}
@@ -139,7 +145,8 @@ func (s *spool) selectEviction() *upload {
 }
 
 func (s *spool) findUpload(store int) *upload {
-	if index := slices.IndexFunc(s.uploads, func(u *upload) bool { return !u.isStored[store] }); index >= 0 {
+	now := s.config.Environment.Now()
+	if index := slices.IndexFunc(s.uploads, func(u *upload) bool { return !u.isStored[store] && u.retryAt <= now }); index >= 0 {
 		return s.uploads[index]
 	}
 	return nil
@@ -149,6 +156,9 @@ func (s *spool) findUpload(store int) *upload {
 func (s *spool) handleResult(attempted *upload, err error) {
 	switch {
 	case !slices.Contains(s.uploads, attempted):
+	case errors.Is(err, objectstore.ErrNoSource) && storage.IsUnreadable(err) && attempted.readErrorCount < maxRereadCount:
+		attempted.retryAt = s.config.Environment.Now() + time.Second<<attempted.readErrorCount
+		attempted.readErrorCount++
 	case attempted.isComplete() || (errors.Is(err, objectstore.ErrNoSource) && !storage.IsUnavailable(err)):
 		s.removeUpload(attempted, fmt.Sprintf("the spooled file is unreadable: %v", err))
 	default:

@@ -137,13 +137,28 @@ type EvidenceLog struct {
 
 // OpenEvidenceLog reads the stored evidence, and skips what is damaged. It blocks.
 func OpenEvidenceLog(environment node.Environment, network *protocol.Network, files *store.Snapshots, fileQueue node.Queue) (*EvidenceLog, error) {
-	entries, err := ReadEvidence(network, files)
+	l := &EvidenceLog{environment: environment, network: network, files: files, fileQueue: fileQueue}
+	err := files.MergeEvidence(l.mergeFile, func() []byte { return encodeEvidenceFile(l.entries) })
 	if storage.IsUnavailable(err) {
 		return nil, fmt.Errorf("read the evidence: %w", err)
 	} else if err != nil {
 		environment.Logger().Warn("stored evidence is unreadable", "error", err)
 	}
-	return &EvidenceLog{environment, network, files, fileQueue, entries}, nil
+	return l, nil
+}
+
+func (l *EvidenceLog) mergeFile(content []byte) error {
+	entries, err := decodeEvidenceFile(l.network, content)
+	for _, entry := range entries {
+		if !l.hasProof(entry.Proof) {
+			l.entries = append(l.entries, entry)
+		}
+	}
+	return err
+}
+
+func (l *EvidenceLog) hasProof(proof []byte) bool {
+	return slices.ContainsFunc(l.entries, func(entry Evidence) bool { return bytes.Equal(entry.Proof, proof) })
 }
 
 // List returns a copy of the entries.
@@ -172,7 +187,7 @@ func (l *EvidenceLog) hasCapacity(accused node.ID) bool {
 
 func (l *EvidenceLog) addProof(accused node.ID, proof []byte) {
 	l.environment.Metrics().AddCounter("conflicting_signatures", 1)
-	if !l.hasCapacity(accused) || slices.ContainsFunc(l.entries, func(entry Evidence) bool { return bytes.Equal(entry.Proof, proof) }) {
+	if !l.hasCapacity(accused) || l.hasProof(proof) {
 		return
 	}
 	entry, err := VerifyEvidence(l.network, proof)

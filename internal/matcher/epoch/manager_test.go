@@ -177,6 +177,19 @@ func TestKeyFileIsEncryptedAndRefetchedIfCorrupt(t *testing.T) {
 	c.requireEpochOpens(1)
 }
 
+func TestTransientReadErrorOnFiveMatchersDestroysNoKey(t *testing.T) {
+	c := newTestCluster(t, newNetwork(7))
+	c.cutUntil(2)
+	for _, unreadablePrefix := range []string{keyDirectory, keyDirectory, ""} {
+		for index := range 5 {
+			c.matchers[index].disk.UnreadablePrefix = unreadablePrefix
+			c.startMatcher(index, c.matchers[index].disk, c.state)
+		}
+		c.RunFor(3 * time.Second)
+	}
+	c.requireEpochOpens(1)
+}
+
 // rewriteDealing changes the hashes of a proposed dealing, and signs it as its dealer.
 func (c *testCluster) rewriteDealing(packet *nodetest.Packet, change func(hashes []protocol.Hash)) {
 	if packet.Kind == peers.KindDealing {

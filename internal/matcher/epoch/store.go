@@ -5,7 +5,6 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 
@@ -45,6 +44,7 @@ type keyStore struct {
 }
 
 // openKeyStore treats a corrupt file, or that of another node key, as empty, since peers have every key.
+// They may all have the same read error, so an unreadable file is retained, and merged at a later start.
 func openKeyStore(config Config, root storage.FS, onSynced func()) (*keyStore, error) {
 	s := &keyStore{Config: config, onSynced: onSynced, keys: map[protocol.Hash]*storedKey{}}
 	secret := escrow.DeriveNodeSecret(config.Network, config.Key, "escrow-key-store")
@@ -58,20 +58,14 @@ func openKeyStore(config Config, root storage.FS, onSynced func()) (*keyStore, e
 	if s.directory, err = root.Sub(keyDirectory); err != nil {
 		return nil, err
 	}
-	data, err := storage.ReadFile(s.directory, keyFileName)
-	if err == nil {
-		err = s.decodeFile(data)
-	}
-	switch {
-	case err == nil:
-		// An earlier process may have renamed the file without syncing its directory.
-		return s, s.directory.Sync()
-	case errors.Is(err, storage.ErrCorrupt):
-		config.Environment.Logger().Warn("fetching the escrow keys again, because their file is corrupt or belongs to another node key", "error", err)
-	case !errors.Is(err, fs.ErrNotExist):
+	err = storage.LoadFile(s.directory, keyFileName, s.decodeFile, s.encodeFile)
+	if errors.Is(err, storage.ErrCorrupt) {
+		config.Environment.Logger().Warn("fetching any missing escrow keys again, because their file is unreadable, is corrupt or belongs to another node key", "error", err)
+	} else if err != nil {
 		return nil, err
 	}
-	return s, nil
+	// An earlier process may have renamed the file without syncing its directory.
+	return s, s.directory.Sync()
 }
 
 func (s *keyStore) encodeFile() []byte {

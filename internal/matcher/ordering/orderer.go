@@ -70,6 +70,7 @@ func (o *Orderer) Start(key *signature.PrivateKey, base Position, trustLog bool)
 	o.environment.FillRandom(nonce[:])
 	config := newConsensusConfig(o.network, consensusSigner{o.network, key, &o.finalized.CutBatch})
 	config.Self, config.RecoveryNonce = o.peers.Index(), binary.BigEndian.Uint64(nonce[:])
+	config.IsLogUnreadable = o.store.Votes.HasReadErrors()
 	if config.TrustLog = trustLog; trustLog {
 		o.environment.Logger().Warn("trust_vote_log is set; remove it once the network has resumed")
 	}

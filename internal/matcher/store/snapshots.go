@@ -155,6 +155,11 @@ func (s *Snapshots) ReadEvidence() ([]byte, error) {
 	return storage.ReadFile(s.directory, evidenceName)
 }
 
+// MergeEvidence passes the evidence file, and each earlier one that was unreadable, to merge. encode returns their union.
+func (s *Snapshots) MergeEvidence(merge func(content []byte) error, encode func() []byte) error {
+	return storage.LoadFile(s.directory, evidenceName, merge, encode)
+}
+
 // WriteDivergedResult stores a result that a quorum contradicted.
 func (s *Snapshots) WriteDivergedResult(content []byte) error {
 	return storage.WriteFile(s.directory, divergedResultName, content)

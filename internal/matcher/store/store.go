@@ -35,6 +35,11 @@ type Store struct {
 	Votes     *Votes
 	Keys      *Keys
 	Snapshots *Snapshots
+
+	// readErrorCount is that of the logs at the last PermitsPruning.
+	readErrorCount uint64
+	// retainedBatch is the last batch that unreadable records can belong to.
+	retainedBatch uint64
 }
 
 // Verifier checks a record in which one flipped bit was corrected. Its functions
@@ -83,11 +88,26 @@ func openWithSegmentSize(environment node.Environment, root storage.FS, verifier
 		return nil, err
 	}
 	// An earlier process may have renamed a snapshot without syncing its directory.
-	return &Store{chunks, votes, keys, snapshots}, snapshots.directory.Sync()
+	return &Store{Chunks: chunks, Votes: votes, Keys: keys, Snapshots: snapshots}, snapshots.directory.Sync()
 }
 
 // Err returns the error, such as a full disk, that keeps a log from syncing.
 // The sync is retried until it succeeds, and Err then returns nil again.
 func (s *Store) Err() error {
-	return cmp.Or(s.Votes.writer.err, s.Chunks.writer.err, s.Keys.writer.err)
+	return cmp.Or(s.Votes.writer.err, s.Chunks.writer.err, s.Keys.writer.err, s.Votes.checkBacklog())
+}
+
+// CheckResponsive returns Err, or else an error if the sync of a log hangs.
+func (s *Store) CheckResponsive() error {
+	return cmp.Or(s.Err(), s.Votes.writer.checkResponsive(), s.Chunks.writer.checkResponsive(), s.Keys.writer.checkResponsive())
+}
+
+// PermitsPruning reports whether the logs may be pruned to the snapshot of baseBatch. Records that gave EIO are in no index,
+// but may be intact and the last copies, so they stay until a snapshot follows the batch that was finalized at the time.
+func (s *Store) PermitsPruning(baseBatch, finalizedBatch uint64) bool {
+	count := s.Votes.writer.log.CountReadErrors() + s.Chunks.writer.log.CountReadErrors() + s.Keys.writer.log.CountReadErrors()
+	if count > s.readErrorCount {
+		s.readErrorCount, s.retainedBatch = count, finalizedBatch+1
+	}
+	return baseBatch >= s.retainedBatch
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/node"
@@ -54,6 +55,9 @@ func (v *Votes) TakeRecovered() (records [][]byte) {
 	return records
 }
 
+// HasReadErrors reports whether Open met EIO, in which case it has discarded nothing.
+func (v *Votes) HasReadErrors() bool { return v.writer.log.CountReadErrors() > 0 }
+
 // Append retains records and writes them no later than the next Sync.
 func (v *Votes) Append(records [][]byte) {
 	for _, record := range records {
@@ -62,6 +66,13 @@ func (v *Votes) Append(records [][]byte) {
 	if v.writer.next.byteCount >= flushBytes {
 		v.writer.flush(nil)
 	}
+}
+
+func (v *Votes) checkBacklog() error {
+	if byteCount := v.writer.next.byteCount; byteCount >= maxBufferedBytes {
+		return fmt.Errorf("%d bytes of votes and blocks wait for the disk, the limit is %d", byteCount, maxBufferedBytes)
+	}
+	return nil
 }
 
 // Sync calls onDurable once every appended record is durable.

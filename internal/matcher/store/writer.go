@@ -1,13 +1,18 @@
 package store
 
 import (
+	"fmt"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 )
 
-const syncRetryDelay = 100 * time.Millisecond
+const (
+	syncRetryDelay = 100 * time.Millisecond
+	// hungSyncDuration is the duration of a sync from which the disk counts as unresponsive.
+	hungSyncDuration = 3 * time.Second
+)
 
 // writer appends to a log off the event loop. Records that arrive during one
 // sync share the next.
@@ -22,6 +27,8 @@ type writer struct {
 	next           writeGroup
 	isSyncing      bool
 	isFlushPending bool
+	// flushedAt is the start of the running sync, with its retries.
+	flushedAt time.Duration
 	// err is the result of the last sync.
 	err error
 }
@@ -80,7 +87,7 @@ func (w *writer) flush(onDurable func()) {
 		return
 	}
 	group, positions := w.next, make([]storage.Position, len(w.next.records))
-	w.next, w.isSyncing = writeGroup{}, true
+	w.next, w.isSyncing, w.flushedAt = writeGroup{}, true, w.environment.Now()
 	w.queue.Run(func() {
 		for i, record := range group.records {
 			positions[i] = w.log.Append(record.parts...)
@@ -103,6 +110,13 @@ func (w *writer) syncUntilDurable(onDurable func()) {
 		w.environment.Metrics().ObserveStage("sync_"+w.name, w.environment.Now()-startedAt)
 		onDurable()
 	})
+}
+
+func (w *writer) checkResponsive() error {
+	if duration := w.environment.Now() - w.flushedAt; w.isSyncing && duration >= hungSyncDuration {
+		return fmt.Errorf("a sync of the log in %s/ has been running for %s", w.name, duration.Truncate(time.Second))
+	}
+	return nil
 }
 
 func (w *writer) completeGroup(group writeGroup, positions []storage.Position) {

@@ -9,7 +9,6 @@ package governance
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"slices"
 	"time"
@@ -62,14 +61,14 @@ func NewRelay(environment node.Environment, config Config, core node.Core) *Rela
 
 // Start implements node.Core. An unreadable file only delays the amendments until a peer connects.
 func (r *Relay) Start() {
-	stored, err := r.store.read()
-	if err == nil {
-		err = r.addAmendments(stored, true)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err := r.store.load(func(stored []protocol.LiveAmendment) error {
+		err := r.addAmendments(stored, true)
+		r.store.storedCount = max(r.store.storedCount, min(len(stored), r.confirmedCount))
+		return err
+	}, r.ListConfirmed)
+	if err != nil {
 		r.environment.Logger().Warn("skipped the stored live amendments", "error", err)
 	}
-	r.store.storedCount = min(len(stored), r.confirmedCount)
 	r.environment.Metrics().SetGauge("upgrade_required", 0)
 	r.Core.Start()
 	r.environment.After(tickInterval, r.handleTick)

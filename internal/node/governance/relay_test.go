@@ -1,12 +1,14 @@
 package governance
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/matcher"
@@ -26,12 +28,14 @@ type testCluster struct {
 	network  *protocol.Network
 	relays   map[node.ID]*Relay
 	failures map[node.ID]error
+	// keys holds the keys that differ from those of the genesis.
+	keys map[node.ID]*signature.PrivateKey
 }
 
 func startCluster(t *testing.T) *testCluster {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RulesVersion, genesis.Parameters.SnapshotIntervalBatches = protocol.Rules1, 20
-	c := &testCluster{nodetest.NewCluster(t), t, genesis, protocoltest.NewNetwork(genesis), map[node.ID]*Relay{}, map[node.ID]error{}}
+	c := &testCluster{nodetest.NewCluster(t), t, genesis, protocoltest.NewNetwork(genesis), map[node.ID]*Relay{}, map[node.ID]error{}, map[node.ID]*signature.PrivateKey{}}
 	for _, id := range c.listNodes() {
 		c.startNode(id, memoryfs.New().Root())
 	}
@@ -46,7 +50,7 @@ func (c *testCluster) listNodes() []node.ID {
 func (c *testCluster) startNode(id node.ID, files storage.FS) {
 	c.StartNode(id, func(environment *nodetest.Environment) node.Core {
 		environment.OnFail = func(err error) { c.failures[id] = err }
-		network, key := c.network.Clone(), protocoltest.DeriveKey(id.Role.String(), id.Index)
+		network, key := c.network.Clone(), cmp.Or(c.keys[id], protocoltest.DeriveKey(id.Role.String(), id.Index))
 		var core node.Core
 		if id.Role == node.RoleMatcher {
 			core = matcher.New(matcher.Config{Genesis: c.genesis, Network: network, Index: id.Index, Key: key, FS: files}, environment)
@@ -224,4 +228,47 @@ func TestNodesStopBeforeAnUnknownRulesVersion(t *testing.T) {
 		require.Less(t, c.relays[id].Status().Batch, uint64(40))
 	}
 	require.EqualValues(t, 38, c.relays[node.Matcher(0)].Status().Batch)
+}
+
+func TestMatcherRestoresASnapshotOfAReplacedKeyWithoutItsAmendments(t *testing.T) {
+	c, replaced, damaged := startCluster(t), node.Matcher(3), node.Matcher(1)
+	c.submitChange(node.Matcher(0), 20, protocol.SetParameters("rules_version", "3"))
+	c.keys[replaced] = protocoltest.DeriveKey("replacement", 0)
+	replacement := protocol.Member{Name: "new", Key: c.keys[replaced].PublicKey(), Address: "new.example:7000"}
+	c.submitChange(node.Matcher(0), 30, c.relays[damaged].config.Network.ProposeMemberChange(replaced, replacement))
+	c.waitForBatch(31)
+	c.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.From == replaced {
+			packet.KeyEpoch = 1
+		}
+		return true
+	}
+	c.startNode(replaced, memoryfs.New().Root())
+	c.waitForBatch(50)
+	// Every later certificate then has the signature of the new key.
+	c.StopNode(node.Matcher(5))
+	c.StopNode(node.Matcher(6))
+	c.waitForBatch(90)
+	files := c.relays[damaged].config.FS
+	require.NoError(t, WriteStored(files, nil))
+	c.startNode(damaged, files)
+	require.Empty(t, c.failures)
+	c.waitForBatch(100)
+}
+
+func TestUnreadableAmendmentsAreNotOverwritten(t *testing.T) {
+	c, disk, id := startCluster(t), memoryfs.New(), node.Ledger(0)
+	c.submitChange(node.Matcher(0), 1000, protocol.SetParameters("rules_version", "2"))
+	c.submitChange(node.Matcher(0), 2000, protocol.SetParameters("rules_version", "3"))
+	confirmed := c.relays[node.Matcher(0)].ListConfirmed()
+	require.NoError(t, WriteStored(disk.Root(), confirmed))
+	c.Intercept = func(packet *nodetest.Packet) bool { return packet.To != id }
+	disk.UnreadablePrefix = directoryName
+	c.startNode(id, disk.Root())
+	c.relays[id].HandleMessage(node.Matcher(0), node.Message{Kind: node.KindAmendments, Payload: update{1, confirmed[:1]}.encode()})
+	c.RunFor(time.Second)
+	require.Len(t, c.relays[id].ListConfirmed(), 1)
+	disk.UnreadablePrefix = ""
+	c.startNode(id, disk.Root())
+	require.Len(t, c.relays[id].ListConfirmed(), 2)
 }

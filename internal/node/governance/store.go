@@ -37,6 +37,27 @@ func (s *store) read() ([]protocol.LiveAmendment, error) {
 	return stored.amendments, err
 }
 
+// load passes the stored amendments to add, also those of an earlier file that was unreadable. listConfirmed returns their union.
+func (s *store) load(add func([]protocol.LiveAmendment) error, listConfirmed func() []protocol.LiveAmendment) error {
+	directory, err := s.root.OpenSub(directoryName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	merge := func(content []byte) error {
+		stored, err := decodeUpdate(content, len(content))
+		if err != nil {
+			return err
+		}
+		return add(stored.amendments)
+	}
+	return storage.LoadFile(directory, fileName, merge, func() []byte {
+		confirmed := listConfirmed()
+		return update{len(confirmed), confirmed}.encode()
+	})
+}
+
 func (s *store) writeIfChanged(amendments []protocol.LiveAmendment) {
 	if s.isBusy || s.storedCount == len(amendments) {
 		return

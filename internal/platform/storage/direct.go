@@ -16,6 +16,9 @@ type directWriter struct {
 // newDirectWriter returns a writer that appends from offset, or nil if file does not support direct writes.
 // It takes over the buffer of previous, which may be nil. Until stop, file must not be read or written.
 func newDirectWriter(file File, offset int64, previous *directWriter) *directWriter {
+	if monitored, isMonitored := file.(*monitoredFile); isMonitored {
+		file = monitored.File
+	}
 	native, isNative := file.(osFile)
 	if !isNative {
 		return nil

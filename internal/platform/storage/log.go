@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -83,8 +84,9 @@ type Log struct {
 	// record in file counts as synced, and before a spare is overwritten.
 	directoryDirty bool
 	corruption     error
-	// hasUnreadableData is set if the scan met EIO.
-	hasUnreadableData bool
+	readErrorCount atomic.Uint64
+	// isTailUncertain is set if the segment that was scanned last may hold records that the scan did not find.
+	isTailUncertain bool
 	// salvagedHeaders caches salvageHeader by segment number.
 	salvagedHeaders sync.Map
 }
@@ -152,7 +154,7 @@ func (l *Log) selectWriter() {
 // writeAndSync durably writes data at offset. It may discard the later content of file.
 func writeAndSync(file File, data []byte, offset int64) error {
 	_, err := file.WriteAt(data, offset)
-	if isUnreadable(err) && file.Truncate(offset) == nil {
+	if IsUnreadable(err) && file.Truncate(offset) == nil {
 		// A write to a part of a page reads that page first, so a reused file must lose its bad pages.
 		_, err = file.WriteAt(data, offset)
 	}
@@ -203,15 +205,18 @@ func (l *Log) ReadInto(buffer []byte, position Position) ([]byte, error) {
 	}
 	defer file.Close()
 	record, _, err := l.readCorrectedRecord(file, &header, position.Offset, buffer)
+	l.countReadError(err)
 	return record, err
 }
 
 func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {
 	file, err := l.directory.Open(formatSegmentName(number))
 	if err != nil {
+		l.countReadError(err)
 		return nil, segmentHeader{}, classifyReadError(err)
 	}
 	header, err := l.readCorrectedHeader(file, number)
+	l.countReadError(err)
 	if errors.Is(err, ErrCorrupt) && l.options.continuesAfterDamage() {
 		header, err = l.salvageHeader(file, number, err)
 	}

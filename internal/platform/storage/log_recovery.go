@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,7 +47,7 @@ func (l *Log) reconcileCache() error {
 		return err
 	}
 	file, err := l.directory.Open(formatSegmentName(l.header.number))
-	if errors.Is(err, fs.ErrNotExist) || isUnreadable(err) {
+	if errors.Is(err, fs.ErrNotExist) || IsUnreadable(err) {
 		return nil
 	} else if err != nil {
 		return err
@@ -56,9 +57,12 @@ func (l *Log) reconcileCache() error {
 
 // prepareAppend selects the position of the next record after a scan from segment first to end.
 func (l *Log) prepareAppend(first uint64, end Position) error {
-	if l.hasUnreadableData && l.options.continuesAfterDamage() {
+	if (l.CountReadErrors() > 0 || l.isTailUncertain) && l.options.continuesAfterDamage() {
 		// Nothing is truncated, because EIO may be transient, and a write to a part of a bad page fails.
 		l.syncedLength = end.Offset
+		if l.isTailUncertain {
+			l.syncedLength = unknownLength
+		}
 		return l.startSegment(l.header.number + 1)
 	}
 	if end.Segment != 0 {
@@ -96,7 +100,14 @@ func (l *Log) listSegments() error {
 
 // scanSegment visits the valid records of one segment and advances end past them.
 func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
+	earlierErrorCount := l.CountReadErrors()
 	file, header, err := l.openSegment(number)
+	defer func() {
+		l.isTailUncertain = l.CountReadErrors() > earlierErrorCount || header.isSalvaged && l.options.OnGap != nil
+		if err == nil && l.isTailUncertain {
+			l.reportGap(cmp.Or(l.corruption, fmt.Errorf("the end of segment %d is unknown: %w", number, ErrCorrupt)))
+		}
+	}()
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
 		l.reportGap(errors.Join(ErrCorrupt, err))
 		return nil
@@ -104,7 +115,7 @@ func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
 		return err
 	}
 	defer file.Close()
-	if end.Segment != 0 && header.previousLength != end.Offset && !l.options.SkipDamage {
+	if end.Segment != 0 && header.previousLength != end.Offset && header.previousLength != unknownLength && !l.options.SkipDamage {
 		l.reportGap(fmt.Errorf("segment %d has %d valid bytes, expected %d: %w", end.Segment, end.Offset, header.previousLength, ErrCorrupt))
 		if l.options.OnGap == nil {
 			return nil
@@ -125,7 +136,8 @@ func (l *Log) scanRecords(file File, header *segmentHeader, end *Position, visit
 		if l.options.ReuseRecords {
 			buffer = record
 		}
-		if isUnreadable(err) {
+		if IsUnreadable(err) {
+			l.countReadError(err)
 			l.reportGap(err) // Unlike a failed checksum, EIO at the end is no sign of a torn write.
 		}
 		switch {
@@ -144,7 +156,6 @@ func (l *Log) scanRecords(file File, header *segmentHeader, end *Position, visit
 }
 
 func (l *Log) reportGap(cause error) {
-	l.hasUnreadableData = l.hasUnreadableData || isUnreadable(cause)
 	if l.corruption = cause; l.options.OnGap != nil {
 		l.options.OnGap()
 	}
@@ -163,7 +174,7 @@ func (l *Log) visitRecord(end *Position, record []byte, storedBytes int64, visit
 // checkTail reports a gap if a later record proves that the invalid bytes at end
 // had been synced. With OnGap it then advances end to that record.
 func (l *Log) checkTail(file File, header *segmentHeader, end *Position) (hasAdvanced bool, err error) {
-	tail, err := salvageFrom(file, end.Offset)
+	tail, err := l.salvageFrom(file, end.Offset)
 	if err != nil {
 		return false, err
 	}

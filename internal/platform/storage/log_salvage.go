@@ -9,7 +9,7 @@ import (
 // every later valid record, and advances end past the last.
 func (l *Log) salvageRecords(file File, header *segmentHeader, end *Position, visit Visitor) error {
 	tailOffset := end.Offset
-	tail, err := salvageFrom(file, tailOffset)
+	tail, err := l.salvageFrom(file, tailOffset)
 	if err != nil {
 		return err
 	}
@@ -37,13 +37,13 @@ func (l *Log) salvageHeader(file File, number uint64, cause error) (segmentHeade
 	if header, found := l.salvagedHeaders.Load(number); found {
 		return header.(segmentHeader), nil
 	}
-	content, err := salvageFrom(file, 0)
+	content, err := l.salvageFrom(file, 0)
 	if err != nil {
 		return segmentHeader{}, err
 	}
 	for offset := segmentHeaderBytes; offset+blockHeaderBytes <= len(content); offset++ {
 		if hasValidCRC(content[offset : offset+blockHeaderBytes]) {
-			header := segmentHeader{number: number, salt: [8]byte(content[offset:])}
+			header := segmentHeader{number: number, salt: [8]byte(content[offset:]), isSalvaged: true}
 			l.salvagedHeaders.Store(number, header)
 			return header, nil
 		}

@@ -38,7 +38,12 @@ type segmentHeader struct {
 	number         uint64
 	salt           [8]byte
 	previousLength int64
+	// isSalvaged is set if the stored header is invalid. The salt may then be that of a reused file's stale content.
+	isSalvaged bool
 }
+
+// unknownLength is the previousLength after a segment whose end the scan could not determine.
+const unknownLength = -1
 
 type blockHeader struct {
 	flags        uint32
@@ -91,7 +96,7 @@ func readSegmentHeader(file io.ReaderAt, number uint64) (segmentHeader, error) {
 	if !hasValidCRC(buffer) || binary.BigEndian.Uint64(buffer[4:]) != number {
 		return segmentHeader{}, fmt.Errorf("header of %s: %w", name, ErrCorrupt)
 	}
-	header := segmentHeader{number, [8]byte(buffer[12:]), int64(binary.BigEndian.Uint64(buffer[20:]))}
+	header := segmentHeader{number: number, salt: [8]byte(buffer[12:]), previousLength: int64(binary.BigEndian.Uint64(buffer[20:]))}
 	return header, checkMagic(name, buffer, segmentMagic)
 }
 

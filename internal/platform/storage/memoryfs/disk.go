@@ -32,6 +32,8 @@ type Hook func(operation Operation, path string) error
 type Disk struct {
 	// OpenError, if not nil, fails each Open. It must not change during one.
 	OpenError error
+	// UnreadablePrefix, if not empty, fails each read of a file whose path starts with it, with EIO. It must not change during one.
+	UnreadablePrefix string
 
 	// mutex guards the disk, its directories and its files.
 	mutex         sync.Mutex

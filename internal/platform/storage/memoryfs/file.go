@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -104,6 +105,9 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.disk.mutex.Lock()
 	defer f.disk.mutex.Unlock()
 	readableLength := len(buffer)
+	if prefix := f.disk.UnreadablePrefix; prefix != "" && strings.HasPrefix(f.path, prefix) {
+		return 0, &fs.PathError{Op: "read", Path: f.path, Err: syscall.EIO}
+	}
 	for _, page := range f.unreadablePages {
 		if int(offset) < min(page+pageBytes, len(f.content)) {
 			readableLength = min(readableLength, max(page-int(offset), 0))

@@ -1,0 +1,20 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+func TestNodeIsStalledWithoutServiceOrProgress(t *testing.T) {
+	const interval = 200 * time.Millisecond
+	var detector stallDetector
+	require.False(t, detector.observeStatus(node.Status{Ready: true, Batch: 1}, 10*time.Second, interval))
+	require.False(t, detector.observeStatus(node.Status{Ready: true, Batch: 1}, 12*time.Second, time.Second))
+	require.True(t, detector.observeStatus(node.Status{Ready: true, Batch: 1}, 12*time.Second, interval))
+	require.True(t, detector.observeStatus(node.Status{Batch: 2}, 13*time.Second, interval))
+	require.False(t, detector.observeStatus(node.Status{Ready: true, Batch: 3}, 14*time.Second, interval))
+}

@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/matcher/ordering"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// idleCore only provides an environment.
+type idleCore struct{ node.Core }
+
+func (idleCore) Start() {}
+
+func openTestSpool(t *testing.T, disk *memoryfs.Disk) (*spool, *nodetest.Cluster) {
+	cluster := nodetest.NewCluster(t)
+	cluster.StartNode(node.Matcher(0), func(*nodetest.Environment) node.Core { return idleCore{} })
+	s, err := openSpool(&Config{
+		Policy:      Policy{Stores: make([]objectstore.Store, 1), MaxSpoolBytes: 1 << 10},
+		Environment: cluster.GetEnvironment(node.Matcher(0)), Network: protocoltest.NewNetwork(protocoltest.NewGenesis()), FS: disk.Root(),
+	})
+	require.NoError(t, err)
+	return s, cluster
+}
+
+func TestSpooledFileOutlastsATransientReadError(t *testing.T) {
+	disk := memoryfs.New()
+	directory, err := disk.Root().Sub(spoolDirectory)
+	require.NoError(t, err)
+	require.NoError(t, storage.WriteFile(directory, formatFileName(formatName(inputDirectory, 1)), []byte("inputs")))
+	s, cluster := openTestSpool(t, disk)
+	spooled := s.findUpload(0)
+	disk.UnreadablePrefix = spoolDirectory
+	_, err = spooled.object.GetVerifiedContent()
+	require.Error(t, err)
+	s.handleResult(spooled, errors.Join(objectstore.ErrNoSource, err))
+	require.Nil(t, s.findUpload(0), "later uploads go first")
+
+	disk.UnreadablePrefix = ""
+	cluster.RunFor(time.Second)
+	require.Same(t, spooled, s.findUpload(0))
+	content, err := spooled.object.GetVerifiedContent()
+	require.NoError(t, err)
+	require.Equal(t, "inputs", string(content))
+}
+
+// Keeping the inputs in the logs would also be correct.
+func TestFullSpoolKeepsInputsThatNoStoreHas(t *testing.T) {
+	s, cluster := openTestSpool(t, memoryfs.New())
+	name, isRefused := formatName(inputDirectory, 1), false
+	added := &upload{object: s.newObject(name, make([]byte, s.config.MaxSpoolBytes+1)), inputs: FindSegment(s.config.Network, 1), isStored: []bool{false}}
+	s.addUpload(added, 0, func(err error) { isRefused = err != nil })
+	cluster.RunFor(time.Second)
+	knownissue.ExpectFailure(t, 126, func(t testing.TB) { require.True(t, isRefused || s.hasObject(name)) })
+}
+
+func TestSeveralMatchersArchiveAReplacementSnapshot(t *testing.T) {
+	s, _ := openTestSpool(t, memoryfs.New())
+	period := DefaultSnapshotStride * s.config.Network.Parameters.SnapshotIntervalBatches
+	replacementBatch := period + s.config.Network.Parameters.SnapshotIntervalBatches
+	isArchived := func(stableBatches ...uint64) bool {
+		archiver, err := Open(*s.config, ordering.Position{})
+		require.NoError(t, err)
+		archiver.workers = nil
+		for _, batch := range stableBatches {
+			archiver.Advance(batch, batch)
+		}
+		return slices.ContainsFunc(archiver.pending, func(u *upload) bool { return u.object.Name == formatName(snapshotDirectory, replacementBatch) })
+	}
+	isArchivedAfterSkip, isArchivedByOthers := isArchived(replacementBatch), isArchived(period, replacementBatch)
+	knownissue.ExpectFailure(t, 126, func(t testing.TB) { require.Equal(t, isArchivedAfterSkip, isArchivedByOthers) })
+}
