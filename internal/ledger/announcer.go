@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -15,6 +16,8 @@ type announcer struct {
 	environment node.Environment
 	network     *protocol.Network
 	peers       *peers.Set
+	// key is that of this process. It is nil in tests.
+	key *signature.PrivateKey
 	// getProgress returns the fields that describe the stored batches.
 	getProgress func() ledgerrpc.Progress
 
@@ -55,7 +58,12 @@ func (a *announcer) announceTo(role node.Role, peerCount int) {
 	}
 }
 
+// sendProgress sends nothing while this process's key is pending. A starting peer, which cannot know
+// that, would take its empty disk for that of the process in force.
 func (a *announcer) sendProgress(peer node.ID) {
+	if a.key != nil && a.network.IsKeyPending(node.Ledger(a.peers.Index()), a.key.PublicKey(), a.peers.CertifiedBatch()+1) {
+		return
+	}
 	progress := a.getProgress()
 	progress.Incarnation, progress.CertifiedBatch, progress.Subscribed = a.incarnation, a.peers.CertifiedBatch(), peer == a.peers.PushMatcher()
 	a.environment.Send(peer, progress.Message())

@@ -81,7 +81,7 @@ func New(environment node.Environment, config Config) *Node {
 	n.meter = flow.NewMeter(n.environment, config.Network)
 	n.peers = peers.NewSet(environment, config.Network, config.Index)
 	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, handovers: map[int]handover{}}
-	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, getProgress: n.replicas.getProgress}
+	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, key: config.Key, getProgress: n.replicas.getProgress}
 	return n
 }
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,5 +50,39 @@ func TestNodesOfARunningNetworkAreWitnessesAfterAnOutage(t *testing.T) {
 	h.settleBatches(3, recoveryTimeout)
 	h.stopMatchers()
 	h.RunFor(recoveryTimeout)
+	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+}
+
+func TestProcessWithAPendingKeyDoesNotAnswerForItsNode(t *testing.T) {
+	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
+	h.settleBatches(3, recoveryTimeout)
+	h.stopMatchers()
+	h.StopNode(node.Gateway(0))
+	for index := range 2 {
+		member, key := h.Network.GetMember(node.Ledger(index)), protocoltest.DeriveKey("pending", index)
+		member.Key, member.Address = key.PublicKey(), fmt.Sprint("pending.example:", 7000+index)
+		protocoltest.Amend(h.Network, uint64(1000+index), h.Network.ProposeMemberChange(node.Ledger(index), member))
+		h.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
+			return New(environment, Config{Genesis: h.Genesis, Network: h.Network, Index: index, Key: key, FS: memoryfs.New().Root()})
+		})
+	}
+	survey := h.startSurvey()
+	h.RunFor(recoveryTimeout)
+	require.Equal(t, []int{0, 1}, survey.ListAwaitedLedgers())
+	require.False(t, survey.IsComplete())
+}
+
+func TestNewHostsBecomeWitnessesWithOneDeadOldHost(t *testing.T) {
+	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
+	h.StopNode(node.Ledger(0))
+	h.changePlacement(3, slices.Repeat([][]int{{3, 4, 5}}, 4)...)
+	for index := 3; index <= 5; index++ {
+		h.StopNode(node.Ledger(index))
+	}
+	h.settleBatches(5, recoveryTimeout)
+	h.stopMatchers()
+	for index := 3; index <= 5; index++ {
+		h.startLedger(index, memoryfs.New())
+	}
 	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
 }

@@ -7,11 +7,27 @@ import (
 )
 
 // IsCurrentWithoutOwnDisk is IsCurrent for a node that started with an empty disk. That node may have been
-// one of the replicas that settled a batch, so no sibling may be silent.
+// one of the replicas that settled a batch, so the majority of each placement must be among its siblings.
 func (s *Set) IsCurrentWithoutOwnDisk(shards []int) bool {
-	revokedHosts := s.network.PlacementAt(s.CertifiedBatch()).RevokedLedgers
-	isSilent := func(host int) bool {
-		return host != s.index && !slices.Contains(revokedHosts, host) && !s.hasContact(node.Ledger(host), s.getContactTimeout())
+	if s.IsConfirmedByMatchers() {
+		return true
 	}
-	return s.IsConfirmedByMatchers() || len(shards) > 0 && !slices.ContainsFunc(shards, func(shard int) bool { return slices.ContainsFunc(s.listHosts(shard), isSilent) })
+	revokedHosts := s.network.PlacementAt(s.CertifiedBatch()).RevokedLedgers
+	for _, placement := range s.network.ListPlacements() {
+		if s.network.ComputeProvenSettledBatch(placement.FirstBatch) > s.CertifiedBatch() {
+			break
+		}
+		for _, shard := range shards {
+			unknownCount := 0
+			for _, host := range placement.Hosts[shard] {
+				if !slices.Contains(revokedHosts, host) && !s.hasContact(node.Ledger(host), s.getContactTimeout()) {
+					unknownCount++
+				}
+			}
+			if unknownCount >= s.network.ReplicaQuorum() {
+				return false
+			}
+		}
+	}
+	return len(shards) > 0
 }
