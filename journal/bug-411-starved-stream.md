@@ -5,7 +5,8 @@
 - **Cause.** A batch above the live allowance is replayed, and the replay was charged to the recipient's fifth of a core. Nothing bounds what one trader receives.
 - **Fix.** A replay is not charged for credits and their postings, which the senders' `history_rate` bounds. That holds for three streams per trader and for the batches after a stream's opening, so a client cannot repeat it for free.
 - **Rejected.** Raising the live allowance would put up to a batch's whole encoding in front of every other trader's settlement.
-- **Result.** On a busy host the senders did not reach their rate, so the reproduction passed before too: 7 batches behind after 10 s, and 3 with the fix. The test in virtual time shows the difference.
+- **Result.** On a busy host the reproduction passed before too, 7 batches behind after its 10 s, so a copy ran for 30 s. Release 0.4.0 ended 54 and 71 batches behind, and rising. Without the charge, four runs ended 8 to 23 behind, since each batch took two pages and was read twice. With credits also left out of a page's 4 MiB, up to 16 MiB, two runs ended 3 and 8 behind and never exceeded 11.
+- **Wrong guess.** Reading fewer batches per page gained nothing: 25 and 32 behind.
 - **Cost.** Up to three more encodings of a batch's credits, on the replay's own queue. A recipient still falls behind if one thread or its own link cannot carry them.
 - **Still open.** A transfer into a balance that its recipient empties in the same batch counts against the recipient's `balances` limit. The fix changes results, so it needs a rules version.
 - **Tests.** `stream/credit_test.go`. `TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient` is expected to fail.

@@ -70,9 +70,10 @@ type replay struct {
 	frameBytes          int
 	// cost is that of the encoding, and readCost the stream's part of the read.
 	cost, readCost time.Duration
-	// creditCost is the part of cost that the owner is not charged for.
-	creditCost time.Duration
-	err        error
+	// creditCost and creditBytes are the parts of cost and frameBytes that the owner is not charged for.
+	creditCost  time.Duration
+	creditBytes int
+	err         error
 }
 
 func (r *replayer) startIfBehind(current *stream) {
@@ -242,6 +243,11 @@ func encodeViews(views []*records.View, lastBatch uint64, readCost time.Duration
 	}
 }
 
+// isPageFull leaves out credits as far as maxPageBytes allows, because a page that ends early makes the next one read its batches again.
+func (r *replay) isPageFull() bool {
+	return r.cost-r.creditCost > maxStreamPageCost || r.frameBytes-r.creditBytes > maxStreamPageBytes || r.frameBytes > maxPageBytes
+}
+
 func (r *replay) encodeBatches(encoder *records.Encoder, views []*records.View, lastBatch uint64) {
 	selected := r.stream.selection
 	// The page has every instrument if needsTickers held when it was requested.
@@ -251,7 +257,7 @@ func (r *replay) encodeBatches(encoder *records.Encoder, views []*records.View, 
 		selected.Certificate = r.stream.needsCertificates && view.GetBatch()+ledgerrpc.RecentHistoryBatches > r.lastBatch
 		getCreditShare := sync.OnceValue(func() float64 { return r.stream.measureCreditShare(view) })
 		for r.position < view.GetBatch() && view.GetBatch() <= r.lastBatch {
-			if r.position = view.GetBatch() - 1; r.cost-r.creditCost > maxStreamPageCost || r.frameBytes > maxStreamPageBytes {
+			if r.position = view.GetBatch() - 1; r.isPageFull() {
 				return
 			}
 			fragment, err := encoder.EncodeFragment(view, &selected, r.offset)
@@ -260,6 +266,7 @@ func (r *replay) encodeBatches(encoder *records.Encoder, views []*records.View, 
 			}
 			if len(fragment.Body) >= minCreditedFragmentBytes {
 				r.creditCost += time.Duration(getCreditShare() * float64(fragment.Cost))
+				r.creditBytes += int(getCreditShare() * float64(len(fragment.Body)))
 			}
 			if !fragment.IsEmpty {
 				r.frames, r.frameBytes = append(r.frames, session.WrapBody(r.stream.requestID, settledBatchField, fragment.Body)), r.frameBytes+len(fragment.Body)
