@@ -9,6 +9,10 @@ The request's time is moved back by as much as its SendingTime is ahead of the b
 The first version recognized a first start by the absence of a batch, which the settlement stream can store earlier. It now uses the absence of a request ID.
 Refusing every resend for the first 2 minutes was rejected: it also refuses the requests that a crash in that time loses.
 
-**Cost.** A PossResend with neither OrigSendingTime nor TransactTime is never placed, nor is a request that an engine queued before the first start. One whose TransactTime was renewed cannot be told from a new order in a new directory.
+**Cost.** A PossResend with neither OrigSendingTime nor TransactTime is never placed, nor is a request that an engine queued before the first start.
 
-**Tests.** `TestSession/resend_to_a_new_directory`, `TestResendIsDatedOnTheBridgesClock`, `TestFirstStartIsRecordedAfterAnEarlySettlement`.
+**Two further cases,** found by reading. A renewed TransactTime made a resend look new, so an unknown PossResend is refused for 7 days after the first start (see bug 601).
+A directory that is restored from an old copy lacks the later receipts. A starting bridge now takes the opening of an order that it did not request as a sign of that, and refuses resends from before the start.
+It cannot tell such an order from another client's, so a trader with several clients gets these refusals after an ordinary restart too. An order that opens only after the restored bridge listens is not noticed.
+
+**Tests.** `TestSession/resend_to_a_new_directory`, `TestOldCopyOfTheDirectoryRefusesResends`, `TestPossResendIsRefusedWhileReceiptsAreIncomplete`, `TestResendIsDatedOnTheBridgesClock`, `TestFirstStartIsRecordedAfterAnEarlySettlement`.

@@ -9,6 +9,9 @@ and its cancel closed an unrelated order. A resent sale of 70 was answered with 
 A receipt has a hash of its order's terms. A resend with other terms is rejected with nothing filled. If the times leave it open whether it is a duplicate, it gets a BusinessMessageReject.
 It is never placed, because only the latest use of a ClOrdID is stored. Receipts of 0.4.0 have no hash, and are compared by account, symbol and side.
 
+Two further cases were found by reading: a request that the session layer rejects, and a rejected MassQuote with a reused QuoteID. Both now supersede the receipts of their ClOrdIDs
+(`TestApplicationLearnsOfInvalidMessages`, `TestInvalidMessageDoesNotNameAnEarlierOrder`, `TestRejectedMassQuoteDoesNotNameEarlierQuotes`). A garbled message has no known ClOrdID until it is resent.
+
 **Cost.** One SHA-256 and 16 bytes per order, and two optional fields in the journal.
 
 **Tests.** `TestRejectedRequestDoesNotNameAnEarlierOrder`, `TestResentOrderDoesNotGetAnotherOrdersStatus`. `TestArchivedChainAnswersAsBefore` resent a replace as a NewOrderSingle, and now resends it as a replace.

@@ -54,6 +54,17 @@ func (a *application) HandleRequest(message fixsession.Message) (rejection quick
 	return rejection, err
 }
 
+func (a *application) HandleInvalidMessage(message fixsession.Message) error {
+	return a.journal.stageEntry(func(s *state) *entry {
+		t := translator{state: s, catalog: a.catalog.Load(), message: message}
+		t.supersedeClOrdIDs()
+		if t.entry.Receipts == nil {
+			return nil
+		}
+		return &t.entry
+	})
+}
+
 func (a *application) PrepareFlush() func() error {
 	bundles, flush := a.stagedBundles, a.journal.prepareFlush()
 	a.stagedBundles = nil

@@ -78,6 +78,8 @@ type bridge struct {
 	// lastSubmittedID is the last request that this process has passed to the client. A later one has not left it.
 	lastSubmittedID atomic.Uint64
 	abandoned       abandonedOrders
+	// isCurrent is set once the state includes the batches from before the start.
+	isCurrent atomic.Bool
 	// outboxChanged wakes the FIX session.
 	outboxChanged chan struct{}
 }
@@ -184,6 +186,7 @@ func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint, settled
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The caller reports a failure of the journal or the client.
 	}
+	b.isCurrent.Store(true)
 	socket, err := endpoint.Listen()
 	if err != nil {
 		return err
@@ -224,6 +227,10 @@ func (b *bridge) handleSettlement(settlement *client.Settlement) {
 	b.appliedCancelIDs = nil
 	if len(settlement.Traders) > 0 {
 		e.Records = settlement.Traders[0].Encoded
+	}
+	// The directory may be an old copy, whose successor received the request for such an order.
+	if !b.isCurrent.Load() && readState(b.journal, func(s *state) bool { return s.hasUnrequestedOpening(e.Records) }) {
+		e.PrunedUntilMS = time.Now().UnixMilli()
 	}
 	b.commitReports(e)
 }

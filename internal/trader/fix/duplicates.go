@@ -72,8 +72,21 @@ func (s *state) getReceipt(o *order) receipt {
 
 // linkClOrdID makes the ClOrdID of a request that creates no order name the chain of current, or none if that is nil,
 // because the next request may already use it. It has no effect on a ClOrdID that is in use.
-func (t *translator) linkClOrdID(current *order) {
-	clOrdID := t.getField(tag.ClOrdID)
+func (t *translator) linkClOrdID(current *order) { t.linkReceipt(t.getField(tag.ClOrdID), current) }
+
+// supersedeClOrdIDs makes the free ClOrdIDs of a rejected message name no earlier order. The message may be invalid.
+func (t *translator) supersedeClOrdIDs() {
+	switch t.message.GetType() {
+	case enum.MsgType_ORDER_SINGLE, enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST, enum.MsgType_ORDER_CANCEL_REQUEST:
+		t.linkClOrdID(nil)
+	case enum.MsgType_MASS_QUOTE:
+		for _, clOrdID := range t.listQuoteClOrdIDs() {
+			t.linkReceipt(clOrdID, nil)
+		}
+	}
+}
+
+func (t *translator) linkReceipt(clOrdID string, current *order) {
 	linked, isReceived := t.state.Receipts[clOrdID]
 	switch {
 	case t.state.isClOrdIDUsed(clOrdID), current == nil && !isReceived:
@@ -85,7 +98,10 @@ func (t *translator) linkClOrdID(current *order) {
 	default:
 		linked = receipt{TimeMS: t.entry.TimeMS, OrderID: current.OrderID, Terms: amendmentTerms}
 	}
-	t.entry.Receipts = map[string]receipt{clOrdID: linked}
+	if t.entry.Receipts == nil {
+		t.entry.Receipts = map[string]receipt{}
+	}
+	t.entry.Receipts[clOrdID] = linked
 }
 
 // collectReceipts adds those of the orders since the last sequence reset to Receipts, or prunes them.
@@ -116,6 +132,16 @@ func (s *state) pruneReceipts(now time.Time) {
 			s.PrunedUntilMS = max(s.PrunedUntilMS, r.TimeMS)
 		}
 	}
+}
+
+// hasUnrequestedOpening reports whether the next batch's records open an order that no pending request places.
+func (s *state) hasUnrequestedOpening(records []byte) bool {
+	for record := range (client.TraderRecords{Encoded: records}).All() {
+		if record.Kind == client.RecordOrderOpened && s.Requests[record.Order.ClientOrderID] == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *translator) isResent() bool {
@@ -153,6 +179,9 @@ func (t *translator) checkResend(receiptKey string) error {
 	case originalMS != 0 && t.entry.TimeMS-originalMS > maxResendAge.Milliseconds():
 		return fmt.Errorf("the resent request is stale: OrigSendingTime (122) or TransactTime (60) is %s, expected at most %s ago",
 			formatTime(originalMS), maxResendAge)
+	case t.message.HasFlag(tag.PossResend) && t.state.PrunedUntilMS != 0 && t.entry.TimeMS-t.state.PrunedUntilMS <= receiptRetention.Milliseconds():
+		return t.rejectPossibleDuplicate(fmt.Sprintf("the bridge may lack requests from before %s, and with PossResend (97) its times may be later than the original's",
+			formatTime(t.state.PrunedUntilMS)))
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 // newHarnessAfterReset leaves the free ClOrdIDs A, of a filled order, and B, of the first version of the open order C.
@@ -68,7 +69,8 @@ func TestResendIsDatedOnTheBridgesClock(t *testing.T) {
 	h.resetSessionAt(testTime.Add(time.Second))
 	require.Empty(t, h.receiveMessage(newOrderA+"97=Y 52=20300102-12:01:01 60=20300102-12:00:59"))
 	require.True(t, h.rejection.IsBusinessReject())
-	require.Len(t, h.receiveMessage(newOrderA+"97=Y 52=20300102-12:01:01 60=20300102-12:01:01"), 1)
+	require.Empty(t, h.receiveMessage(newOrderA+"43=Y 52=20300102-12:01:01 122=20300102-12:00:59"))
+	require.Len(t, h.receiveMessage(newOrderA+"43=Y 52=20300102-12:01:01 122=20300102-12:01:01"), 1)
 }
 
 func TestFirstStartIsRecordedAfterAnEarlySettlement(t *testing.T) {
@@ -81,4 +83,63 @@ func TestFirstStartIsRecordedAfterAnEarlySettlement(t *testing.T) {
 	h.journal.state.PrunedUntilMS = 1
 	require.NoError(t, b.recordStart(1))
 	require.EqualValues(t, 1, h.journal.state.PrunedUntilMS, "a restart loses no request")
+}
+
+func TestPossResendIsRefusedWhileReceiptsAreIncomplete(t *testing.T) {
+	for _, request := range []string{newOrderA, "35=q 11=A 530=7 ", formatMassQuote("Q", twoSides)} {
+		// The second has a clock that is 2 s ahead, and a delay that hides it.
+		for _, times := range []string{"60=20300102-12:00:10", "52=20300102-12:00:10 60=20300102-12:00:02"} {
+			h := newHarness(t)
+			h.journal.state.PrunedUntilMS = testTime.UnixMilli()
+			h.resetSessionAt(testTime.Add(10 * time.Second))
+			require.Empty(t, h.receiveMessage(request+"97=Y "+times))
+			require.ErrorContains(t, h.rejection, "may lack requests from before 2030-01-02T12:00:00Z")
+		}
+	}
+}
+
+func TestOldCopyOfTheDirectoryRefusesResends(t *testing.T) {
+	for name, test := range map[string]struct {
+		openedID             uint64
+		isCurrent, isRefused bool
+	}{"unknown order": {7, false, true}, "pending order": {1, false, false}, "another client after the start": {7, true, false}} {
+		h := newHarness(t)
+		h.receiveMessage(newOrderA)
+		b := &bridge{journal: h.journal}
+		b.isCurrent.Store(test.isCurrent)
+		sentTime := time.Now().Add(-time.Second)
+		b.handleSettlement(&client.Settlement{Batch: 1, Traders: []client.TraderRecords{{Encoded: new(newOpening(test.openedID)).Append(nil)}}})
+		h.crashAndRecover()
+		h.timeMS = sentTime.Add(2 * time.Second).UnixMilli()
+		operations := h.receiveMessage(newOrderA + "11=B 43=Y 122=" + fixsession.FormatTime(sentTime))
+		require.Equal(t, test.isRefused, len(operations) == 0, name)
+		require.Equal(t, test.isRefused, h.rejection != nil, name)
+	}
+}
+
+func TestInvalidMessageDoesNotNameAnEarlierOrder(t *testing.T) {
+	h := newHarnessAfterReset(t)
+	a := &application{bridge: &bridge{journal: h.journal}}
+	for _, request := range []string{newOrderA, "35=F 11=B 41=", newOrderA + "11=C"} {
+		require.NoError(t, a.HandleInvalidMessage(parseRequest(request)))
+	}
+	h.receiveMessage("35=H 11=A")
+	require.Empty(t, h.receiveMessage("35=F 11=D 41=B"))
+	h.receiveMessage("35=H 11=C")
+	h.expectReports("150=I 37=NONE 14=0", "35=9 37=NONE", "150=I 37=2 39=0")
+}
+
+func TestRejectedMassQuoteDoesNotNameEarlierQuotes(t *testing.T) {
+	for suffix, expected := range map[string]string{"299=F 55=ZZZ": "37=NONE 14=0", "62=": "37=NONE 14=0", "97=Y": "39=2"} {
+		h := newHarness(t)
+		h.resetSessionAt(testTime)
+		h.receiveMessage(formatMassQuote("Q", twoSides))
+		h.settleRecords(newOpening(1), newOpening(2), newFill(1, 10, 0), newFill(2, 20, 0))
+		h.resetSessionAt(testTime)
+		require.Empty(t, h.receiveMessage(formatMassQuote("Q", twoSides+suffix)))
+		h.takeReports()
+		h.receiveMessage("35=H 11=Q:AAA-USD:bid")
+		h.receiveMessage("35=H 11=Q:AAA-USD:offer")
+		h.expectReports(expected, expected)
+	}
 }

@@ -133,7 +133,9 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 		expiryMS = expiry.UnixMilli()
 	}
 	for _, earlier := range t.state.listQuotes(quoteKey{account, instrument.ID}) {
-		if !t.state.hasCancelInFlight(earlier) {
+		// An earlier cancel may be in an envelope that will expire. Repeating those of pending quotes too would take a
+		// quadratic number of failed operations, which count against the trader's quota.
+		if earlier.Status != enum.OrdStatus_PENDING_NEW || !t.state.hasCancelInFlight(earlier) {
 			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
 		}
 	}
@@ -151,7 +153,7 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 			return fmt.Errorf("OfferPx (133) is %s, expected more than BidPx (132)", price)
 		}
 		bidTicks, parsed.TimeInForce, parsed.ExpiryMS = parsed.Price, client.GoodTillTime, expiryMS
-		o := t.newOrder(strings.Join([]string{t.getField(tag.QuoteID), instrument.Symbol, side.name}, ":"), parsed)
+		o := t.newOrder(t.formatQuoteClOrdID(instrument.Symbol, side.name), parsed)
 		if t.state.isClOrdIDUsed(o.ClOrdID) {
 			return errDuplicateClOrdID
 		}
@@ -161,11 +163,35 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 	return nil
 }
 
+func (t *translator) formatQuoteClOrdID(symbol, sideName string) string {
+	return strings.Join([]string{t.getField(tag.QuoteID), symbol, sideName}, ":")
+}
+
+// listQuoteClOrdIDs returns the ClOrdIDs that the orders of a MassQuote can have. The message may be invalid.
+func (t *translator) listQuoteClOrdIDs() (clOrdIDs []string) {
+	for _, field := range t.message {
+		if field.Tag != tag.Symbol {
+			continue
+		}
+		symbol := field.Value
+		if instrument, err := t.catalog.FindInstrument(symbol); err == nil {
+			symbol = instrument.Symbol
+		}
+		for _, side := range quoteSides {
+			clOrdIDs = append(clOrdIDs, t.formatQuoteClOrdID(symbol, side.name))
+		}
+	}
+	return clOrdIDs
+}
+
 func (t *translator) buildQuoteAcknowledgment(status enum.QuoteStatus) *report {
 	return &report{Type: enum.MsgType_MASS_QUOTE_ACKNOWLEDGEMENT, Fields: fields{tag.QuoteID: t.getField(tag.QuoteID), tag.QuoteStatus: string(status)}}
 }
 
 func (t *translator) buildQuoteRejection(cause error) *report {
+	if !t.isResent() || !errors.Is(cause, errDuplicateClOrdID) {
+		t.supersedeClOrdIDs()
+	}
 	r := t.buildQuoteAcknowledgment(enum.QuoteStatus_REJECTED)
 	r.Fields[tag.QuoteRejectReason], r.Fields[tag.Text] = string(enum.QuoteRejectReason_OTHER), cause.Error()
 	if errors.Is(cause, errDuplicateClOrdID) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -43,22 +44,22 @@ func TestMassQuoteReplacesTheEarlierQuotes(t *testing.T) {
 	h.resetSessionAt(testTime)
 	expectOperations(formatMassQuote("Q1", twoSides) + " 97=Y")
 	expectOperations(formatMassQuote("Q2 301=1", twoSides), "cancel 1", "cancel 2", "buy 10 at 99", "sell 20 at 101")
-	expectOperations(formatMassQuote("Q3 301=0", "55=AAA-USD 132=0.98 134=0"), "cancel 6", "cancel 7")
+	expectOperations(formatMassQuote("Q3 301=0", "55=AAA-USD 132=0.98 134=0"), "cancel 1", "cancel 2", "cancel 6", "cancel 7")
 	h.settleRecords(newFill(1, 10, 0))
 	h.settleRecords(newRejection(1, protocol.OperationCancelOrder, client.ResultUnknownOrder), newClosure(2, protocol.CloseCancelled), newOpening(6), newOpening(7))
-	h.commit(&entry{FailedIDs: []uint64{8, 9}, Reason: "expired"})
+	h.commit(&entry{FailedIDs: []uint64{10, 11}, Reason: "expired"})
 	h.expectReports("35=b 297=5 300=6", "150=F 39=2", "150=4 11=Q2 41=Q1:AAA-USD:offer", "11=Q2:AAA-USD:bid", "11=Q2:AAA-USD:offer", "35=9 11=Q3 39=0", "35=9 11=Q3 39=0")
 	expectOperations(formatMassQuote("Q4", "55=AAA-USD"), "cancel 6", "cancel 7")
 }
 
-// Q3 does not repeat the pending cancels of Q2, so these must be retried although Q3 has superseded the orders of Q2.
+// The cancels of Q2 are retried although Q3 has superseded the orders of Q2.
 func TestOverloadedMassQuoteStillCancelsTheEarlierQuotes(t *testing.T) {
 	h := newHarness(t)
 	h.receiveMessage(formatMassQuote("Q1 301=0", twoSides))
 	h.settleRecords(newOpening(1), newOpening(2))
 	h.takeReports()
 	h.receiveMessage(formatMassQuote("Q2 301=0", twoSides+"299=F 55=LOT3 132=1 134=3"))
-	require.Equal(t, []string{"cancel 5", "cancel 6"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q3 301=0", "55=AAA-USD"))))
+	require.Equal(t, []string{"cancel 1", "cancel 2", "cancel 5", "cancel 6"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q3 301=0", "55=AAA-USD"))))
 	overload := &client.EnvelopeError{Status: client.StatusRefused, Cause: &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED}}
 	retried := (&bridge{journal: h.journal}).failUnlessRetriable(overload, []bundle{{3, 4, 5, 6, 7}}, time.UnixMilli(h.timeMS))
 	require.Equal(t, []bundle{{3, 4, 7}}, retried)
@@ -92,12 +93,30 @@ func TestMassQuoteRepeatsACancelThatMayBeLost(t *testing.T) {
 	for name, e := range map[string]*entry{"restart": {BarrierID: 4}, "expiry": {Batch: new(uint64(1 + cancelRepeatBatches))}} {
 		h := newHarness(t)
 		h.receiveMessage(formatMassQuote("Q1", "55=AAA-USD 132=1 134=1"))
-		h.settleRecords(newOpening(1))
+		h.settleRecords()
 		h.receiveMessage(formatMassQuote("Q2", "55=AAA-USD"))
 		require.Empty(t, h.receiveMessage(formatMassQuote("Q3", "55=AAA-USD")), name)
 		h.commit(e)
 		require.Equal(t, []string{"cancel 1"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q4", "55=AAA-USD"))), name)
 	}
+}
+
+// requoteAfterLostCancel returns the operations of Q3. The envelope of Q2, which cancels the bid of Q1, has no outcome.
+func requoteAfterLostCancel(t *testing.T, records ...protocol.Record) []string {
+	h := newHarness(t)
+	h.receiveMessage(formatMassQuote("Q1", "55=AAA-USD 132=1 134=1"))
+	h.receiveMessage(formatMassQuote("Q2", "55=AAA-USD 132=0.9 134=1"))
+	h.settleRecords(records...)
+	return summarizeOperations(h.receiveMessage(formatMassQuote("Q3", "55=AAA-USD 132=0.9 134=1")))
+}
+
+func TestMassQuoteCancelsAnOpenQuoteInItsOwnEnvelope(t *testing.T) {
+	require.Equal(t, []string{"cancel 1", "cancel 3", "buy 1 at 90"}, requoteAfterLostCancel(t, newOpening(1)))
+}
+
+func TestMassQuoteCancelsAPendingQuoteInItsOwnEnvelope(t *testing.T) {
+	operations := requoteAfterLostCancel(t)
+	knownissue.ExpectFailure(t, 604, func(t testing.TB) { require.Contains(t, operations, "cancel 1") })
 }
 
 // newHarnessWithSymbols lists the symbols from S0 on, of which only S1 is quoted in AAA.

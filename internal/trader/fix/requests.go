@@ -57,9 +57,7 @@ func (t *translator) addRequestsOrRejection() quickfix.MessageRejectError {
 	}
 	if rejection := schemas[messageType].checkSyntax(t.message); rejection != nil {
 		if messageType != enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST || slices.Contains(schemas[messageType].required, *rejection.RefTagID()) {
-			if messageType == enum.MsgType_ORDER_SINGLE || messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST {
-				t.linkClOrdID(nil)
-			}
+			t.supersedeClOrdIDs()
 			return rejection
 		}
 		// An OrderCancelReject repeats only the required fields, and links the ClOrdID to its chain.

@@ -142,7 +142,8 @@ func TestSession(t *testing.T) {
 		earlierTime, initiator := fixsession.FormatTime(time.Now()), e.startBridge(t).ConnectRaw()
 		initiator.RunScript(logOn + resend + earlierTime + " 11=A; < 35=j 379=A")
 		time.Sleep(time.Millisecond)
-		initiator.RunScript(resend + fixsession.FormatTime(time.Now()) + " 11=B; < 11=B 150=0")
+		initiator.RunScript(resend + fixsession.FormatTime(time.Now()) + " 11=B; < 35=j 379=B")
+		initiator.RunScript("> 35=D 43=Y 122=" + fixsession.FormatTime(time.Now()) + " 55=AAA-USD 54=1 40=2 38=1 44=1 59=3 11=C; < 11=C 150=0")
 	})
 	t.Run("failed logon", func(t *testing.T) {
 		bridge := e.startBridge(t)

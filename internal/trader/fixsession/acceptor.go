@@ -56,6 +56,8 @@ type Application interface {
 	PeekReports(maxCount int) []Message
 	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
 	HandleRequest(request Message) (quickfix.MessageRejectError, error)
+	// HandleInvalidMessage reports a message that the session rejects instead of passing it to HandleRequest.
+	HandleInvalidMessage(message Message) error
 	// PrepareFlush returns a function that makes the changes so far durable, and then acts on their requests. No
 	// message is written before it has succeeded. These functions run in order, concurrently with the other methods.
 	PrepareFlush() func() error

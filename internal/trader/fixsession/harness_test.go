@@ -24,7 +24,7 @@ const testPassword = "test-password"
 type echoApplication struct {
 	nextTarget, confirmedSequence int
 	sent                          [][]byte
-	queuedIDs                     []string
+	queuedIDs, invalidIDs         []string
 	flushCount                    int
 	flushErr                      error
 }
@@ -71,6 +71,11 @@ func (a *echoApplication) HandleRequest(request Message) (quickfix.MessageReject
 	a.queuedIDs = append(a.queuedIDs, id)
 	a.nextTarget++
 	return nil, nil
+}
+
+func (a *echoApplication) HandleInvalidMessage(message Message) error {
+	a.invalidIDs = append(a.invalidIDs, message.GetValue(tag.ClOrdID))
+	return nil
 }
 
 func newTestConfig(application Application, handler slog.Handler) Config {

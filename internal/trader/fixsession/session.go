@@ -144,7 +144,7 @@ func (s *session) handleMessage(m Message) {
 	} else if m.getNumber(tag.MsgSeqNum) < 0 {
 		s.abortSession(fmt.Errorf("MsgSeqNum (34) is %.32q, expected a number from 1 to %d", m.GetValue(tag.MsgSeqNum), math.MaxInt32))
 	} else if cause := cmp.Or(s.checkCompIDs(m), checkSendingTime(m, time.Now())); cause != nil {
-		s.sendRejection(m, cause)
+		s.rejectInvalidMessage(m, cause)
 		s.consumeSequence(m.getNumber(tag.MsgSeqNum))
 		s.abortSession(cause)
 	} else {
@@ -217,13 +217,19 @@ func (s *session) consumeSequence(sequence int) {
 }
 
 func (s *session) processMessage(m Message) {
-	cause := s.validateFields(m)
-	if cause == nil {
-		cause = s.applyMessage(m)
-	}
-	if cause != nil {
+	if cause := s.validateFields(m); cause != nil {
+		s.rejectInvalidMessage(m, cause)
+	} else if cause := s.applyMessage(m); cause != nil {
 		s.sendRejection(m, cause)
 	}
+}
+
+// rejectInvalidMessage also informs the application, unless m repeats a sequence number that it has consumed.
+func (s *session) rejectInvalidMessage(m Message, cause rejection) {
+	if m.getNumber(tag.MsgSeqNum) >= s.Application.GetNextTargetSequence() {
+		s.recordError(s.Application.HandleInvalidMessage(m))
+	}
+	s.sendRejection(m, cause)
 }
 
 func (s *session) applyMessage(m Message) rejection {

@@ -388,3 +388,12 @@ func FuzzSessionSendsOnlyWellFormedMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestApplicationLearnsOfInvalidMessages(t *testing.T) {
+	runWithAcceptor(t, func(t *testing.T, h *harness) {
+		initiator := h.logOn()
+		initiator.RunScript("> 35=D 11=A 44=; < 35=3; > 35=D 11=B; < 35=9; > 35=D 11=C 52=19990101-00:00:00; < 35=3; < 35=5")
+		h.closeInitiator(initiator)
+		require.Equal(t, []string{"A", "C"}, h.application.invalidIDs)
+	})
+}
