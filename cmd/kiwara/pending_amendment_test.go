@@ -15,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // submitDistantChange submits an amendment that no test reaches. verb is propose or rebalance.
@@ -26,9 +27,10 @@ func (c *amendedCluster) submitDistantChange(verb, changeFlags string) {
 func TestPendingAmendmentsChangeNothing(t *testing.T) {
 	c := startAmendedCluster(t)
 	targets, networkFlag := c.Cluster.Directory(), "--network "+c.NetworkPath()
-	readSiteLosses := func() string {
-		_, losses, _ := strings.Cut(c.RequireSuccess("status %s", c.ConfigPath(node.Gateway(0))), "\n\n")
-		return losses
+	readSiteLosses := func() []protocol.SiteLoss {
+		status, err := c.Admin(node.Gateway(0)).GetStatus(t.Context())
+		require.NoError(t, err)
+		return status.SiteLosses
 	}
 	expectedLosses := readSiteLosses()
 	adminAddresses := map[string]string{}
@@ -72,5 +74,5 @@ func TestPendingAmendmentsChangeNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, len(c.NodeIDs())-1, status.PeerCount)
 	require.Equal(t, expectedLosses, readSiteLosses())
-	c.RequireFailure("usable matchers is 4", "can-stop matcher:2 %s %s %s --wait 0s", targets, adminAddresses["matcher"], networkFlag)
+	c.RequireFailure("must not be stopped", "can-stop matcher:2 %s %s %s --wait 0s", targets, adminAddresses["matcher"], networkFlag)
 }

@@ -18,7 +18,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-const otherProcessTimeout = time.Second
+const otherProcessTimeout = 3 * time.Second
 
 // identity is a node's network and its position in it.
 type identity struct {
