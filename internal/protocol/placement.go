@@ -169,15 +169,22 @@ func applyPlacement(topology *Topology, next *Period, arguments map[string]strin
 	return err
 }
 
+// applyEach applies, in the order of their indexes, the arguments that formatArgument names with prefix and an index below indexCount.
 func (e placementEditor) applyEach(prefix string, indexCount int, apply func(index int, value string) error) error {
-	for index := range indexCount {
-		name := formatArgument(prefix, index)
-		if value, found := e.unused[name]; found {
-			if err := apply(index, value); err != nil {
-				return fmt.Errorf("%s is %.200q: %w", name, value, err)
-			}
-			delete(e.unused, name)
+	var indexes []int
+	for name := range e.unused {
+		index, err := strconv.Atoi(strings.TrimPrefix(name, prefix+"-"))
+		if err == nil && index >= 0 && index < indexCount && name == formatArgument(prefix, index) {
+			indexes = append(indexes, index)
 		}
+	}
+	slices.Sort(indexes)
+	for _, index := range indexes {
+		name := formatArgument(prefix, index)
+		if err := apply(index, e.unused[name]); err != nil {
+			return fmt.Errorf("%s is %.200q: %w", name, e.unused[name], err)
+		}
+		delete(e.unused, name)
 	}
 	return nil
 }

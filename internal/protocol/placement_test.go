@@ -47,3 +47,16 @@ func TestPlacementChangesAddAndRevokeLedgerNodes(t *testing.T) {
 	require.Contains(t, network.ListNodes(), node.Ledger(3))
 	require.NotContains(t, network.ListNodes(), node.Ledger(0))
 }
+
+// Every matcher's event loop replays all placements for each copy of a proposed amendment.
+func TestReplayOfAPlacementAllocatesInProportionToItsArguments(t *testing.T) {
+	const placementCount, maxAllocationsPerPlacement = 20, 100
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	change := protocol.Change{Kind: protocol.ChangePlacement, Arguments: map[string]string{"shard-0": "2,1,0"}}
+	for index := range uint64(placementCount) {
+		protocoltest.Amend(network, 100+index, change)
+	}
+	next := network.ProposeLiveAmendment(network.LiveAmendments(), 0, change, 1000)
+	allocationCount := testing.AllocsPerRun(1, func() { require.NoError(t, next.Validate(network, network.LiveAmendments(), 0)) })
+	require.Less(t, int(allocationCount), placementCount*maxAllocationsPerPlacement)
+}
