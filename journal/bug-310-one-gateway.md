@@ -8,5 +8,6 @@
 - **Cost.** A client's only gateway can forward an escrowed envelope and have it reported as `expired`. Two tests of such a gateway expected `unknown`. They now set `VerifySettlements`, their gateway keeps the certificates, and they expect the same.
 - **Still open.** A client with one gateway and `VerifySettlements` has declined that trust, and still gets `unknown`. It would need a proof, for each batch up to the expiry, that the trader has no outcome.
   A section's proof shows only that it is present. Absence would take the neighbouring leaves, which are other traders' sections, are salted so that proofs disclose nothing of them, and hold their trader's ID under the same hash.
-  That needs a new slice format. `TestVerifyingClientWithOneGatewayGetsADefiniteOutcome` shows it, and is expected to fail.
+  That needs a new slice format. An empty envelope with the same nonce would get a certified verdict, but only before the expiry, so it serves neither a gateway that was unreachable until then nor `Resolve`.
+  `TestVerifyingClientWithOneGatewayGetsADefiniteOutcome` shows it, and is expected to fail.
 - **Tests.** `TestOnlyGatewayConfirmsAnExpiry`, `TestDroppedRequestsAreRejectedWithOneGateway`, `TestUnknownStatusResolvesWithoutARestart`, "the only gateway's denial of an outcome is definite" in the TypeScript SDK, and "an order that is sent during a stop gets its outcome without a reload" in the console.

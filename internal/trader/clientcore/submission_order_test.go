@@ -111,3 +111,22 @@ func TestOrderWhoseRefusalIsLostIsNotSentAfterItsCancel(t *testing.T) {
 	h.acceptConnection()
 	knownissue.ExpectFailure(t, 304, func(t testing.TB) { require.Zero(t, h.countCopies(order)) })
 }
+
+// The first gateway holds both envelopes, and can forward the order after the second gateway has forwarded the cancel.
+func TestCancelWaitsUntilTheNewGatewayAcceptsItsOrder(t *testing.T) {
+	h := newEscrowHarness(t)
+	order, cancel := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newCancelOrder(1))
+	h.HandleDisconnect(io.EOF)
+	h.acceptConnection()
+	later, unrelated := h.submitOperations(1, newCancelOrder(2)), h.submitOperations(2, newCancelOrder(2))
+	require.Equal(t, 1, h.countCopies(unrelated))
+	for copyCount := 1; copyCount <= 3; copyCount++ {
+		require.Equal(t, copyCount, h.countCopies(order))
+		h.deliverMessages(newRefusal(overloaded, order))
+		h.answerProgress(startBatch)
+		h.advanceTime(maxHeartbeatInterval)
+		require.Zero(t, h.countCopies(cancel)+h.countCopies(later))
+	}
+	h.answerProgress(startBatch)
+	h.requireLastCopiesInOrder(order, cancel, later)
+}
