@@ -12,7 +12,7 @@
 2. The survey needs a majority of witnesses in every placement that counts. One whose first batch is more than `max_unsettled_batches` above the highest announced batch cannot have settled anything.
 3. An empty disk is a witness only while no node knows of any batch. A ledger node that started empty withholds its certificate until f + 1 matchers or a majority of siblings in each placement have sent theirs.
 
-`can-stop` needs a majority of the placement in force (`TestStopDuringAMoveNeedsAMajorityOfOnePlacement`).
+`can-stop` needs a majority of the placement in force (`TestStopDuringAMoveNeedsAMajorityOfThePlacementInForce`).
 
 **Wrong guesses.** Part 3 at the matcher alone did not fix (b): the empty node had copied its lagging sibling before the matchers asked.
 Waiting for all but one of the hosts of every placement would block each restart after two nodes had been removed, or while a pending move's hosts do not run.

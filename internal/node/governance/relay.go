@@ -22,6 +22,8 @@ import (
 const (
 	tickInterval         = 100 * time.Millisecond
 	maxMessageAmendments = 8
+	// maxCatchUpDelay bounds the time for which a peer is ignored after it connects or this node adopts an amendment.
+	maxCatchUpDelay = time.Second
 )
 
 // Config identifies a node.
@@ -43,13 +45,16 @@ type Relay struct {
 	amendments []protocol.LiveAmendment
 	// confirmedCount is the length of the prefix of amendments that have f + 1 confirmations.
 	confirmedCount int
-	peers          []peer
+	// adoptedAt is when amendments last grew.
+	adoptedAt time.Duration
+	peers     []peer
 }
 
 // peer is a connected node, with the last confirmedCount that it reported.
 type peer struct {
 	id             node.ID
 	confirmedCount int
+	connectedAt    time.Duration
 	// amendments are those of its last update that had any.
 	amendments []protocol.LiveAmendment
 }
@@ -78,7 +83,7 @@ func (r *Relay) Start() {
 func (r *Relay) HandleConnection(id node.ID, connected bool) {
 	r.peers = slices.DeleteFunc(r.peers, func(other peer) bool { return other.id == id })
 	if connected {
-		r.peers = append(r.peers, peer{id: id})
+		r.peers = append(r.peers, peer{id: id, connectedAt: r.environment.Now()})
 		r.sendMissing(peer{id: id})
 	}
 	r.Core.HandleConnection(id, connected)
@@ -87,13 +92,26 @@ func (r *Relay) HandleConnection(id node.ID, connected bool) {
 // HandleMessage implements node.Core.
 func (r *Relay) HandleMessage(from node.ID, message node.Message) {
 	if message.Kind != node.KindAmendments {
-		r.Core.HandleMessage(from, message)
+		if !r.isCatchingUpWith(from) {
+			r.Core.HandleMessage(from, message)
+		}
 		return
 	}
 	if err := r.handleUpdate(from, message.Payload); err != nil {
 		r.environment.Metrics().AddCounter("rejected_amendment_updates", 1)
 		r.environment.Logger().Debug("rejected live amendments", "peer", from, "error", err)
 	}
+}
+
+// isCatchingUpWith reports whether this node is still receiving the amendments of from. The core could not
+// verify that peer's messages, and would suspend it. They count as lost.
+func (r *Relay) isCatchingUpWith(from node.ID) bool {
+	for i := range r.peers {
+		if sender := &r.peers[i]; sender.confirmedCount > len(r.amendments) && sender.id == from {
+			return r.environment.Now() < max(sender.connectedAt, r.adoptedAt)+maxCatchUpDelay
+		}
+	}
+	return false
 }
 
 func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
@@ -136,7 +154,7 @@ func (r *Relay) followNetwork() {
 		if len(amendment.Confirmations) == 0 {
 			_ = amendment.Confirm(network, r.config.Key) // A key that is newer than the amendment cannot confirm it.
 		}
-		r.amendments = append(r.amendments, amendment)
+		r.amendments, r.adoptedAt = append(r.amendments, amendment), r.environment.Now()
 		r.environment.Logger().Info("adopted a live amendment",
 			"sequence", amendment.Sequence, "effective_batch", amendment.EffectiveBatch, "change", amendment.Change.String())
 	}

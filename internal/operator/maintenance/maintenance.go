@@ -82,28 +82,15 @@ func (c check) checkShards() error {
 	return nil
 }
 
-// requireSettlingMajority returns an error unless the other hosts of one placement can settle shard.
-func (c check) requireSettlingMajority(shard int) (err error) {
-	getDurableBatch := func(host int) uint64 {
-		status := c.statuses[node.Ledger(host)]
-		var details ledger.Details
-		if json.Unmarshal(status.Details, &details) != nil || !slices.Contains(details.Shards, shard) {
-			return 0
-		}
-		return status.Batch
+// requireSettlingMajority returns an error unless the other hosts of the placement in force can settle shard. Those
+// of the previous one may still do so, but no status shows whether the matchers have stopped counting them.
+func (c check) requireSettlingMajority(shard int) error {
+	var hosts []node.ID
+	for _, host := range c.network.PlacementAt(c.highest.batch).Hosts[shard] {
+		hosts = append(hosts, node.Ledger(host))
 	}
 	checkReplica := func(status admin.Status) error { return c.checkReplica(shard, status) }
-	for _, hostIndexes := range ledgerrpc.ListSettlingHosts(c.network, shard, c.highest.batch, getDurableBatch) {
-		var hosts []node.ID
-		for _, host := range hostIndexes {
-			hosts = append(hosts, node.Ledger(host))
-		}
-		err = cmp.Or(c.requireOthers(fmt.Sprint("replicas of shard ", shard), slices.Clone(hosts), c.network.ReplicaQuorum(), checkReplica), c.checkLinks(shard, hosts))
-		if err == nil {
-			break
-		}
-	}
-	return err
+	return cmp.Or(c.requireOthers(fmt.Sprint("replicas of shard ", shard), slices.Clone(hosts), c.network.ReplicaQuorum(), checkReplica), c.checkLinks(shard, hosts))
 }
 
 // requireOthers returns an error unless minCount of ids, without c.Node, are ready and pass checkStatus.

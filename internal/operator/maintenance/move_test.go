@@ -12,7 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-func TestStopDuringAMoveNeedsAMajorityOfOnePlacement(t *testing.T) {
+func TestStopDuringAMoveNeedsAMajorityOfThePlacementInForce(t *testing.T) {
 	const moveBatch = 1000
 	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
 	added := []protocol.Member{protocoltest.NewLedgerMember(3), protocoltest.NewLedgerMember(4)}
@@ -24,7 +24,7 @@ func TestStopDuringAMoveNeedsAMajorityOfOnePlacement(t *testing.T) {
 	}{
 		{moveBatch - 1, []int{0, 1, 2}, true},
 		{moveBatch - 1, []int{0, 1, 3, 4}, false},
-		{moveBatch, []int{0, 1, 2}, true},
+		{moveBatch, []int{0, 1, 2}, false},
 		{moveBatch, []int{0, 1, 2, 3}, false},
 		{moveBatch, []int{0, 3, 4}, true},
 	} {

@@ -28,19 +28,6 @@ func listReplicaSets(network *protocol.Network) [][]replicaSet {
 	return sets
 }
 
-// ListSettlingHosts returns the sets of hosts of which a majority can settle a batch of shard, when no
-// batch above highestBatch has settled. getDurableBatch returns what a ledger node holds of the shard, or 0.
-// See Watermark for the rule.
-func ListSettlingHosts(network *protocol.Network, shard int, highestBatch uint64, getDurableBatch func(ledger int) uint64) (hostSets [][]int) {
-	sets := listReplicaSets(network)[shard]
-	for index, set := range sets[findFirstSettlingSet(sets, network.ReplicaQuorum(), getDurableBatch):] {
-		if index == 0 || set.firstBatch <= highestBatch {
-			hostSets = append(hostSets, set.hosts)
-		}
-	}
-	return hostSets
-}
-
 // findFirstSettlingSet returns the index of the last set that has taken over: a majority of its hosts,
 // with one that it added, holds its first batch. It returns 0 if no later set has.
 func findFirstSettlingSet(sets []replicaSet, quorum int, getDurableBatch func(ledger int) uint64) int {

@@ -1,0 +1,66 @@
+package governance
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// recordingCore notes how many live amendments its network has at each message.
+type recordingCore struct {
+	network         *protocol.Network
+	amendmentCounts []int
+}
+
+func (*recordingCore) Start()                         {}
+func (*recordingCore) HandleConnection(node.ID, bool) {}
+func (*recordingCore) Status() node.Status            { return node.Status{} }
+func (c *recordingCore) HandleMessage(node.ID, node.Message) {
+	c.amendmentCounts = append(c.amendmentCounts, len(c.network.LiveAmendments()))
+}
+
+func startRecordingRelay(cluster *nodetest.Cluster, id node.ID, network *protocol.Network) *recordingCore {
+	core := &recordingCore{network: network}
+	cluster.StartNode(id, func(environment *nodetest.Environment) node.Core {
+		return NewRelay(environment, Config{Network: network, ID: id, Key: protocoltest.DeriveKey(id.Role.String(), id.Index), FS: memoryfs.New().Root()}, core)
+	})
+	return core
+}
+
+// A core that lacks the replacement of a key would take the peer's certificates for forgeries, and suspend it.
+func TestCoreGetsNoMessageOfAPeerWhoseAmendmentsAreOnTheirWay(t *testing.T) {
+	const amendmentCount = 3 * maxMessageAmendments
+	cluster, network := nodetest.NewCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis())
+	lagging := network.Clone()
+	for index := range amendmentCount {
+		protocoltest.Amend(network, uint64(100+index), protocol.SetParameters("batch_interval_ms", fmt.Sprint(300+index)))
+	}
+	startRecordingRelay(cluster, node.Matcher(0), network)
+	cluster.RunFor(time.Second)
+	core := startRecordingRelay(cluster, node.Ledger(0), lagging)
+	for range 100 {
+		cluster.SendMessage(node.Matcher(0), node.Ledger(0), node.Message{Kind: node.KindCapacity})
+		cluster.RunFor(10 * time.Millisecond)
+	}
+	require.NotEmpty(t, core.amendmentCounts)
+	require.Equal(t, amendmentCount, core.amendmentCounts[0])
+}
+
+func TestPeerThatNeverSendsItsAmendmentsIsHeardAgain(t *testing.T) {
+	cluster, network := nodetest.NewCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis())
+	startRecordingRelay(cluster, node.Matcher(0), network.Clone())
+	core := startRecordingRelay(cluster, node.Ledger(0), network)
+	cluster.SendMessage(node.Matcher(0), node.Ledger(0), node.Message{Kind: node.KindAmendments, Payload: update{confirmedCount: 1}.encode()})
+	cluster.RunFor(2 * time.Second)
+	cluster.SendMessage(node.Matcher(0), node.Ledger(0), node.Message{Kind: node.KindCapacity})
+	cluster.RunFor(time.Second)
+	require.Len(t, core.amendmentCounts, 1)
+}
