@@ -170,7 +170,15 @@ type Movement struct {
 func (r TraderRecords) All() iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
 		var record Record
+		// Encoded has a new account twice if the trader and the account are on different shards.
+		createdAccounts := map[AccountID]bool{}
 		for source := range clientcore.TraderRecords(r).All() {
+			if source.Kind == RecordAccountCreated {
+				if createdAccounts[source.Account] {
+					continue
+				}
+				createdAccounts[source.Account] = true
+			}
 			if record = newRecord(source); !yield(&record) {
 				return
 			}

@@ -9,3 +9,6 @@
 **Not fixed.** Memory and the journal still grow with each order until a sequence reset, because FIX lets the initiator request any message of the session again.
 
 **Test.** `TestAbandonedOrdersAreCancelledUntilTheyClose`.
+
+**The growth with each order is open,** and `TestSessionWithoutAResetHasBoundedMemory` is its expected failure. Two designs were considered, and neither was built.
+A checkpoint within a session must forget ClOrdIDs and sent messages, so a repeated ClOrdID could trade and a resend request could get a gap fill for a report. A limit on a session's orders stops a broker that never resets.

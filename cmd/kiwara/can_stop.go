@@ -46,7 +46,7 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 			return err
 		}
 		if err = action.Check(network, statuses); err == nil {
-			fmt.Printf("%s can be %s now\n", c.Node, verb)
+			fmt.Fprintf(&stdout, "%s can be %s now\n", c.Node, verb)
 			return nil
 		} else if time.Now().After(deadline) || ctx.Err() != nil {
 			return fmt.Errorf("%s must not be %s: %w", c.Node, verb, err)

@@ -144,11 +144,11 @@ func printNetwork(network *protocol.Network, asJSON bool) error {
 		return printJSON(network.BuildFile())
 	}
 	parameters := network.ParametersAt(0)
-	fmt.Printf("Network:       %s\nID:            %s\nTest network:  %t\n", escapeText(network.Name), network.ID, parameters.TestNetwork)
-	fmt.Printf("Batches:       every %s, reveal window %s\n", parameters.BatchInterval(), parameters.RevealWindow())
-	fmt.Printf("Rules:         version %d, reveal mode %s\n", parameters.RulesVersion, parameters.RevealMode)
-	fmt.Printf("Quorum:        %d of %d matchers\n", network.Quorum(), len(network.Matchers))
-	fmt.Printf("Ledger:        %d shards, %d replicas each\n\n", parameters.ShardCount, parameters.ReplicaCount)
+	fmt.Fprintf(&stdout, "Network:       %s\nID:            %s\nTest network:  %t\n", escapeText(network.Name), network.ID, parameters.TestNetwork)
+	fmt.Fprintf(&stdout, "Batches:       every %s, reveal window %s\n", parameters.BatchInterval(), parameters.RevealWindow())
+	fmt.Fprintf(&stdout, "Rules:         version %d, reveal mode %s\n", parameters.RulesVersion, parameters.RevealMode)
+	fmt.Fprintf(&stdout, "Quorum:        %d of %d matchers\n", network.Quorum(), len(network.Matchers))
+	fmt.Fprintf(&stdout, "Ledger:        %d shards, %d replicas each\n\n", parameters.ShardCount, parameters.ReplicaCount)
 	table := newTableWriter()
 	fmt.Fprintln(table, "NODE\tNAME\tADDRESS\tKEY\tSITE")
 	for _, id := range network.ListNodes() {

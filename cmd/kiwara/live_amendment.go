@@ -80,9 +80,9 @@ func (c *amendmentListCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(state)
 	}
-	fmt.Printf("Batch %d has rules_version %d and reveal_mode %s.\n", state.Batch, state.Parameters.RulesVersion, state.Parameters.RevealMode)
+	fmt.Fprintf(&stdout, "Batch %d has rules_version %d and reveal_mode %s.\n", state.Batch, state.Parameters.RulesVersion, state.Parameters.RevealMode)
 	for i := range state.Amendments {
-		fmt.Println(describeLiveAmendment(&state.Amendments[i]))
+		fmt.Fprintln(&stdout, describeLiveAmendment(&state.Amendments[i]))
 	}
 	return nil
 }

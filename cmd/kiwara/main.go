@@ -76,6 +76,7 @@ func main() {
 	)...)
 	command.FatalIfErrorf(cmp.Or(rejectEmptyArguments(os.Args), rejectRepeatedFlags(command)))
 	command.FatalIfErrorf(command.Run())
+	command.FatalIfErrorf(stdout.err)
 }
 
 // surviveClosedLog makes a write to a closed stdout or stderr fail, where it would end the process with SIGPIPE.

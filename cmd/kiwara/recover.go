@@ -113,47 +113,47 @@ func newBatchProgress(verb string) func(batch uint64) {
 
 func printRecoveryReport(request disaster.Request, report *disaster.Report) {
 	plan, lastTime, stoppedAt := report.Plan, time.UnixMilli(report.LastHeader.TimeMS).UTC(), request.StoppedAt.UTC().Format(time.RFC3339Nano)
-	fmt.Printf("The last result is that of batch %d, at %s. The next is unavailable:\n", plan.LastBatch, lastTime.Format(time.RFC3339Nano))
+	fmt.Fprintf(&stdout, "The last result is that of batch %d, at %s. The next is unavailable:\n", plan.LastBatch, lastTime.Format(time.RFC3339Nano))
 	for line := range strings.Lines(report.EndReason.Error()) {
-		fmt.Println("  " + escapeText(strings.TrimSpace(line)))
+		fmt.Fprintln(&stdout, "  "+escapeText(strings.TrimSpace(line)))
 	}
 	if report.MissingBatch != 0 {
-		fmt.Printf("MISSING: the archived records of batch %d, which no source has. Balances include it. "+
+		fmt.Fprintf(&stdout, "MISSING: the archived records of batch %d, which no source has. Balances include it. "+
 			"Add a store that has it; otherwise an empty ledger node needs archive.retained_batches.\n", report.MissingBatch)
 	}
 	if request.Loss != disaster.LostEverything {
 		if report.MissingBatch == 0 {
-			fmt.Println("No settled batch is missing, unless the directories are backups.")
+			fmt.Fprintln(&stdout, "No settled batch is missing, unless the directories are backups.")
 		}
 	} else {
-		fmt.Printf("MISSING: batch %d and every later one, with all orders, fills, transfers and key changes after %s and until the stop, at %s at the latest.\n",
+		fmt.Fprintf(&stdout, "MISSING: batch %d and every later one, with all orders, fills, transfers and key changes after %s and until the stop, at %s at the latest.\n",
 			plan.LastBatch+1, lastTime.Format(time.RFC3339Nano), stoppedAt)
 		if report.HighestSeenBatch > plan.LastBatch {
-			fmt.Printf("The sources show that the network reached at least batch %d.\n", report.HighestSeenBatch)
+			fmt.Fprintf(&stdout, "The sources show that the network reached at least batch %d.\n", report.HighestSeenBatch)
 		}
 	}
 	printPlan(request.Network, plan)
-	fmt.Printf("The same sources and --stopped-at %s give the same digest.\n", stoppedAt)
+	fmt.Fprintf(&stdout, "The same sources and --stopped-at %s give the same digest.\n", stoppedAt)
 }
 
 func printPlan(network *protocol.Network, plan *disaster.Plan) {
-	fmt.Printf("The plan restores batch %d, and certifies %d recomputed results.\n", plan.LastBatch, len(plan.Results))
+	fmt.Fprintf(&stdout, "The plan restores batch %d, and certifies %d recomputed results.\n", plan.LastBatch, len(plan.Results))
 	if plan.Snapshot != nil {
-		fmt.Printf("It skips batches %d to %d and closes every open order.\n", plan.LastBatch+1, plan.GetResumeBatch()-1)
+		fmt.Fprintf(&stdout, "It skips batches %d to %d and closes every open order.\n", plan.LastBatch+1, plan.GetResumeBatch()-1)
 	}
 	for i := range plan.Amendments {
-		fmt.Println(describeLiveAmendment(&plan.Amendments[i]))
+		fmt.Fprintln(&stdout, describeLiveAmendment(&plan.Amendments[i]))
 		later := disaster.FindLaterReplacement(plan.Amendments, i)
 		switch batch, replacesKey := plan.Amendments[i].EffectiveBatch, plan.Amendments[i].Change.Kind == protocol.ChangeTraderKey; {
 		case later != nil && plan.Snapshot != nil && batch > plan.LastBatch:
-			fmt.Printf("  Live amendment %d supersedes it.\n", later.Sequence)
+			fmt.Fprintf(&stdout, "  Live amendment %d supersedes it.\n", later.Sequence)
 		case replacesKey && batch > plan.LastBatch && batch < plan.GetResumeBatch():
-			fmt.Println("  Its batch is skipped, so it must be proposed again.")
+			fmt.Fprintln(&stdout, "  Its batch is skipped, so it must be proposed again.")
 		case !replacesKey && plan.Snapshot != nil && batch > plan.GetResumeBatch():
-			fmt.Printf("  It takes effect early, in batch %d.\n", plan.GetResumeBatch())
+			fmt.Fprintf(&stdout, "  It takes effect early, in batch %d.\n", plan.GetResumeBatch())
 		}
 	}
-	fmt.Printf("Plan digest: %s\nMissing signatures: %d\n", plan.ComputeDigest(network), plan.CountMissingSignatures(network))
+	fmt.Fprintf(&stdout, "Plan digest: %s\nMissing signatures: %d\n", plan.ComputeDigest(network), plan.CountMissingSignatures(network))
 }
 
 func readPlan(directory string, network *protocol.Network) (*disaster.Plan, error) {
@@ -237,7 +237,7 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("install on %s: %w", id, err)
 	}
 	if installation.MissingBatch != 0 {
-		fmt.Printf("%s must fetch batch %d from another ledger node. Start those with the directories that the plan was built from.\n", id, installation.MissingBatch)
+		fmt.Fprintf(&stdout, "%s must fetch batch %d from another ledger node. Start those with the directories that the plan was built from.\n", id, installation.MissingBatch)
 	}
 	_, err = fmt.Printf("Installed on %s, which can be started.\n", id)
 	return err

@@ -19,8 +19,8 @@ const (
 	catchUpPollInterval = 10 * time.Millisecond
 )
 
-// dialGateway returns a client whose reads are not older than those of the user's earlier commands. closeClient
-// extends that to the later commands.
+// dialGateway returns a client whose reads are not older than those of the user's earlier commands. Each write
+// to stdout, and closeClient, extend that to the later commands.
 func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) (sdk *client.Client, closeClient func(), err error) {
 	network, err := client.ReadNetwork(f.Network)
 	if err != nil {
@@ -42,11 +42,16 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 	if sdk, err = dialFromBatch(ctx, config, seenBatch); err != nil {
 		return nil, nil, err
 	}
+	var storedBatch uint64
+	storeBatch := func() {
+		if batch := sdk.SettledBatch(); storeErr == nil && batch > storedBatch {
+			storedBatch, storeErr = batch, store.writeBatch(batch)
+		}
+	}
+	f.beforeWrite = storeBatch
 	return sdk, func() {
 		sdk.Close()
-		if storeErr == nil {
-			storeErr = store.writeBatch(sdk.SettledBatch())
-		}
+		storeBatch()
 		if storeErr != nil {
 			reportProgress("warning: the next command may read an older batch than this one: %v", storeErr)
 		}

@@ -6,7 +6,6 @@ import (
 	"encoding/csv"
 	"errors"
 	"math"
-	"os"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/platform/batchrange"
@@ -55,18 +54,18 @@ func (c *StatementCommand) Run(ctx context.Context) error {
 			reportProgress("--to is in the future, so the statement is incomplete; continue it with --from %d", statement.GetNextBatch())
 		}
 		if c.JSON {
-			return s.VisitStatement(ctx, statement, func(row trading.StatementRow) error { return printObject(&c.outputFlags, row) })
+			return s.VisitStatement(ctx, statement, c.Timeout, func(row trading.StatementRow) error { return printObject(&c.outputFlags, row) })
 		}
 		return c.writeCSV(ctx, s, statement)
 	})
 }
 
 func (c *StatementCommand) writeCSV(ctx context.Context, s *session, statement trading.Statement) error {
-	writer := csv.NewWriter(os.Stdout)
+	writer := csv.NewWriter(&c.outputFlags)
 	if err := writer.Write(convertRows[trading.StatementRow](&c.outputFlags).columns); err != nil {
 		return err
 	}
-	err := s.VisitStatement(ctx, statement, func(row trading.StatementRow) error {
+	err := s.VisitStatement(ctx, statement, c.Timeout, func(row trading.StatementRow) error {
 		if row.Reference != nil {
 			row.Reference = new(csvtext.EscapeFormula(*row.Reference))
 		}

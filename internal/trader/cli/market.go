@@ -89,7 +89,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 			return err
 		}
 		if !c.JSON {
-			fmt.Println(alignCells(convertRows(&c.outputFlags, book.MarketUpdate).formatHeadings()))
+			fmt.Fprintln(&c.outputFlags, alignCells(convertRows(&c.outputFlags, book.MarketUpdate).formatHeadings()))
 		}
 		var lineCount uint
 		var printErr error
@@ -112,7 +112,7 @@ func (c *watchCommand) printUpdate(update trading.MarketUpdate) error {
 	if c.JSON {
 		return printObject(&c.outputFlags, update)
 	}
-	_, err := fmt.Println(alignCells(formatCells(convertRows(&c.outputFlags, update).rows[0], "-")))
+	_, err := fmt.Fprintln(&c.outputFlags, alignCells(formatCells(convertRows(&c.outputFlags, update).rows[0], "-")))
 	return err
 }
 

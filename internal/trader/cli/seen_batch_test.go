@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,7 +20,7 @@ func TestCommandReadsNoOlderBatchThanThePreviousOne(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
-	root.startCluster(t, genesis)
+	started := root.startCluster(t, genesis)
 	trader := root.switchTrader(t, 1)
 	readBatch := func(line string) (batch uint64) {
 		_, stderr := trader.CaptureOutput("%s", line)
@@ -43,6 +44,16 @@ func TestCommandReadsNoOlderBatchThanThePreviousOne(t *testing.T) {
 		batch = readBatch(line)
 		require.GreaterOrEqual(t, batch, expectedBatch, line)
 	}
+	// A command that is killed, as by SIGPIPE, has stored what it printed.
+	require.NoError(t, started.WaitForBatch(t.Context(), batch+leadBatches))
+	watch, lines := trader.StartCommand("market watch AAA-USD --json")
+	require.True(t, lines.Scan())
+	require.NoError(t, watch.Process.Kill())
+	require.Error(t, watch.Wait())
+	var update struct{ Batch uint64 }
+	require.NoError(t, json.Unmarshal(lines.Bytes(), &update))
+	batch = update.Batch
+
 	advanceStoredBatch(batch, 1_000_000)
 	trader.expectFailure("balances --timeout 3s", "no gateway has reached it")
 }

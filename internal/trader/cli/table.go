@@ -54,6 +54,16 @@ func (t *table) convertToObject(values []any) map[string]any {
 
 type outputFlags struct {
 	JSON bool `help:"Print JSON."`
+	// beforeWrite is nil unless the command has a connection.
+	beforeWrite func()
+}
+
+// Write writes to stdout. The process may end in it, by SIGPIPE, and a reader may start the next command at once.
+func (f *outputFlags) Write(data []byte) (int, error) {
+	if f.beforeWrite != nil {
+		f.beforeWrite()
+	}
+	return os.Stdout.Write(data)
 }
 
 func reportProgress(format string, arguments ...any) {
@@ -70,9 +80,9 @@ func (f *outputFlags) printTable(t *table) error {
 		for i, row := range t.rows {
 			objects[i] = t.convertToObject(row)
 		}
-		return json.NewEncoder(os.Stdout).Encode(objects)
+		return json.NewEncoder(f).Encode(objects)
 	}
-	writer := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	writer := tabwriter.NewWriter(f, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(writer, strings.Join(t.formatHeadings(), "\t"))
 	for _, row := range t.rows {
 		fmt.Fprintln(writer, strings.Join(formatCells(row, "-"), "\t"))
@@ -96,7 +106,7 @@ func (f *outputFlags) printState(t *table, batch uint64) error {
 func (f *outputFlags) printRow(columns []string, values ...any) error {
 	t := &table{columns, [][]any{values}}
 	if f.JSON {
-		return json.NewEncoder(os.Stdout).Encode(t.convertToObject(values))
+		return json.NewEncoder(f).Encode(t.convertToObject(values))
 	}
 	return f.printTable(t)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -79,4 +80,14 @@ func TestSequenceResetBoundsTheArchivedReceipts(t *testing.T) {
 	h.resetSessionAt(testTime.Add(time.Hour))
 	require.Len(t, h.journal.state.Orders, maxReceipts)
 	require.Equal(t, testTime.UnixMilli()+orderCount-maxReceipts, h.journal.state.PrunedUntilMS)
+}
+
+func TestSessionWithoutAResetHasBoundedMemory(t *testing.T) {
+	s := newState(identity{})
+	for id := uint64(1); id <= 3*maxReceipts; id++ {
+		o := &order{Order: client.Order{ClientOrderID: id}, ClOrdID: fmt.Sprint(id), OrderID: id, FilledValue: zeroValue, Status: enum.OrdStatus_PENDING_NEW}
+		s.apply(&entry{Requests: []*request{{ID: id, ClOrdID: o.ClOrdID, Order: o}}, FailedIDs: []uint64{id}})
+		s.Outbox = nil
+	}
+	knownissue.ExpectFailure(t, 323, func(t testing.TB) { require.LessOrEqual(t, len(s.archive.receipts), 2*maxReceipts) })
 }

@@ -132,17 +132,11 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 		}
 		expiryMS = expiry.UnixMilli()
 	}
-	for _, earlier := range t.state.listQuotes(quoteKey{account, instrument.ID}) {
-		// An earlier cancel may be in an envelope that will expire. Repeating those of pending quotes too would take a
-		// quadratic number of failed operations, which count against the trader's quota.
-		if earlier.Status != enum.OrdStatus_PENDING_NEW || !t.state.hasCancelInFlight(earlier) {
-			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
-		}
-	}
+	t.addRequoteCancels(quoteKey{account, instrument.ID}, entry)
 	var bidTicks int64
 	for _, side := range quoteSides {
 		price, size := entry.GetValue(side.priceTag), entry.GetValue(side.sizeTag)
-		if strings.Trim(size, "0.") == "" {
+		if isZeroSize(size) {
 			continue
 		}
 		parsed, err := instrument.ParseOrder(account, side.side, size, price)
@@ -161,6 +155,25 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 		t.addRequest(o.ClOrdID, &request{Order: o})
 	}
 	return nil
+}
+
+func isZeroSize(size string) bool { return strings.Trim(size, "0.") == "" }
+
+// addRequoteCancels repeats earlier cancels, whose envelope may expire. A repetition usually fails, which counts against
+// the trader's quota. So a pending quote gets one only as far as the successful operations of entry offset that.
+func (t *translator) addRequoteCancels(key quoteKey, entry fixsession.Message) {
+	const operationsPerQuote = 2 // Its order and its cancel.
+	repeatCount := 0
+	for _, side := range quoteSides {
+		if !isZeroSize(entry.GetValue(side.sizeTag)) {
+			repeatCount += operationsPerQuote
+		}
+	}
+	for index, earlier := range t.state.listQuotes(key) {
+		if index < repeatCount || earlier.Status != enum.OrdStatus_PENDING_NEW || !t.state.hasCancelInFlight(earlier) {
+			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
+		}
+	}
 }
 
 func (t *translator) formatQuoteClOrdID(symbol, sideName string) string {

@@ -101,22 +101,29 @@ func TestMassQuoteRepeatsACancelThatMayBeLost(t *testing.T) {
 	}
 }
 
-// requoteAfterLostCancel returns the operations of Q3. The envelope of Q2, which cancels the bid of Q1, has no outcome.
-func requoteAfterLostCancel(t *testing.T, records ...protocol.Record) []string {
+// expectRequoteCancelsAll sends quoteCount MassQuotes, of which the first openCount open, and checks that the next one
+// relies on none of their envelopes.
+func expectRequoteCancelsAll(t testing.TB, h *harness, quoteCount, openCount int) {
+	var expected []string
+	var openings []protocol.Record
+	for index := range quoteCount {
+		operations := h.receiveMessage(formatMassQuote(fmt.Sprint(index), "55=AAA-USD 132=1 134=1"))
+		id := operations[len(operations)-1].Order.ClientOrderID
+		expected, openings = append(expected, fmt.Sprint("cancel ", id)), append(openings, newOpening(id))
+	}
+	h.settleRecords(openings[:openCount]...)
+	require.Equal(t, append(expected, "buy 1 at 90"), summarizeOperations(h.receiveMessage(formatMassQuote("last", "55=AAA-USD 132=0.9 134=1"))))
+}
+
+func TestMassQuoteCancelsEarlierQuotesInItsOwnEnvelope(t *testing.T) {
+	expectRequoteCancelsAll(t, newHarness(t), 2, 1)
+	expectRequoteCancelsAll(t, newHarness(t), 6, 5)
+	expectRequoteCancelsAll(t, newHarness(t), 3, 0)
+}
+
+func TestMassQuoteCancelsManyPendingQuotesInItsOwnEnvelope(t *testing.T) {
 	h := newHarness(t)
-	h.receiveMessage(formatMassQuote("Q1", "55=AAA-USD 132=1 134=1"))
-	h.receiveMessage(formatMassQuote("Q2", "55=AAA-USD 132=0.9 134=1"))
-	h.settleRecords(records...)
-	return summarizeOperations(h.receiveMessage(formatMassQuote("Q3", "55=AAA-USD 132=0.9 134=1")))
-}
-
-func TestMassQuoteCancelsAnOpenQuoteInItsOwnEnvelope(t *testing.T) {
-	require.Equal(t, []string{"cancel 1", "cancel 3", "buy 1 at 90"}, requoteAfterLostCancel(t, newOpening(1)))
-}
-
-func TestMassQuoteCancelsAPendingQuoteInItsOwnEnvelope(t *testing.T) {
-	operations := requoteAfterLostCancel(t)
-	knownissue.ExpectFailure(t, 604, func(t testing.TB) { require.Contains(t, operations, "cancel 1") })
+	knownissue.ExpectFailure(t, 604, func(t testing.TB) { expectRequoteCancelsAll(t, h, 4, 0) })
 }
 
 // newHarnessWithSymbols lists the symbols from S0 on, of which only S1 is quoted in AAA.

@@ -12,6 +12,7 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
 const reasonOvertaken = "a later request replaced the order before the cancel reached a batch"
@@ -21,18 +22,19 @@ func (s *state) applySettlement(e *entry) {
 	s.Batch = new(*e.Batch)
 	execIDPrefix := fmt.Sprint(*e.Batch, "-")
 	index, hasBarrier, appliedCancelIDs := 0, false, slices.Sorted(slices.Values(e.AppliedCancelIDs))
-	for record := range (client.TraderRecords{Encoded: e.Records}).All() {
+	// An ExecID counts every encoded record, including the copies that client.TraderRecords omits.
+	for record := range (clientcore.TraderRecords{Encoded: e.Records}).All() {
 		index++
 		event := orderEvent{s, execIDPrefix + strconv.Itoa(index), e.TimeMS, appliedCancelIDs}
 		switch record.Kind {
 		case client.RecordOrderOpened:
 			event.applyOpening(record.Order.ClientOrderID)
 		case client.RecordFill:
-			event.applyFill(record.Fill)
+			event.applyFill(client.Fill(record.Fill))
 		case client.RecordOrderClosed:
-			event.applyClosure(record.Closure)
+			event.applyClosure(client.OrderClosure(record.Closure))
 		case client.RecordOrderRejected:
-			event.applyRejection(record.Rejection)
+			event.applyRejection(client.OrderRejection(record.Rejection))
 			hasBarrier = hasBarrier || record.Rejection.ClientOrderID == s.BarrierID
 		}
 	}

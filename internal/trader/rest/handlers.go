@@ -86,7 +86,7 @@ func showMarket(ctx context.Context, c *call, fields *marketFields) (trading.Mar
 	return settings, err
 }
 
-// writeStatement applies the timeout of ctx only to the selection of the range.
+// writeStatement applies the timeout to the selection of the range, and then to each page.
 func writeStatement(ctx context.Context, c *call, request *trading.StatementRequest) error {
 	statement, err := c.service.SelectStatement(ctx, request)
 	if err != nil {
@@ -96,7 +96,7 @@ func writeStatement(ctx context.Context, c *call, request *trading.StatementRequ
 	c.response.Header().Set("Content-Type", string(formatLines))
 	var buffer bytes.Buffer
 	encoder, hasStarted := json.NewEncoder(&buffer), false
-	err = c.service.VisitStatement(c.request.Context(), statement, func(row trading.StatementRow) error {
+	err = c.service.VisitStatement(c.request.Context(), statement, c.timeout, func(row trading.StatementRow) error {
 		if err := encoder.Encode(row); err != nil || buffer.Len() <= maxBufferedBytes {
 			return err
 		}

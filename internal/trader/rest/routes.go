@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"reflect"
+	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/trader/trading"
@@ -29,6 +30,7 @@ type call struct {
 	*server
 	response http.ResponseWriter
 	request  *http.Request
+	timeout  time.Duration
 }
 
 type (

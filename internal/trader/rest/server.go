@@ -120,7 +120,7 @@ func (s *server) newRouter() *http.ServeMux {
 	router := http.NewServeMux()
 	for _, r := range routes {
 		router.HandleFunc(r.method+" "+r.path, func(response http.ResponseWriter, request *http.Request) {
-			if err := r.serveCall(&call{s, response, request}); err != nil {
+			if err := r.serveCall(&call{server: s, response: response, request: request}); err != nil {
 				describeError(err).writeTo(response)
 			}
 		})
@@ -153,6 +153,7 @@ func (r *route) serveCall(c *call) error {
 	if common.Timeout <= 0 {
 		return fmt.Errorf("timeout is %s, expected a positive duration", common.Timeout)
 	}
+	c.timeout = common.Timeout
 	ctx, cancel := context.WithTimeout(c.request.Context(), common.Timeout)
 	defer cancel()
 	return r.serve(ctx, c, request)

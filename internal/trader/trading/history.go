@@ -14,25 +14,34 @@ import (
 
 var statementKinds = []client.RecordKind{client.RecordFill, client.RecordMovement, client.RecordPosting}
 
+// noTimeout leaves only the deadline of the context.
+const noTimeout time.Duration = math.MaxInt64
+
 // visitHistory calls visit for each selected record, until it returns false or an error.
-func (s *Service) visitHistory(ctx context.Context, query client.HistoryQuery, visit func(*client.Settlement, *client.Record) (bool, error)) error {
+func (s *Service) visitHistory(ctx context.Context, query client.HistoryQuery, pageTimeout time.Duration, visit func(*client.Settlement, *client.Record) (bool, error)) error {
 	if query.LastBatch < max(query.FirstBatch, 1) { // A LastBatch of 0 would select the latest batch.
 		return nil
 	}
-	for settlement, err := range s.Client.ReadHistory(ctx, query) {
+	for next := &query; next != nil; {
+		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
+		page, err := s.Client.GetHistory(pageContext, *next)
+		cancel()
 		if err != nil {
 			return err
 		}
-		for _, records := range settlement.Traders {
-			for record := range records.All() {
-				if !slices.Contains(query.Kinds, record.Kind) {
-					continue
-				}
-				if needsMore, err := visit(settlement, record); err != nil || !needsMore {
-					return err
+		for _, settlement := range page.Settlements {
+			for _, records := range settlement.Traders {
+				for record := range records.All() {
+					if !slices.Contains(query.Kinds, record.Kind) {
+						continue
+					}
+					if needsMore, err := visit(settlement, record); err != nil || !needsMore {
+						return err
+					}
 				}
 			}
 		}
+		next = page.Next
 	}
 	return nil
 }
@@ -79,7 +88,7 @@ func (s *Service) ListFills(ctx context.Context, limit int) (list List[Fill], er
 		return list, err
 	}
 	query := client.HistoryQuery{Trader: s.Trader, LastBatch: list.Batch, NewestFirst: true, Kinds: []client.RecordKind{client.RecordFill}}
-	err = s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) (bool, error) {
+	err = s.visitHistory(ctx, query, noTimeout, func(settlement *client.Settlement, record *client.Record) (bool, error) {
 		fill, err := s.formatFill(ctx, settlement, &record.Fill)
 		list.Rows = append(list.Rows, fill)
 		return len(list.Rows) < limit, err
@@ -173,11 +182,13 @@ func (s *Service) SelectStatement(ctx context.Context, request *StatementRequest
 	return Statement{selection, request.Account}, err
 }
 
-// VisitStatement calls visit for each row, oldest first, until it fails.
-func (s *Service) VisitStatement(ctx context.Context, statement Statement, visit func(StatementRow) error) error {
+// VisitStatement calls visit for each row, oldest first, until it fails. replyTimeout limits each wait for a gateway.
+func (s *Service) VisitStatement(ctx context.Context, statement Statement, replyTimeout time.Duration, visit func(StatementRow) error) error {
 	query := client.HistoryQuery{Trader: s.Trader, FirstBatch: statement.FirstBatch, LastBatch: statement.LastBatch, Kinds: statementKinds, Account: statement.account}
-	return s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) (bool, error) {
-		row, err := s.formatStatementRow(ctx, settlement, record)
+	return s.visitHistory(ctx, query, replyTimeout, func(settlement *client.Settlement, record *client.Record) (bool, error) {
+		rowContext, cancel := context.WithTimeout(ctx, replyTimeout) // A row may load the catalog.
+		defer cancel()
+		row, err := s.formatStatementRow(rowContext, settlement, record)
 		if err != nil {
 			return false, err
 		}

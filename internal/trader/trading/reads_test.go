@@ -4,12 +4,14 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/clientconn"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -86,4 +88,15 @@ func TestJoinedReadsHaveTheStateOfTheirBatch(t *testing.T) {
 	require.NoError(t, changeErr)
 	require.NoError(t, err)
 	require.Equal(t, "halted", settings.State)
+}
+
+func TestStatementFailsIfAPageTimesOut(t *testing.T) {
+	started := clustertest.Start(t, cluster.Options{Genesis: protocoltest.NewGenesis(), LedgerCount: 3, GatewayCount: 1})
+	var held atomic.Pointer[heldQuery]
+	sdk, err := client.Dial(withHeldQuery(t.Context(), &held), client.Config{Network: started.Network(), Traders: []client.Trader{{ID: 1, Key: protocoltest.DeriveKey("trader", 1)}}})
+	require.NoError(t, err)
+	t.Cleanup(sdk.Close)
+	held.Store(&heldQuery{isSelected: func(m *kiwarav1.ClientMessage) bool { return m.GetGetHistory() != nil }, changed: make(chan struct{}), change: func() { <-t.Context().Done() }})
+	err = NewService(sdk, 1).VisitStatement(t.Context(), Statement{Selection: batchrange.Selection{FirstBatch: 1, LastBatch: 1}}, time.Millisecond, func(StatementRow) error { return nil })
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

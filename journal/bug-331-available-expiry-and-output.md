@@ -1,0 +1,11 @@
+# An issuer's `available`, the largest expiry, and a failed write of `amendment list`
+
+**Found by** independent tests of the clients, and of faults that users of similar systems report.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| An issuer's `available` was negative | The gateway subtracted without a lower bound | It is at least 0 | `TestNothingOfANegativeBalanceIsAvailable` |
+| `amendment list >/dev/full` exited with 0 | Unchecked writes, also in `recover`, `genesis` and `can-stop` | They share a writer that keeps the first error, which fails the command | `TestAmendmentListFailsIfItCannotWrite` |
+| An order with the expiry 2^63 - 1 can be listed as good till cancelled | The matchers use that value for "no expiry", and repeat orders from their state in large batches | None | `TestOrderKeepsTheLargestExpiry`, an expected failure |
+
+The last was not attempted. The order behaves the same either way, and the state digest already treats both as equal. A fix changes batch results and snapshots, and needs a flag in each open order.
