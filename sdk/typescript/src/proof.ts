@@ -54,10 +54,25 @@ export async function verifyProof(network: Network, encoded: Uint8Array): Promis
     batch,
     timeMs,
     trader: sections[0].trader,
-    records: sections.flatMap(({ records }) => records),
+    records: joinRecords(sections),
     accounts: [],
     encoded,
   };
+}
+
+/** A new account is in two sections if the trader and the account are on different shards. */
+function joinRecords(sections: Section[]): TraderRecord[] {
+  const createdAccounts = new Set<bigint>();
+  return sections
+    .flatMap(({ records }) => records)
+    .filter(({ record }) => {
+      if (record.case !== "accountCreated") {
+        return true;
+      }
+      const isNew = !createdAccounts.has(record.value);
+      createdAccounts.add(record.value);
+      return isNew;
+    });
 }
 
 /** Checks a batch of `trader` that was requested with proofs, and returns it with only the proven records. */
@@ -67,7 +82,7 @@ export async function verifySettlement(
   settled: SettledBatch,
 ): Promise<SettledBatch> {
   const sections = network.findRecovery(settled.batch) ? [] : await listSections(network, trader, settled);
-  const records = sections.flatMap((section) => section.records);
+  const records = joinRecords(sections);
   return {
     ...settled,
     markets: [],

@@ -58,6 +58,7 @@ test("verified settlements have the records that the gateway decodes", async (co
   await client.cancelOrder(clientOrderId);
   await assert.rejects(client.cancelOrder(clientOrderId));
   await client.execute(transfer, { kind: "addKey", key, tradeOnly: true });
+  await client.execute({ kind: "createAccount" }, { kind: "createAccount" });
   const { batch: lastBatch } = await client.execute({ kind: "revokeKey", key });
   const listRecords = (batch: SettledBatch) => batch.traders.flatMap(({ records }) => records);
   const expected = [];
@@ -65,7 +66,7 @@ test("verified settlements have the records that the gateway decodes", async (co
     expected.push(...listRecords(batch));
   }
   assert.deepEqual(verified.flatMap(listRecords), expected);
-  assert.equal(new Set(expected.map(({ record }) => record.case)).size, 9);
+  assert.equal(new Set(expected.map(({ record }) => record.case)).size, 10);
   assert((await client.readHistory({ account: account + 1n }).next()).done);
 });
 
