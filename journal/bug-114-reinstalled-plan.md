@@ -9,3 +9,5 @@
 **Cost.** A matcher's install reads its stores. A node without stores has no evidence, so a network without an archive still depends on the manual's rule.
 
 **Tests.** `TestInstallRefusesAPlanThatTheNetworkHasRunPast` and `TestInstallRefusesAPlanThatAStoreOrLogContradicts` in `internal/operator/recover`.
+
+**A later case, found by reading.** Install discarded a log that was ahead of the plan without a refusal if it lacked a shard, or was at most `max_unsettled_batches` ahead. The plan now records whether it may lose settled batches, and how far each log that it has read was ahead. Install refuses any other such log. Release 0.4.0 cannot read a plan with these fields. `TestInstallRefusesToDiscardALogThatThePlannerHasNotRead` shows it.

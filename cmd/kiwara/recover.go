@@ -221,11 +221,12 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 		return err
 	}
 	installation := disaster.Installation{Genesis: genesis, Network: network, IsPruning: configuration.Archive.RetainedBatches > 0, OnBatch: newBatchProgress("stored")}
-	var planErr, filesErr, storesErr error
+	var planErr, filesErr, storesErr, keyErr error
+	installation.Key, keyErr = keyfile.Read(configuration.KeyFile)
 	installation.Plan, planErr = readPlan(c.Directory, network)
 	installation.Files, filesErr = storage.OpenDirectory(c.Directory)
 	installation.Stores, storesErr = objectstore.OpenExisting(network.ID.String(), configuration.Archive.Stores...)
-	if err := errors.Join(planErr, filesErr, storesErr); err != nil {
+	if err := errors.Join(planErr, filesErr, storesErr, keyErr); err != nil {
 		return err
 	}
 	var lock io.Closer

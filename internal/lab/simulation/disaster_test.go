@@ -114,7 +114,7 @@ func (s *simulation) installPlan(loss disaster.Loss) *disaster.Plan {
 		}
 		installation := disaster.Installation{
 			Genesis: s.genesis, Network: s.network, Plan: report.Plan, Files: files, Stores: stores, IsPruning: len(stores) > 0 && s.drawChance(0.7),
-			Target: disaster.Source{Node: m.id, FS: m.disk.Root()}, OnBatch: ignoreBatch,
+			Target: disaster.Source{Node: m.id, FS: m.disk.Root()}, Key: m.key, OnBatch: ignoreBatch,
 		}
 		s.requireNoError(installation.Install(context.Background()))
 		m.cutPower()

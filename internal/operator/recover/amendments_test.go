@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/matcher/snapshot"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -115,4 +116,20 @@ func TestPlanRefusesResultsOfUnknownRules(t *testing.T) {
 		request.Network = protocoltest.NewNetwork(request.Genesis)
 		require.ErrorContains(t, tryBuildPlan(t, request), "pass the missing one as --amendment")
 	}
+}
+
+func TestPlanFindsARecoveryAfterAKeyChange(t *testing.T) {
+	c, replaced, newKey := startCluster(t), node.Matcher(3), protocoltest.DeriveKey("matcher", 99)
+	c.runUntilBatch(2)
+	member := protocol.Member{Name: "new", Key: newKey.PublicKey(), Address: "new.example:7000"}
+	amendment := protocoltest.SignLiveAmendment(c.Network, 90, c.Network.ProposeMemberChange(replaced, member))
+	for index := range protocoltest.MatcherCount {
+		c.SendMessage(node.Ledger(0), node.Matcher(index), node.Message{Kind: node.KindAmendmentProposal, Payload: amendment.Append(nil)})
+	}
+	c.runUntilBatch(35)
+	request := c.newRequest(LostEverything)
+	first := buildSignedPlan(t, request)
+	require.NoError(t, first.Plan.Sign(request.Network, newKey))
+	require.NoError(t, c.installPlan(first, node.Matcher(0), memoryfs.New().Root()))
+	require.Len(t, buildSignedPlan(t, c.newRequest(LostEverything)).Plan.Amendments, 3, "the key and both recoveries")
 }

@@ -42,18 +42,31 @@ func (a *archiveReplay) listReaders() (readers []inputarchive.Reader) {
 }
 
 // adoptAmendments takes those of the newest snapshot, an earlier recovery included, and those of the blocks after it.
+// It repeats that while it finds any, because a replaced key may verify a later snapshot.
 func (a *archiveReplay) adoptAmendments() error {
-	newest, err := a.restoreNewest(math.MaxUint64)
-	if err != nil {
-		return err
-	}
-	a.snapshotAmendments = newest.Position.State.Amendments
-	for _, reader := range a.listReaders() {
-		if err := replay.AdoptArchivedAmendments(reader, newest.Position); err != nil {
+	network := a.archive.Network
+	for {
+		knownCount := len(network.LiveAmendments())
+		newest, err := a.restoreNewest(math.MaxUint64)
+		if err != nil {
 			return err
 		}
+		a.snapshotAmendments = newest.Position.State.Amendments
+		for index := range a.snapshotAmendments {
+			if amendment := &a.snapshotAmendments[index]; !amendment.HasSameContent(&network.LiveAmendments()[index]) {
+				return fmt.Errorf("live amendment %d of the archived snapshot of batch %d is %s from batch %d, unlike that of another source; "+
+					"omit each data directory and --amendment that has missed a recovery", amendment.Sequence, newest.Exchange.Header().Batch, amendment.Change.Kind, amendment.EffectiveBatch)
+			}
+		}
+		for _, reader := range a.listReaders() {
+			if err := replay.AdoptArchivedAmendments(reader, newest.Position); err != nil {
+				return err
+			}
+		}
+		if len(network.LiveAmendments()) == knownCount || newest.Exchange.Header().Batch == slices.Max(a.snapshotBatches) {
+			return nil
+		}
 	}
-	return nil
 }
 
 // findCertifiedDigest is a digestFinder for the certificates and snapshots that accompany the inputs.

@@ -59,11 +59,14 @@ func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report
 	results := &resultReader{network: request.Network}
 	defer func() { _ = closeLogs(results.logs) }()
 	builder := planBuilder{Request: request, results: results, output: output}
-	builder.Plan = &Plan{Version: planVersion, NetworkID: request.Network.ID}
+	builder.Plan = &Plan{Version: planVersion, NetworkID: request.Network.ID, MayLoseSettled: request.Loss == LostEverything}
 	err := request.openSources(results)
 	if err == nil {
 		builder.archivedAmendments = results.inputs.snapshotAmendments
 		err = builder.collectResults(ctx)
+	}
+	if err == nil {
+		err = builder.checkEarlierRecovery()
 	}
 	if storage.IsUnavailable(err) {
 		return nil, fmt.Errorf("a source is unreadable and may hold later batches; repeat this command, or omit the source if it is lost: %w", err)
@@ -74,6 +77,7 @@ func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report
 		return nil, fmt.Errorf("the sources end at batch %d, but %w. Add sources, or accept the loss with --lost everything. The next batch is unavailable: %w",
 			builder.Plan.LastBatch, err, builder.EndReason)
 	}
+	builder.Plan.DiscardedLogs = builder.listDiscardedLogs()
 	if request.Loss != LostLedger {
 		if err := builder.planRestart(); err != nil {
 			return nil, err

@@ -76,12 +76,15 @@ func buildSignedPlan(t *testing.T, request Request) signedPlan {
 	return signedPlan{report, files}
 }
 
-func (c *testCluster) installPlan(plan signedPlan, id node.ID, directory storage.FS) error {
-	installation := Installation{
+func (c *testCluster) newInstallation(plan signedPlan, id node.ID, directory storage.FS) *Installation {
+	return &Installation{
 		Genesis: c.Genesis, Network: protocoltest.NewNetwork(c.Genesis), Plan: plan.Plan, Files: plan.files, Stores: c.listStores(),
-		Target: Source{id, directory}, OnBatch: func(uint64) {},
+		Target: Source{id, directory}, Key: protocoltest.DeriveKey(id.Role.String(), id.Index), OnBatch: func(uint64) {},
 	}
-	return installation.Install(c.t.Context())
+}
+
+func (c *testCluster) installPlan(plan signedPlan, id node.ID, directory storage.FS) error {
+	return c.newInstallation(plan, id, directory).Install(c.t.Context())
 }
 
 // removeObjects removes the selected objects from every store.

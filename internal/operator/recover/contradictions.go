@@ -43,20 +43,11 @@ func (i *Installation) checkStores() error {
 	if err := i.checkArchivedAmendments(); err != nil {
 		return err
 	}
-	// Only a network without the plan's recovery accepts the results that it voids.
-	file := i.Network.NetworkFile
-	file.Confirmed = i.Plan.Amendments[:i.Plan.GetRecovery().Sequence-1]
-	earlier, err := protocol.NewNetwork(file)
-	if err != nil {
-		return err
+	err := checkVoidArchive(i.Network, i.Stores, findLastResultBatch(i.Network, i.Plan.LastBatch))
+	if err != nil && !storage.IsUnavailable(err) {
+		return fmt.Errorf("%w, which the plan voids; build the plan again with every store", err)
 	}
-	voidBatch := i.Plan.LastBatch + 1
-	if _, err := resultarchive.NewReader(earlier, newStoreGroup(i.Stores)).ReadBatch(voidBatch); storage.IsUnavailable(err) {
-		return err
-	} else if err == nil {
-		return fmt.Errorf("the archive has the settled batch %d, which the plan voids; build the plan again with every store", voidBatch)
-	}
-	return nil
+	return err
 }
 
 // checkArchivedAmendments reads the snapshots after the plan's last batch, up to the first that follows the skipped ones.
@@ -77,7 +68,7 @@ func (i *Installation) checkArchivedAmendments() error {
 		for index := range min(len(archived), len(i.Plan.Amendments)) {
 			if !archived[index].HasSameContent(&i.Plan.Amendments[index]) {
 				return fmt.Errorf("live amendment %d of the archived snapshot of batch %d is %s from batch %d, unlike the plan's; "+
-					"install the plan that wrote that snapshot, or build a new one with every store",
+					"install the plan that wrote that snapshot, or build a new one with every store and each earlier --amendment",
 					index+1, batch, archived[index].Change.Kind, archived[index].EffectiveBatch)
 			}
 		}
@@ -149,17 +140,26 @@ func (i *Installation) checkLog(log *ledgerLog) error {
 	if !i.endsBeforeResume(log) {
 		return nil
 	}
-	// A log with only some shards may be ahead of every complete batch.
-	voidBatch := i.Plan.LastBatch + 1
-	next, err := log.Read(voidBatch)
-	if storage.IsUnavailable(err) {
+	// The planner has found no use for a log that it has read, which may lack a shard.
+	if log.LastBatch() > i.Plan.DiscardedLogs[log.node] {
+		if err := log.checkVoidRecords(i.Network, findLastResultBatch(i.Network, i.Plan.LastBatch), i.Plan.MayLoseSettled); err != nil {
+			return fmt.Errorf("%w, which the plan voids", err)
+		}
+	}
+	validBatch, err := i.findLastValidBatch(log)
+	if err != nil {
 		return err
 	}
-	isCompleteResult := err == nil && len(next.Slices) == i.Network.Parameters.ShardCount && next.Certificate.Verify(i.Network) != nil
-	if settledBatch := i.Network.ComputeProvenSettledBatch(log.LastBatch()); isCompleteResult && settledBatch >= voidBatch {
-		return fmt.Errorf("the log has the settled batches %d to %d, which the plan voids", voidBatch, settledBatch)
+	return log.CheckDiscard(validBatch)
+}
+
+// findLastValidBatch returns the batch after which a log that endsBeforeResume keeps no record and no snapshot.
+// That precedes the plan's last batch if the node has missed an earlier recovery.
+func (i *Installation) findLastValidBatch(log *ledgerLog) (uint64, error) {
+	if isVoid, err := log.hasVoidRecord(i.Network, log.LastBatch()); err != nil || !isVoid {
+		return i.Plan.LastBatch, err
 	}
-	return log.CheckDiscard(i.Plan.LastBatch)
+	return min(i.Plan.LastBatch, i.Network.FindRecovery(log.LastBatch()).LastBatch), nil
 }
 
 // endsBeforeResume reports whether log lacks some batch before the plan's first new one.

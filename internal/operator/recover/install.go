@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
@@ -30,6 +31,8 @@ type Installation struct {
 	// IsPruning lets a ledger node leave old batches in Stores.
 	IsPruning bool
 	Target    Source
+	// Key is that of Target. A ledger node seals the segments that it restores with it.
+	Key *signature.PrivateKey
 	// OnBatch is called for each batch that is added to a ledger node.
 	OnBatch func(batch uint64)
 	// MissingBatch is set by Install to a batch that a ledger node can get only from another one, or to 0.

@@ -120,8 +120,12 @@ func (i *ledgerInstaller) discardVoidResults(bases []*state.Snapshot) error {
 			err = files.Write(*bases[index])
 		}
 		if err == nil && i.endsBeforeResume(log) {
-			if err = files.RemoveAfter(i.Plan.LastBatch); err == nil {
-				err = log.DiscardAfter(i.Plan.LastBatch)
+			var validBatch uint64
+			if validBatch, err = i.findLastValidBatch(log); err == nil {
+				err = files.RemoveAfter(validBatch)
+			}
+			if err == nil {
+				err = log.DiscardAfter(validBatch)
 				continue
 			}
 		}
@@ -140,7 +144,37 @@ func (i *ledgerInstaller) fillLog(ctx context.Context, log *ledgerLog) error {
 	if err := i.repairRecords(log); err != nil {
 		return err
 	}
+	if err := i.restoreSegments(ctx, log); err != nil {
+		return err
+	}
 	return i.extendLog(ctx, log)
+}
+
+// restoreSegments uploads the segments of recomputed batches that the stores count as archived. No
+// running node would, and a log that is pruned past them stores them nowhere else.
+func (i *ledgerInstaller) restoreSegments(ctx context.Context, log *ledgerLog) error {
+	config := resultarchive.Config{Policy: resultarchive.Policy{Stores: i.Stores}, Network: i.Network, Index: log.node.Index, Key: i.Key}
+	segmentBatches, restoredBatch := resultarchive.CountSegmentBatches(i.Network), uint64(0)
+	for _, result := range i.Plan.Results {
+		batch := result.Header.Batch
+		if batch <= restoredBatch || batch > i.archivedBatch || ctx.Err() != nil {
+			continue
+		}
+		restoredBatch = (batch + segmentBatches - 1) / segmentBatches * segmentBatches
+		for _, shard := range log.shards {
+			read := func(batch uint64) (*ledgerrpc.Entry, error) {
+				entry, err := i.readEntry(batch, []int{shard})
+				if entry == nil && !storage.IsUnavailable(err) {
+					return log.Read(batch)
+				}
+				return entry, err
+			}
+			if err := config.RestoreSegment(shard, batch, read); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 // fillGaps backfills each gap that has a recomputed batch, as far as the plan and the archive can. A ledger node

@@ -60,7 +60,11 @@ func (i *ledgerInstaller) buildMissingBase(log *ledgerLog) (*state.Snapshot, err
 		return nil, nil
 	}
 	if i.endsBeforeResume(log) {
-		lastBatch = min(lastBatch, i.Plan.LastBatch)
+		validBatch, err := i.findLastValidBatch(log)
+		if err != nil {
+			return nil, err
+		}
+		lastBatch = min(lastBatch, validBatch)
 	}
 	files := ledgersnapshot.Files{Directory: log.directory, Network: i.Network}
 	base, err := files.Restore(i.newStateConfig(log), lastBatch, slog.New(slog.DiscardHandler))

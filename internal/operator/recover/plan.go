@@ -14,6 +14,7 @@ import (
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -47,6 +48,10 @@ type Plan struct {
 	Results []protocol.ResultCertificate `json:"results"`
 	// Snapshot is nil if the matchers keep their disks.
 	Snapshot *SignedManifest `json:"snapshot,omitempty"`
+	// MayLoseSettled is set for LostEverything. DiscardedLogs holds the last batch of each ledger node that the planner has read
+	// and that is ahead of the last result. Neither is signed: they only tell Install which logs the operators have not considered.
+	MayLoseSettled bool               `json:"may_lose_settled,omitempty"`
+	DiscardedLogs  map[node.ID]uint64 `json:"discarded_logs,omitempty"`
 }
 
 // SignedManifest describes the snapshot from which the matchers resume.
