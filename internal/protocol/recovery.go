@@ -43,11 +43,19 @@ func applyRecovery(_ *Topology, next *Period, arguments map[string]string) error
 	return CheckRange("last_batch", lastBatch, 0, next.FirstBatch-1)
 }
 
-// advancePeriods returns periods in which none starts after batch.
+// advancePeriods returns periods in which none starts after batch, and no placement does. Periods still share their placements.
 func advancePeriods(periods []*Period, batch uint64) (advanced []*Period) {
+	movedPlacements := map[*Placement]*Placement{}
 	for _, period := range periods {
 		moved := *period
 		moved.FirstBatch = min(moved.FirstBatch, batch)
+		if pending := period.placement; pending != nil && pending.FirstBatch > batch {
+			if movedPlacements[pending] == nil {
+				movedPlacements[pending] = new(*pending)
+				movedPlacements[pending].FirstBatch = batch
+			}
+			moved.placement = movedPlacements[pending]
+		}
 		advanced = append(advanced, &moved)
 	}
 	return advanced

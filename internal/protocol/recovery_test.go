@@ -61,3 +61,15 @@ func TestLaterRecoveryCanSkipAnEarlierOne(t *testing.T) {
 	require.Equal(t, &later, network.FindRecovery(71))
 	require.Error(t, network.CheckNotLost(450))
 }
+
+func TestRecoveryAdvancesAPendingMove(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	hosts := network.GenesisPlacement().Hosts
+	hosts[0][0] = len(network.Ledgers)
+	protocoltest.Amend(network, 9000, network.NewPlacementChange(hosts, []protocol.Member{protocoltest.NewLedgerMember(len(network.Ledgers))}, nil))
+	earlier := network.Clone()
+	protocoltest.Amend(network, exampleRecovery.ResumeBatch, exampleRecovery.Change())
+	require.Len(t, network.ListPlacements(), 2)
+	require.Equal(t, exampleRecovery.ResumeBatch, network.LatestPlacement().FirstBatch)
+	require.EqualValues(t, 9000, earlier.LatestPlacement().FirstBatch)
+}

@@ -84,7 +84,7 @@ func (s *schedule) extend(topology *Topology, a *LiveAmendment) *schedule {
 	next := *s.periods[len(s.periods)-1]
 	next.FirstBatch, next.startsEpochSetup = a.EffectiveBatch, false
 	if extended.unsupported = a.Change.apply(topology, &next); extended.unsupported == nil {
-		extended.periods = append(advancePeriods(s.periods, next.FirstBatch), &next)
+		extended.periods = advancePeriods(append(slices.Clip(s.periods), &next), next.FirstBatch)
 	}
 	return extended
 }

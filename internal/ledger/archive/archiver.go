@@ -67,7 +67,7 @@ func (a *Archiver) Status() *archiving.Status {
 	}
 	archivedBatch := a.uploaders[0].progress.SettledBatch
 	for _, uploader := range a.uploaders {
-		err = errors.Join(err, uploader.worker.Err())
+		err = errors.Join(err, uploader.worker.GetStoreError(uploader.store))
 		for _, shard := range uploader.progress.Shards {
 			archivedBatch = min(archivedBatch, uploader.archivedBatches[shard])
 		}

@@ -238,8 +238,8 @@ func (a *Archiver) Status() *archiving.Status {
 	if len(a.pending) > 0 {
 		err = a.spoolErr
 	}
-	for _, worker := range a.workers {
-		err = errors.Join(err, worker.Err())
+	for index, worker := range a.workers {
+		err = errors.Join(err, worker.GetStoreError(a.config.Stores[index]))
 	}
 	return archiving.NewStatus(archivedBatch, err)
 }

@@ -27,6 +27,8 @@ type Directory struct {
 	DivergedResult *ledgerrpc.Entry
 	// ClosedBatch is the last batch that the finalized blocks close, or 0 without any.
 	ClosedBatch uint64
+	// Damage is store.Reader.Damage.
+	Damage []error
 	// ReadKeys returns the stored envelope keys of batch, which no signature covers.
 	ReadKeys func(batch uint64) (*store.BatchKeys, error)
 }
@@ -37,7 +39,7 @@ func OpenDirectory(genesis *protocol.Genesis, network *protocol.Network, root st
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{ReadKeys: files.ReadKeys}
+	directory := &Directory{Damage: files.Damage, ReadKeys: files.ReadKeys}
 	if directory.Evidence, err = certify.ReadEvidence(network, files.Snapshots); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,8 @@ type Reader struct {
 	Snapshots *Snapshots
 	// VoteRecords holds the consensus records, oldest first.
 	VoteRecords [][]byte
+	// Damage describes each log that has lost synced records.
+	Damage []error
 
 	chunkLog *storage.Log
 	// chunks has only its index.
@@ -30,25 +33,34 @@ func OpenReader(root storage.FS, verifier Verifier) (*Reader, error) {
 		return nil, err
 	}
 	reader := &Reader{Snapshots: snapshots, keyIndex: keyIndex{}, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
-	if _, err = scanLog(root, voteDirectory, verifier.IsValidVoteRecord, func(_ storage.Position, record []byte) error {
+	if _, err = reader.scanLog(root, voteDirectory, verifier.IsValidVoteRecord, func(_ storage.Position, record []byte) error {
 		reader.VoteRecords = append(reader.VoteRecords, record)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	if reader.keyLog, err = scanLog(root, keyDirectory, isValidKeyRecord, reader.keyIndex.addRecord); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if reader.keyLog, err = reader.scanLog(root, keyDirectory, isValidKeyRecord, reader.keyIndex.addRecord); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	reader.chunkLog, err = scanLog(root, chunkDirectory, verifier.isValidChunkRecord, reader.chunks.indexRecord)
+	reader.chunkLog, err = reader.scanLog(root, chunkDirectory, verifier.isValidChunkRecord, reader.chunks.indexRecord)
 	return reader, err
 }
 
-func scanLog(root storage.FS, name string, acceptCorrection func([]byte) bool, visit storage.Visitor) (*storage.Log, error) {
+func (r *Reader) scanLog(root storage.FS, name string, acceptCorrection func([]byte) bool, visit storage.Visitor) (*storage.Log, error) {
 	directory, err := root.OpenSub(name)
 	if err != nil {
 		return nil, err
 	}
-	return storage.ScanLog(directory, storage.LogOptions{SkipDamage: true, AcceptCorrection: acceptCorrection}, visit)
+	var damage error
+	options := storage.LogOptions{SkipDamage: true, OnSkip: func(err error) { damage = cmp.Or(damage, err) }, AcceptCorrection: acceptCorrection}
+	log, err := storage.ScanLog(directory, options, visit)
+	if err != nil {
+		return nil, err
+	}
+	if damage = cmp.Or(damage, log.Corruption()); damage != nil {
+		r.Damage = append(r.Damage, fmt.Errorf("the log in %s is damaged: %w", name, damage))
+	}
+	return log, nil
 }
 
 // ReadChunk returns an encoded chunk. The error wraps fs.ErrNotExist if the chunk

@@ -2,11 +2,15 @@
 package archiving
 
 import (
+	"fmt"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 )
+
+// slowTaskDuration bounds the time for which a store that neither answers nor fails goes unreported.
+const slowTaskDuration = 30 * time.Second
 
 // Worker accesses stores off the event loop, one task at a time, and pauses after a failure.
 // Call its methods on the event loop.
@@ -15,9 +19,9 @@ type Worker struct {
 	queue       node.Queue
 	retryDelay  time.Duration
 
-	isBusy  bool
-	retryAt time.Duration
-	err     error
+	isBusy             bool
+	startedAt, retryAt time.Duration
+	err                error
 }
 
 // NewWorker returns an idle Worker.
@@ -31,10 +35,18 @@ func (w *Worker) IsAvailable() bool { return !w.isBusy && w.environment.Now() >=
 // Err returns the result of the last task.
 func (w *Worker) Err() error { return w.err }
 
+// GetStoreError is Err for a worker whose tasks access only store. A task that has run for slowTaskDuration is an error too.
+func (w *Worker) GetStoreError(store fmt.Stringer) error {
+	if elapsed := w.environment.Now() - w.startedAt; w.isBusy && w.err == nil && elapsed >= slowTaskDuration {
+		return fmt.Errorf("an upload to %s has not finished after %v", store, elapsed.Truncate(time.Second))
+	}
+	return w.err
+}
+
 // Run calls task off the event loop, and then done with its result.
 func (w *Worker) Run(task func() error, done func(error)) {
 	var err error
-	w.isBusy = true
+	w.isBusy, w.startedAt = true, w.environment.Now()
 	w.queue.Run(func() { err = task() }, func() {
 		w.isBusy = false
 		w.RecordResult(err)

@@ -3,7 +3,7 @@
 // A matcher adopts an amendment from a finalized block. Its Relay then signs a confirmation and
 // exchanges it with the other matchers. With f + 1 confirmations the amendment proves itself: every
 // node stores it, and sends it to each peer until that peer reports having it. If an earlier amendment
-// replaces the key of one of its signers, it proves nothing by itself, and f + 1 matchers must send it.
+// replaces the key of one of its signers or is a disaster recovery, it proves nothing by itself, and f + 1 matchers must send it.
 package governance
 
 import (
@@ -48,6 +48,9 @@ type Relay struct {
 	// adoptedAt is when amendments last grew.
 	adoptedAt time.Duration
 	peers     []peer
+	// voidErr is set once a recovery has replaced some of amendments. validAmendments are then those of the next start.
+	voidErr         error
+	validAmendments []protocol.LiveAmendment
 }
 
 // peer is a connected node, with the last confirmedCount that it reported.
@@ -57,6 +60,8 @@ type peer struct {
 	connectedAt    time.Duration
 	// amendments are those of its last update that had any.
 	amendments []protocol.LiveAmendment
+	// conflictingRecovery is the first that it has sent in place of a held amendment, or nil.
+	conflictingRecovery *protocol.LiveAmendment
 }
 
 // NewRelay wraps core.
@@ -85,12 +90,16 @@ func (r *Relay) HandleConnection(id node.ID, connected bool) {
 	if connected {
 		r.peers = append(r.peers, peer{id: id, connectedAt: r.environment.Now()})
 		r.sendMissing(peer{id: id})
+		r.sendLaterRecoveries(id)
 	}
 	r.Core.HandleConnection(id, connected)
 }
 
 // HandleMessage implements node.Core.
 func (r *Relay) HandleMessage(from node.ID, message node.Message) {
+	if r.voidErr != nil {
+		return
+	}
 	if message.Kind != node.KindAmendments {
 		if !r.isCatchingUpWith(from) {
 			r.Core.HandleMessage(from, message)
@@ -127,6 +136,9 @@ func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
 	}
 	if len(received.amendments) > 0 {
 		err = r.addAmendments(received.amendments, false)
+		if conflict, isConflict := errors.AsType[conflictError](err); isConflict {
+			r.recordConflict(from, conflict.received)
+		}
 		r.sendUpdate(from, nil)
 	}
 	return err
@@ -134,6 +146,10 @@ func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
 
 func (r *Relay) handleTick() {
 	r.environment.After(tickInterval, r.handleTick)
+	if r.voidErr != nil {
+		r.stopAsVoid()
+		return
+	}
 	r.followNetwork()
 	for _, peer := range r.peers {
 		r.sendMissing(peer)
@@ -177,10 +193,11 @@ func (r *Relay) addAmendments(amendments []protocol.LiveAmendment, isStored bool
 	return nil
 }
 
-// needsMoreSenders reports whether received is new, and may have been signed after the replacement of its signers' keys.
+// needsMoreSenders reports whether received is new, and may have been signed after the replacement of its signers' keys
+// or lost in a recovery.
 func (r *Relay) needsMoreSenders(received *protocol.LiveAmendment) bool {
 	network := r.config.Network
-	if int(received.Sequence) <= len(r.amendments) || !received.HasReplacedSigner(network) {
+	if int(received.Sequence) <= len(r.amendments) || (!received.HasReplacedSigner(network) && len(network.ListRecoveries()) == 0) {
 		return false
 	}
 	isConfirmedCopy := func(sent protocol.LiveAmendment) bool {
@@ -198,6 +215,8 @@ func (r *Relay) needsMoreSenders(received *protocol.LiveAmendment) bool {
 func (r *Relay) addAmendment(received *protocol.LiveAmendment) error {
 	network, sequence := r.config.Network, int(received.Sequence)
 	switch {
+	case sequence > 0 && sequence <= len(r.amendments) && !r.amendments[sequence-1].HasSameContent(received):
+		return conflictError{received}
 	case sequence <= r.confirmedCount:
 	case sequence <= len(r.amendments):
 		held := &r.amendments[sequence-1]

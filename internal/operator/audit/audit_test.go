@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -162,4 +164,19 @@ func TestStoredRecoveryIsAdoptedFromALedgerDirectory(t *testing.T) {
 	report := auditNodes(t, cluster, node.Ledger(0))
 	require.Empty(t, report.Findings)
 	require.EqualValues(t, 25, report.LastBatch)
+}
+
+func TestDamagedMatcherLogIsAFinding(t *testing.T) {
+	cluster := runCluster(t, newHonestMatcher)
+	for index, name := range []string{"votes", "chunks"} {
+		directory, err := cluster.Directories[node.Matcher(index)].OpenSub(name)
+		require.NoError(t, err)
+		names, err := directory.List()
+		require.NoError(t, err)
+		file, err := directory.Open(names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })])
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("sixteen bad byte"), 1000)
+		require.NoError(t, err)
+		require.Contains(t, strings.Join(auditNodes(t, cluster, node.Matcher(index), node.Ledger(0)).Findings, "\n"), "the log in "+name+" is damaged")
+	}
 }

@@ -116,6 +116,9 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 			}
 		}
 	}
+	if len(spans) == 0 {
+		report.Findings = append(report.Findings, fmt.Sprintf("no batch was verified, because a disaster recovery has skipped batches %d to %d", batches.FirstBatch, batches.LastBatch))
+	}
 	return report, nil
 }
 

@@ -20,6 +20,8 @@ import (
 	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // archivingCluster has snapshots every 20 batches and result segments of 40. Only matcher 0 archives inputs.
@@ -275,4 +277,25 @@ func TestMatcherWithoutFileDescriptorsDropsNoInput(t *testing.T) {
 	isExhausted = false
 	c.runUntilBatch(120)
 	require.Empty(t, c.auditRange(1, 80).Findings)
+}
+
+func TestOpenEndedRangeNeedsEveryStore(t *testing.T) {
+	c, silent := startArchivingCluster(t, 0), &memorystore.Store{}
+	c.runUntilBatch(75)
+	silent.SetFault(memorystore.Unreachable)
+	c.archive.Stores = &objectstore.Group{Stores: []objectstore.Store{silent, c.store}}
+	_, err := c.archive.SelectRange(Bound{}, Bound{})
+	require.ErrorContains(t, err, "the archive's last batch is unknown")
+	selected, err := c.archive.SelectRange(Bound{}, Bound{Batch: 30})
+	require.NoError(t, err)
+	require.Equal(t, Range{FirstBatch: 1, LastBatch: 30}, selected)
+}
+
+func TestRangeOfSkippedBatchesIsAFinding(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	protocoltest.Amend(network, 451, protocol.Recovery{LastBatch: 20}.Change())
+	archive := Archive{Network: network, Stores: &objectstore.Group{Stores: []objectstore.Store{&memorystore.Store{}}}}
+	report, err := archive.AuditRange(t.Context(), Range{FirstBatch: 200, LastBatch: 300}, 1)
+	require.NoError(t, err)
+	require.Len(t, report.Findings, 1)
 }

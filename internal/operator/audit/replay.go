@@ -30,6 +30,7 @@ type recomputation struct {
 	// lacksSettledInput is set if the matcher's own blocks show that the batch after headers has settled.
 	lacksSettledInput bool
 	evidence          []certify.Evidence
+	damage            []error
 	// diverged is the result on which the matcher was outvoted, or nil.
 	diverged *ledgerrpc.Entry
 }
@@ -54,6 +55,7 @@ func (r *recomputation) clearBatches(ctx context.Context, network *protocol.Netw
 		return
 	}
 	r.snapshotBatch, r.closedBatch, r.evidence, r.diverged = opened.Start.Batch, opened.ClosedBatch, opened.Evidence, opened.DivergedResult
+	r.damage = r.confirmDamage(opened.Damage)
 	for ctx.Err() == nil {
 		result, err := opened.ClearNextBatch()
 		if r.endErr = err; err != nil {
@@ -62,6 +64,20 @@ func (r *recomputation) clearBatches(ctx context.Context, network *protocol.Netw
 		r.headers = append(r.headers, result.Header)
 	}
 	r.lacksSettledInput = r.getLastBatch() < network.ComputeProvenSettledBatch(r.closedBatch)
+}
+
+// confirmDamage returns the damage that a second scan finds too. A running matcher's writes and deletions can look like damage in one.
+func (r *recomputation) confirmDamage(damage []error) []error {
+	if len(damage) == 0 {
+		return nil
+	}
+	reopened, err := r.open()
+	if err != nil {
+		return damage
+	}
+	return slices.DeleteFunc(damage, func(first error) bool {
+		return !slices.ContainsFunc(reopened.Damage, func(second error) bool { return first.Error() == second.Error() })
+	})
 }
 
 func (r *recomputation) getLastBatch() uint64 { return r.snapshotBatch + uint64(len(r.headers)) }
@@ -119,6 +135,9 @@ func (a *replayAudit) finishReport(network *protocol.Network) {
 		}) {
 			a.report.Evidence = append(a.report.Evidence, evidence)
 		}
+	}
+	for _, err := range a.damage {
+		a.report.addFailure(id, err)
 	}
 	if a.diverged != nil && !a.isDivergenceCompared {
 		a.report.addFinding("%s was outvoted at batch %d, which the given ledger nodes do not hold", id, a.diverged.Batch())

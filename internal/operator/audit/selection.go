@@ -61,7 +61,21 @@ func (a *Archive) adoptArchivedAmendments() error {
 }
 
 // SelectRange returns the archived batches from from to to. Network adopts the archived live amendments.
+// Without to it needs an answer from every store, because any one may be the only one with the last batches.
 func (a *Archive) SelectRange(from, to Bound) (Range, error) {
+	if to != (Bound{}) || len(a.Stores.Stores) == 1 {
+		return a.resolveRange(from, to)
+	}
+	complete := *a
+	complete.Stores = &objectstore.Group{Stores: a.Stores.Stores, OnFault: a.Stores.OnFault, RequiresEveryStore: true, IsSequential: a.Stores.IsSequential}
+	selected, err := complete.resolveRange(from, to)
+	if storage.IsUnavailable(err) {
+		err = fmt.Errorf("the archive's last batch is unknown; repeat this command once every store answers, omit that store, or pass --to: %w", err)
+	}
+	return selected, err
+}
+
+func (a *Archive) resolveRange(from, to Bound) (Range, error) {
 	if err := a.adoptArchivedAmendments(); err != nil {
 		return Range{}, err
 	}

@@ -150,7 +150,9 @@ func TestPlanRecomputesASegmentThatEveryStoreHasLost(t *testing.T) {
 	require.Greater(t, plan.Plan.LastBatch, uint64(120))
 	require.NoError(t, c.installPlan(plan, node.Ledger(0), memoryfs.New().Root()))
 
-	c.removeObjects(func(name string) bool { return name == "inputs/000000000051" || name == "results/0001/000000000041.segment" })
+	c.removeObjects(func(name string) bool {
+		return name == "inputs/000000000051" || name == "results/0001/000000000041.segment"
+	})
 	incomplete := buildSignedPlan(t, c.newRequest(LostEverything))
 	require.Equal(t, plan.LastHeader, incomplete.LastHeader)
 	require.EqualValues(t, 51, incomplete.MissingBatch)

@@ -40,6 +40,8 @@ type LogOptions struct {
 	// SkipDamage keeps the valid records that follow a damaged record or segment.
 	// The owner must be able to tell from the records which ones are missing.
 	SkipDamage bool
+	// OnSkip, if set with SkipDamage, gets the first damage of a segment for each later record that proves it to have been synced.
+	OnSkip func(error)
 	// OnGap, if set instead of SkipDamage, keeps the syncs that follow a damaged one.
 	// It is called, in order with the visitor, wherever synced records may be missing.
 	OnGap func()

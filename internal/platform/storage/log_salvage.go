@@ -23,6 +23,9 @@ func (l *Log) salvageRecords(file File, header *segmentHeader, end *Position, vi
 		if err != nil {
 			continue
 		}
+		if block, _ := header.parseBlockHeader(tail[index:]); l.options.OnSkip != nil && block.syncedLength > tailOffset && index > 0 {
+			l.options.OnSkip(fmt.Errorf("synced record at %+v: %w", Position{end.Segment, tailOffset}, ErrCorrupt))
+		}
 		end.Offset = tailOffset + int64(index)
 		if err := l.visitRecord(end, record, storedBytes, visit); err != nil {
 			return err

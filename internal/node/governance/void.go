@@ -1,0 +1,67 @@
+package governance
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// A disaster recovery takes the sequence number of the first amendment that it has lost. A node that has missed the recovery may
+// hold such void amendments, with valid confirmations. The plan of a recovery that never happened has valid ones too, so f + 1
+// matchers must send a recovery before it replaces anything.
+
+func isRecovery(amendment protocol.LiveAmendment) bool {
+	return amendment.Change.Kind == protocol.ChangeRecovery
+}
+
+// conflictError says that received differs from the held amendment of its sequence number.
+type conflictError struct{ received *protocol.LiveAmendment }
+
+func (e conflictError) Error() string {
+	return fmt.Sprintf("live amendment %d is %s from batch %d, unlike this node's", e.received.Sequence, e.received.Change.Kind, e.received.EffectiveBatch)
+}
+
+// sendLaterRecoveries sends a new peer the recoveries that its first update has no room for. If it
+// holds void amendments, its count would otherwise pass for having them.
+func (r *Relay) sendLaterRecoveries(to node.ID) {
+	for index := maxMessageAmendments; index < r.confirmedCount; index++ {
+		if isRecovery(r.amendments[index]) {
+			r.sendUpdate(to, r.amendments[index:index+1])
+		}
+	}
+}
+
+// recordConflict notes that from has sent received, which differs from the held amendment of its sequence number.
+func (r *Relay) recordConflict(from node.ID, received *protocol.LiveAmendment) {
+	if from.Role != node.RoleMatcher || !isRecovery(*received) || len(received.Confirmations) <= r.config.Network.MaxFaulty() || r.voidErr != nil {
+		return
+	}
+	senderCount := 0
+	for i := range r.peers {
+		sender := &r.peers[i]
+		if sender.id == from && sender.conflictingRecovery == nil {
+			sender.conflictingRecovery = received
+		}
+		if sender.conflictingRecovery != nil && sender.conflictingRecovery.HasSameContent(received) {
+			senderCount++
+		}
+	}
+	if senderCount > r.config.Network.MaxFaulty() {
+		r.validAmendments = append(slices.Clone(r.amendments[:received.Sequence-1]), *received)
+		r.voidErr = fmt.Errorf("a disaster recovery has voided this node's live amendments from %d on; a restart discards them, "+
+			"unless amendment_files lists them", received.Sequence)
+	}
+}
+
+// stopAsVoid stores the valid amendments and fails the node, whose core cannot take back an amendment. It must be repeated while a write is in progress.
+func (r *Relay) stopAsVoid() {
+	if r.store.isBusy {
+		return
+	}
+	r.store.isBusy = true
+	var err error
+	r.environment.Run(func() { err = WriteStored(r.config.FS, r.validAmendments) }, func() { r.environment.Fail(errors.Join(r.voidErr, err)) })
+}
