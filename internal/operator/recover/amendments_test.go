@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
@@ -26,10 +27,14 @@ func restoreSnapshot(t *testing.T, request *Request, plan signedPlan) *snapshot.
 }
 
 // listRecordBatches clears count empty batches from the resume batch on, and returns the batch of each record of kind.
-func listRecordBatches(t *testing.T, request *Request, plan signedPlan, count uint64, kind protocol.RecordKind) (batches []uint64) {
-	state := restoreSnapshot(t, request, plan)
-	for batch := plan.Plan.GetResumeBatch(); batch < plan.Plan.GetResumeBatch()+count; batch++ {
-		result, err := state.Exchange.ApplyBatch(&protocol.BatchInput{Batch: batch, TimeMS: 2000})
+func listRecordBatches(t *testing.T, request *Request, plan signedPlan, count uint64, kind protocol.RecordKind) []uint64 {
+	return clearAndListRecordBatches(t, restoreSnapshot(t, request, plan).Exchange, count, kind)
+}
+
+func clearAndListRecordBatches(t *testing.T, cleared *exchange.Exchange, count uint64, kind protocol.RecordKind) (batches []uint64) {
+	for range count {
+		batch := cleared.Header().Batch + 1
+		result, err := cleared.ApplyBatch(&protocol.BatchInput{Batch: batch, TimeMS: 2000})
 		require.NoError(t, err)
 		for _, slice := range result.Slices {
 			var records protocol.RecordReader

@@ -23,6 +23,18 @@ import (
 
 // replaceReport makes a faulty matcher sign its report of batch again, with another clock, in the segment name of store.
 func (c *testCluster) replaceReport(store *memorystore.Store, name string, batch uint64) {
+	c.editBlocks(store, name, func(block *consensus.Block) {
+		markers, err := sequencer.DecodePayload(c.Network, block.Payload)
+		if require.NoError(c.t, err); len(markers) > 0 && markers[0].ID() == sequencer.CutOf(batch) {
+			own := markers[0][0]
+			markers[0][0] = sequencer.NewReport(c.Network, protocoltest.DeriveKey("matcher", int(own.Signer)), int(own.Signer), own.MarkerID, own.ClockMS+60_000, own.Chunks)
+			block.Payload = sequencer.EncodePayload(markers)
+		}
+	})
+}
+
+// editBlocks calls editBlock for each block but the first in the segment name of store, and keeps their hash chain valid.
+func (c *testCluster) editBlocks(store *memorystore.Store, name string, editBlock func(*consensus.Block)) {
 	frames, err := store.Get(name)
 	require.NoError(c.t, err)
 	content, err := objectstore.ReadFrame(&frames, nil)
@@ -32,12 +44,7 @@ func (c *testCluster) replaceReport(store *memorystore.Store, name string, batch
 	})
 	for index := 1; index < len(blocks); index++ {
 		block := &blocks[index]
-		markers, err := sequencer.DecodePayload(c.Network, block.Payload)
-		if require.NoError(c.t, err); len(markers) > 0 && markers[0].ID() == sequencer.CutOf(batch) {
-			own := markers[0][0]
-			markers[0][0] = sequencer.NewReport(c.Network, protocoltest.DeriveKey("matcher", int(own.Signer)), int(own.Signer), own.MarkerID, own.ClockMS+60_000, own.Chunks)
-			block.Payload = sequencer.EncodePayload(markers)
-		}
+		editBlock(block)
 		block.BlockID = consensus.NewBlock(c.Network.ID, block.View, blocks[index-1].BlockID, block.Payload).BlockID
 	}
 	content = codec.AppendList(content[:1:1], blocks, func(block *consensus.Block, buffer []byte) []byte {
