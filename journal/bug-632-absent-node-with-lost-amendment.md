@@ -6,6 +6,6 @@
 
 **Fix.** The relay compares. Once f + 1 matchers have sent one recovery in place of a held amendment, it stores the valid amendments and exits; the next start discards the void batches. One sender does not suffice, because an abandoned plan has valid signatures too. A new peer is sent every recovery, whatever its count. After a recovery, a new amendment needs f + 1 matchers to send it.
 
-**Cost.** That node exits once. After a recovery, a node needs links to f + 1 matchers to adopt an amendment.
+**Cost.** That node exits once. A ledger node whose shards a lost amendment has changed must be emptied, because its logs follow that placement. After a recovery, a node needs links to f + 1 matchers to adopt an amendment.
 
-**Tests.** `TestRecoveryReplacesTheAmendmentsThatItHasLost` in `internal/node/governance`.
+**Tests.** `TestRecoveryReplacesTheAmendmentsThatItHasLost` and `TestLedgerNodeWhoseMoveARecoveryHasLostMustBeEmptied` in `internal/node/governance`.

@@ -48,7 +48,7 @@ type Relay struct {
 	// adoptedAt is when amendments last grew.
 	adoptedAt time.Duration
 	peers     []peer
-	// voidErr is set once a recovery has replaced some of amendments. validAmendments are then those of the next start.
+	// voidErr is set once a recovery has replaced some of amendments. validAmendments are then those of the next start, or nil if it must not start.
 	voidErr         error
 	validAmendments []protocol.LiveAmendment
 }

@@ -49,11 +49,30 @@ func (r *Relay) recordConflict(from node.ID, received *protocol.LiveAmendment) {
 			senderCount++
 		}
 	}
-	if senderCount > r.config.Network.MaxFaulty() {
-		r.validAmendments = append(slices.Clone(r.amendments[:received.Sequence-1]), *received)
-		r.voidErr = fmt.Errorf("a disaster recovery has voided this node's live amendments from %d on; a restart discards them, "+
-			"unless amendment_files lists them", received.Sequence)
+	if senderCount <= r.config.Network.MaxFaulty() {
+		return
 	}
+	keptCount, advice := int(received.Sequence)-1, "a restart discards them, unless amendment_files lists them"
+	if r.hasMovedShardsAfter(keptCount) {
+		advice = "they have changed its shards, so move its data directory away and start it with an empty one"
+	} else {
+		r.validAmendments = append(slices.Clone(r.amendments[:keptCount]), *received)
+	}
+	r.voidErr = fmt.Errorf("a disaster recovery has voided this node's live amendments from %d on; %s", received.Sequence, advice)
+}
+
+// hasMovedShardsAfter reports whether an amendment after the first keptCount has changed the shards of this ledger node.
+// Its logs are then laid out for that placement.
+func (r *Relay) hasMovedShardsAfter(keptCount int) bool {
+	id, placements := r.config.ID, r.config.Network.ListPlacements()
+	for _, amendment := range r.amendments[:keptCount] {
+		if amendment.Change.Kind == protocol.ChangePlacement && len(placements) > 1 {
+			placements = placements[1:]
+		}
+	}
+	return id.Role == node.RoleLedger && slices.ContainsFunc(placements, func(placement *protocol.Placement) bool {
+		return !slices.Equal(placement.ListShards(id.Index), placements[0].ListShards(id.Index))
+	})
 }
 
 // stopAsVoid stores the valid amendments and fails the node, whose core cannot take back an amendment. It must be repeated while a write is in progress.
@@ -62,6 +81,10 @@ func (r *Relay) stopAsVoid() {
 		return
 	}
 	r.store.isBusy = true
+	if r.validAmendments == nil {
+		r.environment.Fail(r.voidErr)
+		return
+	}
 	var err error
 	r.environment.Run(func() { err = WriteStored(r.config.FS, r.validAmendments) }, func() { r.environment.Fail(errors.Join(r.voidErr, err)) })
 }

@@ -23,51 +23,80 @@ func (idleCore) HandleConnection(node.ID, bool)      {}
 func (idleCore) HandleMessage(node.ID, node.Message) {}
 func (idleCore) Status() node.Status                 { return node.Status{} }
 
+// relayCluster runs relays around idle cores.
+type relayCluster struct {
+	*nodetest.Cluster
+	t        *testing.T
+	relays   map[node.ID]*Relay
+	failures map[node.ID]error
+}
+
+func newRelayCluster(t *testing.T) *relayCluster {
+	return &relayCluster{nodetest.NewCluster(t), t, map[node.ID]*Relay{}, map[node.ID]error{}}
+}
+
+func (c *relayCluster) startRelay(id node.ID, files storage.FS) {
+	c.StartNode(id, func(environment *nodetest.Environment) node.Core {
+		environment.OnFail = func(err error) { c.failures[id] = err }
+		c.relays[id] = NewRelay(environment, Config{Network: protocoltest.NewNetwork(protocoltest.NewGenesis()), ID: id, FS: files}, idleCore{})
+		return c.relays[id]
+	})
+	c.RunFor(time.Second)
+}
+
+// startRelays gives each of ids a new directory with the amendments of network.
+func (c *relayCluster) startRelays(network *protocol.Network, ids ...node.ID) {
+	for _, id := range ids {
+		files := memoryfs.New().Root()
+		require.NoError(c.t, WriteStored(files, network.LiveAmendments()))
+		c.startRelay(id, files)
+	}
+}
+
+func appendAmendments(network *protocol.Network, count int) {
+	for range count {
+		index := len(network.LiveAmendments())
+		protocoltest.Amend(network, uint64(1000+index), protocol.SetParameters("reveal_window_ms", fmt.Sprint(150+index)))
+	}
+}
+
+func cloneWithRecovery(network *protocol.Network) *protocol.Network {
+	recovered := network.Clone()
+	protocoltest.Amend(recovered, 451, protocol.Recovery{LastBatch: 20}.Change())
+	return recovered
+}
+
 func TestRecoveryReplacesTheAmendmentsThatItHasLost(t *testing.T) {
 	for _, keptCount := range []int{0, maxMessageAmendments + 1} {
-		t.Run(fmt.Sprint(keptCount), func(t *testing.T) {
-			genesis, absent := protocoltest.NewGenesis(), node.Ledger(0)
-			stale := protocoltest.NewNetwork(genesis)
-			amend := func(network *protocol.Network, count int) {
-				for range count {
-					index := len(network.LiveAmendments())
-					protocoltest.Amend(network, uint64(1000+index), protocol.SetParameters("reveal_window_ms", fmt.Sprint(150+index)))
-				}
-			}
-			amend(stale, keptCount)
-			recovered := stale.Clone()
-			amend(stale, 2)
-			protocoltest.Amend(recovered, 451, protocol.Recovery{LastBatch: 20, ResumeBatch: 451}.Change())
+		c, stale, absent := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis()), node.Ledger(0)
+		appendAmendments(stale, keptCount)
+		recovered := cloneWithRecovery(stale)
+		appendAmendments(stale, 2)
+		c.startRelays(stale, absent)
+		c.startRelays(recovered, node.Ledger(1), node.Matcher(0), node.Matcher(1))
+		require.Empty(t, c.failures, "two matchers replace nothing")
+		c.startRelays(recovered, node.Matcher(2))
+		require.Len(t, c.failures, 1)
+		require.ErrorContains(t, c.failures[absent], "a restart discards them")
 
-			cluster, relays, failures := nodetest.NewCluster(t), map[node.ID]*Relay{}, map[node.ID]error{}
-			startRelay := func(id node.ID, files storage.FS) {
-				cluster.StartNode(id, func(environment *nodetest.Environment) node.Core {
-					environment.OnFail = func(err error) { failures[id] = err }
-					relays[id] = NewRelay(environment, Config{Network: protocoltest.NewNetwork(genesis), ID: id, FS: files}, idleCore{})
-					return relays[id]
-				})
-				cluster.RunFor(time.Second)
-			}
-			createDirectory := func(network *protocol.Network) storage.FS {
-				files := memoryfs.New().Root()
-				require.NoError(t, WriteStored(files, network.LiveAmendments()))
-				return files
-			}
-			startRelay(absent, createDirectory(stale))
-			for _, id := range []node.ID{node.Ledger(1), node.Matcher(0), node.Matcher(1)} {
-				startRelay(id, createDirectory(recovered))
-			}
-			require.Empty(t, failures, "two matchers replace nothing")
-			startRelay(node.Matcher(2), createDirectory(recovered))
-			require.Len(t, failures, 1)
-			require.ErrorContains(t, failures[absent], "a restart discards them")
-
-			clear(failures)
-			startRelay(absent, relays[absent].config.FS)
-			require.Empty(t, failures)
-			for id, relay := range relays {
-				require.True(t, slices.EqualFunc(relay.ListConfirmed(), recovered.LiveAmendments(), func(a, b protocol.LiveAmendment) bool { return a.HasSameContent(&b) }), id)
-			}
-		})
+		clear(c.failures)
+		c.startRelay(absent, c.relays[absent].config.FS)
+		require.Empty(t, c.failures)
+		for id, relay := range c.relays {
+			require.True(t, slices.EqualFunc(relay.ListConfirmed(), recovered.LiveAmendments(), func(a, b protocol.LiveAmendment) bool { return a.HasSameContent(&b) }), id)
+		}
 	}
+}
+
+func TestLedgerNodeWhoseMoveARecoveryHasLostMustBeEmptied(t *testing.T) {
+	c, stale := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis())
+	recovered, hosts := cloneWithRecovery(stale), stale.GenesisPlacement().Hosts
+	hosts[0][0] = len(stale.Ledgers)
+	protocoltest.Amend(stale, 1000, stale.NewPlacementChange(hosts, []protocol.Member{protocoltest.NewLedgerMember(len(stale.Ledgers))}, nil))
+	c.startRelays(stale, node.Ledger(0), node.Ledger(1))
+	c.startRelays(recovered, node.Matcher(0), node.Matcher(1), node.Matcher(2))
+	require.ErrorContains(t, c.failures[node.Ledger(1)], "a restart discards them")
+	clear(c.failures)
+	c.startRelay(node.Ledger(0), c.relays[node.Ledger(0)].config.FS)
+	require.ErrorContains(t, c.failures[node.Ledger(0)], "move its data directory away")
 }
