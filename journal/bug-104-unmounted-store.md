@@ -13,6 +13,11 @@
 
 **Cost.** Two `stat` calls per access. Replacing a store at the same path, or recovering into an empty one, takes creating the file or directory that the refusal names.
 
-**Not covered.** A node with an empty data directory cannot tell a mount point from a new store. It writes there, and reports the store once the volume is mounted. A plan would accept a mount point that such a node has written to.
+**After the upgrade.** An independent test of this fix started nodes with data of 0.4.0, and so without records, while the volumes were unmounted. They marked the mount points, pruned into them, and then refused the real stores.
+A node now stores which stores it had at its first start on earlier data, and uses those only once they hold the network's subdirectory. A matcher without a spool has never archived, so it still starts a new store, which the ledger nodes then accept.
+Requiring the history from batch 1 before pruning would not have helped: the nodes had not pruned yet, and uploaded all of it. The cost: a store that is added to an archiving network in that same start needs the directory that the refusal names.
+`TestUpgradedNodeRefusesAMountPointAtItsFirstStart` shows it, and the reproduction on real processes passes.
+
+**Not covered.** A node with an empty data directory cannot tell a mount point from a new store. It writes there, and reports the store once the volume is mounted. A plan would accept a mount point that such a node has written to, and so would a node at its first start after the upgrade. Only the other nodes know better, and they exchange no markers. `TestNodeWithAnEmptyDataDirectoryRefusesAMountPoint` is expected to fail.
 
 **Tests.** `identity_test.go` in `internal/platform/objectstore`. The three reproductions on real processes pass.

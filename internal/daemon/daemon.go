@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -45,6 +46,7 @@ type daemon struct {
 	logger        *slog.Logger
 	metrics       *metrics.Registry
 	fileSystem    storage.FS
+	isFirstStart  bool
 	readMonitor   storage.ReadMonitor
 	transport     *transport.Transport
 	limiter       *limits.Limiter
@@ -127,6 +129,8 @@ func runNode(ctx context.Context, role node.Role, configPath string, logOutput i
 }
 
 func (d *daemon) openStorage() error {
+	_, _, err := datadir.Find(d.configuration.DataDirectory, d.network.ID)
+	d.isFirstStart = errors.Is(err, datadir.ErrEmpty) || errors.Is(err, fs.ErrNotExist)
 	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id, d.genesis.GetMember(d.id).Key)
 	if err != nil {
 		return err

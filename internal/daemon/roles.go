@@ -52,8 +52,16 @@ func (d *daemon) createCore() error {
 	return nil
 }
 
+// mayHaveArchived is true for each ledger node that has run before, because archiving leaves no trace in its data directory.
+func (d *daemon) mayHaveArchived() bool {
+	if d.id.Role == node.RoleMatcher {
+		return inputarchive.MayHaveSpool(d.fileSystem)
+	}
+	return !d.isFirstStart
+}
+
 func (d *daemon) openArchiveStores() ([]objectstore.Store, error) {
-	stores, err := objectstore.OpenForNode(d.fileSystem, d.network.ID.String(), d.configuration.Archive.Stores...)
+	stores, err := objectstore.OpenForNode(d.fileSystem, d.mayHaveArchived(), d.network.ID.String(), d.configuration.Archive.Stores...)
 	if len(stores) > 0 {
 		for _, name := range []string{"archive_errors", "archive_unusable_copies", "archive_dropped_objects"} {
 			d.environment.Metrics().AddCounter(name, 0)

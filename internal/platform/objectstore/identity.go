@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -20,6 +22,8 @@ const (
 	// recordDirectory, in a node's data directory, has one file per store, which holds the name of its marker.
 	recordDirectory = "stores"
 	recordNameBytes = 16
+	// inheritedFileName, in recordDirectory, lists the record names of the stores that the node used under release 0.4.0 or earlier.
+	inheritedFileName = "inherited"
 )
 
 // OpenExisting is Open for a reader. A directory without any object of namespace is unavailable, and not an empty store.
@@ -31,12 +35,39 @@ func OpenExisting(namespace string, locations ...string) ([]Store, error) {
 }
 
 // OpenForNode is Open for the node with dataDirectory. A directory is unavailable while it lacks the marker that the node has seen in it.
-func OpenForNode(dataDirectory storage.FS, namespace string, locations ...string) ([]Store, error) {
+// mayHaveArchived reports whether dataDirectory may come from a process that archived. If that process kept no records, none of
+// its stores is new, so each is also unavailable while it has no object of namespace.
+func OpenForNode(dataDirectory storage.FS, mayHaveArchived bool, namespace string, locations ...string) ([]Store, error) {
 	stores, err := Open(namespace, locations...)
-	recordMutex := &sync.Mutex{}
+	if err != nil {
+		return nil, err
+	}
+	var usedNames []string
+	for _, store := range stores {
+		if directory, isDirectory := store.(directoryStore); isDirectory && mayHaveArchived {
+			usedNames = append(usedNames, directory.formatRecordName())
+		}
+	}
+	recordMutex, inheritedNames := &sync.Mutex{}, loadInheritedNames(dataDirectory, usedNames)
 	return guardDirectories(stores, func(store directoryStore) func(bool) error {
-		return (&identity{store: store, dataDirectory: dataDirectory, recordMutex: recordMutex}).checkMarker
-	}), err
+		isInherited := slices.Contains(inheritedNames, store.formatRecordName())
+		return (&identity{store: store, dataDirectory: dataDirectory, recordMutex: recordMutex, isInherited: isInherited}).checkMarker
+	}), nil
+}
+
+// loadInheritedNames returns the usedNames of the first start that could store them. A store that is configured later is new.
+func loadInheritedNames(dataDirectory storage.FS, usedNames []string) []string {
+	directory, err := dataDirectory.Sub(recordDirectory)
+	if err != nil {
+		return usedNames
+	}
+	content, err := storage.ReadFile(directory, inheritedFileName)
+	if err == nil {
+		return strings.Fields(string(content))
+	} else if !storage.IsUnavailable(err) {
+		_ = storage.WriteFile(directory, inheritedFileName, []byte(strings.Join(usedNames, "\n"))) // The next start tries again.
+	}
+	return usedNames
 }
 
 func guardDirectories(stores []Store, newCheck func(directoryStore) func(isWrite bool) error) []Store {
@@ -98,6 +129,8 @@ type identity struct {
 	dataDirectory storage.FS
 	// recordMutex serializes the writes of all records. It is never held during an access to a store.
 	recordMutex *sync.Mutex
+	// isInherited forbids the first marker in a directory that has no object of the namespace.
+	isInherited bool
 
 	// mutex guards marker, which is empty until the node has seen one, and isRecorded.
 	mutex      sync.Mutex
@@ -105,8 +138,8 @@ type identity struct {
 	isRecorded bool
 }
 
-func (i *identity) formatRecordName() string {
-	digest := sha256.Sum256([]byte(filepath.Clean(i.store.root)))
+func (s directoryStore) formatRecordName() string {
+	digest := sha256.Sum256([]byte(filepath.Clean(s.root)))
 	return fmt.Sprintf("%x", digest[:recordNameBytes])
 }
 
@@ -144,6 +177,11 @@ func (i *identity) loadMarker(isWrite bool) (marker string, err error) {
 
 // findMarker creates a marker for a write, and in a store that release 0.4.0 or earlier has written to.
 func (i *identity) findMarker(isWrite bool) (string, error) {
+	if i.isInherited {
+		if err := i.store.checkNamespace(); err != nil {
+			return "", err
+		}
+	}
 	markers, err := i.store.List(markerDirectory)
 	if err != nil || (len(markers) == 0 && !isWrite && i.store.checkNamespace() != nil) {
 		return "", err
@@ -165,7 +203,7 @@ func (i *identity) readRecord() (string, error) {
 	directory, err := i.dataDirectory.OpenSub(recordDirectory)
 	var content []byte
 	if err == nil {
-		content, err = storage.ReadFile(directory, i.formatRecordName())
+		content, err = storage.ReadFile(directory, i.store.formatRecordName())
 	}
 	if storage.IsUnavailable(err) {
 		return "", err
@@ -182,5 +220,5 @@ func (i *identity) writeRecord() error {
 	if err != nil {
 		return err
 	}
-	return storage.WriteFile(directory, i.formatRecordName(), []byte(i.marker))
+	return storage.WriteFile(directory, i.store.formatRecordName(), []byte(i.marker))
 }

@@ -9,11 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
 func openNodeStore(t *testing.T, disk *memoryfs.Disk, root string) Store {
-	stores, err := OpenForNode(disk.Root(), "network", root)
+	stores, err := OpenForNode(disk.Root(), false, "network", root)
 	require.NoError(t, err)
 	return stores[0]
 }
@@ -56,6 +57,49 @@ func TestNodeThatOnlyReadsAStoreOfRelease040RefusesItsMountPoint(t *testing.T) {
 	require.NoError(t, err)
 	unmountVolume(t, root)
 	requireUnavailable(t, store)
+}
+
+func TestUpgradedNodeRefusesAMountPointAtItsFirstStart(t *testing.T) {
+	roots, disk := []string{t.TempDir(), t.TempDir()}, memoryfs.New()
+	for _, store := range openStores(t, roots...) {
+		require.NoError(t, store.Put("a/1", nil))
+	}
+	restartNode := func() []Store {
+		stores, err := OpenForNode(disk.Root(), true, "network", roots...)
+		require.NoError(t, err)
+		return stores
+	}
+	mount := unmountVolume(t, roots[1])
+	var stores []Store
+	for range 2 {
+		stores = restartNode()
+		require.NoError(t, stores[0].Put("a/2", nil))
+		requireUnavailable(t, stores[1])
+		require.NoDirExists(t, filepath.Join(roots[1], "network"))
+	}
+	mount()
+	require.NoError(t, stores[1].Put("a/2", nil))
+
+	roots = append(roots, t.TempDir())
+	checkContract(t, restartNode()[2])
+}
+
+func TestStoreThatIsConfiguredAfterTheFirstStartIsNew(t *testing.T) {
+	disk := memoryfs.New()
+	_, err := OpenForNode(disk.Root(), false, "network")
+	require.NoError(t, err)
+	stores, err := OpenForNode(disk.Root(), true, "network", t.TempDir())
+	require.NoError(t, err)
+	checkContract(t, stores[0])
+}
+
+// Only the other nodes know that the store has a marker.
+func TestNodeWithAnEmptyDataDirectoryRefusesAMountPoint(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, openNodeStore(t, memoryfs.New(), root).Put("a/1", nil))
+	unmountVolume(t, root)
+	err := openNodeStore(t, memoryfs.New(), root).Put("a/2", nil)
+	knownissue.ExpectFailure(t, 104, func(t testing.TB) { require.Error(t, err) })
 }
 
 func TestRefusalSaysHowToAcceptAReplacedStore(t *testing.T) {
