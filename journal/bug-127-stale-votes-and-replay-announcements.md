@@ -6,7 +6,7 @@
 
 **Fix.** A segment with a salvaged header ends with a gap, and is not appended to. A ledger node announces the end of its log, and no shard until it has replayed that far.
 
-**Not changed.** Damage to only the last sync of a log still looks like a torn write. The peers' answers at the start cover it, as they cover a restored backup.
+**Not changed.** Damage to only the last sync of a log still looks like a torn write. The peers' answers at the start cover it, as they cover a restored backup. `TestDamagedSyncIsReportedAsAGap` is expected to fail.
 
 **Cost.** A matcher whose last segment has a damaged header abstains for a view or two.
 
