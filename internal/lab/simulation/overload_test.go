@@ -24,9 +24,9 @@ const (
 	smallTrader = 1
 )
 
-func runOverloadScript(t *testing.T, script func(*simulation)) {
+func runOverloadScript(t *testing.T, seed uint64, script func(*simulation)) {
 	t.Parallel()
-	result := runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
+	result := runScenario(seed, getTraceWriter(), func(s *simulation) {
 		genesis := protocoltest.NewGenesis()
 		genesis.Parameters.RevealMode, s.maxEnvelopeOperations = protocol.RevealEscrow, overloadEnvelopeOperations
 		s.startScriptedNetwork(genesis)
@@ -82,7 +82,7 @@ func TestOverloadSettlesMostOfTheSustainedRateAndSparesTheSmallTrader(t *testing
 	const batchCount = 25
 	for _, loadFactor := range []float64{2, 4} {
 		t.Run(fmt.Sprint(loadFactor), func(t *testing.T) {
-			runOverloadScript(t, func(s *simulation) {
+			runOverloadScript(t, *firstSeed, func(s *simulation) {
 				settledCount, refusedCount, maxDelay, steadyAt := 0, 0, time.Duration(0), s.now+3*time.Second
 				for _, envelope := range s.offerLoad(loadFactor, batchCount) {
 					if envelope.Status != protocol.OutcomeApplied {
@@ -108,6 +108,7 @@ func TestOverloadSettlesMostOfTheSustainedRateAndSparesTheSmallTrader(t *testing
 }
 
 func TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload(t *testing.T) {
+	const recoverySeedCount = 6
 	forEachMachine := func(inject func(*machine)) func(*simulation) {
 		return func(s *simulation) {
 			for _, m := range s.machines {
@@ -123,17 +124,19 @@ func TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload(t *testing.T) {
 		"slow machines":     forEachMachine(func(m *machine) { m.maxWorkDuration = 100 * time.Millisecond }),
 		"paused gateway":    func(s *simulation) { s.getMachine(node.Gateway(0)).pause() },
 	} {
-		t.Run(name, func(t *testing.T) {
-			runOverloadScript(t, func(s *simulation) {
-				s.offerLoad(2, 12)
-				injectFault(s)
-				s.offerLoad(2, 5)
-				s.offerLoad(0.4, 10)
-				s.heal()
-				s.offerLoad(0.4, 10)
-				s.requireNormalFlow(t)
+		for seed := *firstSeed; seed < *firstSeed+recoverySeedCount; seed++ {
+			t.Run(fmt.Sprint(name, "/seed ", seed), func(t *testing.T) {
+				runOverloadScript(t, seed, func(s *simulation) {
+					s.offerLoad(2, 12)
+					injectFault(s)
+					s.offerLoad(2, 5)
+					s.offerLoad(0.4, 10)
+					s.heal()
+					s.offerLoad(0.4, 10)
+					s.requireNormalFlow(t)
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -165,7 +168,7 @@ func TestNothingIsRefusedBelowCapacity(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOverloadScript(t, func(s *simulation) {
+			runOverloadScript(t, *firstSeed, func(s *simulation) {
 				offerLoad(s)
 				s.offerLoad(0.4, 10)
 				s.requireNormalFlow(t)

@@ -1,0 +1,19 @@
+# Bug 502: the flow tests were loosened after failures (partly open)
+
+**Found by** a reading of the tests and their history.
+
+**Change.** Each former check runs again with its former bound, beside the looser test. The controller is unchanged, so those that it misses are expected failures. All run in virtual time.
+
+| Former check | Now |
+|---|---|
+| Flow is normal ten batches after a fault, for seeds 1 to 6 | Passes. Only seed 1 ran, and seed 6 had missed by 4 ms. Why it passes now was not traced |
+| A flood that keeps to its credit refuses no other trader | Passes |
+| Nor does one that ignores it | Passes for small traders and market makers, and after 3 s for all. **Fails** before: 11,648 operations of the hot trader |
+| A flood adds under 60 ms | **Fails**: 193 ms, and 395 ms if it ignores its credit |
+| A saturated link has an onset under 3 s, 90% utilization, and recovers | Passes at 1.3 and 2 times the capacity. **Fails** at 4 times, with an onset of 7.6 s, after which market makers are still refused at half the capacity |
+| Its steady delay is under 700 ms | **Fails**: 759 ms, 776 ms and 5.9 s |
+| A flood beyond a quota passes 1.2 times that quota | **Fails**: 2.5 times a quota of 2,000 slots |
+
+The case of 4 times a link's capacity had been dropped from the tests, and is the only large miss.
+
+**Tests.** `strict_bounds_test.go` in `internal/protocol/flow`, and `TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload`.
