@@ -118,7 +118,7 @@ func (c *Checker) ensureBatch(number uint64) *observedBatch {
 func (c *Checker) checkBatch(batch *observedBatch) {
 	c.adoptForwardedCopies(batch)
 	c.checkBatchTime(batch)
-	input := c.buildInput(batch)
+	input, previousControls := c.buildInput(batch), c.encodeControls(batch)
 	// The checks that do not need the model run beside it, since one heavy trader leaves most cores idle.
 	applied := make(chan error)
 	go func() { applied <- c.model.ApplyBatch(input) }()
@@ -132,7 +132,7 @@ func (c *Checker) checkBatch(batch *observedBatch) {
 	}
 	c.checkResults(batch)
 	c.checkTraderRecords(batch.number, deliveries)
-	c.checkMarketData(batch)
+	c.checkMarketData(batch, previousControls)
 	for _, read := range batch.reads {
 		c.checkBalances(read)
 	}

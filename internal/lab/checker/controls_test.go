@@ -60,3 +60,13 @@ func TestControlsAreChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingControlRecordIsReported(t *testing.T) {
+	for _, kind := range controlRecordKinds {
+		r := recordControlledHistory(t, 1)
+		for _, segment := range r.segments {
+			editMatchingRecord(segment, kind, nil)
+		}
+		requireFirstViolation(t, r.check(), PromiseClearingRule, kind.String())
+	}
+}

@@ -65,24 +65,47 @@ func (c *Checker) checkBacklog(batch *observedBatch) {
 	delete(c.firstSeenAt, earlier)
 }
 
-// checkMarketData compares each instrument section with the model.
-func (c *Checker) checkMarketData(batch *observedBatch) {
-	for _, settlement := range batch.settlements {
+func (b *observedBatch) listInstrumentSections() (sections []*protocol.Section) {
+	for _, settlement := range b.settlements {
 		for index := range settlement.Sections {
 			if section := &settlement.Sections[index]; section.Kind == protocol.SectionInstrument {
-				c.checkInstrumentSection(batch.number, section)
+				sections = append(sections, section)
 			}
 		}
 	}
+	return sections
 }
 
-func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section) {
+// encodeControls returns the model's current controls of each instrument that has a section in batch.
+func (c *Checker) encodeControls(batch *observedBatch) map[uint32]controlRecords {
+	controls := map[uint32]controlRecords{}
+	for _, section := range batch.listInstrumentSections() {
+		if _, isEncoded := controls[section.ID]; !isEncoded {
+			var records controlRecords
+			for index, kind := range controlRecordKinds {
+				records[index] = c.model.GetControlRecord(protocol.InstrumentID(section.ID), kind).Append(nil)
+			}
+			controls[section.ID] = records
+		}
+	}
+	return controls
+}
+
+// checkMarketData compares each instrument section with the model. previousControls are those before the batch.
+func (c *Checker) checkMarketData(batch *observedBatch, previousControls map[uint32]controlRecords) {
+	expectedControls := c.encodeControls(batch)
+	for _, section := range batch.listInstrumentSections() {
+		c.checkInstrumentSection(batch.number, section, previousControls[section.ID], expectedControls[section.ID])
+	}
+}
+
+// checkInstrumentSection takes the absence of a control record as the claim that its value in controls still holds.
+func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section, controls, expectedControls controlRecords) {
 	expected := c.model.MarketData(protocol.InstrumentID(section.ID))
-	var lastControls [len(controlRecordKinds)][]byte
 	var reader protocol.RecordReader
 	for reader.Reset(section); reader.Next(); {
 		if index := slices.Index(controlRecordKinds[:], reader.Kind); index >= 0 {
-			lastControls[index] = reader.Append(nil)
+			controls[index] = reader.Append(nil)
 		}
 		if reader.Kind != protocol.RecordMarketData {
 			continue
@@ -92,9 +115,9 @@ func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section
 		}
 		expected = nil
 	}
-	for _, encoded := range lastControls {
-		if encoded != nil {
-			c.checkControlRecord(batch, protocol.InstrumentID(section.ID), encoded)
+	for index, kind := range controlRecordKinds {
+		if !slices.Equal(controls[index], expectedControls[index]) {
+			c.addViolation(PromiseClearingRule, batch, "the latest %v record of instrument %d is %x, expected %x", kind, section.ID, controls[index], expectedControls[index])
 		}
 	}
 	if err := reader.Err(); err != nil {
@@ -107,11 +130,8 @@ func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section
 // The last record of each of these kinds in a section states the result of the batch.
 var controlRecordKinds = [...]protocol.RecordKind{protocol.RecordBandChanged, protocol.RecordSettingsChanged, protocol.RecordHaltChanged}
 
-func (c *Checker) checkControlRecord(batch uint64, instrument protocol.InstrumentID, encoded []byte) {
-	if expected := c.model.GetControlRecord(instrument, protocol.RecordKind(encoded[0])); !slices.Equal(encoded, expected.Append(nil)) {
-		c.addViolation(PromiseClearingRule, batch, "instrument %d has the record %x, expected %v", instrument, encoded, expected)
-	}
-}
+// controlRecords holds an encoded record of each of controlRecordKinds.
+type controlRecords [len(controlRecordKinds)][]byte
 
 func equalMarketData(a, b *protocol.MarketData) bool {
 	return a.Price == b.Price && a.Volume == b.Volume && a.Imbalance == b.Imbalance &&

@@ -186,5 +186,6 @@ func (s *simulation) checkArchive() {
 	if s.requireNoError(err); len(slices.DeleteFunc(slices.Clone(report.Findings), s.archive.isAbandonedSnapshot)) > 0 || report.RecomputedCount != lastBatch {
 		s.reportViolation("the audit of the archive failed:\n%s", report)
 	}
+	s.counters["abandoned_snapshots"] = uint64(len(report.Findings))
 	s.counters["audited_batches"] = report.RecomputedCount
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"kiwara.example/kiwara/internal/lab/fault/traderfault"
@@ -102,11 +103,17 @@ func (c *client) observeVerdicts(frame *kiwarav1.ServerFrame) {
 	}
 }
 
+// quotaRefusalText tells the SDK's refusal for a quota from one for credit, which has the same code.
+const quotaRefusalText = "used its quota_slots"
+
 func (c *client) recordEnvelope(envelope *clientcore.Envelope) {
 	s := c.simulation
 	c.pending = slices.DeleteFunc(c.pending, func(other *clientcore.Envelope) bool { return other == envelope })
 	record := history.ConvertEnvelope(c.index, envelope, startTime)
 	c.injector.CorrectRecord(&record, startTime)
+	if envelope.Err != nil && strings.Contains(envelope.Err.Error(), quotaRefusalText) {
+		s.quotaRefusalIndexes = append(s.quotaRefusalIndexes, len(s.history.Envelopes))
+	}
 	s.history.Envelopes = append(s.history.Envelopes, record)
 	for _, seal := range c.seals[traderfault.EnvelopeKey{Trader: envelope.Trader, Nonce: envelope.Nonce}] {
 		if seal.ID != record.ID {

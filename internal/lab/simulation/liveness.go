@@ -142,10 +142,10 @@ func (s *simulation) checkFaultsWereMasked() {
 		s.reportViolation("%d batches were cut, expected at most %d", s.monitor.chain.finalizedCut, maxCuts)
 	}
 	restrictionTimes := s.findRestrictionTimes()
-	for _, envelope := range s.history.Envelopes {
+	for index, envelope := range s.history.Envelopes {
 		restrictedAt, isRestricted := restrictionTimes[envelope.Trader]
 		// An SDK that knows the quota refuses the excess before it seals it, instead of getting over_quota.
-		exceedsQuota := isRestricted && envelope.FinishedAt > restrictedAt && envelope.SealedAt == 0 && envelope.RefusalCode == "overloaded"
+		exceedsQuota := isRestricted && envelope.FinishedAt > restrictedAt && envelope.SealedAt == 0 && slices.Contains(s.quotaRefusalIndexes, index)
 		isServed := envelope.Status == protocol.OutcomeApplied || envelope.Status == protocol.OutcomeOverQuota || exceedsQuota
 		if envelope.Behavior == history.BehaviorHonest && envelope.Disposition != history.DispositionUntracked && !isServed {
 			s.reportViolation("an honest envelope, sealed at %v, ended with disposition %d, status %v in batch %d, refusal %q",

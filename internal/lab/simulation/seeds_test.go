@@ -78,7 +78,9 @@ func TestRegressionSeeds(t *testing.T) {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				require.NoError(t, runSeed(seed).Err)
+				result := runSeed(seed)
+				require.NoError(t, result.Err)
+				require.Zero(t, result.Counters["abandoned_snapshots"])
 			})
 		}
 	}

@@ -78,6 +78,8 @@ type simulation struct {
 	counters      map[string]uint64
 	traceChecksum uint32
 	traceBuffer   [8]byte
+	// quotaRefusalIndexes lists the envelopes of history that an SDK refused because their trader had used its quota.
+	quotaRefusalIndexes []int
 }
 
 // violation is the panic value that ends a run.
