@@ -29,12 +29,15 @@ import (
 // A genesis fixes its nodes' ports, so only the test that listens on fixtureLockAddress may run a fixture.
 const fixtureLockAddress = "127.0.0.1:16320"
 
+const proposeCommand = "amendment propose rules.json --network network.json --check-with gateway0"
+
 // releaseFixture is an extracted archive of scripts/record-release-fixture.
 type releaseFixture struct {
 	*clustertest.Shell
 	t *testing.T
 }
 
+// KIWARA_PREVIOUS_RELEASE may name the binary of an earlier release, which then trades during the first amendment.
 func TestNetworkOfAnEarlierRelease(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"} {
@@ -63,29 +66,39 @@ func checkUpgrade(t *testing.T, f releaseFixture) {
 	require.Regexp(t, `"filled": ?"24"`, sale)
 	f.RequireSuccess("%s", auditCommand)
 
-	effectiveBatch := f.amendRulesUnderLoad(admin.NewClient(adminAddress))
+	gateway, clientExecutable := admin.NewClient(adminAddress), cmp.Or(os.Getenv("KIWARA_PREVIOUS_RELEASE"), f.Executable)
+	state, err := gateway.GetGovernance(t.Context())
+	require.NoError(t, err)
+	f.requireInvalidProposalsRefused(state.Parameters.RevealMode)
+	if state.Parameters.RulesVersion < protocol.Rules2 {
+		f.amendRulesUnderLoad(gateway, protocol.Rules2, clientExecutable)
+		clientExecutable = f.Executable // A client of a release with rules 1 is upgraded before any later rules.
+	}
+	effectiveBatch := f.amendRulesUnderLoad(gateway, protocol.LatestRules, clientExecutable)
 	var report audit.Report
 	require.NoError(t, json.Unmarshal([]byte(f.RequireSuccess("%s", auditCommand)), &report))
 	require.Greater(t, report.LastBatch, effectiveBatch)
 }
 
-// amendRulesUnderLoad trades before, in and after the first batch of the latest rules, and returns that batch.
-// KIWARA_PREVIOUS_RELEASE may name the binary of an earlier release, which then does the trading.
-func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBatch uint64) {
+func (f releaseFixture) requireInvalidProposalsRefused(mode protocol.RevealMode) {
+	f.RequireFailure("effective_batch is 5, expected at least", "%s --effective-batch 5 --set rules_version=%d", proposeCommand, protocol.LatestRules)
+	f.RequireFailure("shard_count is fixed", "%s --effective-batch 9999 --set shard_count=2", proposeCommand)
+	if mode == protocol.RevealTrader {
+		f.RequireFailure("requires reveal_mode escrow", "%s --effective-batch 9999 --escrow-epoch", proposeCommand)
+	}
+}
+
+// amendRulesUnderLoad lets clientExecutable trade before, in and after the first batch of rules, and returns that batch.
+func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client, rules protocol.RulesVersion, clientExecutable string) (effectiveBatch uint64) {
 	const marginBatches = 10
 	getState := func() admin.Governance {
 		state, err := gateway.GetGovernance(f.t.Context())
 		require.NoError(f.t, err)
 		return state
 	}
-	const propose = "amendment propose rules.json --network network.json --check-with gateway0"
-	f.RequireFailure("effective_batch is 5, expected at least", "%s --effective-batch 5 --set rules_version=%d", propose, protocol.LatestRules)
-	f.RequireFailure("shard_count is fixed", "%s --effective-batch 9999 --set shard_count=2", propose)
-	if getState().Parameters.RevealMode == protocol.RevealTrader {
-		f.RequireFailure("requires reveal_mode escrow", "%s --effective-batch 9999 --escrow-epoch", propose)
-	}
-	effectiveBatch = getState().Batch + 4*marginBatches
-	f.RequireSuccess("%s --effective-batch %d --set rules_version=%d --set batch_interval_ms=100", propose, effectiveBatch, protocol.LatestRules)
+	require.NoError(f.t, os.RemoveAll(filepath.Join(f.Directory, "rules.json")))
+	effectiveBatch = getState().Batch + uint64(4*marginBatches*max(1, 200/getState().Parameters.BatchIntervalMS)) // 8 s at either interval
+	f.RequireSuccess("%s --effective-batch %d --set rules_version=%d --set batch_interval_ms=100", proposeCommand, effectiveBatch, rules)
 	f.RequireFailure("signature count is 0", "amendment submit rules.json gateway0")
 	for signer := range 5 {
 		f.RequireSuccess("amendment sign rules.json --network network.json --key matcher%d/node.key", signer)
@@ -93,7 +106,7 @@ func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBat
 	require.Contains(f.t, f.RequireSuccess("amendment submit rules.json gateway0"), "Confirmed by")
 
 	trader := *f.Shell
-	trader.Executable = cmp.Or(os.Getenv("KIWARA_PREVIOUS_RELEASE"), f.Executable)
+	trader.Executable = clientExecutable
 	for isDone := false; !isDone; {
 		isDone = getState().Batch > effectiveBatch+marginBatches
 		trader.RequireSuccess("order buy ACME-USD 1 101 --network network.json --trader 1 --key 1.key")
@@ -102,7 +115,7 @@ func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBat
 		trader.RequireSuccess("statement --network network.json --trader 2 --key 2.key")
 	}
 	require.Equal(f.t, 100, getState().Parameters.BatchIntervalMS)
-	require.Contains(f.t, f.RequireSuccess("amendment list gateway0"), fmt.Sprint("has rules_version ", protocol.LatestRules))
+	require.Contains(f.t, f.RequireSuccess("amendment list gateway0"), fmt.Sprint("has rules_version ", rules))
 	require.Contains(f.t, f.RequireSuccess("amendment submit rules.json gateway0"), "Confirmed by", "a repeated submission succeeds")
 	return effectiveBatch
 }

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"bytes"
 	"io"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -58,7 +59,10 @@ func TestOnlySignedAmendmentsAreAdopted(t *testing.T) {
 	h.advanceTime(time.Second)
 	h.acceptConnection(amended.EncodeAmendments()...)
 	require.Equal(t, amended.NetworkFile, h.core.Network().NetworkFile)
-	require.Equal(t, amended.PeriodAt(102), h.core.Network().PeriodAt(102))
+	require.Equal(t, amended.LiveAmendments(), h.core.Network().LiveAmendments())
+	for _, batch := range []uint64{0, 101, 102, math.MaxUint64} {
+		require.Equal(t, amended.PeriodAt(batch), h.core.Network().PeriodAt(batch), "batch %d", batch)
+	}
 }
 
 func TestRepeatedBatchIsNotDelivered(t *testing.T) {
