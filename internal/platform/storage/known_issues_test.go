@@ -21,7 +21,7 @@ func TestDamagedSyncIsReportedAsAGap(t *testing.T) {
 		file, err := disk.Root().Open(firstSegmentName)
 		require.NoError(t, err)
 		start, end := positions[damagedIndex].Offset, positions[damagedIndex+1].Offset
-		_, err = file.WriteAt(make([]byte, end-start), int64(start))
+		_, err = file.WriteAt(make([]byte, end-start), start)
 		require.NoError(t, err)
 		_, err = storage.OpenLog(disk.Root(), options, func(storage.Position, []byte) error { return nil })
 		require.NoError(t, err)
