@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func TestSeenBatchOutlivesARewriteOfTheNetworkFile(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	path, network := filepath.Join(t.TempDir(), "network.json"), protocoltest.NewFixtureNetwork()
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	store, err := openSeenBatchStore(path, network)
+	require.NoError(t, err)
+	require.NoError(t, store.writeBatch(100))
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+	store, err = openSeenBatchStore(path, network)
+	require.NoError(t, err)
+	batch, err := store.readBatch()
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, 316, func(t testing.TB) { require.EqualValues(t, 100, batch) })
+}
