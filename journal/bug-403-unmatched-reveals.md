@@ -10,6 +10,11 @@
 The quota alone would have passed the reproduction, but 30 traders would still have emptied the pool.
 
 **Cost and limits.** One trader's failover gets 6 MiB of the default pool plus its part, instead of 8 MiB. With 40,000 traders at one gateway, the guaranteed part is about 100 bytes, and the rest still goes to whoever comes first.
-A gateway reads a raised quota again only when the trader submits envelopes there. Under rules 1 and 2 it knows no quotas. A faulty gateway can still send reveal chunks under escrow (bug 416).
+Under rules 1 and 2 it knows no quotas. A faulty gateway can still send reveal chunks under escrow (bug 416).
+
+**An independent attempt to break it** showed that a standby's quota could be out of date, so that a raised quota dropped valid reveals. The bound now applies only to a quota that was read in the last 2 s, and an excess reads it again
+(`TestQuotaThatWasRaisedAfterAStandbysLoginDropsNoReveal`).
+
+**Open.** With 512 traders at a gateway, 26 of them still displaced a reveal of 1,024 orders. `TestOtherTradersCannotDisplaceALargeReveal` is expected to fail. A full fix needs the second gateway to see the envelope, or its acknowledgment, with the reveal.
 
 **Tests.** `TestRevealsForAnEscrowBatchAreDropped` and `TestUnmatchedRevealsAreBoundedByTheQuota` (7.4 MB forwarded without the fix), and `TestOtherTradersCannotUseUpATradersUnreservedBytes`.

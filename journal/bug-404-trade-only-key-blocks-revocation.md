@@ -10,4 +10,7 @@
 
 **Cost.** A trader that uses a full and a trade-only key at one gateway gets two shares of credit, as one that uses two gateways does.
 
+**Open.** The matchers still share the quota between a trader's keys, in the order of nonces, so a thief who fills it in every batch keeps the revocation at `over_quota`. `TestTradeOnlyKeyTakesNoQuotaOfAFullKey` is expected to fail.
+A fix changes verdicts and the matchers' snapshots, which do not record the kind of a key. It has not been tried.
+
 **Tests.** `TestTradeOnlyKeyTakesNoConnectionOfAFullKey` and `TestTradeOnlyKeyTakesNoCreditOfAFullKey`.

@@ -8,3 +8,5 @@
 - **Rejected.** Refusing a connection's envelopes after any rejected credential would break clients that continue with their other traders. Excusing them would let anyone withhold after one false credential.
 - **Cost.** Two traders that cooperate can have misses excused by revoking a key. The Go SDK of 0.4.0 keeps the second cause.
 - **Tests.** `TestRevocationExcusesOnlyTheOtherTradersOfAConnection`, and `TestRejectedKeyStopsOnlyItsTrader`, which used to expect the reconnection.
+
+**An independent attempt to break it** let one trader withhold for free, by filling its own part of the budget for large frames. A close for that cause is no longer excused (`TestOnlyOthersUseOfTheInputBudgetForcesAClose`).

@@ -10,6 +10,9 @@
 
 **Rejected.** Exiting on EIO, as on EMFILE: one bad sector would keep a node down. Rereading inside each store: consensus, the chunk pool and the ledger's pipeline would each need a path for late records.
 
-**Cost.** A permanently unreadable file stays until an operator deletes it. A matcher keeps its logs for one more snapshot interval after an EIO. A node may restart once after a transient error.
+**Cost.** A permanently unreadable file stays until an operator deletes it. A matcher keeps its logs for one more snapshot interval after an EIO. A node may restart after a transient error.
+
+**An independent attempt to break it** used a disk on which 0.2 to 2% of reads fail. A node restarted in a loop, because its start counted as the stall; now the time runs from the end of the start, and doubles with each restart (`TestEachRestartForReadErrorsDoublesTheTimeToBecomeReady`).
+A matcher never pruned, because each error postponed that again; now a postponed pruning goes ahead at the next snapshot (`TestReadErrorsInEveryIntervalDoNotStopPruning`).
 
 **Test.** `TestTransientReadErrorOnFiveMatchersDestroysNoKey`, `TestUnreadableFileIsMergedOnceItIsReadable`, `TestUnreadableAmendmentsAreNotOverwritten`, `TestUnreadableChunkDelaysPruningUntilALaterSnapshot`, `TestSpooledFileOutlastsATransientReadError`, `TestBatchThatWasUnreadableWhenItWasIndexedIsFound`.

@@ -18,3 +18,12 @@ func TestNodeIsStalledWithoutServiceOrProgress(t *testing.T) {
 	require.True(t, detector.observeStatus(node.Status{Batch: 2}, 13*time.Second, interval))
 	require.False(t, detector.observeStatus(node.Status{Ready: true, Batch: 3}, 14*time.Second, interval))
 }
+
+func TestEachRestartForReadErrorsDoublesTheTimeToBecomeReady(t *testing.T) {
+	const interval, startedAt = 200 * time.Millisecond, 5 * time.Second
+	detector := stallDetector{progressedAt: startedAt, restartCount: 2}
+	require.False(t, detector.observeStatus(node.Status{}, startedAt+7*time.Second, interval))
+	require.True(t, detector.observeStatus(node.Status{}, startedAt+8*time.Second, interval))
+	require.False(t, detector.observeStatus(node.Status{Ready: true, Batch: 1}, 20*time.Second, interval))
+	require.True(t, detector.observeStatus(node.Status{Ready: true, Batch: 1}, 22*time.Second, interval), "service resets the delay")
+}

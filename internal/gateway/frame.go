@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -73,34 +74,46 @@ func DecodeFrame(network *protocol.Network, data []byte) Frame {
 	return frame
 }
 
-func (f *Frame) addMessage(network *protocol.Network, message *kiwarav1.ClientMessage, encoded []byte) (err error) {
-	added := request{ClientMessage: message}
+// addMessage keeps envelopes and reveals decoded, unless the frame has many small messages.
+func (f *Frame) addMessage(network *protocol.Network, message *kiwarav1.ClientMessage, encoded []byte) error {
+	const maxSmallRequests, smallMessageBytes = 16, 1 << 10
+	decoded, err := decodeRequest(network, message)
+	hasPayload := len(decoded.submissions) > 0 || len(decoded.openings) > 0
 	switch last := len(f.requests) - 1; {
-	case len(message.GetSubmit().GetEnvelopes()) > 0:
-		added.submissions, err = ingest.DecodeSubmissions(network, message.GetSubmit().GetEnvelopes())
-	case len(message.GetReveal().GetReveals()) > 0:
-		added.openings, err = ingest.DecodeOpenings(network, message.GetReveal().GetReveals())
+	case hasPayload && (len(f.requests) < maxSmallRequests || len(encoded) > smallMessageBytes):
+		f.requests = append(f.requests, decoded)
 	case last >= 0 && f.requests[last].run != nil:
 		f.requests[last].run = protowire.AppendBytes(f.requests[last].run, encoded)
-		return nil
 	default:
-		added = request{run: protowire.AppendBytes(nil, encoded)}
+		f.requests = append(f.requests, request{run: protowire.AppendBytes(nil, encoded)})
 	}
-	f.requests = append(f.requests, added)
 	return err
 }
 
-// peekMessage returns the next message of r, which may be nil, and the rest of its run.
-func (r *request) peekMessage() (message *kiwarav1.ClientMessage, rest []byte) {
+func decodeRequest(network *protocol.Network, message *kiwarav1.ClientMessage) (decoded request, err error) {
+	decoded.ClientMessage = message
+	switch body := message.Body.(type) {
+	case *kiwarav1.ClientMessage_Submit:
+		decoded.submissions, err = ingest.DecodeSubmissions(network, body.Submit.GetEnvelopes())
+	case *kiwarav1.ClientMessage_Reveal:
+		decoded.openings, err = ingest.DecodeOpenings(network, body.Reveal.GetReveals())
+	}
+	return decoded, err
+}
+
+// peekMessage returns the next message of r, and the rest of its run.
+func (r *request) peekMessage(network *protocol.Network) (next request, rest []byte) {
 	if r.run == nil {
-		return r.ClientMessage, nil
+		return *r, nil
 	}
 	encoded, length := protowire.ConsumeBytes(r.run)
-	message = new(kiwarav1.ClientMessage)
-	if err := message.UnmarshalVT(encoded); err != nil {
+	message := new(kiwarav1.ClientMessage)
+	unmarshalErr := message.UnmarshalVT(encoded)
+	next, err := decodeRequest(network, message)
+	if err := errors.Join(unmarshalErr, err); err != nil {
 		panic(fmt.Sprintf("a message that was decoded before is invalid: %v", err))
 	}
-	return message, r.run[length:]
+	return next, r.run[length:]
 }
 
 // checkFrameLimits runs before decoding, because each two-byte empty message

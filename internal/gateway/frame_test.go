@@ -30,6 +30,9 @@ func TestWaitingFrameHoldsLittleMoreThanItsLength(t *testing.T) {
 	for name, messages := range map[string][]*kiwarav1.ClientMessage{
 		"queries": repeatMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetHistory{GetHistory: &kiwarav1.GetHistory{}}}),
 		"submits": repeatMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{}}}),
+		"reveals": slices.Repeat([]*kiwarav1.ClientMessage{
+			{Body: &kiwarav1.ClientMessage_Reveal{Reveal: &kiwarav1.Reveal{Reveals: new(protocol.Reveal).Append(nil)}}}, {},
+		}, 400),
 		"credentials": {{Body: &kiwarav1.ClientMessage_Authenticate{
 			Authenticate: &kiwarav1.Authenticate{Credentials: slices.Repeat([]*kiwarav1.Credential{{}}, 8000)},
 		}}},
@@ -56,5 +59,20 @@ func TestQueriesAndEnvelopesOfOneFrameAreAllHandled(t *testing.T) {
 	require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(sealed).Code)
 	for requestID := uint64(100); requestID <= 102; requestID++ {
 		require.Len(t, client.replies[requestID], 1)
+	}
+}
+
+func TestEveryEnvelopeOfAFrameOfManyMessagesIsSubmitted(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	var envelopes []*sealedEnvelope
+	var messages []*kiwarav1.ClientMessage
+	for range 40 {
+		envelopes = append(envelopes, client.sealBuy(1))
+		messages = append(messages, wrapBody(&kiwarav1.Submit{Envelopes: envelopes[len(envelopes)-1].Append(nil)}))
+	}
+	client.sendMessages(messages...)
+	for _, sealed := range envelopes {
+		require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(sealed).Code)
 	}
 }

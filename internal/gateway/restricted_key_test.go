@@ -3,11 +3,13 @@ package gateway_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -54,4 +56,21 @@ func TestTradeOnlyKeyTakesNoCreditOfAFullKey(t *testing.T) {
 	revocation := owner.submitEnvelope(owner.sealOperations(1, protocol.Operation{Kind: protocol.OperationRevokeKey, Key: key.PublicKey()}))
 	cluster.WaitUntil("an answer", func() bool { return len(owner.refusals) > 0 || owner.verdicts[revocation.id].Code != 0 })
 	require.Empty(t, owner.refusals)
+}
+
+// The matchers admit a trader's envelopes in the order of their nonces, whatever their keys.
+func TestTradeOnlyKeyTakesNoQuotaOfAFullKey(t *testing.T) {
+	const quotaSlots = 16
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.TraderQuotaSlots = quotaSlots })
+	key := addTradeOnlyKey(t, cluster)
+	cluster.RunFor(3 * time.Second)
+	thief, _ := connectWithKey(t, cluster, key)
+	owner := connectClient(t, cluster, 0, 1)
+	sealed := thief.sealOperations(1, slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, quotaSlots)...)
+	sealed.id = sealed.Sign(cluster.Network, key)
+	revocation := owner.sealOperations(1, protocol.Operation{Kind: protocol.OperationRevokeKey, Key: key.PublicKey()})
+	thief.submitEnvelope(sealed)
+	verdict := owner.waitForVerdict(owner.submitEnvelope(revocation))
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: verdict.Batch}, thief.waitForVerdict(sealed))
+	knownissue.ExpectFailure(t, 404, func(t testing.TB) { require.Equal(t, protocol.VerdictAdmitted, verdict.Code) })
 }

@@ -145,9 +145,9 @@ func (s *Session) handleQueuedFrames() {
 // handleNextMessage handles the first message of frame, unless its charge suspends s.
 func (s *Session) handleNextMessage(frame *Frame) {
 	next := &frame.requests[0]
-	message, rest := next.peekMessage()
+	message, rest := next.peekMessage(s.gateway.config.Network)
 	if !next.isCharged {
-		s.chargeRequest(next.frameTime + getRequestTime(message))
+		s.chargeRequest(next.frameTime + getRequestTime(message.ClientMessage))
 		next.frameTime, next.isCharged = 0, true
 	}
 	if s.isSuspended {
@@ -157,9 +157,7 @@ func (s *Session) handleNextMessage(frame *Frame) {
 	if len(rest) == 0 {
 		frame.requests = frame.requests[1:]
 	}
-	if message != nil {
-		s.handleRequest(message, next)
-	}
+	s.handleRequest(&message)
 }
 
 // chargeRequest suspends s until its owner has earned requestTime. Sessions of one owner
@@ -199,8 +197,11 @@ func getRequestTime(request *kiwarav1.ClientMessage) time.Duration {
 	return readRequestTime + idTime*time.Duration(idCount)
 }
 
-func (s *Session) handleRequest(message *kiwarav1.ClientMessage, request *request) {
-	g := s.gateway
+func (s *Session) handleRequest(request *request) {
+	g, message := s.gateway, request.ClientMessage
+	if message == nil {
+		return
+	}
 	switch body := message.Body.(type) {
 	case *kiwarav1.ClientMessage_Submit:
 		s.submitEnvelopes(request.submissions, body.Submit.PreviousGateway)

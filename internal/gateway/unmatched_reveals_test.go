@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,4 +43,15 @@ func TestUnmatchedRevealsAreBoundedByTheQuota(t *testing.T) {
 	byteCount := measureForwardedBytes(t, cluster)
 	require.Positive(t, byteCount)
 	require.Less(t, byteCount, quotaSlots*(protocol.MaxBodyBytesPerSlot+protocol.RevealOverheadBytes)+protocol.ChunkOverheadBytes)
+}
+
+func TestQuotaThatWasRaisedAfterAStandbysLoginDropsNoReveal(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.TraderQuotaSlots = 16 })
+	standby, carrier := connectClient(t, cluster, 1, 1), connectClient(t, cluster, 0, 0)
+	carrier.settleOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitQuotaSlots, Value: 8192}})
+	cluster.RunFor(3 * time.Second)
+	carrier = connectClient(t, cluster, 0, 1)
+	sealed := carrier.submitEnvelope(carrier.sealOperations(1, slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, 1024)...))
+	standby.revealEnvelope(sealed, carrier.waitForVerdict(sealed).Batch)
+	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_APPLIED, carrier.waitForOutcome(sealed).Status)
 }

@@ -100,7 +100,7 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 				a.readOnlyTraders = append(a.readOnlyTraders, credential.Trader)
 			}
 			if added := a.session.FindTrader(trader); added != nil {
-				storeQuota(added, record)
+				a.authenticator.storeQuota(added, record)
 			}
 			if slots := record.Limits[protocol.LimitQuotaSlots]; slots != 0 && isAdded {
 				a.quotas = append(a.quotas, &kiwarav1.TraderQuota{Trader: credential.Trader, QuotaSlots: slots})

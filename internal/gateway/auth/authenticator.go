@@ -159,13 +159,13 @@ func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, 
 func (a *Authenticator) RefreshQuota(trader *session.Trader) {
 	a.ledger.ReadTrader(a.ledger.Watermark(), trader.ID, func(record ledgerrpc.Trader, err error) {
 		if err == nil {
-			storeQuota(trader, record)
+			a.storeQuota(trader, record)
 		}
 	})
 }
 
-func storeQuota(trader *session.Trader, record ledgerrpc.Trader) {
-	trader.Credit.QuotaSlots.Store(int64(record.Limits[protocol.LimitQuotaSlots]))
+func (a *Authenticator) storeQuota(trader *session.Trader, record ledgerrpc.Trader) {
+	trader.StoreQuota(a.environment.Now(), int64(record.Limits[protocol.LimitQuotaSlots]))
 }
 
 // ApplyRevocations closes the sessions that authenticated with a key that batch revoked.

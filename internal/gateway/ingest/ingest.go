@@ -33,7 +33,7 @@ type Config struct {
 	Key   *signature.PrivateKey
 	// SessionLoops call SubmitReveals.
 	SessionLoops []node.Loop
-	// RefreshQuota is called on a session loop for a trader whose quota matters and may have changed.
+	// RefreshQuota is called on any loop for a trader whose quota matters and may have changed.
 	RefreshQuota func(*session.Trader)
 	// CountTraders returns the number of traders that have authenticated. It is safe for concurrent use.
 	CountTraders func() int

@@ -34,8 +34,8 @@ type Submission struct {
 type Opening struct {
 	reveal     protocol.Reveal
 	commitment protocol.Hash
-	// account is set by SubmitReveals.
-	account *flow.Account
+	// trader is set by SubmitReveals.
+	trader *session.Trader
 }
 
 type sessionOpenings struct {
@@ -266,11 +266,9 @@ func findRevealingTrader(client *session.Session, opening *Opening) *session.Tra
 func (i *Ingest) SubmitReveals(client *session.Session, batch uint64, openings []Opening) {
 	receivedCount := len(openings)
 	for index := range openings {
-		if trader := findRevealingTrader(client, &openings[index]); trader != nil {
-			openings[index].account = &trader.Credit
-		}
+		openings[index].trader = findRevealingTrader(client, &openings[index])
 	}
-	openings = slices.DeleteFunc(openings, func(candidate Opening) bool { return candidate.account == nil })
+	openings = slices.DeleteFunc(openings, func(candidate Opening) bool { return candidate.trader == nil })
 	if len(openings) < receivedCount {
 		i.loop.Metrics().AddCounter("dropped_reveals", uint64(receivedCount-len(openings)))
 		cloneBodies(openings)

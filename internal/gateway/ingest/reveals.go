@@ -3,7 +3,6 @@ package ingest
 import (
 	"bytes"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -167,12 +166,23 @@ func (p *revealPacker) tryAccept(reveals *batchReveals, candidate *Opening) bool
 		delete(reveals.unopened, key)
 		return true
 	}
-	limits := unreservedLimits{getUnreservedRevealBytes(&p.config.Network.Parameters), p.config.CountTraders(), math.MaxInt}
-	// No batch admits more of a trader than its quota, so valid reveals stay within this.
-	if quotaSlots := p.getGrant().GetQuotaSlots(candidate.account); quotaSlots > 0 {
-		limits.quotaBytes = quotaSlots * (protocol.MaxBodyBytesPerSlot + protocol.RevealOverheadBytes)
+	size := protocol.RevealOverheadBytes + bodyBytes
+	limits := unreservedLimits{getUnreservedRevealBytes(&p.config.Network.Parameters), p.config.CountTraders()}
+	return !p.exceedsQuota(candidate.trader, reveals.unreserved.countBytes(trader)+size) && reveals.unreserved.tryTake(trader, size, limits)
+}
+
+// exceedsQuota reports whether no batch can have admitted reveals of byteCount bytes from trader. A standby's
+// quota may be long out of date, so it counts only once it has been read again.
+func (p *revealPacker) exceedsQuota(trader *session.Trader, byteCount int) bool {
+	quotaSlots := p.getGrant().GetQuotaSlots(&trader.Credit)
+	if quotaSlots == 0 || byteCount <= quotaSlots*(protocol.MaxBodyBytesPerSlot+protocol.RevealOverheadBytes) {
+		return false
 	}
-	return reveals.unreserved.tryTake(trader, protocol.RevealOverheadBytes+bodyBytes, limits)
+	isCurrent, needsRefresh := trader.RecordExcess(p.environment.Now())
+	if needsRefresh {
+		p.config.RefreshQuota(trader)
+	}
+	return isCurrent
 }
 
 func (p *revealPacker) appendReveal(reveals *batchReveals, reveal protocol.Reveal) {

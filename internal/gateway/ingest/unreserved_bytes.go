@@ -16,8 +16,12 @@ type unreservedBytes struct {
 type traderBytes struct{ guaranteed, shared int }
 
 type unreservedLimits struct {
-	// capacity is for all traders, of which traderCount may send reveals. quotaBytes is for the one that does.
-	capacity, traderCount, quotaBytes int
+	// capacity is for all traders, of which traderCount may send reveals.
+	capacity, traderCount int
+}
+
+func (u *unreservedBytes) countBytes(trader protocol.TraderID) int {
+	return u.traders[trader].guaranteed + u.traders[trader].shared
 }
 
 // tryTake takes size bytes from the trader's equal part, which no other trader can use up, or else from the
@@ -25,8 +29,6 @@ type unreservedLimits struct {
 func (u *unreservedBytes) tryTake(trader protocol.TraderID, size int, limits unreservedLimits) bool {
 	used, guaranteedCapacity := u.traders[trader], limits.capacity/guaranteedBytesDivisor
 	switch {
-	case used.guaranteed+used.shared+size > limits.quotaBytes:
-		return false
 	case used.guaranteed+size <= guaranteedCapacity/max(limits.traderCount, 1) && u.guaranteed+size <= guaranteedCapacity:
 		used.guaranteed += size
 		u.guaranteed += size

@@ -1,11 +1,11 @@
 package ingest
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -15,12 +15,24 @@ func TestOtherTradersCannotUseUpATradersUnreservedBytes(t *testing.T) {
 	totalBytes := 0
 	for trader := range protocol.TraderID(traderCount) {
 		isLast := trader == traderCount-1
-		require.True(t, !isLast || unreserved.tryTake(trader, 32<<10, unreservedLimits{capacity, traderCount, math.MaxInt}))
+		require.True(t, !isLast || unreserved.tryTake(trader, 32<<10, unreservedLimits{capacity, traderCount}))
 		for size := capacity; size > 0 && !isLast; size /= 2 {
-			for unreserved.tryTake(trader, size, unreservedLimits{capacity, traderCount, math.MaxInt}) {
+			for unreserved.tryTake(trader, size, unreservedLimits{capacity, traderCount}) {
 				totalBytes += size
 			}
 		}
 	}
 	require.LessOrEqual(t, totalBytes+32<<10, capacity)
+}
+
+func TestOtherTradersCannotDisplaceALargeReveal(t *testing.T) {
+	const revealBytes = 16 << 10
+	var unreserved unreservedBytes
+	limits := unreservedLimits{capacity: 16 << 20, traderCount: 512}
+	for trader := range protocol.TraderID(32) {
+		for unreserved.tryTake(1+trader, 1<<10, limits) {
+			continue
+		}
+	}
+	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.True(t, unreserved.tryTake(0, revealBytes, limits)) })
 }

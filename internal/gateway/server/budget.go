@@ -8,6 +8,9 @@ import (
 	"kiwara.example/kiwara/internal/platform/fairqueue"
 )
 
+// errOwnInputBudget is the owner's own doing, unlike errInputBudget, and so excuses no missed reveal.
+var errOwnInputBudget = errors.New("the owner's part of the budget for large frames is used up")
+
 var errInputEvicted = errors.New("the source holds the most of the budget for large frames, which another source needs")
 
 // aborter is the part of a wspool.Connection that an inputBudget uses.
@@ -53,6 +56,13 @@ func (b *inputBudget) tryExtend(reserved *reservation, socket aborter, bytes, ca
 	b.totalBytes += bytes
 	reserved.bytes += bytes
 	return true
+}
+
+// exceedsOwnPart reports whether tryExtend would fail for a trader even if nobody else used the budget.
+func (b *inputBudget) exceedsOwnPart(reserved *reservation, bytes, capacity int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !reserved.party.IsAnonymous && b.ownerBytes[reserved.party.Owner]+bytes > capacity/2
 }
 
 // makeAnonymousRoom reports whether source can add bytes within maxBytes for all sources. It needs the mutex.

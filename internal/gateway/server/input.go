@@ -71,10 +71,14 @@ func (i *input) ReserveBytes(count int) error {
 	if i.reserved.bytes == 0 {
 		i.reserved.party = i.session.GetParty()
 	}
-	if !i.handler.inputBudget.tryExtend(&i.reserved, i.socket, count, i.handler.limits.inputBytes) {
-		return errInputBudget
+	budget, capacity := &i.handler.inputBudget, i.handler.limits.inputBytes
+	switch {
+	case budget.tryExtend(&i.reserved, i.socket, count, capacity):
+		return nil
+	case budget.exceedsOwnPart(&i.reserved, count, capacity):
+		return errOwnInputBudget
 	}
-	return nil
+	return errInputBudget
 }
 
 // HandleMessage implements wspool.Receiver.

@@ -141,3 +141,13 @@ func TestUnreadHTTPRepliesOfOneSourceDelayNoOtherSource(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, http.StatusOK, response.StatusCode)
 }
+
+func TestOnlyOthersUseOfTheInputBudgetForcesAClose(t *testing.T) {
+	const capacity = 100
+	budget := inputBudget{ownerBytes: map[*session.Owner]int{}}
+	first, second := reservation{party: session.Party{Owner: new(session.Owner)}}, reservation{party: session.Party{Owner: new(session.Owner)}}
+	require.True(t, budget.tryExtend(&first, nil, capacity/2, capacity))
+	require.True(t, budget.exceedsOwnPart(&first, 1, capacity))
+	require.False(t, budget.tryExtend(&second, nil, capacity/2, capacity))
+	require.False(t, budget.exceedsOwnPart(&second, capacity/2, capacity))
+}

@@ -53,3 +53,20 @@ func TestUnreadableChunkDelaysPruningUntilALaterSnapshot(t *testing.T) {
 	require.False(t, s.PermitsPruning(20, 25))
 	require.True(t, s.PermitsPruning(30, 35))
 }
+
+func TestReadErrorsInEveryIntervalDoNotStopPruning(t *testing.T) {
+	disk := memoryfs.New()
+	s := openTestStore(t, disk)
+	permittedCount := 0
+	for batch := uint64(10); batch <= 60; batch += 10 {
+		reference, encoded := newRevealChunk(byte(batch + 5))
+		disk.UnreadablePrefix = ""
+		s.flushChunk(reference, encoded)
+		disk.UnreadablePrefix = chunkDirectory
+		require.Nil(t, s.readChunk(reference))
+		if s.PermitsPruning(batch, batch+5) {
+			permittedCount++
+		}
+	}
+	require.Equal(t, 3, permittedCount)
+}

@@ -104,10 +104,14 @@ func (s *Store) CheckResponsive() error {
 
 // PermitsPruning reports whether the logs may be pruned to the snapshot of baseBatch. Records that gave EIO are in no index,
 // but may be intact and the last copies, so they stay until a snapshot follows the batch that was finalized at the time.
+// A later error waits for the next call, so that a disk with errors in every interval is still pruned.
 func (s *Store) PermitsPruning(baseBatch, finalizedBatch uint64) bool {
 	count := s.Votes.writer.log.CountReadErrors() + s.Chunks.writer.log.CountReadErrors() + s.Keys.writer.log.CountReadErrors()
-	if count > s.readErrorCount {
+	if count > s.readErrorCount && s.retainedBatch == 0 {
 		s.readErrorCount, s.retainedBatch = count, finalizedBatch+1
 	}
-	return baseBatch >= s.retainedBatch
+	if baseBatch >= s.retainedBatch {
+		s.retainedBatch = 0
+	}
+	return s.retainedBatch == 0
 }
