@@ -8,6 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -75,4 +78,17 @@ func TestExpiredPageFailsAtOnce(t *testing.T) {
 	reply := client.callGateway(&kiwarav1.GetBalances{Trader: 1, Accounts: []uint64{2, 3}, Batch: &expiredBatch})
 	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, reply.GetError().GetCode())
 	require.Less(t, cluster.Now()-startedAt, 50*time.Millisecond)
+}
+
+// Until it fails, the query holds its part of the budget of all queries.
+func TestExpiredPageFailsAtOnceWhileAReplicaIsSlow(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	expiredBatch := client.callGateway(&kiwarav1.GetTrader{Trader: 1}).GetTrader().Batch
+	expireBatches(cluster)
+	cluster.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Ledger(0) }
+	startedAt := cluster.Now()
+	reply := client.callGateway(&kiwarav1.GetBalances{Trader: 1, Accounts: []uint64{2, 3}, Batch: &expiredBatch})
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, reply.GetError().GetCode())
+	knownissue.ExpectFailure(t, 402, func(t testing.TB) { require.Less(t, cluster.Now()-startedAt, 50*time.Millisecond) })
 }

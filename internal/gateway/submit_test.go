@@ -393,7 +393,9 @@ func TestNewGatewayExpectsTheRetainedNoticesOfItsPreviousProcess(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	cluster.StartGateway(0)
 	retainedBytes := protocol.RetainedNoticeBatches * protocol.MaxVerdictBytes * cluster.Network.Parameters.GatewayBatchEnvelopes
-	require.GreaterOrEqual(t, cluster.GetEnvironment(node.Gateway(0)).ExpectedBytes[node.KindCutNotice], len(cluster.Network.Matchers)*retainedBytes)
+	// The first tick requests the notices of one matcher again.
+	requestCount := len(cluster.Network.Matchers) + 1
+	require.Equal(t, requestCount*retainedBytes, cluster.GetEnvironment(node.Gateway(0)).ExpectedBytes[node.KindCutNotice])
 }
 
 func TestChunkThatNoCutIncludesDoesNotBlockTheChain(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/protocol"
@@ -36,4 +37,20 @@ func TestStopDuringAMoveNeedsAMajorityOfThePlacementInForce(t *testing.T) {
 		}
 		require.Equal(t, test.isApproved, Action{Node: node.Ledger(0)}.Check(network, statuses) == nil, "%+v", test)
 	}
+}
+
+// A matcher that starts after the effective batch waits for a majority of the new hosts.
+func TestMatcherIsNotStoppedWhileItCouldNotRestart(t *testing.T) {
+	const moveBatch = 1000
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	added := []protocol.Member{protocoltest.NewLedgerMember(3), protocoltest.NewLedgerMember(4)}
+	protocoltest.Amend(network, moveBatch, network.NewPlacementChange(slices.Repeat([][]int{{0, 3, 4}}, network.Parameters.ShardCount), added, nil))
+	var statuses []admin.Status
+	for _, id := range network.ListNodesAt(0) {
+		status := admin.Status{Network: network.ID, Node: id}
+		status.Ready, status.Batch, status.Details = true, moveBatch, []byte(`{"shards": [0, 1, 2, 3]}`)
+		statuses = append(statuses, status)
+	}
+	err := Action{Node: node.Matcher(0)}.Check(network, statuses)
+	knownissue.ExpectFailure(t, 641, func(t testing.TB) { require.Error(t, err) })
 }
