@@ -22,6 +22,13 @@ export interface ProxyFault {
   editReply?(message: ServerMessage): void;
 }
 
+/** Returns `frame` after `editMessage` has been called for each of its messages. */
+export function editServerFrame(frame: Buffer, editMessage: (message: ServerMessage) => void): Buffer {
+  const { messages } = fromBinary(ServerFrameSchema, frame);
+  for (const message of messages) editMessage(message);
+  return Buffer.from(toBinary(ServerFrameSchema, create(ServerFrameSchema, { messages })));
+}
+
 /** Starts a proxy to the gateway at `gatewayUrl` that fails as `fault` says, and returns its URL. */
 export async function startFaultyProxy(context: TestContext, gatewayUrl: string, fault: ProxyFault): Promise<string> {
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
@@ -29,6 +36,9 @@ export async function startFaultyProxy(context: TestContext, gatewayUrl: string,
   server.on("connection", (client, request) => {
     const gateway = new WebSocket(new URL(request.url ?? "", gatewayUrl));
     context.after(() => gateway.terminate());
+    // Terminating a socket during its handshake emits an error, which without a listener fails the whole test file.
+    gateway.on("error", () => client.terminate());
+    client.on("error", () => gateway.terminate());
     const relayFrame = (frame: Buffer, recipient: WebSocket, baseDelayMs?: number) => {
       const { messages } = fromBinary(recipient === gateway ? ClientFrameSchema : ServerFrameSchema, frame);
       const isTrigger = messages.some(({ body }) => body.case === fault.trigger);
@@ -48,9 +58,10 @@ export async function startFaultyProxy(context: TestContext, gatewayUrl: string,
       }
     };
     gateway.on("message", (frame: Buffer) => {
-      const { messages } = fromBinary(ServerFrameSchema, frame);
-      for (const message of messages) fault.editReply?.(message);
-      relayFrame(Buffer.from(toBinary(ServerFrameSchema, create(ServerFrameSchema, { messages }))), client);
+      relayFrame(
+        editServerFrame(frame, (message) => fault.editReply?.(message)),
+        client,
+      );
     });
     client.on("message", (frame: Buffer) => relayFrame(frame, gateway, fault.roundTripMs));
   });
