@@ -13,7 +13,11 @@ import (
 
 const (
 	// maxGapBatches is the part of expiryMarginBatches that a pause or a disconnection may use up.
-	maxGapBatches        = 5
+	maxGapBatches = 5
+	// idleStreamBatches is the longest silence of a settlement stream while batches settle.
+	idleStreamBatches = 10
+	// deliveryBatches is the part of a short expiry that is kept for the delivery, unless that exceeds two thirds of it.
+	deliveryBatches      = 10
 	heartbeatBatches     = 2
 	maxHeartbeatInterval = 400 * time.Millisecond
 	// maxHeaderAge bounds how long a gateway can keep a client sealing for an epoch that has ended.
@@ -36,6 +40,13 @@ type chainView struct {
 	// currentAt is the last time at which cutBatch was known to follow the network. A received frame
 	// does not prove that, since it may have waited in a buffer while the process was paused.
 	currentAt time.Time
+	// probedAt is when the latest answered probe was sent, and probedBatch is cutBatch after its reply.
+	probedAt    time.Time
+	probedBatch uint64
+	// streamedAt is when the settlement stream last delivered a batch.
+	streamedAt time.Time
+	// expiryBatches is the distance from cutBatch to a new envelope's expiry.
+	expiryBatches uint64
 	// certifiedBatch is the highest batch of a verified cut or result certificate.
 	certifiedBatch uint64
 	// settledBatch is the highest settled batch that any stream or reply has shown.
@@ -190,10 +201,29 @@ func (v *chainView) markCurrent(at time.Time) {
 	}
 }
 
+// markProbed follows a reply that shows a cut from after sentAt: that to a probe, a handshake or an envelope.
+func (v *chainView) markProbed(sentAt time.Time) {
+	if v.markCurrent(sentAt); !sentAt.Before(v.probedAt) {
+		v.probedAt, v.probedBatch = sentAt, v.cutBatch
+	}
+}
+
+// isCutLagging reports whether cutBatch has advanced too little since the last probe for expiryBatches, as it does while
+// the stream is idle or replays old batches.
+func (v *chainView) isCutLagging(now time.Time) bool {
+	expiryBatches := int64(v.expiryBatches)
+	maxLagBatches := min(max(expiryBatches-deliveryBatches, (expiryBatches-1)/3), expiryMarginBatches)
+	advancedBatches := int64(v.cutBatch - v.probedBatch)
+	interval := v.getBatchInterval()
+	// A longer silence of the stream means that no batch settles.
+	elapsed := min(now.Sub(v.probedAt), max(v.streamedAt.Sub(v.probedAt), 0)+idleStreamBatches*interval)
+	return float64(elapsed)/float64(interval) > float64(advancedBatches+maxLagBatches)
+}
+
 // isCutStale reports whether cutBatch is too old to base an expiry on.
 func (v *chainView) isCutStale(now time.Time) bool {
 	// Round strips the monotonic reading, which does not count a suspension of the machine.
-	return now.Round(0).Sub(v.currentAt) > maxGapBatches*v.getBatchInterval()
+	return now.Round(0).Sub(v.currentAt) > maxGapBatches*v.getBatchInterval() || v.isCutLagging(now)
 }
 
 // adoptAmendments verifies and applies the amendments that the network file does not have yet.

@@ -106,7 +106,8 @@ func (c *Core) wireOrderPath() {
 		maxOperations: config.MaxOperationsPerEnvelope, seal: c.sealer.sealEnvelope, emit: c.signer.signEnvelopes,
 	}
 	c.subkeys = subkeyFetcher{clock: &c.clock, view: &c.view, roster: &c.roster, sender: &c.failover}
-	c.sealer = sealer{clock: &c.clock, view: &c.view, expiryBatches: config.ExpiryBatches, nonceSuffix: uint64(random) % (1 << nonceSuffixBits)}
+	c.view.expiryBatches = config.ExpiryBatches
+	c.sealer = sealer{clock: &c.clock, view: &c.view, nonceSuffix: uint64(random) % (1 << nonceSuffixBits)}
 	c.signer = signer{view: &c.view, getGateway: c.failover.getPrimaryGateway, offload: config.Offload, emit: c.sendSigned}
 	c.outbox = outbox{
 		clock: &c.clock, view: &c.view, failover: &c.failover, signer: &c.signer, finisher: &c.finisher, quotas: &c.queue.quotas,

@@ -102,7 +102,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if err := c.view.observeProgress(hello.Progress, isPrimary, isPrimary, c.clock.Now()); err != nil {
 		return err
 	}
-	c.view.markCurrent(source.openedAt)
+	c.view.markProbed(source.openedAt)
 	// A stream that starts in the future would skip the outcomes of new envelopes.
 	if afterBatch := c.settlements.request.GetAfterBatch(); afterBatch > c.view.cutBatch {
 		return fmt.Errorf("Config.AfterBatch is %d, but the gateway's last cut is %d", afterBatch, c.view.cutBatch)
@@ -160,7 +160,7 @@ func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) err
 	if progress == nil {
 		return nil
 	}
-	c.view.markCurrent(sentAt)
+	c.view.markProbed(sentAt)
 	c.observeCredit(source, progress.Credit)
 	source.cutBatch, source.settledBatch = progress.CutBatch, progress.SettledBatch
 	if source.roundTrip.addSample(now.Sub(sentAt), c.view.getRevealWindow()); source.roundTrip.needsSample() {
@@ -261,6 +261,7 @@ func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) (isDelivered boo
 	if err != nil {
 		return false, err
 	}
+	c.view.streamedAt = c.clock.Now()
 	if err := c.outbox.expireEnvelopes(message.Batch, c.settlements.request.GetAfterBatch(), c.startExpiryCheck); err != nil {
 		return false, err
 	}

@@ -45,6 +45,7 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 	case code == protocol.VerdictAdmitted:
 		envelope.selectVersion(protocol.EnvelopeIDPrefix(proof.ids[index][:]))
 		envelope.AcknowledgedAt = now
+		o.view.markProbed(envelope.SealedAt)
 		envelope.sender.order.observeAdmission(envelope)
 		envelope.releaseQuota()
 		o.finisher.setAcknowledgment(envelope, proof, index)

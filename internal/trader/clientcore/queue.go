@@ -17,6 +17,8 @@ const (
 	flushOperationCount = 128
 	// retriesPerBatch is how often the queue examines the envelopes that wait for credit.
 	retriesPerBatch = 8
+	// maxFlushDelay bounds the wait for a flush, so that a long batch interval does not use up deliveryTimeout.
+	maxFlushDelay = 2 * time.Second
 )
 
 // queue is the only component that holds operations. Each trader's operations wait in order, in unsealed envelopes.
@@ -131,7 +133,7 @@ func (q *queue) scheduleFlush(delay time.Duration) {
 	}
 	q.isFlushScheduled = true
 	flushCount := q.flushCount
-	q.clock.schedule(delay, func() {
+	q.clock.schedule(min(delay, maxFlushDelay), func() {
 		if q.flushCount == flushCount {
 			q.flush()
 		}

@@ -13,9 +13,8 @@ const nonceSuffixBits = 10
 // sealer fills in the signed fields of envelopes, for the reveal mode of the latest certified header.
 // Under escrow, the envelope's trader must have subkeys.
 type sealer struct {
-	clock         *clock
-	view          *chainView
-	expiryBatches uint64
+	clock *clock
+	view  *chainView
 
 	lastNonceUS, nonceSuffix uint64
 }
@@ -23,7 +22,7 @@ type sealer struct {
 func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
 	s.lastNonceUS = max(s.lastNonceUS+1, uint64(max(now.UnixMicro(), 0)))
 	envelope.Nonce = s.lastNonceUS<<nonceSuffixBits | s.nonceSuffix
-	envelope.firstBatch, envelope.ExpiryBatch = s.view.getConfirmedBatch()+1, s.view.cutBatch+s.expiryBatches
+	envelope.firstBatch, envelope.ExpiryBatch = s.view.getConfirmedBatch()+1, s.view.cutBatch+s.view.expiryBatches
 	envelope.sequence = envelope.Nonce
 	if envelope.exclusion != nil {
 		envelope.Nonce, envelope.ExpiryBatch = envelope.exclusion.Nonce, envelope.exclusion.ExpiryBatch

@@ -6,6 +6,7 @@ import type { Network } from "./network.js";
 import { isCancel, type Operation } from "./operations.js";
 import { isLongKind } from "./packed-body.js";
 import { type AppliedEnvelope, extractResult, type Result } from "./submission.js";
+import { readElapsedMs } from "./timers.js";
 
 export interface Failure {
   status: FailureStatus;
@@ -25,7 +26,7 @@ export class Bundle {
   readonly operations: Operation[] = [];
   isCancelOnly = true;
   hasLongKind = false;
-  readonly queuedAtMs = Date.now();
+  readonly queuedAtMs = readElapsedMs();
   readonly acknowledged = new Deferred<Acknowledgment | Failure>();
   readonly applied = new Deferred<AppliedEnvelope | Failure>();
 

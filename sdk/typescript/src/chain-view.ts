@@ -6,6 +6,7 @@ import type { Progress } from "./generated/kiwara/v1/queries_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import type { Network, NetworkParameters } from "./network.js";
 import { verifyResultCertificate } from "./proof.js";
+import { readElapsedMs } from "./timers.js";
 
 /** Bounds how long a gateway can keep a client sealing for an epoch that has ended. */
 export const MAX_HEADER_AGE_MS = 60_000;
@@ -15,6 +16,10 @@ const HEADER_RETRY_MS = 5000;
 const MAX_STANDBY_LEAD_BATCHES = 2n;
 /** The part of an envelope's expiry margin that a pause or a disconnection may use up. */
 const MAX_GAP_BATCHES = 5;
+/** The part of the default expiry that the lag of `cutBatch` may use up. It covers the batches that an idle stream skips. */
+export const EXPIRY_MARGIN_BATCHES = 15;
+/** The part of a shorter expiry that is kept for the delivery, unless that exceeds two thirds of it. */
+const DELIVERY_BATCHES = 10;
 /** The matchers' clocks may be this much faster than the client's. */
 const MAX_CLOCK_RATE = 17 / 16;
 const DISTANT_BATCH = 1n << 62n;
@@ -31,8 +36,10 @@ export function minBatch(first: bigint, second: bigint): bigint {
 export class ChainView {
   /** A lower bound on the network's last cut, unless the primary lies. */
   cutBatch = 0n;
-  /** The last time at which `cutBatch` was following the network. Unlike a monotonic clock, Date counts suspensions. */
-  cutCurrentAtMs = Date.now();
+  /** The last time at which `cutBatch` was following the network. It is a value of `readElapsedMs`. */
+  cutCurrentAtMs = readElapsedMs();
+  /** The distance from `cutBatch` to a new envelope's expiry. */
+  expiryBatches = Infinity;
   /** The highest batch of a verified cut or result certificate. */
   certifiedBatch = 0n;
   /** The highest settled batch that any stream or reply has shown. */
@@ -44,6 +51,8 @@ export class ChainView {
   progressAtMs = 0;
   /** The time of `header`, or that of its arrival if this machine's clock is behind. */
   #headerCutAtMs = 0;
+  /** When the latest answered probe was sent, and `cutBatch` after its reply. */
+  #probe = { sentAtMs: -Infinity, cutBatch: 0n };
 
   constructor(readonly network: Network) {}
 
@@ -70,10 +79,26 @@ export class ChainView {
 
   /**
    * Whether `cutBatch` is too old to base an expiry on, as after a blocked event loop, a suspension or a disconnection.
-   * A received message proves nothing then, since it may have waited in a buffer.
+   * A received message proves nothing then, since it may have waited in a buffer. A stream that is idle or replays
+   * old batches also leaves `cutBatch` behind, which shows in the time since the last probe.
    */
   get isCutStale(): boolean {
-    return Date.now() - this.cutCurrentAtMs > MAX_GAP_BATCHES * this.parameters.batch_interval_ms;
+    const nowMs = readElapsedMs();
+    const intervalMs = this.parameters.batch_interval_ms;
+    const lagBatches = (nowMs - this.#probe.sentAtMs) / intervalMs - Number(this.cutBatch - this.#probe.cutBatch);
+    const spareBatches = Math.max(this.expiryBatches - DELIVERY_BATCHES, Math.floor((this.expiryBatches - 1) / 3));
+    return (
+      nowMs - this.cutCurrentAtMs > MAX_GAP_BATCHES * intervalMs ||
+      lagBatches > Math.min(spareBatches, EXPIRY_MARGIN_BATCHES)
+    );
+  }
+
+  /** Follows the reply to a probe. `sentAtMs` is a value of `readElapsedMs`. */
+  markProbed(sentAtMs: number): void {
+    this.cutCurrentAtMs = Math.max(this.cutCurrentAtMs, sentAtMs);
+    if (sentAtMs > this.#probe.sentAtMs) {
+      this.#probe = { sentAtMs, cutBatch: this.cutBatch };
+    }
   }
 
   /** Whether the client should ask for a newer certified header. */
@@ -110,7 +135,7 @@ export class ChainView {
     const previousBatch = this.cutBatch;
     this.cutBatch = maxBatch(this.certifiedBatch, claimedBatch);
     if (previousBatch - this.cutBatch > MAX_GAP_BATCHES) {
-      this.cutCurrentAtMs = 0;
+      this.cutCurrentAtMs = -Infinity;
     }
   }
 

@@ -1,7 +1,7 @@
 import { checkNoExtraArguments, checkProperties } from "./arguments.js";
 import { checkRange, checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
-import { minBatch } from "./chain-view.js";
+import { EXPIRY_MARGIN_BATCHES, minBatch } from "./chain-view.js";
 import { CutBound } from "./cut-bound.js";
 import { createUnavailableError, EnvelopeError, GatewayError } from "./errors.js";
 import { confirmExpiries } from "./expiry.js";
@@ -44,8 +44,6 @@ import type { OrderResult, Result, Submission } from "./submission.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
 const SNAPSHOT_POLL_INTERVAL_MS = 500;
-/** Covers the 10 batches that an idle stream may skip, and one failover. */
-const EXPIRY_MARGIN_BATCHES = 15;
 /** A read waits this long and this many intervals for its `lastBatch`. That outlasts a change of gateways. */
 const CATCH_UP_TIMEOUT_MS = 5000;
 const CATCH_UP_BATCHES = 15;
@@ -90,6 +88,7 @@ export class Client {
     this.#settlements = subscription.stream;
     this.#settlements.closed.catch((error) => this.#session.stop(error));
     if (trader) {
+      this.#session.view.expiryBatches = Number(this.#expiryBatches);
       const outbox = new Outbox(this.#session, subscription, network, trader, this.#expiryBatches);
       this.#trading = { trader: trader.id, outbox };
       this.#session.channels.set(0n, this.#trading.outbox);

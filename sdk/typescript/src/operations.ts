@@ -139,6 +139,11 @@ export function isCancel({ kind }: Operation): boolean {
   return kind === "cancelOrder" || kind === "cancelAll" || kind === "setDeadManSwitch";
 }
 
+/** Compares by value, since the range check also accepts a bigint. */
+export function isGoodTillTime({ timeInForce }: LimitOrder): boolean {
+  return BigInt(timeInForce) === BigInt(TimeInForce.GOOD_TILL_TIME);
+}
+
 /** Protects a queued operation from changes by its caller. Only an order is nested. */
 export function copyOperation(operation: Operation): Operation {
   const { order } = operation as { order?: LimitOrder };
@@ -262,7 +267,7 @@ function writeOrder(writer: Writer, order: LimitOrder): Writer {
   const { clientOrderId, account, instrument, side, timeInForce, price, quantity, expiryMs = 0 } = order;
   checkRange("side", side, Side.BUY, Side.SELL);
   checkRange("timeInForce", timeInForce, TimeInForce.ONE_BATCH, TimeInForce.GOOD_TILL_TIME);
-  if (Boolean(checkUint("expiryMs", expiryMs, 64)) !== (timeInForce === TimeInForce.GOOD_TILL_TIME)) {
+  if (Boolean(checkUint("expiryMs", expiryMs, 64)) !== isGoodTillTime(order)) {
     throw new RangeError(`expiryMs is ${expiryMs}, but timeInForce is ${TimeInForce[timeInForce]}`);
   }
   return writer

@@ -29,6 +29,7 @@ import type { Subscription } from "./stream.js";
 import { SubkeyFetcher } from "./subkey-fetcher.js";
 import type { AppliedEnvelope, Result, Submission } from "./submission.js";
 import { SubmissionOrder } from "./submission-order.js";
+import { readElapsedMs } from "./timers.js";
 
 const HEARTBEAT_BATCHES = 2;
 const MAX_HEARTBEAT_MS = 400;
@@ -364,7 +365,7 @@ export class Outbox implements Channel {
       return;
     }
     if (!view.isCutStale) {
-      view.cutCurrentAtMs = Date.now();
+      view.cutCurrentAtMs = readElapsedMs();
     }
     // The epoch whose subkeys are awaited may have ended.
     if (this.#subkeyFetcher.obstacle || view.needsHeader) {

@@ -1,8 +1,7 @@
 /** The body of a compact envelope, in which an entry's length depends on its operation's kind alone. */
 
 import { Writer } from "./bytes.js";
-import { TimeInForce } from "./generated/kiwara/v1/records_pb.js";
-import { encodeBody, getAnnotations, isCancel, type LimitOrder, type Operation } from "./operations.js";
+import { encodeBody, getAnnotations, isCancel, isGoodTillTime, type LimitOrder, type Operation } from "./operations.js";
 
 export const LONG_SLOT_BYTES = 96;
 const CANCEL_TAG = 0x60;
@@ -22,7 +21,7 @@ const TARGET_BYTES = 13;
 export function isLongKind(operation: Operation): boolean {
   switch (operation.kind) {
     case "placeOrder":
-      return operation.order.timeInForce === TimeInForce.GOOD_TILL_TIME;
+      return isGoodTillTime(operation.order);
     case "transfer":
     case "issue":
     case "redeem":
@@ -44,7 +43,7 @@ export function packBody(operations: Operation[]): Uint8Array {
 
 function getEntryLength(operation: Operation): number {
   if (operation.kind === "placeOrder" || operation.kind === "replaceOrder") {
-    const expiryLength = operation.order.timeInForce === TimeInForce.GOOD_TILL_TIME ? EXPIRY_BYTES : 0;
+    const expiryLength = isGoodTillTime(operation.order) ? EXPIRY_BYTES : 0;
     return ORDER_BYTES + expiryLength + (operation.kind === "replaceOrder" ? TARGET_BYTES : 0);
   }
   if (operation.kind === "cancelOrder") {
@@ -88,7 +87,5 @@ function packOrder(tag: number, order: LimitOrder): Writer {
     .writeUint("account", (BigInt(order.timeInForce) << ACCOUNT_BITS) | BigInt(order.account), 4)
     .writeUint("instrument", order.instrument, 3)
     .writeUint("price", (BigInt(order.side) << SIDE_SHIFT) | ((price - 1n) << width) | (quantity - (1n << width)), 8);
-  return order.timeInForce === TimeInForce.GOOD_TILL_TIME
-    ? writer.writeUint("expiryMs", order.expiryMs ?? 0, 8)
-    : writer;
+  return isGoodTillTime(order) ? writer.writeUint("expiryMs", order.expiryMs ?? 0, 8) : writer;
 }

@@ -8,16 +8,19 @@ import { QuotaWindow } from "./quota.js";
 import type { Session } from "./session.js";
 import type { SubkeyFetcher } from "./subkey-fetcher.js";
 import type { SubmissionOrder } from "./submission-order.js";
+import { readElapsedMs } from "./timers.js";
 
 /** Bounds the wait for a gateway, so that an order is not placed long after an outage began. */
 const DELIVERY_TIMEOUT_MS = 5000;
+/** Bounds the wait for a flush, so that a long batch interval does not use up DELIVERY_TIMEOUT_MS. */
+const MAX_FLUSH_DELAY_MS = 2000;
 /** At this size a bundle leaves at the end of the task, so that a heavy sender's bytes do not all arrive just before a cut. */
 const FLUSH_OPERATION_COUNT = 128;
 /** How often the queue examines the bundles that wait for credit. */
 const RETRIES_PER_BATCH = 8;
 
 export function isUndeliverable(bundle: Bundle): boolean {
-  return Date.now() - bundle.queuedAtMs >= DELIVERY_TIMEOUT_MS;
+  return readElapsedMs() - bundle.queuedAtMs >= DELIVERY_TIMEOUT_MS;
 }
 
 export function createDeliveryError(): Error {
@@ -124,7 +127,9 @@ export class Queue {
   #scheduleFlush(delayMs: number): void {
     this.#cancelFlush?.();
     if (delayMs > 0) {
-      this.#cancelFlush = this.session.failover.timers.schedule(delayMs, () => this.#flush());
+      this.#cancelFlush = this.session.failover.timers.schedule(Math.min(delayMs, MAX_FLUSH_DELAY_MS), () =>
+        this.#flush(),
+      );
       return;
     }
     let isCancelled = false;

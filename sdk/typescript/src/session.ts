@@ -10,6 +10,7 @@ import type { Hello, ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import { encodeFrame, type Link, PROBE_ID_FLAG, type Request } from "./link.js";
 import type { Network } from "./network.js";
 import { OverdueMonitor } from "./overdue-monitor.js";
+import { readElapsedMs } from "./timers.js";
 
 export interface SessionOptions {
   network: Network;
@@ -192,14 +193,14 @@ export class Session implements FailoverHandler {
   async #handleProbeReply(link: Link, requestId: bigint, body: ServerMessage["body"]): Promise<void> {
     link.observeProbeReply(requestId, this.#options.trader ? this.view.revealWindowMs : 0);
     const sentAtMs = performance.now() - link.latestRoundTripMs;
-    const sentAtDateMs = Date.now() - link.latestRoundTripMs;
+    const sentAtElapsedMs = readElapsedMs() - link.latestRoundTripMs;
     if (body.case === "progress") {
       link.cutBatch = body.value.cutBatch;
       link.settledBatch = body.value.settledBatch;
       link.isReady ||= link.isStandby;
       await this.view.observeProgress(body.value, link === this.primary, link.needsCertificate);
       link.needsCertificate = false;
-      this.view.cutCurrentAtMs = Math.max(this.view.cutCurrentAtMs, sentAtDateMs);
+      this.view.markProbed(sentAtElapsedMs);
       this.overdueMonitor.observeProbeReply(link);
       await this.channels.get(0n)?.handleMessage(body, link);
     }

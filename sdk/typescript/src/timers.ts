@@ -35,3 +35,23 @@ export class Timers {
 export function drawBetween(minimum: number, maximum: number): number {
   return minimum + Math.random() * (maximum - minimum);
 }
+
+/** Exceeds the rounding of both clocks. */
+const MIN_CLOCK_STEP_MS = 50;
+let clockSkewMs = Date.now() - performance.now();
+let suspendedMs = 0;
+
+/**
+ * Returns a time for measuring durations. Unlike Date, it never goes back. Unlike `performance.now()`, it counts a
+ * suspension of the machine, which looks like a forward step of Date.
+ */
+export function readElapsedMs(): number {
+  const dateMs = Date.now();
+  const monotonicMs = performance.now();
+  const stepMs = dateMs - monotonicMs - clockSkewMs;
+  if (Math.abs(stepMs) >= MIN_CLOCK_STEP_MS) {
+    clockSkewMs += stepMs;
+    suspendedMs += Math.max(stepMs, 0);
+  }
+  return monotonicMs + suspendedMs;
+}
