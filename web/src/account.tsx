@@ -19,13 +19,13 @@ interface AccountView {
   unreadBatch: bigint;
 }
 
-export function AccountPanel({ client, account }: { client: Client; account: number }) {
+export function AccountPanel({ client, networkId, account }: { client: Client; networkId: string; account: number }) {
   const fillCount = useRef(FILLS_PER_PAGE);
   const { value: view, error } = usePolling<AccountView>(
     (previous) => loadAccount(client, account, fillCount.current, previous),
     POLL_INTERVAL_MS,
   );
-  const { cancelOrder, isCancelling, cancelError } = useCancels(client);
+  const { cancelOrder, isCancelling, cancelError } = useCancels(client, `pending-cancels-${networkId}`);
   const guardClick = useClickGuard();
   const { catalog } = client;
   const renderSide = ({ side, instrument }: Order | Fill) => (

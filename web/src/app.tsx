@@ -13,10 +13,19 @@ import { Panel, Statistics } from "./widgets.js";
 const CATALOG_INTERVAL_MS = 10_000;
 
 export function App({ client, network, demo }: { client: Client; network: Network; demo?: DemoState }) {
-  const { status, intervalMs, stopReason } = useSettlement(client, network);
+  const { status, resumedBatch, intervalMs, stopReason, isConnected, isReplaced } = useSettlement(client, network);
   const { value: catalog = client.catalog } = usePolling(() => client.refreshCatalog(), CATALOG_INTERVAL_MS);
   const [instrumentId, setInstrumentId] = useState(0);
   const instrument = catalog.instruments[instrumentId];
+  const banner = stopReason && (
+    <p class="banner negative" role="alert">
+      {stopReason}
+    </p>
+  );
+  if (isReplaced) {
+    // The data and the key belong to the previous network, and the demo's controls would act on the new one.
+    return banner;
+  }
   return (
     <>
       <header>
@@ -29,15 +38,17 @@ export function App({ client, network, demo }: { client: Client; network: Networ
         </div>
         <Statistics values={summarizeStatus(status)} />
       </header>
-      {stopReason && (
-        <p class="banner negative" role="alert">
-          {stopReason}
-        </p>
-      )}
+      {banner}
       <main>
         <div class="public">
           {instrument ? (
-            <MarketPanels client={client} catalog={catalog} instrument={instrument} onSelect={setInstrumentId} />
+            <MarketPanels
+              client={client}
+              catalog={catalog}
+              instrument={instrument}
+              resumedBatch={resumedBatch}
+              onSelect={setInstrumentId}
+            />
           ) : (
             <Panel title="Markets">None is listed yet. The administrator lists one with kiwara market create.</Panel>
           )}
@@ -47,6 +58,7 @@ export function App({ client, network, demo }: { client: Client; network: Networ
               network={network}
               status={status}
               isStopped={stopReason !== undefined}
+              isConnected={isConnected}
               isDemo={demo !== undefined}
             />
           )}
@@ -60,7 +72,7 @@ export function App({ client, network, demo }: { client: Client; network: Networ
               account={demo.trader.account}
               instrument={instrument}
             />
-            <AccountPanel client={client} account={demo.trader.account} />
+            <AccountPanel client={client} networkId={network.file.id} account={demo.trader.account} />
           </aside>
         )}
       </main>

@@ -1,13 +1,24 @@
 import { type Client, EnvelopeError, type Order, type Resolution } from "@kiwara/sdk";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { describeOrder, explainError, explainRejection, isUnknownStatus } from "./explanations.js";
 
 const ERROR_DISPLAY_MS = 10_000;
 const CANCELLED_MARK_MS = 2000;
 
-/** Cancels orders. A cancelled order stays marked, because it is listed until the next read. */
-export function useCancels(client: Client) {
-  const [markedKeys, setMarkedKeys] = useState<string[]>([]);
+/**
+ * Cancels orders. A cancelled order stays marked, because it is listed until the next read. A mark survives a reload
+ * under `storageKey`, until its cancel has settled or expired.
+ */
+export function useCancels(client: Client, storageKey: string) {
+  const [earlierKeys] = useState<string[]>(() => JSON.parse(sessionStorage.getItem(storageKey) ?? "[]"));
+  const [markedKeys, setMarkedKeys] = useState(earlierKeys);
+  useLayoutEffect(() => sessionStorage.setItem(storageKey, JSON.stringify(markedKeys)), [storageKey, markedKeys]);
+  useEffect(() => {
+    const unmarkOrders = () => setMarkedKeys((keys) => keys.filter((key) => !earlierKeys.includes(key)));
+    if (earlierKeys.length > 0) {
+      client.waitForEarlierEnvelopes().then(unmarkOrders, unmarkOrders);
+    }
+  }, [client, earlierKeys]);
   const [cancelError, setCancelError] = useState<Error>();
   useEffect(() => {
     const timer = setTimeout(() => setCancelError(undefined), ERROR_DISPLAY_MS);

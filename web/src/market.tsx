@@ -11,7 +11,8 @@ const PAUSE_POLL_INTERVAL_MS = 1000;
 interface MarketView {
   /** Batch and clearing price of the recent auctions that traded. */
   prices: Point[];
-  book?: MarketData;
+  /** The newest market data, which a replayed batch does not replace. */
+  book?: { batch: bigint; data?: MarketData };
   auction?: { batch: bigint; data: MarketData };
   error?: Error;
 }
@@ -20,11 +21,13 @@ interface MarketProps {
   client: Client;
   catalog: Catalog;
   instrument: Instrument;
+  /** A change restarts the stream, so that it does not replay the batches that were missed. */
+  resumedBatch: bigint;
   onSelect(instrumentId: number): void;
 }
 
-export function MarketPanels({ client, catalog, instrument, onSelect }: MarketProps) {
-  const { prices, book, auction, error } = useMarket(client, instrument.id);
+export function MarketPanels({ client, catalog, instrument, resumedBatch, onSelect }: MarketProps) {
+  const { prices, book, auction, error } = useMarket(client, instrument.id, resumedBatch);
   const options = useMemo(
     () =>
       catalog.instruments.map(({ id, symbol, halted, delisted }) => (
@@ -46,9 +49,9 @@ export function MarketPanels({ client, catalog, instrument, onSelect }: MarketPr
       <Panel title="Clearing price" detail={selector}>
         <Statistics
           values={{
-            Last: formatPrice(book?.price),
-            "Best bid": formatPrice(book?.bids[0]?.price),
-            "Best ask": formatPrice(book?.asks[0]?.price),
+            Last: formatPrice(book?.data?.price),
+            "Best bid": formatPrice(book?.data?.bids[0]?.price),
+            "Best ask": formatPrice(book?.data?.asks[0]?.price),
           }}
         />
         <MarketState key={instrument.id} client={client} instrument={instrument} />
@@ -71,7 +74,11 @@ export function MarketPanels({ client, catalog, instrument, onSelect }: MarketPr
           </>
         }
       >
-        {auction ? <Auction instrument={instrument} {...auction} /> : <p class="muted">No recent batch has traded.</p>}
+        {auction ? (
+          <Auction instrument={instrument} {...auction} />
+        ) : (
+          <p class="muted">{book ? "No recent batch has traded." : "Waiting for the gateway…"}</p>
+        )}
       </Panel>
     </>
   );
@@ -128,21 +135,26 @@ function buildStepCurve(levels: Level[], endPrice: number): Point[] {
   return [...corners, [endPrice, corners.at(-1)?.[1] ?? 0]];
 }
 
-function useMarket(client: Client, instrumentId: number): MarketView {
+function useMarket(client: Client, instrumentId: number, resumedBatch: bigint): MarketView {
   const [view, setView] = useState<MarketView>({ prices: [] });
   const [attempt, setAttempt] = useState(0);
   useEffect(() => {
     let isSelected = true;
     const updateView = (update: (previous: MarketView) => MarketView) => isSelected && setView(update);
     setView({ prices: [] });
-    const afterBatch = BigInt(Math.max(Number(client.settledBatch) - HISTORY_LENGTH, 0));
+    const afterBatch = BigInt(
+      Math.max(Number(client.settledBatch) - HISTORY_LENGTH, Number(resumedBatch) - HISTORY_LENGTH, 0),
+    );
+    // The stream begins with old batches, so the current book comes from a query.
+    const loaded = client.getMarket(instrumentId).then(({ batch, data }) =>
+      updateView((previous) => ({
+        ...previous,
+        book: previous.book && previous.book.batch > batch ? previous.book : { batch, data },
+      })),
+    );
     const stream = client.watchMarkets({ instruments: [instrumentId], afterBatch }, ({ batch, markets }) => {
       updateView((previous) => applyMarketData(previous, batch, markets[0]?.data));
     });
-    // The stream replays recent batches only, so an idle instrument's book comes from a query.
-    const loaded = client
-      .getMarket(instrumentId)
-      .then(({ data }) => updateView((previous) => ({ book: data, ...previous })));
     Promise.all([loaded, stream.closed]).catch((error) => {
       updateView((previous) => ({ ...previous, error }));
       setTimeout(() => isSelected && setAttempt(attempt + 1), RETRY_INTERVAL_MS);
@@ -151,14 +163,15 @@ function useMarket(client: Client, instrumentId: number): MarketView {
       isSelected = false;
       stream.close();
     };
-  }, [client, instrumentId, attempt]);
+  }, [client, instrumentId, resumedBatch, attempt]);
   return view;
 }
 
 function applyMarketData(view: MarketView, batch: bigint, data?: MarketData): MarketView {
+  const book = data && batch > (view.book?.batch ?? 0n) ? { batch, data } : view.book;
   if (!data?.volume) {
-    return data ? { ...view, book: data } : view;
+    return data ? { ...view, book } : view;
   }
   const price: Point = [Number(batch), Number(data.price)];
-  return { book: data, auction: { batch, data }, prices: [...view.prices, price].slice(-HISTORY_LENGTH) };
+  return { book, auction: { batch, data }, prices: [...view.prices, price].slice(-HISTORY_LENGTH) };
 }

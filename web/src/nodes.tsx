@@ -8,13 +8,15 @@ interface NodesProps {
   network: Network;
   status: NetworkStatus;
   isStopped: boolean;
+  /** Without a connection, `status` is old, and another network may be behind the demo's controls. */
+  isConnected: boolean;
   /** In a demo, the user can kill and corrupt matchers. */
   isDemo: boolean;
 }
 
 const DEMO_INTERVAL_MS = 500;
 
-export function NodesPanel({ network, status, isStopped, isDemo }: NodesProps) {
+export function NodesPanel({ network, status, isStopped, isConnected, isDemo }: NodesProps) {
   const states = usePolling(async () => (isDemo ? fetchDemoState() : undefined), DEMO_INTERVAL_MS).value?.matchers;
   const [error, setError] = useState<Error>();
   const changeState = (matcher: number, state: MatcherState) =>
@@ -30,13 +32,14 @@ export function NodesPanel({ network, status, isStopped, isDemo }: NodesProps) {
         columns={{
           Matcher: (matcher) => matchers[matcher]?.name,
           Link: (matcher) =>
-            status.matchersConnected[matcher] ? <span class="positive">up</span> : <span class="negative">down</span>,
+            isConnected ? <LinkState isUp={status.matchersConnected[matcher]} /> : <span class="muted">unknown</span>,
           "In recent results": (matcher) => <SignerShare status={status} matcher={matcher} />,
-          ...(states && {
-            Behaviour: (matcher) => (
-              <StateSelect key={states[matcher]} matcher={matcher} state={states[matcher]} onChange={changeState} />
-            ),
-          }),
+          ...(states &&
+            isConnected && {
+              Behaviour: (matcher) => (
+                <StateSelect key={states[matcher]} matcher={matcher} state={states[matcher]} onChange={changeState} />
+              ),
+            }),
         }}
       />
       <ErrorMessage error={error} />
@@ -49,6 +52,11 @@ export function NodesPanel({ network, status, isStopped, isDemo }: NodesProps) {
       <ShardGrid status={status} isStopped={isStopped} />
     </Panel>
   );
+}
+
+/** A gateway reports a matcher that it has suspended for an invalid message as disconnected. */
+function LinkState({ isUp }: { isUp?: boolean }) {
+  return isUp ? <span class="positive">up</span> : <span class="negative">down or suspended</span>;
 }
 
 function SignerShare({ status, matcher }: { status: NetworkStatus; matcher: number }) {

@@ -29,6 +29,9 @@ interface Outcome {
   execution: string;
   /** Describes what was not filled, or is empty. */
   remainder: string;
+  /** The order's lots, and those that were not filled. */
+  quantity: bigint;
+  remaining: bigint;
   isOpen: boolean;
 }
 
@@ -79,7 +82,7 @@ export function useOrderProgress(client: Client, storageKey: string) {
   return { steps: outcomeText ? [...steps, outcomeText] : steps, error, isPending, placeOrder };
 }
 
-/** Describes `outcome`, and keeps its remainder current for as long as the order is open. */
+/** Describes `outcome`, and keeps its fills and its remainder current for as long as the order is open. */
 function useOutcomeText(client: Client, outcome?: Outcome): string | undefined {
   const [latest, setLatest] = useState<{ outcome: Outcome; remainder: string }>();
   useEffect(() => {
@@ -91,7 +94,7 @@ function useOutcomeText(client: Client, outcome?: Outcome): string | undefined {
         const status = await client.getOrderStatus(followed.clientOrderId).catch(() => undefined);
         if (status && isOpen) {
           isOpen = status.state === OrderState.OPEN;
-          setLatest({ outcome: followed, remainder: describeRemainder(client, followed.instrument, status) });
+          setLatest({ outcome: followed, remainder: describeLaterState(client, followed, status) });
         }
       }
     };
@@ -103,9 +106,19 @@ function useOutcomeText(client: Client, outcome?: Outcome): string | undefined {
     };
   }, [client, outcome]);
   if (outcome && latest?.outcome === outcome && latest.remainder !== outcome.remainder) {
-    return `${outcome.execution}; now ${latest.remainder || "completely filled"}`;
+    return `${outcome.execution}; now ${latest.remainder}`;
   }
   return outcome && [outcome.execution, outcome.remainder].filter(Boolean).join(", ");
+}
+
+/** Includes the total of the fills if there have been any since `outcome`. */
+function describeLaterState(client: Client, outcome: Outcome, status: OrderStatus): string {
+  const remainder = describeRemainder(client, outcome.instrument, status);
+  if (!remainder || status.remaining === outcome.remaining) {
+    return remainder || "completely filled";
+  }
+  const { quantity } = client.catalog.getInstrument(outcome.instrument);
+  return `filled ${quantity.format(outcome.quantity - status.remaining)} in total, ${remainder}`;
 }
 
 function describeRemainder(
@@ -145,6 +158,8 @@ async function submitOrder(
     instrument: order.instrument,
     execution: `Settled after ${Math.round(performance.now() - startMs)} ms: ${execution}`,
     remainder: describeRemainder(client, order.instrument, { state, remaining, closeReason: CloseReason.EXPIRED }),
+    quantity: BigInt(order.quantity),
+    remaining,
     isOpen: state === OrderState.OPEN,
   };
 }
@@ -171,6 +186,8 @@ async function followEarlierOrder(client: Client, pending: PendingOrder): Promis
     instrument: pending.instrument,
     execution: `Settled: filled ${quantity.format(BigInt(pending.quantity) - status.remaining)}`,
     remainder: describeRemainder(client, pending.instrument, status),
+    quantity: BigInt(pending.quantity),
+    remaining: status.remaining,
     isOpen: status.state === OrderState.OPEN,
   };
 }

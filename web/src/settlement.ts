@@ -6,25 +6,48 @@ import { RETRY_INTERVAL_MS, usePolling } from "./polling.js";
 const STATUS_INTERVAL_MS = 130;
 /** Settlement counts as stopped when the next batch is this late. */
 const STOPPED_AFTER_MS = 2000;
+/** A console that has missed this many batches loads the current state instead of replaying them. */
+const MAX_MISSED_BATCHES = 25n;
+
+interface Sample {
+  status: NetworkStatus;
+  advancedAtMs: number;
+  /** The settled batch at which the console last resumed after a gap. */
+  resumedBatch: bigint;
+}
 
 /** Polls the network's status. `stopReason` is set while no batch settles. */
 export function useSettlement(client: Client, network: Network) {
-  const { value, error } = usePolling<{ status: NetworkStatus; advancedAtMs: number }>(async (previous) => {
+  const { value, error } = usePolling<Sample>(async (previous) => {
     const status = await client.getNetworkStatus();
     const isUnchanged = previous && previous.status.progress?.settledBatch === status.progress?.settledBatch;
-    return { status, advancedAtMs: isUnchanged ? previous.advancedAtMs : performance.now() };
+    const settledBatch = status.progress?.settledBatch ?? 0n;
+    const hasGap = previous && settledBatch - (previous.status.progress?.settledBatch ?? 0n) > MAX_MISSED_BATCHES;
+    return {
+      status,
+      advancedAtMs: isUnchanged ? previous.advancedAtMs : performance.now(),
+      resumedBatch: hasGap ? settledBatch : (previous?.resumedBatch ?? 0n),
+    };
   }, STATUS_INTERVAL_MS);
   const intervalMs = network.getParameters(value?.status.progress?.cutBatch ?? 0).batch_interval_ms;
   const hasNetworkChanged = useNetworkChange(network, error !== undefined);
   let stopReason: string | undefined;
-  if (error && hasNetworkChanged) {
+  const isReplaced = error !== undefined && hasNetworkChanged;
+  if (isReplaced) {
     stopReason = "The gateway now serves another network. Reload the page.";
   } else if (error) {
     stopReason = "The gateway does not answer. The console reconnects by itself.";
   } else if (value && performance.now() - value.advancedAtMs > intervalMs + STOPPED_AFTER_MS) {
     stopReason = `Settlement has stopped: ${findStopCause(network, value.status)}.`;
   }
-  return { status: value?.status, intervalMs, stopReason };
+  return {
+    status: value?.status,
+    resumedBatch: value?.resumedBatch ?? 0n,
+    intervalMs,
+    stopReason,
+    isConnected: !error,
+    isReplaced,
+  };
 }
 
 /** Reads the origin's network file while the gateway does not answer, because the SDK refuses another network's. */
@@ -47,7 +70,7 @@ function findStopCause(network: Network, status: NetworkStatus): string {
   const settledBatch = progress?.settledBatch ?? 0n;
   const connectedCount = matchersConnected.filter(Boolean).length;
   if (connectedCount < network.quorum) {
-    return `${connectedCount} of ${matchersConnected.length} matchers are reachable, and ${network.quorum} are needed`;
+    return `${connectedCount} of ${matchersConnected.length} matchers are up, and ${network.quorum} are needed. The others are down, or suspended for an invalid message`;
   }
   if (unreachableShard !== undefined) {
     return `most replicas of ledger shard ${unreachableShard} are unreachable`;

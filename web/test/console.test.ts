@@ -3,9 +3,11 @@
 // the states of failure.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
+import { after, type TestContext, test } from "node:test";
 import { chromium, type Page } from "playwright-core";
+import type { ServerMessage } from "../../sdk/typescript/src/generated/kiwara/v1/gateway_pb.js";
 import { runCommand, startDemo } from "../../sdk/typescript/test/demo.js";
+import { editServerFrame } from "../../sdk/typescript/test/proxy.js";
 
 const demo = await startDemo("--reveal-mode", "escrow");
 const executablePath = process.env.CHROMIUM ?? (await runCommand("which", ["chromium"])).stdout.trim();
@@ -39,6 +41,35 @@ async function setBehaviour(matcher: number, state: string): Promise<void> {
   await page.getByLabel(`Behaviour of matcher ${matcher}`).selectOption(state);
   await findRows("Matchers").nth(matcher).getByRole("button", { name: "Apply" }).click();
   assert((await applied).ok());
+}
+
+/** Opens a tab whose connection the test can interrupt, and whose messages from the gateway it can edit. */
+async function openProxiedTab(context: TestContext) {
+  const tab = await browser.newPage();
+  context.after(() => tab.close());
+  const sockets: { close(): Promise<void> }[] = [];
+  const proxy = {
+    isReachable: true,
+    dropsRequests: false,
+    editReply: (() => {}) as (message: ServerMessage) => void,
+    async disconnect() {
+      proxy.isReachable = false;
+      await Promise.all(sockets.splice(0).map((socket) => socket.close()));
+      await tab.getByText("The console reconnects by itself").waitFor();
+    },
+  };
+  await tab.routeWebSocket(/./, (socket) => {
+    if (!proxy.isReachable) {
+      return socket.close();
+    }
+    const server = socket.connectToServer();
+    sockets.push(socket, server);
+    socket.onMessage((frame) => proxy.dropsRequests || server.send(frame));
+    server.onMessage((frame) => socket.send(editServerFrame(frame as Buffer, proxy.editReply)));
+  });
+  await tab.goto(demo.consoleUrl);
+  await tab.getByLabel("Shard lag").waitFor();
+  return { tab, proxy };
 }
 
 test("batches, shards and charts show live data", async () => {
@@ -98,6 +129,95 @@ test("a cancel shows its progress, and its error names it and clears", async () 
   await saveScreenshot(tab, "cancel-error");
   await error.waitFor({ state: "detached" });
   await tab.close();
+});
+
+test("the outcome includes later fills, and a pending cancel survives a reload", async (context) => {
+  const { tab, proxy } = await openProxiedTab(context);
+  await tab.getByLabel("Quantity").fill("30");
+  await tab.getByLabel("Limit price").fill("1.00");
+  await tab.getByRole("button", { name: "Buy" }).click();
+  await tab.getByRole("status").getByText("no fill, 30 still open").waitFor();
+  proxy.editReply = ({ body }) => {
+    if (body.case === "orderStatus") {
+      body.value.remaining = 25n;
+    }
+  };
+  await tab.getByRole("status").getByText("no fill; now filled 5 in total, 25 still open").waitFor();
+
+  const cancelButton = tab.getByRole("button", { name: "Cancel" });
+  await cancelButton.waitFor();
+  proxy.dropsRequests = true;
+  await cancelButton.click();
+  await tab.getByText("Cancelling…").waitFor();
+  await tab.goto("about:blank");
+  proxy.dropsRequests = false;
+  // The mark ends by itself, so the page records it.
+  await tab.addInitScript(`new MutationObserver(() => {
+    window.wasMarked ||= document.body?.textContent.includes("Cancelling…");
+  }).observe(document, { childList: true, subtree: true })`);
+  await tab.goto(demo.consoleUrl);
+  await cancelButton.waitFor();
+  const wasMarked = await tab.evaluate("window.wasMarked");
+  await cancelButton.click();
+  await tab.getByRole("table", { name: "Open orders" }).locator("tbody tr").waitFor({ state: "detached" });
+  await findRows("Open orders").waitFor({ state: "detached" });
+  assert.equal(wasMarked, true);
+});
+
+test("the last price after a long disconnection is current while old batches are replayed", async (context) => {
+  const { tab, proxy } = await openProxiedTab(context);
+  await proxy.disconnect();
+  const readSettledBatch = async () =>
+    Number(/Settled batch\s+(\d+)/i.exec(await page.locator("header").first().innerText())?.[1]);
+  const resumeBatch = (await readSettledBatch()) + 40;
+  while ((await readSettledBatch()) < resumeBatch) {
+    await page.waitForTimeout(200);
+  }
+  // The replay has a price of its own, and never reaches the present.
+  proxy.editReply = ({ body }) => {
+    if (body.case === "settledBatch") {
+      body.value.markets = body.value.batch < resumeBatch ? body.value.markets : [];
+      for (const { data } of body.value.markets) {
+        Object.assign(data ?? {}, { price: 77_777n, volume: 1n });
+      }
+    }
+  };
+  proxy.isReachable = true;
+  await tab.getByRole("alert").first().waitFor({ state: "detached" });
+  await tab
+    .getByText(/Price\s*777\.77/)
+    .first()
+    .waitFor();
+  await tab
+    .getByText(/^Last\s*(?!777)\d+\.\d\d/)
+    .first()
+    .waitFor();
+});
+
+test("a disconnected console claims no state, and a replaced network leaves no controls", async (context) => {
+  const { tab, proxy } = await openProxiedTab(context);
+  await tab.getByLabel("Behaviour of matcher 0").waitFor();
+  await proxy.disconnect();
+  assert.equal(await tab.getByRole("table", { name: "Matchers" }).getByText("unknown").count(), 7);
+  assert.equal(await tab.getByLabel("Behaviour of matcher").count(), 0);
+  await tab.getByLabel("Instrument").selectOption("BOLT-USD");
+  await tab.getByText("Waiting for the gateway…").waitFor();
+
+  const otherNetwork = { ...JSON.parse(await demo.readText("network.json")), id: "ab".repeat(32) };
+  await tab.route("**/network.json", (route) => route.fulfill({ json: otherNetwork }));
+  await tab.getByText("The gateway now serves another network").waitFor();
+  assert.equal(await tab.getByRole("button").count(), 0);
+});
+
+test("known bug 329: a matcher that is down is not told apart from a suspended one", async (context) => {
+  const { tab, proxy } = await openProxiedTab(context);
+  proxy.editReply = ({ body }) => {
+    if (body.case === "networkStatus") {
+      body.value.matchersConnected.fill(false, 0, 1);
+    }
+  };
+  const linkState = await tab.getByRole("table", { name: "Matchers" }).getByText("down").first().innerText();
+  assert.throws(() => assert.equal(linkState, "down"));
 });
 
 test("a fraction is not a quantity or a price", async () => {
