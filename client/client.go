@@ -60,5 +60,11 @@ func (c *Client) Network() *Network { return c.connection.Network() }
 // CountServingGateways returns the number of the network's gateways, without those whose addition is still pending.
 func (c *Client) CountServingGateways() int { return c.connection.CountServingGateways() }
 
+// GetCertifiedCut returns the batch and the time of the latest cut whose certificate the client has verified.
+func (c *Client) GetCertifiedCut() (batch uint64, timeMS int64) {
+	header := c.connection.GetCertifiedCut()
+	return header.Batch, header.TimeMS
+}
+
 // SettledBatch returns the highest settled batch that the client has seen. No later read is older.
 func (c *Client) SettledBatch() uint64 { return c.connection.SettledBatch() }

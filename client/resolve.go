@@ -100,7 +100,17 @@ func newResolution(handle *clientcore.Handle, batch uint64, outcome *protocol.Ou
 // It needs cuts from after the call, so it waits while the network is stopped, and as much longer as this machine's clock is ahead.
 func (c *Client) WaitForEarlierEnvelopes(ctx context.Context) error {
 	// The margin covers this machine's clock being behind by a cut's delivery time.
-	batchCount := c.Network().Parameters.MaxUnsettledBatches + c.connection.ExpiryBatches()
+	return c.waitBeyondCurrentCut(ctx, c.Network().Parameters.MaxUnsettledBatches+c.connection.ExpiryBatches())
+}
+
+// WaitForEarlierBatches waits until the client's reads include every batch that any client saw before the call.
+// Like WaitForEarlierEnvelopes, it needs a cut from after the call.
+func (c *Client) WaitForEarlierBatches(ctx context.Context) error {
+	return c.waitBeyondCurrentCut(ctx, 0)
+}
+
+// waitBeyondCurrentCut waits until the network's last cut and batchCount further batches have settled.
+func (c *Client) waitBeyondCurrentCut(ctx context.Context, batchCount uint64) error {
 	bound := newCutBound(time.Now())
 	return c.pollProgress(ctx, func(settledBatch uint64) bool {
 		cutBatch, isKnown := bound.observeCut(c.connection.GetCertifiedCut(), time.Now())

@@ -36,14 +36,15 @@ func (q *query) planOrderStatus(request *kiwarav1.GetOrderStatus) plan {
 
 // orderSearch looks for the end of the latest order with id, newest batch first.
 //
-// A rejected replacement opens no order, and may have kept the ID of a target that had already ended. So it is the
-// result only if no order with id has ended.
+// A replacement that is rejected with unknown_order may have kept the ID of a target that had already ended. So it is the
+// result only if no order with id has ended. With any other code its target was open. Unless an order with id ends
+// afterwards, that target had another ID, and the replacement counts as a rejected order.
 type orderSearch struct {
 	*query
 	trader    protocol.TraderID
 	id        uint64
 	pageCount int
-	// rejectionCode and rejectionBatch describe the latest rejected replacement. The batch is 0 if there is none.
+	// rejectionCode and rejectionBatch describe the latest replacement of an unknown order. The batch is 0 if there is none.
 	rejectionCode  protocol.ResultCode
 	rejectionBatch uint64
 }
@@ -93,7 +94,7 @@ func (s *orderSearch) handlePage(page ledgerclient.HistoryPage) {
 // findEnd returns the last end of an order in batch, or nil. A trader's parts start at its own shard.
 func (s *orderSearch) findEnd(batch *ledgerclient.Batch) (status *kiwarav1.OrderStatus, err error) {
 	visitRecord := func(_ *protocol.Section, record *protocol.Record) {
-		if record.Kind == protocol.RecordOrderRejected && record.Rejection.Operation == protocol.OperationReplaceOrder {
+		if record.Kind == protocol.RecordOrderRejected && record.Rejection.Operation == protocol.OperationReplaceOrder && record.Rejection.Code == protocol.ResultUnknownOrder {
 			if batch.Number() >= s.rejectionBatch {
 				s.rejectionCode, s.rejectionBatch = record.Rejection.Code, batch.Number()
 			}
@@ -118,7 +119,7 @@ func convertOrderEnd(record *protocol.Record) *kiwarav1.OrderStatus {
 		return &kiwarav1.OrderStatus{
 			State: kiwarav1.OrderState_ORDER_STATE_CLOSED, CloseReason: kiwarav1.CloseReason(record.Closure.Reason), Remaining: record.Closure.Remaining,
 		}
-	case record.Kind == protocol.RecordOrderRejected && record.Rejection.Operation == protocol.OperationPlaceOrder:
+	case record.Kind == protocol.RecordOrderRejected && record.Rejection.Operation != protocol.OperationCancelOrder:
 		return &kiwarav1.OrderStatus{State: kiwarav1.OrderState_ORDER_STATE_REJECTED, RejectCode: kiwarav1.ResultCode(record.Rejection.Code)}
 	default:
 		return nil

@@ -39,13 +39,13 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 			})
 		}
 	}}
-	if sdk, err = dialFromBatch(ctx, config, seenBatch); err != nil {
+	if sdk, err = dialFromBatch(ctx, config, store, seenBatch); err != nil {
 		return nil, nil, err
 	}
 	var storedBatch uint64
 	storeBatch := func() {
 		if batch := sdk.SettledBatch(); storeErr == nil && batch > storedBatch {
-			storedBatch, storeErr = batch, store.writeBatch(batch)
+			storedBatch, storeErr = batch, store.writeBatch(batch, getCertifiedCut(sdk))
 		}
 	}
 	f.beforeWrite = storeBatch
@@ -59,11 +59,14 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 }
 
 // dialFromBatch tries the gateways in turn until one has settled minBatch.
-func dialFromBatch(ctx context.Context, config client.Config, minBatch uint64) (*client.Client, error) {
+func dialFromBatch(ctx context.Context, config client.Config, store seenBatchStore, minBatch uint64) (*client.Client, error) {
 	for {
 		sdk, err := client.Dial(ctx, config)
 		if err != nil {
 			return nil, err
+		}
+		if minBatch != 0 && store.discardEarlierRun(minBatch, getCertifiedCut(sdk)) {
+			minBatch = 0
 		}
 		if err := sdk.Network().CheckNotLost(minBatch); err != nil {
 			reportProgress("warning: discard what earlier commands showed after the restored batch, because %v", err)

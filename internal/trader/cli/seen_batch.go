@@ -15,19 +15,28 @@ import (
 
 // seenBatchStore holds the highest settled batch that the user's commands have seen with one network file.
 //
-// Each batch is the name of an empty file. A command creates its file before it removes the lower ones, so
-// concurrent commands need no lock.
+// Each batch is the name of a file, which holds the command's certifiedCut. A command creates its file before it removes
+// the lower ones, so concurrent commands need no lock.
 type seenBatchStore struct{ directory string }
 
-// openSeenBatchStore keys the store by the file's path and modification time too, because a test network can be
-// created again with the same ID.
+// certifiedCut tells apart the runs of a test network that is created again with the same ID.
+type certifiedCut struct {
+	batch  uint64
+	timeMS int64
+}
+
+func getCertifiedCut(sdk *client.Client) (cut certifiedCut) {
+	cut.batch, cut.timeMS = sdk.GetCertifiedCut()
+	return cut
+}
+
+// openSeenBatchStore keys the store by the file's path too, because two test networks can have the same ID.
 func openSeenBatchStore(networkPath string, network *client.Network) (seenBatchStore, error) {
-	absolutePath, pathErr := filepath.Abs(networkPath)
-	info, statErr := os.Stat(networkPath)
-	if err := errors.Join(pathErr, statErr); err != nil {
+	absolutePath, err := filepath.Abs(networkPath)
+	if err != nil {
 		return seenBatchStore{}, err
 	}
-	key := sha256.Sum256(fmt.Append(nil, network.ID, absolutePath, info.ModTime().UnixNano()))
+	key := sha256.Sum256(fmt.Append(nil, network.ID, absolutePath))
 	root := filepath.Join(os.TempDir(), fmt.Sprint("kiwara-", os.Getuid()))
 	if cacheDirectory, err := os.UserCacheDir(); err == nil {
 		root = filepath.Join(cacheDirectory, "kiwara")
@@ -52,19 +61,36 @@ func (s seenBatchStore) readBatch() (uint64, error) {
 	return slices.Max(append(batches, 0)), err
 }
 
-func (s seenBatchStore) writeBatch(batch uint64) error {
+// discardEarlierRun reports whether batch belongs to an earlier run of the network, and then removes it. Within one
+// run, a cut with a later time has a higher batch, however far behind a gateway is.
+func (s seenBatchStore) discardEarlierRun(batch uint64, current certifiedCut) bool {
+	var stored certifiedCut
+	content, _ := os.ReadFile(s.getPath(batch)) // A missing or incomplete file proves nothing.
+	if _, err := fmt.Sscanln(string(content), &stored.batch, &stored.timeMS); err != nil || current.batch > stored.batch || current.timeMS <= stored.timeMS {
+		return false
+	}
+	s.removeBatchesBelow(batch + 1)
+	return true
+}
+
+func (s seenBatchStore) removeBatchesBelow(endBatch uint64) {
+	batches, _ := s.listBatches() // A file that remains is removed by a later command.
+	for _, batch := range batches {
+		if batch < endBatch {
+			_ = os.Remove(s.getPath(batch)) // Another command may have removed it.
+		}
+	}
+}
+
+func (s seenBatchStore) writeBatch(batch uint64, cut certifiedCut) error {
 	file, err := os.OpenFile(s.getPath(batch), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	batches, err := s.listBatches()
-	for _, other := range batches {
-		if other < batch {
-			_ = os.Remove(s.getPath(other)) // Another command may have removed it.
-		}
-	}
+	_, err = fmt.Fprintln(file, cut.batch, cut.timeMS)
+	s.removeBatchesBelow(batch)
 	return errors.Join(err, file.Close())
 }
 

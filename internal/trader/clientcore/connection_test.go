@@ -240,3 +240,42 @@ func TestCredentialIgnoresTheGatewayThatHelloNames(t *testing.T) {
 	}
 	require.Equal(t, signHello(1), signHello(0))
 }
+
+func TestStreamResumesAfterAnEarlierRead(t *testing.T) {
+	h := newStandbyHarness(t)
+	requestID, _ := h.startQuery()
+	reply := newCatalogReply(requestID)
+	reply.GetCatalog().Batch = startBatch + 3
+	h.deliverMessages(reply)
+	_, err := h.core.Subscribe(&kiwarav1.Subscribe{}, func(*kiwarav1.SettledBatch) {}, func(error) {})
+	require.NoError(t, err)
+	subscribed := &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: startBatch + 3}}
+	h.deliverMessages(&kiwarav1.ServerMessage{RequestId: h.core.requests.lastRequestID, Body: subscribed})
+	h.HandleDisconnect(io.EOF)
+	require.EqualValues(t, startBatch+3, collectSent(h.selectConnection(1), (*kiwarav1.ClientMessage).GetSubscribe)[1].GetAfterBatch())
+}
+
+func TestEveryReplyAdvancesTheSettledBatch(t *testing.T) {
+	for _, reply := range []*kiwarav1.ServerMessage{
+		{Body: &kiwarav1.ServerMessage_TraderList{TraderList: &kiwarav1.TraderList{Batch: startBatch + 3}}},
+		{Body: &kiwarav1.ServerMessage_NetworkStatus{NetworkStatus: &kiwarav1.NetworkStatus{Progress: &kiwarav1.Progress{SettledBatch: startBatch + 3}}}},
+	} {
+		h := newHarness(t, Config{})
+		reply.RequestId, _ = h.startQuery()
+		h.deliverMessages(reply)
+		require.EqualValues(t, startBatch+3, h.core.SettledBatch())
+	}
+}
+
+func TestStreamAtALaggingGatewayOmitsTheBatchesBeforeAnEarlierRead(t *testing.T) {
+	h := newHarness(t, Config{})
+	var delivered []uint64
+	_, err := h.core.Subscribe(&kiwarav1.Subscribe{}, func(batch *kiwarav1.SettledBatch) { delivered = append(delivered, batch.Batch) }, func(error) {})
+	require.NoError(t, err)
+	subscribed := &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: startBatch - 5}}}
+	for _, message := range []*kiwarav1.ServerMessage{subscribed, newSettledBatch(startBatch - 1), newSettledBatch(startBatch + 1)} {
+		message.RequestId = h.core.requests.lastRequestID
+		h.deliverMessages(message)
+	}
+	require.Equal(t, []uint64{startBatch + 1}, delivered)
+}

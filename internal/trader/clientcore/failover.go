@@ -245,7 +245,7 @@ func (f *failover) requireSecondLink(isRequired bool) {
 // dialGateway also schedules a hedge, so that a client without a primary never waits for a connection timeout.
 func (f *failover) dialGateway(gateway int) {
 	now := f.clock.Now()
-	dialed := &link{owner: f, gateway: gateway, phase: phaseConnecting, openedAt: now}
+	dialed := &link{owner: f, gateway: gateway, phase: phaseConnecting, openedAt: now, queryIDs: map[uint64]bool{}}
 	dialed.connection = f.clock.Connect(gateway, dialed)
 	f.dialing = append(f.dialing, dialed)
 	if f.primary == nil {

@@ -185,3 +185,19 @@ func TestStandbyCannotAnswerAQueryThatItWasNotSent(t *testing.T) {
 	h.selectConnection(1).deliverMessages(newCatalogReply(requestID))
 	require.Empty(t, *results)
 }
+
+func TestQueryThatTheStandbyAnsweredKeepsItsSlotAtThePrimary(t *testing.T) {
+	h := newStandbyHarness(t)
+	var requestIDs []uint64
+	for range kiwarav1.MaxConnectionQueries {
+		requestID, _ := h.startQuery()
+		requestIDs = append(requestIDs, requestID)
+	}
+	h.runGateways(300*time.Millisecond, map[int]uint64{0: startBatch, 1: startBatch})
+	h.selectConnection(1).deliverMessages(newCatalogReply(requestIDs[0]))
+	h.startQuery()
+	countQueries := func() int { return len(collectSent(h.selectConnection(0), (*kiwarav1.ClientMessage).GetGetCatalog)) }
+	require.Equal(t, kiwarav1.MaxConnectionQueries, countQueries())
+	h.selectConnection(0).deliverMessages(newCatalogReply(requestIDs[0]))
+	require.Equal(t, kiwarav1.MaxConnectionQueries+1, countQueries())
+}

@@ -2,7 +2,6 @@ package clientcore
 
 import (
 	"context"
-	"io"
 	"slices"
 	"testing"
 	"time"
@@ -14,34 +13,6 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
-
-func TestStreamResumesAfterAnEarlierRead(t *testing.T) {
-	h := newStandbyHarness(t)
-	requestID, _ := h.startQuery()
-	reply := newCatalogReply(requestID)
-	reply.GetCatalog().Batch = startBatch + 3
-	h.deliverMessages(reply)
-	_, err := h.core.Subscribe(&kiwarav1.Subscribe{}, func(*kiwarav1.SettledBatch) {}, func(error) {})
-	require.NoError(t, err)
-	subscribed := &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: startBatch + 3}}
-	h.deliverMessages(&kiwarav1.ServerMessage{RequestId: h.core.requests.lastRequestID, Body: subscribed})
-	h.HandleDisconnect(io.EOF)
-	knownissue.ExpectFailure(t, 316, func(t testing.TB) {
-		require.EqualValues(t, startBatch+3, collectSent(h.selectConnection(1), (*kiwarav1.ClientMessage).GetSubscribe)[1].GetAfterBatch())
-	})
-}
-
-func TestEveryReplyAdvancesTheSettledBatch(t *testing.T) {
-	for _, reply := range []*kiwarav1.ServerMessage{
-		{Body: &kiwarav1.ServerMessage_TraderList{TraderList: &kiwarav1.TraderList{Batch: startBatch + 3}}},
-		{Body: &kiwarav1.ServerMessage_NetworkStatus{NetworkStatus: &kiwarav1.NetworkStatus{Progress: &kiwarav1.Progress{SettledBatch: startBatch + 3}}}},
-	} {
-		h := newHarness(t, Config{})
-		reply.RequestId, _ = h.startQuery()
-		h.deliverMessages(reply)
-		knownissue.ExpectFailure(t, 606, func(t testing.TB) { require.EqualValues(t, startBatch+3, h.core.SettledBatch()) })
-	}
-}
 
 func (h *harness) deliverHello(network *protocol.Network, progress *kiwarav1.Progress) {
 	hello := &kiwarav1.Hello{NetworkId: network.ID[:], Challenge: make([]byte, 32), Progress: progress, LiveAmendments: network.EncodeLiveAmendments()}
@@ -90,22 +61,6 @@ func TestConnectionLimitOfOneTraderKeepsTheLinkOfOthers(t *testing.T) {
 		h.acceptConnection()
 	}
 	knownissue.ExpectFailure(t, 319, func(t testing.TB) { require.LessOrEqual(t, len(h.dialed), 20) })
-}
-
-func TestQueryThatTheStandbyAnsweredKeepsItsSlotAtThePrimary(t *testing.T) {
-	h := newStandbyHarness(t)
-	var requestIDs []uint64
-	for range kiwarav1.MaxConnectionQueries {
-		requestID, _ := h.startQuery()
-		requestIDs = append(requestIDs, requestID)
-	}
-	h.runGateways(300*time.Millisecond, map[int]uint64{0: startBatch, 1: startBatch})
-	h.selectConnection(1).deliverMessages(newCatalogReply(requestIDs[0]))
-	h.startQuery()
-	countQueries := func() int { return len(collectSent(h.selectConnection(0), (*kiwarav1.ClientMessage).GetGetCatalog)) }
-	knownissue.ExpectFailure(t, 326, func(t testing.TB) { require.Equal(t, kiwarav1.MaxConnectionQueries, countQueries()) })
-	h.selectConnection(0).deliverMessages(newCatalogReply(requestIDs[0]))
-	require.Equal(t, kiwarav1.MaxConnectionQueries+1, countQueries())
 }
 
 func TestClientThatIsTooOldForAnAmendmentSaysSo(t *testing.T) {

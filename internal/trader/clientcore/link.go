@@ -58,6 +58,8 @@ type link struct {
 	cutBatch, settledBatch uint64
 	// dropPenalty is how long the client stays away, because the gateway answered probes but lost envelopes or reveals.
 	dropPenalty time.Duration
+	// queryIDs holds the queries that the gateway has not answered. It counts them even after the client has stopped waiting.
+	queryIDs map[uint64]bool
 	// readOnlyTraders holds the traders whose envelopes the gateway would refuse.
 	readOnlyTraders map[*traderState]bool
 	// hasRejectedKey is set once the gateway has rejected a credential for good.
@@ -91,6 +93,18 @@ func (l *link) sendMessage(message *kiwarav1.ClientMessage) {
 		panic(fmt.Errorf("encode ClientFrame: %w", err)) // The generated encoder has no failing case.
 	}
 	l.connection.Send(frame)
+}
+
+// trySendQuery reports whether the gateway now has an unanswered copy of request. It keeps within MaxConnectionQueries.
+func (l *link) trySendQuery(request *kiwarav1.ClientMessage) bool {
+	if !l.canSend() {
+		return false
+	}
+	if !l.queryIDs[request.RequestId] && len(l.queryIDs) < kiwarav1.MaxConnectionQueries {
+		l.queryIDs[request.RequestId] = true
+		l.sendMessage(request)
+	}
+	return l.queryIDs[request.RequestId]
 }
 
 func (l *link) close() {

@@ -29,6 +29,8 @@ type requestTable struct {
 	lastRequestID uint64
 	queries       map[uint64]*query
 	streams       []*stream
+	// unsent holds the queries that wait for the primary, or for one of its slots, oldest first. Some may have ended.
+	unsent []*query
 }
 
 func newRequestTable(clock *clock, view *chainView, failover *failover) requestTable {
@@ -47,8 +49,13 @@ func (t *requestTable) startQuery(request *kiwarav1.ClientMessage, done func(*ki
 	request.RequestId, request.MinBatch = t.allocateID(), max(request.MinBatch, t.view.settledBatch)
 	started := &query{request: request, done: done}
 	t.queries[request.RequestId] = started
-	t.failover.sendMessage(request)
+	t.unsent = append(t.unsent, started)
+	t.sendQueries()
 	return started, nil
+}
+
+func (t *requestTable) sendQueries() {
+	t.unsent = slices.DeleteFunc(t.unsent, func(query *query) bool { return !t.isPending(query) || t.failover.primary.trySendQuery(query.request) })
 }
 
 func (t *requestTable) isPending(query *query) bool {
@@ -57,11 +64,10 @@ func (t *requestTable) isPending(query *query) bool {
 
 func (t *requestTable) removeQuery(query *query) { delete(t.queries, query.request.RequestId) }
 
-// hedgeQuery sends a copy to the standby, if there is one and the query has none.
+// hedgeQuery sends a copy to the standby, if there is one with a free slot and the query has none.
 func (t *requestTable) hedgeQuery(query *query) {
-	if standby := t.failover.standby; query.hedge == nil && standby.canSend() {
+	if standby := t.failover.standby; query.hedge == nil && standby.trySendQuery(query.request) {
 		query.hedge = standby
-		standby.sendMessage(query.request)
 	}
 }
 
@@ -86,6 +92,9 @@ func (t *requestTable) openStream(request *kiwarav1.Subscribe, deliver func(*kiw
 		deliver(batch)
 		return true, nil
 	}, end)
+	if request.AfterBatch == nil {
+		added.minBatch = t.view.settledBatch
+	}
 	t.sendSubscribe(added)
 	return func() {
 		if t.findStream(added.id) == nil {
@@ -130,13 +139,13 @@ func (t *requestTable) resendAll() {
 		stream.wasPaused = false
 		t.sendSubscribe(stream)
 	}
+	t.unsent = nil
 	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
 		query := t.queries[id]
-		if query.hedge != t.failover.primary {
-			t.failover.sendMessage(query.request)
-		}
 		query.hedge, query.failure = nil, nil
+		t.unsent = append(t.unsent, query)
 	}
+	t.sendQueries()
 }
 
 // withdrawFrom closes the streams on a link that stays open. Each gets a new ID, so that
@@ -166,6 +175,8 @@ func (t *requestTable) handleMessage(source *link, message *kiwarav1.ServerMessa
 	if stream := t.findStream(message.RequestId); stream != nil && isPrimary {
 		return t.handleStreamMessage(stream, message)
 	}
+	delete(source.queryIDs, message.RequestId)
+	defer t.sendQueries()
 	query := t.queries[message.RequestId]
 	if query == nil || !isPrimary && source != query.hedge {
 		return nil
@@ -206,6 +217,7 @@ func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage, 
 		reply.GetProgress().GetSettledBatch(), reply.GetCatalog().GetBatch(), reply.GetMarket().GetBatch(),
 		reply.GetTrader().GetBatch(), reply.GetBalances().GetBatch(), reply.GetOpenOrders().GetBatch(),
 		reply.GetOrderStatus().GetBatch(), reply.GetHistory().GetBatch(), reply.GetDepth().GetBatch(), reply.GetTrades().GetBatch(), reply.GetFoundBatch().GetBatch(),
+		reply.GetTraderList().GetBatch(), reply.GetNetworkStatus().GetProgress().GetSettledBatch(),
 	)
 	if err := t.view.checkSettledClaim(batch, t.clock.Now()); err != nil {
 		return err

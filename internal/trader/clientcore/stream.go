@@ -21,6 +21,9 @@ type stream struct {
 	// isPaused is set while Core.SetBacklogged keeps the stream closed, and wasPaused from then until the primary changes.
 	isPaused, wasPaused bool
 
+	// minBatch is what the client had seen settle when it opened the stream without a cursor. Only later batches are delivered.
+	minBatch uint64
+
 	// The current gateway has sent the batches after openedBatch, up to receivedBatch.
 	openedBatch, receivedBatch uint64
 	// partial holds the fragments of an incomplete batch.
@@ -49,7 +52,7 @@ func (s *stream) handleSubscribed(afterBatch uint64, view *chainView) {
 	if s.request.AfterBatch == nil {
 		s.openedBatch = afterBatch
 		s.receivedBatch = afterBatch
-		s.request.AfterBatch = new(min(afterBatch, view.certifiedBatch))
+		s.request.AfterBatch = new(max(min(afterBatch, view.certifiedBatch), s.minBatch))
 		view.advanceSettled(s.request.GetAfterBatch())
 	}
 	if s.onOpen != nil && !s.wasPaused {
@@ -74,7 +77,9 @@ func (s *stream) handleFragment(fragment *kiwarav1.SettledBatch, view *chainView
 		return err
 	}
 	s.receivedBatch = batch.Batch
-	s.uncertified = append(s.uncertified, receivedBatch{batch, now})
+	if batch.Batch > s.minBatch {
+		s.uncertified = append(s.uncertified, receivedBatch{batch, now})
+	}
 	return nil
 }
 

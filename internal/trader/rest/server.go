@@ -17,6 +17,7 @@ import (
 	"kiwara.example/kiwara/internal/trader/listener"
 	"kiwara.example/kiwara/internal/trader/trading"
 	"kiwara.example/kiwara/internal/trader/witness"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
@@ -43,6 +44,8 @@ type server struct {
 	service     *trading.Service
 	settlements *settlementSignal
 	keyedOrders keyedOrders
+	// caughtUp is closed once the reads include every batch that an earlier process can have seen.
+	caughtUp chan struct{}
 	// isReadOnly describes the key, whose restrictions never change.
 	isReadOnly bool
 }
@@ -52,7 +55,7 @@ func Run(ctx context.Context, options Options) error {
 	if len(options.Token) < minTokenBytes {
 		return fmt.Errorf("the token has %d bytes, expected at least %d", len(options.Token), minTokenBytes)
 	}
-	s := &server{lifetime: ctx, settlements: newSettlementSignal()}
+	s := &server{lifetime: ctx, settlements: newSettlementSignal(), caughtUp: make(chan struct{})}
 	s.keyedOrders = keyedOrders{
 		earlierExpired: make(chan struct{}), unknownIDs: make(chan uint64, maxConcurrentRequests),
 		witnesses: witness.NewPool(ctx, options.Network, options.Trader),
@@ -75,6 +78,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	s.isReadOnly = trading.IsReadOnly(trader, options.Trader.Key.PublicKey())
 	go s.releaseExpiredIDs()
+	go s.catchUp()
 	socket, err := options.Endpoint.Listen()
 	if err != nil {
 		return err
@@ -94,6 +98,35 @@ func Run(ctx context.Context, options Options) error {
 	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*shutdownTimeout)
 	defer cancel()
 	return cmp.Or(err, httpServer.Shutdown(stopping))
+}
+
+func (s *server) catchUp() {
+	for s.service.Client.WaitForEarlierBatches(s.lifetime) != nil {
+		select {
+		case <-time.After(expiryRetryInterval):
+		case <-s.lifetime.Done():
+			return
+		}
+	}
+	close(s.caughtUp)
+}
+
+// waitUntilCaughtUp precedes each request, since a change may also depend on a read.
+func (s *server) waitUntilCaughtUp(ctx context.Context) error {
+	select {
+	case <-s.caughtUp:
+		return nil
+	default:
+	}
+	select {
+	case <-s.caughtUp:
+		return nil
+	case <-ctx.Done():
+	case <-s.lifetime.Done():
+	}
+	return &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: fmt.Sprintf(
+		"the gateway is at batch %d, and has settled no batch that was cut after the bridge's start by this machine's clock; nothing was sent, so retry",
+		s.service.Client.SettledBatch())}
 }
 
 // guardHandler passes at most maxConcurrentRequests authenticated requests to handler.
@@ -156,5 +189,8 @@ func (r *route) serveCall(c *call) error {
 	c.timeout = common.Timeout
 	ctx, cancel := context.WithTimeout(c.request.Context(), common.Timeout)
 	defer cancel()
+	if err := c.waitUntilCaughtUp(ctx); err != nil {
+		return err
+	}
 	return r.serve(ctx, c, request)
 }

@@ -79,7 +79,7 @@ func (s *Service) GetOrderStatus(ctx context.Context, id uint64) (OrderStatus, e
 		return row, nil
 	}
 	execution, err := s.readExecution(ctx, id, status)
-	if err != nil || !execution.isComplete {
+	if err != nil || !execution.hasOpening {
 		return row, err
 	}
 	instrument, err := s.getListing(ctx, execution.instrument)
@@ -119,48 +119,6 @@ func (s *Service) FindFirstAuction(ctx context.Context, id, firstBatch uint64) (
 		}
 	}
 	return order, result, nil
-}
-
-// execution sums the fills of an order and of the orders that it replaced under the same ID.
-type execution struct {
-	instrument client.InstrumentID
-	filledLots int64
-	// isComplete is set once the first of those orders is found.
-	isComplete bool
-}
-
-// addBatch takes one batch's records of the order ID. Batches must arrive newest first.
-func (e *execution) addBatch(records []client.Record) {
-	for i, record := range slices.Backward(records) {
-		if record.Kind == client.RecordFill {
-			e.filledLots += record.Fill.Quantity
-		}
-		isReplacement := i > 0 && records[i-1].Kind == client.RecordOrderClosed && records[i-1].Closure.Reason == protocol.CloseReplaced
-		if record.Kind == client.RecordOrderOpened && !isReplacement {
-			e.instrument, e.isComplete = record.Order.Instrument, true
-			return
-		}
-	}
-}
-
-func (s *Service) readExecution(ctx context.Context, id uint64, status *kiwarav1.OrderStatus) (result execution, err error) {
-	query := client.HistoryQuery{
-		Trader: s.Trader, LastBatch: status.StateBatch, NewestFirst: true, ClientOrderID: &id,
-		Kinds: orderEventKinds,
-	}
-	if status.Order != nil {
-		query.LastBatch = status.Batch
-	}
-	for settlement, err := range s.Client.ReadHistory(ctx, query) {
-		if err != nil {
-			return result, err
-		}
-		result.addBatch(listRecords(settlement))
-		if result.isComplete {
-			break
-		}
-	}
-	return result, nil
 }
 
 func listRecords(settlement *client.Settlement) (listed []client.Record) {

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -44,7 +43,7 @@ func TestStatusOfAReusedOrderID(t *testing.T) {
 
 	execute(1, client.NewReplaceOrder(7, newBid(8, 5)), client.NewPlaceOrder(newBid(7, 1)), client.NewReplaceOrder(7, newBid(7, 2)))
 	status := getStatus(7)
-	knownissue.ExpectFailure(t, 317, func(t testing.TB) { require.Equal(t, unfilled, *status.Filled) })
+	require.Equal(t, unfilled, *status.Filled)
 
 	mismatched := newBid(7, 1)
 	mismatched.Side = client.Sell
@@ -54,5 +53,13 @@ func TestStatusOfAReusedOrderID(t *testing.T) {
 	result, _ = sdk.Execute(t.Context(), 1, client.NewReplaceOrder(8, mismatched))
 	require.Equal(t, []client.ResultCode{client.ResultReplaceMismatch}, result.Codes)
 	status = getStatus(7)
-	knownissue.ExpectFailure(t, 317, func(t testing.TB) { require.Equal(t, "rejected", status.State) })
+	require.Equal(t, "rejected", status.State)
+
+	// The fill follows the rejection within one batch.
+	execute(2, client.NewPlaceOrder(client.Order{ClientOrderID: 2, Account: 4, Side: client.Sell, Price: 101, Quantity: 1, TimeInForce: client.GoodTillCancelled}))
+	crossing := newBid(7, 1)
+	crossing.Price = 101
+	result, _ = sdk.Execute(t.Context(), 1, client.NewPlaceOrder(crossing), client.NewReplaceOrder(7, mismatched))
+	require.Equal(t, []client.ResultCode{client.ResultOK, client.ResultReplaceMismatch}, result.Codes)
+	require.Equal(t, "filled", getStatus(7).State)
 }

@@ -1642,7 +1642,7 @@ func (x *OpenOrder) GetOpenedBatch() uint64 {
 	return 0
 }
 
-// Finds the latest order with a client order ID. A rejected replacement counts only if no order has had the ID.
+// Finds the latest order with a client order ID. A replacement of an unknown order counts only if no order has had the ID.
 type GetOrderStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Trader        uint32                 `protobuf:"varint,1,opt,name=trader,proto3" json:"trader,omitempty"`

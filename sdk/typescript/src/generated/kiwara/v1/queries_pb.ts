@@ -770,7 +770,7 @@ export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 21);
 
 /**
- * Finds the latest order with a client order ID. A rejected replacement counts only if no order has had the ID.
+ * Finds the latest order with a client order ID. A replacement of an unknown order counts only if no order has had the ID.
  *
  * @generated from message kiwara.v1.GetOrderStatus
  */

@@ -1,0 +1,21 @@
+package rest
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A bridge cannot tell a stopped network from a gateway that lacks the batches which its previous process has seen.
+func TestRestartedBridgeReadsOnlyThroughACurrentGateway(t *testing.T) {
+	b := startBridge(t)
+	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"2","price":"1"}`, 200, `"open"`)
+	b.pauseMatchers(func() {
+		b.restartProcess("trader.key")
+		response := b.sendRequest(`GET /v1/orders?timeout=1s`)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	})
+	b.expectReply(`GET /v1/orders?timeout=1m`, 200, `"open":"2"`)
+}
