@@ -18,7 +18,7 @@ type Submission struct {
 	connection *clientconn.Client
 	envelope   *clientcore.Envelope
 	signals    *clientconn.Signals
-	// operations is a part of envelope, which other submissions may share.
+	// operations is a part of envelope, which other submissions may share. locateOperations gives its final indexes.
 	operations clientcore.OperationRange
 	submitted  []submittedOperation
 }
@@ -63,17 +63,18 @@ func (c *Client) PlaceOrder(ctx context.Context, trader TraderID, order Order) (
 		return placed, err
 	}
 	submission, err := c.sendOperations(trader, nil, NewPlaceOrder(order))
-	if err == nil {
-		err = submission.waitApplied(ctx)
+	if err != nil {
+		return placed, err
 	}
+	located, err := submission.waitApplied(ctx)
 	if err != nil {
 		return placed, err
 	}
 	envelope, orders := submission.envelope, submission.signals.Orders
-	if code := envelope.Results[submission.operations.FirstIndex]; !isSuccess(code) {
+	if code := envelope.Results[located.FirstIndex]; !isSuccess(code) {
 		return placed, &OperationError{Kind: protocol.OperationPlaceOrder, Code: code, Batch: envelope.Batch}
 	}
-	state := orders.GetState(envelope, submission.operations.FirstIndex, order.ClientOrderID)
+	state := orders.GetState(envelope, located.FirstIndex, order.ClientOrderID)
 	placed.Batch, placed.OpenQuantity = envelope.Batch, state.OpenQuantity
 	if state.FillNumber != 0 {
 		placed.Fill = new(Fill(orders.GetFill(state.FillNumber)))
@@ -160,6 +161,10 @@ func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, err
 			return nil, err
 		}
 	}
+	located, err := s.locateOperations()
+	if err != nil {
+		return nil, err
+	}
 	network := s.connection.Network()
 	select {
 	case <-s.signals.Acknowledged:
@@ -170,28 +175,40 @@ func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, err
 	}
 	if s.envelope.Status == StatusApplied {
 		cause := errors.Join(errors.New("the envelope was applied, but its acknowledgment was lost"), ctx.Err())
-		return nil, &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(s.envelope.FormatHandle(network, s.operations))}
+		return nil, &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(s.envelope.FormatHandle(network, located))}
 	}
-	return nil, s.buildError()
+	return nil, s.buildError(located)
 }
 
-// stopWaiting returns an error with a handle, or nil if the envelope's status is final.
+// locateOperations needs a sealed or final envelope. It returns an error if an earlier wait has withdrawn the operations.
+func (s *Submission) locateOperations() (clientcore.OperationRange, error) {
+	located, refusal := s.envelope.LocateOperations(s.operations)
+	if refusal != nil {
+		return located, &EnvelopeError{Status: StatusRefused, Cause: refusal}
+	}
+	return located, nil
+}
+
+// stopWaiting returns a refusal or an error with a handle, or nil if the envelope's status is final.
 func (s *Submission) stopWaiting(cause error) error {
-	if handle := s.connection.ExportHandle(s.envelope, s.operations, cause); handle != "" {
+	switch handle, refusal := s.connection.ExportHandle(s.envelope, s.operations, cause); {
+	case refusal != nil:
+		return &EnvelopeError{Status: StatusRefused, Cause: refusal}
+	case handle != "":
 		return &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(handle)}
 	}
 	return nil
 }
 
 // buildError describes a final status other than StatusApplied.
-func (s *Submission) buildError() error {
+func (s *Submission) buildError(located clientcore.OperationRange) error {
 	envelope := s.envelope
 	failure := &EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}
 	if envelope.Status == StatusExpired && envelope.Verdict.Code.IsValid() {
 		failure.Cause = fmt.Errorf("the last verdict was %s", envelope.Verdict.Code)
 	}
 	if envelope.Status == StatusUnknown {
-		failure.Handle = Handle(envelope.FormatHandle(s.connection.Network(), s.operations))
+		failure.Handle = Handle(envelope.FormatHandle(s.connection.Network(), located))
 	}
 	return failure
 }
@@ -201,12 +218,13 @@ func (s *Submission) buildError() error {
 // *OperationError. The end of ctx gives StatusUnknown with a Handle and does not withdraw the operations,
 // or StatusRefused if they could not be sent yet.
 func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
-	if err := s.waitApplied(ctx); err != nil {
+	located, err := s.waitApplied(ctx)
+	if err != nil {
 		return nil, err
 	}
 	result := &Result{Batch: s.envelope.Batch}
-	result.Codes, result.Creations = selectResults(s.operations, s.envelope.Results, s.envelope.Creations)
-	result.collectOrderEvents(s)
+	result.Codes, result.Creations = selectResults(located, s.envelope.Results, s.envelope.Creations)
+	result.collectOrderEvents(s, located.FirstIndex)
 	if index := slices.IndexFunc(result.Codes, func(code ResultCode) bool { return !isSuccess(code) }); index >= 0 {
 		return result, &OperationError{index, s.submitted[index].kind, result.Codes[index], result.Batch}
 	}
@@ -214,16 +232,16 @@ func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
 }
 
 // waitApplied returns an *EnvelopeError unless the envelope's status becomes StatusApplied.
-func (s *Submission) waitApplied(ctx context.Context) error {
+func (s *Submission) waitApplied(ctx context.Context) (located clientcore.OperationRange, err error) {
 	if !s.signals.WaitDone(ctx) {
 		if err := s.stopWaiting(ctx.Err()); err != nil {
-			return err
+			return located, err
 		}
 	}
-	if s.envelope.Status != StatusApplied {
-		return s.buildError()
+	if located, err = s.locateOperations(); err == nil && s.envelope.Status != StatusApplied {
+		err = s.buildError(located)
 	}
-	return nil
+	return located, err
 }
 
 // isSuccess reports whether the operation has taken effect, now or under the same movement ID before.
@@ -242,7 +260,7 @@ func selectResults(operations clientcore.OperationRange, allCodes []ResultCode, 
 }
 
 // collectOrderEvents finds what happened in the batch to the orders that s opened.
-func (r *Result) collectOrderEvents(s *Submission) {
+func (r *Result) collectOrderEvents(s *Submission, firstIndex int) {
 	r.Closures = map[uint64]OrderClosure{}
 	orders := s.signals.Orders
 	var fillNumbers []int32
@@ -251,7 +269,7 @@ func (r *Result) collectOrderEvents(s *Submission) {
 		if !opensOrder || r.Codes[i] != ResultOK {
 			continue
 		}
-		state := orders.GetState(s.envelope, s.operations.FirstIndex+i, operation.clientOrderID)
+		state := orders.GetState(s.envelope, firstIndex+i, operation.clientOrderID)
 		delete(r.Closures, operation.clientOrderID)
 		if state.IsClosed {
 			r.Closures[operation.clientOrderID] = OrderClosure(state.Closure)

@@ -105,3 +105,22 @@ func (r Recovery) verifyPlaceholder(network *Network, header ResultHeader) error
 	}
 	return nil
 }
+
+// CloneWithRecovery returns a copy of n in which recovery replaces the live amendments from its sequence number on, which it has lost.
+func (n *Network) CloneWithRecovery(recovery *LiveAmendment) (*Network, error) {
+	held := n.LiveAmendments()
+	if err := CheckRange("sequence", int(recovery.Sequence), 1, len(held)); err != nil {
+		return nil, err
+	}
+	kept, lost := held[:recovery.Sequence-1], held[recovery.Sequence-1:]
+	isSuperseded := slices.ContainsFunc(lost, func(a LiveAmendment) bool {
+		return a.Change.Kind == ChangeRecovery && a.EffectiveBatch >= recovery.EffectiveBatch
+	})
+	if recovery.Change.Kind != ChangeRecovery || isSuperseded {
+		return nil, fmt.Errorf("live amendment %d is %.80q from batch %d, expected %s from batch %d or a later recovery",
+			recovery.Sequence, recovery.Change.Kind, recovery.EffectiveBatch, lost[0].Change.Kind, lost[0].EffectiveBatch)
+	}
+	clone := n.Clone()
+	clone.schedule.Store(replaySchedule(&n.NetworkFile, kept))
+	return clone, clone.Adopt(recovery)
+}

@@ -52,7 +52,7 @@ func (s *Signals) WaitDone(ctx context.Context) (isDone bool) {
 type Submission struct {
 	// Envelope may be read once Done is closed, and its acknowledgment once Acknowledged is.
 	Envelope *clientcore.Envelope
-	// FirstIndex is the index of the first operation in Envelope, which other submissions may share.
+	// FirstIndex locates the first operation, through LocateOperations, in Envelope, which other submissions may share.
 	FirstIndex int
 	*Signals
 }
@@ -105,10 +105,14 @@ func (c *Client) Enqueue(trader protocol.TraderID, tag int64, operations ...prot
 	return err
 }
 
-// ExportHandle is clientcore.Core.ExportHandle. After an empty result, envelope may be read.
-func (c *Client) ExportHandle(envelope *clientcore.Envelope, operations clientcore.OperationRange, cause error) (handle string) {
-	c.runLocked(func() { handle = c.core.ExportHandle(envelope, operations, cause) })
-	return handle
+// ExportHandle is clientcore.Core.ExportHandle. refusal is set if operations were withdrawn from envelope.
+// If both results are empty, envelope may be read.
+func (c *Client) ExportHandle(envelope *clientcore.Envelope, operations clientcore.OperationRange, cause error) (handle string, refusal error) {
+	c.runLocked(func() {
+		handle = c.core.ExportHandle(envelope, operations, cause)
+		_, refusal = envelope.LocateOperations(operations)
+	})
+	return handle, refusal
 }
 
 // ConfirmExpiry is clientcore.Core.ConfirmExpiry. The error is that of ctx or of a client that has stopped.

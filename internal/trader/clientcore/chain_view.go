@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -30,6 +31,8 @@ const (
 	// maxStandbyLeadBatches is how far a cut usually is ahead of the settlement stream.
 	maxStandbyLeadBatches = 2
 )
+
+var errLostGateway = errors.New("a disaster recovery has lost the addition of a gateway")
 
 // chainView is what a client knows of the network's progress.
 type chainView struct {
@@ -240,14 +243,36 @@ func (v *chainView) adoptAmendments(amendments [][]byte) error {
 
 // adoptLiveAmendments amends the network in place, so connections that share it verify each one once.
 func (v *chainView) adoptLiveAmendments(amendments [][]byte) error {
-	for _, encoded := range amendments[min(len(amendments), len(v.network.LiveAmendments())):] {
+	for _, encoded := range amendments {
 		var amendment protocol.LiveAmendment
 		if err := json.Unmarshal(encoded, &amendment); err != nil {
 			return fmt.Errorf("decode live amendment: %w", err)
 		}
-		if err := v.network.Adopt(&amendment); err != nil {
+		adopt := v.network.Adopt
+		if held, index := v.network.LiveAmendments(), amendment.Sequence-1; index < uint32(len(held)) && !held[index].HasSameContent(&amendment) {
+			adopt = v.replaceLostAmendments
+		}
+		if err := adopt(&amendment); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// replaceLostAmendments takes an amendment that differs from the held one of its sequence number, as only a recovery may.
+// It leaves the shared network unchanged, because its other users assume that amendments are only added.
+func (v *chainView) replaceLostAmendments(recovery *protocol.LiveAmendment) error {
+	recovered, err := v.network.CloneWithRecovery(recovery)
+	switch {
+	case err != nil:
+		return err
+	case v.certifiedBatch >= recovery.EffectiveBatch:
+		// The plan of a recovery that never happened has valid signatures too.
+		return fmt.Errorf("live amendment %d resumes at batch %d, but batch %d was certified without it", recovery.Sequence, recovery.EffectiveBatch, v.certifiedBatch)
+	case recovered.CountGateways() < v.network.CountGateways():
+		return fmt.Errorf("%w: live amendment %d leaves %d of %d gateways; connect again with a current network file",
+			errLostGateway, recovery.Sequence, recovered.CountGateways(), v.network.CountGateways())
+	}
+	v.network = recovered
 	return nil
 }

@@ -279,3 +279,39 @@ func TestStreamAtALaggingGatewayOmitsTheBatchesBeforeAnEarlierRead(t *testing.T)
 	}
 	require.Equal(t, []uint64{startBatch + 1}, delivered)
 }
+
+func (h *harness) deliverHello(network *protocol.Network, progress *kiwarav1.Progress) {
+	hello := &kiwarav1.Hello{NetworkId: network.ID[:], Challenge: make([]byte, 32), Progress: progress, LiveAmendments: network.EncodeLiveAmendments()}
+	h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}})
+}
+
+func TestRecoveryReplacesALostAmendment(t *testing.T) {
+	stale, recovered := testNetwork.Clone(), testNetwork.Clone()
+	protocoltest.Amend(stale, 9000, protocol.SetParameters("reveal_window_ms", "150"))
+	protocoltest.Amend(recovered, 451, protocol.Recovery{LastBatch: 20}.Change())
+	h := dialHarness(t, Config{Network: stale, Gateways: []int{0, 1}}, 0)
+	h.deliverHello(recovered, h.newCertifiedProgress(460))
+	require.Equal(t, recovered.ListRecoveries(), h.core.Network().ListRecoveries())
+	require.False(t, h.isClosed)
+
+	protocoltest.Amend(recovered, 600, protocol.SetParameters("reveal_window_ms", "160"))
+	require.NoError(t, h.core.adoptLiveAmendments(recovered.EncodeLiveAmendments()))
+	require.Error(t, h.core.adoptLiveAmendments(stale.EncodeLiveAmendments()))
+	require.Len(t, h.core.Network().LiveAmendments(), 2)
+	beyondPlan := chainView{network: stale, certifiedBatch: 451}
+	require.ErrorContains(t, beyondPlan.adoptLiveAmendments(recovered.EncodeLiveAmendments()), "certified without it")
+}
+
+func TestClientThatIsTooOldForAnAmendmentSaysSo(t *testing.T) {
+	amended := testNetwork.Clone()
+	amendment := protocoltest.SignLiveAmendment(amended, 50, protocol.Change{Kind: "later-key-change"})
+	amendment.Confirmations = protocoltest.SignQuorum(amended, 0, amendment.ConfirmationDigest(amended))
+	require.NoError(t, amended.Adopt(amendment))
+	var failure error
+	h := dialHarness(t, Config{Network: testNetwork.Clone(), Gateways: []int{0, 1}, OnConnection: func(_ int, err error) { failure = err }}, 0)
+	certificate := certifyHeader(h.newHeader(startBatch, 0))
+	certificate.Signatures[0] = amended.SignAsMatcher(protocoltest.DeriveKey("matcher", 100), 0, startBatch, certificate.Header.Digest(amended))
+	h.deliverHello(amended, &kiwarav1.Progress{CutBatch: startBatch, CutCertificate: certificate.Append(nil)})
+	require.Error(t, failure)
+	require.ErrorContains(t, failure, "needs a release after")
+}

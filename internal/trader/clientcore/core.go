@@ -160,7 +160,7 @@ func (c *Core) GetCertifiedCut() protocol.CutHeader { return c.view.header }
 func (c *Core) CountPendingOperations() int { return c.finisher.pendingOperationCount }
 
 // Submit appends operations, each tagged with tag, to one envelope of traderID. It returns that
-// envelope and the index of operations[0] in it. It calls no callback.
+// envelope and the index of operations[0] in it, for Envelope.LocateOperations. It calls no callback.
 func (c *Core) Submit(traderID protocol.TraderID, tag int64, operations ...protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
 	return c.SubmitExclusive(traderID, tag, nil, operations)
 }
@@ -176,6 +176,7 @@ func (c *Core) SubmitExclusive(traderID protocol.TraderID, tag int64, exclusion 
 	}
 	envelope, firstIndex, err = c.queue.addOperations(trader, tag, exclusion, operations)
 	if err == nil {
+		firstIndex += envelope.countWithdrawnOperations()
 		c.finisher.pendingOperationCount += len(operations)
 		c.updateStreamPause()
 	}
@@ -202,19 +203,20 @@ func (c *Core) checkSubmission(trader *traderState, operations []protocol.Operat
 
 // ExportHandle returns the handle of an envelope for a caller that stops waiting because of cause.
 // The envelope is never sealed again afterwards, so the handle stays complete. If the envelope cannot
-// be sealed now, it is refused with cause. The result is empty if the status is final.
+// be sealed now, the caller's operations are refused with cause. The result is then empty, as it is if the status is final.
 func (c *Core) ExportHandle(envelope *Envelope, operations OperationRange, cause error) string {
 	if !envelope.isFinal() && !envelope.isSealed() {
 		c.queue.flush()
 	}
 	if !envelope.isFinal() && !envelope.isSealed() {
-		c.finisher.abandonEnvelope(envelope, cause)
+		c.queue.withdrawOperations(envelope, operations, cause)
 	}
-	if envelope.isFinal() {
+	located, refusal := envelope.LocateOperations(operations)
+	if envelope.isFinal() || refusal != nil {
 		return ""
 	}
 	envelope.hasHandle = true
-	return envelope.FormatHandle(c.view.network, operations)
+	return envelope.FormatHandle(c.view.network, located)
 }
 
 // ConfirmExpiry searches two gateways, or the only one, for the outcome of handle, whose expiry batch has settled. It calls done once.

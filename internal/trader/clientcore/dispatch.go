@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -14,6 +15,10 @@ import (
 // delivers the answers to the envelopes that it carried.
 func (c *Core) handleMessage(source *link, message *kiwarav1.ServerMessage) error {
 	if err := c.dispatchMessage(source, message); err != nil {
+		// An amendment that this release cannot apply may change what a valid message is.
+		if unsupported := c.view.network.CheckSupported(math.MaxUint64); unsupported != nil {
+			return fmt.Errorf("%w; this client is too old: %w", err, unsupported)
+		}
 		return err
 	}
 	c.deliverBatches()
@@ -74,6 +79,9 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 
 func (c *Core) adoptLiveAmendments(amendments [][]byte) error {
 	err := c.view.adoptLiveAmendments(amendments)
+	if errors.Is(err, errLostGateway) {
+		c.Stop(err)
+	}
 	c.failover.gateways.extendTo(c.view.network.CountGateways())
 	return err
 }

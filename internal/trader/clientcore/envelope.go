@@ -93,6 +93,8 @@ type Envelope struct {
 	omittedBatch              uint64
 	hasHandle, hasExpiryCheck bool
 	queuedAt                  time.Time
+	// withdrawals does not change once the envelope is sealed or final.
+	withdrawals []withdrawal
 	// hasLongKind is set if a slot may use up to longSlotWeight slots of the quota. No packed order does.
 	hasLongKind bool
 	// queuedUnits and quotaSlots are what the envelope adds to its sender's creditAccount and quotaWindow.

@@ -254,3 +254,25 @@ func TestUncertifiedDistantCutSealsNothing(t *testing.T) {
 		require.Empty(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit))
 	}
 }
+
+func TestTimeoutOfOneCallerKeepsTheOperationsOfOthers(t *testing.T) {
+	h := newHarnessInEpoch(t, Config{})
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	require.Same(t, envelope, h.submitOperations(1, newCancelOrder(2)))
+	h.core.ExportHandle(envelope, OperationRange{0, 1}, context.DeadlineExceeded)
+	require.False(t, envelope.isFinal())
+	_, firstIndex, err := h.core.Submit(1, 0, newCancelOrder(3))
+	require.NoError(t, err)
+	require.Equal(t, 2, h.core.CountPendingOperations())
+
+	h.grantAllSubkeys()
+	require.True(t, envelope.isSealed() && envelope.CancelOnly)
+	require.Equal(t, []protocol.Operation{newCancelOrder(2), newCancelOrder(3)}, envelope.AppendOperations(nil))
+	require.Zero(t, envelope.sender.credit.queuedUnits)
+	require.Empty(t, h.core.ExportHandle(envelope, OperationRange{0, 1}, context.Canceled))
+	_, refusal := envelope.LocateOperations(OperationRange{0, 1})
+	require.ErrorIs(t, refusal, context.DeadlineExceeded)
+	handle, err := ParseHandle(testNetwork, h.core.ExportHandle(envelope, OperationRange{firstIndex, firstIndex + 1}, context.Canceled))
+	require.NoError(t, err)
+	require.Equal(t, OperationRange{1, 2}, handle.Operations)
+}

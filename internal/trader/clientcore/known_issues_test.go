@@ -10,31 +10,8 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
-
-func (h *harness) deliverHello(network *protocol.Network, progress *kiwarav1.Progress) {
-	hello := &kiwarav1.Hello{NetworkId: network.ID[:], Challenge: make([]byte, 32), Progress: progress, LiveAmendments: network.EncodeLiveAmendments()}
-	h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}})
-}
-
-func TestRecoveryReplacesALostAmendment(t *testing.T) {
-	stale, recovered := testNetwork.Clone(), testNetwork.Clone()
-	protocoltest.Amend(stale, 9000, protocol.SetParameters("reveal_window_ms", "150"))
-	protocoltest.Amend(recovered, 451, protocol.Recovery{LastBatch: 20}.Change())
-	h := dialHarness(t, Config{Network: stale, Gateways: []int{0, 1}}, 0)
-	h.deliverHello(recovered, h.newCertifiedProgress(460))
-	knownissue.ExpectFailure(t, 602, func(t testing.TB) { require.Equal(t, recovered.ListRecoveries(), h.core.Network().ListRecoveries()) })
-}
-
-func TestTimeoutOfOneCallerKeepsTheOperationsOfOthers(t *testing.T) {
-	h := newHarnessInEpoch(t, Config{})
-	envelope := h.submitOperations(1, newPlaceOrder(1))
-	require.Same(t, envelope, h.submitOperations(1, newCancelOrder(2)))
-	h.core.ExportHandle(envelope, OperationRange{0, 1}, context.DeadlineExceeded)
-	knownissue.ExpectFailure(t, 319, func(t testing.TB) { require.False(t, envelope.isFinal()) })
-}
 
 func TestHandleOfOneCallerLetsTheOperationsOfOthersBeSealedAgain(t *testing.T) {
 	h := newHarness(t, Config{})
@@ -61,20 +38,6 @@ func TestConnectionLimitOfOneTraderKeepsTheLinkOfOthers(t *testing.T) {
 		h.acceptConnection()
 	}
 	knownissue.ExpectFailure(t, 319, func(t testing.TB) { require.LessOrEqual(t, len(h.dialed), 20) })
-}
-
-func TestClientThatIsTooOldForAnAmendmentSaysSo(t *testing.T) {
-	amended := testNetwork.Clone()
-	amendment := protocoltest.SignLiveAmendment(amended, 50, protocol.Change{Kind: "later-key-change"})
-	amendment.Confirmations = protocoltest.SignQuorum(amended, 0, amendment.ConfirmationDigest(amended))
-	require.NoError(t, amended.Adopt(amendment))
-	var failure error
-	h := dialHarness(t, Config{Network: testNetwork.Clone(), Gateways: []int{0, 1}, OnConnection: func(_ int, err error) { failure = err }}, 0)
-	certificate := certifyHeader(h.newHeader(startBatch, 0))
-	certificate.Signatures[0] = amended.SignAsMatcher(protocoltest.DeriveKey("matcher", 100), 0, startBatch, certificate.Header.Digest(amended))
-	h.deliverHello(amended, &kiwarav1.Progress{CutBatch: startBatch, CutCertificate: certificate.Append(nil)})
-	require.Error(t, failure)
-	knownissue.ExpectFailure(t, 333, func(t testing.TB) { require.ErrorContains(t, failure, "needs a release after") })
 }
 
 // The matchers apply a quota max_unsettled_batches after its change, and Authenticated does not say how old it is.

@@ -1,0 +1,9 @@
+# Bug 333: a client that was too old reported an invalid signature
+
+An independent test of upgrades saw a client of 0.3.0 report `signature of matcher 0 is invalid` after a key replacement that it could not apply.
+That release cannot be changed. The current SDKs had the same mistake for a later kind of amendment, and now add that they are too old, and for which amendment.
+
+Tests: `TestClientThatIsTooOldForAnAmendmentSaysSo`, and `lost-amendment.test.ts`.
+
+The second part, found by reading, is open: a client that connects just after its quota was raised uses it before the matchers do, and gets `over_quota`.
+`Authenticated` does not say how old the quota is. `TestQuotaThatWasJustRaisedIsNotUsedYet` is expected to fail.
