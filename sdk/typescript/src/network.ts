@@ -1,5 +1,5 @@
 import { sha256 } from "@noble/hashes/sha2.js";
-import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { type Amendment, encodeAmendment, encodeLiveAmendment, type LiveAmendment, parseNodeId } from "./amendment.js";
 import { checkRange, decodeHex, FORMAT_VERSION, HASH_BYTES, KEY_BYTES, Writer } from "./bytes.js";
 import { verifySignature } from "./key.js";
@@ -68,8 +68,11 @@ export interface Recovery {
   resumeBatch: bigint;
 }
 
+const CHANGE_KINDS = ["parameters", "escrow-epoch", "placement", "member", "trader-key", "recovery"];
+
 /** What holds from the effective batch of one live amendment. */
 interface Period {
+  amendment: LiveAmendment;
   firstBatch: number;
   keyBatch: number;
   parameters: NetworkParameters;
@@ -195,7 +198,9 @@ export class Network {
           .toBytes(),
       );
       if (!(await verifySignature(matcher.key, message, signature))) {
-        throw new Error(`signature of matcher ${signer} is invalid for batch ${batch} on network ${this.file.id}`);
+        throw new Error(
+          `signature of matcher ${signer} is invalid for batch ${batch} on network ${this.file.id}${this.#describeUnknownAmendment(batch)}`,
+        );
       }
     });
     await Promise.all(verifications);
@@ -230,11 +235,17 @@ export class Network {
     }
   }
 
-  /** Verifies and applies the network's next live amendment, and ignores an earlier one. */
-  async applyLiveAmendment(amendment: LiveAmendment): Promise<void> {
+  /**
+   * Verifies and applies the network's next live amendment, and ignores one that it has. A disaster recovery that resumes
+   * after `certifiedBatch` replaces the amendments from its sequence number on, which it has lost.
+   */
+  async applyLiveAmendment(amendment: LiveAmendment, certifiedBatch = 0n): Promise<void> {
     const { sequence, key_batch, signatures, confirmations = [] } = amendment;
     const knownCount = this.#periods.length;
     if (checkRange("sequence", sequence, 1, knownCount + 1) <= knownCount) {
+      if (!this.#hasAmendment(amendment)) {
+        await this.#replaceLostAmendments(amendment, certifiedBatch);
+      }
       return;
     }
     // An earlier key_batch would select replaced keys. Only a recovery may precede a pending amendment.
@@ -257,7 +268,50 @@ export class Network {
     }
   }
 
-  #appendPeriod({ key_batch, effective_batch, change }: LiveAmendment): void {
+  #hasAmendment(amendment: LiveAmendment): boolean {
+    const encode = (encoded: LiveAmendment) => bytesToHex(encodeLiveAmendment(encoded, false).toBytes());
+    const held = this.#periods[amendment.sequence - 1];
+    return held !== undefined && encode(held.amendment) === encode(amendment);
+  }
+
+  async #replaceLostAmendments(recovery: LiveAmendment, certifiedBatch: bigint): Promise<void> {
+    const { sequence, effective_batch, change } = recovery;
+    const isSuperseded = this.#periods
+      .slice(sequence - 1)
+      .some((period) => period.recovery && period.firstBatch >= effective_batch);
+    // The plan of a recovery that never happened has valid signatures too.
+    if (change.kind !== "recovery" || isSuperseded || certifiedBatch >= effective_batch) {
+      throw new Error(
+        `live amendment ${sequence} is ${change.kind} from batch ${effective_batch}, expected the known one or a recovery after batch ${certifiedBatch}`,
+      );
+    }
+    const kept = this.#periods.slice(0, sequence - 1).map(({ amendment }) => amendment);
+    const recovered = new Network({ ...this.#file, live_amendments: kept });
+    await recovered.applyLiveAmendment(recovery);
+    if (recovered.gateways.length < this.gateways.length) {
+      throw new Error(
+        `a disaster recovery has lost the addition of a gateway: live amendment ${sequence} leaves ${recovered.gateways.length} of ${this.gateways.length} gateways; connect again with a current network file`,
+      );
+    }
+    // Another client of this network may have applied it in the meantime.
+    if (!this.#hasAmendment(recovery)) {
+      this.#periods.splice(0, Infinity, ...recovered.#periods);
+      this.#file = { ...this.#file, live_amendments: [...kept, recovery] };
+    }
+  }
+
+  /** Returns the end of an error message if an amendment of a later release may have changed the keys of `batch`. */
+  #describeUnknownAmendment(batch: number): string {
+    const unknown = this.#periods.find(
+      ({ firstBatch, amendment }) => firstBatch <= batch && !CHANGE_KINDS.includes(amendment.change.kind),
+    )?.amendment;
+    return unknown
+      ? `; this client is too old for live amendment ${unknown.sequence} of kind ${unknown.change.kind}, so upgrade it`
+      : "";
+  }
+
+  #appendPeriod(amendment: LiveAmendment): void {
+    const { key_batch, effective_batch, change } = amendment;
     const previous = this.#periods.at(-1);
     const entries = Object.entries((change.kind === "parameters" && change.arguments) || {});
     const changed = Object.fromEntries(entries.map(([name, text]) => [name, /^\d+$/.test(text) ? Number(text) : text]));
@@ -269,6 +323,7 @@ export class Network {
       members.set(node, { name, key, epoch: Number(epoch), ...endpoint });
     }
     this.#periods.push({
+      amendment,
       firstBatch: effective_batch,
       keyBatch: key_batch,
       members,

@@ -34,6 +34,14 @@ export async function runQuery<Case extends keyof Replies>(
   return reply.value as Replies[Case];
 }
 
+/** Returns the settled batch that `reply` reflects, or 0. */
+function getReplyBatch(reply: ServerMessage["body"]): bigint {
+  if (reply.case === "networkStatus") {
+    return reply.value.progress?.settledBatch ?? 0n;
+  }
+  return reply.value && "batch" in reply.value ? reply.value.batch : 0n;
+}
+
 /** Is sent to the primary, and also to the standby if that answer is late or UNAVAILABLE. The first reply counts. */
 class Query implements Channel {
   /** The standby that got a copy. */
@@ -74,10 +82,9 @@ class Query implements Channel {
       this.#handleFailure(new GatewayError(reply.value), source === primary);
       return;
     }
-    if (reply.value && "batch" in reply.value) {
-      view.checkSettledClaim(reply.value.batch);
-      view.advanceSettled(reply.value.batch);
-    }
+    const batch = getReplyBatch(reply);
+    view.checkSettledClaim(batch);
+    view.advanceSettled(batch);
     this.#close();
     this.resolve(reply);
   }

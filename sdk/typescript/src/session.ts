@@ -243,7 +243,8 @@ export class Session implements FailoverHandler {
 
   async #applyLiveAmendments(amendments: Uint8Array[]): Promise<void> {
     for (const encoded of amendments) {
-      await this.#options.network.applyLiveAmendment(JSON.parse(new TextDecoder().decode(encoded)));
+      const amendment = JSON.parse(new TextDecoder().decode(encoded));
+      await this.#options.network.applyLiveAmendment(amendment, this.view.certifiedBatch);
     }
   }
 

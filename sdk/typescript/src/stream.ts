@@ -1,7 +1,7 @@
 /** Streams of settled batches that survive a failover. */
 
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { minBatch } from "./chain-view.js";
+import { maxBatch, minBatch } from "./chain-view.js";
 import { Deferred } from "./deferred.js";
 import { GatewayError } from "./errors.js";
 import type { ServerMessage, SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
@@ -38,6 +38,8 @@ export class Subscription implements Channel {
   readonly #opened = new Deferred<void>();
   readonly #closed = new Deferred<void>();
   readonly #request: MessageInitShape<typeof SubscribeSchema>;
+  /** What the client had seen settle when it opened the stream without a cursor. Only later batches are delivered. */
+  readonly #minBatch: bigint;
   #requestId = 0n;
   #isSubscribed = false;
   #subscriptionCount = 0;
@@ -51,6 +53,7 @@ export class Subscription implements Channel {
     private readonly handler: StreamHandler,
   ) {
     this.#request = { ...selection, ...RECORD_FEATURES, proofs: Boolean(handler.verifyBatch), certificates: true };
+    this.#minBatch = selection.afterBatch === undefined ? session.view.settledBatch : 0n;
     this.stream = { opened: this.#opened.promise, closed: this.#closed.promise, close: () => this.#close() };
     session.openChannel((requestId) => {
       this.#requestId = requestId;
@@ -128,7 +131,7 @@ export class Subscription implements Channel {
     const { view } = this.session;
     if (this.#request.afterBatch === undefined) {
       this.#openedBatch = this.#receivedBatch = afterBatch;
-      this.#request.afterBatch = minBatch(afterBatch, view.certifiedBatch);
+      this.#request.afterBatch = maxBatch(minBatch(afterBatch, view.certifiedBatch), this.#minBatch);
       view.advanceSettled(this.#request.afterBatch);
     }
     this.#isSubscribed = true;
@@ -153,7 +156,9 @@ export class Subscription implements Channel {
     // A failover during the verification repeats the batch.
     if (subscriptionCount === this.#subscriptionCount) {
       this.#receivedBatch = batch.batch;
-      this.#uncertified.push({ batch, receivedAtMs: performance.now() });
+      if (batch.batch > this.#minBatch) {
+        this.#uncertified.push({ batch, receivedAtMs: performance.now() });
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import {
   type ServerMessageSchema,
 } from "../src/generated/kiwara/v1/gateway_pb.js";
 import { Network, PrivateKey } from "../src/index.js";
+import type { MatcherSignature } from "../src/network.js";
 
 type Reply = MessageInitShape<typeof ServerMessageSchema>["body"];
 
@@ -31,15 +32,20 @@ export function createFixtureNetwork(): Network {
 }
 
 /** Signs with the keys of Go's protocoltest.DeriveKey. */
+export function signQuorum(network: Network, digest: Uint8Array): MatcherSignature[] {
+  const message = sha256(new Writer().writeRaw(digest).writeUint("epoch", 0, 4).toBytes());
+  return Array.from({ length: network.quorum }, (_, signer) => {
+    const key = new PrivateKey(bytesToHex(sha256(Buffer.from(`matcher:${signer}`))));
+    return { signer, signature: bytesToHex(key.signDigest(message)) };
+  });
+}
+
 function certifyCut(network: Network, batch: number, timeMs = Date.now()): Uint8Array {
   const header = encodeCutHeader({ batch, time_ms: timeMs, root: "00".repeat(32) });
-  const message = sha256(
-    new Writer().writeRaw(network.computeDigest("cut", header)).writeUint("epoch", 0, 4).toBytes(),
-  );
+  const signatures = signQuorum(network, network.computeDigest("cut", header));
   header.writeUint("count", network.quorum, 1);
-  for (let signer = 0; signer < network.quorum; signer++) {
-    const key = new PrivateKey(bytesToHex(sha256(Buffer.from(`matcher:${signer}`))));
-    header.writeUint("signer", signer, 1).writeRaw(key.signDigest(message));
+  for (const { signer, signature } of signatures) {
+    header.writeUint("signer", signer, 1).writeRaw(Buffer.from(signature, "hex"));
   }
   return header.toBytes();
 }
@@ -72,6 +78,7 @@ export async function startScriptedGateway(
     const replies: Partial<Record<string, Reply>> = {
       subscribe: { case: "subscribed", value: { afterBatch: batch } },
       getCatalog: { case: "catalog", value: { batch } },
+      getNetworkStatus: { case: "networkStatus", value: { progress: { settledBatch: batch } } },
       getHistory: { case: "history", value: { batch } },
       getTrades: { case: "trades", value: { batch, nextBatch: batch - 20n } },
     };

@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Client, ErrorCode } from "../src/index.js";
+import { runQuery } from "../src/requests.js";
+import { Session } from "../src/session.js";
+import { Subscription } from "../src/stream.js";
 import { createFixtureNetwork, fixtureTrader, type Script, startScriptedGateway } from "./scripted-gateway.js";
 
 /** The cuts before batch 100 are 10 s old. After its first reply to a progress query, the gateway has `cutBatches` in turn. */
@@ -40,4 +43,21 @@ test("a history fails if its gateway stays before lastBatch", async (context) =>
 test("a history ends before lastBatch if its gateway is current", async (context) => {
   const client = await connectToStaleGateway(context, [100]);
   assert((await client.readHistory({ lastBatch: 1_000_000n }).next()).done);
+});
+
+test("a stream that opens after a network status resumes after that batch", async (context) => {
+  const script: Script = {};
+  const network = createFixtureNetwork();
+  const session = new Session({ network, gateways: [await startScriptedGateway(context, script)] });
+  context.after(() => session.stop(new Error("the test has ended")));
+  session.failover.start();
+  await runQuery(session, { case: "getCatalog", value: {} }, "catalog");
+  script.cutBatch = 102;
+  await runQuery(session, { case: "getNetworkStatus", value: {} }, "networkStatus");
+  assert.equal(session.view.settledBatch, 102n);
+  script.cutBatch = 101;
+  const subscription = new Subscription(session, {}, { deliverBatch: () => true });
+  subscription.stream.closed.catch(() => {});
+  await subscription.stream.opened;
+  assert.equal(subscription.deliveredBatch, 102n);
 });
