@@ -47,11 +47,7 @@ func decodeProgress(data []byte) (progress, error) {
 
 // readProgress returns zero if the record is missing or corrupt.
 func readProgress(files storage.FS) (progress, error) {
-	return readProgressFile(files, progressFileName)
-}
-
-func readProgressFile(files storage.FS, name string) (progress, error) {
-	content, err := storage.ReadFile(files, name)
+	content, err := storage.ReadFile(files, progressFileName)
 	if storage.IsUnavailable(err) {
 		return progress{}, err
 	}
@@ -59,6 +55,21 @@ func readProgressFile(files storage.FS, name string) (progress, error) {
 		return stored, nil
 	}
 	return progress{}, nil
+}
+
+// loadProgress is readProgress for the owner of the record, which overwrites it. An unreadable record is
+// retained, and the start that can read it takes the one with the higher batch.
+func loadProgress(files storage.FS, name string) (highest progress, err error) {
+	err = storage.LoadFile(files, name, func(content []byte) error {
+		if stored, err := decodeProgress(content); err == nil && (stored.batch > highest.batch || highest == progress{}) {
+			highest = stored
+		}
+		return nil
+	}, func() []byte { return highest.encode() })
+	if storage.IsUnavailable(err) {
+		return progress{}, err
+	}
+	return highest, nil
 }
 
 // ReadReachedBatch returns the last batch that the node with files has recorded as reached, or 0.
@@ -70,12 +81,12 @@ func ReadReachedBatch(files storage.FS) (uint64, error) {
 // checkAmendments refuses a new amendment that would change the certificates of
 // batches that this node has already passed. Without an intact record it refuses nothing.
 func (d *daemon) checkAmendments() error {
-	stored, err := readProgress(d.fileSystem)
+	stored, err := loadProgress(d.fileSystem, progressFileName)
 	if err != nil {
 		return err
 	}
 	d.highestBatch.Store(stored.batch)
-	retirement, err := readProgressFile(d.fileSystem, retirementFileName)
+	retirement, err := loadProgress(d.fileSystem, retirementFileName)
 	if err != nil {
 		return err
 	}

@@ -43,11 +43,15 @@ func (g *Gateway) getUnavailableReason() string {
 		return "no matcher is connected"
 	case !ledger.hasWatermark:
 		return "waiting for the watermark"
-	case cut.Batch == 0:
+	case cut.StartBatch == 0:
 		return "waiting for a cut notice"
 	case !ledger.isProvenCurrent && (cut.FirstOwnBatch == 0 || ledger.watermark+1 < cut.FirstOwnBatch):
 		// A batch that settled before this process started precedes the cut of its first chunk.
 		return fmt.Sprintf("waiting for proof that no batch after %d has settled", ledger.watermark)
+	case ledger.watermark < min(cut.StartBatch, g.config.Network.ComputeProvenSettledBatch(cut.Batch)):
+		// Replicas with read errors announce less than they had. From StartBatch on, the watermark
+		// covers what had settled before this process started, and a small lag need not close the sessions.
+		return fmt.Sprintf("watermark %d is out of date: cut %d proves that batch %d has settled", ledger.watermark, cut.Batch, g.config.Network.ComputeProvenSettledBatch(cut.Batch))
 	case cut.Batch > ledger.watermark+2*g.config.Network.Parameters.MaxUnsettledBatches:
 		// Matchers do not cut this far ahead, so it is this gateway that lags.
 		return fmt.Sprintf("watermark %d is out of date at cut %d", ledger.watermark, cut.Batch)

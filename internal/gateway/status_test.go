@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -33,6 +34,35 @@ func TestRestartedGatewayWaitsWhileASettledBatchMayBeHidden(t *testing.T) {
 	cluster.Intercept = nil
 	cluster.WaitUntil("the gateway is ready", isReady)
 	require.GreaterOrEqual(t, getDetails(cluster, 0).Watermark, settledBatch)
+}
+
+// restartWithStaleReplicas restarts the gateway while every replica announces the batch lagBatches before the
+// watermark, as after read errors at the end of its log. It reports whether the gateway becomes ready.
+func restartWithStaleReplicas(cluster *gatewaytest.Cluster, lagBatches uint64) bool {
+	cluster.WaitUntil("20 batches have settled", func() bool { return getDetails(cluster, 0).Watermark >= 20 })
+	staleBatch := getDetails(cluster, 0).Watermark - lagBatches
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == ledgerrpc.KindProgress && packet.To == node.Gateway(0) {
+			packet.Message = ledgerrpc.Progress{DurableBatch: staleBatch}.Message()
+		}
+		return true
+	}
+	cluster.LaunchGateway(0)
+	return cluster.RunUntil(time.Second, func() bool { return cluster.Gateways[0].Status().Ready })
+}
+
+func TestRestartedGatewayServesNoBatchBeforeOneThatACutProvesSettled(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	require.False(t, restartWithStaleReplicas(cluster, cluster.Network.Parameters.MaxUnsettledBatches+2))
+	require.Contains(t, cluster.Gateways[0].Status().Reason, "has settled")
+
+	cluster.Intercept = nil
+	cluster.WaitUntil("the gateway is ready", func() bool { return cluster.Gateways[0].Status().Ready })
+}
+
+func TestRestartedGatewayServesNoStaleBatchBeforeACutProvesItStale(t *testing.T) {
+	isReady := restartWithStaleReplicas(gatewaytest.StartCluster(t), 2)
+	knownissue.ExpectFailure(t, 650, func(t testing.TB) { require.False(t, isReady) })
 }
 
 func TestGatewayRestartsWhileALedgerNodeIsDown(t *testing.T) {

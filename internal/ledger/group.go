@@ -38,8 +38,9 @@ var errHandedOver = errors.New("the group has handed over its shards")
 
 // IsHandedOver reports whether the group in directory has handed over its last shard.
 func IsHandedOver(directory storage.FS) bool {
-	_, err := storage.ReadFile(directory, handedOverName)
-	return err == nil
+	// The name suffices, because the file is written atomically and its content may be unreadable.
+	names, _ := directory.List()
+	return slices.Contains(names, handedOverName)
 }
 
 // groupConfig holds what a group shares with its node.
@@ -220,7 +221,18 @@ func (g *group) runMaintenance() {
 		g.repairer.AdvanceIndex(g.pipeline.AppliedBatch())
 		g.repairer.AdvanceScrub(g.getShards())
 	}
+	g.cancelRescanIfComplete()
 	g.archiver.Advance(archive.Progress{Shards: g.getShards(), SettledBatch: g.findArchivableBatch(), SnapshotBatch: g.snapshots.OldestBatch()})
+}
+
+// cancelRescanIfComplete lets a log with a permanent read error be pruned and opened quickly again,
+// once the history has every certified batch, so that the unreadable records cannot add one.
+func (g *group) cancelRescanIfComplete() {
+	if !g.history.NeedsRescan() || !g.peers.IsConfirmedByMatchers() || g.history.LastBatch() < g.peers.CertifiedBatch() || len(g.history.ListGaps()) > 0 {
+		return
+	}
+	// The next call retries after an error.
+	g.fileQueue.Run(func() { _ = g.history.CancelRescan() }, nil)
 }
 
 // findArchivableBatch returns the last settled batch in the history. The placeholders of a recovery count only

@@ -46,6 +46,9 @@ type Cut struct {
 	Certificate []byte
 	// FirstOwnBatch, if not 0, included a chunk of this process, and so was cut after its start.
 	FirstOwnBatch uint64
+	// StartBatch is the latest cut at the start of this process. It is 0 until the retained notices, which
+	// matchers send oldest first, are verified. firstNoticeBatch is the batch of the first of them.
+	StartBatch, firstNoticeBatch uint64
 	// nextDeadline is when an envelope must arrive to make the next cut.
 	nextDeadline time.Duration
 }
@@ -82,7 +85,7 @@ func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *I
 		i.abandonSubmissions(chunk)
 	}}
 	i.screening = newScreening(loop, config, i.appendScreened)
-	i.notices = newNoticeVerifier(i.control.meter.WrapEnvironment(flow.StageAcknowledge), config, i.chain, i.applyCut)
+	i.notices = newNoticeVerifier(i.control.meter.WrapEnvironment(flow.StageAcknowledge), config, i.chain, i.applyCut, i.recordStartBatch)
 	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, getGrant: i.GetGrant, isEscrowBatch: i.isEscrowBatch, batches: map[uint64]*batchReveals{}}
 	i.disruptions = disruptionMonitor{environment: loop, getParameters: i.getParameters, disruptedAt: loop.Now()}
 	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), gate: i.control.Gate, lookups: make([]*cutLookup, protocol.MaxGateways)}
@@ -190,6 +193,15 @@ func (i *Ingest) handleTick() {
 	i.loop.After(interval/2, i.handleTick)
 }
 
+// recordStartBatch is called whenever no notice waits for its verification.
+func (i *Ingest) recordStartBatch() {
+	if latest := i.GetLatestCut(); latest.Batch != 0 && latest.StartBatch == 0 {
+		updated := *latest
+		updated.StartBatch = latest.Batch
+		i.latestCut.Store(&updated)
+	}
+}
+
 // applyCut takes a verified cut that included chunks.
 func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, receivedAt time.Duration) {
 	certificate := &cut.notice.Certificate
@@ -197,6 +209,12 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	isLatest := batch > latest.Batch
 	if i.chain.adoptHead(batch, cut.notice.Cut.Head) && latest.FirstOwnBatch == 0 {
 		latest.FirstOwnBatch = batch
+	}
+	if latest.firstNoticeBatch == 0 {
+		latest.firstNoticeBatch = batch
+	}
+	if latest.StartBatch == 0 && batch >= latest.firstNoticeBatch+protocol.RetainedNoticeBatches {
+		latest.StartBatch = batch // A matcher that floods the gateway may keep recordStartBatch from being called.
 	}
 	deadline, excluded := receivedAt, i.chain.findExcludedChunk()
 	if isLatest {

@@ -25,6 +25,8 @@ type noticeVerifier struct {
 	chain       *chain
 	// onCut receives chunks that have left the chain.
 	onCut func(cut *acknowledgedCut, chunks []*pendingChunk, receivedAt time.Duration)
+	// onIdle is called when every received notice has been handled.
+	onIdle func()
 
 	queue   node.Queue
 	busy    bool
@@ -47,9 +49,9 @@ type queuedNotice struct {
 	receivedAt time.Duration
 }
 
-func newNoticeVerifier(environment node.Environment, config Config, chain *chain, onCut func(*acknowledgedCut, []*pendingChunk, time.Duration)) *noticeVerifier {
+func newNoticeVerifier(environment node.Environment, config Config, chain *chain, onCut func(*acknowledgedCut, []*pendingChunk, time.Duration), onIdle func()) *noticeVerifier {
 	return &noticeVerifier{
-		environment: environment, config: config, chain: chain, onCut: onCut,
+		environment: environment, config: config, chain: chain, onCut: onCut, onIdle: onIdle,
 		queue: environment.NewQueue(), senders: make([]noticeSender, len(config.Network.Matchers)),
 	}
 }
@@ -91,6 +93,9 @@ func (v *noticeVerifier) verifyNextNotice() {
 		sender.queuedCount--
 		sender.queuedBytes -= len(queued.payload)
 		v.verifyNotice(queued)
+	}
+	if !v.busy {
+		v.onIdle()
 	}
 }
 

@@ -13,6 +13,7 @@ const (
 	floorSuffix   = ".floor"
 	indexSuffix   = ".index"
 	repairSuffix  = ".repair"
+	rescanSuffix  = ".rescan"
 	skippedSuffix = ".skipped"
 	volumeSuffix  = ".volume"
 )

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -19,6 +20,9 @@ func (s *Store) IsPruned(batch uint64) bool { return batch > 0 && batch < s.Firs
 func (s *Store) Prune(firstBatch uint64) error {
 	if firstBatch < s.FirstBatch() {
 		return nil
+	}
+	if s.NeedsRescan() {
+		return fmt.Errorf("cannot prune the batches before %d: the log had read errors, and may hold batches that this node lacks; restart once it is readable, or let other nodes supply them", firstBatch)
 	}
 	if s.findVolume(firstBatch).syncedBatch.Load()+1 < firstBatch {
 		// The backfill of the rest of the gap needs a volume to extend.

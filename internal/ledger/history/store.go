@@ -16,9 +16,10 @@
 //
 // The empty file N.floor says that the batches before N are pruned. An Archive serves those.
 // The empty file N.skipped says that the pruned batches from N are not yet verified in the archive.
+// The empty file N.rescan says that a volume's log had read errors, so the next Open reads it from index block N.
 //
 // Three sequences of calls may run concurrently: Append and Sync; IndexEntry;
-// and UpdateIndex, WriteIndexes, RebuildIndex, Repair, Backfill and Prune. StartVolume must overlap
+// and UpdateIndex, WriteIndexes, RebuildIndex, Repair, Backfill, Prune and CancelRescan. StartVolume must overlap
 // none of them. The other methods are always safe.
 package history
 
@@ -94,6 +95,9 @@ func Open(directory storage.FS, options Options) (*Store, error) {
 		if err := store.addVolume(firstBatch); err != nil {
 			return nil, errors.Join(err, store.Close())
 		}
+	}
+	if err := store.copyOverlap(); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
 }
@@ -233,7 +237,7 @@ func (s *Store) Read(batch uint64) (*ledgerrpc.Entry, error) { return s.readInto
 func (s *Store) readInto(buffer *[]byte, batch uint64) (*ledgerrpc.Entry, error) {
 	if batch >= s.FirstBatch() {
 		// A read that overlaps Prune has found no damage.
-		if entry, err := s.findVolume(batch).readEntry(batch, buffer); err == nil || batch >= s.FirstBatch() {
+		if entry, err := s.readFromAnyVolume(batch, buffer); err == nil || batch >= s.FirstBatch() {
 			return s.replaceVoid(entry, err)
 		}
 	}

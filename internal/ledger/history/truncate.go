@@ -14,9 +14,26 @@ func (s *Store) DiscardAfter(lastBatch uint64) error {
 	}
 	volume, position, err := s.findTruncation(lastBatch)
 	if err == nil {
+		err = s.truncateOverlap(volume, lastBatch)
+	}
+	if err == nil {
 		err = volume.log.Truncate(position)
 	}
 	return errors.Join(err, s.Close())
+}
+
+// truncateOverlap removes the batches after lastBatch from the volumes other than last, so that Open does not copy them back.
+func (s *Store) truncateOverlap(last *volume, lastBatch uint64) error {
+	return s.visitVolumes(func(other *volume) error {
+		for batch := lastBatch + 1; other != last && other.hasBatch(batch); batch++ {
+			if position, err := other.index.getPosition(batch); err != nil {
+				return err
+			} else if position != (storage.Position{}) {
+				return other.log.Truncate(position)
+			}
+		}
+		return nil
+	})
 }
 
 // CheckDiscard returns an error if DiscardAfter cannot make the log end at lastBatch.

@@ -26,12 +26,19 @@ type volume struct {
 	syncedBatch   atomic.Uint64
 	// unindexed caches findUnindexed by batch.
 	unindexed sync.Map
+	// needsRescan is set while the directory has a file with rescanSuffix.
+	needsRescan atomic.Bool
 }
 
 // open reads the log from the last of the consecutive index files. It goes further
-// back if that file is damaged or if the log ends before its block. The batches before firstRetainedBatch may be pruned.
+// back if that file is damaged or if the log ends before its block, and starts no later than a pending rescan.
+// The batches before firstRetainedBatch may be pruned.
 func (v *volume) open(firstRetainedBatch uint64) error {
 	storedBlocks, err := listNumbers(v.directory, indexSuffix)
+	if err != nil {
+		return err
+	}
+	rescanBlocks, err := listNumbers(v.directory, rescanSuffix)
 	if err != nil {
 		return err
 	}
@@ -42,12 +49,19 @@ func (v *volume) open(firstRetainedBatch uint64) error {
 			startBlock, nextBlock = block, block+1
 		}
 	}
+	if len(rescanBlocks) > 0 {
+		startBlock = max(firstBlock, min(startBlock, rescanBlocks[0]))
+		v.needsRescan.Store(true)
+	}
 	for distance := uint64(1); ; startBlock, distance = startBlock-min(startBlock-firstBlock, distance), 2*distance {
 		isOpen, err := v.openAtBlock(startBlock, startBlock == firstBlock)
 		if err != nil {
 			return err
 		} else if isOpen {
-			return v.removeStaleIndexes(storedBlocks)
+			if err := v.removeStaleIndexes(storedBlocks, startBlock); err != nil {
+				return err
+			}
+			return v.updateRescan(startBlock)
 		}
 	}
 }
@@ -109,12 +123,12 @@ func (v *volume) indexBacklog(firstRetainedBatch, maxCount uint64) error {
 	return nil
 }
 
-// removeStaleIndexes removes the index files that describe discarded records.
-func (v *volume) removeStaleIndexes(storedBlocks []uint64) error {
+// removeStaleIndexes removes the index files that describe discarded records, or that a rescan from startBlock replaces.
+func (v *volume) removeStaleIndexes(storedBlocks []uint64, startBlock uint64) error {
 	firstIncomplete, _ := v.index.splitBatch(v.appendedBatch + 1)
 	var names []string
 	for _, block := range storedBlocks {
-		if block >= firstIncomplete {
+		if block >= firstIncomplete || (v.needsRescan.Load() && block >= startBlock) {
 			names = append(names, formatName(block, indexSuffix))
 		}
 	}

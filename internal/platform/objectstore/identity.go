@@ -64,7 +64,7 @@ func loadInheritedNames(dataDirectory storage.FS, usedNames []string) []string {
 	content, err := storage.ReadFile(directory, inheritedFileName)
 	if err == nil {
 		return strings.Fields(string(content))
-	} else if !storage.IsUnavailable(err) {
+	} else if !storage.IsUnavailable(err) && !storage.IsUnreadable(err) {
 		_ = storage.WriteFile(directory, inheritedFileName, []byte(strings.Join(usedNames, "\n"))) // The next start tries again.
 	}
 	return usedNames
@@ -207,6 +207,10 @@ func (i *identity) readRecord() (string, error) {
 	}
 	if storage.IsUnavailable(err) {
 		return "", err
+	} else if storage.IsUnreadable(err) {
+		// The record may be intact, and a new one could name another store.
+		return "", fmt.Errorf("%w: cannot read which store this node has used at %s; if the error lasts, check that its volume is mounted and delete %s/%s in the data directory: %s",
+			storage.ErrUnavailable, i.store.root, recordDirectory, i.store.formatRecordName(), err.Error())
 	} else if err != nil {
 		return "", nil
 	}

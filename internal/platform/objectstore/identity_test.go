@@ -133,3 +133,16 @@ func TestReaderRefusesADirectoryWithoutAnArchive(t *testing.T) {
 	_, err = stores[0].Get("a/2")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestUnreadableRecordOfAStoreIsNotReplaced(t *testing.T) {
+	root, disk := t.TempDir(), memoryfs.New()
+	require.NoError(t, openNodeStore(t, disk, root).Put("a/1", nil))
+	mount := unmountVolume(t, root)
+	disk.UnreadablePrefix = recordDirectory
+	store := openNodeStore(t, disk, root)
+	requireUnavailable(t, store)
+	disk.UnreadablePrefix = ""
+	requireUnavailable(t, store)
+	mount()
+	require.NoError(t, store.Put("a/2", nil))
+}
