@@ -18,7 +18,14 @@ func (c *Cluster) Amend(ctx context.Context, change protocol.Change, marginBatch
 	if err != nil {
 		return 0, err
 	}
-	effectiveBatch = network.GetMinEffectiveBatch(state.Batch) + marginBatches
+	// After a fault, the target can be ready and still lag by more than the margin.
+	batch := state.Batch
+	for _, id := range c.NodeIDs(node.RoleGateway) {
+		if status, err := c.Admin(id).GetStatus(ctx); err == nil {
+			batch = max(batch, status.Batch)
+		}
+	}
+	effectiveBatch = network.GetMinEffectiveBatch(batch) + marginBatches
 	amendment := &protocol.LiveAmendment{Sequence: uint32(len(state.Amendments) + 1), EffectiveBatch: effectiveBatch, Change: change}
 	for _, id := range c.NodeIDs(node.RoleMatcher) {
 		if err := c.signAmendment(id, amendment); err != nil {

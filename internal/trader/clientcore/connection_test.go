@@ -205,6 +205,10 @@ func TestRejectedKeyStopsOnlyItsTrader(t *testing.T) {
 	require.True(t, h.hasSentPlaintext(other))
 	require.Equal(t, StatusUnknown, abandoned.Status)
 	require.Equal(t, []uint32{2}, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].Traders)
+	h.sent = nil
+	h.HandleDisconnect(io.EOF)
+	h.acceptConnection()
+	require.Equal(t, []uint32{2}, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].Traders)
 	_, _, err := h.core.Submit(1, 0, newPlaceOrder(2))
 	require.ErrorContains(t, err, "authenticate trader 1")
 	require.NoError(t, h.core.Err())
