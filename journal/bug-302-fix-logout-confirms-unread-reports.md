@@ -12,3 +12,6 @@ The first plan also trusted a Logout that answers the bridge's own. It cannot be
 **Cost.** An initiator that does not answer a TestRequest after its own Logout gets the reports of the last 5 s again after a reset, with PossResend and the same ExecID.
 
 **Tests.** `TestLogoutConfirmsReportsOnlyThroughItsTestRequest`, and `TestSession/reset_after_a_logout_timeout` on real processes.
+
+A review found two tests weaker than before. `TestBridge/fill_during_downtime` now checks each repeated ExecID, and that nothing is repeated after an answered TestRequest.
+`TestShutdownWithoutAHeartbeatConfirmsNothing` restores the cases of an EOF and of a ResendRequest after a shutdown's Logout.

@@ -15,4 +15,10 @@ Refusing every resend for the first 2 minutes was rejected: it also refuses the 
 A directory that is restored from an old copy lacks the later receipts. A starting bridge now takes the opening of an order that it did not request as a sign of that, and refuses resends from before the start.
 It cannot tell such an order from another client's, so a trader with several clients gets these refusals after an ordinary restart too. An order that opens only after the restored bridge listens is not noticed.
 
-**Tests.** `TestSession/resend_to_a_new_directory`, `TestOldCopyOfTheDirectoryRefusesResends`, `TestPossResendIsRefusedWhileReceiptsAreIncomplete`, `TestResendIsDatedOnTheBridgesClock`, `TestFirstStartIsRecordedAfterAnEarlySettlement`.
+**A regression,** found by an independent test of the fixes. A replace with PossResend now got a BusinessMessageReject, which did not link its ClOrdID to the order.
+A cancel that named the replace was then rejected as unknown, and the order traded. A replace or cancel that gets a BusinessMessageReject or a Reject now names its target, as one with an OrderCancelReject does.
+A further resend of that replace is therefore rejected as a duplicate, with the order's status.
+
+The same review found that the test initiator's wait for the listener hid the refusal of a queued order. That refusal now has its own test.
+
+**Tests.** `TestCancelMayNameARefusedReplace`, `TestOrderQueuedBeforeTheFirstStartIsRefused`, `TestSession/resend_to_a_new_directory`, `TestOldCopyOfTheDirectoryRefusesResends`, `TestPossResendIsRefusedWhileReceiptsAreIncomplete`, `TestResendIsDatedOnTheBridgesClock`, `TestFirstStartIsRecordedAfterAnEarlySettlement`.

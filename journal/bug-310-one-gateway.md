@@ -11,3 +11,5 @@
   That needs a new slice format. An empty envelope with the same nonce would get a certified verdict, but only before the expiry, so it serves neither a gateway that was unreachable until then nor `Resolve`.
   `TestVerifyingClientWithOneGatewayGetsADefiniteOutcome` shows it, and is expected to fail.
 - **Tests.** `TestOnlyGatewayConfirmsAnExpiry`, `TestDroppedRequestsAreRejectedWithOneGateway`, `TestUnknownStatusResolvesWithoutARestart`, "the only gateway's denial of an outcome is definite" in the TypeScript SDK, and "an order that is sent during a stop gets its outcome without a reload" in the console.
+
+`TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry` checks that a FIX order stays Pending New while only one of several gateways shows its expiry.

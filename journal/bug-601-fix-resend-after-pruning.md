@@ -9,4 +9,6 @@ So an unknown request with PossResend now gets a BusinessMessageReject, whatever
 
 **Cost.** No PossResend is placed in a directory's first 7 days, or while resets prune receipts by count. Resends with only PossDupFlag are dated as before.
 
+**A regression.** A cancel that named a replace with this refusal left the order open. Bug 308 describes the fix, and `TestCancelMayNameARefusedReplace` shows it.
+
 **Test.** `TestPossResendIsRefusedWhileReceiptsAreIncomplete`.

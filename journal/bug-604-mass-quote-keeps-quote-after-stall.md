@@ -5,12 +5,17 @@ The case depends on timing: on 0.4.0 it showed with the MassQuote 4 s and 6 s in
 
 **Cause.** A MassQuote omitted the cancel of a quote that had a pending one. That cancel was in a refused envelope, which stays pending until it expires.
 
-**Fix.** A MassQuote's own envelope cancels every open quote of its symbols. Its orders therefore cannot open beside one.
-It also repeats the cancels of the oldest pending quotes, two for each side that it places, which its successful operations offset in the quota.
+**The first fix** repeated the cancels of all open quotes and of the oldest pending ones in every MassQuote. An independent test found two regressions.
+A fast quoter needed twice the quota, so its quotes were seconds late or rejected. And 400 orders with their cancels no longer fitted one envelope, so they opened in two batches.
 
-**Still open.** For any further quote that is Pending New, it still relies on an earlier cancel. If that is lost, the quote stays open until the next MassQuote, and an OrderCancelReject says so at the expiry.
-Repeating those cancels too takes a number of failed operations that is quadratic in the rate of quotes, and they count against the quota. The bridge does not see acknowledgments, which would limit the repetition.
+**Fix.** A MassQuote repeats only an overdue cancel: one that a later quote has overtaken, or that is 6 cuts past the batch that had settled when it was sent. A cancel from a long stall is therefore overdue at once.
+A repetition restarts that count, so that a backlog in the quota does not feed itself. Of the pending quotes, only the oldest two for each placed side get one.
+If a MassQuote exceeds an envelope, its repetitions go into an earlier one.
 
-**Cost.** A MassQuote that is sent before the previous one has settled has one failed cancel for each repetition.
+**Still open.** A MassQuote relies on a cancel that is not yet overdue, and on those of further pending quotes. If that is lost, the quote stays open until a later MassQuote, and an OrderCancelReject says so at the expiry.
+The first fix covered a recent cancel too, but harmed plain use, while this case needs a lost envelope. The bridge does not see a refusal before the envelope is final, which would show the loss without a repetition.
 
-**Tests.** `TestMassQuoteCancelsEarlierQuotesInItsOwnEnvelope`, and the expected failure `TestMassQuoteCancelsManyPendingQuotesInItsOwnEnvelope`.
+**Cost.** While outcomes take 6 batches or more, each repetition is a failed cancel that uses the quota.
+
+**Tests.** `TestMassQuoteCancelsEarlierQuotesInItsOwnEnvelope`, `TestFastQuotingRepeatsOnlyOverdueCancels`, `TestMassQuoteRepeatsAnOvertakenCancel` and `TestRepeatedCancelsDoNotDivideAMassQuote`.
+The expected failures are `TestMassQuoteCancelsManyPendingQuotesInItsOwnEnvelope` and `TestMassQuoteDoesNotRelyOnARecentCancel`.

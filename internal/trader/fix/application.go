@@ -40,6 +40,9 @@ func (a *application) PeekReports(maxCount int) []fixsession.Message {
 func (a *application) HandleRequest(message fixsession.Message) (rejection quickfix.MessageRejectError, err error) {
 	a.refreshCatalogIfNeeded(message)
 	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, nextID: a.client.NewOrderID()}
+	if message.GetType() == enum.MsgType_MASS_QUOTE {
+		t.cutBatch, _ = a.client.GetCertifiedCut()
+	}
 	err = a.journal.stageEntry(func(s *state) *entry {
 		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
 		t.entry = entry{TimeMS: time.Now().UnixMilli()}
@@ -56,7 +59,7 @@ func (a *application) HandleRequest(message fixsession.Message) (rejection quick
 
 func (a *application) HandleInvalidMessage(message fixsession.Message) error {
 	return a.journal.stageEntry(func(s *state) *entry {
-		t := translator{state: s, catalog: a.catalog.Load(), message: message}
+		t := translator{state: s, catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, entry: entry{TimeMS: time.Now().UnixMilli()}}
 		t.supersedeClOrdIDs()
 		if t.entry.Receipts == nil {
 			return nil

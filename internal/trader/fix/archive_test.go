@@ -42,10 +42,12 @@ func TestArchivedChainAnswersAsBefore(t *testing.T) {
 	h.takeReports()
 	require.Empty(t, h.journal.state.Orders)
 	for index, header := range []string{"", "97=Y"} {
-		for _, request := range []string{"35=H 11=A ", "35=F 11=C 41=B ", newOrderA, newOrderA + []string{"11=B ", "35=G 11=B 41=A "}[index]} {
+		for _, request := range []string{"35=H 11=A ", "35=F 11=C 41=B ", newOrderA, newOrderA + "35=G 11=B 41=A ", newOrderA + "11=B "} {
 			require.Empty(t, h.receiveMessage(request+header))
 		}
-		h.expectReports("150=I 11=B 39=2 14=10 6=0.99", "35=9 39=2 102=0", "11=A 39=2 103=6", []string{"11=B 39=2 103=6", "35=9 11=B 39=2 102=6"}[index])
+		h.expectReports("150=I 11=B 39=2 14=10 6=0.99", "35=9 39=2 102=0", "11=A 39=2 103=6", "35=9 11=B 39=2 102=6",
+			// After the reset B is free, and a NewOrderSingle is no copy of the replace.
+			[]string{"11=B 39=2 103=6", "11=B 37=NONE 39=8 14=0 103=6"}[index])
 		h.resetSessionAt(testTime)
 	}
 }

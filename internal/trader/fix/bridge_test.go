@@ -109,24 +109,44 @@ func checkOrderLifeCycle(t *testing.T, bridge *fixtest.Bridge, sdk *client.Clien
 }
 
 func checkFillDuringDowntime(t *testing.T, bridge *fixtest.Bridge, sdk *client.Client) {
-	initiator := bridge.Connect()
-	expectReplies(t, initiator, "35=D 11=A 55=AAA-USD 54=1 40=2 38=2 44=100 59=1", "11=A 150=0")
+	initiator, repeatableExecIDs := bridge.Connect(), map[string]bool{}
+	expectReport := func(expected string) {
+		message := receiveMessage(t, initiator)
+		require.Subset(t, fixtest.ListFields(message), strings.Fields(expected))
+		execID, _ := message.Body.GetString(tag.ExecID)
+		repeatableExecIDs[execID] = true
+	}
+	require.NoError(t, initiator.Send("35=D 11=A 55=AAA-USD 54=1 40=2 38=2 44=100 59=1"))
+	expectReport("11=A 150=0")
 	require.NoError(t, bridge.Command.Process.Signal(os.Interrupt))
 	require.NoError(t, bridge.Command.Wait())
 	sellToBridge(t, sdk, 1)
 	bridge.Start()
-	expectReplies(t, initiator, "", "11=A 150=F 14=1")
+	expectReport("11=A 150=F 14=1")
 
 	initiator.Stop()
 	sellToBridge(t, sdk, 1)
-	// QuickFIX/Go answers no TestRequest after its Logout, so its latest reports are repeated.
+	// QuickFIX/Go answers no TestRequest after its Logout, so its latest reports are repeated, each once.
 	initiator = bridge.Connect("ResetOnLogon=Y")
-	fields := fixtest.ListFields(receiveMessage(t, initiator))
-	for slices.Contains(fields, "97=Y") {
-		require.NotContains(t, fields, "14=2")
-		fields = fixtest.ListFields(receiveMessage(t, initiator))
+	message := receiveMessage(t, initiator)
+	require.Contains(t, fixtest.ListFields(message), "34=2")
+	for ; slices.Contains(fixtest.ListFields(message), "97=Y"); message = receiveMessage(t, initiator) {
+		execID, _ := message.Body.GetString(tag.ExecID)
+		require.True(t, repeatableExecIDs[execID], "ExecID %s was not sent before, or is repeated twice", execID)
+		delete(repeatableExecIDs, execID)
 	}
-	require.Subset(t, fields, strings.Fields("11=A 150=F 39=2 14=2"))
+	require.Subset(t, fixtest.ListFields(message), strings.Fields("11=A 150=F 39=2 14=2"))
+	expectReplies(t, initiator, "35=D 11=B 55=AAA-USD 54=1 40=2 38=1 44=100 59=1", "11=B 150=0")
+	initiator.Stop()
+
+	// Nothing is repeated after a logout whose TestRequest is answered.
+	recorder := &fillRecorder{t: t, fillIDs: map[string]bool{}}
+	recorder.logOnWithReset(bridge)
+	recorder.SendMessage("35=q 11=last 530=1 55=BBB-USD")
+	recorder.receiveUntil(func(messageType string) bool { return messageType == "r" })
+	recorder.logOut()
+	sellToBridge(t, sdk, 1)
+	expectReplies(t, bridge.Connect("ResetOnLogon=Y"), "", "34=2 11=B 150=F 39=2 14=1")
 }
 
 // A withheld reveal stalls settlement for 20 batches, and the gateways refuse orders as overloaded after 8.

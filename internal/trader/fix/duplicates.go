@@ -74,16 +74,73 @@ func (s *state) getReceipt(o *order) receipt {
 // because the next request may already use it. It has no effect on a ClOrdID that is in use.
 func (t *translator) linkClOrdID(current *order) { t.linkReceipt(t.getField(tag.ClOrdID), current) }
 
-// supersedeClOrdIDs makes the free ClOrdIDs of a rejected message name no earlier order. The message may be invalid.
+// supersedeClOrdIDs makes the free ClOrdIDs of a rejected message name no earlier order, unless the message may be a
+// copy of that order's request. That of a cancel or a replace names its target. The message may be invalid.
 func (t *translator) supersedeClOrdIDs() {
+	var clOrdIDs []string
+	var target *order
 	switch t.message.GetType() {
-	case enum.MsgType_ORDER_SINGLE, enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST, enum.MsgType_ORDER_CANCEL_REQUEST:
-		t.linkClOrdID(nil)
+	case enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST, enum.MsgType_ORDER_CANCEL_REQUEST:
+		clOrdIDs, target = []string{t.getField(tag.ClOrdID)}, t.state.findChain(t.getField(tag.OrigClOrdID))
+	case enum.MsgType_ORDER_SINGLE:
+		clOrdIDs = []string{t.getField(tag.ClOrdID)}
 	case enum.MsgType_MASS_QUOTE:
-		for _, clOrdID := range t.listQuoteClOrdIDs() {
-			t.linkReceipt(clOrdID, nil)
+		clOrdIDs = t.listQuoteClOrdIDs()
+	}
+	for _, clOrdID := range clOrdIDs {
+		if clOrdID != "" && (target != nil || !t.mayRepeatRequest(clOrdID)) {
+			t.linkReceipt(clOrdID, target)
 		}
 	}
+}
+
+// mayRepeatRequest reports whether the message may be a resend of the request that has the receipt of clOrdID, or of an older one.
+func (t *translator) mayRepeatRequest(clOrdID string) bool {
+	earlier, isReceived := t.state.Receipts[clOrdID]
+	if !isReceived || !t.isResendOf(earlier) {
+		return false
+	}
+	return t.message.GetType() != enum.MsgType_ORDER_SINGLE || t.compareTerms(earlier) != termsDifferent || t.isSentBefore(earlier)
+}
+
+// isResendOf ignores the terms. PossResend may come with new times, so a later one does not show that the request is new.
+func (t *translator) isResendOf(earlier receipt) bool {
+	return t.isResent() && (t.message.HasFlag(tag.PossResend) || !t.isSentAfter(earlier))
+}
+
+type termsComparison int
+
+const (
+	termsDifferent termsComparison = iota
+	termsEqual
+	termsUnknown
+)
+
+// compareTerms compares a NewOrderSingle, which may be invalid, with the request of earlier.
+func (t *translator) compareTerms(earlier receipt) termsComparison {
+	parsed, err := t.parseOrder(t.defaultAccount)
+	chain, terms := t.state.getChain(earlier.OrderID), earlier.Terms
+	if err != nil {
+		// The size of a tick or a lot never changes, so an order that was placed stays valid while its instrument is listed.
+		if chain != nil && t.catalog.Instruments[chain.Instrument].Delisted {
+			return termsUnknown
+		}
+		return termsDifferent
+	}
+	// A receipt of 0.4.0 or earlier has no terms, and only the chain's current version is stored.
+	if terms == 0 && chain != nil {
+		isReplaced, isCurrentVersion := chain.ClientOrderID != chain.OrderID, chain.ClOrdID == t.getField(tag.ClOrdID)
+		switch {
+		case !isReplaced && isCurrentVersion:
+			terms = hashTerms(&chain.Order)
+		case isReplaced && !isCurrentVersion && chain.Account == parsed.Account && chain.Instrument == parsed.Instrument && chain.Side == parsed.Side:
+			return termsUnknown
+		}
+	}
+	if terms == hashTerms(&parsed) {
+		return termsEqual
+	}
+	return termsDifferent
 }
 
 func (t *translator) linkReceipt(clOrdID string, current *order) {
@@ -170,8 +227,7 @@ func (t *translator) checkResend(receiptKey string) error {
 	}
 	earlier, isReceived := t.state.Receipts[receiptKey]
 	switch originalMS := t.getOriginalTimeMS(); {
-	// PossResend may come with new times, so a later one does not show that the request is new.
-	case isReceived && (t.message.HasFlag(tag.PossResend) || !t.isSentAfter(earlier)):
+	case isReceived && t.isResendOf(earlier):
 		return t.describeDuplicate(earlier)
 	case t.state.PrunedUntilMS != 0 && originalMS <= t.state.PrunedUntilMS:
 		return t.rejectPossibleDuplicate(fmt.Sprintf("the bridge stores no request from before %s, and neither OrigSendingTime (122) nor TransactTime (60) is later",
@@ -188,20 +244,13 @@ func (t *translator) checkResend(receiptKey string) error {
 
 // describeDuplicate returns the rejection of a resent request that has the ClOrdID of earlier.
 func (t *translator) describeDuplicate(earlier receipt) error {
-	const timestampResolutionMS = 1000
 	if t.message.GetType() != enum.MsgType_ORDER_SINGLE {
 		return errDuplicateClOrdID
 	}
-	parsed, err := t.parseOrder(t.defaultAccount)
-	isSame, originalMS := earlier.Terms == hashTerms(&parsed), t.getOriginalTimeMS()
-	if chain := t.state.getChain(earlier.OrderID); earlier.Terms == 0 && chain != nil {
-		isSame = chain.Account == parsed.Account && chain.Instrument == parsed.Instrument && chain.Side == parsed.Side
-	}
-	switch isSentBefore := originalMS != 0 && originalMS+timestampResolutionMS <= earlier.TimeMS; {
-	// A change of the market's settings can invalidate an order that was placed.
-	case err != nil, isSame && t.isSentAfter(earlier), !isSame && isSentBefore:
+	switch terms := t.compareTerms(earlier); {
+	case terms == termsUnknown, terms == termsEqual && t.isSentAfter(earlier), terms == termsDifferent && t.isSentBefore(earlier):
 		return t.rejectPossibleDuplicate(fmt.Sprintf("a request for OrderID %d used its ClOrdID (11) at %s", earlier.OrderID, formatTime(earlier.TimeMS)))
-	case isSame:
+	case terms == termsEqual:
 		return errDuplicateClOrdID
 	}
 	return errReusedClOrdID
@@ -216,6 +265,13 @@ func (t *translator) rejectPossibleDuplicate(cause string) error {
 func (t *translator) isSentAfter(earlier receipt) bool {
 	const maxClockSkew = 2 * time.Minute
 	return t.getOriginalTimeMS()-earlier.TimeMS > maxClockSkew.Milliseconds()
+}
+
+// isSentBefore reports whether the request's times are before the arrival of earlier.
+func (t *translator) isSentBefore(earlier receipt) bool {
+	const timestampResolutionMS = 1000
+	originalMS := t.getOriginalTimeMS()
+	return originalMS != 0 && originalMS+timestampResolutionMS <= earlier.TimeMS
 }
 
 func formatTime(timeMS int64) string { return time.UnixMilli(timeMS).UTC().Format(time.RFC3339) }

@@ -143,3 +143,80 @@ func TestRejectedMassQuoteDoesNotNameEarlierQuotes(t *testing.T) {
 		h.expectReports(expected, expected)
 	}
 }
+
+func newApplication(h *harness) *application {
+	a := &application{bridge: &bridge{journal: h.journal}}
+	a.catalog.Store(h.catalog)
+	return a
+}
+
+func TestCancelMayNameARefusedReplace(t *testing.T) {
+	const replace = newOrderA + "35=G 11=B 41=A 97=Y"
+	for name, refuseReplace := range map[string]func(*harness){
+		"BusinessMessageReject": func(h *harness) {
+			require.Empty(t, h.receiveMessage(replace))
+			require.True(t, h.rejection.IsBusinessReject())
+		},
+		"Reject": func(h *harness) { require.NoError(t, newApplication(h).HandleInvalidMessage(parseRequest(replace))) },
+	} {
+		h := newHarness(t)
+		h.journal.state.PrunedUntilMS = testTime.UnixMilli()
+		h.resetSessionAt(testTime)
+		h.receiveMessage(newOrderA)
+		h.settleRecords(newOpening(1))
+		refuseReplace(h)
+		require.Equal(t, []client.Operation{client.NewCancelOrder(1)}, h.receiveMessage("35=F 11=C 41=B"), name)
+	}
+}
+
+func TestRejectedResendKeepsItsOrder(t *testing.T) {
+	for request, expected := range map[string]string{
+		newOrderA + "43=Y": "39=2 14=10", newOrderA + "97=Y": "39=2 14=10", newOrderA + "43=Y 60=20300102-12:00:00": "39=2 14=10",
+		newOrderA + "43=Y 38=7": "37=NONE", newOrderA + "43=Y 54=": "37=NONE", newOrderA + "43=Y 60=20300102-13:00:00": "37=NONE",
+	} {
+		h := newHarnessAfterReset(t)
+		require.NoError(t, newApplication(h).HandleInvalidMessage(parseRequest(request)))
+		h.receiveMessage("35=H 11=A")
+		h.expectReports(expected)
+	}
+}
+
+func TestRejectedResendKeepsItsQuotes(t *testing.T) {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(formatMassQuote("Q", twoSides))
+	h.settleRecords(newOpening(1), newOpening(2), newFill(1, 10, 0))
+	h.takeReports()
+	h.resetSessionAt(testTime)
+	require.NoError(t, newApplication(h).HandleInvalidMessage(parseRequest(formatMassQuote("Q", twoSides)+" 43=Y")))
+	h.receiveMessage("35=H 11=Q:AAA-USD:bid")
+	h.expectReports("39=2 14=10")
+}
+
+func TestRefusedResendDoesNotNameAnEarlierOrder(t *testing.T) {
+	for _, fields := range []string{"44=1.001 122=20300102-12:00:01", "122=20300102-12:30:00"} {
+		h := newHarnessAfterReset(t)
+		h.journal.state.PrunedUntilMS = h.timeMS
+		require.Empty(t, h.receiveMessage(newOrderA+"11=B 43=Y "+fields))
+		require.Empty(t, h.receiveMessage("35=F 11=D 41=B"), fields)
+	}
+}
+
+func TestReceiptWithoutTermsIsComparedWithItsChain(t *testing.T) {
+	// An empty report stands for a BusinessMessageReject.
+	for fields, expected := range map[string]string{
+		"11=A": "37=1 39=2 14=10", "38=25": "37=NONE 14=0", "44=1.01": "37=NONE 14=0", "11=B 54=2": "37=NONE", "11=B 38=25": "",
+	} {
+		h := newHarnessAfterReset(t)
+		for clOrdID, r := range h.journal.state.Receipts {
+			r.Terms = 0
+			h.journal.state.Receipts[clOrdID] = r
+		}
+		require.Empty(t, h.receiveMessage(newOrderA+"97=Y "+fields))
+		if expected == "" {
+			require.ErrorContains(t, h.rejection, "may be a duplicate")
+		} else {
+			h.expectReports(expected)
+		}
+	}
+}

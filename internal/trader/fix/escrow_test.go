@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -124,6 +125,45 @@ func TestDroppedRequestsAreRejectedWithOneGateway(t *testing.T) {
 	expectReplies(t, initiator, "35=F 11=cancel 41=open 55=BBB-USD 54=1", "35=9 11=cancel 39=0")
 	dropsEnvelopes.Store(false)
 	expectReplies(t, initiator, "35=F 11=again 41=open 55=BBB-USD 54=1", "11=again 150=4")
+}
+
+func TestOrderQueuedBeforeTheFirstStartIsRefused(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})
+	bridge := fixtest.NewBridge(t, 7)
+	initiator := bridge.StartInitiator()
+	expectReplies(t, initiator, "35=D 11=queued 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
+	runBridge(t.Context(), t, newBridgeOptions(t, started, bridge))
+	expectReplies(t, initiator, "", "35=j 379=queued")
+	expectReplies(t, initiator, "35=D 11=queued 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", "11=queued 150=0")
+}
+
+func TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry(t *testing.T) {
+	const waitBatches = 50 // That is twice the SDK's default expiry.
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
+	var dropsEnvelopes, isSecondGatewayReachable atomic.Bool
+	var settledBatch atomic.Uint64
+	ctx := witnesstest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), &isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
+		if batch := message.GetSettledBatch(); batch != nil {
+			settledBatch.Store(batch.Batch)
+		}
+	})
+	bridge := fixtest.NewBridge(t, 7)
+	runBridge(ctx, t, newBridgeOptions(t, started, bridge))
+	initiator := bridge.Connect()
+	expectReplies(t, initiator, "35=D 11=open 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", "11=open 150=0")
+
+	dropsEnvelopes.Store(true)
+	expectReplies(t, initiator, "35=D 11=dropped 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
+	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
+	lastBatch := settledBatch.Load() + waitBatches
+	require.Eventually(t, func() bool { return settledBatch.Load() >= lastBatch }, 2*time.Minute, 10*time.Millisecond)
+	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
+	isSecondGatewayReachable.Store(true)
+	expectReplies(t, initiator, "", "11=dropped 150=8")
 }
 
 // The reveals are lost, and the stream omits the outcomes. The history has them.

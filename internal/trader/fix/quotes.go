@@ -16,6 +16,10 @@ import (
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
+// overdueCancelBatches is above the number of cuts from the settled batch before a request until its outcome, which is
+// usually 2 to 4. A refused envelope may stay pending until it expires, which takes longer.
+const overdueCancelBatches = 6
+
 // quoteKey selects the orders that a MassQuote entry replaces.
 type quoteKey struct {
 	account    client.AccountID
@@ -76,9 +80,26 @@ func (t *translator) addQuoteEntries() error {
 	return protocol.CheckRange("the number of orders", orderCount, 0, protocol.MaxBodyOperations)
 }
 
-// listQuoteBundles returns one bundle if the requests fit an envelope. Otherwise it divides them between entries, so
-// that a symbol's cancels and orders still share a batch, unless they alone exceed an envelope.
-func (t *translator) listQuoteBundles() (bundles []bundle) {
+// listQuoteBundles returns one bundle if the requests fit an envelope. Otherwise the repeated cancels precede the other
+// requests in their own bundles, so that they never divide those.
+func (t *translator) listQuoteBundles() []bundle {
+	if bundles := t.bundleBySymbol(t.entry.Requests); len(bundles) <= 1 {
+		return bundles
+	}
+	var repeated, others []*request
+	for _, r := range t.entry.Requests {
+		if r.Order == nil && len(t.state.Orders[r.TargetID].PendingCancels) > 0 {
+			repeated = append(repeated, r)
+		} else {
+			others = append(others, r)
+		}
+	}
+	return append(t.bundleBySymbol(repeated), t.bundleBySymbol(others)...)
+}
+
+// bundleBySymbol divides requests between entries, so that a symbol's cancels and orders share a batch, unless they
+// alone exceed an envelope.
+func (t *translator) bundleBySymbol(requests []*request) (bundles []bundle) {
 	getInstrument := func(r *request) client.InstrumentID { return cmp.Or(r.Order, t.state.Orders[r.TargetID]).Instrument }
 	countOperations := func(requests []*request) (count int) {
 		for _, r := range requests {
@@ -87,7 +108,7 @@ func (t *translator) listQuoteBundles() (bundles []bundle) {
 		return count
 	}
 	freeCount := 0
-	for remaining := t.entry.Requests; len(remaining) > 0; {
+	for remaining := requests; len(remaining) > 0; {
 		end := slices.IndexFunc(remaining, func(r *request) bool { return getInstrument(r) != getInstrument(remaining[0]) })
 		if end < 0 {
 			end = len(remaining)
@@ -159,8 +180,8 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 
 func isZeroSize(size string) bool { return strings.Trim(size, "0.") == "" }
 
-// addRequoteCancels repeats earlier cancels, whose envelope may expire. A repetition usually fails, which counts against
-// the trader's quota. So a pending quote gets one only as far as the successful operations of entry offset that.
+// addRequoteCancels cancels the earlier quotes. A repeated cancel uses the trader's quota, and fails unless the first
+// is lost. So only an overdue one is repeated, and for a pending quote only as far as the operations of entry offset that.
 func (t *translator) addRequoteCancels(key quoteKey, entry fixsession.Message) {
 	const operationsPerQuote = 2 // Its order and its cancel.
 	repeatCount := 0
@@ -169,11 +190,25 @@ func (t *translator) addRequoteCancels(key quoteKey, entry fixsession.Message) {
 			repeatCount += operationsPerQuote
 		}
 	}
-	for index, earlier := range t.state.listQuotes(key) {
-		if index < repeatCount || earlier.Status != enum.OrdStatus_PENDING_NEW || !t.state.hasCancelInFlight(earlier) {
+	quotes, lastOpenedID := t.state.listQuotes(key), uint64(0)
+	for _, earlier := range quotes {
+		if earlier.Status != enum.OrdStatus_PENDING_NEW {
+			lastOpenedID = earlier.OrderID
+		}
+	}
+	for index, earlier := range quotes {
+		isRepeatable := index < repeatCount || earlier.Status != enum.OrdStatus_PENDING_NEW
+		if !t.state.hasCancelInFlight(earlier) || isRepeatable && t.isCancelOverdue(earlier, lastOpenedID) {
 			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
 		}
 	}
+}
+
+// isCancelOverdue reports whether the last pending cancel of o is older than overdueCancelBatches, or than the order
+// with openedID. The age counts from the batch that had settled, so a cancel that is sent in a stall is overdue at once.
+func (t *translator) isCancelOverdue(o *order, openedID uint64) bool {
+	cancel := t.state.Requests[o.PendingCancels[len(o.PendingCancels)-1]]
+	return cancel.ID < openedID || t.cutBatch >= cancel.AfterBatch+overdueCancelBatches
 }
 
 func (t *translator) formatQuoteClOrdID(symbol, sideName string) string {

@@ -44,22 +44,22 @@ func TestMassQuoteReplacesTheEarlierQuotes(t *testing.T) {
 	h.resetSessionAt(testTime)
 	expectOperations(formatMassQuote("Q1", twoSides) + " 97=Y")
 	expectOperations(formatMassQuote("Q2 301=1", twoSides), "cancel 1", "cancel 2", "buy 10 at 99", "sell 20 at 101")
-	expectOperations(formatMassQuote("Q3 301=0", "55=AAA-USD 132=0.98 134=0"), "cancel 1", "cancel 2", "cancel 6", "cancel 7")
+	expectOperations(formatMassQuote("Q3 301=0", "55=AAA-USD 132=0.98 134=0"), "cancel 6", "cancel 7")
 	h.settleRecords(newFill(1, 10, 0))
 	h.settleRecords(newRejection(1, protocol.OperationCancelOrder, client.ResultUnknownOrder), newClosure(2, protocol.CloseCancelled), newOpening(6), newOpening(7))
-	h.commit(&entry{FailedIDs: []uint64{10, 11}, Reason: "expired"})
+	h.commit(&entry{FailedIDs: []uint64{8, 9}, Reason: "expired"})
 	h.expectReports("35=b 297=5 300=6", "150=F 39=2", "150=4 11=Q2 41=Q1:AAA-USD:offer", "11=Q2:AAA-USD:bid", "11=Q2:AAA-USD:offer", "35=9 11=Q3 39=0", "35=9 11=Q3 39=0")
 	expectOperations(formatMassQuote("Q4", "55=AAA-USD"), "cancel 6", "cancel 7")
 }
 
-// The cancels of Q2 are retried although Q3 has superseded the orders of Q2.
+// Q3 does not repeat the pending cancels of Q2, so these must be retried although Q3 has superseded the orders of Q2.
 func TestOverloadedMassQuoteStillCancelsTheEarlierQuotes(t *testing.T) {
 	h := newHarness(t)
 	h.receiveMessage(formatMassQuote("Q1 301=0", twoSides))
 	h.settleRecords(newOpening(1), newOpening(2))
 	h.takeReports()
 	h.receiveMessage(formatMassQuote("Q2 301=0", twoSides+"299=F 55=LOT3 132=1 134=3"))
-	require.Equal(t, []string{"cancel 1", "cancel 2", "cancel 5", "cancel 6"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q3 301=0", "55=AAA-USD"))))
+	require.Equal(t, []string{"cancel 5", "cancel 6"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q3 301=0", "55=AAA-USD"))))
 	overload := &client.EnvelopeError{Status: client.StatusRefused, Cause: &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED}}
 	retried := (&bridge{journal: h.journal}).failUnlessRetriable(overload, []bundle{{3, 4, 5, 6, 7}}, time.UnixMilli(h.timeMS))
 	require.Equal(t, []bundle{{3, 4, 7}}, retried)
@@ -116,13 +116,49 @@ func expectRequoteCancelsAll(t testing.TB, h *harness, quoteCount, openCount int
 }
 
 func TestMassQuoteCancelsEarlierQuotesInItsOwnEnvelope(t *testing.T) {
-	expectRequoteCancelsAll(t, newHarness(t), 2, 1)
-	expectRequoteCancelsAll(t, newHarness(t), 6, 5)
-	expectRequoteCancelsAll(t, newHarness(t), 3, 0)
+	expectRequoteCancelsAll(t, newStalledHarness(t), 2, 1)
+	expectRequoteCancelsAll(t, newStalledHarness(t), 6, 5)
+	expectRequoteCancelsAll(t, newStalledHarness(t), 3, 0)
+}
+
+func newStalledHarness(t *testing.T) *harness {
+	h := newHarness(t)
+	h.unsettledBatchCount = overdueCancelBatches
+	return h
+}
+
+func TestFastQuotingRepeatsOnlyOverdueCancels(t *testing.T) {
+	h := newHarness(t)
+	sendBid := func(quoteID string) []string {
+		return summarizeOperations(h.receiveMessage(formatMassQuote(quoteID, "55=AAA-USD 132=1 134=1")))
+	}
+	sendBid("Q1")
+	h.settleRecords(newOpening(1))
+	h.unsettledBatchCount = overdueCancelBatches - 1
+	require.Equal(t, []string{"cancel 1", "buy 1 at 100"}, sendBid("Q2"))
+	require.Equal(t, []string{"cancel 3", "buy 1 at 100"}, sendBid("Q3"))
+	require.Equal(t, []string{"cancel 5", "buy 1 at 100"}, sendBid("Q4"))
+	h.settleRecords()
+	require.Equal(t, []string{"cancel 1", "cancel 3", "cancel 7", "buy 1 at 100"}, sendBid("Q5"))
+	require.Equal(t, []string{"cancel 11", "buy 1 at 100"}, sendBid("Q6"), "the repetitions are not overdue")
+}
+
+func TestMassQuoteRepeatsAnOvertakenCancel(t *testing.T) {
+	h := newHarness(t)
+	for index := range 3 {
+		h.receiveMessage(formatMassQuote(fmt.Sprint(index), "55=AAA-USD 132=1 134=1"))
+	}
+	h.settleRecords(newOpening(1), newOpening(5))
+	require.Equal(t, []string{"cancel 1", "cancel 5"}, summarizeOperations(h.receiveMessage(formatMassQuote("last", "55=AAA-USD"))))
+}
+
+func TestMassQuoteDoesNotRelyOnARecentCancel(t *testing.T) {
+	h := newHarness(t)
+	knownissue.ExpectFailure(t, 604, func(t testing.TB) { expectRequoteCancelsAll(t, h, 2, 1) })
 }
 
 func TestMassQuoteCancelsManyPendingQuotesInItsOwnEnvelope(t *testing.T) {
-	h := newHarness(t)
+	h := newStalledHarness(t)
 	knownissue.ExpectFailure(t, 604, func(t testing.TB) { expectRequoteCancelsAll(t, h, 4, 0) })
 }
 
@@ -157,4 +193,22 @@ func TestMassQuoteBeyondOneEnvelopeIsDividedBetweenEntries(t *testing.T) {
 	bundles := update.listBundles()
 	require.Len(t, bundles, 2)
 	require.Equal(t, []int{1022, 4}, []int{len(bundles[0]), len(bundles[1])})
+}
+
+func TestRepeatedCancelsDoNotDivideAMassQuote(t *testing.T) {
+	const symbolCount = 200
+	h, entries := newHarnessWithSymbols(t, symbolCount), "55=S0 132=1 133=2 134=1 135=1"
+	for index := 1; index < symbolCount; index++ {
+		entries += fmt.Sprintf(" 299=E 55=S%d 132=1 133=2 134=1 135=1", index)
+	}
+	h.receiveMessage(formatMassQuote("Q1", entries))
+	h.receiveMessage(formatMassQuote("Q2", entries))
+	update := translator{
+		state: h.journal.state, catalog: h.catalog, message: parseRequest(formatMassQuote("Q3", entries)),
+		nextID: h.journal.state.LastID + 1, cutBatch: overdueCancelBatches,
+	}
+	require.Nil(t, update.translate())
+	bundles := update.listBundles()
+	require.Len(t, bundles, 2)
+	require.Equal(t, []int{2 * symbolCount, 4 * symbolCount}, []int{len(bundles[0]), len(bundles[1])})
 }

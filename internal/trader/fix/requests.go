@@ -30,6 +30,8 @@ type translator struct {
 	message        fixsession.Message
 	// nextID is above every earlier request ID.
 	nextID uint64
+	// cutBatch is the latest certified cut. Only a MassQuote needs it.
+	cutBatch uint64
 
 	entry entry
 }
@@ -66,6 +68,7 @@ func (t *translator) addRequestsOrRejection() quickfix.MessageRejectError {
 	}
 	err := t.addRequests(messageType)
 	if rejection, isRejection := errors.AsType[quickfix.MessageRejectError](err); isRejection {
+		t.supersedeClOrdIDs()
 		return rejection
 	}
 	if err != nil && slices.Contains(queryTypes, messageType) {

@@ -31,6 +31,8 @@ type harness struct {
 	// transcript holds the committed entries, one per line.
 	transcript strings.Builder
 	batch      uint64
+	// unsettledBatchCount is the number of cuts after batch.
+	unsettledBatchCount uint64
 	// timeMS is when messages arrive.
 	timeMS int64
 	// rejection is the session-level or business rejection of the last message.
@@ -63,6 +65,7 @@ func (h *harness) commit(e *entry) {
 
 func (h *harness) receiveMessage(text string) []client.Operation {
 	t := translator{state: h.journal.state, catalog: h.catalog, message: parseRequest(text), nextID: h.journal.state.LastID + 1}
+	t.cutBatch = h.batch + h.unsettledBatchCount
 	t.entry.TimeMS = h.timeMS
 	h.rejection = t.translate()
 	h.commit(&t.entry)

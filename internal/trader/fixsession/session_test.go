@@ -291,6 +291,19 @@ func TestLogoutConfirmsReportsOnlyThroughItsTestRequest(t *testing.T) {
 	}
 }
 
+func TestShutdownWithoutAHeartbeatConfirmsNothing(t *testing.T) {
+	for _, script := range []string{"> 35=5", "EOF", "> 35=2 7=1 16=0; < 35=4; < 11=A 43=Y; < 35=4; > 35=5"} {
+		runWithAcceptor(t, func(t *testing.T, h *harness) {
+			initiator := h.logOn()
+			initiator.RunScript("> 35=D 11=A; < 34=2 11=A")
+			h.shutDown()
+			initiator.RunScript("< 35=1; < 35=5;" + script)
+			h.closeInitiator(initiator)
+			require.Zero(t, h.application.confirmedSequence, script)
+		})
+	}
+}
+
 func TestDelimiterInAValueInjectsNoField(t *testing.T) {
 	parsed, err := parseMessage(NewMessage(enum.MsgType_LOGOUT, Field{tag.Text, "a\x0139=2\x01b"}).Encode())
 	require.NoError(t, err)

@@ -92,11 +92,15 @@ type Initiator struct {
 	sessionID quickfix.SessionID
 }
 
-// Connect starts an initiator at sequence number 1. settings are additional NAME=value lines.
-// It waits until the bridge listens, because a new directory refuses the resend of a request from before its start.
+// Connect calls StartInitiator once the bridge listens, because a new directory refuses the resend of a request from before its start.
 func (b *Bridge) Connect(settings ...string) *Initiator {
 	b.ConnectRaw().Close()
 	time.Sleep(time.Millisecond) // That is the resolution of SendingTime.
+	return b.StartInitiator(settings...)
+}
+
+// StartInitiator starts an initiator at sequence number 1. settings are additional NAME=value lines.
+func (b *Bridge) StartInitiator(settings ...string) *Initiator {
 	parsed, err := quickfix.ParseSettings(strings.NewReader(fmt.Sprintf(
 		"[SESSION]\nBeginString=FIX.4.4\nSenderCompID=%s\nTargetCompID=KIWARA\nSocketConnectHost=127.0.0.1\nSocketConnectPort=%d\n"+
 			"HeartBtInt=30\nReconnectInterval=1\n%s", b.compID, b.Address.Port(), strings.Join(settings, "\n"))))
