@@ -148,11 +148,16 @@ func (r *resultReader) checkLogsEndAt(lastBatch uint64) error {
 	}
 	// The host of an earlier placement counts towards the watermark until it has handed the shard over or is revoked.
 	placement := r.network.PlacementAt(lastBatch)
+	// A placement settles nothing before its first batch is cut, which needs the earlier placements to have settled nearly as far.
+	settlingPlacements := slices.DeleteFunc(slices.Clone(r.network.ListPlacements()), func(pending *protocol.Placement) bool {
+		return r.network.ComputeProvenSettledBatch(pending.FirstBatch) > lastBatch
+	})
 	var possibleHolders []node.ID
 	for shard, hosts := range ledgerrpc.ListPossibleHosts(r.network) {
 		possibleHolders = nil
 		for _, host := range hosts {
-			if id := node.Ledger(host); !placement.IsRevoked(id) && !r.isReplicaEndingAt(id, shard, lastBatch) {
+			canSettle := slices.ContainsFunc(settlingPlacements, func(settling *protocol.Placement) bool { return slices.Contains(settling.Hosts[shard], host) })
+			if id := node.Ledger(host); canSettle && !placement.IsRevoked(id) && !r.isReplicaEndingAt(id, shard, lastBatch) {
 				possibleHolders = append(possibleHolders, id)
 			}
 		}

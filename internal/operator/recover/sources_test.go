@@ -60,6 +60,20 @@ func TestTwoCopiesOfOneDirectoryAreOneReplica(t *testing.T) {
 	require.NoError(t, tryBuildPlan(t, request))
 }
 
+func TestPendingHostsCanSettleABatchOnlyOnceTheirFirstBatchMayBeCut(t *testing.T) {
+	tryWithPendingHosts := func(excessBatches uint64) error {
+		request := newRequest()
+		network, hosts := request.Network, slices.Repeat([][]int{{2, 3, 4}}, request.Network.Parameters.ShardCount)
+		added := []protocol.Member{protocoltest.NewLedgerMember(3), protocoltest.NewLedgerMember(4)}
+		addLedgerSource(t, request, 0, 100)
+		addLedgerSource(t, request, 1, 100)
+		protocoltest.Amend(network, 100+network.Parameters.MaxUnsettledBatches+excessBatches, network.NewPlacementChange(hosts, added, nil))
+		return tryBuildPlan(t, request)
+	}
+	require.ErrorContains(t, tryWithPendingHosts(0), "batch 101 may have settled")
+	require.NoError(t, tryWithPendingHosts(1))
+}
+
 func TestRemovedHostCanSettleABatchUntilItIsRevoked(t *testing.T) {
 	request := newRequest()
 	network, hosts := request.Network, slices.Repeat([][]int{{1, 2, 3}}, request.Network.Parameters.ShardCount)
