@@ -2,8 +2,9 @@
 //
 // A matcher adopts an amendment from a finalized block. Its Relay then signs a confirmation and
 // exchanges it with the other matchers. With f + 1 confirmations the amendment proves itself: every
-// node stores it, and sends it to each peer until that peer reports having it. If an earlier amendment
-// replaces the key of one of its signers or is a disaster recovery, it proves nothing by itself, and f + 1 matchers must send it.
+// node stores it, and sends it to each peer until that peer reports having it. If it is a disaster recovery, or an earlier
+// amendment replaces the key of one of its signers, it proves nothing by itself, and f + 1 matchers must send it. After a
+// recovery, so must they any other amendment, unless a ledger node with the same recoveries sends it.
 package governance
 
 import (
@@ -62,6 +63,10 @@ type peer struct {
 	amendments []protocol.LiveAmendment
 	// conflictingRecovery is the first that it has sent in place of a held amendment, or nil.
 	conflictingRecovery *protocol.LiveAmendment
+	// recoveryDigests holds, by sequence number, the recoveries that it has sent.
+	recoveryDigests map[uint32]protocol.Hash
+	// isDiverged is set while this node has not adopted one of recoveryDigests.
+	isDiverged bool
 }
 
 // NewRelay wraps core.
@@ -72,7 +77,7 @@ func NewRelay(environment node.Environment, config Config, core node.Core) *Rela
 // Start implements node.Core. An unreadable file only delays the amendments until a peer connects.
 func (r *Relay) Start() {
 	err := r.store.load(func(stored []protocol.LiveAmendment) error {
-		err := r.addAmendments(stored, true)
+		err := r.addAmendments(stored, nil)
 		r.store.storedCount = max(r.store.storedCount, min(len(stored), r.confirmedCount))
 		return err
 	}, r.ListConfirmed)
@@ -88,7 +93,7 @@ func (r *Relay) Start() {
 func (r *Relay) HandleConnection(id node.ID, connected bool) {
 	r.peers = slices.DeleteFunc(r.peers, func(other peer) bool { return other.id == id })
 	if connected {
-		r.peers = append(r.peers, peer{id: id, connectedAt: r.environment.Now()})
+		r.peers = append(r.peers, peer{id: id, connectedAt: r.environment.Now(), recoveryDigests: map[uint32]protocol.Hash{}})
 		r.sendMissing(peer{id: id})
 		r.sendLaterRecoveries(id)
 	}
@@ -101,7 +106,7 @@ func (r *Relay) HandleMessage(from node.ID, message node.Message) {
 		return
 	}
 	if message.Kind != node.KindAmendments {
-		if !r.isCatchingUpWith(from) {
+		if sender := r.findPeer(from); sender == nil || !sender.isDiverged && !r.isCatchingUpWith(sender) {
 			r.Core.HandleMessage(from, message)
 		}
 		return
@@ -112,15 +117,20 @@ func (r *Relay) HandleMessage(from node.ID, message node.Message) {
 	}
 }
 
-// isCatchingUpWith reports whether this node is still receiving the amendments of from. The core could not
-// verify that peer's messages, and would suspend it. They count as lost.
-func (r *Relay) isCatchingUpWith(from node.ID) bool {
+// findPeer returns nil if id is not connected.
+func (r *Relay) findPeer(id node.ID) *peer {
 	for i := range r.peers {
-		if sender := &r.peers[i]; sender.confirmedCount > len(r.amendments) && sender.id == from {
-			return r.environment.Now() < max(sender.connectedAt, r.adoptedAt)+maxCatchUpDelay
+		if r.peers[i].id == id {
+			return &r.peers[i]
 		}
 	}
-	return false
+	return nil
+}
+
+// isCatchingUpWith reports whether this node is still receiving the amendments of sender. The core could not
+// verify that peer's messages, and would suspend it. They count as lost.
+func (r *Relay) isCatchingUpWith(sender *peer) bool {
+	return sender.confirmedCount > len(r.amendments) && r.environment.Now() < max(sender.connectedAt, r.adoptedAt)+maxCatchUpDelay
 }
 
 func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
@@ -128,14 +138,16 @@ func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(r.peers, func(other peer) bool { return other.id == from }); index >= 0 {
-		r.peers[index].confirmedCount = received.confirmedCount
-		if len(received.amendments) > 0 {
-			r.peers[index].amendments = received.amendments
-		}
+	sender := r.findPeer(from)
+	if sender == nil {
+		sender = &peer{id: from, recoveryDigests: map[uint32]protocol.Hash{}}
 	}
+	sender.confirmedCount = received.confirmedCount
 	if len(received.amendments) > 0 {
-		err = r.addAmendments(received.amendments, false)
+		sender.amendments = received.amendments
+		r.recordRecoveries(sender)
+		err = r.addAmendments(received.amendments, sender)
+		r.updateDivergence(sender)
 		if conflict, isConflict := errors.AsType[conflictError](err); isConflict {
 			r.recordConflict(from, conflict.received)
 		}
@@ -175,14 +187,17 @@ func (r *Relay) followNetwork() {
 			"sequence", amendment.Sequence, "effective_batch", amendment.EffectiveBatch, "change", amendment.Change.String())
 	}
 	for r.confirmedCount < len(r.amendments) && len(r.amendments[r.confirmedCount].Confirmations) > network.MaxFaulty() {
-		r.confirmedCount++
+		if r.confirmedCount++; isRecovery(r.amendments[r.confirmedCount-1]) {
+			r.announceRecovery(r.confirmedCount - 1)
+		}
 	}
 }
 
-func (r *Relay) addAmendments(amendments []protocol.LiveAmendment, isStored bool) error {
+// addAmendments takes a nil sender for the amendments of this node's own files.
+func (r *Relay) addAmendments(amendments []protocol.LiveAmendment, sender *peer) error {
 	r.followNetwork()
 	for i := range amendments {
-		if !isStored && r.needsMoreSenders(&amendments[i]) {
+		if sender != nil && r.needsMoreSenders(&amendments[i], sender) {
 			return nil
 		}
 		if err := r.addAmendment(&amendments[i]); err != nil {
@@ -193,11 +208,11 @@ func (r *Relay) addAmendments(amendments []protocol.LiveAmendment, isStored bool
 	return nil
 }
 
-// needsMoreSenders reports whether received is new, and may have been signed after the replacement of its signers' keys
-// or lost in a recovery.
-func (r *Relay) needsMoreSenders(received *protocol.LiveAmendment) bool {
+// needsMoreSenders reports whether received is new, lacks f + 1 matchers that send it, and may be part of an abandoned plan,
+// lost in a recovery, or signed after the replacement of its signers' keys.
+func (r *Relay) needsMoreSenders(received *protocol.LiveAmendment, from *peer) bool {
 	network := r.config.Network
-	if int(received.Sequence) <= len(r.amendments) || (!received.HasReplacedSigner(network) && len(network.ListRecoveries()) == 0) {
+	if int(received.Sequence) <= len(r.amendments) || (!isRecovery(*received) && !received.HasReplacedSigner(network) && r.hasSameRecoveries(from, received.Sequence)) {
 		return false
 	}
 	isConfirmedCopy := func(sent protocol.LiveAmendment) bool {

@@ -11,7 +11,7 @@ import (
 
 // A disaster recovery takes the sequence number of the first amendment that it has lost. A node that has missed the recovery may
 // hold such void amendments, with valid confirmations. The plan of a recovery that never happened has valid ones too, so f + 1
-// matchers must send a recovery before it replaces anything.
+// matchers must send a recovery before a node adopts it.
 
 func isRecovery(amendment protocol.LiveAmendment) bool {
 	return amendment.Change.Kind == protocol.ChangeRecovery

@@ -1,0 +1,61 @@
+package governance
+
+import (
+	"math"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// A peer that holds a recovery which this node has not adopted follows another history: either its plan was abandoned, or this
+// node's last batches may be void. The core gets none of its messages, so it neither counts that peer's placeholders nor appends
+// to void records. That needs no verification, because a peer that lies about a recovery silences only itself.
+
+// maxPeerRecoveries bounds the memory for one peer's recoveries.
+const maxPeerRecoveries = 1024
+
+// recordRecoveries notes the recoveries in the last update of sender.
+func (r *Relay) recordRecoveries(sender *peer) {
+	for i := range sender.amendments {
+		if sent := &sender.amendments[i]; isRecovery(*sent) && len(sender.recoveryDigests) < maxPeerRecoveries {
+			sender.recoveryDigests[sent.Sequence] = sent.Digest(r.config.Network)
+		}
+	}
+}
+
+// hasUnadoptedRecovery reports whether sender has sent a recovery, numbered at most lastSequence, that this node does not hold.
+func (r *Relay) hasUnadoptedRecovery(sender *peer, lastSequence uint32) bool {
+	for sequence, digest := range sender.recoveryDigests {
+		isHeld := sequence > 0 && int(sequence) <= len(r.amendments) && r.amendments[sequence-1].Digest(r.config.Network) == digest
+		if sequence <= lastSequence && !isHeld {
+			return true
+		}
+	}
+	return false
+}
+
+// hasSameRecoveries reports whether the recoveries of sender through lastSequence are this node's. If there are any, it
+// believes only a ledger node: a faulty matcher or gateway could send a recovery, and then an amendment that it has lost.
+func (r *Relay) hasSameRecoveries(sender *peer, lastSequence uint32) bool {
+	for _, held := range r.amendments {
+		if _, isSent := sender.recoveryDigests[held.Sequence]; isRecovery(held) && (!isSent || sender.id.Role != node.RoleLedger) {
+			return false
+		}
+	}
+	return !r.hasUnadoptedRecovery(sender, lastSequence)
+}
+
+func (r *Relay) updateDivergence(sender *peer) {
+	wasDiverged := sender.isDiverged
+	if sender.isDiverged = r.hasUnadoptedRecovery(sender, math.MaxUint32); sender.isDiverged && !wasDiverged {
+		r.environment.Logger().Warn("ignoring a peer until enough matchers send its disaster recovery; if that plan was abandoned, move the peer's data directory away",
+			"peer", sender.id, "required_matchers", r.config.Network.MaxFaulty()+1)
+	}
+}
+
+// announceRecovery sends the newly adopted recovery at index to every peer, whatever its count, and hears those again that hold it.
+func (r *Relay) announceRecovery(index int) {
+	for i := range r.peers {
+		r.sendUpdate(r.peers[i].id, r.amendments[index:index+1])
+		r.updateDivergence(&r.peers[i])
+	}
+}
