@@ -7,6 +7,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// maxClockLead is how far this machine's clock may be ahead of the matchers' clocks before a wait for a cut is overdue.
+const maxClockLead = time.Minute
+
 // cutBound finds a certified cut that is not before the network's last cut at startTime. The cut that a gateway
 // names at that time is no such bound, because the gateway may be behind by any number of batches.
 type cutBound struct {
@@ -17,10 +20,13 @@ type cutBound struct {
 	firstBatch uint64
 	// cuts holds the later cuts from startMS on, oldest first.
 	cuts []protocol.CutHeader
+	// settledBatch is the highest that isOverdue has seen, first at settledAt.
+	settledBatch uint64
+	settledAt    time.Time
 }
 
 func newCutBound(startTime time.Time) *cutBound {
-	return &cutBound{startTime: startTime, startMS: startTime.UnixMilli()}
+	return &cutBound{startTime: startTime, startMS: startTime.UnixMilli(), settledAt: startTime}
 }
 
 // observeCut takes the latest verified cut at now, and returns the bound. A later call may raise it.
@@ -37,4 +43,13 @@ func (b *cutBound) observeCut(cut protocol.CutHeader, now time.Time) (batch uint
 		return 0, false
 	}
 	return b.cuts[0].Batch, true
+}
+
+// isOverdue reports whether the gateway's settledBatch has not risen for timeout, or the wait has outlasted maxClockLead by timeout.
+// A clock that is ahead cannot be told from a gateway that is behind by as much, so the wait continues while batches settle.
+func (b *cutBound) isOverdue(settledBatch uint64, now time.Time, timeout time.Duration) bool {
+	if settledBatch > b.settledBatch {
+		b.settledBatch, b.settledAt = settledBatch, now
+	}
+	return now.Sub(b.settledAt) >= timeout || now.Sub(b.startTime) >= maxClockLead+timeout
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -24,4 +25,35 @@ func TestCutBoundIgnoresOldCutsWhateverTheClock(t *testing.T) {
 		}
 		require.InDelta(t, 1004, boundBatch, 1, "clockLead %s", clockLead)
 	}
+}
+
+// simulateCutWait polls a gateway that settles a batch in each interval, until stallTime has elapsed.
+func simulateCutWait(clockLead, stallTime time.Duration) (elapsed time.Duration, isKnown bool) {
+	const interval, timeout = 200 * time.Millisecond, 8 * time.Second
+	networkStart := time.Unix(1_800_000_000, 0)
+	bound := newCutBound(networkStart.Add(clockLead))
+	for ; ; elapsed += interval {
+		now, cutOffset := bound.startTime.Add(elapsed), min(elapsed, stallTime)
+		cut := protocol.CutHeader{Batch: 1000 + uint64(cutOffset/interval), TimeMS: networkStart.Add(cutOffset).UnixMilli()}
+		if _, isKnown = bound.observeCut(cut, now); isKnown || bound.isOverdue(cut.Batch, now, timeout) {
+			return elapsed, isKnown
+		}
+	}
+}
+
+func TestCutWaitOutlastsAClockLeadWhileBatchesSettle(t *testing.T) {
+	for _, clockLead := range []time.Duration{15 * time.Second, time.Minute} {
+		elapsed, isKnown := simulateCutWait(clockLead, time.Hour)
+		require.True(t, isKnown)
+		require.Equal(t, clockLead, elapsed)
+	}
+	elapsed, isKnown := simulateCutWait(15*time.Second, time.Second)
+	require.False(t, isKnown)
+	require.Equal(t, 9*time.Second, elapsed)
+}
+
+func TestCutWaitSucceedsWithAnyClockLead(t *testing.T) {
+	elapsed, isKnown := simulateCutWait(2*time.Minute, time.Hour)
+	require.LessOrEqual(t, elapsed, 68*time.Second)
+	knownissue.ExpectFailure(t, 309, func(t testing.TB) { require.True(t, isKnown) })
 }

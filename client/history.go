@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A read waits catchUpTimeout and catchUpBatches intervals for its LastBatch. That outlasts a change of gateways.
+	// A read waits catchUpTimeout and catchUpBatches intervals for the gateway's next settled batch. That outlasts a change of gateways.
 	catchUpTimeout = 5 * time.Second
 	catchUpBatches = 15
 	// unreachableBatch takes 8,900 years at one batch per millisecond. A LastBatch from it on means no limit.
@@ -26,6 +26,7 @@ type HistoryQuery struct {
 	Trader TraderID
 	// The range is inclusive. A LastBatch of 0 means the latest settled batch. The read ends before any other LastBatch
 	// only if a cut from after the call shows that it had not settled. Without such a cut, it fails with UNAVAILABLE.
+	// If this machine's clock is ahead, the read waits that much longer for the cut, up to a minute.
 	FirstBatch, LastBatch uint64
 	NewestFirst           bool
 	// Kinds is empty for every kind. RecordFill selects fills, and RecordPosting balance changes.
@@ -72,11 +73,12 @@ func (c *Client) limitToSettled(ctx context.Context, lastBatch uint64) (uint64, 
 	err := c.pollProgress(ctx, func(settledBatch uint64) bool {
 		cutBatch, isKnown := bound.observeCut(c.connection.GetCertifiedCut(), time.Now())
 		isCurrent = settledBatch >= lastBatch || isKnown && settledBatch >= cutBatch
-		return isCurrent || time.Since(bound.startTime) >= timeout
+		return isCurrent || bound.isOverdue(settledBatch, time.Now(), timeout)
 	})
 	if err == nil && !isCurrent {
-		message := fmt.Sprintf("LastBatch is %d, but the gateway is at batch %d, and has settled no batch that was cut in the last %s; retry, or read up to that batch",
-			lastBatch, c.SettledBatch(), timeout)
+		message := fmt.Sprintf("LastBatch is %d, but the gateway is at batch %d, and in %d ms has settled no batch that was cut after the call by this machine's clock; "+
+			"retry, read up to that batch, or correct the clock if it is more than %d s ahead",
+			lastBatch, c.SettledBatch(), time.Since(bound.startTime).Milliseconds(), maxClockLead/time.Second)
 		err = &Error{Code: kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: message}
 	}
 	return min(lastBatch, c.SettledBatch()), err

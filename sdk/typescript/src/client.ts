@@ -2,7 +2,7 @@ import { checkNoExtraArguments, checkProperties } from "./arguments.js";
 import { checkRange, checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
 import { EXPIRY_MARGIN_BATCHES, minBatch } from "./chain-view.js";
-import { CutBound } from "./cut-bound.js";
+import { CutBound, MAX_CLOCK_LEAD_MS } from "./cut-bound.js";
 import { createUnavailableError, EnvelopeError, GatewayError } from "./errors.js";
 import { confirmExpiries } from "./expiry.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
@@ -44,7 +44,7 @@ import type { OrderResult, Result, Submission } from "./submission.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
 const SNAPSHOT_POLL_INTERVAL_MS = 500;
-/** A read waits this long and this many intervals for its `lastBatch`. That outlasts a change of gateways. */
+/** A read waits this long and this many intervals for the gateway's next settled batch. That outlasts a change of gateways. */
 const CATCH_UP_TIMEOUT_MS = 5000;
 const CATCH_UP_BATCHES = 15;
 /** Takes 8,900 years at one batch per millisecond. A `lastBatch` from it on means no limit. */
@@ -502,9 +502,9 @@ export class Client {
     if (lastBatch > view.settledBatch) {
       await this.#pollProgress((settledBatch) => {
         const isCurrent = settledBatch >= minBatch(lastBatch, bound.observeCut(view.header) ?? lastBatch);
-        if (!isCurrent && bound.elapsedMs >= timeoutMs) {
+        if (!isCurrent && bound.isOverdue(settledBatch, timeoutMs)) {
           throw createUnavailableError(
-            `lastBatch is ${lastBatch}, but the gateway is at batch ${settledBatch}, and has settled no batch that was cut in the last ${timeoutMs} ms; retry, or read up to that batch`,
+            `lastBatch is ${lastBatch}, but the gateway is at batch ${settledBatch}, and in ${Math.round(bound.elapsedMs)} ms has settled no batch that was cut after the call by this machine's clock; retry, read up to that batch, or correct the clock if it is more than ${MAX_CLOCK_LEAD_MS / 1000} s ahead`,
           );
         }
         return isCurrent;

@@ -2,6 +2,9 @@ import type { CutHeader } from "./acknowledgment.js";
 
 type Cut = Pick<CutHeader, "batch" | "time_ms">;
 
+/** How far this machine's clock may be ahead of the matchers' clocks before a wait for a cut is overdue. */
+export const MAX_CLOCK_LEAD_MS = 60_000;
+
 /**
  * Finds a certified cut that is not before the network's last cut at the time of construction. The cut that a gateway
  * names at that time is no such bound, because the gateway may be behind by any number of batches.
@@ -14,6 +17,9 @@ export class CutBound {
   #firstBatch?: number;
   /** The later cuts from `#startMs` on, oldest first. */
   #cuts: Cut[] = [];
+  /** The highest that `isOverdue` has seen, and the `elapsedMs` at which it first did. */
+  #settledBatch = 0n;
+  #settledAtMs = 0;
 
   get elapsedMs(): number {
     return performance.now() - this.#startedAtMs;
@@ -30,5 +36,18 @@ export class CutBound {
       this.#cuts = this.#cuts.filter(({ time_ms }) => time_ms >= this.#startMs);
     }
     return this.#cuts[0] && BigInt(this.#cuts[0].batch);
+  }
+
+  /**
+   * Reports whether the gateway's `settledBatch` has not risen for `timeoutMs`, or the wait has outlasted
+   * MAX_CLOCK_LEAD_MS by `timeoutMs`. A clock that is ahead cannot be told from a gateway that is behind by as much, so
+   * the wait continues while batches settle.
+   */
+  isOverdue(settledBatch: bigint, timeoutMs: number): boolean {
+    const { elapsedMs } = this;
+    if (settledBatch > this.#settledBatch) {
+      [this.#settledBatch, this.#settledAtMs] = [settledBatch, elapsedMs];
+    }
+    return elapsedMs >= Math.min(this.#settledAtMs, MAX_CLOCK_LEAD_MS) + timeoutMs;
   }
 }

@@ -45,6 +45,22 @@ test("a history ends before lastBatch if its gateway is current", async (context
   assert((await client.readHistory({ lastBatch: 1_000_000n }).next()).done);
 });
 
+test("a history outlasts a clock that is ahead by more than its timeout", async (context) => {
+  const clockLeadMs = 9000;
+  const script: Script = {
+    cutTimeMs: Date.now() - clockLeadMs,
+    onMessage({ body }) {
+      if (body.case === "getProgress") {
+        [script.cutBatch, script.cutTimeMs] = [(script.cutBatch ?? 100) + 1, Date.now() - clockLeadMs];
+      }
+    },
+  };
+  const gateways = [await startScriptedGateway(context, script)];
+  const client = await Client.connect({ network: createFixtureNetwork(), trader: fixtureTrader, gateways });
+  context.after(() => client.close());
+  assert((await client.readHistory({ lastBatch: 1_000_000n }).next()).done);
+});
+
 test("a stream that opens after a network status resumes after that batch", async (context) => {
   const script: Script = {};
   const network = createFixtureNetwork();
