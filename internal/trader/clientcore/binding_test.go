@@ -57,7 +57,6 @@ func TestEnvelopeThatIsSignedDuringAFailoverIsBoundToTheNewGateway(t *testing.T)
 		h.submitOperations(1, newPlaceOrder(1))
 	}
 	h.changeGateway()
-	h.answerProgress(startBatch)
 	complete()
 	h.requireBoundCopies(0, 1+flushEnvelopeCount)
 }

@@ -110,7 +110,7 @@ func (c *Core) wireOrderPath() {
 	c.sealer = sealer{clock: &c.clock, view: &c.view, nonceSuffix: uint64(random) % (1 << nonceSuffixBits)}
 	c.signer = signer{view: &c.view, getGateway: c.failover.getPrimaryGateway, offload: config.Offload, emit: c.sendSigned}
 	c.outbox = outbox{
-		clock: &c.clock, view: &c.view, failover: &c.failover, signer: &c.signer, finisher: &c.finisher, quotas: &c.queue.quotas,
+		clock: &c.clock, view: &c.view, sender: &c.failover, signer: &c.signer, finisher: &c.finisher, quotas: &c.queue.quotas,
 		exclusive: map[uint64]*Envelope{},
 	}
 }
@@ -263,7 +263,6 @@ func (c *Core) releaseEnvelopes() {
 	c.outbox.resealEnvelopes(func(envelope *Envelope) bool {
 		return c.subkeys.checkTrader(envelope.sender, now) == nil && c.sealer.resealEnvelope(envelope)
 	})
-	c.outbox.sendDeferred()
 	c.queue.retryFlush()
 	c.subkeys.sendRequests(now)
 }

@@ -208,7 +208,7 @@ func (c *Core) handleCredentialFailures(source *link, failures []*kiwarav1.Crede
 
 // handleRefusal keeps source if it only refuses the envelopes that followed a rejected credential.
 func (c *Core) handleRefusal(source *link, refusal *kiwarav1.Refusal) error {
-	err := c.outbox.applyRefusal(refusal, source == c.failover.primary)
+	err := c.outbox.applyRefusal(refusal)
 	if source.hasRejectedKey && refusal.Error.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED && errors.Is(err, refusal.Error) {
 		return nil
 	}

@@ -105,10 +105,6 @@ type Envelope struct {
 	unansweredCopyCount int
 	// isSkipped is set if the last copy was refused or rejected, so that later envelopes can be admitted without it.
 	isSkipped bool
-	// hasStrayCopy and isDeferred are described in stray_copies.go. confirmingProbe numbers the primary's first probe
-	// after the last copy, and is 0 if the primary has no copy.
-	hasStrayCopy, isDeferred bool
-	confirmingProbe          uint64
 	// sentAt is the time of the last copy, and zero once that has been answered.
 	sentAt time.Time
 	// retryAt is when to send another copy, and zero if none is due.

@@ -87,7 +87,6 @@ func TestRefusalIsFinalOnlyWithoutOtherCopies(t *testing.T) {
 	resent := h.submitOperations(1, newPlaceOrder(1))
 	h.HandleDisconnect(io.EOF)
 	h.acceptConnection()
-	h.answerProgress(startBatch)
 	single := h.submitOperations(1, newPlaceOrder(2))
 	h.deliverMessages(newRefusal(overloaded, resent), newRefusal(overloaded, single))
 	require.Equal(t, StatusRefused, single.Status)

@@ -52,8 +52,6 @@ type link struct {
 	// probedAt is the time of the unanswered probe, and zero if there is none.
 	probedAt  time.Time
 	roundTrip roundTrip
-	// probeCount counts the probes, and probeReplyCount their replies.
-	probeCount, probeReplyCount uint64
 	// cutBatch is the last cut that Hello or a probe's reply named, and settledBatch the last settled batch that the latter named.
 	cutBatch, settledBatch uint64
 	// dropPenalty is how long the client stays away, because the gateway answered probes but lost envelopes or reveals.
@@ -144,7 +142,6 @@ func (l *link) sendProbe() {
 		return
 	}
 	l.probedAt = l.owner.clock.Now()
-	l.probeCount++
 	l.sendMessage(&kiwarav1.ClientMessage{
 		RequestId: probeIDFlag | uint64(l.probedAt.Sub(l.openedAt).Microseconds()),
 		Body:      &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{Certificate: true}},
@@ -157,7 +154,7 @@ func (l *link) probeAfterTimeout() {
 }
 
 func (l *link) observeProbeReply(requestID uint64, now time.Time) (sentAt time.Time) {
-	l.probedAt, l.isSuspected, l.probeReplyCount = time.Time{}, false, l.probeCount
+	l.probedAt, l.isSuspected = time.Time{}, false
 	ageUS := now.Sub(l.openedAt).Microseconds()
 	// The result derives from now, whose wall clock includes any suspension of the machine since openedAt.
 	return now.Add(-time.Duration(max(ageUS-int64(requestID&^probeIDFlag), 0)) * time.Microsecond)

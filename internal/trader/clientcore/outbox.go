@@ -29,17 +29,15 @@ var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
 type outbox struct {
 	clock    *clock
 	view     *chainView
-	failover *failover
+	sender   sender
 	signer   *signer
 	finisher *finisher
 	quotas   *quotaLimiter
 
 	pending pendingList
-	// gateway carries the envelopes, and previousGateway did before it. Each is nil if there is none.
-	gateway, previousGateway *uint32
-	// mayDefer is set while an envelope may be deferred, or have a stray copy that is unconfirmed.
-	mayDefer bool
-	reveals  revealHealth
+	// gateway carries the envelopes. It is nil before the first connection.
+	gateway *uint32
+	reveals revealHealth
 	// resealed maps the ID of each of Envelope.otherVersions to its pending envelope.
 	resealed map[protocol.Hash]*Envelope
 	// exclusive has, by nonce, the pending envelopes with an Exclusion.
@@ -58,19 +56,10 @@ func (o *outbox) addEnvelopes(envelopes []*Envelope) {
 	o.sendEnvelopes(envelopes)
 }
 
-func (o *outbox) sendEnvelopes(envelopes []*Envelope) {
-	if !o.mayDefer || len(envelopes) == 0 {
-		o.sendCopies(envelopes, nil)
-		return
-	}
-	for _, envelope := range envelopes {
-		envelope.isDeferred = true
-	}
-	o.sendDeferred()
-}
+func (o *outbox) sendEnvelopes(envelopes []*Envelope) { o.sendCopies(envelopes, nil) }
 
 func (o *outbox) sendCopies(envelopes []*Envelope, previousGateway *uint32) {
-	if len(envelopes) == 0 || !o.failover.canSend() {
+	if len(envelopes) == 0 || !o.sender.canSend() {
 		return
 	}
 	envelopes = slices.DeleteFunc(envelopes, func(envelope *Envelope) bool { return !o.quotas.tryReserve(envelope) })
@@ -84,7 +73,7 @@ func (o *outbox) sendCopies(envelopes []*Envelope, previousGateway *uint32) {
 		envelope.isSkipped = false
 		encoded = envelope.Append(encoded)
 		if i+1 == len(envelopes) || len(encoded) >= messagePayloadBytes {
-			o.failover.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{Envelopes: encoded, PreviousGateway: previousGateway}}})
+			o.sender.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{Envelopes: encoded, PreviousGateway: previousGateway}}})
 			encoded, *buffer = encoded[:0], encoded
 		}
 	}
@@ -119,11 +108,10 @@ func (o *outbox) sendReveals(target sender, envelopes []*Envelope) {
 
 // resendEnvelopes repeats on a new primary what the previous one may have lost.
 func (o *outbox) resendEnvelopes(gateway int) {
-	o.previousGateway = o.gateway
+	previousGateway := o.gateway
 	o.gateway, o.reveals = new(uint32(gateway)), revealHealth{connectedAt: o.clock.Now()}
-	o.sendReveals(o.failover, o.selectPending((*Envelope).isAcknowledged))
-	o.markStrayCopies()
-	o.sendEnvelopes(o.keepOrder(o.selectPending(o.needsVerdict)))
+	o.sendReveals(o.sender, o.selectPending((*Envelope).isAcknowledged))
+	o.sendCopies(o.keepOrder(o.selectPending(o.needsVerdict)), previousGateway)
 }
 
 func (o *outbox) needsVerdict(envelope *Envelope) bool { return envelope.needsVerdict(o.view.cutBatch) }
@@ -139,8 +127,7 @@ func (o *outbox) retryEnvelopes() {
 		if envelope.isOvertaken() {
 			o.endRetries(envelope)
 		}
-		isDue := !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) || envelope.retryAt.IsZero() && envelope.defersLaterEnvelope()
-		return isDue && o.needsVerdict(envelope)
+		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && o.needsVerdict(envelope)
 	})
 	o.sendEnvelopes(o.keepOrder(due))
 }

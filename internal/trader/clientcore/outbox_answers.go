@@ -74,7 +74,7 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 //
 // A refusal is final only if no copy can still take effect. That is never so for an escrowed
 // envelope, which needs no reveal: the gateway may forward it whatever it says.
-func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal, isPrimary bool) error {
+func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 	ids, err := splitHashes("envelope_ids", refusal.EnvelopeIds)
 	if err != nil {
 		return err
@@ -92,7 +92,6 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal, isPrimary bool) error {
 		if !envelope.mayExecuteUnacknowledged() {
 			envelope.copyCount--
 		}
-		o.recountStrayCopies(envelope, isPrimary)
 		envelope.sentAt, envelope.Err = time.Time{}, refusal.Error
 		// A gateway that must be left refuses the connection's later envelopes too.
 		envelope.isSkipped = envelope.isSkipped || !needsFailover

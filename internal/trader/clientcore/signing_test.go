@@ -31,7 +31,6 @@ func TestOffloadedSigningKeepsNonceOrderAcrossAFailover(t *testing.T) {
 	h, envelopes, completions := startSigningJobs(t)
 	h.HandleDisconnect(errors.New("connection reset"))
 	h.acceptConnection()
-	h.answerProgress(startBatch)
 	completions[1]()
 	for _, envelope := range envelopes {
 		require.False(t, bytes.Contains(h.sent, envelope.Commitment[:]))

@@ -27,8 +27,6 @@ var (
 type submissionOrder struct {
 	// admittedNonce is the highest nonce of an envelope that is acknowledged, or final and possibly applied.
 	admittedNonce uint64
-	// deferredNonce is that of the last envelope that had to wait for a stray copy.
-	deferredNonce uint64
 	// lastSealed and lastRejected are nil or pending. The latter had the verdict unknown_key or wrong_epoch, and no refusal since.
 	lastSealed, lastRejected *Envelope
 }
@@ -102,12 +100,7 @@ func (o *outbox) keepOrder(envelopes []*Envelope) []*Envelope {
 		return envelopes
 	}
 	unansweredNonces := o.findUnansweredNonces(func(*Envelope) bool { return true })
-	// A stray copy precedes the later ones at its gateway, so only those at the primary count for it.
-	primaryNonces := o.findUnansweredNonces((*Envelope).awaitsVerdict)
 	return slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
-		if envelope.hasStrayCopy {
-			return envelope.isSkipped && envelope.Nonce < primaryNonces[envelope.sender]
-		}
 		return envelope.isSkipped && envelope.sequence < unansweredNonces[envelope.sender]
 	})
 }

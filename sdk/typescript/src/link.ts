@@ -57,8 +57,6 @@ export class Link {
   isKeyReadOnly = false;
   readonly openedAtMs = performance.now();
   frameCount = 0;
-  probeCount = 0;
-  probeReplyCount = 0;
   /** The `performance.now()` of the last frame. */
   receivedAtMs = -Infinity;
   /** How long the client stays away, because the gateway answered probes while cuts passed without its envelopes. */
@@ -150,7 +148,6 @@ export class Link {
   sendProbe(): void {
     if (this.hasHello && this.#probedAtMs === undefined) {
       this.#probedAtMs = performance.now();
-      this.probeCount++;
       const requestId = PROBE_ID_FLAG | BigInt(Math.floor(this.#probedAtMs * 1000));
       this.sendFrame(encodeFrame({ requestId, body: { case: "getProgress", value: { certificate: true } } }));
     }
@@ -179,7 +176,6 @@ export class Link {
   /** Measures the round trip, again if it may be too long. A `revealWindowMs` of 0 means that none applies. */
   observeProbeReply(requestId: bigint, revealWindowMs: number): void {
     [this.#probedAtMs, this.wasSuspected, this.#isSuspected] = [undefined, this.#isSuspected, false];
-    this.probeReplyCount = this.probeCount;
     this.latestRoundTripMs = Math.max(0, performance.now() - Number(requestId ^ PROBE_ID_FLAG) / 1000);
     this.shortestRoundTripMs = Math.min(this.shortestRoundTripMs || Infinity, this.latestRoundTripMs);
     const isSlow = revealWindowMs > 0 && this.latestRoundTripMs >= revealWindowMs * USABLE_WINDOW_SHARE;

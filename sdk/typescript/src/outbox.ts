@@ -24,7 +24,6 @@ import { createDeliveryError, isUndeliverable, Queue } from "./queue.js";
 import { RevealHealth } from "./reveal-health.js";
 import type { Channel, Session } from "./session.js";
 import { SettledOrders } from "./settled-orders.js";
-import { StrayCopies } from "./stray-copies.js";
 import type { Subscription } from "./stream.js";
 import { SubkeyFetcher } from "./subkey-fetcher.js";
 import type { AppliedEnvelope, Result, Submission } from "./submission.js";
@@ -41,7 +40,6 @@ export class Outbox implements Channel {
   /** By nonce, in increasing order. */
   readonly #pending = new Map<bigint, PendingEnvelope>();
   readonly #order = new SubmissionOrder(this.#pending);
-  readonly #strayCopies = new StrayCopies(this.#pending, this.#order);
   /** By the ID of each seal. */
   readonly #pendingById = new Map<string, PendingEnvelope>();
   /** The applied envelopes whose outcomes have overtaken their acknowledgments, with the deadline of each. */
@@ -89,15 +87,16 @@ export class Outbox implements Channel {
 
   resend(): void {
     this.#revealHealth.pauseRating();
-    this.#strayCopies.markCopies();
-    this.#sendInOrder(this.#order.keepOrder([...this.#pending.values()]));
+    for (const envelope of this.#order.keepOrder([...this.#pending.values()])) {
+      this.#sendNextStep(envelope);
+    }
     this.#subkeyFetcher.expireRequest();
     this.#releaseEnvelopes();
   }
 
   async handleMessage(body: ServerMessage["body"], source: Link): Promise<void> {
     if (body.case === "refusal") {
-      this.#handleRefusal(body.value, source === this.session.primary);
+      this.#handleRefusal(body.value);
     } else if (body.case === "acknowledgments") {
       for (const proven of await verifyVerdicts(this.network, body.value)) {
         this.#handleVerdict(proven);
@@ -257,27 +256,7 @@ export class Outbox implements Channel {
     const { id } = envelope.seals[0];
     envelope.idPrefixes.unshift(id.slice(0, 2 * ID_PREFIX_BYTES));
     this.#pendingById.set(id, envelope);
-    this.#sendInOrder([envelope]);
-  }
-
-  /** Sends the next step of each of `envelopes` and of the deferred ones, unless a stray copy could follow it. */
-  #sendInOrder(envelopes: PendingEnvelope[]): void {
-    const { primary, view } = this.session;
-    for (const envelope of envelopes) {
-      envelope.isDeferred = this.#strayCopies.mayDefer && envelope.admittedBatch === undefined;
-      if (!envelope.isDeferred) {
-        this.#sendNextStep(envelope);
-      }
-    }
-    if (primary && this.#strayCopies.mayDefer) {
-      const { released, needsProbe } = this.#strayCopies.releaseDeferred(primary, view.cutBatch);
-      for (const envelope of released) {
-        this.#sendNextStep(envelope);
-      }
-      if (needsProbe) {
-        primary.sendProbe();
-      }
-    }
+    this.#sendNextStep(envelope);
   }
 
   /** Sends the reveal if the envelope is acknowledged, and otherwise the envelope. */
@@ -317,7 +296,6 @@ export class Outbox implements Channel {
     if (!this.#subkeyFetcher.obstacle) {
       this.#resealEnvelopes(this.#subkeyFetcher.subkeys?.epoch ?? 0);
     }
-    this.#sendInOrder([]);
     this.#queue.retryFlush();
   }
 
@@ -387,10 +365,10 @@ export class Outbox implements Channel {
         this.#endRetries(envelope);
       }
     }
-    const isDue = (envelope: PendingEnvelope) =>
-      envelope.retryAtMs <= Date.now() ||
-      (envelope.retryAtMs === Infinity && this.#strayCopies.defersLaterEnvelope(envelope));
-    this.#sendInOrder(this.#order.keepOrder([...this.#pending.values()].filter(isDue)));
+    const due = [...this.#pending.values()].filter(({ retryAtMs }) => retryAtMs <= Date.now());
+    for (const envelope of this.#order.keepOrder(due)) {
+      this.#sendNextStep(envelope);
+    }
   }
 
   /** Takes an overtaken envelope. One that needs no reveal stays pending, because a gateway may have forwarded it. */
@@ -463,7 +441,7 @@ export class Outbox implements Channel {
    * Makes a refusal final only if no copy can still take effect. That is never so for an escrowed envelope, which
    * needs no reveal: the gateway may forward it whatever it says.
    */
-  #handleRefusal(refusal: Refusal, isFromPrimary: boolean): void {
+  #handleRefusal(refusal: Refusal): void {
     const error = new GatewayError(refusal.error);
     const needsFailover = error.code === ErrorCode.UNAVAILABLE;
     if (error.code === ErrorCode.OVERLOADED) {
@@ -474,7 +452,6 @@ export class Outbox implements Channel {
       if (envelope?.seals[0].id !== id) {
         continue;
       }
-      this.#strayCopies.observeRefusal(envelope, isFromPrimary);
       // Retries until the expiry would use up the credit, and keep an overload going.
       const hasRetried = error.code === ErrorCode.OVERLOADED && envelope.lastRefusal !== undefined;
       envelope.retryAtMs = hasRetried ? Infinity : Date.now() + error.retryAfterMs;

@@ -24,10 +24,6 @@ export interface PendingEnvelope extends EnvelopeLocation, Wait {
   retryAtMs: number;
   /** Set if the last copy was refused or rejected, so that later envelopes can be admitted without it. */
   isSkipped?: boolean;
-  /** StrayCopies sets these. `confirmingProbe` numbers the primary's first probe after the last copy. */
-  hasStrayCopy?: boolean;
-  isDeferred?: boolean;
-  confirmingProbe?: number;
   hasWrongEpoch?: boolean;
   lastRefusal?: Error;
   hasExpiryCheck?: boolean;

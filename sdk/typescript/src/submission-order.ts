@@ -61,14 +61,10 @@ export class SubmissionOrder {
 
   /** Returns those of `envelopes` whose next copy or reveal cannot take effect after a later envelope. */
   keepOrder(envelopes: PendingEnvelope[]): PendingEnvelope[] {
-    const hasSkipped = envelopes.some(({ isSkipped }) => isSkipped);
-    const unansweredNonce = hasSkipped ? this.findUnansweredNonce() : 0n;
-    // A stray copy precedes the later ones at its gateway, so only those at the primary count for it.
-    const primaryNonce = hasSkipped ? this.findUnansweredNonce(({ waitStartMs }) => waitStartMs !== Infinity) : 0n;
-    return envelopes.filter((envelope) => {
-      const isFollowed = envelope.nonce < (envelope.hasStrayCopy ? primaryNonce : unansweredNonce);
-      return !this.isOvertaken(envelope) && !(envelope.isSkipped && isFollowed);
-    });
+    const unansweredNonce = envelopes.some(({ isSkipped }) => isSkipped) ? this.findUnansweredNonce() : 0n;
+    return envelopes.filter(
+      (envelope) => !this.isOvertaken(envelope) && !(envelope.isSkipped && envelope.nonce < unansweredNonce),
+    );
   }
 
   /** Returns an error if the next bundle must wait for the verdict of an earlier envelope. */

@@ -102,3 +102,33 @@ for (const trader of [fixtureTrader, undefined]) {
     assert.match(failures.join(), /gateway is at batch 100, but gateway 1 has settled batch 101/);
   });
 }
+
+test("alternating transfers and cancels are resent at once after a failover", async (context) => {
+  const scripts: [Script, Script] = [{}, {}];
+  const { client } = await connectToScripts(context, scripts, { trader: fixtureTrader });
+  const transfer = { kind: "transfer", source: 2n, destination: 1n, asset: 0, amount: 5n } as const;
+  let sent = new Deferred<Script>();
+  for (const script of scripts) {
+    script.onMessage = ({ body }) => body.case === "submit" && sent.resolve(script);
+  }
+  for (let index = 0; index < 12; index++) {
+    sent = new Deferred();
+    client.submit(index % 2 === 0 ? transfer : { kind: "cancelAll" });
+    await sent.promise;
+  }
+  const primary = await sent.promise;
+  const standby = primary === scripts[0] ? scripts[1] : scripts[0];
+  const resent = new Deferred<void>();
+  let copyCount = 0;
+  standby.onMessage = ({ body }) => {
+    if (body.case === "submit") {
+      // The gateway is silent from the first copy on, so no copy of the first three pairs can wait for a round trip.
+      standby.delayMs = Infinity;
+      if (++copyCount === 6) {
+        resent.resolve();
+      }
+    }
+  };
+  primary.delayMs = Infinity;
+  await resent.promise;
+});

@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { PendingEnvelope } from "../src/pending-envelope.js";
-import { StrayCopies } from "../src/stray-copies.js";
 import { SubmissionOrder } from "../src/submission-order.js";
 
 /** Returns two sent envelopes of the reveal mode `trader`, of which the matchers have rejected the first. */
@@ -38,34 +37,4 @@ test("a refusal ends the wait of new envelopes, unless the reveal mode has chang
   order.clearRejection(first);
   assert.equal(order.checkNewBundle(100n, false), undefined);
   assert(order.checkNewBundle(100n, true));
-});
-
-test("after a failover, a cancel waits until the new gateway accepts its order", () => {
-  const [placement, cancel] = [1n, 2n].map((nonce) => ({
-    nonce,
-    expiryBatch: 125n,
-    unansweredCopyCount: 1,
-    bundle: { isCancelOnly: nonce === 2n },
-  })) as unknown as [PendingEnvelope, PendingEnvelope];
-  const pending = new Map([placement, cancel].map((envelope) => [envelope.nonce, envelope]));
-  const order = new SubmissionOrder(pending);
-  const strayCopies = new StrayCopies(pending, order);
-  const release = (probeCount: number, probeReplyCount: number) =>
-    strayCopies.releaseDeferred({ probeCount, probeReplyCount }, 100n);
-  strayCopies.markCopies();
-  placement.isDeferred = cancel.isDeferred = true;
-  assert.deepEqual(release(0, 0), { released: [placement], needsProbe: true });
-
-  placement.unansweredCopyCount = 2;
-  strayCopies.observeRefusal(placement, true);
-  Object.assign(placement, { isSkipped: true, unansweredCopyCount: 1 });
-  assert.deepEqual(release(1, 1).released, []);
-  assert(strayCopies.defersLaterEnvelope(placement));
-  assert.deepEqual(order.keepOrder([placement]), [placement]);
-
-  placement.isDeferred = true;
-  assert.deepEqual(release(1, 1).released, [placement]);
-  placement.isSkipped = false;
-  assert.deepEqual(release(2, 1).released, []);
-  assert.deepEqual(release(2, 2).released, [cancel]);
 });
