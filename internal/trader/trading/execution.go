@@ -2,6 +2,7 @@ package trading
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"kiwara.example/kiwara/client"
@@ -28,56 +29,81 @@ func isReplacement(records []client.Record, index int) bool {
 		previous.Closure.ClientOrderID == records[index].Order.ClientOrderID
 }
 
+// historyReader is the part of client.Client that readExecution uses.
+type historyReader interface {
+	ReadHistory(ctx context.Context, query client.HistoryQuery) iter.Seq2[*client.Settlement, error]
+	GetHistory(ctx context.Context, query client.HistoryQuery) (*client.HistoryPage, error)
+}
+
 // readExecution leaves hasOpening unset unless the history has the first of the orders.
-func (s *Service) readExecution(ctx context.Context, id uint64, status *kiwarav1.OrderStatus) (result execution, err error) {
+func (s *Service) readExecution(ctx context.Context, reader historyReader, id uint64, status *kiwarav1.OrderStatus) (result execution, err error) {
 	query := client.HistoryQuery{Trader: s.Trader, LastBatch: status.StateBatch, NewestFirst: true, ClientOrderID: &id, Kinds: orderEventKinds}
 	if status.Order != nil {
 		query.LastBatch = status.Batch
 	}
-	// uncheckedBatches have apparent replacements. Each costs a query, so they are checked only once an earlier fill depends on them.
-	var uncheckedBatches []uint64
-	for settlement, err := range s.Client.ReadHistory(ctx, query) {
-		if err != nil {
-			return result, err
+	// batches have apparent replacements, newest first. Only the first checkCount follow a fill, and need a check.
+	var batches []uint64
+	checkCount, hasFirstOrder := 0, false
+	filledLotsSince := map[uint64]int64{}
+scan:
+	for settlement, readErr := range reader.ReadHistory(ctx, query) {
+		if err = readErr; err != nil {
+			break
 		}
 		records := listRecords(settlement)
 		for index, record := range slices.Backward(records) {
 			switch record.Kind {
 			case client.RecordFill:
-				if isReused, err := s.isIDReused(ctx, id, slices.Compact(uncheckedBatches)); err != nil || isReused {
-					return result, err
-				}
-				result.filledLots, uncheckedBatches = result.filledLots+record.Fill.Quantity, nil
+				result.filledLots, checkCount = result.filledLots+record.Fill.Quantity, len(batches)
 			case client.RecordOrderOpened:
 				if !result.hasOpening {
 					result.instrument, result.hasOpening = record.Order.Instrument, true
 				}
-				if !isReplacement(records, index) {
-					return result, nil
+				if hasFirstOrder = !isReplacement(records, index); hasFirstOrder {
+					break scan
 				}
-				uncheckedBatches = append(uncheckedBatches, settlement.Batch)
+				batches, filledLotsSince[settlement.Batch] = append(batches, settlement.Batch), result.filledLots
 			}
 		}
 	}
-	return execution{}, nil
+	reuseBatch, checkErr := s.findIDReuse(ctx, reader, id, batches[:checkCount])
+	switch {
+	case checkErr != nil:
+		return result, checkErr
+	case reuseBatch != 0: // The history before reuseBatch, and an error in reading it, concern another order.
+		result.filledLots = filledLotsSince[reuseBatch]
+		return result, nil
+	case !hasFirstOrder:
+		return execution{}, err
+	}
+	return result, nil
 }
 
-// isIDReused reports whether one of batches opened an order with id that did not replace one with id.
-// A batch's fills follow its openings, so it does not matter which opening that is.
-func (s *Service) isIDReused(ctx context.Context, id uint64, batches []uint64) (bool, error) {
+// findIDReuse returns the latest of batches that opened an order with id that did not replace one with id, or 0.
+// A batch's fills follow its openings, so it does not matter which opening that is. batches is in descending order.
+// Each page starts at the next unchecked batch, which skips a busy trader's other orders between distant replacements.
+func (s *Service) findIDReuse(ctx context.Context, reader historyReader, id uint64, batches []uint64) (uint64, error) {
 	kinds := []client.RecordKind{client.RecordOrderOpened, client.RecordOrderClosed}
-	for _, batch := range batches {
-		for settlement, err := range s.Client.ReadHistory(ctx, client.HistoryQuery{Trader: s.Trader, FirstBatch: batch, LastBatch: batch, Kinds: kinds}) {
-			if err != nil {
-				return false, err
-			}
+	for len(batches) > 0 {
+		query := client.HistoryQuery{Trader: s.Trader, FirstBatch: batches[len(batches)-1], LastBatch: batches[0], NewestFirst: true, Kinds: kinds}
+		page, err := reader.GetHistory(ctx, query)
+		if err != nil {
+			return 0, err
+		}
+		for _, settlement := range page.Settlements {
 			records := listRecords(settlement)
 			for index, record := range records {
 				if record.Kind == client.RecordOrderOpened && record.Order.ClientOrderID == id && !isReplacement(records, index) {
-					return true, nil
+					return settlement.Batch, nil
 				}
 			}
 		}
+		if page.Next == nil {
+			break
+		}
+		for len(batches) > 0 && batches[0] > page.Next.LastBatch {
+			batches = batches[1:]
+		}
 	}
-	return false, nil
+	return 0, nil
 }

@@ -78,7 +78,7 @@ func (s *Service) GetOrderStatus(ctx context.Context, id uint64) (OrderStatus, e
 		row.Reason = new(client.ResultCode(status.RejectCode).String())
 		return row, nil
 	}
-	execution, err := s.readExecution(ctx, id, status)
+	execution, err := s.readExecution(ctx, s.Client, id, status)
 	if err != nil || !execution.hasOpening {
 		return row, err
 	}
