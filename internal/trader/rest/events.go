@@ -59,8 +59,11 @@ func (c *call) readCursor(ctx context.Context, fields *cursorFields) (*uint64, e
 		}
 		cursor = &batch
 	}
-	if cursor == nil {
-		return nil, nil
+	// A stream that resumes cannot go back, and an EventSource does not reconnect after a 503.
+	if cursor == nil || *cursor > c.service.Client.SettledBatch() {
+		if err := c.waitUntilCaughtUp(ctx); err != nil || cursor == nil {
+			return nil, err
+		}
 	}
 	progress, err := c.service.Client.GetProgress(ctx)
 	if err != nil {

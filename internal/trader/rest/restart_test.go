@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"io"
 	"net/http"
 	"testing"
 
@@ -18,4 +19,21 @@ func TestRestartedBridgeReadsOnlyThroughACurrentGateway(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 	})
 	b.expectReply(`GET /v1/orders?timeout=1m`, 200, `"open":"2"`)
+}
+
+func TestRestartedBridgeDelaysNeitherChangesNorResumedStreams(t *testing.T) {
+	b := startBridge(t)
+	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"2","price":"1"}`, 200, `"open"`)
+	b.pauseMatchers(func() {
+		b.restartProcess("trader.key")
+		// The SDK either refuses the change or reports an unknown status.
+		response := b.sendRequest(`POST /v1/cancel-all?timeout=1s`)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode, "%s", body)
+		require.NotContains(t, string(body), "after the bridge's start")
+
+		require.NoError(t, b.openStream("/v1/events?after_batch=1").response.Body.Close())
+	})
 }

@@ -111,7 +111,7 @@ func (s *server) catchUp() {
 	close(s.caughtUp)
 }
 
-// waitUntilCaughtUp precedes each request, since a change may also depend on a read.
+// waitUntilCaughtUp precedes reads only. A change that waited here would bypass the order and the timeout of the SDK's queue.
 func (s *server) waitUntilCaughtUp(ctx context.Context) error {
 	select {
 	case <-s.caughtUp:
@@ -189,8 +189,10 @@ func (r *route) serveCall(c *call) error {
 	c.timeout = common.Timeout
 	ctx, cancel := context.WithTimeout(c.request.Context(), common.Timeout)
 	defer cancel()
-	if err := c.waitUntilCaughtUp(ctx); err != nil {
-		return err
+	if r.method == http.MethodGet && r.format != formatEvents { // Streams wait in readCursor.
+		if err := c.waitUntilCaughtUp(ctx); err != nil {
+			return err
+		}
 	}
 	return r.serve(ctx, c, request)
 }
