@@ -11,12 +11,15 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
 	// catchUpTimeout is how long a gateway may be behind the previous command before the next gateway is tried.
 	catchUpTimeout      = time.Second
 	catchUpPollInterval = 10 * time.Millisecond
+	// cutRefreshInterval bounds the age of the stored cut, which the SDK alone refreshes only after 30 s on a busy stream.
+	cutRefreshInterval = time.Second
 )
 
 // dialGateway returns a client whose reads are not older than those of the user's earlier commands. Each write
@@ -42,6 +45,7 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 	if sdk, err = dialFromBatch(ctx, config, store, seenBatch); err != nil {
 		return nil, nil, err
 	}
+	go refreshCertifiedCut(sdk)
 	var storedBatch uint64
 	storeBatch := func() {
 		if batch := sdk.SettledBatch(); storeErr == nil && batch > storedBatch {
@@ -56,6 +60,29 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 			reportProgress("warning: the next command may read an older batch than this one: %v", storeErr)
 		}
 	}, nil
+}
+
+// progressSource is the part of client.Client that refreshCertifiedCut uses.
+type progressSource interface {
+	Done() <-chan struct{}
+	SettledBatch() uint64
+	GetCertifiedCut() (batch uint64, timeMS int64)
+	GetProgress(context.Context) (*kiwarav1.Progress, error)
+}
+
+// refreshCertifiedCut keeps the certified cut close to the settled batch until sdk stops. discardEarlierRun cannot
+// detect a new run of the network whose cut lies between the two.
+func refreshCertifiedCut(sdk progressSource) {
+	for {
+		select {
+		case <-time.After(cutRefreshInterval):
+		case <-sdk.Done():
+			return
+		}
+		if cutBatch, _ := sdk.GetCertifiedCut(); cutBatch < sdk.SettledBatch() {
+			_, _ = sdk.GetProgress(context.Background()) // It returns when sdk stops. The next iteration retries a failure.
+		}
+	}
 }
 
 // dialFromBatch tries the gateways in turn until one has settled minBatch.
