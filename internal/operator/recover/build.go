@@ -74,8 +74,7 @@ func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report
 		return nil, err
 	}
 	if err := builder.checkLoss(); err != nil {
-		return nil, fmt.Errorf("the sources end at batch %d, but %w. Add sources, or accept the loss with --lost everything. The next batch is unavailable: %w",
-			builder.Plan.LastBatch, err, builder.EndReason)
+		return nil, err
 	}
 	builder.Plan.DiscardedLogs = builder.listDiscardedLogs()
 	if request.Loss != LostLedger {
@@ -251,11 +250,30 @@ func (b *planBuilder) findHighestSeenBatch() uint64 {
 	return max(batch, b.results.directories.findHighestBatch(), b.results.inputs.highestBatch)
 }
 
-// checkLoss returns an error if the plan could lose a settled batch although the request does not accept that.
+// checkLoss returns an error if the plan could lose a settled batch although the request does not
+// accept that, or although a log with read errors may hold it.
 func (b *planBuilder) checkLoss() error {
-	switch settledBatch := max(b.Network.ComputeProvenSettledBatch(b.HighestSeenBatch), b.results.archivedBatch); {
-	case b.Loss == LostEverything:
+	err := b.checkSourcesComplete()
+	if err == nil {
 		return nil
+	}
+	for _, log := range b.results.logs {
+		if log.NeedsRescan() {
+			return fmt.Errorf("the sources end at batch %d, but %w, and the log of %s has read errors and may hold later batches. "+
+				"Repeat this command once it is readable. If the errors last, omit the directory, "+
+				"or use --lost everything with a copy that has zeros for the unreadable sectors", b.Plan.LastBatch, err, log.node)
+		}
+	}
+	if b.Loss == LostEverything {
+		return nil
+	}
+	return fmt.Errorf("the sources end at batch %d, but %w. Add sources, or accept the loss with --lost everything. The next batch is unavailable: %w",
+		b.Plan.LastBatch, err, b.EndReason)
+}
+
+// checkSourcesComplete returns an error unless the sources show that no batch after Plan.LastBatch has settled.
+func (b *planBuilder) checkSourcesComplete() error {
+	switch settledBatch := max(b.Network.ComputeProvenSettledBatch(b.HighestSeenBatch), b.results.archivedBatch); {
 	case settledBatch > b.Plan.LastBatch:
 		return fmt.Errorf("they show that batch %d has settled", settledBatch)
 	case b.Loss == LostLedger:

@@ -180,8 +180,8 @@ func (r *resultReader) isReplicaEndingAt(host node.ID, shard int, lastBatch uint
 				return false
 			}
 		}
-		// A log that ends much earlier is stale, so what it lacks proves nothing.
-		isEnding = log.LastBatch() >= r.network.ComputeProvenSettledBatch(lastBatch) || ledger.IsHandedOver(log.directory)
+		// A log that ends much earlier is stale, so what it lacks proves nothing. One with read errors may end later than it seems.
+		isEnding = !log.NeedsRescan() && (log.LastBatch() >= r.network.ComputeProvenSettledBatch(lastBatch) || ledger.IsHandedOver(log.directory))
 	}
 	return isEnding
 }

@@ -24,9 +24,10 @@ func newRequest() *Request {
 	return &Request{Loss: LostMatchers, Genesis: genesis, Network: protocoltest.NewNetwork(genesis), StoppedAt: time.UnixMilli(9000), OnBatch: func(uint64) {}}
 }
 
-// addLedgerSource adds a directory that holds the batches up to lastBatch.
-func addLedgerSource(t *testing.T, request *Request, index int, lastBatch uint64) {
-	source, network := Source{node.Ledger(index), memoryfs.New().Root()}, request.Network
+// addLedgerSource adds a directory that holds the batches up to lastBatch, and returns its disk.
+func addLedgerSource(t *testing.T, request *Request, index int, lastBatch uint64) *memoryfs.Disk {
+	disk := memoryfs.New()
+	source, network := Source{node.Ledger(index), disk.Root()}, request.Network
 	logs, err := openLogs(network, source, nil)
 	require.NoError(t, err)
 	cleared := exchange.New(request.Genesis, network, 1)
@@ -42,6 +43,7 @@ func addLedgerSource(t *testing.T, request *Request, index int, lastBatch uint64
 	}
 	require.NoError(t, closeLogs(logs))
 	request.Sources = append(request.Sources, source)
+	return disk
 }
 
 func tryBuildPlan(t *testing.T, request *Request) error {
@@ -49,6 +51,24 @@ func tryBuildPlan(t *testing.T, request *Request) error {
 	attempt.Network = request.Network.Clone()
 	_, err := BuildPlan(t.Context(), attempt, memoryfs.New().Root())
 	return err
+}
+
+func TestPlanRefusesAnUnreadableLogThatMayHoldSettledBatches(t *testing.T) {
+	for _, loss := range []Loss{LostMatchers, LostEverything} {
+		request := newRequest()
+		request.Loss = loss
+		disk := addLedgerSource(t, request, 0, 3)
+		addLedgerSource(t, request, 2, 1)
+		disk.UnreadablePrefix = "000000000001.log"
+		require.ErrorContains(t, tryBuildPlan(t, request), "has read errors", "loss %v", loss)
+
+		withThirdReplica := *request
+		addLedgerSource(t, &withThirdReplica, 1, 1)
+		require.NoError(t, tryBuildPlan(t, &withThirdReplica), "the other replicas show that batch 2 has not settled")
+
+		disk.UnreadablePrefix = ""
+		require.EqualValues(t, 3, buildSignedPlan(t, *request).Plan.LastBatch)
+	}
 }
 
 func TestTwoCopiesOfOneDirectoryAreOneReplica(t *testing.T) {
