@@ -34,8 +34,11 @@ func NewBackfiller(environment node.Environment, store *history.Store, fileQueue
 // Advance stores the fetched batches at the start of the first gap, and fetches those
 // that follow. It must be called once per batch interval.
 func (b *Backfiller) Advance() {
-	maps.DeleteFunc(b.entries, func(batch uint64, _ *ledgerrpc.Entry) bool { return b.history.IsPruned(batch) })
 	gaps := b.history.ListGaps()
+	// After read errors a gap may start in the pruned part of an index block. Its volume grows only by consecutive batches.
+	maps.DeleteFunc(b.entries, func(batch uint64, _ *ledgerrpc.Entry) bool {
+		return b.history.IsPruned(batch) && (len(gaps) == 0 || batch < gaps[0].FirstBatch)
+	})
 	if b.isWriting || len(gaps) == 0 {
 		return
 	}
