@@ -61,6 +61,8 @@ type Node struct {
 	BrowserListen          string `json:"browser_listen,omitempty"`
 	BrowserCertificateFile string `json:"browser_certificate_file,omitempty"`
 	BrowserKeyFile         string `json:"browser_key_file,omitempty"`
+	// ConfiguredStorePaths maps each of Archive.Stores that ReadNode has resolved to its relative path in the file.
+	ConfiguredStorePaths map[string]string `json:"-"`
 }
 
 // ReadNode reads and validates the configuration file at path, and resolves its relative paths.
@@ -77,8 +79,12 @@ func ReadNode(path string) (*Node, error) {
 		fields = append(fields, &node.AmendmentFiles[i])
 	}
 	for i, store := range node.Archive.Stores {
-		if isURL := strings.Contains(store, "://"); !isURL {
-			fields = append(fields, &node.Archive.Stores[i])
+		if isURL := strings.Contains(store, "://"); !isURL && store != "" && !filepath.IsAbs(store) {
+			if node.ConfiguredStorePaths == nil {
+				node.ConfiguredStorePaths = map[string]string{}
+			}
+			node.Archive.Stores[i] = filepath.Join(filepath.Dir(path), store)
+			node.ConfiguredStorePaths[node.Archive.Stores[i]] = store
 		}
 	}
 	for _, field := range fields {

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -37,7 +38,8 @@ func OpenExisting(namespace string, locations ...string) ([]Store, error) {
 // OpenForNode is Open for the node with dataDirectory. A directory is unavailable while it lacks the marker that the node has seen in it.
 // mayHaveArchived reports whether dataDirectory may come from a process that archived. If that process kept no records, none of
 // its stores is new, so each is also unavailable while it has no object of namespace.
-func OpenForNode(dataDirectory storage.FS, mayHaveArchived bool, namespace string, locations ...string) ([]Store, error) {
+// configuredPaths maps each location that was resolved from a relative path to that path, which then names its record.
+func OpenForNode(dataDirectory storage.FS, mayHaveArchived bool, namespace string, configuredPaths map[string]string, locations ...string) ([]Store, error) {
 	stores, err := Open(namespace, locations...)
 	if err != nil {
 		return nil, err
@@ -45,13 +47,14 @@ func OpenForNode(dataDirectory storage.FS, mayHaveArchived bool, namespace strin
 	var usedNames []string
 	for _, store := range stores {
 		if directory, isDirectory := store.(directoryStore); isDirectory && mayHaveArchived {
-			usedNames = append(usedNames, directory.formatRecordName())
+			usedNames = append(usedNames, directory.formatRecordName(configuredPaths))
 		}
 	}
 	recordMutex, inheritedNames := &sync.Mutex{}, loadInheritedNames(dataDirectory, usedNames)
 	return guardDirectories(stores, func(store directoryStore) func(bool) error {
-		isInherited := slices.Contains(inheritedNames, store.formatRecordName())
-		return (&identity{store: store, dataDirectory: dataDirectory, recordMutex: recordMutex, isInherited: isInherited}).checkMarker
+		recordName := store.formatRecordName(configuredPaths)
+		isInherited := slices.Contains(inheritedNames, recordName)
+		return (&identity{store: store, dataDirectory: dataDirectory, recordName: recordName, recordMutex: recordMutex, isInherited: isInherited}).checkMarker
 	}), nil
 }
 
@@ -127,19 +130,22 @@ func (s guardedStore) List(directory string) ([]string, error) {
 type identity struct {
 	store         directoryStore
 	dataDirectory storage.FS
+	recordName    string
 	// recordMutex serializes the writes of all records. It is never held during an access to a store.
 	recordMutex *sync.Mutex
 	// isInherited forbids the first marker in a directory that has no object of the namespace.
 	isInherited bool
 
-	// mutex guards marker, which is empty until the node has seen one, and isRecorded.
+	// mutex guards marker, which is empty until the node has seen one, isRecorded and isRecordCorrupt.
 	mutex      sync.Mutex
 	marker     string
 	isRecorded bool
+	// isRecordCorrupt has the effect of isInherited, because the node has used the store.
+	isRecordCorrupt bool
 }
 
-func (s directoryStore) formatRecordName() string {
-	digest := sha256.Sum256([]byte(filepath.Clean(s.root)))
+func (s directoryStore) formatRecordName(configuredPaths map[string]string) string {
+	digest := sha256.Sum256([]byte(filepath.Clean(cmp.Or(configuredPaths[s.root], s.root))))
 	return fmt.Sprintf("%x", digest[:recordNameBytes])
 }
 
@@ -177,7 +183,7 @@ func (i *identity) loadMarker(isWrite bool) (marker string, err error) {
 
 // findMarker creates a marker for a write, and in a store that release 0.4.0 or earlier has written to.
 func (i *identity) findMarker(isWrite bool) (string, error) {
-	if i.isInherited {
+	if i.isInherited || i.isRecordCorrupt {
 		if err := i.store.checkNamespace(); err != nil {
 			return "", err
 		}
@@ -198,20 +204,21 @@ func (i *identity) findMarker(isWrite bool) (string, error) {
 	return "", nil // A read-only or full store is still readable.
 }
 
-// readRecord returns an empty name if the record is missing or damaged.
+// readRecord returns an empty name if the record is missing or corrupt, and sets isRecordCorrupt.
 func (i *identity) readRecord() (string, error) {
 	directory, err := i.dataDirectory.OpenSub(recordDirectory)
 	var content []byte
 	if err == nil {
-		content, err = storage.ReadFile(directory, i.store.formatRecordName())
+		content, err = storage.ReadFile(directory, i.recordName)
 	}
 	if storage.IsUnavailable(err) {
 		return "", err
 	} else if storage.IsUnreadable(err) {
 		// The record may be intact, and a new one could name another store.
 		return "", fmt.Errorf("%w: cannot read which store this node has used at %s; if the error lasts, check that its volume is mounted and delete %s/%s in the data directory: %s",
-			storage.ErrUnavailable, i.store.root, recordDirectory, i.store.formatRecordName(), err.Error())
+			storage.ErrUnavailable, i.store.root, recordDirectory, i.recordName, err.Error())
 	} else if err != nil {
+		i.isRecordCorrupt = errors.Is(err, storage.ErrCorrupt)
 		return "", nil
 	}
 	return string(content), nil
@@ -224,5 +231,5 @@ func (i *identity) writeRecord() error {
 	if err != nil {
 		return err
 	}
-	return storage.WriteFile(directory, i.store.formatRecordName(), []byte(i.marker))
+	return storage.WriteFile(directory, i.recordName, []byte(i.marker))
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func openNodeStore(t *testing.T, disk *memoryfs.Disk, root string) Store {
-	stores, err := OpenForNode(disk.Root(), false, "network", root)
+	stores, err := OpenForNode(disk.Root(), false, "network", nil, root)
 	require.NoError(t, err)
 	return stores[0]
 }
@@ -65,7 +65,7 @@ func TestUpgradedNodeRefusesAMountPointAtItsFirstStart(t *testing.T) {
 		require.NoError(t, store.Put("a/1", nil))
 	}
 	restartNode := func() []Store {
-		stores, err := OpenForNode(disk.Root(), true, "network", roots...)
+		stores, err := OpenForNode(disk.Root(), true, "network", nil, roots...)
 		require.NoError(t, err)
 		return stores
 	}
@@ -86,9 +86,9 @@ func TestUpgradedNodeRefusesAMountPointAtItsFirstStart(t *testing.T) {
 
 func TestStoreThatIsConfiguredAfterTheFirstStartIsNew(t *testing.T) {
 	disk := memoryfs.New()
-	_, err := OpenForNode(disk.Root(), false, "network")
+	_, err := OpenForNode(disk.Root(), false, "network", nil)
 	require.NoError(t, err)
-	stores, err := OpenForNode(disk.Root(), true, "network", t.TempDir())
+	stores, err := OpenForNode(disk.Root(), true, "network", nil, t.TempDir())
 	require.NoError(t, err)
 	checkContract(t, stores[0])
 }
@@ -142,6 +142,39 @@ func TestUnreadableRecordOfAStoreIsNotReplaced(t *testing.T) {
 	store := openNodeStore(t, disk, root)
 	requireUnavailable(t, store)
 	disk.UnreadablePrefix = ""
+	requireUnavailable(t, store)
+	mount()
+	require.NoError(t, store.Put("a/2", nil))
+}
+
+func TestRelativeStoreKeepsItsRecordUnderAnotherResolvedPath(t *testing.T) {
+	disk := memoryfs.New()
+	openResolvedStore := func(root string) Store {
+		stores, err := OpenForNode(disk.Root(), false, "network", map[string]string{root: "../store0"}, root)
+		require.NoError(t, err)
+		return stores[0]
+	}
+	root, movedRoot := t.TempDir(), filepath.Join(t.TempDir(), "store0")
+	require.NoError(t, openResolvedStore(root).Put("a/1", nil))
+	require.NoError(t, os.Rename(root, movedRoot))
+	mount := unmountVolume(t, movedRoot)
+	store := openResolvedStore(movedRoot)
+	requireUnavailable(t, store)
+	mount()
+	require.NoError(t, store.Put("a/2", nil))
+}
+
+func TestNodeWithACorruptRecordRefusesAMountPoint(t *testing.T) {
+	root, disk := t.TempDir(), memoryfs.New()
+	require.NoError(t, openNodeStore(t, disk, root).Put("a/1", nil))
+	directory, err := disk.Root().Sub(recordDirectory)
+	require.NoError(t, err)
+	file, err := directory.Open(directoryStore{root: root}.formatRecordName(nil))
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("corrupt"), 8)
+	require.NoError(t, err)
+	mount := unmountVolume(t, root)
+	store := openNodeStore(t, disk, root)
 	requireUnavailable(t, store)
 	mount()
 	require.NoError(t, store.Put("a/2", nil))
