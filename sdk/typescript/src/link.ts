@@ -130,6 +130,11 @@ export class Link {
     return this.#probedAtMs === undefined ? 0 : performance.now() - this.#probedAtMs;
   }
 
+  /** Whether other frames have been handled since the unanswered probe was sent. */
+  get isProbeBehindFrames(): boolean {
+    return this.#probedAtMs !== undefined && this.receivedAtMs > this.#probedAtMs;
+  }
+
   get queueingDelayMs(): number {
     return this.latestRoundTripMs - this.shortestRoundTripMs;
   }

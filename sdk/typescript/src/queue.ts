@@ -14,6 +14,8 @@ import { readElapsedMs } from "./timers.js";
 const DELIVERY_TIMEOUT_MS = 5000;
 /** Bounds the wait for a flush, so that a long batch interval does not use up DELIVERY_TIMEOUT_MS. */
 const MAX_FLUSH_DELAY_MS = 2000;
+/** How long a stale cut waits for a busy primary's reply before the standby is asked too. */
+const MAX_PRIMARY_PROBE_WAIT_MS = 500;
 /** At this size a bundle leaves at the end of the task, so that a heavy sender's bytes do not all arrive just before a cut. */
 const FLUSH_OPERATION_COUNT = 128;
 /** How often the queue examines the bundles that wait for credit. */
@@ -145,6 +147,10 @@ export class Queue {
     this.#cancelFlush = undefined;
     if (view.isCutStale) {
       primary?.sendProbe();
+      // The primary's reply can wait behind a replay for longer than DELIVERY_TIMEOUT_MS. The standby carries no stream.
+      if (primary?.isProbeBehindFrames && primary.probeWaitMs > MAX_PRIMARY_PROBE_WAIT_MS) {
+        this.session.failover.standby?.sendProbe();
+      }
     }
     this.#refillCredit();
     this.#refuseExcess();

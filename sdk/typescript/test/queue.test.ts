@@ -74,3 +74,37 @@ test("a bigint time in force is validated and encoded like a number", () => {
     assert.deepEqual(encode(buildOrder(BigInt(timeInForce), 2e12)), encode(buildOrder(timeInForce, 2e12)));
   }
 });
+
+/** Returns the number of bundles sealed within 5 s while the primary's probe reply waits behind other frames. */
+function countSealedDuringReplay(context: TestContext, hasStandby: boolean): number {
+  const clocks = mockClocks(context);
+  const view = new ChainView(createFixtureNetwork());
+  const primary = { isProbeBehindFrames: true, probeWaitMs: 0, sendProbe() {}, checkRoundTrip() {} };
+  const standby = hasStandby ? { sendProbe: () => view.markProbed(readElapsedMs()) } : undefined;
+  const callbacks: (() => void)[] = [];
+  const schedule = (_: number, callback: () => void) => {
+    callbacks.push(callback);
+    return () => {};
+  };
+  const session = { view, primary, failover: { standby, timers: { schedule } } };
+  const sealBundle = context.mock.fn();
+  const queue = new Queue(session as never, 1, {} as never, { checkNewBundle() {} } as never, sealBundle);
+  context.mock.method(queue.quota, "checkSlots", () => undefined);
+  context.mock.method(queue.schedule, "computeDelayMs", () => 1);
+  clocks.monotonicMs += 10_000;
+  queue.addOperations([{ kind: "cancelAll" }]);
+  for (; primary.probeWaitMs < 4900; primary.probeWaitMs += 100) {
+    clocks.monotonicMs += 100;
+    callbacks.shift()?.();
+  }
+  return sealBundle.mock.callCount();
+}
+
+test("the standby refreshes a stale cut while the primary's reply waits behind a replay", (context) => {
+  assert.equal(countSealedDuringReplay(context, true), 1);
+});
+
+test("known bug 684: without a standby, operations are not sealed during a long replay", (context) => {
+  const sealedCount = countSealedDuringReplay(context, false);
+  assert.throws(() => assert.equal(sealedCount, 1));
+});
