@@ -344,16 +344,17 @@ test("a stop is explained, and a pending order survives a change of instrument a
   await secondTab.goto(demo.consoleUrl);
   await secondTab.getByLabel("Behaviour of matcher 0").waitFor();
   await setBehaviour(5, "running");
+  await page.getByLabel("Limit price").fill("3.00");
   for (const matcher of [0, 1, 2]) {
     await setBehaviour(matcher, "killed");
   }
+  // Once the gateway declares the stall, which precedes the banner, the SDK may refuse an order without sending it.
+  await page.getByRole("button", { name: "Buy" }).click();
   await secondTab.getByText("3 matchers are faulty").waitFor();
   await secondTab.close();
   await page.getByRole("alert").getByText("Settlement has stopped: 4 of 7 matchers").waitFor();
   assert.equal(await page.getByLabel("Shard lag").locator(".positive").count(), 0);
 
-  await page.getByLabel("Limit price").fill("3.00");
-  await page.getByRole("button", { name: "Buy" }).click();
   await page.getByLabel("Instrument").selectOption("BOLT-USD");
   assert.match(await page.getByRole("status").innerText(), /Buy 10 ACME-USD at 3.00.*The order waits/s);
   await page.reload();
