@@ -16,3 +16,7 @@
 - **Wrong guess.** Go's first version also counted a stream's complete silence as lag. A silence of more than ten batches means that nothing settles, so it now counts as ten.
 - **Cost.** With an expiry below 20 batches, an order after an idle period often waits one round trip. At intervals of several seconds, a busy client sends more envelopes per batch.
 - **Tests.** `clientcore/stale_cut_test.go` and `sdk/typescript/test/queue.test.ts`.
+
+**A test that relied on the old behaviour.** The console's test of a pending order sent it 2 s into a stop, and then failed twice with "could not be sent". By reading, the new probe learns of the stall, so the SDK refuses at once, as documented.
+The test now sends the order before the gateway declares the stall, about 1.5 s after the stop, with the same assertions. An independent review found it as strict, except that the gateway now accepts that order instead of refusing it.
+A proxy that clears `credit` in progress replies would restore that path, and remove the dependence on those 1.5 s.
