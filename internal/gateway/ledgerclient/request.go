@@ -33,8 +33,10 @@ type request struct {
 	attemptCount int
 	// maxAttempts falls to the number of replicas once a refusal means that the batch has expired there.
 	maxAttempts, refusalCount int
-	cancelTimer               func()
-	done                      func(*ledgerrpc.Reply, error)
+	// expiredHosts lists the ledger nodes that refused a state which they need not keep.
+	expiredHosts []int
+	cancelTimer  func()
+	done         func(*ledgerrpc.Reply, error)
 }
 
 // sendQuery sends query to the replicas of its shard until one answers.
@@ -100,7 +102,8 @@ func (r *Reader) acceptReply(ledger int, request *request, reply *ledgerrpc.Repl
 	if reply.Status == ledgerrpc.StatusUnavailable {
 		request.refusalCount++
 		if r.mayHaveExpired(&request.query) {
-			request.maxAttempts = min(request.maxAttempts, r.network.Parameters.ReplicaCount)
+			r.acceptExpiry(ledger, request, reply)
+			return
 		}
 		// Once every replica may have been asked, the next attempt waits for the timer.
 		if request.attemptCount < r.network.Parameters.ReplicaCount || request.refusalCount >= request.maxAttempts {
@@ -109,9 +112,32 @@ func (r *Reader) acceptReply(ledger int, request *request, reply *ledgerrpc.Repl
 		}
 		return
 	}
+	r.finishWithReply(ledger, request, reply)
+}
+
+// finishWithReply ends request, and makes the replica that answered the first one for the shard's next query.
+func (r *Reader) finishWithReply(ledger int, request *request, reply *ledgerrpc.Reply) {
 	request.cancelTimer()
 	r.queryReplicas[request.query.Shard] = max(0, slices.Index(r.watermark.Hosts(request.query.Shard), ledger))
 	r.finishRequest(request, reply)
+}
+
+// acceptExpiry asks the remaining replicas at once, and fails request as soon as most have refused, so that it does not
+// wait for a slow one. A lease keeps a state on every replica, so one that has restarted is not enough to fail it.
+func (r *Reader) acceptExpiry(ledger int, request *request, reply *ledgerrpc.Reply) {
+	replicaCount := r.network.Parameters.ReplicaCount
+	request.maxAttempts = min(request.maxAttempts, replicaCount)
+	if !slices.Contains(request.expiredHosts, ledger) {
+		request.expiredHosts = append(request.expiredHosts, ledger)
+	}
+	if 2*len(request.expiredHosts) > replicaCount || request.refusalCount >= request.maxAttempts {
+		r.finishWithReply(ledger, request, reply)
+		return
+	}
+	for request.attemptCount < request.maxAttempts {
+		request.cancelTimer()
+		r.attemptRequest(request)
+	}
 }
 
 // mayHaveExpired reports whether query reads a state that no replica has to keep. A replica never regains
