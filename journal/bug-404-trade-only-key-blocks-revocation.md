@@ -10,7 +10,14 @@
 
 **Cost.** A trader that uses a full and a trade-only key at one gateway gets two shares of credit, as one that uses two gateways does.
 
-**Open.** The matchers still share the quota between a trader's keys, in the order of nonces, so a thief who fills it in every batch keeps the revocation at `over_quota`. `TestTradeOnlyKeyTakesNoQuotaOfAFullKey` is expected to fail.
-A fix changes verdicts and the matchers' snapshots, which do not record the kind of a key. It has not been tried.
+**The quota.** The matchers also shared the quota between a trader's keys, in the order of nonces, so a thief who filled it in every batch kept the revocation at `over_quota`.
+From rules 4, a cut admits an envelope with one operation beyond the quota, unless it has admitted a lower nonce of the same key. An objection to a key replacement now counts as a key change, which transfers cannot crowd out.
 
-**Tests.** `TestTradeOnlyKeyTakesNoConnectionOfAFullKey` and `TestTradeOnlyKeyTakesNoCreditOfAFullKey`.
+**Rejected.** Deciding full keys first needs each key's kind in the matchers' snapshots, and a migration at the amendment. It helps neither against a second full key nor with a quota below 3 (bug 415).
+Reserving more than one operation per key would leave a withholding trader too much room below its reduced quota.
+
+**Cost of the reserve.** A trader with 16 keys can exceed any quota by 16 operations per batch. A revocation that shares its envelope with another operation has no reserve.
+
+**Nonces.** A thief could take the revocation's nonce first, but the SDKs choose it from the microsecond and 10 random bits, and a repetition has another one.
+
+**Tests.** `TestTradeOnlyKeyTakesNoConnectionOfAFullKey`, `TestTradeOnlyKeyTakesNoCreditOfAFullKey`, `TestTradeOnlyKeyTakesNoQuotaOfAFullKey`, `TestEachKeyHasOneOperationBeyondTheQuota` and `TestOtherOperationsDoNotLimitAnObjection`.

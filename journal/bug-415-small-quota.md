@@ -1,9 +1,15 @@
-# Bug 415: a small quota blocks key operations, and a replace ignores a lowered limit (open)
+# Bug 415: a small quota blocked key operations, and a replace ignored a lowered limit
 
 **Found by** independent tests of clearing and of the clients.
 
-**Symptom, as the test shows it.** A quota of 2 is accepted, and a replace ignores a lowered limit.
+**Symptom.** Under escrow, a trader with a quota of 2 could neither revoke a key nor object to a replacement, and the administrator could not restore its own quota. With three open orders and a limit of 1, a replace succeeded.
 
-**No fix has been tried.** A fix needs a new rules version, because it changes results.
+**Cause.** An escrowed key operation takes three slots. A replace skipped the check of `open_orders`, since it adds no order.
 
-**Expected to fail:** `TestEveryQuotaAdmitsAKeyOperation`, `TestReplaceKeepsToALoweredLimit`.
+**Fix, in rules 4.** Each key's first envelope of a batch is admitted beyond the quota if it has one operation, as for bug 404. A replace is checked with its target closed.
+
+**Rejected.** Refusing a limit below 3 misses the quotas that the genesis, the withholding rule and the history rule set.
+
+**Cost.** A trader above a lowered `open_orders` must cancel down to it before it can replace.
+
+**Tests.** `TestEveryQuotaAdmitsAKeyOperation`, which now checks the verdict instead of the quota, and `TestReplaceKeepsToALoweredLimit`.

@@ -9,7 +9,6 @@ import (
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -58,7 +57,7 @@ func TestTradeOnlyKeyTakesNoCreditOfAFullKey(t *testing.T) {
 	require.Empty(t, owner.refusals)
 }
 
-// The matchers admit a trader's envelopes in the order of their nonces, whatever their keys.
+// The trade-only key has the lower nonce, and uses the whole quota.
 func TestTradeOnlyKeyTakesNoQuotaOfAFullKey(t *testing.T) {
 	const quotaSlots = 16
 	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.TraderQuotaSlots = quotaSlots })
@@ -72,5 +71,5 @@ func TestTradeOnlyKeyTakesNoQuotaOfAFullKey(t *testing.T) {
 	thief.submitEnvelope(sealed)
 	verdict := owner.waitForVerdict(owner.submitEnvelope(revocation))
 	require.Equal(t, protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: verdict.Batch}, thief.waitForVerdict(sealed))
-	knownissue.ExpectFailure(t, 404, func(t testing.TB) { require.Equal(t, protocol.VerdictAdmitted, verdict.Code) })
+	require.Equal(t, protocol.VerdictAdmitted, verdict.Code)
 }

@@ -54,24 +54,6 @@ func TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient(t *tes
 	knownissue.ExpectFailure(t, 411, func(t testing.TB) { require.Equal(t, []protocol.ResultCode{protocol.ResultOK}, results) })
 }
 
-// An escrowed key operation takes three slots. Refusing the lower limit would also be correct.
-func TestEveryQuotaAdmitsAKeyOperation(t *testing.T) {
-	const keyOperationSlots = 3
-	h := newHarness(t)
-	h.applyOperations(0, setLimit(1, protocol.LimitQuotaSlots, keyOperationSlots-1))
-	knownissue.ExpectFailure(t, 415, func(t testing.TB) {
-		require.GreaterOrEqual(t, h.exchange.batch.GetQuota(1), uint32(keyOperationSlots))
-	})
-}
-
-func TestReplaceKeepsToALoweredLimit(t *testing.T) {
-	h := newHarness(t)
-	h.expectResults("ok ok ok", 1, placeOrder(1, 2, buy, 1, 1), placeOrder(2, 2, buy, 1, 1), placeOrder(3, 2, buy, 1, 1))
-	h.expectResults("ok", 0, setLimit(1, protocol.LimitOpenOrders, 1))
-	results := h.applyOperations(1, replaceOrder(1, placeOrder(4, 2, buy, 1, 1)))
-	knownissue.ExpectFailure(t, 415, func(t testing.TB) { require.Equal(t, []protocol.ResultCode{protocol.ResultLimitExceeded}, results) })
-}
-
 // The orders never fill, so they pay no fee, and each adds two records to the history.
 func TestOrdersThatOnlyAddHistoryThrottleTheirSender(t *testing.T) {
 	const ordersPerBatch, batchCount = 32, 200

@@ -200,3 +200,21 @@ func TestHotTradersRecordsAreSpreadOverTheShards(t *testing.T) {
 	require.NotEmpty(t, h.listOpenOrderIDs())
 	require.Less(t, slices.Max(lengths), slices.Min(lengths)*11/10)
 }
+
+func TestReplaceKeepsToALoweredLimit(t *testing.T) {
+	for version, expected := range map[protocol.RulesVersion]string{protocol.Rules3: "ok", protocol.Rules4: "limit_exceeded"} {
+		h := newHarness(t, useRules(version))
+		h.expectResults("ok ok ok", 1, placeOrder(1, 2, buy, 1, 1), placeOrder(2, 2, buy, 1, 1), placeOrder(3, 2, buy, 1, 1))
+		h.expectResults("ok", 0, setLimit(1, protocol.LimitOpenOrders, 2))
+		h.expectResults(expected+" ok ok", 1, replaceOrder(1, placeOrder(1, 2, buy, 1, 1)), cancelOrder(2), replaceOrder(3, placeOrder(4, 2, buy, 1, 1)))
+	}
+}
+
+func TestOtherOperationsDoNotLimitAnObjection(t *testing.T) {
+	for version, expected := range map[protocol.RulesVersion]string{protocol.Rules3: "limit_exceeded", protocol.Rules4: "unknown_key"} {
+		h := newHarness(t, useRules(version))
+		h.expectResults("ok", 0, setLimit(1, protocol.LimitHistoryRate, 1))
+		transfer := transferWithID(0, 2, 3, 1)
+		h.expectResults("ok ok ok ok "+expected, 1, transfer, transfer, transfer, transfer, protocol.Operation{Kind: protocol.OperationCancelKeyReplacement})
+	}
+}

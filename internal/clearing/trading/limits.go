@@ -36,7 +36,8 @@ func (t *traderRun) admitNonOrderOperation(kind protocol.OperationKind) bool {
 	switch {
 	case t.step.Version == protocol.Rules1:
 		return true
-	case kind == protocol.OperationAddKey || kind == protocol.OperationRevokeKey:
+	case kind == protocol.OperationAddKey || kind == protocol.OperationRevokeKey,
+		kind == protocol.OperationCancelKeyReplacement && t.step.Version >= protocol.Rules4:
 		t.usage.keyChangeCount++
 		return t.usage.keyChangeCount <= rules.MaxKeyChangesPerBatch
 	}

@@ -55,13 +55,15 @@ func (t *traderRun) checkOrder(operation *preparedOperation, replaced *portfolio
 	}
 	request, orders := &operation.order, &t.trader.Orders
 	available := t.trader.Balances.Holdings[operation.holding].Available()
+	openCount := orders.CountOrders() + t.newOrders.count
 	if replaced != nil {
 		available += replaced.ComputeReservation(&t.step.Instruments[replaced.Instrument])
+		openCount--
 	}
 	switch id := request.ClientOrderID; {
 	case (replaced == nil || replaced.ClientOrderID != id) && ((operation.hasConflict && orders.Find(id) != 0) || t.findNewOrder(id) != 0):
 		return protocol.ResultDuplicateOrderID
-	case replaced == nil && orders.CountOrders()+t.newOrders.count >= t.step.GetLimit(t.id, protocol.LimitOpenOrders),
+	case (replaced == nil || t.step.Version >= protocol.Rules4) && openCount >= t.step.GetLimit(t.id, protocol.LimitOpenOrders),
 		t.usage.restingAllowance == 0 && request.TimeInForce != protocol.OneBatch,
 		operation.isOverBalanceLimit:
 		return protocol.ResultLimitExceeded

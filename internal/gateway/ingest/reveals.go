@@ -168,13 +168,17 @@ func (p *revealPacker) tryAccept(reveals *batchReveals, candidate *Opening) bool
 	}
 	size := protocol.RevealOverheadBytes + bodyBytes
 	limits := unreservedLimits{getUnreservedRevealBytes(&p.config.Network.Parameters), p.config.CountTraders()}
-	return !p.exceedsQuota(candidate.trader, reveals.unreserved.countBytes(trader)+size) && reveals.unreserved.tryTake(trader, size, limits)
+	return !p.exceedsQuota(candidate.trader, reveals.batch, reveals.unreserved.countBytes(trader)+size) && reveals.unreserved.tryTake(trader, size, limits)
 }
 
-// exceedsQuota reports whether no batch can have admitted reveals of byteCount bytes from trader. A standby's
+// exceedsQuota reports whether batch cannot have admitted reveals of byteCount bytes from trader. A standby's
 // quota may be long out of date, so it counts only once it has been read again.
-func (p *revealPacker) exceedsQuota(trader *session.Trader, byteCount int) bool {
+func (p *revealPacker) exceedsQuota(trader *session.Trader, batch uint64, byteCount int) bool {
 	quotaSlots := p.getGrant().GetQuotaSlots(&trader.Credit)
+	if quotaSlots != 0 && p.config.Network.RulesAt(batch) >= protocol.Rules4 {
+		// Each key may have one operation beyond the quota.
+		quotaSlots += protocol.MaxKeysPerTrader
+	}
 	if quotaSlots == 0 || byteCount <= quotaSlots*(protocol.MaxBodyBytesPerSlot+protocol.RevealOverheadBytes) {
 		return false
 	}

@@ -211,16 +211,22 @@ func (c *Checker) decideVerdicts(envelopes []*history.Envelope, converted []prot
 		return a.ID.Compare(b.ID)
 	})
 	freeSlots := c.model.QuotaSlots(envelopes[0].Trader)
+	var admittedKeys []protocol.PublicKey
 	for index, envelope := range envelopes {
+		isFirstOfKey := !slices.Contains(admittedKeys, envelope.Key)
+		isExempt := isFirstOfKey && envelope.SizeClass == 0 && c.network.RulesAt(envelope.Batch) >= protocol.Rules4
 		slots := (max(int(envelope.SlotBytes), protocol.ShortSlotBytes)<<envelope.SizeClass + protocol.ShortSlotBytes - 1) / protocol.ShortSlotBytes
 		switch {
 		case !c.nonces[envelope.Trader].claimNonce(envelope):
 			expected[index] = protocol.VerdictNonceReused
-		case slots > freeSlots:
+		case slots > freeSlots && !isExempt:
 			expected[index] = protocol.VerdictOverQuota
 		default:
 			expected[index] = protocol.VerdictAdmitted
 			freeSlots -= slots
+			if isFirstOfKey {
+				admittedKeys = append(admittedKeys, envelope.Key)
+			}
 		}
 		isRevealed, body := inferOpening(envelope)
 		converted[index] = protocol.BatchEnvelope{

@@ -74,16 +74,20 @@ func recordRandomHistory(t testing.TB, seed uint64, batchCount int) *recorder {
 	return r
 }
 
-// recordUpgradedHistory also draws the operations of rules 2, which start at batch 20. An odd seed has rules 3 from batch 60.
+// recordUpgradedHistory also draws the operations of rules 2, which start at batch 20. An odd seed has rules 3 from batch 60,
+// and rules 4 from batch 151 to batch 220.
 func recordUpgradedHistory(t testing.TB, seed uint64) *recorder {
 	genesis := newLimitedGenesis(seed)
 	genesis.Parameters.RulesVersion = protocol.Rules1
 	r := newRecorder(t, genesis, seed)
 	protocoltest.Amend(r.network, 20, protocol.SetParameters("rules_version", "2"))
+	batchCount := 150
 	if seed%2 == 1 {
 		protocoltest.Amend(r.network, 60, protocol.SetParameters("rules_version", "3"))
+		protocoltest.Amend(r.network, 151, protocol.SetParameters("rules_version", "4"))
+		batchCount = 220
 	}
-	for r.drawsRules2 = true; len(r.segments) < 150; {
+	for r.drawsRules2 = true; len(r.segments) < batchCount; {
 		r.recordBatch(r.drawEnvelopes())
 	}
 	return r
@@ -112,14 +116,17 @@ func (r *recorder) drawEnvelopes() []history.Envelope {
 		}
 	}
 	var envelopes []history.Envelope
+	hasRules4 := r.network.RulesAt(uint64(len(r.segments)+1)) >= protocol.Rules4
 	for trader := range protocol.TraderID(protocoltest.TraderCount) {
 		freeSlots := cmp.Or(r.quotas[trader], int(r.network.Parameters.TraderQuotaSlots))
+		admittedKeys := map[protocol.PublicKey]bool{}
 		for range r.source.Random.IntN(4) {
 			envelope := r.drawEnvelope(trader)
-			if slots := 1 << envelope.SizeClass; slots > freeSlots {
+			if slots := 1 << envelope.SizeClass; slots > freeSlots && (!hasRules4 || slots > 1 || admittedKeys[envelope.Key]) {
 				envelope.Status = protocol.OutcomeOverQuota
 			} else {
 				freeSlots -= slots
+				admittedKeys[envelope.Key] = true
 			}
 			envelopes = append(envelopes, envelope)
 		}

@@ -129,15 +129,18 @@ func (s *State) decideCandidates(candidates []candidate) {
 func (s *State) decideTraders(candidates []candidate) {
 	cut := s.uncommitted
 	sortEachTrader(cut, candidates)
-	search := s.nonces.newSearch(s.network.RulesAt(s.batch))
-	var freeSlots int
+	rules := s.network.RulesAt(s.batch)
+	search := s.nonces.newSearch(rules)
+	quota := traderQuota{cut: cut, hasKeyReserve: rules >= protocol.Rules4}
+	var traderStart int
 	var first *candidate
 	for i := range candidates {
 		current := &candidates[i]
 		sameTrader := first != nil && first.trader == current.trader
 		sameNonce := sameTrader && first.nonce == current.nonce
 		if !sameTrader {
-			freeSlots = int(s.traders[current.trader].quotaSlots)
+			traderStart = i
+			quota.startTrader(s.traders[current.trader].quotaSlots)
 		}
 		if sameNonce && *cut.getID(first.Source) == *cut.getID(current.Source) {
 			*cut.getVerdict(current.Source), current.Verdict = *cut.getVerdict(first.Source), 0
@@ -148,15 +151,13 @@ func (s *State) decideTraders(candidates []candidate) {
 		}
 		first = current
 		earlier, nonceUsed := search.find(current.trader, current.nonce, cut.getID(current.Source), s.batch)
-		switch slots := int(current.QuotaSlots); {
+		switch {
 		case earlier.Code != 0:
 			*cut.getVerdict(current.Source), current.Verdict = earlier, 0
 		case nonceUsed || sameNonce:
 			cut.getVerdict(current.Source).Code, current.Verdict = protocol.VerdictNonceReused, protocol.VerdictNonceReused
-		case slots > freeSlots:
+		case !quota.tryAdmit(current, candidates[traderStart:i]):
 			cut.getVerdict(current.Source).Code, current.Verdict = protocol.VerdictOverQuota, protocol.VerdictOverQuota
-		default:
-			freeSlots -= slots
 		}
 	}
 }

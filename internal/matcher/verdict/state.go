@@ -9,7 +9,8 @@
 //  2. The earlier verdict of the same envelope ID, with its batch.
 //  3. nonce_reused, if an unexpired envelope of an earlier batch, or one with a
 //     lower ID in this batch, has the same trader and nonce.
-//  4. over_quota, if its slots exceed what the trader's lower nonces left.
+//  4. over_quota, if its slots exceed what the trader's lower nonces left. From rules 4, an envelope
+//     of size class 0 is exempt if no lower nonce of its key was admitted in this batch.
 //  5. admitted.
 //
 // Keys and quotas are those after the result of batch N - MaxUnsettledBatches.

@@ -21,6 +21,7 @@ type limits struct {
 
 func (m *Model) hasRules2() bool { return m.rules >= protocol.Rules2 }
 func (m *Model) hasRules3() bool { return m.rules >= protocol.Rules3 }
+func (m *Model) hasRules4() bool { return m.rules >= protocol.Rules4 }
 
 func (m *Model) getLimit(t *trader, kind protocol.LimitKind) int {
 	parameters := m.network.ParametersAt(m.batch)
@@ -80,7 +81,7 @@ func (m *Model) exceedsBatchLimit(t *trader, kind protocol.OperationKind) bool {
 	if kind.IsTrading() || !m.hasRules2() {
 		return false
 	}
-	if kind == protocol.OperationAddKey || kind == protocol.OperationRevokeKey {
+	if kind == protocol.OperationAddKey || kind == protocol.OperationRevokeKey || (kind == protocol.OperationCancelKeyReplacement && m.hasRules4()) {
 		t.keyChangeCount++
 		return t.keyChangeCount > 64
 	}

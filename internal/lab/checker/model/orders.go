@@ -122,6 +122,7 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	case sameID != nil && sameID != replaced:
 		return protocol.ResultDuplicateOrderID
 	case replaced == nil && len(t.orders) >= m.getLimit(t, protocol.LimitOpenOrders),
+		replaced != nil && m.hasRules4() && len(t.orders) > m.getLimit(t, protocol.LimitOpenOrders),
 		request.TimeInForce != protocol.OneBatch && t.restingAllowance <= 0 && m.hasRules2(),
 		m.startedAtZero(p.funding[request.Side.Opposite()]) && m.isAtOwnBalanceLimit(t):
 		return protocol.ResultLimitExceeded
