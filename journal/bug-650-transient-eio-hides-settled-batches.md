@@ -14,6 +14,16 @@
 
 **Cost.** The overlap is stored twice until it is pruned. A start after a read error reads and indexes that part of the log again. A permanently unreadable identity record needs an operator.
 
-**Not fixed.** While every replica of a shard cannot read the end of its log, a restarted gateway can serve their older batch until a cut proves a later one settled, at most `max_unsettled_batches` cuts after the last settled batch. `TestRestartedGatewayServesNoStaleBatchBeforeACutProvesItStale` shows that as an expected failure. Index files that an earlier release wrote over unread segments are not detected; deleting `*.index` on the stopped node rebuilds them.
+**Not covered.** Index files that an earlier release wrote over unread segments are not detected; deleting `*.index` on the stopped node rebuilds them.
 
 **Test.** `TestLaterVolumesHideNoBatchOfALogThatWasUnreadable` and the others in `history/overlap_test.go`, `TestRestartedGatewayServesNoBatchBeforeOneThatACutProvesSettled`, `TestUnreadableProgressIsNotOverwritten`, `TestUnreadableRecordOfAStoreIsNotReplaced`, `TestUnreadableMarkerOfAHandoverStillCounts`.
+
+## The rest: a gateway that starts before a cut proves the replicas stale
+
+**Symptom.** While the replicas could not read the ends of their logs, a restarted gateway served their older batch, for up to `max_unsettled_batches` cuts.
+
+**Cause.** The gateway cannot know more than the replicas announce. The replicas did know that their logs had read errors, and announced the readable end as their progress.
+
+**Fix.** A ledger node that opens a log with read errors announces nothing until it has caught up with a batch that f + 1 matchers or a majority of each placement without itself confirm. It still serves the batches that it can read, so two damaged replicas can repair each other. No message changes, so gateways of 0.4.0 are protected too. [Bug 710](bug-710-witness-with-read-errors.md) is the same mistake towards matchers, and has the cost.
+
+**Test.** `TestRestartedGatewayGetsNoBatchFromReplicasThatCannotReadTheEndsOfTheirLogs` uses real logs. It replaces the expected failure, which rewrote the announcements in transit and so bypassed the node that has the information.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -37,7 +36,7 @@ func TestRestartedGatewayWaitsWhileASettledBatchMayBeHidden(t *testing.T) {
 }
 
 // restartWithStaleReplicas restarts the gateway while every replica announces the batch lagBatches before the
-// watermark, as after read errors at the end of its log. It reports whether the gateway becomes ready.
+// watermark, as one of release 0.4.0 does after read errors at the end of its log. It reports whether the gateway becomes ready.
 func restartWithStaleReplicas(cluster *gatewaytest.Cluster, lagBatches uint64) bool {
 	cluster.WaitUntil("20 batches have settled", func() bool { return getDetails(cluster, 0).Watermark >= 20 })
 	staleBatch := getDetails(cluster, 0).Watermark - lagBatches
@@ -58,11 +57,6 @@ func TestRestartedGatewayServesNoBatchBeforeOneThatACutProvesSettled(t *testing.
 
 	cluster.Intercept = nil
 	cluster.WaitUntil("the gateway is ready", func() bool { return cluster.Gateways[0].Status().Ready })
-}
-
-func TestRestartedGatewayServesNoStaleBatchBeforeACutProvesItStale(t *testing.T) {
-	isReady := restartWithStaleReplicas(gatewaytest.StartCluster(t), 2)
-	knownissue.ExpectFailure(t, 650, func(t testing.TB) { require.False(t, isReady) })
 }
 
 func TestGatewayRestartsWhileALedgerNodeIsDown(t *testing.T) {

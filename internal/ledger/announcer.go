@@ -20,6 +20,7 @@ type announcer struct {
 	key *signature.PrivateKey
 	// getProgress returns the fields that describe the stored batches.
 	getProgress func() ledgerrpc.Progress
+	logEnd      *logEndGuard
 
 	incarnation uint64
 	announcedAt time.Duration
@@ -59,8 +60,11 @@ func (a *announcer) announceTo(role node.Role, peerCount int) {
 }
 
 // sendProgress sends nothing while this process's key is pending. A starting peer, which cannot know
-// that, would take its empty disk for that of the process in force.
+// that, would take its empty disk for that of the process in force. Nor does it while the end of the log is unknown.
 func (a *announcer) sendProgress(peer node.ID) {
+	if a.logEnd.isEndUnknown {
+		return
+	}
 	if a.key != nil && a.network.IsKeyPending(node.Ledger(a.peers.Index()), a.key.PublicKey(), a.peers.CertifiedBatch()+1) {
 		return
 	}

@@ -71,6 +71,9 @@ func decodeAndHandle[T any](from node.ID, message node.Message, decode func([]by
 func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry) (err error) {
 	if entry.HasSignatures() {
 		err = n.peers.AddCertificate(from, &entry.Certificate, false)
+		if err == nil && len(entry.Slices) == 0 {
+			n.peers.RecordPollAnswer(from)
+		}
 	}
 	for i := 0; i < len(n.replicas.groups) && err == nil; i++ {
 		err = n.replicas.groups[i].handleEntry(from, entry)
@@ -81,6 +84,9 @@ func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry) (err error) {
 func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
 	if from.Role == node.RoleMatcher && !n.isWitness {
 		return nil // The matcher repeats its request at each announcement.
+	}
+	if len(fetch.Shards) == 0 && n.logEnd.isEndUnknown {
+		return nil
 	}
 	groups := n.replicas.listStoringGroups(fetch.Shards)
 	if len(fetch.Shards) == 0 && len(n.replicas.groups) > 0 {

@@ -85,8 +85,14 @@ func (h *harness) startLedger(index int, disk *memoryfs.Disk) {
 	})
 }
 
-// startReader starts a reader that compares each settled batch with the certified one.
 func (h *harness) startReader() {
+	h.launchReader()
+	require.True(h.t, h.RunUntil(recoveryTimeout, h.reader.IsReady))
+	h.RunFor(promptTimeout)
+}
+
+// launchReader starts a reader that compares each settled batch with the certified one.
+func (h *harness) launchReader() {
 	takeBatches := func() {
 		for expected := h.reader.TakenBatch() + 1; ; expected++ {
 			batch := h.reader.TakeSettled()
@@ -113,8 +119,6 @@ func (h *harness) startReader() {
 		*filter = ledgerrpc.Filter{Traders: bytes.Repeat([]byte{0xff}, 256), AllInstruments: true}
 		return true
 	})
-	require.True(h.t, h.RunUntil(recoveryTimeout, h.reader.IsReady))
-	h.RunFor(promptTimeout)
 }
 
 func (h *harness) addResult(matcher int, entry *ledgerrpc.Entry) {

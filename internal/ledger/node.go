@@ -65,6 +65,7 @@ type Node struct {
 	// isWitness is set once the node's last certificate covers every batch that it has helped to settle. Until then it
 	// does not give that to a starting matcher, which could take a copy of a lagging sibling for a second opinion.
 	isWitness bool
+	logEnd    logEndGuard
 	// recoveryCount is the number of recoveries that the groups are known to agree with. voidErr is set once another voids their results.
 	recoveryCount int
 	voidErr       error
@@ -81,7 +82,7 @@ func New(environment node.Environment, config Config) *Node {
 	n.meter = flow.NewMeter(n.environment, config.Network)
 	n.peers = peers.NewSet(environment, config.Network, config.Index)
 	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, handovers: map[int]handover{}}
-	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, key: config.Key, getProgress: n.replicas.getProgress}
+	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, key: config.Key, getProgress: n.replicas.getProgress, logEnd: &n.logEnd}
 	return n
 }
 
@@ -97,7 +98,7 @@ func (n *Node) Start() {
 		n.environment.Fail(fmt.Errorf("read the ledger's data directory: %w", n.openErr))
 	default:
 		n.isOpen, n.announcer.incarnation = true, ledgerrpc.NewRandomID(n.environment)
-		n.isWitness = n.replicas.announcedBatch > 0
+		n.isWitness, n.logEnd = n.replicas.announcedBatch > 0, newLogEndGuard(n.replicas.groups)
 		n.announcer.announceToAll()
 		n.runTick(n.peers.BatchInterval())
 	}
@@ -158,6 +159,7 @@ func (n *Node) runTick(timeout time.Duration) {
 	interval, details := n.peers.BatchInterval(), n.collectDetails()
 	n.tickedAt = n.environment.Now()
 	n.isWitness = n.isWitness || n.peers.IsCurrentWithoutOwnDisk(details.Shards)
+	n.updateLogEnd(details.Shards)
 	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2
 	if isIdle {
 		n.announcer.announceToAll()

@@ -48,6 +48,7 @@ func (n *Node) Status() node.Status {
 	for _, g := range n.replicas.groups {
 		status.Reason = cmp.Or(status.Reason, g.findUnreadyReason())
 	}
+	status.Reason = cmp.Or(n.logEnd.findUnreadyReason(), status.Reason)
 	status.Ready = status.Reason == ""
 	return status
 }

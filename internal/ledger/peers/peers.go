@@ -30,13 +30,15 @@ type Set struct {
 	latest protocol.ResultCertificate
 	// contactedAt holds the time of each peer's last certificate.
 	contactedAt map[node.ID]time.Duration
+	// answeredAt holds the time at which each peer last sent its latest certificate, and not that of a requested batch.
+	answeredAt map[node.ID]time.Duration
 }
 
 // NewSet returns the Set of the ledger node at index, with every peer disconnected.
 func NewSet(environment node.Environment, network *protocol.Network, index int) *Set {
 	return &Set{
 		environment: environment, network: network, index: index, pushMatcher: node.Matcher(0),
-		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{},
+		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{}, answeredAt: map[node.ID]time.Duration{},
 	}
 }
 

@@ -6,7 +6,15 @@ import (
 	"kiwara.example/kiwara/internal/node"
 )
 
-// IsCurrentWithoutOwnDisk is IsCurrent for a node that started with an empty disk. That node may have been
+// RecordPollAnswer records that peer has sent its latest certificate, which AddCertificate has accepted.
+func (s *Set) RecordPollAnswer(peer node.ID) { s.answeredAt[peer] = s.environment.Now() }
+
+func (s *Set) hasAnsweredPoll(peer node.ID) bool {
+	answeredAt, found := s.answeredAt[peer]
+	return found && s.environment.Now()-answeredAt < s.getContactTimeout()
+}
+
+// IsCurrentWithoutOwnDisk is IsCurrent for a node that started with an empty disk or with read errors. That node may have been
 // one of the replicas that settled a batch, so the majority of each placement must be among its siblings.
 func (s *Set) IsCurrentWithoutOwnDisk(shards []int) bool {
 	if s.IsConfirmedByMatchers() {
@@ -20,7 +28,7 @@ func (s *Set) IsCurrentWithoutOwnDisk(shards []int) bool {
 		for _, shard := range shards {
 			unknownCount := 0
 			for _, host := range placement.Hosts[shard] {
-				if !slices.Contains(revokedHosts, host) && !s.hasContact(node.Ledger(host), s.getContactTimeout()) {
+				if !slices.Contains(revokedHosts, host) && !s.hasAnsweredPoll(node.Ledger(host)) {
 					unknownCount++
 				}
 			}
