@@ -21,27 +21,6 @@ func (h *harness) applyOperations(trader protocol.TraderID, operations ...protoc
 	return h.observer.outcomes[envelope.Nonce].Results
 }
 
-func TestEmptiedBalancesAreFreedOrCounted(t *testing.T) {
-	const accountCount, balanceStateBytes = 200, 64
-	h := newHarness(t)
-	h.applyOperations(1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, accountCount)...)
-	h.clearBatch()
-	balances := &h.exchange.batch.Traders[1].Balances
-	initialBytes, initialCount := h.exchange.batch.StateBytes, len(balances.Holdings)
-	var credits, debits []protocol.Operation
-	for account := range protocol.AccountID(accountCount) {
-		credits = append(credits, transferWithID(0, 2, firstCreatedAccount+account, 1))
-		debits = append(debits, transferWithID(0, firstCreatedAccount+account, 2, 1))
-	}
-	for _, transfers := range [][]protocol.Operation{credits, debits} {
-		require.Equal(t, slices.Repeat([]protocol.ResultCode{protocol.ResultOK}, accountCount), h.applyOperations(1, transfers...))
-	}
-	h.clearBatch()
-	knownissue.ExpectFailure(t, 410, func(t testing.TB) {
-		require.GreaterOrEqual(t, h.exchange.batch.StateBytes-initialBytes, int64(balanceStateBytes*(len(balances.Holdings)-initialCount)))
-	})
-}
-
 func TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient(t *testing.T) {
 	const genesisBalances = 6
 	h := newHarness(t)

@@ -7,9 +7,14 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// retainedEmptyHoldings is the number of empty holdings that any trader may keep. Snapshots list empty holdings, so
-// every matcher must use the same value.
-const retainedEmptyHoldings = 1 << 16
+// These constants bound a trader's empty holdings. Snapshots list those, so every matcher must use the same values.
+const (
+	// From rules 4, a trader keeps retainedEmptyHoldings, or one for each itemsPerEmptyHolding of its balances and orders.
+	retainedEmptyHoldings = 32
+	itemsPerEmptyHolding  = 4
+	// Under earlier rules, it keeps rules3RetainedEmptyHoldings, or half of its holdings.
+	rules3RetainedEmptyHoldings = 1 << 16
+)
 
 // HoldingKey packs an account, which is below protocol.MaxAccounts, and an asset. Keys sort by (account, asset).
 type HoldingKey uint64
@@ -113,13 +118,19 @@ func (s *BalanceStore) AddBalance(index uint32, amount int64) {
 	}
 }
 
-// FreeEmptyHoldings removes the trader's empty holdings once they exceed both retainedEmptyHoldings and the others.
-// Otherwise one unit that is passed from account to account would leave a holding in each. No order reserves an empty one.
+// HasExcessEmptyHoldings reports whether the trader needs FreeEmptyHoldings. Without that, one unit that is passed from
+// account to account would leave a holding in each.
+func (t *Trader) HasExcessEmptyHoldings(rules protocol.RulesVersion) bool {
+	emptyCount := int(t.Balances.EmptyCount)
+	if rules < protocol.Rules4 {
+		return emptyCount > max(rules3RetainedEmptyHoldings, len(t.Balances.Holdings)/2)
+	}
+	return emptyCount > retainedEmptyHoldings && emptyCount > (t.Balances.CountBalances()+t.Orders.CountOrders())/itemsPerEmptyHolding
+}
+
+// FreeEmptyHoldings removes the trader's empty holdings, in a time linear in its holdings and orders. No order reserves an empty one.
 func (t *Trader) FreeEmptyHoldings() {
 	previous := t.Balances.Holdings
-	if int(t.Balances.EmptyCount) <= max(retainedEmptyHoldings, len(previous)/2) {
-		return
-	}
 	t.Balances.Holdings, t.Balances.ByKey = make([]Holding, 1), container.NewIndexTable(t.Orders.Positions.seed)
 	newIndexes := make([]uint32, len(previous))
 	for index, h := range previous {

@@ -148,7 +148,8 @@ func (t *task) commitPostings() {
 		if h.Reserved < 0 || h.Reserved-max(0, h.Balance) > int64(owner.Orders.CountOrders()) {
 			t.violation = fmt.Errorf("account %d has balance %d and reservation %d of asset %d", h.Key.Account(), h.Balance, h.Reserved, h.Key.Asset())
 		}
-		if i+1 == len(t.postings) || t.postings[i+1].trader != posted.trader {
+		isLastOfOwner := i+1 == len(t.postings) || t.postings[i+1].trader != posted.trader
+		if isLastOfOwner && owner.HasExcessEmptyHoldings(step.Version) {
 			owner.FreeEmptyHoldings()
 		}
 	}

@@ -75,6 +75,7 @@ func (b *Batch) Finish() {
 	copy(b.Bands, b.NextBands)
 	b.LastHeader, b.LastClearedRules, b.Running = b.Header, 0, Running{}
 	b.CompactSparseStores()
+	b.FreeIdleEmptyHoldings()
 }
 
 // IsAmended reports whether an amendment takes effect in the running batch.

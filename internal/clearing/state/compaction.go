@@ -36,3 +36,20 @@ func (s *State) relinkOrder(entry *book.Entry, index uint32) {
 	orders := &s.GetWritableTrader(entry.Trader).Orders
 	orders.Slots.At(orders.Find(entry.ClientOrderID)).BookEntry = index
 }
+
+// emptyHoldingsIntervalBatches is the distance between two checks of one trader by FreeIdleEmptyHoldings. It reaches the snapshots.
+const emptyHoldingsIntervalBatches = 32
+
+// FreeIdleEmptyHoldings frees the excess empty holdings that no posting has freed, such as those from earlier rules, or
+// of a trader whose orders have closed since. It must be called after each batch.
+func (s *State) FreeIdleEmptyHoldings() {
+	rules := s.Network.RulesAt(s.LastHeader.Batch)
+	if rules < protocol.Rules4 {
+		return
+	}
+	for id := int(s.LastHeader.Batch % emptyHoldingsIntervalBatches); id < len(s.Traders); id += emptyHoldingsIntervalBatches {
+		if s.Traders[id].HasExcessEmptyHoldings(rules) {
+			s.GetWritableTrader(protocol.TraderID(id)).FreeEmptyHoldings()
+		}
+	}
+}
