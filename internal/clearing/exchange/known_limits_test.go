@@ -8,7 +8,6 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // firstCreatedAccount follows the accounts of the genesis.
@@ -37,7 +36,7 @@ func TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient(t *tes
 func TestOrdersThatOnlyAddHistoryThrottleTheirSender(t *testing.T) {
 	const ordersPerBatch, batchCount = 32, 200
 	h := newHarness(t)
-	h.expectResults("ok", 0, setLimit(1, protocol.LimitHistoryRate, 1))
+	h.expectResults("ok ok", 0, setLimit(1, protocol.LimitHistoryRate, 1), setLimit(1, protocol.LimitQuotaSlots, 2*ordersPerBatch))
 	var operations []protocol.Operation
 	for id := range uint64(ordersPerBatch) {
 		operations = append(operations, placeOrder(id+1, 2, buy, 1, 1), cancelOrder(id+1))
@@ -62,26 +61,4 @@ func TestOtherTradersStateLowersNoLimit(t *testing.T) {
 	results := h.applyOperations(2, listOrders(1, 4, smallOrderCount)...)
 	require.Len(t, results, smallOrderCount)
 	knownissue.ExpectFailure(t, 417, func(t testing.TB) { require.Equal(t, protocol.ResultOK, results[smallOrderCount-1]) })
-}
-
-// The trader has the funds for one interval's orders. After an outage, a gateway puts those of eight intervals into one batch.
-func TestBacklogOfAnOutageThrottlesNoTrader(t *testing.T) {
-	const ordersPerInterval, backlogIntervals = 12, 8
-	h := newHarness(t)
-	h.expectResults("ok", 0, setLimit(1, protocol.LimitHistoryRate, 1))
-	listOrders := func(intervalCount uint64) (orders []protocol.Operation) {
-		for id := range intervalCount * ordersPerInterval {
-			order := placeOrder(id+1, 2, buy, 1, protocoltest.InitialBalance/(ordersPerInterval+1))
-			order.Order.TimeInForce = protocol.OneBatch
-			orders = append(orders, order)
-		}
-		return orders
-	}
-	for range backlogIntervals {
-		require.Equal(t, slices.Repeat([]protocol.ResultCode{protocol.ResultOK}, ordersPerInterval), h.applyOperations(1, listOrders(1)...))
-	}
-	require.Zero(t, h.exchange.batch.Traders[1].HistoryDebt)
-	h.skippedMS += (backlogIntervals - 1) * batchIntervalMS
-	require.Contains(t, h.applyOperations(1, listOrders(backlogIntervals)...), protocol.ResultInsufficientFunds)
-	knownissue.ExpectFailure(t, 617, func(t testing.TB) { require.False(t, h.exchange.batch.Traders[1].IsThrottled) })
 }

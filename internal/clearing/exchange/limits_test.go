@@ -129,7 +129,7 @@ func TestNonOrderOperationsAreBoundedInEachBatch(t *testing.T) {
 
 func TestRejectedOperationsThrottleTheirSender(t *testing.T) {
 	const rate = 2
-	h, failures := newHarness(t), slices.Repeat([]protocol.Operation{cancelOrder(1)}, rules.DebtRateMultiple)
+	h, failures := newHarness(t, useRules(protocol.Rules3)), slices.Repeat([]protocol.Operation{cancelOrder(1)}, rules.DebtRateMultiple)
 	h.expectResults("ok", 0, setLimit(1, protocol.LimitHistoryRate, rate))
 	for range rate {
 		h.submit(1, failures...)

@@ -13,6 +13,8 @@ const (
 	// throttled while its debt exceeds DebtRateMultiple times that rate.
 	BurstRateMultiple = 4
 	DebtRateMultiple  = 64
+	// From rules 4, that debt must also exceed debtQuotaMultiple times its quota_slots.
+	debtQuotaMultiple = 2
 	// Padding gives an envelope at most paddedSlotsPerOperation slots for each operation. More count as failed operations.
 	paddedSlotsPerOperation = 2
 
@@ -63,6 +65,16 @@ func (b *Batch) GetQuota(id protocol.TraderID) uint32 {
 		quota = min(quota, b.GetLimit(id, protocol.LimitHistoryRate))
 	}
 	return uint32(quota)
+}
+
+// GetMaxDebt returns the highest debt that does not throttle id. From rules 4 it covers the backlog of an outage, whose
+// operations compete for the funds and the limits of one batch.
+func (b *Batch) GetMaxDebt(id protocol.TraderID) uint64 {
+	maxDebt := DebtRateMultiple * uint64(b.GetLimit(id, protocol.LimitHistoryRate))
+	if b.Version >= protocol.Rules4 {
+		return max(maxDebt, debtQuotaMultiple*uint64(b.GetLimit(id, protocol.LimitQuotaSlots)))
+	}
+	return maxDebt
 }
 
 // NewQuotaUpdate returns the update that sets the quota of id to GetQuota.

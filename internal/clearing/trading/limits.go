@@ -60,10 +60,13 @@ func (t *traderRun) applyHistoryRule(envelopes []protocol.BatchEnvelope) {
 	debt -= min(debt, rate*min(batch-previous.HistoryBatch-1, debt/rate+1))
 	debt += uint64(max(0, cost))
 	debt -= min(debt, rate)
+	if step.Version >= protocol.Rules4 {
+		debt -= min(debt, uint64(max(0, -cost)))
+	}
 
 	effects := t.useEffects()
 	state := t.trader.ReplaceLimitState()
-	state.HistoryDebt, state.HistoryBatch, state.IsThrottled = debt, batch*min(debt, 1), debt > rules.DebtRateMultiple*rate
+	state.HistoryDebt, state.HistoryBatch, state.IsThrottled = debt, batch*min(debt, 1), debt > step.GetMaxDebt(t.id)
 	if state.IsThrottled != previous.IsThrottled {
 		effects.QuotaUpdates = append(effects.QuotaUpdates, step.NewQuotaUpdate(t.id))
 	}

@@ -20,8 +20,38 @@ func (r *recorder) applyOperations(trader protocol.TraderID, operations ...proto
 	return envelopes[0].Results
 }
 
+func TestDebtAboveTwoQuotasThrottlesUntilItIsRepaid(t *testing.T) {
+	const quotaSlots = 64
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.TraderQuotaSlots = quotaSlots
+	r := newRecorder(t, genesis, 0)
+	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: 1}})
+	for _, step := range []struct {
+		kind           protocol.OperationKind
+		operationCount int
+		// updatedQuotaSlots is 0 if the quota must not change.
+		updatedQuotaSlots uint32
+	}{
+		{protocol.OperationCancelOrder, quotaSlots, 0},
+		{protocol.OperationCancelOrder, quotaSlots, 0},
+		{protocol.OperationCancelOrder, 3, 0}, // The debt is 2 x quotaSlots.
+		{protocol.OperationCancelOrder, 2, 1},
+		{protocol.OperationCancelOrder, 10, 0},
+		{protocol.OperationCancelAll, 7, 0},
+		{protocol.OperationCancelAll, 1, quotaSlots},
+	} {
+		r.applyOperations(1, slices.Repeat([]protocol.Operation{{Kind: step.kind}}, step.operationCount)...)
+		var expected []protocol.AdmissionUpdate
+		if step.updatedQuotaSlots != 0 {
+			expected = append(expected, protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: 1, QuotaSlots: step.updatedQuotaSlots})
+		}
+		require.Equal(t, expected, r.updates[len(r.updates)-1], "%+v", step)
+	}
+	require.Empty(t, r.check().Violations)
+}
+
 func TestHistoryRateLimitsAndThrottlesATrader(t *testing.T) {
-	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+	r := newRecorderWithRules(t, protocol.Rules3)
 	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: 1}})
 	applyRepeatedly := func(kind protocol.OperationKind, count int) []protocol.ResultCode {
 		return r.applyOperations(1, slices.Repeat([]protocol.Operation{{Kind: kind}}, count)...)
@@ -140,7 +170,7 @@ func TestUnusedSlotsCountAgainstTheHistoryRate(t *testing.T) {
 	for name, body := range map[string][]byte{"undecodable": {0xff}, "one operation": protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationCancelAll})} {
 		t.Run(name, func(t *testing.T) {
 			genesis := protocoltest.NewGenesis()
-			genesis.Parameters.RevealMode = protocol.RevealEscrow
+			genesis.Parameters.RevealMode, genesis.Parameters.TraderQuotaSlots = protocol.RevealEscrow, protocol.DefaultParameters().TraderQuotaSlots
 			r := newRecorder(t, genesis, 0)
 			for range 1 + 64*1024/(longSlots-1024) {
 				envelope := r.sealEnvelope(1, []protocol.Operation{{Kind: protocol.OperationCancelAll}})

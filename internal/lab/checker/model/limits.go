@@ -118,8 +118,14 @@ func (m *Model) applyHistoryRule(t *trader, orderSuccessCount int) {
 		}
 	}
 	l, rate := &t.limits, m.getLimit(t, protocol.LimitHistoryRate)
-	l.debt = max(0, max(0, l.debt-rate*int(m.batch-l.lastEnvelopeBatch-1))+max(0, chargedCount-orderSuccessCount)-rate)
-	if l.lastEnvelopeBatch = m.batch; l.isThrottled != (l.debt > 64*rate) {
+	cost, maxDebt := chargedCount-orderSuccessCount, 64*rate
+	if m.hasRules4() {
+		maxDebt = max(maxDebt, 2*m.getLimit(t, protocol.LimitQuotaSlots))
+	} else {
+		cost = max(0, cost)
+	}
+	l.debt = max(0, max(0, l.debt-rate*int(m.batch-l.lastEnvelopeBatch-1))+cost-rate)
+	if l.lastEnvelopeBatch = m.batch; l.isThrottled != (l.debt > maxDebt) {
 		l.isThrottled = !l.isThrottled
 		m.updateQuota(t)
 	}

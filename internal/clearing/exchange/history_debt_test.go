@@ -1,0 +1,37 @@
+package exchange
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// The trader has the funds for one interval's orders. After an outage, a gateway puts those of eight intervals into one batch.
+func TestBacklogOfAnOutageThrottlesNoTrader(t *testing.T) {
+	const ordersPerInterval, backlogIntervals = 12, 8
+	h := newHarness(t)
+	h.expectResults("ok ok", 0, setLimit(1, protocol.LimitHistoryRate, 1), setLimit(1, protocol.LimitQuotaSlots, 128))
+	listOrders := func(intervalCount uint64) (orders []protocol.Operation) {
+		for id := range intervalCount * ordersPerInterval {
+			order := placeOrder(id+1, 2, buy, 1, protocoltest.InitialBalance/(ordersPerInterval+1))
+			order.Order.TimeInForce = protocol.OneBatch
+			orders = append(orders, order)
+		}
+		return orders
+	}
+	for range backlogIntervals {
+		require.Equal(t, slices.Repeat([]protocol.ResultCode{protocol.ResultOK}, ordersPerInterval), h.applyOperations(1, listOrders(1)...))
+	}
+	require.Zero(t, h.exchange.batch.Traders[1].HistoryDebt)
+	h.skippedMS += (backlogIntervals - 1) * batchIntervalMS
+	require.Contains(t, h.applyOperations(1, listOrders(backlogIntervals)...), protocol.ResultInsufficientFunds)
+	require.False(t, h.exchange.batch.Traders[1].IsThrottled)
+	for range backlogIntervals {
+		h.applyOperations(1, listOrders(1)...)
+	}
+	require.Zero(t, h.exchange.batch.Traders[1].HistoryDebt, "successful orders repay the debt before another outage")
+}
