@@ -27,24 +27,24 @@ type Result struct {
 	StateBytes int64
 }
 
-// ApplyBatch is ComputeResult followed by Commit. It does not retain input.
+// ApplyBatch clears the batch that follows the last one, and reuses whatever speculation has done for the same reveals.
+// It returns a result only once every invariant is checked, and does not retain input.
+//
+// Nothing that a trader sends causes an error. An error means that input is out of order, in which case e is
+// unchanged, or that an invariant is violated, in which case e must be discarded.
 func (e *Exchange) ApplyBatch(input *protocol.BatchInput) (*Result, error) {
-	result, err := e.ComputeResult(input)
+	result, err := e.computeResult(input)
 	if err != nil {
 		return nil, err
 	}
-	if err := e.Commit(); err != nil {
+	if err := e.commit(); err != nil {
 		return nil, err
 	}
 	return result, nil
 }
 
-// ComputeResult clears the batch that follows the last one, and reuses whatever speculation has done for the same
-// reveals. It omits the state changes that the result does not need, so the next call must be Commit.
-//
-// Nothing that a trader sends causes an error. An error means that input is out of order, in which case e is
-// unchanged, or that an invariant is violated, in which case e must be discarded.
-func (e *Exchange) ComputeResult(input *protocol.BatchInput) (*Result, error) {
+// computeResult omits the state changes that the result does not need, so the next call must be commit.
+func (e *Exchange) computeResult(input *protocol.BatchInput) (*Result, error) {
 	if err := e.startBatch(input); err != nil {
 		return nil, err
 	}
@@ -62,8 +62,9 @@ func (e *Exchange) ComputeResult(input *protocol.BatchInput) (*Result, error) {
 	return e.result, nil
 }
 
-// Commit completes the batch of the last ComputeResult. After an error, e must be discarded.
-func (e *Exchange) Commit() error {
+// commit completes the batch of the last computeResult, and checks that the balances cover the reservations.
+// After an error, e must be discarded.
+func (e *Exchange) commit() error {
 	if !e.batch.IsFinal {
 		return errors.New("no computed result to commit")
 	}

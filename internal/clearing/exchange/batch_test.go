@@ -190,3 +190,15 @@ func FuzzNoBodyViolatesAnInvariant(f *testing.F) {
 		}
 	})
 }
+
+func TestUncoveredReservationGivesNoResult(t *testing.T) {
+	h := newHarness(t)
+	holdings := h.exchange.batch.Traders[2].Balances.Holdings
+	for i := range holdings {
+		holdings[i].Reserved = holdings[i].Balance + 1000
+	}
+	h.submit(1, transferWithID(0, 2, 4, 1))
+	result, err := h.exchange.ApplyBatch(h.takeInput())
+	require.ErrorContains(t, err, "reservation")
+	require.Nil(t, result)
+}
