@@ -184,11 +184,13 @@ func (n *Network) IsKeyPending(id node.ID, key PublicKey, batch uint64) bool {
 }
 
 // BuildFile returns n's file with the live amendments up to the last that changes which certificates are valid: a change
-// of a member, or a recovery. Release 0.3.0 can read the result if there is none.
+// of a member, or a recovery. It also has those that a client would refuse from a gateway for their signers' replaced keys.
+// Release 0.3.0 can read the result if there is none.
 func (n *Network) BuildFile() NetworkFile {
 	file, amendments := n.NetworkFile, n.LiveAmendments()
 	for i := range amendments {
-		if kind := amendments[i].Change.Kind; kind == ChangeMember || kind == ChangeRecovery {
+		kind := amendments[i].Change.Kind
+		if kind == ChangeMember || kind == ChangeRecovery || amendments[i].CheckRemainingSigners(n, n, math.MaxUint64) != nil {
 			file.Confirmed = amendments[:i+1]
 		}
 	}

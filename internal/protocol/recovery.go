@@ -87,6 +87,23 @@ func (n *Network) CheckNotLost(batch uint64) error {
 	return nil
 }
 
+// CheckResumed returns an error unless the certified cut can follow n's last recovery. The signatures of a recovery
+// do not show that it ran, because operators can abandon a signed plan.
+func (n *Network) CheckResumed(cut *CutHeader) error {
+	recoveries := n.ListRecoveries()
+	if len(recoveries) == 0 {
+		return nil
+	}
+	resumeBatch, minEpoch := recoveries[len(recoveries)-1].ResumeBatch, uint32(recoveryEpochStride*len(recoveries))
+	switch {
+	case cut.Batch < resumeBatch:
+		return fmt.Errorf("a recovery resumes at batch %d, but the last certified cut is %d, so it may be an abandoned plan", resumeBatch, cut.Batch)
+	case cut.Epoch != 0 && cut.Epoch < minEpoch:
+		return fmt.Errorf("cut %d has escrow epoch %d, expected at least %d after the recovery at batch %d, so that is an abandoned plan", cut.Batch, cut.Epoch, minEpoch, resumeBatch)
+	}
+	return nil
+}
+
 // BuildPlaceholder returns what the ledger stores for a batch that r skips, which keeps its batches
 // consecutive: empty slices, and a certificate that the amendment authenticates instead of its signature.
 func (r Recovery) BuildPlaceholder(network *Network, batch uint64) (certificate ResultCertificate, shardSlices [][]byte, tree *merkle.Tree) {

@@ -277,6 +277,9 @@ func (r *Relay) Submit(amendment protocol.LiveAmendment) error {
 	if err := errors.Join(amendment.ValidateProposal(network, network.LiveAmendments(), batch), amendment.VerifyApproval(network, batch)); err != nil {
 		return fmt.Errorf("live amendment %d: %w", amendment.Sequence, err)
 	}
+	if err := amendment.CheckRemainingSigners(network, network, math.MaxUint64); err != nil {
+		return fmt.Errorf("live amendment %d: clients would refuse it, because %w; add the signatures of other operators, or propose it again after that batch", amendment.Sequence, err)
+	}
 	amendment.Confirmations = nil
 	message := node.Message{Kind: node.KindAmendmentProposal, Payload: amendment.Append(nil)}
 	for index := range network.Matchers {

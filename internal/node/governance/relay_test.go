@@ -205,6 +205,21 @@ func TestAmendmentOfAReplacedKeyNeedsThreeMatchersToSendIt(t *testing.T) {
 	c.requireConfirmedCount(3)
 }
 
+func TestSubmitRefusesAnAmendmentWhoseSignersAreBeingReplaced(t *testing.T) {
+	c := startCluster(t)
+	c.submitChange(node.Matcher(0), 1000, protocol.SetParameters("rules_version", "3"))
+	relay := c.relays[node.Matcher(0)]
+	network := relay.config.Network
+	for matcher := range network.MaxFaulty() + 1 {
+		replacement := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("replacement", matcher).PublicKey(), Address: "new.example:7000"}
+		c.submitChange(node.Matcher(0), uint64(2000+100*matcher), network.ProposeMemberChange(node.Matcher(matcher), replacement))
+	}
+	amendment := protocoltest.SignLiveAmendment(network, 3000, protocol.SetParameters("batch_interval_ms", "50"))
+	require.ErrorIs(t, relay.Submit(*amendment), protocol.ErrRetiredSigners)
+	require.NoError(t, amendment.Sign(network, protocoltest.DeriveKey("matcher", 6)))
+	require.NoError(t, relay.Submit(*amendment))
+}
+
 func TestNodesStopBeforeAnUnknownRulesVersion(t *testing.T) {
 	c := startCluster(t)
 	// A ledger node that stopped would hold the matchers back before they reach their own limit.

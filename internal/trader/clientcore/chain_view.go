@@ -1,8 +1,6 @@
 package clientcore
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -32,12 +30,12 @@ const (
 	maxStandbyLeadBatches = 2
 )
 
-var errLostGateway = errors.New("a disaster recovery has lost the addition of a gateway")
-
 // chainView is what a client knows of the network's progress.
 type chainView struct {
 	network *protocol.Network
 	proofs  *ProofCache
+	// fileKeyBatch is the last replacement of a matcher key in Config.Network. Any of those may have taken effect.
+	fileKeyBatch uint64
 	// cutBatch is a lower bound on the network's last cut, unless the primary lies.
 	cutBatch uint64
 	// currentAt is the last time at which cutBatch was known to follow the network. A received frame
@@ -227,52 +225,4 @@ func (v *chainView) isCutLagging(now time.Time) bool {
 func (v *chainView) isCutStale(now time.Time) bool {
 	// Round strips the monotonic reading, which does not count a suspension of the machine.
 	return now.Round(0).Sub(v.currentAt) > maxGapBatches*v.getBatchInterval() || v.isCutLagging(now)
-}
-
-// adoptAmendments verifies and applies the amendments that the network file does not have yet.
-func (v *chainView) adoptAmendments(amendments [][]byte) error {
-	for len(v.network.Amendments) < len(amendments) {
-		amended, err := v.proofs.amendNetwork(v.network, amendments[len(v.network.Amendments)])
-		if err != nil {
-			return err
-		}
-		v.network = amended
-	}
-	return nil
-}
-
-// adoptLiveAmendments amends the network in place, so connections that share it verify each one once.
-func (v *chainView) adoptLiveAmendments(amendments [][]byte) error {
-	for _, encoded := range amendments {
-		var amendment protocol.LiveAmendment
-		if err := json.Unmarshal(encoded, &amendment); err != nil {
-			return fmt.Errorf("decode live amendment: %w", err)
-		}
-		adopt := v.network.Adopt
-		if held, index := v.network.LiveAmendments(), amendment.Sequence-1; index < uint32(len(held)) && !held[index].HasSameContent(&amendment) {
-			adopt = v.replaceLostAmendments
-		}
-		if err := adopt(&amendment); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// replaceLostAmendments takes an amendment that differs from the held one of its sequence number, as only a recovery may.
-// It leaves the shared network unchanged, because its other users assume that amendments are only added.
-func (v *chainView) replaceLostAmendments(recovery *protocol.LiveAmendment) error {
-	recovered, err := v.network.CloneWithRecovery(recovery)
-	switch {
-	case err != nil:
-		return err
-	case v.certifiedBatch >= recovery.EffectiveBatch:
-		// The plan of a recovery that never happened has valid signatures too.
-		return fmt.Errorf("live amendment %d resumes at batch %d, but batch %d was certified without it", recovery.Sequence, recovery.EffectiveBatch, v.certifiedBatch)
-	case recovered.CountGateways() < v.network.CountGateways():
-		return fmt.Errorf("%w: live amendment %d leaves %d of %d gateways; connect again with a current network file",
-			errLostGateway, recovery.Sequence, recovered.CountGateways(), v.network.CountGateways())
-	}
-	v.network = recovered
-	return nil
 }

@@ -299,11 +299,11 @@ func TestRecoveryReplacesALostAmendment(t *testing.T) {
 	require.False(t, h.isClosed)
 
 	protocoltest.Amend(recovered, 600, protocol.SetParameters("reveal_window_ms", "160"))
-	require.NoError(t, h.core.adoptLiveAmendments(recovered.EncodeLiveAmendments()))
-	require.Error(t, h.core.adoptLiveAmendments(stale.EncodeLiveAmendments()))
+	require.NoError(t, h.core.adoptLiveAmendments(recovered.EncodeLiveAmendments(), nil))
+	require.Error(t, h.core.adoptLiveAmendments(stale.EncodeLiveAmendments(), nil))
 	require.Len(t, h.core.Network().LiveAmendments(), 2)
 	beyondPlan := chainView{network: stale, certifiedBatch: 451}
-	require.ErrorContains(t, beyondPlan.adoptLiveAmendments(recovered.EncodeLiveAmendments()), "certified without it")
+	require.ErrorContains(t, beyondPlan.adoptLiveAmendments(recovered.EncodeLiveAmendments(), nil), "certified without it")
 }
 
 func TestClientThatIsTooOldForAnAmendmentSaysSo(t *testing.T) {

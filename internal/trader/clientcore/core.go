@@ -66,7 +66,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	if config.Network == nil {
 		return nil, errors.New("Config.Network is nil")
 	}
-	c := &Core{clock: clock{Environment: environment}, view: chainView{network: config.Network, proofs: proofs}}
+	c := &Core{clock: clock{Environment: environment}, view: chainView{network: config.Network, proofs: proofs, fileKeyBatch: config.Network.GetLastKeyReplacementBatch()}}
 	usesAllGateways := len(config.Gateways) == 0
 	config.applyDefaults(&c.clock)
 	if err := errors.Join(config.validate(), c.roster.addTraders(config.Traders)); err != nil {

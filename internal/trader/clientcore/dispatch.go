@@ -68,7 +68,7 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	case *kiwarav1.ServerMessage_SubkeyResponses:
 		return c.handleSubkeyResponses(body.SubkeyResponses)
 	case *kiwarav1.ServerMessage_LiveAmendments:
-		return c.adoptLiveAmendments(body.LiveAmendments.GetAmendments())
+		return c.adoptLiveAmendments(body.LiveAmendments.GetAmendments(), nil)
 	case *kiwarav1.ServerMessage_Progress:
 		return c.view.observeProgress(body.Progress, source == c.failover.primary, false, c.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
@@ -77,8 +77,8 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	return nil
 }
 
-func (c *Core) adoptLiveAmendments(amendments [][]byte) error {
-	err := c.view.adoptLiveAmendments(amendments)
+func (c *Core) adoptLiveAmendments(amendments [][]byte, cutCertificate []byte) error {
+	err := c.view.adoptLiveAmendments(amendments, cutCertificate)
 	if errors.Is(err, errLostGateway) {
 		c.Stop(err)
 	}
@@ -96,7 +96,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if err := c.view.adoptAmendments(hello.Amendments); err != nil {
 		return err
 	}
-	if err := c.adoptLiveAmendments(hello.LiveAmendments); err != nil {
+	if err := c.adoptLiveAmendments(hello.LiveAmendments, hello.Progress.GetCutCertificate()); err != nil {
 		return err
 	}
 	if err := c.view.network.CheckNotLost(c.view.settledBatch); err != nil {

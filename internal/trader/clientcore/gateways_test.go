@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -51,18 +50,4 @@ func TestStoredAmendmentOfAReplacedKeyIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	view := chainView{network: network, proofs: &ProofCache{}}
 	require.ErrorContains(t, view.adoptAmendments([][]byte{encoded}), "replaces the key of its signer matcher:0")
-}
-
-// Five replacements were proposed before the first took effect, so the client's last key_batch selects all of their old keys.
-func TestAmendmentOfKeysThatWereReplacedTogetherIsRefused(t *testing.T) {
-	network := testNetwork.Clone()
-	protocoltest.Amend(network, 1, protocol.SetParameters("rules_version", "3"))
-	for matcher := range network.Quorum() {
-		replacement := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("replacement", matcher).PublicKey(), Address: "new.example:7000"}
-		protocoltest.Amend(network, uint64(100*(matcher+1)), network.ProposeMemberChange(node.Matcher(matcher), replacement))
-	}
-	forged := network.Clone()
-	protocoltest.Amend(forged, 1_000_000, protocol.SetParameters("batch_interval_ms", "50"))
-	view := chainView{network: network, proofs: &ProofCache{}}
-	knownissue.ExpectFailure(t, 314, func(t testing.TB) { require.Error(t, view.adoptLiveAmendments(forged.EncodeLiveAmendments())) })
 }

@@ -122,6 +122,7 @@ export class ChainView {
 
   advanceCertified(batch: bigint): void {
     this.certifiedBatch = maxBatch(this.certifiedBatch, batch);
+    this.network.retireKeys(batch);
     this.advanceCut(batch);
   }
 

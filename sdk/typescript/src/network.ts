@@ -68,6 +68,7 @@ export interface Recovery {
   resumeBatch: bigint;
 }
 
+const NEW_FILE_ADVICE = "connect again with a current network file";
 const CHANGE_KINDS = ["parameters", "escrow-epoch", "placement", "member", "trader-key", "recovery"];
 
 /** What holds from the effective batch of one live amendment. */
@@ -87,6 +88,10 @@ export class Network {
   #file: NetworkFile;
   /** The parameters after each live amendment. */
   readonly #periods: Period[] = [];
+  /** The number of live amendments in the file that the caller supplied. No gateway can replace them. */
+  #fileAmendmentCount: number;
+  /** A matcher key that is replaced by this batch no longer vouches for a new amendment. */
+  #retiredBatch: number;
 
   constructor(file: NetworkFile) {
     this.#file = file;
@@ -98,6 +103,12 @@ export class Network {
     for (const amendment of file.live_amendments ?? []) {
       this.#appendPeriod(amendment);
     }
+    this.#fileAmendmentCount = this.#periods.length;
+    // Any replacement in the file may have taken effect.
+    const amendments = [...(file.amendments ?? []), ...(file.live_amendments ?? [])];
+    const retiresKey = (batch: number) =>
+      file.matchers.some((_, index) => this.#getMatcher(index, batch).key !== this.#getMatcher(index, batch - 1).key);
+    this.#retiredBatch = Math.max(0, ...amendments.map(({ effective_batch }) => effective_batch).filter(retiresKey));
   }
 
   /** Parses the contents of a network file. */
@@ -113,6 +124,18 @@ export class Network {
   /** The number of signatures in a certificate: 5 of 7. */
   get quorum(): number {
     return this.file.matchers.length - Math.floor((this.file.matchers.length - 1) / 3);
+  }
+
+  /** Returns an equal network that applies amendments independently. */
+  clone(): Network {
+    const clone = new Network({ ...this.#file, live_amendments: this.#periods.map(({ amendment }) => amendment) });
+    [clone.#fileAmendmentCount, clone.#retiredBatch] = [this.#fileAmendmentCount, this.#retiredBatch];
+    return clone;
+  }
+
+  /** Takes the batch of a verified certificate. */
+  retireKeys(batch: bigint): void {
+    this.#retiredBatch = Math.max(this.#retiredBatch, Number(batch));
   }
 
   /** Returns the parameters as of `batch`. Those in `file` are the genesis's. */
@@ -243,7 +266,7 @@ export class Network {
     const { sequence, key_batch, signatures, confirmations = [] } = amendment;
     const knownCount = this.#periods.length;
     if (checkRange("sequence", sequence, 1, knownCount + 1) <= knownCount) {
-      if (!this.#hasAmendment(amendment)) {
+      if (!this.hasAmendment(amendment)) {
         await this.#replaceLostAmendments(amendment, certifiedBatch);
       }
       return;
@@ -264,11 +287,30 @@ export class Network {
     );
     // Another client of this network may have applied it in the meantime.
     if (this.#periods.length === knownCount) {
+      this.#checkRemainingSigners(amendment, this);
       this.#appendPeriod(amendment);
     }
   }
 
-  #hasAmendment(amendment: LiveAmendment): boolean {
+  /**
+   * Throws unless f + 1 signers have keys that are not retired. Keys that were replaced together all verify under the
+   * key_batch of the last replacement. `signing` is the network under which the signatures are valid.
+   */
+  #checkRemainingSigners({ sequence, key_batch, signatures }: LiveAmendment, signing: Network): void {
+    const getEpoch = (network: Network, signer: number, batch: number) => network.#getMatcher(signer, batch).epoch ?? 0;
+    const remainingCount = signatures.filter(
+      ({ signer }) => getEpoch(signing, signer, key_batch) >= getEpoch(this, signer, this.#retiredBatch),
+    ).length;
+    const minCount = this.file.matchers.length - this.quorum + 1;
+    if (remainingCount < minCount) {
+      throw new Error(
+        `live amendment ${sequence}: too few of its signers' keys remain: ${remainingCount} are not replaced by batch ${this.#retiredBatch}, expected at least ${minCount}; if the network has it, ${NEW_FILE_ADVICE}`,
+      );
+    }
+  }
+
+  /** Reports whether the network has a live amendment that differs from `amendment` at most in its signatures. */
+  hasAmendment(amendment: LiveAmendment): boolean {
     const encode = (encoded: LiveAmendment) => bytesToHex(encodeLiveAmendment(encoded, false).toBytes());
     const held = this.#periods[amendment.sequence - 1];
     return held !== undefined && encode(held.amendment) === encode(amendment);
@@ -285,16 +327,23 @@ export class Network {
         `live amendment ${sequence} is ${change.kind} from batch ${effective_batch}, expected the known one or a recovery after batch ${certifiedBatch}`,
       );
     }
+    if (sequence <= this.#fileAmendmentCount) {
+      throw new Error(
+        `live amendment ${sequence} is a recovery, but the network file has another; if the network has been recovered, ${NEW_FILE_ADVICE}`,
+      );
+    }
     const kept = this.#periods.slice(0, sequence - 1).map(({ amendment }) => amendment);
     const recovered = new Network({ ...this.#file, live_amendments: kept });
+    recovered.#retiredBatch = this.#retiredBatch;
     await recovered.applyLiveAmendment(recovery);
+    this.#checkRemainingSigners(recovery, recovered);
     if (recovered.gateways.length < this.gateways.length) {
       throw new Error(
-        `a disaster recovery has lost the addition of a gateway: live amendment ${sequence} leaves ${recovered.gateways.length} of ${this.gateways.length} gateways; connect again with a current network file`,
+        `a disaster recovery has lost the addition of a gateway: live amendment ${sequence} leaves ${recovered.gateways.length} of ${this.gateways.length} gateways; ${NEW_FILE_ADVICE}`,
       );
     }
     // Another client of this network may have applied it in the meantime.
-    if (!this.#hasAmendment(recovery)) {
+    if (!this.hasAmendment(recovery)) {
       this.#periods.splice(0, Infinity, ...recovered.#periods);
       this.#file = { ...this.#file, live_amendments: [...kept, recovery] };
     }
@@ -330,6 +379,11 @@ export class Network {
       parameters: { ...(previous?.parameters ?? this.file.parameters), ...changed },
       recovery: lastBatch ? { lastBatch: BigInt(lastBatch), resumeBatch: BigInt(effective_batch) } : undefined,
     });
+  }
+
+  /** The known recoveries, oldest first. */
+  get recoveries(): Recovery[] {
+    return this.#periods.flatMap(({ recovery }) => recovery ?? []);
   }
 
   /** Returns the latest recovery that skips `batch`, among those that a gateway has sent. */

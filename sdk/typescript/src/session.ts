@@ -8,6 +8,7 @@ import { Failover, type FailoverHandler } from "./failover.js";
 import { GatewayOrder } from "./gateway-order.js";
 import type { Hello, ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import { encodeFrame, type Link, PROBE_ID_FLAG, type Request } from "./link.js";
+import { applyLiveAmendments } from "./live-amendments.js";
 import type { Network } from "./network.js";
 import { OverdueMonitor } from "./overdue-monitor.js";
 import { readElapsedMs } from "./timers.js";
@@ -173,7 +174,7 @@ export class Session implements FailoverHandler {
     } else if (requestId !== 0n || ["acknowledgments", "refusal", "subkeyResponses"].includes(body.case ?? "")) {
       await this.channels.get(requestId)?.handleMessage(body, link);
     } else if (body.case === "liveAmendments") {
-      await this.#applyLiveAmendments(body.value.amendments);
+      await applyLiveAmendments(this.view, body.value.amendments);
     } else if (body.case === "progress") {
       await this.view.observeProgress(body.value, link === this.primary, false);
     } else if (body.case === "authenticated" && body.value.failures[0]) {
@@ -218,7 +219,7 @@ export class Session implements FailoverHandler {
         await network.applyAmendment(amendment);
       }
     }
-    await this.#applyLiveAmendments(hello.liveAmendments);
+    await applyLiveAmendments(this.view, hello.liveAmendments, hello.progress?.cutCertificate);
     try {
       this.view.checkNotLost(this.view.settledBatch);
     } catch (error) {
@@ -238,13 +239,6 @@ export class Session implements FailoverHandler {
     if (link === this.primary) {
       this.resumeOnPrimary(link);
       await this.channels.get(0n)?.handleMessage({ case: "progress", value: hello.progress }, link);
-    }
-  }
-
-  async #applyLiveAmendments(amendments: Uint8Array[]): Promise<void> {
-    for (const encoded of amendments) {
-      const amendment = JSON.parse(new TextDecoder().decode(encoded));
-      await this.#options.network.applyLiveAmendment(amendment, this.view.certifiedBatch);
     }
   }
 

@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encodeLiveAmendment, type LiveAmendment } from "../src/amendment.js";
-import { createFixtureNetwork, signQuorum } from "./scripted-gateway.js";
+import { ChainView } from "../src/chain-view.js";
+import { applyLiveAmendments } from "../src/live-amendments.js";
+import { Network } from "../src/network.js";
+import { certifyCut, createFixtureNetwork, signQuorum } from "./scripted-gateway.js";
 
 function signAmendment(sequence: number, effectiveBatch: number, change: LiveAmendment["change"]): LiveAmendment {
   const network = createFixtureNetwork();
@@ -33,4 +36,58 @@ test("a signature that fails after an unknown amendment names that amendment", a
   const verifyAt = (batch: number) => network.verifyQuorum(batch, new Uint8Array(32), amendment.signatures);
   await assert.rejects(verifyAt(50), /too old for live amendment 1/);
   await assert.rejects(verifyAt(49), (error: Error) => !error.message.includes("too old"));
+});
+
+/** Returns replacements of `count` matchers' keys, in batches 100, 200 and so on, that all have key_batch 0. */
+function replaceKeysTogether(count: number): LiveAmendment[] {
+  return Array.from({ length: count }, (_, index) => {
+    const member = { node: `matcher:${index}`, name: "new", key: `0${index}`.repeat(32), epoch: "1", address: "new:1" };
+    return signAmendment(index + 1, 100 * (index + 1), { kind: "member", arguments: member });
+  });
+}
+
+const RECOVERY = { kind: "recovery", arguments: { last_batch: "20" } };
+const loadNetwork = (amendments: LiveAmendment[]) =>
+  new Network({ ...createFixtureNetwork().file, live_amendments: amendments });
+
+test("keys that the network file replaces together cannot sign another amendment", async () => {
+  const change = { kind: "parameters", arguments: { batch_interval_ms: "50" } };
+  await loadNetwork(replaceKeysTogether(2)).applyLiveAmendment(signAmendment(3, 9000, change));
+  const network = loadNetwork(replaceKeysTogether(3));
+  await assert.rejects(network.applyLiveAmendment(signAmendment(4, 9000, change)), /2 are not replaced by batch 300/);
+});
+
+test("keys that a gateway reports as replaced retire with their batch", async () => {
+  const view = new ChainView(createFixtureNetwork());
+  for (const amendment of replaceKeysTogether(5)) {
+    await view.network.applyLiveAmendment(amendment);
+  }
+  view.advanceCertified(300n);
+  for (const forged of [signAmendment(6, 9000, { kind: "escrow-epoch" }), signAmendment(1, 9000, RECOVERY)]) {
+    await assert.rejects(view.network.applyLiveAmendment(forged), /too few of its signers' keys remain/);
+  }
+});
+
+test("a recovery from a gateway drops no amendment of the network file", async () => {
+  const network = loadNetwork(replaceKeysTogether(1));
+  await assert.rejects(network.applyLiveAmendment(signAmendment(1, 451, RECOVERY)), /the network file has another/);
+});
+
+/** Offers a new client the plan that resumes at batch 451, and returns the number of recoveries that it then has. */
+async function offerPlan(cutBatch?: number, epoch?: number): Promise<number> {
+  const view = new ChainView(createFixtureNetwork());
+  const certificate = cutBatch ? certifyCut(view.network, cutBatch, 0, epoch) : undefined;
+  const plan = Buffer.from(JSON.stringify(signAmendment(1, 451, RECOVERY)));
+  await applyLiveAmendments(view, [plan], certificate).catch(() => {});
+  return view.network.recoveries.length;
+}
+
+test("an abandoned plan is refused", async () => {
+  const recoveryCounts = await Promise.all([offerPlan(), offerPlan(450), offerPlan(451, 1), offerPlan(451, 1001)]);
+  assert.deepEqual(recoveryCounts, [0, 0, 0, 1]);
+});
+
+test("known bug 700: under trader reveals, an abandoned plan is adopted after its resume batch", async () => {
+  const recoveryCount = await offerPlan(600);
+  assert.throws(() => assert.equal(recoveryCount, 0));
 });

@@ -40,8 +40,8 @@ export function signQuorum(network: Network, digest: Uint8Array): MatcherSignatu
   });
 }
 
-function certifyCut(network: Network, batch: number, timeMs = Date.now()): Uint8Array {
-  const header = encodeCutHeader({ batch, time_ms: timeMs, root: "00".repeat(32) });
+export function certifyCut(network: Network, batch: number, timeMs = Date.now(), epoch?: number): Uint8Array {
+  const header = encodeCutHeader({ batch, time_ms: timeMs, root: "00".repeat(32), epoch });
   const signatures = signQuorum(network, network.computeDigest("cut", header));
   header.writeUint("count", network.quorum, 1);
   for (const { signer, signature } of signatures) {

@@ -1,0 +1,39 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrRetiredSigners marks an amendment that replaced keys and f faulty matchers could have signed by themselves.
+var ErrRetiredSigners = errors.New("too few of its signers' keys remain")
+
+// GetLastKeyReplacementBatch returns the batch from which n's amendments have replaced every matcher key that they replace, or 0.
+func (n *Network) GetLastKeyReplacementBatch() (batch uint64) {
+	for _, change := range n.schedule.Load().listKeyChanges(&n.Topology) {
+		batch = max(batch, change.effectiveBatch)
+	}
+	for i := range n.Amendments {
+		if amendment := &n.Amendments[i]; amendment.Member.Epoch != amendment.Previous.Epoch {
+			batch = max(batch, amendment.EffectiveBatch)
+		}
+	}
+	return batch
+}
+
+// CheckRemainingSigners returns ErrRetiredSigners unless f + 1 of a's signers have keys that held does not replace by retiredBatch.
+// signing is the network under which a's signatures are valid. It differs from held only if a is a recovery that has lost amendments.
+func (a *LiveAmendment) CheckRemainingSigners(signing, held *Network, retiredBatch uint64) error {
+	remainingCount := 0
+	for _, signed := range a.Signatures {
+		signer := int(signed.Signer)
+		if signer < len(held.Matchers) && signing.MatcherAt(signer, a.KeyBatch).Epoch >= held.MatcherAt(signer, retiredBatch).Epoch {
+			remainingCount++
+		}
+	}
+	if remainingCount > held.MaxFaulty() {
+		return nil
+	}
+	return fmt.Errorf("%w: %d are not replaced by batch %d, expected at least %d",
+		ErrRetiredSigners, remainingCount, min(retiredBatch, held.GetLastKeyReplacementBatch()), held.MaxFaulty()+1)
+}

@@ -1,0 +1,116 @@
+package clientcore
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const newFileAdvice = "connect again with a current network file"
+
+var errLostGateway = errors.New("a disaster recovery has lost the addition of a gateway")
+
+// adoptAmendments verifies and applies the amendments that the network file does not have yet.
+func (v *chainView) adoptAmendments(amendments [][]byte) error {
+	for len(v.network.Amendments) < len(amendments) {
+		amended, err := v.proofs.amendNetwork(v.network, amendments[len(v.network.Amendments)])
+		if err != nil {
+			return err
+		}
+		v.network = amended
+	}
+	return nil
+}
+
+// adoptLiveAmendments adopts all of encodedAmendments or none. A new recovery needs cutCertificate, which only a Hello has.
+//
+// It amends the network in place, so connections that share it verify each amendment once. After a recovery that has lost
+// amendments it leaves the shared network unchanged, because its other users assume that amendments are only added.
+func (v *chainView) adoptLiveAmendments(encodedAmendments [][]byte, cutCertificate []byte) error {
+	candidate := v.network.Clone()
+	var added []*protocol.LiveAmendment
+	var hasRecovery, hasLostAmendments bool
+	for _, encoded := range encodedAmendments {
+		amendment := &protocol.LiveAmendment{}
+		if err := json.Unmarshal(encoded, amendment); err != nil {
+			return fmt.Errorf("decode live amendment: %w", err)
+		}
+		held, index := candidate.LiveAmendments(), amendment.Sequence-1
+		isTaken := index < uint32(len(held))
+		if isTaken && held[index].HasSameContent(amendment) {
+			continue
+		}
+		amended, err := v.cloneWithAmendment(candidate, amendment, isTaken)
+		if err != nil {
+			return err
+		}
+		candidate, added = amended, append(added, amendment)
+		hasRecovery = hasRecovery || amendment.Change.Kind == protocol.ChangeRecovery
+		hasLostAmendments = hasLostAmendments || isTaken
+	}
+	if hasRecovery {
+		if err := v.verifyResumption(candidate, cutCertificate); err != nil {
+			return err
+		}
+	}
+	if hasLostAmendments {
+		return v.replaceNetwork(candidate)
+	}
+	for _, amendment := range added {
+		if err := v.network.AdoptFinalized(amendment); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cloneWithAmendment verifies amendment. isTaken says that held has another with its sequence number, which only a recovery may replace.
+func (v *chainView) cloneWithAmendment(held *protocol.Network, amendment *protocol.LiveAmendment, isTaken bool) (amended *protocol.Network, err error) {
+	if isTaken {
+		amended, err = v.cloneWithRecovery(held, amendment)
+	} else {
+		amended = held.Clone()
+		err = amended.Adopt(amendment)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Keys that were replaced together all verify under the key_batch of the last replacement.
+	if err := amendment.CheckRemainingSigners(amended, held, max(v.fileKeyBatch, v.certifiedBatch)); err != nil {
+		return nil, fmt.Errorf("live amendment %d: %w; if the network has it, %s", amendment.Sequence, err, newFileAdvice)
+	}
+	return amended, nil
+}
+
+// cloneWithRecovery allows for the plan of a recovery that never ran, whose signatures are valid too.
+func (v *chainView) cloneWithRecovery(held *protocol.Network, recovery *protocol.LiveAmendment) (*protocol.Network, error) {
+	recovered, err := held.CloneWithRecovery(recovery)
+	switch {
+	case err != nil:
+		return nil, err
+	case v.certifiedBatch >= recovery.EffectiveBatch:
+		return nil, fmt.Errorf("live amendment %d resumes at batch %d, but batch %d was certified without it", recovery.Sequence, recovery.EffectiveBatch, v.certifiedBatch)
+	case int(recovery.Sequence) <= len(held.Confirmed):
+		return nil, fmt.Errorf("live amendment %d is a recovery, but the network file has another; if the network has been recovered, %s", recovery.Sequence, newFileAdvice)
+	}
+	return recovered, nil
+}
+
+// verifyResumption returns an error unless cutCertificate can be a cut of recovered after its last recovery.
+func (v *chainView) verifyResumption(recovered *protocol.Network, cutCertificate []byte) error {
+	header, err := v.proofs.verifyCertificate(recovered, cutCertificate)
+	if err != nil {
+		return fmt.Errorf("a new recovery needs a hello with a valid cut_certificate: %w", err)
+	}
+	return recovered.CheckResumed(header)
+}
+
+func (v *chainView) replaceNetwork(recovered *protocol.Network) error {
+	if recovered.CountGateways() < v.network.CountGateways() {
+		return fmt.Errorf("%w: it leaves %d of %d gateways; %s", errLostGateway, recovered.CountGateways(), v.network.CountGateways(), newFileAdvice)
+	}
+	v.network = recovered
+	return nil
+}

@@ -1,0 +1,97 @@
+package clientcore
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// replaceKeysTogether returns testNetwork with replacements of matcherCount keys, in batches 100, 200 and so on, that all have key_batch 0.
+func replaceKeysTogether(matcherCount int) *protocol.Network {
+	network := testNetwork.Clone()
+	protocoltest.Amend(network, 1, protocol.SetParameters("rules_version", "3"))
+	for matcher := range matcherCount {
+		replacement := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("replacement", matcher).PublicKey(), Address: "new.example:7000"}
+		protocoltest.Amend(network, uint64(100*(matcher+1)), network.ProposeMemberChange(node.Matcher(matcher), replacement))
+	}
+	return network
+}
+
+// cloneAmended signs change with the original keys of the first five matchers.
+func cloneAmended(network *protocol.Network, effectiveBatch uint64, change protocol.Change) *protocol.Network {
+	amended := network.Clone()
+	protocoltest.Amend(amended, effectiveBatch, change)
+	return amended
+}
+
+// dialWithFile returns a client whose network file has the BuildFile of network.
+func dialWithFile(t *testing.T, network *protocol.Network, epoch uint32) *harness {
+	published, err := protocol.NewNetwork(network.BuildFile())
+	require.NoError(t, err)
+	return dialHarness(t, Config{Network: published, Gateways: []int{0, 1}}, epoch)
+}
+
+func TestAmendmentOfKeysThatWereReplacedTogetherIsRefused(t *testing.T) {
+	for replacedCount, expected := range map[int]error{2: nil, 3: protocol.ErrRetiredSigners, 5: protocol.ErrRetiredSigners} {
+		network := replaceKeysTogether(replacedCount)
+		amended := cloneAmended(network, 1_000_000, protocol.SetParameters("batch_interval_ms", "50"))
+		require.ErrorIs(t, dialWithFile(t, network, 0).core.adoptLiveAmendments(amended.EncodeLiveAmendments(), nil), expected)
+		require.NoError(t, dialWithFile(t, amended, 0).core.adoptLiveAmendments(amended.EncodeLiveAmendments(), nil), "a current file")
+	}
+}
+
+func TestKeysThatAGatewayReportsAsReplacedRetireWithTheirBatch(t *testing.T) {
+	network := replaceKeysTogether(5)
+	amended := cloneAmended(network, 1_000_000, protocol.SetParameters("batch_interval_ms", "50"))
+	for certifiedBatch, expected := range map[uint64]error{299: nil, 300: protocol.ErrRetiredSigners} {
+		core := dialWithFile(t, testNetwork, 0).core
+		require.NoError(t, core.adoptLiveAmendments(network.EncodeLiveAmendments(), nil))
+		core.view.advanceCertified(certifiedBatch)
+		require.ErrorIs(t, core.adoptLiveAmendments(amended.EncodeLiveAmendments(), nil), expected)
+	}
+}
+
+func TestReplacedKeysCannotUndoTheirReplacementWithARecovery(t *testing.T) {
+	forged := cloneAmended(replaceKeysTogether(0), 9000, protocol.Recovery{LastBatch: 20}.Change())
+	h := dialWithFile(t, testNetwork, 0)
+	require.NoError(t, h.core.adoptLiveAmendments(replaceKeysTogether(5).EncodeLiveAmendments(), nil))
+	h.core.view.advanceCertified(600)
+	require.ErrorIs(t, h.core.adoptLiveAmendments(forged.EncodeLiveAmendments(), h.newCertifiedProgress(9000).CutCertificate), protocol.ErrRetiredSigners)
+}
+
+func TestAbandonedPlanIsRefused(t *testing.T) {
+	const resumeBatch = 451
+	abandoned := cloneAmended(testNetwork, resumeBatch, protocol.Recovery{LastBatch: 20}.Change())
+	for _, test := range []struct {
+		cutBatch              uint64
+		epoch                 uint32
+		expectedRecoveryCount int
+	}{{resumeBatch - 1, 0, 0}, {resumeBatch, 1, 0}, {resumeBatch, 1001, 1}} {
+		h := dialWithFile(t, testNetwork, test.epoch)
+		require.Error(t, h.core.adoptLiveAmendments(abandoned.EncodeLiveAmendments(), nil))
+		h.deliverHello(abandoned, h.newCertifiedProgress(test.cutBatch))
+		require.Len(t, h.core.Network().ListRecoveries(), test.expectedRecoveryCount, "%+v", test)
+	}
+}
+
+func TestRecoveryFromAGatewayDropsNoAmendmentOfTheNetworkFile(t *testing.T) {
+	moved := testNetwork.Gateways[0]
+	moved.ClientAddress = "moved.example:7000"
+	network := amendMember(node.Gateway(0), moved, 500)
+	h := dialWithFile(t, network, 0)
+	h.deliverHello(cloneAmended(testNetwork, 451, protocol.Recovery{LastBatch: 20}.Change()), h.newCertifiedProgress(600))
+	require.Equal(t, network.LiveAmendments(), h.core.Network().LiveAmendments())
+	require.NoError(t, h.core.err)
+}
+
+// Under trader reveals, a cut of the network that abandoned the plan does not differ from one of a recovered network.
+func TestAbandonedPlanIsRefusedAfterItsResumeBatch(t *testing.T) {
+	h := dialWithFile(t, testNetwork, 0)
+	h.deliverHello(cloneAmended(testNetwork, 451, protocol.Recovery{LastBatch: 20}.Change()), h.newCertifiedProgress(600))
+	knownissue.ExpectFailure(t, 700, func(t testing.TB) { require.Empty(t, h.core.Network().ListRecoveries()) })
+}
