@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // maxClockLead is how far this machine's clock may be ahead of the matchers' clocks before a wait for a cut is overdue.
@@ -20,6 +21,8 @@ type cutBound struct {
 	firstBatch uint64
 	// cuts holds the later cuts from startMS on, oldest first.
 	cuts []protocol.CutHeader
+	// ownBatch, if not 0, included a chunk that a gateway sent after startTime.
+	ownBatch uint64
 	// settledBatch is the highest that isOverdue has seen, first at settledAt.
 	settledBatch uint64
 	settledAt    time.Time
@@ -43,6 +46,15 @@ func (b *cutBound) observeCut(cut protocol.CutHeader, now time.Time) (batch uint
 		return 0, false
 	}
 	return b.cuts[0].Batch, true
+}
+
+// observeOwnCut takes a gateway's reply to a query that was sent at queriedAt, and returns a bound that needs no wall clock.
+// It rests on that gateway's word, as its history does.
+func (b *cutBound) observeOwnCut(ownCut *kiwarav1.OwnCut, queriedAt time.Time) (batch uint64, isKnown bool) {
+	if b.ownBatch == 0 && ownCut.ChunkAgeUs <= uint64(queriedAt.Sub(b.startTime).Microseconds()) {
+		b.ownBatch = ownCut.Batch
+	}
+	return b.ownBatch, b.ownBatch != 0
 }
 
 // isOverdue reports whether the gateway's settledBatch has not risen for timeout, or the wait has outlasted maxClockLead by timeout.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // The network cuts batch 1,000 at the start. The gateway is at batch 100, passes 200 and 300 while it catches up, and then follows.
@@ -52,8 +52,16 @@ func TestCutWaitOutlastsAClockLeadWhileBatchesSettle(t *testing.T) {
 	require.Equal(t, 9*time.Second, elapsed)
 }
 
-func TestCutWaitSucceedsWithAnyClockLead(t *testing.T) {
-	elapsed, isKnown := simulateCutWait(2*time.Minute, time.Hour)
-	require.LessOrEqual(t, elapsed, 68*time.Second)
-	knownissue.ExpectFailure(t, 309, func(t testing.TB) { require.True(t, isKnown) })
+func TestOwnCutCountsOnlyIfItsChunkFollowsTheCall(t *testing.T) {
+	bound := newCutBound(time.Unix(1_800_000_000, 0))
+	queriedAt := bound.startTime.Add(time.Second)
+	for _, ownCut := range []*kiwarav1.OwnCut{{}, {Batch: 100, ChunkAgeUs: 1_000_001}} {
+		_, isKnown := bound.observeOwnCut(ownCut, queriedAt)
+		require.False(t, isKnown, ownCut)
+	}
+	for _, ownBatch := range []uint64{101, 102} {
+		batch, isKnown := bound.observeOwnCut(&kiwarav1.OwnCut{Batch: ownBatch, ChunkAgeUs: 1_000_000}, queriedAt)
+		require.True(t, isKnown)
+		require.EqualValues(t, 101, batch, "a later chunk must not prolong the wait")
+	}
 }

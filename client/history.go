@@ -26,7 +26,7 @@ type HistoryQuery struct {
 	Trader TraderID
 	// The range is inclusive. A LastBatch of 0 means the latest settled batch. The read ends before any other LastBatch
 	// only if a cut from after the call shows that it had not settled. Without such a cut, it fails with UNAVAILABLE.
-	// If this machine's clock is ahead, the read waits that much longer for the cut, up to a minute.
+	// With a gateway of release 0.4.0, the read waits as much longer for the cut as this machine's clock is ahead, up to a minute.
 	FirstBatch, LastBatch uint64
 	NewestFirst           bool
 	// Kinds is empty for every kind. RecordFill selects fills, and RecordPosting balance changes.
@@ -70,14 +70,18 @@ func (c *Client) limitToSettled(ctx context.Context, lastBatch uint64) (uint64, 
 	bound := newCutBound(time.Now())
 	timeout := catchUpTimeout + catchUpBatches*c.Network().ParametersAt(c.SettledBatch()+1).BatchInterval()
 	var isCurrent bool
-	err := c.pollProgress(ctx, func(settledBatch uint64) bool {
+	err := c.pollProgress(ctx, true, func(progress *kiwarav1.Progress, queriedAt time.Time) bool {
 		cutBatch, isKnown := bound.observeCut(c.connection.GetCertifiedCut(), time.Now())
+		if progress.OwnCut != nil {
+			cutBatch, isKnown = bound.observeOwnCut(progress.OwnCut, queriedAt)
+		}
+		settledBatch := progress.SettledBatch
 		isCurrent = settledBatch >= lastBatch || isKnown && settledBatch >= cutBatch
 		return isCurrent || bound.isOverdue(settledBatch, time.Now(), timeout)
 	})
 	if err == nil && !isCurrent {
-		message := fmt.Sprintf("LastBatch is %d, but the gateway is at batch %d, and in %d ms has settled no batch that was cut after the call by this machine's clock; "+
-			"retry, read up to that batch, or correct the clock if it is more than %d s ahead",
+		message := fmt.Sprintf("LastBatch is %d, but the gateway is at batch %d, and in %d ms has settled no batch that is known to be cut after the call; "+
+			"retry, or read up to that batch; a gateway of release 0.4.0 also needs this machine's clock to be less than %d s ahead",
 			lastBatch, c.SettledBatch(), time.Since(bound.startTime).Milliseconds(), maxClockLead/time.Second)
 		err = &Error{Code: kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: message}
 	}

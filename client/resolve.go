@@ -112,28 +112,33 @@ func (c *Client) WaitForEarlierBatches(ctx context.Context) error {
 // waitBeyondCurrentCut waits until the network's last cut and batchCount further batches have settled.
 func (c *Client) waitBeyondCurrentCut(ctx context.Context, batchCount uint64) error {
 	bound := newCutBound(time.Now())
-	return c.pollProgress(ctx, func(settledBatch uint64) bool {
+	return c.pollProgress(ctx, false, func(progress *kiwarav1.Progress, _ time.Time) bool {
 		cutBatch, isKnown := bound.observeCut(c.connection.GetCertifiedCut(), time.Now())
-		return isKnown && settledBatch >= cutBatch+batchCount
+		return isKnown && progress.SettledBatch >= cutBatch+batchCount
 	})
 }
 
 // GetProgress returns the gateway's latest cut and settled batch, and brings SettledBatch up to date.
 // The settled batch is never above the last certified cut.
 func (c *Client) GetProgress(ctx context.Context) (*kiwarav1.Progress, error) {
-	body := &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{Certificate: true}}
+	return c.queryProgress(ctx, false)
+}
+
+func (c *Client) queryProgress(ctx context.Context, needsOwnCut bool) (*kiwarav1.Progress, error) {
+	body := &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{Certificate: true, OwnCut: needsOwnCut}}
 	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetProgress)
 }
 
 func (c *Client) waitUntilSettled(ctx context.Context, batch uint64) error {
-	return c.pollProgress(ctx, func(settledBatch uint64) bool { return settledBatch >= batch })
+	return c.pollProgress(ctx, false, func(progress *kiwarav1.Progress, _ time.Time) bool { return progress.SettledBatch >= batch })
 }
 
-// pollProgress returns once isReached accepts the gateway's settled batch. The settlement stream cannot replace it, because it skips batches.
-func (c *Client) pollProgress(ctx context.Context, isReached func(settledBatch uint64) bool) error {
+// pollProgress returns once isReached accepts the gateway's progress. The settlement stream cannot replace it, because it skips batches.
+func (c *Client) pollProgress(ctx context.Context, needsOwnCut bool, isReached func(progress *kiwarav1.Progress, queriedAt time.Time) bool) error {
 	for {
-		progress, err := c.GetProgress(ctx)
-		if err != nil || isReached(progress.SettledBatch) {
+		queriedAt := time.Now()
+		progress, err := c.queryProgress(ctx, needsOwnCut)
+		if err != nil || isReached(progress, queriedAt) {
 			return err
 		}
 		select {

@@ -8,5 +8,14 @@
 - **Regression.** At first the timeout ran from the call. An independent test of the SDKs showed that with a clock 15 s ahead, every read up to a future batch failed after 8 s, although the docs allow 60 s.
   The timeout now restarts with each settled batch. Accepting any advancing gateway would have been quicker, but one that is 15 s behind looks the same as that clock, and its history is incomplete.
 - **Cost.** One progress query if the client has not seen `LastBatch`. A read up to a future batch takes one to two batches longer, plus the clock's lead: 16 s with a lead of 15 s, against 3 ms in 0.4.0. It fails while the network is stopped.
-- **Still open.** With a clock over 68 s ahead, which trader reveals allow, such a read fails, and the error names the clock. `TestCutWaitSucceedsWithAnyClockLead` is expected to fail.
 - **Tests.** `testHistoryThroughStaleGateway` and `TestCutWaitOutlastsAClockLeadWhileBatchesSettle` in `client`, and `sdk/typescript/test/stale-gateway.test.ts`.
+
+## Without a clock
+
+- **Symptom.** With a clock over 68 s ahead, a read up to a future batch still failed.
+- **Fix.** A cut that includes a chunk was made after that chunk was sent. On request, a gateway names the last cut that included one of its own chunks, and that chunk's age by its monotonic clock. An idle gateway sends an empty chunk for it.
+  Both SDKs wait for a chunk that is younger than the call. That also ends the reliance on a clock that is not behind.
+- **Rejected.** The gateway's wall clock: a paused machine resumes with an old clock and old cuts at once. No limit on the wait: it would last as long as the clock's lead.
+- **Cost.** Two new fields, and at most one pending empty chunk per gateway while such reads wait. With a gateway of 0.4.0 the SDKs still compare clocks.
+  The age is the gateway's word, as the completeness of its history is. `WaitForEarlierEnvelopes` keeps the certified time, so it is still slower with a clock that is ahead, but never fails for it.
+- **Tests.** `TestOwnCutFollowsARequestOnlyWhileTheGatewayReachesTheMatchers`, `TestOwnCutCountsOnlyIfItsChunkFollowsTheCall`, and "a history ends at a cut of the gateway's own chunk" in `stale-gateway.test.ts`.

@@ -214,6 +214,10 @@ func (s *Session) handleRequest(request *request) {
 		}
 		s.knowsEscrow = s.knowsEscrow || body.GetProgress.GetCertificate()
 		progress := s.describeProgress(body.GetProgress.GetCertificate())
+		if body.GetProgress.GetOwnCut() {
+			g.ingest.RequestOwnCut()
+			progress.OwnCut = s.describeOwnCut()
+		}
 		s.SendMessage(message.RequestId, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Progress{Progress: progress}})
 	case *kiwarav1.ClientMessage_RequestSubkeys:
 		s.knowsEscrow = true

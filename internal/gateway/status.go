@@ -109,12 +109,22 @@ func (s *Session) describeProgress(hasCertificate bool) *kiwarav1.Progress {
 	return progress
 }
 
+func (s *Session) describeOwnCut() *kiwarav1.OwnCut {
+	cut := s.gateway.ingest.GetLatestCut()
+	return &kiwarav1.OwnCut{Batch: cut.LastOwnBatch, ChunkAgeUs: uint64(max(s.loop.Now()-cut.LastOwnSentAt, 0).Microseconds())}
+}
+
 // describeNetwork runs on the read loop, which must encode the result at once.
 func (g *Gateway) describeNetwork() *kiwarav1.NetworkStatus {
 	status := &kiwarav1.NetworkStatus{
 		Progress: g.describeProgress(g.loops.Read.Now(), false), ShardBatches: g.reads.ledger.ShardBatches(), MatchersConnected: g.ingest.GetMatchersConnected(),
 		PendingEnvelopes: uint32(g.ingest.CountPendingEnvelopes()), ConnectionCount: uint32(g.sessions.CountSessions()),
 		DisagreeingMatchers: g.ingest.ListDissenters(g.loops.Read.Now()),
+	}
+	for matcher := range g.config.Network.Matchers {
+		if g.loops.Read.PeerLimits().IsPeerSuspended(node.Matcher(matcher)) {
+			status.SuspendedMatchers = append(status.SuspendedMatchers, uint32(matcher))
+		}
 	}
 	for _, recent := range g.reads.recent {
 		status.Batches = append(status.Batches, recent.status)

@@ -59,6 +59,21 @@ func TestRestartedGatewayServesNoBatchBeforeOneThatACutProvesSettled(t *testing.
 	cluster.WaitUntil("the gateway is ready", func() bool { return cluster.Gateways[0].Status().Ready })
 }
 
+func TestOwnCutFollowsARequestOnlyWhileTheGatewayReachesTheMatchers(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0)
+	for _, reachesMatchers := range []bool{true, false} {
+		cluster.RunFor(time.Second)
+		cluster.Intercept = func(packet *nodetest.Packet) bool { return reachesMatchers || packet.Kind != node.KindChunk }
+		requestedAt := cluster.Now()
+		before := client.callGateway(&kiwarav1.GetProgress{OwnCut: true}).GetProgress()
+		cluster.RunFor(time.Second)
+		after := client.callGateway(&kiwarav1.GetProgress{OwnCut: true}).GetProgress().OwnCut
+		require.Equal(t, reachesMatchers, after.Batch > before.CutBatch)
+		require.Equal(t, reachesMatchers, after.ChunkAgeUs <= uint64((cluster.Now()-requestedAt).Microseconds()))
+	}
+}
+
 func TestGatewayRestartsWhileALedgerNodeIsDown(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	cluster.StopNode(node.Ledger(0))
@@ -99,4 +114,12 @@ func TestGatewayClosesSessionsOnceBatchesCanSettleWithoutIt(t *testing.T) {
 	cluster.StopNode(node.Matcher(4))
 	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, client.waitForClose())
 	require.Contains(t, cluster.Gateways[0].Status().Reason, "may be out of date")
+}
+
+func TestNetworkStatusListsSuspendedMatchers(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0)
+	cluster.StopNode(node.Matcher(1))
+	cluster.GetEnvironment(node.Gateway(0)).SuspendPeer(node.Matcher(2), nil)
+	require.Equal(t, []uint32{2}, client.callGateway(&kiwarav1.GetNetworkStatus{}).GetNetworkStatus().SuspendedMatchers)
 }

@@ -12,6 +12,8 @@ type PeerLimits interface {
 	RecordSnapshot(byteCount int)
 	// SuspendPeer makes the node read peer only once a second for a while.
 	SuspendPeer(peer ID, cause error)
+	// IsPeerSuspended reports whether peer is connected, but was reported to the core as disconnected for what it has sent.
+	IsPeerSuspended(peer ID) bool
 }
 
 // NoPeerLimits is the PeerLimits of an Environment without a transport.
@@ -28,6 +30,9 @@ func (NoPeerLimits) RecordSnapshot(int) {}
 
 // SuspendPeer implements PeerLimits.
 func (NoPeerLimits) SuspendPeer(ID, error) {}
+
+// IsPeerSuspended implements PeerLimits.
+func (NoPeerLimits) IsPeerSuspended(ID) bool { return false }
 
 // RejectMessage records a message that no correct node of this release or the previous one could
 // have sent, and suspends its sender.

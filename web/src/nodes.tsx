@@ -32,7 +32,7 @@ export function NodesPanel({ network, status, isStopped, isConnected, isDemo }: 
         columns={{
           Matcher: (matcher) => matchers[matcher]?.name,
           Link: (matcher) =>
-            isConnected ? <LinkState isUp={status.matchersConnected[matcher]} /> : <span class="muted">unknown</span>,
+            isConnected ? <LinkState status={status} matcher={matcher} /> : <span class="muted">unknown</span>,
           "In recent results": (matcher) => <SignerShare status={status} matcher={matcher} />,
           ...(states &&
             isConnected && {
@@ -54,9 +54,11 @@ export function NodesPanel({ network, status, isStopped, isConnected, isDemo }: 
   );
 }
 
-/** A gateway reports a matcher that it has suspended for an invalid message as disconnected. */
-function LinkState({ isUp }: { isUp?: boolean }) {
-  return isUp ? <span class="positive">up</span> : <span class="negative">down or suspended</span>;
+function LinkState({ status, matcher }: { status: NetworkStatus; matcher: number }) {
+  if (status.matchersConnected[matcher]) {
+    return <span class="positive">up</span>;
+  }
+  return <span class="negative">{status.suspendedMatchers.includes(matcher) ? "suspended" : "down"}</span>;
 }
 
 function SignerShare({ status, matcher }: { status: NetworkStatus; matcher: number }) {

@@ -70,7 +70,9 @@ function findStopCause(network: Network, status: NetworkStatus): string {
   const settledBatch = progress?.settledBatch ?? 0n;
   const connectedCount = matchersConnected.filter(Boolean).length;
   if (connectedCount < network.quorum) {
-    return `${connectedCount} of ${matchersConnected.length} matchers are up, and ${network.quorum} are needed. The others are down, or suspended for an invalid message`;
+    const suspendedCount = status.suspendedMatchers.length;
+    const suspensions = suspendedCount > 0 ? `. The gateway has suspended ${suspendedCount} of the others` : "";
+    return `${connectedCount} of ${matchersConnected.length} matchers are up, and ${network.quorum} are needed${suspensions}`;
   }
   if (unreachableShard !== undefined) {
     return `most replicas of ledger shard ${unreachableShard} are unreachable`;

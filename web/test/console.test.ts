@@ -209,15 +209,17 @@ test("a disconnected console claims no state, and a replaced network leaves no c
   assert.equal(await tab.getByRole("button").count(), 0);
 });
 
-test("known bug 329: a matcher that is down is not told apart from a suspended one", async (context) => {
+test("a matcher that is down is told apart from a suspended one", async (context) => {
   const { tab, proxy } = await openProxiedTab(context);
   proxy.editReply = ({ body }) => {
     if (body.case === "networkStatus") {
-      body.value.matchersConnected.fill(false, 0, 1);
+      body.value.matchersConnected.fill(false, 0, 2);
+      body.value.suspendedMatchers = [1];
     }
   };
-  const linkState = await tab.getByRole("table", { name: "Matchers" }).getByText("down").first().innerText();
-  assert.throws(() => assert.equal(linkState, "down"));
+  const rows = tab.getByRole("table", { name: "Matchers" }).locator("tbody tr");
+  await rows.nth(0).getByText("down", { exact: true }).waitFor();
+  await rows.nth(1).getByText("suspended", { exact: true }).waitFor();
 });
 
 test("a fraction is not a quantity or a price", async () => {

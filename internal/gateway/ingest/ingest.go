@@ -46,6 +46,9 @@ type Cut struct {
 	Certificate []byte
 	// FirstOwnBatch, if not 0, included a chunk of this process, and so was cut after its start.
 	FirstOwnBatch uint64
+	// LastOwnBatch, if not 0, included a chunk that was first sent at LastOwnSentAt, and so was cut after that.
+	LastOwnBatch  uint64
+	LastOwnSentAt time.Duration
 	// StartBatch is the latest cut at the start of this process. It is 0 until the retained notices, which
 	// matchers send oldest first, are verified. firstNoticeBatch is the batch of the first of them.
 	StartBatch, firstNoticeBatch uint64
@@ -60,6 +63,8 @@ type Ingest struct {
 	config    Config
 	onCut     func(*protocol.CutCertificate)
 	latestCut atomic.Pointer[Cut]
+	// needsOwnCut is set from RequestOwnCut until the next tick.
+	needsOwnCut atomic.Bool
 
 	matchers  *matcherLinks
 	control   *flowControl
@@ -183,11 +188,17 @@ func (i *Ingest) SendProbe() {
 	}
 }
 
+// RequestOwnCut makes the next tick send a chunk unless one is pending, so that Cut.LastOwnBatch advances. It is safe for concurrent use.
+func (i *Ingest) RequestOwnCut() { i.needsOwnCut.Store(true) }
+
 // handleTick runs twice per batch interval.
 func (i *Ingest) handleTick() {
 	interval := i.getParameters().BatchInterval()
 	if needsNotice := i.chain.retryChunks(interval); needsNotice || i.GetLatestCut().Batch == 0 {
 		i.notices.requestNoticesInRotation()
+	}
+	if i.needsOwnCut.Swap(false) && i.GetLatestCut().Batch != 0 && len(i.chain.chunks) == 0 && !i.IsDraining() {
+		i.chain.sendChunk()
 	}
 	i.control.updateStall(i.GetLatestCut().Batch, i.chain)
 	i.loop.After(interval/2, i.handleTick)
@@ -209,6 +220,9 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	isLatest := batch > latest.Batch
 	if i.chain.adoptHead(batch, cut.notice.Cut.Head) && latest.FirstOwnBatch == 0 {
 		latest.FirstOwnBatch = batch
+	}
+	if len(chunks) > 0 && batch > latest.LastOwnBatch {
+		latest.LastOwnBatch, latest.LastOwnSentAt = batch, chunks[len(chunks)-1].sentAt
 	}
 	if latest.firstNoticeBatch == 0 {
 		latest.firstNoticeBatch = batch

@@ -34,6 +34,8 @@ func (p *process) RecordChunks(int) {}
 
 func (p *process) RecordSnapshot(int) {}
 
+func (p *process) IsPeerSuspended(node.ID) bool { return false }
+
 // SuspendPeer is a violation between correct nodes. A faulty peer is still read.
 func (p *process) SuspendPeer(peer node.ID, cause error) {
 	isFaulty := func(m *machine) bool { return m.faulty }

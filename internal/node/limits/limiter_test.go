@@ -302,8 +302,11 @@ func TestSuspendedPeerCountsAsDisconnected(t *testing.T) {
 	runReceiver(t, node.RoleLedger, func(r *receiver) {
 		startTime := time.Now()
 		r.DeliverConnection(node.Matcher(0), true)
+		require.False(t, r.IsPeerSuspended(node.Matcher(0)))
 		r.SuspendPeer(node.Matcher(0), errors.New("invalid"))
+		require.True(t, r.IsPeerSuspended(node.Matcher(0)))
 		r.DeliverConnection(node.Matcher(0), false)
+		require.False(t, r.IsPeerSuspended(node.Matcher(0)))
 		r.DeliverConnection(node.Matcher(0), true)
 		require.Equal(t, []bool{true, false, true}, []bool{<-r.connections, <-r.connections, <-r.connections})
 		require.Equal(t, minSuspension, time.Since(startTime))

@@ -58,6 +58,14 @@ func (l *Limiter) SuspendPeer(id node.ID, cause error) {
 	l.config.Logger.Warn("suspended a peer after an invalid message", "peer", id.String(), "duration", duration.String(), "error", cause)
 }
 
+// IsPeerSuspended implements node.PeerLimits. It includes a bypassed matcher.
+func (l *Limiter) IsPeerSuspended(id node.ID) bool {
+	p := l.getPeer(id)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isConnected && !p.isReportedConnected
+}
+
 // ListSuspended returns the suspended peers, each with the error in its invalid message.
 func (l *Limiter) ListSuspended() map[node.ID]error {
 	causes := map[node.ID]error{}

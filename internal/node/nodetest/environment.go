@@ -89,6 +89,11 @@ func (e *Environment) SetGauge(string, float64) {}
 // PeerLimits implements node.Environment.
 func (e *Environment) PeerLimits() node.PeerLimits { return e }
 
+// IsPeerSuspended implements node.PeerLimits. A suspension never ends.
+func (e *Environment) IsPeerSuspended(peer node.ID) bool {
+	return e.Counters["suspended "+peer.String()] > 0
+}
+
 // SuspendPeer implements node.PeerLimits. It only counts the calls for each peer.
 func (e *Environment) SuspendPeer(peer node.ID, _ error) { e.Counters["suspended "+peer.String()]++ }
 

@@ -175,7 +175,9 @@ func (RecordKind) EnumDescriptor() ([]byte, []int) {
 type GetProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for Progress.cut_certificate.
-	Certificate   bool `protobuf:"varint,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate bool `protobuf:"varint,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// Asks for Progress.own_cut, and for a new chunk if the gateway has none pending.
+	OwnCut        bool `protobuf:"varint,2,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,69 @@ func (x *GetProgress) GetCertificate() bool {
 	return false
 }
 
+func (x *GetProgress) GetOwnCut() bool {
+	if x != nil {
+		return x.OwnCut
+	}
+	return false
+}
+
+// The latest cut that included a chunk of this gateway. It was made after the
+// chunk was sent, which shows without any wall clock how recent it is.
+type OwnCut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if there is none yet.
+	Batch uint64 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The time since the chunk was first sent.
+	ChunkAgeUs    uint64 `protobuf:"varint,2,opt,name=chunk_age_us,json=chunkAgeUs,proto3" json:"chunk_age_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnCut) Reset() {
+	*x = OwnCut{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnCut) ProtoMessage() {}
+
+func (x *OwnCut) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnCut.ProtoReflect.Descriptor instead.
+func (*OwnCut) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OwnCut) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *OwnCut) GetChunkAgeUs() uint64 {
+	if x != nil {
+		return x.ChunkAgeUs
+	}
+	return 0
+}
+
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last batch whose membership is final. Base an envelope's expiry on it.
@@ -228,13 +293,15 @@ type Progress struct {
 	Epoch uint32 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The canonical certificate of that cut: in Hello, and on request.
 	CutCertificate []byte `protobuf:"bytes,6,opt,name=cut_certificate,json=cutCertificate,proto3" json:"cut_certificate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On request. A gateway of release 0.4.0 or earlier omits it.
+	OwnCut        *OwnCut `protobuf:"bytes,7,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[1]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +313,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[1]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +326,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{1}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Progress) GetCutBatch() uint64 {
@@ -304,6 +371,13 @@ func (x *Progress) GetCutCertificate() []byte {
 	return nil
 }
 
+func (x *Progress) GetOwnCut() *OwnCut {
+	if x != nil {
+		return x.OwnCut
+	}
+	return nil
+}
+
 // What each trader may submit through this gateway. If Progress, Acknowledgments or Refusal
 // lacks it, order_units is 12,288 and cancel_units 2,048.
 //
@@ -330,7 +404,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[2]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +416,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[2]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +429,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{2}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Credit) GetOrderUnits() uint32 {
@@ -410,7 +484,7 @@ type TraderCredit struct {
 
 func (x *TraderCredit) Reset() {
 	*x = TraderCredit{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +496,7 @@ func (x *TraderCredit) String() string {
 func (*TraderCredit) ProtoMessage() {}
 
 func (x *TraderCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +509,7 @@ func (x *TraderCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderCredit.ProtoReflect.Descriptor instead.
 func (*TraderCredit) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{3}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TraderCredit) GetTrader() uint32 {
@@ -466,7 +540,7 @@ type NextCut struct {
 
 func (x *NextCut) Reset() {
 	*x = NextCut{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +552,7 @@ func (x *NextCut) String() string {
 func (*NextCut) ProtoMessage() {}
 
 func (x *NextCut) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +565,7 @@ func (x *NextCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextCut.ProtoReflect.Descriptor instead.
 func (*NextCut) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{4}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NextCut) GetBatch() uint64 {
@@ -529,7 +603,7 @@ type GetCatalog struct {
 
 func (x *GetCatalog) Reset() {
 	*x = GetCatalog{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +615,7 @@ func (x *GetCatalog) String() string {
 func (*GetCatalog) ProtoMessage() {}
 
 func (x *GetCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +628,7 @@ func (x *GetCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalog.ProtoReflect.Descriptor instead.
 func (*GetCatalog) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{5}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetCatalog) GetLimit() uint32 {
@@ -592,7 +666,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +678,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +691,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{6}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Catalog) GetBatch() uint64 {
@@ -658,7 +732,7 @@ type GetMarket struct {
 
 func (x *GetMarket) Reset() {
 	*x = GetMarket{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +744,7 @@ func (x *GetMarket) String() string {
 func (*GetMarket) ProtoMessage() {}
 
 func (x *GetMarket) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +757,7 @@ func (x *GetMarket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarket.ProtoReflect.Descriptor instead.
 func (*GetMarket) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{7}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetMarket) GetInstrument() uint32 {
@@ -709,7 +783,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +795,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +808,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{8}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Market) GetBatch() uint64 {
@@ -793,7 +867,7 @@ type GetTrader struct {
 
 func (x *GetTrader) Reset() {
 	*x = GetTrader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +879,7 @@ func (x *GetTrader) String() string {
 func (*GetTrader) ProtoMessage() {}
 
 func (x *GetTrader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +892,7 @@ func (x *GetTrader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrader.ProtoReflect.Descriptor instead.
 func (*GetTrader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{9}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetTrader) GetTrader() uint32 {
@@ -865,7 +939,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +951,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +964,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trader) GetBatch() uint64 {
@@ -946,7 +1020,7 @@ type ListTraders struct {
 
 func (x *ListTraders) Reset() {
 	*x = ListTraders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1032,7 @@ func (x *ListTraders) String() string {
 func (*ListTraders) ProtoMessage() {}
 
 func (x *ListTraders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1045,7 @@ func (x *ListTraders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTraders.ProtoReflect.Descriptor instead.
 func (*ListTraders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListTraders) GetFirstId() uint32 {
@@ -1000,7 +1074,7 @@ type TraderList struct {
 
 func (x *TraderList) Reset() {
 	*x = TraderList{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1086,7 @@ func (x *TraderList) String() string {
 func (*TraderList) ProtoMessage() {}
 
 func (x *TraderList) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1099,7 @@ func (x *TraderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderList.ProtoReflect.Descriptor instead.
 func (*TraderList) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TraderList) GetBatch() uint64 {
@@ -1062,7 +1136,7 @@ type TraderSummary struct {
 
 func (x *TraderSummary) Reset() {
 	*x = TraderSummary{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1148,7 @@ func (x *TraderSummary) String() string {
 func (*TraderSummary) ProtoMessage() {}
 
 func (x *TraderSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1161,7 @@ func (x *TraderSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderSummary.ProtoReflect.Descriptor instead.
 func (*TraderSummary) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TraderSummary) GetId() uint32 {
@@ -1135,7 +1209,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1221,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1234,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1193,7 +1267,7 @@ type GetBalances struct {
 
 func (x *GetBalances) Reset() {
 	*x = GetBalances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1279,7 @@ func (x *GetBalances) String() string {
 func (*GetBalances) ProtoMessage() {}
 
 func (x *GetBalances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1292,7 @@ func (x *GetBalances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalances.ProtoReflect.Descriptor instead.
 func (*GetBalances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBalances) GetTrader() uint32 {
@@ -1266,7 +1340,7 @@ type BalanceKey struct {
 
 func (x *BalanceKey) Reset() {
 	*x = BalanceKey{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1352,7 @@ func (x *BalanceKey) String() string {
 func (*BalanceKey) ProtoMessage() {}
 
 func (x *BalanceKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1365,7 @@ func (x *BalanceKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceKey.ProtoReflect.Descriptor instead.
 func (*BalanceKey) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BalanceKey) GetAccount() uint64 {
@@ -1321,7 +1395,7 @@ type Balances struct {
 
 func (x *Balances) Reset() {
 	*x = Balances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1407,7 @@ func (x *Balances) String() string {
 func (*Balances) ProtoMessage() {}
 
 func (x *Balances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1420,7 @@ func (x *Balances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balances.ProtoReflect.Descriptor instead.
 func (*Balances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Balances) GetBatch() uint64 {
@@ -1386,7 +1460,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1472,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1485,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Balance) GetAccount() uint64 {
@@ -1464,7 +1538,7 @@ type GetOpenOrders struct {
 
 func (x *GetOpenOrders) Reset() {
 	*x = GetOpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1550,7 @@ func (x *GetOpenOrders) String() string {
 func (*GetOpenOrders) ProtoMessage() {}
 
 func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1563,7 @@ func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrders.ProtoReflect.Descriptor instead.
 func (*GetOpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetOpenOrders) GetTrader() uint32 {
@@ -1533,7 +1607,7 @@ type OpenOrders struct {
 
 func (x *OpenOrders) Reset() {
 	*x = OpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1619,7 @@ func (x *OpenOrders) String() string {
 func (*OpenOrders) ProtoMessage() {}
 
 func (x *OpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1632,7 @@ func (x *OpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrders.ProtoReflect.Descriptor instead.
 func (*OpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenOrders) GetBatch() uint64 {
@@ -1593,7 +1667,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1679,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1692,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenOrder) GetOrder() *Order {
@@ -1655,7 +1729,7 @@ type GetOrderStatus struct {
 
 func (x *GetOrderStatus) Reset() {
 	*x = GetOrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1741,7 @@ func (x *GetOrderStatus) String() string {
 func (*GetOrderStatus) ProtoMessage() {}
 
 func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1754,7 @@ func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderStatus.ProtoReflect.Descriptor instead.
 func (*GetOrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetOrderStatus) GetTrader() uint32 {
@@ -1725,7 +1799,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1811,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1824,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OrderStatus) GetBatch() uint64 {
@@ -1840,7 +1914,7 @@ type GetHistory struct {
 
 func (x *GetHistory) Reset() {
 	*x = GetHistory{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1926,7 @@ func (x *GetHistory) String() string {
 func (*GetHistory) ProtoMessage() {}
 
 func (x *GetHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1939,7 @@ func (x *GetHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistory.ProtoReflect.Descriptor instead.
 func (*GetHistory) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHistory) GetTrader() uint32 {
@@ -1967,7 +2041,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2053,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2066,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *History) GetBatch() uint64 {
@@ -2032,7 +2106,7 @@ type GetNetworkStatus struct {
 
 func (x *GetNetworkStatus) Reset() {
 	*x = GetNetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2118,7 @@ func (x *GetNetworkStatus) String() string {
 func (*GetNetworkStatus) ProtoMessage() {}
 
 func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2131,7 @@ func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatus.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
 }
 
 type NetworkStatus struct {
@@ -2077,13 +2151,16 @@ type NetworkStatus struct {
 	// From rules 3, while a cut or a result lacks its certificate: the matchers
 	// whose signed version differs from those of more than f others.
 	DisagreeingMatchers []uint32 `protobuf:"varint,8,rep,packed,name=disagreeing_matchers,json=disagreeingMatchers,proto3" json:"disagreeing_matchers,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The matchers that this gateway reaches but does not use for now, after an
+	// invalid message or too many messages. matchers_connected is false for them.
+	SuspendedMatchers []uint32 `protobuf:"varint,9,rep,packed,name=suspended_matchers,json=suspendedMatchers,proto3" json:"suspended_matchers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2172,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2185,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NetworkStatus) GetProgress() *Progress {
@@ -2167,6 +2244,13 @@ func (x *NetworkStatus) GetDisagreeingMatchers() []uint32 {
 	return nil
 }
 
+func (x *NetworkStatus) GetSuspendedMatchers() []uint32 {
+	if x != nil {
+		return x.SuspendedMatchers
+	}
+	return nil
+}
+
 type BatchStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Batch  uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -2186,7 +2270,7 @@ type BatchStatus struct {
 
 func (x *BatchStatus) Reset() {
 	*x = BatchStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2282,7 @@ func (x *BatchStatus) String() string {
 func (*BatchStatus) ProtoMessage() {}
 
 func (x *BatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2295,7 @@ func (x *BatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchStatus.ProtoReflect.Descriptor instead.
 func (*BatchStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BatchStatus) GetBatch() uint64 {
@@ -2278,7 +2362,7 @@ type GetDepth struct {
 
 func (x *GetDepth) Reset() {
 	*x = GetDepth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2374,7 @@ func (x *GetDepth) String() string {
 func (*GetDepth) ProtoMessage() {}
 
 func (x *GetDepth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2387,7 @@ func (x *GetDepth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepth.ProtoReflect.Descriptor instead.
 func (*GetDepth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetDepth) GetInstrument() uint32 {
@@ -2348,7 +2432,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2444,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2457,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Depth) GetBatch() uint64 {
@@ -2418,7 +2502,7 @@ type GetTrades struct {
 
 func (x *GetTrades) Reset() {
 	*x = GetTrades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2514,7 @@ func (x *GetTrades) String() string {
 func (*GetTrades) ProtoMessage() {}
 
 func (x *GetTrades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2527,7 @@ func (x *GetTrades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrades.ProtoReflect.Descriptor instead.
 func (*GetTrades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTrades) GetInstrument() uint32 {
@@ -2480,7 +2564,7 @@ type Trades struct {
 
 func (x *Trades) Reset() {
 	*x = Trades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2576,7 @@ func (x *Trades) String() string {
 func (*Trades) ProtoMessage() {}
 
 func (x *Trades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2589,7 @@ func (x *Trades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trades.ProtoReflect.Descriptor instead.
 func (*Trades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Trades) GetBatch() uint64 {
@@ -2542,7 +2626,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2638,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2651,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Trade) GetBatch() uint64 {
@@ -2609,7 +2693,7 @@ type FindBatch struct {
 
 func (x *FindBatch) Reset() {
 	*x = FindBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2705,7 @@ func (x *FindBatch) String() string {
 func (*FindBatch) ProtoMessage() {}
 
 func (x *FindBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2718,7 @@ func (x *FindBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatch.ProtoReflect.Descriptor instead.
 func (*FindBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindBatch) GetTimeMs() uint64 {
@@ -2655,7 +2739,7 @@ type FoundBatch struct {
 
 func (x *FoundBatch) Reset() {
 	*x = FoundBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2751,7 @@ func (x *FoundBatch) String() string {
 func (*FoundBatch) ProtoMessage() {}
 
 func (x *FoundBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2764,7 @@ func (x *FoundBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundBatch.ProtoReflect.Descriptor instead.
 func (*FoundBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FoundBatch) GetBatch() uint64 {
@@ -2710,7 +2794,7 @@ type GetBalanceProof struct {
 
 func (x *GetBalanceProof) Reset() {
 	*x = GetBalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2806,7 @@ func (x *GetBalanceProof) String() string {
 func (*GetBalanceProof) ProtoMessage() {}
 
 func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2819,7 @@ func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceProof.ProtoReflect.Descriptor instead.
 func (*GetBalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBalanceProof) GetTrader() uint32 {
@@ -2769,7 +2853,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2865,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2878,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BalanceProof) GetProof() []byte {
@@ -2808,16 +2892,22 @@ var File_kiwara_v1_queries_proto protoreflect.FileDescriptor
 
 const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x17kiwara/v1/queries.proto\x12\tkiwara.v1\x1a\x17kiwara/v1/records.proto\"/\n" +
+	"\x17kiwara/v1/queries.proto\x12\tkiwara.v1\x1a\x17kiwara/v1/records.proto\"H\n" +
 	"\vGetProgress\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\bR\vcertificate\"\xe5\x01\n" +
+	"\vcertificate\x18\x01 \x01(\bR\vcertificate\x12\x17\n" +
+	"\aown_cut\x18\x02 \x01(\bR\x06ownCut\"@\n" +
+	"\x06OwnCut\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12 \n" +
+	"\fchunk_age_us\x18\x02 \x01(\x04R\n" +
+	"chunkAgeUs\"\x91\x02\n" +
 	"\bProgress\x12\x1b\n" +
 	"\tcut_batch\x18\x01 \x01(\x04R\bcutBatch\x12#\n" +
 	"\rsettled_batch\x18\x02 \x01(\x04R\fsettledBatch\x12)\n" +
 	"\x06credit\x18\x03 \x01(\v2\x11.kiwara.v1.CreditR\x06credit\x12-\n" +
 	"\bnext_cut\x18\x04 \x01(\v2\x12.kiwara.v1.NextCutR\anextCut\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12'\n" +
-	"\x0fcut_certificate\x18\x06 \x01(\fR\x0ecutCertificate\"\xee\x01\n" +
+	"\x0fcut_certificate\x18\x06 \x01(\fR\x0ecutCertificate\x12*\n" +
+	"\aown_cut\x18\a \x01(\v2\x11.kiwara.v1.OwnCutR\x06ownCut\"\xee\x01\n" +
 	"\x06Credit\x12\x1f\n" +
 	"\vorder_units\x18\x01 \x01(\rR\n" +
 	"orderUnits\x12!\n" +
@@ -2980,7 +3070,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"next_batch\x18\x03 \x01(\x04R\tnextBatch\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
 	"nextOffset\"\x12\n" +
-	"\x10GetNetworkStatus\"\x99\x03\n" +
+	"\x10GetNetworkStatus\"\xc8\x03\n" +
 	"\rNetworkStatus\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.kiwara.v1.ProgressR\bprogress\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.kiwara.v1.BatchStatusR\abatches\x12#\n" +
@@ -2989,7 +3079,8 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x11pending_envelopes\x18\x05 \x01(\rR\x10pendingEnvelopes\x12)\n" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x120\n" +
 	"\x11unreachable_shard\x18\a \x01(\rH\x00R\x10unreachableShard\x88\x01\x01\x121\n" +
-	"\x14disagreeing_matchers\x18\b \x03(\rR\x13disagreeingMatchersB\x14\n" +
+	"\x14disagreeing_matchers\x18\b \x03(\rR\x13disagreeingMatchers\x12-\n" +
+	"\x12suspended_matchers\x18\t \x03(\rR\x11suspendedMatchersB\x14\n" +
 	"\x12_unreachable_shard\"\x96\x02\n" +
 	"\vBatchStatus\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x17\n" +
@@ -3088,98 +3179,100 @@ func file_kiwara_v1_queries_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_queries_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_kiwara_v1_queries_proto_goTypes = []any{
 	(OrderState)(0),          // 0: kiwara.v1.OrderState
 	(RecordKind)(0),          // 1: kiwara.v1.RecordKind
 	(*GetProgress)(nil),      // 2: kiwara.v1.GetProgress
-	(*Progress)(nil),         // 3: kiwara.v1.Progress
-	(*Credit)(nil),           // 4: kiwara.v1.Credit
-	(*TraderCredit)(nil),     // 5: kiwara.v1.TraderCredit
-	(*NextCut)(nil),          // 6: kiwara.v1.NextCut
-	(*GetCatalog)(nil),       // 7: kiwara.v1.GetCatalog
-	(*Catalog)(nil),          // 8: kiwara.v1.Catalog
-	(*GetMarket)(nil),        // 9: kiwara.v1.GetMarket
-	(*Market)(nil),           // 10: kiwara.v1.Market
-	(*GetTrader)(nil),        // 11: kiwara.v1.GetTrader
-	(*Trader)(nil),           // 12: kiwara.v1.Trader
-	(*ListTraders)(nil),      // 13: kiwara.v1.ListTraders
-	(*TraderList)(nil),       // 14: kiwara.v1.TraderList
-	(*TraderSummary)(nil),    // 15: kiwara.v1.TraderSummary
-	(*AccountRange)(nil),     // 16: kiwara.v1.AccountRange
-	(*GetBalances)(nil),      // 17: kiwara.v1.GetBalances
-	(*BalanceKey)(nil),       // 18: kiwara.v1.BalanceKey
-	(*Balances)(nil),         // 19: kiwara.v1.Balances
-	(*Balance)(nil),          // 20: kiwara.v1.Balance
-	(*GetOpenOrders)(nil),    // 21: kiwara.v1.GetOpenOrders
-	(*OpenOrders)(nil),       // 22: kiwara.v1.OpenOrders
-	(*OpenOrder)(nil),        // 23: kiwara.v1.OpenOrder
-	(*GetOrderStatus)(nil),   // 24: kiwara.v1.GetOrderStatus
-	(*OrderStatus)(nil),      // 25: kiwara.v1.OrderStatus
-	(*GetHistory)(nil),       // 26: kiwara.v1.GetHistory
-	(*History)(nil),          // 27: kiwara.v1.History
-	(*GetNetworkStatus)(nil), // 28: kiwara.v1.GetNetworkStatus
-	(*NetworkStatus)(nil),    // 29: kiwara.v1.NetworkStatus
-	(*BatchStatus)(nil),      // 30: kiwara.v1.BatchStatus
-	(*GetDepth)(nil),         // 31: kiwara.v1.GetDepth
-	(*Depth)(nil),            // 32: kiwara.v1.Depth
-	(*GetTrades)(nil),        // 33: kiwara.v1.GetTrades
-	(*Trades)(nil),           // 34: kiwara.v1.Trades
-	(*Trade)(nil),            // 35: kiwara.v1.Trade
-	(*FindBatch)(nil),        // 36: kiwara.v1.FindBatch
-	(*FoundBatch)(nil),       // 37: kiwara.v1.FoundBatch
-	(*GetBalanceProof)(nil),  // 38: kiwara.v1.GetBalanceProof
-	(*BalanceProof)(nil),     // 39: kiwara.v1.BalanceProof
-	(*Asset)(nil),            // 40: kiwara.v1.Asset
-	(*Instrument)(nil),       // 41: kiwara.v1.Instrument
-	(*MarketData)(nil),       // 42: kiwara.v1.MarketData
-	(*Band)(nil),             // 43: kiwara.v1.Band
-	(*TraderKey)(nil),        // 44: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),     // 45: kiwara.v1.TraderStatus
-	(*Limit)(nil),            // 46: kiwara.v1.Limit
-	(*Order)(nil),            // 47: kiwara.v1.Order
-	(CloseReason)(0),         // 48: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 49: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 50: kiwara.v1.SettledBatch
-	(*Level)(nil),            // 51: kiwara.v1.Level
+	(*OwnCut)(nil),           // 3: kiwara.v1.OwnCut
+	(*Progress)(nil),         // 4: kiwara.v1.Progress
+	(*Credit)(nil),           // 5: kiwara.v1.Credit
+	(*TraderCredit)(nil),     // 6: kiwara.v1.TraderCredit
+	(*NextCut)(nil),          // 7: kiwara.v1.NextCut
+	(*GetCatalog)(nil),       // 8: kiwara.v1.GetCatalog
+	(*Catalog)(nil),          // 9: kiwara.v1.Catalog
+	(*GetMarket)(nil),        // 10: kiwara.v1.GetMarket
+	(*Market)(nil),           // 11: kiwara.v1.Market
+	(*GetTrader)(nil),        // 12: kiwara.v1.GetTrader
+	(*Trader)(nil),           // 13: kiwara.v1.Trader
+	(*ListTraders)(nil),      // 14: kiwara.v1.ListTraders
+	(*TraderList)(nil),       // 15: kiwara.v1.TraderList
+	(*TraderSummary)(nil),    // 16: kiwara.v1.TraderSummary
+	(*AccountRange)(nil),     // 17: kiwara.v1.AccountRange
+	(*GetBalances)(nil),      // 18: kiwara.v1.GetBalances
+	(*BalanceKey)(nil),       // 19: kiwara.v1.BalanceKey
+	(*Balances)(nil),         // 20: kiwara.v1.Balances
+	(*Balance)(nil),          // 21: kiwara.v1.Balance
+	(*GetOpenOrders)(nil),    // 22: kiwara.v1.GetOpenOrders
+	(*OpenOrders)(nil),       // 23: kiwara.v1.OpenOrders
+	(*OpenOrder)(nil),        // 24: kiwara.v1.OpenOrder
+	(*GetOrderStatus)(nil),   // 25: kiwara.v1.GetOrderStatus
+	(*OrderStatus)(nil),      // 26: kiwara.v1.OrderStatus
+	(*GetHistory)(nil),       // 27: kiwara.v1.GetHistory
+	(*History)(nil),          // 28: kiwara.v1.History
+	(*GetNetworkStatus)(nil), // 29: kiwara.v1.GetNetworkStatus
+	(*NetworkStatus)(nil),    // 30: kiwara.v1.NetworkStatus
+	(*BatchStatus)(nil),      // 31: kiwara.v1.BatchStatus
+	(*GetDepth)(nil),         // 32: kiwara.v1.GetDepth
+	(*Depth)(nil),            // 33: kiwara.v1.Depth
+	(*GetTrades)(nil),        // 34: kiwara.v1.GetTrades
+	(*Trades)(nil),           // 35: kiwara.v1.Trades
+	(*Trade)(nil),            // 36: kiwara.v1.Trade
+	(*FindBatch)(nil),        // 37: kiwara.v1.FindBatch
+	(*FoundBatch)(nil),       // 38: kiwara.v1.FoundBatch
+	(*GetBalanceProof)(nil),  // 39: kiwara.v1.GetBalanceProof
+	(*BalanceProof)(nil),     // 40: kiwara.v1.BalanceProof
+	(*Asset)(nil),            // 41: kiwara.v1.Asset
+	(*Instrument)(nil),       // 42: kiwara.v1.Instrument
+	(*MarketData)(nil),       // 43: kiwara.v1.MarketData
+	(*Band)(nil),             // 44: kiwara.v1.Band
+	(*TraderKey)(nil),        // 45: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),     // 46: kiwara.v1.TraderStatus
+	(*Limit)(nil),            // 47: kiwara.v1.Limit
+	(*Order)(nil),            // 48: kiwara.v1.Order
+	(CloseReason)(0),         // 49: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 50: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 51: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 52: kiwara.v1.Level
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
-	4,  // 0: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
-	6,  // 1: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
-	5,  // 2: kiwara.v1.Credit.trader_credits:type_name -> kiwara.v1.TraderCredit
-	40, // 3: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
-	41, // 4: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
-	42, // 5: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	42, // 6: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
-	43, // 7: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
-	44, // 8: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	16, // 9: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	45, // 10: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
-	46, // 11: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
-	15, // 12: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	44, // 13: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	45, // 14: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	18, // 15: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	20, // 16: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	18, // 17: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	23, // 18: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	47, // 19: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 20: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	47, // 21: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	48, // 22: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	49, // 23: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 24: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	50, // 25: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	3,  // 26: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	30, // 27: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	51, // 28: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	51, // 29: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	35, // 30: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 0: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
+	7,  // 1: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
+	3,  // 2: kiwara.v1.Progress.own_cut:type_name -> kiwara.v1.OwnCut
+	6,  // 3: kiwara.v1.Credit.trader_credits:type_name -> kiwara.v1.TraderCredit
+	41, // 4: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
+	42, // 5: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
+	43, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
+	43, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	44, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
+	45, // 9: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	17, // 10: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	46, // 11: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	47, // 12: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
+	16, // 13: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	45, // 14: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	46, // 15: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	19, // 16: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	21, // 17: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	19, // 18: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	24, // 19: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	48, // 20: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 21: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	48, // 22: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	49, // 23: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	50, // 24: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 25: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	51, // 26: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	4,  // 27: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	31, // 28: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	52, // 29: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	52, // 30: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	36, // 31: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }
@@ -3188,27 +3281,27 @@ func file_kiwara_v1_queries_proto_init() {
 		return
 	}
 	file_kiwara_v1_records_proto_init()
-	file_kiwara_v1_queries_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[6].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[9].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[7].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[10].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[11].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[12].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[15].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[19].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[13].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[16].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[24].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[27].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[21].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[25].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[28].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[29].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[30].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_queries_proto_rawDesc), len(file_kiwara_v1_queries_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,7 @@ import {
   type OpenOrders,
   OrderState,
   type OrderStatus,
+  type Progress,
   RecordKind,
   type Trader,
   type Trades,
@@ -170,7 +171,7 @@ export class Client {
       throw new RangeError(`the handle belongs to trader ${parsed.trader}, expected ${trader}`);
     }
     for (let { firstBatch } = parsed; firstBatch <= parsed.expiryBatch;) {
-      await this.#pollProgress((settledBatch) => settledBatch >= firstBatch);
+      await this.#pollProgress(({ settledBatch }) => settledBatch >= firstBatch);
       const lastBatch = minBatch(this.settledBatch, parsed.expiryBatch);
       for await (const batch of this.#readBatches({ firstBatch, lastBatch, kinds: [RecordKind.OUTCOME] })) {
         const resolution = findResolution(parsed, batch);
@@ -202,7 +203,7 @@ export class Client {
     // The margin covers this machine's clock being behind by a cut's delivery time.
     const batchCount = BigInt(view.parameters.max_unsettled_batches) + this.#expiryBatches;
     const bound = new CutBound();
-    await this.#pollProgress((settledBatch) => {
+    await this.#pollProgress(({ settledBatch }) => {
       const cutBatch = bound.observeCut(view.header);
       return cutBatch !== undefined && settledBatch >= cutBatch + batchCount;
     });
@@ -471,19 +472,24 @@ export class Client {
     return new Subscription(this.#session, query, { deliverBatch }).stream;
   }
 
-  /** Returns a settled batch that is not above the last certified cut. */
-  async #readSettledBatch(): Promise<bigint> {
+  /** The result's settled batch is not above the last certified cut. */
+  async #readProgress(ownCut = false): Promise<Progress> {
     const { view } = this.#session;
-    const progress = await runQuery(this.#session, { case: "getProgress", value: { certificate: true } }, "progress");
+    const request = { case: "getProgress", value: { certificate: true, ownCut } } as const;
+    const progress = await runQuery(this.#session, request, "progress");
     await view.observeProgress(progress, false, true);
     const settledBatch = minBatch(progress.settledBatch, view.certifiedBatch);
     view.advanceSettled(settledBatch);
-    return settledBatch;
+    return { ...progress, settledBatch };
   }
 
-  /** Resolves once `isReached` accepts the gateway's settled batch. The settlement stream skips batches. */
-  async #pollProgress(isReached: (settledBatch: bigint) => boolean): Promise<void> {
-    while (!isReached(await this.#readSettledBatch())) {
+  /** Resolves once `isReached` accepts the gateway's progress. The settlement stream skips batches. */
+  async #pollProgress(isReached: (progress: Progress, queriedAtMs: number) => boolean, ownCut = false): Promise<void> {
+    for (;;) {
+      const queriedAtMs = performance.now();
+      if (isReached(await this.#readProgress(ownCut), queriedAtMs)) {
+        return;
+      }
       await new Promise((resolve) => setTimeout(resolve, this.#session.view.parameters.batch_interval_ms));
     }
   }
@@ -500,15 +506,16 @@ export class Client {
     const bound = new CutBound();
     const timeoutMs = CATCH_UP_TIMEOUT_MS + CATCH_UP_BATCHES * view.parameters.batch_interval_ms;
     if (lastBatch > view.settledBatch) {
-      await this.#pollProgress((settledBatch) => {
-        const isCurrent = settledBatch >= minBatch(lastBatch, bound.observeCut(view.header) ?? lastBatch);
+      await this.#pollProgress(({ settledBatch, ownCut }, queriedAtMs) => {
+        const cutBatch = ownCut ? bound.observeOwnCut(ownCut, queriedAtMs) : bound.observeCut(view.header);
+        const isCurrent = settledBatch >= minBatch(lastBatch, cutBatch ?? lastBatch);
         if (!isCurrent && bound.isOverdue(settledBatch, timeoutMs)) {
           throw createUnavailableError(
-            `lastBatch is ${lastBatch}, but the gateway is at batch ${settledBatch}, and in ${Math.round(bound.elapsedMs)} ms has settled no batch that was cut after the call by this machine's clock; retry, read up to that batch, or correct the clock if it is more than ${MAX_CLOCK_LEAD_MS / 1000} s ahead`,
+            `lastBatch is ${lastBatch}, but the gateway is at batch ${settledBatch}, and in ${Math.round(bound.elapsedMs)} ms has settled no batch that is known to be cut after the call; retry, or read up to that batch; a gateway of release 0.4.0 also needs this machine's clock to be less than ${MAX_CLOCK_LEAD_MS / 1000} s ahead`,
           );
         }
         return isCurrent;
-      });
+      }, true);
     }
     return minBatch(lastBatch, view.settledBatch);
   }

@@ -1,4 +1,5 @@
 import type { CutHeader } from "./acknowledgment.js";
+import type { OwnCut } from "./generated/kiwara/v1/queries_pb.js";
 
 type Cut = Pick<CutHeader, "batch" | "time_ms">;
 
@@ -17,6 +18,8 @@ export class CutBound {
   #firstBatch?: number;
   /** The later cuts from `#startMs` on, oldest first. */
   #cuts: Cut[] = [];
+  /** Included a chunk that a gateway sent after the start. */
+  #ownBatch?: bigint;
   /** The highest that `isOverdue` has seen, and the `elapsedMs` at which it first did. */
   #settledBatch = 0n;
   #settledAtMs = 0;
@@ -36,6 +39,17 @@ export class CutBound {
       this.#cuts = this.#cuts.filter(({ time_ms }) => time_ms >= this.#startMs);
     }
     return this.#cuts[0] && BigInt(this.#cuts[0].batch);
+  }
+
+  /**
+   * Takes a gateway's reply to a query that was sent at `queriedAtMs`, a value of `performance.now()`. Returns a bound
+   * that needs no wall clock, if it is known. It rests on that gateway's word, as its history does.
+   */
+  observeOwnCut({ batch, chunkAgeUs }: OwnCut, queriedAtMs: number): bigint | undefined {
+    if (batch > 0n && Number(chunkAgeUs) / 1000 <= queriedAtMs - this.#startedAtMs) {
+      this.#ownBatch ??= batch;
+    }
+    return this.#ownBatch;
   }
 
   /**

@@ -55,6 +55,7 @@ export interface Script {
   cutBatch?: number;
   /** The time of that cut. The default is the time of each reply. */
   cutTimeMs?: number;
+  ownCut?: { batch: bigint; chunkAgeUs: bigint };
   liveAmendments?: Uint8Array[];
   /** Delays every message to the client. Infinity makes the gateway silent. */
   delayMs?: number;
@@ -69,9 +70,9 @@ export async function startScriptedGateway(
   const { index = 0, liveAmendments } = script;
   const network = createFixtureNetwork();
   const describeProgress = () => {
-    const { cutBatch = 100, cutTimeMs } = script;
+    const { cutBatch = 100, cutTimeMs, ownCut } = script;
     const batch = BigInt(cutBatch);
-    return { cutBatch: batch, settledBatch: batch, cutCertificate: certifyCut(network, cutBatch, cutTimeMs) };
+    return { cutBatch: batch, settledBatch: batch, cutCertificate: certifyCut(network, cutBatch, cutTimeMs), ownCut };
   };
   const buildReply = (kind = ""): Reply => {
     const batch = BigInt(script.cutBatch ?? 100);

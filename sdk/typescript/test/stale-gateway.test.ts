@@ -61,6 +61,27 @@ test("a history outlasts a clock that is ahead by more than its timeout", async 
   assert((await client.readHistory({ lastBatch: 1_000_000n }).next()).done);
 });
 
+test("a history ends at a cut of the gateway's own chunk from after the call, whatever the clock", async (context) => {
+  const hourMs = 3_600_000;
+  for (const clockLeadMs of [hourMs, -hourMs]) {
+    const script: Script = {
+      cutBatch: 100,
+      cutTimeMs: Date.now() - clockLeadMs,
+      onMessage({ body }) {
+        if (body.case === "getProgress" && body.value.ownCut) {
+          script.cutBatch = Math.min(Number(script.cutBatch) + 1, 103);
+          script.ownCut = { batch: BigInt(script.cutBatch), chunkAgeUs: script.cutBatch < 103 ? 1n << 40n : 0n };
+        }
+      },
+    };
+    const gateways = [await startScriptedGateway(context, script)];
+    const client = await Client.connect({ network: createFixtureNetwork(), trader: fixtureTrader, gateways });
+    context.after(() => client.close());
+    assert((await client.readHistory({ lastBatch: 1_000_000n }).next()).done);
+    assert.equal(client.settledBatch, 103n);
+  }
+});
+
 test("a stream that opens after a network status resumes after that batch", async (context) => {
   const script: Script = {};
   const network = createFixtureNetwork();

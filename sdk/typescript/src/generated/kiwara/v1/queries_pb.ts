@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/queries.proto.
  */
 export const file_kiwara_v1_queries: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIiIKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIIqUBCghQcm9ncmVzcxIRCgljdXRfYmF0Y2gYASABKAQSFQoNc2V0dGxlZF9iYXRjaBgCIAEoBBIhCgZjcmVkaXQYAyABKAsyES5raXdhcmEudjEuQ3JlZGl0EiQKCG5leHRfY3V0GAQgASgLMhIua2l3YXJhLnYxLk5leHRDdXQSDQoFZXBvY2gYBSABKA0SFwoPY3V0X2NlcnRpZmljYXRlGAYgASgMIqIBCgZDcmVkaXQSEwoLb3JkZXJfdW5pdHMYASABKA0SFAoMY2FuY2VsX3VuaXRzGAIgASgNEhAKCHZhbGlkX21zGAMgASgNEhYKDmJ1bmRsZV9iYXRjaGVzGAQgASgNEhIKCm92ZXJsb2FkZWQYBSABKAgSLwoOdHJhZGVyX2NyZWRpdHMYBiADKAsyFy5raXdhcmEudjEuVHJhZGVyQ3JlZGl0IjMKDFRyYWRlckNyZWRpdBIOCgZ0cmFkZXIYASABKA0SEwoLb3JkZXJfdW5pdHMYAiABKA0iQgoHTmV4dEN1dBINCgViYXRjaBgBIAEoBBITCgtkZWFkbGluZV91cxgCIAEoDRITCgtpbnRlcnZhbF91cxgDIAEoDSJLCgpHZXRDYXRhbG9nEg0KBWxpbWl0GAEgASgNEhAKCGZpcnN0X2lkGAIgASgNEhIKBWJhdGNoGAMgASgESACIAQFCCAoGX2JhdGNoIogBCgdDYXRhbG9nEg0KBWJhdGNoGAEgASgEEiAKBmFzc2V0cxgCIAMoCzIQLmtpd2FyYS52MS5Bc3NldBIqCgtpbnN0cnVtZW50cxgDIAMoCzIVLmtpd2FyYS52MS5JbnN0cnVtZW50EhQKB25leHRfaWQYBCABKA1IAIgBAUIKCghfbmV4dF9pZCIfCglHZXRNYXJrZXQSEgoKaW5zdHJ1bWVudBgBIAEoDSK4AQoGTWFya2V0Eg0KBWJhdGNoGAEgASgEEhIKCmluc3RydW1lbnQYAiABKA0SIwoEZGF0YRgDIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEisKDGxhc3RfYXVjdGlvbhgEIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEhoKEmxhc3RfYXVjdGlvbl9iYXRjaBgFIAEoBBIdCgRiYW5kGAogASgLMg8ua2l3YXJhLnYxLkJhbmQiXwoJR2V0VHJhZGVyEg4KBnRyYWRlchgBIAEoDRINCgVsaW1pdBgCIAEoDRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhIKBWJhdGNoGAQgASgESACIAQFCCAoGX2JhdGNoIt0BCgZUcmFkZXISDQoFYmF0Y2gYASABKAQSIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSKQoIYWNjb3VudHMYAyADKAsyFy5raXdhcmEudjEuQWNjb3VudFJhbmdlEhkKDG5leHRfYWNjb3VudBgEIAEoBEgAiAEBEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMSIAoGbGltaXRzGAYgAygLMhAua2l3YXJhLnYxLkxpbWl0Qg8KDV9uZXh0X2FjY291bnQiPQoLTGlzdFRyYWRlcnMSEAoIZmlyc3RfaWQYASABKA0SEgoFYmF0Y2gYAiABKARIAIgBAUIICgZfYmF0Y2giaAoKVHJhZGVyTGlzdBINCgViYXRjaBgBIAEoBBIpCgd0cmFkZXJzGAIgAygLMhgua2l3YXJhLnYxLlRyYWRlclN1bW1hcnkSFAoHbmV4dF9pZBgDIAEoDUgAiAEBQgoKCF9uZXh0X2lkIpYBCg1UcmFkZXJTdW1tYXJ5EgoKAmlkGAEgASgNEiIKBGtleXMYAiADKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5EhUKDWZpcnN0X2FjY291bnQYAyABKAQSFQoNYWNjb3VudF9jb3VudBgEIAEoBBInCgZzdGF0dXMYBSABKAsyFy5raXdhcmEudjEuVHJhZGVyU3RhdHVzIiwKDEFjY291bnRSYW5nZRINCgVmaXJzdBgBIAEoBBINCgVjb3VudBgCIAEoBCKCAQoLR2V0QmFsYW5jZXMSDgoGdHJhZGVyGAEgASgNEhAKCGFjY291bnRzGAIgAygEEg0KBWxpbWl0GAMgASgNEiQKBWZpcnN0GAQgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkSEgoFYmF0Y2gYBSABKARIAIgBAUIICgZfYmF0Y2giLAoKQmFsYW5jZUtleRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNImQKCEJhbGFuY2VzEg0KBWJhdGNoGAEgASgEEiQKCGJhbGFuY2VzGAIgAygLMhIua2l3YXJhLnYxLkJhbGFuY2USIwoEbmV4dBgDIAEoCzIVLmtpd2FyYS52MS5CYWxhbmNlS2V5Il4KB0JhbGFuY2USDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDRIOCgZhbW91bnQYAyABKBISEAoIcmVzZXJ2ZWQYBCABKBISEQoJYXZhaWxhYmxlGAUgASgSImQKDUdldE9wZW5PcmRlcnMSDgoGdHJhZGVyGAEgASgNEhYKDmZpcnN0X29yZGVyX2lkGAIgASgEEg0KBWxpbWl0GAMgASgNEhIKBWJhdGNoGAQgASgESACIAQFCCAoGX2JhdGNoIm8KCk9wZW5PcmRlcnMSDQoFYmF0Y2gYASABKAQSJAoGb3JkZXJzGAIgAygLMhQua2l3YXJhLnYxLk9wZW5PcmRlchIaCg1uZXh0X29yZGVyX2lkGAMgASgESACIAQFCEAoOX25leHRfb3JkZXJfaWQiVQoJT3Blbk9yZGVyEh8KBW9yZGVyGAEgASgLMhAua2l3YXJhLnYxLk9yZGVyEhEKCXJlbWFpbmluZxgCIAEoAxIUCgxvcGVuZWRfYmF0Y2gYAyABKAQiTQoOR2V0T3JkZXJTdGF0dXMSDgoGdHJhZGVyGAEgASgNEhcKD2NsaWVudF9vcmRlcl9pZBgCIAEoBBISCgpsYXN0X2JhdGNoGAMgASgEIvkBCgtPcmRlclN0YXR1cxINCgViYXRjaBgBIAEoBBIkCgVzdGF0ZRgCIAEoDjIVLmtpd2FyYS52MS5PcmRlclN0YXRlEhMKC3N0YXRlX2JhdGNoGAMgASgEEh8KBW9yZGVyGAQgASgLMhAua2l3YXJhLnYxLk9yZGVyEhEKCXJlbWFpbmluZxgFIAEoAxIsCgxjbG9zZV9yZWFzb24YBiABKA4yFi5raXdhcmEudjEuQ2xvc2VSZWFzb24SKgoLcmVqZWN0X2NvZGUYByABKA4yFS5raXdhcmEudjEuUmVzdWx0Q29kZRISCgpuZXh0X2JhdGNoGAggASgEIrUCCgpHZXRIaXN0b3J5Eg4KBnRyYWRlchgBIAEoDRITCgtmaXJzdF9iYXRjaBgCIAEoBBISCgpsYXN0X2JhdGNoGAMgASgEEhQKDG5ld2VzdF9maXJzdBgEIAEoCBIkCgVraW5kcxgFIAMoDjIVLmtpd2FyYS52MS5SZWNvcmRLaW5kEhEKCWNhbm9uaWNhbBgGIAEoCBIRCglmcmFnbWVudHMYByABKAgSDgoGb2Zmc2V0GAggASgEEhwKD2NsaWVudF9vcmRlcl9pZBgJIAEoBEgAiAEBEhgKEGxhc3RfcmVjb3JkX2tpbmQYCiABKA0SFAoHYWNjb3VudBgMIAEoBEgBiAEBEg4KBnByb29mcxgNIAEoCEISChBfY2xpZW50X29yZGVyX2lkQgoKCF9hY2NvdW50ImsKB0hpc3RvcnkSDQoFYmF0Y2gYASABKAQSKAoHYmF0Y2hlcxgCIAMoCzIXLmtpd2FyYS52MS5TZXR0bGVkQmF0Y2gSEgoKbmV4dF9iYXRjaBgDIAEoBBITCgtuZXh0X29mZnNldBgEIAEoBCISChBHZXROZXR3b3JrU3RhdHVzIpsCCg1OZXR3b3JrU3RhdHVzEiUKCHByb2dyZXNzGAEgASgLMhMua2l3YXJhLnYxLlByb2dyZXNzEicKB2JhdGNoZXMYAiADKAsyFi5raXdhcmEudjEuQmF0Y2hTdGF0dXMSFQoNc2hhcmRfYmF0Y2hlcxgDIAMoBBIaChJtYXRjaGVyc19jb25uZWN0ZWQYBCADKAgSGQoRcGVuZGluZ19lbnZlbG9wZXMYBSABKA0SGAoQY29ubmVjdGlvbl9jb3VudBgGIAEoDRIeChF1bnJlYWNoYWJsZV9zaGFyZBgHIAEoDUgAiAEBEhwKFGRpc2FncmVlaW5nX21hdGNoZXJzGAggAygNQhQKEl91bnJlYWNoYWJsZV9zaGFyZCLHAQoLQmF0Y2hTdGF0dXMSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxITCgtjdXRfc2lnbmVycxgDIAMoDRIWCg5yZXN1bHRfc2lnbmVycxgEIAMoDRIRCglzZXR0bGVfbXMYBSABKA0SHAoPb3BlcmF0aW9uX2NvdW50GAYgASgNSACIAQESFwoKZmlsbF9jb3VudBgHIAEoDUgBiAEBQhIKEF9vcGVyYXRpb25fY291bnRCDQoLX2ZpbGxfY291bnQiWwoIR2V0RGVwdGgSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRIOCgZvZmZzZXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gigAEKBURlcHRoEg0KBWJhdGNoGAEgASgEEh4KBGJpZHMYAiADKAsyEC5raXdhcmEudjEuTGV2ZWwSHgoEYXNrcxgDIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIYCgtuZXh0X29mZnNldBgEIAEoDUgAiAEBQg4KDF9uZXh0X29mZnNldCJCCglHZXRUcmFkZXMSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRISCgpsYXN0X2JhdGNoGAMgASgEIk0KBlRyYWRlcxINCgViYXRjaBgBIAEoBBIgCgZ0cmFkZXMYAiADKAsyEC5raXdhcmEudjEuVHJhZGUSEgoKbmV4dF9iYXRjaBgDIAEoBCJGCgVUcmFkZRINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEg0KBXByaWNlGAMgASgDEg4KBnZvbHVtZRgEIAEoAyIcCglGaW5kQmF0Y2gSDwoHdGltZV9tcxgBIAEoBCIwCgpGb3VuZEJhdGNoEg0KBWJhdGNoGAEgASgEEhMKC2ZpcnN0X2JhdGNoGAIgASgEIkcKD0dldEJhbGFuY2VQcm9vZhIOCgZ0cmFkZXIYASABKA0SDwoHYWNjb3VudBgCIAEoBBITCgtmaXJzdF9iYXRjaBgDIAEoBCIdCgxCYWxhbmNlUHJvb2YSDQoFcHJvb2YYASABKAwqhQEKCk9yZGVyU3RhdGUSFwoTT1JERVJfU1RBVEVfVU5LTk9XThAAEhQKEE9SREVSX1NUQVRFX09QRU4QARIWChJPUkRFUl9TVEFURV9GSUxMRUQQAhIWChJPUkRFUl9TVEFURV9DTE9TRUQQAxIYChRPUkRFUl9TVEFURV9SRUpFQ1RFRBAEKsEDCgpSZWNvcmRLaW5kEhsKF1JFQ09SRF9LSU5EX1VOU1BFQ0lGSUVEEAASFwoTUkVDT1JEX0tJTkRfT1VUQ09NRRABEhwKGFJFQ09SRF9LSU5EX09SREVSX09QRU5FRBACEh4KGlJFQ09SRF9LSU5EX09SREVSX1JFSkVDVEVEEAMSHAoYUkVDT1JEX0tJTkRfT1JERVJfQ0xPU0VEEAQSFAoQUkVDT1JEX0tJTkRfRklMTBAFEiIKHlJFQ09SRF9LSU5EX1dJVEhIT0xESU5HX0NIQVJHRRAGEhkKFVJFQ09SRF9LSU5EX0tFWV9BRERFRBAHEhsKF1JFQ09SRF9LSU5EX0tFWV9SRVZPS0VEEAgSHwobUkVDT1JEX0tJTkRfQUNDT1VOVF9DUkVBVEVEEAkSFwoTUkVDT1JEX0tJTkRfUE9TVElORxAKEhgKFFJFQ09SRF9LSU5EX01PVkVNRU5UEA8SHQoZUkVDT1JEX0tJTkRfTElNSVRfQ0hBTkdFRBAQEhwKGFJFQ09SRF9LSU5EX0VYQ1VTRURfTUlTUxAREh4KGlJFQ09SRF9LSU5EX1NUQVRVU19DSEFOR0VEEBRCMFoua2l3YXJhLmV4YW1wbGUva2l3YXJhL3Byb3RvL2tpd2FyYS92MTtraXdhcmF2MWIGcHJvdG8z", [file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIjMKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCKiAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEi8KDnRyYWRlcl9jcmVkaXRzGAYgAygLMhcua2l3YXJhLnYxLlRyYWRlckNyZWRpdCIzCgxUcmFkZXJDcmVkaXQSDgoGdHJhZGVyGAEgASgNEhMKC29yZGVyX3VuaXRzGAIgASgNIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0iuAEKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kIl8KCUdldFRyYWRlchIOCgZ0cmFkZXIYASABKA0SDQoFbGltaXQYAiABKA0SFQoNZmlyc3RfYWNjb3VudBgDIAEoBBISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCLdAQoGVHJhZGVyEg0KBWJhdGNoGAEgASgEEiIKBGtleXMYAiADKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5EikKCGFjY291bnRzGAMgAygLMhcua2l3YXJhLnYxLkFjY291bnRSYW5nZRIZCgxuZXh0X2FjY291bnQYBCABKARIAIgBARInCgZzdGF0dXMYBSABKAsyFy5raXdhcmEudjEuVHJhZGVyU3RhdHVzEiAKBmxpbWl0cxgGIAMoCzIQLmtpd2FyYS52MS5MaW1pdEIPCg1fbmV4dF9hY2NvdW50Ij0KC0xpc3RUcmFkZXJzEhAKCGZpcnN0X2lkGAEgASgNEhIKBWJhdGNoGAIgASgESACIAQFCCAoGX2JhdGNoImgKClRyYWRlckxpc3QSDQoFYmF0Y2gYASABKAQSKQoHdHJhZGVycxgCIAMoCzIYLmtpd2FyYS52MS5UcmFkZXJTdW1tYXJ5EhQKB25leHRfaWQYAyABKA1IAIgBAUIKCghfbmV4dF9pZCKWAQoNVHJhZGVyU3VtbWFyeRIKCgJpZBgBIAEoDRIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhUKDWFjY291bnRfY291bnQYBCABKAQSJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cyIsCgxBY2NvdW50UmFuZ2USDQoFZmlyc3QYASABKAQSDQoFY291bnQYAiABKAQiggEKC0dldEJhbGFuY2VzEg4KBnRyYWRlchgBIAEoDRIQCghhY2NvdW50cxgCIAMoBBINCgVsaW1pdBgDIAEoDRIkCgVmaXJzdBgEIAEoCzIVLmtpd2FyYS52MS5CYWxhbmNlS2V5EhIKBWJhdGNoGAUgASgESACIAQFCCAoGX2JhdGNoIiwKCkJhbGFuY2VLZXkSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDSJkCghCYWxhbmNlcxINCgViYXRjaBgBIAEoBBIkCghiYWxhbmNlcxgCIAMoCzISLmtpd2FyYS52MS5CYWxhbmNlEiMKBG5leHQYAyABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleSJeCgdCYWxhbmNlEg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0SDgoGYW1vdW50GAMgASgSEhAKCHJlc2VydmVkGAQgASgSEhEKCWF2YWlsYWJsZRgFIAEoEiJkCg1HZXRPcGVuT3JkZXJzEg4KBnRyYWRlchgBIAEoDRIWCg5maXJzdF9vcmRlcl9pZBgCIAEoBBINCgVsaW1pdBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCJvCgpPcGVuT3JkZXJzEg0KBWJhdGNoGAEgASgEEiQKBm9yZGVycxgCIAMoCzIULmtpd2FyYS52MS5PcGVuT3JkZXISGgoNbmV4dF9vcmRlcl9pZBgDIAEoBEgAiAEBQhAKDl9uZXh0X29yZGVyX2lkIlUKCU9wZW5PcmRlchIfCgVvcmRlchgBIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYAiABKAMSFAoMb3BlbmVkX2JhdGNoGAMgASgEIk0KDkdldE9yZGVyU3RhdHVzEg4KBnRyYWRlchgBIAEoDRIXCg9jbGllbnRfb3JkZXJfaWQYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBCL5AQoLT3JkZXJTdGF0dXMSDQoFYmF0Y2gYASABKAQSJAoFc3RhdGUYAiABKA4yFS5raXdhcmEudjEuT3JkZXJTdGF0ZRITCgtzdGF0ZV9iYXRjaBgDIAEoBBIfCgVvcmRlchgEIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYBSABKAMSLAoMY2xvc2VfcmVhc29uGAYgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEioKC3JlamVjdF9jb2RlGAcgASgOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSEgoKbmV4dF9iYXRjaBgIIAEoBCK1AgoKR2V0SGlzdG9yeRIOCgZ0cmFkZXIYASABKA0SEwoLZmlyc3RfYmF0Y2gYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBBIUCgxuZXdlc3RfZmlyc3QYBCABKAgSJAoFa2luZHMYBSADKA4yFS5raXdhcmEudjEuUmVjb3JkS2luZBIRCgljYW5vbmljYWwYBiABKAgSEQoJZnJhZ21lbnRzGAcgASgIEg4KBm9mZnNldBgIIAEoBBIcCg9jbGllbnRfb3JkZXJfaWQYCSABKARIAIgBARIYChBsYXN0X3JlY29yZF9raW5kGAogASgNEhQKB2FjY291bnQYDCABKARIAYgBARIOCgZwcm9vZnMYDSABKAhCEgoQX2NsaWVudF9vcmRlcl9pZEIKCghfYWNjb3VudCJrCgdIaXN0b3J5Eg0KBWJhdGNoGAEgASgEEigKB2JhdGNoZXMYAiADKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoEhIKCm5leHRfYmF0Y2gYAyABKAQSEwoLbmV4dF9vZmZzZXQYBCABKAQiEgoQR2V0TmV0d29ya1N0YXR1cyK3AgoNTmV0d29ya1N0YXR1cxIlCghwcm9ncmVzcxgBIAEoCzITLmtpd2FyYS52MS5Qcm9ncmVzcxInCgdiYXRjaGVzGAIgAygLMhYua2l3YXJhLnYxLkJhdGNoU3RhdHVzEhUKDXNoYXJkX2JhdGNoZXMYAyADKAQSGgoSbWF0Y2hlcnNfY29ubmVjdGVkGAQgAygIEhkKEXBlbmRpbmdfZW52ZWxvcGVzGAUgASgNEhgKEGNvbm5lY3Rpb25fY291bnQYBiABKA0SHgoRdW5yZWFjaGFibGVfc2hhcmQYByABKA1IAIgBARIcChRkaXNhZ3JlZWluZ19tYXRjaGVycxgIIAMoDRIaChJzdXNwZW5kZWRfbWF0Y2hlcnMYCSADKA1CFAoSX3VucmVhY2hhYmxlX3NoYXJkIscBCgtCYXRjaFN0YXR1cxINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEhMKC2N1dF9zaWduZXJzGAMgAygNEhYKDnJlc3VsdF9zaWduZXJzGAQgAygNEhEKCXNldHRsZV9tcxgFIAEoDRIcCg9vcGVyYXRpb25fY291bnQYBiABKA1IAIgBARIXCgpmaWxsX2NvdW50GAcgASgNSAGIAQFCEgoQX29wZXJhdGlvbl9jb3VudEINCgtfZmlsbF9jb3VudCJbCghHZXREZXB0aBISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEg4KBm9mZnNldBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCKAAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQFCDgoMX25leHRfb2Zmc2V0IkIKCUdldFRyYWRlcxISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEhIKCmxhc3RfYmF0Y2gYAyABKAQiTQoGVHJhZGVzEg0KBWJhdGNoGAEgASgEEiAKBnRyYWRlcxgCIAMoCzIQLmtpd2FyYS52MS5UcmFkZRISCgpuZXh0X2JhdGNoGAMgASgEIkYKBVRyYWRlEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDQoFcHJpY2UYAyABKAMSDgoGdm9sdW1lGAQgASgDIhwKCUZpbmRCYXRjaBIPCgd0aW1lX21zGAEgASgEIjAKCkZvdW5kQmF0Y2gSDQoFYmF0Y2gYASABKAQSEwoLZmlyc3RfYmF0Y2gYAiABKAQiRwoPR2V0QmFsYW5jZVByb29mEg4KBnRyYWRlchgBIAEoDRIPCgdhY2NvdW50GAIgASgEEhMKC2ZpcnN0X2JhdGNoGAMgASgEIh0KDEJhbGFuY2VQcm9vZhINCgVwcm9vZhgBIAEoDCqFAQoKT3JkZXJTdGF0ZRIXChNPUkRFUl9TVEFURV9VTktOT1dOEAASFAoQT1JERVJfU1RBVEVfT1BFThABEhYKEk9SREVSX1NUQVRFX0ZJTExFRBACEhYKEk9SREVSX1NUQVRFX0NMT1NFRBADEhgKFE9SREVSX1NUQVRFX1JFSkVDVEVEEAQqwQMKClJlY29yZEtpbmQSGwoXUkVDT1JEX0tJTkRfVU5TUEVDSUZJRUQQABIXChNSRUNPUkRfS0lORF9PVVRDT01FEAESHAoYUkVDT1JEX0tJTkRfT1JERVJfT1BFTkVEEAISHgoaUkVDT1JEX0tJTkRfT1JERVJfUkVKRUNURUQQAxIcChhSRUNPUkRfS0lORF9PUkRFUl9DTE9TRUQQBBIUChBSRUNPUkRfS0lORF9GSUxMEAUSIgoeUkVDT1JEX0tJTkRfV0lUSEhPTERJTkdfQ0hBUkdFEAYSGQoVUkVDT1JEX0tJTkRfS0VZX0FEREVEEAcSGwoXUkVDT1JEX0tJTkRfS0VZX1JFVk9LRUQQCBIfChtSRUNPUkRfS0lORF9BQ0NPVU5UX0NSRUFURUQQCRIXChNSRUNPUkRfS0lORF9QT1NUSU5HEAoSGAoUUkVDT1JEX0tJTkRfTU9WRU1FTlQQDxIdChlSRUNPUkRfS0lORF9MSU1JVF9DSEFOR0VEEBASHAoYUkVDT1JEX0tJTkRfRVhDVVNFRF9NSVNTEBESHgoaUkVDT1JEX0tJTkRfU1RBVFVTX0NIQU5HRUQQFEIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
 
 /**
  * Answered at once, so it also serves as a heartbeat.
@@ -33,6 +33,13 @@ export type GetProgress = Message<"kiwara.v1.GetProgress"> & {
    * @generated from field: bool certificate = 1;
    */
   certificate: boolean;
+
+  /**
+   * Asks for Progress.own_cut, and for a new chunk if the gateway has none pending.
+   *
+   * @generated from field: bool own_cut = 2;
+   */
+  ownCut: boolean;
 };
 
 /**
@@ -41,6 +48,35 @@ export type GetProgress = Message<"kiwara.v1.GetProgress"> & {
  */
 export const GetProgressSchema: GenMessage<GetProgress> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 0);
+
+/**
+ * The latest cut that included a chunk of this gateway. It was made after the
+ * chunk was sent, which shows without any wall clock how recent it is.
+ *
+ * @generated from message kiwara.v1.OwnCut
+ */
+export type OwnCut = Message<"kiwara.v1.OwnCut"> & {
+  /**
+   * 0 if there is none yet.
+   *
+   * @generated from field: uint64 batch = 1;
+   */
+  batch: bigint;
+
+  /**
+   * The time since the chunk was first sent.
+   *
+   * @generated from field: uint64 chunk_age_us = 2;
+   */
+  chunkAgeUs: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.OwnCut.
+ * Use `create(OwnCutSchema)` to create a new message.
+ */
+export const OwnCutSchema: GenMessage<OwnCut> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 1);
 
 /**
  * @generated from message kiwara.v1.Progress
@@ -81,6 +117,13 @@ export type Progress = Message<"kiwara.v1.Progress"> & {
    * @generated from field: bytes cut_certificate = 6;
    */
   cutCertificate: Uint8Array;
+
+  /**
+   * On request. A gateway of release 0.4.0 or earlier omits it.
+   *
+   * @generated from field: kiwara.v1.OwnCut own_cut = 7;
+   */
+  ownCut?: OwnCut | undefined;
 };
 
 /**
@@ -88,7 +131,7 @@ export type Progress = Message<"kiwara.v1.Progress"> & {
  * Use `create(ProgressSchema)` to create a new message.
  */
 export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 1);
+  messageDesc(file_kiwara_v1_queries, 2);
 
 /**
  * What each trader may submit through this gateway. If Progress, Acknowledgments or Refusal
@@ -149,7 +192,7 @@ export type Credit = Message<"kiwara.v1.Credit"> & {
  * Use `create(CreditSchema)` to create a new message.
  */
 export const CreditSchema: GenMessage<Credit> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 2);
+  messageDesc(file_kiwara_v1_queries, 3);
 
 /**
  * @generated from message kiwara.v1.TraderCredit
@@ -171,7 +214,7 @@ export type TraderCredit = Message<"kiwara.v1.TraderCredit"> & {
  * Use `create(TraderCreditSchema)` to create a new message.
  */
 export const TraderCreditSchema: GenMessage<TraderCredit> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 3);
+  messageDesc(file_kiwara_v1_queries, 4);
 
 /**
  * The gateway's estimate of the next cut. It is absent while cuts are overdue.
@@ -204,7 +247,7 @@ export type NextCut = Message<"kiwara.v1.NextCut"> & {
  * Use `create(NextCutSchema)` to create a new message.
  */
 export const NextCutSchema: GenMessage<NextCut> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 4);
+  messageDesc(file_kiwara_v1_queries, 5);
 
 /**
  * Needs no authentication.
@@ -237,7 +280,7 @@ export type GetCatalog = Message<"kiwara.v1.GetCatalog"> & {
  * Use `create(GetCatalogSchema)` to create a new message.
  */
 export const GetCatalogSchema: GenMessage<GetCatalog> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 5);
+  messageDesc(file_kiwara_v1_queries, 6);
 
 /**
  * @generated from message kiwara.v1.Catalog
@@ -273,7 +316,7 @@ export type Catalog = Message<"kiwara.v1.Catalog"> & {
  * Use `create(CatalogSchema)` to create a new message.
  */
 export const CatalogSchema: GenMessage<Catalog> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 6);
+  messageDesc(file_kiwara_v1_queries, 7);
 
 /**
  * Needs no authentication.
@@ -292,7 +335,7 @@ export type GetMarket = Message<"kiwara.v1.GetMarket"> & {
  * Use `create(GetMarketSchema)` to create a new message.
  */
 export const GetMarketSchema: GenMessage<GetMarket> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 7);
+  messageDesc(file_kiwara_v1_queries, 8);
 
 /**
  * @generated from message kiwara.v1.Market
@@ -338,7 +381,7 @@ export type Market = Message<"kiwara.v1.Market"> & {
  * Use `create(MarketSchema)` to create a new message.
  */
 export const MarketSchema: GenMessage<Market> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 8);
+  messageDesc(file_kiwara_v1_queries, 9);
 
 /**
  * @generated from message kiwara.v1.GetTrader
@@ -374,7 +417,7 @@ export type GetTrader = Message<"kiwara.v1.GetTrader"> & {
  * Use `create(GetTraderSchema)` to create a new message.
  */
 export const GetTraderSchema: GenMessage<GetTrader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 9);
+  messageDesc(file_kiwara_v1_queries, 10);
 
 /**
  * @generated from message kiwara.v1.Trader
@@ -420,7 +463,7 @@ export type Trader = Message<"kiwara.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 10);
+  messageDesc(file_kiwara_v1_queries, 11);
 
 /**
  * Only a connection on which the administrator has authenticated may send this.
@@ -444,7 +487,7 @@ export type ListTraders = Message<"kiwara.v1.ListTraders"> & {
  * Use `create(ListTradersSchema)` to create a new message.
  */
 export const ListTradersSchema: GenMessage<ListTraders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 11);
+  messageDesc(file_kiwara_v1_queries, 12);
 
 /**
  * @generated from message kiwara.v1.TraderList
@@ -473,7 +516,7 @@ export type TraderList = Message<"kiwara.v1.TraderList"> & {
  * Use `create(TraderListSchema)` to create a new message.
  */
 export const TraderListSchema: GenMessage<TraderList> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 12);
+  messageDesc(file_kiwara_v1_queries, 13);
 
 /**
  * @generated from message kiwara.v1.TraderSummary
@@ -510,7 +553,7 @@ export type TraderSummary = Message<"kiwara.v1.TraderSummary"> & {
  * Use `create(TraderSummarySchema)` to create a new message.
  */
 export const TraderSummarySchema: GenMessage<TraderSummary> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 13);
+  messageDesc(file_kiwara_v1_queries, 14);
 
 /**
  * @generated from message kiwara.v1.AccountRange
@@ -532,7 +575,7 @@ export type AccountRange = Message<"kiwara.v1.AccountRange"> & {
  * Use `create(AccountRangeSchema)` to create a new message.
  */
 export const AccountRangeSchema: GenMessage<AccountRange> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 14);
+  messageDesc(file_kiwara_v1_queries, 15);
 
 /**
  * @generated from message kiwara.v1.GetBalances
@@ -575,7 +618,7 @@ export type GetBalances = Message<"kiwara.v1.GetBalances"> & {
  * Use `create(GetBalancesSchema)` to create a new message.
  */
 export const GetBalancesSchema: GenMessage<GetBalances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 15);
+  messageDesc(file_kiwara_v1_queries, 16);
 
 /**
  * @generated from message kiwara.v1.BalanceKey
@@ -597,7 +640,7 @@ export type BalanceKey = Message<"kiwara.v1.BalanceKey"> & {
  * Use `create(BalanceKeySchema)` to create a new message.
  */
 export const BalanceKeySchema: GenMessage<BalanceKey> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 16);
+  messageDesc(file_kiwara_v1_queries, 17);
 
 /**
  * @generated from message kiwara.v1.Balances
@@ -628,7 +671,7 @@ export type Balances = Message<"kiwara.v1.Balances"> & {
  * Use `create(BalancesSchema)` to create a new message.
  */
 export const BalancesSchema: GenMessage<Balances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 17);
+  messageDesc(file_kiwara_v1_queries, 18);
 
 /**
  * @generated from message kiwara.v1.Balance
@@ -671,7 +714,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
  * Use `create(BalanceSchema)` to create a new message.
  */
 export const BalanceSchema: GenMessage<Balance> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 18);
+  messageDesc(file_kiwara_v1_queries, 19);
 
 /**
  * @generated from message kiwara.v1.GetOpenOrders
@@ -709,7 +752,7 @@ export type GetOpenOrders = Message<"kiwara.v1.GetOpenOrders"> & {
  * Use `create(GetOpenOrdersSchema)` to create a new message.
  */
 export const GetOpenOrdersSchema: GenMessage<GetOpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 19);
+  messageDesc(file_kiwara_v1_queries, 20);
 
 /**
  * @generated from message kiwara.v1.OpenOrders
@@ -740,7 +783,7 @@ export type OpenOrders = Message<"kiwara.v1.OpenOrders"> & {
  * Use `create(OpenOrdersSchema)` to create a new message.
  */
 export const OpenOrdersSchema: GenMessage<OpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 20);
+  messageDesc(file_kiwara_v1_queries, 21);
 
 /**
  * @generated from message kiwara.v1.OpenOrder
@@ -767,7 +810,7 @@ export type OpenOrder = Message<"kiwara.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 21);
+  messageDesc(file_kiwara_v1_queries, 22);
 
 /**
  * Finds the latest order with a client order ID. A replacement of an unknown order counts only if no order has had the ID.
@@ -798,7 +841,7 @@ export type GetOrderStatus = Message<"kiwara.v1.GetOrderStatus"> & {
  * Use `create(GetOrderStatusSchema)` to create a new message.
  */
 export const GetOrderStatusSchema: GenMessage<GetOrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 22);
+  messageDesc(file_kiwara_v1_queries, 23);
 
 /**
  * @generated from message kiwara.v1.OrderStatus
@@ -859,7 +902,7 @@ export type OrderStatus = Message<"kiwara.v1.OrderStatus"> & {
  * Use `create(OrderStatusSchema)` to create a new message.
  */
 export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 23);
+  messageDesc(file_kiwara_v1_queries, 24);
 
 /**
  * Reads a page of a trader's fills, balance changes, outcomes or other records.
@@ -952,7 +995,7 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
  * Use `create(GetHistorySchema)` to create a new message.
  */
 export const GetHistorySchema: GenMessage<GetHistory> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 24);
+  messageDesc(file_kiwara_v1_queries, 25);
 
 /**
  * @generated from message kiwara.v1.History
@@ -990,7 +1033,7 @@ export type History = Message<"kiwara.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 25);
+  messageDesc(file_kiwara_v1_queries, 26);
 
 /**
  * Describes the pipeline as this gateway sees it. Needs no authentication.
@@ -1005,7 +1048,7 @@ export type GetNetworkStatus = Message<"kiwara.v1.GetNetworkStatus"> & {
  * Use `create(GetNetworkStatusSchema)` to create a new message.
  */
 export const GetNetworkStatusSchema: GenMessage<GetNetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 26);
+  messageDesc(file_kiwara_v1_queries, 27);
 
 /**
  * @generated from message kiwara.v1.NetworkStatus
@@ -1063,6 +1106,14 @@ export type NetworkStatus = Message<"kiwara.v1.NetworkStatus"> & {
    * @generated from field: repeated uint32 disagreeing_matchers = 8;
    */
   disagreeingMatchers: number[];
+
+  /**
+   * The matchers that this gateway reaches but does not use for now, after an
+   * invalid message or too many messages. matchers_connected is false for them.
+   *
+   * @generated from field: repeated uint32 suspended_matchers = 9;
+   */
+  suspendedMatchers: number[];
 };
 
 /**
@@ -1070,7 +1121,7 @@ export type NetworkStatus = Message<"kiwara.v1.NetworkStatus"> & {
  * Use `create(NetworkStatusSchema)` to create a new message.
  */
 export const NetworkStatusSchema: GenMessage<NetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 27);
+  messageDesc(file_kiwara_v1_queries, 28);
 
 /**
  * @generated from message kiwara.v1.BatchStatus
@@ -1124,7 +1175,7 @@ export type BatchStatus = Message<"kiwara.v1.BatchStatus"> & {
  * Use `create(BatchStatusSchema)` to create a new message.
  */
 export const BatchStatusSchema: GenMessage<BatchStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 28);
+  messageDesc(file_kiwara_v1_queries, 29);
 
 /**
  * Reads every price level of a book. Needs no authentication. It costs far more than GetMarket.
@@ -1162,7 +1213,7 @@ export type GetDepth = Message<"kiwara.v1.GetDepth"> & {
  * Use `create(GetDepthSchema)` to create a new message.
  */
 export const GetDepthSchema: GenMessage<GetDepth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 29);
+  messageDesc(file_kiwara_v1_queries, 30);
 
 /**
  * @generated from message kiwara.v1.Depth
@@ -1198,7 +1249,7 @@ export type Depth = Message<"kiwara.v1.Depth"> & {
  * Use `create(DepthSchema)` to create a new message.
  */
 export const DepthSchema: GenMessage<Depth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 30);
+  messageDesc(file_kiwara_v1_queries, 31);
 
 /**
  * Reads the auctions of an instrument that traded, newest first. Needs no authentication.
@@ -1231,7 +1282,7 @@ export type GetTrades = Message<"kiwara.v1.GetTrades"> & {
  * Use `create(GetTradesSchema)` to create a new message.
  */
 export const GetTradesSchema: GenMessage<GetTrades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 31);
+  messageDesc(file_kiwara_v1_queries, 32);
 
 /**
  * @generated from message kiwara.v1.Trades
@@ -1262,7 +1313,7 @@ export type Trades = Message<"kiwara.v1.Trades"> & {
  * Use `create(TradesSchema)` to create a new message.
  */
 export const TradesSchema: GenMessage<Trades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 32);
+  messageDesc(file_kiwara_v1_queries, 33);
 
 /**
  * All fills of one instrument in one batch.
@@ -1296,7 +1347,7 @@ export type Trade = Message<"kiwara.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 33);
+  messageDesc(file_kiwara_v1_queries, 34);
 
 /**
  * Converts a time to a batch number. Needs no authentication.
@@ -1317,7 +1368,7 @@ export type FindBatch = Message<"kiwara.v1.FindBatch"> & {
  * Use `create(FindBatchSchema)` to create a new message.
  */
 export const FindBatchSchema: GenMessage<FindBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 34);
+  messageDesc(file_kiwara_v1_queries, 35);
 
 /**
  * @generated from message kiwara.v1.FoundBatch
@@ -1341,7 +1392,7 @@ export type FoundBatch = Message<"kiwara.v1.FoundBatch"> & {
  * Use `create(FoundBatchSchema)` to create a new message.
  */
 export const FoundBatchSchema: GenMessage<FoundBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 35);
+  messageDesc(file_kiwara_v1_queries, 36);
 
 /**
  * Proves the balances of an account after the latest settled snapshot batch that is certified.
@@ -1372,7 +1423,7 @@ export type GetBalanceProof = Message<"kiwara.v1.GetBalanceProof"> & {
  * Use `create(GetBalanceProofSchema)` to create a new message.
  */
 export const GetBalanceProofSchema: GenMessage<GetBalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 36);
+  messageDesc(file_kiwara_v1_queries, 37);
 
 /**
  * @generated from message kiwara.v1.BalanceProof
@@ -1391,7 +1442,7 @@ export type BalanceProof = Message<"kiwara.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 37);
+  messageDesc(file_kiwara_v1_queries, 38);
 
 /**
  * @generated from enum kiwara.v1.OrderState
