@@ -6,6 +6,7 @@
 |---|---|---|---|
 | An issuer's `available` was negative | The gateway subtracted without a lower bound | It is at least 0 | `TestNothingOfANegativeBalanceIsAvailable` |
 | `amendment list >/dev/full` exited with 0 | Unchecked writes, also in `recover`, `genesis` and `can-stop` | They share a writer that keeps the first error, which fails the command | `TestAmendmentListFailsIfItCannotWrite` |
-| An order with the expiry 2^63 - 1 can be listed as good till cancelled | The matchers use that value for "no expiry", and repeat orders from their state in large batches | None | `TestOrderKeepsTheLargestExpiry`, an expected failure |
+| An order with the expiry 2^63 - 1 can be listed as good till cancelled | The matchers use that value for "no expiry", and repeat orders from their state in large batches | An open order stores "no expiry" as 0, as snapshots already did. From rules 4 it keeps the largest expiry | `TestOrderKeepsTheLargestExpiry` |
 
-The last was not attempted. The order behaves the same either way, and the state digest already treats both as equal. A fix changes batch results and snapshots, and needs a flag in each open order.
+The last was first thought to need a flag in each open order. The other sentinel needs no memory and no new snapshot format.
+Rules 1 to 3 keep the old listing, because it is part of their certified results. The order behaves the same either way.

@@ -14,7 +14,7 @@ func (s *OrderStore) scheduleExpiry(slot uint32) {
 	}
 	s.Expiries = s.Expiries[:0]
 	for _, slot := range s.listOpenSlots() {
-		if timeMS := s.Slots.At(slot).ExpiryMS; timeMS != NoDeadlineMS {
+		if timeMS := s.Slots.At(slot).ExpiryMS; timeMS != NoExpiryMS {
 			s.Expiries = append(s.Expiries, container.QueuedSlot{Key: uint64(timeMS), Slot: slot})
 		}
 	}
@@ -26,7 +26,7 @@ func (s *OrderStore) ListExpiredSlots(timeMS int64) []uint32 {
 	slots := sortDistinctSlots(s.Expiries.AppendSlotsUpTo(nil, uint64(timeMS), 0), s.Slots.GetLength())
 	return slices.DeleteFunc(slots, func(slot uint32) bool {
 		o := s.Slots.At(slot)
-		return o.Remaining == 0 || o.WithdrawalReason != 0 || o.ExpiryMS > timeMS
+		return o.Remaining == 0 || o.WithdrawalReason != 0 || o.ExpiryMS == NoExpiryMS || o.ExpiryMS > timeMS
 	})
 }
 

@@ -8,6 +8,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// NoExpiryMS is no order's expiry, because that follows some batch time.
+const NoExpiryMS = 0
+
 // Order is an open order. A slot of an OrderSet is free if its Remaining is 0.
 type Order struct {
 	// A self-trade heap reads the fields of this group, which are adjacent so that they usually share a cache line.
@@ -29,7 +32,7 @@ type Order struct {
 	FeeCredit market.FeeCredit
 	// Sequence orders the trader's orders of one batch.
 	Sequence uint32
-	// ExpiryMS is NoDeadlineMS unless the order is good till a time.
+	// ExpiryMS is NoExpiryMS unless the order is good till a time.
 	ExpiryMS int64
 	Batch    uint64
 	// Quantity is the original one. It is 0 for an order of rules 1, whose snapshots lack it.
@@ -39,8 +42,9 @@ type Order struct {
 // SetRequest sets the fields of a zero order that request determines.
 func (o *Order) SetRequest(request *protocol.Order, batch uint64, rules protocol.RulesVersion) {
 	o.Price, o.Account, o.Instrument, o.Side = request.Price, uint32(request.Account), request.Instrument, request.Side
-	o.ClientOrderID, o.Remaining, o.Batch, o.ExpiryMS = request.ClientOrderID, request.Quantity, batch, NoDeadlineMS
-	if request.TimeInForce == protocol.GoodTillTime {
+	o.ClientOrderID, o.Remaining, o.Batch, o.ExpiryMS = request.ClientOrderID, request.Quantity, batch, NoExpiryMS
+	// Up to rules 3, the state has the largest expiry as none.
+	if request.TimeInForce == protocol.GoodTillTime && (request.ExpiryMS != NoDeadlineMS || rules >= protocol.Rules4) {
 		o.ExpiryMS = request.ExpiryMS
 	}
 	if rules >= protocol.Rules2 {
@@ -170,7 +174,7 @@ func (s *OrderStore) insert(o *Order) uint32 {
 	s.IndexOrder(slot)
 	if o.WithdrawalReason != 0 {
 		s.Withdrawn.Push(container.QueuedSlot{Key: o.ClientOrderID, Slot: slot})
-	} else if o.ExpiryMS != NoDeadlineMS {
+	} else if o.ExpiryMS != NoExpiryMS {
 		s.scheduleExpiry(slot)
 	}
 	if s.CountOrders() > maxUnindexedOrders {
@@ -218,7 +222,7 @@ func (o *Order) GetRequest() protocol.Order {
 		ClientOrderID: o.ClientOrderID, Account: protocol.AccountID(o.Account), Instrument: o.Instrument, Side: o.Side,
 		TimeInForce: protocol.GoodTillCancelled, Price: o.Price, Quantity: o.Quantity,
 	}
-	if o.ExpiryMS != NoDeadlineMS {
+	if o.ExpiryMS != NoExpiryMS {
 		request.TimeInForce, request.ExpiryMS = protocol.GoodTillTime, o.ExpiryMS
 	}
 	return request

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -14,5 +13,8 @@ func TestOrderKeepsTheLargestExpiry(t *testing.T) {
 	request := protocol.Order{TimeInForce: protocol.GoodTillTime, ExpiryMS: math.MaxInt64, Price: 1, Quantity: 1}
 	var o Order
 	o.SetRequest(&request, 1, protocol.LatestRules)
-	knownissue.ExpectFailure(t, 331, func(t testing.TB) { require.Equal(t, request, o.GetRequest()) })
+	require.Equal(t, request, o.GetRequest())
+
+	o.SetRequest(&request, 1, protocol.Rules3)
+	require.Equal(t, protocol.GoodTillCancelled, o.GetRequest().TimeInForce, "the results of rules 3 are frozen")
 }

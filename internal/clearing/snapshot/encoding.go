@@ -204,7 +204,7 @@ func (s *Snapshot) appendOrders(buffer []byte, orders *container.PagedList[portf
 		o := orders.At(key.index)
 		buffer = appendUvarints(buffer, o.ClientOrderID, uint64(o.Price), uint64(o.Remaining), o.Batch,
 			uint64(o.Account), uint64(o.Instrument), uint64(o.FeeCredit), uint64(o.Side))
-		if buffer = appendDeadline(buffer, o.ExpiryMS); s.version > rules1SnapshotVersion {
+		if buffer = binary.AppendVarint(buffer, o.ExpiryMS); s.version > rules1SnapshotVersion {
 			buffer = appendUvarints(buffer, uint64(o.Quantity), uint64(o.WithdrawalReason))
 		}
 	}

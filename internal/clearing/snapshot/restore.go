@@ -264,7 +264,7 @@ func (r *restorer) readOrders(id protocol.TraderID) {
 			Instrument:    protocol.InstrumentID(decoder.Uvarint32()),
 			FeeCredit:     market.FeeCredit(decoder.Int(protocol.FeeRateDenominator - 1)),
 			Side:          protocol.Side(decoder.Int(int(protocol.SideSell))),
-			ExpiryMS:      r.readDeadline(),
+			ExpiryMS:      decoder.Varint(),
 			Sequence:      sequence,
 		}
 		if r.hasRules2State {

@@ -25,7 +25,7 @@ func (s *State) InsertOrders(orders []OwnedOrder) {
 		for i := range group {
 			if o := &group[i]; o.BookEntry != 0 || o.WithdrawalReason != 0 {
 				s.Traders[o.Trader].InsertOrder(&o.Order, &s.Instruments[o.Instrument])
-				if o.ExpiryMS != portfolio.NoDeadlineMS {
+				if o.ExpiryMS != portfolio.NoExpiryMS {
 					s.DueTimesMS[o.Trader] = min(s.DueTimesMS[o.Trader], o.ExpiryMS)
 				}
 			}

@@ -125,7 +125,7 @@ func (h *hasher) VisitOrder(trader protocol.TraderID, order *ledgerrpc.OpenOrder
 	if canonical.Batch < h.firstDetailedBatch {
 		canonical.Quantity = 0
 	}
-	// No batch reaches this expiry, and matchers store it as none.
+	// No batch reaches this expiry, and up to rules 3 matchers store it as none.
 	if canonical.ExpiryMS == math.MaxInt64 {
 		canonical.TimeInForce = protocol.GoodTillCancelled
 	}
