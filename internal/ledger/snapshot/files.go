@@ -78,7 +78,7 @@ func (c Certified) Verify(network *protocol.Network) error {
 	if c.Batch() != c.Certificate.Header.Batch {
 		return fmt.Errorf("snapshot batch is %d, expected %d", c.Batch(), c.Certificate.Header.Batch)
 	}
-	return c.Certificate.CheckShards(c.Shards, func(visitor shardstate.Visitor) error { return c.Scan(network.Parameters.ShardCount, visitor) })
+	return c.Certificate.CheckShards(network, c.Shards, func(visitor shardstate.Visitor) error { return c.Scan(network.Parameters.ShardCount, visitor) })
 }
 
 // Files is the snapshots in one directory. Its methods block, and its writes must not overlap others in that directory.

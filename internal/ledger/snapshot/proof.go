@@ -59,7 +59,7 @@ func (p *balanceProver) loadSnapshot(batch uint64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	prover, err := certified.Certificate.NewProver(func(visitor shardstate.Visitor) error {
+	prover, err := certified.Certificate.NewProver(p.files.Network, func(visitor shardstate.Visitor) error {
 		return certified.Scan(p.files.Network.Parameters.ShardCount, visitor)
 	})
 	if err == nil {

@@ -132,7 +132,7 @@ func TestLevelsOmitWithdrawnOrders(t *testing.T) {
 			require.Equal(t, before, readAllLevels(t, state, newLevelQuery(state.batch-1, 0, 7)))
 
 			snapshot := state.TakeSnapshot(nil)
-			require.NoError(t, generator.CertifyState().CheckShards(allShards, func(visitor shardstate.Visitor) error { return snapshot.Scan(len(allShards), visitor) }))
+			require.NoError(t, generator.CertifyState().CheckShards(generator.Network, allShards, func(visitor shardstate.Visitor) error { return snapshot.Scan(len(allShards), visitor) }))
 			state, err := Restore(config, snapshot)
 			require.NoError(t, err)
 			require.Equal(t, expected, readAllLevels(t, state, newLevelQuery(state.batch, 0, 7)))

@@ -18,7 +18,7 @@ import (
 func applyAndCheckRoots(t *testing.T, generator *ledgertest.Generator, state *State, operations map[protocol.TraderID][]protocol.Operation) {
 	require.NoError(t, state.Apply(generator.ClearOperations(operations)))
 	scan := func(visitor shardstate.Visitor) error { return state.TakeSnapshot(nil).Scan(len(allShards), visitor) }
-	require.NoError(t, generator.CertifyState().CheckShards(allShards, scan))
+	require.NoError(t, generator.CertifyState().CheckShards(generator.Network, allShards, scan))
 }
 
 func TestRandomOperationsGiveTheRootsOfTheExchange(t *testing.T) {

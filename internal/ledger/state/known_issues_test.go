@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,16 +27,32 @@ func (v withdrawingVisitor) VisitOrder(trader protocol.TraderID, order *ledgerrp
 	v.Visitor.VisitOrder(trader, &changed)
 }
 
-func TestRootsCoverWhetherAnOrderIsWithdrawn(t *testing.T) {
+// checkFalseWithdrawal places an order under firstRules, and checks a state that marks it as withdrawn under lastRules.
+func checkFalseWithdrawal(t *testing.T, firstRules, lastRules protocol.RulesVersion) error {
 	const trader = 2
 	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RulesVersion = firstRules
 	generator, state := ledgertest.NewGenerator(t, genesis, 1), New(Config{Genesis: genesis, Shards: allShards})
+	protocoltest.Amend(generator.Network, 3, protocol.SetParameters("rules_version", fmt.Sprint(lastRules)))
 	order := protocol.Order{ClientOrderID: 1, Account: 2 * trader, TimeInForce: protocol.GoodTillTime, ExpiryMS: 1 << 40, Price: 1, Quantity: 1}
 	applyAndCheckRoots(t, generator, state, map[protocol.TraderID][]protocol.Operation{trader: {{Kind: protocol.OperationPlaceOrder, Order: order}}})
+	applyAndCheckRoots(t, generator, state, nil)
+	applyAndCheckRoots(t, generator, state, nil)
 	orderCount := 0
-	err := generator.CertifyState().CheckShards(allShards, func(visitor shardstate.Visitor) error {
+	err := generator.CertifyState().CheckShards(generator.Network, allShards, func(visitor shardstate.Visitor) error {
 		return state.TakeSnapshot(nil).Scan(len(allShards), withdrawingVisitor{visitor, &orderCount})
 	})
 	require.Equal(t, 1, orderCount)
+	return err
+}
+
+func TestRootsCoverWhetherAnOrderIsWithdrawn(t *testing.T) {
+	require.ErrorIs(t, checkFalseWithdrawal(t, protocol.Rules4, protocol.Rules4), shardstate.ErrMismatch)
+	require.ErrorIs(t, checkFalseWithdrawal(t, protocol.Rules3, protocol.Rules4), shardstate.ErrMismatch)
+	require.NoError(t, checkFalseWithdrawal(t, protocol.Rules3, protocol.Rules3), "the roots of rules 3 never change")
+}
+
+func TestRootsCoverWhetherAnOrderOfRules2IsWithdrawn(t *testing.T) {
+	err := checkFalseWithdrawal(t, protocol.Rules2, protocol.Rules4)
 	knownissue.ExpectFailure(t, 130, func(t testing.TB) { require.Error(t, err) })
 }

@@ -50,7 +50,7 @@ func proveBalances(t *testing.T, network *protocol.Network) []byte {
 	}
 	certificate := shardstate.NewCertificate(network, protocol.ResultHeader{Batch: 9}, saltKey, scan)
 	certificate.Signatures = protocoltest.SignQuorum(network, 9, certificate.Header.Digest(network))
-	prover, err := certificate.NewProver(func(visitor shardstate.Visitor) error { scan(visitor); return nil })
+	prover, err := certificate.NewProver(network, func(visitor shardstate.Visitor) error { scan(visitor); return nil })
 	require.NoError(t, err)
 	accounts, err := prover.ProveAccount(13)
 	require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sort"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
@@ -65,17 +66,37 @@ type Certificate struct {
 // NewCertificate returns the unsigned Certificate of the state after result. scan must pass every
 // row of every shard. saltKey must be the same on every matcher, and unpredictable for traders.
 func NewCertificate(network *protocol.Network, result protocol.ResultHeader, saltKey protocol.Hash, scan func(Visitor)) *Certificate {
-	firstDetailedBatch := sort.Search(int(result.Batch)+1, func(batch int) bool { return network.RulesAt(uint64(batch)) >= protocol.Rules2 })
+	firstDetailedBatch := findFirstBatch(network, protocol.Rules2, result.Batch)
 	certificate := &Certificate{SaltKey: saltKey, Header: Header{
-		Batch: result.Batch, ResultDigest: result.Digest(network), FirstDetailedBatch: uint64(firstDetailedBatch), SaltKeyDigest: sha256.Sum256(saltKey[:]),
+		Batch: result.Batch, ResultDigest: result.Digest(network), FirstDetailedBatch: firstDetailedBatch, SaltKeyDigest: sha256.Sum256(saltKey[:]),
 	}}
-	hasher := newHasher(certificate, network.Parameters.ShardCount)
+	hasher := newHasher(network, certificate, network.Parameters.ShardCount)
 	scan(hasher)
 	for shard := range hasher.trees {
 		certificate.ShardRoots = append(certificate.ShardRoots, hasher.trees[shard].finishTree().Root())
 	}
 	certificate.Header.Root = merkle.NewTree(certificate.ShardRoots).Root()
 	return certificate
+}
+
+// findFirstBatch returns the first batch with rules or later ones, or lastBatch + 1.
+func findFirstBatch(network *protocol.Network, rules protocol.RulesVersion, lastBatch uint64) uint64 {
+	return uint64(sort.Search(int(lastBatch)+1, func(batch int) bool { return network.RulesAt(uint64(batch)) >= rules }))
+}
+
+// findFirstFlaggedBatch returns the first batch for whose orders the roots after batch cover IsWithdrawn. Earlier orders
+// may have been withdrawn under rules 2, which no ledger node learns, or in a batch that a recovery rebuilt, which no matcher does.
+func findFirstFlaggedBatch(network *protocol.Network, batch uint64) uint64 {
+	if network.RulesAt(batch) < protocol.Rules4 {
+		return math.MaxUint64
+	}
+	firstBatch := findFirstBatch(network, protocol.Rules3, batch)
+	for _, recovery := range network.ListRecoveries() {
+		if recovery.LastBatch < batch {
+			firstBatch = max(firstBatch, recovery.ResumeBatch)
+		}
+	}
+	return firstBatch
 }
 
 // Verify checks that a quorum signed c.Header, and that it commits to the other fields.
@@ -90,8 +111,8 @@ func (c *Certificate) Verify(network *protocol.Network) error {
 var ErrMismatch = errors.New("the state differs from the certified one")
 
 // CheckShards returns an error unless the rows that scan passes give the certified root of each of shards.
-func (c *Certificate) CheckShards(shards []int, scan func(Visitor) error) error {
-	hasher := newHasher(c, len(c.ShardRoots))
+func (c *Certificate) CheckShards(network *protocol.Network, shards []int, scan func(Visitor) error) error {
+	hasher := newHasher(network, c, len(c.ShardRoots))
 	if err := scan(hasher); err != nil {
 		return err
 	}

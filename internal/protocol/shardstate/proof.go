@@ -35,8 +35,8 @@ type Prover struct {
 }
 
 // NewProver returns the Prover of the shards whose rows scan passes.
-func (c *Certificate) NewProver(scan func(Visitor) error) (*Prover, error) {
-	hasher := newHasher(c, len(c.ShardRoots))
+func (c *Certificate) NewProver(network *protocol.Network, scan func(Visitor) error) (*Prover, error) {
+	hasher := newHasher(network, c, len(c.ShardRoots))
 	for shard := range hasher.trees {
 		hasher.trees[shard].keepsAccounts = true
 	}

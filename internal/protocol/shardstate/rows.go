@@ -64,12 +64,16 @@ func (a *Account) appendRowPrefix(buffer []byte) []byte {
 // hasher is the Visitor that builds the tree of each shard.
 type hasher struct {
 	firstDetailedBatch uint64
+	firstFlaggedBatch  uint64
 	trees              []shardTree
 	row                []byte
 }
 
-func newHasher(certificate *Certificate, shardCount int) *hasher {
-	h := &hasher{firstDetailedBatch: certificate.Header.FirstDetailedBatch, trees: make([]shardTree, shardCount)}
+func newHasher(network *protocol.Network, certificate *Certificate, shardCount int) *hasher {
+	h := &hasher{
+		firstDetailedBatch: certificate.Header.FirstDetailedBatch, firstFlaggedBatch: findFirstFlaggedBatch(network, certificate.Header.Batch),
+		trees: make([]shardTree, shardCount),
+	}
 	block, _ := aes.NewCipher(certificate.SaltKey[:]) // The key length is valid.
 	for shard := range h.trees {
 		h.trees[shard].saltStream = cipher.NewCTR(block, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(shard)), 0))
@@ -120,8 +124,9 @@ func (h *hasher) VisitTrader(id protocol.TraderID, trader *ledgerrpc.Trader) {
 
 func (h *hasher) VisitOrder(trader protocol.TraderID, order *ledgerrpc.OpenOrder) {
 	canonical := *order
-	// A ledger node does not learn of a withdrawal under rules 2, which may still be pending under rules 3.
-	canonical.IsWithdrawn = false
+	if canonical.Batch < h.firstFlaggedBatch {
+		canonical.IsWithdrawn = false
+	}
 	if canonical.Batch < h.firstDetailedBatch {
 		canonical.Quantity = 0
 	}

@@ -62,16 +62,16 @@ func TestExtraRowFailsOnlyItsShard(t *testing.T) {
 		visitor.VisitOrder(2, &ledgerrpc.OpenOrder{Remaining: 1})
 		return nil
 	}
-	require.NoError(t, certificate.CheckShards([]int{0, 1, 3}, scan))
-	require.ErrorIs(t, certificate.CheckShards([]int{2}, scan), ErrMismatch)
+	require.NoError(t, certificate.CheckShards(protocoltest.NewFixtureNetwork(), []int{0, 1, 3}, scan))
+	require.ErrorIs(t, certificate.CheckShards(protocoltest.NewFixtureNetwork(), []int{2}, scan), ErrMismatch)
 }
 
 func TestAccountProofShowsOneBalanceAndNoOther(t *testing.T) {
 	network := protocoltest.NewFixtureNetwork()
 	certificate := newExample(network)
-	prover, err := certificate.NewProver(scanExampleWithoutError)
+	prover, err := certificate.NewProver(network, scanExampleWithoutError)
 	require.NoError(t, err)
-	otherProver, err := NewCertificate(network, protocol.ResultHeader{Batch: 150}, protocol.Hash{2}, scanExample).NewProver(scanExampleWithoutError)
+	otherProver, err := NewCertificate(network, protocol.ResultHeader{Batch: 150}, protocol.Hash{2}, scanExample).NewProver(network, scanExampleWithoutError)
 	require.NoError(t, err)
 	for _, id := range []protocol.AccountID{0, 50*subtreeLeafCount - 1, 50*subtreeLeafCount + 9, exampleAccountCount - 2} {
 		proof, err := prover.ProveAccount(id)
@@ -90,4 +90,13 @@ func TestAccountProofShowsOneBalanceAndNoOther(t *testing.T) {
 	}
 	_, err = prover.ProveAccount(exampleAccountCount)
 	require.ErrorContains(t, err, "does not exist")
+}
+
+func TestRootsOmitTheWithdrawalsOfOrdersBeforeARecovery(t *testing.T) {
+	const lastBatch, resumeBatch = 50, 100
+	recovered := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	protocoltest.Amend(recovered, resumeBatch, protocol.Recovery{LastBatch: lastBatch, ResumeBatch: resumeBatch}.Change())
+	for batch, expected := range map[uint64]uint64{lastBatch: 0, resumeBatch - 1: resumeBatch, 2 * resumeBatch: resumeBatch} {
+		require.Equal(t, expected, findFirstFlaggedBatch(recovered, batch), "batch %d", batch)
+	}
 }
