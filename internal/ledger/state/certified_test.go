@@ -28,8 +28,9 @@ func TestRandomOperationsGiveTheRootsOfTheExchange(t *testing.T) {
 		generator, state := ledgertest.NewGenerator(t, genesis, seed), New(Config{Genesis: genesis, Shards: allShards})
 		protocoltest.Amend(generator.Network, 1+20*seed, protocol.SetParameters("rules_version", "2"))
 		protocoltest.Amend(generator.Network, 100, protocol.SetParameters("rules_version", "3"))
+		protocoltest.Amend(generator.Network, 151, protocol.SetParameters("rules_version", "4"))
 		source := protocoltest.OperationSource{Random: rand.New(rand.NewPCG(seed, 1))}
-		for batch := range 150 {
+		for batch := range 175 {
 			operations := map[protocol.TraderID][]protocol.Operation{}
 			for trader := range protocol.TraderID(protocoltest.TraderCount) {
 				count := source.Random.IntN(12)
