@@ -33,3 +33,25 @@ func (c check) countLinkedMatchers(hosts []node.ID) (matcherCount int) {
 	}
 	return matcherCount
 }
+
+// checkRestartWitnesses refuses to stop a matcher in service that would not sign after its restart. It would wait for a
+// majority of each placement that may have settled a batch, even while the previous hosts of a move still settle all of them.
+func (c check) checkRestartWitnesses() error {
+	status := c.statuses[c.Node]
+	if !status.Ready {
+		return nil
+	}
+	for shard, hosts := range c.network.PlacementAt(c.highest.batch).Hosts {
+		var disconnected []node.ID
+		for _, host := range hosts {
+			if _, isDisconnected := status.DisconnectedPeers[node.Ledger(host)]; isDisconnected {
+				disconnected = append(disconnected, node.Ledger(host))
+			}
+		}
+		if count := len(hosts) - len(disconnected); count < c.network.ReplicaQuorum() {
+			return fmt.Errorf("the number of hosts of shard %d that it is connected to is %d, expected at least %d: after a restart it would not sign until %v run",
+				shard, count, c.network.ReplicaQuorum(), disconnected)
+		}
+	}
+	return nil
+}

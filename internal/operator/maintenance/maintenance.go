@@ -39,7 +39,7 @@ func (a Action) Check(network *protocol.Network, statuses []admin.Status) error 
 	}
 	switch a.Node.Role {
 	case node.RoleMatcher:
-		return errors.Join(c.requireOthers("matchers", c.listRoleNodes(), network.Quorum(), c.checkBatch), c.checkSpools())
+		return errors.Join(c.requireOthers("matchers", c.listRoleNodes(), network.Quorum(), c.checkBatch), c.checkSpools(), c.checkRestartWitnesses())
 	case node.RoleGateway:
 		return c.requireOthers("gateways", c.listRoleNodes(), 1, func(admin.Status) error { return nil })
 	default:

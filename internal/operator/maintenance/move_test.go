@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/protocol"
@@ -45,12 +44,17 @@ func TestMatcherIsNotStoppedWhileItCouldNotRestart(t *testing.T) {
 	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
 	added := []protocol.Member{protocoltest.NewLedgerMember(3), protocoltest.NewLedgerMember(4)}
 	protocoltest.Amend(network, moveBatch, network.NewPlacementChange(slices.Repeat([][]int{{0, 3, 4}}, network.Parameters.ShardCount), added, nil))
-	var statuses []admin.Status
-	for _, id := range network.ListNodesAt(0) {
-		status := admin.Status{Network: network.ID, Node: id}
-		status.Ready, status.Batch, status.Details = true, moveBatch, []byte(`{"shards": [0, 1, 2, 3]}`)
-		statuses = append(statuses, status)
+	checkStop := func(batch uint64, disconnectedPeers map[node.ID]string) error {
+		var statuses []admin.Status
+		for _, id := range network.ListNodesAt(0) {
+			status := admin.Status{Network: network.ID, Node: id, DisconnectedPeers: disconnectedPeers}
+			status.Ready, status.Batch, status.Details = true, batch, []byte(`{"shards": [0, 1, 2, 3]}`)
+			statuses = append(statuses, status)
+		}
+		return Action{Node: node.Matcher(0)}.Check(network, statuses)
 	}
-	err := Action{Node: node.Matcher(0)}.Check(network, statuses)
-	knownissue.ExpectFailure(t, 641, func(t testing.TB) { require.Error(t, err) })
+	newHosts := map[node.ID]string{node.Ledger(3): "connection refused", node.Ledger(4): "connection refused"}
+	require.ErrorContains(t, checkStop(moveBatch, newHosts), "until [ledger:3 ledger:4] run")
+	require.NoError(t, checkStop(moveBatch/2, newHosts))
+	require.NoError(t, checkStop(moveBatch, map[node.ID]string{node.Ledger(3): "connection refused"}))
 }
