@@ -6,8 +6,19 @@
 
 **Fix.** A segment with a salvaged header ends with a gap, and is not appended to. A ledger node announces the end of its log, and no shard until it has replayed that far.
 
-**Not changed.** Damage to only the last sync of a log still looks like a torn write. The peers' answers at the start cover it, as they cover a restored backup. `TestDamagedSyncIsReportedAsAGap` is expected to fail.
-
 **Cost.** A matcher whose last segment has a damaged header abstains for a view or two.
 
 **Test.** `TestStaleRecordsOfAReusedSegmentDoNotEndAGap` and `TestReplayingNodeAnnouncesNoBatchBeforeTheEndOfItsLog`.
+
+## Damage to the last sync
+
+**Cause.** Only a later record proves that earlier bytes were durable, so damage to the last sync looked like a torn write. The matcher then trusted a log without its newest votes, unless a peer showed one.
+
+**Fix.** After each sync of the vote log, and before a vote is sent, the matcher syncs the position of the last record to `votes/synced.position`. A log that ends before it has a gap, so the matcher abstains. An absent or damaged marker proves nothing, as in a directory of 0.4.0, which ignores the file.
+
+**Rejected.** A trailer in the log shares a sector with the records that it vouches for. A marker that is synced beside the log, not after it, would make every matcher abstain after a power loss. An unsynced one is lost in the power loss that may cause the damage.
+
+**Cost.** A second sync per vote. With `workloads/smoke.json` at 5,000 operations/s on four CPUs of a loaded machine, the median of `sync_votes` was 2.2 ms instead of 1.6 ms in one pair of runs. In three alternating pairs, the median settlement was 139, 142 and 151 ms with the marker, and 142, 146 and 148 ms without.
+The third run with it had one gap of 780 ms, and a p99 of 206 ms in the syncs of chunks. Peak load was not measured. A file-by-file copy of a running matcher can now make it abstain after a restore; a file-system snapshot cannot.
+
+**Test.** `TestDamagedSyncIsReportedAsAGap` has moved to the matcher's store, and covers every sync. `TestPowerLossDuringASyncIsNoGap` covers the opposite mistake.

@@ -13,3 +13,4 @@
   Doing so with all seven at once lost an epoch's escrow keys, which are encrypted for the old node keys.
 - **Measured.** Seven keys 20 batches apart: a longest gap of 0.3 s. With no new process started until the network had waited 9 s, it resumed within 1.3 s. Three ledger keys in consecutive batches: 0.3 s, with the history intact.
 - **Tests.** `TestOverlappingKeyReplacementIsRefusedButValidInABlock`, `TestAQuorumOfKeysCanCertifyEachBatchOfOverlappingHandovers`, `TestReplacedMatcherRunsUntilAQuorumHasCertifiedBatchesWithoutIt`, `TestLedgerNodeRetiresASiblingOnlyOnceItHoldsItsHistory`.
+- **Still open.** `TestNetworkSurvivesKeyReplacementsInConsecutiveBatches` shows the halt after seven replacements that 0.4.0 has finalized, and is expected to fail. It needs escrow batches, which take one block each; with a gap of 20 batches it passes. No further fix has been tried.

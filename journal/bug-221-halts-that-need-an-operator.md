@@ -1,6 +1,21 @@
-# Bug 221: a gateway's largest incarnation, and a first start with two faulty matchers (open)
+# Bug 221: a gateway's largest incarnation, and a first start with two faulty matchers (open in part)
 
 **Found by** reading, and by the simulator.
 
-A chunk that a gateway's key has signed with an incarnation near 2^64 leaves no higher one, so that gateway can never submit again. `TestGatewayStartsAfterItsKeyHasSignedTheLargestIncarnation` is expected to fail.
-A fix changes which chunks a cut selects, so it needs a rules version. A first start with empty vote logs can halt with two faulty matchers ([sequencing.md](sequencing.md)). No fix has been tried for either.
+## The largest incarnation
+
+**Cause.** A chunk that a gateway's key had signed with an incarnation near 2^64 left no higher one, so that gateway could never submit again, even with a new key.
+
+**Fix.** A matcher does not pool a chunk whose incarnation's upper half exceeds 2^31 + batch / 16, unless a marker already selects it. A cut needs the listing of a correct matcher, so no head exceeds that limit, and the limit keeps growing for 109 years at 100 ms.
+
+**Wrong guess.** That a fix needs a rules version. It changes what a matcher lists, not which blocks are valid. A fixed limit would only have moved the problem.
+
+**Cost.** After its key has signed the limit itself, a gateway's first chunk waits for up to 16 batches and its next resend. A head that matchers of 0.4.0 have accepted stays.
+
+**Test.** `TestGatewayStartsAfterItsKeyHasSignedTheLargestIncarnation` fails without the fix.
+
+## Why no fix is possible for the first start
+
+It halts only if two matchers are faulty and a third starts late without the vote log that `kiwara init` creates. That matcher has an empty disk, and four peers that hold none of its votes.
+A matcher that has voted and lost its disk gets the same answers from two liars and two lagging peers, and must not vote again ([matcher-recovery.md](matcher-recovery.md#the-first-start)). Only the initial log tells the two apart, so its loss is a third fault.
+`TestVoterWithoutItsInitialLogCompletesTheFirstQuorum` is expected to fail.

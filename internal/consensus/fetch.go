@@ -168,7 +168,7 @@ func (m *Machine) retransmitVotes() {
 	if !m.recovery.mayVote() {
 		return
 	}
-	if proposal := m.ensureRound(m.view).proposal; proposal != nil && m.leaderOf(m.view) == m.config.Self {
+	if proposal := m.ensureRound(m.view).proposal; proposal != nil && m.leaderOf(m.view) == m.config.Self && m.timer.tryRepeatProposal(proposal) {
 		m.sendMessage(Broadcast, proposal)
 	}
 	for view := m.firstRecentView(); view <= m.view; view++ {

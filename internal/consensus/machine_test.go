@@ -13,6 +13,7 @@ type script struct {
 	machine  *Machine
 	now      time.Duration
 	validity Validity
+	payload  []byte
 	// holdSyncs withholds ConfirmSync.
 	holdSyncs bool
 	records   [][]byte
@@ -23,7 +24,7 @@ type script struct {
 
 func (*script) IsChainCurrent([]*Block) bool                { return true }
 func (*script) IsPayloadDue([]*Block) bool                  { return true }
-func (*script) BuildPayload([]*Block) []byte                { return nil }
+func (s *script) BuildPayload([]*Block) []byte              { return s.payload }
 func (s *script) ValidatePayload([]*Block, *Block) Validity { return s.validity }
 func (s *script) ApplyFinalized(block *Block)               { s.applied = append(s.applied, block) }
 
@@ -263,4 +264,29 @@ func TestVotesForDistantViewsUseBoundedMemory(t *testing.T) {
 		s.deliver(6, newVote(6, Nullify, BlockID{View: view + 1}))
 	}
 	require.Len(t, s.machine.rounds, 1+futureViewWindow)
+}
+
+// Two liars' reports can make a correct leader's block 420 KB, of which its peers' rate limits admit one at once.
+func TestLeaderRepeatsOnlyASmallProposal(t *testing.T) {
+	for payloadBytes, isRepeated := range map[int]bool{4_000: true, 420_000: false} {
+		s := newScript(t)
+		s.payload = make([]byte, payloadBytes)
+		s.deliver(1, newCertificate(Finalize, firstBlock.BlockID))
+		s.deliver(1, &blockResponse{target: firstBlock.BlockID, blocks: []*Block{firstBlock}})
+		for view := uint64(2); view < testVoterCount; view++ {
+			s.deliver(1, newCertificate(Nullify, BlockID{View: view}))
+		}
+		for range 10 {
+			s.advance(DefaultTiming().RetransmitInterval)
+		}
+		proposalCount := 0
+		for _, message := range s.sent {
+			if _, isProposal := message.(*Block); isProposal {
+				proposalCount++
+			}
+		}
+		require.Positive(t, proposalCount)
+		require.Equal(t, isRepeated, proposalCount > 1, "%d bytes", payloadBytes)
+		require.True(t, s.hasSentVote(Nullify, BlockID{View: testVoterCount}), "the view still ends")
+	}
 }

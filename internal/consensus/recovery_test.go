@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/knownissue"
 )
 
 // Voters 0, 1 and 2 and the Byzantine 5 and 6 vote finalize in view 3. Voter 0
@@ -88,4 +90,14 @@ func TestOldVoteOfAReplacedKeyDoesNotBlockRecovery(t *testing.T) {
 	s.restart(s.records)
 	s.answerRecovery(&RecoveryResponse{Votes: []*Vote{{Kind: Nullify, Subject: firstView}}}, 1, 2, 3, 4, 5, 6)
 	require.False(t, s.machine.Status().Recovering)
+}
+
+// Voters 5 and 6 have helped to end the first view and are silent, so the network needs this voter. It has
+// never voted, but has no initial record either, and a voter with a lost disk can get the same answers.
+func TestVoterWithoutItsInitialLogCompletesTheFirstQuorum(t *testing.T) {
+	s := newScript(t)
+	s.restart(nil)
+	s.answerRecovery(&RecoveryResponse{Certificates: []*Certificate{newCertificate(Nullify, firstView)}}, 1, 2, 3, 4)
+	s.expireTimeouts()
+	knownissue.ExpectFailure(t, 221, func(t testing.TB) { require.True(t, s.hasSentVote(Nullify, BlockID{View: 2})) })
 }

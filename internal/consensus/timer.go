@@ -15,6 +15,9 @@ const (
 	maxDoublings = 16
 	// maxRetransmitIntervals bounds the backoff of retransmissions, which keeps them from saturating slow peers.
 	maxRetransmitIntervals = 4
+	// maxRepeatedPayloadBytes bounds the retransmissions of a proposal in one view. Faulty voters can enlarge a correct
+	// leader's payload, and its copies would delay the leader's votes. Without them, a lost proposal costs the view.
+	maxRepeatedPayloadBytes = 64 << 10
 )
 
 // viewTimer computes the view timeout and tracks the times of the current view.
@@ -31,6 +34,8 @@ type viewTimer struct {
 	retransmitAt time.Duration
 	// retransmitCount counts the retransmissions in this view while a block was due.
 	retransmitCount int
+	// repeatedPayloadBytes sums the retransmitted proposals of this view.
+	repeatedPayloadBytes int
 
 	// recentExpiries counts the expiries since a payload was last finalized. The
 	// first faultLimit leaders get the same timeout, because all may be faulty.
@@ -54,7 +59,7 @@ func (t *viewTimer) timeout() time.Duration {
 
 func (t *viewTimer) enterView(view uint64, now time.Duration) {
 	t.view, t.enteredAt = view, now
-	t.running, t.proposalSeen, t.retransmitCount = false, false, 0
+	t.running, t.proposalSeen, t.retransmitCount, t.repeatedPayloadBytes = false, false, 0, 0
 	t.retransmitAt = now + t.timing.RetransmitInterval
 }
 
@@ -70,6 +75,15 @@ func (t *viewTimer) recordRetransmission(now time.Duration) {
 	if t.running {
 		t.retransmitCount++
 	}
+}
+
+// tryRepeatProposal reports whether proposal may be sent again, and if so counts it.
+func (t *viewTimer) tryRepeatProposal(proposal *Block) bool {
+	if t.repeatedPayloadBytes+len(proposal.Payload) > maxRepeatedPayloadBytes {
+		return false
+	}
+	t.repeatedPayloadBytes += len(proposal.Payload)
+	return true
 }
 
 func (t *viewTimer) recordExpiry() {

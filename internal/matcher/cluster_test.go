@@ -43,6 +43,10 @@ func newTestCluster(t testing.TB) *testCluster { return startCluster(t, protocol
 
 func startCluster(t testing.TB, genesis *protocol.Genesis) *testCluster {
 	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.MaxUnsettledBatches = testSnapshotInterval, 5
+	return startClusterWithOwnParameters(t, genesis)
+}
+
+func startClusterWithOwnParameters(t testing.TB, genesis *protocol.Genesis) *testCluster {
 	c := &testCluster{
 		Cluster: nodetest.NewCluster(t), t: t, genesis: genesis, network: protocoltest.NewNetwork(genesis),
 		matchers: make([]*Matcher, len(genesis.Matchers)), disks: make([]*memoryfs.Disk, len(genesis.Matchers)),

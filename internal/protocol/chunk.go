@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -202,4 +203,12 @@ func (c *Chunk) Verify(network *Network) error {
 		return fmt.Errorf("signature of gateway %d is invalid for chunk %s", c.Gateway, c.Digest)
 	}
 	return nil
+}
+
+// ComputeMaxIncarnation returns the highest incarnation that a matcher lists for the cut of batch. A gateway adds 1 to
+// the upper half at each start. The limit grows with batch, so whatever its key has signed, a higher incarnation remains.
+// It is no condition of a block's validity, because release 0.4.0 has no such limit.
+func ComputeMaxIncarnation(batch uint64) uint64 {
+	const initialStartCount, batchesPerStart, suffixBits = 1 << 31, 16, 32
+	return min(initialStartCount+batch/batchesPerStart, math.MaxUint32)<<suffixBits | math.MaxUint32
 }

@@ -30,7 +30,7 @@ type Policy struct {
 	Stores []objectstore.Store
 	// SnapshotStride selects every nth snapshot.
 	SnapshotStride uint64
-	// MaxSpoolBytes bounds the objects that wait on the matcher's disk for a store.
+	// MaxSpoolBytes bounds the objects that wait on the matcher's disk for a store, except the segments that no store has.
 	MaxSpoolBytes int64
 }
 
@@ -62,6 +62,11 @@ type upload struct {
 }
 
 func (u *upload) isComplete() bool { return !slices.Contains(u.isStored, false) }
+
+// isIrreplaceable reports whether u is a segment that no store has. A snapshot can be recomputed from segments.
+func (u *upload) isIrreplaceable() bool {
+	return u.inputs.FirstBatch > 0 && !slices.Contains(u.isStored, true)
+}
 
 // Archiver uploads each settled segment straight from the matcher's logs. What is not in every store after
 // a third of the snapshot interval moves to the spool, so that no store delays the pruning of the logs.

@@ -25,8 +25,8 @@ const (
 	nameSeparator = "_"
 )
 
-// spool keeps compressed objects on the matcher's disk until every store has them. Above its limit it
-// drops the oldest, and keeps a Gap instead of each segment that no store has.
+// spool keeps compressed objects on the matcher's disk until every store has them. Above its limit it drops the
+// oldest, except the segments that no store has. It keeps a Gap instead of such a segment whose source is unreadable.
 type spool struct {
 	config    *Config
 	directory storage.FS
@@ -100,8 +100,8 @@ func (s *spool) newObject(name string, content []byte) *objectstore.Object {
 	}}
 }
 
-// addUpload moves an upload from the logs to a file, and then calls done. If the logs are damaged or the disk is
-// full, it drops the upload. After any other failure, done receives the error, and the upload is unchanged.
+// addUpload moves an upload from the logs to a file, and then calls done. If the logs are damaged, or the disk is
+// full and the upload is replaceable, it drops the upload. After any other failure, done receives the error, and the upload is unchanged.
 // EIO may be transient, so it counts as damage only from retryDeadline.
 func (s *spool) addUpload(added *upload, retryDeadline time.Duration, done func(error)) {
 	var content []byte
@@ -115,7 +115,8 @@ func (s *spool) addUpload(added *upload, retryDeadline time.Duration, done func(
 	}, func() {
 		s.isWriting = false
 		mayBeTransient := storage.IsUnavailable(err) || storage.IsUnreadable(err) && s.config.Environment.Now() < retryDeadline
-		if mayBeTransient && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		isDiskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+		if isDiskFull && added.isIrreplaceable() || !isDiskFull && mayBeTransient {
 			done(err)
 			return
 		}
@@ -124,9 +125,7 @@ func (s *spool) addUpload(added *upload, retryDeadline time.Duration, done func(
 		if err != nil || added.isComplete() {
 			s.removeUpload(added, fmt.Sprintf("spooling failed: %v", err))
 		}
-		for s.byteCount > s.config.MaxSpoolBytes {
-			s.removeUpload(s.selectEviction(), fmt.Sprintf("the spool exceeded its limit of %d bytes", s.config.MaxSpoolBytes))
-		}
+		s.evictAboveLimit()
 		done(nil)
 	})
 }
@@ -135,13 +134,18 @@ func (s *spool) hasObject(name string) bool {
 	return slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.object.Name == name })
 }
 
-// selectEviction returns the oldest upload that some store has, or else the oldest one.
-func (s *spool) selectEviction() *upload {
-	index := slices.IndexFunc(s.uploads, func(u *upload) bool { return u.byteCount > 0 && slices.Contains(u.isStored, true) })
-	if index < 0 {
-		index = slices.IndexFunc(s.uploads, func(u *upload) bool { return u.byteCount > 0 })
+// evictAboveLimit drops the oldest uploads that some store has, and then the oldest snapshots.
+func (s *spool) evictAboveLimit() {
+	for s.byteCount > s.config.MaxSpoolBytes {
+		index := slices.IndexFunc(s.uploads, func(u *upload) bool { return u.byteCount > 0 && slices.Contains(u.isStored, true) })
+		if index < 0 {
+			index = slices.IndexFunc(s.uploads, func(u *upload) bool { return u.byteCount > 0 && !u.isIrreplaceable() })
+		}
+		if index < 0 {
+			return
+		}
+		s.removeUpload(s.uploads[index], fmt.Sprintf("the spool exceeded its limit of %d bytes", s.config.MaxSpoolBytes))
 	}
-	return s.uploads[index]
 }
 
 func (s *spool) findUpload(store int) *upload {
@@ -173,7 +177,7 @@ func (s *spool) removeUpload(removed *upload, reason string) {
 		s.config.Environment.Logger().Error("dropped an object that a store lacks", "object", removed.object.Name, "is_stored", removed.isStored, "reason", reason)
 		s.config.Environment.Metrics().AddCounter("archive_dropped_objects", 1)
 	}
-	if removed.inputs.FirstBatch > 0 && !slices.Contains(removed.isStored, true) {
+	if removed.isIrreplaceable() {
 		s.recordGap(Gap{removed.inputs, s.config.Index, reason})
 	}
 	fileName := formatFileName(removed.object.Name)

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,14 +56,35 @@ func TestSpooledFileOutlastsATransientReadError(t *testing.T) {
 	require.Equal(t, "inputs", string(content))
 }
 
-// Keeping the inputs in the logs would also be correct.
 func TestFullSpoolKeepsInputsThatNoStoreHas(t *testing.T) {
 	s, cluster := openTestSpool(t, memoryfs.New())
-	name, isRefused := formatName(inputDirectory, 1), false
-	added := &upload{object: s.newObject(name, make([]byte, s.config.MaxSpoolBytes+1)), inputs: FindSegment(s.config.Network, 1), isStored: []bool{false}}
-	s.addUpload(added, 0, func(err error) { isRefused = err != nil })
-	cluster.RunFor(time.Second)
-	knownissue.ExpectFailure(t, 126, func(t testing.TB) { require.True(t, isRefused || s.hasObject(name)) })
+	addObject := func(directory string, batch uint64, isStored ...bool) string {
+		added := &upload{object: s.newObject(formatName(directory, batch), make([]byte, s.config.MaxSpoolBytes+1)), isStored: isStored}
+		if directory == inputDirectory {
+			added.inputs = FindSegment(s.config.Network, batch)
+		}
+		s.addUpload(added, 0, func(err error) { require.NoError(t, err) })
+		cluster.RunFor(time.Second)
+		return added.object.Name
+	}
+	unstoredName := addObject(inputDirectory, 1, false, false)
+	require.False(t, s.hasObject(addObject(inputDirectory, 1000, true, false)))
+	require.False(t, s.hasObject(addObject(snapshotDirectory, 1000, false, false)))
+	require.True(t, s.hasObject(unstoredName))
+}
+
+func TestFullDiskLeavesInputsThatNoStoreHasInTheLogs(t *testing.T) {
+	for _, isStored := range []bool{false, true} {
+		disk := memoryfs.New()
+		s, cluster := openTestSpool(t, disk)
+		disk.SetHook(func(memoryfs.Operation, string) error { return syscall.ENOSPC })
+		added := &upload{object: s.newObject(formatName(inputDirectory, 1), []byte("inputs")), inputs: FindSegment(s.config.Network, 1), isStored: []bool{isStored, false}}
+		isRefused := false
+		s.addUpload(added, 0, func(err error) { isRefused = err != nil })
+		cluster.RunFor(time.Second)
+		require.Equal(t, !isStored, isRefused)
+		require.Empty(t, s.uploads, "no gap is recorded")
+	}
 }
 
 func TestSeveralMatchersArchiveAReplacementSnapshot(t *testing.T) {

@@ -139,7 +139,8 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 	// A matcher that catches up may have no room for the chunk, but its peers still use it.
 	c.expectations.expectPeerMessages(chunk)
 	// A matcher of an earlier release could not read a chunk of later rules, so none is listed before they apply.
-	isPremature := chunk.MinRules > c.network.RulesAt(c.pool.GetNextBatch())
+	// A cut needs a correct matcher's listing, so refusing an incarnation here keeps it from becoming a head.
+	isPremature := chunk.MinRules > c.network.RulesAt(c.pool.GetNextBatch()) || chunk.Incarnation > protocol.ComputeMaxIncarnation(c.pool.GetNextBatch())
 	if !c.store.HasCapacity() || (!isRequired && (isPremature || !c.pool.HasCapacity(reference, supplier))) {
 		c.environment.Metrics().AddCounter("dropped_chunks", 1)
 		return

@@ -1,7 +1,7 @@
 // Package store is a matcher's data directory:
 //
 //	chunks/     a log of every accepted chunk, indexed in memory by digest
-//	votes/      a log of consensus records
+//	votes/      a log of consensus records, and the position of its last synced one
 //	keys/       a log of the envelope keys of each opened escrow batch
 //	snapshots/  the newest certified snapshots, the checkpoint, evidence, and any diverged result
 //

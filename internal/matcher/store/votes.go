@@ -41,10 +41,23 @@ func openVotes(environment node.Environment, root storage.FS, verifier Verifier)
 		SegmentBytes: voteSegmentBytes, BypassCache: true, AcceptCorrection: verifier.IsValidVoteRecord,
 		OnGap: func() { votes.recovered = append(votes.recovered, nil) },
 	}
-	votes.writer, err = openWriter(environment, root, voteDirectory, options, func(_ storage.Position, record []byte) error {
-		votes.recovered = append(votes.recovered, record)
+	var lastPosition storage.Position
+	votes.writer, err = openWriter(environment, root, voteDirectory, options, func(position storage.Position, record []byte) error {
+		votes.recovered, lastPosition = append(votes.recovered, record), position
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	directory, err := root.Sub(voteDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var syncedPosition storage.Position
+	if votes.writer.marker, syncedPosition, err = storage.OpenSyncMarker(directory); lastPosition.IsBefore(syncedPosition) {
+		environment.Logger().Warn("the vote log has lost its last synced records", "last_position", lastPosition, "synced_position", syncedPosition)
+		options.OnGap()
+	}
 	return votes, err
 }
 

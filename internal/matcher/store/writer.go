@@ -22,6 +22,9 @@ type writer struct {
 	// log is used only by work on queue, except for its Read method.
 	log   *storage.Log
 	queue node.Queue
+	// marker, if not nil, gets lastPosition after each sync, before the records count as durable. Both are used only on queue.
+	marker       *storage.SyncMarker
+	lastPosition storage.Position
 
 	// next collects the records of the next sync.
 	next           writeGroup
@@ -91,15 +94,28 @@ func (w *writer) flush(onDurable func()) {
 	w.queue.Run(func() {
 		for i, record := range group.records {
 			positions[i] = w.log.Append(record.parts...)
+			w.lastPosition = positions[i]
 		}
 	}, nil)
 	w.syncUntilDurable(func() { w.completeGroup(group, positions) })
 }
 
+// syncLog runs on queue.
+func (w *writer) syncLog() error {
+	if err := w.log.Sync(); err != nil || w.marker == nil || w.lastPosition == (storage.Position{}) {
+		return err
+	}
+	if err := w.marker.Write(w.lastPosition); err != nil {
+		return err
+	}
+	w.lastPosition = storage.Position{}
+	return nil
+}
+
 func (w *writer) syncUntilDurable(onDurable func()) {
 	var err error
 	startedAt := w.environment.Now()
-	w.queue.Run(func() { err = w.log.Sync() }, func() {
+	w.queue.Run(func() { err = w.syncLog() }, func() {
 		if err != nil && w.err == nil {
 			w.environment.Logger().Error("log sync failed; refusing work until a retry succeeds", "log", w.name, "error", err)
 		}

@@ -23,7 +23,7 @@ type Archive struct {
 	RetainedBatches uint64 `json:"retained_batches,omitempty"`
 	// SnapshotStride makes a matcher archive every nth snapshot. It defaults to 2.
 	SnapshotStride uint64 `json:"snapshot_stride,omitempty"`
-	// MaxSpoolMiB bounds the inputs that a matcher keeps for a store that is down. It defaults to 16,384.
+	// MaxSpoolMiB bounds the inputs that a matcher keeps for a store that is down, except those that no store has. It defaults to 16,384.
 	MaxSpoolMiB int64 `json:"max_spool_mib,omitempty"`
 }
 

@@ -16,7 +16,7 @@ func getHelp(name string) string {
 var helpByName = map[string]string{
 	"abandoned_chunks":             "Commit chunks that the gateway gave up because no cut included them.",
 	"adopted_signatures":           "Envelope signatures whose check was adopted from f + 1 other matchers.",
-	"archive_dropped_objects":      "Inputs or snapshots that were dropped unarchived at the spool's byte limit.",
+	"archive_dropped_objects":      "Inputs or snapshots that were dropped although a store lacked them.",
 	"archive_errors":               "Failed operations on an archive store.",
 	"archive_lag_batches":          "Batches that are not yet archived.",
 	"archive_spool_bytes":          "Bytes that wait to be archived.",

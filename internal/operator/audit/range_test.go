@@ -141,7 +141,8 @@ func (c *archivingCluster) listSpool() []string {
 }
 
 // runStoreOutage makes the store unreachable from batch 25 to 105, and restarts the archiving matcher meanwhile.
-func (c *archivingCluster) runStoreOutage() (spooledNames []string) {
+// It calls beforeRecovery before the store answers again.
+func (c *archivingCluster) runStoreOutage(beforeRecovery func()) (spooledNames []string) {
 	c.runUntilBatch(25)
 	c.store.SetFault(memorystore.Unreachable)
 	c.runUntilBatch(83)
@@ -152,6 +153,7 @@ func (c *archivingCluster) runStoreOutage() (spooledNames []string) {
 	require.GreaterOrEqual(c.t, details.SnapshotBatch, uint64(80), "the logs are still pruned")
 	require.Contains(c.t, details.Archive.Error, "connection refused")
 	spooledNames = c.listSpool()
+	beforeRecovery()
 	c.store.SetFault(memorystore.NoFault)
 	c.runUntilBatch(160)
 	require.Empty(c.t, c.listSpool())
@@ -160,16 +162,27 @@ func (c *archivingCluster) runStoreOutage() (spooledNames []string) {
 
 func TestInputsSurviveAStoreOutageAndARestart(t *testing.T) {
 	c := startArchivingCluster(t, 0)
-	require.Contains(t, c.runStoreOutage(), "inputs_000000000021")
+	require.Contains(t, c.runStoreOutage(func() {}), "inputs_000000000021")
 	require.Empty(t, c.auditRange(1, 120).Findings)
 }
 
-func TestFullSpoolDropsInputsAndRecordsTheGap(t *testing.T) {
+func TestFullSpoolLosesNoInputs(t *testing.T) {
 	c := startArchivingCluster(t, 50_000)
-	spooledNames := c.runStoreOutage()
-	require.NotContains(t, spooledNames, "inputs_000000000021")
+	spooledNames := c.runStoreOutage(func() {})
+	require.Contains(t, spooledNames, "inputs_000000000021")
 	require.Contains(t, spooledNames, "inputs_000000000081")
-	require.Regexp(t, `batches 21 to 40 were not recomputed: .*matcher:0 recorded a gap from batch 21 to \d+: "the spool exceeded its limit of 50000 bytes"`, c.auditRange(1, 40).String())
+	require.NotContains(t, spooledNames, "snapshots_000000000040")
+	require.Empty(t, c.auditRange(1, 120).Findings)
+}
+
+func TestLostSpooledInputsAreRecordedAsAGap(t *testing.T) {
+	c := startArchivingCluster(t, 0)
+	c.runStoreOutage(func() {
+		directory, err := c.Directories[node.Matcher(0)].Sub("spool")
+		require.NoError(t, err)
+		require.NoError(t, directory.Remove("inputs_000000000021"))
+	})
+	require.Regexp(t, `batches 21 to \d+ were not recomputed: .*matcher:0 recorded a gap from batch 21 to \d+: "the spooled file is unreadable`, c.auditRange(1, 40).String())
 	require.Empty(t, c.auditRange(81, 120).Findings)
 }
 

@@ -31,7 +31,7 @@ func OpenLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
 		return nil, err
 	}
 	start := options.Start
-	if end.Segment < start.Segment || (end.Segment == start.Segment && end.Offset < start.Offset) {
+	if end.IsBefore(start) {
 		log.corruption = fmt.Errorf("log ends at %+v, before the start position %+v: %w", end, start, ErrCorrupt)
 	}
 	if log.corruption != nil && options.RefuseDamage {
@@ -79,7 +79,7 @@ func (l *Log) prepareAppend(first uint64, end Position) error {
 
 // Corruption returns nil unless OpenLog found that synced records were lost.
 // Damage to the records of the last Sync looks like a torn write and is not
-// reported, so a node must treat even an intact log as possibly out of date.
+// reported, so a node must treat even an intact log as possibly out of date, or use a SyncMarker.
 func (l *Log) Corruption() error { return l.corruption }
 
 // listSegments sets firstSegment, header.number and spares from the directory.
