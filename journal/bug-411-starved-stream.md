@@ -8,5 +8,16 @@
 - **Result.** On a busy host the reproduction passed before too, 7 batches behind after its 10 s, so a copy ran for 30 s. Release 0.4.0 ended 54 and 71 batches behind, and rising. Without the charge, four runs ended 8 to 23 behind, since each batch took two pages and was read twice. With credits also left out of a page's 4 MiB, up to 16 MiB, two runs ended 3 and 8 behind and never exceeded 11.
 - **Wrong guess.** Reading fewer batches per page gained nothing: 25 and 32 behind.
 - **Cost.** Up to three more encodings of a batch's credits, on the replay's own queue. A recipient still falls behind if one thread or its own link cannot carry them.
-- **Still open.** A transfer into a balance that its recipient empties in the same batch counts against the recipient's `balances` limit. The fix changes results, so it needs a rules version.
-- **Tests.** `stream/credit_test.go`. `TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient` is expected to fail.
+- **Tests.** `stream/credit_test.go`.
+
+## A transfer into a balance that is emptied
+
+- **Found by** an independent test of clearing.
+- **Symptom.** A trader at its `balances` limit emptied one, another trader sent it one unit in the same batch, and the balance still counted against the recipient.
+- **Cause.** Only a balance that was zero at the batch's start could get a sponsor.
+- **Fix, in rules 4.** The first sender also sponsors a balance of which the batch leaves only such credits. Step 1 cannot know that, so each credit to another trader's unsponsored balance takes room in the sender's `sponsored_balances` for that batch.
+  A sender without room sponsors nothing, and is refused only if the recipient is at its `balances` limit too.
+- **Rejected.** Sponsoring beyond the sender's limit lets two traders grow the state without bound. Refusing every credit of a sender without room stops its payments until others empty their balances.
+- **Cost.** A payment between two traders that are both at their limits fails. A sender without room can still keep an emptied balance in the count of a recipient below its limit, but not once that reaches the limit.
+  Results do not show these sponsorships, so batches that a recovery rebuilds start none.
+- **Tests.** `TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient` and `TestSenderThatCannotSponsorCreditsOnlyARecipientBelowItsLimit`.

@@ -20,18 +20,6 @@ func (h *harness) applyOperations(trader protocol.TraderID, operations ...protoc
 	return h.observer.outcomes[envelope.Nonce].Results
 }
 
-func TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient(t *testing.T) {
-	const genesisBalances = 6
-	h := newHarness(t)
-	h.expectResults("ok", 0, setLimit(1, protocol.LimitBalances, genesisBalances+1))
-	h.expectResults("ok ok", 1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, 2)...)
-	h.expectResults("ok", 1, transferWithID(0, 2, firstCreatedAccount, 5))
-	h.submit(2, transferWithID(0, 4, firstCreatedAccount, 1))
-	h.expectResults("ok", 1, transferWithID(0, firstCreatedAccount, 2, 5))
-	results := h.applyOperations(1, transferWithID(0, 2, firstCreatedAccount+1, 5))
-	knownissue.ExpectFailure(t, 411, func(t testing.TB) { require.Equal(t, []protocol.ResultCode{protocol.ResultOK}, results) })
-}
-
 // The orders never fill, so they pay no fee, and each adds two records to the history.
 func TestOrdersThatOnlyAddHistoryThrottleTheirSender(t *testing.T) {
 	const ordersPerBatch, batchCount = 32, 200

@@ -85,6 +85,27 @@ func TestUpgradedRandomBatchesFixture(t *testing.T) {
 	fixture.CheckText(t, "rules3_random_batches.txt", digestUpgradedBatches(t, protocol.Rules3))
 }
 
+func TestRules4AgreeAcrossTheAmendment(t *testing.T) {
+	for seed := range uint64(8) {
+		random, h := rand.New(rand.NewPCG(seed, 7)), newScarceHarness(t, seed)
+		h.upgradeRulesAt(2)
+		protocoltest.Amend(h.exchange.batch.Network, 3, protocol.SetParameters("rules_version", "3"))
+		protocoltest.Amend(h.exchange.batch.Network, 10+seed, protocol.SetParameters("rules_version", "4"))
+		speculating := h.restoreReplica(seed)
+		for range 40 {
+			h.submitRandomBatch(random)
+			h.submitRules2Operations(random)
+			restored, input := h.restoreReplica(seed), h.clearBatch()
+			speculateRandomly(t, speculating, input, random)
+			for _, replica := range []*Exchange{speculating, restored} {
+				_, err := replica.ApplyBatch(input)
+				require.NoError(t, err)
+				require.Equal(t, h.exchange.Snapshot().Append(nil), replica.Snapshot().Append(nil), "seed %d, batch %d", seed, input.Batch)
+			}
+		}
+	}
+}
+
 // Release 0.1.0 wrote the fixture. A state digest covers every earlier result.
 func TestRandomBatchesFixture(t *testing.T) {
 	var digests strings.Builder

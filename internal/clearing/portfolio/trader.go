@@ -29,6 +29,8 @@ type Trader struct {
 	MovementIDs *MovementLog
 	// SponsoringCount is the number of other traders' balances that it sponsors.
 	SponsoringCount int
+	// BalanceLimit repeats Limits[protocol.LimitBalances] for the tasks of other traders, since step 1 replaces the LimitState.
+	BalanceLimit uint32
 	// RegistrationKey is nil unless the trader was registered under rules 2 or later.
 	RegistrationKey *protocol.PublicKey
 }
@@ -72,6 +74,12 @@ var DefaultLimitState LimitState
 func (s *TraderSettings) ReplaceLimitState() *LimitState {
 	s.LimitState = new(*s.LimitState)
 	return s.LimitState
+}
+
+// SetLimit must not be called in step 1.
+func (t *Trader) SetLimit(limit protocol.Limit) {
+	t.ReplaceLimitState().Limits[limit.Kind] = limit.Value
+	t.BalanceLimit = t.Limits[protocol.LimitBalances]
 }
 
 // NewTrader returns a trader without accounts, and retains keys.

@@ -148,11 +148,17 @@ func (t *task) encodePostings() {
 	slices.SortFunc(t.traderPostings, func(a, b traderPosting) int { return cmp.Compare(a.key, b.key) })
 	for _, changed := range t.traderPostings {
 		h := &t.trader.Balances.Holdings[changed.holding]
-		if h.PostingNumber = 0; changed.delta == 0 {
+		h.PostingNumber = 0
+		if h.Balance != 0 && h.Balance+changed.delta != changed.sponsoredAmount {
+			changed.sponsor = 0 // The owner has kept some of its own balance.
+		}
+		if changed.delta != 0 || changed.sponsor != 0 {
+			t.postings = append(t.postings, netPosting{changed.delta, t.id, changed.holding, changed.sponsor})
+		}
+		if changed.delta == 0 {
 			continue
 		}
 		posting := protocol.Posting{Account: h.Key.Account(), Asset: h.Key.Asset(), Delta: changed.delta, Balance: h.Balance + changed.delta}
-		t.postings = append(t.postings, netPosting{changed.delta, t.id, changed.holding, changed.sponsor})
 		t.postingChecksum += posting.Delta * int64(container.HashKey(uint64(posting.Asset), t.step.HashSeed)|1)
 		if posting.Balance < 0 && t.step.Assets[posting.Asset].IssuerAccount != posting.Account {
 			t.violation = fmt.Errorf("account %d has balance %d of asset %d", posting.Account, posting.Balance, posting.Asset)

@@ -1,6 +1,7 @@
 package posting
 
 import (
+	"cmp"
 	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/container"
@@ -56,8 +57,9 @@ type traderPosting struct {
 	key     portfolio.HoldingKey
 	delta   int64
 	holding uint32
-	// sponsor is set if the balance was zero and another trader credited it.
-	sponsor portfolio.SponsorID
+	// sponsor is that of the first credit that has one, and sponsoredAmount is the sum of those credits.
+	sponsor         portfolio.SponsorID
+	sponsoredAmount int64
 }
 
 type netPosting struct {
@@ -147,8 +149,10 @@ func (t *task) postTrader(id protocol.TraderID) {
 	firstMovement := t.movements.TakenCount
 	for t.movements.PeekTrader() == id {
 		moved := t.movements.TakeNext()
-		if posted := t.post(portfolio.NewHoldingKey(moved.Account, moved.Asset), moved.Amount); posted.sponsor == 0 {
-			posted.sponsor = moved.Sponsor
+		posted := t.post(portfolio.NewHoldingKey(moved.Account, moved.Asset), moved.Amount)
+		if moved.Sponsor != 0 {
+			posted.sponsor = cmp.Or(posted.sponsor, moved.Sponsor)
+			posted.sponsoredAmount += moved.Amount
 		}
 	}
 	for executions := &t.executions; executions.PeekTrader() == id; {

@@ -48,7 +48,12 @@ func (b *Batch) computeDefaultLimits() protocol.Limits {
 
 // GetLimit returns a limit of id in the running batch.
 func (b *Batch) GetLimit(id protocol.TraderID, kind protocol.LimitKind) int {
-	switch limit := b.Traders[id].Limits[kind]; {
+	return b.resolveLimit(id, kind, b.Traders[id].Limits[kind])
+}
+
+// resolveLimit replaces a limit of 0 by the default.
+func (b *Batch) resolveLimit(id protocol.TraderID, kind protocol.LimitKind, limit uint32) int {
+	switch {
 	case limit != 0:
 		return int(limit)
 	case kind >= protocol.LimitBalances && id == b.Administrator:
@@ -87,13 +92,13 @@ func (b *Batch) IsAtRules1BalanceLimit() bool {
 	return b.BalanceCount >= Rules1BaseBalanceLimit && (b.BalanceCount-Rules1BaseBalanceLimit)/Rules1BalanceLimitPerAccount >= len(b.Owners)
 }
 
-// IsAtBalanceLimit reports whether id may not add a balance of its own in the running batch.
+// IsAtBalanceLimit reports whether id may not add a balance of its own in the running batch. Any task of step 1 may call it.
 func (b *Batch) IsAtBalanceLimit(id protocol.TraderID) bool {
 	balances := &b.Traders[id].Balances
 	if b.Version == protocol.Rules1 {
 		return b.IsAtRules1BalanceLimit() && balances.CountBalances() >= Rules1TraderBalanceLimit
 	}
-	return balances.CountBalances()-int(balances.SponsoredCount) >= b.GetLimit(id, protocol.LimitBalances)
+	return balances.CountBalances()-int(balances.SponsoredCount) >= b.resolveLimit(id, protocol.LimitBalances, b.Traders[id].BalanceLimit)
 }
 
 // ComputeEnvelopeCost returns what an envelope adds to the cost of its operations under the history rule.

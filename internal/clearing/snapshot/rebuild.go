@@ -17,6 +17,7 @@ import (
 //
 // Results do not record a dead-man switch, the unrecorded rest of a mass close, or the progress of the withholding
 // and history rules. So Finish fires every trader's switch, and restarts those rules.
+// Nor do they record the sponsor of a balance that was not zero at a batch's start, which remains its owner's.
 type Rebuilder struct {
 	// current has stale books, which snapshots do not hold.
 	current *state.State
@@ -128,7 +129,7 @@ func (r *Rebuilder) applyRegistryRecord(id uint32, record *protocol.Record) {
 	case protocol.RecordKeyRevoked:
 		current.Traders[id].Keys = slices.DeleteFunc(slices.Clone(current.Traders[id].Keys), func(key protocol.TraderKey) bool { return key.Key == record.Key.Key })
 	case protocol.RecordLimitChanged:
-		current.Traders[id].ReplaceLimitState().Limits[record.Limit.Kind] = record.Limit.Value
+		current.Traders[id].SetLimit(record.Limit)
 	default:
 	}
 }

@@ -128,6 +128,7 @@ func (r *restorer) readRules2State(id protocol.TraderID) {
 	state := portfolio.LimitState{Limits: protocol.ReadLimits(decoder)}
 	if state.HistoryDebt, state.HistoryBatch, state.IsThrottled = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool(); state != portfolio.DefaultLimitState {
 		*trader.ReplaceLimitState() = state
+		trader.BalanceLimit = state.Limits[protocol.LimitBalances]
 	}
 	trader.OrderBaseline, trader.BaselineBatch = decoder.Uvarint(), decoder.Uvarint()
 	if status := protocol.ReadTraderStatus(decoder); status != (protocol.TraderStatus{}) {

@@ -11,7 +11,7 @@ import (
 type Movement struct {
 	protocol.Movement
 	Owner protocol.TraderID
-	// Sponsor is set for a credit that may create another trader's balance.
+	// Sponsor is set for a credit that may create another trader's balance, or from rules 4 be all that remains of it.
 	Sponsor portfolio.SponsorID
 }
 
@@ -115,16 +115,25 @@ func (t *traderRun) checkDebit(debit *protocol.Movement) protocol.ResultCode {
 // checkCreditedBalance applies the limits on new balances. It may read a trader of another task, because step 1 changes
 // no balance and adds no holding.
 func (t *traderRun) checkCreditedBalance(debit *protocol.Movement) (sponsor portfolio.SponsorID, isAllowed bool) {
-	step := t.step
-	switch recipient := step.Owners[debit.Counterparty]; {
-	case step.Traders[recipient].Balances.GetBalance(debit.Counterparty, debit.Asset) != 0:
+	step, recipient := t.step, t.step.Owners[debit.Counterparty]
+	balances := &step.Traders[recipient].Balances
+	credited := &balances.Holdings[balances.Find(debit.Counterparty, debit.Asset)]
+	// The recipient may spend such a balance in this batch, after which only the credit keeps it from being empty.
+	mayNeedSponsor := step.Version >= protocol.Rules4 && credited.Balance > 0 && credited.Sponsor == 0 && recipient != t.id
+	canSponsor := t.trader.SponsoringCount+t.usage.movements.sponsorshipCount < step.GetLimit(t.id, protocol.LimitSponsoredBalances)
+	switch {
+	case mayNeedSponsor && canSponsor:
+		return portfolio.SponsorID(t.id + 1), true
+	case mayNeedSponsor:
+		return 0, !step.IsAtBalanceLimit(recipient)
+	case credited.Balance != 0:
 		return 0, true
 	case step.Version == protocol.Rules1:
 		return 0, debit.Kind != protocol.MovementTransfer || !step.IsAtRules1BalanceLimit()
 	case recipient == t.id:
 		return 0, !step.IsAtBalanceLimit(t.id)
 	}
-	return portfolio.SponsorID(t.id + 1), t.trader.SponsoringCount+t.usage.movements.sponsorshipCount < step.GetLimit(t.id, protocol.LimitSponsoredBalances)
+	return portfolio.SponsorID(t.id + 1), canSponsor
 }
 
 // reserveDebit makes debit count for the current trader's later operations. An issuer account never has funds, so an

@@ -240,3 +240,31 @@ func TestStateLimitRefusesOnlyTradersAboveTheirPart(t *testing.T) {
 	require.Equal(t, []protocol.ResultCode{ok}, placeOrders(1, 1), "the movement IDs have expired")
 	require.Empty(t, r.check().Violations)
 }
+
+// Each trader moves single units between few accounts, so balances are often emptied and credited in one batch.
+func TestSponsorsOfEmptiedBalancesMatchTheModel(t *testing.T) {
+	const traderCount, genesisBalances, firstAccount = 4, 6, protocoltest.TraderCount * protocoltest.AccountsPerTrader
+	for seed := range uint64(10) {
+		r := newRecorder(t, protocoltest.NewGenesis(), seed)
+		random := r.source.Random
+		for trader := protocol.TraderID(1); trader <= traderCount; trader++ {
+			r.applyOperations(trader, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, 2)...)
+			r.applyOperations(0,
+				protocol.Operation{Kind: protocol.OperationSetLimit, Trader: trader, Limit: protocol.Limit{Kind: protocol.LimitBalances, Value: genesisBalances + 1 + random.Uint32N(2)}},
+				protocol.Operation{Kind: protocol.OperationSetLimit, Trader: trader, Limit: protocol.Limit{Kind: protocol.LimitSponsoredBalances, Value: 1 + random.Uint32N(2)}})
+		}
+		for range 150 {
+			var envelopes []history.Envelope
+			for index := range protocol.AccountID(traderCount) {
+				funded, created := 2*(index+1), firstAccount+2*index+protocol.AccountID(random.IntN(2))
+				operations := slices.Repeat([]protocol.Operation{{Kind: protocol.OperationTransfer, Account: created, Destination: funded, Amount: 1}}, 1+random.IntN(4))
+				for _, destination := range []protocol.AccountID{created, firstAccount + protocol.AccountID(random.IntN(2*traderCount))}[random.IntN(2):] {
+					operations = append(operations, protocol.Operation{Kind: protocol.OperationTransfer, Account: funded, Destination: destination, Amount: 1})
+				}
+				envelopes = append(envelopes, r.sealEnvelope(protocol.TraderID(index+1), operations))
+			}
+			r.recordBatch(envelopes)
+		}
+		require.Empty(t, r.check().Violations, "seed %d", seed)
+	}
+}

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
@@ -25,6 +26,9 @@ type balance struct {
 	previousAmount int64
 	changedInBatch uint64
 	sponsor        *trader
+	// lateSponsor is the first sender in this batch that would sponsor the balance if lateAmount were all that remains.
+	lateSponsor *trader
+	lateAmount  int64
 }
 
 // credit is an amount that an account receives after the auctions.
@@ -33,6 +37,8 @@ type credit struct {
 	amount int64
 	// record is nil for a trading fee, and under rules 1.
 	record *protocol.Movement
+	// isLate is set if the sender may come to sponsor a balance that was not zero.
+	isLate bool
 }
 
 func (b *balance) available() int64 { return b.amount - b.reserved }
@@ -102,7 +108,7 @@ func (m *Model) Balances(account protocol.AccountID) map[protocol.AssetID]int64 
 }
 
 func (t *trader) addCredit(account protocol.AccountID, assetID protocol.AssetID, amount int64) {
-	t.credits = append(t.credits, credit{balanceKey{account, assetID}, amount, nil})
+	t.credits = append(t.credits, credit{balanceKey{account, assetID}, amount, nil, false})
 }
 
 // addFee joins consecutive fees of one asset, because credits are posted on one goroutine.
@@ -124,6 +130,9 @@ func (m *Model) postCredits(sender *trader) {
 		owner.records = c.record.Append(owner.beginRecord(protocol.RecordMovement))
 		if b.previousAmount == 0 && b.sponsor == nil && owner != sender && c.record.Kind != protocol.MovementPenalty {
 			b.sponsor = sender
+		}
+		if c.isLate {
+			b.lateSponsor, b.lateAmount = cmp.Or(b.lateSponsor, sender), b.lateAmount+c.amount
 		}
 	}
 }

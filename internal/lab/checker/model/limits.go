@@ -133,6 +133,15 @@ func (m *Model) applyHistoryRule(t *trader, orderSuccessCount int) {
 
 // updateSponsor ends or starts the sponsorship of b, a balance of t that this batch has touched.
 func updateSponsor(t *trader, b *balance) {
+	if b.lateSponsor != nil {
+		if b.amount == b.lateAmount {
+			b.sponsor = b.lateSponsor
+			t.limits.sponsoredCount++
+			b.sponsor.limits.sponsoringCount++
+		}
+		b.lateSponsor, b.lateAmount = nil, 0
+		return
+	}
 	if b.sponsor == nil {
 		return
 	}

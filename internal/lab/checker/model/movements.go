@@ -65,12 +65,15 @@ func (m *Model) moveAssets(t *trader, operation *protocol.Operation) protocol.Re
 	if code := m.checkDebit(t, &debit, operation.Amount); code != protocol.ResultOK {
 		return code
 	}
+	previousCreditCount := t.sponsoringCreditCount
 	if (debit.ID != 0 && len(t.movementIDs.uses) >= m.getLimit(t, protocol.LimitMovementIDs)) || !m.admitCredit(t, &debit) {
 		return protocol.ResultLimitExceeded
 	}
 	if m.postMovement(t, debit); debit.ID != 0 {
 		t.movementIDs.useID(operation, m.timeMS)
 	}
+	credited := m.loadBalance(m.traders[m.owners[debit.Counterparty]], debit.Counterparty, debit.Asset)
+	t.credits[len(t.credits)-1].isLate = t.sponsoringCreditCount > previousCreditCount && !m.startedAtZero(credited)
 	return protocol.ResultOK
 }
 
@@ -97,15 +100,19 @@ func (m *Model) checkDebit(t *trader, debit *protocol.Movement, amount int64) pr
 // admitCredit reports whether the balance limits allow the credit that matches debit, and if so counts it.
 func (m *Model) admitCredit(t *trader, debit *protocol.Movement) bool {
 	recipient := m.traders[m.owners[debit.Counterparty]]
+	credited := m.loadBalance(recipient, debit.Counterparty, debit.Asset)
+	isNew := m.startedAtZero(credited)
 	switch {
-	case debit.Kind == protocol.MovementRedemption || !m.startedAtZero(m.loadBalance(recipient, debit.Counterparty, debit.Asset)):
+	case debit.Counterparty == m.assets[debit.Asset].IssuerAccount && !isNew,
+		debit.Kind == protocol.MovementRedemption,
+		!isNew && (!m.hasRules4() || recipient == t || credited.sponsor != nil):
 		return true
 	case !m.hasRules2():
 		return debit.Kind == protocol.MovementIssuance || !m.isAtBalanceLimit()
 	case recipient == t:
 		return !m.isAtOwnBalanceLimit(t)
 	case t.limits.sponsoringCount+t.sponsoringCreditCount >= m.getLimit(t, protocol.LimitSponsoredBalances):
-		return false
+		return !isNew && !m.isAtOwnBalanceLimit(recipient)
 	}
 	t.sponsoringCreditCount++
 	return true
