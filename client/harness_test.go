@@ -34,6 +34,7 @@ func TestEndToEnd(t *testing.T) {
 		"a result names the orders that its batch closed":   testClosures,
 		"a result has no fill of a later order with its ID": testReusedOrderID,
 		"another client resolves an unknown status":         testResolution,
+		"a delayed order does not open after its cancel":    testDelayedOrder,
 		"a stale gateway does not end a wait early":         testWaitThroughStaleGateway,
 		"a stale gateway does not end a history early":      testHistoryThroughStaleGateway,
 		"no operation fails across mode and epoch switches": testModeSwitches,

@@ -24,3 +24,20 @@
   `TestOrderWhoseRefusalIsLostIsNotSentAfterItsCancel` and `TestCancelIsNotForwardedWithoutItsResentOrder` show the two cases, and are expected to fail.
 - **Tests.** `clientcore/submission_order_test.go`, `sdk/typescript/test/submission-order.test.ts`, and "a refused envelope is not sent again after a later one" in `escrow.test.ts`.
   `TestEnvelopesAreSentAtOnceAfterAFailover` and "alternating transfers and cancels are resent at once after a failover" in `failover.test.ts` fail with the fourth rule.
+
+## The matchers keep the order, from rules 4
+
+- **Fix.** A bound envelope carries a random 32-bit `client_id`. A copy gets the verdict `expired` if one of the last `max_expiry_batches` batches has admitted a higher nonce with the same trader and ID (`verdict/client_order.go`).
+  That holds whichever gateway refuses, holds or loses a copy, so the SDKs still resend everything at once, and a cancel waits for nothing. `expired` leaves no trace and is already handled, so clearing, the ledger and the API are unchanged.
+- **Rejected.** The nonce's 10 random bits as the ID: two of 38 clients would share one half of the time, and the slower clock's envelopes would be rejected. TypeScript's nonces have no fixed bits.
+  A gateway that refuses everything after a refusal would have to refuse the cancel too, and cannot stop the other gateway's copy.
+- **Cost.** 4 bytes per envelope, and per run of one client's envelopes in a compact chunk. 8 bytes per entry of the nonce table in memory. A client's last entry of each batch stays for 50 batches instead of 25, with 4 more bytes in a snapshot.
+  A trader's entries are scanned once per batch if its nonces go backwards. Throughput was not measured.
+- **Found on the way.** The tests' `newNetworkWithRules` had no effect, so `snapshot_v2.hex` held version 1. The regenerated fixture also matches the code before this change.
+- **Tests.** `verdict/client_order_test.go`, `testDelayedOrder` in `client` on real processes, `TestResentEnvelopesNameTheirClient`, and the bound vectors in both languages.
+  They replace the two expected failures, which demanded a fix in the client.
+
+## Why no fix is possible for what is left
+
+Under rules 1 to 3 the verdicts are frozen, and no choice of the client is safe, as shown above. Clients of 0.4.0 send no ID.
+A keyed REST order has a nonce that every bridge must compute alike, so it tells no position, and the bridge itself repeats that order in a later window while the request is unanswered.

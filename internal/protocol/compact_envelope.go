@@ -15,7 +15,7 @@ const (
 	// They keep anyone from presenting another key under which the signed ciphertext has another body.
 	KeyCheckBytes = 8
 	// maxCompactFieldBytes bounds the fields before a compact envelope's ciphertext.
-	maxCompactFieldBytes = 1 + 3*binary.MaxVarintLen32 + len(PublicKey{}) + 8 + binary.MaxVarintLen64 + 1 + len(KeySalt{})
+	maxCompactFieldBytes = 1 + 3*binary.MaxVarintLen32 + len(PublicKey{}) + 8 + binary.MaxVarintLen64 + 1 + clientIDBytes + len(KeySalt{})
 	// minEnvelopeBytes is the length of a compact envelope whose varints have one byte and whose body is empty.
 	minEnvelopeBytes = 1 + 3 + len(PublicKey{}) + 8 + 1 + 1 + len(KeySalt{}) + KeyCheckBytes + len(signature.Signature{})
 )
@@ -52,7 +52,7 @@ func (e *Envelope) GetMinRules() RulesVersion {
 
 func (e *Envelope) appendCompactFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(e.appendSender(append(buffer, compactEnvelopeVersion)), e.Nonce)
-	return e.appendCiphertextPrefix(append(e.appendValidity(buffer), e.getFlags()))
+	return e.appendCiphertextPrefix(e.appendClientID(append(e.appendValidity(buffer), e.getFlags())))
 }
 
 // readCompactFields reads what follows the version, up to the signature.
@@ -61,6 +61,7 @@ func (e *Envelope) readCompactFields(decoder *codec.Decoder) {
 	e.Nonce = decoder.Uint64()
 	e.readValidity(decoder)
 	e.setFlags(decoder, decoder.Uint8())
+	e.readClientID(decoder)
 	e.readCiphertext(decoder)
 }
 

@@ -15,16 +15,17 @@ import (
 const (
 	// MaxSizeClass bounds an envelope to 1,024 operations.
 	MaxSizeClass = 10
-	// EnvelopeBytes is the length of an encoded Envelope that is not escrowed.
+	// EnvelopeBytes is the length of an encoded Envelope that is neither escrowed nor bound to a gateway.
 	EnvelopeBytes         = unsignedEnvelopeBytes + len(signature.Signature{})
 	unsignedEnvelopeBytes = 1 + 4 + len(PublicKey{}) + 8 + 8 + 1 + 1 + codec.HashBytes
 	// MaxEnvelopeBytes bounds Envelope.EncodedBytes.
-	MaxEnvelopeBytes = EnvelopeBytes + escrowFieldBytes + CiphertextOverheadBytes + MaxBodyBytes
+	MaxEnvelopeBytes = EnvelopeBytes + clientIDBytes + escrowFieldBytes + CiphertextOverheadBytes + MaxBodyBytes
 	// ShortSlotBytes is the SlotBytes of a body whose kinds of operation always fit it. Others have MaxBodyBytesPerSlot.
 	ShortSlotBytes = 32
 	// CiphertextOverheadBytes holds the salt, the body's version and the first padding byte.
 	CiphertextOverheadBytes = len(Salt{}) + 2
 	escrowFieldBytes        = 4 + 1
+	clientIDBytes           = 4
 )
 
 // escrowEnvelopeVersion replaces EnvelopeVersion in an escrowed envelope.
@@ -39,6 +40,9 @@ type Envelope struct {
 	Key    PublicKey
 	// IsGatewayBound makes Signature valid only in the chunks of one gateway. The ID does not depend on which.
 	IsGatewayBound bool
+	// ClientID is encoded only if IsGatewayBound is set. Unless it is 0, the envelope expires once an
+	// earlier batch has admitted a higher nonce with the same Trader and ClientID.
+	ClientID uint32
 	// Nonce takes effect at most once per trader while the envelope is
 	// unexpired, and orders the trader's envelopes within a batch.
 	Nonce uint64
@@ -88,15 +92,19 @@ func (e *Envelope) EncodedBytes() int {
 		var buffer [maxCompactFieldBytes]byte
 		return len(e.appendCompactFields(buffer[:0])) + len(e.Ciphertext) + len(e.Signature)
 	}
-	if !e.IsEscrowed() {
-		return EnvelopeBytes
+	byteCount := EnvelopeBytes
+	if e.IsGatewayBound {
+		byteCount += clientIDBytes
 	}
-	return EnvelopeBytes + escrowFieldBytes + len(e.Ciphertext)
+	if e.IsEscrowed() {
+		byteCount += escrowFieldBytes + len(e.Ciphertext)
+	}
+	return byteCount
 }
 
 // ID returns the digest of every field of e but Signature.
 func (e *Envelope) ID(network *Network) Hash {
-	var buffer [unsignedEnvelopeBytes + escrowFieldBytes + codec.HashBytes]byte
+	var buffer [unsignedEnvelopeBytes + clientIDBytes + escrowFieldBytes + codec.HashBytes]byte
 	if e.IsCompact {
 		return network.Digest(DomainEnvelope, e.appendCompactFields(buffer[:0]), e.Ciphertext)
 	}
@@ -120,7 +128,7 @@ func ComputeEnvelopeIDs(network *Network, ids []Hash, getEnvelope func(index int
 
 // Sign is SignForGateway for an envelope that is not bound to a gateway.
 func (e *Envelope) Sign(network *Network, key *signature.PrivateKey) Hash {
-	e.IsGatewayBound = false
+	e.IsGatewayBound, e.ClientID = false, 0
 	return e.SignForGateway(network, key, 0)
 }
 
@@ -160,7 +168,7 @@ func (e *Envelope) appendCommonFields(buffer []byte) []byte {
 	buffer = Hash(e.Key).Append(buffer)
 	buffer = binary.BigEndian.AppendUint64(buffer, e.Nonce)
 	buffer = binary.BigEndian.AppendUint64(buffer, e.ExpiryBatch)
-	buffer = codec.AppendBool(append(buffer, e.encodeSizeClass()), e.CancelOnly)
+	buffer = codec.AppendBool(e.appendClientID(append(buffer, e.encodeSizeClass())), e.CancelOnly)
 	return e.Commitment.Append(buffer)
 }
 
@@ -190,6 +198,7 @@ func (e *Envelope) readFields(decoder *codec.Decoder, version uint8) {
 	e.Nonce = decoder.Uint64()
 	e.ExpiryBatch = decoder.Uint64()
 	e.decodeSizeClass(decoder, decoder.Uint8())
+	e.readClientID(decoder)
 	e.CancelOnly = decoder.Bool()
 	decoder.Fill(e.Commitment[:])
 	if version == escrowEnvelopeVersion {
@@ -212,6 +221,20 @@ func (e *Envelope) decodeSizeClass(decoder *codec.Decoder, encoded uint8) {
 	e.SizeClass, e.IsGatewayBound = encoded&^gatewayBoundFlag, encoded&gatewayBoundFlag != 0
 	if e.SizeClass > MaxSizeClass {
 		decoder.Failf("size_class is %d, expected 0 to %d", e.SizeClass, MaxSizeClass)
+	}
+}
+
+func (e *Envelope) appendClientID(buffer []byte) []byte {
+	if !e.IsGatewayBound {
+		return buffer
+	}
+	return binary.BigEndian.AppendUint32(buffer, e.ClientID)
+}
+
+// readClientID requires IsGatewayBound to be decoded.
+func (e *Envelope) readClientID(decoder *codec.Decoder) {
+	if e.IsGatewayBound {
+		e.ClientID = decoder.Uint32()
 	}
 }
 

@@ -24,8 +24,8 @@ const (
 	// VerdictUnknownKey: the key was not registered for the trader. A later copy
 	// is admitted if the key is registered before the envelope expires.
 	VerdictUnknownKey
-	// VerdictExpired: ExpiryBatch is below the batch that included this copy. An
-	// earlier copy may have been admitted.
+	// VerdictExpired: ExpiryBatch is below the batch that included this copy, or an earlier
+	// batch has admitted a higher nonce with its Envelope.ClientID. An earlier copy may have been admitted.
 	VerdictExpired
 	// VerdictExpiryTooFar: ExpiryBatch was more than MaxExpiryBatches ahead. A
 	// later copy may be admitted.

@@ -28,7 +28,7 @@ func TestBoundVectors(t *testing.T) {
 	var vectors []object
 	for _, envelope := range sealEveryVersion(t, network) {
 		unboundID := envelope.ID(network)
-		envelope.IsGatewayBound = true
+		envelope.IsGatewayBound, envelope.ClientID = true, 0xA1B2C3D4
 		var copies []string
 		for gateway := range uint16(2) {
 			require.NotEqual(t, unboundID, envelope.SignForGateway(network, key, gateway))
@@ -49,7 +49,9 @@ func TestChunkDigestCoversTheBinding(t *testing.T) {
 	for _, unbound := range sealEveryVersion(t, network) {
 		bound := unbound
 		bound.IsGatewayBound = true
-		envelopes := []protocol.Envelope{bound, unbound, bound}
+		ordered := bound
+		ordered.ClientID = 7
+		envelopes := []protocol.Envelope{bound, unbound, bound, ordered, ordered, unbound}
 		original := protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", 0), protocol.ChunkHeader{}, envelopes)
 		chunk, err := protocol.DecodeChunk(network, original.Encoded)
 		require.NoError(t, err)

@@ -16,6 +16,7 @@ type candidate struct {
 	nonce  uint64
 	// lifetime is the expiry batch minus the batch of the verdict.
 	lifetime uint16
+	clientID uint32
 }
 
 // candidateSorter collects one batch's candidates and reuses its buffers.
@@ -62,13 +63,22 @@ func (s *candidateSorter) listSources() []Source {
 	return sources
 }
 
-// listNonceEntries is listSources for the nonce table.
-func (s *candidateSorter) listNonceEntries(cut *Cut) []nonceEntry {
+// listNonceEntries is listSources for the nonce table. The last of a client's consecutive admitted entries gets its
+// clientID and maxLifetime, so that it outlasts every envelope that the client sealed before.
+func (s *candidateSorter) listNonceEntries(cut *Cut, maxLifetime uint16) []nonceEntry {
 	entries := make([]nonceEntry, 0, len(cut.Sources))
 	for i := range s.sorted {
-		if decided := &s.sorted[i]; decided.Verdict != 0 {
-			entries = append(entries, nonceEntry{decided.trader, decided.Verdict, decided.lifetime, decided.nonce, *cut.getID(decided.Source)})
+		decided := &s.sorted[i]
+		if decided.Verdict == 0 {
+			continue
 		}
+		entry := nonceEntry{trader: decided.trader, code: decided.Verdict, lifetime: decided.lifetime, nonce: decided.nonce, id: *cut.getID(decided.Source)}
+		isSuperseded := i+1 < len(s.sorted) && s.sorted[i+1].Verdict == protocol.VerdictAdmitted &&
+			s.sorted[i+1].trader == decided.trader && s.sorted[i+1].clientID == decided.clientID
+		if decided.clientID != 0 && decided.Verdict == protocol.VerdictAdmitted && !isSuperseded {
+			entry.clientID, entry.lifetime = decided.clientID, maxLifetime
+		}
+		entries = append(entries, entry)
 	}
 	return entries
 }

@@ -44,7 +44,7 @@ func (s *State) Decide(terms Terms, gateways []GatewayChunks) *Cut {
 
 // Commit makes the verdicts of the last Decide final.
 func (s *State) Commit() {
-	s.nonces.add(s.batch, s.scratch.listNonceEntries(s.uncommitted))
+	s.nonces.add(s.batch, s.scratch.listNonceEntries(s.uncommitted, uint16(s.network.Parameters.MaxExpiryBatches)))
 	s.uncommitted = nil
 	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 || s.isCheckpointBatch != nil && s.isCheckpointBatch(s.batch) {
 		snapshot := &Snapshot{rules: s.network.RulesAt(s.batch), batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
@@ -79,7 +79,7 @@ func (s *State) authenticateChunk(chunkIndex int, candidates []candidate) {
 			ChunkIndex: uint32(chunkIndex), EnvelopeIndex: uint16(i), QuotaSlots: uint16(envelope.QuotaSlots()), Verdict: protocol.VerdictAdmitted, Gateway: uint8(chunk.Gateway),
 		}
 		verdicts[i] = protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: s.batch}
-		candidates[i] = candidate{source, envelope.Trader, envelope.Nonce, uint16(envelope.ExpiryBatch - s.batch)}
+		candidates[i] = candidate{source, envelope.Trader, envelope.Nonce, uint16(envelope.ExpiryBatch - s.batch), envelope.ClientID}
 	}
 }
 
@@ -133,6 +133,7 @@ func (s *State) decideTraders(candidates []candidate) {
 	search := s.nonces.newSearch(rules)
 	quota := traderQuota{cut: cut, hasKeyReserve: rules >= protocol.Rules4}
 	var traderStart int
+	order := clientOrder{table: &s.nonces, batch: s.batch}
 	var first *candidate
 	for i := range candidates {
 		current := &candidates[i]
@@ -154,6 +155,8 @@ func (s *State) decideTraders(candidates []candidate) {
 		switch {
 		case earlier.Code != 0:
 			*cut.getVerdict(current.Source), current.Verdict = earlier, 0
+		case order.isOvertaken(current):
+			cut.getVerdict(current.Source).Code, current.Verdict = protocol.VerdictExpired, 0
 		case nonceUsed || sameNonce:
 			cut.getVerdict(current.Source).Code, current.Verdict = protocol.VerdictNonceReused, protocol.VerdictNonceReused
 		case !quota.tryAdmit(current, candidates[traderStart:i]):

@@ -11,8 +11,10 @@ import (
 
 const (
 	idPrefixBytes = len(protocol.EnvelopeIDPrefix{})
-	// maxEntryBytes allows for a trader, a code, a lifetime, a nonce and an ID.
-	maxEntryBytes = binary.MaxVarintLen32 + 1 + binary.MaxVarintLen16 + binary.MaxVarintLen64 + codec.HashBytes
+	// maxEntryBytes allows for a trader, a code, a lifetime, a nonce, an ID and a client ID.
+	maxEntryBytes = binary.MaxVarintLen32 + 1 + binary.MaxVarintLen16 + binary.MaxVarintLen64 + codec.HashBytes + 4
+	// hasClientIDFlag is added to the code of a compact entry that ends with a client ID. None does before rules 4.
+	hasClientIDFlag = 0x80
 )
 
 // appendFullRuns writes the runs of snapshot version 1.
@@ -47,12 +49,23 @@ func appendCompactRuns(buffer []byte, runs []nonceRun, batch uint64) []byte {
 		previous := &nonceEntry{}
 		for i := range run.entries {
 			if entry := &run.entries[i]; isUnexpired(entry) {
-				buffer = append(binary.AppendUvarint(buffer, uint64(entry.trader-previous.trader)), byte(entry.code))
-				buffer = binary.AppendUvarint(buffer, uint64(entry.lifetime))
-				buffer = append(binary.AppendVarint(buffer, int64(entry.nonce-previous.nonce)), entry.id[:idPrefixBytes]...)
-				previous = entry
+				buffer, previous = appendCompactEntry(buffer, entry, previous), entry
 			}
 		}
+	}
+	return buffer
+}
+
+func appendCompactEntry(buffer []byte, entry, previous *nonceEntry) []byte {
+	code := byte(entry.code)
+	if entry.clientID != 0 {
+		code |= hasClientIDFlag
+	}
+	buffer = append(binary.AppendUvarint(buffer, uint64(entry.trader-previous.trader)), code)
+	buffer = binary.AppendUvarint(buffer, uint64(entry.lifetime))
+	buffer = append(binary.AppendVarint(buffer, int64(entry.nonce-previous.nonce)), entry.id[:idPrefixBytes]...)
+	if entry.clientID != 0 {
+		buffer = binary.BigEndian.AppendUint32(buffer, entry.clientID)
 	}
 	return buffer
 }
@@ -81,6 +94,9 @@ func readCompactEntry(decoder *codec.Decoder, previous *nonceEntry) nonceEntry {
 		lifetime: uint16(decoder.Int(math.MaxUint16)), nonce: previous.nonce + uint64(decoder.Varint()),
 	}
 	decoder.Fill(entry.id[:idPrefixBytes])
+	if entry.code&hasClientIDFlag != 0 {
+		entry.code, entry.clientID = entry.code&^hasClientIDFlag, decoder.Uint32()
+	}
 	return entry
 }
 

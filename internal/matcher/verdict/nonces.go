@@ -15,10 +15,12 @@ import (
 type nonceEntry struct {
 	trader protocol.TraderID
 	code   protocol.VerdictCode
-	// lifetime is the expiry batch minus the batch of the verdict.
+	// lifetime is the expiry batch minus the batch of the verdict, or MaxExpiryBatches if clientID is set.
 	lifetime uint16
 	nonce    uint64
 	id       protocol.Hash
+	// clientID is 0 unless the envelope was admitted, and makes that client's lower nonces expire.
+	clientID uint32
 }
 
 // countIDBytes returns the length of the prefix that distinguishes the IDs of one trader and nonce. From rules 3 it is

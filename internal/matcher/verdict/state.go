@@ -7,11 +7,13 @@
 //     leaves no trace, so it can never shadow the real envelope. The signature of a
 //     gateway-bound envelope is bad in the chunk of any other gateway.
 //  2. The earlier verdict of the same envelope ID, with its batch.
-//  3. nonce_reused, if an unexpired envelope of an earlier batch, or one with a
+//  3. expired, if an earlier batch has admitted a higher nonce with the same trader and
+//     a ClientID other than 0. This copy leaves no trace either.
+//  4. nonce_reused, if an unexpired envelope of an earlier batch, or one with a
 //     lower ID in this batch, has the same trader and nonce.
-//  4. over_quota, if its slots exceed what the trader's lower nonces left. From rules 4, an envelope
+//  5. over_quota, if its slots exceed what the trader's lower nonces left. From rules 4, an envelope
 //     of size class 0 is exempt if no lower nonce of its key was admitted in this batch.
-//  5. admitted.
+//  6. admitted.
 //
 // Keys and quotas are those after the result of batch N - MaxUnsettledBatches.
 // Backpressure keeps that result ahead of the cut, so verdicts do not wait for

@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -104,8 +105,10 @@ func TestLowestIDWinsANonceWithTwoSalts(t *testing.T) {
 
 func newNetworkWithRules(rules protocol.RulesVersion) *protocol.Network {
 	changed := protocoltest.NewFixtureNetwork()
+	if rules > protocol.Rules1 {
+		protocoltest.Amend(changed, 1, protocol.SetParameters("rules_version", fmt.Sprint(rules)))
+	}
 	changed.Parameters = network.Parameters
-	changed.Parameters.RulesVersion = rules
 	return changed
 }
 

@@ -1,6 +1,8 @@
 package clientcore
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -17,6 +19,8 @@ type sealer struct {
 	view  *chainView
 
 	lastNonceUS, nonceSuffix uint64
+	// clientID is 0 until an envelope needs it.
+	clientID uint32
 }
 
 func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
@@ -35,6 +39,13 @@ func (s *sealer) commitToBody(envelope *Envelope) {
 	s.clock.FillRandom(envelope.salt[:])
 	envelope.SizeClass = protocol.SizeClassFor(len(envelope.Tags))
 	envelope.IsGatewayBound = s.view.network.RulesAt(s.view.header.Batch) >= protocol.Rules4
+	// The nonce of an Exclusion does not tell the envelope's position in the client's order.
+	if envelope.IsGatewayBound && envelope.exclusion == nil {
+		if s.clientID == 0 {
+			s.clientID = deriveClientID(envelope.salt)
+		}
+		envelope.ClientID = s.clientID
+	}
 	if !s.trySealCompact(envelope) {
 		reveal := envelope.buildReveal()
 		envelope.Commitment = reveal.Commitment(s.view.network)
@@ -43,6 +54,12 @@ func (s *sealer) commitToBody(envelope *Envelope) {
 		}
 	}
 	envelope.ID = envelope.Envelope.ID(s.view.network)
+}
+
+// deriveClientID returns a value other than 0 that is as random as salt, and does not disclose it.
+func deriveClientID(salt protocol.Salt) uint32 {
+	digest := sha256.Sum256(salt[:])
+	return max(binary.BigEndian.Uint32(digest[:]), 1)
 }
 
 func (s *sealer) trySealCompact(envelope *Envelope) bool {

@@ -16,7 +16,10 @@ import (
 //   - The queue holds new envelopes while the matchers reject an earlier one for its key or epoch, since
 //     they would make its retry impossible. It holds none for a refusal, so that a cancel passes an overload.
 //
-// An envelope with an Exclusion follows these rules under the nonce that it would otherwise have, Envelope.sequence.
+// A failover resends envelopes whose answers are unknown, so no rule of the client can keep their order. From rules 4
+// the matchers do, by Envelope.ClientID: they admit no envelope after a later one of its client.
+//
+// An envelope with an Exclusion has no ClientID. It follows the other rules under the nonce that it would otherwise have, Envelope.sequence.
 
 var (
 	errOvertaken       = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "a later envelope of the trader was admitted first, so this one was not sent again")

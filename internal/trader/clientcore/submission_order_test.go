@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -102,25 +101,30 @@ func TestUnavailableGatewayCostsNoEnvelope(t *testing.T) {
 	h.requireLastCopiesInOrder(order, cancel)
 }
 
-// The client cannot tell this from a gateway that lost both envelopes, or that forwards both later.
-func TestOrderWhoseRefusalIsLostIsNotSentAfterItsCancel(t *testing.T) {
-	h := newEscrowHarness(t)
-	order := h.submitOperations(1, newPlaceOrder(1))
-	h.submitOperations(1, newCancelOrder(1))
-	h.HandleDisconnect(io.EOF) // The gateway has refused the order and forwarded the cancel.
-	h.acceptConnection()
-	knownissue.ExpectFailure(t, 304, func(t testing.TB) { require.Zero(t, h.countCopies(order)) })
+// The client cannot tell whether the first gateway has lost both envelopes, holds both, or has forwarded only the cancel.
+// So it resends both, with the ClientID by which the matchers reject the order once they have admitted the cancel.
+func TestResentEnvelopesNameTheirClient(t *testing.T) {
+	h := newRules4Harness(t, startBatch)
+	order, cancel := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newCancelOrder(1))
+	h.advanceTime(10 * time.Millisecond)
+	h.changeGateway()
+	h.requireLastCopiesInOrder(order, cancel)
+	require.NotZero(t, order.ClientID)
+	require.Equal(t, order.ClientID, cancel.ClientID)
+	require.Less(t, order.Nonce, cancel.Nonce)
+
+	h.deliverMessages(newVerdicts(101, protocol.VerdictExpired, order), newVerdicts(101, protocol.VerdictAdmitted, cancel))
+	h.advanceTime(maxHeartbeatInterval)
+	require.Equal(t, 1, h.countCopies(order))
 }
 
-// The first gateway holds both envelopes, and can forward the order after the second gateway has forwarded the cancel.
-// The test demands that the cancel is withheld, which TestEnvelopesAreSentAtOnceAfterAFailover rules out for a fix in the client alone.
-func TestCancelIsNotForwardedWithoutItsResentOrder(t *testing.T) {
-	h := newEscrowHarness(t)
-	order, cancel := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newCancelOrder(1))
-	h.HandleDisconnect(io.EOF)
-	h.acceptConnection()
-	h.deliverMessages(newRefusal(overloaded, order))
-	knownissue.ExpectFailure(t, 304, func(t testing.TB) { require.Zero(t, h.countCopies(cancel)) })
+func TestExclusiveEnvelopeHasNoClientID(t *testing.T) {
+	h := newRules4Harness(t, startBatch)
+	envelope, _, err := h.core.SubmitExclusive(1, 0, &Exclusion{Nonce: 1, ExpiryBatch: startBatch + 5}, []protocol.Operation{newPlaceOrder(1)})
+	require.NoError(t, err)
+	h.advanceTime(maxHeartbeatInterval)
+	require.True(t, envelope.IsGatewayBound)
+	require.Zero(t, envelope.ClientID)
 }
 
 // The previous gateway may have forwarded the envelopes, so their reveal windows do not allow a round trip for each.

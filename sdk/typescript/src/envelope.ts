@@ -42,6 +42,8 @@ export interface SealParameters {
   rulesVersion?: number;
   /** The index of the gateway that is to carry the envelope. The default is 0. */
   gateway?: number;
+  /** From rules 4, no batch admits the envelope after a higher nonce with this ID, unless it is 0, the default. */
+  clientId?: number;
 }
 
 export interface SealedEnvelope {
@@ -100,6 +102,7 @@ function sealCompact(
     .writeUint("nonce", nonce, 8)
     .writeUvarints({ expiryBatch, epoch: subkeys.epoch })
     .writeRaw([encodeSizeClass(sizeClass, boundGateway) + (packed.isCancelOnly ? CANCEL_ONLY_FLAG : 0)])
+    .writeRaw(encodeClientId(parameters))
     .writeRaw(keySalt)
     .writeUvarints({ length: packed.bytes.length })
     .writeRaw(text);
@@ -121,6 +124,12 @@ function selectBoundGateway({ rulesVersion = 1, gateway = 0 }: SealParameters): 
 
 function encodeSizeClass(sizeClass: number, boundGateway: number | undefined): number {
   return boundGateway === undefined ? sizeClass : sizeClass + GATEWAY_BOUND_FLAG;
+}
+
+/** Only an envelope that is bound to a gateway has this field. */
+function encodeClientId(parameters: SealParameters): Uint8Array {
+  const isBound = selectBoundGateway(parameters) !== undefined;
+  return isBound ? new Writer().writeUint("clientId", parameters.clientId ?? 0, 4).toBytes() : new Uint8Array();
 }
 
 function signEnvelope(
@@ -164,6 +173,7 @@ export function sealBody(network: Network, trader: Signer, body: Body, parameter
     .writeUint("nonce", nonce, 8)
     .writeUint("expiryBatch", expiryBatch, 8)
     .writeUint("sizeClass", encodeSizeClass(sizeClass, boundGateway), 1)
+    .writeRaw(encodeClientId(parameters))
     .writeBool(body.isCancelOnly)
     .writeRaw(commitment);
   if (!subkeys) {

@@ -9,7 +9,7 @@ import { confirmExpiries } from "./expiry.js";
 import { ErrorCode, type Refusal, type ServerMessage, Verdict } from "./generated/kiwara/v1/gateway_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import { formatStatus, ID_PREFIX_BYTES, matchesOutcome } from "./handle.js";
-import { createNonceGenerator } from "./identifiers.js";
+import { createNonceGenerator, drawClientId } from "./identifiers.js";
 import { encodeFrame, type Link } from "./link.js";
 import type { Network } from "./network.js";
 import { checkRules, copyOperation, encodeBody, type Operation } from "./operations.js";
@@ -48,6 +48,7 @@ export class Outbox implements Channel {
   readonly #unconfirmed: PendingEnvelope[] = [];
   #isConfirming = false;
   readonly #generateNonce = createNonceGenerator();
+  readonly #clientId = drawClientId();
   readonly #revealHealth = new RevealHealth();
   readonly #subkeyFetcher: SubkeyFetcher;
   readonly #queue: Queue;
@@ -222,7 +223,8 @@ export class Outbox implements Channel {
     const parameters = { nonce, expiryBatch, salt: randomBytes(SALT_BYTES), subkeys: this.#subkeyFetcher.subkeys };
     const rulesVersion = this.network.getParameters(this.session.view.header?.batch ?? 0).rules_version;
     const gateway = this.session.primary?.endpoint.index;
-    return sealEnvelope(this.network, this.trader, bundle.operations, { ...parameters, rulesVersion, gateway });
+    const binding = { rulesVersion, gateway, clientId: this.#clientId };
+    return sealEnvelope(this.network, this.trader, bundle.operations, { ...parameters, ...binding });
   }
 
   #sealBundle(bundle: Bundle): void {

@@ -6,6 +6,9 @@
  * - An envelope that was refused or rejected is sent again only while no later one awaits an answer.
  * - The queue holds new bundles while the matchers reject an earlier envelope for its key or epoch, since they would
  *   make its retry impossible. It holds none for a refusal, so that a cancel passes an overload.
+ *
+ * A failover resends envelopes whose answers are unknown, so no rule of the client can keep their order. From rules 4
+ * the matchers do, by the client ID: they admit no envelope after a later one of its client.
  */
 
 import { createUnavailableError } from "./errors.js";
