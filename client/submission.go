@@ -75,6 +75,9 @@ func (c *Client) PlaceOrder(ctx context.Context, trader TraderID, order Order) (
 		return placed, &OperationError{Kind: protocol.OperationPlaceOrder, Code: code, Batch: envelope.Batch}
 	}
 	state := orders.GetState(envelope, located.FirstIndex, order.ClientOrderID)
+	if state.IsAmbiguous {
+		return placed, submission.buildAmbiguityError(located, order.ClientOrderID)
+	}
 	placed.Batch, placed.OpenQuantity = envelope.Batch, state.OpenQuantity
 	if state.FillNumber != 0 {
 		placed.Fill = new(Fill(orders.GetFill(state.FillNumber)))
@@ -213,10 +216,18 @@ func (s *Submission) buildError(located clientcore.OperationRange) error {
 	return failure
 }
 
+// buildAmbiguityError describes an applied submission whose order with clientOrderID has no definite state.
+func (s *Submission) buildAmbiguityError(located clientcore.OperationRange, clientOrderID uint64) error {
+	cause := fmt.Errorf("batch %d applied the envelope, but another client opened an equal order with the ID %d in it, "+
+		"and the records do not tell them apart; read the order's status, and do not submit again", s.envelope.Batch, clientOrderID)
+	return &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(s.envelope.FormatHandle(s.connection.Network(), located))}
+}
+
 // WaitSettled waits for the final status. If the envelope was not applied, it returns an
 // *EnvelopeError. If clearing rejected an operation, it returns both the Result and an
 // *OperationError. The end of ctx gives StatusUnknown with a Handle and does not withdraw the operations,
-// or StatusRefused if they could not be sent yet.
+// or StatusRefused if they could not be sent yet. It also gives StatusUnknown if an order's fill or closure may be that of
+// an equal order, with the same ID, that another client opened in the same batch.
 func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
 	located, err := s.waitApplied(ctx)
 	if err != nil {
@@ -224,7 +235,9 @@ func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
 	}
 	result := &Result{Batch: s.envelope.Batch}
 	result.Codes, result.Creations = selectResults(located, s.envelope.Results, s.envelope.Creations)
-	result.collectOrderEvents(s, located.FirstIndex)
+	if err := result.collectOrderEvents(s, located); err != nil {
+		return nil, err
+	}
 	if index := slices.IndexFunc(result.Codes, func(code ResultCode) bool { return !isSuccess(code) }); index >= 0 {
 		return result, &OperationError{index, s.submitted[index].kind, result.Codes[index], result.Batch}
 	}
@@ -260,7 +273,7 @@ func selectResults(operations clientcore.OperationRange, allCodes []ResultCode, 
 }
 
 // collectOrderEvents finds what happened in the batch to the orders that s opened.
-func (r *Result) collectOrderEvents(s *Submission, firstIndex int) {
+func (r *Result) collectOrderEvents(s *Submission, located clientcore.OperationRange) error {
 	r.Closures = map[uint64]OrderClosure{}
 	orders := s.signals.Orders
 	var fillNumbers []int32
@@ -269,7 +282,10 @@ func (r *Result) collectOrderEvents(s *Submission, firstIndex int) {
 		if !opensOrder || r.Codes[i] != ResultOK {
 			continue
 		}
-		state := orders.GetState(s.envelope, firstIndex+i, operation.clientOrderID)
+		state := orders.GetState(s.envelope, located.FirstIndex+i, operation.clientOrderID)
+		if state.IsAmbiguous {
+			return s.buildAmbiguityError(located, operation.clientOrderID)
+		}
 		delete(r.Closures, operation.clientOrderID)
 		if state.IsClosed {
 			r.Closures[operation.clientOrderID] = OrderClosure(state.Closure)
@@ -282,4 +298,5 @@ func (r *Result) collectOrderEvents(s *Submission, firstIndex int) {
 	for _, fillNumber := range fillNumbers {
 		r.Fills = append(r.Fills, Fill(orders.GetFill(fillNumber)))
 	}
+	return nil
 }

@@ -10,3 +10,12 @@
   `TestEqualOrdersOfThreeClientsAreToldApart` shows it, and is expected to fail.
 - **Cost.** Go decodes its envelopes again only for a batch that reuses an ID. TypeScript compares every opening once.
 - **Tests.** `testReusedOrderID` in `client`, `TestOnlyTheLastOrderWithAnIDHasItsFill` in `clientconn`, and `sdk/typescript/test/settled-orders.test.ts`.
+
+## A result is true or unknown
+
+- **Why the information cannot be found.** A replacement followed by a dead-man switch, and the reverse, give equal records around a third client's equal replacement. Only a new record format could tell them apart, and rules 1 to 3 are frozen.
+- **Fix.** Both SDKs compute every assignment of openings that fits the outcomes, instead of the earliest. A cancelled order counts as one more operation, so clients that each cancel and place again are still told apart.
+  If the fitting openings ended differently, the submission gets the status `unknown` with a handle, and a cause that names the batch and the ID. `Resolve` gives `applied`. The CLI and REST already report that status.
+- **Rejected.** A flag in the result, which programs for 0.4.0 would not read.
+- **Cost.** Such a submission has no `Result`, also for its other operations. With n equal orders of interleaved clients in one batch, the search takes up to n² comparisons.
+- **Tests.** `TestEqualOrdersOfThreeClientsAreAmbiguous` replaces the expected failure. `TestStateIsTrueOrAmbiguous` compares 3,000 random batches with the true states. `settled-orders.test.ts` covers TypeScript.

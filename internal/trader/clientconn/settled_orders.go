@@ -13,8 +13,9 @@ type SettledOrders struct {
 	states []OrderState
 	// lastIndexByID locates the last opening of each client order ID in states.
 	lastIndexByID map[uint64]int32
-	// indexByOperation is nil unless the batch opened several orders with one client order ID.
-	indexByOperation map[operationKey]int32
+	// reusedIDs has the client order IDs with several openings. stateByOperation lacks the operations whose opening is ambiguous.
+	reusedIDs        map[uint64]bool
+	stateByOperation map[operationKey]OrderState
 	fills            []protocol.Fill
 }
 
@@ -31,15 +32,19 @@ type OrderState struct {
 	FillNumber int32
 	IsClosed   bool
 	Closure    protocol.OrderClosure
+	// IsAmbiguous is set, and no other field, if the records fit several equal orders that ended differently.
+	IsAmbiguous bool
 }
 
 // GetState describes the order with clientOrderID that the operation at index in envelope opened.
 // It returns the zero value if the batch lacks that opening.
 func (s *SettledOrders) GetState(envelope *clientcore.Envelope, index int, clientOrderID uint64) OrderState {
-	stateIndex, isOpened := s.lastIndexByID[clientOrderID]
-	if s.indexByOperation != nil {
-		stateIndex, isOpened = s.indexByOperation[operationKey{envelope.Nonce, index}]
+	if s.reusedIDs[clientOrderID] {
+		state, isKnown := s.stateByOperation[operationKey{envelope.Nonce, index}]
+		state.IsAmbiguous = !isKnown
+		return state
 	}
+	stateIndex, isOpened := s.lastIndexByID[clientOrderID]
 	if !isOpened {
 		return OrderState{}
 	}
@@ -72,79 +77,25 @@ func indexOrders(envelopes []*clientcore.Envelope) *SettledOrders {
 		}
 	}
 	if len(s.lastIndexByID) < len(s.states) {
-		s.indexByOperation = matchOpenings(envelopes)
+		s.indexReusedIDs(envelopes)
 	}
 	return s
 }
 
-// openingRun holds the orders that one envelope opened, and the indexes of their operations.
-type openingRun struct {
-	orders  []protocol.Order
-	indexes []int
-}
-
-func listOpenedOrders(envelope *clientcore.Envelope) (run openingRun) {
-	for index, operation := range envelope.AppendOperations(nil) {
-		opensOrder := operation.Kind == protocol.OperationPlaceOrder || operation.Kind == protocol.OperationReplaceOrder
-		if opensOrder && envelope.Results[index] == protocol.ResultOK {
-			run.orders, run.indexes = append(run.orders, operation.Order), append(run.indexes, index)
+func (s *SettledOrders) indexReusedIDs(envelopes []*clientcore.Envelope) {
+	sequence := readOpeningSequence(envelopes)
+	s.reusedIDs, s.stateByOperation = map[uint64]bool{}, map[operationKey]OrderState{}
+	for index, order := range sequence.openings {
+		if int(s.lastIndexByID[order.ClientOrderID]) != index {
+			s.reusedIDs[order.ClientOrderID] = true
 		}
 	}
-	return run
-}
-
-// matchOpenings returns the index of each operation's opening among the trader's openings in the batch.
-//
-// An opening does not name its operation, but envelopes apply in the order of their outcomes, so each one's openings are
-// consecutive. An envelope of another client has at most as many as it has successful operations.
-func matchOpenings(envelopes []*clientcore.Envelope) map[operationKey]int32 {
-	var openings []protocol.Order
-	runs := make([]openingRun, 0, len(envelopes))
-	// maxCounts[i] bounds the openings before envelopes[i], and maxCount all of them.
-	maxCounts, maxCount := make([]int, 0, len(envelopes)), 0
-	for record := range envelopes[0].Settled.All() {
-		switch {
-		case record.Kind == protocol.RecordOrderOpened:
-			openings = append(openings, record.Order)
-		case record.Kind != protocol.RecordOutcome:
-		case len(runs) < len(envelopes) && record.Outcome.IDPrefix == protocol.EnvelopeIDPrefix(envelopes[len(runs)].ID[:]):
-			run := listOpenedOrders(envelopes[len(runs)])
-			runs, maxCounts = append(runs, run), append(maxCounts, maxCount)
-			maxCount += len(run.orders)
-		default:
-			maxCount += countSuccesses(record.Outcome.Results)
+	for i, starts := range sequence.findStarts() {
+		for offset, index := range sequence.runs[i].indexes {
+			differsFromFirst := func(start int) bool { return s.states[start+offset] != s.states[starts[0]+offset] }
+			if len(starts) > 0 && !slices.ContainsFunc(starts, differsFromFirst) {
+				s.stateByOperation[operationKey{envelopes[i].Nonce, index}] = s.states[starts[0]+offset]
+			}
 		}
 	}
-	matched, nextIndex := map[operationKey]int32{}, 0
-	for i, run := range runs {
-		maxRemainingCount := maxCount - maxCounts[i]
-		start := findRun(openings, run.orders, max(nextIndex, len(openings)-maxRemainingCount))
-		if start < 0 {
-			continue
-		}
-		for offset, index := range run.indexes {
-			matched[operationKey{envelopes[i].Nonce, index}] = int32(start + offset)
-		}
-		nextIndex = start + len(run.orders)
-	}
-	return matched
-}
-
-func countSuccesses(codes []protocol.ResultCode) (count int) {
-	for _, code := range codes {
-		if code == protocol.ResultOK {
-			count++
-		}
-	}
-	return count
-}
-
-// findRun returns the first index from minIndex on at which openings continues with run, or -1.
-func findRun(openings, run []protocol.Order, minIndex int) int {
-	for start := minIndex; start+len(run) <= len(openings); start++ {
-		if slices.Equal(openings[start:start+len(run)], run) {
-			return start
-		}
-	}
-	return -1
 }

@@ -1,11 +1,11 @@
 package clientconn
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 )
@@ -47,7 +47,7 @@ func TestOnlyTheLastOrderWithAnIDHasItsFill(t *testing.T) {
 }
 
 // The same records would follow if the first envelope had opened nothing, and the last one the second order.
-func TestEqualOrdersOfThreeClientsAreToldApart(t *testing.T) {
+func TestEqualOrdersOfThreeClientsAreAmbiguous(t *testing.T) {
 	envelopes := settleReplacements(9, 9)
 	own := envelopes[1]
 	var encoded []byte
@@ -59,6 +59,85 @@ func TestEqualOrdersOfThreeClientsAreToldApart(t *testing.T) {
 		}
 	}
 	own.Settled.Encoded = encoded
-	state := indexOrders(envelopes[1:]).GetState(own, 0, 7)
-	knownissue.ExpectFailure(t, 303, func(t testing.TB) { require.EqualValues(t, 1, state.FillNumber) })
+	require.Equal(t, OrderState{IsAmbiguous: true}, indexOrders(envelopes[1:]).GetState(own, 0, 7))
+}
+
+// settleEnvelopes applies envelopes whose operations each cancel order 7, open it or do neither, and fills the last order.
+// It returns the true state of each opening.
+func settleEnvelopes(bodies [][]protocol.Operation) (envelopes []*clientcore.Envelope, states map[operationKey]OrderState) {
+	var outcomes, events []byte
+	var open *operationKey
+	states = map[operationKey]OrderState{}
+	closeOrder := func(reason protocol.CloseReason) {
+		closure := protocol.OrderClosure{ClientOrderID: 7, Reason: reason, Remaining: 9}
+		events = (&protocol.Record{Kind: protocol.RecordOrderClosed, Closure: closure}).Append(events)
+		if open != nil {
+			states[*open] = OrderState{IsClosed: true, Closure: closure}
+		}
+		open = nil
+	}
+	for i, operations := range bodies {
+		envelope := &clientcore.Envelope{ID: protocol.Hash{byte(i)}, Body: protocol.AppendBody(nil, operations...)}
+		envelope.Nonce = uint64(i)
+		for index, operation := range operations {
+			envelope.Results = append(envelope.Results, protocol.ResultOK)
+			if operation.Kind == protocol.OperationCancelAll && open != nil {
+				closeOrder(protocol.CloseCancelled)
+			} else if operation.Kind == protocol.OperationPlaceOrder {
+				if open != nil {
+					closeOrder(protocol.CloseReplaced)
+				}
+				events, open = (&protocol.Record{Kind: protocol.RecordOrderOpened, Order: operation.Order}).Append(events), &operationKey{envelope.Nonce, index}
+			}
+		}
+		outcome := protocol.Outcome{Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]), Status: protocol.OutcomeApplied, Results: envelope.Results}
+		outcomes, envelopes = (&protocol.Record{Kind: protocol.RecordOutcome, Outcome: outcome}).Append(outcomes), append(envelopes, envelope)
+	}
+	if open != nil {
+		fill := protocol.Fill{ClientOrderID: 7, Account: 2, Side: protocol.SideBuy, Price: 100, Quantity: 2, Remaining: 7}
+		events, states[*open] = (&protocol.Record{Kind: protocol.RecordFill, Fill: fill}).Append(events), OrderState{OpenQuantity: 7, FillNumber: 1}
+	}
+	for _, envelope := range envelopes {
+		envelope.Settled = clientcore.TraderRecords{Trader: 1, Encoded: append(outcomes, events...)}
+	}
+	return envelopes, states
+}
+
+func newOpening(price int64) protocol.Operation {
+	order := protocol.Order{ClientOrderID: 7, Account: 2, Side: protocol.SideBuy, TimeInForce: protocol.GoodTillCancelled, Price: price, Quantity: 9}
+	return protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: order}
+}
+
+func TestCancelsTellEqualOrdersApart(t *testing.T) {
+	body := []protocol.Operation{{Kind: protocol.OperationCancelAll}, newOpening(100)}
+	envelopes, states := settleEnvelopes([][]protocol.Operation{body, body, body})
+	for i, envelope := range envelopes {
+		require.Equal(t, states[operationKey{envelope.Nonce, 1}], indexOrders(envelopes[i:i+1]).GetState(envelope, 1, 7))
+	}
+}
+
+func TestStateIsTrueOrAmbiguous(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	choices := []protocol.Operation{newOpening(100), newOpening(100), newOpening(101), {Kind: protocol.OperationCancelAll}, {Kind: protocol.OperationSetDeadManSwitch}}
+	for range 3000 {
+		bodies := make([][]protocol.Operation, 1+random.IntN(6))
+		for i := range bodies {
+			for range 1 + random.IntN(3) {
+				bodies[i] = append(bodies[i], choices[random.IntN(len(choices))])
+			}
+		}
+		envelopes, states := settleEnvelopes(bodies)
+		own, clientCount := map[int][]*clientcore.Envelope{}, 1+random.IntN(3)
+		clientIndexes := make([]int, len(envelopes))
+		for i, envelope := range envelopes {
+			clientIndexes[i] = random.IntN(clientCount)
+			own[clientIndexes[i]] = append(own[clientIndexes[i]], envelope)
+		}
+		for key, expected := range states {
+			actual := indexOrders(own[clientIndexes[key.nonce]]).GetState(envelopes[key.nonce], key.index, 7)
+			if !actual.IsAmbiguous || clientCount == 1 {
+				require.Equal(t, expected, actual)
+			}
+		}
+	}
 }

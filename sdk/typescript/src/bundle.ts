@@ -5,7 +5,7 @@ import { type EnvelopeLocation, formatHandle } from "./handle.js";
 import type { Network } from "./network.js";
 import { isCancel, type Operation } from "./operations.js";
 import { isLongKind } from "./packed-body.js";
-import { type AppliedEnvelope, extractResult, type Result } from "./submission.js";
+import { type AppliedEnvelope, checkAmbiguity, extractResult, type Result } from "./submission.js";
 import { readElapsedMs } from "./timers.js";
 
 export interface Failure {
@@ -66,8 +66,16 @@ export class BundlePart {
 
   waitSettled(): Promise<Result> {
     return this.bundle.applied.promise.then((value) =>
-      "status" in value ? this.#throwFailure(value) : extractResult(value, this.#firstIndex, this.#endIndex),
+      "status" in value ? this.#throwFailure(value) : this.#extractResult(value),
     );
+  }
+
+  #extractResult(applied: AppliedEnvelope): Result {
+    const cause = checkAmbiguity(applied, this.#firstIndex, this.#endIndex);
+    if (cause) {
+      this.#throwFailure({ status: "unknown", cause, location: applied.location });
+    }
+    return extractResult(applied, this.#firstIndex, this.#endIndex);
   }
 
   #throwFailure({ status, batch, cause, location }: Failure): never {

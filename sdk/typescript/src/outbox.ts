@@ -475,7 +475,7 @@ export class Outbox implements Channel {
     }
   }
 
-  #handleOutcome(applied: AppliedEnvelope): void {
+  #handleOutcome(applied: Omit<AppliedEnvelope, "location">): void {
     const envelope = this.#pending.get(applied.outcome.nonce);
     if (!envelope || !matchesOutcome(envelope, applied.outcome)) {
       return;
@@ -497,7 +497,7 @@ export class Outbox implements Channel {
     }
     this.#order.observeAdmission(envelope);
     applied.orders.addEnvelope(applied.outcome, bundle.operations);
-    bundle.applied.resolve(applied);
+    bundle.applied.resolve({ ...applied, location: envelope });
     if (envelope.admittedBatch === undefined) {
       this.#pending.delete(envelope.nonce);
       this.#releaseQuota(envelope);

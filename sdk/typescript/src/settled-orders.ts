@@ -1,10 +1,12 @@
-import { type Order, type Outcome, type Record, ResultCode } from "./generated/kiwara/v1/records_pb.js";
+import { CloseReason, type Order, type Outcome, type Record, ResultCode } from "./generated/kiwara/v1/records_pb.js";
 import type { LimitOrder, Operation } from "./operations.js";
 import type { OrderResult } from "./submission.js";
 
 /** An order that the batch opened, and its state after the batch. */
 interface Opening extends Pick<OrderResult, "openQuantity" | "fill"> {
   order: Order;
+  /** The least number of operations up to this one: the openings, and the cancels between them. */
+  minOperationCount: number;
 }
 
 /** An order that an envelope of this client opened with its operation at `index`. */
@@ -12,6 +14,19 @@ interface OwnOrder {
   index: number;
   order: LimitOrder;
 }
+
+/** The orders that an envelope of this client opened. The last run has no outcome, and stands for the end of the batch. */
+interface Run {
+  outcome?: Outcome;
+  orders: OwnOrder[];
+  /** The number of other clients' successful operations since the previous run. */
+  foreignCount: number;
+  /** The indexes of the openings at which the run can start, in increasing order. */
+  starts: number[];
+}
+
+/** `isAmbiguous` is set if the records fit several equal orders that ended differently. */
+export type MatchedOrder = OrderResult & { isAmbiguous?: true };
 
 function isSameOrder(opened: Order | undefined, submitted: LimitOrder): boolean {
   const keys = ["clientOrderId", "account", "instrument", "side", "timeInForce", "price", "quantity"] as const;
@@ -22,7 +37,7 @@ function isSameOrder(opened: Order | undefined, submitted: LimitOrder): boolean 
 /** The states of a trader's orders after one batch. All of the batch's submissions share one pass over its records. */
 export class SettledOrders {
   readonly #ownOrders = new Map<Outcome, OwnOrder[]>();
-  #results?: Map<Outcome, (OrderResult | undefined)[]>;
+  #results?: Map<Outcome, (MatchedOrder | undefined)[]>;
 
   constructor(
     private readonly batch: bigint,
@@ -40,52 +55,72 @@ export class SettledOrders {
   }
 
   /** Describes the order that the operation at `index` in the envelope of `outcome` opened, if any. */
-  getResult(outcome: Outcome, index: number): OrderResult | undefined {
+  getResult(outcome: Outcome, index: number): MatchedOrder | undefined {
     this.#results ??= this.#matchOpenings();
     return this.#results.get(outcome)?.[index];
   }
 
-  /**
-   * An opening does not name its operation, and several may have one client order ID. But envelopes apply in the order
-   * of their outcomes, so each one's openings are consecutive. An envelope of another client has at most as many as it
-   * has successful operations.
-   */
-  #matchOpenings(): Map<Outcome, (OrderResult | undefined)[]> {
+  #matchOpenings(): Map<Outcome, (MatchedOrder | undefined)[]> {
     const openings = this.#listOpenings();
-    const outcomes = this.records.flatMap(({ record }) => (record.case === "outcome" ? record.value : []));
-    const boundOpenings = (outcome: Outcome) =>
-      (this.#ownOrders.get(outcome) ?? outcome.results.filter((code) => code === ResultCode.OK)).length;
-    const matched = new Map<Outcome, (OrderResult | undefined)[]>();
-    let maxRemainingCount = outcomes.reduce((sum, outcome) => sum + boundOpenings(outcome), 0);
-    let nextIndex = 0;
-    for (const outcome of outcomes) {
-      const run = this.#ownOrders.get(outcome);
-      if (run) {
-        const start = findRun(openings, run, Math.max(nextIndex, openings.length - maxRemainingCount));
-        matched.set(outcome, this.#describeRun(run, start < 0 ? [] : openings.slice(start, start + run.length)));
-        nextIndex = start < 0 ? nextIndex : start + run.length;
+    const runs = this.#listRuns();
+    findStarts(openings, runs);
+    const openingsById = new Map<bigint, Opening | undefined>();
+    for (const opening of openings) {
+      const id = opening.order.clientOrderId;
+      openingsById.set(id, openingsById.has(id) ? undefined : opening);
+    }
+    const matched = new Map<Outcome, (MatchedOrder | undefined)[]>();
+    for (const { outcome, orders, starts } of runs) {
+      const results: MatchedOrder[] = [];
+      for (const [offset, { index, order }] of orders.entries()) {
+        const id = BigInt(order.clientOrderId);
+        const isReused = openingsById.has(id) && !openingsById.get(id);
+        const candidates = isReused ? starts.map((start) => openings[start + offset]) : [openingsById.get(id)];
+        results[index] = this.#describeOrder(id, candidates);
       }
-      maxRemainingCount -= boundOpenings(outcome);
+      if (outcome) {
+        matched.set(outcome, results);
+      }
     }
     return matched;
   }
 
-  #describeRun(run: OwnOrder[], openings: Opening[]): (OrderResult | undefined)[] {
-    const results: OrderResult[] = [];
-    for (const [offset, { index, order }] of run.entries()) {
-      const { openQuantity = 0n, fill } = openings[offset] ?? {};
-      const result = { clientOrderId: BigInt(order.clientOrderId), batch: this.batch, openQuantity };
-      results[index] = fill ? { ...result, fill } : result;
+  #describeOrder(clientOrderId: bigint, candidates: (Opening | undefined)[]): MatchedOrder {
+    const { openQuantity = 0n, fill } = candidates[0] ?? {};
+    const result = { clientOrderId, batch: this.batch, openQuantity };
+    const isDifferent = (other?: Opening) => other && (other.openQuantity !== openQuantity || other.fill !== fill);
+    if (candidates.length === 0 || candidates.some(isDifferent)) {
+      return { ...result, isAmbiguous: true };
     }
-    return results;
+    return fill ? { ...result, fill } : result;
+  }
+
+  #listRuns(): Run[] {
+    const runs: Run[] = [];
+    let foreignCount = 0;
+    for (const outcome of this.records.flatMap(({ record }) => (record.case === "outcome" ? record.value : []))) {
+      const orders = this.#ownOrders.get(outcome);
+      if (orders) {
+        runs.push({ outcome, orders, foreignCount, starts: [] });
+        foreignCount = 0;
+      } else {
+        foreignCount += outcome.results.filter((code) => code === ResultCode.OK).length;
+      }
+    }
+    return [...runs, { orders: [], foreignCount, starts: [] }];
   }
 
   #listOpenings(): Opening[] {
     const openings: Opening[] = [];
     const lastById = new Map<bigint, Opening>();
+    // One cancel-all can cause all closures between two openings.
+    let hasCancel = false;
     for (const { record } of this.records) {
+      hasCancel ||= record.case === "orderClosed" && record.value.reason === CloseReason.CANCELLED;
       if (record.case === "orderOpened") {
-        const opening = { order: record.value, openQuantity: record.value.quantity };
+        const minOperationCount = (openings.at(-1)?.minOperationCount ?? 0) + (hasCancel ? 2 : 1);
+        const opening = { order: record.value, openQuantity: record.value.quantity, minOperationCount };
+        hasCancel = false;
         openings.push(opening);
         lastById.set(record.value.clientOrderId, opening);
       } else if (record.case === "fill" || record.case === "orderClosed") {
@@ -101,12 +136,48 @@ export class SettledOrders {
   }
 }
 
-/** Returns the first index from `minIndex` on at which `openings` continues with `run`, or -1. */
-function findRun(openings: Opening[], run: OwnOrder[], minIndex: number): number {
-  for (let start = minIndex; start + run.length <= openings.length; start++) {
-    if (run.every(({ order }, offset) => isSameOrder(openings[start + offset]?.order, order))) {
-      return start;
+/** Whether `operationCount` operations suffice for the openings from `start` to before `end`. */
+function canCause(openings: Opening[], operationCount: number, start: number, end: number): boolean {
+  const [first, last] = [openings[start], openings[end - 1]];
+  return start === end || (!!first && !!last && last.minOperationCount - first.minOperationCount < operationCount);
+}
+
+/**
+ * Sets the `starts` of each run. An opening does not name its operation, but envelopes apply in the order of their
+ * outcomes, so each one's openings are consecutive. Of another client's envelope, only the number of successful
+ * operations is known.
+ */
+function findStarts(openings: Opening[], runs: Run[]): void {
+  let previousEnds = [0];
+  for (const run of runs) {
+    run.starts = listStartsAfter(openings, previousEnds, run);
+    previousEnds = run.starts.map((start) => start + run.orders.length);
+  }
+  let next = { starts: [openings.length], foreignCount: 0 };
+  for (const run of [...runs].reverse()) {
+    let nearest = 0;
+    run.starts = run.starts.filter((start) => {
+      const end = start + run.orders.length;
+      while ((next.starts[nearest] ?? Infinity) < end) {
+        nearest++;
+      }
+      const nextStart = next.starts[nearest];
+      return nextStart !== undefined && canCause(openings, next.foreignCount, end, nextStart);
+    });
+    next = run;
+  }
+}
+
+/** Returns the indexes at which `run` can start if the previous run ends at one of `previousEnds`. */
+function listStartsAfter(openings: Opening[], previousEnds: number[], { orders, foreignCount }: Run): number[] {
+  const starts: number[] = [];
+  for (const [i, previousEnd] of previousEnds.entries()) {
+    const maxStart = Math.min(openings.length - orders.length, (previousEnds[i + 1] ?? Infinity) - 1);
+    for (let start = previousEnd; start <= maxStart && canCause(openings, foreignCount, previousEnd, start); start++) {
+      if (orders.every(({ order }, offset) => isSameOrder(openings[start + offset]?.order, order))) {
+        starts.push(start);
+      }
     }
   }
-  return -1;
+  return starts;
 }

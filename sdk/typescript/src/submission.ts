@@ -1,6 +1,7 @@
 import type { Acknowledgment } from "./acknowledgment.js";
 import { OperationError } from "./errors.js";
 import { type Creation, type Fill, type Outcome, ResultCode } from "./generated/kiwara/v1/records_pb.js";
+import type { EnvelopeLocation } from "./handle.js";
 import type { SettledOrders } from "./settled-orders.js";
 
 /** Follows the operations of one `Client.submit` call. Either promise may be ignored. */
@@ -36,6 +37,7 @@ export interface AppliedEnvelope {
   batch: bigint;
   outcome: Outcome;
   orders: SettledOrders;
+  location: EnvelopeLocation;
 }
 
 /** Whether the operation has taken effect, now or under the same movement ID before. */
@@ -53,6 +55,20 @@ export function selectResults(
     .filter(({ index }) => index >= firstIndex && index < endIndex)
     .map((creation) => ({ ...creation, index: creation.index - firstIndex }));
   return { codes: outcome.results.slice(firstIndex, endIndex), creations };
+}
+
+/** Returns an error if an order of the operations from `firstIndex` to before `endIndex` has no definite state. */
+export function checkAmbiguity(applied: AppliedEnvelope, firstIndex: number, endIndex: number): Error | undefined {
+  for (let index = firstIndex; index < endIndex; index++) {
+    const order = applied.orders.getResult(applied.outcome, index);
+    if (order?.isAmbiguous) {
+      return new Error(
+        `batch ${applied.batch} applied the envelope, but another client opened an equal order with the ID ${order.clientOrderId} in it, ` +
+          "and the records do not tell them apart; read the order's status, and do not submit again",
+      );
+    }
+  }
+  return undefined;
 }
 
 /** Extracts the result of the operations from `firstIndex` to before `endIndex`, and throws if one was rejected. */

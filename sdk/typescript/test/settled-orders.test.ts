@@ -6,7 +6,7 @@ import { ResultCode, Side, TimeInForce } from "../src/index.js";
 import { SettledOrders } from "../src/settled-orders.js";
 
 /** Each of `quantities` replaces order 7 in an envelope of its own, and the last replacement fills 2 lots. */
-function settleReplacements(quantities: bigint[], ownIndexes: number[]) {
+function settleReplacements(quantities: bigint[], ownIndexes: number[], laterOutcomeCount = 0) {
   const common = { clientOrderId: 7n, account: 2n, instrument: 0, side: Side.BUY, price: 100n };
   const envelopes = quantities.map((quantity) => ({
     order: { ...common, timeInForce: TimeInForce.GOOD_TILL_CANCELLED, quantity },
@@ -15,6 +15,9 @@ function settleReplacements(quantities: bigint[], ownIndexes: number[]) {
   const closure = { clientOrderId: 7n, reason: CloseReason.REPLACED };
   const records = [
     ...envelopes.map(({ outcome }) => create(RecordSchema, { record: { case: "outcome", value: outcome } })),
+    ...Array.from({ length: laterOutcomeCount }, () =>
+      create(RecordSchema, { record: { case: "outcome", value: { results: [ResultCode.OK] } } }),
+    ),
     ...envelopes.flatMap(({ order }) => [
       create(RecordSchema, { record: { case: "orderClosed", value: closure } }),
       create(RecordSchema, { record: { case: "orderOpened", value: order } }),
@@ -43,4 +46,10 @@ test("only the last order with an ID has its fill, whichever clients opened the 
       );
     }
   }
+});
+
+test("an order is ambiguous if the records also fit another client's equal order that ended differently", () => {
+  assert.equal(settleReplacements([9n, 9n], [1], 1)[0]?.isAmbiguous, true);
+  assert.equal(settleReplacements([5n, 9n], [1], 1)[0]?.fill?.quantity, 2n);
+  assert.deepEqual(settleReplacements([9n, 9n], [0], 1), [{ clientOrderId: 7n, batch: 1n, openQuantity: 0n }]);
 });
