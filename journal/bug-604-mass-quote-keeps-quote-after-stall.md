@@ -19,3 +19,15 @@ The first fix covered a recent cancel too, but harmed plain use, while this case
 
 **Tests.** `TestMassQuoteCancelsEarlierQuotesInItsOwnEnvelope`, `TestFastQuotingRepeatsOnlyOverdueCancels`, `TestMassQuoteRepeatsAnOvertakenCancel` and `TestRepeatedCancelsDoNotDivideAMassQuote`.
 The expected failures are `TestMassQuoteCancelsManyPendingQuotesInItsOwnEnvelope` and `TestMassQuoteDoesNotRelyOnARecentCancel`.
+
+## The bridge repeats a lost cancel by itself
+
+**Fix.** The bridge notes each quote on whose pending cancel a MassQuote has relied. Once that cancel fails, or a later request is applied before it, the bridge cancels the quote, and again until it closes.
+These are the cancels of `--cancel-on-disconnect`, which need no journal entry. Before, the quote stayed open until another MassQuote came. Without a loss, nothing more is sent.
+
+**Still open.** The quote is open from the later MassQuote's batch until the new cancel's. The notes do not survive a restart. The two expected failures remain, since they demand the same batch.
+
+**Why the bridge alone cannot close that gap.** Any unacknowledged envelope can be lost, so a MassQuote must either cancel every unacknowledged quote or wait for the acknowledgments. The first was tried, and doubled the use of the quota.
+The second would delay each quote, and every request behind it, by up to a batch. An operation that cancels a session's quotes and no other order, or an envelope that depends on another, would need new rules, and was not tried.
+
+**Tests.** `superseded_quotes_test.go`.

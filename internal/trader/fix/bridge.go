@@ -71,13 +71,15 @@ type bridge struct {
 	client         *client.Client
 	defaultAccount client.AccountID
 	catalog        atomic.Pointer[client.Catalog]
-	// appliedCancelIDs awaits the next settlement. Only the client's callbacks use it.
+	// appliedCancelIDs and lastAppliedID await the next settlement. Only the client's callbacks use them.
 	appliedCancelIDs []uint64
+	lastAppliedID    uint64
 	// bundles maps the tag of each submitted bundle with several requests to that bundle.
 	bundles sync.Map
 	// lastSubmittedID is the last request that this process has passed to the client. A later one has not left it.
 	lastSubmittedID atomic.Uint64
 	abandoned       abandonedOrders
+	superseded      supersededQuotes
 	// isCurrent is set once the state includes the batches from before the start.
 	isCurrent atomic.Bool
 	// outboxChanged wakes the FIX session.
@@ -233,10 +235,12 @@ func (b *bridge) handleSettlement(settlement *client.Settlement) {
 		e.PrunedUntilMS = time.Now().UnixMilli()
 	}
 	b.commitReports(e)
+	b.cancelSupersededQuotes(b.lastAppliedID)
 }
 
 func (b *bridge) failRequests(cause error, ids ...uint64) {
 	b.commitReports(&entry{FailedIDs: ids, Reason: cause.Error(), TimeMS: time.Now().UnixMilli()})
+	b.cancelSupersededQuotes(0)
 }
 
 // commitReports commits an entry that may queue reports. A failure ends serve through journal.failed.

@@ -3,13 +3,8 @@ package fix
 import (
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/quickfixgo/enum"
-
-	"kiwara.example/kiwara/client"
 )
 
 const (
@@ -20,23 +15,11 @@ const (
 	shutdownCancelTimeout = 30 * time.Second
 )
 
-// abandonedOrders are those of the connections that have ended under CancelOnDisconnect. Their cancels are not
-// requests: they have no answer, need no journal, and are repeated until the settlement stream closes the order.
+// abandonedOrders are those of the connections that have ended under CancelOnDisconnect.
 type abandonedOrders struct {
 	// lastID is the highest OrderID among them.
 	lastID atomic.Uint64
-
-	mutex sync.Mutex
-	// cancels has, by OrderID, the last cancel that is not known to have failed.
-	cancels map[uint64]sentCancel
-}
-
-type sentCancel struct {
-	// afterBatch had settled when it was sent.
-	afterBatch uint64
-	// targetID was the chain's current version, and isPendingNew its status.
-	targetID     uint64
-	isPendingNew bool
+	cancelRepeater
 }
 
 // hasCancelInFlight reports whether this process has requested a cancel of o that may still take effect.
@@ -62,60 +45,9 @@ func (a *abandonedOrders) listOrders(s *state) (orders []*order) {
 	return orders
 }
 
-// sendCancels passes enqueue the cancels that are due, until it fails. A tag is the negated OrderID. It returns the
-// number of orders that are open or pending.
-func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue func(tag int64, operations []client.Operation) error) int {
-	type dueCancel struct {
-		orderID    uint64
-		sent       sentCancel
-		operations []client.Operation
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	var due []dueCancel
-	orderCount := readState(j, func(s *state) int {
-		orders := a.listOrders(s)
-		for _, o := range orders {
-			next := sentCancel{settledBatch, o.ClientOrderID, o.Status == enum.OrdStatus_PENDING_NEW}
-			// A cancel may have overtaken the version that has opened since.
-			last := a.cancels[o.OrderID]
-			if last.targetID == next.targetID && last.isPendingNew == next.isPendingNew && settledBatch < last.afterBatch+cancelRepeatBatches {
-				continue
-			}
-			operations := []client.Operation{client.NewCancelOrder(o.ClientOrderID)}
-			for _, id := range s.replacementIDs[o.OrderID] {
-				operations = append(operations, client.NewCancelOrder(id))
-			}
-			due = append(due, dueCancel{o.OrderID, next, operations})
-		}
-		return len(orders)
-	})
-	if orderCount == 0 {
-		a.cancels = nil
-	} else if a.cancels == nil {
-		a.cancels = map[uint64]sentCancel{}
-	}
-	for _, cancel := range due {
-		if enqueue(-int64(cancel.orderID), cancel.operations) != nil {
-			break
-		}
-		a.cancels[cancel.orderID] = cancel.sent
-	}
-	return orderCount
-}
-
-// handleEnvelope makes the cancels of an envelope that was not applied due again.
-func (a *abandonedOrders) handleEnvelope(envelope *client.Envelope) {
-	if envelope.Status == client.StatusApplied {
-		return
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for _, operationTag := range envelope.Tags {
-		if operationTag < 0 {
-			delete(a.cancels, uint64(-operationTag))
-		}
-	}
+// sendCancels is sendDueCancels for the abandoned orders that are open or pending.
+func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue enqueueFunc) int {
+	return a.sendDueCancels(j, a.listOrders, settledBatch, enqueue)
 }
 
 // HandleDisconnect abandons the orders so far, if Options.CancelOnDisconnect is set.
@@ -128,9 +60,7 @@ func (a *application) HandleDisconnect() {
 
 // cancelAbandonedOrders returns the number of abandoned orders that are open or pending.
 func (b *bridge) cancelAbandonedOrders() int {
-	return b.abandoned.sendCancels(b.journal, b.client.SettledBatch(), func(tag int64, operations []client.Operation) error {
-		return b.client.Enqueue(b.Trader.ID, tag, operations...)
-	})
+	return b.abandoned.sendCancels(b.journal, b.client.SettledBatch(), b.enqueueOperations)
 }
 
 // retryCancels runs until ctx ends.

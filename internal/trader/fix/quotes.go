@@ -35,7 +35,7 @@ var quoteSides = []struct {
 // addMassQuote requests, for each entry, the cancel of the earlier quotes and then an order for each side.
 func (t *translator) addMassQuote() error {
 	if err := t.addQuoteEntries(); err != nil {
-		t.entry.Requests = nil
+		t.entry.Requests, t.supersededIDs = nil, nil
 		return err
 	}
 	t.entry.Receipts = map[string]receipt{massQuoteKeyPrefix + t.getField(tag.QuoteID): {TimeMS: t.entry.TimeMS}}
@@ -200,6 +200,8 @@ func (t *translator) addRequoteCancels(key quoteKey, entry fixsession.Message) {
 		isRepeatable := index < repeatCount || earlier.Status != enum.OrdStatus_PENDING_NEW
 		if !t.state.hasCancelInFlight(earlier) || isRepeatable && t.isCancelOverdue(earlier, lastOpenedID) {
 			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
+		} else {
+			t.supersededIDs = append(t.supersededIDs, earlier.OrderID)
 		}
 	}
 }

@@ -34,6 +34,8 @@ type translator struct {
 	cutBatch uint64
 
 	entry entry
+	// supersededIDs has the OrderID of each quote on whose pending cancel a MassQuote relies.
+	supersededIDs []uint64
 }
 
 // translate leaves at most Receipts in the entry if it returns a rejection.

@@ -36,7 +36,8 @@ type harness struct {
 	// timeMS is when messages arrive.
 	timeMS int64
 	// rejection is the session-level or business rejection of the last message.
-	rejection quickfix.MessageRejectError
+	rejection  quickfix.MessageRejectError
+	superseded supersededQuotes
 }
 
 func newHarness(t *testing.T) *harness {
@@ -69,6 +70,7 @@ func (h *harness) receiveMessage(text string) []client.Operation {
 	t.entry.TimeMS = h.timeMS
 	h.rejection = t.translate()
 	h.commit(&t.entry)
+	h.superseded.addQuotes(t.supersededIDs)
 	var operations []client.Operation
 	for _, id := range t.listRequestIDs() {
 		operations = append(operations, h.journal.state.buildOperations(id)...)

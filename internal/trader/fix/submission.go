@@ -67,6 +67,7 @@ func (b *bridge) takeBundle(firstID uint64) bundle {
 // handleEnvelope retries or fails the requests of an envelope that was not applied.
 func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 	b.abandoned.handleEnvelope(envelope)
+	b.superseded.handleEnvelope(envelope)
 	var bundles []bundle
 	for _, operationTag := range slices.Compact(slices.Clone(envelope.Tags)) {
 		if operationTag > 0 {
@@ -83,6 +84,7 @@ func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 		}
 	case client.StatusApplied:
 		b.appliedCancelIDs = append(b.appliedCancelIDs, b.listPendingCancels(bundles)...)
+		b.lastAppliedID = max(b.lastAppliedID, slices.Max(slices.Concat(bundles...)))
 	default:
 		b.handleFailure(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, bundles)
 	}
