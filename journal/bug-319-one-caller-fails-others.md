@@ -12,3 +12,13 @@ Two parts are open, each with a test that is expected to fail:
   (`TestHandleOfOneCallerLetsTheOperationsOfOthersBeSealedAgain`).
 - One trader at its limit of connections fails the link of all (`TestConnectionLimitOfOneTraderKeepsTheLinkOfOthers`). Continuing without it
   would lose its settlements, since the traders share one stream and one cursor. A fix needs a stream that catches up for that trader.
+
+## The connection limit
+
+The gateway now admits a trader beyond its 256 connections if the connection already serves another trader, up to 16 times for each such trader. A trader cannot use that allowance without the other's key.
+A credential that meets the limit first is checked again after the rest of its message. The client needs no second stream, and those of 0.4.0 benefit too.
+The cost is 16 more streams of a trader for each trader that shares connections with it. A client whose traders are all at their limits is still refused.
+`TestTraderAtItsLimitOfConnectionsDoesNotLockOutABroker` replaces the expected failure in the client.
+
+The part about handles stays open, and no fix was attempted. A handle without ID prefixes could report another client's envelope with the same nonce, which is worse than a true `expired`.
+A new seal without the operations of the handle's caller would be safe, but each version of an envelope would need its own body and indexes.

@@ -38,6 +38,28 @@ func TestTradeOnlyKeyTakesNoConnectionOfAFullKey(t *testing.T) {
 	connectClient(t, cluster, 0, 1).settleOperations(1, protocol.Operation{Kind: protocol.OperationRevokeKey, Key: key.PublicKey()})
 }
 
+func TestTraderAtItsLimitOfConnectionsDoesNotLockOutABroker(t *testing.T) {
+	const maxLogins, maxSharedLogins = 256, 16
+	cluster := gatewaytest.StartCluster(t)
+	countFailures := func(traders ...protocol.TraderID) int {
+		client, request := connectClient(t, cluster, 0), &kiwarav1.Authenticate{}
+		for _, trader := range traders {
+			request.Credentials = append(request.Credentials, cluster.NewAuthenticate(client.hello, trader, gatewaytest.DeriveTraderKey(trader)).GetAuthenticate().Credentials...)
+		}
+		return len(client.callGateway(request).GetAuthenticated().Failures)
+	}
+	for range maxLogins {
+		require.Zero(t, countFailures(1))
+	}
+	require.Equal(t, 2, countFailures(1, 1))
+	for range maxSharedLogins {
+		require.Zero(t, countFailures(1, 3))
+	}
+	require.Equal(t, 1, countFailures(1, 3))
+	require.Zero(t, countFailures(1, 2))
+	require.Zero(t, countFailures(2, 1))
+}
+
 func TestTradeOnlyKeyTakesNoCreditOfAFullKey(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) {
 		parameters.RulesVersion, parameters.TraderQuotaSlots = protocol.Rules3, 1024

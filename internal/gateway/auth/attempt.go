@@ -24,7 +24,9 @@ type attempt struct {
 	minBatch uint64
 	deadline time.Duration
 
-	remaining       []*kiwarav1.Credential
+	remaining []*kiwarav1.Credential
+	// postponed has the credentials that met their trader's limit of logins before the session had another trader.
+	postponed       []*kiwarav1.Credential
 	failures        []*kiwarav1.CredentialFailure
 	quotas          []*kiwarav1.TraderQuota
 	readOnlyTraders []uint32
@@ -55,10 +57,7 @@ func (a *attempt) lookUpKeys(group []*kiwarav1.Credential, finishJob func(cost t
 	for _, credential := range group {
 		a.lookUpKey(credential, func(isAdded bool, failure *kiwarav1.Error) {
 			if failure != nil {
-				a.failures = append(a.failures, &kiwarav1.CredentialFailure{Trader: credential.Trader, Error: failure})
-			}
-			if failure.IsTransient() {
-				a.session.RecordUncheckedCredential(protocol.TraderID(credential.Trader))
+				a.addFailure(credential, failure)
 			}
 			if !isAdded {
 				cost += uselessCredentialCost
@@ -66,12 +65,33 @@ func (a *attempt) lookUpKeys(group []*kiwarav1.Credential, finishJob func(cost t
 			if runningCount--; runningCount > 0 {
 				return
 			}
-			if finishJob(cost); len(a.remaining) > 0 {
+			finishJob(cost)
+			if len(a.remaining) == 0 {
+				a.resumePostponed()
+			}
+			if len(a.remaining) > 0 {
 				a.authenticator.scheduler.SubmitJob(a.session, groupEstimate, a.checkNextGroup)
 			} else {
 				a.sendResult()
 			}
 		})
+	}
+}
+
+// resumePostponed checks the postponed credentials again if the session has a trader now, and fails them otherwise.
+func (a *attempt) resumePostponed() {
+	if a.session.GetFirstTrader() != nil {
+		a.remaining, a.postponed = a.postponed, nil
+	}
+	for _, credential := range a.postponed {
+		a.addFailure(credential, newLoginLimitError(protocol.TraderID(credential.Trader)))
+	}
+}
+
+func (a *attempt) addFailure(credential *kiwarav1.Credential, failure *kiwarav1.Error) {
+	a.failures = append(a.failures, &kiwarav1.CredentialFailure{Trader: credential.Trader, Error: failure})
+	if failure.IsTransient() {
+		a.session.RecordUncheckedCredential(protocol.TraderID(credential.Trader))
 	}
 }
 
@@ -96,6 +116,9 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 		case err == nil && record.HasKey(key):
 			kind := getKeyKind(record.Keys[slices.IndexFunc(record.Keys, func(other protocol.TraderKey) bool { return other.Key == key })])
 			isAdded, failure := a.authenticator.addLogin(a.session, trader, key, kind, batch)
+			if failure.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED && a.session.GetFirstTrader() == nil {
+				a.postponed, failure = append(a.postponed, credential), nil
+			}
 			if kind == readOnlyKey && isAdded {
 				a.readOnlyTraders = append(a.readOnlyTraders, credential.Trader)
 			}

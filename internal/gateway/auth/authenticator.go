@@ -18,6 +18,9 @@ import (
 const (
 	// maxTraderLogins bounds one trader's connections to one gateway with each kind of key.
 	maxTraderLogins = 256
+	// maxSharedLogins bounds a trader's connections beyond that, for each other trader that authenticated first on them.
+	// So a trader cannot lock out a broker's client, which needs all of its traders on one connection.
+	maxSharedLogins = 16
 	// groupSize is the number of one Authenticate's credentials that are checked at a time.
 	groupSize = 64
 	// After the first group, the credentials that add no login are charged to the session's
@@ -127,13 +130,23 @@ func (a *Authenticator) useShared(id protocol.TraderID, kind keyKind) *session.T
 	return shared[kind]
 }
 
-func (t *traderLogins) countLogins(kind keyKind) (count int) {
+// canAddLogin reports whether client is within the limits of trader id, whose logins t has.
+func (t *traderLogins) canAddLogin(client *session.Session, id protocol.TraderID, kind keyKind) bool {
+	first, count, sharedCount := client.GetFirstTrader(), 0, 0
 	for _, current := range t.logins {
-		if current.kind == kind {
-			count++
+		if current.kind != kind {
+			continue
+		}
+		count++
+		if other := current.session.GetFirstTrader(); first != nil && other != nil && other.ID == first.ID {
+			sharedCount++
 		}
 	}
-	return count
+	return count < maxTraderLogins || first != nil && first.ID != id && sharedCount < maxSharedLogins
+}
+
+func newLoginLimitError(id protocol.TraderID) *kiwarav1.Error {
+	return session.NewOverloadedError(session.RetryDelay, "trader %d has %d connections with this kind of key", id, maxTraderLogins)
 }
 
 // addLogin adds the trader id to client, given that key was registered as of batch.
@@ -145,8 +158,8 @@ func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, 
 		return false, nil
 	case trader.lastRevocationBatch > batch:
 		return false, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "batch %d changed the keys of trader %d", trader.lastRevocationBatch, id)
-	case trader.countLogins(kind) >= maxTraderLogins:
-		return false, session.NewOverloadedError(session.RetryDelay, "trader %d has %d connections with this kind of key", id, maxTraderLogins)
+	case !trader.canAddLogin(client, id, kind):
+		return false, newLoginLimitError(id)
 	}
 	if failure = client.AddTrader(a.useShared(id, kind)); failure != nil {
 		return false, failure

@@ -4,13 +4,11 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 func TestHandleOfOneCallerLetsTheOperationsOfOthersBeSealedAgain(t *testing.T) {
@@ -21,23 +19,6 @@ func TestHandleOfOneCallerLetsTheOperationsOfOthersBeSealedAgain(t *testing.T) {
 	h.core.ExportHandle(envelope, OperationRange{0, 1}, context.DeadlineExceeded)
 	require.True(t, envelope.isSealed())
 	knownissue.ExpectFailure(t, 319, func(t testing.TB) { require.True(t, envelope.canReseal()) })
-}
-
-func TestConnectionLimitOfOneTraderKeepsTheLinkOfOthers(t *testing.T) {
-	h := newHarness(t, Config{})
-	for range 20 {
-		connection := h.testConnection
-		failures := []*kiwarav1.CredentialFailure{{Trader: 2, Error: newError(overloaded, "trader 2 has 256 connections with this kind of key")}}
-		h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Authenticated{Authenticated: &kiwarav1.Authenticated{Failures: failures}}})
-		if !connection.isClosed {
-			break
-		}
-		for h.testConnection == connection {
-			h.advanceTime(time.Millisecond)
-		}
-		h.acceptConnection()
-	}
-	knownissue.ExpectFailure(t, 319, func(t testing.TB) { require.LessOrEqual(t, len(h.dialed), 20) })
 }
 
 // The matchers apply a quota max_unsettled_batches after its change, and Authenticated does not say how old it is.
