@@ -7,3 +7,10 @@ Tests: `TestClientThatIsTooOldForAnAmendmentSaysSo`, and `lost-amendment.test.ts
 
 The second part, found by reading, is open: a client that connects just after its quota was raised uses it before the matchers do, and gets `over_quota`.
 `Authenticated` does not say how old the quota is. `TestQuotaThatWasJustRaisedIsNotUsedYet` is expected to fail.
+
+## A quota that was just raised
+
+The gateway now also reads a trader's own quota as of `max_unsettled_batches` earlier, and announces the lower value. The client learns the higher one from its two readings, as it does while connected.
+The cost is a second ledger read at the login of a trader with its own quota, which waits at most one batch interval. `TestRaisedQuotaIsAnnouncedOnceVerdictsUseIt` replaces the expected failure.
+
+Two processes that share a quota cannot count each other's unacknowledged envelopes, which are sealed and may be at different gateways. Their `over_quota` is true.

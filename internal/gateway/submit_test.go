@@ -292,6 +292,28 @@ func TestGatewayLearnsOfARaisedQuota(t *testing.T) {
 	require.Zero(t, countRefusals(earlier), "after a refresh")
 }
 
+func TestRaisedQuotaIsAnnouncedOnceVerdictsUseIt(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) {
+		parameters.RulesVersion, parameters.TraderQuotaSlots = protocol.Rules3, 1024
+	})
+	getAnnouncedSlots := func() uint32 {
+		client := connectClient(t, cluster, 0)
+		quotas := client.callGateway(cluster.NewAuthenticate(client.hello, 1, gatewaytest.DeriveTraderKey(1)).GetAuthenticate()).GetAuthenticated().Quotas
+		require.Len(t, quotas, 1)
+		return quotas[0].QuotaSlots
+	}
+	administrator := connectClient(t, cluster, 0, 0)
+	setQuota := func(slots uint32) {
+		administrator.settleOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitQuotaSlots, Value: slots}})
+	}
+	setQuota(8192)
+	require.EqualValues(t, 1024, getAnnouncedSlots())
+	cluster.RunFor(3 * time.Second)
+	require.EqualValues(t, 8192, getAnnouncedSlots())
+	setQuota(2048)
+	require.EqualValues(t, 2048, getAnnouncedSlots())
+}
+
 func TestSenderOfBadSignaturesIsScreened(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	client := connectClient(t, cluster, 0, 1, 2)

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -126,7 +127,8 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 				a.authenticator.storeQuota(added, record)
 			}
 			if slots := record.Limits[protocol.LimitQuotaSlots]; slots != 0 && isAdded {
-				a.quotas = append(a.quotas, &kiwarav1.TraderQuota{Trader: credential.Trader, QuotaSlots: slots})
+				a.addQuota(trader, slots, batch, func() { done(true, nil) })
+				return
 			}
 			done(isAdded, failure)
 		case batch < a.minBatch:
@@ -134,6 +136,31 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 		default:
 			done(false, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "key %s is not registered for trader %d", key, trader))
 		}
+	})
+}
+
+// addQuota takes the trader's own quota after batch. The next verdicts use that of max_unsettled_batches before them,
+// so it announces the lower of the two. It waits at most one batch interval for the earlier one.
+func (a *attempt) addQuota(trader protocol.TraderID, slots uint32, batch uint64, done func()) {
+	network, isDone := a.authenticator.network, false
+	finish := func(earlierSlots uint32) {
+		if !isDone {
+			isDone = true
+			a.quotas = append(a.quotas, &kiwarav1.TraderQuota{Trader: uint32(trader), QuotaSlots: min(slots, earlierSlots)})
+			done()
+		}
+	}
+	earlierBatch := batch + 1 - min(batch+1, network.Parameters.MaxUnsettledBatches)
+	a.authenticator.environment.After(network.ParametersAt(batch).BatchInterval(), func() { finish(slots) })
+	a.authenticator.lookups.addLookup(a.session.Source, func(finishLookup func()) {
+		a.authenticator.ledger.ReadTrader(earlierBatch, trader, func(record ledgerrpc.Trader, err error) {
+			finishLookup()
+			if err != nil && !errors.Is(err, ledgerclient.ErrNotFound) {
+				finish(slots)
+				return
+			}
+			finish(cmp.Or(record.Limits[protocol.LimitQuotaSlots], network.ParametersAt(earlierBatch).TraderQuotaSlots))
+		})
 	})
 }
 
