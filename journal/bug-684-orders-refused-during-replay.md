@@ -8,3 +8,8 @@
 - **Still open.** A client without a standby is still refused. The status is true, and a retry is safe.
 - **Go** has the same rule and no such probe. It replayed that history in 3 s and all 15 orders were applied (one run). A longer replay was not tried.
 - **Tests.** `sdk/typescript/test/queue.test.ts`, which also has the expected failure.
+
+## Without a standby
+
+- **Fix.** Under escrow, the queue opens a second connection for its probe, to the same gateway if there is no other, and keeps it for 3 s. The cost is a handshake each 3 s while orders meet a replay.
+- **Left as it is.** With trader reveals, the acknowledgment would wait behind the replay too, so the order would end `unrevealed`, at a fee. The refusal is the better result, and a test now demands it.

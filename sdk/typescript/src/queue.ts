@@ -16,6 +16,8 @@ const DELIVERY_TIMEOUT_MS = 5000;
 const MAX_FLUSH_DELAY_MS = 2000;
 /** How long a stale cut waits for a busy primary's reply before the standby is asked too. */
 const MAX_PRIMARY_PROBE_WAIT_MS = 500;
+/** How long a link that was opened for such probes is kept. A failed one is replaced before a bundle times out. */
+const SECOND_LINK_LIFETIME_MS = 3000;
 /** At this size a bundle leaves at the end of the task, so that a heavy sender's bytes do not all arrive just before a cut. */
 const FLUSH_OPERATION_COUNT = 128;
 /** How often the queue examines the bundles that wait for credit. */
@@ -44,6 +46,8 @@ export class Queue {
   #obstacle: Error | undefined;
   /** Set while a flush is scheduled. */
   #cancelFlush?: () => void;
+  /** Set while the queue keeps a second link for its probes. */
+  #hasSecondLink = false;
 
   /** `sealBundle` charges `credit` and `quota`. */
   constructor(
@@ -149,7 +153,7 @@ export class Queue {
       primary?.sendProbe();
       // The primary's reply can wait behind a replay for longer than DELIVERY_TIMEOUT_MS. The standby carries no stream.
       if (primary?.isProbeBehindFrames && primary.probeWaitMs > MAX_PRIMARY_PROBE_WAIT_MS) {
-        this.session.failover.standby?.sendProbe();
+        this.#probeSecondLink();
       }
     }
     this.#refillCredit();
@@ -176,6 +180,25 @@ export class Queue {
       this.#scheduleFlush(this.credit.intervalMs / RETRIES_PER_BATCH);
     } else {
       this.#obstacle = undefined;
+    }
+  }
+
+  /**
+   * Opens a second link if there is no standby, but only under escrow. The acknowledgment waits behind the replay too,
+   * so a trader's reveal would be late.
+   */
+  #probeSecondLink(): void {
+    const { failover, view } = this.session;
+    if (failover.standby) {
+      failover.standby.sendProbe();
+    } else if (view.header?.epoch && !failover.isStandbyEvicted && !this.#hasSecondLink) {
+      const releaseSecondLink = failover.retainSecondLink();
+      this.#hasSecondLink = true;
+      failover.timers.schedule(SECOND_LINK_LIFETIME_MS, () => {
+        this.#hasSecondLink = false;
+        releaseSecondLink();
+      });
+      failover.dialSecondLink();
     }
   }
 

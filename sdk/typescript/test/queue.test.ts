@@ -76,17 +76,26 @@ test("a bigint time in force is validated and encoded like a number", () => {
 });
 
 /** Returns the number of bundles sealed within 5 s while the primary's probe reply waits behind other frames. */
-function countSealedDuringReplay(context: TestContext, hasStandby: boolean): number {
+function countSealedDuringReplay(context: TestContext, hasStandby: boolean, epoch = 0): number {
   const clocks = mockClocks(context);
   const view = new ChainView(createFixtureNetwork());
   const primary = { isProbeBehindFrames: true, probeWaitMs: 0, sendProbe() {}, checkRoundTrip() {} };
-  const standby = hasStandby ? { sendProbe: () => view.markProbed(readElapsedMs()) } : undefined;
+  const standby = { sendProbe: () => view.markProbed(readElapsedMs()) };
   const callbacks: (() => void)[] = [];
   const schedule = (_: number, callback: () => void) => {
     callbacks.push(callback);
     return () => {};
   };
-  const session = { view, primary, failover: { standby, timers: { schedule } } };
+  const failover = {
+    standby: hasStandby ? standby : undefined,
+    timers: { schedule },
+    retainSecondLink: () => () => {},
+    dialSecondLink: () => {
+      failover.standby = standby;
+    },
+  };
+  Object.assign(view, { header: epoch ? { epoch, batch: 100 } : undefined });
+  const session = { view, primary, failover };
   const sealBundle = context.mock.fn();
   const queue = new Queue(session as never, 1, {} as never, { checkNewBundle() {} } as never, sealBundle);
   context.mock.method(queue.quota, "checkSlots", () => undefined);
@@ -104,7 +113,10 @@ test("the standby refreshes a stale cut while the primary's reply waits behind a
   assert.equal(countSealedDuringReplay(context, true), 1);
 });
 
-test("known bug 684: without a standby, operations are not sealed during a long replay", (context) => {
-  const sealedCount = countSealedDuringReplay(context, false);
-  assert.throws(() => assert.equal(sealedCount, 1));
+test("without a standby, a second link refreshes a stale cut during a replay", (context) => {
+  assert.equal(countSealedDuringReplay(context, false, 1), 1);
+});
+
+test("without a standby or escrow, nothing is sealed during a replay, since its reveal would be late", (context) => {
+  assert.equal(countSealedDuringReplay(context, false), 0);
 });
