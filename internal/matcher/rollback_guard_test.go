@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -55,4 +56,26 @@ func TestMatchersRestartBeforeTheNodesOfANewPlacementRun(t *testing.T) {
 	protocoltest.Amend(c.network, 1000, c.network.NewPlacementChange(hosts, added, nil))
 	c.restartMatchers(0, 1, 2)
 	c.requireTrading()
+}
+
+// A ledger node with uneven logs answers the survey for a shard only once it has fetched the certified batches that one log lacks.
+func TestMatchersCertifyTheLedgersResultsAgainDuringTheSurvey(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.settleBatches(3)
+	c.stopMatchers(0, 1, 2, 3, 4, 5, 6)
+	c.RunFor(c.network.Parameters.BatchInterval())
+	settledBatch := c.settledBatch
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		return packet.From.Role == node.RoleLedger && packet.From.Index > 0
+	})
+	c.restartMatchers(0, 1, 2, 3, 4, 5, 6)
+	c.RunFor(20 * c.network.Parameters.BatchInterval())
+	for _, restarted := range c.matchers {
+		require.False(t, restarted.guard.PermitsSigning())
+		results := restarted.certifiers[certify.SubjectResult]
+		require.True(t, results.IsCertified(settledBatch-1))
+		require.True(t, results.IsCertified(settledBatch))
+		require.False(t, results.IsCertified(settledBatch+1))
+	}
 }

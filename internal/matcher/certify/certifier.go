@@ -85,12 +85,16 @@ func (c *Certifier) SignHeader(header []byte, onCertified func(certificate *Atte
 	}
 	round.own, round.signedAt, round.onCertified = signed, c.environment.Now(), onCertified
 	round.retryAt, round.retryCount = round.signedAt+peers.ComputeRetryDelay(c.network, 0), 0
-	if c.guard.MaySign(signed.Batch()) {
+	if c.maySign(signed.Batch()) {
 		c.sendSignature(round)
 	} else {
 		c.hasDeferredSignatures = true
 	}
 	c.aggregateSignatures(round)
+}
+
+func (c *Certifier) maySign(batch uint64) bool {
+	return c.guard.MaySign(batch) || c.subject == SubjectResult && c.guard.maySignAgain(batch)
 }
 
 func (c *Certifier) sendSignature(round *signingRound) {
@@ -100,12 +104,12 @@ func (c *Certifier) sendSignature(round *signingRound) {
 
 // SendDeferredSignatures sends the signatures that the Guard did not permit earlier.
 func (c *Certifier) SendDeferredSignatures() {
-	if !c.hasDeferredSignatures || !c.guard.PermitsSigning() {
+	if !c.hasDeferredSignatures {
 		return
 	}
-	c.hasDeferredSignatures = false
+	c.hasDeferredSignatures = !c.guard.PermitsSigning()
 	for _, batch := range slices.Sorted(maps.Keys(c.rounds)) {
-		if round := c.rounds[batch]; round.own != nil && round.attestations[c.peers.Index()] == nil && c.guard.MaySign(batch) {
+		if round := c.rounds[batch]; round.own != nil && round.attestations[c.peers.Index()] == nil && c.maySign(batch) {
 			c.sendSignature(round)
 			c.aggregateSignatures(round)
 		}

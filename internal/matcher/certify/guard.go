@@ -39,7 +39,18 @@ func (g *Guard) Key() *signature.PrivateKey { return g.key }
 
 // MaySign reports whether this matcher's state is sound and current, and its key is registered as of batch.
 func (g *Guard) MaySign(batch uint64) bool {
-	return !g.hasDiverged && g.PermitsSigning() && g.network.MatcherAt(g.index, batch).Key == g.key.PublicKey()
+	return g.PermitsSigning() && g.isSigner(batch)
+}
+
+func (g *Guard) isSigner(batch uint64) bool {
+	return !g.hasDiverged && g.network.MatcherAt(g.index, batch).Key == g.key.PublicKey()
+}
+
+// maySignAgain reports whether the ledger holds a certificate of this matcher's result of batch, or of a later one, whose
+// header commits to it. Such a signature cannot fork, and a ledger node may need the batch before it can answer the survey.
+func (g *Guard) maySignAgain(batch uint64) bool {
+	certified := g.survey.LatestHeader()
+	return batch <= certified.Batch && g.ownHeaders[certified.Batch%uint64(len(g.ownHeaders))] == certified && g.isSigner(batch)
 }
 
 // ReportDivergence ends all signing, because a quorum has contradicted this matcher at batch.
