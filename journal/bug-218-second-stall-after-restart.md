@@ -8,3 +8,7 @@ Since 0.4.0 does not show the bug here either, these runs confirm no fix, and th
 
 **A cost of the other fixes.** In the phase of the restart itself, 27 to 40% failed on 0.4.0, and 36 to 59% on 8e02de73. The cause was not traced.
 In `peak_full_restart.json`, against b8903b7e, the host was busy in four of six runs. In the quiet pair, the gap was 2.09 s and 2.03 s, and 14% and 29% failed in the restart's phase, none later.
+
+**A second comparison,** of `peak_full_restart.json` at 1c81e49b with 0.4.0, alternately, three runs each. Settlement stopped for 2.0 to 2.4 s (0.4.0: 2.1 to 2.2 s), and never again; nothing failed in the last phase.
+In the restart's 6 s, 25 to 54% of the market makers' operations failed (0.4.0: 7 to 31%), as `expired` or `overloaded`, and at most 0.1% of the others' (none). At 8,000 operations/s there is no difference.
+So the cost falls on traders whose backlog exceeds their credit. That they now keep their order (bug 304) would explain it, but was not isolated.
