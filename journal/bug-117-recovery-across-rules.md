@@ -11,3 +11,6 @@
 **Cost.** Matchers of 0.4.0 refuse such a snapshot, so that plan needs upgraded matchers. A network that 0.4.0 has already recovered in this way is not repaired.
 
 **Tests.** `TestRecoveryAcrossAChangeOfRules` in `internal/lab/simulation`; `TestFirstBatchPublishesTheTermsOfSkippedRules` and `TestPlanRefusesResultsOfUnknownRules` in `internal/operator/recover`.
+
+**Repair.** The first batch of rules 4 publishes all terms and limits again, so the amendment that an upgraded network makes anyway repairs a ledger that 0.4.0 has recovered in this way. No certified result changes. It costs one larger batch, and the ledger nodes exit at each snapshot until then.
+`TestRules4PublishTheTermsThatARecoveryByRelease040HasSkipped` shows it. It replaces a test that expected the terms under rules 3, whose results are frozen.

@@ -11,3 +11,5 @@
 **Cost.** One exit and restart of that node. An audit still reports a void record that 0.4.0 left in the middle of a log; replacing the node's disk removes it.
 
 **Tests.** `TestLedgerNodeThatMissedTheRecoveryDiscardsVoidResults` in `internal/operator/recover`, and `TestVoidRecordIsReadAsItsPlaceholder` in `internal/ledger/history`.
+
+**The audit.** It now reads a void record in the middle of a log as its placeholder, as the node does. Void records that end a log remain a finding, because that node may not know of the recovery. `TestVoidRecordThatIsNeverServedIsNoFinding` in `internal/operator/audit` shows both.

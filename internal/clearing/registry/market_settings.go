@@ -25,9 +25,10 @@ func (r *registry) recordSettings() {
 	}
 }
 
-// recordTerms publishes the changed terms, and in the first batch of rules 3 all of them.
+// recordTerms publishes the changed terms, and all of them in the first batch of each rules version from 3.
+// That of rules 4 repairs a ledger for which a recovery by release 0.4.0 has skipped that of rules 3.
 func (r *registry) recordTerms() {
-	isFirstBatch := r.GetLastRules() < protocol.Rules3
+	isFirstBatch := r.GetLastRules() < r.Version
 	if r.Version < protocol.Rules3 || (len(r.hasNewTerms) == 0 && !isFirstBatch) {
 		return
 	}

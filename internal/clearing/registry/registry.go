@@ -217,9 +217,9 @@ func (r *registry) publishLimit(id protocol.TraderID, limit protocol.Limit) {
 	}
 }
 
-// applyAmendedLimits follows a change of the default quota, and publishes the limits that were set before rules 3.
+// applyAmendedLimits follows a change of the default quota, and publishes every set limit in the first batch of rules 3 or later. See recordTerms.
 func (r *registry) applyAmendedLimits() {
-	previous, isFirstBatch := r.Network.ParametersAt(r.LastHeader.Batch), r.GetLastRules() < protocol.Rules3
+	previous, isFirstBatch := r.Network.ParametersAt(r.LastHeader.Batch), r.GetLastRules() < r.Version
 	for id := range protocol.TraderID(len(r.Traders)) {
 		if previous.TraderQuotaSlots != r.Parameters.TraderQuotaSlots {
 			r.updateQuota(id)

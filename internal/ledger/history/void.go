@@ -14,7 +14,11 @@ func (s *Store) findReplacement(stored *ledgerrpc.Entry) *ledgerrpc.Entry {
 	if s.options.FindPlaceholder == nil {
 		return nil
 	}
-	placeholder := s.options.FindPlaceholder(stored.Batch())
+	return SelectReplacement(stored, s.options.FindPlaceholder(stored.Batch()))
+}
+
+// SelectReplacement returns the shards of placeholder that replace stored. It returns nil if placeholder is nil or stored is not void.
+func SelectReplacement(stored, placeholder *ledgerrpc.Entry) *ledgerrpc.Entry {
 	if placeholder == nil || placeholder.Certificate.Header == stored.Certificate.Header {
 		return nil
 	}

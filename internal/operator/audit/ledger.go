@@ -50,6 +50,8 @@ type ledgerLog struct {
 	stopScan  func()
 	// hostedShards are those of its shards that the node has kept in every later placement. Each record must have them.
 	hostedShards []int
+	// voidErr is set while the last records that were read are void.
+	voidErr error
 }
 
 func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, sources []Source, report *Report) *ledgerAudit {
@@ -67,7 +69,7 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 				continue
 			}
 			readNext, stopScan := iter.Pull2(history.ScanEntries(directory))
-			log := &ledgerLog{source.Node, directory, firstBatch, readNext, stopScan, listKeptShards(network, source.Node.Index, assignment)}
+			log := &ledgerLog{source.Node, directory, firstBatch, readNext, stopScan, listKeptShards(network, source.Node.Index, assignment), nil}
 			audit.logs, audit.keptShards = append(audit.logs, log), append(audit.keptShards, log.hostedShards...)
 			report.Shards = append(report.Shards, assignment.Shards...)
 		}
@@ -122,11 +124,31 @@ func (l *ledgerLog) readBatch(batch uint64) (*ledgerrpc.Entry, error) {
 	return nil, err
 }
 
+// readServedBatch is readBatch with the placeholder that the node serves instead of a void record. Void records
+// that end the log are an error, because nothing shows that the node knows of their recovery.
+func (l *ledgerLog) readServedBatch(network *protocol.Network, batch uint64) (*ledgerrpc.Entry, error) {
+	entry, err := l.readBatch(batch)
+	if err == io.EOF { //nolint:errorlint // Damage may wrap it.
+		return nil, cmp.Or(l.voidErr, err)
+	} else if err != nil {
+		return nil, err
+	}
+	replacement := history.SelectReplacement(entry, ledgerrpc.FindPlaceholder(network, batch))
+	if replacement == nil {
+		l.voidErr = nil
+		return entry, nil
+	}
+	if l.voidErr == nil {
+		l.voidErr = fmt.Errorf("certificate of batch %d: %w", batch, entry.Certificate.Verify(network))
+	}
+	return replacement, nil
+}
+
 // readNextBatch merges the verified records of the logs, and closes each log that ends or fails a check.
 func (a *ledgerAudit) readNextBatch() (merged *ledgerrpc.Entry, endedNodes []node.ID, prunedErr error) {
 	merged = &ledgerrpc.Entry{}
 	a.logs = slices.DeleteFunc(a.logs, func(log *ledgerLog) bool {
-		entry, err := log.readBatch(a.nextBatch)
+		entry, err := log.readServedBatch(a.network, a.nextBatch)
 		if err == nil {
 			err = a.mergeEntry(merged, entry, log.hostedShards)
 		}

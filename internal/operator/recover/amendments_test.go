@@ -138,3 +138,20 @@ func TestPlanFindsARecoveryAfterAKeyChange(t *testing.T) {
 	require.NoError(t, c.installPlan(first, node.Matcher(0), memoryfs.New().Root()))
 	require.Len(t, buildSignedPlan(t, c.newRequest(LostEverything)).Plan.Amendments, 3, "the key and both recoveries")
 }
+
+func TestRules4PublishTheTermsThatARecoveryByRelease040HasSkipped(t *testing.T) {
+	// Release 0.4.0 writes no tag and no rules of the last cleared batch before the snapshot's version.
+	const lastClearedRulesBytes = 2
+	request := newRequest()
+	request.Genesis.Parameters.RulesVersion = protocol.Rules2
+	request.Loss, request.Network = LostEverything, protocoltest.NewNetwork(request.Genesis)
+	addLedgerSource(t, request, 0, 1)
+	protocoltest.Amend(request.Network, 90, protocol.SetParameters("rules_version", "3"))
+	plan := buildSignedPlan(t, *request)
+	encoded := restoreSnapshot(t, request, plan).Exchange.Snapshot().Append(nil)
+	restored, err := exchange.Restore(request.Genesis, request.Network, encoded[lastClearedRulesBytes:], 1)
+	require.NoError(t, err)
+	effectiveBatch := plan.Plan.GetResumeBatch() + 3
+	protocoltest.Amend(request.Network, effectiveBatch, protocol.SetParameters("rules_version", "4"))
+	require.Equal(t, []uint64{effectiveBatch}, slices.Compact(clearAndListRecordBatches(t, restored, 6, protocol.RecordTermsChanged)))
+}

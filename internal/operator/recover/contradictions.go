@@ -121,8 +121,11 @@ func (i *Installation) checkNotResumed() error {
 	return nil
 }
 
-// checkLog returns an error if log holds another result than the plan, or a settled batch that the plan could have kept.
+// checkLog returns an error if log holds another result than the plan, or a settled batch that the plan could have kept, or cannot be read.
 func (i *Installation) checkLog(log *ledgerLog) error {
+	if log.NeedsRescan() {
+		return fmt.Errorf("the log has read errors, so it may hold batches after %d that the plan contradicts (repeat this command if it becomes readable)", log.LastBatch())
+	}
 	for batch, expected := range i.listResultDigests() {
 		entry, err := log.Read(batch)
 		if storage.IsUnavailable(err) {

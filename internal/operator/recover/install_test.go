@@ -167,3 +167,68 @@ func TestInstallLeavesAPrunedLogASnapshot(t *testing.T) {
 		require.EqualValues(t, 40, restored.Batch())
 	}
 }
+
+func TestInstallChangesNothingInAnUnreadableLog(t *testing.T) {
+	for _, firstBatch := range []uint64{1, 41} {
+		c, id, disk := startCluster(t), node.Ledger(0), memoryfs.New()
+		c.runUntilBatch(70)
+		c.StopNode(id)
+		plan := buildSignedPlan(t, c.newRequest(LostEverything))
+		intact, log := c.openLog(Source{id, c.Directories[id]}), c.openLog(Source{id, disk.Root()})
+		for batch := uint64(1); batch <= 50; batch++ {
+			entry, err := intact.Read(batch)
+			require.NoError(t, err)
+			log.Append(entry)
+		}
+		require.NoError(t, errors.Join(log.Sync(), log.Prune(firstBatch), log.Close()))
+
+		disk.UnreadablePrefix = "000000000001.log"
+		installation := c.newInstallation(plan, id, disk.Root())
+		installation.IsPruning = true
+		err := installation.Install(t.Context())
+		stored, readErr := governance.ReadStored(disk.Root())
+		require.NoError(t, readErr)
+		require.Empty(t, stored, "a refusal stores nothing: %v", err)
+		require.ErrorContains(t, err, "the log has read errors")
+
+		disk.UnreadablePrefix = ""
+		require.NoError(t, c.installPlan(plan, id, disk.Root()))
+	}
+}
+
+func TestRecoveryCopiesNoVoidRecord(t *testing.T) {
+	c, id := startCluster(t), node.Ledger(0)
+	c.runUntilBatch(25)
+	first := buildSignedPlan(t, c.newRequest(LostEverything))
+	c.StopNode(id)
+	absent := Source{id, c.Directories[id]}
+	c.restartFromPlan(first)
+	c.runUntilBatch(first.Plan.GetResumeBatch() + 15)
+	// Under release 0.4.0, the absent node appends placeholders after its void records.
+	log := c.openLog(absent)
+	require.Greater(t, log.LastBatch(), first.Plan.LastBatch)
+	for batch := log.LastBatch() + 1; batch < first.Plan.GetResumeBatch(); batch++ {
+		log.Append(ledgerrpc.FindPlaceholder(c.Network, batch).SelectShards(log.shards))
+	}
+	require.NoError(t, errors.Join(log.Sync(), log.Close()))
+	c.removeObjects(func(name string) bool { return strings.HasSuffix(name, "000000000001.segment") })
+
+	request := c.newRequest(LostEverything)
+	request.Sources = []Source{absent}
+	second := buildSignedPlan(t, request)
+	for _, result := range second.Plan.Results {
+		require.Nil(t, c.Network.FindRecovery(result.Header.Batch))
+	}
+	// The plan has a batch of the lost segment, so the installation uploads that segment.
+	entry, err := c.openLog(absent).Read(1)
+	require.NoError(t, err)
+	second.Plan.Results = slices.Insert(second.Plan.Results, 0, entry.Certificate)
+	require.NoError(t, storage.WriteFile(second.files, formatResultName(1), entry.EncodeParts()...))
+	require.NoError(t, c.installPlan(second, id, absent.FS))
+	archive, _, err := openResultArchive(protocoltest.NewNetwork(c.Genesis), c.listStores())
+	require.NoError(t, err)
+	_, err = archive.ReadEntry(first.Plan.LastBatch, log.shards)
+	require.NoError(t, err)
+	_, err = archive.ReadEntry(first.Plan.LastBatch+1, log.shards)
+	require.Error(t, err, "a network without the recovery would accept the void result")
+}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/matcher/replay"
@@ -77,20 +76,4 @@ func TestInstallWithoutAnArchiveRefusesAPlanThatTheNetworkHasRunPast(t *testing.
 	installation.Stores = nil
 	err := installation.Install(t.Context())
 	knownissue.ExpectFailure(t, 114, func(t testing.TB) { require.Error(t, err) })
-}
-
-func TestNetworkThatRelease040RecoveredPublishesTheTermsOfSkippedRules(t *testing.T) {
-	// Release 0.4.0 writes no tag and no rules of the last cleared batch before the snapshot's version.
-	const lastClearedRulesBytes = 2
-	request := newRequest()
-	request.Genesis.Parameters.RulesVersion = protocol.Rules2
-	request.Loss, request.Network = LostEverything, protocoltest.NewNetwork(request.Genesis)
-	addLedgerSource(t, request, 0, 1)
-	protocoltest.Amend(request.Network, 90, protocol.SetParameters("rules_version", "3"))
-	plan := buildSignedPlan(t, *request)
-	encoded := restoreSnapshot(t, request, plan).Exchange.Snapshot().Append(nil)
-	restored, err := exchange.Restore(request.Genesis, request.Network, encoded[lastClearedRulesBytes:], 1)
-	require.NoError(t, err)
-	batches := clearAndListRecordBatches(t, restored, 3, protocol.RecordTermsChanged)
-	knownissue.ExpectFailure(t, 117, func(t testing.TB) { require.NotEmpty(t, batches) })
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -24,5 +23,8 @@ func TestVoidRecordThatIsNeverServedIsNoFinding(t *testing.T) {
 		}
 	})
 	report := auditNodes(t, cluster, node.Ledger(0))
-	knownissue.ExpectFailure(t, 118, func(t testing.TB) { require.Empty(t, report.Findings) })
+	require.Empty(t, report.Findings)
+
+	rewriteLedger(t, cluster, func(*ledgerrpc.Entry) {})
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), "the result of batch 25 is void", "the log ends with it")
 }
