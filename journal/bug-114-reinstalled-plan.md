@@ -11,3 +11,10 @@
 **Tests.** `TestInstallRefusesAPlanThatTheNetworkHasRunPast` and `TestInstallRefusesAPlanThatAStoreOrLogContradicts` in `internal/operator/recover`.
 
 **A later case, found by reading.** Install discarded a log that was ahead of the plan without a refusal if it lacked a shard, or was at most `max_unsettled_batches` ahead. The plan now records whether it may lose settled batches, and how far each log that it has read was ahead. Install refuses any other such log. Release 0.4.0 cannot read a plan with these fields. `TestInstallRefusesToDiscardALogThatThePlannerHasNotRead` shows it.
+
+**Without an archive.** A matcher's installation now leaves a receipt in the plan's directory and beside the key, the two things that a second installation needs, and refuses if either has one. That also covers the batches that an archive does not show yet.
+The cost: one of the two directories must be writable, and a matcher that loses its disk between the installation and the first start needs its receipts deleted, as the refusal says. `TestPlanIsInstalledOnAMatcherOnce` shows it.
+
+**Still open.** If both directories come from copies that precede the installation, and there is no archive, every input of the second installation equals that of the first, except the clock.
+A deadline in the plan would help only if the matchers also waited for it before their first vote. That fixes the length of the outage before the operators have signed, so it was rejected.
+`TestInstallWithoutAnArchiveOrAReceiptRefusesAPlanThatTheNetworkHasRunPast` is expected to fail.

@@ -229,6 +229,11 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 	if err := errors.Join(planErr, filesErr, storesErr, keyErr); err != nil {
 		return err
 	}
+	installation.ReceiptDirectories = []disaster.ReceiptDirectory{{Path: c.Directory, FS: installation.Files}}
+	// The key's directory need not be accessible beyond that file.
+	if files, err := storage.OpenDirectory(filepath.Dir(configuration.KeyFile)); err == nil {
+		installation.ReceiptDirectories = append(installation.ReceiptDirectories, disaster.ReceiptDirectory{Path: filepath.Dir(configuration.KeyFile), FS: files})
+	}
 	var lock io.Closer
 	if installation.Target, lock, err = lockDataDirectory(configuration.DataDirectory, genesis, network, id); err != nil {
 		return err

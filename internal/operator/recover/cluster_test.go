@@ -80,6 +80,7 @@ func (c *testCluster) newInstallation(plan signedPlan, id node.ID, directory sto
 	return &Installation{
 		Genesis: c.Genesis, Network: protocoltest.NewNetwork(c.Genesis), Plan: plan.Plan, Files: plan.files, Stores: c.listStores(),
 		Target: Source{id, directory}, Key: protocoltest.DeriveKey(id.Role.String(), id.Index), OnBatch: func(uint64) {},
+		ReceiptDirectories: []ReceiptDirectory{{"plan", plan.files}},
 	}
 }
 

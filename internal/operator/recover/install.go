@@ -31,6 +31,8 @@ type Installation struct {
 	// IsPruning lets a ledger node leave old batches in Stores.
 	IsPruning bool
 	Target    Source
+	// ReceiptDirectories record a matcher's installation, which must not be repeated once it is complete.
+	ReceiptDirectories []ReceiptDirectory
 	// Key is that of Target. A ledger node seals the segments that it restores with it.
 	Key *signature.PrivateKey
 	// OnBatch is called for each batch that is added to a ledger node.
@@ -92,6 +94,12 @@ func (i *Installation) installMatcher() error {
 	if err := i.checkNotResumed(); err != nil {
 		return err
 	}
+	if err := i.checkReceipts(); err != nil {
+		return err
+	}
+	if err := i.writeReceipts(""); err != nil {
+		return err
+	}
 	if err := i.storeAmendments(); err != nil {
 		return err
 	}
@@ -111,7 +119,10 @@ func (i *Installation) installMatcher() error {
 		return err
 	}
 	// The key has voted in none of the new views.
-	return store.CreateVoteLog(i.Target.FS, func(buffer []byte) { rand.Read(buffer) })
+	if err := store.CreateVoteLog(i.Target.FS, func(buffer []byte) { rand.Read(buffer) }); err != nil {
+		return err
+	}
+	return i.writeReceipts("complete")
 }
 
 func (i *Installation) readSnapshot() ([]byte, error) {

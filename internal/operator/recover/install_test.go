@@ -232,3 +232,29 @@ func TestRecoveryCopiesNoVoidRecord(t *testing.T) {
 	_, err = archive.ReadEntry(first.Plan.LastBatch+1, log.shards)
 	require.Error(t, err, "a network without the recovery would accept the void result")
 }
+
+func TestPlanIsInstalledOnAMatcherOnce(t *testing.T) {
+	c := startCluster(t)
+	c.runUntilBatch(25)
+	plan := buildSignedPlan(t, c.newRequest(LostEverything))
+	planDirectory, keyDirectory := ReceiptDirectory{"plan", plan.files}, ReceiptDirectory{"key", memoryfs.New().Root()}
+	fullDisk := memoryfs.New()
+	fullDisk.SetCapacity(0)
+	unwritable := ReceiptDirectory{"unwritable", fullDisk.Root()}
+	installWithoutStores := func(index int, target storage.FS, directories ...ReceiptDirectory) error {
+		installation := c.newInstallation(plan, node.Matcher(index), target)
+		installation.Stores, installation.ReceiptDirectories = nil, directories
+		return installation.Install(t.Context())
+	}
+	require.ErrorContains(t, installWithoutStores(0, memoryfs.New().Root(), unwritable), "cannot record the installation")
+	require.Error(t, installWithoutStores(0, fullDisk.Root(), planDirectory, keyDirectory))
+	require.NoError(t, installWithoutStores(0, memoryfs.New().Root(), planDirectory, unwritable, keyDirectory), "a failed installation may be repeated")
+	require.NoError(t, installWithoutStores(1, memoryfs.New().Root(), planDirectory))
+	for _, survivor := range []ReceiptDirectory{planDirectory, keyDirectory} {
+		target := memoryfs.New().Root()
+		require.ErrorContains(t, installWithoutStores(0, target, survivor), "has been installed on this matcher before")
+		names, err := target.List()
+		require.NoError(t, err)
+		require.Empty(t, names)
+	}
+}

@@ -66,14 +66,15 @@ func TestKeysOfOneMatcherAuthenticateNoBatch(t *testing.T) {
 	knownissue.ExpectFailure(t, 110, func(t testing.TB) { require.Error(t, replays.checkKeys(replays.cursors[0], 9)) })
 }
 
-func TestInstallWithoutAnArchiveRefusesAPlanThatTheNetworkHasRunPast(t *testing.T) {
+// The plan and the key are restored from copies that precede the first installation.
+func TestInstallWithoutAnArchiveOrAReceiptRefusesAPlanThatTheNetworkHasRunPast(t *testing.T) {
 	c := startCluster(t)
 	c.runUntilBatch(25)
 	plan := buildSignedPlan(t, c.newRequest(LostEverything))
 	c.restartFromPlan(plan)
 	c.runUntilBatch(plan.Plan.GetResumeBatch() + 5)
 	installation := c.newInstallation(plan, node.Matcher(0), memoryfs.New().Root())
-	installation.Stores = nil
+	installation.Stores, installation.ReceiptDirectories = nil, nil
 	err := installation.Install(t.Context())
 	knownissue.ExpectFailure(t, 114, func(t testing.TB) { require.Error(t, err) })
 }
