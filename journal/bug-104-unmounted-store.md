@@ -18,6 +18,15 @@ A node now stores which stores it had at its first start on earlier data, and us
 Requiring the history from batch 1 before pruning would not have helped: the nodes had not pruned yet, and uploaded all of it. The cost: a store that is added to an archiving network in that same start needs the directory that the refusal names.
 `TestUpgradedNodeRefusesAMountPointAtItsFirstStart` shows it, and the reproduction on real processes passes.
 
-**Not covered.** A node with an empty data directory cannot tell a mount point from a new store. It writes there, and reports the store once the volume is mounted. A plan would accept a mount point that such a node has written to, and so would a node at its first start after the upgrade. Only the other nodes know better, and they exchange no markers. `TestNodeWithAnEmptyDataDirectoryRefusesAMountPoint` is expected to fail.
+**Not covered by that fix.** A node with an empty data directory cannot tell a mount point from a new store. It writes there, and reports the store once the volume is mounted. A plan would accept a mount point that such a node has written to, and so would a node at its first start after the upgrade. Only the other nodes know better, and they exchange no markers.
 
 **Tests.** `identity_test.go` in `internal/platform/objectstore`. The three reproductions on real processes pass.
+
+**Empty data directories.** A node that starts empty now creates a store only if the network is as young as the node: when it first is ready, its batch is at most its uptime in batch intervals, plus `max_unsettled_batches` and two.
+It then creates the markers at once, for the nodes that start late. Any other node waits for the network's subdirectory, also after a restart, and so does one that `recover install` has filled. No message is added, so this works among nodes of 0.4.0.
+
+**Edited paths.** A node that has a record of a path which is no longer configured creates no store, because an unknown path may be that store. The cost: from then on, a new directory needs one `mkdir`, which the refusal names.
+`TestNodeWithAnEmptyDataDirectoryRefusesAMountPoint` and `TestEditedPathOfAStoreIsNoNewStore` show both, with `TestNodeTellsANewNetworkFromOneThatItJoins` in `internal/daemon`.
+
+**Still open.** A volume that nobody has written to and its mount point are both empty directories, at a first start and when a store is added. Only a new step for the operator could tell them apart on every node.
+Nodes that exchanged markers could at least notice that they disagree. `TestAddedStoreIsNotCreatedInAMountPoint` is expected to fail.

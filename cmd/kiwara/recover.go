@@ -242,6 +242,9 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 	if err := installation.Install(ctx); err != nil {
 		return fmt.Errorf("install on %s: %w", id, err)
 	}
+	if err := daemon.RecordExistingStores(configuration, network, installation.Target.FS); err != nil {
+		return err
+	}
 	if installation.MissingBatch != 0 {
 		fmt.Fprintf(&stdout, "%s must fetch batch %d from another ledger node. Start those with the directories that the plan was built from.\n", id, installation.MissingBatch)
 	}

@@ -52,24 +52,6 @@ func (d *daemon) createCore() error {
 	return nil
 }
 
-// mayHaveArchived is true for each ledger node that has run before, because archiving leaves no trace in its data directory.
-func (d *daemon) mayHaveArchived() bool {
-	if d.id.Role == node.RoleMatcher {
-		return inputarchive.MayHaveSpool(d.fileSystem)
-	}
-	return !d.isFirstStart
-}
-
-func (d *daemon) openArchiveStores() ([]objectstore.Store, error) {
-	stores, err := objectstore.OpenForNode(d.fileSystem, d.mayHaveArchived(), d.network.ID.String(), d.configuration.ConfiguredStorePaths, d.configuration.Archive.Stores...)
-	if len(stores) > 0 {
-		for _, name := range []string{"archive_errors", "archive_unusable_copies", "archive_dropped_objects"} {
-			d.environment.Metrics().AddCounter(name, 0)
-		}
-	}
-	return stores, err
-}
-
 func (d *daemon) createMatcher(stores []objectstore.Store) {
 	config := matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem, TrustVoteLog: d.configuration.TrustVoteLog}
 	config.Archive = inputarchive.Policy{Stores: stores, SnapshotStride: d.configuration.Archive.SnapshotStride, MaxSpoolBytes: d.configuration.Archive.MaxSpoolMiB << 20}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/platform/storage"
 )
@@ -23,39 +25,99 @@ const (
 	// recordDirectory, in a node's data directory, has one file per store, which holds the name of its marker.
 	recordDirectory = "stores"
 	recordNameBytes = 16
-	// inheritedFileName, in recordDirectory, lists the record names of the stores that the node used under release 0.4.0 or earlier.
+	// inheritedFileName, in recordDirectory, lists the record names of the stores that may have held an archive before the node kept records.
 	inheritedFileName = "inherited"
+)
+
+// PriorUse is what a node's data directory shows about its stores.
+type PriorUse int
+
+const (
+	// NeverArchived means that the node has run and has archived nothing, so its stores may be new.
+	NeverArchived PriorUse = iota
+	// MayHaveArchived means that an earlier process may have used the stores without keeping records, so none is new.
+	MayHaveArchived
+	// EmptyDataDirectory means that the stores are new only if the network is. See ResolveFirstStart.
+	EmptyDataDirectory
 )
 
 // OpenExisting is Open for a reader. A directory without any object of namespace is unavailable, and not an empty store.
 func OpenExisting(namespace string, locations ...string) ([]Store, error) {
 	stores, err := Open(namespace, locations...)
-	return guardDirectories(stores, func(store directoryStore) func(bool) error {
-		return func(bool) error { return store.checkNamespace() }
-	}), err
+	for index, store := range stores {
+		if directory, isDirectory := store.(directoryStore); isDirectory {
+			stores[index] = guardedStore{directory, func(bool) error { return directory.checkNamespace() }}
+		}
+	}
+	return stores, err
 }
 
 // OpenForNode is Open for the node with dataDirectory. A directory is unavailable while it lacks the marker that the node has seen in it.
-// mayHaveArchived reports whether dataDirectory may come from a process that archived. If that process kept no records, none of
-// its stores is new, so each is also unavailable while it has no object of namespace.
+// One that cannot be new, because of priorUse or because it may be an earlier store under another path, is also unavailable
+// while it has no object of namespace.
 // configuredPaths maps each location that was resolved from a relative path to that path, which then names its record.
-func OpenForNode(dataDirectory storage.FS, mayHaveArchived bool, namespace string, configuredPaths map[string]string, locations ...string) ([]Store, error) {
+func OpenForNode(dataDirectory storage.FS, priorUse PriorUse, namespace string, configuredPaths map[string]string, locations ...string) ([]Store, error) {
 	stores, err := Open(namespace, locations...)
 	if err != nil {
 		return nil, err
 	}
-	var usedNames []string
+	var configuredNames, usedNames []string
 	for _, store := range stores {
-		if directory, isDirectory := store.(directoryStore); isDirectory && mayHaveArchived {
-			usedNames = append(usedNames, directory.formatRecordName(configuredPaths))
+		if directory, isDirectory := store.(directoryStore); isDirectory {
+			configuredNames = append(configuredNames, directory.formatRecordName(configuredPaths))
 		}
 	}
+	if priorUse != NeverArchived {
+		usedNames = configuredNames
+	}
 	recordMutex, inheritedNames := &sync.Mutex{}, loadInheritedNames(dataDirectory, usedNames)
-	return guardDirectories(stores, func(store directoryStore) func(bool) error {
-		recordName := store.formatRecordName(configuredPaths)
-		isInherited := slices.Contains(inheritedNames, recordName)
-		return (&identity{store: store, dataDirectory: dataDirectory, recordName: recordName, recordMutex: recordMutex, isInherited: isInherited}).checkMarker
-	}), nil
+	hasRemovedPath := slices.ContainsFunc(append(listRecordNames(dataDirectory), inheritedNames...), func(name string) bool { return !slices.Contains(configuredNames, name) })
+	for index, store := range stores {
+		if directory, isDirectory := store.(directoryStore); isDirectory {
+			known := &identity{store: directory, dataDirectory: dataDirectory, recordName: directory.formatRecordName(configuredPaths), recordMutex: recordMutex}
+			known.isInherited.Store(hasRemovedPath || slices.Contains(inheritedNames, known.recordName))
+			known.isUnresolved.Store(priorUse == EmptyDataDirectory)
+			stores[index] = nodeStore{guardedStore{directory, known.checkMarker}, known}
+		}
+	}
+	return stores, nil
+}
+
+// nodeStore is a directory that OpenForNode returns.
+type nodeStore struct {
+	guardedStore
+	identity *identity
+}
+
+// ResolveFirstStart tells the result of OpenForNode whether the node has run since the network's first batches. If so, nothing can
+// have been archived before, and it marks each directory as a new store. After an error, the next write does.
+func ResolveFirstStart(stores []Store, isNetworkNew bool) (err error) {
+	var identities []*identity
+	for _, store := range stores {
+		if directory, isDirectory := store.(nodeStore); isDirectory {
+			identities = append(identities, directory.identity)
+			if isNetworkNew {
+				directory.identity.isInherited.Store(false)
+			}
+			directory.identity.isUnresolved.Store(false)
+		}
+	}
+	if !isNetworkNew || len(identities) == 0 {
+		return nil
+	}
+	err = identities[0].writeFile(inheritedFileName, "")
+	for _, known := range identities {
+		err = errors.Join(err, known.checkMarker(true))
+	}
+	return err
+}
+
+// listRecordNames returns the record names of the stores whose marker the node has seen.
+func listRecordNames(dataDirectory storage.FS) (names []string) {
+	if directory, err := dataDirectory.OpenSub(recordDirectory); err == nil {
+		names, _ = directory.List() // readRecord reports an unreadable directory.
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return len(name) != hex.EncodedLen(recordNameBytes) })
 }
 
 // loadInheritedNames returns the usedNames of the first start that could store them. A store that is configured later is new.
@@ -71,15 +133,6 @@ func loadInheritedNames(dataDirectory storage.FS, usedNames []string) []string {
 		_ = storage.WriteFile(directory, inheritedFileName, []byte(strings.Join(usedNames, "\n"))) // The next start tries again.
 	}
 	return usedNames
-}
-
-func guardDirectories(stores []Store, newCheck func(directoryStore) func(isWrite bool) error) []Store {
-	for index, store := range stores {
-		if directory, isDirectory := store.(directoryStore); isDirectory {
-			stores[index] = guardedStore{directory, newCheck(directory)}
-		}
-	}
-	return stores
 }
 
 func (s directoryStore) checkNamespace() error {
@@ -134,7 +187,9 @@ type identity struct {
 	// recordMutex serializes the writes of all records. It is never held during an access to a store.
 	recordMutex *sync.Mutex
 	// isInherited forbids the first marker in a directory that has no object of the namespace.
-	isInherited bool
+	isInherited atomic.Bool
+	// isUnresolved lets reads find such a directory empty until ResolveFirstStart, so that a new network reports no error.
+	isUnresolved atomic.Bool
 
 	// mutex guards marker, which is empty until the node has seen one, isRecorded and isRecordCorrupt.
 	mutex      sync.Mutex
@@ -176,14 +231,14 @@ func (i *identity) loadMarker(isWrite bool) (marker string, err error) {
 	}
 	if i.marker != "" && !i.isRecorded {
 		// A node with a full disk must still upload. The next access tries again.
-		i.isRecorded = i.writeRecord() == nil
+		i.isRecorded = i.writeFile(i.recordName, i.marker) == nil
 	}
 	return i.marker, err
 }
 
 // findMarker creates a marker for a write, and in a store that release 0.4.0 or earlier has written to.
 func (i *identity) findMarker(isWrite bool) (string, error) {
-	if i.isInherited || i.isRecordCorrupt {
+	if (i.isInherited.Load() && (isWrite || !i.isUnresolved.Load())) || i.isRecordCorrupt {
 		if err := i.store.checkNamespace(); err != nil {
 			return "", err
 		}
@@ -224,12 +279,12 @@ func (i *identity) readRecord() (string, error) {
 	return string(content), nil
 }
 
-func (i *identity) writeRecord() error {
+func (i *identity) writeFile(name, content string) error {
 	i.recordMutex.Lock()
 	defer i.recordMutex.Unlock()
 	directory, err := i.dataDirectory.Sub(recordDirectory)
 	if err != nil {
 		return err
 	}
-	return storage.WriteFile(directory, i.recordName, []byte(i.marker))
+	return storage.WriteFile(directory, name, []byte(content))
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func openNodeStore(t *testing.T, disk *memoryfs.Disk, root string) Store {
-	stores, err := OpenForNode(disk.Root(), false, "network", nil, root)
+	stores, err := OpenForNode(disk.Root(), NeverArchived, "network", nil, root)
 	require.NoError(t, err)
 	return stores[0]
 }
@@ -40,7 +40,7 @@ func TestNodeRefusesTheMountPointOfItsStore(t *testing.T) {
 	requireUnavailable(t, openNodeStore(t, disk, root+"/"))
 	require.NoDirExists(t, filepath.Join(root, "network"))
 
-	// A node with an empty disk cannot know better. It convinces no other node, and notices its mistake after the mount.
+	// A node that has never archived cannot know better. It convinces no other node, and notices its mistake after the mount.
 	wipedNodeStore := openNodeStore(t, memoryfs.New(), root)
 	require.NoError(t, wipedNodeStore.Put("a/9", nil))
 	requireUnavailable(t, store)
@@ -65,7 +65,7 @@ func TestUpgradedNodeRefusesAMountPointAtItsFirstStart(t *testing.T) {
 		require.NoError(t, store.Put("a/1", nil))
 	}
 	restartNode := func() []Store {
-		stores, err := OpenForNode(disk.Root(), true, "network", nil, roots...)
+		stores, err := OpenForNode(disk.Root(), MayHaveArchived, "network", nil, roots...)
 		require.NoError(t, err)
 		return stores
 	}
@@ -86,20 +86,11 @@ func TestUpgradedNodeRefusesAMountPointAtItsFirstStart(t *testing.T) {
 
 func TestStoreThatIsConfiguredAfterTheFirstStartIsNew(t *testing.T) {
 	disk := memoryfs.New()
-	_, err := OpenForNode(disk.Root(), false, "network", nil)
+	_, err := OpenForNode(disk.Root(), NeverArchived, "network", nil)
 	require.NoError(t, err)
-	stores, err := OpenForNode(disk.Root(), true, "network", nil, t.TempDir())
+	stores, err := OpenForNode(disk.Root(), MayHaveArchived, "network", nil, t.TempDir())
 	require.NoError(t, err)
 	checkContract(t, stores[0])
-}
-
-// Only the other nodes know that the store has a marker.
-func TestNodeWithAnEmptyDataDirectoryRefusesAMountPoint(t *testing.T) {
-	root := t.TempDir()
-	require.NoError(t, openNodeStore(t, memoryfs.New(), root).Put("a/1", nil))
-	unmountVolume(t, root)
-	err := openNodeStore(t, memoryfs.New(), root).Put("a/2", nil)
-	knownissue.ExpectFailure(t, 104, func(t testing.TB) { require.Error(t, err) })
 }
 
 func TestRefusalSaysHowToAcceptAReplacedStore(t *testing.T) {
@@ -150,7 +141,7 @@ func TestUnreadableRecordOfAStoreIsNotReplaced(t *testing.T) {
 func TestRelativeStoreKeepsItsRecordUnderAnotherResolvedPath(t *testing.T) {
 	disk := memoryfs.New()
 	openResolvedStore := func(root string) Store {
-		stores, err := OpenForNode(disk.Root(), false, "network", map[string]string{root: "../store0"}, root)
+		stores, err := OpenForNode(disk.Root(), NeverArchived, "network", map[string]string{root: "../store0"}, root)
 		require.NoError(t, err)
 		return stores[0]
 	}
@@ -178,4 +169,62 @@ func TestNodeWithACorruptRecordRefusesAMountPoint(t *testing.T) {
 	requireUnavailable(t, store)
 	mount()
 	require.NoError(t, store.Put("a/2", nil))
+}
+
+func openNodeStores(t *testing.T, disk *memoryfs.Disk, priorUse PriorUse, roots ...string) []Store {
+	stores, err := OpenForNode(disk.Root(), priorUse, "network", nil, roots...)
+	require.NoError(t, err)
+	return stores
+}
+
+func TestNodeWithAnEmptyDataDirectoryRefusesAMountPoint(t *testing.T) {
+	root, disk := t.TempDir(), memoryfs.New()
+	require.NoError(t, openNodeStore(t, memoryfs.New(), root).Put("a/1", nil))
+	mount := unmountVolume(t, root)
+	stores := openNodeStores(t, disk, EmptyDataDirectory, root)
+	require.Error(t, stores[0].Put("a/2", nil))
+	require.NoError(t, ResolveFirstStart(stores, false))
+	requireUnavailable(t, stores[0])
+	requireUnavailable(t, openNodeStore(t, disk, root))
+	require.NoDirExists(t, filepath.Join(root, "network"))
+	mount()
+	require.NoError(t, stores[0].Put("a/2", nil))
+}
+
+func TestFirstStartOfANetworkCreatesItsStores(t *testing.T) {
+	roots, disk := []string{t.TempDir(), filepath.Join(t.TempDir(), "late")}, memoryfs.New()
+	stores := openNodeStores(t, disk, EmptyDataDirectory, roots...)
+	_, err := stores[0].Get("a/1")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.ErrorContains(t, ResolveFirstStart(stores, true), "late does not exist")
+
+	lateNodeStores := openNodeStores(t, memoryfs.New(), EmptyDataDirectory, roots[0])
+	require.NoError(t, ResolveFirstStart(lateNodeStores, false))
+	checkContract(t, lateNodeStores[0])
+	require.NoError(t, os.Mkdir(roots[1], 0o700))
+	checkContract(t, openNodeStores(t, disk, MayHaveArchived, roots...)[1])
+}
+
+func TestEditedPathOfAStoreIsNoNewStore(t *testing.T) {
+	root, editedRoot, disk := t.TempDir(), filepath.Join(t.TempDir(), "store"), memoryfs.New()
+	require.NoError(t, openNodeStore(t, disk, root).Put("a/1", nil))
+	require.NoError(t, os.Rename(root, editedRoot))
+	mount := unmountVolume(t, editedRoot)
+	requireUnavailable(t, openNodeStore(t, disk, editedRoot))
+	mount()
+	require.NoError(t, openNodeStore(t, disk, editedRoot).Put("a/2", nil))
+
+	replacement := openNodeStore(t, disk, t.TempDir())
+	path := regexp.MustCompile("create the directory (.*)").FindStringSubmatch(replacement.Put("a/1", nil).Error())[1]
+	require.NoError(t, os.Mkdir(path, 0o700))
+	checkContract(t, replacement)
+}
+
+// Nothing tells the mount point of a volume that no node has used from that volume.
+func TestAddedStoreIsNotCreatedInAMountPoint(t *testing.T) {
+	root, addedRoot, disk := t.TempDir(), t.TempDir(), memoryfs.New()
+	require.NoError(t, openNodeStore(t, disk, root).Put("a/1", nil))
+	unmountVolume(t, addedRoot)
+	err := openNodeStores(t, disk, MayHaveArchived, root, addedRoot)[1].Put("a/1", nil)
+	knownissue.ExpectFailure(t, 104, func(t testing.TB) { require.Error(t, err) })
 }
