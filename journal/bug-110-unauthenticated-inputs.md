@@ -11,3 +11,12 @@
 **Cost.** One more small object per 10 batches and store. The planner holds the unauthenticated results in memory. From an archive that 0.4.0 wrote, `--lost everything` ends at the last certified header, and names the batches that it leaves out. With fewer than f + 1 directories, a trader and the operator of the given matcher could still make a malformed envelope open in a batch for which no certificate survives.
 
 **Tests.** `TestPlanCertifiesNoResultOfAlteredInputs`, `TestSnapshotsAuthenticateInputsWithoutCertificates` and `TestEnvelopeKeysOfADirectoryNeedEvidence` in `internal/operator/recover`.
+
+**Amendments.** No result covers the live amendments in its blocks, so a store could still add a signed but unsubmitted one, or remove a pending one. Matchers now upload `inputs/FIRST.finalization`, the consensus finalization of a segment's last block.
+The planner adopts amendments only from blocks that it covers, and uses a segment's certificate only if its blocks are covered. An added amendment fails the plan by name, unless another store is intact. A removed one ends the plan before its segment.
+Whoever deletes the last inputs still hides their amendments with them. The report then names the batch after which the archive shows none. Archiving each amendment's confirmations was rejected, because that cannot show a removal.
+
+**Keys.** A directory's envelope keys now always need f + 1 matchers, or a certificate of that batch.
+
+**Their cost.** Another small object per 10 batches and store. Under escrow, `--lost ledger` needs three directories instead of one. So that a refusal loses nothing, the operators can vouch for what has no evidence, with `--accept-amendment` for an archive of 0.4.0 and `--trust-envelope-keys` if fewer directories survive.
+`TestPlanAdoptsNoAmendmentThatAStoreHasAdded`, `TestPlanKeepsAPendingAmendmentOrEndsBeforeIt` and `TestEnvelopeKeysOfADirectoryNeedEvidence` show both.

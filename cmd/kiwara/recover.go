@@ -44,10 +44,14 @@ type recoverPlanCommand struct {
 	Amendments  []string      `name:"amendment" sep:"none" placeholder:"FILE" help:"The network's amendments, in order."`
 	Archive     []string      `sep:"none" placeholder:"STORE" help:"A directory or a bucket's URL. Repeat it for every store."`
 	StoppedAt   time.Time     `placeholder:"TIME" help:"A time since which no matcher has run, such as 2030-01-31T09:30:00Z. Default: now."`
+
+	AcceptedAmendments []protocol.Hash `name:"accept-amendment" sep:"none" placeholder:"HEX" help:"The digest of an archived live amendment that nothing authenticates, and that you know the network to have adopted."`
+	TrustEnvelopeKeys  bool            `help:"Recompute batches from the envelope keys of fewer than three matchers. One of them and a trader could then change a result."`
 }
 
 func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
 	request := disaster.Request{Loss: c.Lost, StoppedAt: c.StoppedAt, OnBatch: newBatchProgress("read")}
+	request.AcceptedAmendments, request.TrustsEnvelopeKeys = c.AcceptedAmendments, c.TrustEnvelopeKeys
 	if c.StoppedAt.IsZero() {
 		request.StoppedAt = time.Now().Truncate(time.Second).Add(time.Second)
 	} else if time.Until(c.StoppedAt) > 24*time.Hour {
@@ -128,6 +132,9 @@ func printRecoveryReport(request disaster.Request, report *disaster.Report) {
 	} else {
 		fmt.Fprintf(&stdout, "MISSING: batch %d and every later one, with all orders, fills, transfers and key changes after %s and until the stop, at %s at the latest.\n",
 			plan.LastBatch+1, lastTime.Format(time.RFC3339Nano), stoppedAt)
+		if report.FinalizedBatch < plan.LastBatch {
+			fmt.Fprintf(&stdout, "The archive does not show which live amendments were submitted after batch %d. Pass each one that is not listed below as --amendment.\n", report.FinalizedBatch)
+		}
 		if report.HighestSeenBatch > plan.LastBatch {
 			fmt.Fprintf(&stdout, "The sources show that the network reached at least batch %d.\n", report.HighestSeenBatch)
 		}

@@ -32,3 +32,11 @@ func ReadFinalizedBlocks(config Config, base BlockID, records [][]byte) ([]*Bloc
 	}
 	return nil, nil
 }
+
+// FindFinalization returns the certificate that finalizes block, or nil unless block is the highest finalized one.
+func (m *Machine) FindFinalization(block BlockID) *Certificate {
+	if m.finalization == nil || m.finalization.Subject != block {
+		return nil
+	}
+	return m.finalization
+}

@@ -74,6 +74,8 @@ func (u *upload) isIrreplaceable() bool {
 type Archiver struct {
 	config    Config
 	collector *collector
+	// unproven holds the complete segments that await a finalization, each with the blocks from its last one on.
+	unproven []blockSegment
 	// workers is indexed by store.
 	workers []*archiving.Worker
 	// pending holds the uploads that read from the logs, oldest first.
@@ -108,7 +110,9 @@ func (a *Archiver) getSpoolDelay() time.Duration {
 // AddBlock takes each finalized block.
 func (a *Archiver) AddBlock(block *ordering.Block) {
 	if a.spool != nil {
+		completeCount := len(a.collector.complete)
 		a.collector.addBlock(block)
+		a.collectFinalizations(block, a.collector.complete[completeCount:])
 	}
 }
 

@@ -22,12 +22,15 @@ type Block struct {
 	Payload   []byte
 	markers   []sequencer.Marker
 	Decisions []sequencer.Decision
+	source    *consensus.Block
+	// finalization is nil until the block is finalized, and if only that of a descendant is known.
+	finalization *consensus.Certificate
 	// err is not nil if the block is invalid.
 	err error
 }
 
 func evaluateBlock(network *protocol.Network, parent sequencer.State, block *consensus.Block) *Block {
-	evaluated := &Block{Position: Position{BlockID: block.BlockID}, Payload: block.Payload}
+	evaluated := &Block{Position: Position{BlockID: block.BlockID}, Payload: block.Payload, source: block}
 	var payload []byte
 	if parent, payload, evaluated.err = parent.ApplyAmendment(network, block.Payload); evaluated.err != nil {
 		return evaluated

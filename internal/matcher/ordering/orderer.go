@@ -264,6 +264,7 @@ func (o *Orderer) evaluateProposal(ancestors []*consensus.Block, block *consensu
 func (o *Orderer) ApplyFinalized(block *consensus.Block) {
 	if evaluated := o.evaluateCertified(o.finalized, block); evaluated.err == nil {
 		o.setFinalized(evaluated.Position)
+		evaluated.finalization = o.machine.FindFinalization(block.BlockID)
 		o.callbacks.OnFinalized(evaluated)
 	}
 }

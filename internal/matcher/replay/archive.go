@@ -132,29 +132,6 @@ func verifyArchivedBlock(network *protocol.Network, parent ordering.Position, st
 	return ordering.VerifyBlock(network, parent.State, block)
 }
 
-// AdoptArchivedAmendments makes reader.Network adopt the live amendments, pending ones included, of the archived
-// blocks from position to the first missing or invalid one.
-func AdoptArchivedAmendments(reader archive.Reader, position ordering.Position) error {
-	var readErr error
-	for batch := position.State.CutBatch + 1; readErr == nil; batch = archive.FindSegment(reader.Network, batch).LastBatch + 1 {
-		var inputs *archive.Inputs
-		inputs, readErr = reader.ReadInputs(batch)
-		for i := 0; readErr == nil && i < len(inputs.Blocks); i++ {
-			if inputs.Blocks[i].Height <= position.BlockID.Height {
-				continue
-			}
-			var block *ordering.Block
-			if block, readErr = verifyArchivedBlock(reader.Network, position, &inputs.Blocks[i]); readErr == nil {
-				position = block.Position
-			}
-		}
-	}
-	if storage.IsUnavailable(readErr) {
-		return readErr
-	}
-	return position.State.AdoptAmendments(reader.Network, math.MaxUint64)
-}
-
 // findSegment searches from oldest to the last segment whose batches may be cut before the last close of current.
 // It returns io.EOF if none has the input.
 func (s *archiveSource) findSegment(hasInput func(*checkedSegment) bool) (segment *checkedSegment, err error) {
@@ -181,4 +158,39 @@ func (s *archiveSource) readKeys(batch uint64) (*store.BatchKeys, error) {
 		return nil, fmt.Errorf("envelope keys of batch %d: %w", batch, err)
 	}
 	return segment.Keys[batch], nil
+}
+
+// ReadArchivedChain follows the archived blocks from position to the first missing or invalid one. It returns the last
+// position that the archive proves to be finalized, and the last of all. Unlike a replay, it leaves reader.Network unchanged.
+func ReadArchivedChain(reader archive.Reader, position ordering.Position) (finalized, last ordering.Position, err error) {
+	reader.Network, finalized, last = reader.Network.Clone(), position, position
+	for batch := position.State.CutBatch + 1; err == nil; batch = archive.FindSegment(reader.Network, batch).LastBatch + 1 {
+		var inputs *archive.Inputs
+		var block *ordering.Block
+		inputs, err = reader.ReadInputs(batch)
+		for i := 0; err == nil && i < len(inputs.Blocks); i++ {
+			if inputs.Blocks[i].Height <= last.BlockID.Height {
+				continue
+			}
+			if block, err = verifyArchivedBlock(reader.Network, last, &inputs.Blocks[i]); err == nil {
+				last = block.Position
+			}
+		}
+		if err != nil || block == nil {
+			continue
+		}
+		// The next key of a matcher may vote before its effective batch.
+		if err = last.State.AdoptAmendments(reader.Network, math.MaxUint64); err != nil {
+			continue
+		}
+		if proofErr := reader.VerifyFinalization(inputs.Range, block); proofErr == nil {
+			finalized = last
+		} else if storage.IsUnavailable(proofErr) {
+			err = proofErr
+		}
+	}
+	if !storage.IsUnavailable(err) {
+		err = nil
+	}
+	return finalized, last, err
 }

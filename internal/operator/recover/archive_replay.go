@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -20,9 +21,14 @@ import (
 // alter an envelope key or a block, so a result counts only once the hash chain leads from it to a certified header.
 type archiveReplay struct {
 	archivedSnapshots
-	findDigest digestFinder
+	// findOtherDigest is findDigest without the certificates that accompany the inputs.
+	findDigest, findOtherDigest digestFinder
 	// snapshotAmendments are those of the newest snapshot.
 	snapshotAmendments []protocol.LiveAmendment
+	// finalizedBatch is the last batch whose blocks, with their live amendments, a snapshot or a finalization authenticates.
+	finalizedBatch uint64
+	// acceptedDigests is Request.AcceptedAmendments.
+	acceptedDigests []protocol.Hash
 	// cursor is nil before the first use. It has cleared queue, whose batches up to authenticatedBatch are authenticated.
 	cursor             *replayCursor
 	queue              []*ledgerrpc.Entry
@@ -58,15 +64,52 @@ func (a *archiveReplay) adoptAmendments() error {
 					"omit each data directory and --amendment that has missed a recovery", amendment.Sequence, newest.Exchange.Header().Batch, amendment.Change.Kind, amendment.EffectiveBatch)
 			}
 		}
-		for _, reader := range a.listReaders() {
-			if err := replay.AdoptArchivedAmendments(reader, newest.Position); err != nil {
-				return err
-			}
+		unproven, err := a.adoptFinalizedAmendments(newest.Position)
+		if err != nil {
+			return err
 		}
-		if len(network.LiveAmendments()) == knownCount || newest.Exchange.Header().Batch == slices.Max(a.snapshotBatches) {
+		if len(network.LiveAmendments()) > knownCount && newest.Exchange.Header().Batch < slices.Max(a.snapshotBatches) {
+			continue
+		} else if unproven == nil {
 			return nil
 		}
+		return fmt.Errorf("live amendment %d, %.200q from batch %d, is in the archived inputs after batch %d, but nothing shows that the network has adopted it. "+
+			"If it has, add a data directory or an --amendment that holds it, or pass --accept-amendment %s. Otherwise a store has been altered: omit it, or remove those inputs",
+			unproven.Sequence, unproven.Change.String(), unproven.EffectiveBatch, a.finalizedBatch, unproven.Digest(network))
 	}
+}
+
+// adoptFinalizedAmendments takes those of the finalized blocks after base, and the accepted ones. It returns the first other one, or nil.
+func (a *archiveReplay) adoptFinalizedAmendments(base ordering.Position) (*protocol.LiveAmendment, error) {
+	network, finalized := a.archive.Network, base
+	var ends []ordering.Position
+	for _, reader := range a.listReaders() {
+		proven, last, err := replay.ReadArchivedChain(reader, base)
+		if err != nil {
+			return nil, err
+		}
+		if proven.BlockID.Height > finalized.BlockID.Height {
+			finalized = proven
+		}
+		ends = append(ends, last)
+	}
+	a.finalizedBatch = max(base.State.CutBatch, finalized.State.ClosedBatch)
+	if err := finalized.State.AdoptAmendments(network, math.MaxUint64); err != nil {
+		return nil, err
+	}
+	for _, last := range ends {
+		// A copy that ends within the finalized blocks and has other amendments is altered.
+		for index := len(network.LiveAmendments()); index < len(last.State.Amendments) && last.BlockID.Height > finalized.BlockID.Height; index++ {
+			amendment := &last.State.Amendments[index]
+			if !slices.Contains(a.acceptedDigests, amendment.Digest(network)) {
+				return amendment, nil
+			}
+			if err := network.AdoptFinalized(amendment); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, nil
 }
 
 // findCertifiedDigest is a digestFinder for the certificates and snapshots that accompany the inputs.
@@ -108,6 +151,7 @@ func (a *archiveReplay) recomputeBatch(batch uint64) (*ledgerrpc.Entry, error) {
 // openCursor starts a replay at the newest intact one of snapshotBatches.
 func (a *archiveReplay) openCursor(reader inputarchive.Reader, snapshotBatches []uint64) {
 	a.cursor, a.queue, a.authenticatedBatch = &replayCursor{name: "the archive"}, nil, 0
+	reader.Network = reader.Network.Clone() // It adopts the amendments of blocks that may be altered.
 	for i := len(snapshotBatches) - 1; i >= 0 && a.cursor.replay == nil && !storage.IsUnavailable(a.cursor.err); i-- {
 		a.cursor.clearedBatch = snapshotBatches[i]
 		a.cursor.replay, a.cursor.err = replay.OpenArchive(a.genesis, reader, snapshotBatches[i], math.MaxUint64)
@@ -120,11 +164,15 @@ func (a *archiveReplay) takeResult(batch uint64) (*ledgerrpc.Entry, error) {
 	for a.authenticatedBatch < batch {
 		entry, err := a.cursor.clearBatch(max(batch, a.cursor.clearedBatch+1))
 		if a.highestBatch = max(a.highestBatch, a.cursor.clearedBatch); err != nil && len(a.queue) > 0 {
-			return nil, fmt.Errorf("no certificate authenticates the archived inputs of batches %d to %d: %w", batch, a.cursor.clearedBatch, err)
+			return nil, fmt.Errorf("no certificate authenticates the archived inputs of batches %d to %d, or their blocks are altered or lack a finalization: %w", batch, a.cursor.clearedBatch, err)
 		} else if err != nil {
 			return nil, err
 		}
 		isCertified, err := compareWithCertified(a.archive.Network, a.findDigest, &entry.Certificate.Header)
+		if isCertified && entry.Batch() > a.finalizedBatch {
+			// A segment's certificate counts only with its finalization, because a live amendment may have been removed from its blocks.
+			isCertified, err = compareWithCertified(a.archive.Network, a.findOtherDigest, &entry.Certificate.Header)
+		}
 		if err != nil {
 			a.cursor.err = err
 			return nil, fmt.Errorf("the archived inputs of batches %d to %d: %w", batch, entry.Batch(), err)

@@ -37,6 +37,10 @@ type Request struct {
 	ReachedBatch uint64
 	// StoppedAt is a time since which no matcher has run.
 	StoppedAt time.Time
+	// AcceptedAmendments holds the digests of archived live amendments that the operators know the network to have adopted.
+	AcceptedAmendments []protocol.Hash
+	// TrustsEnvelopeKeys accepts the keys of fewer than f + 1 matchers, if they open every envelope and no matcher has others.
+	TrustsEnvelopeKeys bool
 	// OnBatch is called for each batch that was read.
 	OnBatch func(batch uint64)
 }
@@ -52,6 +56,8 @@ type Report struct {
 	HighestSeenBatch uint64
 	// MissingBatch, if not 0, is the first batch before Plan.LastBatch whose segment is lost and that no source has.
 	MissingBatch uint64
+	// FinalizedBatch is the last batch through which the archive shows every live amendment.
+	FinalizedBatch uint64
 }
 
 // BuildPlan returns an unsigned plan, and writes the files that accompany it to output. Equal requests give equal plans.
@@ -62,7 +68,7 @@ func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report
 	builder.Plan = &Plan{Version: planVersion, NetworkID: request.Network.ID, MayLoseSettled: request.Loss == LostEverything}
 	err := request.openSources(results)
 	if err == nil {
-		builder.archivedAmendments = results.inputs.snapshotAmendments
+		builder.archivedAmendments, builder.FinalizedBatch = results.inputs.snapshotAmendments, results.inputs.finalizedBatch
 		err = builder.collectResults(ctx)
 	}
 	if err == nil {
@@ -97,8 +103,9 @@ func (r *Request) openSources(results *resultReader) (err error) {
 			inputStores = append(inputStores, spool)
 		}
 	}
-	results.directories = directoryReplays{network: r.Network, findDigest: results.findCertifiedDigest}
-	results.inputs.findDigest = results.findCertifiedDigest
+	results.directories = directoryReplays{network: r.Network, findDigest: results.findCertifiedDigest, trustsKeys: r.TrustsEnvelopeKeys}
+	results.inputs.findDigest, results.inputs.findOtherDigest = results.findCertifiedDigest, results.findOtherDigest
+	results.inputs.acceptedDigests = r.AcceptedAmendments
 	if results.archive, results.archivedBatch, err = openResultArchive(r.Network, r.Stores); err == nil {
 		results.inputs.archivedSnapshots, err = listArchivedSnapshots(r.Genesis, r.Network, inputStores)
 	}

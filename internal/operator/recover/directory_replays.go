@@ -20,6 +20,8 @@ type directoryReplays struct {
 	network    *protocol.Network
 	findDigest digestFinder
 	cursors    []*directoryCursor
+	// trustsKeys is Request.TrustsEnvelopeKeys.
+	trustsKeys bool
 }
 
 type directoryCursor struct {
@@ -93,8 +95,9 @@ func (d *directoryReplays) authenticateResult(cursor *directoryCursor, header *p
 	return nil
 }
 
-// checkKeys accepts the envelope keys of batch if f + 1 matchers have them, as a matcher does, or else if they open every
-// envelope and no matcher has others. The error wraps io.EOF if too few matchers have keys for the batch to be certified.
+// checkKeys accepts the envelope keys of batch if f + 1 matchers have them, as a matcher does. That they open every envelope
+// proves nothing, because a trader can seal one for another key than the agreed one.
+// The error wraps io.EOF if too few matchers have keys for the batch to be certified.
 func (d *directoryReplays) checkKeys(cursor *directoryCursor, batch uint64) error {
 	keys, err := cursor.directory.ReadKeys(batch)
 	if storage.IsUnavailable(err) {
@@ -119,11 +122,15 @@ func (d *directoryReplays) checkKeys(cursor *directoryCursor, batch uint64) erro
 			dissenters[other.node] = true
 		}
 	}
+	isUndisputed := len(dissenters) == 0 && !cursor.unopenedBatches[batch]
 	switch maxFaulty, absentCount := d.network.MaxFaulty(), len(d.network.Matchers)-len(given); {
-	case len(holders) > maxFaulty || (len(dissenters) == 0 && !cursor.unopenedBatches[batch]):
+	case len(holders) > maxFaulty || (isUndisputed && (len(keys.Keys) == 0 || d.trustsKeys)):
 		return nil
 	case len(holders)+len(dissenters)+absentCount <= maxFaulty:
 		return fmt.Errorf("batch %d has no certificate, because only %d matchers have its envelope keys: %w", batch, len(holders)+len(dissenters), io.EOF)
+	case isUndisputed:
+		return fmt.Errorf("no certificate covers the envelope keys of batch %d, and %d of the given matchers have these; "+
+			"expected the directories of %d that agree, or else --trust-envelope-keys", batch, len(holders), maxFaulty+1)
 	default:
 		return fmt.Errorf("the envelope keys of batch %d leave an envelope malformed or differ between matchers, and %d of the given matchers have these; "+
 			"expected the directories of %d that agree", batch, len(holders), maxFaulty+1)

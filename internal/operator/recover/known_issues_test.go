@@ -6,15 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/lab/knownissue"
-	"kiwara.example/kiwara/internal/matcher/replay"
-	"kiwara.example/kiwara/internal/matcher/sequencer"
-	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
-	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func TestInstallationDoesNotGrowWithTheSkippedBatches(t *testing.T) {
@@ -43,27 +37,6 @@ func TestInstallationDoesNotGrowWithTheSkippedBatches(t *testing.T) {
 	}
 	shortBytes, longBytes := measureBytes(0), measureBytes(1)
 	knownissue.ExpectFailure(t, 132, func(t testing.TB) { require.Less(t, longBytes, 2*shortBytes) })
-}
-
-func TestPlanAdoptsNoAmendmentThatAStoreHasAdded(t *testing.T) {
-	c := startCluster(t)
-	c.runUntilBatch(78)
-	unsubmitted := protocoltest.SignLiveAmendment(c.Network, 1000, protocol.SetParameters("reveal_window_ms", "180"))
-	isAttached := false
-	c.editBlocks(c.stores[0], "inputs/000000000061", func(block *consensus.Block) {
-		if !isAttached && len(block.Payload) > 0 {
-			block.Payload, isAttached = sequencer.AttachAmendment(block.Payload, unsubmitted), true
-		}
-	})
-	plan := buildSignedPlan(t, c.newRequest(LostEverything))
-	knownissue.ExpectFailure(t, 110, func(t testing.TB) { require.Len(t, plan.Plan.Amendments, 1, "only the recovery") })
-}
-
-// A trader can seal an envelope that the agreed key leaves malformed, and that one matcher's other key opens.
-func TestKeysOfOneMatcherAuthenticateNoBatch(t *testing.T) {
-	directory := &replay.Directory{ReadKeys: func(uint64) (*store.BatchKeys, error) { return &store.BatchKeys{Keys: []byte("altered")}, nil }}
-	replays := directoryReplays{network: protocoltest.NewFixtureNetwork(), cursors: []*directoryCursor{{node: node.Matcher(0), directory: directory}}}
-	knownissue.ExpectFailure(t, 110, func(t testing.TB) { require.Error(t, replays.checkKeys(replays.cursors[0], 9)) })
 }
 
 // The plan and the key are restored from copies that precede the first installation.

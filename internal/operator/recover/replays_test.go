@@ -92,16 +92,21 @@ func TestEnvelopeKeysOfADirectoryNeedEvidence(t *testing.T) {
 		// keys is indexed by matcher. Those of matcher 0 are checked.
 		keys       []string
 		isUnopened bool
+		isTrusted  bool
 		expected   string
 	}{
-		"one opens every envelope":    {keys: []string{"a"}},
+		"one opens every envelope":    {keys: []string{"a"}, expected: "no certificate covers the envelope keys of batch 9"},
+		"two open every envelope":     {keys: []string{"a", "a"}, expected: "expected the directories of 3 that agree"},
+		"three open every envelope":   {keys: []string{"a", "a", "a"}},
+		"a trusted one opens all":     {keys: []string{"a"}, isTrusted: true},
+		"a trusted one leaves one":    {keys: []string{"a"}, isTrusted: true, isUnopened: true, expected: "expected the directories of 3 that agree"},
 		"one leaves a malformed one":  {keys: []string{"a"}, isUnopened: true, expected: "expected the directories of 3 that agree"},
 		"three leave a malformed one": {keys: []string{"a", "b", "a", "a"}, isUnopened: true},
 		"another matcher differs":     {keys: []string{"a", "b"}, expected: "expected the directories of 3 that agree"},
 		"a quorum differs":            {keys: []string{"a", "b", "b", "b", "b", "b", "a"}, expected: "expected the directories of 3 that agree"},
 		"too few for a certificate":   {keys: []string{"a", "a", 6: isAbsent}, isUnopened: true, expected: io.EOF.Error()},
 	} {
-		replays := directoryReplays{network: protocoltest.NewFixtureNetwork()}
+		replays := directoryReplays{network: protocoltest.NewFixtureNetwork(), trustsKeys: test.isTrusted}
 		for index, keys := range test.keys {
 			directory := &replay.Directory{ReadKeys: func(uint64) (*store.BatchKeys, error) {
 				if keys == isAbsent {

@@ -47,12 +47,21 @@ func (r *resultReader) readResult(batch uint64, previousDigest protocol.Hash) (*
 
 // findCertifiedDigest is the digestFinder of every source. It asks the stores only for a batch that ends a segment of inputs.
 func (r *resultReader) findCertifiedDigest(batch uint64) (protocol.Hash, error) {
+	return r.searchDigest(batch, r.inputs.findCertifiedDigest, r.findArchivedDigest)
+}
+
+// findOtherDigest is findCertifiedDigest without what accompanies the archived inputs.
+func (r *resultReader) findOtherDigest(batch uint64) (protocol.Hash, error) {
+	return r.searchDigest(batch, r.findArchivedDigest)
+}
+
+func (r *resultReader) searchDigest(batch uint64, storeFinders ...digestFinder) (protocol.Hash, error) {
 	if recovery := r.network.FindRecovery(batch + 1); recovery != nil && recovery.LastBatch == batch {
 		return recovery.ResultDigest, nil
 	}
 	finders := []digestFinder{r.findLoggedDigest, func(batch uint64) (protocol.Hash, error) { return r.directories.findSnapshotDigest(batch), nil }}
 	if inputarchive.FindSegment(r.network, batch).LastBatch == batch {
-		finders = append(finders, r.inputs.findCertifiedDigest, r.findArchivedDigest)
+		finders = append(finders, storeFinders...)
 	}
 	for _, findDigest := range finders {
 		if digest, err := findDigest(batch); err != nil || digest != (protocol.Hash{}) {

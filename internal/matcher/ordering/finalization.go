@@ -1,0 +1,42 @@
+package ordering
+
+import (
+	"fmt"
+	"math"
+
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// A finalization proof shows that a block and its ancestors are finalized. It lists records of the vote log: that block,
+// its descendants up to one that has a finalization, and that finalization.
+const finalizationProofVersion = 1
+
+// HasFinalization reports whether b can end a finalization proof.
+func (b *Block) HasFinalization() bool { return b.finalization != nil }
+
+// EncodeFinalizationProof returns the proof for the first of the consecutive blocks, whose last must have a finalization.
+func EncodeFinalizationProof(blocks []*Block) []byte {
+	var records [][]byte
+	for _, block := range blocks {
+		records = append(records, consensus.EncodeMessage(block.source))
+	}
+	records = append(records, consensus.EncodeMessage(blocks[len(blocks)-1].finalization))
+	return codec.AppendList([]byte{finalizationProofVersion}, records, func(record *[]byte, buffer []byte) []byte { return codec.AppendBytes(buffer, *record) })
+}
+
+// VerifyFinalizationProof returns an error unless proof shows that block is finalized.
+func VerifyFinalizationProof(network *protocol.Network, block *Block, proof []byte) error {
+	decoder := codec.NewDecoder(proof)
+	decoder.Version(finalizationProofVersion)
+	records := codec.ReadList(decoder, func(decoder *codec.Decoder) []byte { return decoder.Bytes(math.MaxInt) })
+	if err := decoder.Finish(); err != nil {
+		return err
+	}
+	chain, err := consensus.ReadFinalizedBlocks(newConsensusConfig(network, NewConsensusSigner(network, nil)), block.source.Parent(), records)
+	if err == nil && (len(chain) == 0 || chain[0].BlockID != block.BlockID) {
+		return fmt.Errorf("the finalization does not cover block %s", block.BlockID)
+	}
+	return err
+}
