@@ -35,7 +35,7 @@
   A trader's entries are scanned once per batch if its nonces go backwards. Throughput was not measured.
 - **Found on the way.** The tests' `newNetworkWithRules` had no effect, so `snapshot_v2.hex` held version 1. The regenerated fixture also matches the code before this change.
 - **Tests.** `verdict/client_order_test.go`, `testDelayedOrder` in `client` on real processes, `TestResentEnvelopesNameTheirClient`, and the bound vectors in both languages.
-  They replace the two expected failures, which demanded a fix in the client.
+  `TestOrderWhoseRefusalIsLostIsNotSentAfterItsCancel` remains an expected failure for the earlier rules.
 
 ## Why no fix is possible for what is left
 

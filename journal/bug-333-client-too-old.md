@@ -14,3 +14,11 @@ The gateway now also reads a trader's own quota as of `max_unsettled_batches` ea
 The cost is a second ledger read at the login of a trader with its own quota, which waits at most one batch interval. `TestRaisedQuotaIsAnnouncedOnceVerdictsUseIt` replaces the expected failure.
 
 Two processes that share a quota cannot count each other's unacknowledged envelopes, which are sealed and may be at different gateways. Their `over_quota` is true.
+
+## A quota that was just lowered
+
+Both SDKs now lower their quota when the settlement stream has its `limit_changed` record, several batches before verdicts use it. Before, they learned it from an `over_quota`.
+Tests: `TestLoweredQuotaAppliesBeforeAVerdictShowsIt` and `quota.test.ts`.
+
+The gateway makes no second read for a trader with the default quota, since that would double the reads of all logins. So a login just after a lower quota was reset to the default can still exceed it.
+`TestQuotaThatWasJustResetIsNotUsedYet` is expected to fail.

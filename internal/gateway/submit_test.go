@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -296,22 +297,37 @@ func TestRaisedQuotaIsAnnouncedOnceVerdictsUseIt(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) {
 		parameters.RulesVersion, parameters.TraderQuotaSlots = protocol.Rules3, 1024
 	})
-	getAnnouncedSlots := func() uint32 {
-		client := connectClient(t, cluster, 0)
-		quotas := client.callGateway(cluster.NewAuthenticate(client.hello, 1, gatewaytest.DeriveTraderKey(1)).GetAuthenticate()).GetAuthenticated().Quotas
-		require.Len(t, quotas, 1)
-		return quotas[0].QuotaSlots
-	}
 	administrator := connectClient(t, cluster, 0, 0)
-	setQuota := func(slots uint32) {
-		administrator.settleOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitQuotaSlots, Value: slots}})
-	}
-	setQuota(8192)
-	require.EqualValues(t, 1024, getAnnouncedSlots())
+	administrator.setQuota(1, 8192)
+	require.EqualValues(t, 1024, readAnnouncedQuota(t, cluster))
 	cluster.RunFor(3 * time.Second)
-	require.EqualValues(t, 8192, getAnnouncedSlots())
-	setQuota(2048)
-	require.EqualValues(t, 2048, getAnnouncedSlots())
+	require.EqualValues(t, 8192, readAnnouncedQuota(t, cluster))
+	administrator.setQuota(1, 2048)
+	require.EqualValues(t, 2048, readAnnouncedQuota(t, cluster))
+}
+
+func (c *testClient) setQuota(trader protocol.TraderID, slots uint32) {
+	c.settleOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: trader, Limit: protocol.Limit{Kind: protocol.LimitQuotaSlots, Value: slots}})
+}
+
+// readAnnouncedQuota authenticates trader 1, and returns 0 for the default quota.
+func readAnnouncedQuota(t *testing.T, cluster *gatewaytest.Cluster) uint32 {
+	client := connectClient(t, cluster, 0)
+	quotas := client.callGateway(cluster.NewAuthenticate(client.hello, 1, gatewaytest.DeriveTraderKey(1)).GetAuthenticate()).GetAuthenticated().Quotas
+	if len(quotas) == 0 {
+		return 0
+	}
+	return quotas[0].QuotaSlots
+}
+
+func TestQuotaThatWasJustResetIsNotUsedYet(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.RulesVersion = protocol.Rules3 })
+	administrator := connectClient(t, cluster, 0, 0)
+	administrator.setQuota(1, 16)
+	cluster.RunFor(3 * time.Second)
+	administrator.setQuota(1, 0)
+	slots := readAnnouncedQuota(t, cluster)
+	knownissue.ExpectFailure(t, 333, func(t testing.TB) { require.EqualValues(t, 16, slots) })
 }
 
 func TestSenderOfBadSignaturesIsScreened(t *testing.T) {

@@ -114,6 +114,9 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 func (o *outbox) applySettlement(message *kiwarav1.SettledBatch) (settlement *Settlement, err error) {
 	finder := pendingFinder{list: o.pending}
 	settlement, err = DecodeSettlement(message, func(records TraderRecords, record *protocol.Record) {
+		if record.Kind == protocol.RecordLimitChanged {
+			o.quotas.observeLimit(records.Trader, record.Limit, message.Batch)
+		}
 		if record.Kind != protocol.RecordOutcome {
 			return
 		}

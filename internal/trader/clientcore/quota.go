@@ -26,6 +26,7 @@ type quotaWindow struct {
 // quotaLimiter applies the traders' quotas. It learns them at authentication, and reads those that limit a trader again.
 type quotaLimiter struct {
 	view     *chainView
+	roster   *roster
 	requests *requestTable
 	// onRead follows each reading.
 	onRead    func()
@@ -87,6 +88,17 @@ func (l *quotaLimiter) tryReserve(envelope *Envelope) bool {
 func (l *quotaLimiter) applyAnnouncement(window *quotaWindow, ownSlots int) {
 	if window.ownSlots == 0 && window.lastReadSlots == 0 || ownSlots < l.getQuota(window) {
 		window.ownSlots = ownSlots
+	}
+}
+
+// observeLimit adopts a quota that batch has lowered, before verdicts use it. It ignores the old records of a replay.
+func (l *quotaLimiter) observeLimit(id protocol.TraderID, limit protocol.Limit, batch uint64) {
+	trader := l.roster.findTrader(id)
+	if trader == nil || limit.Kind != protocol.LimitQuotaSlots || batch+l.view.network.Parameters.MaxUnsettledBatches < l.view.cutBatch {
+		return
+	}
+	if window := &trader.quota; l.resolveQuota(int(limit.Value)) < l.getQuota(window) {
+		window.ownSlots, window.lastReadSlots = int(limit.Value), l.resolveQuota(int(limit.Value))
 	}
 }
 

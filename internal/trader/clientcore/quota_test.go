@@ -78,6 +78,18 @@ func TestChangedQuotaIsReadAgain(t *testing.T) {
 	require.Equal(t, 8192, h.cutBatchWith(startBatch+41, protocol.VerdictAdmitted))
 }
 
+func TestLoweredQuotaAppliesBeforeAVerdictShowsIt(t *testing.T) {
+	for recordedSlots, expectedSlots := range map[uint32]int{2048: 2048, 8192: 4096} {
+		h := startLargeSubmission(t, 4096, newPlaceOrder(1))
+		record := protocol.Record{Kind: protocol.RecordLimitChanged, Limit: protocol.Limit{Kind: protocol.LimitQuotaSlots, Value: recordedSlots}}
+		settled := newSettledBatch(startBatch + 1)
+		settled.GetSettledBatch().Traders = []*kiwarav1.TraderRecords{{Trader: 1, CanonicalRecords: record.Append(nil)}}
+		h.deliverMessages(settled)
+		h.cutBatchWith(startBatch+2, protocol.VerdictAdmitted)
+		require.Equal(t, expectedSlots, h.cutBatchWith(startBatch+3, protocol.VerdictAdmitted))
+	}
+}
+
 func TestUnconfirmedExpiryHoldsNoQuota(t *testing.T) {
 	h := startLargeSubmission(t, protocol.MaxBodyOperations, newPlaceOrder(1))
 	dropped := h.core.outbox.selectPending((*Envelope).awaitsVerdict)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -116,6 +117,16 @@ func TestResentEnvelopesNameTheirClient(t *testing.T) {
 	h.deliverMessages(newVerdicts(101, protocol.VerdictExpired, order), newVerdicts(101, protocol.VerdictAdmitted, cancel))
 	h.advanceTime(maxHeartbeatInterval)
 	require.Equal(t, 1, h.countCopies(order))
+}
+
+// Before rules 4 the matchers cannot reject the order. The client cannot tell this from a gateway that lost both envelopes.
+func TestOrderWhoseRefusalIsLostIsNotSentAfterItsCancel(t *testing.T) {
+	h := newEscrowHarness(t)
+	order := h.submitOperations(1, newPlaceOrder(1))
+	h.submitOperations(1, newCancelOrder(1))
+	h.HandleDisconnect(io.EOF) // The gateway has refused the order and forwarded the cancel.
+	h.acceptConnection()
+	knownissue.ExpectFailure(t, 304, func(t testing.TB) { require.Zero(t, h.countCopies(order)) })
 }
 
 func TestExclusiveEnvelopeHasNoClientID(t *testing.T) {

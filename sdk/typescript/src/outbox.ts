@@ -124,6 +124,8 @@ export class Outbox implements Channel {
     for (const { record } of records) {
       if (record.case === "outcome") {
         this.#handleOutcome({ batch, outcome: record.value, orders });
+      } else if (record.case === "limitChanged") {
+        this.#queue.quota.observeLimit(record.value, batch);
       }
     }
     this.#expireEnvelopes(batch);

@@ -1,6 +1,6 @@
 import { GatewayError } from "./errors.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
-import { LimitKind } from "./generated/kiwara/v1/records_pb.js";
+import { type Limit, LimitKind } from "./generated/kiwara/v1/records_pb.js";
 import { runQuery } from "./requests.js";
 import type { Session } from "./session.js";
 
@@ -58,6 +58,17 @@ export class QuotaWindow {
   applyAnnouncement(ownSlots: number): void {
     if ((this.#ownSlots === 0 && this.#lastReadSlots === 0) || ownSlots < this.slots) {
       this.#ownSlots = ownSlots;
+    }
+  }
+
+  /** Adopts a quota that `batch` has lowered, before verdicts use it. Ignores the old records of a replay. */
+  observeLimit({ kind, value }: Limit, batch: bigint): void {
+    const { view } = this.session;
+    const slots = value || view.defaultQuotaSlots;
+    const isRecent = batch + BigInt(view.parameters.max_unsettled_batches) >= view.cutBatch;
+    if (kind === LimitKind.QUOTA_SLOTS && isRecent && slots < this.slots) {
+      this.#ownSlots = value;
+      this.#lastReadSlots = slots;
     }
   }
 
