@@ -27,51 +27,52 @@ type Result struct {
 	StateBytes int64
 }
 
-// ApplyBatch clears the batch that follows the last one, and reuses whatever speculation has done for the same reveals.
-// It returns a result only once every invariant is checked, and does not retain input.
-//
-// Nothing that a trader sends causes an error. An error means that input is out of order, in which case e is
-// unchanged, or that an invariant is violated, in which case e must be discarded.
+// ApplyBatch is ComputeResult followed by Commit. It does not retain input.
 func (e *Exchange) ApplyBatch(input *protocol.BatchInput) (*Result, error) {
-	result, err := e.computeResult(input)
+	result, err := e.ComputeResult(input)
 	if err != nil {
 		return nil, err
 	}
-	if err := e.commit(); err != nil {
+	if err := e.Commit(); err != nil {
 		return nil, err
 	}
 	return result, nil
 }
 
-// computeResult omits the state changes that the result does not need, so the next call must be commit.
-func (e *Exchange) computeResult(input *protocol.BatchInput) (*Result, error) {
+// ComputeResult clears the batch that follows the last one, and reuses whatever speculation has done for the same
+// reveals. It returns a result only once every invariant is checked. The next call must be Commit.
+//
+// Nothing that a trader sends causes an error. An error means that input is out of order, in which case e is
+// unchanged, or that an invariant is violated, in which case e must be discarded.
+func (e *Exchange) ComputeResult(input *protocol.BatchInput) (*Result, error) {
 	if err := e.startBatch(input); err != nil {
 		return nil, err
 	}
 	e.batch.IsFinal = true
 	e.traderStep.Run(selectEveryTrader)
-	if e.result != nil && !e.traderStep.HasNewOutput() {
-		return e.result, nil
+	if e.result == nil || e.traderStep.HasNewOutput() {
+		e.auctionStep.Run()
+		// Step 4 touches no balance or order. Running it before step 3 lets a task encode a trader as soon as it has posted.
+		effects := e.traderStep.CollectEffects()
+		if err := e.buildResult(effects, registry.Apply(e.batch, effects)); err != nil {
+			return nil, err
+		}
 	}
-	e.auctionStep.Run()
-	// Step 4 touches no balance or order. Running it before step 3 lets a task encode a trader as soon as it has posted.
-	effects := e.traderStep.CollectEffects()
-	if err := e.buildResult(effects, registry.Apply(e.batch, effects)); err != nil {
+	// Only the updated orders and balances show whether each reservation is covered.
+	if err := e.postingStep.Commit(); err != nil {
 		return nil, err
 	}
 	return e.result, nil
 }
 
-// commit completes the batch of the last computeResult, and checks that the balances cover the reservations.
-// After an error, e must be discarded.
-func (e *Exchange) commit() error {
+// Commit completes the batch of the last ComputeResult, and frees unused memory.
+func (e *Exchange) Commit() error {
 	if !e.batch.IsFinal {
 		return errors.New("no computed result to commit")
 	}
-	err := e.postingStep.Commit()
 	e.batch.Finish()
 	e.result = nil
-	return err
+	return nil
 }
 
 // startBatch makes input the running batch, unless it is already.

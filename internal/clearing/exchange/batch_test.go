@@ -198,7 +198,7 @@ func TestUncoveredReservationGivesNoResult(t *testing.T) {
 		holdings[i].Reserved = holdings[i].Balance + 1000
 	}
 	h.submit(1, transferWithID(0, 2, 4, 1))
-	result, err := h.exchange.ApplyBatch(h.takeInput())
+	result, err := h.exchange.ComputeResult(h.takeInput())
 	require.ErrorContains(t, err, "reservation")
 	require.Nil(t, result)
 }

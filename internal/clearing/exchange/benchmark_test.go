@@ -233,7 +233,7 @@ func BenchmarkSpeculation(b *testing.B) {
 	}
 }
 
-// measureBatches reports the median and the maximum time of computeResult alone, and of prepare through commit.
+// measureBatches reports the median and the maximum time of ComputeResult alone, and of prepare through Commit.
 // Generating a batch evicts the state from the caches, as the other work of a matcher does.
 func (g *batchGenerator) measureBatches(operationCount int, prepare func(*protocol.BatchInput)) {
 	runtime.GC()
@@ -245,10 +245,10 @@ func (g *batchGenerator) measureBatches(operationCount int, prepare func(*protoc
 		start := time.Now()
 		prepare(input)
 		closedAt := time.Now()
-		result, err := g.exchange.computeResult(input)
+		result, err := g.exchange.ComputeResult(input)
 		durations["result"] = append(durations["result"], time.Since(closedAt))
 		require.NoError(b, err)
-		require.NoError(b, g.exchange.commit())
+		require.NoError(b, g.exchange.Commit())
 		durations["total"] = append(durations["total"], time.Since(start))
 		b.StopTimer()
 		g.reportResult(result)

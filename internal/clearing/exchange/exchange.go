@@ -6,9 +6,9 @@
 // instruments because a book belongs to one instrument. Between the steps, book changes are routed to their instruments
 // and executions to their traders, in an order that does not depend on how the work was divided.
 //
-// To shorten the time to a batch's result, [Exchange.SpeculateTraders] and
-// [Exchange.SpeculateResult] run the steps while reveals arrive. ApplyBatch then rolls back and repeats the
-// traders and the books that the final reveals affect.
+// A matcher splits ApplyBatch to shorten the time to a batch's result. [Exchange.SpeculateTraders] and
+// [Exchange.SpeculateResult] run the steps while reveals arrive, [Exchange.ComputeResult] rolls back and repeats the
+// traders and the books that the final reveals affect, and [Exchange.Commit] compacts the state afterwards.
 package exchange
 
 import (

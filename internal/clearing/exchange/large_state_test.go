@@ -32,7 +32,7 @@ type largeTrader struct {
 	openIDs      []uint64
 	// instrumentCount and priceCount spread its asks.
 	instrumentCount, priceCount int
-	// The slowest computeResult and commit since the last reset, in milliseconds.
+	// The slowest ComputeResult and Commit since the last reset, in milliseconds.
 	resultMS, commitMS float64
 }
 
@@ -77,10 +77,10 @@ func (t *largeTrader) applyOperations(sender protocol.TraderID, count int, delay
 	input := t.encodeInput(operations, 0)
 	input.TimeMS = t.exchange.Header().TimeMS + batchIntervalMS + delayMS
 	start := time.Now()
-	_, err := t.exchange.computeResult(input)
+	_, err := t.exchange.ComputeResult(input)
 	require.NoError(t.b, err)
 	computedAt := time.Now()
-	require.NoError(t.b, t.exchange.commit())
+	require.NoError(t.b, t.exchange.Commit())
 	t.resultMS, t.commitMS = max(t.resultMS, computedAt.Sub(start).Seconds()*1000), max(t.commitMS, time.Since(computedAt).Seconds()*1000)
 }
 

@@ -8,10 +8,10 @@ import (
 // SpeculateTraders runs step 1 in advance for the traders that isSelected accepts, with the reveals that input has so
 // far. isSelected may be called concurrently.
 //
-// All speculation for a batch, and its ApplyBatch, must pass the same input, in which only Revealed, Body, Excused and
+// All speculation for a batch, and its ComputeResult, must pass the same input, in which only Revealed, Body, Excused and
 // Gateway may change between calls. A revealed envelope always has the same Body, and an excused one the same Gateway.
 // Speculation has no effect on a result or a later
-// snapshot. Errors are those of ApplyBatch.
+// snapshot. Errors are those of ComputeResult.
 func (e *Exchange) SpeculateTraders(input *protocol.BatchInput, isSelected func(protocol.TraderID) bool) error {
 	if err := e.startBatch(input); err != nil {
 		return err

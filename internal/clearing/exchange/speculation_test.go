@@ -163,12 +163,12 @@ func TestLateRevealRepeatsOnlyItsTrader(t *testing.T) {
 func TestRunningBatchIsNotObservable(t *testing.T) {
 	h := newHarness(t)
 	h.submit(1, placeOrder(1, 2, buy, 1, 100))
-	require.ErrorContains(t, h.exchange.commit(), "no computed result")
+	require.ErrorContains(t, h.exchange.Commit(), "no computed result")
 	require.NoError(t, h.exchange.SpeculateResult(h.takeInput()))
 
 	require.Zero(t, h.exchange.Header())
 	require.Panics(t, func() { h.exchange.Snapshot() })
-	require.ErrorContains(t, h.exchange.commit(), "no computed result")
+	require.ErrorContains(t, h.exchange.Commit(), "no computed result")
 	_, err := h.exchange.ApplyBatch(&protocol.BatchInput{Batch: 2})
 	require.ErrorContains(t, err, "batch 1 is not committed")
 }

@@ -27,7 +27,7 @@ type Participant struct {
 	envelopes container.Span
 	// weight is at least the number of its operations.
 	weight int32
-	// isDeferred is set if its step 1 cannot be rolled back, and so waits for ApplyBatch.
+	// isDeferred is set if its step 1 cannot be rolled back, and so waits for ComputeResult.
 	isDeferred bool
 	// traderOutput is zero unless step 1 has run for the trader.
 	traderOutput

@@ -31,7 +31,7 @@ func (p *Pipeline) advanceClearing() {
 	}
 	var result *exchange.Result
 	p.runClearingStage("clear", batch, func() (err error) {
-		result, err = p.exchange.ApplyBatch(input.Build())
+		result, err = p.exchange.ComputeResult(input.Build())
 		p.speculation.FinishBatch()
 		return err
 	}, func() { p.computed = result })
@@ -52,7 +52,7 @@ func (p *Pipeline) runClearingStage(stage string, batch uint64, work func() erro
 	})
 }
 
-// publishResult hands over the computed result once its input is durable.
+// publishResult hands over the computed result once its input is durable, and then completes the state.
 func (p *Pipeline) publishResult() {
 	result := p.computed
 	if result == nil || !p.config.Opening.IsDurable(result.Header.Batch) {
@@ -62,6 +62,7 @@ func (p *Pipeline) publishResult() {
 	p.computed, p.isClearing, p.clearedBatch, p.lastClearedAt = nil, false, result.Header.Batch, p.environment.Now()
 	p.batches = slices.Delete(p.batches, 0, 1)
 	p.config.OnCleared(result)
+	p.runClearingStage("commit", p.clearedBatch, p.exchange.Commit, func() {})
 	p.recordResult(position, result)
 	p.acquireChunks()
 	p.config.Opening.SetCleared(p.clearedBatch)
