@@ -13,3 +13,10 @@
 - **Tests.** `TestOnlyGatewayConfirmsAnExpiry`, `TestDroppedRequestsAreRejectedWithOneGateway`, `TestUnknownStatusResolvesWithoutARestart`, "the only gateway's denial of an outcome is definite" in the TypeScript SDK, and "an order that is sent during a stop gets its outcome without a reload" in the console.
 
 `TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry` checks that a FIX order stays Pending New while only one of several gateways shows its expiry.
+
+## Evidence from the cuts
+
+Examined, and not built. A cut's root covers the ID of every envelope that it includes, so all leaves of all gateways, for each batch up to the expiry, prove an absence without a new signed format.
+
+- Matchers serve leaves for 64 batches, and the ledger stores none. That covers an envelope that a running gateway drops, but neither a longer outage of the only gateway nor `Resolve`, which are the cases that were reported.
+- A proof has 32 bytes for each envelope of every trader in about 25 batches. Any client could make its gateway fetch that from the matchers, and envelopes expire most often in an overload.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -17,4 +18,5 @@ func TestOrderKeepsTheLargestExpiry(t *testing.T) {
 
 	o.SetRequest(&request, 1, protocol.Rules3)
 	require.Equal(t, protocol.GoodTillCancelled, o.GetRequest().TimeInForce, "the results of rules 3 are frozen")
+	knownissue.ExpectFailure(t, 331, func(t testing.TB) { require.Equal(t, request, o.GetRequest()) })
 }

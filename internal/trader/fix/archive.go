@@ -1,7 +1,6 @@
 package fix
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -15,84 +14,71 @@ import (
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
-// archive holds the closed orders since the last sequence reset, which only duplicate checks and rejections read. It
-// has no pointer per order, so the garbage collector's work does not grow with the session. It is never stored.
+// archive holds the closed orders since the last sequence reset, which only duplicate checks and rejections read.
+// Its memory is bounded. A replay of the journal rebuilds it.
 type archive struct {
-	// receipts has the ClOrdID of each archived version, and clOrdIDs their encodings in order.
-	receipts map[clOrdIDDigest]receipt
-	clOrdIDs chunkList
-	// chains locates, by OrderID, the last version of each closed chain in orders.
-	chains map[uint64]chunkPosition
-	orders chunkList
+	space *scratchSpace
+	// receipts has the ClOrdID of each archived version, and excessReceipts those for which state.Receipts has no room.
+	receipts, excessReceipts receiptMap
+	// chains has, by OrderID, the last version of each closed chain.
+	chains scratchMap
 }
 
-type clOrdIDDigest [16]byte
-
-func hashClOrdID(clOrdID string) clOrdIDDigest {
-	digest := sha256.Sum256([]byte(clOrdID))
-	return clOrdIDDigest(digest[:])
+func newArchive(space *scratchSpace) archive {
+	empty := scratchMap{records: scratchLog{space: space}}
+	return archive{space: space, receipts: receiptMap{empty}, excessReceipts: receiptMap{empty}, chains: empty}
 }
 
-// chunkList is a sequence of records that grows without copying.
-type chunkList [][]byte
+// receiptMap is keyed by ClOrdID.
+type receiptMap struct{ scratchMap }
 
-type chunkPosition struct{ index, offset uint32 }
+func (m *receiptMap) addReceipt(clOrdID string, r receipt) {
+	encoded := binary.AppendUvarint(binary.AppendUvarint(binary.AppendVarint(nil, r.TimeMS), r.OrderID), r.Terms)
+	m.setValue(clOrdID, codec.AppendBool(encoded, r.IsSuperseded))
+}
 
-func (l *chunkList) addRecord(appendRecord func([]byte) []byte) chunkPosition {
-	const chunkBytes, usualRecordBytes = 64 << 10, 256
-	if len(*l) == 0 || len((*l)[len(*l)-1]) > chunkBytes-usualRecordBytes {
-		*l = append(*l, make([]byte, 0, chunkBytes))
+func decodeReceipt(encoded []byte) receipt {
+	decoder := codec.NewDecoder(encoded)
+	return receipt{TimeMS: decoder.Varint(), OrderID: decoder.Uvarint(), Terms: decoder.Uvarint(), IsSuperseded: decoder.Bool()}
+}
+
+func (m *receiptMap) findReceipt(clOrdID string) (r receipt, isArchived bool) {
+	encoded := m.findValue(clOrdID)
+	if encoded == nil {
+		return receipt{}, false
 	}
-	index := len(*l) - 1
-	position := chunkPosition{uint32(index), uint32(len((*l)[index]))}
-	(*l)[index] = appendRecord((*l)[index])
-	return position
-}
-
-func readText(decoder *codec.Decoder) string { return string(decoder.Bytes(math.MaxInt32)) }
-
-func (a *archive) addReceipt(clOrdID string, r receipt) {
-	if a.receipts == nil {
-		a.receipts = map[clOrdIDDigest]receipt{}
-	}
-	a.receipts[hashClOrdID(clOrdID)] = r
-	a.clOrdIDs.addRecord(func(encoded []byte) []byte { return codec.AppendBytes(encoded, clOrdID) })
-}
-
-func (a *archive) findReceipt(clOrdID string) (r receipt, isArchived bool) {
-	r, isArchived = a.receipts[hashClOrdID(clOrdID)]
-	return r, isArchived
+	return decodeReceipt(encoded), true
 }
 
 // listReceipts yields the receipts in the order of their addition.
-func (a *archive) listReceipts() iter.Seq2[string, receipt] {
+func (m *receiptMap) listReceipts() iter.Seq2[string, receipt] {
 	return func(yield func(string, receipt) bool) {
-		for _, chunk := range a.clOrdIDs {
-			for decoder := codec.NewDecoder(chunk); decoder.Remaining() > 0; {
-				clOrdID := readText(decoder)
-				if !yield(clOrdID, a.receipts[hashClOrdID(clOrdID)]) {
-					return
-				}
+		for clOrdID, encoded := range m.listRecords() {
+			if !yield(clOrdID, decodeReceipt(encoded)) {
+				return
 			}
 		}
 	}
 }
 
+func formatChainKey(orderID uint64) string {
+	return string(binary.BigEndian.AppendUint64(nil, orderID))
+}
+
 func (a *archive) addChain(o *order) {
-	if a.chains == nil {
-		a.chains = map[uint64]chunkPosition{}
-	}
-	a.chains[o.OrderID] = a.orders.addRecord(o.appendClosed)
+	a.chains.setValue(formatChainKey(o.OrderID), o.appendClosed(nil))
 }
 
 // findChain returns a copy of the chain's last version, or nil.
 func (a *archive) findChain(orderID uint64) *order {
-	position, isArchived := a.chains[orderID]
-	if !isArchived {
+	encoded := a.chains.findValue(formatChainKey(orderID))
+	if encoded == nil {
 		return nil
 	}
-	return readClosedOrder(codec.NewDecoder(a.orders[position.index][position.offset:]), orderID)
+	return readClosedOrder(codec.NewDecoder(encoded), orderID)
 }
+
+func readText(decoder *codec.Decoder) string { return string(decoder.Bytes(math.MaxInt32)) }
 
 func (o *order) appendClosed(encoded []byte) []byte {
 	for _, value := range []uint64{

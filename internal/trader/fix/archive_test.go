@@ -85,11 +85,41 @@ func TestSequenceResetBoundsTheArchivedReceipts(t *testing.T) {
 }
 
 func TestSessionWithoutAResetHasBoundedMemory(t *testing.T) {
+	const orderCount = maxMemoryKeys + 100
 	s := newState(identity{})
-	for id := uint64(1); id <= 3*maxReceipts; id++ {
+	s.archive = newArchive(newScratchSpace(t))
+	for index := range maxSessionReceipts {
+		s.Receipts[fmt.Sprint("earlier", index)] = receipt{}
+	}
+	for id := uint64(1); id <= orderCount; id++ {
 		o := &order{Order: client.Order{ClientOrderID: id}, ClOrdID: fmt.Sprint(id), OrderID: id, FilledValue: zeroValue, Status: enum.OrdStatus_PENDING_NEW}
-		s.apply(&entry{Requests: []*request{{ID: id, ClOrdID: o.ClOrdID, Order: o}}, FailedIDs: []uint64{id}})
+		cancelReceipts := map[string]receipt{"C" + o.ClOrdID: {TimeMS: testTime.UnixMilli() + int64(id), OrderID: id, Terms: amendmentTerms}}
+		s.apply(&entry{Requests: []*request{{ID: id, ClOrdID: o.ClOrdID, Order: o}}, Receipts: cancelReceipts, FailedIDs: []uint64{id}})
 		s.Outbox = nil
 	}
-	knownissue.ExpectFailure(t, 323, func(t testing.TB) { require.LessOrEqual(t, len(s.archive.receipts), 2*maxReceipts) })
+	require.Len(t, s.Receipts, maxSessionReceipts)
+	for _, m := range []*scratchMap{&s.archive.receipts.scratchMap, &s.archive.excessReceipts.scratchMap, &s.archive.chains} {
+		require.Len(t, m.memoryOffsets, maxMemoryKeys)
+		require.Less(t, len(m.records.buffer), maxBufferedBytes)
+	}
+	for _, id := range []uint64{1, orderCount} {
+		require.True(t, s.isClOrdIDUsed(fmt.Sprint(id)))
+		require.Equal(t, id, s.findChain(fmt.Sprint(id)).OrderID)
+		require.Equal(t, id, s.findChain(fmt.Sprint("C", id)).OrderID)
+	}
+	require.False(t, s.isClOrdIDUsed("0"))
+
+	s.collectReceipts()
+	require.Contains(t, s.Receipts, fmt.Sprint("C", orderCount))
+	require.Equal(t, testTime.UnixMilli()+orderCount-maxReceipts, s.PrunedUntilMS)
+	require.NoError(t, s.archive.space.err)
+}
+
+// Only a sequence reset lets the journal drop a message, even one that the initiator has confirmed.
+func TestSessionWithoutAResetHasABoundedJournal(t *testing.T) {
+	j, message := newHarness(t).journal, []byte("report")
+	require.NoError(t, j.commit(&entry{Message: message, MessageSequence: 1}))
+	require.NoError(t, j.commit(&entry{ConfirmedSequence: 1}))
+	stored, _ := j.readMessage(1)
+	knownissue.ExpectFailure(t, 323, func(t testing.TB) { require.Zero(t, len(stored)) })
 }

@@ -42,10 +42,10 @@ func (s *state) findChain(clOrdID string) *order {
 	if id, isKnown := s.ClOrdIDs[clOrdID]; isKnown {
 		return s.getCurrentVersion(s.Orders[id])
 	}
-	if archived, isArchived := s.archive.findReceipt(clOrdID); isArchived {
+	if archived, isArchived := s.archive.receipts.findReceipt(clOrdID); isArchived {
 		return s.getChain(archived.OrderID)
 	}
-	if earlier := s.Receipts[clOrdID]; !earlier.IsSuperseded {
+	if earlier, _ := s.findReceipt(clOrdID); !earlier.IsSuperseded {
 		return s.getChain(earlier.OrderID)
 	}
 	return nil
@@ -54,7 +54,7 @@ func (s *state) findChain(clOrdID string) *order {
 // isClOrdIDUsed reports whether an order has had clOrdID since the last sequence reset.
 func (s *state) isClOrdIDUsed(clOrdID string) bool {
 	_, isKnown := s.ClOrdIDs[clOrdID]
-	_, isArchived := s.archive.findReceipt(clOrdID)
+	_, isArchived := s.archive.receipts.findReceipt(clOrdID)
 	return isKnown || isArchived
 }
 
@@ -163,7 +163,7 @@ func (s *state) tryArchive(o *order) bool {
 
 func (s *state) archiveVersion(o *order) {
 	if s.ClOrdIDs[o.ClOrdID] == o.ClientOrderID {
-		s.archive.addReceipt(o.ClOrdID, s.getReceipt(o))
+		s.archive.receipts.addReceipt(o.ClOrdID, s.getReceipt(o))
 		delete(s.ClOrdIDs, o.ClOrdID)
 	}
 	delete(s.Orders, o.ClientOrderID)
@@ -179,7 +179,8 @@ func (s *state) pruneOrders() {
 		}
 		hasReceipt[r.OrderID] = true
 	}
-	s.archive = archive{}
+	s.archive.space.closeFiles()
+	s.archive = newArchive(s.archive.space)
 	isReleased := func(id uint64) bool { return !s.Orders[id].isActive() && s.targetedVersions[id] == 0 }
 	maps.DeleteFunc(s.ClOrdIDs, func(_ string, id uint64) bool { return isReleased(id) })
 	maps.DeleteFunc(s.Orders, func(id uint64, o *order) bool {

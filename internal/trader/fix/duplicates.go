@@ -23,6 +23,8 @@ const (
 	// A sequence reset keeps the receipts of receiptRetention, at most maxReceipts, and those of open orders.
 	receiptRetention = 7 * 24 * time.Hour
 	maxReceipts      = 50_000
+	// maxSessionReceipts bounds state.Receipts between two resets.
+	maxSessionReceipts = 2 * maxReceipts
 	// These separate the receipts of mass cancels and of mass quotes from those of orders. No ClOrdID contains the delimiter.
 	massCancelKeyPrefix = "\x01"
 	massQuoteKeyPrefix  = "\x01\x01"
@@ -59,11 +61,30 @@ func hashTerms(o *client.Order) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
+// findReceipt reads Receipts and its continuation in the archive.
+func (s *state) findReceipt(key string) (r receipt, isReceived bool) {
+	if r, isReceived = s.Receipts[key]; isReceived {
+		return r, true
+	}
+	return s.archive.excessReceipts.findReceipt(key)
+}
+
+func (s *state) addReceipts(receipts map[string]receipt) {
+	for _, key := range slices.Sorted(maps.Keys(receipts)) {
+		if _, isReceived := s.Receipts[key]; isReceived || len(s.Receipts) < maxSessionReceipts {
+			s.Receipts[key] = receipts[key]
+		} else {
+			s.archive.excessReceipts.addReceipt(key, receipts[key])
+		}
+	}
+}
+
 // getReceipt takes a version whose ClOrdID is in use.
 func (s *state) getReceipt(o *order) receipt {
 	switch {
 	case !o.isNew:
-		return s.Receipts[o.ClOrdID]
+		earlier, _ := s.findReceipt(o.ClOrdID)
+		return earlier
 	case o.ClientOrderID != o.OrderID:
 		return receipt{TimeMS: o.receivedMS, OrderID: o.OrderID, Terms: amendmentTerms}
 	}
@@ -96,7 +117,7 @@ func (t *translator) supersedeClOrdIDs() {
 
 // mayRepeatRequest reports whether the message may be a resend of the request that has the receipt of clOrdID, or of an older one.
 func (t *translator) mayRepeatRequest(clOrdID string) bool {
-	earlier, isReceived := t.state.Receipts[clOrdID]
+	earlier, isReceived := t.state.findReceipt(clOrdID)
 	if !isReceived || !t.isResendOf(earlier) {
 		return false
 	}
@@ -144,7 +165,7 @@ func (t *translator) compareTerms(earlier receipt) termsComparison {
 }
 
 func (t *translator) linkReceipt(clOrdID string, current *order) {
-	linked, isReceived := t.state.Receipts[clOrdID]
+	linked, isReceived := t.state.findReceipt(clOrdID)
 	switch {
 	case t.state.isClOrdIDUsed(clOrdID), current == nil && !isReceived:
 		return
@@ -161,20 +182,25 @@ func (t *translator) linkReceipt(clOrdID string, current *order) {
 	t.entry.Receipts[clOrdID] = linked
 }
 
-// collectReceipts adds those of the orders since the last sequence reset to Receipts, or prunes them.
+// collectReceipts adds those since the last sequence reset to Receipts, or prunes them.
 func (s *state) collectReceipts() {
-	excessCount := len(s.archive.receipts) - maxReceipts
-	for clOrdID, r := range s.archive.listReceipts() {
-		if current := cmp.Or(s.laterVersions[r.OrderID], s.Orders[r.OrderID]); excessCount > 0 && (current == nil || !current.isActive()) {
+	s.collectArchivedReceipts(&s.archive.excessReceipts)
+	s.collectArchivedReceipts(&s.archive.receipts)
+	for clOrdID, id := range s.ClOrdIDs {
+		s.Receipts[clOrdID] = s.getReceipt(s.Orders[id])
+	}
+}
+
+func (s *state) collectArchivedReceipts(archived *receiptMap) {
+	excessCount := archived.recordCount - maxReceipts
+	for clOrdID, r := range archived.listReceipts() {
+		if current := s.getUnarchivedChain(r.OrderID); excessCount > 0 && (current == nil || !current.isActive()) {
 			delete(s.Receipts, clOrdID)
 			s.PrunedUntilMS = max(s.PrunedUntilMS, r.TimeMS)
 		} else {
 			s.Receipts[clOrdID] = r
 		}
 		excessCount--
-	}
-	for clOrdID, id := range s.ClOrdIDs {
-		s.Receipts[clOrdID] = s.getReceipt(s.Orders[id])
 	}
 }
 
@@ -225,7 +251,7 @@ func (t *translator) checkResend(receiptKey string) error {
 	if !t.isResent() {
 		return nil
 	}
-	earlier, isReceived := t.state.Receipts[receiptKey]
+	earlier, isReceived := t.state.findReceipt(receiptKey)
 	switch originalMS := t.getOriginalTimeMS(); {
 	case isReceived && t.isResendOf(earlier):
 		return t.describeDuplicate(earlier)

@@ -3,6 +3,7 @@ package fix
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 const (
 	journalVersion      = 1
 	journalSegmentBytes = 16 << 20
+	// positionBytes is the length of an encoded storage.Position.
+	positionBytes = 16
 )
 
 // journal makes the state durable. It is safe for concurrent use.
@@ -28,10 +31,12 @@ type journal struct {
 	logMutex sync.Mutex
 	log      *storage.Log
 	// messagePositions locates the entries of the messages since the last reset, from sequence number 1.
-	messagePositions []storage.Position
+	messagePositions scratchLog
 
 	mutex sync.Mutex
 	state *state
+	// archiveSpace is that of state.archive.
+	archiveSpace *scratchSpace
 	// staged holds the entries that are applied to state and not yet in log.
 	staged []*entry
 	// stagedCount and durableCount count the entries since the journal was opened.
@@ -41,14 +46,17 @@ type journal struct {
 
 // openJournal recovers the state in directory, or starts an empty one. A damaged journal is refused at every start.
 func openJournal(directory storage.FS, id identity) (j *journal, err error) {
-	j = &journal{failed: make(chan struct{})}
+	j = &journal{
+		failed: make(chan struct{}), archiveSpace: &scratchSpace{directory: directory, fileName: "archive.tmp"},
+		messagePositions: scratchLog{space: &scratchSpace{directory: directory, fileName: "positions.tmp"}},
+	}
 	options := storage.LogOptions{SegmentBytes: journalSegmentBytes, FillRandom: func(salt []byte) { rand.Read(salt) }, RefuseDamage: true}
 	j.log, err = storage.OpenLog(directory, options, func(position storage.Position, record []byte) error { return j.replayRecord(position, record, id) })
 	if err != nil {
 		return nil, err
 	}
 	if j.state == nil {
-		j.state = newState(id)
+		j.setState(newState(id))
 		if err := j.resetSession(); err != nil {
 			return nil, errors.Join(err, j.log.Close())
 		}
@@ -65,19 +73,29 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 	case e.Checkpoint != nil && e.Checkpoint.Identity != id:
 		return fmt.Errorf("the journal belongs to %+v, expected %+v", e.Checkpoint.Identity, id)
 	case e.Checkpoint != nil:
-		j.state = e.Checkpoint
+		j.setState(e.Checkpoint)
 		j.state.restoreIndexes()
-		j.messagePositions = nil
+		j.clearMessagePositions()
 	case j.state != nil: // Pruning may leave entries before the first checkpoint.
 		j.state.apply(&e)
 		j.indexMessage(&e, position)
 	}
-	return nil
+	return cmp.Or(j.archiveSpace.err, j.messagePositions.space.err)
+}
+
+func (j *journal) setState(s *state) {
+	j.archiveSpace.closeFiles()
+	j.state, s.archive = s, newArchive(j.archiveSpace)
+}
+
+func (j *journal) clearMessagePositions() {
+	j.messagePositions.space.closeFiles()
+	j.messagePositions = scratchLog{space: j.messagePositions.space}
 }
 
 func (j *journal) indexMessage(e *entry, position storage.Position) {
 	if e.Message != nil {
-		j.messagePositions = append(j.messagePositions, position)
+		j.messagePositions.appendBytes(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, position.Segment), uint64(position.Offset)))
 	}
 }
 
@@ -96,12 +114,14 @@ func (j *journal) stageEntry(build func(*state) *entry) error {
 	if j.err != nil {
 		return j.err
 	}
-	if e := build(j.state); e != nil {
-		j.state.apply(e)
-		j.staged = append(j.staged, e)
-		j.stagedCount++
+	e := build(j.state)
+	if err := j.recordError(j.archiveSpace.err); err != nil || e == nil {
+		return err
 	}
-	return nil
+	j.state.apply(e)
+	j.staged = append(j.staged, e)
+	j.stagedCount++
+	return j.recordError(j.archiveSpace.err)
 }
 
 // stageOutcome is stageEntry for what the exchange has decided. A failed journal still applies e in memory, so that the
@@ -110,7 +130,7 @@ func (j *journal) stageOutcome(e *entry) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.state.apply(e)
-	if j.err == nil {
+	if j.recordError(j.archiveSpace.err) == nil {
 		j.staged = append(j.staged, e)
 		j.stagedCount++
 	}
@@ -164,7 +184,7 @@ func (j *journal) writeEntries(entries []*entry) error {
 	for index, e := range entries {
 		j.indexMessage(e, j.log.Append(records[index]))
 	}
-	return j.log.Sync()
+	return cmp.Or(j.log.Sync(), j.messagePositions.space.err)
 }
 
 // recordError requires mutex. It returns the error that has failed the journal, if any.
@@ -182,9 +202,13 @@ func (j *journal) readMessage(sequence int) ([]byte, error) {
 		return nil, err
 	}
 	j.logMutex.Lock()
-	position := j.messagePositions[sequence-1]
+	var encoded [positionBytes]byte
+	_, err := j.messagePositions.ReadAt(encoded[:], int64(sequence-1)*positionBytes)
 	j.logMutex.Unlock()
-	record, err := j.log.Read(position)
+	if err != nil {
+		return nil, err
+	}
+	record, err := j.log.Read(storage.Position{Segment: binary.BigEndian.Uint64(encoded[:]), Offset: int64(binary.BigEndian.Uint64(encoded[positionBytes/2:]))})
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +227,11 @@ func (j *journal) resetSession() error {
 		return j.err
 	}
 	j.state.resetSession(time.Now())
-	j.staged, j.messagePositions = nil, nil
+	if err := j.recordError(j.archiveSpace.err); err != nil {
+		return err
+	}
+	j.staged = nil
+	j.clearMessagePositions()
 	start := j.log.End()
 	if err := j.recordError(j.writeEntries([]*entry{{Checkpoint: j.state}})); err != nil {
 		return err

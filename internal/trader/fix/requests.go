@@ -290,7 +290,8 @@ func (t *translator) buildOrderRejection(cause error) *report {
 	isReused := errors.Is(cause, errReusedClOrdID)
 	if errors.Is(cause, errDuplicateClOrdID) && !isReused {
 		// The report describes the existing chain, which stays as it is.
-		existing := cmp.Or(t.state.findChain(clOrdID), t.state.getChain(t.state.Receipts[clOrdID].OrderID))
+		earlier, _ := t.state.findReceipt(clOrdID)
+		existing := cmp.Or(t.state.findChain(clOrdID), t.state.getChain(earlier.OrderID))
 		t.linkClOrdID(existing)
 		r := newOrderRejection(existing, execID, cause.Error(), t.entry.TimeMS)
 		r.Fields[tag.ClOrdID], r.Fields[tag.OrdRejReason] = clOrdID, string(enum.OrdRejReason_DUPLICATE_ORDER)

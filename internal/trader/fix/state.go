@@ -217,7 +217,7 @@ func (s *state) apply(e *entry) {
 	for _, r := range e.Requests {
 		s.addRequest(r, e.TimeMS)
 	}
-	maps.Copy(s.Receipts, e.Receipts)
+	s.addReceipts(e.Receipts)
 	s.PrunedUntilMS = max(s.PrunedUntilMS, e.PrunedUntilMS)
 	s.Outbox = append(s.Outbox, e.Reports...)
 	for _, id := range e.FailedIDs {
