@@ -15,6 +15,7 @@
 - **Symptom.** With a clock over 68 s ahead, a read up to a future batch still failed.
 - **Fix.** A cut that includes a chunk was made after that chunk was sent. On request, a gateway names the last cut that included one of its own chunks, and that chunk's age by its monotonic clock. An idle gateway sends an empty chunk for it.
   Both SDKs wait for a chunk that is younger than the call. That also ends the reliance on a clock that is not behind.
+- **Measured.** Against the demo, a TypeScript read up to a future batch took 0.2 to 0.7 s, with the clock right, an hour ahead or an hour behind (three reads each).
 - **Rejected.** The gateway's wall clock: a paused machine resumes with an old clock and old cuts at once. No limit on the wait: it would last as long as the clock's lead.
 - **Cost.** Two new fields, and at most one pending empty chunk per gateway while such reads wait. With a gateway of 0.4.0 the SDKs still compare clocks.
   The age is the gateway's word, as the completeness of its history is. `WaitForEarlierEnvelopes` keeps the certified time, so it is still slower with a clock that is ahead, but never fails for it.

@@ -22,6 +22,8 @@ earlier replacements have taken effect is delayed by little more than the minimu
 - **Twin.** Replaced keys could sign a recovery with the sequence number of their own replacement, which dropped it, even from a file with the later amendment that the docs advised. The same rule covers that.
 - **Cost.** At most five replacements can be pending, and from the third on the choice of signers matters. A client needs a new network file if its own replaces three or more signers of an amendment that it lacks.
   That takes an amendment that 0.4.0 finalized or a recovery during such a notice, or a live amendment from before three key replacements of 0.3.0. The error says so.
+  A rotation of all seven keys takes two stages, where 0.4.0 accepted all in advance. A test script that submits them all with the signatures of matchers 0 to 4 is now refused at the fourth. With five keys and matchers 2 to 6, every submission passes.
+  Without the refusal at `submit`, such an amendment would disconnect the clients that loaded a file during the rotation.
 - **Limit.** The rule counts approvals, not confirmations, of which a gateway holds any three. Three replaced keys can confirm an amendment that a correct operator really signed and nobody submitted.
 - **Tests.** `TestAmendmentOfKeysThatWereReplacedTogetherIsRefused`, `TestKeysThatAGatewayReportsAsReplacedRetireWithTheirBatch`, `TestReplacedKeysCannotUndoTheirReplacementWithARecovery`,
   `TestSubmitRefusesAnAmendmentWhoseSignersAreBeingReplaced`, and their counterparts in `lost-amendment.test.ts`.
