@@ -37,6 +37,8 @@ type membership struct {
 	// retirementBatch is the batch as of which this node refuses revoked ledger nodes and, on a ledger node, its
 	// siblings' replaced keys. It follows highestBatch only as far as this node does not depend on them.
 	retirementBatch uint64
+	// settledBatch is the highest watermark that a matcher has reported.
+	settledBatch uint64
 	// lastBatch is that of the last status, which first had it at lastBatchAt.
 	lastBatch   uint64
 	lastBatchAt time.Duration
@@ -125,6 +127,9 @@ func (m *membership) isAdvancing() bool {
 // observeStatus must be called periodically. It returns an error once the process must exit because its key was replaced.
 func (m *membership) observeStatus(status node.Status) error {
 	m.highestBatch, m.isCurrent = max(m.highestBatch, status.Batch), status.Ready && m.isAdvancing()
+	if details, isMatcher := status.Details.(matcher.Details); isMatcher {
+		m.settledBatch = max(m.settledBatch, details.Watermark)
+	}
 	details, isLedger := status.Details.(ledger.Details)
 	m.network.SetReachedBatch(max(m.highestBatch, details.CertifiedBatch))
 	switch {
@@ -203,6 +208,9 @@ func (m *membership) listIdentities(peer node.ID) []protocol.Member {
 		batch = m.network.GetVoterBatch(peer.Index, batch, protocol.KeyRetirementBatches)
 	case peer.Role == node.RoleLedger && m.id.Role == node.RoleLedger:
 		batch = m.retirementBatch
+	case peer.Role == node.RoleLedger && m.id.Role == node.RoleMatcher:
+		// The previous processes may be the only ones with the history, and hand it over once they have the effective batch.
+		batch = min(batch, max(m.settledBatch, m.network.ComputeProvenSettledBatch(batch)))
 	}
 	return slices.DeleteFunc(m.network.ListMembersSince(peer, batch), func(member protocol.Member) bool {
 		return m.isCurrent && m.network.IsKeyPending(peer, member.Key, m.highestBatch+m.network.Parameters.MaxUnsettledBatches)

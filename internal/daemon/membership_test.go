@@ -184,3 +184,18 @@ func TestSiteLossesCountTheNodesThatServe(t *testing.T) {
 	m.announceShards(testEffectiveBatch, shards, 3, 4, 5)
 	require.False(t, losesShards(testEffectiveBatch))
 }
+
+// A ledger node's previous process gives up its links to its siblings only once it has the effective batch.
+func TestMatcherAcceptsAReplacedLedgerKeyUntilTheEffectiveBatchHasSettled(t *testing.T) {
+	replaced := node.Ledger(1)
+	network, previous, next := replaceKey(replaced)
+	m := startMembership(network, node.Matcher(0), network.Matchers[0].Key)
+	require.NoError(t, m.observeBatch(testEffectiveBatch+5, matcher.Details{Watermark: testEffectiveBatch - 1}))
+	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
+	require.NoError(t, m.observeBatch(testEffectiveBatch+5, matcher.Details{Watermark: testEffectiveBatch}))
+	require.Equal(t, []protocol.Member{next}, m.listIdentities(replaced))
+
+	restarted := startMembership(network, node.Matcher(0), network.Matchers[0].Key)
+	require.NoError(t, restarted.observeBatch(testEffectiveBatch+2*network.Parameters.MaxUnsettledBatches, matcher.Details{}))
+	require.Equal(t, []protocol.Member{next}, restarted.listIdentities(replaced))
+}
