@@ -9,3 +9,6 @@
 **Still open.** A node that also lacks the recovery, such as an emptied one, needs three matchers for that (bug 660), or the recovery in `amendment_files`. The confirmations of later amendments cannot vouch for it, because an amendment's digest does not cover its predecessors. Taking it from siblings was rejected: they may hold an abandoned plan.
 
 **Tests.** `TestAmendmentAfterARecoveryNeedsOneLedgerNodeThatHoldsTheRecovery` in `internal/node/governance`. `TestEmptyNodeLearnsAmendmentsAfterARecoveryWithTwoMatchers` is expected to fail.
+
+**Considered, not built.** One ledger node that is past the resume batch cannot vouch for a recovery either, because such a node accepts a late install of an abandoned plan.
+The certificate of the resume batch would be proof, because its header names the last placeholder. That needs a new message, and nodes that keep that certificate after pruning.
