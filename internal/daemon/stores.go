@@ -68,12 +68,15 @@ func (d *daemon) resolveFirstStart(ctx context.Context, stores []objectstore.Sto
 		status.Batch = max(status.Batch, d.highestBatch.Load())
 		isNew, isKnown = classifyNetworkAge(&d.network.Parameters, status, d.loop.Now())
 	}
-	// A store that does not answer must not delay the shutdown. The uploads report its error.
+	// A store that does not answer must not delay the shutdown.
 	done := make(chan error, 1)
 	go func() { done <- objectstore.ResolveFirstStart(stores, isNew) }()
 	select {
 	case <-ctx.Done():
-	case <-done:
+	case err := <-done:
+		if err != nil {
+			d.logger.Warn("marking the new stores failed", "error", err)
+		}
 	}
 	return nil
 }
