@@ -41,3 +41,8 @@
 
 Under rules 1 to 3 the verdicts are frozen, and no choice of the client is safe, as shown above. Clients of 0.4.0 send no ID.
 A keyed REST order has a nonce that every bridge must compute alike, so it tells no position, and the bridge itself repeats that order in a later window while the request is unanswered.
+
+## Checked runs with the matchers' rule
+
+An independent checker found no reversal in four runs with brief faults, failovers and an overload, of 200,000 operations in all. That is too few to show the old rate of one in 380,000, so the evidence is `testDelayedOrder`, which fails without the ID.
+Two further overload runs, on cores that other tests also used, timed out before the network had recovered. The reproductions of the undone fourth rule pass: longest waits of 0.9 s and 0.4 s, and no fee.

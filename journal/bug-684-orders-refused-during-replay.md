@@ -13,3 +13,4 @@
 
 - **Fix.** Under escrow, the queue opens a second connection for its probe, to the same gateway if there is no other, and keeps it for 3 s. The cost is a handshake each 3 s while orders meet a replay.
 - **Left as it is.** With trader reveals, the acknowledgment would wait behind the replay too, so the order would end `unrevealed`, at a fee. The refusal is the better result, and a test now demands it.
+- **Measured.** With `disableStandby`, all 15 orders during the replay of 900,000 fills were applied (one run).
