@@ -42,6 +42,14 @@ func TestArchivedSnapshotOutlastsTheDiskOfOneMatcher(t *testing.T) {
 		writer.kill()
 		writer.disk = memoryfs.New()
 		s.archive.recordDiskDamage(writer)
+		// The wiped matcher would repair the object if it downloaded that snapshot again.
+		for _, store := range s.archive.stores {
+			store.SetFault(memorystore.NoFault)
+		}
+		s.waitUntil("no other matcher offers the snapshot of batch 30", recoveryTimeout, func() bool {
+			details, _ := s.getMachine(node.Matcher(1)).getStatus().Details.(matcher.Details)
+			return details.SnapshotBatch >= 60
+		})
 		s.finishRun()
 		s.checkArchive()
 	})
