@@ -62,7 +62,7 @@ func TestEnvelopesBecomeCompactWithRules3(t *testing.T) {
 		c.mustExecute(t, sdk, 1, client.NewTransfer(getFirstAccount(1), getFirstAccount(2), 0, 1))
 		return <-lengths
 	}
-	const paddedBytes, maxCompactBytes = 206, 151
+	const paddedBytes, maxCompactBytes = 206, 159
 	require.Equal(t, paddedBytes, measureTransfer())
 	_, err := c.Amend(c.ctx, protocol.SetParameters("rules_version", "3"), 30)
 	require.NoError(t, err)

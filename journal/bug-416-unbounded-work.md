@@ -7,3 +7,6 @@
 **No fix has been tried.** A fix needs a new rules version, because it changes results.
 
 **Expected to fail:** `TestOrdersThatOnlyAddHistoryThrottleTheirSender`.
+
+**Two of the reports are not real.** The queue of long history reads is first in, first out, but the scheduler admits only two scans of one owner at a time, so another's waits for no backlog (`TestLongScanDoesNotWaitForAnotherTradersBacklog`, which passed unchanged).
+By reading, a depth query's offset costs at most the book's levels, one page at a time, each of which is charged to the query's owner at the gateway and the ledger.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,4 +40,31 @@ func TestLongScansWaitAtTheGatewayAndShortOnesDoNot(t *testing.T) {
 	for _, waitForReply := range waitForReplies {
 		waitForReply()
 	}
+}
+
+func TestLongScanDoesNotWaitForAnotherTradersBacklog(t *testing.T) {
+	const backlogCount, ledgerDelay = 32, 100 * time.Millisecond
+	cluster := gatewaytest.StartCluster(t)
+	cluster.RunFor(2 * ledgerrpc.RecentHistoryBatches * cluster.Network.Parameters.BatchInterval())
+	var startedScans []uint64
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if query, err := ledgerrpc.DecodeQuery(packet.Payload); packet.Kind == ledgerrpc.KindQuery && err == nil && query.Kind.IsHistory() && query.BatchCount() > ledgerrpc.RecentHistoryBatches {
+			if packet.Delay = ledgerDelay; !slices.Contains(startedScans, query.FirstBatch) {
+				startedScans = append(startedScans, query.FirstBatch)
+			}
+		}
+		return true
+	}
+	other := connectClient(t, cluster, 0, 2)
+	var clients []*testClient
+	for range backlogCount {
+		clients = append(clients, connectClient(t, cluster, 0, 1))
+	}
+	for index, client := range clients {
+		client.sendRequest(&kiwarav1.GetHistory{Trader: 1, FirstBatch: uint64(index + 2)})
+	}
+	cluster.RunFor(ledgerDelay / 2)
+	require.NotNil(t, other.callGateway(&kiwarav1.GetHistory{Trader: 2, FirstBatch: 1}).GetHistory())
+	const maxRunningScans, clientCount = 8, 2
+	require.Less(t, slices.Index(startedScans, 1), maxRunningScans+clientCount)
 }

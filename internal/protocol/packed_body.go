@@ -123,6 +123,10 @@ func GetMaxUnpackedBytes(packedBytes int) int { return 1 + packedBytes + packedB
 func UnpackBody(buffer, packed []byte) (body []byte, isValid bool) {
 	buffer = append(slices.Grow(buffer, GetMaxUnpackedBytes(len(packed))), BodyVersion)
 	for len(packed) > 0 {
+		if packed[0] == 0 {
+			packed = packed[1:]
+			continue
+		}
 		var entryBytes int
 		buffer, entryBytes = unpackEntry(buffer, packed)
 		if entryBytes == 0 {

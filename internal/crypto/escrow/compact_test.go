@@ -121,7 +121,9 @@ func TestCompactChunkOmitsRepeatedFields(t *testing.T) {
 	network := protocoltest.NewFixtureNetwork()
 	envelopes := make([]protocol.Envelope, 5)
 	for i, nonce := range []uint64{1 << 60, 1<<60 + 5, 1<<60 - 1<<20, 3, math.MaxUint64} {
-		envelopes[i], _ = sealCompact(t, network, nonce, protocol.Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: 7})
+		cancel := protocol.Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: 7}
+		padded, _ := sealCompact(t, network, nonce, cancel)
+		envelopes[i] = removePadding(network, padded, cancel)
 	}
 	envelopes[2].Trader, envelopes[3].ExpiryBatch, envelopes[4].Epoch = 2, 301, testEpoch+1
 	original := protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", 0), protocol.ChunkHeader{}, envelopes)

@@ -60,6 +60,9 @@ func (s *Subkeys) SealCompact(envelope *protocol.Envelope, salt protocol.KeySalt
 	}
 	envelope.Epoch, envelope.KeySalt, envelope.Commitment = s.Epoch, salt, protocol.Hash{}
 	envelope.SetCompactCiphertext(text)
+	// The padding leaves the length showing only the envelope's use of the quota, which it does not change.
+	text = append(text, make([]byte, protocol.KeyCheckBytes+envelope.QuotaSlots()*protocol.ShortSlotBytes-len(text))...)
+	envelope.SetCompactCiphertext(text)
 	ApplyKeystream(s.DeriveEnvelopeKey(envelope.GetKeyInput()), text)
 	return true
 }

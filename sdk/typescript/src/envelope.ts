@@ -93,7 +93,11 @@ function sealCompact(
   const boundGateway = selectBoundGateway(parameters);
   const sizeClass = computeSizeClass(packed);
   const keySalt = salt.subarray(0, KEY_SALT_BYTES);
-  const text = concatBytes(new Uint8Array(KEY_CHECK_BYTES), packed.bytes);
+  const slotBytes = Math.max(SHORT_SLOT_BYTES, Math.ceil(packed.bytes.length / 2 ** sizeClass));
+  // The padding leaves the length showing only the envelope's use of the quota, which it does not change.
+  const length = Math.ceil((slotBytes * 2 ** sizeClass) / SHORT_SLOT_BYTES) * SHORT_SLOT_BYTES;
+  const text = new Uint8Array(KEY_CHECK_BYTES + length);
+  text.set(packed.bytes, KEY_CHECK_BYTES);
   applyKeystream(subkeys, new Writer().writeUint("nonce", nonce, 8).writeRaw(keySalt).toBytes(), text);
   const envelope = new Writer()
     .writeRaw([COMPACT_ENVELOPE_VERSION])
@@ -104,9 +108,8 @@ function sealCompact(
     .writeRaw([encodeSizeClass(sizeClass, boundGateway) + (packed.isCancelOnly ? CANCEL_ONLY_FLAG : 0)])
     .writeRaw(encodeClientId(parameters))
     .writeRaw(keySalt)
-    .writeUvarints({ length: packed.bytes.length })
+    .writeUvarints({ length })
     .writeRaw(text);
-  const slotBytes = Math.max(SHORT_SLOT_BYTES, Math.ceil(packed.bytes.length / 2 ** sizeClass));
   return {
     ...signEnvelope(network, trader, envelope.toBytes(), network.computeDigest("envelope", envelope), boundGateway),
     epoch: subkeys.epoch,
