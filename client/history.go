@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -86,6 +87,16 @@ func (c *Client) limitToSettled(ctx context.Context, lastBatch uint64) (uint64, 
 		err = &Error{Code: kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: message}
 	}
 	return min(lastBatch, c.SettledBatch()), err
+}
+
+// CatchUp is WaitForEarlierBatches with a timeout. It fails with ERROR_CODE_UNAVAILABLE if no gateway settles a batch for some
+// seconds, as when the network has stopped. It needs this machine's clock only with a gateway of release 0.4.0.
+func (c *Client) CatchUp(ctx context.Context) error {
+	_, err := c.limitToSettled(ctx, unreachableBatch-1)
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal && refusal.Code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE {
+		return &Error{Code: refusal.Code, Message: fmt.Sprintf("the gateway is at batch %d, and has settled no batch that is known to be cut after the call; retry", c.SettledBatch())}
+	}
+	return err
 }
 
 func (c *Client) readHistoryPage(ctx context.Context, query HistoryQuery) (page *HistoryPage, err error) {

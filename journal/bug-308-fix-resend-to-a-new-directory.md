@@ -13,7 +13,7 @@ Refusing every resend for the first 2 minutes was rejected: it also refuses the 
 
 **Two further cases,** found by reading. A renewed TransactTime made a resend look new, so an unknown PossResend is refused for 7 days after the first start (see bug 601).
 A directory that is restored from an old copy lacks the later receipts. A starting bridge now takes the opening of an order that it did not request as a sign of that, and refuses resends from before the start.
-It cannot tell such an order from another client's, so a trader with several clients gets these refusals after an ordinary restart too. An order that opens only after the restored bridge listens is not noticed.
+It cannot tell such an order from another client's, so a trader with several clients gets these refusals after an ordinary restart too. An order that opened only after the restored bridge listened was not noticed (bug 731).
 
 **A regression,** found by an independent test of the fixes. A replace with PossResend now got a BusinessMessageReject, which did not link its ClOrdID to the order.
 A cancel that named the replace was then rejected as unknown, and the order traded. A replace or cancel that gets a BusinessMessageReject or a Reject now names its target, as one with an OrderCancelReject does.

@@ -18,6 +18,8 @@ type application struct {
 	*bridge
 	// stagedBundles are the requests that the next Flush submits.
 	stagedBundles []bundle
+	// resendDeadline ends every wait of waitBeforeResend. It is zero before the first.
+	resendDeadline time.Time
 }
 
 // PeekReports builds the messages in parallel and without the journal's lock, because a queued report never changes.
@@ -39,9 +41,12 @@ func (a *application) PeekReports(maxCount int) []fixsession.Message {
 
 func (a *application) HandleRequest(message fixsession.Message) (rejection quickfix.MessageRejectError, err error) {
 	a.refreshCatalogIfNeeded(message)
+	if err := a.waitBeforeResend(message); err != nil {
+		return nil, err
+	}
 	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, nextID: a.client.NewOrderID()}
 	if message.GetType() == enum.MsgType_MASS_QUOTE {
-		t.cutBatch, _ = a.client.GetCertifiedCut()
+		t.cutBatch, t.cutTimeMS = a.client.GetCertifiedCut()
 	}
 	err = a.journal.stageEntry(func(s *state) *entry {
 		t.state, t.nextID = s, max(t.nextID, s.LastID+1)

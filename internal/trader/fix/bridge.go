@@ -80,8 +80,11 @@ type bridge struct {
 	lastSubmittedID atomic.Uint64
 	abandoned       abandonedOrders
 	superseded      supersededQuotes
-	// isCurrent is set once the state includes the batches from before the start.
+	// startMS is when Run was called. isCurrent is set once the state includes every envelope that was sent before.
+	startMS   int64
 	isCurrent atomic.Bool
+	// stopped is closed when the session must end.
+	stopped <-chan struct{}
 	// outboxChanged wakes the FIX session.
 	outboxChanged chan struct{}
 }
@@ -106,8 +109,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("state directory %s: %w", options.Directory, err)
 	}
-	b := &bridge{Options: options, journal: opened, outboxChanged: make(chan struct{}, 1)}
+	b := &bridge{Options: options, journal: opened, startMS: time.Now().UnixMilli(), outboxChanged: make(chan struct{}, 1)}
 	if options.CancelOnDisconnect {
+		opened.watchdog.timeout = diskTimeout
 		b.abandoned.lastID.Store(readState(opened, func(s *state) uint64 { return s.LastID }))
 	}
 	err = b.connectAndServe(ctx, endpoint)
@@ -144,11 +148,16 @@ func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoin
 	if b.CancelOnDisconnect {
 		workers.Go(func() { b.retryCancels(background) })
 	}
+	isRestart := readState(b.journal, func(s *state) bool { return s.LastID != 0 })
+	b.isCurrent.Store(!isRestart)
 	err = b.recordStart(trader.Batch)
 	if earlier := readState(b.journal, listEarlierRequests); len(earlier.ids) > 0 {
 		workers.Go(func() { b.retryUntilResolved(background, earlier) })
 	}
 	if err == nil {
+		if isRestart {
+			workers.Go(func() { b.applyEarlierEnvelopes(background) })
+		}
 		err = b.serve(ctx, endpoint, trader.Batch)
 	}
 	b.finishRequests(background)
@@ -160,7 +169,7 @@ func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoin
 func (b *bridge) recordStart(settledBatch uint64) error {
 	id := b.client.NewOrderID()
 	err := b.journal.stageEntry(func(s *state) *entry {
-		e := &entry{BarrierID: max(id, s.LastID+1)}
+		e := &entry{BarrierID: max(id, chooseBarrierID(s.LastID))}
 		if s.Batch == nil {
 			e.Batch = &settledBatch
 		}
@@ -172,7 +181,7 @@ func (b *bridge) recordStart(settledBatch uint64) error {
 	return cmp.Or(err, b.journal.flush())
 }
 
-// serve accepts connections, once the state includes settledBatch, until ctx ends or the journal or the client fails.
+// serve accepts connections, once the state includes settledBatch and the batches before the start, until ctx ends or the journal or the client fails.
 func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint, settledBatch uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -184,11 +193,15 @@ func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint, settled
 		}
 		cancel()
 	}()
-	b.waitUntilCurrent(ctx, settledBatch)
+	b.waitUntilCurrent(ctx, max(settledBatch, b.findStartBatch(ctx)))
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The caller reports a failure of the journal or the client.
 	}
-	b.isCurrent.Store(true)
+	// If the directory is an old copy, its successor may have sent the reports so far.
+	if err := b.journal.stageEntry(func(*state) *entry { return &entry{MayRepeatOutbox: true} }); err != nil {
+		return nil //nolint:nilerr // The caller reports a failure of the journal.
+	}
+	b.stopped = ctx.Done()
 	socket, err := endpoint.Listen()
 	if err != nil {
 		return err
@@ -232,7 +245,7 @@ func (b *bridge) handleSettlement(settlement *client.Settlement) {
 	}
 	// The directory may be an old copy, whose successor received the request for such an order.
 	if !b.isCurrent.Load() && readState(b.journal, func(s *state) bool { return s.hasUnrequestedOpening(e.Records) }) {
-		e.PrunedUntilMS = time.Now().UnixMilli()
+		e.PrunedUntilMS = b.startMS
 	}
 	b.commitReports(e)
 	b.cancelSupersededQuotes(b.lastAppliedID)

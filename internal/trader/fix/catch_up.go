@@ -7,6 +7,18 @@ import (
 	"kiwara.example/kiwara/client"
 )
 
+// findStartBatch returns a batch that is not before the network's last settled batch at the start, or the highest
+// known one if the network has stopped. The batch of the first gateway is no such bound, because that gateway may lag.
+func (b *bridge) findStartBatch(ctx context.Context) uint64 {
+	if b.isCurrent.Load() {
+		return 0
+	}
+	if err := b.client.CatchUp(ctx); err != nil && ctx.Err() == nil {
+		b.Logger.Warn("no batch that was cut after the start has settled, so an order's status may be old", "batch", b.client.SettledBatch(), "error", err)
+	}
+	return b.client.SettledBatch()
+}
+
 // waitUntilCurrent returns once the state has the trader's records up to settledBatch, and the catalog has the
 // instruments of the journal's orders. Before that, an order's status may be old, and its report impossible to build.
 func (b *bridge) waitUntilCurrent(ctx context.Context, settledBatch uint64) {

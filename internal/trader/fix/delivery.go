@@ -10,6 +10,12 @@ type sentReport struct {
 
 // applyDelivery applies the sent message and the confirmation of e.
 func (s *state) applyDelivery(e *entry) {
+	if e.MayRepeatOutbox {
+		for index, r := range s.Outbox {
+			s.Outbox[index] = new(*r) // A staged entry may share r.
+			s.Outbox[index].IsResend = true
+		}
+	}
 	if isReport(e.Message) && len(s.Outbox) > 0 {
 		if e.NeedsConfirmation {
 			s.unconfirmed = append(s.unconfirmed, sentReport{s.Outbox[0], e.MessageSequence})

@@ -129,6 +129,17 @@ func (t *translator) isResendOf(earlier receipt) bool {
 	return t.isResent() && (t.message.HasFlag(tag.PossResend) || !t.isSentAfter(earlier))
 }
 
+// isResentCancelOfOtherChain reports whether the message may repeat a cancel whose OrigClOrdID now names another chain.
+func (t *translator) isResentCancelOfOtherChain() bool {
+	if t.message.GetType() != enum.MsgType_ORDER_CANCEL_REQUEST || !t.isResent() {
+		return false
+	}
+	earlier, isReceived := t.state.findReceipt(t.getField(tag.ClOrdID))
+	target := t.state.findChain(t.getField(tag.OrigClOrdID))
+	isAmendment := earlier.Terms == amendmentTerms || earlier.Terms == 0
+	return isReceived && isAmendment && t.isResendOf(earlier) && target != nil && target.OrderID != earlier.OrderID
+}
+
 type termsComparison int
 
 const (
@@ -167,7 +178,7 @@ func (t *translator) compareTerms(earlier receipt) termsComparison {
 func (t *translator) linkReceipt(clOrdID string, current *order) {
 	linked, isReceived := t.state.findReceipt(clOrdID)
 	switch {
-	case t.state.isClOrdIDUsed(clOrdID), current == nil && !isReceived:
+	case t.state.isClOrdIDUsed(clOrdID), current == nil && !isReceived, t.isResentCancelOfOtherChain():
 		return
 	case current == nil:
 		linked.IsSuperseded = true

@@ -105,7 +105,7 @@ func TestOldCopyOfTheDirectoryRefusesResends(t *testing.T) {
 	}{"unknown order": {7, false, true}, "pending order": {1, false, false}, "another client after the start": {7, true, false}} {
 		h := newHarness(t)
 		h.receiveMessage(newOrderA)
-		b := &bridge{journal: h.journal}
+		b := &bridge{journal: h.journal, startMS: time.Now().UnixMilli()}
 		b.isCurrent.Store(test.isCurrent)
 		sentTime := time.Now().Add(-time.Second)
 		b.handleSettlement(&client.Settlement{Batch: 1, Traders: []client.TraderRecords{{Encoded: new(newOpening(test.openedID)).Append(nil)}}})
@@ -218,5 +218,25 @@ func TestReceiptWithoutTermsIsComparedWithItsChain(t *testing.T) {
 		} else {
 			h.expectReports(expected)
 		}
+	}
+}
+
+func TestResentCancelDoesNotCloseALaterOrder(t *testing.T) {
+	const cancel = "35=F 11=B 41=A "
+	for _, flags := range []string{"97=Y", "43=Y 122=" + fixsession.FormatTime(testTime)} {
+		h := newHarness(t)
+		h.resetSessionAt(testTime)
+		h.receiveMessage(newOrderA)
+		h.receiveMessage(cancel)
+		require.Equal(t, []client.Operation{client.NewCancelOrder(1)}, h.receiveMessage(cancel+flags), "the order is the same")
+		h.settleRecords(newOpening(1), newClosure(1, protocol.CloseCancelled))
+		h.takeReports()
+		h.resetSessionAt(testTime.Add(time.Hour))
+		h.receiveMessage(newOrderA)
+		for range 2 {
+			require.Empty(t, h.receiveMessage(cancel+flags))
+			h.expectReports("35=9 11=B 102=6 39=A")
+		}
+		require.Len(t, h.receiveMessage(cancel+"43=Y 122="+fixsession.FormatTime(testTime.Add(time.Hour))), 1, "the time shows a new cancel")
 	}
 }

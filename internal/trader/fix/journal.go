@@ -30,6 +30,8 @@ type journal struct {
 	// logMutex guards log and messagePositions. It is taken before mutex, and held during a sync.
 	logMutex sync.Mutex
 	log      *storage.Log
+	// watchdog runs the calls of log that wait for the disk.
+	watchdog diskWatchdog
 	// messagePositions locates the entries of the messages since the last reset, from sequence number 1.
 	messagePositions scratchLog
 
@@ -51,9 +53,17 @@ func openJournal(directory storage.FS, id identity) (j *journal, err error) {
 		messagePositions: scratchLog{space: &scratchSpace{directory: directory, fileName: "positions.tmp"}},
 	}
 	options := storage.LogOptions{SegmentBytes: journalSegmentBytes, FillRandom: func(salt []byte) { rand.Read(salt) }, RefuseDamage: true}
-	j.log, err = storage.OpenLog(directory, options, func(position storage.Position, record []byte) error { return j.replayRecord(position, record, id) })
+	var firstSegment uint64
+	j.log, err = storage.OpenLog(directory, options, func(position storage.Position, record []byte) error {
+		firstSegment = cmp.Or(firstSegment, position.Segment)
+		return j.replayRecord(position, record, id)
+	})
 	if err != nil {
 		return nil, err
+	}
+	if j.state == nil && firstSegment != 0 {
+		return nil, errors.Join(fmt.Errorf("the journal starts in segment %d and has no checkpoint, so an earlier *.log file is missing; "+
+			"restore it, or reconcile the session's orders and fills with kiwara statement and use a new directory", firstSegment), j.log.Close())
 	}
 	if j.state == nil {
 		j.setState(newState(id))
@@ -184,7 +194,7 @@ func (j *journal) writeEntries(entries []*entry) error {
 	for index, e := range entries {
 		j.indexMessage(e, j.log.Append(records[index]))
 	}
-	return cmp.Or(j.log.Sync(), j.messagePositions.space.err)
+	return cmp.Or(j.watchdog.runOperation(j.log.Sync), j.messagePositions.space.err)
 }
 
 // recordError requires mutex. It returns the error that has failed the journal, if any.
@@ -236,7 +246,11 @@ func (j *journal) resetSession() error {
 	if err := j.recordError(j.writeEntries([]*entry{{Checkpoint: j.state}})); err != nil {
 		return err
 	}
-	return j.log.Prune(start)
+	err := j.watchdog.runOperation(func() error { return j.log.Prune(start) })
+	if j.watchdog.hasExpired {
+		return j.recordError(err)
+	}
+	return err
 }
 
 // close returns the error that failed the journal, if any.
@@ -246,6 +260,9 @@ func (j *journal) close() error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	failure := j.err
-	j.err = fs.ErrClosed // A retry's timer may still commit.
+	j.err = fs.ErrClosed       // A retry's timer may still commit.
+	if j.watchdog.hasExpired { // The operation still uses log.
+		return failure
+	}
 	return errors.Join(failure, j.log.Close())
 }

@@ -1,8 +1,11 @@
 package fix
 
 import (
+	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,5 +35,38 @@ func TestRequestIsNotSubmittedUnlessItIsDurable(t *testing.T) {
 	require.Nil(t, request.translate())
 	require.NoError(t, h.journal.stageEntry(func(*state) *entry { return &request.entry }))
 	h.disk.SetHook(func(memoryfs.Operation, string) error { return syscall.ENOSPC })
-	require.ErrorIs(t, (&application{&bridge{journal: h.journal}, request.listBundles()}).PrepareFlush()(), syscall.ENOSPC)
+	require.ErrorIs(t, (&application{bridge: &bridge{journal: h.journal}, stagedBundles: request.listBundles()}).PrepareFlush()(), syscall.ENOSPC)
+}
+
+func TestBlockedSyncFailsTheJournal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, b, sendCancels := newAbandoningBridge(t)
+		release := make(chan struct{})
+		defer close(release)
+		h.disk.SetHook(func(operation memoryfs.Operation, _ string) error {
+			if operation == memoryfs.SyncFile {
+				<-release
+			}
+			return nil
+		})
+		b.journal.watchdog.timeout = diskTimeout
+		require.ErrorContains(t, b.journal.commit(&entry{NextTargetSequence: 9}), "has not responded")
+		<-b.journal.failed
+		require.Equal(t, []string{"cancel 1", "cancel 2"}, sendCancels(1))
+		require.ErrorContains(t, b.journal.close(), "has not responded")
+	})
+}
+
+func TestJournalWithoutItsFirstSegmentIsRefused(t *testing.T) {
+	h := newHarness(t)
+	require.NoError(t, h.journal.commit(newMessageEntry(1, make([]byte, journalSegmentBytes))))
+	require.NoError(t, h.journal.commit(&entry{NextTargetSequence: 9}))
+	require.NoError(t, h.journal.close())
+	names, err := h.disk.Root().List()
+	require.NoError(t, err)
+	require.NoError(t, h.disk.Root().Remove(slices.Min(slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != ".log" }))))
+	for range 2 {
+		_, err = openJournal(h.disk.Root(), testIdentity)
+		require.ErrorContains(t, err, "starts in segment 2 and has no checkpoint")
+	}
 }

@@ -160,6 +160,9 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 		if isZeroSize(size) {
 			continue
 		}
+		if expiryMS < t.cutTimeMS && entry.GetValue(tag.ValidUntilTime) != "" {
+			return fmt.Errorf("ValidUntilTime (62) is %s, expected a time after the last cut at %s", entry.GetValue(tag.ValidUntilTime), formatTime(t.cutTimeMS))
+		}
 		parsed, err := instrument.ParseOrder(account, side.side, size, price)
 		if err != nil {
 			return fmt.Errorf("%s: %w", side.name, err)

@@ -212,3 +212,13 @@ func TestRepeatedCancelsDoNotDivideAMassQuote(t *testing.T) {
 	require.Len(t, bundles, 2)
 	require.Equal(t, []int{2 * symbolCount, 4 * symbolCount}, []int{len(bundles[0]), len(bundles[1])})
 }
+
+func TestExpiredMassQuoteLeavesTheEarlierQuotes(t *testing.T) {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(formatMassQuote("Q1", twoSides))
+	h.takeReports()
+	require.Empty(t, h.receiveMessage(formatMassQuote("Q2", twoSides+"62=20300102-11:59:59")))
+	h.expectReports("35=b 117=Q2 297=5")
+	require.Len(t, h.receiveMessage(formatMassQuote("Q3", "55=AAA-USD 62=20300102-11:59:59")), 2, "a withdrawal needs no validity")
+}

@@ -30,8 +30,9 @@ type translator struct {
 	message        fixsession.Message
 	// nextID is above every earlier request ID.
 	nextID uint64
-	// cutBatch is the latest certified cut. Only a MassQuote needs it.
-	cutBatch uint64
+	// cutBatch is the latest certified cut, and cutTimeMS its time. Only a MassQuote needs them.
+	cutBatch  uint64
+	cutTimeMS int64
 
 	entry entry
 	// supersededIDs has the OrderID of each quote on whose pending cancel a MassQuote relies.
@@ -122,6 +123,8 @@ func (t *translator) addRequests(messageType enum.MsgType) error {
 func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 	clOrdID := t.getField(tag.ClOrdID)
 	switch {
+	case t.isResentCancelOfOtherChain():
+		return fmt.Errorf("%w by a cancel or replace of another order, so the resent cancel needs a new one", errDuplicateClOrdID)
 	case slices.Contains(idempotentTypes, messageType):
 		return nil
 	case messageType == enum.MsgType_ORDER_MASS_CANCEL_REQUEST:

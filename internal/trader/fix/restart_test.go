@@ -60,6 +60,7 @@ func TestRestart(t *testing.T) {
 		initiator.RunScript(logOn + "> 35=H 11=A")
 		report := initiator.ReceiveMessage()
 		for report[150] != "I" {
+			require.True(t, report[35] != "8" || report[97] == "Y", "a bridge with a later copy of the directory may have sent %v", report)
 			report = initiator.ReceiveMessage()
 		}
 		require.Equal(t, "4", report[39])
@@ -74,6 +75,30 @@ func TestRestart(t *testing.T) {
 			}
 		}
 		restartAfterCancel(t, func() func(*kiwarav1.ServerFrame) { return removeInstrument })
+	})
+	t.Run("the first gateway is behind", func(t *testing.T) {
+		var isCatchingUp atomic.Bool
+		restartAfterCancel(t, func() func(*kiwarav1.ServerFrame) {
+			var held []*kiwarav1.ServerMessage
+			// The gateway shows no batch until the bridge asks for its progress.
+			return func(frame *kiwarav1.ServerFrame) {
+				frame.Messages = slices.DeleteFunc(frame.Messages, func(message *kiwarav1.ServerMessage) bool {
+					if trader := message.GetTrader(); trader != nil {
+						trader.Batch = 0
+					}
+					if message.GetProgress().GetOwnCut() != nil {
+						isCatchingUp.Store(true)
+					}
+					if message.GetSettledBatch() != nil {
+						held = append(held, message)
+					}
+					return message.GetSettledBatch() != nil
+				})
+				if isCatchingUp.Load() {
+					frame.Messages, held = append(held, frame.Messages...), nil
+				}
+			}
+		})
 	})
 	t.Run("the stream is behind", func(t *testing.T) {
 		restartAfterCancel(t, func() func(*kiwarav1.ServerFrame) {

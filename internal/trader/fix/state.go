@@ -203,6 +203,8 @@ type entry struct {
 	// AppliedCancelIDs are the cancel requests of the running process that Batch included.
 	AppliedCancelIDs []uint64 `json:",omitempty"`
 
+	// MayRepeatOutbox gives the queued reports PossResend.
+	MayRepeatOutbox bool `json:",omitempty"`
 	// Message was given MessageSequence. If it is a report, it is the first of the outbox.
 	Message            []byte `json:",omitempty"`
 	MessageSequence    int    `json:",omitempty"`

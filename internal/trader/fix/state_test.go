@@ -66,7 +66,7 @@ func (h *harness) commit(e *entry) {
 
 func (h *harness) receiveMessage(text string) []client.Operation {
 	t := translator{state: h.journal.state, catalog: h.catalog, message: parseRequest(text), nextID: h.journal.state.LastID + 1}
-	t.cutBatch = h.batch + h.unsettledBatchCount
+	t.cutBatch, t.cutTimeMS = h.batch+h.unsettledBatchCount, h.timeMS
 	t.entry.TimeMS = h.timeMS
 	h.rejection = t.translate()
 	h.commit(&t.entry)

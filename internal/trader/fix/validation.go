@@ -53,7 +53,7 @@ var (
 	}
 
 	queryTypes = []enum.MsgType{enum.MsgType_ORDER_STATUS_REQUEST, enum.MsgType_ORDER_MASS_STATUS_REQUEST, enum.MsgType_SECURITY_LIST_REQUEST}
-	// idempotentTypes need no duplicate detection.
+	// idempotentTypes may be repeated, a cancel only for the same chain.
 	idempotentTypes = append([]enum.MsgType{enum.MsgType_ORDER_CANCEL_REQUEST}, queryTypes...)
 
 	// unsupportedHeaderTags route a message to another firm, or carry a body that the bridge does not read.

@@ -108,6 +108,7 @@ func (s *server) catchUp() {
 			return
 		}
 	}
+	s.service.MarkCaughtUp()
 	close(s.caughtUp)
 }
 

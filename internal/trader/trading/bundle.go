@@ -86,7 +86,12 @@ func (s *Service) newBundleBuilder(ctx context.Context, requests []Request) func
 			replacementCount++
 		}
 	}
-	getOpenOrders := sync.OnceValues(func() (*kiwarav1.OpenOrders, error) { return s.Client.GetOpenOrders(ctx, s.Trader) })
+	getOpenOrders := sync.OnceValues(func() (*kiwarav1.OpenOrders, error) {
+		if err := s.catchUp(ctx); err != nil {
+			return nil, err
+		}
+		return s.Client.GetOpenOrders(ctx, s.Trader)
+	})
 	return func(request Request) (client.Operation, error) {
 		replacement, isReplacement := request.(*ReplaceRequest)
 		if !isReplacement || replacementCount <= maxStatusQueries {

@@ -92,6 +92,9 @@ func (e *ClosedOrderError) Error() string {
 
 // BuildOperation implements Request. Its error may be a *ClosedOrderError.
 func (r *ReplaceRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
+	if err := s.catchUp(ctx); err != nil {
+		return client.Operation{}, err
+	}
 	status, err := s.Client.GetOrderStatus(ctx, s.Trader, r.ID)
 	if err != nil {
 		return client.Operation{}, err

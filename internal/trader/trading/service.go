@@ -24,6 +24,23 @@ type Service struct {
 	catalog atomic.Pointer[client.Catalog]
 	// firstAccount is nil until a request has needed it. It never changes.
 	firstAccount atomic.Pointer[client.AccountID]
+	// isCaughtUp is set once the reads include every batch that an earlier process can have seen.
+	isCaughtUp atomic.Bool
+}
+
+// MarkCaughtUp records that client.Client.WaitForEarlierBatches has succeeded.
+func (s *Service) MarkCaughtUp() { s.isCaughtUp.Store(true) }
+
+// catchUp precedes a read whose result becomes part of an operation, because the first gateway may lag.
+func (s *Service) catchUp(ctx context.Context) error {
+	if s.isCaughtUp.Load() {
+		return nil
+	}
+	if err := s.Client.CatchUp(ctx); err != nil {
+		return err
+	}
+	s.MarkCaughtUp()
+	return nil
 }
 
 // NewService makes no request.

@@ -1,0 +1,74 @@
+package fix
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quickfixgo/enum"
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/fixsession"
+)
+
+func TestStartsFromOneStateUseDifferentIDs(t *testing.T) {
+	const lastID = 1<<52 + 1<<51 + 1 // It is above every first result of NewOrderID.
+	startBridge := func() uint64 {
+		h := newHarness(t)
+		h.commit(&entry{BarrierID: lastID})
+		require.NoError(t, (&bridge{journal: h.journal, client: &client.Client{}}).recordStart(1))
+		require.Greater(t, h.journal.state.LastID, uint64(lastID))
+		return h.journal.state.LastID
+	}
+	require.NotEqual(t, startBridge(), startBridge())
+
+	id := uint64(lastID)
+	for range 5000 {
+		id = chooseBarrierID(id)
+	}
+	require.Less(t, id, uint64(1<<53), "an ID is exact as a JavaScript number")
+	require.Greater(t, chooseBarrierID(1<<53+1), uint64(1<<53+1))
+}
+
+func TestResendWaitsForTheEnvelopesFromBeforeTheStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		endWait   func(*bridge)
+		isRefused bool
+	}{
+		"an unknown order opens": {func(b *bridge) {
+			b.handleSettlement(&client.Settlement{Batch: 1, Traders: []client.TraderRecords{{Encoded: new(newOpening(7)).Append(nil)}}})
+		}, true},
+		"the envelopes expire":   {func(b *bridge) { b.isCurrent.Store(true) }, false},
+		"the network is stopped": {func(*bridge) {}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h, start := newHarness(t), time.Now()
+			a := &application{bridge: &bridge{journal: h.journal, client: &client.Client{}, startMS: start.UnixMilli()}}
+			resend := newOrderA + "43=Y 122=" + fixsession.FormatTime(start.Add(-time.Second))
+			time.Sleep(time.Second)
+			for _, request := range []string{newOrderA, newOrderA + "43=Y 122=" + fixsession.FormatTime(time.Now()), resend + " 35=F 41=A"} {
+				require.NoError(t, a.waitBeforeResend(parseRequest(request)))
+			}
+			require.Equal(t, time.Second, time.Since(start), "no other request waits")
+
+			time.AfterFunc(5*time.Second, func() { test.endWait(a.bridge) })
+			require.NoError(t, a.waitBeforeResend(parseRequest(resend)))
+			require.GreaterOrEqual(t, time.Since(start), 6*time.Second)
+			h.timeMS = time.Now().UnixMilli()
+			require.Equal(t, test.isRefused, len(h.receiveMessage(resend)) == 0, name)
+		})
+	}
+}
+
+func TestOldCopyOfTheDirectoryFollowsAReplaceThatItLacks(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA)
+	h.settleRecords(newOpening(1))
+	h.settleRecords(newClosure(1, protocol.CloseReplaced), newOpening(2))
+	knownissue.ExpectFailure(t, 737, func(t testing.TB) {
+		require.Equal(t, enum.OrdStatus_NEW, h.journal.state.findChain("A").Status)
+	})
+}
