@@ -34,6 +34,27 @@ func withEditedReplies(ctx context.Context, newEditor func() (edit func(*kiwarav
 	})
 }
 
+// newLaggingEditor hides the gateway's batches until the client has asked for a cut from after its query.
+func newLaggingEditor() func(*kiwarav1.ServerFrame) {
+	var held []*kiwarav1.ServerMessage
+	isReleased := false
+	return func(frame *kiwarav1.ServerFrame) {
+		frame.Messages = slices.DeleteFunc(frame.Messages, func(message *kiwarav1.ServerMessage) bool {
+			if trader := message.GetTrader(); trader != nil {
+				trader.Batch = 0
+			}
+			isReleased = isReleased || message.GetProgress().GetOwnCut() != nil
+			if message.GetSettledBatch() != nil {
+				held = append(held, message)
+			}
+			return message.GetSettledBatch() != nil
+		})
+		if isReleased {
+			frame.Messages, held = append(held, frame.Messages...), nil
+		}
+	}
+}
+
 func TestRestart(t *testing.T) {
 	const logOn, order = "> " + fixtest.Logon + " 141=Y; < 35=A;", "> 35=D 11=A 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1; < 11=A 150=0"
 	genesis := protocoltest.NewGenesis()
@@ -76,30 +97,7 @@ func TestRestart(t *testing.T) {
 		}
 		restartAfterCancel(t, func() func(*kiwarav1.ServerFrame) { return removeInstrument })
 	})
-	t.Run("the first gateway is behind", func(t *testing.T) {
-		var isCatchingUp atomic.Bool
-		restartAfterCancel(t, func() func(*kiwarav1.ServerFrame) {
-			var held []*kiwarav1.ServerMessage
-			// The gateway shows no batch until the bridge asks for its progress.
-			return func(frame *kiwarav1.ServerFrame) {
-				frame.Messages = slices.DeleteFunc(frame.Messages, func(message *kiwarav1.ServerMessage) bool {
-					if trader := message.GetTrader(); trader != nil {
-						trader.Batch = 0
-					}
-					if message.GetProgress().GetOwnCut() != nil {
-						isCatchingUp.Store(true)
-					}
-					if message.GetSettledBatch() != nil {
-						held = append(held, message)
-					}
-					return message.GetSettledBatch() != nil
-				})
-				if isCatchingUp.Load() {
-					frame.Messages, held = append(held, frame.Messages...), nil
-				}
-			}
-		})
-	})
+	t.Run("the first gateway is behind", func(t *testing.T) { restartAfterCancel(t, newLaggingEditor) })
 	t.Run("the stream is behind", func(t *testing.T) {
 		restartAfterCancel(t, func() func(*kiwarav1.ServerFrame) {
 			var held []*kiwarav1.ServerMessage
