@@ -185,7 +185,8 @@ func (m *membership) checkOwnKey(status node.Status) error {
 	if isNeeded && (m.hasSibling() || m.getTime()-m.siblingLostAt < siblingTimeout) {
 		return nil
 	}
-	return fmt.Errorf("an amendment has replaced the key of %s as of batch %d", m.id, batch)
+	// A partition looks the same as siblings that have closed their links.
+	return fmt.Errorf("an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready, and start this one again if that waits for history", m.id, batch)
 }
 
 func (m *membership) hasSibling() bool {
