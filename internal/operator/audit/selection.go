@@ -60,6 +60,26 @@ func (a *Archive) adoptArchivedAmendments() error {
 	return err
 }
 
+// checkRecoveries returns an error if the stores have a batch that a recovery voids, and no result that follows its placeholders
+// or those of a later one. The signatures of a plan and its snapshot do not show that it ran, because operators can abandon it.
+func (a *Archive) checkRecoveries() error {
+	for _, recovery := range slices.Backward(a.Network.ListRecoveries()) {
+		placeholder, _, _ := recovery.BuildPlaceholder(a.Network, recovery.ResumeBatch-1)
+		header, err := a.newResultReader().ReadHeader(recovery.ResumeBatch)
+		if storage.IsUnavailable(err) || err == nil && header.Previous == placeholder.Header.Digest(a.Network) {
+			return err
+		}
+		if err := resultarchive.CheckNoVoidResult(a.Network, a.Stores, recovery.LastBatch); storage.IsUnavailable(err) {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("%w, which a recovery plan voids, and no archived result shows that the network has resumed under that plan at batch %d. "+
+				"If the plan was abandoned, move away each data directory that it was installed in, remove the object snapshots/%012d from every store, "+
+				"and repeat this command without its amendments. Otherwise repeat it once that batch is archived", err, recovery.ResumeBatch, recovery.ResumeBatch-1)
+		}
+	}
+	return nil
+}
+
 // SelectRange returns the archived batches from from to to. Network adopts the archived live amendments.
 // Without to it needs an answer from every store, because any one may be the only one with the last batches.
 func (a *Archive) SelectRange(from, to Bound) (Range, error) {
@@ -77,6 +97,9 @@ func (a *Archive) SelectRange(from, to Bound) (Range, error) {
 
 func (a *Archive) resolveRange(from, to Bound) (Range, error) {
 	if err := a.adoptArchivedAmendments(); err != nil {
+		return Range{}, err
+	}
+	if err := a.checkRecoveries(); err != nil {
 		return Range{}, err
 	}
 	results := a.newResultReader()

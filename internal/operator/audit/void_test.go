@@ -28,3 +28,16 @@ func TestVoidRecordThatIsNeverServedIsNoFinding(t *testing.T) {
 	rewriteLedger(t, cluster, func(*ledgerrpc.Entry) {})
 	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), "the result of batch 25 is void", "the log ends with it")
 }
+
+func TestAbandonedPlanHidesNoArchivedBatch(t *testing.T) {
+	c := startArchivingCluster(t, 0)
+	c.runUntilBatch(110)
+	// The stores end before the first resume batch, and have passed the second under no recovery.
+	for _, resumeBatch := range []uint64{501, 61} {
+		archive := c.archive
+		archive.Network = c.Network.Clone()
+		protocoltest.Amend(archive.Network, resumeBatch, protocol.Recovery{LastBatch: 24}.Change())
+		_, err := archive.SelectRange(Bound{}, Bound{})
+		require.ErrorContains(t, err, "the archive has the settled batch 25, which a recovery plan voids")
+	}
+}

@@ -47,27 +47,10 @@ func (l *ledgerLog) checkVoidRecords(network *protocol.Network, lastBatch uint64
 
 // checkVoidArchive returns an error if stores have the result that follows lastBatch, which network's recoveries void.
 func checkVoidArchive(network *protocol.Network, stores []objectstore.Store, lastBatch uint64) error {
-	// Only a network without those recoveries accepts that result.
-	file := network.NetworkFile
-	file.Confirmed = nil
-	earlier, err := protocol.NewNetwork(file)
-	if err != nil || len(stores) == 0 {
-		return err
+	if len(stores) == 0 {
+		return nil
 	}
-	for _, amendment := range network.LiveAmendments() {
-		if amendment.Change.Kind == protocol.ChangeRecovery && amendment.EffectiveBatch > lastBatch+1 {
-			break
-		}
-		if err := earlier.AdoptFinalized(&amendment); err != nil {
-			return err
-		}
-	}
-	if _, err := resultarchive.NewReader(earlier, newStoreGroup(stores)).ReadBatch(lastBatch + 1); storage.IsUnavailable(err) {
-		return err
-	} else if err == nil {
-		return fmt.Errorf("the archive has the settled batch %d", lastBatch+1)
-	}
-	return nil
+	return resultarchive.CheckNoVoidResult(network, newStoreGroup(stores), lastBatch)
 }
 
 // checkEarlierRecovery returns an error if a source has batches that an earlier recovery voids, and none shows that the network has
