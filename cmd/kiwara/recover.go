@@ -158,6 +158,9 @@ func printPlan(network *protocol.Network, plan *disaster.Plan) {
 			fmt.Fprintln(&stdout, "  Its batch is skipped, so it must be proposed again.")
 		case !replacesKey && plan.Snapshot != nil && batch > plan.GetResumeBatch():
 			fmt.Fprintf(&stdout, "  It takes effect early, in batch %d.\n", plan.GetResumeBatch())
+			if kind := plan.Amendments[i].Change.Kind; kind == protocol.ChangeMember || kind == protocol.ChangePlacement {
+				fmt.Fprintln(&stdout, "  Install the plan for each new key or node that it names, and start those processes.")
+			}
 		}
 	}
 	fmt.Fprintf(&stdout, "Plan digest: %s\nMissing signatures: %d\n", plan.ComputeDigest(network), plan.CountMissingSignatures(network))

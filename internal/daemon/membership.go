@@ -178,6 +178,9 @@ func (m *membership) isKeyReplaced(batch uint64) bool {
 func (m *membership) checkOwnKey(status node.Status) error {
 	details, _ := status.Details.(matcher.Details)
 	batch := max(status.Batch, details.CutBatch)
+	if m.id.Role == node.RoleMatcher {
+		batch = max(batch, m.network.GetVoterBatch(m.id.Index, batch, 0))
+	}
 	if !m.isKeyReplaced(batch) {
 		return nil
 	}
@@ -214,7 +217,7 @@ func (m *membership) listIdentities(peer node.ID) []protocol.Member {
 		batch = min(batch, max(m.settledBatch, m.network.ComputeProvenSettledBatch(batch)))
 	}
 	return slices.DeleteFunc(m.network.ListMembersSince(peer, batch), func(member protocol.Member) bool {
-		return m.isCurrent && m.network.IsKeyPending(peer, member.Key, m.highestBatch+m.network.Parameters.MaxUnsettledBatches)
+		return m.isCurrent && m.network.IsKeyPending(peer, member.Key, max(batch, m.highestBatch)+m.network.Parameters.MaxUnsettledBatches)
 	})
 }
 

@@ -199,3 +199,17 @@ func TestMatcherAcceptsAReplacedLedgerKeyUntilTheEffectiveBatchHasSettled(t *tes
 	require.NoError(t, restarted.observeBatch(testEffectiveBatch+2*network.Parameters.MaxUnsettledBatches, matcher.Details{}))
 	require.Equal(t, []protocol.Member{next}, restarted.listIdentities(replaced))
 }
+
+func TestKeyThatARecoveryReplacesHasNoHandover(t *testing.T) {
+	const resumeBatch = testEffectiveBatch / 2
+	id := node.Matcher(3)
+	network, previous, next := replaceKey(id)
+	protocoltest.Amend(network, resumeBatch, protocol.Recovery{LastBatch: 20}.Change())
+	peer := startMembership(network, node.Matcher(0), network.GetMember(node.Matcher(0)).Key)
+	for _, batch := range []uint64{0, resumeBatch - 1, resumeBatch} {
+		require.NoError(t, peer.observeBatch(batch, matcher.Details{}))
+		require.Equal(t, []protocol.Member{next}, peer.listIdentities(id), batch)
+		require.ErrorContains(t, startMembership(network, id, previous.Key).observeBatch(batch, matcher.Details{}), "replaced the key of matcher:3 as of batch 500")
+		require.NoError(t, startMembership(network, id, next.Key).observeBatch(batch, matcher.Details{}))
+	}
+}

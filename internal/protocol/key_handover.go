@@ -38,9 +38,18 @@ func (s *schedule) listKeyChanges(topology *Topology) (changes []keyChange) {
 
 // GetVoterBatch returns batch or, if the key of matcher was replaced less than delayBatches before, the last batch of
 // that key. At most f matchers are delayed at once, because a quorum of keys must be able to certify each batch.
+// It is never below the resume batch of a recovery: a plan gives the new keys their vote logs, so they need no handover,
+// and a vote of a previous key would make them abstain.
 func (n *Network) GetVoterBatch(matcher int, batch, delayBatches uint64) uint64 {
+	var resumeBatch uint64
+	for _, recovery := range n.ListRecoveries() {
+		resumeBatch = recovery.ResumeBatch
+	}
+	batch = max(batch, resumeBatch)
 	changes := n.schedule.Load().listKeyChanges(&n.Topology)
-	changes = slices.DeleteFunc(changes, func(change keyChange) bool { return change.effectiveBatch > batch+1 })
+	changes = slices.DeleteFunc(changes, func(change keyChange) bool {
+		return change.effectiveBatch > batch+1 || change.effectiveBatch <= resumeBatch
+	})
 	for _, change := range changes[max(0, len(changes)-n.MaxFaulty()):] {
 		if change.matcher == matcher && batch < change.effectiveBatch+delayBatches {
 			return change.effectiveBatch - 1

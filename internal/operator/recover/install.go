@@ -56,10 +56,16 @@ func (i *Installation) Install(ctx context.Context) error {
 		return err
 	case i.Target.Node.Role == node.RoleLedger:
 		return i.installLedger(ctx)
-	case i.Target.Node.Role == node.RoleMatcher && i.Plan.Snapshot != nil:
+	case i.Target.Node.Role == node.RoleMatcher && i.Plan.Snapshot != nil && !i.hasReplacedKey():
 		return i.installMatcher()
 	}
 	return i.storeAmendments()
+}
+
+// hasReplacedKey reports whether Target has another key than Key in the plan's first batch. That process gets no vote log
+// and leaves no receipt, because the plan is still to be installed for the new key.
+func (i *Installation) hasReplacedKey() bool {
+	return i.Key != nil && i.Network.MemberAt(i.Target.Node, i.Plan.GetResumeBatch()).Key != i.Key.PublicKey()
 }
 
 // adoptAmendments refuses a plan that lacks an amendment of the node.

@@ -16,6 +16,7 @@ import (
 	"kiwara.example/kiwara/internal/crypto/signature"
 	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -256,5 +257,21 @@ func TestPlanIsInstalledOnAMatcherOnce(t *testing.T) {
 		names, err := target.List()
 		require.NoError(t, err)
 		require.Empty(t, names)
+	}
+}
+
+func TestReplacedKeyDoesNotUseUpTheInstallation(t *testing.T) {
+	c := startCluster(t)
+	c.runUntilBatch(25)
+	plan, id := buildSignedPlan(t, c.newRequest(LostEverything)), node.Matcher(0)
+	for _, isReplaced := range []bool{true, false} {
+		installation := c.newInstallation(plan, id, memoryfs.New().Root())
+		if isReplaced {
+			installation.Key = protocoltest.DeriveKey("previous", 0)
+		}
+		require.NoError(t, installation.Install(t.Context()))
+		hasVoteLog, err := store.HasVoteLog(installation.Target.FS)
+		require.NoError(t, err)
+		require.Equal(t, !isReplaced, hasVoteLog)
 	}
 }
