@@ -174,7 +174,7 @@ func (d *daemon) listDisconnectedPeers() map[node.ID]error {
 
 func (d *daemon) createRelay() error {
 	d.relay = governance.NewRelay(d.environment, governance.Config{Network: d.network, ID: d.id, Key: d.key, FS: d.fileSystem}, d.core)
-	d.core = d.relay
+	d.core = governance.NewGate(d.relay)
 	return nil
 }
 

@@ -117,7 +117,7 @@ func runNode(ctx context.Context, role node.Role, configPath string, logOutput i
 	d.partition = netfault.NewPartition(d.metrics)
 	defer d.close()
 	for _, step := range []func() error{
-		d.openStorage, d.loadFailure, d.checkAmendments, d.checkOtherProcess, d.createEnvironment, d.createCore, d.createRelay, d.createMembership, d.createAdminServer,
+		d.openStorage, d.loadFailure, d.checkAmendments, d.checkOtherProcess, d.createEnvironment, d.createCore, d.createMembership, d.createRelay, d.createAdminServer,
 	} {
 		if err := step(); err != nil {
 			return err
