@@ -64,3 +64,19 @@ func TestPeerThatNeverSendsItsAmendmentsIsHeardAgain(t *testing.T) {
 	cluster.RunFor(time.Second)
 	require.Len(t, core.amendmentCounts, 1)
 }
+
+// An absent node has links only to the matchers whose keys it knows.
+func TestAbsentNodeLearnsARotationOfMatcherKeysFromALedgerNode(t *testing.T) {
+	const keyCount = 5
+	c, stale, absent := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis()), node.Gateway(1)
+	rotated := stale.Clone()
+	for index := range keyCount {
+		replacement := protocol.Member{Name: fmt.Sprint("new", index), Key: protocoltest.DeriveKey("replacement", index).PublicKey(), Address: fmt.Sprintf("new%d.example:7000", index)}
+		protocoltest.Amend(rotated, uint64(200+20*index), rotated.ProposeMemberChange(node.Matcher(index), replacement))
+	}
+	c.startRelays(stale, absent)
+	c.startRelays(rotated, node.Matcher(5), node.Matcher(6), node.Gateway(0))
+	require.Len(t, c.relays[absent].ListConfirmed(), 1, "matchers and gateways may be faulty")
+	c.startRelays(rotated, node.Ledger(0))
+	require.Len(t, c.relays[absent].ListConfirmed(), keyCount)
+}

@@ -4,10 +4,12 @@
 // exchanges it with the other matchers. With f + 1 confirmations the amendment proves itself: every
 // node stores it, and sends it to each peer until that peer reports having it. If it is a disaster recovery, or an earlier
 // amendment replaces the key of one of its signers, it proves nothing by itself, and f + 1 matchers must send it. After a
-// recovery, so must they any other amendment, unless a ledger node with the same recoveries sends it.
+// recovery, so must they any other amendment, unless a ledger node with the same recoveries sends it. A node with links
+// to fewer than 2f + 1 matchers also believes such a ledger node about an amendment with a replaced signer.
 package governance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -78,9 +80,14 @@ func NewRelay(environment node.Environment, config Config, core node.Core) *Rela
 func (r *Relay) Start() {
 	err := r.store.load(func(stored []protocol.LiveAmendment) error {
 		err := r.addAmendments(stored, nil)
+		r.voidErr = cmp.Or(r.voidErr, r.checkStoredRecoveries(stored))
 		r.store.storedCount = max(r.store.storedCount, min(len(stored), r.confirmedCount))
 		return err
 	}, r.ListConfirmed)
+	if r.voidErr != nil {
+		r.environment.Fail(r.voidErr)
+		return
+	}
 	if err != nil {
 		r.environment.Logger().Warn("skipped the stored live amendments", "error", err)
 	}
@@ -89,7 +96,7 @@ func (r *Relay) Start() {
 	r.environment.After(tickInterval, r.handleTick)
 }
 
-// HandleConnection implements node.Core. A new peer receives the amendments before any other message.
+// HandleConnection implements node.Core. A new peer receives the amendments before the messages that the core sends it from then on.
 func (r *Relay) HandleConnection(id node.ID, connected bool) {
 	r.peers = slices.DeleteFunc(r.peers, func(other peer) bool { return other.id == id })
 	if connected {
@@ -212,7 +219,8 @@ func (r *Relay) addAmendments(amendments []protocol.LiveAmendment, sender *peer)
 // lost in a recovery, or signed after the replacement of its signers' keys.
 func (r *Relay) needsMoreSenders(received *protocol.LiveAmendment, from *peer) bool {
 	network := r.config.Network
-	if int(received.Sequence) <= len(r.amendments) || (!isRecovery(*received) && !received.HasReplacedSigner(network) && r.hasSameRecoveries(from, received.Sequence)) {
+	hasTrustedSigners := !received.HasReplacedSigner(network) || from.id.Role == node.RoleLedger && !r.reachesCorrectMatchers()
+	if int(received.Sequence) <= len(r.amendments) || (!isRecovery(*received) && hasTrustedSigners && r.hasSameRecoveries(from, received.Sequence)) {
 		return false
 	}
 	isConfirmedCopy := func(sent protocol.LiveAmendment) bool {
@@ -225,6 +233,17 @@ func (r *Relay) needsMoreSenders(received *protocol.LiveAmendment, from *peer) b
 		}
 	}
 	return senderCount <= network.MaxFaulty()
+}
+
+// reachesCorrectMatchers reports whether f + 1 of the connected matchers must be correct. Links to more can need the amendments that this node lacks.
+func (r *Relay) reachesCorrectMatchers() bool {
+	matcherCount := 0
+	for _, connected := range r.peers {
+		if connected.id.Role == node.RoleMatcher {
+			matcherCount++
+		}
+	}
+	return matcherCount > 2*r.config.Network.MaxFaulty()
 }
 
 func (r *Relay) addAmendment(received *protocol.LiveAmendment) error {

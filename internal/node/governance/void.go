@@ -13,6 +13,8 @@ import (
 // hold such void amendments, with valid confirmations. The plan of a recovery that never happened has valid ones too, so f + 1
 // matchers must send a recovery before a node adopts it.
 
+const emptyDirectoryAdvice = "move its data directory away and start it with an empty one"
+
 func isRecovery(amendment protocol.LiveAmendment) bool {
 	return amendment.Change.Kind == protocol.ChangeRecovery
 }
@@ -53,12 +55,31 @@ func (r *Relay) recordConflict(from node.ID, received *protocol.LiveAmendment) {
 		return
 	}
 	keptCount, advice := int(received.Sequence)-1, "a restart discards them, unless amendment_files lists them"
-	if r.hasMovedShardsAfter(keptCount) {
-		advice = "they have changed its shards, so move its data directory away and start it with an empty one"
-	} else {
+	switch {
+	case r.hasMovedShardsAfter(keptCount):
+		advice = "they have changed its shards, so " + emptyDirectoryAdvice
+	case r.mayHoldPlaceholdersOf(r.amendments[keptCount:]):
+		advice = "they include another recovery, whose placeholders its logs may hold for settled batches, so " + emptyDirectoryAdvice
+	default:
 		r.validAmendments = append(slices.Clone(r.amendments[:keptCount]), *received)
 	}
 	r.voidErr = fmt.Errorf("a disaster recovery has voided this node's live amendments from %d on; %s", received.Sequence, advice)
+}
+
+// mayHoldPlaceholdersOf reports whether this is a ledger node and amendments include a recovery. No replay verifies a stored placeholder.
+func (r *Relay) mayHoldPlaceholdersOf(amendments []protocol.LiveAmendment) bool {
+	return r.config.ID.Role == node.RoleLedger && slices.ContainsFunc(amendments, isRecovery)
+}
+
+// checkStoredRecoveries returns an error if amendment_files contradicts stored at or before a recovery whose placeholders this node may hold.
+func (r *Relay) checkStoredRecoveries(stored []protocol.LiveAmendment) error {
+	for index := range min(len(stored), len(r.amendments)) {
+		if !stored[index].HasSameContent(&r.amendments[index]) && r.mayHoldPlaceholdersOf(stored[index:]) {
+			return fmt.Errorf("live amendment %d of amendment_files differs from the stored one, and this node's logs may hold the placeholders of another recovery; "+
+				"correct amendment_files, or %s", index+1, emptyDirectoryAdvice)
+		}
+	}
+	return nil
 }
 
 // hasMovedShardsAfter reports whether an amendment after the first keptCount has changed the shards of this ledger node.

@@ -100,3 +100,26 @@ func TestLedgerNodeWhoseMoveARecoveryHasLostMustBeEmptied(t *testing.T) {
 	c.startRelay(node.Ledger(0), c.relays[node.Ledger(0)].config.FS)
 	require.ErrorContains(t, c.failures[node.Ledger(0)], "move its data directory away")
 }
+
+func TestLedgerNodeWithAReplacedPlanMustBeEmptied(t *testing.T) {
+	c, stale := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis())
+	replaced, recovered, ledger, gateway := cloneWithRecovery(stale), stale.Clone(), node.Ledger(0), node.Gateway(0)
+	protocoltest.Amend(recovered, 501, protocol.Recovery{LastBatch: 50}.Change())
+	c.startRelays(replaced, ledger, gateway)
+	c.startRelays(recovered, node.Matcher(0), node.Matcher(1), node.Matcher(2))
+	require.ErrorContains(t, c.failures[gateway], "a restart discards them")
+	clear(c.failures)
+	files := c.relays[ledger].config.FS
+	c.startRelay(ledger, files)
+	require.ErrorContains(t, c.failures[ledger], "move its data directory away")
+
+	for range 2 {
+		clear(c.failures)
+		c.StartNode(ledger, func(environment *nodetest.Environment) node.Core {
+			environment.OnFail = func(err error) { c.failures[ledger] = err }
+			return NewRelay(environment, Config{Network: recovered.Clone(), ID: ledger, FS: files}, idleCore{})
+		})
+		c.RunFor(time.Second)
+		require.ErrorContains(t, c.failures[ledger], "live amendment 1 of amendment_files differs")
+	}
+}
