@@ -6,10 +6,10 @@
 Two twins, by reading: the relay passed on the messages of a peer that was not connected, and the daemon's membership saw announcements before the relay had filtered them.
 
 **Fix.** The receiver decides, so the sender's release does not matter. `governance.Gate` holds a peer's messages until it answers a probe, which is an update with an amendment of sequence 0.
-Release 0.4.0 ignores that amendment, and answers after it has sent its own. There is no timeout. The membership now runs inside the relay.
+Release 0.4.0 ignores that amendment, and answers after it has sent its own. Later releases answer unasked. There is no timeout. The membership now runs inside the relay.
 
 **Not changed.** A matcher still keeps the highest batch that a ledger node has announced, also after that node is emptied. If the matchers were rolled back, that announcement may be the only evidence of a certified batch, and forgetting it could give the batch a second result.
 
-**Cost.** A new link carries other messages one round trip later. A peer of 0.4.0 sends only its first eight amendments before the answer, so a later recovery of its own can still follow its announcement. The simulator has no `Gate`, because its links reorder messages.
+**Cost.** A new link to a peer of 0.4.0 carries its other messages one round trip later. Such a peer sends only its first eight amendments before the answer, so a later recovery of its own can still follow its announcement. The simulator has no `Gate`, because its links reorder messages.
 
 **Tests.** `TestMessageThatPrecedesThePeersAmendmentsWaitsForThem` and `TestGateRepeatsALostProbeAndBoundsTheHeldMessages` in `internal/node/governance`.

@@ -43,7 +43,11 @@ func (g *Gate) HandleConnection(id node.ID, connected bool) {
 		g.links[id] = &gatedLink{}
 		g.sendProbe(id, g.links[id])
 	}
-	g.Relay.HandleConnection(id, connected)
+	if g.updatePeer(id, connected); connected {
+		// This answer precedes the core's messages, behind which the peer's rate limits could delay the one to its probe.
+		g.sendUpdate(id, nil)
+	}
+	g.Core.HandleConnection(id, connected)
 }
 
 // sendProbe repeats itself, because a peer discards the messages of a node that it has suspended.

@@ -67,3 +67,12 @@ func TestGateRepeatsALostProbeAndBoundsTheHeldMessages(t *testing.T) {
 	c.RunFor(2 * probeInterval)
 	require.Len(t, core.amendmentCounts, 3)
 }
+
+func TestGateNeedsNoRoundTripToAPeerWithAGate(t *testing.T) {
+	cluster, network := nodetest.NewCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis())
+	core := startRecordingGate(cluster, node.Gateway(0), network)
+	startRecordingGate(cluster, node.Ledger(0), network)
+	cluster.SendMessage(node.Ledger(0), node.Gateway(0), node.Message{Kind: node.KindCapacity})
+	cluster.RunFor(nodetest.MessageDelay)
+	require.Len(t, core.amendmentCounts, 1)
+}

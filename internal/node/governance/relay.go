@@ -98,13 +98,17 @@ func (r *Relay) Start() {
 
 // HandleConnection implements node.Core. A new peer receives the amendments before the messages that the core sends it from then on.
 func (r *Relay) HandleConnection(id node.ID, connected bool) {
+	r.updatePeer(id, connected)
+	r.Core.HandleConnection(id, connected)
+}
+
+func (r *Relay) updatePeer(id node.ID, connected bool) {
 	r.peers = slices.DeleteFunc(r.peers, func(other peer) bool { return other.id == id })
 	if connected {
 		r.peers = append(r.peers, peer{id: id, connectedAt: r.environment.Now(), recoveryDigests: map[uint32]protocol.Hash{}})
 		r.sendMissing(peer{id: id})
 		r.sendLaterRecoveries(id)
 	}
-	r.Core.HandleConnection(id, connected)
 }
 
 // HandleMessage implements node.Core.
