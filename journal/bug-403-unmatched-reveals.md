@@ -15,6 +15,23 @@ Under rules 1 and 2 it knows no quotas. A faulty gateway can still send reveal c
 **An independent attempt to break it** showed that a standby's quota could be out of date, so that a raised quota dropped valid reveals. The bound now applies only to a quota that was read in the last 2 s, and an excess reads it again
 (`TestQuotaThatWasRaisedAfterAStandbysLoginDropsNoReveal`).
 
-**Open.** With 512 traders at a gateway, 26 of them still displaced a reveal of 1,024 orders. `TestOtherTradersCannotDisplaceALargeReveal` is expected to fail. A full fix needs the second gateway to see the envelope, or its acknowledgment, with the reveal.
-
 **Tests.** `TestRevealsForAnEscrowBatchAreDropped` and `TestUnmatchedRevealsAreBoundedByTheQuota` (7.4 MB forwarded without the fix), and `TestOtherTradersCannotUseUpATradersUnreservedBytes`.
+
+## Large reveals
+
+**Symptom.** With 512 traders at a gateway, 26 of them still displaced a reveal of 1,024 orders, whose miss the first gateway attested. A forwarded byte cannot be taken back, so no division of the pool helps without knowing who was admitted.
+
+**Fix.** A reveal that the pool refuses is held, and the gateway asks every matcher for the batch's admitted bytes per trader and gateway. Once f + 1 replies are equal, each trader of another gateway may reveal that much,
+from the bytes that this gateway's own envelopes have not reserved (up to 48 MiB by default). A trader without an envelope gets none of them. No client, signed format or rule changes.
+
+| Rejected by reasoning | Why |
+|---|---|
+| The client sends its acknowledgment with the reveal | Clients of 0.4.0 stay exposed |
+| The matchers list each commitment | Five times the bytes per entry and an entry per envelope, for no gain: an admitted trader can commit to any bytes |
+| The first gateway does not attest a trader that has left, or the second reports what it dropped | The order is still lost, and a withholder can cause either |
+
+**Cost and limits.** Nothing is sent until the pool refuses a reveal. Then that reveal waits for a round trip to the matchers, each of which sends 9 bytes per trader once per batch, and a gateway holds up to `gateway_reveal_bytes` more.
+Both the held and the admitted bytes are divided max-min fairly between the traders that use them. So a reveal of 16 KiB can still be evicted, but only if about 3,000 traders each have as much waiting during that round trip.
+Until f + 1 matchers are upgraded, held reveals are dropped when their batch settles, as they were at once before.
+
+**Tests.** `TestOtherTradersCannotDisplaceALargeReveal` now runs on a cluster with two lying matchers, and fails if refused reveals are dropped. On real processes, the case failed once before the fix and passed twice with it.

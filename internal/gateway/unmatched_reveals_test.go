@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -54,4 +56,39 @@ func TestQuotaThatWasRaisedAfterAStandbysLoginDropsNoReveal(t *testing.T) {
 	sealed := carrier.submitEnvelope(carrier.sealOperations(1, slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, 1024)...))
 	standby.revealEnvelope(sealed, carrier.waitForVerdict(sealed).Batch)
 	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_APPLIED, carrier.waitForOutcome(sealed).Status)
+}
+
+func TestOtherTradersCannotDisplaceALargeReveal(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.GatewayRevealBytes = protocol.MaxChunkBytes })
+	// Two matchers deny every admission, and the others answer only after the gateway has had those replies.
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == node.KindAdmissions && packet.From.Index < 2 {
+			packet.Payload = protocol.Admissions{Batch: binary.BigEndian.Uint64(packet.Payload)}.Encode()
+		} else if packet.Kind == node.KindAdmissions {
+			packet.Delay = 10 * time.Millisecond
+		}
+		return true
+	}
+	carrier, standby, flooder := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1, 1), connectClient(t, cluster, 1, 2, 3, 4)
+	order := newOrder(1, 1<<62, protocol.SideBuy)
+	order.Order.Price, order.Order.Quantity = 1<<30, 1<<30
+	sealed := carrier.sealOperations(1, slices.Repeat([]protocol.Operation{order}, 1024)...)
+	cutBatch := flooder.callGateway(&kiwarav1.GetProgress{}).GetProgress().CutBatch
+	for offset := range uint64(3) {
+		for trader := range protocol.TraderID(3) {
+			flooder.sendRequest(&kiwarav1.Reveal{Batch: cutBatch + 1 + offset, Reveals: newFloodReveals(2 + trader)})
+		}
+	}
+	batch := carrier.waitForVerdict(carrier.submitEnvelope(sealed)).Batch
+	require.LessOrEqual(t, batch, cutBatch+3)
+	standby.revealEnvelope(sealed, batch)
+	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_APPLIED, carrier.waitForOutcome(sealed).Status)
+}
+
+func TestAdmissionsKeepTheirEncoding(t *testing.T) {
+	expected := protocol.Admissions{Batch: 7, Entries: []protocol.Admission{{Trader: 1, Gateway: 2, RevealBytes: 127}}}
+	fixture.CheckBytes(t, "admissions", expected.Encode())
+	decoded, err := protocol.DecodeAdmissions(expected.Encode())
+	require.NoError(t, err)
+	require.Equal(t, expected, decoded)
 }

@@ -85,6 +85,8 @@ func (m *Matcher) handleGatewayMessage(from node.ID, message node.Message) error
 		return m.subkeys.HandleRequests(from.Index, message.Payload)
 	case node.KindCutLeavesRequest:
 		return m.notifier.handleLeavesRequest(from.Index, message.Payload)
+	case node.KindAdmissionsRequest:
+		return m.notifier.admissions.handleRequest(m.notifier.environment, from.Index, message.Payload)
 	case node.KindCutNoticeRequest:
 		return m.notifier.handleRequest(from.Index, message.Payload)
 	}

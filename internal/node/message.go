@@ -37,6 +37,10 @@ const (
 	KindCutLeaves
 	// KindDispute carries an encoded protocol.Dispute to a gateway.
 	KindDispute
+	// KindAdmissionsRequest carries a recent batch with trader reveals, a big-endian uint64, to a matcher.
+	KindAdmissionsRequest
+	// KindAdmissions answers it with encoded protocol.Admissions.
+	KindAdmissions
 )
 
 // Packages that own both ends of an exchange number their kinds from these.

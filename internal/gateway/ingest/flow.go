@@ -24,9 +24,8 @@ type flowControl struct {
 
 func newFlowControl(environment node.Environment, network *protocol.Network) *flowControl {
 	parameters := &network.Parameters
-	reservedRevealBytes := parameters.GatewayRevealBytes - getUnreservedRevealBytes(parameters) - maxRevealChunks*protocol.ChunkOverheadBytes
 	// Matchers hold two batches of a gateway's envelopes, each of which has at least one slot.
-	ceilingUnits := min(reservedRevealBytes/protocol.MaxBodyBytesPerSlot, 2*parameters.GatewayBatchEnvelopes*(protocol.EnvelopeCreditUnits+1))
+	ceilingUnits := min(getReservedRevealBytes(parameters)/protocol.MaxBodyBytesPerSlot, 2*parameters.GatewayBatchEnvelopes*(protocol.EnvelopeCreditUnits+1))
 	return &flowControl{Controller: flow.NewController(network, ceilingUnits), environment: environment, network: network, meter: flow.NewMeter(environment, network)}
 }
 

@@ -140,6 +140,8 @@ func (i *Ingest) HandleMessage(matcher int, message node.Message) {
 		i.notices.addNotice(matcher, message.Payload)
 	case node.KindCutLeaves:
 		i.resends.handleLeaves(matcher, message.Payload)
+	case node.KindAdmissions:
+		i.reveals.handleAdmissions(matcher, message.Payload)
 	case node.KindDispute:
 		i.handleDispute(matcher, message.Payload)
 	default:
@@ -240,7 +242,7 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 		latest.nextDeadline = deadline + i.config.Network.ParametersAt(batch+1).BatchInterval()
 	}
 	i.latestCut.Store(&latest)
-	i.reveals.expectReveals(batch, i.chain.next.Incarnation, cut.commitments, receivedAt)
+	i.reveals.expectReveals(batch, i.chain.next.Incarnation, cut.commitments, countUnits(chunks), receivedAt)
 	if excluded != nil {
 		deadline = min(deadline, excluded.sentAt)
 	}
@@ -261,6 +263,13 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 		i.resends.recordCut(batch, cut.matcher)
 		i.onCut(certificate)
 	}
+}
+
+func countUnits(chunks []*pendingChunk) (unitCount int) {
+	for _, chunk := range chunks {
+		unitCount += chunk.units
+	}
+	return unitCount
 }
 
 // sendAcknowledgments encodes off the event loop, where each frame is sent as soon as it is built.

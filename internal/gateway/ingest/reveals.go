@@ -31,6 +31,20 @@ func getUnreservedRevealBytes(parameters *protocol.Parameters) int {
 	return parameters.GatewayRevealBytes / 4
 }
 
+// getReservedRevealBytes returns the bytes per batch that this gateway's envelopes can reserve, at MaxBodyBytesPerSlot per credit unit.
+func getReservedRevealBytes(parameters *protocol.Parameters) int {
+	return parameters.GatewayRevealBytes - getUnreservedRevealBytes(parameters) - maxRevealChunks*protocol.ChunkOverheadBytes
+}
+
+// openingDecision is what becomes of a reveal.
+type openingDecision int
+
+const (
+	openingAccepted openingDecision = iota
+	openingHeld
+	openingDropped
+)
+
 type commitment struct {
 	trader protocol.TraderID
 	nonce  uint64
@@ -68,6 +82,7 @@ type revealPacker struct {
 	// incarnation is that of the commit chain.
 	incarnation uint64
 	batches     map[uint64]*batchReveals
+	held        heldOpenings
 }
 
 type batchReveals struct {
@@ -76,6 +91,7 @@ type batchReveals struct {
 	// deadline, if not 0, leaves a reveal the time to reach the matchers. Later ones are still forwarded.
 	deadline   time.Duration
 	unreserved unreservedBytes
+	admissions admissionsLookup
 
 	buffer      []protocol.Reveal
 	bufferBytes int
@@ -92,10 +108,14 @@ func (p *revealPacker) getReveals(batch uint64) *batchReveals {
 }
 
 // expectReveals records the commitments of a cut, and releases the reveals that
-// arrived before the gateway knew of their cut.
-func (p *revealPacker) expectReveals(batch, incarnation uint64, admitted commitments, noticeAt time.Duration) {
-	if p.cutBatch, p.incarnation = max(p.cutBatch, batch), incarnation; len(admitted) > 0 {
-		reveals := p.getReveals(batch)
+// arrived before the gateway knew of their cut. unitCount is the credit of this gateway's envelopes in it.
+func (p *revealPacker) expectReveals(batch, incarnation uint64, admitted commitments, unitCount int, noticeAt time.Duration) {
+	p.cutBatch, p.incarnation = max(p.cutBatch, batch), incarnation
+	reveals := p.getReveals(batch)
+	reveals.admissions.isCut = true
+	reveals.admissions.spareBytes = max(0, getReservedRevealBytes(&p.config.Network.Parameters)-unitCount*protocol.MaxBodyBytesPerSlot)
+	p.requestAdmissions(reveals)
+	if len(admitted) > 0 {
 		reveals.unopened, reveals.deadline = admitted, noticeAt+p.config.Network.ParametersAt(batch).RevealDeadline()
 	}
 	for _, known := range slices.Sorted(maps.Keys(p.batches)) {
@@ -122,14 +142,19 @@ func (p *revealPacker) forwardOpenings(received sessionOpenings) {
 	hadUnopened := len(reveals.unopened) > 0
 	var dropped []Opening
 	accepted := slices.DeleteFunc(received.openings, func(candidate Opening) bool {
-		isDropped := !p.tryAccept(reveals, &candidate)
-		if isDropped {
+		decision := p.decideOpening(reveals, &candidate)
+		switch decision {
+		case openingHeld:
+			p.holdOpening(reveals, received.session, candidate)
+		case openingDropped:
 			dropped = append(dropped, candidate)
 		}
-		return isDropped
+		return decision != openingAccepted
 	})
 	if len(dropped) > 0 {
 		p.dropOpenings(received.session, dropped)
+	}
+	if len(accepted) < len(received.openings) {
 		cloneBodies(accepted)
 	}
 	for i := range accepted {
@@ -158,17 +183,27 @@ func (p *revealPacker) dropOpenings(client *session.Session, dropped []Opening) 
 	client.ChargeInput(p.environment.Now(), time.Duration(itemCount)*droppedRevealTime)
 }
 
-// tryAccept charges candidate to its commitment's reservation or to the unreserved bytes.
-func (p *revealPacker) tryAccept(reveals *batchReveals, candidate *Opening) bool {
+// decideOpening charges candidate to its commitment's reservation, its trader's admissions or the unreserved bytes.
+func (p *revealPacker) decideOpening(reveals *batchReveals, candidate *Opening) openingDecision {
 	trader, bodyBytes := candidate.reveal.Trader, len(candidate.reveal.Body)
 	key := commitment{trader, candidate.reveal.Nonce, candidate.commitment}
 	if opened, found := reveals.unopened[key]; found && bodyBytes <= protocol.MaxBodyBytesPerSlot<<opened.envelope.SizeClass {
 		delete(reveals.unopened, key)
-		return true
+		return openingAccepted
 	}
 	size := protocol.RevealOverheadBytes + bodyBytes
 	limits := unreservedLimits{getUnreservedRevealBytes(&p.config.Network.Parameters), p.config.CountTraders()}
-	return !p.exceedsQuota(candidate.trader, reveals.batch, reveals.unreserved.countBytes(trader)+size) && reveals.unreserved.tryTake(trader, size, limits)
+	switch {
+	case reveals.admissions.tryTake(trader, size):
+		return openingAccepted
+	case p.exceedsQuota(candidate.trader, reveals.batch, reveals.unreserved.countBytes(trader)+size):
+		return openingDropped
+	case reveals.unreserved.tryTake(trader, size, limits):
+		return openingAccepted
+	case reveals.admissions.allowances == nil:
+		return openingHeld
+	}
+	return openingDropped
 }
 
 // exceedsQuota reports whether batch cannot have admitted reveals of byteCount bytes from trader. A standby's
@@ -237,6 +272,9 @@ func (p *revealPacker) resendChunks(matcher int) {
 }
 
 func (p *revealPacker) discardBatches(settledBatch uint64) {
+	if settledBatch > p.settledBatch {
+		p.dropHeld(p.held.takeOpenings(func(held *heldOpening) bool { return held.batch <= settledBatch }))
+	}
 	p.settledBatch = settledBatch
 	maps.DeleteFunc(p.batches, func(batch uint64, _ *batchReveals) bool { return batch <= settledBatch })
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -23,16 +22,4 @@ func TestOtherTradersCannotUseUpATradersUnreservedBytes(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, totalBytes+32<<10, capacity)
-}
-
-func TestOtherTradersCannotDisplaceALargeReveal(t *testing.T) {
-	const revealBytes = 16 << 10
-	var unreserved unreservedBytes
-	limits := unreservedLimits{capacity: 16 << 20, traderCount: 512}
-	for trader := range protocol.TraderID(32) {
-		for unreserved.tryTake(1+trader, 1<<10, limits) {
-			continue
-		}
-	}
-	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.True(t, unreserved.tryTake(0, revealBytes, limits)) })
 }

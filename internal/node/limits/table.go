@@ -226,6 +226,7 @@ func listMatcherToGateway(parameters *protocol.Parameters) []Row {
 		newRow(node.KindCapacity, kiB, Rate{4, 4 * kiB}),
 		newRow(node.KindDispute, kiB, Rate{4, 4 * kiB}),
 		newResponse(node.KindCutLeaves, min(noticeBytes+len(protocol.Hash{})*parameters.GatewayBatchEnvelopes, node.MaxPayloadBytes), node.KindCutLeavesRequest),
+		newResponse(node.KindAdmissions, protocol.MaxAdmissionsBytes, node.KindAdmissionsRequest),
 		newExpected(node.KindSubkeyResponses, 64*kiB),
 	}
 }
@@ -237,6 +238,7 @@ func listGatewayToMatcher(parameters *protocol.Parameters) []Row {
 		newRow(node.KindSubkeyRequests, escrow.MaxSubkeyRequests*escrow.SubkeyRequestBytes, Rate{256, 2 * miB}),
 		newRequest(node.KindCutNoticeRequest, 64, 16, 4*miB, node.KindCutNotice),
 		newRequest(node.KindCutLeavesRequest, 64, 2*protocol.MaxGateways, 8*miB, node.KindCutLeaves),
+		newRequest(node.KindAdmissionsRequest, 64, 4, protocol.MaxAdmissionsBytes, node.KindAdmissions),
 	}
 }
 

@@ -80,6 +80,7 @@ var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	node.KindCapacity:              replayLatest,
 	node.KindDispute:               func(matcherTurn) []byte { return protocol.Dispute{Dissenters: []uint8{0}}.Encode() },
 	node.KindCutLeaves:             buildCutLeaves,
+	node.KindAdmissions:            buildAdmissions,
 	node.KindSubkeyResponses:       buildSubkeyResponses,
 }
 
@@ -266,6 +267,12 @@ func buildTransferOffer(t floodTurn) []byte {
 func buildCutLeaves(t matcherTurn) []byte {
 	return t.getLargePayload(func(content []byte) []byte {
 		return protocol.EncodeCutLeaves(protocol.CutLeavesKey{Batch: futureBatch}, make([]protocol.Hash, len(content)/codec.HashBytes), nil)
+	})
+}
+
+func buildAdmissions(t matcherTurn) []byte {
+	return t.getLargePayload(func(content []byte) []byte {
+		return protocol.Admissions{Batch: futureBatch, Entries: make([]protocol.Admission, len(content)/binary.Size(protocol.Admission{}))}.Encode()
 	})
 }
 

@@ -35,6 +35,7 @@ var inventedMessages = map[node.Kind]func(replayerTurn) []byte{
 	node.KindAmendments:        func(replayerTurn) []byte { return emptyAmendments },
 	node.KindAmendmentProposal: func(replayerTurn) []byte { return buildAmendmentProposal() },
 	node.KindCutNoticeRequest:  func(replayerTurn) []byte { return binary.BigEndian.AppendUint64(nil, 0) },
+	node.KindAdmissionsRequest: func(t replayerTurn) []byte { return binary.BigEndian.AppendUint64(nil, t.getBatch()) },
 	node.KindCutLeavesRequest: func(t replayerTurn) []byte {
 		return protocol.CutLeavesKey{Batch: t.getBatch(), Gateway: uint16(t.round % len(t.network.Gateways))}.Append(nil)
 	},

@@ -1,0 +1,178 @@
+package ingest
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// heldOverheadBytes is about the memory of a heldOpening without its body.
+const heldOverheadBytes = 256
+
+// admissionsLookup learns from the matchers which traders one batch has admitted through other gateways. It starts
+// once the unreserved bytes refuse a reveal, so that reveals which open nothing cannot displace a failover's.
+type admissionsLookup struct {
+	// isCut is set once the batch's notice is applied. spareBytes is then what this gateway's envelopes have not reserved.
+	isCut      bool
+	spareBytes int
+	isNeeded   bool
+	// replies is nil before the request, and holds the digest of each matcher's reply.
+	replies map[int]protocol.Hash
+	// allowances is nil until f + 1 replies agree, and holds the bytes that each trader may still reveal.
+	allowances map[protocol.TraderID]int
+}
+
+func (l *admissionsLookup) tryTake(trader protocol.TraderID, size int) bool {
+	if l.allowances[trader] < size {
+		return false
+	}
+	l.allowances[trader] -= size
+	return true
+}
+
+// setAllowances divides spareBytes between the traders of the other gateways, and limits the largest first.
+func (l *admissionsLookup) setAllowances(entries []protocol.Admission, ownGateway int) {
+	l.allowances = make(map[protocol.TraderID]int, len(entries))
+	for _, entry := range entries {
+		if int(entry.Gateway) != ownGateway {
+			l.allowances[entry.Trader] += int(entry.RevealBytes)
+		}
+	}
+	share := computeFairShare(slices.Collect(maps.Values(l.allowances)), l.spareBytes)
+	for trader, byteCount := range l.allowances {
+		l.allowances[trader] = min(byteCount, share)
+	}
+}
+
+// computeFairShare returns the highest limit on each of demands that keeps their sum within capacity. It sorts demands.
+func computeFairShare(demands []int, capacity int) int {
+	slices.Sort(demands)
+	for index, demand := range demands {
+		if share := capacity / (len(demands) - index); demand > share {
+			return share
+		}
+		capacity -= demand
+	}
+	return math.MaxInt
+}
+
+// heldOpening waits for the admissionsLookup of its batch.
+type heldOpening struct {
+	Opening
+	session *session.Session
+	batch   uint64
+}
+
+func (h *heldOpening) countBytes() int { return heldOverheadBytes + len(h.reveal.Body) }
+
+// heldOpenings is in the order of arrival.
+type heldOpenings struct {
+	openings  []heldOpening
+	byteCount int
+}
+
+// addOpening returns the openings that it evicts to stay within capacity: the latest ones of the traders that hold the most.
+func (h *heldOpenings) addOpening(added heldOpening, capacity int) (evicted []heldOpening) {
+	// An eviction frees this part of capacity, which amortizes its cost.
+	const evictedDivisor = 4
+	added.reveal.Body = bytes.Clone(added.reveal.Body)
+	h.openings = append(h.openings, added)
+	h.byteCount += added.countBytes()
+	if h.byteCount <= capacity {
+		return nil
+	}
+	traderBytes := map[protocol.TraderID]int{}
+	for index := range h.openings {
+		traderBytes[h.openings[index].reveal.Trader] += h.openings[index].countBytes()
+	}
+	share := computeFairShare(slices.Collect(maps.Values(traderBytes)), capacity-capacity/evictedDivisor)
+	clear(traderBytes)
+	return h.takeOpenings(func(held *heldOpening) bool {
+		traderBytes[held.reveal.Trader] += held.countBytes()
+		return traderBytes[held.reveal.Trader] > share
+	})
+}
+
+func (h *heldOpenings) takeOpenings(isSelected func(*heldOpening) bool) (taken []heldOpening) {
+	var kept []heldOpening
+	for index := range h.openings {
+		if held := &h.openings[index]; isSelected(held) {
+			taken = append(taken, *held)
+			h.byteCount -= held.countBytes()
+		} else {
+			kept = append(kept, *held)
+		}
+	}
+	h.openings = kept
+	return taken
+}
+
+// holdOpening keeps a reveal that the unreserved bytes have refused until the matchers say whether its trader was admitted.
+func (p *revealPacker) holdOpening(reveals *batchReveals, client *session.Session, refused Opening) {
+	p.dropHeld(p.held.addOpening(heldOpening{refused, client, reveals.batch}, p.config.Network.Parameters.GatewayRevealBytes))
+	reveals.admissions.isNeeded = true
+	p.requestAdmissions(reveals)
+}
+
+func (p *revealPacker) dropHeld(dropped []heldOpening) {
+	for index := range dropped {
+		p.dropOpenings(dropped[index].session, []Opening{dropped[index].Opening})
+	}
+}
+
+// requestAdmissions asks every matcher once, if the lookup is needed and the batch is cut.
+func (p *revealPacker) requestAdmissions(reveals *batchReveals) {
+	lookup := &reveals.admissions
+	if !lookup.isNeeded || !lookup.isCut || lookup.replies != nil {
+		return
+	}
+	lookup.replies = map[int]protocol.Hash{}
+	request := node.Message{Kind: node.KindAdmissionsRequest, Payload: binary.BigEndian.AppendUint64(nil, reveals.batch)}
+	for matcher := range p.config.Network.Matchers {
+		p.environment.Send(node.Matcher(matcher), request)
+	}
+}
+
+func (p *revealPacker) handleAdmissions(matcher int, payload []byte) {
+	reveals := p.batches[codec.NewDecoder(payload).Uint64()]
+	if reveals == nil || !reveals.admissions.addReply(matcher, payload, p.config.Network.MaxFaulty()+1) {
+		return
+	}
+	admissions, err := protocol.DecodeAdmissions(payload)
+	if err != nil {
+		node.RejectMessage(p.environment, node.Matcher(matcher), err)
+		return
+	}
+	reveals.admissions.setAllowances(admissions.Entries, p.config.Index)
+	for _, held := range p.held.takeOpenings(func(held *heldOpening) bool { return held.batch == reveals.batch }) {
+		if p.decideOpening(reveals, &held.Opening) == openingAccepted {
+			p.appendReveal(reveals, held.reveal)
+		} else {
+			p.dropOpenings(held.session, []Opening{held.Opening})
+		}
+	}
+	p.flushReveals(reveals)
+}
+
+// addReply reports whether payload is the first that quorum matchers have sent.
+func (l *admissionsLookup) addReply(matcher int, payload []byte, quorum int) bool {
+	if _, hasReplied := l.replies[matcher]; hasReplied || l.replies == nil || l.allowances != nil {
+		return false
+	}
+	l.replies[matcher] = sha256.Sum256(payload)
+	equalCount := 0
+	for _, digest := range l.replies {
+		if digest == l.replies[matcher] {
+			equalCount++
+		}
+	}
+	return equalCount >= quorum
+}

@@ -1,0 +1,39 @@
+package ingest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+func TestHeldOpeningsEvictOnlyTheLargestTraders(t *testing.T) {
+	const capacity, victim = 1 << 20, protocol.TraderID(0)
+	var held heldOpenings
+	addOpening := func(trader protocol.TraderID, bodyBytes int) {
+		for _, evicted := range held.addOpening(heldOpening{Opening: Opening{reveal: protocol.Reveal{Trader: trader, Body: make([]byte, bodyBytes)}}}, capacity) {
+			require.NotEqual(t, victim, evicted.reveal.Trader)
+		}
+		require.LessOrEqual(t, held.byteCount, capacity)
+	}
+	for index := range protocol.TraderID(8000) {
+		if index == 4000 {
+			addOpening(victim, 16<<10)
+		}
+		addOpening(1+index%32, 1<<10)
+	}
+}
+
+func TestAllowancesLimitTheLargestTradersOfOtherGateways(t *testing.T) {
+	lookup := admissionsLookup{spareBytes: 1000}
+	lookup.setAllowances([]protocol.Admission{
+		{Trader: 1, Gateway: 0, RevealBytes: 500},
+		{Trader: 2, Gateway: 1, RevealBytes: 60}, {Trader: 2, Gateway: 2, RevealBytes: 40},
+		{Trader: 3, Gateway: 1, RevealBytes: 600},
+		{Trader: 4, Gateway: 2, RevealBytes: 9000},
+	}, 0)
+	require.Equal(t, map[protocol.TraderID]int{2: 100, 3: 450, 4: 450}, lookup.allowances)
+	require.True(t, lookup.tryTake(2, 100))
+	require.False(t, lookup.tryTake(2, 1))
+}
