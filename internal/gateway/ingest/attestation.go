@@ -15,9 +15,13 @@ const (
 	stallsPerWindow = 8
 	minStall        = 10 * time.Millisecond
 	outageIntervals = 4
-	minSilentOwners = 3
-	// minBacklogBytes is the output after an outage that can keep a client from its acknowledgments for a window.
-	minBacklogBytes = 512 << 10
+	minLateOwners   = 3
+	// backlogIntervals, with the window, is the gap between settlements after which batches reach the clients together.
+	// A trader that withholds can cause a gap of one interval with the window.
+	backlogIntervals = 2
+	// minBacklogBytes is TCP's initial window, which also applies after a pause. An acknowledgment behind more
+	// output needs further round trips, and the gateway cannot see when it arrives.
+	minBacklogBytes = 14 << 10
 )
 
 // disruptionMonitor tracks when the gateway last failed its clients: it was paused, starved of CPU
@@ -39,10 +43,14 @@ func (m *disruptionMonitor) recordSettlement(batch uint64) {
 	now := m.environment.Now()
 	// A gateway that starts on a network with history cannot know whether an outage preceded that.
 	isRestart := m.settledBatch == 0 && batch > m.getParameters().MaxUnsettledBatches
-	if isRestart || m.settledBatch > 0 && now-m.settledAt > m.getMaxCutGap() {
-		m.backlogReadAt = now + m.getBacklogTime()
+	if isRestart || m.settledBatch > 0 && now-m.settledAt > m.getMaxSettlementGap() {
+		m.recordBacklog()
 	}
 	m.settledBatch, m.settledAt = batch, now
+}
+
+func (m *disruptionMonitor) recordBacklog() {
+	m.backlogReadAt = m.environment.Now() + m.getBacklogTime()
 }
 
 func (m *disruptionMonitor) recordDisruption() { m.disruptedAt = m.environment.Now() }
@@ -67,6 +75,11 @@ func (m *disruptionMonitor) getMinStall() time.Duration {
 func (m *disruptionMonitor) getBacklogTime() time.Duration {
 	parameters := m.getParameters()
 	return time.Duration(parameters.MaxUnsettledBatches) * parameters.BatchInterval()
+}
+
+func (m *disruptionMonitor) getMaxSettlementGap() time.Duration {
+	parameters := m.getParameters()
+	return parameters.RevealWindow() + backlogIntervals*parameters.BatchInterval()
 }
 
 // getMaxCutGap includes the window, because an open batch can hold back cuts at the backlog bound.
@@ -122,7 +135,13 @@ func (i *Ingest) waitForInput(cut *acknowledgedCut, candidates sessionSet, done 
 func (i *Ingest) attestMisses(cut *acknowledgedCut, queuedAt time.Duration, served sessionSet) {
 	batch, healthyTime := cut.notice.Certificate.Header.Batch, queuedAt-i.disruptions.disruptedAt
 	i.takeReveals()
-	if healthyTime <= 0 || areMostSessionsSilent(cut.sessions, i.reveals.getUnopened(batch)) {
+	trailing := findTrailingMisses(cut, i.reveals.getUnopened(batch))
+	if trailing.areMostSessionsLate(len(cut.sessions)) {
+		// Some connections will take longer than the others to catch up.
+		i.disruptions.recordBacklog()
+		return
+	}
+	if healthyTime <= 0 {
 		return
 	}
 	// Clients may still be leaving because of a disruption until its batches have settled.
@@ -132,7 +151,7 @@ func (i *Ingest) attestMisses(cut *acknowledgedCut, queuedAt time.Duration, serv
 			return false
 		}
 		// After an outage, a client must read the records of its backlog before its next acknowledgment.
-		if queuedAt < i.disruptions.backlogReadAt && missed.session.GetSentBytes() >= minBacklogBytes {
+		if queuedAt < i.disruptions.backlogReadAt && missed.session.GetSentBytes() >= minBacklogBytes && trailing.envelopeIDs[missed.id] {
 			return false
 		}
 		// A resent chunk can be cut long after the disruption that closed its sessions.
@@ -153,22 +172,38 @@ func (i *Ingest) waitForSessionLoops(done func()) {
 	}
 }
 
-// areMostSessionsSilent reports whether most of sessions have revealed nothing. That is the only sign of a
-// delay in the gateway's network. Sessions of one owner count once, so no trader can excuse itself.
-func areMostSessionsSilent(sessions []sessionLeaves, unopened commitments) bool {
-	if 2*len(unopened) <= len(sessions) {
-		return false
-	}
-	missCounts, silentOwners := map[*session.Session]int{}, map[*session.Owner]bool{}
+// trailingMisses holds the unopened envelopes after which their session has opened no other of the cut. A client
+// reveals in the order of its acknowledgment, so only these can be late. It has skipped the others.
+type trailingMisses struct {
+	envelopeIDs map[protocol.Hash]bool
+	owners      map[*session.Owner]bool
+}
+
+func findTrailingMisses(cut *acknowledgedCut, unopened commitments) trailingMisses {
+	isUnopened := make(map[protocol.Hash]bool, len(unopened))
 	for _, missed := range unopened {
-		missCounts[missed.session]++
+		isUnopened[missed.id] = true
 	}
-	for _, leaves := range sessions {
-		if missCounts[leaves.session] == leaves.admittedCount && leaves.admittedCount > 0 {
-			silentOwners[leaves.session.GetOwner()] = true
+	trailing := trailingMisses{map[protocol.Hash]bool{}, map[*session.Owner]bool{}}
+	for _, leaves := range cut.sessions {
+		for _, index := range slices.Backward(leaves.indexes) {
+			if !isAdmittedByCut(cut.notice, index) {
+				continue
+			}
+			if !isUnopened[cut.envelopeIDs[index]] {
+				break
+			}
+			trailing.envelopeIDs[cut.envelopeIDs[index]] = true
+			trailing.owners[leaves.session.GetOwner()] = true
 		}
 	}
-	return len(silentOwners) >= minSilentOwners && 2*len(silentOwners) > len(sessions)
+	return trailing
+}
+
+// areMostSessionsLate is the only sign of a delay in the gateway's network. Sessions
+// of one owner count once, so no trader can excuse itself.
+func (t trailingMisses) areMostSessionsLate(sessionCount int) bool {
+	return len(t.owners) >= minLateOwners && 2*len(t.owners) > sessionCount
 }
 
 func (p *revealPacker) getUnopened(batch uint64) commitments {

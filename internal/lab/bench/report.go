@@ -95,11 +95,14 @@ type Second struct {
 	MaxSettleMS int64  `json:"max_settle_ms"`
 }
 
-// Err returns an error if a promise was broken, the check is incomplete, a node crashed,
+// Err returns an error if a promise was broken, an honest trader was charged, the check is incomplete, a node crashed,
 // a fault was not observed or its node did not recover.
 func (r *Report) Err() (err error) {
 	if r.Violations > 0 {
 		err = fmt.Errorf("the history has %d violations", r.Violations)
+	}
+	if r.HonestWithholdingFees > 0 {
+		err = errors.Join(err, fmt.Errorf("traders that withheld nothing were charged %d units of withholding fees, expected 0", r.HonestWithholdingFees))
 	}
 	if r.UncheckedBatches > 0 {
 		err = errors.Join(err, fmt.Errorf("the last %d batches could not be checked, because a connection never saw them", r.UncheckedBatches))

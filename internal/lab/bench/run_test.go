@@ -141,3 +141,8 @@ func TestRunFailsUnlessEachFaultOccurredAndItsNodeRecovered(t *testing.T) {
 	require.ErrorContains(t, getError(FaultReport{RecoveryMS: new(0.0)}), "NOT observed")
 	require.ErrorContains(t, getError(FaultReport{Occurred: true}), "NOT back in service")
 }
+
+func TestRunFailsIfAnHonestTraderIsCharged(t *testing.T) {
+	require.NoError(t, (&Report{Summary: Summary{WithholdingFees: 9}}).Err())
+	require.ErrorContains(t, (&Report{Summary: Summary{WithholdingFees: 9, HonestWithholdingFees: 2}}).Err(), "charged 2 units")
+}

@@ -74,7 +74,8 @@ func countHonestCharges(t *testing.T, rules protocol.RulesVersion, setDelay func
 	return chargeCount
 }
 
-// checkCharges excuses this through overlapsLinkFault.
+// checkCharges excuses this through overlapsLinkFault. A delay on one trader's own path is outside the fault model.
+// This one delays every link, as a gateway's own can, but too few traders share a gateway for it to tell.
 func TestDelayOfAClientsLinkChargesNoHonestTrader(t *testing.T) {
 	chargeCount := countHonestCharges(t, protocol.LatestRules, func(s *simulation, delay time.Duration) {
 		for _, c := range s.clients {
