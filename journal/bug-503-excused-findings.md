@@ -11,5 +11,11 @@
 | Any fee under rules 1 | Kept, because those rules are frozen: `TestDelayOfAGatewaysWritesChargesNoHonestTraderUnderRules1` is expected to fail |
 | A reveal that a repetition of a later one overtook | Kept. The former rule was wrong: a repetition of only the later reveal can arrive in time when no copy of the earlier one does. The 472 reports that led to the change remain untraced |
 
-**Still unchecked.** The checker misses an instrument section that is absent altogether, and the order of a batch's records, and allows an excess backlog for 10 s.
+**The order of records.** The checker now requires a trader's groups of records in the documented order, and within them the model's order of outcomes, openings, rejections, charges and registry changes.
+Each fill and closure must lie between the same two of those, and no fill may follow its order's closure: `TestRecordsInTheWrongOrderAreReported`. Production had no violation.
+A first version required the model's exact sequence. It failed on correct histories, because the market rules do not order movements, or the fills and closures of different orders.
+
+**The fix of bug 409 removes no excuse.** The simulator excuses a fee only during a fault of the client's link or under rules 1, and both tests of those still show the fee.
+
+**Still unchecked.** The checker misses an instrument section that is absent altogether, and allows an excess backlog for 10 s.
 Random seeds include no first start with empty vote logs, and no memory corruption.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -186,14 +187,8 @@ func (r *recorder) recordBatch(envelopes []history.Envelope) {
 	r.fillCount = result.FillCount
 
 	settlement := history.Settlement{Batch: batch, TimeMS: input.TimeMS, ReceivedAt: cutAt + 3}
+	settlement.Sections = listClientSections(result.Slices)
 	for _, slice := range result.Slices {
-		for sections := protocol.NewSliceReader(slice); sections.Next(); {
-			section := sections.Section
-			if section.Kind == protocol.SectionTraderPart {
-				section.Kind = protocol.SectionTrader
-			}
-			settlement.Sections = append(settlement.Sections, section)
-		}
 		require.NoError(r.t, protocol.VisitRecords(slice, func(_ *protocol.Section, record *protocol.Record) {
 			if record.Kind == protocol.RecordOutcome {
 				e := byNonce[record.Outcome.Nonce]
@@ -221,4 +216,23 @@ func (r *recorder) check() Report {
 		checker.CheckThrough(segment.CompleteThrough)
 	}
 	return checker.Finish()
+}
+
+// listClientSections orders each trader's sections as a gateway does.
+func listClientSections(shardSlices [][]byte) (ordered []protocol.Section) {
+	byRank := map[int][]protocol.Section{}
+	for shard, slice := range shardSlices {
+		for sections := protocol.NewSliceReader(slice); sections.Next(); {
+			section := sections.Section
+			rank := section.GetRank(shard, len(shardSlices))
+			if section.Kind == protocol.SectionTraderPart {
+				section.Kind = protocol.SectionTrader
+			}
+			byRank[rank] = append(byRank[rank], section)
+		}
+	}
+	for _, rank := range slices.Sorted(maps.Keys(byRank)) {
+		ordered = append(ordered, byRank[rank]...)
+	}
+	return ordered
 }

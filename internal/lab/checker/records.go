@@ -19,6 +19,7 @@ type delivery struct {
 	parts [][]byte
 	// digest is the sum of the records' hashes, unless one is malformed.
 	digest      uint64
+	order       recordOrder
 	decodingErr error
 	// violations is set by compareRecords.
 	violations []Violation
@@ -44,13 +45,18 @@ func digestDeliveries(batch *observedBatch) []delivery {
 	}
 	parallel.ForEach(len(deliveries), func(index int) {
 		d := &deliveries[index]
-		d.decodingErr = visitRecords(d.parts, func(record []byte) { d.digest += maphash.Bytes(recordHashSeed, record) })
+		d.decodingErr = visitRecords(d.parts, func(record []byte, decoded *protocol.Record) {
+			hash := maphash.Bytes(recordHashSeed, record)
+			d.digest += hash
+			d.order.addHash(decoded.Kind, hash)
+			d.order.checkPosition(decoded)
+		})
 	})
 	return deliveries
 }
 
 // checkTraderRecords requires that each trader's connections received exactly
-// the model's records, in any order.
+// the model's records, in the documented order.
 func (c *Checker) checkTraderRecords(batch uint64, deliveries []delivery) {
 	isDelivered := make([]bool, c.model.TraderCount())
 	deliveries = slices.DeleteFunc(deliveries, func(d delivery) bool {
@@ -86,14 +92,21 @@ func (d *delivery) compareRecords(expected []byte, offsets []int) {
 		return
 	}
 	var expectedDigest uint64
-	end := len(expected)
-	for _, start := range slices.Backward(offsets) {
-		expectedDigest += maphash.Bytes(recordHashSeed, expected[start:end])
-		end = start
+	var expectedOrder recordOrder
+	for index, start := range offsets {
+		end := len(expected)
+		if index+1 < len(offsets) {
+			end = offsets[index+1]
+		}
+		hash := maphash.Bytes(recordHashSeed, expected[start:end])
+		expectedDigest += hash
+		expectedOrder.addHash(protocol.RecordKind(expected[start]), hash)
 	}
 	if d.digest != expectedDigest {
 		d.reportSurplus("received the unexpected record", d.parts, [][]byte{expected})
 		d.reportSurplus("did not receive the record", [][]byte{expected}, d.parts)
+	} else if difference := d.order.describeDifference(&expectedOrder); difference != "" {
+		d.violations = []Violation{{Promise: PromiseClearingRule, Detail: difference}}
 	}
 }
 
@@ -101,8 +114,8 @@ func (d *delivery) compareRecords(expected []byte, offsets []int) {
 // others lacks. Both are known to decode.
 func (d *delivery) reportSurplus(description string, parts, others [][]byte) {
 	counts, reported := map[string]int{}, map[Promise]bool{}
-	_ = visitRecords(others, func(record []byte) { counts[string(record)]++ })
-	_ = visitRecords(parts, func(record []byte) {
+	_ = visitRecords(others, func(record []byte, _ *protocol.Record) { counts[string(record)]++ })
+	_ = visitRecords(parts, func(record []byte, _ *protocol.Record) {
 		counts[string(record)]--
 		promise := findPromise(protocol.RecordKind(record[0]))
 		if counts[string(record)] >= 0 || reported[promise] {
@@ -129,13 +142,13 @@ func findPromise(kind protocol.RecordKind) Promise {
 
 // visitRecords passes the bytes of each trader record to visit. It skips
 // RecordAccountCreated, which a client may get twice and an outcome repeats.
-func visitRecords(parts [][]byte, visit func(record []byte)) error {
+func visitRecords(parts [][]byte, visit func(record []byte, decoded *protocol.Record)) error {
 	var reader protocol.RecordReader
 	for _, part := range parts {
 		reader.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: part})
 		for start := 0; reader.Next(); start = reader.Offset() {
 			if reader.Kind != protocol.RecordAccountCreated {
-				visit(part[start:reader.Offset()])
+				visit(part[start:reader.Offset()], &reader.Record)
 			}
 		}
 		if err := reader.Err(); err != nil {

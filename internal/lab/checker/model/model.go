@@ -141,8 +141,8 @@ func (m *Model) addTrader(key protocol.PublicKey, accountCount int) *trader {
 // TraderCount returns the number of registered traders.
 func (m *Model) TraderCount() int { return len(m.traders) }
 
-// Records returns a trader's encoded records of the latest batch, in no
-// particular order and without RecordAccountCreated, whose count depends on
+// Records returns a trader's encoded records of the latest batch, in the order
+// in which they happened and without RecordAccountCreated, whose count depends on
 // sharding. Like Outcomes, it is valid until the next ApplyBatch.
 func (m *Model) Records(trader protocol.TraderID) []byte { return m.traders[trader].records }
 
