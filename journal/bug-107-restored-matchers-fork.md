@@ -27,7 +27,7 @@ Letting only the new placement settle from its effective batch would halt a netw
 **Cost.** Settlement during a move tolerates one failed host per placement, as it does otherwise, instead of all but two of up to six. Matchers that restart after the effective batch wait for a majority of the new hosts.
 After a stop of every node, one lost disk together with one dead replica of the same shard blocks the matchers until that replica returns.
 
-**Limits.** A rebuilt node that restarts before it has been confirmed counts as a witness, like a restored backup. If the new hosts stop after storing the effective batch and before announcing it, the old hosts settle on, and a survey that hears only the new ones misses that.
+**Limits.** A rebuilt node that restarts before it has been confirmed counts as a witness, like a restored backup. The takeover of part 1 caused bugs 723 and [724](bug-724-restarted-gateway-goes-back-during-move.md), whose fix replaces it.
 Matchers and gateways of 0.4.0 still settle on any two hosts.
 
 **Tests.** `TestSurveyWaitsForAWitnessOfEverySettledBatch`, `TestNodeThatWasRebuiltFromALaggingSiblingIsNoWitness` and `TestMajorityOfOnePlacementSettlesUntilTheNextHasTakenOver`.

@@ -39,7 +39,8 @@ func (a *announcer) announceToAll() {
 func (a *announcer) announceCommit() {
 	previous := a.committed
 	a.committed = a.getProgress()
-	hasNewShards := a.committed.IsReassigned != previous.IsReassigned || !slices.Equal(a.committed.Shards, previous.Shards)
+	hasNewShards := a.committed.IsReassigned != previous.IsReassigned || !slices.Equal(a.committed.Shards, previous.Shards) ||
+		!slices.Equal(a.committed.JoiningShards, previous.JoiningShards) || !slices.Equal(a.committed.Fences, previous.Fences)
 	if a.committed.DurableBatch == previous.DurableBatch && !hasNewShards {
 		return
 	}

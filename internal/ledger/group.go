@@ -86,6 +86,8 @@ type group struct {
 	isAnnounced bool
 	// withdrawnBatches holds, for each shard that the group no longer announces, the highest batch that the node knew by then.
 	withdrawnBatches map[int]uint64
+	// joining is nil once the group has taken over from the earlier placements.
+	joining *joiningState
 }
 
 // openGroup loads the newest snapshot and replays the log after it.
@@ -99,6 +101,9 @@ func openGroup(config groupConfig) (*group, error) {
 	}
 	g := &group{groupConfig: config, history: store, stateQueue: commit.NewLazyQueue(config.environment, config.meter), fileQueue: config.environment.NewQueue()}
 	g.withdrawnBatches = map[int]uint64{}
+	if err := g.loadJoiningState(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	if err := g.createComponents(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}

@@ -12,7 +12,7 @@ import (
 
 // An old host hands a shard over in two steps, because each batch that it announces may settle on its word:
 //
-//  1. Once every new host is complete through the effective batch, it withdraws the shard from its announcements,
+//  1. Once every new host has taken over and is complete through the effective batch, it withdraws the shard from its announcements,
 //     and records the highest batch that it knows. It still stores and serves the shard, and announces it
 //     again if a new host stops being complete.
 //  2. Once every new host holds the recorded batch, it drops the shard.
@@ -25,8 +25,12 @@ type handover struct {
 	receivedAt time.Duration
 }
 
+func (r *replicaSet) isRecent(answer handover) bool {
+	return r.environment.Now()-answer.receivedAt <= handoverIntervals*r.peers.BatchInterval()
+}
+
 func (r *replicaSet) buildHandover() ledgerrpc.Handover {
-	built := ledgerrpc.Handover{PlacementBatch: r.getLatestPlacement().FirstBatch}
+	built := ledgerrpc.Handover{PlacementBatch: r.getLatestPlacement().FirstBatch, Takeover: r.buildTakeover()}
 	var heldBatches []uint64
 	for _, g := range r.groups {
 		shards := slices.DeleteFunc(slices.Clone(g.getShards()), func(shard int) bool { return !r.isAssigned(g, shard) })
@@ -49,17 +53,17 @@ func (r *replicaSet) handleHandover(from node.ID, message ledgerrpc.Handover) er
 	}
 	answer := r.buildHandover()
 	if message.PlacementBatch == 0 {
-		answer.HeldBatch = 0 // The sender runs release 0.4.0 or earlier, which cannot decode it.
+		answer.HeldBatch, answer.Takeover = 0, nil // The sender runs release 0.4.0 or earlier, which cannot decode them.
 	}
 	r.environment.Send(from, answer.Message())
 	return nil
 }
 
-// releaseShards advances the handover of each shard that has moved, and asks its new hosts again.
+// releaseShards advances the takeover and the handover of each shard that has moved, and asks its hosts again.
 // It must be called once per batch interval.
 func (r *replicaSet) releaseShards() {
 	latest := r.getLatestPlacement()
-	var awaitedHosts []int
+	awaitedHosts := append(r.advanceFences(), r.advanceJoins()...)
 	for _, g := range r.groups {
 		for _, shard := range g.getShards() {
 			moveBatch := r.findMoveBatch(shard)
@@ -115,8 +119,8 @@ func (r *replicaSet) findTakenOverBatch(shard int) uint64 {
 	latest, batch := r.getLatestPlacement(), uint64(math.MaxUint64)
 	for _, host := range latest.Hosts[shard] {
 		answer := r.handovers[host]
-		isRecent := r.environment.Now()-answer.receivedAt <= handoverIntervals*r.peers.BatchInterval()
-		if !isRecent || answer.PlacementBatch != latest.FirstBatch || !slices.Contains(answer.CompleteShards, shard) {
+		isJoining := answer.Takeover != nil && slices.Contains(answer.Takeover.JoiningShards, shard)
+		if !r.isRecent(answer) || isJoining || answer.PlacementBatch != latest.FirstBatch || !slices.Contains(answer.CompleteShards, shard) {
 			return 0
 		}
 		batch = min(batch, answer.HeldBatch)

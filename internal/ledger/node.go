@@ -82,6 +82,7 @@ func New(environment node.Environment, config Config) *Node {
 	n.meter = flow.NewMeter(n.environment, config.Network)
 	n.peers = peers.NewSet(environment, config.Network, config.Index)
 	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, handovers: map[int]handover{}}
+	n.replicas.fences = &fenceStore{environment: environment, root: config.FS}
 	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, key: config.Key, getProgress: n.replicas.getProgress, logEnd: &n.logEnd}
 	return n
 }
@@ -97,6 +98,7 @@ func (n *Node) Start() {
 	case n.openErr != nil:
 		n.environment.Fail(fmt.Errorf("read the ledger's data directory: %w", n.openErr))
 	default:
+		n.replicas.fences.loadFile()
 		n.isOpen, n.announcer.incarnation = true, ledgerrpc.NewRandomID(n.environment)
 		n.isWitness, n.logEnd = n.replicas.announcedBatch > 0, newLogEndGuard(n.replicas.groups)
 		n.announcer.announceToAll()

@@ -31,6 +31,7 @@ type replicaSet struct {
 	// announcedBatch never decreases.
 	announcedBatch uint64
 	handovers      map[int]handover
+	fences         *fenceStore
 }
 
 // openNewGroups may be repeated after an error.
@@ -86,10 +87,11 @@ func (r *replicaSet) getProgress() ledgerrpc.Progress {
 	if slices.Sort(shards); shards != nil {
 		r.announcedBatch = durableBatch
 	}
-	if shards = slices.Compact(shards); slices.Equal(shards, r.placements[0].ListShards(r.peers.Index())) {
+	joiningShards := r.listJoiningShards()
+	if shards = slices.Compact(shards); slices.Equal(shards, r.placements[0].ListShards(r.peers.Index())) && joiningShards == nil && r.fences.indexes == nil {
 		return ledgerrpc.Progress{DurableBatch: r.announcedBatch}
 	}
-	return ledgerrpc.Progress{DurableBatch: r.announcedBatch, IsReassigned: true, Shards: shards}
+	return ledgerrpc.Progress{DurableBatch: r.announcedBatch, IsReassigned: true, Shards: shards, JoiningShards: joiningShards, Fences: r.fences.indexes}
 }
 
 // isAssigned reports whether shard has stayed with this node in every placement since that of g.

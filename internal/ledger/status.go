@@ -13,6 +13,8 @@ import (
 // Details is the node.Status.Details of a ledger node.
 type Details struct {
 	Shards []int `json:"shards"`
+	// JoiningShards lists those of Shards that the node has yet to take over from their previous hosts.
+	JoiningShards []int `json:"joining_shards,omitempty"`
 	// CertifiedBatch is the highest batch that the node knows to exist.
 	CertifiedBatch uint64 `json:"certified_batch"`
 	SnapshotBatch  uint64 `json:"snapshot_batch"`
@@ -55,7 +57,7 @@ func (n *Node) Status() node.Status {
 
 // collectDetails gives each batch number of the group that is furthest behind.
 func (n *Node) collectDetails() Details {
-	details := Details{Shards: []int{}, CertifiedBatch: n.peers.CertifiedBatch(), Phase: recovery.Following}
+	details := Details{Shards: []int{}, JoiningShards: n.replicas.listJoiningShards(), CertifiedBatch: n.peers.CertifiedBatch(), Phase: recovery.Following}
 	details.HeldBatch, details.IsConfirmedByMatchers = new(details.CertifiedBatch), n.peers.IsConfirmedByMatchers()
 	for i, g := range n.replicas.groups {
 		*details.HeldBatch = min(*details.HeldBatch, g.findHeldBatch())

@@ -53,6 +53,14 @@ func newConnection(socket net.Conn, newStream func(net.Conn, *tls.Config) *tls.C
 	return &connection{socket: buffered, stream: stream, records: bufio.NewWriterSize(stream, tlsRecordBytes), writerWake: make(chan struct{}, 1)}
 }
 
+// adaptMessage returns message without the part that the peer's protocol version cannot decode.
+func (c *connection) adaptMessage(message node.Message) node.Message {
+	if c.version < extensionVersion {
+		message.Payload = message.Payload[:len(message.Payload)-int(message.ExtensionBytes)]
+	}
+	return message
+}
+
 // exchangeFrames reads and writes until ctx ends or the connection fails, and returns the cause.
 func (t *Transport) exchangeFrames(ctx context.Context, peer node.ID, c *connection) error {
 	group, ctx := errgroup.WithContext(ctx)

@@ -31,6 +31,9 @@ const (
 // voteLaneVersion is the first protocol version with a vote lane.
 const voteLaneVersion = 4
 
+// extensionVersion is the first protocol version that decodes the last node.Message.ExtensionBytes of a payload.
+const extensionVersion = 4
+
 // hasHeartbeats reports whether the lane is closed after readTimeout without input.
 func (l lane) hasHeartbeats() bool { return l != bulkLane }
 

@@ -217,6 +217,23 @@ func TestPeerOfVersion3GetsVotesOnTheControlLane(t *testing.T) {
 	require.EqualValues(t, voteKind, actual.Kind)
 }
 
+func TestExtensionIsOmittedForAPeerOfVersion3(t *testing.T) {
+	for version, expected := range map[uint8]string{3: "base", 4: "base+"} {
+		acceptor := startAcceptor(t)
+		control := frameReader{source: dialRaw(t, acceptor, dialerKey, hello{versionRange{3, version}, testNetworkID, controlLane}.encode())}
+		require.True(t, <-acceptor.connections)
+		acceptor.Send(dialerID, node.Message{Kind: voteKind, Payload: []byte("base+"), ExtensionBytes: 1})
+
+		_, err := readHello(control.source, testNetworkID)
+		var actual node.Message
+		for err == nil && actual.Kind == heartbeatKind {
+			actual, err = control.readFrame()
+		}
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual.Payload))
+	}
+}
+
 func TestFlushDoesNotWaitForAFullSocket(t *testing.T) {
 	acceptor := startAcceptor(t)
 	control := frameReader{source: dialRaw(t, acceptor, dialerKey, encodeStream(controlLane, node.Message{Kind: 1}))}

@@ -1,10 +1,13 @@
 package maintenance
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 
+	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // checkLinks refuses to stop a host of shard if a quorum of matchers needs it to reach a majority of hosts.
@@ -42,16 +45,51 @@ func (c check) checkRestartWitnesses() error {
 		return nil
 	}
 	for shard, hosts := range c.network.PlacementAt(c.highest.batch).Hosts {
-		var disconnected []node.ID
-		for _, host := range hosts {
-			if _, isDisconnected := status.DisconnectedPeers[node.Ledger(host)]; isDisconnected {
-				disconnected = append(disconnected, node.Ledger(host))
-			}
+		if err := c.requireConnectedMajority(shard, hosts); err != nil {
+			return err
 		}
-		if count := len(hosts) - len(disconnected); count < c.network.ReplicaQuorum() {
-			return fmt.Errorf("the number of hosts of shard %d that it is connected to is %d, expected at least %d: after a restart it would not sign until %v run",
-				shard, count, c.network.ReplicaQuorum(), disconnected)
+		if previousHosts := c.listAwaitedPreviousHosts(shard); previousHosts != nil {
+			if err := c.requireConnectedMajority(shard, previousHosts); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (c check) requireConnectedMajority(shard int, hosts []int) error {
+	var disconnected []node.ID
+	for _, host := range hosts {
+		if _, isDisconnected := c.statuses[c.Node].DisconnectedPeers[node.Ledger(host)]; isDisconnected {
+			disconnected = append(disconnected, node.Ledger(host))
+		}
+	}
+	if count := len(hosts) - len(disconnected); count < c.network.ReplicaQuorum() {
+		return fmt.Errorf("the number of hosts of shard %d that it is connected to is %d, expected at least %d: after a restart it would not sign until %v run",
+			shard, count, c.network.ReplicaQuorum(), disconnected)
+	}
+	return nil
+}
+
+// listAwaitedPreviousHosts returns the hosts of shard before its last effective move, if every added host with a status is still joining.
+func (c check) listAwaitedPreviousHosts(shard int) []int {
+	placements := c.network.ListPlacements()
+	moveIndex := ledgerrpc.FindMoveIndex(placements, shard, c.highest.batch)
+	if moveIndex == 0 {
+		return nil
+	}
+	previousHosts, isJoining := placements[moveIndex-1].Hosts[shard], false
+	for _, host := range placements[moveIndex].Hosts[shard] {
+		var details ledger.Details
+		if slices.Contains(previousHosts, host) || json.Unmarshal(c.statuses[node.Ledger(host)].Details, &details) != nil || !slices.Contains(details.Shards, shard) {
+			continue
+		}
+		if isJoining = slices.Contains(details.JoiningShards, shard); !isJoining {
+			return nil
+		}
+	}
+	if !isJoining {
+		return nil
+	}
+	return previousHosts
 }

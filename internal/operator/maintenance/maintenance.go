@@ -74,6 +74,9 @@ func (c check) checkShards() error {
 		if err := c.requireSettlingMajority(shard); err != nil {
 			return err
 		}
+		if err := c.requireFencingMajority(shard); err != nil {
+			return err
+		}
 		if c.Wipe && !isReported && !c.isHighestBatchConfirmed() {
 			return fmt.Errorf("it does not report its batches of shard %d, and too few matchers confirm that none follows batch %d: "+
 				"start the matchers, and list them among the targets", shard, c.highest.batch)
@@ -91,6 +94,20 @@ func (c check) requireSettlingMajority(shard int) error {
 	}
 	checkReplica := func(status admin.Status) error { return c.checkReplica(shard, status) }
 	return cmp.Or(c.requireOthers(fmt.Sprint("replicas of shard ", shard), slices.Clone(hosts), c.network.ReplicaQuorum(), checkReplica), c.checkLinks(shard, hosts))
+}
+
+// requireFencingMajority refuses to stop a running previous host of shard while the takeover, and a starting matcher, would wait for it.
+func (c check) requireFencingMajority(shard int) error {
+	previousHosts := c.listAwaitedPreviousHosts(shard)
+	if _, isRunning := c.statuses[c.Node]; !isRunning || !slices.Contains(previousHosts, c.Node.Index) {
+		return nil
+	}
+	var hosts []node.ID
+	for _, host := range previousHosts {
+		hosts = append(hosts, node.Ledger(host))
+	}
+	description := fmt.Sprintf("previous hosts of shard %d, which its new hosts have yet to take over,", shard)
+	return c.requireOthers(description, hosts, c.network.ReplicaQuorum(), func(admin.Status) error { return nil })
 }
 
 // requireOthers returns an error unless minCount of ids, without c.Node, are ready and pass checkStatus.

@@ -58,3 +58,29 @@ func TestMatcherIsNotStoppedWhileItCouldNotRestart(t *testing.T) {
 	require.NoError(t, checkStop(moveBatch/2, newHosts))
 	require.NoError(t, checkStop(moveBatch, map[node.ID]string{node.Ledger(3): "connection refused"}))
 }
+
+func TestPreviousHostsAreNeededUntilATakeover(t *testing.T) {
+	const moveBatch = 1000
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	added := []protocol.Member{protocoltest.NewLedgerMember(3), protocoltest.NewLedgerMember(4)}
+	protocoltest.Amend(network, moveBatch, network.NewPlacementChange(slices.Repeat([][]int{{0, 3, 4}}, network.Parameters.ShardCount), added, nil))
+	checkStop := func(stopped node.ID, joiningShards string, downNodes ...node.ID) error {
+		var statuses []admin.Status
+		disconnectedPeers := map[node.ID]string{}
+		for _, id := range network.ListNodes() {
+			status := admin.Status{Network: network.ID, Node: id, DisconnectedPeers: disconnectedPeers}
+			status.Ready, status.Batch, status.Details = true, moveBatch, []byte(`{"shards": [0, 1, 2, 3], "joining_shards": `+joiningShards+`}`)
+			if slices.Contains(downNodes, id) {
+				disconnectedPeers[id] = "connection refused"
+			} else {
+				statuses = append(statuses, status)
+			}
+		}
+		return Action{Node: stopped}.Check(network, statuses)
+	}
+	require.ErrorContains(t, checkStop(node.Ledger(1), "[2]", node.Ledger(2)), "previous hosts of shard 2")
+	require.NoError(t, checkStop(node.Ledger(1), "[]", node.Ledger(2)))
+	require.NoError(t, checkStop(node.Ledger(1), "[2]"))
+	require.ErrorContains(t, checkStop(node.Matcher(0), "[2]", node.Ledger(1), node.Ledger(2)), "until [ledger:2 ledger:1] run")
+	require.NoError(t, checkStop(node.Matcher(0), "[]", node.Ledger(1), node.Ledger(2)))
+}

@@ -57,16 +57,21 @@ type Handover struct {
 	// CompleteShards lists the shards of that placement that the sender serves with their whole history.
 	CompleteShards []int
 	// HeldBatch is the batch through which the sender holds every batch of CompleteShards. It is encoded
-	// unless it is 0, as it is in messages to and from release 0.4.0 and earlier.
+	// unless it is 0 and Takeover is nil, as in messages to and from release 0.4.0 and earlier.
 	HeldBatch uint64
+	// Takeover is set in every answer between later releases.
+	Takeover *Takeover
 }
 
 // Message returns h as a message.
 func (h Handover) Message() node.Message {
 	payload := appendUvarints(codec.AppendBool([]byte{FormatVersion}, h.IsRequest), h.PlacementBatch)
 	payload = appendIDs(payload, h.CompleteShards)
-	if h.HeldBatch != 0 {
+	if h.HeldBatch != 0 || h.Takeover != nil {
 		payload = appendUvarints(payload, h.HeldBatch)
+	}
+	if h.Takeover != nil {
+		payload = h.Takeover.appendTo(payload)
 	}
 	return node.Message{Kind: KindHandover, Payload: payload}
 }
@@ -77,7 +82,9 @@ func DecodeHandover(payload []byte) (Handover, error) {
 	handover := Handover{IsRequest: decoder.Bool(), PlacementBatch: decoder.Uvarint(), CompleteShards: readIDs[int](decoder, math.MaxUint16)}
 	if decoder.Remaining() > 0 {
 		handover.HeldBatch = decoder.Uvarint()
-		if handover.HeldBatch == 0 {
+		if decoder.Remaining() > 0 {
+			handover.Takeover = readTakeover(decoder)
+		} else if handover.HeldBatch == 0 {
 			decoder.Failf("held batch is 0, expected it to be omitted")
 		}
 	}

@@ -12,8 +12,8 @@ import (
 // batch is settled when every shard has it.
 //
 // While a shard moves, the majority must be that of one placement, so that a starting node can tell
-// whose answers cover every settled batch. A placement counts from its first batch, and until a later
-// one has taken over: a majority of that one's hosts, with a host that it added, holds its first batch.
+// whose answers cover every settled batch. A placement counts from its first batch, and until its hosts
+// have fenced it. It is awaited until a later one has taken over, which Takeover describes.
 type Watermark struct {
 	network       *protocol.Network
 	genesisShards [][]int
@@ -110,13 +110,17 @@ func (w *Watermark) updateShard(shard int) {
 		}
 		return w.progress[ledger].DurableBatch
 	}
-	w.firstSets[shard] = max(w.firstSets[shard], findFirstSettlingSet(sets, w.network.ReplicaQuorum(), getDurableBatch))
+	isJoining := func(ledger int) bool { return slices.Contains(w.progress[ledger].JoiningShards, shard) }
+	w.firstSets[shard] = max(w.firstSets[shard], findFirstSettlingSet(sets, w.network.ReplicaQuorum(), getDurableBatch, isJoining))
 	for index := w.firstSets[shard]; index < len(sets); index++ {
 		batches := make([]uint64, 0, 8)
 		for _, host := range w.hosts[shard] {
 			// A host of no known placement has its shard from an amendment that this node has yet to receive.
 			isOfLaterPlacement := index == len(sets)-1 && !slices.ContainsFunc(sets, func(set replicaSet) bool { return slices.Contains(set.hosts, host) })
-			if progress := w.progress[host]; progress != nil && (slices.Contains(sets[index].hosts, host) || isOfLaterPlacement) {
+			progress := w.progress[host]
+			// A host that has fenced the last set does so for such an amendment too.
+			isFenced := progress != nil && index < len(sets)-1 && GetPlacementIndex(progress.Fences, shard) > sets[index].placementIndex
+			if progress != nil && !isFenced && (slices.Contains(sets[index].hosts, host) || isOfLaterPlacement) {
 				batches = append(batches, progress.DurableBatch)
 			}
 		}

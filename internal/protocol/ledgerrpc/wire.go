@@ -71,6 +71,12 @@ type Progress struct {
 	// The receiver therefore needs no amendment to interpret it.
 	IsReassigned bool
 	Shards       []int
+	// The remaining fields need IsReassigned, and do not reach a peer of node protocol 3.
+
+	// JoiningShards lists the shards for which an earlier placement may settle a batch that the node lacks.
+	JoiningShards []int
+	// Fences is nil or holds, by shard, the index of the first placement for which DurableBatch counts.
+	Fences []int
 }
 
 // Message returns p as a message.
@@ -80,7 +86,11 @@ func (p Progress) Message() node.Message {
 	if payload = codec.AppendBool(payload, p.Subscribed); p.IsReassigned {
 		payload = appendIDs(payload, p.Shards)
 	}
-	return node.Message{Kind: KindProgress, Payload: payload}
+	baseBytes := len(payload)
+	if p.IsReassigned && len(p.JoiningShards)+len(p.Fences) > 0 {
+		payload = AppendPlacementIndexes(appendIDs(payload, p.JoiningShards), p.Fences)
+	}
+	return node.Message{Kind: KindProgress, Payload: payload, ExtensionBytes: uint16(len(payload) - baseBytes)}
 }
 
 // DecodeProgress decodes the payload of a KindProgress message.
@@ -89,6 +99,12 @@ func DecodeProgress(payload []byte) (Progress, error) {
 	progress := Progress{Incarnation: decoder.Uint64(), DurableBatch: decoder.Uvarint(), CertifiedBatch: decoder.Uvarint(), Subscribed: decoder.Bool()}
 	if progress.IsReassigned = decoder.Remaining() > 0; progress.IsReassigned {
 		progress.Shards = readIDs[int](decoder, math.MaxUint16)
+	}
+	if decoder.Remaining() > 0 {
+		progress.JoiningShards, progress.Fences = readIDs[int](decoder, math.MaxUint16), ReadPlacementIndexes(decoder)
+		if len(progress.JoiningShards)+len(progress.Fences) == 0 {
+			decoder.Failf("joining shards and fences are empty, expected them to be omitted")
+		}
 	}
 	return progress, decoder.Finish()
 }

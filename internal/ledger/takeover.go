@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// joiningName is an empty file in the directory of a group that has yet to take over. Release 0.4.0 did not write it,
+// so a group that it filled beyond the effective batch has taken over.
+const joiningName = "joining"
+
+// joiningWarningIntervals is the number of batch intervals after which a ready group reports the hosts that it awaits.
+const joiningWarningIntervals = 50
+
+// joiningState is that of a group in step 1 of ledgerrpc.Takeover.
+type joiningState struct {
+	// finalBatch is 0 until the earlier placements are fenced, and then an upper bound of the batches that they can settle.
+	finalBatch uint64
+	// blockedCount is the number of batch intervals in which the group was ready and finalBatch unknown.
+	blockedCount int
+	isRemoving   bool
+}
+
+func (g *group) getFirstBatch() uint64 {
+	return g.network.ListPlacements()[g.assignment.PlacementIndex].FirstBatch
+}
+
+// precedesRecovery reports whether a disaster recovery follows the group's placement. Its old hosts may be lost, so they are not awaited.
+func (g *group) precedesRecovery() bool {
+	return slices.ContainsFunc(g.network.ListRecoveries(), func(recovery protocol.Recovery) bool { return recovery.ResumeBatch >= g.getFirstBatch() })
+}
+
+// loadJoiningState must precede the first append to the log.
+func (g *group) loadJoiningState() error {
+	if g.assignment.PlacementIndex == 0 || g.precedesRecovery() {
+		return nil
+	}
+	names, err := g.directory.List()
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(names, joiningName) {
+		if g.history.LastBatch() >= g.getFirstBatch() {
+			return nil
+		}
+		if err := storage.WriteFile(g.directory, joiningName); err != nil {
+			return err
+		}
+	}
+	g.joining = &joiningState{}
+	return nil
+}
+
+// finishJoining clears g.joining once that is durable. The caller repeats it until then.
+func (g *group) finishJoining() {
+	g.joining.isRemoving = true
+	var err error
+	g.fileQueue.Run(func() {
+		if err = g.directory.Remove(joiningName); err == nil || errors.Is(err, fs.ErrNotExist) {
+			err = g.directory.Sync()
+		}
+	}, func() {
+		if g.joining.isRemoving = false; err != nil {
+			g.environment.Logger().Warn("cannot remove a file", "name", joiningName, "error", err)
+			return
+		}
+		g.environment.Logger().Info("took over shards", "shards", g.getShards(), "batch", g.joining.finalBatch)
+		g.joining = nil
+	})
+}
+
+func (r *replicaSet) listJoiningShards() (shards []int) {
+	for _, g := range r.groups {
+		if g.joining != nil {
+			shards = append(shards, g.getShards()...)
+		}
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
+func (r *replicaSet) buildTakeover() *ledgerrpc.Takeover {
+	shardCount := r.network.Parameters.ShardCount
+	built := &ledgerrpc.Takeover{
+		DurableBatch: r.announcedBatch, CertifiedBatch: r.peers.CertifiedBatch(), JoiningShards: r.listJoiningShards(),
+		// A shard that the node does not host needs no stored fence.
+		Fences: slices.Repeat([]int{len(r.placements) - 1}, shardCount), TakenOverIndexes: make([]int, shardCount),
+	}
+	for _, g := range r.groups {
+		if g.isAnnounced && g.findUnreadyReason() == "" {
+			built.ReadyShards = append(built.ReadyShards, g.listAnnouncedShards()...)
+		}
+		for _, shard := range g.getShards() {
+			if built.Fences[shard] = ledgerrpc.GetPlacementIndex(r.fences.indexes, shard); g.joining == nil {
+				built.TakenOverIndexes[shard] = max(built.TakenOverIndexes[shard], g.assignment.PlacementIndex)
+			}
+		}
+	}
+	slices.Sort(built.ReadyShards)
+	built.ReadyShards = slices.Compact(built.ReadyShards)
+	return built
+}
+
+// advanceJoins performs step 3 of ledgerrpc.Takeover, and returns the hosts whose answers it awaits.
+func (r *replicaSet) advanceJoins() (awaitedHosts []int) {
+	for _, g := range r.groups {
+		if g.joining == nil || g.joining.isRemoving || r.peers.CertifiedBatch() < g.getFirstBatch() {
+			continue
+		}
+		if g.precedesRecovery() {
+			g.joining.finalBatch = g.getFirstBatch()
+		} else if g.joining.finalBatch == 0 {
+			awaitedHosts = append(awaitedHosts, r.updateFinalBatch(g)...)
+		}
+		if g.joining.finalBatch != 0 && g.pipeline.DurableBatch() >= g.joining.finalBatch {
+			g.finishJoining()
+		}
+	}
+	return awaitedHosts
+}
+
+// updateFinalBatch sets the finalBatch of g if the earlier placements of all of its shards are fenced. Otherwise it returns their possible hosts.
+func (r *replicaSet) updateFinalBatch(g *group) (awaitedHosts []int) {
+	possibleHosts := ledgerrpc.ListPossibleHosts(r.network)
+	var unfencedHosts []int
+	for _, shard := range g.getShards() {
+		if hosts := r.listUnfencedHosts(shard, g.assignment.PlacementIndex, possibleHosts[shard]); hosts != nil {
+			unfencedHosts, awaitedHosts = append(unfencedHosts, hosts...), append(awaitedHosts, possibleHosts[shard]...)
+		}
+	}
+	if unfencedHosts == nil {
+		g.joining.finalBatch = r.peers.CertifiedBatch()
+		for _, answer := range r.handovers {
+			if answer.Takeover != nil {
+				g.joining.finalBatch = max(g.joining.finalBatch, answer.Takeover.CertifiedBatch)
+			}
+		}
+	} else if g.findUnreadyReason() == "" {
+		if g.joining.blockedCount++; g.joining.blockedCount == joiningWarningIntervals {
+			slices.Sort(unfencedHosts)
+			r.environment.Logger().Warn("the takeover waits for old hosts: start them and a majority of the new hosts, or revoke them",
+				"shards", g.getShards(), "old_hosts", slices.Compact(unfencedHosts))
+		}
+	}
+	return awaitedHosts
+}
+
+// listUnfencedHosts returns the hosts that can still settle a batch of shard as the majority of a placement before placementIndex.
+func (r *replicaSet) listUnfencedHosts(shard, placementIndex int, possibleHosts []int) (unfencedHosts []int) {
+	firstIndex := 0
+	for _, host := range possibleHosts {
+		if answer, hasAnswered := r.handovers[host]; answer.Takeover != nil {
+			firstIndex = max(firstIndex, ledgerrpc.GetPlacementIndex(answer.Takeover.TakenOverIndexes, shard))
+		} else if hasAnswered && r.isRecent(answer) {
+			return nil // The host runs release 0.4.0 or earlier, which neither fences nor awaits a takeover.
+		}
+	}
+	revokedHosts := r.network.PlacementAt(r.peers.SettledBatch()).RevokedLedgers
+	for index := firstIndex; index < placementIndex; index++ {
+		hosts := slices.DeleteFunc(slices.Clone(r.placements[index].Hosts[shard]), func(host int) bool {
+			takeover := r.handovers[host].Takeover
+			return slices.Contains(revokedHosts, host) || takeover != nil && ledgerrpc.GetPlacementIndex(takeover.Fences, shard) > index
+		})
+		if len(hosts) >= r.network.ReplicaQuorum() {
+			unfencedHosts = append(unfencedHosts, hosts...)
+		}
+	}
+	return unfencedHosts
+}
