@@ -45,10 +45,10 @@ func decodeProgress(data []byte) (progress, error) {
 	return decoded, decoder.Finish()
 }
 
-// readProgress returns zero if the record is missing or corrupt.
+// readProgress returns zero if the record is missing or fails its checksum.
 func readProgress(files storage.FS) (progress, error) {
 	content, err := storage.ReadFile(files, progressFileName)
-	if storage.IsUnavailable(err) {
+	if storage.IsUnavailable(err) || storage.IsUnreadable(err) {
 		return progress{}, err
 	}
 	if stored, err := decodeProgress(content); err == nil {

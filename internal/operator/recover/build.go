@@ -62,38 +62,57 @@ type Report struct {
 
 // BuildPlan returns an unsigned plan, and writes the files that accompany it to output. Equal requests give equal plans.
 func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report, error) {
-	results := &resultReader{network: request.Network}
-	defer func() { _ = closeLogs(results.logs) }()
-	builder := planBuilder{Request: request, results: results, output: output}
+	builder := planBuilder{Request: request, results: &resultReader{network: request.Network}, output: output}
+	defer func() { _ = closeLogs(builder.results.logs) }()
 	builder.Plan = &Plan{Version: planVersion, NetworkID: request.Network.ID, MayLoseSettled: request.Loss == LostEverything}
-	err := request.openSources(results)
-	if err == nil {
-		builder.archivedAmendments, builder.FinalizedBatch = results.inputs.snapshotAmendments, results.inputs.finalizedBatch
-		err = builder.collectResults(ctx)
+	builder.Sources = nil
+	var guards []*readGuard
+	for _, source := range request.Sources {
+		guarded, guard := guardSource(source)
+		builder.Sources, guards = append(builder.Sources, guarded), append(guards, guard)
 	}
-	if err == nil {
-		err = builder.checkEarlierRecovery()
+	err := builder.buildPlan(ctx, request.Sources)
+	for _, guard := range guards {
+		err = cmp.Or(guard.getError(), err)
 	}
 	if storage.IsUnavailable(err) {
-		return nil, fmt.Errorf("a source is unreadable and may hold later batches; repeat this command, or omit the source if it is lost: %w", err)
+		return nil, fmt.Errorf("a source is unreadable and may hold later batches or amendments: %w. %s", err, unreadableSourceAdvice)
 	} else if err != nil {
 		return nil, err
 	}
-	if err := builder.checkLoss(); err != nil {
-		return nil, err
-	}
-	builder.Plan.DiscardedLogs = builder.listDiscardedLogs()
-	if request.Loss != LostLedger {
-		if err := builder.planRestart(); err != nil {
-			return nil, err
-		}
-	}
-	builder.Plan.Amendments = slices.Clone(request.Network.LiveAmendments())
 	return &builder.Report, request.Network.CheckSupported(math.MaxUint64)
 }
 
+const unreadableSourceAdvice = "Repeat this command once it is readable. If the errors last, omit the source, " +
+	"or use --lost everything with a copy that has zeros for the unreadable sectors"
+
+// buildPlan takes b.Sources without their guards.
+func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
+	if err := b.openSources(b.results, unguarded); err != nil {
+		return err
+	}
+	b.archivedAmendments, b.FinalizedBatch = b.results.inputs.snapshotAmendments, b.results.inputs.finalizedBatch
+	if err := b.collectResults(ctx); err != nil {
+		return err
+	}
+	if err := b.checkEarlierRecovery(); err != nil {
+		return err
+	}
+	if err := b.checkLoss(); err != nil {
+		return err
+	}
+	b.Plan.DiscardedLogs = b.listDiscardedLogs()
+	if b.Loss != LostLedger {
+		if err := b.planRestart(); err != nil {
+			return err
+		}
+	}
+	b.Plan.Amendments = slices.Clone(b.Network.LiveAmendments())
+	return nil
+}
+
 // openSources makes r.Network adopt every amendment before any result is applied, because results depend on the rules.
-func (r *Request) openSources(results *resultReader) (err error) {
+func (r *Request) openSources(results *resultReader, unguarded []Source) (err error) {
 	inputStores := slices.Clone(r.Stores)
 	for _, source := range r.Sources {
 		spool, err := inputarchive.OpenSpoolStore(source.Node, source.FS)
@@ -117,9 +136,7 @@ func (r *Request) openSources(results *resultReader) (err error) {
 		case node.RoleMatcher:
 			results.directories.addDirectory(r.Genesis, source)
 		case node.RoleLedger:
-			var logs []*ledgerLog
-			logs, err = openLogs(r.Network, source, results.archive)
-			results.logs = append(results.logs, logs...)
+			err = results.addLogs(unguarded[i])
 		default:
 		}
 	}
@@ -261,17 +278,12 @@ func (b *planBuilder) findHighestSeenBatch() uint64 {
 // accept that, or although a log with read errors may hold it.
 func (b *planBuilder) checkLoss() error {
 	err := b.checkSourcesComplete()
-	if err == nil {
-		return nil
+	if readErr := b.results.findReadError(); readErr != nil && err != nil {
+		return fmt.Errorf("the sources end at batch %d, but %w, and %s. %s", b.Plan.LastBatch, err, readErr.Error(), unreadableSourceAdvice)
+	} else if readErr != nil && b.MissingBatch != 0 {
+		return fmt.Errorf("no source has batch %d, but %s. %s", b.MissingBatch, readErr.Error(), unreadableSourceAdvice)
 	}
-	for _, log := range b.results.logs {
-		if log.NeedsRescan() {
-			return fmt.Errorf("the sources end at batch %d, but %w, and the log of %s has read errors and may hold later batches. "+
-				"Repeat this command once it is readable. If the errors last, omit the directory, "+
-				"or use --lost everything with a copy that has zeros for the unreadable sectors", b.Plan.LastBatch, err, log.node)
-		}
-	}
-	if b.Loss == LostEverything {
+	if err == nil || b.Loss == LostEverything {
 		return nil
 	}
 	return fmt.Errorf("the sources end at batch %d, but %w. Add sources, or accept the loss with --lost everything. The next batch is unavailable: %w",

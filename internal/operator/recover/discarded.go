@@ -1,6 +1,7 @@
 package recover
 
 import (
+	"cmp"
 	"fmt"
 
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
@@ -65,7 +66,7 @@ func (b *planBuilder) checkEarlierRecovery() error {
 	for i := 0; i < len(b.results.logs) && err == nil; i++ {
 		log := b.results.logs[i]
 		if err = log.checkVoidRecords(b.Network, lastBatch, b.Loss == LostEverything); err != nil {
-			err = fmt.Errorf("%s: %w", log.node, err)
+			err = cmp.Or(log.guard.getError(), fmt.Errorf("%s: %w", log.node, err))
 		}
 	}
 	if err == nil || storage.IsUnavailable(err) {

@@ -44,6 +44,18 @@ type Installation struct {
 // Install verifies the plan, and writes the node's part of it. It writes nothing if the node's files or
 // stores contradict the plan. It may be repeated after an error.
 func (i *Installation) Install(ctx context.Context) error {
+	target := i.Target
+	var guard *readGuard
+	i.Target, guard = guardSource(target)
+	err := i.installPlan(ctx)
+	if i.Target = target; guard.getError() != nil {
+		return fmt.Errorf("%w. Repeat this command once it is readable. If the errors last, "+
+			"install on a copy that has zeros for the unreadable sectors, or move the directory away", guard.getError())
+	}
+	return err
+}
+
+func (i *Installation) installPlan(ctx context.Context) error {
 	err := i.Plan.Validate(i.Network)
 	if err == nil {
 		err = i.Plan.verifySignatures(i.Network)

@@ -190,7 +190,7 @@ func TestInstallChangesNothingInAnUnreadableLog(t *testing.T) {
 		stored, readErr := governance.ReadStored(disk.Root())
 		require.NoError(t, readErr)
 		require.Empty(t, stored, "a refusal stores nothing: %v", err)
-		require.ErrorContains(t, err, "the log has read errors")
+		require.ErrorContains(t, err, "has read errors")
 
 		disk.UnreadablePrefix = ""
 		require.NoError(t, c.installPlan(plan, id, disk.Root()))

@@ -27,6 +27,8 @@ type ledgerLog struct {
 	node      node.ID
 	directory storage.FS
 	shards    []int
+	// guard is shared by the logs of one data directory. Only the planner sets it.
+	guard *readGuard
 }
 
 // openLogs also returns the logs that it opened before an error. archive may be nil.

@@ -1,6 +1,7 @@
 package recover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,6 +24,28 @@ type resultReader struct {
 	archivedBatch uint64
 	directories   directoryReplays
 	inputs        archiveReplay
+}
+
+// addLogs opens the logs of source. Their read errors fail a plan only if the other sources do not make up for them.
+func (r *resultReader) addLogs(source Source) error {
+	guard := &readGuard{node: source.Node, passesEIO: true}
+	logs, err := openLogs(r.network, Source{source.Node, guard.wrapFS(source.FS)}, r.archive)
+	for _, log := range logs {
+		log.guard, r.logs = guard, append(r.logs, log)
+	}
+	return err
+}
+
+// findReadError returns nil unless a log may hold a batch that could not be read.
+func (r *resultReader) findReadError() error {
+	for _, log := range r.logs {
+		if err := log.guard.getError(); err != nil {
+			return err
+		} else if log.NeedsRescan() {
+			return fmt.Errorf("the log of %s has read errors", log.node)
+		}
+	}
+	return nil
 }
 
 // readResult returns every shard's slice, without signatures if the batch was recomputed. The error
@@ -72,15 +95,18 @@ func (r *resultReader) searchDigest(batch uint64, storeFinders ...digestFinder) 
 }
 
 func (r *resultReader) findLoggedDigest(batch uint64) (protocol.Hash, error) {
+	var readErr error
 	for _, log := range r.logs {
 		entry, err := log.Read(batch)
 		if storage.IsUnavailable(err) {
 			return protocol.Hash{}, err
+		} else if storage.IsUnreadable(err) {
+			readErr = cmp.Or(readErr, log.guard.getError())
 		} else if err == nil && entry.Certificate.Verify(r.network) == nil {
 			return entry.Certificate.Header.Digest(r.network), nil
 		}
 	}
-	return protocol.Hash{}, nil
+	return protocol.Hash{}, readErr
 }
 
 func (r *resultReader) findArchivedDigest(batch uint64) (protocol.Hash, error) {
@@ -179,7 +205,8 @@ func (r *resultReader) checkLogsEndAt(lastBatch uint64) error {
 
 // isReplicaEndingAt reports whether the logs show that host has stored no batch of shard after lastBatch.
 func (r *resultReader) isReplicaEndingAt(host node.ID, shard int, lastBatch uint64) (isEnding bool) {
-	// A later log of one directory has replaced an earlier one.
+	// A later log of one directory has replaced an earlier one. The host has several directories while a replacement of its key is pending.
+	currentLogs := map[*readGuard]*ledgerLog{}
 	for _, log := range r.logs {
 		if log.node != host || !slices.Contains(log.shards, shard) {
 			continue
@@ -189,8 +216,14 @@ func (r *resultReader) isReplicaEndingAt(host node.ID, shard int, lastBatch uint
 				return false
 			}
 		}
-		// A log that ends much earlier is stale, so what it lacks proves nothing. One with read errors may end later than it seems.
-		isEnding = !log.NeedsRescan() && (log.LastBatch() >= r.network.ComputeProvenSettledBatch(lastBatch) || ledger.IsHandedOver(log.directory))
+		currentLogs[log.guard] = log
+	}
+	for _, log := range currentLogs {
+		// A log with read errors may end later than it seems. One that ends much earlier is stale, so what it lacks proves nothing.
+		if log.NeedsRescan() {
+			return false
+		}
+		isEnding = isEnding || log.LastBatch() >= r.network.ComputeProvenSettledBatch(lastBatch) || ledger.IsHandedOver(log.directory)
 	}
 	return isEnding
 }
