@@ -163,7 +163,14 @@ func printPlan(network *protocol.Network, plan *disaster.Plan) {
 			}
 		}
 	}
+	printReplacedKeys(network, plan)
 	fmt.Fprintf(&stdout, "Plan digest: %s\nMissing signatures: %d\n", plan.ComputeDigest(network), plan.CountMissingSignatures(network))
+}
+
+func printReplacedKeys(network *protocol.Network, plan *disaster.Plan) {
+	for _, line := range plan.DescribeReplacedKeys(network) {
+		fmt.Fprintln(&stdout, "Replaced keys: "+line)
+	}
 }
 
 func readPlan(directory string, network *protocol.Network) (*disaster.Plan, error) {
@@ -249,6 +256,7 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
+	printReplacedKeys(network, installation.Plan)
 	if err := installation.Install(ctx); err != nil {
 		return fmt.Errorf("install on %s: %w", id, err)
 	}

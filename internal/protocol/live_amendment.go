@@ -105,6 +105,11 @@ func (a *LiveAmendment) VerifyConfirmations(network *Network) error {
 	return network.VerifySignatures(a.KeyBatch, a.ConfirmationDigest(network), a.Confirmations...)
 }
 
+// VerifyConfirmed returns an error unless a has the signatures and the confirmations that a node needs to adopt it.
+func (a *LiveAmendment) VerifyConfirmed(network *Network) error {
+	return errors.Join(network.VerifyQuorum(a.KeyBatch, a.Digest(network), a.Signatures), a.VerifyConfirmations(network))
+}
+
 // GetMinEffectiveBatch returns the lowest effective batch of a live amendment in a block that
 // follows the cut of cutBatch. No matcher can report the cut before that batch until a later
 // batch than the block's is settled, so the block is final before the amendment matters.

@@ -96,8 +96,7 @@ func (n *Network) LiveAmendments() []LiveAmendment { return n.schedule.Load().am
 // It accepts an amendment that n already has, and one that this release cannot apply: see CheckSupported.
 func (n *Network) Adopt(amendment *LiveAmendment) error {
 	if int(amendment.Sequence) > len(n.LiveAmendments()) {
-		err := errors.Join(n.VerifyQuorum(amendment.KeyBatch, amendment.Digest(n), amendment.Signatures), amendment.VerifyConfirmations(n))
-		if err != nil {
+		if err := amendment.VerifyConfirmed(n); err != nil {
 			return fmt.Errorf("live amendment %d: %w", amendment.Sequence, err)
 		}
 	}

@@ -19,6 +19,8 @@ type uploader struct {
 	archivedBatches map[int]uint64
 	// lastShardIndex makes the shards alternate, so that one that fails blocks no other.
 	lastShardIndex int
+	// amendmentCount is the number of live amendments that this process has found in the store or uploaded.
+	amendmentCount int
 }
 
 // computeDelayBatches spreads the shards' uploads over half a segment. A later replica acts
@@ -29,7 +31,7 @@ func (u *uploader) computeDelayBatches(shard int) uint64 {
 }
 
 func (u *uploader) startUpload() {
-	if !u.worker.IsAvailable() {
+	if !u.worker.IsAvailable() || u.startAmendmentUpload() {
 		return
 	}
 	for range u.progress.Shards {

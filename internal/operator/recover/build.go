@@ -108,7 +108,7 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 		}
 	}
 	b.Plan.Amendments = slices.Clone(b.Network.LiveAmendments())
-	return nil
+	return b.restoreSignatures()
 }
 
 // openSources makes r.Network adopt every amendment before any result is applied, because results depend on the rules.
@@ -217,6 +217,10 @@ func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch ui
 			}
 			if err := b.writeRecomputed(entry); err != nil {
 				return err
+			}
+			// An empty ledger node that prunes starts with the segment of baseBatch.
+			if lastBatch < baseBatch && len(listReplacedMatchers(b.Network, batch)) > 0 {
+				b.Plan.LastOptionalBatch = batch
 			}
 		}
 	}

@@ -44,11 +44,12 @@ type Installation struct {
 // Install verifies the plan, and writes the node's part of it. It writes nothing if the node's files or
 // stores contradict the plan. It may be repeated after an error.
 func (i *Installation) Install(ctx context.Context) error {
-	target := i.Target
+	target, plan := i.Target, i.Plan
+	i.Plan = plan.selectCertifiedResults(i.Network)
 	var guard *readGuard
 	i.Target, guard = guardSource(target)
 	err := i.installPlan(ctx)
-	if i.Target = target; guard.getError() != nil {
+	if i.Target, i.Plan = target, plan; guard.getError() != nil {
 		return fmt.Errorf("%w. Repeat this command once it is readable. If the errors last, "+
 			"install on a copy that has zeros for the unreadable sectors, or move the directory away", guard.getError())
 	}

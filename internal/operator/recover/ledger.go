@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
 
@@ -191,7 +192,7 @@ func (i *ledgerInstaller) fillGaps(ctx context.Context, log *ledgerLog) error {
 		}
 		for batch := gap.FirstBatch; batch <= lastBatch && ctx.Err() == nil; batch++ {
 			entry, err := i.readEntry(batch, log.shards)
-			if err != nil {
+			if storage.IsUnavailable(err) || (err != nil && !i.isInLostSegment(batch, err)) {
 				return err
 			} else if entry == nil {
 				i.MissingBatch = batch
@@ -204,6 +205,11 @@ func (i *ledgerInstaller) fillGaps(ctx context.Context, log *ledgerLog) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// isInLostSegment reports whether readErr says that no store has batch, and the plan has omitted its result.
+func (i *ledgerInstaller) isInLostSegment(batch uint64, readErr error) bool {
+	return batch <= i.Plan.LastOptionalBatch && errors.Is(readErr, fs.ErrNotExist)
 }
 
 // repairRecords replaces each damaged record of a recomputed batch.

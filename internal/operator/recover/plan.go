@@ -46,6 +46,9 @@ type Plan struct {
 	Amendments []protocol.LiveAmendment `json:"amendments"`
 	// Results holds the recomputed batches, in increasing order.
 	Results []protocol.ResultCertificate `json:"results"`
+	// LastOptionalBatch is the last of Results that only restores a lost segment of the archive and that some replaced matcher key
+	// would have to sign. Install omits the results up to it that lack signatures, so that no recovery depends on such keys.
+	LastOptionalBatch uint64 `json:"last_optional_batch,omitempty"`
 	// Snapshot is nil if the matchers keep their disks.
 	Snapshot *SignedManifest `json:"snapshot,omitempty"`
 	// MayLoseSettled is set for LostEverything. DiscardedLogs holds the last batch of each ledger node that the planner has read
@@ -72,22 +75,27 @@ type statement struct {
 	digest        protocol.Hash
 	signatures    *protocol.Signatures
 	requiredCount int
+	// isOptional is set for a result up to Plan.LastOptionalBatch.
+	isOptional, isAmendment bool
 }
 
 func (p *Plan) listStatements(network *protocol.Network) (statements []statement) {
 	for i := range p.Amendments {
 		a, description := &p.Amendments[i], fmt.Sprint("live amendment ", p.Amendments[i].Sequence)
 		statements = append(statements,
-			statement{description, a.KeyBatch, a.Digest(network), &a.Signatures, network.Quorum()},
-			statement{"the confirmation of " + description, a.KeyBatch, a.ConfirmationDigest(network), &a.Confirmations, network.MaxFaulty() + 1})
+			statement{description, a.KeyBatch, a.Digest(network), &a.Signatures, network.Quorum(), false, true},
+			statement{"the confirmation of " + description, a.KeyBatch, a.ConfirmationDigest(network), &a.Confirmations, network.MaxFaulty() + 1, false, true})
 	}
 	if p.Snapshot != nil {
 		digest := network.Digest(protocol.DomainSnapshot, p.Snapshot.Manifest)
-		statements = append(statements, statement{"the snapshot", p.GetResumeBatch() - 1, digest, &p.Snapshot.Signatures, network.Quorum()})
+		statements = append(statements, statement{"the snapshot", p.GetResumeBatch() - 1, digest, &p.Snapshot.Signatures, network.Quorum(), false, false})
 	}
 	for i := range p.Results {
 		header := &p.Results[i].Header
-		statements = append(statements, statement{fmt.Sprint("the result of batch ", header.Batch), header.Batch, header.Digest(network), &p.Results[i].Signatures, network.Quorum()})
+		statements = append(statements, statement{
+			description: fmt.Sprint("the result of batch ", header.Batch), keyBatch: header.Batch, digest: header.Digest(network),
+			signatures: &p.Results[i].Signatures, requiredCount: network.Quorum(), isOptional: header.Batch <= p.LastOptionalBatch,
+		})
 	}
 	return statements
 }
@@ -139,6 +147,9 @@ func (p *Plan) Validate(network *protocol.Network) error {
 // ComputeDigest identifies all that an operator signs.
 func (p *Plan) ComputeDigest(network *protocol.Network) protocol.Hash {
 	encoded := fmt.Append(nil, p.NetworkID, p.LastBatch)
+	if p.LastOptionalBatch > 0 {
+		encoded = fmt.Appendf(encoded, " optional %d", p.LastOptionalBatch)
+	}
 	for _, statement := range p.listStatements(network) {
 		encoded = append(encoded, statement.digest[:]...)
 	}
@@ -169,7 +180,7 @@ func (p *Plan) Sign(network *protocol.Network, key *signature.PrivateKey) error 
 
 // CountMissingSignatures returns the least number of operators that must still sign.
 func (p *Plan) CountMissingSignatures(network *protocol.Network) (count int) {
-	for _, statement := range p.listStatements(network) {
+	for _, statement := range p.selectCertifiedResults(network).listStatements(network) {
 		count = max(count, statement.requiredCount-len(*statement.signatures))
 	}
 	return count
