@@ -22,3 +22,13 @@ Two designs were considered, and neither was built. Archiving only the snapshots
 Letting the others repair a snapshot that they find in a store fails for a restarted matcher's, which they may have pruned.
 
 **Test.** Expected to fail: `TestSeveralMatchersArchiveAReplacementSnapshot` and `TestArchivedSnapshotOutlastsTheDiskOfOneMatcher`.
+
+## No second snapshot within a stride
+
+A matcher now uploads a snapshot off the stride only to a store that has no earlier one of that stride, or that has this very object, which may need a repair. A restart or one matcher's skip therefore no longer creates an object with one writer while the stores are current.
+
+**Cost.** Up to `snapshot_stride` one-byte reads per store after a restart or a skip. An audit can no longer start at the snapshot of each restart.
+
+**Test.** `TestReplacementSnapshotGoesOnlyToAStoreThatNeedsIt`. `TestArchivedSnapshotOutlastsTheDiskOfOneMatcher` now removes the regular snapshot from the stores, because the restarted matcher writes nothing otherwise.
+
+**Still open.** A store that lacks the regular snapshot at that moment, as after an outage, still gets a replacement from one matcher. The simulator still excuses that, and the two tests of the previous section are still expected to fail.
