@@ -12,3 +12,7 @@ Only the matchers had the missing slices, and they serve a batch only with its c
 **Rejected.** Counting a node as a witness for shards that it does not announce passes the reproduction, but the survey would still wait for an old placement whose takeover only those announcements prove.
 
 **Cost.** None. **Test.** `TestMatchersCertifyTheLedgersResultsAgainDuringTheSurvey`. Both reproductions pass, the one with the full volume in 8 of 8 attempts.
+
+**The fix brought bug 107 back,** as a rerun of that bug's reproductions showed. Restored matchers certified a lagging replica's results again, and sent those certificates. A node with a lost disk took f + 1 of them
+for the network's latest, became a witness, and the matchers forked. During its survey, a matcher now sends only slices that a ledger node requests, and a ledger node does not count such an answer as a confirmation.
+`TestSurveyingMatchersDoNotConfirmARebuiltNode` fails without that.

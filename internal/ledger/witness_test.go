@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -85,4 +86,41 @@ func TestNewHostsBecomeWitnessesWithOneDeadOldHost(t *testing.T) {
 		h.startLedger(index, memoryfs.New())
 	}
 	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+}
+
+func TestSurveyingMatchersDoNotConfirmARebuiltNode(t *testing.T) {
+	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
+	h.settleBatches(3, recoveryTimeout)
+	h.StopNode(node.Ledger(0))
+	h.settleBatches(3, recoveryTimeout)
+	h.stopMatchers()
+	h.StopNode(node.Gateway(0))
+	h.StopNode(node.Ledger(2))
+	h.RunFor(batchInterval)
+	// The sibling's slices are lost at first, so the rebuilt node fetches them from the matchers.
+	fetchEnd := h.Now() + recoveryTimeout/2
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind != ledgerrpc.KindEntry || packet.To != node.Ledger(1) || packet.From.Role != node.RoleLedger {
+			return true
+		}
+		entry, _ := ledgerrpc.DecodeEntry(packet.Payload)
+		return len(entry.Slices) == 0 || h.Now() > fetchEnd
+	}
+	h.startLedger(1, memoryfs.New())
+	h.startLedger(0, h.disks[0])
+	// The restored matchers certify the results of the lagging node again.
+	for index := range h.feeds {
+		h.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core {
+			h.feeds[index] = feed.New(environment, h.Network, index)
+			return feedCore{h.feeds[index]}
+		})
+	}
+	h.RunFor(promptTimeout)
+	for _, entry := range h.Entries[:3] {
+		h.publishBatch(entry)
+	}
+	h.RunFor(recoveryTimeout)
+	require.EqualValues(t, 3, h.getAppliedBatch(1))
+	require.False(t, h.nodes[1].isWitness)
+	require.False(t, h.feeds[0].Survey().IsComplete())
 }

@@ -60,7 +60,7 @@ func (f *fetcher) fetchMissing(batch uint64, assembly *assembly, attempt int) {
 	timeout, isRecent := siblingFetchTimeout, batch >= f.peers.SettledBatch()
 	if isRecent {
 		timeout = MatcherFetchTimeout
-		f.environment.Send(f.chooseMatcher(assembly, attempt), ledgerrpc.Fetch{Batch: batch, Shards: shards}.Message())
+		f.peers.RequestSlices(f.chooseMatcher(assembly, attempt), batch, shards)
 		f.environment.Metrics().AddCounter("ledger_matcher_fetches", 1)
 	}
 	if !isRecent || attempt >= f.network.MaxFaulty() {

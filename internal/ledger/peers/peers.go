@@ -32,6 +32,8 @@ type Set struct {
 	contactedAt map[node.ID]time.Duration
 	// answeredAt holds the time at which each peer last sent its latest certificate, and not that of a requested batch.
 	answeredAt map[node.ID]time.Duration
+	// requestedBatches holds the highest batch whose slices were requested from each matcher.
+	requestedBatches map[node.ID]uint64
 }
 
 // NewSet returns the Set of the ledger node at index, with every peer disconnected.
@@ -39,6 +41,7 @@ func NewSet(environment node.Environment, network *protocol.Network, index int) 
 	return &Set{
 		environment: environment, network: network, index: index, pushMatcher: node.Matcher(0),
 		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{}, answeredAt: map[node.ID]time.Duration{},
+		requestedBatches: map[node.ID]uint64{},
 	}
 }
 
@@ -139,7 +142,9 @@ func (s *Set) AddCertificate(from node.ID, certificate *protocol.ResultCertifica
 			return fmt.Errorf("certificate of batch %d: %w", certificate.Header.Batch, err)
 		}
 	}
-	s.contactedAt[from] = s.environment.Now()
+	if certificate.Header.Batch > s.requestedBatches[from] {
+		s.contactedAt[from] = s.environment.Now()
+	}
 	if isHighest {
 		s.latest = *certificate
 	}
@@ -200,6 +205,13 @@ func (s *Set) IsCurrent(shards []int) bool {
 // RequestCertificate asks peer for its latest certificate.
 func (s *Set) RequestCertificate(peer node.ID) {
 	s.environment.Send(peer, ledgerrpc.Fetch{Batch: s.CertifiedBatch()}.Message())
+}
+
+// RequestSlices asks matcher for the slices of shards in batch. The answer is no contact, because a
+// matcher also sends it while it does not know how far the network is.
+func (s *Set) RequestSlices(matcher node.ID, batch uint64, shards []int) {
+	s.requestedBatches[matcher] = max(s.requestedBatches[matcher], batch)
+	s.environment.Send(matcher, ledgerrpc.Fetch{Batch: batch, Shards: shards}.Message())
 }
 
 // PollCertificates asks enough matchers to include a correct one, and the siblings of

@@ -7,7 +7,9 @@ import (
 )
 
 // RecordPollAnswer records that peer has sent its latest certificate, which AddCertificate has accepted.
-func (s *Set) RecordPollAnswer(peer node.ID) { s.answeredAt[peer] = s.environment.Now() }
+func (s *Set) RecordPollAnswer(peer node.ID) {
+	s.answeredAt[peer], s.contactedAt[peer] = s.environment.Now(), s.environment.Now()
+}
 
 func (s *Set) hasAnsweredPoll(peer node.ID) bool {
 	answeredAt, found := s.answeredAt[peer]

@@ -105,7 +105,7 @@ func (f *Feed) AddCertificate(certificate protocol.ResultCertificate) {
 }
 
 func (f *Feed) sendCertificates(batch uint64) {
-	if f.results[batch] == nil || f.certificates[batch] == nil {
+	if f.results[batch] == nil || f.certificates[batch] == nil || !f.survey.IsComplete() {
 		return
 	}
 	for ledger, progress := range f.progress {
@@ -195,12 +195,17 @@ func (f *Feed) handleProgress(ledger int, progress ledgerrpc.Progress) {
 // Survey returns what the ledger nodes have told this matcher about certified results.
 func (f *Feed) Survey() *Survey { return f.survey }
 
+// serveFetch sends only requested slices during the survey. A ledger node takes any other
+// certificate for the network's latest, which this matcher does not know yet.
 func (f *Feed) serveFetch(ledger int, fetch ledgerrpc.Fetch) {
 	if len(fetch.Shards) == 0 {
 		fetch.Batch = max(fetch.Batch, f.certifiedBatch)
 	}
-	if f.certificates[fetch.Batch] != nil {
-		f.sendEntry(ledger, f.selectCertified(fetch.Batch, fetch.Shards))
+	if f.certificates[fetch.Batch] == nil {
+		return
+	}
+	if entry := f.selectCertified(fetch.Batch, fetch.Shards); len(entry.Slices) > 0 || f.survey.IsComplete() {
+		f.sendEntry(ledger, entry)
 	}
 }
 
