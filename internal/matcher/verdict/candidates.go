@@ -64,7 +64,7 @@ func (s *candidateSorter) listSources() []Source {
 }
 
 // listNonceEntries is listSources for the nonce table. The last of a client's consecutive admitted entries gets its
-// clientID and maxLifetime, so that it outlasts every envelope that the client sealed before.
+// clientID for maxLifetime batches, so that it outlasts every envelope that the client sealed before.
 func (s *candidateSorter) listNonceEntries(cut *Cut, maxLifetime uint16) []nonceEntry {
 	entries := make([]nonceEntry, 0, len(cut.Sources))
 	for i := range s.sorted {
@@ -76,7 +76,7 @@ func (s *candidateSorter) listNonceEntries(cut *Cut, maxLifetime uint16) []nonce
 		isSuperseded := i+1 < len(s.sorted) && s.sorted[i+1].Verdict == protocol.VerdictAdmitted &&
 			s.sorted[i+1].trader == decided.trader && s.sorted[i+1].clientID == decided.clientID
 		if decided.clientID != 0 && decided.Verdict == protocol.VerdictAdmitted && !isSuperseded {
-			entry.clientID, entry.lifetime = decided.clientID, maxLifetime
+			entry.clientID, entry.clientLifetime = decided.clientID, maxLifetime
 		}
 		entries = append(entries, entry)
 	}

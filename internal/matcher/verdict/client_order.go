@@ -33,7 +33,7 @@ func (o *clientOrder) collectHighestNonces(trader protocol.TraderID, minNonce ui
 	for _, run := range slices.Backward(o.table.runs) {
 		start := run.skipEntries(run.findGroupStart(trader), func(e *nonceEntry) bool { return e.compare(trader, minNonce) < 0 })
 		for i := start; i < len(run.entries) && run.entries[i].trader == trader; i++ {
-			if entry := &run.entries[i]; entry.clientID != 0 && run.batch+uint64(entry.lifetime) >= o.batch {
+			if entry := &run.entries[i]; entry.clientID != 0 && run.batch+uint64(entry.clientLifetime) >= o.batch {
 				nonces[entry.clientID] = max(nonces[entry.clientID], entry.nonce)
 			}
 		}

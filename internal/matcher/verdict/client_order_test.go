@@ -90,3 +90,31 @@ func TestNoEnvelopeIsAdmittedAfterALaterOneOfItsClient(t *testing.T) {
 	}
 	require.Greater(t, overtakenCount, 50)
 }
+
+func TestClientIDDoesNotExtendTheUseOfANonce(t *testing.T) {
+	rules4Network := newNetworkWithRules(protocol.Rules4)
+	continuous := verdict.New(rules4Network, protocoltest.NewGenesis())
+	getVerdicts(continuous, newClientEnvelope(1, 7, 11, 2))
+	getVerdicts(continuous)
+	continuous.RecordResult(1, nil)
+	restored, err := verdict.Restore(rules4Network, continuous.RecordResult(2, nil).Append(nil))
+	require.NoError(t, err)
+	for _, state := range []*verdict.State{continuous, restored} {
+		verdicts := getVerdicts(state, newClientEnvelope(1, 7, 10, 6), newClientEnvelope(1, 0, 11, 6))
+		require.Equal(t, newVerdicts(3, protocol.VerdictExpired, protocol.VerdictAdmitted), verdicts)
+	}
+}
+
+// The client IDs vary the order of the three envelope IDs.
+func TestOvertakenCopyDoesNotUseItsNonce(t *testing.T) {
+	for clientID := uint32(1); clientID <= 20; clientID++ {
+		state := newState()
+		getVerdicts(state, newClientEnvelope(1, clientID, 11, 5))
+		overtaken, first, second := newClientEnvelope(1, clientID, 10, 5), newClientEnvelope(1, 100+clientID, 10, 5), newClientEnvelope(1, 0, 10, 5)
+		if first.ID(network).Compare(second.ID(network)) > 0 {
+			first, second = second, first
+		}
+		expected := newVerdicts(2, protocol.VerdictExpired, protocol.VerdictExpired, protocol.VerdictAdmitted, protocol.VerdictNonceReused)
+		require.Equal(t, expected, getVerdicts(state, overtaken, overtaken, first, second), "client ID %d", clientID)
+	}
+}

@@ -134,7 +134,8 @@ func (s *State) decideTraders(candidates []candidate) {
 	quota := traderQuota{cut: cut, hasKeyReserve: rules >= protocol.Rules4}
 	var traderStart int
 	order := clientOrder{table: &s.nonces, batch: s.batch}
-	var first *candidate
+	// first is the first copy of the previous envelope, and claimant that of the last one that was not overtaken.
+	var first, claimant *candidate
 	for i := range candidates {
 		current := &candidates[i]
 		sameTrader := first != nil && first.trader == current.trader
@@ -157,10 +158,12 @@ func (s *State) decideTraders(candidates []candidate) {
 			*cut.getVerdict(current.Source), current.Verdict = earlier, 0
 		case order.isOvertaken(current):
 			cut.getVerdict(current.Source).Code, current.Verdict = protocol.VerdictExpired, 0
-		case nonceUsed || sameNonce:
+			continue
+		case nonceUsed || claimant != nil && claimant.trader == current.trader && claimant.nonce == current.nonce:
 			cut.getVerdict(current.Source).Code, current.Verdict = protocol.VerdictNonceReused, protocol.VerdictNonceReused
 		case !quota.tryAdmit(current, candidates[traderStart:i]):
 			cut.getVerdict(current.Source).Code, current.Verdict = protocol.VerdictOverQuota, protocol.VerdictOverQuota
 		}
+		claimant = current
 	}
 }

@@ -11,9 +11,9 @@ import (
 
 const (
 	idPrefixBytes = len(protocol.EnvelopeIDPrefix{})
-	// maxEntryBytes allows for a trader, a code, a lifetime, a nonce, an ID and a client ID.
-	maxEntryBytes = binary.MaxVarintLen32 + 1 + binary.MaxVarintLen16 + binary.MaxVarintLen64 + codec.HashBytes + 4
-	// hasClientIDFlag is added to the code of a compact entry that ends with a client ID. None does before rules 4.
+	// maxEntryBytes allows for a trader, a code, a lifetime, a nonce, an ID, and a client ID with its lifetime.
+	maxEntryBytes = binary.MaxVarintLen32 + 1 + binary.MaxVarintLen16 + binary.MaxVarintLen64 + codec.HashBytes + 4 + binary.MaxVarintLen16
+	// hasClientIDFlag is added to the code of a compact entry that ends with a client ID and its lifetime. None does before rules 4.
 	hasClientIDFlag = 0x80
 )
 
@@ -38,7 +38,7 @@ func appendCompactRuns(buffer []byte, runs []nonceRun, batch uint64) []byte {
 	runs = slices.DeleteFunc(slices.Clone(runs), func(run nonceRun) bool { return run.batch+uint64(run.maxLifetime) <= batch })
 	buffer = codec.AppendCount(growForRuns(buffer, runs), len(runs))
 	for _, run := range runs {
-		isUnexpired := func(entry *nonceEntry) bool { return run.batch+uint64(entry.lifetime) > batch }
+		isUnexpired := func(entry *nonceEntry) bool { return run.batch+uint64(entry.getRetention()) > batch }
 		entryCount := 0
 		for i := range run.entries {
 			if isUnexpired(&run.entries[i]) {
@@ -65,7 +65,7 @@ func appendCompactEntry(buffer []byte, entry, previous *nonceEntry) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(entry.lifetime))
 	buffer = append(binary.AppendVarint(buffer, int64(entry.nonce-previous.nonce)), entry.id[:idPrefixBytes]...)
 	if entry.clientID != 0 {
-		buffer = binary.BigEndian.AppendUint32(buffer, entry.clientID)
+		buffer = binary.AppendUvarint(binary.BigEndian.AppendUint32(buffer, entry.clientID), uint64(entry.clientLifetime))
 	}
 	return buffer
 }
@@ -96,6 +96,7 @@ func readCompactEntry(decoder *codec.Decoder, previous *nonceEntry) nonceEntry {
 	decoder.Fill(entry.id[:idPrefixBytes])
 	if entry.code&hasClientIDFlag != 0 {
 		entry.code, entry.clientID = entry.code&^hasClientIDFlag, decoder.Uint32()
+		entry.clientLifetime = uint16(decoder.Int(math.MaxUint16))
 	}
 	return entry
 }

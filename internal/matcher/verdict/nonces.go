@@ -15,13 +15,17 @@ import (
 type nonceEntry struct {
 	trader protocol.TraderID
 	code   protocol.VerdictCode
-	// lifetime is the expiry batch minus the batch of the verdict, or MaxExpiryBatches if clientID is set.
+	// lifetime is the expiry batch minus the batch of the verdict.
 	lifetime uint16
 	nonce    uint64
 	id       protocol.Hash
-	// clientID is 0 unless the envelope was admitted, and makes that client's lower nonces expire.
-	clientID uint32
+	// clientID is 0 unless the envelope was admitted, and makes that client's lower nonces expire for clientLifetime batches.
+	clientID       uint32
+	clientLifetime uint16
 }
+
+// getRetention returns the count of batches after that of its verdict in which e has an effect.
+func (e *nonceEntry) getRetention() uint16 { return max(e.lifetime, e.clientLifetime) }
 
 // countIDBytes returns the length of the prefix that distinguishes the IDs of one trader and nonce. From rules 3 it is
 // that of an outcome, which halves the table in a snapshot. Only the trader itself can sign two colliding envelopes.
@@ -178,8 +182,8 @@ func (t *nonceTable) add(batch uint64, entries []nonceEntry) {
 		}
 		for i := range count {
 			entries[i].lifetime = first.lifetime
+			run.maxLifetime = max(run.maxLifetime, entries[i].getRetention())
 		}
-		run.maxLifetime = max(run.maxLifetime, first.lifetime)
 		t.highestNonces[first.trader][1] = max(t.highestNonces[first.trader][1], first.nonce)
 		entries = entries[count:]
 	}
