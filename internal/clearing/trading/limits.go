@@ -11,6 +11,8 @@ import (
 type batchUsage struct {
 	orderSuccessCount, massCloseCount int
 	keyChangeCount, otherCount        int
+	// changingKeys has a bit for the index of each key that has signed a key change.
+	changingKeys uint64
 	// restingAllowance is the number of resting orders that it may still open.
 	restingAllowance int64
 	// movements is nil before the first one.
@@ -32,14 +34,17 @@ func (t *traderRun) startRestingAllowance() {
 
 // admitNonOrderOperation counts an operation of the current trader, and reports whether it is within the batch's limits.
 // Key changes have their own limit, because step 4 validates each key on one core.
-func (t *traderRun) admitNonOrderOperation(kind protocol.OperationKind) bool {
+// From rules 4, the first of each signing key is exempt, so that no other key can use up its revocation.
+func (t *traderRun) admitNonOrderOperation(kind protocol.OperationKind, keyIndex int) bool {
 	switch {
 	case t.step.Version == protocol.Rules1:
 		return true
 	case kind == protocol.OperationAddKey || kind == protocol.OperationRevokeKey,
 		kind == protocol.OperationCancelKeyReplacement && t.step.Version >= protocol.Rules4:
+		isFirstOfKey := t.usage.changingKeys&(1<<keyIndex) == 0
+		t.usage.changingKeys |= 1 << keyIndex
 		t.usage.keyChangeCount++
-		return t.usage.keyChangeCount <= rules.MaxKeyChangesPerBatch
+		return t.usage.keyChangeCount <= rules.MaxKeyChangesPerBatch || isFirstOfKey && t.step.Version >= protocol.Rules4
 	}
 	t.usage.otherCount++
 	return t.usage.otherCount <= rules.BurstRateMultiple*t.step.GetLimit(t.id, protocol.LimitHistoryRate)

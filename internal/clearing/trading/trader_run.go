@@ -128,11 +128,13 @@ func (t *traderRun) applyBody(operations []preparedOperation, envelope *protocol
 
 // checkOtherOperation makes the checks that need only the kind, so that a flood is refused cheaply.
 func (t *traderRun) checkOtherOperation(kind protocol.OperationKind, key protocol.PublicKey) protocol.ResultCode {
-	switch {
-	case kind.IsTrading():
-	case t.trader.Keys[t.trader.FindKey(key)].TradeOnly:
+	if kind.IsTrading() {
+		return protocol.ResultOK
+	}
+	switch keyIndex := t.trader.FindKey(key); {
+	case t.trader.Keys[keyIndex].TradeOnly:
 		return protocol.ResultNotAuthorized
-	case !t.admitNonOrderOperation(kind):
+	case !t.admitNonOrderOperation(kind, keyIndex):
 		return protocol.ResultLimitExceeded
 	}
 	return protocol.ResultOK

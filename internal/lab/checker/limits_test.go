@@ -50,6 +50,25 @@ func TestDebtAboveTwoQuotasThrottlesUntilItIsRepaid(t *testing.T) {
 	require.Empty(t, r.check().Violations)
 }
 
+func TestDebtAbove64RatesThrottlesATraderWithALowQuota(t *testing.T) {
+	const quotaSlots, rate = 16, 2
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.TraderQuotaSlots, genesis.Parameters.RulesVersion = quotaSlots, protocol.Rules4
+	r := newRecorder(t, genesis, 0)
+	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: rate}})
+	addDebt := func(debt int) []protocol.AdmissionUpdate {
+		r.applyOperations(1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCancelOrder}}, rate+debt)...)
+		return r.updates[len(r.updates)-1]
+	}
+	const step = 8
+	for debt := step; debt <= 64*rate; debt += step {
+		require.Empty(t, addDebt(step), "debt %d", debt)
+	}
+	require.Equal(t, []protocol.AdmissionUpdate{{Kind: protocol.AdmissionSetQuota, Trader: 1, QuotaSlots: rate}}, addDebt(1))
+	require.Equal(t, []protocol.AdmissionUpdate{{Kind: protocol.AdmissionSetQuota, Trader: 1, QuotaSlots: quotaSlots}}, addDebt(-1))
+	require.Empty(t, r.check().Violations)
+}
+
 func TestHistoryRateLimitsAndThrottlesATrader(t *testing.T) {
 	r := newRecorderWithRules(t, protocol.Rules3)
 	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: 1}})
@@ -266,5 +285,24 @@ func TestSponsorsOfEmptiedBalancesMatchTheModel(t *testing.T) {
 			r.recordBatch(envelopes)
 		}
 		require.Empty(t, r.check().Violations, "seed %d", seed)
+	}
+}
+
+func TestEachKeyHasOneKeyChangeBeyondTheLimit(t *testing.T) {
+	const exceeded = protocol.ResultLimitExceeded
+	for rules, expected := range map[protocol.RulesVersion]protocol.ResultCode{protocol.Rules3: exceeded, protocol.Rules4: protocol.ResultOK} {
+		r, secondKey := newRecorderWithRules(t, rules), protocoltest.DeriveKey("second", 1).PublicKey()
+		require.Equal(t, []protocol.ResultCode{protocol.ResultOK}, r.applyOperations(1, protocol.Operation{Kind: protocol.OperationAddKey, Key: secondKey}))
+		for range r.network.Parameters.MaxUnsettledBatches {
+			r.recordBatch(nil)
+		}
+		flood := r.sealEnvelope(1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationRevokeKey}}, 65))
+		flood.Key = secondKey
+		revocation := r.sealEnvelope(1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationRevokeKey, Key: secondKey}}, 2))
+		r.recordBatch([]history.Envelope{flood, revocation})
+		envelopes := r.segments[len(r.segments)-1].Envelopes
+		require.Equal(t, []protocol.ResultCode{protocol.ResultUnknownKey, exceeded}, envelopes[0].Results[63:], "rules %d", rules)
+		require.Equal(t, []protocol.ResultCode{expected, exceeded}, envelopes[1].Results, "rules %d", rules)
+		require.Empty(t, r.check().Violations, "rules %d", rules)
 	}
 }

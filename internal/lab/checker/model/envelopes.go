@@ -42,7 +42,7 @@ func (m *Model) applyEnvelopes(t *trader) {
 			switch operation := &operations[index]; {
 			case t.keys[keyIndex].TradeOnly && !operation.Kind.IsTrading():
 				outcome.Results[index] = protocol.ResultNotAuthorized
-			case m.exceedsBatchLimit(t, operation.Kind):
+			case m.exceedsBatchLimit(t, operation.Kind, keyIndex):
 				outcome.Results[index] = protocol.ResultLimitExceeded
 			case operation.Kind >= protocol.OperationCreateAccount:
 				t.registrations = append(t.registrations, registration{*operation, outcome, index})

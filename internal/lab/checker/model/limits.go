@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -77,13 +78,14 @@ func (m *Model) isAtOwnBalanceLimit(t *trader) bool {
 }
 
 // exceedsBatchLimit counts an operation, and reports whether t has sent too many of its class in this batch.
-func (m *Model) exceedsBatchLimit(t *trader, kind protocol.OperationKind) bool {
+func (m *Model) exceedsBatchLimit(t *trader, kind protocol.OperationKind, keyIndex int) bool {
 	if kind.IsTrading() || !m.hasRules2() {
 		return false
 	}
 	if kind == protocol.OperationAddKey || kind == protocol.OperationRevokeKey || (kind == protocol.OperationCancelKeyReplacement && m.hasRules4()) {
-		t.keyChangeCount++
-		return t.keyChangeCount > 64
+		isExempt := m.hasRules4() && !slices.Contains(t.keyChangeSigners, keyIndex)
+		t.keyChangeSigners = append(t.keyChangeSigners, keyIndex)
+		return len(t.keyChangeSigners) > 64 && !isExempt
 	}
 	t.nonOrderCount++
 	return t.nonOrderCount > 4*m.getLimit(t, protocol.LimitHistoryRate)

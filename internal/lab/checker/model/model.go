@@ -81,7 +81,10 @@ type traderBatch struct {
 	// isSerial is set if the trader sends a movement, which reads the balances of another trader.
 	isSerial bool
 
-	massCloseCount, keyChangeCount, nonOrderCount, restingAllowance, sponsoringCreditCount, haltAllCount int
+	// keyChangeSigners has the index of the key that signed each key change.
+	keyChangeSigners []int
+
+	massCloseCount, nonOrderCount, restingAllowance, sponsoringCreditCount, haltAllCount int
 }
 
 // orderChange repeats the order's instrument, so that passing it to its book does not read the order.
