@@ -35,6 +35,8 @@ type Checker struct {
 	pending map[uint64]*observedBatch
 	// lastSettled holds the last batch that each connection saw.
 	lastSettled map[uint32]uint64
+	// clientAdmissions may have entries that are older than max_expiry_batches.
+	clientAdmissions map[clientKey]clientAdmission
 	// nonces is indexed by trader.
 	nonces     []nonceTable
 	unanswered []history.Envelope
@@ -59,13 +61,14 @@ type observedBatch struct {
 // amendment by the time that its effective batch is checked.
 func New(genesis *protocol.Genesis, network *protocol.Network) *Checker {
 	return &Checker{
-		genesis:     genesis,
-		network:     network,
-		model:       model.New(genesis, network),
-		pending:     map[uint64]*observedBatch{},
-		lastSettled: map[uint32]uint64{},
-		forwarded:   map[protocol.EnvelopeIDPrefix]history.Envelope{},
-		firstSeenAt: map[uint64]time.Duration{},
+		genesis:          genesis,
+		network:          network,
+		model:            model.New(genesis, network),
+		pending:          map[uint64]*observedBatch{},
+		lastSettled:      map[uint32]uint64{},
+		clientAdmissions: map[clientKey]clientAdmission{},
+		forwarded:        map[protocol.EnvelopeIDPrefix]history.Envelope{},
+		firstSeenAt:      map[uint64]time.Duration{},
 	}
 }
 

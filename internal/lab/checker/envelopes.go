@@ -175,6 +175,7 @@ func (c *Checker) buildInput(batch *observedBatch) *protocol.BatchInput {
 			c.addEnvelopeViolation(PromiseDefiniteOutcome, batch.envelopes[index], "has the verdict %v, expected %v", verdict, expected[index])
 		}
 	}
+	c.checkClientOrder(batch)
 	markExcused(input, batch)
 	return input
 }

@@ -17,7 +17,7 @@ func ConvertEnvelope(connection uint32, source *clientcore.Envelope, start time.
 	envelope := Envelope{
 		Connection: connection, Trader: source.Trader, Key: source.Key, ID: source.ID, Nonce: source.Nonce,
 		ExpiryBatch: source.ExpiryBatch, SizeClass: source.SizeClass, SlotBytes: source.SlotBytes, CancelOnly: source.CancelOnly,
-		Body: source.Body, Verdict: source.Verdict,
+		ClientID: source.ClientID, Body: source.Body, Verdict: source.Verdict,
 		SealedAt: convertTime(source.SealedAt, start), AcknowledgedAt: convertTime(source.AcknowledgedAt, start),
 		RevealedAt: convertTime(source.RevealedAt, start), FinishedAt: convertTime(source.DoneAt, start),
 	}
@@ -43,6 +43,7 @@ func ConvertUntracked(connection uint32, network *protocol.Network, source *prot
 	return Envelope{
 		Connection: connection, Trader: source.Trader, Key: source.Key, ID: source.ID(network), Nonce: source.Nonce, ExpiryBatch: source.ExpiryBatch,
 		SizeClass: source.SizeClass, SlotBytes: source.SlotBytes, CancelOnly: source.CancelOnly, Behavior: behavior, Disposition: DispositionUntracked,
+		ClientID: source.ClientID,
 	}
 }
 

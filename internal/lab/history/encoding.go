@@ -40,7 +40,7 @@ func appendList[T integer](buffer []byte, values []T) []byte {
 
 // Append appends e to an encoded segment.
 func (e *Envelope) Append(buffer []byte) []byte {
-	buffer = appendIntegers(append(buffer, tagEnvelope), e.Connection, uint32(e.Trader))
+	buffer = appendIntegers(append(buffer, tagEnvelope), e.Connection, uint32(e.Trader), e.ClientID)
 	buffer = append(append(buffer, e.Key[:]...), e.ID[:]...)
 	buffer = appendIntegers(buffer, e.Nonce, e.ExpiryBatch, e.Verdict.Batch, e.Batch)
 	buffer = append(buffer, e.SizeClass, e.SlotBytes, byte(e.Behavior), byte(e.Verdict.Code), byte(e.Disposition), byte(e.Status))
@@ -136,7 +136,7 @@ func readList[T integer](decoder *codec.Decoder, memory *arena[T]) []T {
 func (d *segmentDecoder) readTime() time.Duration { return time.Duration(d.Uvarint()) }
 
 func (d *segmentDecoder) readEnvelope() (e Envelope) {
-	e.Connection, e.Trader = d.Uvarint32(), protocol.TraderID(d.Uvarint32())
+	e.Connection, e.Trader, e.ClientID = d.Uvarint32(), protocol.TraderID(d.Uvarint32()), d.Uvarint32()
 	d.Fill(e.Key[:])
 	d.Fill(e.ID[:])
 	e.Nonce, e.ExpiryBatch, e.Verdict.Batch, e.Batch = d.Uvarint(), d.Uvarint(), d.Uvarint(), d.Uvarint()

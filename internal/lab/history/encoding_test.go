@@ -11,7 +11,7 @@ import (
 
 var sampleSegment = &Segment{
 	Envelopes: []Envelope{{
-		Connection: 1, Trader: 2, Key: protocol.PublicKey{3}, ID: protocol.Hash{4}, Nonce: 5, ExpiryBatch: 6, SizeClass: 7,
+		Connection: 1, Trader: 2, Key: protocol.PublicKey{3}, ID: protocol.Hash{4}, Nonce: 5, ExpiryBatch: 6, SizeClass: 7, ClientID: 16,
 		CancelOnly: true, Behavior: BehaviorBadReveal, Body: []byte{8},
 		Verdict:     protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: 9},
 		Disposition: DispositionRefused, Status: protocol.OutcomeMalformed, Batch: 10,

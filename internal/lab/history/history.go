@@ -79,6 +79,7 @@ type Envelope struct {
 	ID          protocol.Hash
 	Nonce       uint64
 	ExpiryBatch uint64
+	ClientID    uint32
 	SizeClass   uint8
 	// SlotBytes is 0 unless the envelope is escrowed.
 	SlotBytes  uint8
