@@ -21,7 +21,8 @@ type trader struct {
 	model      *workload.Trader
 	connection *connection
 	// forwarder sends the trader's duplicates through a second gateway.
-	forwarder *traderfault.Forwarder
+	forwarder  *traderfault.Forwarder
+	duplicates duplicateOrder
 }
 
 // connection is one SDK client and its traders.
@@ -99,6 +100,7 @@ func (c *connection) sendOperation(arrival workload.Arrival, refusals *refusalBu
 func (c *connection) handleEnvelope(envelope *clientcore.Envelope) {
 	g := c.generator
 	c.applyResults(envelope)
+	c.forwardDeferredDuplicate(envelope)
 	c.intendedTimes = c.intendedTimes[:0]
 	for _, tag := range envelope.Tags {
 		c.intendedTimes = append(c.intendedTimes, time.Duration(tag))

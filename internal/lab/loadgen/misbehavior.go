@@ -48,9 +48,20 @@ func (c *connection) injectFaults(_ int, send, deliver func([]byte)) (onSend, on
 }
 
 func (c *connection) forwardIfDuplicated(envelope *protocol.Envelope, fault traderfault.Fault) {
-	if g := c.generator; fault.Behavior == history.BehaviorDuplicated {
+	g := c.generator
+	if sender := &g.traders[envelope.Trader]; sender.duplicates.observeSubmission(envelope, fault.Behavior == history.BehaviorDuplicated) {
 		g.sealers.Store(envelope.ID(g.options.Network), c.deliver)
-		g.traders[envelope.Trader].forwarder.Forward(envelope)
+		sender.forwarder.Forward(envelope)
+	}
+}
+
+// forwardDeferredDuplicate sends only a copy of the admitted version of finished, which gets its earlier verdict.
+func (c *connection) forwardDeferredDuplicate(finished *clientcore.Envelope) {
+	g := c.generator
+	sender := &g.traders[finished.Trader]
+	duplicate, isDeferred := sender.duplicates.observeFinalStatus(finished.Nonce)
+	if isDeferred && finished.Verdict.Code == protocol.VerdictAdmitted && duplicate.ID(g.options.Network) == finished.ID {
+		sender.forwarder.Forward(&duplicate)
 	}
 }
 
