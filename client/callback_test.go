@@ -40,3 +40,27 @@ func testCallbackWithBacklog(t *testing.T, c *testCluster) {
 		require.NoError(t, err)
 	}
 }
+
+func testDrainAndCloseWithCallbacks(t *testing.T, c *testCluster) {
+	const envelopeCount = 3
+	var sdk *client.Client
+	var drainErrors []error
+	isDrained := make(chan struct{})
+	release := sync.OnceFunc(func() { close(isDrained) })
+	defer release()
+	hasReturned := make(chan struct{}, envelopeCount)
+	sdk = c.dialConfig(t, client.Config{Traders: deriveTraders(1), MaxOperationsPerEnvelope: 1, OnEnvelope: func(*client.Envelope) {
+		<-isDrained
+		drainErrors = append(drainErrors, sdk.Drain(c.ctx))
+		hasReturned <- struct{}{}
+	}})
+	for range envelopeCount {
+		require.NoError(t, sdk.Enqueue(1, 0, client.NewCancelOrder(1)))
+	}
+	require.NoError(t, sdk.Drain(c.ctx))
+	release()
+	<-hasReturned
+	sdk.Close()
+	require.Len(t, drainErrors, envelopeCount)
+	require.NoError(t, drainErrors[0])
+}

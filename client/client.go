@@ -40,7 +40,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 }
 
 // Drain waits until no operation is pending. Call it before Close, so that every admitted envelope
-// is revealed and every outcome is known.
+// is revealed and every outcome is known. A callback may call it, so it does not wait for callbacks: Close does.
 func (c *Client) Drain(ctx context.Context) error { return c.connection.Drain(ctx) }
 
 // Close disconnects and waits for the remaining callbacks, so a callback must not call it. Pending

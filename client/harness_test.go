@@ -37,6 +37,7 @@ func TestEndToEnd(t *testing.T) {
 		"a delayed order does not open after its cancel":    testDelayedOrder,
 		"a stale gateway does not end a wait early":         testWaitThroughStaleGateway,
 		"a stale gateway does not end a history early":      testHistoryThroughStaleGateway,
+		"Close waits for callbacks, which may call Drain":   testDrainAndCloseWithCallbacks,
 		"no operation fails across mode and epoch switches": testModeSwitches,
 	})
 	t.Run("a callback calls the client during a backlog", func(t *testing.T) { testCallbackWithBacklog(t, startCluster(t, executable)) })

@@ -71,7 +71,7 @@ func Dial(ctx context.Context, config clientcore.Config) (*Client, error) {
 }
 
 // Drain waits until no operation is pending. Call it before Close, so that every admitted envelope
-// is revealed and every outcome is known.
+// is revealed and every outcome is known. A callback may call it, so it does not wait for callbacks: Close does.
 func (c *Client) Drain(ctx context.Context) error {
 	var drained chan struct{}
 	c.runLocked(func() {
