@@ -96,8 +96,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	directory, err := storage.OpenDirectory(options.Directory)
-	if err != nil {
+	if err := storage.CreateDirectories(options.Directory, 0o700); err != nil {
 		return err
 	}
 	lock := flock.New(filepath.Join(options.Directory, "lock"))
@@ -105,13 +104,12 @@ func Run(ctx context.Context, options Options) error {
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return errors.Join(fmt.Errorf("cannot lock the state directory %s; another bridge may be using it", options.Directory), err)
 	}
-	opened, err := openJournal(directory, identity{journalVersion, options.Network.ID, options.Trader.ID, options.sessionID().String()})
+	opened, err := options.loadJournal()
 	if err != nil {
 		return fmt.Errorf("state directory %s: %w", options.Directory, err)
 	}
 	b := &bridge{Options: options, journal: opened, startMS: time.Now().UnixMilli(), outboxChanged: make(chan struct{}, 1)}
 	if options.CancelOnDisconnect {
-		opened.watchdog.timeout = diskTimeout
 		b.abandoned.lastID.Store(readState(opened, func(s *state) uint64 { return s.LastID }))
 	}
 	err = b.connectAndServe(ctx, endpoint)
@@ -119,6 +117,24 @@ func Run(ctx context.Context, options Options) error {
 		err = fmt.Errorf("%w; reconcile the session's orders and fills with kiwara statement, and use a new directory", err)
 	}
 	return errors.Join(err, b.checkOrdersClosed(), opened.close())
+}
+
+// loadJournal returns a failed journal under CancelOnDisconnect if the directory can only be read.
+func (o *Options) loadJournal() (opened *journal, err error) {
+	id, watchdog := identity{journalVersion, o.Network.ID, o.Trader.ID, o.sessionID().String()}, &diskWatchdog{}
+	if o.CancelOnDisconnect {
+		watchdog.timeout = diskTimeout
+	}
+	directory, err := runWithTimeout(watchdog, func() (storage.FS, error) { return storage.OpenDirectory(o.Directory) })
+	if err == nil {
+		opened, err = openJournal(directory, id, watchdog)
+	}
+	if err != nil && o.CancelOnDisconnect {
+		if scanned := scanJournal(storage.OpenReadOnlyDirectory(o.Directory), id, err); scanned != nil {
+			return scanned, nil
+		}
+	}
+	return opened, err
 }
 
 func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoint) (err error) {

@@ -29,9 +29,10 @@ type journal struct {
 
 	// logMutex guards log and messagePositions. It is taken before mutex, and held during a sync.
 	logMutex sync.Mutex
-	log      *storage.Log
-	// watchdog runs the calls of log that wait for the disk.
-	watchdog diskWatchdog
+	// log is nil in a result of scanJournal.
+	log *storage.Log
+	// watchdog limits every disk access of log and of the scratch files.
+	watchdog *diskWatchdog
 	// messagePositions locates the entries of the messages since the last reset, from sequence number 1.
 	messagePositions scratchLog
 
@@ -46,17 +47,23 @@ type journal struct {
 	err                       error
 }
 
-// openJournal recovers the state in directory, or starts an empty one. A damaged journal is refused at every start.
-func openJournal(directory storage.FS, id identity) (j *journal, err error) {
-	j = &journal{
-		failed: make(chan struct{}), archiveSpace: &scratchSpace{directory: directory, fileName: "archive.tmp"},
+func newJournal(directory storage.FS, watchdog *diskWatchdog) *journal {
+	return &journal{
+		failed: make(chan struct{}), watchdog: watchdog, archiveSpace: &scratchSpace{directory: directory, fileName: "archive.tmp"},
 		messagePositions: scratchLog{space: &scratchSpace{directory: directory, fileName: "positions.tmp"}},
 	}
+}
+
+// openJournal recovers the state in directory, or starts an empty one. A damaged journal is refused at every start.
+func openJournal(directory storage.FS, id identity, watchdog *diskWatchdog) (j *journal, err error) {
+	directory = timeoutFS{directory, watchdog}
+	j = newJournal(directory, watchdog)
 	options := storage.LogOptions{SegmentBytes: journalSegmentBytes, FillRandom: func(salt []byte) { rand.Read(salt) }, RefuseDamage: true}
 	var firstSegment uint64
 	j.log, err = storage.OpenLog(directory, options, func(position storage.Position, record []byte) error {
 		firstSegment = cmp.Or(firstSegment, position.Segment)
-		return j.replayRecord(position, record, id)
+		err := j.replayRecord(position, record, id)
+		return cmp.Or(err, j.archiveSpace.err, j.messagePositions.space.err)
 	})
 	if err != nil {
 		return nil, err
@@ -72,6 +79,21 @@ func openJournal(directory storage.FS, id identity) (j *journal, err error) {
 		}
 	}
 	return j, nil
+}
+
+// scanJournal recovers the state in directory without a write or a sync, so that its orders can be cancelled.
+// The result has failed with cause, the error of openJournal. It is nil if the journal is unreadable, damaged or empty.
+func scanJournal(directory storage.FS, id identity, cause error) *journal {
+	j := newJournal(directory, &diskWatchdog{})
+	j.archiveSpace.err, j.messagePositions.space.err = cause, cause
+	log, err := storage.ScanLog(directory, storage.LogOptions{}, func(position storage.Position, record []byte) error {
+		return j.replayRecord(position, record, id)
+	})
+	if err != nil || log.Corruption() != nil || j.state == nil {
+		return nil
+	}
+	_ = j.recordError(cause)
+	return j
 }
 
 func (j *journal) replayRecord(position storage.Position, record []byte, id identity) error {
@@ -90,7 +112,7 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 		j.state.apply(&e)
 		j.indexMessage(&e, position)
 	}
-	return cmp.Or(j.archiveSpace.err, j.messagePositions.space.err)
+	return nil
 }
 
 func (j *journal) setState(s *state) {
@@ -194,7 +216,7 @@ func (j *journal) writeEntries(entries []*entry) error {
 	for index, e := range entries {
 		j.indexMessage(e, j.log.Append(records[index]))
 	}
-	return cmp.Or(j.watchdog.runOperation(j.log.Sync), j.messagePositions.space.err)
+	return cmp.Or(j.log.Sync(), j.messagePositions.space.err)
 }
 
 // recordError requires mutex. It returns the error that has failed the journal, if any.
@@ -246,8 +268,8 @@ func (j *journal) resetSession() error {
 	if err := j.recordError(j.writeEntries([]*entry{{Checkpoint: j.state}})); err != nil {
 		return err
 	}
-	err := j.watchdog.runOperation(func() error { return j.log.Prune(start) })
-	if j.watchdog.hasExpired {
+	err := j.log.Prune(start)
+	if j.watchdog.hasExpired.Load() {
 		return j.recordError(err)
 	}
 	return err
@@ -260,8 +282,8 @@ func (j *journal) close() error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	failure := j.err
-	j.err = fs.ErrClosed       // A retry's timer may still commit.
-	if j.watchdog.hasExpired { // The operation still uses log.
+	j.err = fs.ErrClosed // A retry's timer may still commit.
+	if j.log == nil || j.watchdog.hasExpired.Load() {
 		return failure
 	}
 	return errors.Join(failure, j.log.Close())

@@ -22,7 +22,7 @@ func TestRestartAfterAFailedSyncRecoversOnlyDurableEntries(t *testing.T) {
 	})
 	require.ErrorIs(t, h.journal.commit(&entry{NextTargetSequence: 9}), syscall.EIO)
 	h.disk.SetHook(nil)
-	restarted, err := openJournal(h.disk.Root(), testIdentity)
+	restarted, err := openJournal(h.disk.Root(), testIdentity, &diskWatchdog{})
 	require.NoError(t, err)
 	h.crashAndRecover()
 	require.Equal(t, h.journal.state.NextTargetSequence, restarted.state.NextTargetSequence)
@@ -66,7 +66,7 @@ func TestJournalWithoutItsFirstSegmentIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, h.disk.Root().Remove(slices.Min(slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != ".log" }))))
 	for range 2 {
-		_, err = openJournal(h.disk.Root(), testIdentity)
+		_, err = openJournal(h.disk.Root(), testIdentity, &diskWatchdog{})
 		require.ErrorContains(t, err, "starts in segment 2 and has no checkpoint")
 	}
 }

@@ -54,7 +54,7 @@ func newHarness(t *testing.T) *harness {
 func (h *harness) crashAndRecover() {
 	h.disk = h.disk.Crash(rand.New(rand.NewPCG(1, 0)))
 	var err error
-	h.journal, err = openJournal(h.disk.Root(), testIdentity)
+	h.journal, err = openJournal(h.disk.Root(), testIdentity, &diskWatchdog{})
 	require.NoError(h.t, err)
 }
 
@@ -209,7 +209,7 @@ func TestEveryCancelOfAClosedOrderIsAnswered(t *testing.T) {
 }
 
 func TestJournalRefusesAnotherIdentity(t *testing.T) {
-	_, err := openJournal(newHarness(t).disk.Root(), identity{Version: journalVersion, Trader: 2})
+	_, err := openJournal(newHarness(t).disk.Root(), identity{Version: journalVersion, Trader: 2}, &diskWatchdog{})
 	require.ErrorContains(t, err, "Trader:1")
 }
 
