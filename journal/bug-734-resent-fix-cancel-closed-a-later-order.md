@@ -10,3 +10,14 @@ Comparing the cancel's time with the order's arrival was rejected: after a crash
 **Cost.** A new cancel that reuses a cancel's ClOrdID is rejected if it first arrives with PossResend, or with PossDupFlag within 2 minutes of that use.
 
 **Test.** `TestResentCancelDoesNotCloseALaterOrder`.
+
+## A reused or pruned receipt
+
+The receipt no longer showed the earlier order once the cancel's own ClOrdID was reused, or the receipt was pruned.
+
+- **Fix.** A resent cancel that is older than its order's arrival is rejected if it is also older than its receipt, or than the oldest remembered request. So is one with neither a time nor a receipt.
+  The first arrival of a cancel that is resent after a crash, together with its order, meets none of these.
+- **Cost.** Such a cancel is rejected if it is resent a second time. Its first copy has been processed by then.
+- **Still open.** With PossResend and renewed times, a cancel whose receipt was pruned equals a first cancel of the later order, and closes it. Refusing both, as for orders, would refuse every
+  new PossResend cancel in a directory's first 7 days and in every busy session, and leave those orders open. `TestResentCancelWithRenewedTimesIsRefusedAfterItsReceiptIsPruned` is expected to fail.
+- **Tests.** `TestResentCancelIsRefusedAfterItsClOrdIDIsReused`, `TestResentCancelIsRefusedAfterItsReceiptIsPruned`.

@@ -129,15 +129,42 @@ func (t *translator) isResendOf(earlier receipt) bool {
 	return t.isResent() && (t.message.HasFlag(tag.PossResend) || !t.isSentAfter(earlier))
 }
 
-// isResentCancelOfOtherChain reports whether the message may repeat a cancel whose OrigClOrdID now names another chain.
-func (t *translator) isResentCancelOfOtherChain() bool {
+// checkResentCancel fails if the message may repeat a cancel whose OrigClOrdID now names another chain.
+func (t *translator) checkResentCancel() error {
 	if t.message.GetType() != enum.MsgType_ORDER_CANCEL_REQUEST || !t.isResent() {
-		return false
+		return nil
+	}
+	origClOrdID := t.getField(tag.OrigClOrdID)
+	target := t.state.findChain(origClOrdID)
+	if target == nil {
+		return nil
 	}
 	earlier, isReceived := t.state.findReceipt(t.getField(tag.ClOrdID))
-	target := t.state.findChain(t.getField(tag.OrigClOrdID))
-	isAmendment := earlier.Terms == amendmentTerms || earlier.Terms == 0
-	return isReceived && isAmendment && t.isResendOf(earlier) && target != nil && target.OrderID != earlier.OrderID
+	isAmendment, originalMS := earlier.Terms == amendmentTerms || earlier.Terms == 0, t.getOriginalTimeMS()
+	// This alone does not show another order: after a crash both are resent, and the order arrives after the cancel's time.
+	precedesTarget := t.isSentBefore(t.state.findLatestReceipt(origClOrdID))
+	switch {
+	case isReceived && isAmendment && t.isResendOf(earlier) && target.OrderID != earlier.OrderID:
+		return fmt.Errorf("%w by a cancel or replace of another order, so the resent cancel needs a new one", errDuplicateClOrdID)
+	case isReceived && precedesTarget && t.isSentBefore(earlier):
+		return fmt.Errorf("%w by a request from after the resent cancel's time, %s, so the cancel needs a new one", errDuplicateClOrdID, formatTime(originalMS))
+	case t.state.PrunedUntilMS != 0 && originalMS <= t.state.PrunedUntilMS && (precedesTarget || !isReceived && originalMS == 0):
+		return fmt.Errorf("the resent cancel may be that of an earlier order: the bridge stores no request from before %s, and neither "+
+			"OrigSendingTime (122) nor TransactTime (60) is after the arrival of OrigClOrdID (41); send it as a new request", formatTime(t.state.PrunedUntilMS))
+	}
+	return nil
+}
+
+// findLatestReceipt is findReceipt that also covers the orders since the last sequence reset.
+func (s *state) findLatestReceipt(clOrdID string) receipt {
+	if id, isKnown := s.ClOrdIDs[clOrdID]; isKnown {
+		return s.getReceipt(s.Orders[id])
+	}
+	latest, isArchived := s.archive.receipts.findReceipt(clOrdID)
+	if !isArchived {
+		latest, _ = s.findReceipt(clOrdID)
+	}
+	return latest
 }
 
 type termsComparison int
@@ -178,7 +205,7 @@ func (t *translator) compareTerms(earlier receipt) termsComparison {
 func (t *translator) linkReceipt(clOrdID string, current *order) {
 	linked, isReceived := t.state.findReceipt(clOrdID)
 	switch {
-	case t.state.isClOrdIDUsed(clOrdID), current == nil && !isReceived, t.isResentCancelOfOtherChain():
+	case t.state.isClOrdIDUsed(clOrdID), current == nil && !isReceived, t.checkResentCancel() != nil:
 		return
 	case current == nil:
 		linked.IsSuperseded = true

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
@@ -239,4 +240,51 @@ func TestResentCancelDoesNotCloseALaterOrder(t *testing.T) {
 		}
 		require.Len(t, h.receiveMessage(cancel+"43=Y 122="+fixsession.FormatTime(testTime.Add(time.Hour))), 1, "the time shows a new cancel")
 	}
+}
+
+// newHarnessWithReusedClOrdID has the pending order A, which arrived an hour after the cancel B of an earlier order A.
+func newHarnessWithReusedClOrdID(t *testing.T, isPruned bool) *harness {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(newOrderA)
+	h.receiveMessage("35=F 11=B 41=A")
+	h.settleRecords(newOpening(1), newClosure(1, protocol.CloseCancelled))
+	h.takeReports()
+	if isPruned {
+		clear(h.journal.state.Receipts)
+		h.journal.state.PrunedUntilMS = testTime.UnixMilli()
+	}
+	h.resetSessionAt(testTime.Add(time.Hour))
+	require.Len(t, h.receiveMessage(newOrderA), 1)
+	return h
+}
+
+func TestResentCancelIsRefusedAfterItsClOrdIDIsReused(t *testing.T) {
+	for _, flag := range []string{"43=Y 122=", "97=Y 60="} {
+		h := newHarnessWithReusedClOrdID(t, false)
+		h.receiveMessage("35=F 11=B 41=A")
+		require.Empty(t, h.receiveMessage("35=F 11=B 41=A "+flag+fixsession.FormatTime(testTime)))
+		h.expectReports("35=9 11=B 102=6")
+		require.Len(t, h.receiveMessage("35=F 11=B 41=A "+flag+fixsession.FormatTime(testTime.Add(time.Hour))), 1)
+	}
+}
+
+func TestResentCancelIsRefusedAfterItsReceiptIsPruned(t *testing.T) {
+	for _, flags := range []string{"43=Y 122=" + fixsession.FormatTime(testTime), "97=Y 60=" + fixsession.FormatTime(testTime), "97=Y"} {
+		h := newHarnessWithReusedClOrdID(t, true)
+		for range 2 {
+			require.Empty(t, h.receiveMessage("35=F 11=B 41=A "+flags))
+			h.expectReports("35=9 11=B 39=A")
+		}
+		require.Len(t, h.receiveMessage("35=F 11=C 41=A 43=Y 122="+fixsession.FormatTime(testTime.Add(time.Minute))), 1,
+			"after a crash, the order arrives after the first transmission of its cancel")
+		h.commit(&entry{PrunedUntilMS: testTime.Add(2 * time.Hour).UnixMilli()})
+		require.Len(t, h.receiveMessage("35=F 11=D 41=A 43=Y 122="+fixsession.FormatTime(testTime.Add(time.Hour))), 1, "the cancel follows the order")
+	}
+}
+
+// The message equals the first arrival of a cancel of the later order.
+func TestResentCancelWithRenewedTimesIsRefusedAfterItsReceiptIsPruned(t *testing.T) {
+	operations := newHarnessWithReusedClOrdID(t, true).receiveMessage("35=F 11=B 41=A 97=Y 60=" + fixsession.FormatTime(testTime.Add(time.Hour)))
+	knownissue.ExpectFailure(t, 734, func(t testing.TB) { require.Empty(t, operations) })
 }

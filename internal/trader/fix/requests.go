@@ -123,10 +123,8 @@ func (t *translator) addRequests(messageType enum.MsgType) error {
 func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 	clOrdID := t.getField(tag.ClOrdID)
 	switch {
-	case t.isResentCancelOfOtherChain():
-		return fmt.Errorf("%w by a cancel or replace of another order, so the resent cancel needs a new one", errDuplicateClOrdID)
 	case slices.Contains(idempotentTypes, messageType):
-		return nil
+		return t.checkResentCancel()
 	case messageType == enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
 		return t.checkResend(massCancelKeyPrefix + clOrdID)
 	case messageType == enum.MsgType_MASS_QUOTE:
