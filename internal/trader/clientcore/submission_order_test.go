@@ -129,6 +129,17 @@ func TestOrderWhoseRefusalIsLostIsNotSentAfterItsCancel(t *testing.T) {
 	knownissue.ExpectFailure(t, 304, func(t testing.TB) { require.Zero(t, h.countCopies(order)) })
 }
 
+// The first gateway holds both envelopes, and can forward the order after the second gateway has forwarded the cancel.
+// Before rules 4 only withholding the cancel would prevent that, which TestEnvelopesAreSentAtOnceAfterAFailover rules out.
+func TestCancelIsNotForwardedWithoutItsResentOrder(t *testing.T) {
+	h := newEscrowHarness(t)
+	order, cancel := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newCancelOrder(1))
+	h.HandleDisconnect(io.EOF)
+	h.acceptConnection()
+	h.deliverMessages(newRefusal(overloaded, order))
+	knownissue.ExpectFailure(t, 304, func(t testing.TB) { require.Zero(t, h.countCopies(cancel)) })
+}
+
 func TestExclusiveEnvelopeHasNoClientID(t *testing.T) {
 	h := newRules4Harness(t, startBatch)
 	envelope, _, err := h.core.SubmitExclusive(1, 0, &Exclusion{Nonce: 1, ExpiryBatch: startBatch + 5}, []protocol.Operation{newPlaceOrder(1)})
