@@ -8,9 +8,11 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-const newFileAdvice = "connect again with a current network file"
-
-var errLostGateway = errors.New("a disaster recovery has lost the addition of a gateway")
+var (
+	// errNeedsNewFile marks an amendment that the client cannot verify with its network file.
+	errNeedsNewFile = errors.New("connect again with a current network file")
+	errLostGateway  = errors.New("a disaster recovery has lost the addition of a gateway")
+)
 
 // adoptAmendments verifies and applies the amendments that the network file does not have yet.
 func (v *chainView) adoptAmendments(amendments [][]byte) error {
@@ -79,7 +81,7 @@ func (v *chainView) cloneWithAmendment(held *protocol.Network, amendment *protoc
 	}
 	// Keys that were replaced together all verify under the key_batch of the last replacement.
 	if err := amendment.CheckRemainingSigners(amended, held, max(v.fileKeyBatch, v.certifiedBatch)); err != nil {
-		return nil, fmt.Errorf("live amendment %d: %w; if the network has it, %s", amendment.Sequence, err, newFileAdvice)
+		return nil, fmt.Errorf("live amendment %d: %w; if the network has it, %w", amendment.Sequence, err, errNeedsNewFile)
 	}
 	return amended, nil
 }
@@ -93,7 +95,7 @@ func (v *chainView) cloneWithRecovery(held *protocol.Network, recovery *protocol
 	case v.certifiedBatch >= recovery.EffectiveBatch:
 		return nil, fmt.Errorf("live amendment %d resumes at batch %d, but batch %d was certified without it", recovery.Sequence, recovery.EffectiveBatch, v.certifiedBatch)
 	case int(recovery.Sequence) <= len(held.Confirmed):
-		return nil, fmt.Errorf("live amendment %d is a recovery, but the network file has another; if the network has been recovered, %s", recovery.Sequence, newFileAdvice)
+		return nil, fmt.Errorf("live amendment %d is a recovery, but the network file has another; if the network has been recovered, %w", recovery.Sequence, errNeedsNewFile)
 	}
 	return recovered, nil
 }
@@ -109,7 +111,7 @@ func (v *chainView) verifyResumption(recovered *protocol.Network, cutCertificate
 
 func (v *chainView) replaceNetwork(recovered *protocol.Network) error {
 	if recovered.CountGateways() < v.network.CountGateways() {
-		return fmt.Errorf("%w: it leaves %d of %d gateways; %s", errLostGateway, recovered.CountGateways(), v.network.CountGateways(), newFileAdvice)
+		return fmt.Errorf("%w: it leaves %d of %d gateways; %w", errLostGateway, recovered.CountGateways(), v.network.CountGateways(), errNeedsNewFile)
 	}
 	v.network = recovered
 	return nil

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,4 +95,28 @@ func TestAbandonedPlanIsRefusedAfterItsResumeBatch(t *testing.T) {
 	h := dialWithFile(t, testNetwork, 0)
 	h.deliverHello(cloneAmended(testNetwork, 451, protocol.Recovery{LastBatch: 20}.Change()), h.newCertifiedProgress(600))
 	knownissue.ExpectFailure(t, 700, func(t testing.TB) { require.Empty(t, h.core.Network().ListRecoveries()) })
+}
+
+func TestClientStopsOnceTwoGatewaysNeedANewerNetworkFile(t *testing.T) {
+	pending := replaceKeysTogether(3)
+	for name, recovered := range map[string]*protocol.Network{
+		"the recovery follows the replacements": cloneAmended(pending, 451, protocol.Recovery{LastBatch: 20}.Change()),
+		"the recovery loses the replacements":   cloneAmended(replaceKeysTogether(0), 451, protocol.Recovery{LastBatch: 20}.Change()),
+	} {
+		h := dialWithFile(t, pending, 0)
+		h.deliverHello(recovered, h.newCertifiedProgress(460))
+		require.NoError(t, h.core.Err(), "one gateway cannot stop a client")
+		h.deliverHello(recovered, h.newCertifiedProgress(460))
+		require.ErrorContains(t, h.core.Err(), "connect again with a current network file", name)
+
+		h = dialWithFile(t, pending, 0)
+		h.deliverHello(recovered, h.newCertifiedProgress(460))
+		h.deliverHello(pending, h.newCertifiedProgress(startBatch))
+		h.HandleDisconnect(io.EOF)
+		for h.dialed[len(h.dialed)-1] != 1 || h.isClosed {
+			h.advanceTime(hedgeDelay)
+		}
+		h.deliverHello(recovered, h.newCertifiedProgress(460))
+		require.NoError(t, h.core.Err(), "an accepted hello resets the count")
+	}
 }

@@ -41,6 +41,8 @@ type Core struct {
 	hasConnected bool
 	// isBacklogged is the argument of SetBacklogged.
 	isBacklogged bool
+	// newFileWitnesses has the gateways whose Hello has failed with errNeedsNewFile since the last accepted one.
+	newFileWitnesses []int
 
 	clock    clock
 	view     chainView
@@ -135,7 +137,8 @@ func (c *Core) Stop(err error) {
 	c.expiries.abortChecks(err)
 }
 
-// Err returns the reason why c stopped, or nil. A Core stops itself if its credentials are rejected, or a batch that it has seen is lost.
+// Err returns the reason why c stopped, or nil. A Core stops itself if its credentials are rejected, a batch that it has seen is lost,
+// or its network file cannot verify the gateways' amendments.
 func (c *Core) Err() error { return c.err }
 
 // Network returns Config.Network with the amendments that c has verified since.

@@ -86,6 +86,19 @@ func (c *Core) adoptLiveAmendments(amendments [][]byte, cutCertificate []byte) e
 	return err
 }
 
+// stopIfFileIsOutdated takes the error of a Hello's amendments. Retired keys can sign those, so one of several gateways cannot stop the client.
+func (c *Core) stopIfFileIsOutdated(gateway int, err error) {
+	if !errors.Is(err, errNeedsNewFile) {
+		return
+	}
+	if !slices.Contains(c.newFileWitnesses, gateway) {
+		c.newFileWitnesses = append(c.newFileWitnesses, gateway)
+	}
+	if c.failover.primary == nil && (len(c.newFileWitnesses) > 1 || !c.expiries.hasSecondWitness()) {
+		c.Stop(err)
+	}
+}
+
 func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if id := c.view.network.ID; !bytes.Equal(hello.NetworkId, id[:]) {
 		return fmt.Errorf("gateway serves network %x, expected %s", hello.NetworkId, id)
@@ -97,8 +110,10 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 		return err
 	}
 	if err := c.adoptLiveAmendments(hello.LiveAmendments, hello.Progress.GetCutCertificate()); err != nil {
+		c.stopIfFileIsOutdated(source.gateway, err)
 		return err
 	}
+	c.newFileWitnesses = nil
 	if err := c.view.network.CheckNotLost(c.view.settledBatch); err != nil {
 		c.Stop(newError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "%v", err))
 		return c.err

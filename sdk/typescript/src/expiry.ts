@@ -32,7 +32,7 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
   const found: FoundOutcomes<Location> = new Map();
   const witnesses = new Set(firstWitness === undefined ? [] : [firstWitness]);
   const { failover } = session;
-  const hasSecondGateway = new Set(failover.gateways.usableEndpoints.map(({ index }) => index)).size > 1;
+  const { hasSecondGateway } = failover.gateways;
   const witnessCount = hasSecondGateway || session.verifiesSettlements ? 2 : 1;
   let deadlineMs = performance.now() + (hasSecondGateway || witnessCount === 1 ? CONFIRMATION_TIMEOUT_MS : 0);
   const releaseSecondLink = failover.retainSecondLink();

@@ -47,6 +47,11 @@ export class GatewayOrder {
     return url;
   }
 
+  /** Allows for several endpoints of one gateway. */
+  get hasSecondGateway(): boolean {
+    return new Set(this.usableEndpoints.map(({ index }) => index)).size > 1;
+  }
+
   /** Returns the gateways to dial first: one of each site, or the caller's first choice. */
   listRaced(): Endpoint[] {
     const isFirstOfSite = (endpoint: Endpoint) =>

@@ -69,6 +69,9 @@ export interface Recovery {
 }
 
 const NEW_FILE_ADVICE = "connect again with a current network file";
+
+/** An amendment that a client cannot verify with its network file. */
+export class OutdatedFileError extends Error {}
 const CHANGE_KINDS = ["parameters", "escrow-epoch", "placement", "member", "trader-key", "recovery"];
 
 /** What holds from the effective batch of one live amendment. */
@@ -303,7 +306,7 @@ export class Network {
     ).length;
     const minCount = this.file.matchers.length - this.quorum + 1;
     if (remainingCount < minCount) {
-      throw new Error(
+      throw new OutdatedFileError(
         `live amendment ${sequence}: too few of its signers' keys remain: ${remainingCount} are not replaced by batch ${this.#retiredBatch}, expected at least ${minCount}; if the network has it, ${NEW_FILE_ADVICE}`,
       );
     }
@@ -328,7 +331,7 @@ export class Network {
       );
     }
     if (sequence <= this.#fileAmendmentCount) {
-      throw new Error(
+      throw new OutdatedFileError(
         `live amendment ${sequence} is a recovery, but the network file has another; if the network has been recovered, ${NEW_FILE_ADVICE}`,
       );
     }
@@ -338,7 +341,7 @@ export class Network {
     await recovered.applyLiveAmendment(recovery);
     this.#checkRemainingSigners(recovery, recovered);
     if (recovered.gateways.length < this.gateways.length) {
-      throw new Error(
+      throw new OutdatedFileError(
         `a disaster recovery has lost the addition of a gateway: live amendment ${sequence} leaves ${recovered.gateways.length} of ${this.gateways.length} gateways; ${NEW_FILE_ADVICE}`,
       );
     }

@@ -9,7 +9,7 @@ import { GatewayOrder } from "./gateway-order.js";
 import type { Hello, ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import { encodeFrame, type Link, PROBE_ID_FLAG, type Request } from "./link.js";
 import { applyLiveAmendments } from "./live-amendments.js";
-import type { Network } from "./network.js";
+import { type Network, OutdatedFileError } from "./network.js";
 import { OverdueMonitor } from "./overdue-monitor.js";
 import { readElapsedMs } from "./timers.js";
 
@@ -52,6 +52,8 @@ export class Session implements FailoverHandler {
   lastFailure?: Error;
 
   readonly #options: SessionOptions;
+  /** The gateways whose hello has failed with an OutdatedFileError since the last accepted one. */
+  readonly #newFileWitnesses = new Set<number>();
   #isReadyReported = false;
   #lastRequestId = 0n;
   #stopReason?: Error;
@@ -191,6 +193,17 @@ export class Session implements FailoverHandler {
     }
   }
 
+  /** Retired keys can sign the amendments of a hello, so one of several gateways cannot stop the client. */
+  #stopIfFileIsOutdated(link: Link, error: unknown): void {
+    if (!(error instanceof OutdatedFileError)) {
+      return;
+    }
+    this.#newFileWitnesses.add(link.endpoint.index);
+    if (!this.primary && (this.#newFileWitnesses.size > 1 || !this.failover.gateways.hasSecondGateway)) {
+      this.stop(error);
+    }
+  }
+
   async #handleProbeReply(link: Link, requestId: bigint, body: ServerMessage["body"]): Promise<void> {
     link.observeProbeReply(requestId, this.#options.trader ? this.view.revealWindowMs : 0);
     const sentAtMs = performance.now() - link.latestRoundTripMs;
@@ -219,7 +232,13 @@ export class Session implements FailoverHandler {
         await network.applyAmendment(amendment);
       }
     }
-    await applyLiveAmendments(this.view, hello.liveAmendments, hello.progress?.cutCertificate);
+    try {
+      await applyLiveAmendments(this.view, hello.liveAmendments, hello.progress?.cutCertificate);
+    } catch (error) {
+      this.#stopIfFileIsOutdated(link, error);
+      throw error;
+    }
+    this.#newFileWitnesses.clear();
     try {
       this.view.checkNotLost(this.view.settledBatch);
     } catch (error) {

@@ -2,9 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encodeLiveAmendment, type LiveAmendment } from "../src/amendment.js";
 import { ChainView } from "../src/chain-view.js";
+import { Client } from "../src/index.js";
 import { applyLiveAmendments } from "../src/live-amendments.js";
 import { Network } from "../src/network.js";
-import { certifyCut, createFixtureNetwork, signQuorum } from "./scripted-gateway.js";
+import { certifyCut, createFixtureNetwork, signQuorum, startScriptedGateway } from "./scripted-gateway.js";
 
 function signAmendment(sequence: number, effectiveBatch: number, change: LiveAmendment["change"]): LiveAmendment {
   const network = createFixtureNetwork();
@@ -71,6 +72,19 @@ test("keys that a gateway reports as replaced retire with their batch", async ()
 test("a recovery from a gateway drops no amendment of the network file", async () => {
   const network = loadNetwork(replaceKeysTogether(1));
   await assert.rejects(network.applyLiveAmendment(signAmendment(1, 451, RECOVERY)), /the network file has another/);
+});
+
+test("a client stops once two gateways need a newer network file", async (context) => {
+  const pending = replaceKeysTogether(3);
+  for (const amendments of [[...pending, signAmendment(4, 451, RECOVERY)], [signAmendment(1, 451, RECOVERY)]]) {
+    const liveAmendments = amendments.map((amendment) => Buffer.from(JSON.stringify(amendment)));
+    const startGateway = (index: number) => startScriptedGateway(context, { index, cutBatch: 460, liveAmendments });
+    const gateways = [await startGateway(0), await startGateway(1)];
+    const connect = () => Client.connect({ network: loadNetwork(pending), gateways });
+    await assert.rejects(connect(), /^Error: live amendment .* connect again with a current network file$/);
+    gateways[1] = await startScriptedGateway(context, { index: 1, cutBatch: 50 });
+    (await connect()).close();
+  }
 });
 
 /** Offers a new client the plan that resumes at batch 451, and returns the number of recoveries that it then has. */
