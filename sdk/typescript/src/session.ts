@@ -53,7 +53,7 @@ export class Session implements FailoverHandler {
 
   readonly #options: SessionOptions;
   /** The gateways whose hello has failed with an OutdatedFileError since the last accepted one. */
-  readonly #newFileWitnesses = new Set<number>();
+  readonly #newFileWitnesses = new Set<number | undefined>();
   #isReadyReported = false;
   #lastRequestId = 0n;
   #stopReason?: Error;
