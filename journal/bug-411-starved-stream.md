@@ -21,3 +21,9 @@
 - **Cost.** A payment between two traders that are both at their limits fails. A sender without room can still keep an emptied balance in the count of a recipient below its limit, but not once that reaches the limit.
   Results do not show these sponsorships, so batches that a recovery rebuilds start none.
 - **Tests.** `TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient` and `TestSenderThatCannotSponsorCreditsOnlyARecipientBelowItsLimit`.
+
+## What is left
+
+A sender without room can still keep an emptied balance in the count of a recipient below its limit. The remaining unit must be counted against the sender, the recipient or nobody, or its credit must fail.
+The first and third make the state unbounded, as above. Whether the recipient empties the balance can depend on the auctions, which follow the transfer's result, so the last means refusing all of that sender's credits to unsponsored balances.
+No other fix was tried. `TestSenderThatCannotSponsorDoesNotKeepAnEmptiedBalanceCounted` is expected to fail.

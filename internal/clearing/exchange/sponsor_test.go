@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -47,4 +48,21 @@ func TestSenderThatCannotSponsorCreditsOnlyARecipientBelowItsLimit(t *testing.T)
 		transferWithID(0, 4, firstCreatedAccount, 1), transferWithID(0, 4, firstCreatedAccount+1, 1), transferWithID(0, 4, 6, 1))
 	h.expectResults("ok", 0, setLimit(1, protocol.LimitBalances, 0))
 	h.expectResults("ok", 2, transferWithID(0, 4, firstCreatedAccount, 1))
+}
+
+// Trader 1 has room for one more balance, and empties another. So it should have room for two.
+func TestSenderThatCannotSponsorDoesNotKeepAnEmptiedBalanceCounted(t *testing.T) {
+	const raisedLimit = 8
+	h := newHarnessAtBalanceLimit(t, protocol.Rules4)
+	h.expectResults("ok", 0, setLimit(1, protocol.LimitBalances, raisedLimit))
+	h.expectResults("ok ok", 1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, 2)...)
+	h.expectResults("ok", 2, transferWithID(0, 4, firstCreatedAccount+1, 1))
+	h.submit(2, transferWithID(0, 4, firstCreatedAccount, 1))
+	h.expectResults("ok", 1, transferWithID(0, firstCreatedAccount, 2, 5))
+	h.expectResults("ok", 1, transferWithID(0, 2, firstCreatedAccount+2, 5))
+	last := h.submit(1, transferWithID(0, 2, firstCreatedAccount+3, 5))
+	h.clearBatch()
+	knownissue.ExpectFailure(t, 411, func(t testing.TB) {
+		require.Equal(t, []protocol.ResultCode{protocol.ResultOK}, h.observer.outcomes[last.Nonce].Results)
+	})
 }
