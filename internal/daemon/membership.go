@@ -137,7 +137,7 @@ func (m *membership) observeStatus(status node.Status) error {
 		m.retireSettledRevocations()
 	case m.isKeyReplaced(status.Batch):
 		m.retirementBatch = max(m.retirementBatch, status.Batch)
-	case status.Ready && hasHistory(details) && m.getTime()-m.heldAt >= retirementDelay:
+	case status.Ready && m.hasHistory(details) && m.getTime()-m.heldAt >= retirementDelay:
 		m.retirementBatch = max(m.retirementBatch, m.heldBatch)
 		m.heldBatch, m.heldAt = status.Batch, m.getTime()
 	}
@@ -146,8 +146,17 @@ func (m *membership) observeStatus(status node.Status) error {
 
 // hasHistory reports whether a ledger node has nothing left to fetch. It allows the one missing batch that stands
 // for a batch in transit or for records that are not reread yet, which takes a sixteenth of the network's age.
-func hasHistory(details ledger.Details) bool {
-	return details.IsConfirmedByMatchers && details.MissingCount <= 1
+// Connected matchers that confirm nothing are in their survey, which may await a new process that needs this node's history.
+func (m *membership) hasHistory(details ledger.Details) bool {
+	matcherCount := 0
+	for peer := range m.connectedPeers {
+		if peer.Role == node.RoleMatcher {
+			matcherCount++
+		}
+	}
+	hasRevocation := len(m.network.PlacementAt(m.highestBatch).RevokedLedgers) > len(m.network.PlacementAt(m.retirementBatch).RevokedLedgers)
+	isSurveyRunning := matcherCount >= m.network.Quorum() && !hasRevocation
+	return (details.IsConfirmedByMatchers || isSurveyRunning) && details.MissingCount <= 1
 }
 
 // retireSettledRevocations advances retirementBatch as far as batches have settled without the revoked nodes.

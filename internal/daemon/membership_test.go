@@ -213,3 +213,15 @@ func TestKeyThatARecoveryReplacesHasNoHandover(t *testing.T) {
 		require.NoError(t, startMembership(network, id, next.Key).observeBatch(batch, matcher.Details{}))
 	}
 }
+
+func TestLedgerNodeAcceptsANewKeyDuringTheMatchersSurvey(t *testing.T) {
+	network, previous, next := replaceKey(node.Ledger(0))
+	m := startMembership(network, node.Ledger(1), network.Ledgers[1].Key)
+	require.NoError(t, m.observeBatch(testEffectiveBatch+7, ledger.Details{}))
+	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(node.Ledger(0)), "the node may be cut off from the matchers")
+	for index := range network.Quorum() {
+		m.HandleConnection(node.Matcher(index), true)
+	}
+	require.NoError(t, m.observeBatch(testEffectiveBatch+7, ledger.Details{}))
+	require.Equal(t, []protocol.Member{next}, m.listIdentities(node.Ledger(0)))
+}
