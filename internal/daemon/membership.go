@@ -39,6 +39,8 @@ type membership struct {
 	retirementBatch uint64
 	// settledBatch is the highest watermark that a matcher has reported.
 	settledBatch uint64
+	// overtakenBatches holds the highest batch that a ledger node announced while the one at that ID was too far behind to help settle any.
+	overtakenBatches map[node.ID]uint64
 	// lastBatch is that of the last status, which first had it at lastBatchAt.
 	lastBatch   uint64
 	lastBatchAt time.Duration
@@ -55,7 +57,7 @@ type membership struct {
 
 // Start implements node.Core.
 func (m *membership) Start() {
-	m.connectedPeers = map[node.ID]*ledgerrpc.Progress{}
+	m.connectedPeers, m.overtakenBatches = map[node.ID]*ledgerrpc.Progress{}, map[node.ID]uint64{}
 	m.Core.Start()
 	m.lastBatchAt, m.siblingLostAt = m.getTime(), m.getTime()
 }
@@ -135,6 +137,7 @@ func (m *membership) observeStatus(status node.Status) error {
 	switch {
 	case !isLedger:
 		m.retireSettledRevocations()
+		m.recordOvertakenLedgers()
 	case m.isKeyReplaced(status.Batch):
 		m.retirementBatch = max(m.retirementBatch, status.Batch)
 	case status.Ready && m.hasHistory(details) && m.getTime()-m.heldAt >= retirementDelay:
@@ -164,6 +167,22 @@ func (m *membership) retireSettledRevocations() {
 	placement := m.network.PlacementAt(m.highestBatch)
 	if len(placement.RevokedLedgers) > len(m.network.PlacementAt(m.retirementBatch).RevokedLedgers) {
 		m.retirementBatch = max(m.retirementBatch, min(m.highestBatch, m.computeWatermark(placement).Batch()))
+	}
+}
+
+// recordOvertakenLedgers keeps a stuck process from holding the link that its replacement needs to settle the effective batch.
+// It ignores a process without a batch, which may be that replacement while the previous one is cut off.
+func (m *membership) recordOvertakenLedgers() {
+	highestBatch := uint64(0)
+	for _, progress := range m.connectedPeers {
+		if progress != nil {
+			highestBatch = max(highestBatch, progress.DurableBatch)
+		}
+	}
+	for peer, progress := range m.connectedPeers {
+		if progress != nil && progress.DurableBatch > 0 && progress.DurableBatch < m.network.ComputeProvenSettledBatch(highestBatch) {
+			m.overtakenBatches[peer] = max(m.overtakenBatches[peer], highestBatch)
+		}
 	}
 }
 
@@ -225,7 +244,7 @@ func (m *membership) listIdentities(peer node.ID) []protocol.Member {
 		// The previous processes may be the only ones with the history, and hand it over once they have the effective batch.
 		batch = min(batch, max(m.settledBatch, m.network.ComputeProvenSettledBatch(batch)))
 	}
-	return slices.DeleteFunc(m.network.ListMembersSince(peer, batch), func(member protocol.Member) bool {
+	return slices.DeleteFunc(m.network.ListMembersSince(peer, max(batch, m.overtakenBatches[peer])), func(member protocol.Member) bool {
 		return m.isCurrent && m.network.IsKeyPending(peer, member.Key, max(batch, m.highestBatch)+m.network.Parameters.MaxUnsettledBatches)
 	})
 }

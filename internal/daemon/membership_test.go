@@ -225,3 +225,24 @@ func TestLedgerNodeAcceptsANewKeyDuringTheMatchersSurvey(t *testing.T) {
 	require.NoError(t, m.observeBatch(testEffectiveBatch+7, ledger.Details{}))
 	require.Equal(t, []protocol.Member{next}, m.listIdentities(node.Ledger(0)))
 }
+
+func TestStuckLedgerProcessGivesWayToItsReplacement(t *testing.T) {
+	replaced := node.Ledger(1)
+	for _, id := range []node.ID{node.Matcher(0), node.Gateway(0)} {
+		network, previous, next := replaceKey(replaced)
+		m := startMembership(network, id, network.GetMember(id).Key)
+		shards, settledBatch := network.GenesisPlacement().ListShards(0), uint64(testEffectiveBatch-5)
+		m.announceShards(testEffectiveBatch+5, shards, 0)
+		// The first is the new process, which has no history, and the second a previous one that has settled the last batch.
+		for _, batch := range []uint64{0, settledBatch} {
+			m.announceShards(batch, shards, replaced.Index)
+			require.NoError(t, m.observeBatch(settledBatch, nil))
+			require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
+		}
+		m.announceShards(100, shards, replaced.Index)
+		require.NoError(t, m.observeBatch(settledBatch, nil))
+		m.HandleConnection(replaced, false)
+		require.NoError(t, m.observeBatch(settledBatch, nil))
+		require.Equal(t, []protocol.Member{next}, m.listIdentities(replaced))
+	}
+}
