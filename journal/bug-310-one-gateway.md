@@ -20,3 +20,15 @@ Examined, and not built. A cut's root covers the ID of every envelope that it in
 
 - Matchers serve leaves for 64 batches, and the ledger stores none. That covers an envelope that a running gateway drops, but neither a longer outage of the only gateway nor `Resolve`, which are the cases that were reported.
 - A proof has 32 bytes for each envelope of every trader in about 25 batches. Any client could make its gateway fetch that from the matchers, and envelopes expire most often in an overload.
+
+## Attempt that failed
+
+The certified slices of the trader's shard, for each batch up to the expiry, would prove an absence: sections are sorted, so two adjacent ones enclose the missing ID.
+A prototype with `ProveSections` built that proof for trader 5, on a shard with traders 1, 9 and 13. It has not been kept.
+
+- Both neighbours verified, at indexes 0 and 1, and their proofs held those traders' records in plain text.
+- With those records masked, neither verified. A leaf is one hash of the salt, the ID and the records, so nothing less shows whose it is.
+- Any trader could request such proofs, and so read its neighbours' orders, fills and postings in each batch in which it is idle. That is worse than an `unknown`.
+
+A fix is possible, but needs new certified data, and serves only batches under the rules that add it. One design discloses nothing: a trader's row in the shard state and each of its sections name the previous batch
+with a section of that trader, and the client follows this chain back from the first snapshot after the expiry. It changes the state, the slices, the proofs, the gateway's API and both SDKs, and was not built.
