@@ -63,7 +63,7 @@ func newEnvelope(network *Network, source *clientcore.Envelope) *Envelope {
 		SealedAt: source.SealedAt, AcknowledgedAt: source.AcknowledgedAt, RevealedAt: source.RevealedAt, DoneAt: source.DoneAt,
 	}
 	if source.Status == StatusUnknown {
-		envelope.Handle = Handle(source.FormatHandle(network, clientcore.OperationRange{EndIndex: len(source.Tags)}))
+		envelope.Handle = Handle(source.FormatHandle(network, source.GetSubmittedRange()))
 	}
 	return envelope
 }

@@ -86,7 +86,7 @@ func findResolution(handle *clientcore.Handle, settlement *Settlement) *Resoluti
 
 func newResolution(handle *clientcore.Handle, batch uint64, outcome *protocol.Outcome) *Resolution {
 	resolution := &Resolution{State: ResolvedRejected, Status: Status(outcome.Status), Batch: batch}
-	resolution.Codes, resolution.Creations = selectResults(handle.Operations, outcome.Results, outcome.Creations)
+	resolution.Codes, resolution.Creations = selectResults(handle.GetOperations(outcome), outcome.Results, outcome.Creations)
 	if slices.ContainsFunc(resolution.Codes, isSuccess) {
 		resolution.State = ResolvedApplied
 	}

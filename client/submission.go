@@ -76,7 +76,7 @@ func (c *Client) PlaceOrder(ctx context.Context, trader TraderID, order Order) (
 	}
 	state := orders.GetState(envelope, located.FirstIndex, order.ClientOrderID)
 	if state.IsAmbiguous {
-		return placed, submission.buildAmbiguityError(located, order.ClientOrderID)
+		return placed, submission.buildAmbiguityError(order.ClientOrderID)
 	}
 	placed.Batch, placed.OpenQuantity = envelope.Batch, state.OpenQuantity
 	if state.FillNumber != 0 {
@@ -164,8 +164,7 @@ func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, err
 			return nil, err
 		}
 	}
-	located, err := s.locateOperations()
-	if err != nil {
+	if _, err := s.locateOperations(); err != nil {
 		return nil, err
 	}
 	network := s.connection.Network()
@@ -178,12 +177,12 @@ func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, err
 	}
 	if s.envelope.Status == StatusApplied {
 		cause := errors.Join(errors.New("the envelope was applied, but its acknowledgment was lost"), ctx.Err())
-		return nil, &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(s.envelope.FormatHandle(network, located))}
+		return nil, &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(s.envelope.FormatHandle(network, s.operations))}
 	}
-	return nil, s.buildError(located)
+	return nil, s.buildError()
 }
 
-// locateOperations needs a sealed or final envelope. It returns an error if an earlier wait has withdrawn the operations.
+// locateOperations needs an acknowledged or final envelope. It returns an error if an earlier wait has withdrawn the operations.
 func (s *Submission) locateOperations() (clientcore.OperationRange, error) {
 	located, refusal := s.envelope.LocateOperations(s.operations)
 	if refusal != nil {
@@ -204,23 +203,23 @@ func (s *Submission) stopWaiting(cause error) error {
 }
 
 // buildError describes a final status other than StatusApplied.
-func (s *Submission) buildError(located clientcore.OperationRange) error {
+func (s *Submission) buildError() error {
 	envelope := s.envelope
 	failure := &EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}
 	if envelope.Status == StatusExpired && envelope.Verdict.Code.IsValid() {
 		failure.Cause = fmt.Errorf("the last verdict was %s", envelope.Verdict.Code)
 	}
 	if envelope.Status == StatusUnknown {
-		failure.Handle = Handle(envelope.FormatHandle(s.connection.Network(), located))
+		failure.Handle = Handle(envelope.FormatHandle(s.connection.Network(), s.operations))
 	}
 	return failure
 }
 
 // buildAmbiguityError describes an applied submission whose order with clientOrderID has no definite state.
-func (s *Submission) buildAmbiguityError(located clientcore.OperationRange, clientOrderID uint64) error {
+func (s *Submission) buildAmbiguityError(clientOrderID uint64) error {
 	cause := fmt.Errorf("batch %d applied the envelope, but another client opened an equal order with the ID %d in it, "+
 		"and the records do not tell them apart; read the order's status, and do not submit again", s.envelope.Batch, clientOrderID)
-	return &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(s.envelope.FormatHandle(s.connection.Network(), located))}
+	return &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(s.envelope.FormatHandle(s.connection.Network(), s.operations))}
 }
 
 // WaitSettled waits for the final status. If the envelope was not applied, it returns an
@@ -252,7 +251,7 @@ func (s *Submission) waitApplied(ctx context.Context) (located clientcore.Operat
 		}
 	}
 	if located, err = s.locateOperations(); err == nil && s.envelope.Status != StatusApplied {
-		err = s.buildError(located)
+		err = s.buildError()
 	}
 	return located, err
 }
@@ -284,7 +283,7 @@ func (r *Result) collectOrderEvents(s *Submission, located clientcore.OperationR
 		}
 		state := orders.GetState(s.envelope, located.FirstIndex+i, operation.clientOrderID)
 		if state.IsAmbiguous {
-			return s.buildAmbiguityError(located, operation.clientOrderID)
+			return s.buildAmbiguityError(operation.clientOrderID)
 		}
 		delete(r.Closures, operation.clientOrderID)
 		if state.IsClosed {

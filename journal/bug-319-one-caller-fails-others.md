@@ -22,3 +22,13 @@ The cost is 16 more streams of a trader for each trader that shares connections 
 
 The part about handles stays open, and no fix was attempted. A handle without ID prefixes could report another client's envelope with the same nonce, which is worse than a true `expired`.
 A new seal without the operations of the handle's caller would be safe, but each version of an envelope would need its own body and indexes.
+
+## Handles
+
+- **Fix.** Each version of an envelope now has its own body and indexes. A new seal omits the operations that have a handle, so that handle stays complete, and the others are sealed again under the same nonce.
+  The omitted operations take effect only if the earlier version does. Otherwise their handle resolves to `expired`, and a further wait returns `refused`.
+- **Cost.** A later handle of another caller can need different indexes for each version. Only such a handle has the new version 2, which both SDKs read and clients of 0.4.0 refuse.
+- **Measured.** On real nodes, 2,226 orders crossed two changes of mode and one of epoch, and a third of their callers gave up after 5 ms. Ten of those expired, and none of the others.
+  The open orders matched the results and resolutions (one run). It produced no handle of version 2.
+- **Tests.** `TestHandleOfOneCallerLetsTheOperationsOfOthersBeSealedAgain`, `TestOperationsWithAHandleShareTheStatusOfTheFirstVersion`, `TestLaterHandleLocatesItsOperationsInEachVersion`,
+  and "a handle of the Go SDK locates its operations in each seal" in the TypeScript SDK.

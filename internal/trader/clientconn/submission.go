@@ -109,8 +109,9 @@ func (c *Client) Enqueue(trader protocol.TraderID, tag int64, operations ...prot
 // If both results are empty, envelope may be read.
 func (c *Client) ExportHandle(envelope *clientcore.Envelope, operations clientcore.OperationRange, cause error) (handle string, refusal error) {
 	c.runLocked(func() {
-		handle = c.core.ExportHandle(envelope, operations, cause)
-		_, refusal = envelope.LocateOperations(operations)
+		if handle = c.core.ExportHandle(envelope, operations, cause); handle == "" {
+			_, refusal = envelope.LocateOperations(operations)
+		}
 	})
 	return handle, refusal
 }

@@ -205,7 +205,7 @@ func (c *Core) checkSubmission(trader *traderState, operations []protocol.Operat
 }
 
 // ExportHandle returns the handle of an envelope for a caller that stops waiting because of cause.
-// The envelope is never sealed again afterwards, so the handle stays complete. If the envelope cannot
+// A later seal omits the caller's operations, so the handle stays complete. If the envelope cannot
 // be sealed now, the caller's operations are refused with cause. The result is then empty, as it is if the status is final.
 func (c *Core) ExportHandle(envelope *Envelope, operations OperationRange, cause error) string {
 	if !envelope.isFinal() && !envelope.isSealed() {
@@ -214,12 +214,16 @@ func (c *Core) ExportHandle(envelope *Envelope, operations OperationRange, cause
 	if !envelope.isFinal() && !envelope.isSealed() {
 		c.queue.withdrawOperations(envelope, operations, cause)
 	}
-	located, refusal := envelope.LocateOperations(operations)
-	if envelope.isFinal() || refusal != nil {
+	_, refusal := envelope.LocateOperations(operations)
+	isExported := slices.Contains(envelope.exportedRanges, operations)
+	// An earlier version can take effect until another is acknowledged.
+	if envelope.isFinal() || refusal != nil && (!isExported || envelope.isAcknowledged()) {
 		return ""
 	}
-	envelope.hasHandle = true
-	return envelope.FormatHandle(c.view.network, located)
+	if !isExported {
+		envelope.exportedRanges = append(envelope.exportedRanges, operations)
+	}
+	return envelope.FormatHandle(c.view.network, operations)
 }
 
 // ConfirmExpiry searches two gateways, or the only one, for the outcome of handle, whose expiry batch has settled. It calls done once.

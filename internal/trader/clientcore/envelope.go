@@ -90,10 +90,12 @@ type Envelope struct {
 	// firstBatch is the first batch that can admit the envelope.
 	firstBatch uint64
 	// omittedBatch is the batch from which a gateway has omitted the outcome, or 0.
-	omittedBatch              uint64
-	hasHandle, hasExpiryCheck bool
-	queuedAt                  time.Time
-	// withdrawals does not change once the envelope is sealed or final.
+	omittedBatch   uint64
+	hasExpiryCheck bool
+	// exportedRanges are the submissions with a handle. It lists the versions so far, so no later version may have their operations.
+	exportedRanges []OperationRange
+	queuedAt       time.Time
+	// withdrawals does not change once the envelope is acknowledged or final.
 	withdrawals []withdrawal
 	// hasLongKind is set if a slot may use up to longSlotWeight slots of the quota. No packed order does.
 	hasLongKind bool
@@ -119,6 +121,14 @@ type envelopeVersion struct {
 	envelope protocol.Envelope
 	id       protocol.Hash
 	salt     protocol.Salt
+	// A later version may have fewer operations.
+	body        []byte
+	tags        []int64
+	withdrawals []withdrawal
+}
+
+func (e *Envelope) getVersion() envelopeVersion {
+	return envelopeVersion{e.Envelope, e.ID, e.salt, e.Body, e.Tags, e.withdrawals}
 }
 
 // AppendOperations appends the operations of e to operations.
@@ -147,7 +157,7 @@ func (e *Envelope) mayExecuteUnacknowledged() bool {
 }
 
 func (e *Envelope) canReseal() bool {
-	return !e.isFinal() && !e.hasHandle && !e.hasExpiryCheck && 1+len(e.otherVersions) < maxEnvelopeVersions
+	return !e.isFinal() && e.hasUnexportedOperation() && !e.hasExpiryCheck && 1+len(e.otherVersions) < maxEnvelopeVersions
 }
 
 // selectVersion makes the version with idPrefix the current one, and reports whether there is one.
@@ -155,11 +165,23 @@ func (e *Envelope) canReseal() bool {
 func (e *Envelope) selectVersion(idPrefix protocol.EnvelopeIDPrefix) bool {
 	for i := range e.otherVersions {
 		if other := e.otherVersions[i]; protocol.EnvelopeIDPrefix(other.id[:]) == idPrefix && !e.isAcknowledged() {
-			e.otherVersions[i] = envelopeVersion{e.Envelope, e.ID, e.salt}
+			e.otherVersions[i] = e.getVersion()
 			e.Envelope, e.ID, e.salt = other.envelope, other.id, other.salt
+			e.Body, e.Tags, e.withdrawals = other.body, other.tags, other.withdrawals
 		}
 	}
 	return protocol.EnvelopeIDPrefix(e.ID[:]) == idPrefix
+}
+
+// getLargestVersion returns a version that has the operations of every other.
+func (e *Envelope) getLargestVersion() envelopeVersion {
+	largest := e.getVersion()
+	for _, version := range e.otherVersions {
+		if len(version.tags) > len(largest.tags) {
+			largest = version
+		}
+	}
+	return largest
 }
 
 func (e *Envelope) buildReveal() protocol.Reveal {

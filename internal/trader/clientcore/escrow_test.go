@@ -202,7 +202,7 @@ func TestHandleNamesEveryVersion(t *testing.T) {
 
 	handle, err := ParseHandle(testNetwork, resealed.FormatHandle(testNetwork, OperationRange{0, 1}))
 	require.NoError(t, err)
-	require.Equal(t, &Handle{1, resealed.Nonce, 101, resealed.ExpiryBatch, OperationRange{0, 1}, []protocol.EnvelopeIDPrefix{[16]byte(resealed.ID[:]), [16]byte(firstID[:])}}, handle)
+	require.Equal(t, &Handle{1, resealed.Nonce, 101, resealed.ExpiryBatch, OperationRange{0, 1}, []protocol.EnvelopeIDPrefix{[16]byte(resealed.ID[:]), [16]byte(firstID[:])}, nil}, handle)
 	for _, invalid := range []string{"", "!", text[:20], text[:10] + "-" + text[11:]} {
 		_, err := ParseHandle(testNetwork, invalid)
 		require.ErrorContains(t, err, "handle")

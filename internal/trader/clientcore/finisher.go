@@ -23,7 +23,15 @@ type finisher struct {
 
 func (f *finisher) finishEnvelope(envelope *Envelope, status Status, batch uint64, cause error) {
 	envelope.Status, envelope.Batch, envelope.Err, envelope.DoneAt = status, batch, cause, f.clock.Now()
-	f.pendingOperationCount -= len(envelope.Tags)
+	operationCount := len(envelope.Tags)
+	if len(envelope.exportedRanges) > 0 {
+		largest := envelope.getLargestVersion()
+		operationCount = len(largest.tags)
+		if status == StatusUnknown || status == StatusExpired { // No outcome has selected a version, so the status covers all.
+			envelope.selectVersion(protocol.EnvelopeIDPrefix(largest.id[:]))
+		}
+	}
+	f.pendingOperationCount -= operationCount
 	envelope.releaseQuota()
 	envelope.sender.order.observeFinalStatus(envelope)
 	if f.onEnvelope != nil {

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	handleVersion = 1
+	handleVersion           = 1
+	handleVersionWithRanges = 2
 	// maxEnvelopeVersions bounds how often one envelope is sealed.
 	maxEnvelopeVersions = 4
 )
@@ -26,7 +27,7 @@ type OperationRange struct {
 //
 // Its text is the unpadded URL-safe Base64 of: version u8, trader u32, nonce u64, first batch u64,
 // expiry batch u64, first index u16, end index u16, count u8, each ID prefix [16], and the first four
-// bytes of the SHA-256 of the network ID and those bytes.
+// bytes of the SHA-256 of the network ID and those bytes. In version 2, a first and an end index for each prefix precede that checksum.
 // Without the checksum, a mistyped handle or one of another network would resolve to "expired".
 type Handle struct {
 	Trader protocol.TraderID
@@ -36,29 +37,52 @@ type Handle struct {
 	Operations              OperationRange
 	// IDPrefixes has one entry for each time that the envelope was sealed.
 	IDPrefixes []protocol.EnvelopeIDPrefix
+	// VersionOperations replaces Operations for each of IDPrefixes. It is nil if they are all equal.
+	VersionOperations []OperationRange
 }
 
-func (e *Envelope) buildHandle(operations OperationRange) *Handle {
-	handle := &Handle{e.Trader, e.Nonce, e.firstBatch, e.ExpiryBatch, operations, []protocol.EnvelopeIDPrefix{protocol.EnvelopeIDPrefix(e.ID[:])}}
-	for _, version := range e.otherVersions {
-		handle.IDPrefixes = append(handle.IDPrefixes, protocol.EnvelopeIDPrefix(version.id[:]))
+// buildHandle takes the indexes that Submit returned, and omits the versions that lack those operations.
+func (e *Envelope) buildHandle(submitted OperationRange) *Handle {
+	handle := &Handle{Trader: e.Trader, Nonce: e.Nonce, FirstBatch: e.firstBatch, ExpiryBatch: e.ExpiryBatch}
+	var ranges []OperationRange
+	for _, version := range append([]envelopeVersion{e.getVersion()}, e.otherVersions...) {
+		if located := locateRange(version.withdrawals, submitted); located.count() > 0 || submitted.count() == 0 {
+			handle.IDPrefixes, ranges = append(handle.IDPrefixes, protocol.EnvelopeIDPrefix(version.id[:])), append(ranges, located)
+		}
+	}
+	if handle.Operations = ranges[0]; slices.ContainsFunc(ranges, func(located OperationRange) bool { return located != ranges[0] }) {
+		handle.VersionOperations = ranges
 	}
 	return handle
 }
 
-// FormatHandle returns the text of the Handle of e, which must be sealed.
-func (e *Envelope) FormatHandle(network *protocol.Network, operations OperationRange) string {
-	handle := e.buildHandle(operations)
-	encoded := binary.BigEndian.AppendUint32([]byte{handleVersion}, uint32(handle.Trader))
+// FormatHandle returns the text of the Handle of e, which must be sealed. submitted has indexes that Submit returned, and was not refused.
+func (e *Envelope) FormatHandle(network *protocol.Network, submitted OperationRange) string {
+	handle, version := e.buildHandle(submitted), byte(handleVersion)
+	if handle.VersionOperations != nil {
+		version = handleVersionWithRanges
+	}
+	encoded := binary.BigEndian.AppendUint32([]byte{version}, uint32(handle.Trader))
 	for _, value := range []uint64{handle.Nonce, handle.FirstBatch, handle.ExpiryBatch} {
 		encoded = binary.BigEndian.AppendUint64(encoded, value)
 	}
-	encoded = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(encoded, uint16(operations.FirstIndex)), uint16(operations.EndIndex))
+	encoded = handle.Operations.appendEncoded(encoded)
 	encoded = append(encoded, byte(len(handle.IDPrefixes)))
 	for _, prefix := range handle.IDPrefixes {
 		encoded = append(encoded, prefix[:]...)
 	}
+	for _, operations := range handle.VersionOperations {
+		encoded = operations.appendEncoded(encoded)
+	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, computeHandleChecksum(network, encoded)))
+}
+
+func (r OperationRange) appendEncoded(encoded []byte) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(encoded, uint16(r.FirstIndex)), uint16(r.EndIndex))
+}
+
+func readOperationRange(decoder *codec.Decoder) OperationRange {
+	return OperationRange{int(decoder.Uint16()), int(decoder.Uint16())}
 }
 
 func computeHandleChecksum(network *protocol.Network, fields []byte) uint32 {
@@ -73,12 +97,22 @@ func ParseHandle(network *protocol.Network, text string) (*Handle, error) {
 		return nil, fmt.Errorf("handle %.160q: %w", text, err)
 	}
 	decoder := codec.NewDecoder(encoded)
-	decoder.Version(handleVersion)
+	hasRanges := len(encoded) > 0 && encoded[0] == handleVersionWithRanges
+	if hasRanges {
+		decoder.Version(handleVersionWithRanges)
+	} else {
+		decoder.Version(handleVersion)
+	}
 	handle := &Handle{Trader: protocol.TraderID(decoder.Uint32()), Nonce: decoder.Uint64(), FirstBatch: decoder.Uint64(), ExpiryBatch: decoder.Uint64()}
-	handle.Operations = OperationRange{int(decoder.Uint16()), int(decoder.Uint16())}
+	handle.Operations = readOperationRange(decoder)
 	handle.IDPrefixes = make([]protocol.EnvelopeIDPrefix, decoder.Uint8())
 	for i := range handle.IDPrefixes {
 		decoder.Fill(handle.IDPrefixes[i][:])
+	}
+	if hasRanges {
+		for range handle.IDPrefixes {
+			handle.VersionOperations = append(handle.VersionOperations, readOperationRange(decoder))
+		}
 	}
 	checksum := decoder.Uint32()
 	if err := decoder.Finish(); err != nil {
@@ -93,4 +127,12 @@ func ParseHandle(network *protocol.Network, text string) (*Handle, error) {
 // MatchesOutcome reports whether outcome, a record of h.Trader, is the final answer to the envelope.
 func (h *Handle) MatchesOutcome(outcome *protocol.Outcome) bool {
 	return outcome.Nonce == h.Nonce && slices.Contains(h.IDPrefixes, outcome.IDPrefix) && isDecisive(outcome, len(h.IDPrefixes))
+}
+
+// GetOperations returns the indexes of the handle's operations in outcome, which MatchesOutcome has accepted.
+func (h *Handle) GetOperations(outcome *protocol.Outcome) OperationRange {
+	if h.VersionOperations == nil {
+		return h.Operations
+	}
+	return h.VersionOperations[slices.Index(h.IDPrefixes, outcome.IDPrefix)]
 }

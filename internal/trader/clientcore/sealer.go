@@ -78,7 +78,8 @@ func (s *sealer) resealEnvelope(envelope *Envelope) bool {
 	if epoch == envelope.Epoch {
 		return false
 	}
-	envelope.otherVersions = append(envelope.otherVersions, envelopeVersion{envelope.Envelope, envelope.ID, envelope.salt})
+	envelope.otherVersions = append(envelope.otherVersions, envelope.getVersion())
+	envelope.withdrawExportedOperations()
 	envelope.Epoch, envelope.SlotBytes, envelope.IsCompact, envelope.Ciphertext = 0, 0, false, nil
 	s.commitToBody(envelope)
 	envelope.Signature = envelope.sender.Key.Sign(envelope.ComputeSignedDigest(s.view.network, envelope.ID, envelope.signedGateway))

@@ -1,12 +1,15 @@
 package clientcore
 
 import (
+	"errors"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// withdrawal is a submission that left an unsealed envelope, which other submissions share.
+var errResealedWithoutOperations = errors.New("the reveal mode or epoch changed after a wait for the operations had ended, and their envelope was sealed again without them")
+
+// withdrawal is a submission that left an unsealed envelope, or a later version of one, which other submissions share.
 // The indexes that Submit returns count the withdrawn operations, so they never change.
 type withdrawal struct {
 	operations OperationRange
@@ -18,16 +21,26 @@ func (r OperationRange) count() int { return r.EndIndex - r.FirstIndex }
 // LocateOperations takes the indexes that Submit returned, and returns those in e.
 // If the operations were withdrawn, it returns the cause of their refusal instead.
 func (e *Envelope) LocateOperations(submitted OperationRange) (located OperationRange, refusal error) {
-	removedCount := 0
 	for _, withdrawn := range e.withdrawals {
 		if withdrawn.operations == submitted {
 			return OperationRange{}, withdrawn.cause
 		}
+	}
+	return locateRange(e.withdrawals, submitted), nil
+}
+
+// locateRange returns the indexes of what withdrawals leave of submitted, which covers whole submissions.
+func locateRange(withdrawals []withdrawal, submitted OperationRange) OperationRange {
+	located := submitted
+	for _, withdrawn := range withdrawals {
 		if withdrawn.operations.FirstIndex < submitted.FirstIndex {
-			removedCount += withdrawn.operations.count()
+			located.FirstIndex -= withdrawn.operations.count()
+		}
+		if withdrawn.operations.FirstIndex < submitted.EndIndex {
+			located.EndIndex -= withdrawn.operations.count()
 		}
 	}
-	return OperationRange{submitted.FirstIndex - removedCount, submitted.EndIndex - removedCount}, nil
+	return located
 }
 
 func (e *Envelope) countWithdrawnOperations() (count int) {
@@ -35,6 +48,37 @@ func (e *Envelope) countWithdrawnOperations() (count int) {
 		count += withdrawn.operations.count()
 	}
 	return count
+}
+
+// GetSubmittedRange returns the indexes that Submit has returned for e.
+func (e *Envelope) GetSubmittedRange() OperationRange {
+	return OperationRange{0, len(e.Tags) + e.countWithdrawnOperations()}
+}
+
+func (e *Envelope) hasUnexportedOperation() bool {
+	count := len(e.Tags)
+	for _, exported := range e.exportedRanges {
+		count -= locateRange(e.withdrawals, exported).count()
+	}
+	return count > 0
+}
+
+// withdrawExportedOperations precedes a new seal, which the handles so far do not list.
+func (e *Envelope) withdrawExportedOperations() {
+	for _, exported := range e.exportedRanges {
+		if _, refusal := e.LocateOperations(exported); refusal == nil {
+			e.removeOperations(withdrawal{exported, errResealedWithoutOperations})
+		}
+	}
+}
+
+// removeOperations modifies no slice, because other versions share them.
+func (e *Envelope) removeOperations(removed withdrawal) {
+	located := locateRange(e.withdrawals, removed.operations)
+	kept := slices.Delete(e.AppendOperations(nil), located.FirstIndex, located.EndIndex)
+	e.Body, e.Tags = protocol.AppendBody(nil, kept...), slices.Concat(e.Tags[:located.FirstIndex], e.Tags[located.EndIndex:])
+	e.CancelOnly, e.hasLongKind = classifyOperations(kept)
+	e.withdrawals = append(slices.Clip(e.withdrawals), removed)
 }
 
 // withdrawOperations refuses one submission in an unsealed envelope with cause, and keeps the others.
@@ -47,11 +91,8 @@ func (q *queue) withdrawOperations(envelope *Envelope, submitted OperationRange,
 		q.finisher.abandonEnvelope(envelope, cause)
 		return
 	}
-	kept := slices.Delete(envelope.AppendOperations(nil), located.FirstIndex, located.EndIndex)
-	envelope.Body, envelope.Tags = protocol.AppendBody(nil, kept...), slices.Delete(envelope.Tags, located.FirstIndex, located.EndIndex)
-	envelope.CancelOnly, envelope.hasLongKind = classifyOperations(kept)
-	envelope.withdrawals = append(envelope.withdrawals, withdrawal{submitted, cause})
-	releasedUnits := max(envelope.queuedUnits-computeCreditUnits(len(kept)), 0)
+	envelope.removeOperations(withdrawal{submitted, cause})
+	releasedUnits := max(envelope.queuedUnits-computeCreditUnits(len(envelope.Tags)), 0)
 	envelope.queuedUnits -= releasedUnits
 	envelope.sender.credit.queuedUnits -= releasedUnits
 	q.finisher.pendingOperationCount -= located.count()

@@ -3,7 +3,7 @@
 import { base64Decode, base64Encode } from "@bufbuild/protobuf/wire";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { checkRange, FORMAT_VERSION, Reader, Writer } from "./bytes.js";
+import { checkRange, Reader, Writer } from "./bytes.js";
 import type { FailureStatus } from "./errors.js";
 import {
   type Creation,
@@ -17,6 +17,8 @@ import { isSuccess, selectResults } from "./submission.js";
 
 export const ID_PREFIX_BYTES = 16;
 const CHECKSUM_BYTES = 4;
+/** The Go SDK writes this version if the operations have different indexes in different seals. */
+const VERSION_WITH_RANGES = 2;
 
 /** Locates the outcome of a sent envelope in its trader's history. */
 export interface EnvelopeLocation {
@@ -33,6 +35,8 @@ export interface EnvelopeLocation {
 export interface Handle extends EnvelopeLocation {
   firstIndex: number;
   endIndex: number;
+  /** Replaces `firstIndex` and `endIndex` for each of `idPrefixes`. */
+  ranges?: { firstIndex: number; endIndex: number }[];
 }
 
 /** What became of a submission. Unless `state` is "applied", it is safe to submit its operations again. */
@@ -74,16 +78,17 @@ export function parseHandle(network: Network, text: string): Handle {
     throw new RangeError(`handle ${JSON.stringify(text)} is mistyped or does not belong to network ${network.file.id}`);
   }
   const reader = new Reader(fields);
-  checkRange("the version of handle", reader.readUint(1), 1, FORMAT_VERSION);
-  return {
+  const version = Number(checkRange("the version of handle", reader.readUint(1), 1, VERSION_WITH_RANGES));
+  const readRange = () => ({ firstIndex: reader.readUint(2), endIndex: reader.readUint(2) });
+  const handle = {
     trader: reader.readUint(4),
     nonce: reader.readBigUint(8),
     firstBatch: reader.readBigUint(8),
     expiryBatch: reader.readBigUint(8),
-    firstIndex: reader.readUint(2),
-    endIndex: reader.readUint(2),
+    ...readRange(),
     idPrefixes: reader.readList(() => reader.readHex(ID_PREFIX_BYTES)),
   };
+  return version === VERSION_WITH_RANGES ? { ...handle, ranges: handle.idPrefixes.map(readRange) } : handle;
 }
 
 /** Whether `outcome` is the final answer to the envelope. NONCE_REUSED for one of several seals is not. */
@@ -97,7 +102,8 @@ export function formatStatus(status: OutcomeStatus): Resolution["status"] {
 }
 
 export function buildResolution(handle: Handle, batch: bigint, outcome: Outcome): Resolution {
-  const results = selectResults(outcome, handle.firstIndex, handle.endIndex);
+  const range = handle.ranges?.[handle.idPrefixes.indexOf(bytesToHex(outcome.envelopeIdPrefix))] ?? handle;
+  const results = selectResults(outcome, range.firstIndex, range.endIndex);
   const state = results.codes.some(isSuccess) ? "applied" : "rejected";
   return { state, status: formatStatus(outcome.status), batch, ...results };
 }

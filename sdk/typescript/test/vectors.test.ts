@@ -1,13 +1,14 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { fromBinary } from "@bufbuild/protobuf";
+import { create, fromBinary } from "@bufbuild/protobuf";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { verifyVerdicts } from "../src/acknowledgment.js";
 import { encodeAmendment } from "../src/amendment.js";
 import { sealEnvelope } from "../src/envelope.js";
 import { ServerFrameSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
-import { formatHandle, parseHandle } from "../src/handle.js";
+import { OutcomeSchema } from "../src/generated/kiwara/v1/records_pb.js";
+import { buildResolution, formatHandle, parseHandle } from "../src/handle.js";
 import {
   type Acknowledgment,
   Network,
@@ -98,6 +99,17 @@ test("envelopes match the vectors", () => {
     );
     assert.equal(formatHandle(network, handle), vector.handle);
   }
+});
+
+test("a handle of the Go SDK locates its operations in each seal", () => {
+  const text =
+    "AgAAAAEZlFyiemoBhwAAAAAAAABlAAAAAAAAAH0AAAABAuivFdSrEaN5DOXTdTqpxRwJxXZ2d919_UCksZ-ulXKgAAAAAQABAALdaR5k";
+  const handle = parseHandle(network, text);
+  const codes = handle.idPrefixes.map((prefix) => {
+    const outcome = create(OutcomeSchema, { envelopeIdPrefix: hexToBytes(prefix), results: [1, 2] });
+    return buildResolution(handle, 101n, outcome).codes;
+  });
+  assert.deepEqual(codes, [[1], [2]]);
 });
 
 test("the credential matches the vectors", () => {
