@@ -2,11 +2,11 @@ package daemon
 
 import "syscall"
 
-// measureDiskUse returns the part of the file system at path that is not available, or 0 if that is unknown.
-func measureDiskUse(path string) float64 {
+// measureDisk returns the available and the total size of the file system at path, or zeros if they are unknown.
+func measureDisk(path string) (freeBytes, totalBytes int64) {
 	var usage syscall.Statfs_t
-	if err := syscall.Statfs(path, &usage); err != nil || usage.Blocks == 0 {
-		return 0
+	if err := syscall.Statfs(path, &usage); err != nil {
+		return 0, 0
 	}
-	return 1 - float64(usage.Bavail)/float64(usage.Blocks)
+	return int64(usage.Bavail * uint64(usage.Frsize)), int64(usage.Blocks * uint64(usage.Frsize))
 }

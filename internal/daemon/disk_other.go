@@ -2,4 +2,4 @@
 
 package daemon
 
-func measureDiskUse(string) float64 { return 0 }
+func measureDisk(string) (freeBytes, totalBytes int64) { return 0, 0 }

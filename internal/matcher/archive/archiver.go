@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"kiwara.example/kiwara/internal/matcher/ordering"
@@ -30,8 +31,10 @@ type Policy struct {
 	Stores []objectstore.Store
 	// SnapshotStride selects every nth snapshot.
 	SnapshotStride uint64
-	// MaxSpoolBytes bounds the objects that wait on the matcher's disk for a store, except the segments that no store has.
+	// MaxSpoolBytes bounds the objects that wait on the matcher's disk for a store, except the inputs that no store has.
 	MaxSpoolBytes int64
+	// MeasureDisk returns the available and the total size of the matcher's disk, or zeros if they are unknown. It may block, or be nil.
+	MeasureDisk func() (freeBytes, totalBytes int64)
 }
 
 // Config describes a matcher to its Archiver.
@@ -63,9 +66,9 @@ type upload struct {
 
 func (u *upload) isComplete() bool { return !slices.Contains(u.isStored, false) }
 
-// isIrreplaceable reports whether u is a segment that no store has. A snapshot can be recomputed from segments.
+// isIrreplaceable reports whether u is a segment, or its certificate or finalization, that no store has. A snapshot can be recomputed from segments.
 func (u *upload) isIrreplaceable() bool {
-	return u.inputs.FirstBatch > 0 && !slices.Contains(u.isStored, true)
+	return strings.HasPrefix(u.object.Name, inputDirectory+"/") && !slices.Contains(u.isStored, true)
 }
 
 // Archiver uploads each settled segment straight from the matcher's logs. What is not in every store after
@@ -148,6 +151,7 @@ func (a *Archiver) Advance(settledBatch, snapshotBatch uint64) {
 	}
 	a.snapshotBatch = snapshotBatch
 	a.startUploads()
+	a.spool.evictForDiskSpace(func() error { return errors.Join(a.config.Logs.Err(), a.getSpoolError()) })
 	a.spoolOverdue()
 	a.config.Environment.Metrics().SetGauge("archive_spool_bytes", float64(a.spool.byteCount))
 	a.config.Environment.Metrics().SetGauge("archive_lag_batches", float64(settledBatch-a.Status().ArchivedBatch))
@@ -232,6 +236,14 @@ func (a *Archiver) spoolOverdue() {
 	})
 }
 
+// getSpoolError returns nil unless an upload is waiting for the spool after a failure.
+func (a *Archiver) getSpoolError() error {
+	if len(a.pending) == 0 {
+		return nil
+	}
+	return a.spoolErr
+}
+
 // Status returns nil if there are no stores.
 func (a *Archiver) Status() *archiving.Status {
 	if a.spool == nil {
@@ -243,10 +255,7 @@ func (a *Archiver) Status() *archiving.Status {
 			archivedBatch = min(archivedBatch, uploads[index].inputs.FirstBatch-1)
 		}
 	}
-	var err error
-	if len(a.pending) > 0 {
-		err = a.spoolErr
-	}
+	err := a.getSpoolError()
 	for index, worker := range a.workers {
 		err = errors.Join(err, worker.GetStoreError(a.config.Stores[index]))
 	}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -25,8 +24,8 @@ const (
 	nameSeparator = "_"
 )
 
-// spool keeps compressed objects on the matcher's disk until every store has them. Above its limit it drops the
-// oldest, except the segments that no store has. It keeps a Gap instead of such a segment whose source is unreadable.
+// spool keeps compressed objects on the matcher's disk until every store has them. Above its limit, or if the disk is nearly
+// full, it drops the oldest, except the irreplaceable ones. It keeps a Gap instead of an irreplaceable segment whose source is unreadable.
 type spool struct {
 	config    *Config
 	directory storage.FS
@@ -36,6 +35,8 @@ type spool struct {
 	uploads   []*upload
 	byteCount int64
 	isWriting bool
+	// isMeasuring is set while evictForDiskSpace waits for queue.
+	isMeasuring bool
 	// lastGap is extended if the next dropped segment follows it.
 	lastGap Gap
 }
@@ -115,7 +116,7 @@ func (s *spool) addUpload(added *upload, retryDeadline time.Duration, done func(
 	}, func() {
 		s.isWriting = false
 		mayBeTransient := storage.IsUnavailable(err) || storage.IsUnreadable(err) && s.config.Environment.Now() < retryDeadline
-		isDiskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+		isDiskFull := isDiskFullError(err)
 		if isDiskFull && added.isIrreplaceable() || !isDiskFull && mayBeTransient {
 			done(err)
 			return
@@ -132,20 +133,6 @@ func (s *spool) addUpload(added *upload, retryDeadline time.Duration, done func(
 
 func (s *spool) hasObject(name string) bool {
 	return slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.object.Name == name })
-}
-
-// evictAboveLimit drops the oldest uploads that some store has, and then the oldest snapshots.
-func (s *spool) evictAboveLimit() {
-	for s.byteCount > s.config.MaxSpoolBytes {
-		index := slices.IndexFunc(s.uploads, func(u *upload) bool { return u.byteCount > 0 && slices.Contains(u.isStored, true) })
-		if index < 0 {
-			index = slices.IndexFunc(s.uploads, func(u *upload) bool { return u.byteCount > 0 && !u.isIrreplaceable() })
-		}
-		if index < 0 {
-			return
-		}
-		s.removeUpload(s.uploads[index], fmt.Sprintf("the spool exceeded its limit of %d bytes", s.config.MaxSpoolBytes))
-	}
 }
 
 func (s *spool) findUpload(store int) *upload {
@@ -177,7 +164,7 @@ func (s *spool) removeUpload(removed *upload, reason string) {
 		s.config.Environment.Logger().Error("dropped an object that a store lacks", "object", removed.object.Name, "is_stored", removed.isStored, "reason", reason)
 		s.config.Environment.Metrics().AddCounter("archive_dropped_objects", 1)
 	}
-	if removed.isIrreplaceable() {
+	if removed.isIrreplaceable() && removed.inputs.FirstBatch > 0 {
 		s.recordGap(Gap{removed.inputs, s.config.Index, reason})
 	}
 	fileName := formatFileName(removed.object.Name)
