@@ -82,7 +82,7 @@ func (d *daemon) createGateway() error {
 	api := server.NewHandler(core, dispatchers, d.partition.WaitUntilHealed)
 	mux.Handle(kiwarav1.Path, api)
 	api.RegisterPublicQueries(mux)
-	mux.Handle("/", web.NewHandler())
+	mux.Handle("/", server.LimitDownloadRate(web.NewHandler()))
 	mux.HandleFunc("GET /network.json", func(writer http.ResponseWriter, _ *http.Request) {
 		admin.WriteJSON(writer, d.network.BuildFile())
 	})

@@ -14,6 +14,8 @@ const (
 	// handshakesPerCoreSecond takes about a third of a core, and handshakeBurstPerCore a tenth of a second of that.
 	handshakesPerCoreSecond = 600
 	handshakeBurstPerCore   = handshakesPerCoreSecond / 10
+	// downloadsPerSecond is 20 loads of the console's three files, and at most about 20 MB of the largest.
+	downloadsPerSecond, downloadBurst = 60, 300
 	// backlogAcceptDelay precedes each accept during a backlog.
 	backlogAcceptDelay = 5 * time.Millisecond
 )
@@ -22,6 +24,11 @@ const (
 // Clients that reconnect together would otherwise stall the established sessions.
 func LimitHandshakeRate(config *tls.Config, coreCount int) *tls.Config {
 	return handshake.LimitRate(config, handshakesPerCoreSecond*coreCount, handshakeBurstPerCore*coreCount)
+}
+
+// LimitDownloadRate bounds the requests for the console's files, which share the link and the cores with the traders' sessions.
+func LimitDownloadRate(files http.Handler) http.Handler {
+	return handshake.LimitRequestRate(files, downloadsPerSecond, downloadBurst)
 }
 
 // TrackConnection is the http.Server.ConnState of h's listeners. When file descriptors or memory

@@ -3,7 +3,9 @@ package handshake
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -42,7 +44,7 @@ type waitingHandshake struct {
 func LimitRate(config *tls.Config, perSecond, burst int) *tls.Config {
 	gate := &handshakeGate{limiter: rate.NewLimiter(rate.Limit(perSecond), burst)}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := gate.waitForTurn(hello.Conn); err != nil {
+		if err := gate.waitForTurn(getSource(hello.Conn), hello.Conn); err != nil {
 			return nil, err
 		}
 		return config, nil
@@ -50,10 +52,24 @@ func LimitRate(config *tls.Config, perSecond, burst int) *tls.Config {
 	return config
 }
 
-func (g *handshakeGate) waitForTurn(connection net.Conn) error {
+// LimitRequestRate delays the requests to next beyond perSecond and burst in the same way, and answers 429 after maxWait.
+func LimitRequestRate(next http.Handler, perSecond, burst int) http.Handler {
+	gate := &handshakeGate{limiter: rate.NewLimiter(rate.Limit(perSecond), burst)}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if gate.waitForTurn(ParseSource(request.RemoteAddr), nil) != nil {
+			writer.Header().Set("Retry-After", "1")
+			http.Error(writer, fmt.Sprintf("downloads exceed %d a second, and this one has waited for %s; retry later", perSecond, maxWait), http.StatusTooManyRequests)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// waitForTurn checks whether the client has left only if connection is not nil.
+func (g *handshakeGate) waitForTurn(source Source, connection net.Conn) error {
 	handshake := &waitingHandshake{connection, make(chan error, 1)}
 	g.mutex.Lock()
-	item := g.waiting.Push(getSource(connection), handshake)
+	item := g.waiting.Push(source, handshake)
 	if !g.isGranting {
 		g.isGranting = true
 		go g.grantHandshakes()
@@ -72,7 +88,7 @@ func (g *handshakeGate) waitForTurn(connection net.Conn) error {
 
 func (g *handshakeGate) grantHandshakes() {
 	for next := g.takeNext(); next != nil; next = g.takeNext() {
-		if wspool.HasPeerClosed(next.connection) {
+		if next.connection != nil && wspool.HasPeerClosed(next.connection) {
 			next.result <- errClientLeft
 			continue
 		}
