@@ -1,9 +1,29 @@
-# Bug 406: one trader's flood fails small traders' orders (open)
+# Bug 406: one trader's flood fails small traders' orders (partly open)
 
 **Found by** an independent test of overload, with `workloads/overload.json`.
 
 **Symptom, as the test shows it.** A flood of ten times a slow exchange's capacity has 700 operations of small traders refused. A light load does not show the capacity, so the first batches are cut whole, and the stall applies to all.
 
-**No fix has been tried.** A slow start for every surge needs measurements at peak load.
+A slow start for every surge needs measurements at peak load.
 
-**Expected to fail:** `TestSuddenFloodOnSlowMatchersRefusesNoSmallTrader`. It uses the real controller in a model in virtual time, not real processes.
+## Fix: a stall behind a surge limits the large traders first
+
+**Cause.** The backlog bound took every stall for a fault, and refused everybody after 8 intervals. Until a cut arrived, the flood kept the open share: 260,000 units awaited one cut in a trace.
+
+**Fix.** If an unsettled cut or the arrival rate exceeds 1.5 times the settled rate, the share is at most 64 from a backlog of 3, and the bound is five times as high. The steady state sends and decides the same as before.
+Traces of real processes showed three further causes:
+
+- The flood delayed the cut itself, which other gateways could not tell from a fault. Matchers now report the arrival rate while a cut is overdue. Gateways of 0.4.0 ignore that.
+- Small chunks reached the bound of 480 first. From 240 on, they are sent twice per interval.
+- The envelopes that waited behind the surge took five more cuts. The higher bound now lasts for ten.
+
+**Wrong guess.** A restarted gateway took the resent backlog for a surge, and stayed limited for longer. It now needs four settled batches.
+
+**Measured.** The `overload` scenario, with seven matchers on one CPU of a machine at load averages of 60 to 140, one run each: 1,011 of 20,109 envelopes of small traders failed before. With parts of the fix, 752, 572, 225, 142 and 56 failed, and with all of it none, at a backlog of up to 20.
+The checker was adapted to four CPUs and to envelopes that name their gateway. The peak workload was not run.
+
+**Cost.** After a fault that follows a surge within ten cuts, small orders are accepted for 8 s instead of 1.6 s, and settle late. A surge whose batches are 600 ms late has its large traders' orders held.
+
+**Left.** The first batches of a flood are still cut whole, so settlement still pauses, and beyond 8 s everybody is refused. A trader's cancels still count against its own share.
+
+**Tests.** `surge_test.go` in `internal/protocol/flow`, `TestStallAfterASurgeRefusesOnlyItsSenderUntilTheRaisedBound`, `TestSurgeThatDelaysACutRefusesNoSmallTraderOfAnotherGateway`.

@@ -17,3 +17,11 @@
 The case of 4 times a link's capacity had been dropped from the tests, and is the only large miss.
 
 **Tests.** `strict_bounds_test.go` in `internal/protocol/flow`, and `TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload`.
+
+## The quota, and a margin after faults
+
+**A flood beyond a quota** now passes 1.2 times that quota. The gate forgot a trader's slots after each interval, so the allowance for two cuts in one interval applied to every interval. It now carries the excess over.
+`TestFloodBeyondTheQuotaIsLimitedUntilTheQuotaRises` required the whole allowance twice in a row, and now requires it once.
+
+**The misses of the 300 ms bound** came from the estimate of the cut deadline. It dropped the samples of a queue only when a limit ended at a cut, and not after a stall or slow links. For 16 cuts the deadline was then up to 170 ms early,
+and chunks that could have made a cut waited for the next. The samples are now also dropped after a gap of two intervals, and when cuts arrive together. The slowest envelope of the 36 runs took 282 instead of 318 ms.

@@ -235,6 +235,45 @@ func TestStallRefusesOrdersBeforeCancelsAndEnds(t *testing.T) {
 	}
 }
 
+func TestStallAfterASurgeRefusesOnlyItsSenderUntilTheRaisedBound(t *testing.T) {
+	const step = 10 * time.Millisecond
+	cluster := gatewaytest.StartCluster(t)
+	flooder, small := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0, 2)
+	orders := slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, protocol.MaxBodyOperations)
+	cluster.RunFor(2 * time.Second)
+	cluster.Intercept = func(packet *nodetest.Packet) bool { return packet.To.Role != node.RoleMatcher }
+	for index := range 7 * time.Second / step {
+		if index%4 == 0 && index < 200 {
+			flooder.submitEnvelope(flooder.sealOperations(1, orders...))
+		}
+		small.submitEnvelope(small.sealBuy(2))
+		cluster.RunFor(step)
+	}
+	require.NotEmpty(t, flooder.refusals)
+	require.Empty(t, small.refusals)
+	cluster.RunFor(4 * time.Second)
+	require.NotNil(t, small.refusals[small.submitEnvelope(small.sealOperations(2, newCancel(1))).id])
+}
+
+func TestSurgeThatDelaysACutRefusesNoSmallTraderOfAnotherGateway(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	flooder, small := connectClient(t, cluster, 1, 1), connectClient(t, cluster, 0, 2)
+	orders := slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, protocol.MaxBodyOperations)
+	cluster.RunFor(2 * time.Second)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.From.Role != node.RoleMatcher || packet.To.Role != node.RoleMatcher
+	}
+	for index := range 80 {
+		if index < 20 {
+			flooder.submitEnvelope(flooder.sealOperations(1, orders...))
+			flooder.submitEnvelope(flooder.sealOperations(1, orders...))
+		}
+		small.submitEnvelope(small.sealBuy(2))
+		cluster.RunFor(50 * time.Millisecond)
+	}
+	require.Empty(t, small.refusals)
+}
+
 func TestFloodOfEnvelopesLeavesCapacityForOthers(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t, useSmallestRevealLimit)
 	flooder, other := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0, 2)

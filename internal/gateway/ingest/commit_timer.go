@@ -58,6 +58,11 @@ func (t *commitTimer) recordFlush(now, deadline, interval time.Duration, isDeadl
 	}
 }
 
+// delayFlush follows recordFlush, and lets no flush run before earliest.
+func (t *commitTimer) delayFlush(earliest time.Duration) {
+	t.largeAt, t.smallAt = max(t.largeAt, earliest), max(t.smallAt, earliest)
+}
+
 // GetMaxInputDelay returns how long an envelope may stay unread without missing its cut. A reveal may not wait.
 // It is safe for concurrent use.
 func (i *Ingest) GetMaxInputDelay() time.Duration {

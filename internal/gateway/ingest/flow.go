@@ -77,7 +77,7 @@ func (c *flowControl) updateStall(cutBatch uint64, chain *chain) {
 		backlog = max(backlog, uint64((now-max(chain.chunks[0].sentAt, c.resumedAt))/batchTime))
 	}
 	if len(chain.chunks) >= maxPendingChunks {
-		backlog = c.network.Parameters.MaxUnsettledBatches
+		backlog = math.MaxUint64
 	}
 	c.SetBacklog(backlog)
 }
@@ -91,7 +91,7 @@ func DescribeGrant(grant *flow.Grant) *kiwarav1.Credit {
 	}
 	switch grant.State {
 	case flow.StateOverloaded:
-		credit.Overloaded = true
+		credit.Overloaded, credit.ValidMs = true, uint32(grant.GetLifetime().Milliseconds())
 	case flow.StateStalled:
 		return &kiwarav1.Credit{CancelUnits: credit.CancelUnits, ValidMs: uint32(grant.Interval.Milliseconds())}
 	case flow.StateClosed:

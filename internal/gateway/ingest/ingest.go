@@ -248,7 +248,9 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	}
 	wasLimited := i.GetGrant().State != flow.StateOpen
 	i.control.recordCut(&certificate.Header, chunks, deadline)
-	if wasLimited && i.GetGrant().State == flow.StateOpen {
+	// Cuts that follow a gap, or arrive together, also end a queue.
+	gap, interval := receivedAt-i.disruptions.lastCutAt, i.getParameters().BatchInterval()
+	if isIrregular := isLatest && (gap >= 2*interval || gap <= interval/4); (wasLimited || isIrregular) && i.control.IsOpenWithoutBacklog() {
 		i.schedule.leads = nil // Those of a queue would make the clients miss cuts for another maxScheduleSamples batches.
 	}
 	i.deferAcknowledgments(cut)

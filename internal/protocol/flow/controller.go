@@ -38,6 +38,12 @@ const (
 	smallShare = 64
 	// openShareDivisor divides the ceiling to give the share in StateOpen.
 	openShareDivisor = 3
+	// A backlog that holds a surge limits every trader to smallShare from 1/surgeLimitDivisor of the backlog bound,
+	// but not below minSurgeBacklog. Within that share, the bound is surgeBacklogFactor times as high.
+	surgeLimitDivisor, minSurgeBacklog, surgeBacklogFactor = 3, 3, 5
+	// The envelopes that waited behind a surge take up to surgeCuts further cuts, for which the higher bound remains.
+	// Below the ordinary bound, smallShare applies for only the first surgeLimitCuts of them.
+	surgeCuts, surgeLimitCuts = 10, 2
 )
 
 // Cut is one gateway's part of a batch.
@@ -61,6 +67,8 @@ type Controller struct {
 	parameters *protocol.Parameters
 	closedAt   time.Duration
 	reports    map[node.ID]receivedReport
+	// arrivalRates has what each matcher last stated since the latest cut.
+	arrivalRates map[node.ID]float64
 	// issued is the Grant apart from backlog. earlierShare preceded its share: clients take a batch to use a higher one.
 	issued       Grant
 	backlog      uint64
@@ -71,13 +79,19 @@ type Controller struct {
 	smallRate float64
 	// Since StateOpen, a Grant has limited a trader limitingCount times at a high utilization, and nobody the last spareCount times.
 	limitingCount, spareCount int
+	// openShareCount counts the consecutive cuts in which a trader used the share of StateOpen, which limits it at any utilization.
+	openShareCount int
+	// surgeCutCount is the number of further cuts for which the backlog counts as that of a surge.
+	surgeCutCount int
+	// needsAnnouncement is set from when a surge lowers the share until TryLimitBurst.
+	needsAnnouncement bool
 }
 
 // NewController returns a Controller in StateOpen. ceilingUnits bounds the envelopes that await a cut.
 func NewController(network *protocol.Network, ceilingUnits int) *Controller {
 	c := &Controller{
 		Gate: &Gate{ceilingUnits: ceilingUnits}, network: network, parameters: network.ParametersAt(1),
-		reports: map[node.ID]receivedReport{}, burstThreshold: math.Inf(1),
+		reports: map[node.ID]receivedReport{}, arrivalRates: map[node.ID]float64{}, burstThreshold: math.Inf(1),
 	}
 	c.issueGrant(c.newOpenGrant())
 	return c
@@ -110,6 +124,10 @@ func (c *Controller) RecordCut(now time.Duration, cut Cut) {
 	c.burstThreshold = pendingUnits + c.burstUnits
 
 	grant := c.newOpenGrant()
+	c.openShareCount++
+	if minRate := shareTolerance * grant.Share; float64(cut.Units) < minRate || measureDemand(cut.Envelopes, &grant, intervals).maxRate < minRate {
+		c.openShareCount = 0
+	}
 	if measured.hasQueue || c.issued.State != StateOpen {
 		grant = c.divideBudget(measured, measureDemand(cut.Envelopes, &c.issued, intervals))
 	}
@@ -117,13 +135,17 @@ func (c *Controller) RecordCut(now time.Duration, cut Cut) {
 		grant.BundleBatches = max(grant.BundleBatches, 1)
 	}
 	c.issueGrant(grant)
+	// The backlog precedes this cut until the next SetBacklog.
+	c.surgeCutCount = max(c.surgeCutCount-1, 0)
+	clear(c.arrivalRates)
 }
 
 // TryLimitBurst issues a Grant before the next cut, which a surge would delay for as long as it lasts. The
-// pending envelopes have arrived within age.
+// pending envelopes have arrived within age. It reports whether their senders must be told of the current Grant.
 func (c *Controller) TryLimitBurst(age time.Duration, pending VisitEnvelopes) bool {
+	defer func() { c.needsAnnouncement = false }()
 	if float64(c.pendingUnits.Load()) <= c.burstThreshold {
-		return false
+		return c.needsAnnouncement
 	}
 	c.burstThreshold = math.Inf(1)
 	assumed := load{capacity: c.burstUnits, budget: minBudgetFactor * c.burstUnits, utilization: 1, hasQueue: true}
@@ -180,15 +202,43 @@ func (c *Controller) issueGrant(grant Grant) {
 	c.SetBacklog(c.backlog)
 }
 
-// SetBacklog takes for how many batch intervals the oldest work has waited. The last fifth of the bound is left for cancels.
+// SetBacklog takes for how many batch intervals the oldest work has waited.
 func (c *Controller) SetBacklog(backlog uint64) {
-	const cancelDivisor = 5
 	grant, maxBacklog := c.issued, c.network.Parameters.MaxUnsettledBatches
+	if c.openShareCount > holdBatches {
+		grant.State = StateOverloaded
+	}
+	isLate, pendingRate := backlog >= max(maxBacklog/surgeLimitDivisor, minSurgeBacklog), 0.0
+	if isLate {
+		pendingRate = max(float64(c.pendingUnits.Load())/(float64(backlog)+1), c.computeArrivalRate())
+	}
+	if c.hasSurge(grant.Interval, pendingRate) {
+		c.surgeCutCount = surgeCuts
+	}
+	isStalled := backlog >= computeStallBacklog(maxBacklog)
+	if isLate && (c.surgeCutCount > surgeCuts-surgeLimitCuts || isStalled && c.surgeCutCount > 0) {
+		// The capacity is unknown until the surge has settled. Small traders neither caused the backlog nor prolong it.
+		grant.State, grant.Share, grant.BundleBatches = max(grant.State, StateLimited), min(grant.Share, smallShare), max(grant.BundleBatches, 1)
+		if isStalled {
+			grant.State, grant.enforcedShare = StateOverloaded, min(grant.enforcedShare, smallShare)
+		}
+		c.needsAnnouncement = c.needsAnnouncement || grant.Share < c.GetGrant().Share
+		maxBacklog *= surgeBacklogFactor
+	}
 	if backlog >= maxBacklog {
 		grant.State = StateClosed
-	} else if backlog >= maxBacklog-maxBacklog/cancelDivisor {
+	} else if backlog >= computeStallBacklog(maxBacklog) {
 		grant.State = StateStalled
 	}
 	c.backlog = backlog
 	c.grant.Store(&grant)
+}
+
+// IsOpenWithoutBacklog reports whether the state is StateOpen apart from SetBacklog, whose value precedes the latest cut.
+func (c *Controller) IsOpenWithoutBacklog() bool { return c.issued.State == StateOpen }
+
+// computeStallBacklog leaves the last fifth of maxBacklog for cancels.
+func computeStallBacklog(maxBacklog uint64) uint64 {
+	const cancelDivisor = 5
+	return maxBacklog - maxBacklog/cancelDivisor
 }

@@ -288,12 +288,25 @@ func TestManySmallTradersKeepAShortQueue(t *testing.T) {
 
 func TestFloodBeyondTheQuotaIsLimitedUntilTheQuotaRises(t *testing.T) {
 	controller, account, order := newTestController(), &Account{}, &protocol.Envelope{SizeClass: 6}
-	for batch, quotaSlots := range []int{1024, 1024, 8192} {
-		account.QuotaSlots.Store(int64(quotaSlots))
+	// The second interval passes 1.2 times the quota, rounded up to whole envelopes.
+	for batch, step := range []struct{ quotaSlots, expectedSlots int }{{1024, 2*1024 + minBurstUnits}, {1024, 1280}, {8192, 2*8192 + minBurstUnits}} {
+		account.QuotaSlots.Store(int64(step.quotaSlots))
 		slotCount := 0
 		for controller.TryCharge(time.Duration(batch)*modelInterval, account, order) {
 			slotCount += order.Slots()
 		}
-		require.Equal(t, 2*quotaSlots+minBurstUnits, slotCount)
+		require.Equal(t, step.expectedSlots, slotCount)
+	}
+}
+
+func TestTraderAtItsQuotaIsNotRefusedWhenTwoCutsShareAnInterval(t *testing.T) {
+	const quotaSlots = 1 << 15
+	controller, account, order := newTestController(), &Account{}, &protocol.Envelope{SizeClass: protocol.MaxSizeClass}
+	account.QuotaSlots.Store(quotaSlots)
+	for batch := range 50 {
+		for range quotaSlots / order.Slots() {
+			require.True(t, controller.TryCharge(time.Duration(batch/2*2)*modelInterval, account, order), "batch %d", batch)
+			controller.ReleasePending(1, order.CreditUnits())
+		}
 	}
 }

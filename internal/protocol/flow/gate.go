@@ -31,6 +31,8 @@ const (
 	minBurstUnits = protocol.MaxBodyOperations
 	// A trader must leave free reserveFactor times what it has just sent, and an order also 1/reserveFactor of the bound.
 	reserveFactor = 16
+	// A trader may lastingly exceed its quota by 1/quotaToleranceDivisor.
+	quotaToleranceDivisor = 5
 )
 
 // Grant is what each trader may send. It is immutable.
@@ -66,7 +68,7 @@ type Account struct {
 	// debt was last charged under share.
 	debt, share float64
 	chargedAt   time.Duration
-	// recentUnits and recentSlots cover the batch interval of chargedAt.
+	// recentUnits covers the batch interval of chargedAt. recentSlots also includes the excess of earlier intervals.
 	recentUnits, recentSlots int
 }
 
@@ -93,9 +95,8 @@ func (g *Gate) TryCharge(now time.Duration, account *Account, envelope *protocol
 	if envelope.CancelOnly {
 		maxDebt, maxPendingUnits, maxState = maxDebt+protocol.DefaultCancelUnits, min(2*grant.maxPendingUnits, g.ceilingUnits), StateStalled
 	}
-	// Two cuts can fall into one interval.
-	quota := 2 * grant.GetQuotaSlots(account)
-	if account.debt >= maxDebt || grant.State > maxState || quota > 0 && account.recentSlots >= quota+minBurstUnits {
+	quota := grant.GetQuotaSlots(account)
+	if account.debt >= maxDebt || grant.State > maxState || quota > 0 && account.recentSlots >= computeMaxSlots(quota) {
 		return false
 	}
 	g.pendingEnvelopes.Add(1)
@@ -109,10 +110,15 @@ func (g *Gate) TryCharge(now time.Duration, account *Account, envelope *protocol
 	return true
 }
 
+// computeMaxSlots returns the bound of Account.recentSlots. Two cuts can fall into one interval.
+func computeMaxSlots(quota int) int { return 2*quota + minBurstUnits }
+
 // repayDebt scales the debt with a falling share, which it was within.
 func (a *Account) repayDebt(now time.Duration, grant *Grant) {
-	if now/grant.Interval != a.chargedAt/grant.Interval {
-		a.recentUnits, a.recentSlots = 0, 0
+	if intervalCount := int(now/grant.Interval - a.chargedAt/grant.Interval); intervalCount > 0 {
+		quota := grant.GetQuotaSlots(a)
+		earnedSlots := intervalCount * (quota + quota/quotaToleranceDivisor)
+		a.recentUnits, a.recentSlots = 0, max(min(a.recentSlots, computeMaxSlots(quota))-earnedSlots, 0)
 	}
 	if grant.enforcedShare < a.share {
 		a.debt *= grant.enforcedShare / a.share

@@ -111,6 +111,17 @@ func (h *history) estimateCapacity(now time.Duration, parameters *protocol.Param
 	return capacity
 }
 
+// hasSurge reports whether an unsettled cut, or pendingRate, far exceeds the rate at which the last batches settled.
+// It is false if a fault has stopped a steady load, and after a start, when that rate is unknown.
+func (h *history) hasSurge(interval time.Duration, pendingRate float64) bool {
+	settledUnits, elapsed, _ := h.sumSettled(interval)
+	maxRate := pendingRate
+	for _, cut := range h.unsettled {
+		maxRate = max(maxRate, cut.units)
+	}
+	return len(h.settled) >= historyBatches && maxRate > max(burstFactor*settledUnits/elapsed, minBudgetUnits)
+}
+
 func computeMean(values []float64) (mean float64) {
 	for _, value := range values {
 		mean += value / float64(len(values))

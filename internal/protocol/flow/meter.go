@@ -26,6 +26,9 @@ var stageNames = [...]string{"verify", "store", "open", "clear", "commit", "appl
 // lateLogInterval is the least time between two log lines about late batches.
 const lateLogInterval = 10 * time.Second
 
+// overdueCutIntervals after a cut, the next one is overdue.
+const overdueCutIntervals = 2
+
 // Meter measures for how long each Stage of one event loop has work queued or running.
 type Meter struct {
 	environment node.Environment
@@ -34,6 +37,10 @@ type Meter struct {
 	// reported ends at the last report, and finished at the last finished batch.
 	reported, finished checkpoint
 	nextLogAt          time.Duration
+	// uncutUnits have arrived since the cut of cutBatch, at cutAt. No arrival rate is sent before nextArrivalReportAt.
+	cutBatch                   uint64
+	uncutUnits                 int
+	cutAt, nextArrivalReportAt time.Duration
 }
 
 type stageClock struct {
@@ -133,12 +140,33 @@ func (m *Meter) MeasureUtilization() float64 {
 // SendReport sends every gateway a Report after batch, at most twice per batch interval. Gateways of earlier rules cannot read one.
 func (m *Meter) SendReport(batch uint64, cutUnits int) {
 	parameters := m.network.ParametersAt(batch)
+	m.cutBatch, m.uncutUnits, m.cutAt = batch, 0, m.environment.Now()
+	m.nextArrivalReportAt = m.cutAt + overdueCutIntervals*parameters.BatchInterval()
 	if parameters.RulesVersion < protocol.Rules3 || m.environment.Now()-m.reported.takenAt < parameters.BatchInterval()/2 {
 		return
 	}
-	message := node.Message{Kind: node.KindCapacity, Payload: Report{float32(m.MeasureUtilization()), uint32(cutUnits)}.Encode()}
-	for gateway := range m.network.GatewayCountAt(batch) {
-		m.environment.Send(node.Gateway(gateway), message)
+	m.sendToGateways(Report{float32(m.MeasureUtilization()), uint32(cutUnits)}.Encode())
+}
+
+// RecordArrival takes the units of a chunk. While a cut is overdue, it sends their rate once per batch interval:
+// nothing else tells a gateway that a surge through another one delays the cut.
+func (m *Meter) RecordArrival(units int) {
+	m.uncutUnits += units
+	now := m.environment.Now()
+	if m.cutBatch == 0 || now < m.nextArrivalReportAt {
+		return
+	}
+	parameters := m.network.ParametersAt(m.cutBatch)
+	rate := float64(m.uncutUnits) * float64(parameters.BatchInterval()) / float64(now-m.cutAt)
+	if parameters.RulesVersion >= protocol.Rules3 && rate > float64(minBudgetUnits*m.network.GatewayCountAt(m.cutBatch)) {
+		m.nextArrivalReportAt = now + parameters.BatchInterval()
+		m.sendToGateways(encodeArrivalRate(uint32(rate)))
+	}
+}
+
+func (m *Meter) sendToGateways(payload []byte) {
+	for gateway := range m.network.GatewayCountAt(m.cutBatch) {
+		m.environment.Send(node.Gateway(gateway), node.Message{Kind: node.KindCapacity, Payload: payload})
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-const reportVersion = 1
+// The formats of a node.KindCapacity message. Gateways of release 0.4.0 ignore the second.
+const reportVersion, arrivalRateVersion = 1, 2
 
 // Report is what a matcher or a ledger node tells the gateways after each batch.
 type Report struct {
@@ -26,13 +27,22 @@ func (r Report) Encode() []byte {
 	return binary.BigEndian.AppendUint32([]byte{reportVersion, uint8(r.Utilization * math.MaxUint8)}, r.CutUnits)
 }
 
+// encodeArrivalRate returns the payload in which a matcher states the units per batch interval that have arrived since its last cut.
+func encodeArrivalRate(rate uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{arrivalRateVersion}, rate)
+}
+
 type receivedReport struct {
 	Report
 	expiresAt time.Duration
 }
 
-// RecordReport takes an encoded Report. It ignores another format, such as that of release 0.3.0.
+// RecordReport takes an encoded Report or arrival rate. It ignores another format, such as that of release 0.3.0.
 func (c *Controller) RecordReport(now time.Duration, sender node.ID, payload []byte) {
+	if len(payload) == len(encodeArrivalRate(0)) && payload[0] == arrivalRateVersion {
+		c.arrivalRates[sender] = float64(binary.BigEndian.Uint32(payload[1:]))
+		return
+	}
 	decoder := codec.NewDecoder(payload)
 	decoder.Version(reportVersion)
 	report := Report{float32(decoder.Uint8()) / math.MaxUint8, decoder.Uint32()}
@@ -60,6 +70,15 @@ func (c *Controller) takeReports(now time.Duration, batch uint64) (utilization, 
 		utilization = max(utilization, selectLowest(utilizations, c.network.ReplicaQuorum()))
 	}
 	return utilization, selectLowest(units, len(units)/2+1)
+}
+
+// computeArrivalRate returns the mean per gateway of what a majority of the matchers has stated since the last cut.
+func (c *Controller) computeArrivalRate() float64 {
+	rates := make([]float64, len(c.network.Matchers))
+	for matcher := range rates {
+		rates[matcher] = c.arrivalRates[node.Matcher(matcher)]
+	}
+	return selectLowest(rates, len(rates)/2+1) / float64(c.network.CountGateways())
 }
 
 // selectLowest sorts values, and returns the one at rank, which starts at 1.

@@ -84,5 +84,5 @@ func TestFloodBeyondTheQuotaPassesLittleMoreThanTheQuota(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, slotCount, batchCount*quotaSlots)
-	knownissue.ExpectFailure(t, 502, func(t testing.TB) { require.InEpsilon(t, batchCount*quotaSlots*6/5, slotCount, 0.15) })
+	require.InEpsilon(t, batchCount*quotaSlots*6/5, slotCount, 0.15)
 }
