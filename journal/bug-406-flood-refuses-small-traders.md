@@ -19,7 +19,7 @@ Traces of real processes showed three further causes:
 
 **Wrong guess.** A restarted gateway took the resent backlog for a surge, and stayed limited for longer. It now needs four settled batches.
 
-**Measured.** The `overload` scenario, with seven matchers on one CPU of a machine at load averages of 60 to 140, one run each: 1,011 of 20,109 envelopes of small traders failed before. With parts of the fix, 752, 572, 225, 142 and 56 failed, and with all of it none, at a backlog of up to 20.
+**Measured.** The `overload` scenario, with seven matchers on one CPU of a machine at load averages of 60 to 140, one run each: 1,011 of 20,109 envelopes of small traders failed before. With parts of the fix, 752, 572, 225, 142 and 56 failed, and with all of it none, at a backlog of up to 20. With trader reveals none failed either, at up to 25.
 The checker was adapted to four CPUs and to envelopes that name their gateway. The peak workload was not run.
 
 **Cost.** After a fault that follows a surge within ten cuts, small orders are accepted for 8 s instead of 1.6 s, and settle late. A surge whose batches are 600 ms late has its large traders' orders held.
