@@ -23,12 +23,7 @@ Letting the others repair a snapshot that they find in a store fails for a resta
 
 **Test.** Expected to fail: `TestSeveralMatchersArchiveAReplacementSnapshot` and `TestArchivedSnapshotOutlastsTheDiskOfOneMatcher`.
 
-## No second snapshot within a stride
+## Attempt that failed
 
-A matcher now uploads a snapshot off the stride only to a store that has no earlier one of that stride, or that has this very object, which may need a repair. A restart or one matcher's skip therefore no longer creates an object with one writer while the stores are current.
-
-**Cost.** Up to `snapshot_stride` one-byte reads per store after a restart or a skip. An audit can no longer start at the snapshot of each restart.
-
-**Test.** `TestReplacementSnapshotGoesOnlyToAStoreThatNeedsIt`. `TestArchivedSnapshotOutlastsTheDiskOfOneMatcher` now removes the regular snapshot from the stores, because the restarted matcher writes nothing otherwise.
-
-**Still open.** A store that lacks the regular snapshot at that moment, as after an outage, still gets a replacement from one matcher. The simulator still excuses that, and the two tests of the previous section are still expected to fail.
+A matcher uploaded a snapshot off the stride only to a store that had no earlier one of that stride. That removed most objects with one writer, but a snapshot could then reach only one of two stores,
+and the simulator's random seeds with an archive began to report such a sole copy as unusable once it was damaged. It also left the bug open after a store's outage, so it was undone.

@@ -34,7 +34,6 @@ func TestArchivedSnapshotOutlastsTheDiskOfOneMatcher(t *testing.T) {
 			return details.SnapshotBatch == 30
 		})
 		for _, store := range s.archive.stores {
-			store.Remove("snapshots/000000000020") // Otherwise the store needs no replacement for it.
 			store.SetFault(memorystore.CorruptsWrites)
 		}
 		writer.kill()

@@ -144,8 +144,8 @@ func (a *Archiver) Advance(settledBatch, snapshotBatch uint64) {
 		a.collector.complete = slices.Delete(a.collector.complete, 0, 1)
 	}
 	// A skipped snapshot is replaced by the next one. After a restart a.snapshotBatch is 0, so the stable snapshot
-	// is considered whatever its batch: it may be such a replacement, whose upload no other matcher would finish.
-	period := a.config.countStrideBatches()
+	// is archived whatever its batch: it may be such a replacement, whose upload no other matcher would finish.
+	period := a.config.SnapshotStride * a.config.Network.Parameters.SnapshotIntervalBatches
 	if snapshotBatch/period > a.snapshotBatch/period {
 		a.addSnapshot(snapshotBatch)
 	}
@@ -205,7 +205,7 @@ func (a *Archiver) startUploads() {
 
 func (a *Archiver) startUpload(started *upload, store int) {
 	object := started.object
-	a.workers[store].Run(func() error { return a.config.replicateObject(object, a.config.Stores[store]) }, func(err error) {
+	a.workers[store].Run(func() error { return object.Replicate(a.config.Stores[store]) }, func(err error) {
 		if started.isStored[store] = err == nil; started.isComplete() {
 			a.config.Environment.Metrics().AddCounter("archived_objects", 1)
 		}

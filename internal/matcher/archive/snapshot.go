@@ -3,10 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"path"
 	"slices"
-	"strconv"
 
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
@@ -66,35 +63,6 @@ func verifySnapshot(network *protocol.Network, batch uint64, frames []byte, cont
 		}
 	}
 	return encoded, errors.Join(protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch), protocol.CheckRange("trailing byte count", len(frames), 0, 0))
-}
-
-func (c *Config) countStrideBatches() uint64 {
-	return c.SnapshotStride * c.Network.Parameters.SnapshotIntervalBatches
-}
-
-// replicateObject is object.Replicate, except that it starts no second snapshot within a stride in target. The other
-// matchers do not archive that one, so nobody would repair a corrupt upload once this matcher has lost its disk.
-func (c *Config) replicateObject(object *objectstore.Object, target objectstore.Store) error {
-	directory, base := path.Split(object.Name)
-	batch, _ := strconv.ParseUint(base, 10, 64)
-	interval, offset := c.Network.Parameters.SnapshotIntervalBatches, batch%c.countStrideBatches()
-	if directory != snapshotDirectory+"/" || offset == 0 {
-		return object.Replicate(target)
-	}
-	// The object itself comes first, because an existing copy may need a repair.
-	for distance := uint64(0); distance <= offset; distance += interval {
-		name := formatName(snapshotDirectory, batch-distance)
-		switch _, err := target.GetRange(name, 0, 1); {
-		case errors.Is(err, fs.ErrNotExist):
-		case err != nil:
-			return fmt.Errorf("%s in %s: %w", name, target, err)
-		case distance == 0:
-			return object.Replicate(target)
-		default:
-			return nil
-		}
-	}
-	return object.Replicate(target)
 }
 
 // UploadSnapshot copies the stable snapshot of batch to every one of stores. It blocks.
