@@ -126,7 +126,10 @@ func printRecoveryReport(request disaster.Request, report *disaster.Report) {
 			"Add a store that has it; otherwise an empty ledger node needs archive.retained_batches.\n", report.MissingBatch)
 	}
 	if request.Loss != disaster.LostEverything {
-		if report.MissingBatch == 0 {
+		if report.HasPendingBatch {
+			fmt.Fprintf(&stdout, "Batch %d and later ones may have settled, and are not in the plan. The matchers settle them again with the same results, "+
+				"so start them with their data directories.\n", plan.LastBatch+1)
+		} else if report.MissingBatch == 0 {
 			fmt.Fprintln(&stdout, "No settled batch is missing, unless the directories are backups.")
 		}
 	} else {

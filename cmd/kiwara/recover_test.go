@@ -179,7 +179,8 @@ func TestRecoverTheLedgerFromTheMatchersAndTheArchive(t *testing.T) {
 		require.NoError(d.t, errors.Join(d.cluster.Wipe(node.Ledger(1)), d.cluster.Wipe(node.Ledger(2))))
 		d.RequireFailure("expected the directory of a matcher", "recover plan ledger --lost ledger %s", d.formatSources())
 		report, _ := d.recoverNetwork(disaster.LostLedger, d.formatSources(node.RoleMatcher))
-		require.Contains(d.t, report, "No settled batch is missing")
+		// The matchers may have stopped between their finalize votes and the finalization.
+		require.Regexp(d.t, "No settled batch is missing|The matchers settle them again", report)
 		require.Contains(d.t, d.runAs(1, "order list"), "NEW-USD")
 		d.checkTrading(statement)
 	})

@@ -201,13 +201,18 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 	if header.Batch <= m.getProvenSettledBatch() {
 		return
 	}
+	// The sync puts the finalization of each settled batch on a quorum's disks, from which a recovery proves it.
+	m.store.Votes.Sync(func() { m.signResult(header) })
+	m.feed.AddResult(header, result.Slices, result.SliceTree)
+	m.meter.FinishBatch(header.Batch)
+}
+
+func (m *Matcher) signResult(header protocol.ResultHeader) {
 	m.certifiers[certify.SubjectResult].SignHeader(header.Append(nil), func(certificate *certify.Attestation) {
 		certified := protocol.ResultCertificate{Header: header, Signatures: certificate.Signatures}
 		m.feed.AddCertificate(certified)
 		m.archiver.AddCertificate(certified)
 	})
-	m.feed.AddResult(header, result.Slices, result.SliceTree)
-	m.meter.FinishBatch(header.Batch)
 }
 
 // handleDiverged stores this matcher's result of batch, if it has one, for an

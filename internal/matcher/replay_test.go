@@ -21,12 +21,11 @@ func TestReplayRecomputesTheCertifiedResultsWithoutWriting(t *testing.T) {
 	opened, err := replay.OpenDirectory(c.genesis, c.network, c.disks[0].Root())
 	require.NoError(t, err)
 	require.Equal(t, c.results[testSnapshotInterval], opened.Start)
-	for batch := opened.Start.Batch + 1; batch < c.settledBatch; batch++ {
+	for batch := opened.Start.Batch + 1; batch <= c.settledBatch; batch++ {
 		result, err := opened.ClearNextBatch()
 		require.NoError(t, err)
 		require.Equal(t, c.results[batch], result.Header)
 	}
-	// The finalization of the last close is written only with the next vote.
 	_, err = opened.ClearNextBatch()
 	require.ErrorIs(t, err, io.EOF)
 }

@@ -3,6 +3,7 @@ package ordering
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
@@ -50,21 +51,50 @@ func VerifyBlock(network *protocol.Network, parent sequencer.State, block *conse
 	return evaluated, nil
 }
 
-// ReadFinalizedBlocks returns the blocks after base in the records of a vote log. It
-// verifies their finalization and every report.
-func ReadFinalizedBlocks(network *protocol.Network, base Position, voteRecords [][]byte) ([]*Block, error) {
-	finalized, err := consensus.ReadFinalizedBlocks(newConsensusConfig(network, NewConsensusSigner(network, nil)), base.BlockID, voteRecords)
+// VoteLog is what the vote log of a stopped matcher shows.
+type VoteLog struct {
+	// Finalized holds the finalized blocks, oldest first.
+	Finalized []*Block
+	// VotedBatch is the last batch that is closed by a block which the matcher has finalized or voted to finalize.
+	// It is math.MaxUint64 if the log lacks such a block.
+	VotedBatch uint64
+	// IsTrusted is consensus.LogSummary.IsTrusted.
+	IsTrusted bool
+}
+
+// ReadVoteLog reads the records that follow base. It verifies the finalization and every report of VoteLog.Finalized.
+func ReadVoteLog(network *protocol.Network, base Position, voteRecords [][]byte) (VoteLog, error) {
+	summary, err := consensus.SummarizeLog(newConsensusConfig(network, NewConsensusSigner(network, nil)), base.BlockID, voteRecords)
 	if err != nil {
-		return nil, err
+		return VoteLog{}, err
 	}
-	blocks, state := make([]*Block, len(finalized)), base.State
-	for i, block := range finalized {
+	blocks, state := make([]*Block, len(summary.Finalized)), base.State
+	for i, block := range summary.Finalized {
 		if blocks[i], err = VerifyBlock(network, state, block); err != nil {
-			return nil, err
+			return VoteLog{}, err
 		}
 		state = blocks[i].State
 	}
-	return blocks, nil
+	log := VoteLog{Finalized: blocks, VotedBatch: state.ClosedBatch, IsTrusted: summary.IsTrusted}
+	for _, chain := range summary.Voted {
+		log.VotedBatch = max(log.VotedBatch, computeClosedBatch(network.Clone(), state, chain))
+	}
+	return log, nil
+}
+
+// computeClosedBatch applies chain to state, and may make network adopt its amendments. It returns math.MaxUint64 if chain is nil or invalid.
+func computeClosedBatch(network *protocol.Network, state sequencer.State, chain []*consensus.Block) uint64 {
+	if chain == nil {
+		return math.MaxUint64
+	}
+	for _, block := range chain {
+		evaluated := evaluateBlock(network, state, block)
+		if evaluated.err != nil {
+			return math.MaxUint64
+		}
+		state = evaluated.State
+	}
+	return state.ClosedBatch
 }
 
 // NewStoreVerifier accepts a corrected record on its digests and signatures.

@@ -34,8 +34,8 @@ func VerifyFinalizationProof(network *protocol.Network, block *Block, proof []by
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	chain, err := consensus.ReadFinalizedBlocks(newConsensusConfig(network, NewConsensusSigner(network, nil)), block.source.Parent(), records)
-	if err == nil && (len(chain) == 0 || chain[0].BlockID != block.BlockID) {
+	summary, err := consensus.SummarizeLog(newConsensusConfig(network, NewConsensusSigner(network, nil)), block.source.Parent(), records)
+	if err == nil && (len(summary.Finalized) == 0 || summary.Finalized[0].BlockID != block.BlockID) {
 		return fmt.Errorf("the finalization does not cover block %s", block.BlockID)
 	}
 	return err

@@ -27,6 +27,10 @@ type Directory struct {
 	DivergedResult *ledgerrpc.Entry
 	// ClosedBatch is the last batch that the finalized blocks close, or 0 without any.
 	ClosedBatch uint64
+	// VotedBatch is ordering.VoteLog.VotedBatch.
+	VotedBatch uint64
+	// HasAllVotes is false if the vote log is damaged, or if the matcher abstains.
+	HasAllVotes bool
 	// Damage is store.Reader.Damage.
 	Damage []error
 	// ReadKeys returns the stored envelope keys of batch, which no signature covers.
@@ -50,7 +54,9 @@ func OpenDirectory(genesis *protocol.Genesis, network *protocol.Network, root st
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := ordering.ReadFinalizedBlocks(network, state.Position, files.VoteRecords)
+	log, err := ordering.ReadVoteLog(network, state.Position, files.VoteRecords)
+	directory.VotedBatch, directory.HasAllVotes = log.VotedBatch, log.IsTrusted && !files.IsVoteLogDamaged
+	blocks := log.Finalized
 	if len(blocks) > 0 {
 		directory.ClosedBatch = blocks[len(blocks)-1].State.ClosedBatch
 	}

@@ -18,6 +18,8 @@ type Reader struct {
 	VoteRecords [][]byte
 	// Damage describes each log that has lost synced records.
 	Damage []error
+	// IsVoteLogDamaged is set if Damage includes the vote log.
+	IsVoteLogDamaged bool
 
 	chunkLog *storage.Log
 	// chunks has only its index.
@@ -39,6 +41,7 @@ func OpenReader(root storage.FS, verifier Verifier) (*Reader, error) {
 	}); err != nil {
 		return nil, err
 	}
+	reader.IsVoteLogDamaged = len(reader.Damage) > 0
 	if reader.keyLog, err = reader.scanLog(root, keyDirectory, isValidKeyRecord, reader.keyIndex.addRecord); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

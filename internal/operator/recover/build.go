@@ -58,6 +58,8 @@ type Report struct {
 	MissingBatch uint64
 	// FinalizedBatch is the last batch through which the archive shows every live amendment.
 	FinalizedBatch uint64
+	// HasPendingBatch is set for LostLedger if the batch after Plan.LastBatch may have settled. The matchers then settle it again.
+	HasPendingBatch bool
 }
 
 // BuildPlan returns an unsigned plan, and writes the files that accompany it to output. Equal requests give equal plans.
@@ -106,6 +108,9 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 		if err := b.planRestart(); err != nil {
 			return err
 		}
+	} else {
+		_, witnessCount := b.results.directories.countVoteLogs(b.Plan.LastBatch)
+		b.HasPendingBatch = witnessCount <= b.Network.MaxFaulty()
 	}
 	b.Plan.Amendments = slices.Clone(b.Network.LiveAmendments())
 	return b.restoreSignatures()

@@ -157,5 +157,33 @@ func (d *directoryReplays) checkDirectoriesEndAt(lastBatch uint64) error {
 	}) {
 		return errors.New("expected the directory of a matcher that was current")
 	}
+	// A quorum that keeps its vote logs finalizes every later block again, which gives the same results.
+	if currentCount, witnessCount := d.countVoteLogs(lastBatch); currentCount < d.network.Quorum() && witnessCount <= d.network.MaxFaulty() {
+		return fmt.Errorf("batch %d may have settled: %d of the given matchers have a current and complete vote log, and %d of those have not voted to finalize it; "+
+			"expected %d such logs, or %d without that vote", lastBatch+1, currentCount, witnessCount, d.network.Quorum(), d.network.MaxFaulty()+1)
+	}
 	return nil
+}
+
+// countVoteLogs counts the matchers whose vote logs are current and complete, and those of them that have not voted to finalize
+// a batch after lastBatch. Every quorum includes one of f + 1 such witnesses, so they show that no later batch has settled.
+func (d *directoryReplays) countVoteLogs(lastBatch uint64) (currentCount, witnessCount int) {
+	// A matcher may have several directories.
+	isCurrent, hasVoted := map[node.ID]bool{}, map[node.ID]bool{}
+	for _, cursor := range d.cursors {
+		directory := cursor.directory
+		if directory == nil {
+			continue
+		}
+		hasVoted[cursor.node] = hasVoted[cursor.node] || directory.VotedBatch > lastBatch
+		if directory.HasAllVotes && max(directory.Start.Batch, directory.ClosedBatch) >= d.network.ComputeProvenSettledBatch(lastBatch) {
+			isCurrent[cursor.node] = true
+		}
+	}
+	for id := range isCurrent {
+		if !hasVoted[id] {
+			witnessCount++
+		}
+	}
+	return len(isCurrent), witnessCount
 }

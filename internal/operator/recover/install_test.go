@@ -138,7 +138,7 @@ func TestInstallStoresRecomputedBatchesInTheMiddleOfALog(t *testing.T) {
 	require.NoError(t, log.Close())
 	damageRecord(t, survivor.FS, expected[5])
 
-	request := c.newRequest(LostLedger, node.Matcher(1))
+	request := c.newRequest(LostLedger, listMatchers(1, 3)...)
 	request.Stores, request.Sources = nil, append(request.Sources, survivor)
 	require.NoError(t, c.installPlan(buildSignedPlan(t, request), survivor.Node, survivor.FS))
 	log = c.openLog(survivor)

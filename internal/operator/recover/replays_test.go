@@ -83,7 +83,7 @@ func TestSnapshotsAuthenticateInputsWithoutCertificates(t *testing.T) {
 	})
 	require.EqualValues(t, 80, buildSignedPlan(t, c.newRequest(LostEverything)).Plan.LastBatch)
 	c.removeObjects(func(name string) bool { return strings.HasPrefix(name, "snapshots/") })
-	require.Greater(t, buildSignedPlan(t, c.newRequest(LostLedger, node.Matcher(1))).Plan.LastBatch, uint64(115))
+	require.Greater(t, buildSignedPlan(t, c.newRequest(LostLedger, listMatchers(1, 3)...)).Plan.LastBatch, uint64(115))
 }
 
 func TestEnvelopeKeysOfADirectoryNeedEvidence(t *testing.T) {
@@ -138,7 +138,7 @@ func TestPlanReadsTheSpools(t *testing.T) {
 		store.SetFault(memorystore.Full)
 	}
 	c.runUntilBatch(125)
-	require.Greater(t, buildSignedPlan(t, c.newRequest(LostLedger, node.Matcher(0))).Plan.LastBatch, uint64(120))
+	require.Greater(t, buildSignedPlan(t, c.newRequest(LostLedger, listMatchers(0, 3)...)).Plan.LastBatch, uint64(120))
 }
 
 func TestRestartedProgressHidesNoSegment(t *testing.T) {

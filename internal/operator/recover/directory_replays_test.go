@@ -1,0 +1,89 @@
+package recover
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+)
+
+func listMatchers(firstIndex, count int) (ids []node.ID) {
+	for index := range count {
+		ids = append(ids, node.Matcher(firstIndex+index))
+	}
+	return ids
+}
+
+func (c *testCluster) planLostLedger(matcherCount int) (*Report, error) {
+	return BuildPlan(c.t.Context(), c.newRequest(LostLedger, listMatchers(0, matcherCount)...), memoryfs.New().Root())
+}
+
+func (c *testCluster) runUntilSettled(batch uint64) {
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return c.Ledgers[0].Status().Batch >= batch && c.Ledgers[1].Status().Batch >= batch }))
+}
+
+// runUntilVote stops once matcherCount matchers have synced a finalize vote for batch.
+func (c *testCluster) runUntilVote(batch uint64, matcherCount int) {
+	require.True(c.t, c.RunUntil(time.Minute, func() bool {
+		for _, id := range listMatchers(0, matcherCount) {
+			directory, err := replay.OpenDirectory(c.Genesis, c.Network, c.Directories[id])
+			if require.NoError(c.t, err); directory.VotedBatch < batch {
+				return false
+			}
+		}
+		return true
+	}))
+}
+
+func TestPlanIncludesTheBatchThatHasJustSettled(t *testing.T) {
+	c := startCluster(t)
+	for batch := uint64(3); batch < 6; batch++ {
+		c.runUntilSettled(batch)
+		report, err := c.planLostLedger(3)
+		require.NoError(t, err)
+		require.Equal(t, batch, report.Plan.LastBatch)
+		require.False(t, report.HasPendingBatch)
+	}
+}
+
+func TestTwoMatchersDoNotShowTheLastSettledBatch(t *testing.T) {
+	c := startCluster(t)
+	c.runUntilSettled(3)
+	c.StopNode(node.Matcher(0))
+	c.StopNode(node.Matcher(1))
+	c.runUntilSettled(4)
+	_, err := c.planLostLedger(2)
+	require.ErrorContains(t, err, "batch 4 may have settled")
+}
+
+func TestFinalizeVotesWithoutAFinalizationNeedAQuorumOfLogs(t *testing.T) {
+	c := startCluster(t)
+	c.runUntilSettled(1)
+	c.runUntilVote(2, 5)
+	_, err := c.planLostLedger(4)
+	require.ErrorContains(t, err, "batch 2 may have settled")
+	report, err := c.planLostLedger(5)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, report.Plan.LastBatch, "no finalization covers batch 2")
+	require.True(t, report.HasPendingBatch)
+}
+
+func TestAbstainingMatcherIsNoWitness(t *testing.T) {
+	c := startCluster(t)
+	c.runUntilSettled(3)
+	for _, id := range listMatchers(0, 5) {
+		c.StopNode(id)
+		c.Directories[id] = memoryfs.New().Root()
+	}
+	for _, id := range listMatchers(0, 5) {
+		c.StartNode(id, func(environment *nodetest.Environment) node.Core { return c.newCore(environment, id) })
+	}
+	c.RunFor(3 * time.Second)
+	_, err := c.planLostLedger(7)
+	require.ErrorContains(t, err, "2 of the given matchers have a current and complete vote log")
+}

@@ -1,0 +1,18 @@
+# Bug 770: a plan omitted the last settled batch, and said that none was missing
+
+**Found by** an independent test of rules 4; release 0.4.0 has it too. Every node was killed just after a transfer had settled, and the ledger nodes and four matchers lost their disks.
+`recover plan --lost ledger` ended one batch early and printed "No settled batch is missing". Three matchers cannot resume, so `--lost matchers` followed, and voided the transfer.
+
+**Cause.** A matcher wrote a finalization only with its next vote, a batch interval after it had signed the result. The planner replays only finalized blocks, and took the end of one directory's finalized blocks for the end of the settled batches.
+
+**Fix.** A matcher syncs its vote log before it signs a result. Five matchers thus hold the finalization of every settled batch, and any three directories include one.
+The planner no longer infers the end, because directories of 0.4.0 lack that sync and a matcher may lag. It needs three current and complete vote logs without a finalize vote for a later batch, which rules out a quorum for it.
+Otherwise five such logs, with any votes, let the matchers settle those batches again, and the report says that instead of the assurance. With neither, the plan fails unless it is `--lost everything`. The log of an abstaining matcher does not count.
+
+**Rejected.** Three finalize votes are no proof: two faulty matchers can also vote to nullify the view, and the plan would certify a block that was never finalized (bug 110).
+Five votes from different directories are one, but five directories resume by themselves. Syncing at the finalization would hide the latency, but leaves more directories with a closed batch and no envelope keys.
+
+**Cost.** One more sync of the vote log per batch, between clearing and the result's signature. A matcher whose vote log cannot be synced signs no result.
+`--lost ledger` needs three directories under trader reveals too. With three or four, it can refuse a batch that was in flight and has not settled. `--lost everything` then restores the same batches, but closes the open orders, as `--lost matchers` would.
+
+**Tests.** `TestPlanIncludesTheBatchThatHasJustSettled`, `TestTwoMatchersDoNotShowTheLastSettledBatch`, `TestFinalizeVotesWithoutAFinalizationNeedAQuorumOfLogs` and `TestAbstainingMatcherIsNoWitness` in `internal/operator/recover`.
