@@ -46,3 +46,6 @@ A keyed REST order has a nonce that every bridge must compute alike, so it tells
 
 An independent checker found no reversal in four runs with brief faults, failovers and an overload, of 200,000 operations in all. That is too few to show the old rate of one in 380,000, so the evidence is `testDelayedOrder`, which fails without the ID.
 Two further overload runs, on cores that other tests also used, timed out before the network had recovered. The reproductions of the undone fourth rule pass: longest waits of 0.9 s and 0.4 s, and no fee.
+
+**Where the client ID is.** It was first a field of 4 bytes after the size class. That moved the later fields, and an independent checker that splits the SDK's frames as the manual of 0.4.0 describes could no longer read them.
+It is now the high 24 bits of the expiry, so every length stays as it was. Two clients of one trader draw the same ID once in 16 million pairs; an envelope of one can then expire, with a true status, when the other overtakes it.

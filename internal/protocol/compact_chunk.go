@@ -10,7 +10,7 @@ import (
 // compactChunkVersion replaces ChunkVersion in a commit chunk of one or more compact envelopes and no other.
 // Each entry omits what it shares with the previous envelope, which is zero for the first:
 //
-//	entry = flags [trader key [clientID]] nonceDifference [expiryBatch epoch] keySalt packedLength ciphertext signature
+//	entry = flags [trader key] nonceDifference [expiryBatch epoch] keySalt packedLength ciphertext signature
 const compactChunkVersion = 2
 
 // The flags of an entry, besides those of its envelope.
@@ -23,10 +23,10 @@ const minCompactEntryBytes = 1 + 1 + len(KeySalt{}) + 1 + KeyCheckBytes + len(si
 
 // computeSharedFlags returns the flags of the fields in which e equals previous.
 func (e *Envelope) computeSharedFlags(previous *Envelope) (flags uint8) {
-	if e.Trader == previous.Trader && e.Key == previous.Key && e.ClientID == previous.ClientID {
+	if e.Trader == previous.Trader && e.Key == previous.Key {
 		flags |= sameSenderFlag
 	}
-	if e.ExpiryBatch == previous.ExpiryBatch && e.Epoch == previous.Epoch {
+	if e.getExpiryField() == previous.getExpiryField() && e.Epoch == previous.Epoch {
 		flags |= sameValidityFlag
 	}
 	return flags
@@ -48,7 +48,7 @@ func (e *Envelope) appendEntry(buffer []byte, previous *Envelope) []byte {
 	shared := e.computeSharedFlags(previous)
 	buffer = append(buffer, e.getFlags()|shared)
 	if shared&sameSenderFlag == 0 {
-		buffer = e.appendClientID(e.appendSender(buffer))
+		buffer = e.appendSender(buffer)
 	}
 	buffer = binary.AppendVarint(buffer, int64(e.Nonce-previous.Nonce))
 	if shared&sameValidityFlag == 0 {
@@ -75,18 +75,15 @@ func (e *Envelope) readEntry(decoder *codec.Decoder, previous *Envelope) {
 	e.setFlags(decoder, flags&^shared)
 	if shared&sameSenderFlag == 0 {
 		e.readSender(decoder)
-		e.readClientID(decoder)
 	} else {
 		e.Trader, e.Key = previous.Trader, previous.Key
-		if e.IsGatewayBound {
-			e.ClientID = previous.ClientID
-		}
 	}
 	e.Nonce = previous.Nonce + uint64(decoder.Varint())
 	if shared&sameValidityFlag == 0 {
-		e.readValidity(decoder)
+		e.setExpiryField(e.readValidity(decoder))
 	} else {
-		e.ExpiryBatch, e.Epoch = previous.ExpiryBatch, checkEpoch(decoder, previous.Epoch)
+		e.setExpiryField(previous.getExpiryField())
+		e.Epoch = checkEpoch(decoder, previous.Epoch)
 	}
 	// The chunk's digest covers the envelopes, so they must have one encoding.
 	if shared != e.computeSharedFlags(previous) {

@@ -15,7 +15,7 @@ const (
 	// They keep anyone from presenting another key under which the signed ciphertext has another body.
 	KeyCheckBytes = 8
 	// maxCompactFieldBytes bounds the fields before a compact envelope's ciphertext.
-	maxCompactFieldBytes = 1 + 3*binary.MaxVarintLen32 + len(PublicKey{}) + 8 + binary.MaxVarintLen64 + 1 + clientIDBytes + len(KeySalt{})
+	maxCompactFieldBytes = 1 + 3*binary.MaxVarintLen32 + len(PublicKey{}) + 8 + binary.MaxVarintLen64 + 1 + len(KeySalt{})
 	// minEnvelopeBytes is the length of a compact envelope whose varints have one byte and whose body is empty.
 	minEnvelopeBytes = 1 + 3 + len(PublicKey{}) + 8 + 1 + 1 + len(KeySalt{}) + KeyCheckBytes + len(signature.Signature{})
 )
@@ -52,16 +52,16 @@ func (e *Envelope) GetMinRules() RulesVersion {
 
 func (e *Envelope) appendCompactFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(e.appendSender(append(buffer, compactEnvelopeVersion)), e.Nonce)
-	return e.appendCiphertextPrefix(e.appendClientID(append(e.appendValidity(buffer), e.getFlags())))
+	return e.appendCiphertextPrefix(append(e.appendValidity(buffer), e.getFlags()))
 }
 
 // readCompactFields reads what follows the version, up to the signature.
 func (e *Envelope) readCompactFields(decoder *codec.Decoder) {
 	e.readSender(decoder)
 	e.Nonce = decoder.Uint64()
-	e.readValidity(decoder)
+	expiryField := e.readValidity(decoder)
 	e.setFlags(decoder, decoder.Uint8())
-	e.readClientID(decoder)
+	e.setExpiryField(expiryField)
 	e.readCiphertext(decoder)
 }
 
@@ -75,12 +75,14 @@ func (e *Envelope) readSender(decoder *codec.Decoder) {
 }
 
 func (e *Envelope) appendValidity(buffer []byte) []byte {
-	return appendUvarint(appendUvarint(buffer, e.ExpiryBatch), e.Epoch)
+	return appendUvarint(appendUvarint(buffer, e.getExpiryField()), e.Epoch)
 }
 
-func (e *Envelope) readValidity(decoder *codec.Decoder) {
-	e.ExpiryBatch = decoder.Uvarint()
+// readValidity sets Epoch, and returns the argument of setExpiryField.
+func (e *Envelope) readValidity(decoder *codec.Decoder) (expiryField uint64) {
+	expiryField = decoder.Uvarint()
 	e.Epoch = checkEpoch(decoder, decoder.Uvarint32())
+	return expiryField
 }
 
 func (e *Envelope) getFlags() uint8 {

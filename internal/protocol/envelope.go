@@ -15,17 +15,16 @@ import (
 const (
 	// MaxSizeClass bounds an envelope to 1,024 operations.
 	MaxSizeClass = 10
-	// EnvelopeBytes is the length of an encoded Envelope that is neither escrowed nor bound to a gateway.
+	// EnvelopeBytes is the length of an encoded Envelope that is not escrowed.
 	EnvelopeBytes         = unsignedEnvelopeBytes + len(signature.Signature{})
 	unsignedEnvelopeBytes = 1 + 4 + len(PublicKey{}) + 8 + 8 + 1 + 1 + codec.HashBytes
 	// MaxEnvelopeBytes bounds Envelope.EncodedBytes.
-	MaxEnvelopeBytes = EnvelopeBytes + clientIDBytes + escrowFieldBytes + CiphertextOverheadBytes + MaxBodyBytes
+	MaxEnvelopeBytes = EnvelopeBytes + escrowFieldBytes + CiphertextOverheadBytes + MaxBodyBytes
 	// ShortSlotBytes is the SlotBytes of a body whose kinds of operation always fit it. Others have MaxBodyBytesPerSlot.
 	ShortSlotBytes = 32
 	// CiphertextOverheadBytes holds the salt, the body's version and the first padding byte.
 	CiphertextOverheadBytes = len(Salt{}) + 2
 	escrowFieldBytes        = 4 + 1
-	clientIDBytes           = 4
 )
 
 // escrowEnvelopeVersion replaces EnvelopeVersion in an escrowed envelope.
@@ -34,14 +33,22 @@ const escrowEnvelopeVersion = 2
 // gatewayBoundFlag is added to the size class of an envelope of any version. Release 0.4.0 cannot decode it.
 const gatewayBoundFlag = 0x10
 
+// A bound envelope has its ClientID above the low boundExpiryBits of its expiry field, so that binding moves no field.
+// Those bits last for 348 years at the shortest batch interval.
+const (
+	boundExpiryBits = 40
+	// MaxClientID bounds Envelope.ClientID.
+	MaxClientID = 1<<(64-boundExpiryBits) - 1
+)
+
 // Envelope is a trader's signed commitment to a hidden body of operations.
 type Envelope struct {
 	Trader TraderID
 	Key    PublicKey
 	// IsGatewayBound makes Signature valid only in the chunks of one gateway. The ID does not depend on which.
 	IsGatewayBound bool
-	// ClientID is encoded only if IsGatewayBound is set. Unless it is 0, the envelope expires once an
-	// earlier batch has admitted a higher nonce with the same Trader and ClientID.
+	// ClientID is at most MaxClientID, and is encoded only if IsGatewayBound is set. Unless it is 0, the envelope
+	// expires once an earlier batch has admitted a higher nonce with the same Trader and ClientID.
 	ClientID uint32
 	// Nonce takes effect at most once per trader while the envelope is
 	// unexpired, and orders the trader's envelopes within a batch.
@@ -92,19 +99,15 @@ func (e *Envelope) EncodedBytes() int {
 		var buffer [maxCompactFieldBytes]byte
 		return len(e.appendCompactFields(buffer[:0])) + len(e.Ciphertext) + len(e.Signature)
 	}
-	byteCount := EnvelopeBytes
-	if e.IsGatewayBound {
-		byteCount += clientIDBytes
+	if !e.IsEscrowed() {
+		return EnvelopeBytes
 	}
-	if e.IsEscrowed() {
-		byteCount += escrowFieldBytes + len(e.Ciphertext)
-	}
-	return byteCount
+	return EnvelopeBytes + escrowFieldBytes + len(e.Ciphertext)
 }
 
 // ID returns the digest of every field of e but Signature.
 func (e *Envelope) ID(network *Network) Hash {
-	var buffer [unsignedEnvelopeBytes + clientIDBytes + escrowFieldBytes + codec.HashBytes]byte
+	var buffer [unsignedEnvelopeBytes + escrowFieldBytes + codec.HashBytes]byte
 	if e.IsCompact {
 		return network.Digest(DomainEnvelope, e.appendCompactFields(buffer[:0]), e.Ciphertext)
 	}
@@ -167,8 +170,8 @@ func (e *Envelope) appendCommonFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(e.Trader))
 	buffer = Hash(e.Key).Append(buffer)
 	buffer = binary.BigEndian.AppendUint64(buffer, e.Nonce)
-	buffer = binary.BigEndian.AppendUint64(buffer, e.ExpiryBatch)
-	buffer = codec.AppendBool(e.appendClientID(append(buffer, e.encodeSizeClass())), e.CancelOnly)
+	buffer = binary.BigEndian.AppendUint64(buffer, e.getExpiryField())
+	buffer = codec.AppendBool(append(buffer, e.encodeSizeClass()), e.CancelOnly)
 	return e.Commitment.Append(buffer)
 }
 
@@ -196,9 +199,9 @@ func (e *Envelope) readFields(decoder *codec.Decoder, version uint8) {
 	e.Trader = TraderID(decoder.Uint32())
 	decoder.Fill(e.Key[:])
 	e.Nonce = decoder.Uint64()
-	e.ExpiryBatch = decoder.Uint64()
+	expiryField := decoder.Uint64()
 	e.decodeSizeClass(decoder, decoder.Uint8())
-	e.readClientID(decoder)
+	e.setExpiryField(expiryField)
 	e.CancelOnly = decoder.Bool()
 	decoder.Fill(e.Commitment[:])
 	if version == escrowEnvelopeVersion {
@@ -224,17 +227,17 @@ func (e *Envelope) decodeSizeClass(decoder *codec.Decoder, encoded uint8) {
 	}
 }
 
-func (e *Envelope) appendClientID(buffer []byte) []byte {
+func (e *Envelope) getExpiryField() uint64 {
 	if !e.IsGatewayBound {
-		return buffer
+		return e.ExpiryBatch
 	}
-	return binary.BigEndian.AppendUint32(buffer, e.ClientID)
+	return uint64(e.ClientID)<<boundExpiryBits | e.ExpiryBatch
 }
 
-// readClientID requires IsGatewayBound to be decoded.
-func (e *Envelope) readClientID(decoder *codec.Decoder) {
-	if e.IsGatewayBound {
-		e.ClientID = decoder.Uint32()
+// setExpiryField requires IsGatewayBound to be decoded.
+func (e *Envelope) setExpiryField(field uint64) {
+	if e.ExpiryBatch = field; e.IsGatewayBound {
+		e.ClientID, e.ExpiryBatch = uint32(field>>boundExpiryBits), field&(1<<boundExpiryBits-1)
 	}
 }
 

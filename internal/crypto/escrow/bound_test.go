@@ -28,7 +28,7 @@ func TestBoundVectors(t *testing.T) {
 	var vectors []object
 	for _, envelope := range sealEveryVersion(t, network) {
 		unboundID := envelope.ID(network)
-		envelope.IsGatewayBound, envelope.ClientID = true, 0xA1B2C3D4
+		envelope.IsGatewayBound, envelope.ClientID = true, 0xA1B2C3
 		var copies []string
 		for gateway := range uint16(2) {
 			require.NotEqual(t, unboundID, envelope.SignForGateway(network, key, gateway))

@@ -59,7 +59,7 @@ func (s *sealer) commitToBody(envelope *Envelope) {
 // deriveClientID returns a value other than 0 that is as random as salt, and does not disclose it.
 func deriveClientID(salt protocol.Salt) uint32 {
 	digest := sha256.Sum256(salt[:])
-	return max(binary.BigEndian.Uint32(digest[:]), 1)
+	return max(binary.BigEndian.Uint32(digest[:])&protocol.MaxClientID, 1)
 }
 
 func (s *sealer) trySealCompact(envelope *Envelope) bool {

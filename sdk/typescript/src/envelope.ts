@@ -16,6 +16,7 @@ const COMPACT_RULES_VERSION = 3;
 /** The first rules version that admits envelopes whose signature is valid at one gateway only. */
 const BINDING_RULES_VERSION = 4;
 const CANCEL_ONLY_FLAG = 0x80;
+const BOUND_EXPIRY_BITS = 40n;
 const GATEWAY_BOUND_FLAG = 0x10;
 const KEY_SALT_BYTES = 8;
 const KEY_CHECK_BYTES = 8;
@@ -89,7 +90,8 @@ function sealCompact(
   packed: Body,
   parameters: SealParameters & { subkeys: Subkeys },
 ): SealedEnvelope {
-  const { nonce, expiryBatch, salt, subkeys } = parameters;
+  const { nonce, salt, subkeys } = parameters;
+  const expiryBatch = getExpiryField(parameters);
   const boundGateway = selectBoundGateway(parameters);
   const sizeClass = computeSizeClass(packed);
   const keySalt = salt.subarray(0, KEY_SALT_BYTES);
@@ -106,7 +108,6 @@ function sealCompact(
     .writeUint("nonce", nonce, 8)
     .writeUvarints({ expiryBatch, epoch: subkeys.epoch })
     .writeRaw([encodeSizeClass(sizeClass, boundGateway) + (packed.isCancelOnly ? CANCEL_ONLY_FLAG : 0)])
-    .writeRaw(encodeClientId(parameters))
     .writeRaw(keySalt)
     .writeUvarints({ length })
     .writeRaw(text);
@@ -129,10 +130,10 @@ function encodeSizeClass(sizeClass: number, boundGateway: number | undefined): n
   return boundGateway === undefined ? sizeClass : sizeClass + GATEWAY_BOUND_FLAG;
 }
 
-/** Only an envelope that is bound to a gateway has this field. */
-function encodeClientId(parameters: SealParameters): Uint8Array {
-  const isBound = selectBoundGateway(parameters) !== undefined;
-  return isBound ? new Writer().writeUint("clientId", parameters.clientId ?? 0, 4).toBytes() : new Uint8Array();
+/** An envelope that is bound to a gateway has the client ID in the high bits of its expiry. */
+function getExpiryField(parameters: SealParameters): bigint {
+  const clientId = selectBoundGateway(parameters) === undefined ? 0 : (parameters.clientId ?? 0);
+  return (BigInt(clientId) << BOUND_EXPIRY_BITS) | BigInt(parameters.expiryBatch);
 }
 
 function signEnvelope(
@@ -164,7 +165,8 @@ export function rebindEnvelope(
 }
 
 export function sealBody(network: Network, trader: Signer, body: Body, parameters: SealParameters): SealedEnvelope {
-  const { nonce, expiryBatch, salt, subkeys } = parameters;
+  const { nonce, salt, subkeys } = parameters;
+  const expiryBatch = getExpiryField(parameters);
   const boundGateway = selectBoundGateway(parameters);
   const writePrefix = () => new Writer().writeUint("trader", trader.id, 4).writeUint("nonce", nonce, 8).writeRaw(salt);
   const commitment = network.computeDigest("commitment", writePrefix().writeRaw(body.bytes));
@@ -176,7 +178,6 @@ export function sealBody(network: Network, trader: Signer, body: Body, parameter
     .writeUint("nonce", nonce, 8)
     .writeUint("expiryBatch", expiryBatch, 8)
     .writeUint("sizeClass", encodeSizeClass(sizeClass, boundGateway), 1)
-    .writeRaw(encodeClientId(parameters))
     .writeBool(body.isCancelOnly)
     .writeRaw(commitment);
   if (!subkeys) {

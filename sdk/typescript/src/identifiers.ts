@@ -7,7 +7,7 @@ const MIN_ORDER_ID = 2n ** 52n;
 const ORDER_ID_START_RANGE = 2n ** 51n;
 /** The scale of the Go SDK's nonces: 1,024 per microsecond. */
 const NONCES_PER_MS = 1_024_000n;
-const MAX_CLIENT_ID = 2n ** 32n - 1n;
+const MAX_CLIENT_ID = 2n ** 24n - 1n;
 
 /** Returns a generator of consecutive client order IDs from a random start. */
 export function createOrderIdGenerator(): () => bigint {
@@ -25,7 +25,7 @@ export function createNonceGenerator(): () => bigint {
   };
 }
 
-/** Returns a random 32-bit ID other than 0, by which the matchers keep one client's envelopes in order. */
+/** Returns a random 24-bit ID other than 0, by which the matchers keep one client's envelopes in order. */
 export function drawClientId(): number {
   return Number(1n + drawBelow(MAX_CLIENT_ID));
 }

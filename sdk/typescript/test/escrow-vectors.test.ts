@@ -93,7 +93,7 @@ test("compact envelopes match the vectors", () => {
 
 test("bound envelopes match the vectors, for the first gateway and after a failover", () => {
   const salt = hexToBytes("01000000000000090000000000000000");
-  const parameters = { nonce: 1n, expiryBatch: 300n, salt, rulesVersion: 4, gateway: 1, clientId: 0xa1b2c3d4 };
+  const parameters = { nonce: 1n, expiryBatch: 300n, salt, rulesVersion: 4, gateway: 1, clientId: 0xa1b2c3 };
   const cancel: Operation[] = [{ kind: "cancelOrder", clientOrderId: 7 }];
   const body = { bytes: encodeBody(cancel), operationCount: 1, isCancelOnly: true, hasLongKind: false };
   const seals = [
