@@ -54,7 +54,7 @@ func (r reservations) addOrder(order *ledgerrpc.OpenOrder, listing *ledgerrpc.Li
 func (r reservations) convertBalance(balance *ledgerrpc.Balance) *kiwarav1.Balance {
 	reserved := min(r[balance.Key()], max(balance.Amount, 0))
 	return &kiwarav1.Balance{
-		Account: uint64(balance.Account), Asset: uint32(balance.Asset), Amount: balance.Amount, Reserved: reserved, Available: max(balance.Amount-reserved, 0),
+		Account: uint64(balance.Account), Asset: uint32(balance.Asset), Amount: balance.Amount, Reserved: reserved, Available: balance.Amount - reserved,
 	}
 }
 

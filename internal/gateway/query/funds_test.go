@@ -8,7 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-func TestNothingOfANegativeBalanceIsAvailable(t *testing.T) {
+func TestNegativeBalanceReservesNothing(t *testing.T) {
 	balance := reservations{}.convertBalance(&ledgerrpc.Balance{Amount: -5})
-	require.Equal(t, []int64{-5, 0, 0}, []int64{balance.Amount, balance.Reserved, balance.Available})
+	require.Equal(t, []int64{-5, 0, -5}, []int64{balance.Amount, balance.Reserved, balance.Available})
 }

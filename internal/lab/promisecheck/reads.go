@@ -100,7 +100,7 @@ func (c *batchChecker) checkRead(read readRecord) {
 func (c *batchChecker) checkReserved(read readRecord, balance *kiwarav1.Balance) {
 	// Partly filled buys can reserve more than the balance, of which nothing is then available.
 	expected := min(c.traders[read.trader].reserved[balance.Asset%assetCount], max(0, balance.Amount))
-	if balance.Reserved != expected || balance.Available != max(balance.Amount-expected, 0) {
+	if balance.Reserved != expected || balance.Available != balance.Amount-expected {
 		c.report.addViolation("P4 reserved", "trader %d read %v at batch %d, expected %d reserved units", read.trader, balance, read.batch, expected)
 	}
 }

@@ -242,6 +242,7 @@ func checkAdministration(t *testing.T, administrator, issuer *shell) {
 	administrator.expectOutput(fmt.Sprint("asset register GOLD --decimals 3 --issuer-account ", created.Account), `register_asset ok \d+ 3$`)
 	administrator.expectOutput("market create GOLD-USD --base GOLD --quote USD --lot-size 0.1 --tick-value 0.01", `list_instrument ok`)
 	issuer.expectOutput("asset issue GOLD 2.5 --to 1", `issue ok`)
+	issuer.expectOutput("balances --json", `"asset":"GOLD","available":"0[.0]*","balance":"-2.50*"`)
 	administrator.expectOutput("asset redeem GOLD 1 --from 1", `redeem ok`)
 	issuer.expectOutput("balances", `GOLD -1.500`)
 	issuer.expectOutput("asset list", `GOLD 3 3 \d+$`)

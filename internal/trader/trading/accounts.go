@@ -58,7 +58,7 @@ func (s *Service) ListBalances(ctx context.Context, accounts []client.AccountID)
 		}
 		list.Rows = append(list.Rows, Balance{
 			Account: balance.Account, Asset: asset.Symbol, Balance: asset.FormatAmount(balance.Amount), Batch: reply.Batch,
-			Reserved: asset.FormatAmount(balance.Reserved), Available: asset.FormatAmount(balance.Available),
+			Reserved: asset.FormatAmount(balance.Reserved), Available: asset.FormatAmount(max(balance.Available, 0)),
 		})
 	}
 	return list, nil

@@ -1452,7 +1452,7 @@ type Balance struct {
 	Amount int64 `protobuf:"zigzag64,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// What open orders hold, fees included. Under rules 1 it may be one unit high for each partly filled buy.
 	Reserved int64 `protobuf:"zigzag64,4,opt,name=reserved,proto3" json:"reserved,omitempty"`
-	// `amount` minus `reserved`, and at least 0: what new orders and transfers can use.
+	// `amount` minus `reserved`: what new orders and transfers can use, unless an issuer has made it negative.
 	Available     int64 `protobuf:"zigzag64,5,opt,name=available,proto3" json:"available,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -702,7 +702,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
   reserved: bigint;
 
   /**
-   * `amount` minus `reserved`, and at least 0: what new orders and transfers can use.
+   * `amount` minus `reserved`: what new orders and transfers can use, unless an issuer has made it negative.
    *
    * @generated from field: sint64 available = 5;
    */
