@@ -27,3 +27,4 @@ The checker was adapted to four CPUs and to envelopes that name their gateway. T
 **Left.** The first batches of a flood are still cut whole, so settlement still pauses, and beyond 8 s everybody is refused. A trader's cancels still count against its own share.
 
 **Tests.** `surge_test.go` in `internal/protocol/flow`, `TestStallAfterASurgeRefusesOnlyItsSenderUntilTheRaisedBound`, `TestSurgeThatDelaysACutRefusesNoSmallTraderOfAnotherGateway`.
+What is left has two expected failures in `known_flood_test.go`: `TestFloodFarAboveCapacityRefusesNoSmallTrader` and `TestCancelsLeaveTheTradersShareForItsOrders`.

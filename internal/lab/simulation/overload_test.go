@@ -63,7 +63,7 @@ func (s *simulation) listGatewayDetails() (details []gateway.Details) {
 	return details
 }
 
-func (s *simulation) requireNormalFlow(t *testing.T) {
+func (s *simulation) requireNormalFlow(t testing.TB) {
 	for index, details := range s.listGatewayDetails() {
 		require.False(t, details.Congested, "gateway %d", index)
 	}
