@@ -11,3 +11,5 @@
   The one path found that spares cancels is the SDK's refusal during a declared overload, whose code is that of 0.4.0. So that run may have had a brief overload instead.
 - **Cost.** A market maker's duplicate rarely shares a batch with its original.
 - **Test.** `TestDuplicateDoesNotOvertakeAnEarlierEnvelope`.
+
+In three later runs of the peak workload, at b663732b, nothing failed. Since this change, no benchmark sends a duplicate that overtakes its client's earlier envelopes; the matchers' tests cover that case.
