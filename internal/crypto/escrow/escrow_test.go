@@ -126,6 +126,7 @@ func TestCiphertextLengthDependsOnlyOnDisclosedFields(t *testing.T) {
 		require.Equal(t, body, openEnvelope(network, decoded, key))
 	}
 	largest, key := sealBody(network, testEpoch, 1, 1, 0, make([]byte, protocol.MaxBodyBytes))
+	largest.IsGatewayBound = true
 	require.Len(t, largest.Append(nil), protocol.MaxEnvelopeBytes)
 	require.Equal(t, protocol.MaxEnvelopeBytes, largest.EncodedBytes())
 	require.Len(t, openEnvelope(network, largest, key), protocol.MaxBodyBytes)

@@ -38,12 +38,11 @@ const (
 	smallShare = 64
 	// openShareDivisor divides the ceiling to give the share in StateOpen.
 	openShareDivisor = 3
-	// A backlog that holds a surge limits every trader to smallShare from 1/surgeLimitDivisor of the backlog bound,
-	// but not below minSurgeBacklog. Within that share, the bound is surgeBacklogFactor times as high.
+	// Envelopes that await a cut can show a surge from 1/surgeLimitDivisor of the backlog bound, but not below minSurgeBacklog.
+	// A stall behind a surge limits every trader to smallShare, within which the bound is surgeBacklogFactor times as high.
 	surgeLimitDivisor, minSurgeBacklog, surgeBacklogFactor = 3, 3, 5
 	// The envelopes that waited behind a surge take up to surgeCuts further cuts, for which the higher bound remains.
-	// Below the ordinary bound, smallShare applies for only the first surgeLimitCuts of them.
-	surgeCuts, surgeLimitCuts = 10, 2
+	surgeCuts = 10
 )
 
 // Cut is one gateway's part of a batch.
@@ -215,13 +214,10 @@ func (c *Controller) SetBacklog(backlog uint64) {
 	if c.hasSurge(grant.Interval, pendingRate) {
 		c.surgeCutCount = surgeCuts
 	}
-	isStalled := backlog >= computeStallBacklog(maxBacklog)
-	if isLate && (c.surgeCutCount > surgeCuts-surgeLimitCuts || isStalled && c.surgeCutCount > 0) {
+	if isLate && backlog >= computeStallBacklog(maxBacklog) && c.surgeCutCount > 0 {
 		// The capacity is unknown until the surge has settled. Small traders neither caused the backlog nor prolong it.
-		grant.State, grant.Share, grant.BundleBatches = max(grant.State, StateLimited), min(grant.Share, smallShare), max(grant.BundleBatches, 1)
-		if isStalled {
-			grant.State, grant.enforcedShare = StateOverloaded, min(grant.enforcedShare, smallShare)
-		}
+		grant.State, grant.Share, grant.BundleBatches = StateOverloaded, min(grant.Share, smallShare), max(grant.BundleBatches, 1)
+		grant.enforcedShare, grant.isBehindSurge = min(grant.enforcedShare, smallShare), true
 		c.needsAnnouncement = c.needsAnnouncement || grant.Share < c.GetGrant().Share
 		maxBacklog *= surgeBacklogFactor
 	}

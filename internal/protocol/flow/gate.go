@@ -48,10 +48,17 @@ type Grant struct {
 	maxPendingUnits int
 	// defaultQuotaSlots is 0 under the rules in which a gateway cannot know quotas.
 	defaultQuotaSlots int
+	// isBehindSurge is set if a stall has lowered Share. Nothing tells a client that sends nothing of its end.
+	isBehindSurge bool
 }
 
 // GetLifetime returns for how long a client keeps to a limiting Grant that no other replaces.
-func (g *Grant) GetLifetime() time.Duration { return holdBatches * g.Interval }
+func (g *Grant) GetLifetime() time.Duration {
+	if g.isBehindSurge {
+		return g.Interval
+	}
+	return holdBatches * g.Interval
+}
 
 // GetQuotaSlots returns the quota of account's trader, or 0 if the gateway cannot know it.
 func (g *Grant) GetQuotaSlots(account *Account) int {

@@ -49,7 +49,7 @@ func TestSuddenFloodOnSlowMatchersRefusesNoCancel(t *testing.T) {
 func TestOnlyASurgeRaisesTheBacklogBound(t *testing.T) {
 	for loadFactor, expectedStates := range map[float64]map[uint64]State{
 		1: {7: StateOpen, 8: StateStalled, 10: StateClosed},
-		4: {3: StateLimited, 8: StateOverloaded, 39: StateOverloaded, 40: StateStalled, 50: StateClosed},
+		4: {8: StateOverloaded, 39: StateOverloaded, 40: StateStalled, 50: StateClosed},
 	} {
 		m := newModel(100, newSenderGroup(10, 128, 50))
 		m.run(3*time.Second, 1)
@@ -62,6 +62,19 @@ func TestOnlyASurgeRaisesTheBacklogBound(t *testing.T) {
 			require.True(t, loadFactor == 1 || grant.Share <= smallShare, "share %v", grant.Share)
 		}
 	}
+}
+
+// A client that keeps to a lowered share sends nothing, so it does not learn that the stall has ended, and its cancels wait.
+func TestSurgeLowersNoShareBeforeOrAfterAStall(t *testing.T) {
+	m := newModel(100, newSenderGroup(10, 128, 50))
+	m.run(3*time.Second, 1)
+	m.idleAt = time.Hour
+	m.run(3*modelInterval, 4)
+	m.controller.SetBacklog(7)
+	require.Equal(t, m.controller.issued, *m.controller.GetGrant())
+	m.controller.SetBacklog(8)
+	require.EqualValues(t, smallShare, m.controller.GetGrant().Share)
+	require.Equal(t, modelInterval, m.controller.GetGrant().GetLifetime())
 }
 
 // The envelopes that waited behind a surge are still the oldest work when it has settled.
@@ -110,7 +123,7 @@ func TestSurgeThatDelaysItsCutIsLimitedAndAnnounced(t *testing.T) {
 	for range 32 {
 		require.True(t, m.controller.TryCharge(m.now, flooder, &protocol.Envelope{SizeClass: protocol.MaxSizeClass}))
 	}
-	for backlog, expected := range []bool{false, false, false, true, false} {
+	for backlog, expected := range []bool{8: true, 9: false} {
 		m.controller.SetBacklog(uint64(backlog))
 		require.Equal(t, expected, m.controller.TryLimitBurst(time.Duration(backlog)*modelInterval, m.visitUsage), "backlog %d", backlog)
 	}
