@@ -180,7 +180,7 @@ func (m *membership) recordOvertakenLedgers() {
 		}
 	}
 	for peer, progress := range m.connectedPeers {
-		if progress != nil && progress.DurableBatch > 0 && progress.DurableBatch < m.network.ComputeProvenSettledBatch(highestBatch) {
+		if progress != nil && progress.DurableBatch > 0 && progress.DurableBatch <= m.network.ComputeProvenSettledBatch(highestBatch) {
 			m.overtakenBatches[peer] = max(m.overtakenBatches[peer], highestBatch)
 		}
 	}

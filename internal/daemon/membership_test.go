@@ -231,7 +231,7 @@ func TestStuckLedgerProcessGivesWayToItsReplacement(t *testing.T) {
 	for _, id := range []node.ID{node.Matcher(0), node.Gateway(0)} {
 		network, previous, next := replaceKey(replaced)
 		m := startMembership(network, id, network.GetMember(id).Key)
-		shards, settledBatch := network.GenesisPlacement().ListShards(0), uint64(testEffectiveBatch-5)
+		shards, settledBatch := network.GenesisPlacement().ListShards(0), uint64(testEffectiveBatch-4)
 		m.announceShards(testEffectiveBatch+5, shards, 0)
 		// The first is the new process, which has no history, and the second a previous one that has settled the last batch.
 		for _, batch := range []uint64{0, settledBatch} {
@@ -239,7 +239,8 @@ func TestStuckLedgerProcessGivesWayToItsReplacement(t *testing.T) {
 			require.NoError(t, m.observeBatch(settledBatch, nil))
 			require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
 		}
-		m.announceShards(100, shards, replaced.Index)
+		// If the majority needs the stuck process, no batch is cut more than MaxUnsettledBatches after its last.
+		m.announceShards(testEffectiveBatch+5-network.Parameters.MaxUnsettledBatches, shards, replaced.Index)
 		require.NoError(t, m.observeBatch(settledBatch, nil))
 		m.HandleConnection(replaced, false)
 		require.NoError(t, m.observeBatch(settledBatch, nil))
