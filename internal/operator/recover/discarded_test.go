@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,6 +59,26 @@ func TestAbandonedPlanVoidsNoBatchOfAnOmittedStore(t *testing.T) {
 	installation.Stores = request.Stores
 	require.NoError(t, installation.Install(t.Context()))
 	require.ErrorContains(t, tryBuildPlan(t, new(c.newRequest(LostEverything))), "the archive has the settled batch 41, which an earlier plan voids")
+}
+
+func TestReplacedPlanVoidsNoBatchOfItsReplacement(t *testing.T) {
+	c := startCluster(t)
+	replacement := c.planWithoutLastBatches()
+	request := c.newRequest(LostEverything)
+	request.StoppedAt = request.StoppedAt.Add(10 * time.Minute)
+	abandoned, resumeBatch := buildSignedPlan(t, request), replacement.Plan.GetResumeBatch()
+	c.restartFromPlan(replacement)
+	c.runUntilBatch(resumeBatch + 65)
+
+	// This network has adopted the abandoned plan, as it does from that plan's snapshot.
+	require.Greater(t, abandoned.Plan.GetResumeBatch(), resumeBatch+65)
+	expected := fmt.Sprintf("another recovery's settled batch %d", resumeBatch)
+	require.ErrorContains(t, checkVoidArchive(request.Network, c.listStores(), 40), expected)
+	require.NoError(t, checkVoidArchive(c.Network, c.listStores(), 40))
+
+	lostSegment := fmt.Sprintf("%012d.segment", resumeBatch-40)
+	c.removeObjects(func(name string) bool { return strings.HasSuffix(name, lostSegment) })
+	require.ErrorContains(t, checkVoidArchive(request.Network, c.listStores(), 40), expected)
 }
 
 func TestInstallDiscardsWhatAMissedRecoveryVoids(t *testing.T) {
