@@ -15,4 +15,6 @@ Five votes from different directories are one, but five directories resume by th
 **Cost.** One more sync of the vote log per batch, between clearing and the result's signature. A matcher whose vote log cannot be synced signs no result.
 `--lost ledger` needs three directories under trader reveals too. With three or four, it can refuse a batch that was in flight and has not settled. `--lost everything` then restores the same batches, but closes the open orders, as `--lost matchers` would.
 
-**Tests.** `TestPlanIncludesTheBatchThatHasJustSettled`, `TestTwoMatchersDoNotShowTheLastSettledBatch`, `TestFinalizeVotesWithoutAFinalizationNeedAQuorumOfLogs` and `TestAbstainingMatcherIsNoWitness` in `internal/operator/recover`.
+**Tests.** `TestPlanIncludesTheBatchThatHasJustSettled`, `TestTwoMatchersDoNotShowTheLastSettledBatch`, `TestFinalizeVotesWithoutAFinalizationLeaveTheBatchPending` and `TestAbstainingMatcherIsNoWitness` in `internal/operator/recover`.
+
+The refusal of three or four directories could lose a settled batch, and [bug 810](bug-810-lost-ledger-of-0.4.0-loses-settled-batch.md) has removed it.

@@ -132,6 +132,10 @@ func printRecoveryReport(request disaster.Request, report *disaster.Report) {
 		} else if report.MissingBatch == 0 {
 			fmt.Fprintln(&stdout, "No settled batch is missing, unless the directories are backups.")
 		}
+		if report.MissingVoterCount > 0 {
+			fmt.Fprintf(&stdout, "The given vote logs are %d short of a quorum. If too few matchers vote after the start, set trust_vote_log on abstaining ones, "+
+				"one at a time and on at most %[1]d. Keep the other matchers' directories: another plan without them can void a settled batch.\n", report.MissingVoterCount)
+		}
 	} else {
 		fmt.Fprintf(&stdout, "MISSING: batch %d and every later one, with all orders, fills, transfers and key changes after %s and until the stop, at %s at the latest.\n",
 			plan.LastBatch+1, lastTime.Format(time.RFC3339Nano), stoppedAt)

@@ -60,6 +60,8 @@ type Report struct {
 	FinalizedBatch uint64
 	// HasPendingBatch is set for LostLedger if the batch after Plan.LastBatch may have settled. The matchers then settle it again.
 	HasPendingBatch bool
+	// MissingVoterCount is the number of matchers that a quorum needs besides those with a current and complete vote log, for LostLedger.
+	MissingVoterCount int
 }
 
 // BuildPlan returns an unsigned plan, and writes the files that accompany it to output. Equal requests give equal plans.
@@ -109,8 +111,9 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 			return err
 		}
 	} else {
-		_, witnessCount := b.results.directories.countVoteLogs(b.Plan.LastBatch)
+		currentCount, witnessCount := b.results.directories.countVoteLogs(b.Plan.LastBatch)
 		b.HasPendingBatch = witnessCount <= b.Network.MaxFaulty()
+		b.MissingVoterCount = max(0, b.Network.Quorum()-currentCount)
 	}
 	b.Plan.Amendments = slices.Clone(b.Network.LiveAmendments())
 	return b.restoreSignatures()

@@ -157,10 +157,11 @@ func (d *directoryReplays) checkDirectoriesEndAt(lastBatch uint64) error {
 	}) {
 		return errors.New("expected the directory of a matcher that was current")
 	}
-	// A quorum that keeps its vote logs finalizes every later block again, which gives the same results.
-	if currentCount, witnessCount := d.countVoteLogs(lastBatch); currentCount < d.network.Quorum() && witnessCount <= d.network.MaxFaulty() {
-		return fmt.Errorf("batch %d may have settled: %d of the given matchers have a current and complete vote log, and %d of those have not voted to finalize it; "+
-			"expected %d such logs, or %d without that vote", lastBatch+1, currentCount, witnessCount, d.network.Quorum(), d.network.MaxFaulty()+1)
+	// Any f + 1 vote logs include a finalize vote for each finalized block. A quorum of them and at most f matchers
+	// without a log thus finalizes every later block again, which gives the same results.
+	if currentCount, _ := d.countVoteLogs(lastBatch); currentCount <= d.network.MaxFaulty() {
+		return fmt.Errorf("batch %d may have settled: %d of the given matchers have a current and complete vote log, expected at least %d",
+			lastBatch+1, currentCount, d.network.MaxFaulty()+1)
 	}
 	return nil
 }

@@ -61,16 +61,20 @@ func TestTwoMatchersDoNotShowTheLastSettledBatch(t *testing.T) {
 	require.ErrorContains(t, err, "batch 4 may have settled")
 }
 
-func TestFinalizeVotesWithoutAFinalizationNeedAQuorumOfLogs(t *testing.T) {
+func TestFinalizeVotesWithoutAFinalizationLeaveTheBatchPending(t *testing.T) {
 	c := startCluster(t)
 	c.runUntilSettled(1)
 	c.runUntilVote(2, 5)
-	_, err := c.planLostLedger(4)
+	_, err := c.planLostLedger(2)
 	require.ErrorContains(t, err, "batch 2 may have settled")
-	report, err := c.planLostLedger(5)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, report.Plan.LastBatch, "no finalization covers batch 2")
-	require.True(t, report.HasPendingBatch)
+	for matcherCount := 3; matcherCount <= 5; matcherCount++ {
+		report, err := c.planLostLedger(matcherCount)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, report.Plan.LastBatch, "no finalization covers batch 2")
+		require.Nil(t, report.Plan.Snapshot, "the plan must not skip batch 2")
+		require.True(t, report.HasPendingBatch)
+		require.Equal(t, 5-matcherCount, report.MissingVoterCount)
+	}
 }
 
 func TestAbstainingMatcherIsNoWitness(t *testing.T) {
