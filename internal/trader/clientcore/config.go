@@ -71,11 +71,10 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults(clock *clock) {
-	parameters := &c.Network.Parameters
 	c.BundleInterval = cmp.Or(c.BundleInterval, defaultBundleInterval)
 	c.MaxOperationsPerEnvelope = cmp.Or(c.MaxOperationsPerEnvelope, protocol.MaxBodyOperations)
 	c.MaxPendingOperations = cmp.Or(c.MaxPendingOperations, defaultMaxPendingOperations)
-	c.ExpiryBatches = cmp.Or(c.ExpiryBatches, min(parameters.MaxUnsettledBatches+expiryMarginBatches, parameters.MaxExpiryBatches))
+	c.ExpiryBatches = cmp.Or(c.ExpiryBatches, GetDefaultExpiryBatches(c.Network))
 	c.StallTimeout = cmp.Or(c.StallTimeout, defaultStallTimeout)
 	if len(c.Gateways) == 0 {
 		for i := range c.Network.CountGateways() {
@@ -96,4 +95,9 @@ func (c *Config) validate() error {
 		errs = append(errs, protocol.CheckRange("an entry of Gateways", gateway, 0, c.Network.CountGateways()-1))
 	}
 	return errors.Join(errs...)
+}
+
+// GetDefaultExpiryBatches returns the default of Config.ExpiryBatches.
+func GetDefaultExpiryBatches(network *protocol.Network) uint64 {
+	return min(network.Parameters.MaxUnsettledBatches+expiryMarginBatches, network.Parameters.MaxExpiryBatches)
 }

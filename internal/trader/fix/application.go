@@ -18,7 +18,7 @@ type application struct {
 	*bridge
 	// stagedBundles are the requests that the next Flush submits.
 	stagedBundles []bundle
-	// resendDeadline ends every wait of waitBeforeResend. It is zero before the first.
+	// resendDeadline ends every deferral of ShouldDeferRequest. It is zero before the first.
 	resendDeadline time.Time
 }
 
@@ -39,12 +39,12 @@ func (a *application) PeekReports(maxCount int) []fixsession.Message {
 	return messages
 }
 
-func (a *application) HandleRequest(message fixsession.Message) (rejection quickfix.MessageRejectError, err error) {
+func (a *application) HandleRequest(message fixsession.Message, arrivalTime time.Time) (rejection quickfix.MessageRejectError, err error) {
 	a.refreshCatalogIfNeeded(message)
-	if err := a.waitBeforeResend(message); err != nil {
+	if err := a.refuseUnverifiedResend(message, arrivalTime); err != nil {
 		return nil, err
 	}
-	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, nextID: a.client.NewOrderID()}
+	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, arrivalMS: arrivalTime.UnixMilli(), nextID: a.client.NewOrderID()}
 	if message.GetType() == enum.MsgType_MASS_QUOTE {
 		t.cutBatch, t.cutTimeMS = a.client.GetCertifiedCut()
 	}

@@ -83,8 +83,8 @@ type bridge struct {
 	// startMS is when Run was called. isCurrent is set once the state includes every envelope that was sent before.
 	startMS   int64
 	isCurrent atomic.Bool
-	// stopped is closed when the session must end.
-	stopped <-chan struct{}
+	// expectedCurrentTime is when isCurrent is set if batches settle at their interval.
+	expectedCurrentTime time.Time
 	// outboxChanged wakes the FIX session.
 	outboxChanged chan struct{}
 }
@@ -172,6 +172,7 @@ func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoin
 	}
 	if err == nil {
 		if isRestart {
+			b.expectedCurrentTime = b.estimateCurrentTime()
 			workers.Go(func() { b.applyEarlierEnvelopes(background) })
 		}
 		err = b.serve(ctx, endpoint, trader.Batch)
@@ -217,7 +218,6 @@ func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint, settled
 	if err := b.journal.stageEntry(func(*state) *entry { return &entry{MayRepeatOutbox: true} }); err != nil {
 		return nil //nolint:nilerr // The caller reports a failure of the journal.
 	}
-	b.stopped = ctx.Done()
 	socket, err := endpoint.Listen()
 	if err != nil {
 		return err

@@ -142,7 +142,7 @@ func (t *translator) checkResentCancel() error {
 	earlier, isReceived := t.state.findReceipt(t.getField(tag.ClOrdID))
 	isAmendment, originalMS := earlier.Terms == amendmentTerms || earlier.Terms == 0, t.getOriginalTimeMS()
 	// This alone does not show another order: after a crash both are resent, and the order arrives after the cancel's time.
-	precedesTarget := t.isSentBefore(t.state.findLatestReceipt(origClOrdID))
+	precedesTarget := t.isSentBefore(t.state.findTargetReceipt(origClOrdID, target))
 	switch {
 	case isReceived && isAmendment && t.isResendOf(earlier) && target.OrderID != earlier.OrderID:
 		return fmt.Errorf("%w by a cancel or replace of another order, so the resent cancel needs a new one", errDuplicateClOrdID)
@@ -153,6 +153,16 @@ func (t *translator) checkResentCancel() error {
 			"OrigSendingTime (122) nor TransactTime (60) is after the arrival of OrigClOrdID (41); send it as a new request", formatTime(t.state.PrunedUntilMS))
 	}
 	return nil
+}
+
+// findTargetReceipt returns the receipt that dates target, which origClOrdID names. A refused replace links its ClOrdID
+// when it is resent, which is after the first transmission of its cancel, so the older receipt of target counts.
+func (s *state) findTargetReceipt(origClOrdID string, target *order) receipt {
+	named, current := s.findLatestReceipt(origClOrdID), s.findLatestReceipt(target.ClOrdID)
+	if !s.isClOrdIDUsed(origClOrdID) && current.OrderID == target.OrderID && current.TimeMS < named.TimeMS {
+		return current
+	}
+	return named
 }
 
 // findLatestReceipt is findReceipt that also covers the orders since the last sequence reset.
@@ -278,7 +288,7 @@ func (t *translator) getOriginalTimeMS() (timeMS int64) {
 		timeMS = max(1, created.UnixMilli())
 	}
 	if sent, isValid := t.message.GetTime(tag.SendingTime); isValid && timeMS != 0 {
-		timeMS = max(1, timeMS-max(0, sent.UnixMilli()-t.entry.TimeMS))
+		timeMS = max(1, timeMS-max(0, sent.UnixMilli()-cmp.Or(t.arrivalMS, t.entry.TimeMS)))
 	}
 	return timeMS
 }

@@ -28,6 +28,8 @@ type translator struct {
 	catalog        *client.Catalog
 	defaultAccount client.AccountID
 	message        fixsession.Message
+	// arrivalMS is when the session read message. If it is 0, that is entry.TimeMS.
+	arrivalMS int64
 	// nextID is above every earlier request ID.
 	nextID uint64
 	// cutBatch is the latest certified cut, and cutTimeMS its time. Only a MassQuote needs them.

@@ -9,13 +9,14 @@ import (
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/tag"
 
+	"kiwara.example/kiwara/internal/trader/clientcore"
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 // Any start may be from an old copy of the directory. The process that continued the original has then used further
 // request IDs, and has sent orders of which the copy has no receipt.
 
-// resendWaitTimeout bounds the total time for which resent orders block the session. It is below the usual HeartBtInt.
+// resendWaitTimeout bounds the time for which resent orders are deferred beyond bridge.expectedCurrentTime.
 const resendWaitTimeout = 20 * time.Second
 
 // openingTypes are the requests that can open an order.
@@ -41,28 +42,50 @@ func (b *bridge) applyEarlierEnvelopes(ctx context.Context) {
 	b.isCurrent.Store(ctx.Err() == nil)
 }
 
-// waitBeforeResend delays an order that may have been sent before the start, until the state shows whether the directory
-// lacks any order. After resendWaitTimeout it assumes so, and checkResend refuses the order.
-func (a *application) waitBeforeResend(message fixsession.Message) error {
+// estimateCurrentTime returns when a call of applyEarlierEnvelopes that starts now is expected to return.
+func (b *bridge) estimateCurrentTime() time.Time {
+	network := b.client.Network()
+	batchCount := network.Parameters.MaxUnsettledBatches + clientcore.GetDefaultExpiryBatches(network)
+	return time.Now().Add(time.Duration(batchCount) * network.ParametersAt(b.client.SettledBatch()+1).BatchInterval())
+}
+
+// isUnverifiedResend reports whether message is an order that may have been sent before the start, while the state does
+// not show yet whether the directory lacks any order.
+func (a *application) isUnverifiedResend(message fixsession.Message, arrivalTime time.Time) bool {
 	if a.isCurrent.Load() || !slices.Contains(openingTypes, message.GetType()) {
-		return nil
+		return false
 	}
-	t := translator{message: message, entry: entry{TimeMS: time.Now().UnixMilli()}}
+	t := translator{message: message, arrivalMS: arrivalTime.UnixMilli()}
 	if !t.isResent() || !message.HasFlag(tag.PossResend) && t.getOriginalTimeMS() > a.startMS {
-		return nil
+		return false
+	}
+	return readState(a.journal, func(s *state) bool { return s.PrunedUntilMS < a.startMS })
+}
+
+// ShouldDeferRequest defers an unverified resend until resendDeadline.
+func (a *application) ShouldDeferRequest(message fixsession.Message, arrivalTime time.Time) bool {
+	if !a.isUnverifiedResend(message, arrivalTime) {
+		return false
 	}
 	if a.resendDeadline.IsZero() {
-		a.resendDeadline = time.Now().Add(resendWaitTimeout)
+		a.resendDeadline = chooseResendDeadline(a.expectedCurrentTime)
 	}
-	for !a.isCurrent.Load() && readState(a.journal, func(s *state) bool { return s.PrunedUntilMS < a.startMS }) {
-		if time.Now().After(a.resendDeadline) {
-			return a.journal.stageEntry(func(*state) *entry { return &entry{PrunedUntilMS: a.startMS} })
-		}
-		select {
-		case <-time.After(retryInterval):
-		case <-a.stopped:
-			return context.Canceled
-		}
+	return time.Now().Before(a.resendDeadline)
+}
+
+// chooseResendDeadline allows resendWaitTimeout beyond expectedCurrentTime, unless a resent order would be stale by then.
+func chooseResendDeadline(expectedCurrentTime time.Time) time.Time {
+	remaining := time.Until(expectedCurrentTime)
+	if remaining < 0 || remaining > maxResendAge-resendWaitTimeout {
+		remaining = 0
 	}
-	return nil
+	return time.Now().Add(remaining + resendWaitTimeout)
+}
+
+// refuseUnverifiedResend assumes that the directory lacks orders if message is an unverified resend. checkResend then refuses it.
+func (a *application) refuseUnverifiedResend(message fixsession.Message, arrivalTime time.Time) error {
+	if !a.isUnverifiedResend(message, arrivalTime) {
+		return nil
+	}
+	return a.journal.stageEntry(func(*state) *entry { return &entry{PrunedUntilMS: a.startMS} })
 }

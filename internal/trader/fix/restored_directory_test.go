@@ -33,6 +33,50 @@ func TestStartsFromOneStateUseDifferentIDs(t *testing.T) {
 	require.Greater(t, chooseBarrierID(1<<53+1), uint64(1<<53+1))
 }
 
+// waitForDeferral polls as the session does, and then runs the first step of HandleRequest.
+func waitForDeferral(t *testing.T, a *application, request string) {
+	message, arrivalTime := parseRequest(request), time.Now()
+	for a.ShouldDeferRequest(message, arrivalTime) {
+		time.Sleep(retryInterval)
+	}
+	require.NoError(t, a.refuseUnverifiedResend(message, arrivalTime))
+}
+
+func TestResendDeadlineCoversTheEarlierEnvelopes(t *testing.T) {
+	checkDeadline := func(t testing.TB, batchInterval time.Duration) {
+		expectedCurrentTime := time.Now().Add(35 * batchInterval)
+		require.True(t, chooseResendDeadline(expectedCurrentTime).After(expectedCurrentTime), batchInterval)
+	}
+	for _, batchInterval := range []time.Duration{200 * time.Millisecond, time.Second, 2800 * time.Millisecond} {
+		checkDeadline(t, batchInterval)
+	}
+	knownissue.ExpectFailure(t, 804, func(t testing.TB) { checkDeadline(t, 5*time.Second) })
+}
+
+func TestDeferredResendIsDatedByItsArrival(t *testing.T) {
+	const clockOffset = 3 * time.Second
+	h, start := newHarness(t), time.Now().Add(-10*time.Second)
+	a := newApplication(h)
+	a.client, a.startMS = &client.Client{}, start.UnixMilli()
+	h.commit(&entry{PrunedUntilMS: a.startMS})
+	resend := newOrderA + "43=Y 52=" + fixsession.FormatTime(start.Add(clockOffset)) + " 122=" + fixsession.FormatTime(start.Add(clockOffset-time.Second))
+	rejection, err := a.HandleRequest(parseRequest(resend), start)
+	require.NoError(t, err)
+	require.ErrorContains(t, rejection, "may be a duplicate")
+}
+
+func TestResentCancelMayNameARefusedResentReplace(t *testing.T) {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(newOrderA)
+	h.settleRecords(newOpening(1))
+	h.commit(&entry{PrunedUntilMS: testTime.Add(10 * time.Second).UnixMilli()})
+	h.timeMS = testTime.Add(20 * time.Second).UnixMilli()
+	flags := "43=Y 122=" + fixsession.FormatTime(testTime.Add(5*time.Second))
+	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=B 41=A "+flags))
+	require.Equal(t, []client.Operation{client.NewCancelOrder(1)}, h.receiveMessage("35=F 11=C 41=B "+flags))
+}
+
 func TestResendWaitsForTheEnvelopesFromBeforeTheStart(t *testing.T) {
 	for name, test := range map[string]struct {
 		endWait   func(*bridge)
@@ -50,12 +94,12 @@ func TestResendWaitsForTheEnvelopesFromBeforeTheStart(t *testing.T) {
 			resend := newOrderA + "43=Y 122=" + fixsession.FormatTime(start.Add(-time.Second))
 			time.Sleep(time.Second)
 			for _, request := range []string{newOrderA, newOrderA + "43=Y 122=" + fixsession.FormatTime(time.Now()), resend + " 35=F 41=A"} {
-				require.NoError(t, a.waitBeforeResend(parseRequest(request)))
+				waitForDeferral(t, a, request)
 			}
 			require.Equal(t, time.Second, time.Since(start), "no other request waits")
 
 			time.AfterFunc(5*time.Second, func() { test.endWait(a.bridge) })
-			require.NoError(t, a.waitBeforeResend(parseRequest(resend)))
+			waitForDeferral(t, a, resend)
 			require.GreaterOrEqual(t, time.Since(start), 6*time.Second)
 			h.timeMS = time.Now().UnixMilli()
 			require.Equal(t, test.isRefused, len(h.receiveMessage(resend)) == 0, name)

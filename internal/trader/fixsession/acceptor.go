@@ -54,8 +54,11 @@ type Application interface {
 	ResetSequences() error
 	// PeekReports returns the first queued reports, at most maxCount.
 	PeekReports(maxCount int) []Message
+	// ShouldDeferRequest reports whether request, and the messages behind it, should wait. The session asks again
+	// periodically. It calls HandleRequest regardless if the connection is ending or too many messages wait.
+	ShouldDeferRequest(request Message, arrivalTime time.Time) bool
 	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
-	HandleRequest(request Message) (quickfix.MessageRejectError, error)
+	HandleRequest(request Message, arrivalTime time.Time) (quickfix.MessageRejectError, error)
 	// HandleInvalidMessage reports a message that the session rejects instead of passing it to HandleRequest.
 	HandleInvalidMessage(message Message) error
 	// PrepareFlush returns a function that makes the changes so far durable, and then acts on their requests. No
@@ -187,9 +190,11 @@ func runSession(ctx context.Context, s *session, c *connection) {
 			if isOpen {
 				handleBurst(s, c, m)
 			} else {
+				s.endDeferral(c)
 				s.handleReadError(cmp.Or(c.readErr, io.EOF))
 			}
 		case <-ticker.C:
+			s.resumeDeferred(c)
 			s.checkTimers()
 		case <-shutdown:
 			shutdown = nil
@@ -200,17 +205,26 @@ func runSession(ctx context.Context, s *session, c *connection) {
 	}
 }
 
-// handleBurst handles m and the messages that wait behind it, until a report is queued. The answer to a session-level
-// message, such as a Logout, follows the reports of the requests before it.
+// handleBurst handles m and the messages that wait behind it, until a report is queued.
 func handleBurst(s *session, c *connection, m Message) {
 	for count := 1; ; count++ {
-		if sessionMessages[m.GetType()] != nil && c.hasReportCapacity() {
-			s.sendReports()
+		s.idleSince, s.isProbing = time.Now(), false
+		if received := (receivedMessage{m, s.idleSince}); s.isDeferring {
+			s.appendBacklog(c, received)
+		} else {
+			s.dispatchMessage(c, received)
 		}
-		s.handleMessage(m)
 		if count == maxRequestsPerRound || len(c.incoming) == 0 || len(s.ReportQueued) > 0 || s.err != nil {
 			return
 		}
 		m = <-c.incoming
 	}
+}
+
+// dispatchMessage makes the answer to a session-level message, such as a Logout, follow the reports of the requests before it.
+func (s *session) dispatchMessage(c *connection, m receivedMessage) {
+	if sessionMessages[m.GetType()] != nil && c.hasReportCapacity() {
+		s.sendReports()
+	}
+	s.handleMessage(m)
 }

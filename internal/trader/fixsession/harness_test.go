@@ -27,6 +27,7 @@ type echoApplication struct {
 	queuedIDs, invalidIDs         []string
 	flushCount                    int
 	flushErr                      error
+	maxRequestDelay               time.Duration
 }
 
 func (a *echoApplication) GetNextSenderSequence() int               { return len(a.sent) + 1 }
@@ -63,14 +64,20 @@ func (a *echoApplication) PeekReports(maxCount int) (reports []Message) {
 	return reports
 }
 
-func (a *echoApplication) HandleRequest(request Message) (quickfix.MessageRejectError, error) {
+func (a *echoApplication) HandleRequest(request Message, arrivalTime time.Time) (quickfix.MessageRejectError, error) {
 	id := request.GetValue(tag.ClOrdID)
+	a.maxRequestDelay = max(a.maxRequestDelay, time.Since(arrivalTime))
 	if id == "" {
 		return quickfix.RequiredTagMissing(tag.ClOrdID), nil
 	}
 	a.queuedIDs = append(a.queuedIDs, id)
 	a.nextTarget++
 	return nil, nil
+}
+
+// ShouldDeferRequest defers the ClOrdID "deferred" for testDeferralDuration.
+func (a *echoApplication) ShouldDeferRequest(request Message, arrivalTime time.Time) bool {
+	return request.GetValue(tag.ClOrdID) == "deferred" && time.Since(arrivalTime) < testDeferralDuration
 }
 
 func (a *echoApplication) HandleInvalidMessage(message Message) error {

@@ -43,7 +43,7 @@ type session struct {
 	testRequests map[string]int
 
 	// queued holds messages behind a gap, by sequence number. A nil message has already been handled.
-	queued map[int]Message
+	queued map[int]receivedMessage
 	// The last resend request covers the messages up to resendEnd. It is not repeated before resendDeadline.
 	resendEnd      int
 	resendDeadline time.Time
@@ -56,6 +56,8 @@ type session struct {
 	// deferredLogoutSequence is that of an incoming Logout behind a gap, or 0. It is answered once the gap is filled,
 	// or at logoutDeadline.
 	deferredLogoutSequence int
+
+	deferral
 }
 
 func newSession(config *Config, rounds chan<- round) *session {
@@ -72,7 +74,7 @@ func (s *session) handleLogon(m Message) {
 		s.recordError(s.Application.ResetSequences())
 	}
 	s.heartbeatInterval = time.Duration(m.getNumber(tag.HeartBtInt)) * time.Second
-	s.testRequests, s.queued, s.resendEnd, s.deferredLogoutSequence = map[string]int{}, map[int]Message{}, 0, 0
+	s.testRequests, s.queued, s.resendEnd, s.deferredLogoutSequence = map[string]int{}, map[int]receivedMessage{}, 0, 0
 	s.maxMessageBytes = max(0, m.getNumber(tag.MaxMessageSize))
 	sequence, nextExpected := m.getNumber(tag.MsgSeqNum), m.getNumber(tag.NextExpectedMsgSeqNum)
 	replySequence := s.sendMessage(s.buildLogonReply(m))
@@ -86,7 +88,7 @@ func (s *session) handleLogon(m Message) {
 	if nextExpected > 0 { // The reply's NextExpectedMsgSeqNum is the request for any gap.
 		s.resendEnd, s.resendDeadline = sequence, time.Now().Add(resendTimeout)
 	}
-	s.sequenceMessage(sequence, nil)
+	s.sequenceMessage(sequence, receivedMessage{})
 }
 
 func (s *session) buildLogonReply(logon Message) Message {
@@ -132,8 +134,8 @@ func newLowSequenceError(expected, received int) error {
 }
 
 // handleMessage handles each message after the first logon.
-func (s *session) handleMessage(m Message) {
-	s.idleSince, s.isProbing = time.Now(), false
+func (s *session) handleMessage(received receivedMessage) {
+	m := received.Message
 	if s.violation != nil {
 		if m.GetType() == enum.MsgType_LOGOUT {
 			s.consumeSequence(m.getNumber(tag.MsgSeqNum))
@@ -143,12 +145,12 @@ func (s *session) handleMessage(m Message) {
 		s.abortSession(err)
 	} else if m.getNumber(tag.MsgSeqNum) < 0 {
 		s.abortSession(fmt.Errorf("MsgSeqNum (34) is %.32q, expected a number from 1 to %d", m.GetValue(tag.MsgSeqNum), math.MaxInt32))
-	} else if cause := cmp.Or(s.checkCompIDs(m), checkSendingTime(m, time.Now())); cause != nil {
+	} else if cause := cmp.Or(s.checkCompIDs(m), checkSendingTime(m, received.arrivalTime)); cause != nil {
 		s.rejectInvalidMessage(m, cause)
 		s.consumeSequence(m.getNumber(tag.MsgSeqNum))
 		s.abortSession(cause)
 	} else {
-		s.routeMessage(m)
+		s.routeMessage(received)
 	}
 	if s.deferredLogoutSequence != 0 && s.Application.GetNextTargetSequence() > s.deferredLogoutSequence {
 		s.sendReports()
@@ -157,13 +159,14 @@ func (s *session) handleMessage(m Message) {
 }
 
 // routeMessage decides by the type and sequence number of m whether it is processed now, in sequence or never.
-func (s *session) routeMessage(m Message) {
+func (s *session) routeMessage(received receivedMessage) {
+	m := received.Message
 	sequence, expected := m.getNumber(tag.MsgSeqNum), s.Application.GetNextTargetSequence()
 	switch messageType := m.GetType(); {
 	case messageType == enum.MsgType_LOGON && m.HasFlag(tag.ResetSeqNumFlag) && !m.HasFlag(tag.PossDupFlag) && s.logoutSequence == 0:
 		s.handleLogon(m)
 	case messageType == enum.MsgType_SEQUENCE_RESET && cmp.Or(m.GetValue(tag.GapFillFlag), "N") == "N":
-		s.processMessage(m)
+		s.processMessage(received)
 		s.processQueued()
 	case sequence < expected && !m.HasFlag(tag.PossDupFlag):
 		s.abortSession(newLowSequenceError(expected, sequence))
@@ -173,15 +176,15 @@ func (s *session) routeMessage(m Message) {
 		}
 	case sequence > expected && (messageType == enum.MsgType_RESEND_REQUEST || messageType == enum.MsgType_LOGOUT):
 		// The initiator would replace these with a gap fill, and wait for their answers forever.
-		s.processMessage(m)
-		s.sequenceMessage(sequence, nil)
+		s.processMessage(received)
+		s.sequenceMessage(sequence, receivedMessage{})
 	default:
-		s.sequenceMessage(sequence, m)
+		s.sequenceMessage(sequence, received)
 	}
 }
 
 // sequenceMessage processes m once all messages before it have been processed.
-func (s *session) sequenceMessage(sequence int, m Message) {
+func (s *session) sequenceMessage(sequence int, m receivedMessage) {
 	expected := s.Application.GetNextTargetSequence()
 	if sequence == expected || len(s.queued) < maxQueuedMessages {
 		s.queued[sequence] = m
@@ -201,7 +204,10 @@ func (s *session) processQueued() {
 		if !isQueued {
 			return
 		}
-		if delete(s.queued, sequence); m != nil {
+		if s.isDeferring = s.shouldDefer(m); s.isDeferring {
+			return
+		}
+		if delete(s.queued, sequence); m.Message != nil {
 			s.processMessage(m)
 		}
 		s.consumeSequence(sequence)
@@ -216,10 +222,11 @@ func (s *session) consumeSequence(sequence int) {
 	}
 }
 
-func (s *session) processMessage(m Message) {
+func (s *session) processMessage(received receivedMessage) {
+	m := received.Message
 	if cause := s.validateFields(m); cause != nil {
 		s.rejectInvalidMessage(m, cause)
-	} else if cause := s.applyMessage(m); cause != nil {
+	} else if cause := s.applyMessage(m, received.arrivalTime); cause != nil {
 		s.sendRejection(m, cause)
 	}
 }
@@ -232,7 +239,7 @@ func (s *session) rejectInvalidMessage(m Message, cause rejection) {
 	s.sendRejection(m, cause)
 }
 
-func (s *session) applyMessage(m Message) rejection {
+func (s *session) applyMessage(m Message, arrivalTime time.Time) rejection {
 	switch m.GetType() {
 	case enum.MsgType_HEARTBEAT:
 		s.applyHeartbeat(m)
@@ -254,7 +261,7 @@ func (s *session) applyMessage(m Message) rejection {
 			s.abortSession(errors.New("the session is already logged on"))
 		}
 	default:
-		cause, err := s.Application.HandleRequest(m)
+		cause, err := s.Application.HandleRequest(m, arrivalTime)
 		s.recordError(err)
 		return cause
 	}
@@ -287,7 +294,7 @@ func (s *session) applySequenceReset(m Message) rejection {
 	if next < minimum {
 		return newRejection(enum.SessionRejectReason_VALUE_IS_INCORRECT, tag.NewSeqNo, "NewSeqNo (36) is %d, expected at least %d", next, minimum)
 	}
-	maps.DeleteFunc(s.queued, func(sequence int, _ Message) bool { return sequence < next })
+	maps.DeleteFunc(s.queued, func(sequence int, _ receivedMessage) bool { return sequence < next })
 	s.recordError(s.Application.SetNextTargetSequence(next))
 	return nil
 }

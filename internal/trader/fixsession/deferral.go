@@ -1,0 +1,72 @@
+package fixsession
+
+import (
+	"time"
+
+	"github.com/quickfixgo/enum"
+)
+
+const (
+	// maxBacklogBytes bounds the memory of the messages behind a deferred request.
+	maxBacklogBytes = 64 << 20
+	// fieldOverheadBytes approximates the memory of a Field without its value.
+	fieldOverheadBytes = 32
+)
+
+type receivedMessage struct {
+	Message
+	arrivalTime time.Time
+}
+
+// deferral holds the input while the application defers a request. The session keeps reading, so that it detects a
+// disconnect, and keeps sending reports and heartbeats.
+type deferral struct {
+	// isDeferring is set while the queued message with the expected sequence number is deferred.
+	isDeferring bool
+	// backlog has the messages that arrived meanwhile. backlogBytes counts them from when it was last empty.
+	backlog      []receivedMessage
+	backlogBytes int
+	// isDeferralDisabled is set for the rest of the connection by endDeferral.
+	isDeferralDisabled bool
+}
+
+func (s *session) shouldDefer(m receivedMessage) bool {
+	isEnding := s.isDeferralDisabled || s.logoutSequence != 0 || s.deferredLogoutSequence != 0
+	return !isEnding && m.Message != nil && sessionMessages[m.GetType()] == nil && s.Application.ShouldDeferRequest(m.Message, m.arrivalTime)
+}
+
+func (s *session) appendBacklog(c *connection, m receivedMessage) {
+	s.backlog = append(s.backlog, m)
+	for _, f := range m.Message {
+		s.backlogBytes += fieldOverheadBytes + len(f.Value)
+	}
+	if m.GetType() == enum.MsgType_LOGOUT || s.backlogBytes > maxBacklogBytes {
+		s.endDeferral(c)
+	}
+}
+
+// endDeferral handles the deferred request and the backlog now, so that a cancel in the backlog is not lost.
+func (s *session) endDeferral(c *connection) {
+	s.isDeferralDisabled = true
+	s.resumeDeferred(c)
+}
+
+// resumeDeferred handles the deferred request and the backlog, up to the next request that the application defers.
+func (s *session) resumeDeferred(c *connection) {
+	if !s.isDeferring {
+		return
+	}
+	s.isDeferring = false
+	s.processQueued()
+	for count := 1; len(s.backlog) > 0 && !s.isDeferring && s.err == nil; count++ {
+		m := s.backlog[0]
+		s.backlog = s.backlog[1:]
+		s.dispatchMessage(c, m)
+		if count%maxRequestsPerRound == 0 {
+			s.flushMessages()
+		}
+	}
+	if len(s.backlog) == 0 {
+		s.backlog, s.backlogBytes = nil, 0
+	}
+}

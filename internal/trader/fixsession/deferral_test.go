@@ -1,0 +1,42 @@
+package fixsession
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testDeferralDuration = 33 * time.Second
+
+func TestSessionRunsWhileARequestIsDeferred(t *testing.T) {
+	runWithAcceptor(t, func(t *testing.T, h *harness) {
+		initiator, start := h.logOn(), time.Now()
+		initiator.RunScript("> 35=D 11=A; > 35=D 11=deferred; > 35=D 11=B; < 35=9 11=A")
+		require.Zero(t, time.Since(start), "an earlier request does not wait")
+		initiator.RunScript("< 35=1")
+		require.Less(t, time.Since(start), testDeferralDuration, "the timers run")
+		initiator.RunScript("< 35=9 11=deferred; < 35=9 11=B")
+		synctest.Wait()
+		require.GreaterOrEqual(t, h.application.maxRequestDelay, testDeferralDuration, "HandleRequest gets the arrival time")
+	})
+}
+
+func TestDisconnectEndsADeferral(t *testing.T) {
+	runWithAcceptor(t, func(t *testing.T, h *harness) {
+		initiator := h.logOn()
+		initiator.RunScript("> 35=D 11=deferred; > 35=D 11=B")
+		h.closeInitiator(initiator)
+		require.Equal(t, []string{"deferred", "B"}, h.application.queuedIDs)
+		h.connectInitiator().RunScript("> 35=A 34=4 98=0 108=30 554=" + testPassword + "; < 35=A")
+	})
+}
+
+func TestLogoutEndsADeferral(t *testing.T) {
+	runWithAcceptor(t, func(t *testing.T, h *harness) {
+		start := time.Now()
+		h.logOn().RunScript("> 35=D 11=deferred; > 35=D 11=B; > 35=5; < 35=9 11=deferred; < 35=9 11=B; < 35=1; < 35=5")
+		require.Zero(t, time.Since(start))
+	})
+}

@@ -1,0 +1,11 @@
+# A resent FIX cancel was refused after its refused replace
+
+**Found by** an independent test of the bridges. After a restart, the engine resent a replace and the cancel that named it. Both were refused, and the order traded.
+
+**Cause.** The refusal linked the replace's ClOrdID to the order at the time of the resend. The check of bug 734 took that time for the order's arrival, so the cancel seemed older than its order.
+
+**Fix.** If OrigClOrdID is only such a link, the check uses the arrival of the order's current version, if that is earlier.
+
+**Cost.** A resent cancel whose receipt was pruned closes an order older than itself, if a rejected request for that order has since reused its OrigClOrdID.
+
+**Test.** `TestResentCancelMayNameARefusedResentReplace`.
