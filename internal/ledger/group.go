@@ -88,6 +88,8 @@ type group struct {
 	withdrawnBatches map[int]uint64
 	// joining is nil once the group has taken over from the earlier placements.
 	joining *joiningState
+	// hasUnfencingPeer is set once a ledger node of release 0.4.0 or earlier has answered while the group was joining.
+	hasUnfencingPeer bool
 }
 
 // openGroup loads the newest snapshot and replays the log after it.

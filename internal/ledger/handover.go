@@ -48,6 +48,9 @@ func (r *replicaSet) buildHandover() ledgerrpc.Handover {
 func (r *replicaSet) handleHandover(from node.ID, message ledgerrpc.Handover) error {
 	if !message.IsRequest {
 		r.handovers[from.Index] = handover{message, r.environment.Now()}
+		for _, g := range r.groups {
+			g.hasUnfencingPeer = g.hasUnfencingPeer || g.joining != nil && message.Takeover == nil
+		}
 		r.dropShards()
 		return nil
 	}
@@ -86,6 +89,7 @@ func (r *replicaSet) releaseShards() {
 			r.environment.Send(node.Ledger(host), ledgerrpc.Handover{IsRequest: true, PlacementBatch: latest.FirstBatch}.Message())
 		}
 	}
+	r.recordFencedTakeovers()
 	r.dropShards()
 }
 

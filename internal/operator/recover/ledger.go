@@ -28,6 +28,8 @@ type ledgerLog struct {
 	node      node.ID
 	directory storage.FS
 	shards    []int
+	// placementIndex is that of the ledgerrpc.Assignment of shards.
+	placementIndex int
 	// guard is shared by the logs of one data directory. Only the planner sets it.
 	guard *readGuard
 }
@@ -39,7 +41,7 @@ func openLogs(network *protocol.Network, source Source, archive *resultarchive.R
 		options.Archive = archive
 	}
 	for _, assignment := range ledgerrpc.ListAssignments(network, source.Node.Index) {
-		log := &ledgerLog{node: source.Node, shards: assignment.Shards}
+		log := &ledgerLog{node: source.Node, shards: assignment.Shards, placementIndex: assignment.PlacementIndex}
 		if log.directory, err = ledger.OpenGroupDirectory(source.FS, assignment); err == nil {
 			log.Store, err = history.Open(log.directory, options)
 		}

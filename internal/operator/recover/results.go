@@ -181,26 +181,74 @@ func (r *resultReader) checkLogsEndAt(lastBatch uint64) error {
 			return fmt.Errorf("%s shows that batch %d has settled", log.node, settledBatch)
 		}
 	}
-	// The host of an earlier placement counts towards the watermark until it has handed the shard over or is revoked.
-	placement := r.network.PlacementAt(lastBatch)
-	// A placement settles nothing before its first batch is cut, which needs the earlier placements to have settled nearly as far.
-	settlingPlacements := slices.DeleteFunc(slices.Clone(r.network.ListPlacements()), func(pending *protocol.Placement) bool {
-		return r.network.ComputeProvenSettledBatch(pending.FirstBatch) > lastBatch
-	})
 	var possibleHolders []node.ID
-	for shard, hosts := range ledgerrpc.ListPossibleHosts(r.network) {
-		possibleHolders = nil
-		for _, host := range hosts {
-			canSettle := slices.ContainsFunc(settlingPlacements, func(settling *protocol.Placement) bool { return slices.Contains(settling.Hosts[shard], host) })
-			if id := node.Ledger(host); canSettle && !placement.IsRevoked(id) && !r.isReplicaEndingAt(id, shard, lastBatch) {
-				possibleHolders = append(possibleHolders, id)
-			}
-		}
-		if len(possibleHolders) < r.network.ReplicaQuorum() {
+	for shard := range r.network.Parameters.ShardCount {
+		if possibleHolders = r.listPossibleSettlers(shard, lastBatch); possibleHolders == nil {
 			return nil
 		}
 	}
 	return fmt.Errorf("batch %d may have settled; expected the current directories of %v", lastBatch+1, possibleHolders)
+}
+
+// listPossibleSettlers returns the hosts that may have settled a batch of shard after lastBatch, or nil if they form no majority.
+func (r *resultReader) listPossibleSettlers(shard int, lastBatch uint64) []node.ID {
+	revocations, quorum := r.network.PlacementAt(lastBatch), r.network.ReplicaQuorum()
+	joinedIndex, fencedIndex := r.findTakeovers(shard, lastBatch)
+	var settlers, unrevokedHolders []int
+	for index, placement := range r.network.ListPlacements() {
+		// A placement settles nothing before its first batch is cut, which needs the earlier placements to have settled nearly as far.
+		if index < fencedIndex || r.network.ComputeProvenSettledBatch(placement.FirstBatch) > lastBatch {
+			continue
+		}
+		var holders []int
+		for _, host := range placement.Hosts[shard] {
+			// A revoked host keeps settling until a later placement has taken over.
+			isRevoked := revocations.IsRevoked(node.Ledger(host))
+			if isRevoked && index < joinedIndex || r.isReplicaEndingAt(node.Ledger(host), shard, lastBatch) {
+				continue
+			}
+			if holders = append(holders, host); !isRevoked && !slices.Contains(unrevokedHolders, host) {
+				unrevokedHolders = append(unrevokedHolders, host)
+			}
+		}
+		if len(holders) >= quorum {
+			settlers = append(settlers, holders...)
+		}
+	}
+	// Release 0.4.0, which cannot run under rules 4, accepts a majority of the unrevoked hosts of different placements.
+	if r.network.RulesAt(lastBatch) < protocol.Rules4 && len(unrevokedHolders) >= quorum {
+		settlers = append(settlers, unrevokedHolders...)
+	}
+	slices.Sort(settlers)
+	var ids []node.ID
+	for _, host := range slices.Compact(settlers) {
+		ids = append(ids, node.Ledger(host))
+	}
+	return ids
+}
+
+// findTakeovers returns the index of the last placement in which an added host of shard has stopped joining by lastBatch, and
+// that of the last one in which it did so after the earlier placements were fenced. Each is 0 if no log shows that.
+func (r *resultReader) findTakeovers(shard int, lastBatch uint64) (joinedIndex, fencedIndex int) {
+	placements := r.network.ListPlacements()
+	for _, log := range r.logs {
+		firstBatch := placements[log.placementIndex].FirstBatch
+		// The earlier placements have settled nothing beyond the end of such a log.
+		if !slices.Contains(log.shards, shard) || log.LastBatch() < firstBatch || !r.isReplicaEndingAt(log.node, shard, lastBatch) {
+			continue
+		}
+		isJoining, isFenced := ledger.ReadTakeoverState(log.directory)
+		// A recovery ends the joining, and leaves its file.
+		if !isJoining || slices.ContainsFunc(r.network.ListRecoveries(), func(recovery protocol.Recovery) bool {
+			return firstBatch <= recovery.ResumeBatch && recovery.ResumeBatch <= lastBatch+1
+		}) {
+			joinedIndex = max(joinedIndex, log.placementIndex)
+		}
+		if isFenced {
+			fencedIndex = max(fencedIndex, log.placementIndex)
+		}
+	}
+	return joinedIndex, fencedIndex
 }
 
 // isReplicaEndingAt reports whether the logs show that host has stored no batch of shard after lastBatch.

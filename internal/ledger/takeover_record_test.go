@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+func TestOnlyATakeoverWithFencesIsRecorded(t *testing.T) {
+	for _, canFence := range []bool{true, false} {
+		h := newMovingHarness(t, 3, 4, 5)
+		h.Intercept = func(packet *nodetest.Packet) bool {
+			if !canFence && packet.Kind == ledgerrpc.KindHandover && !isAddedHost(packet.From) {
+				// The old hosts answer as release 0.4.0 does.
+				message, err := ledgerrpc.DecodeHandover(packet.Payload)
+				require.NoError(t, err)
+				message.HeldBatch, message.Takeover = 0, nil
+				packet.Payload = message.Message().Payload
+			}
+			return true
+		}
+		h.settleBatches(10, recoveryTimeout)
+		h.RunFor(recoveryTimeout)
+		directory, err := OpenGroupDirectory(h.disks[3].Root(), ledgerrpc.Assignment{PlacementIndex: 1})
+		require.NoError(t, err)
+		isJoining, isFenced := ReadTakeoverState(directory)
+		require.False(t, isJoining)
+		require.Equal(t, canFence, isFenced)
+	}
+}

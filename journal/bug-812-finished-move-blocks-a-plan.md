@@ -1,0 +1,18 @@
+# Bug 812: after a finished move, the planner asked for wiped directories
+
+**Found by** an independent test of the recovery tools.
+
+**Symptom.** `can-stop --wipe` had released the old hosts, and their revocation was not in force. With all three current replicas, `recover plan --lost matchers` asked for the old hosts' directories.
+
+**Cause.** `checkLogsEndAt` took a handover only from the old host's own directory, and ignored the new hosts' takeover.
+
+**Fix.** An added host writes `taken-over` when it stops joining, unless a ledger node answered as 0.4.0 or a recovery ended the joining. The earlier placements have then settled nothing beyond its log, so the planner omits them.
+
+**Rejected.** Taking the absence of `joining` as the proof. Release 0.4.0 writes no such file, and its old hosts can settle batches that stalled new hosts lack.
+
+**Cost.** One empty file per move and added host.
+
+**Limits.** After a move under 0.4.0, or a crash before the file is written on every added host, the planner still needs the old hosts' directories or their revocation.
+The file has the limits of the takeover itself: a gateway or matcher of 0.4.0 ignores fences, and a host may take over on the word of one that passed the effective batch under 0.4.0.
+
+**Tests.** `TestPlanNeedsNoOldHostAfterATakeoverWithFences` and `TestOnlyATakeoverWithFencesIsRecorded`.
