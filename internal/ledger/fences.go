@@ -74,7 +74,8 @@ func (s *fenceStore) storeIndexes(indexes []int) {
 }
 
 // advanceFences performs step 2 of ledgerrpc.Takeover, and returns the hosts whose answers it awaits.
-func (r *replicaSet) advanceFences() (awaitedHosts []int) {
+// Only a witness fences, because the added hosts take its certified batch for a bound of those that it has helped to settle.
+func (r *replicaSet) advanceFences(isWitness bool) (awaitedHosts []int) {
 	var indexes []int
 	for _, g := range r.groups {
 		for _, shard := range g.getShards() {
@@ -82,7 +83,7 @@ func (r *replicaSet) advanceFences() (awaitedHosts []int) {
 			if ledgerrpc.GetPlacementIndex(r.fences.indexes, shard) >= moveIndex || !r.isEarlierHost(shard, moveIndex) {
 				continue
 			}
-			if awaitedHosts = append(awaitedHosts, r.placements[moveIndex].Hosts[shard]...); r.hasReadyMajority(shard, moveIndex) {
+			if awaitedHosts = append(awaitedHosts, r.placements[moveIndex].Hosts[shard]...); isWitness && r.hasReadyMajority(shard, moveIndex) {
 				if indexes == nil {
 					indexes = make([]int, r.network.Parameters.ShardCount)
 					copy(indexes, r.fences.indexes)

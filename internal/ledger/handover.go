@@ -63,15 +63,16 @@ func (r *replicaSet) handleHandover(from node.ID, message ledgerrpc.Handover) er
 }
 
 // releaseShards advances the takeover and the handover of each shard that has moved, and asks its hosts again.
-// It must be called once per batch interval.
-func (r *replicaSet) releaseShards() {
+// It must be called once per batch interval. isWitness is false while the node may lack batches that it has helped to settle.
+func (r *replicaSet) releaseShards(isWitness bool) {
 	latest := r.getLatestPlacement()
-	awaitedHosts := append(r.advanceFences(), r.advanceJoins()...)
+	awaitedHosts := append(r.advanceFences(isWitness), r.advanceJoins()...)
 	for _, g := range r.groups {
 		for _, shard := range g.getShards() {
 			moveBatch := r.findMoveBatch(shard)
 			isMoved := !r.isAssigned(g, shard) && r.peers.CertifiedBatch() >= moveBatch
-			if isMoved {
+			// A node that is no witness needs findTakenOverIndex to disregard revoked hosts.
+			if isMoved || !isWitness && len(latest.RevokedLedgers) > 0 {
 				awaitedHosts = append(awaitedHosts, latest.Hosts[shard]...)
 			}
 			if !isMoved || r.findTakenOverBatch(shard) < moveBatch {

@@ -160,7 +160,7 @@ func (n *Node) runTick(timeout time.Duration) {
 	}
 	interval, details := n.peers.BatchInterval(), n.collectDetails()
 	n.tickedAt = n.environment.Now()
-	n.isWitness = n.isWitness || n.peers.IsCurrentWithoutOwnDisk(details.Shards)
+	n.isWitness = n.isWitness || n.peers.IsCurrentWithoutOwnDisk(details.Shards, n.replicas.findTakenOverIndex)
 	n.updateLogEnd(details.Shards)
 	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2
 	if isIdle {
@@ -171,7 +171,7 @@ func (n *Node) runTick(timeout time.Duration) {
 		n.peers.PollCertificates(details.Shards)
 	}
 	n.openErr = n.replicas.openNewGroups()
-	n.replicas.releaseShards()
+	n.replicas.releaseShards(n.isWitness && !n.logEnd.isEndUnknown)
 	n.announcer.announceCommit()
 	for _, g := range n.replicas.groups {
 		g.runMaintenance()

@@ -129,7 +129,7 @@ func (r *replicaSet) updateFinalBatch(g *group) (awaitedHosts []int) {
 	possibleHosts := ledgerrpc.ListPossibleHosts(r.network)
 	var unfencedHosts []int
 	for _, shard := range g.getShards() {
-		if hosts := r.listUnfencedHosts(shard, g.assignment.PlacementIndex, possibleHosts[shard]); hosts != nil {
+		if hosts := r.listUnfencedHosts(shard, g.assignment.PlacementIndex); hosts != nil {
 			unfencedHosts, awaitedHosts = append(unfencedHosts, hosts...), append(awaitedHosts, possibleHosts[shard]...)
 		}
 	}
@@ -150,18 +150,22 @@ func (r *replicaSet) updateFinalBatch(g *group) (awaitedHosts []int) {
 	return awaitedHosts
 }
 
-// listUnfencedHosts returns the hosts that can still settle a batch of shard as the majority of a placement before placementIndex.
-func (r *replicaSet) listUnfencedHosts(shard, placementIndex int, possibleHosts []int) (unfencedHosts []int) {
-	firstIndex := 0
-	for _, host := range possibleHosts {
+// findTakenOverIndex returns the index of the last placement that a host of shard has reported to have taken over, or 0.
+func (r *replicaSet) findTakenOverIndex(shard int) (index int) {
+	for _, host := range r.peers.ListHosts(shard) {
 		if answer, hasAnswered := r.handovers[host]; answer.Takeover != nil {
-			firstIndex = max(firstIndex, ledgerrpc.GetPlacementIndex(answer.Takeover.TakenOverIndexes, shard))
+			index = max(index, ledgerrpc.GetPlacementIndex(answer.Takeover.TakenOverIndexes, shard))
 		} else if hasAnswered && r.isRecent(answer) {
-			return nil // The host runs release 0.4.0 or earlier, which neither fences nor awaits a takeover.
+			return len(r.placements) // The host runs release 0.4.0 or earlier, which neither fences nor awaits a takeover.
 		}
 	}
-	revokedHosts := r.network.PlacementAt(r.peers.SettledBatch()).RevokedLedgers
-	for index := firstIndex; index < placementIndex; index++ {
+	return index
+}
+
+// listUnfencedHosts returns the hosts that can still settle a batch of shard as the majority of a placement before placementIndex.
+func (r *replicaSet) listUnfencedHosts(shard, placementIndex int) (unfencedHosts []int) {
+	revokedHosts := r.listRetiredHosts(shard, placementIndex)
+	for index := r.findTakenOverIndex(shard); index < placementIndex; index++ {
 		hosts := slices.DeleteFunc(slices.Clone(r.placements[index].Hosts[shard]), func(host int) bool {
 			takeover := r.handovers[host].Takeover
 			return slices.Contains(revokedHosts, host) || takeover != nil && ledgerrpc.GetPlacementIndex(takeover.Fences, shard) > index
@@ -171,4 +175,18 @@ func (r *replicaSet) listUnfencedHosts(shard, placementIndex int, possibleHosts 
 		}
 	}
 	return unfencedHosts
+}
+
+// listRetiredHosts returns the revoked hosts if the matchers are running, and shard settles on the placement at placementIndex
+// or a later one. Until then a revoked host keeps settling, possibly beyond every certificate that this node knows.
+func (r *replicaSet) listRetiredHosts(shard, placementIndex int) []int {
+	if !r.peers.IsConfirmedByMatchers() {
+		return nil
+	}
+	for index := placementIndex; index < len(r.placements); index++ {
+		if r.hasReadyMajority(shard, index) {
+			return r.network.PlacementAt(r.peers.SettledBatch()).RevokedLedgers
+		}
+	}
+	return nil
 }

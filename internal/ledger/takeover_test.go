@@ -135,3 +135,29 @@ func TestRevocationOfDeadOldHostsCompletesATakeover(t *testing.T) {
 	h.stopMatchers()
 	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
 }
+
+func TestSurveyAwaitsRevokedHostsThatStillSettle(t *testing.T) {
+	for _, lateHosts := range [][]int{{3, 4}, {2, 4}} {
+		t.Run(fmt.Sprint("late=", lateHosts), func(t *testing.T) {
+			h := newMovingHarness(t, 2, 3, 4)
+			h.stopLedgers(lateHosts...)
+			protocoltest.Amend(h.Network, 8, h.Network.NewPlacementChange(nil, nil, []int{0, 1}))
+			h.settleBatches(25, recoveryTimeout)
+			h.stopLedgers(slices.DeleteFunc([]int{2, 3}, func(host int) bool { return slices.Contains(lateHosts, host) })...)
+			h.settleBatches(3, recoveryTimeout)
+			settledBatch := h.reader.TakenBatch()
+
+			h.stopMatchers()
+			h.stopLedgers(0, 1)
+			h.RunFor(batchInterval)
+			h.restartLedgers(2, 3, 4)
+			survey := h.startSurvey()
+			h.RunFor(recoveryTimeout)
+			require.False(t, survey.IsComplete())
+			require.Subset(t, survey.ListAwaitedLedgers(), []int{0, 1})
+			h.restartLedgers(0)
+			require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+			require.Equal(t, settledBatch, survey.CertifiedBatch())
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
@@ -123,4 +124,78 @@ func TestSurveyingMatchersDoNotConfirmARebuiltNode(t *testing.T) {
 	require.EqualValues(t, 3, h.getAppliedBatch(1))
 	require.False(t, h.nodes[1].isWitness)
 	require.False(t, h.feeds[0].Survey().IsComplete())
+}
+
+func TestRebuiltOldHostDoesNotHideWhatAnUnfinishedMoveSettled(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		t.Run(fmt.Sprint("revoked=", isRevoked), func(t *testing.T) {
+			h := newMovingHarness(t, 2, 3, 4)
+			h.stopLedgers(3, 4)
+			if isRevoked {
+				protocoltest.Amend(h.Network, 8, h.Network.NewPlacementChange(nil, nil, []int{0}))
+			}
+			h.settleBatches(25, recoveryTimeout)
+			h.stopLedgers(2)
+			h.settleBatches(3, recoveryTimeout)
+			h.stopMatchers()
+			h.stopLedgers(0, 1)
+			h.RunFor(batchInterval)
+			h.startLedger(1, memoryfs.New())
+			h.restartLedgers(2, 3, 4)
+			survey := h.startSurvey()
+			h.RunFor(recoveryTimeout)
+			require.False(t, survey.IsComplete(), "the survey ended at batch %d of %d", survey.CertifiedBatch(), len(h.Entries))
+			h.restartLedgers(0)
+			require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+			require.EqualValues(t, len(h.Entries), survey.CertifiedBatch())
+		})
+	}
+}
+
+func TestRebuiltNodeDisregardsRevokedHostsAfterTheTakeover(t *testing.T) {
+	for _, rebuiltHost := range []int{2, 3} {
+		t.Run(fmt.Sprint("rebuilt=", rebuiltHost), func(t *testing.T) {
+			h := newMovingHarness(t, 2, 3, 4)
+			protocoltest.Amend(h.Network, 8, h.Network.NewPlacementChange(nil, nil, []int{0, 1}))
+			h.settleBatches(10, recoveryTimeout)
+			h.stopMatchers()
+			h.stopLedgers(0, 1)
+			h.RunFor(batchInterval)
+			h.startLedger(rebuiltHost, memoryfs.New())
+			require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[rebuiltHost].isWitness }))
+		})
+	}
+}
+
+func TestNewLedgerProcessWithADeadSiblingEndsTheSurvey(t *testing.T) {
+	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
+	h.stopLedgers(2)
+	member, key := h.Network.GetMember(node.Ledger(0)), protocoltest.DeriveKey("replacement", 0)
+	member.Key, member.Address = key.PublicKey(), "replacement.example:7000"
+	protocoltest.Amend(h.Network, 3, h.Network.ProposeMemberChange(node.Ledger(0), member))
+	h.settleBatches(15, recoveryTimeout)
+	h.stopMatchers()
+	h.RunFor(batchInterval)
+	h.StartNode(node.Ledger(0), func(environment *nodetest.Environment) node.Core {
+		h.nodes[0] = New(environment, Config{Genesis: h.Genesis, Network: h.Network, Index: 0, Key: key, FS: memoryfs.New().Root()})
+		return h.nodes[0]
+	})
+	isComplete := h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete)
+	require.EqualValues(t, 15, h.getAppliedBatch(0))
+	knownissue.ExpectFailure(t, 792, func(t testing.TB) { require.True(t, isComplete) })
+}
+
+func TestLateMajorityOfNewHostsEndsTheSurvey(t *testing.T) {
+	h := newMovingHarness(t, 3, 4, 5)
+	h.stopLedgers(3, 4, 5)
+	h.settleBatches(15, recoveryTimeout)
+	h.stopMatchers()
+	h.RunFor(batchInterval)
+	h.startLedger(3, memoryfs.New())
+	h.startLedger(4, memoryfs.New())
+	survey := h.startSurvey()
+	isComplete := h.RunUntil(recoveryTimeout, survey.IsComplete)
+	knownissue.ExpectFailure(t, 793, func(t testing.TB) { require.True(t, isComplete) })
+	h.restartLedgers(3, 4)
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
 }

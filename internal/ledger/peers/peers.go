@@ -100,7 +100,7 @@ func (s *Set) FindConnectedMatcher(firstIndex int) node.ID {
 
 // ListSiblings returns the connected nodes that may host another replica of shard.
 func (s *Set) ListSiblings(shard int) (siblings []node.ID) {
-	for _, host := range s.listHosts(shard) {
+	for _, host := range s.ListHosts(shard) {
 		if host != s.index && s.connected[node.Ledger(host)] {
 			siblings = append(siblings, node.Ledger(host))
 		}
@@ -108,7 +108,8 @@ func (s *Set) ListSiblings(shard int) (siblings []node.ID) {
 	return siblings
 }
 
-func (s *Set) listHosts(shard int) []int {
+// ListHosts returns the read-only indexes of the nodes that may host shard.
+func (s *Set) ListHosts(shard int) []int {
 	if count := len(s.network.LiveAmendments()); s.possibleHosts == nil || count != s.amendmentCount {
 		s.possibleHosts, s.amendmentCount = ledgerrpc.ListPossibleHosts(s.network), count
 	}
@@ -181,7 +182,7 @@ func (s *Set) NeedsPoll() bool { return !s.hasCorrectMatcherContact(s.getContact
 // hosts of shard in all placements are too few to have settled a later batch among themselves.
 func (s *Set) isConfirmedBySiblings(shard int, revokedHosts []int) bool {
 	contactCount, silentCount := 0, 0
-	for _, host := range s.listHosts(shard) {
+	for _, host := range s.ListHosts(shard) {
 		switch {
 		case host == s.index || slices.Contains(revokedHosts, host):
 		case s.hasContact(node.Ledger(host), s.getContactTimeout()):

@@ -18,19 +18,21 @@ func (s *Set) hasAnsweredPoll(peer node.ID) bool {
 
 // IsCurrentWithoutOwnDisk is IsCurrent for a node that started with an empty disk or with read errors. That node may have been
 // one of the replicas that settled a batch, so the majority of each placement must be among its siblings.
-func (s *Set) IsCurrentWithoutOwnDisk(shards []int) bool {
+// A revoked host counts in the placements from findFirstIndex(shard), which no later one has taken over.
+func (s *Set) IsCurrentWithoutOwnDisk(shards []int, findFirstIndex func(shard int) int) bool {
 	if s.IsConfirmedByMatchers() {
 		return true
 	}
 	revokedHosts := s.network.PlacementAt(s.CertifiedBatch()).RevokedLedgers
-	for _, placement := range s.network.ListPlacements() {
+	for index, placement := range s.network.ListPlacements() {
 		if s.network.ComputeProvenSettledBatch(placement.FirstBatch) > s.CertifiedBatch() {
 			break
 		}
 		for _, shard := range shards {
 			unknownCount := 0
 			for _, host := range placement.Hosts[shard] {
-				if !slices.Contains(revokedHosts, host) && !s.hasAnsweredPoll(node.Ledger(host)) {
+				isRetired := slices.Contains(revokedHosts, host) && index < findFirstIndex(shard)
+				if !isRetired && !s.hasAnsweredPoll(node.Ledger(host)) {
 					unknownCount++
 				}
 			}

@@ -47,13 +47,27 @@ func (s *Survey) CertifiedBatch() uint64 { return max(s.certifiedBatch, s.latest
 // It changes at most once per start of a ledger node.
 func (s *Survey) LatestHeader() protocol.ResultHeader { return s.latestHeader }
 
-// ListAwaitedLedgers returns the indexes of the ledger nodes that have not answered. A removed one counts until it is revoked.
+// ListAwaitedLedgers returns the indexes of the ledger nodes that have not answered. A removed one counts until it is
+// revoked, and after that while it is part of a silent majority of possible settlers, because it settles batches until the takeover.
 func (s *Survey) ListAwaitedLedgers() []int {
 	ledgers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(ledgerrpc.ListPossibleHosts(s.network)...))))
 	revoked := s.network.PlacementAt(s.CertifiedBatch()).RevokedLedgers
 	return slices.DeleteFunc(ledgers, func(ledger int) bool {
-		return s.answers[ledger].isReceived || s.answers[ledger].isEmpty || slices.Contains(revoked, ledger)
+		return s.answers[ledger].isReceived || s.answers[ledger].isEmpty || slices.Contains(revoked, ledger) && !s.isInSilentMajority(ledger)
 	})
+}
+
+// isInSilentMajority reports whether ledger and other hosts that have sent no certificate may have settled a batch among themselves.
+func (s *Survey) isInSilentMajority(ledger int) bool {
+	isReceived := func(host int) bool { return s.answers[host].isReceived }
+	for shard := range s.network.Parameters.ShardCount {
+		for _, hosts := range s.watermark.ListPossibleSettlers(shard) {
+			if slices.Contains(hosts, ledger) && len(slices.DeleteFunc(slices.Clone(hosts), isReceived)) >= s.network.ReplicaQuorum() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // handleProgress requests the certificate at every announcement until it arrives.

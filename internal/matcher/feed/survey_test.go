@@ -72,8 +72,11 @@ func TestSurveyAwaitsANodeUntilItsRevocationIsInForce(t *testing.T) {
 	added := protocoltest.NewLedgerMember(len(network.Ledgers))
 	protocoltest.Amend(network, 100, network.NewPlacementChange(slices.Repeat([][]int{{1, 2, len(network.Ledgers)}}, network.Parameters.ShardCount), []protocol.Member{added}, nil))
 	protocoltest.Amend(network, 200, network.NewPlacementChange(nil, nil, []int{0}))
-	survey := Survey{network: network, certifiedBatch: 199}
+	survey := Survey{network: network, certifiedBatch: 199, watermark: ledgerrpc.NewWatermark(network)}
+	survey.answers = map[int]answer{1: {isReceived: true}, 2: {isReceived: true}}
 	require.Contains(t, survey.ListAwaitedLedgers(), 0)
 	survey.certifiedBatch = 200
 	require.NotContains(t, survey.ListAwaitedLedgers(), 0)
+	delete(survey.answers, 1)
+	require.Contains(t, survey.ListAwaitedLedgers(), 0, "the nodes 0 and 1 are a silent majority")
 }

@@ -1,0 +1,25 @@
+# Bug 790: revoked hosts that still settled let restored matchers fork
+
+**Found by** an independent test of shard moves.
+
+**Symptom.** Two hosts were replaced and revoked, their successors were late, and the third replica lagged. Restored matchers started with it and the new hosts, ran on from the backup, and lost a confirmed transfer.
+
+**Cause.** A revoked host settles until a batch has settled without it. The survey, the takeover and the witness rule all disregarded it from the revocation's effective batch.
+
+**Fix.** Each part only adds a wait.
+
+1. The survey awaits a revoked host while it is part of a majority of possible settlers that has sent no certificate.
+2. A revocation stands in for a fence only while f + 1 matchers confirm the joining host, and a majority of the new hosts is ready.
+3. A node that started empty or with read errors disregards a revoked host only in placements that a sibling reports as taken over.
+4. Such a node writes no fence until it is confirmed. The test of part 3 showed this twin without any revocation: the fences of a rebuilt host and a lagging one completed the takeover.
+
+**Wrong guess.** Part 1 first counted an empty disk as an answer, and the survey then ended before the rebuilt host had a batch.
+
+**Cost.** If a majority of the old hosts is dead, and every matcher restarts before the takeover, the revocation no longer ends the wait: that state looks the same as the fork's. Start one of them, or run a recovery.
+The same holds, by reading, if every added host of a shard loses its disk and the matchers restart.
+
+**Limits,** by reading. A ledger node's readiness by its siblings still disregards revoked hosts; no survey depends on that alone. Part 2 infers from one shard's ready majority that the revoked hosts have stopped settling.
+If they are cut off from the new hosts, so that they write no fence, and another shard still needs them, they settle on after the takeover.
+
+**Tests.** `TestSurveyAwaitsRevokedHostsThatStillSettle` and `TestRebuiltOldHostDoesNotHideWhatAnUnfinishedMoveSettled`.
+`TestRevocationOfDeadOldHostsCompletesATakeover` and `TestRebuiltNodeDisregardsRevokedHostsAfterTheTakeover` show that a revocation still ends the waits.
