@@ -226,6 +226,7 @@ func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint, settled
 	fixsession.Serve(ctx, socket, fixsession.Config{
 		SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,
 		Application: &application{bridge: b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
+		CancelsOnDisconnect: b.CancelOnDisconnect,
 	})
 	return nil
 }

@@ -80,6 +80,8 @@ type Config struct {
 	// ReportQueued signals that PeekReports may have a new result.
 	ReportQueued <-chan struct{}
 	Logger       *slog.Logger
+	// CancelsOnDisconnect is set if Application.HandleDisconnect cancels every order.
+	CancelsOnDisconnect bool
 }
 
 type acceptor struct {
@@ -173,6 +175,7 @@ func runSession(ctx context.Context, s *session, c *connection) {
 	ticker := time.NewTicker(timerResolution)
 	defer ticker.Stop()
 	defer s.flushMessages()
+	defer s.finishBacklog(c)
 	for shutdown := ctx.Done(); s.err == nil; {
 		for round := 0; round < maxReportRounds && c.hasReportCapacity(); round++ {
 			sentCount := s.sendReports()
@@ -190,7 +193,6 @@ func runSession(ctx context.Context, s *session, c *connection) {
 			if isOpen {
 				handleBurst(s, c, m)
 			} else {
-				s.endDeferral(c)
 				s.handleReadError(cmp.Or(c.readErr, io.EOF))
 			}
 		case <-ticker.C:

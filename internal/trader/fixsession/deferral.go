@@ -51,6 +51,17 @@ func (s *session) endDeferral(c *connection) {
 	s.resumeDeferred(c)
 }
 
+// finishBacklog follows the end of the connection, whatever caused it. With CancelsOnDisconnect it leaves the waiting messages
+// to a resend, because their cancels are redundant and their orders could trade after the disconnect.
+func (s *session) finishBacklog(c *connection) {
+	if s.isDeferring && !s.CancelsOnDisconnect {
+		cause := s.err
+		s.err = nil
+		s.endDeferral(c)
+		s.recordError(cause)
+	}
+}
+
 // resumeDeferred handles the deferred request and the backlog, up to the next request that the application defers.
 func (s *session) resumeDeferred(c *connection) {
 	if !s.isDeferring {

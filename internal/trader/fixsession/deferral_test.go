@@ -40,3 +40,23 @@ func TestLogoutEndsADeferral(t *testing.T) {
 		require.Zero(t, time.Since(start))
 	})
 }
+
+func TestHeartbeatTimeoutEndsADeferral(t *testing.T) {
+	runWithAcceptor(t, func(t *testing.T, h *harness) {
+		initiator := h.connectInitiator()
+		initiator.RunScript("> 35=A 98=0 108=2 554=" + testPassword + "; < 35=A; > 35=D 11=deferred; > 35=D 11=B; < 35=0; < 35=1; < 35=0")
+		time.Sleep(testDeferralDuration / 2)
+		h.closeInitiator(initiator)
+		require.Equal(t, 4, h.application.nextTarget)
+	})
+}
+
+func TestDisconnectOpensNoWaitingOrderIfItCancelsEveryOrder(t *testing.T) {
+	runWithAcceptor(t, func(t *testing.T, h *harness) {
+		initiator := h.logOn()
+		initiator.RunScript("> 35=D 11=deferred; > 35=D 11=B")
+		h.closeInitiator(initiator)
+		require.Empty(t, h.application.queuedIDs)
+		require.Equal(t, 2, h.application.nextTarget, "the initiator resends both")
+	}, func(config *Config) { config.CancelsOnDisconnect = true })
+}

@@ -107,13 +107,17 @@ type harness struct {
 	acceptErrors chan error
 }
 
-func runWithAcceptor(t *testing.T, test func(*testing.T, *harness)) {
+func runWithAcceptor(t *testing.T, test func(*testing.T, *harness), options ...func(*Config)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{t: t, application: &echoApplication{nextTarget: 1}, sockets: make(chan net.Conn), acceptErrors: make(chan error)}
 		h.ctx, h.shutDown = context.WithCancel(t.Context())
 		var log bytes.Buffer
 		var server sync.WaitGroup
-		server.Go(func() { Serve(h.ctx, h, newTestConfig(h.application, slog.NewTextHandler(&log, nil))) })
+		config := newTestConfig(h.application, slog.NewTextHandler(&log, nil))
+		for _, option := range options {
+			option(&config)
+		}
+		server.Go(func() { Serve(h.ctx, h, config) })
 		t.Cleanup(func() {
 			server.Wait()
 			require.Contains(t, log.String(), "a FIX connection ended")
