@@ -11,3 +11,6 @@ Two independent tests of the clients found it.
 With `unknown_order` the records cannot tell a late replacement of the ended order from that of another, so the ended order remains the answer.
 
 Test: `TestStatusOfAReusedOrderID`.
+
+**A conflict with the independent promise check.** Its model has the rule of 0.4.0, that a rejected replacement counts only if no order has had the ID. That is the very answer which this bug's script calls wrong, so no code satisfies both.
+It shows as `order_status_read`, for example with `insufficient_funds` in batch 59 for an ID that had closed in batch 40. The fix stays, because the earlier order's end says nothing true about the rejected request.

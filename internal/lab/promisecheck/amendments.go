@@ -17,6 +17,7 @@ var amendments = []protocol.Change{
 	protocol.SetParameters("rules_version", "3"),
 	{Kind: protocol.ChangeEscrowEpoch},
 	protocol.SetParameters("reveal_mode", "trader"),
+	protocol.SetParameters("rules_version", "4"),
 }
 
 // submitAmendment submits the amendment that precedes the fault at faultIndex, if there is one.

@@ -25,8 +25,12 @@ func (r *runner) auditCluster(ctx context.Context) error {
 		if err := r.waitForStatus(ctx, isArchived, node.RoleLedger, node.RoleMatcher); err != nil {
 			return err
 		}
+		arguments, err := r.listMemberAmendments(ctx)
+		if err != nil {
+			return err
+		}
 		return runConcurrently(r.local.ListArchiveDirectories(), func(store string) error {
-			return r.runAudit(ctx, "--archive", store, "--to", fmt.Sprint(r.record.lastBatch))
+			return r.runAudit(ctx, append([]string{"--archive", store, "--to", fmt.Sprint(r.record.lastBatch)}, arguments...)...)
 		})
 	}
 	// A gap that a ledger node is still backfilling would be a finding.
@@ -43,6 +47,18 @@ func (r *runner) auditCluster(ctx context.Context) error {
 	return r.runAudit(ctx, directories...)
 }
 
+// listMemberAmendments returns the arguments that an audit of the archive needs after a change of members.
+func (r *runner) listMemberAmendments(ctx context.Context) (arguments []string, err error) {
+	if r.options.Scenario != changesScenario {
+		return nil, nil
+	}
+	paths, err := r.local.WriteAmendments(ctx)
+	for _, path := range paths {
+		arguments = append(arguments, "--amendment", path)
+	}
+	return arguments, err
+}
+
 func (r *runner) runAudit(ctx context.Context, arguments ...string) error {
 	output, err := exec.CommandContext(ctx, r.options.Executable, append([]string{"audit", "--genesis", r.local.GenesisPath()}, arguments...)...).CombinedOutput()
 	if err != nil {
@@ -53,9 +69,10 @@ func (r *runner) runAudit(ctx context.Context, arguments ...string) error {
 }
 
 type storageStatus struct {
-	MissingCount uint64            `json:"missing_count"`
-	Archive      *archiving.Status `json:"archive"`
-	PrunedBatch  uint64            `json:"pruned_batch"`
+	JoiningShards []int             `json:"joining_shards"`
+	MissingCount  uint64            `json:"missing_count"`
+	Archive       *archiving.Status `json:"archive"`
+	PrunedBatch   uint64            `json:"pruned_batch"`
 }
 
 // waitUntilPruned makes the final reads of the first batches come from the archive.

@@ -27,7 +27,7 @@ const (
 	healthyDuration = time.Second
 )
 
-// fault affects the given numbers of nodes at once. Its kind is kill, pause, partition, wipe,
+// fault affects the given numbers of nodes at once. Its kind is kill, pause, partition, sitePartition, wipe,
 // rollback, or the behavior of a lying matcher.
 type fault struct {
 	kind                                    string
@@ -46,6 +46,8 @@ var scenarios = map[string][]fault{
 	"mixed": {
 		{"partition", 2, 1, 1}, {"rollback", 2, 1, 0}, {"wrong-result", 2, 0, 0}, {"pause", 0, 2, 0}, {"wipe", 2, 1, 1}, {"kill", 7, 4, 2},
 	},
+	// A node whose key is being replaced is the second faulty matcher, or the faulty ledger node.
+	changesScenario: {{sitePartition, 2, 1, 1}, {"kill", 7, 4, 2}, {"pause", 1, 1, 0}, {"kill", 2, 0, 1}, {"kill", 7, 4, 2}},
 }
 
 func (f fault) String() string {
@@ -57,6 +59,9 @@ func (f fault) removesQuorum() bool { return f.matcherCount > maxFaultyMatchers 
 func (f fault) isTolerable() bool { return !f.removesQuorum() && f.gatewayCount == 0 }
 
 func (f fault) drawTargets(random *rand.Rand, local *cluster.Cluster) (targets []node.ID) {
+	if f.kind == sitePartition {
+		return local.ListSiteNodes(random.IntN(localGatewayCount))
+	}
 	addTargets := func(role node.Role, count int) {
 		candidates := local.NodeIDs(role)
 		for _, index := range random.Perm(len(candidates))[:count] {
@@ -83,6 +88,10 @@ func (r *runner) injectFaults(ctx context.Context) (intervals []faultInterval, e
 		if err := r.submitAmendment(ctx, len(intervals)); err != nil {
 			return nil, fmt.Errorf("amend the network: %w", err)
 		}
+		effectiveBatch, err := r.changeTopology(ctx, len(intervals))
+		if err != nil {
+			return nil, fmt.Errorf("change the topology: %w", err)
+		}
 		next, randomStream := faults[len(intervals)%len(faults)], uint64(len(intervals))
 		if next.kind == "wipe" || next.kind == "rollback" {
 			// The same nodes lose their disks every time, which keeps a run within the fault bound.
@@ -91,6 +100,9 @@ func (r *runner) injectFaults(ctx context.Context) (intervals []faultInterval, e
 		targets := next.drawTargets(rand.New(rand.NewPCG(^r.options.Seed, randomStream)), r.local)
 		slog.Info("inject fault", "kind", next.kind, "targets", targets)
 		interval, err := r.runFault(ctx, next, targets)
+		if err == nil {
+			err = r.waitForChange(ctx, effectiveBatch)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("fault %s on %v: %w", next.kind, targets, err)
 		}
@@ -159,7 +171,7 @@ func selectActions(ctx context.Context, local *cluster.Cluster, kind string) (in
 		return local.Rollback, local.Restart
 	case "pause":
 		return local.Pause, local.Resume
-	case "partition":
+	case "partition", sitePartition:
 		faults = admin.Faults{Partitioned: true}
 	}
 	return func(id node.ID) error { return setObservedFaults(ctx, local.Admin(id), faults) },

@@ -25,9 +25,9 @@ const (
 
 // Options describes one run. The tags define the command's flags.
 type Options struct {
-	Scenario    string              `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum or mixed."`
+	Scenario    string              `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum, mixed or changes."`
 	RevealMode  protocol.RevealMode `default:"trader" help:"Who opens a commitment: trader or escrow."`
-	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch and back to trader reveals."`
+	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch, back to trader reveals, and rules 4."`
 	Archive     bool                `help:"Archive to two directories. The final reads follow the pruning of the ledger, and the audit covers every batch."`
 	Seed        uint64              `default:"1" help:"Determines the operations and the faulty nodes."`
 	Rate        int                 `default:"2000" help:"Operations per second."`
@@ -45,6 +45,9 @@ func (o Options) Validate() error {
 	}
 	if o.Amend && (o.RevealMode != protocol.RevealTrader || o.NetworkPath != "" || len(scenarios[o.Scenario]) == 0) {
 		return errors.New("--amend requires --reveal-mode trader, a --scenario with faults and no --network")
+	}
+	if o.Amend && o.Scenario == changesScenario {
+		return errors.New("--scenario changes submits its own amendments, so it excludes --amend")
 	}
 	if o.Archive && o.NetworkPath != "" {
 		return errors.New("--archive requires a local cluster, so it excludes --network")
@@ -74,9 +77,13 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 		if options.Archive {
 			archive = &config.Archive{RetainedBatches: 1}
 		}
+		var siteRoundTripsMS [][]float64
+		if options.Scenario == changesScenario {
+			siteRoundTripsMS = listSiteRoundTrips()
+		}
 		r.local, err = cluster.Start(ctx, cluster.Options{
 			Genesis: BuildGenesis(options), Executable: options.Executable, Directory: options.Directory, Archive: archive,
-			MatcherCount: localMatcherCount, LedgerCount: localLedgerCount, GatewayCount: localGatewayCount,
+			MatcherCount: localMatcherCount, LedgerCount: localLedgerCount, GatewayCount: localGatewayCount, SiteRoundTripsMS: siteRoundTripsMS,
 		})
 		if err != nil {
 			return nil, err
