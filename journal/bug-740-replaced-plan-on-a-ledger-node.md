@@ -9,3 +9,7 @@
 **Cost.** That node fetches its history again, even if both plans restore the same batch. The check rests on `governance/amendments`, so it misses a node that has also lost that file.
 
 **Test.** `TestLedgerNodeWithAReplacedPlanMustBeEmptied` in `internal/node/governance`. The original case waits for the node to become ready, so it was rerun with the directory emptied as the error says.
+
+**Without the amendments file.** The log of a plan that never ran ends with its placeholders. At its start, a ledger node now discards final placeholders that none of its amendments has, and the snapshots among them.
+That loses nothing: if the plan did run, the node adopts it from the matchers and fetches them again. A log that has read errors or cannot be truncated there stays unchanged, and the node names `amendment_files` and exits.
+`TestLedgerNodeThatHasLostAnAbandonedPlansAmendmentDiscardsItsPlaceholders` in `internal/operator/recover` shows it, with and without a second plan.

@@ -15,3 +15,16 @@
 
 Nodes, clients and proofs verify a result with the keys of its own batch, so without five of those no valid certificate can be made. An omitted segment stays lost, and a plan that needs such a result for its state cannot be installed.
 Letting later keys certify an earlier batch would change what every released client accepts, and was not tried. `TestRecentResultNeedsNoReplacedKey` is expected to fail.
+
+## A node that does not prune
+
+An independent test then saw `install` fail on an empty ledger node without `archive.retained_batches`, because it filled the log from batch 1. A network with one store cannot set that field.
+If neither the stores nor the plan have a segment of its shards, such a node now starts at the newest archived snapshot, with a gap that it backfills from its siblings. `TestLedgerNodeThatDoesNotPruneStartsAfterALostSegment` shows it.
+A network that has had rules 1 still needs every segment, because a matcher's snapshot lacks some of the ledger's state.
+
+The same test saw `held_batch` stay below the lost segment. That is its meaning: no copy of those batches exists, so no replica is complete.
+
+## Why no fix is possible
+
+What remains needs five signatures of keys that no longer exist. Every released node, SDK and proof verifier accepts a result only with five keys of its own batch, and must keep working.
+Accepting later keys instead would also let the operators of any later time rewrite the history of earlier ones, and give one batch two valid certificates.

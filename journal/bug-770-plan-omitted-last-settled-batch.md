@@ -18,3 +18,7 @@ Five votes from different directories are one, but five directories resume by th
 **Tests.** `TestPlanIncludesTheBatchThatHasJustSettled`, `TestTwoMatchersDoNotShowTheLastSettledBatch`, `TestFinalizeVotesWithoutAFinalizationLeaveTheBatchPending` and `TestAbstainingMatcherIsNoWitness` in `internal/operator/recover`.
 
 The refusal of three or four directories could lose a settled batch, and [bug 810](bug-810-lost-ledger-of-0.4.0-loses-settled-batch.md) has removed it.
+
+**A replaced key,** found by reading. The directory of a pending key was suspected to count as a witness. It does not: that process abstains until its key is in force, even with `trust_vote_log`, which `TestDirectoryOfAPendingKeyIsNoWitness` shows on unchanged code.
+The real case is the handover, in which both keys vote as one matcher, so that one directory rules out no vote. Within 8 batches plus `max_unsettled_batches` of a key's effective batch, that matcher is no witness.
+It still counts as a vote log, so no plan is refused; the report only says that the next batch may have settled. `TestMatcherIsNoWitnessDuringTheHandoverOfItsKey` shows it.

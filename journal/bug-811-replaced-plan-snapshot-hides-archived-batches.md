@@ -15,3 +15,7 @@ The search verifies no signature, because keys may have changed, so an altered s
 Archived inputs alone do not count, and the matcher still uploads the snapshot.
 
 **Test.** `TestReplacedPlanVoidsNoBatchOfItsReplacement` in `internal/operator/recover`.
+
+**Archived inputs, and the upload.** A matcher now uploads a recovery's snapshot only once a batch has settled under it, as ledger nodes do with its amendment. `install` has uploaded it before, so that costs nothing.
+A matcher of 0.4.0 still uploads it, so the check also looks for another recovery's snapshot among the skipped batches, followed by archived inputs. It reads each snapshot in that range.
+`TestMatcherUploadsThePlansSnapshotOnlyOnceABatchHasSettled` and `TestReplacedPlanVoidsNoArchivedInputsOfItsReplacement` show both.

@@ -123,7 +123,7 @@ func printRecoveryReport(request disaster.Request, report *disaster.Report) {
 	}
 	if report.MissingBatch != 0 {
 		fmt.Fprintf(&stdout, "MISSING: the archived records of batch %d, which no source has. Balances include it. "+
-			"Add a store that has it; otherwise an empty ledger node needs archive.retained_batches.\n", report.MissingBatch)
+			"Add a store that has it; otherwise an empty ledger node starts from the newest archived snapshot.\n", report.MissingBatch)
 	}
 	if request.Loss != disaster.LostEverything {
 		if report.HasPendingBatch {

@@ -17,6 +17,9 @@ const voidExitDelay = time.Second
 // openValidHistory is openHistory after discarding the last records and the snapshots that a recovery has voided.
 func (c *groupConfig) openValidHistory() (*history.Store, error) {
 	store, err := c.openHistory()
+	if err == nil {
+		store, err = c.discardUnknownPlaceholders(store)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -33,6 +36,36 @@ func (c *groupConfig) openValidHistory() (*history.Store, error) {
 		return store, nil
 	}
 	if err := store.DiscardAfter(recovery.LastBatch); err != nil {
+		return nil, err
+	}
+	return c.openHistory()
+}
+
+// discardUnknownPlaceholders returns store, opened again if it ended with placeholders of a recovery that the node's amendments lack.
+// That plan may have been abandoned. If not, the node adopts it from the matchers, and fetches them again.
+func (c *groupConfig) discardUnknownPlaceholders(store *history.Store) (*history.Store, error) {
+	firstBatch, err := store.FindUnknownPlaceholders()
+	if err == nil && firstBatch == 0 {
+		return store, nil
+	}
+	if err == nil {
+		if err = store.CheckDiscard(firstBatch - 1); store.NeedsRescan() {
+			err = errors.New("the log has read errors, so results may follow them")
+		}
+		if err != nil {
+			err = fmt.Errorf("the batches from %d are placeholders of a disaster recovery that this node's amendments lack, and %w; "+
+				"if the network has run under that plan, list the amendments through its amendment.json in amendment_files, "+
+				"and otherwise move the data directory away", firstBatch, err)
+		}
+	}
+	if err == nil {
+		err = snapshot.Files{Directory: c.directory, Network: c.network}.RemoveAfter(firstBatch - 1)
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	c.environment.Logger().Warn("discarding the placeholders of an unknown disaster recovery", "first_batch", firstBatch, "last_batch", store.LastBatch())
+	if err := store.DiscardAfter(firstBatch - 1); err != nil {
 		return nil, err
 	}
 	return c.openHistory()

@@ -116,6 +116,11 @@ func (r Recovery) BuildPlaceholder(network *Network, batch uint64) (certificate 
 	return ResultCertificate{ResultHeader{Batch: batch, TimeMS: r.TimeMS, Previous: r.ResultDigest, SliceRoot: tree.Root()}, Signatures{{}}}, shardSlices, tree
 }
 
+// IsPlaceholder reports whether c has the form that BuildPlaceholder gives it, for any recovery.
+func (c *ResultCertificate) IsPlaceholder() bool {
+	return c.Header.InputDigest == (Hash{}) && slices.Equal(c.Signatures, Signatures{{}})
+}
+
 func (r Recovery) verifyPlaceholder(network *Network, header ResultHeader) error {
 	if expected, _, _ := r.BuildPlaceholder(network, header.Batch); header != expected.Header {
 		return fmt.Errorf("the result of batch %d is void, because a disaster recovery restored batch %d", header.Batch, r.LastBatch)

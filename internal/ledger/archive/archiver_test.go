@@ -361,3 +361,16 @@ func TestEachHistoryOfANodeHasItsOwnProbe(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, probes, len(testShards))
 }
+
+func TestReplacedStoreGetsTheAmendmentsWithoutARestart(t *testing.T) {
+	h := newHarness(t, 0)
+	protocoltest.Amend(h.Network, 1000, protocol.SetParameters("reveal_window_ms", "180"))
+	name := formatAmendmentName(h.Network, &h.Network.LiveAmendments()[0])
+	h.settleBatches(20)
+	require.Contains(t, h.stores[0].ListAll(), name)
+	for _, stored := range h.stores[0].ListAll() {
+		h.stores[0].Remove(stored)
+	}
+	h.settleBatches(20)
+	require.Contains(t, h.stores[0].ListAll(), name)
+}

@@ -61,6 +61,10 @@ func (u *uploader) extendShard(id segmentID, isDue bool) {
 		return u.uploadSegment(id, object)
 	}, func(err error) {
 		if err == nil {
+			// A store whose progress has gone back has been replaced or is being repaired.
+			if archivedBatch < u.archivedBatches[id.shard] {
+				u.amendmentCount = 0
+			}
 			u.archivedBatches[id.shard] = archivedBatch
 			u.startUpload()
 		}

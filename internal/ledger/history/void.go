@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -42,4 +43,24 @@ func (s *Store) EndsWithPlaceholder() bool {
 	batch := s.LastBatch()
 	stored, err := s.findVolume(batch).readEntry(batch, new([]byte))
 	return err == nil && s.options.FindPlaceholder(batch) != nil && s.findReplacement(stored) == nil
+}
+
+// FindUnknownPlaceholders returns the first of the placeholders at the end of the log that no known recovery has, or 0.
+func (s *Store) FindUnknownPlaceholders() (firstBatch uint64, err error) {
+	var buffer []byte
+	for batch := s.LastBatch(); batch >= s.FirstBatch(); batch-- {
+		stored, err := s.readFromAnyVolume(batch, &buffer)
+		if _, isDamaged := errors.AsType[*DamageError](err); isDamaged && firstBatch != 0 {
+			continue
+		} else if isDamaged || errors.Is(err, ErrMissing) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		if !stored.Certificate.IsPlaceholder() || s.options.FindPlaceholder(batch) != nil && s.findReplacement(stored) == nil {
+			break
+		}
+		firstBatch = batch
+	}
+	return firstBatch, nil
 }

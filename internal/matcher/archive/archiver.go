@@ -143,6 +143,10 @@ func (a *Archiver) Advance(settledBatch, snapshotBatch uint64) {
 		a.addSegment(a.collector.complete[0])
 		a.collector.complete = slices.Delete(a.collector.complete, 0, 1)
 	}
+	// A recovery under which no batch has settled may be an abandoned plan, whose snapshot the operators have removed from the stores.
+	if a.config.Network.FindRecovery(snapshotBatch) != nil && settledBatch <= snapshotBatch {
+		snapshotBatch = a.snapshotBatch
+	}
 	// A skipped snapshot is replaced by the next one. After a restart a.snapshotBatch is 0, so the stable snapshot
 	// is archived whatever its batch: it may be such a replacement, whose upload no other matcher would finish.
 	period := a.config.SnapshotStride * a.config.Network.Parameters.SnapshotIntervalBatches

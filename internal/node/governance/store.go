@@ -3,6 +3,7 @@ package governance
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -22,19 +23,6 @@ type store struct {
 	root        storage.FS
 	storedCount int
 	isBusy      bool
-}
-
-func (s *store) read() ([]protocol.LiveAmendment, error) {
-	directory, err := s.root.OpenSub(directoryName)
-	if err != nil {
-		return nil, err
-	}
-	content, err := storage.ReadFile(directory, fileName)
-	if err != nil {
-		return nil, err
-	}
-	stored, err := decodeUpdate(content, len(content))
-	return stored.amendments, err
 }
 
 // load passes the stored amendments to add, also those of an earlier file that was unreadable. listConfirmed returns their union.
@@ -83,13 +71,43 @@ func (s *store) writeFile(content []byte) error {
 	return storage.WriteFile(directory, fileName, content)
 }
 
-// ReadStored returns the unverified amendments in a node's files. It skips a corrupt file, as the node would.
-func ReadStored(root storage.FS) ([]protocol.LiveAmendment, error) {
-	amendments, err := (&store{root: root}).read()
+// ReadStored returns the unverified amendments in a node's files, including those that only a retained file adds.
+// It skips a corrupt file, as the node would.
+func ReadStored(root storage.FS) (amendments []protocol.LiveAmendment, err error) {
+	directory, err := root.OpenSub(directoryName)
+	var names []string
+	if err == nil {
+		names, err = directory.List()
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for _, name := range append([]string{fileName}, storage.SelectRetainedNames(names, fileName)...) {
+		stored, err := readAmendmentFile(directory, name)
+		if err != nil {
+			return nil, err
+		}
+		// A recovery may have voided those of a retained file.
+		if count := len(amendments); len(stored) > count && slices.EqualFunc(amendments, stored[:count], func(a, b protocol.LiveAmendment) bool { return a.HasSameContent(&b) }) {
+			amendments = append(amendments, stored[count:]...)
+		}
+	}
+	return amendments, nil
+}
+
+// readAmendmentFile returns nil for a missing or corrupt file.
+func readAmendmentFile(directory storage.FS, name string) ([]protocol.LiveAmendment, error) {
+	var stored update
+	content, err := storage.ReadFile(directory, name)
+	if err == nil {
+		stored, err = decodeUpdate(content, len(content))
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
 		return nil, nil
 	}
-	return amendments, err
+	return stored.amendments, err
 }
 
 // AdoptStored makes network adopt the result of ReadStored for a stopped node.

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -53,5 +54,35 @@ func TestLedgerNodeThatMissedTheRecoveryDiscardsVoidResults(t *testing.T) {
 	for entry, err := range history.ScanEntries(absentDirectory) {
 		require.NoError(t, err)
 		require.NoError(t, entry.Certificate.Verify(network))
+	}
+}
+
+func TestLedgerNodeThatHasLostAnAbandonedPlansAmendmentDiscardsItsPlaceholders(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		c, id := startCluster(t), node.Ledger(0)
+		c.runUntilBatch(25)
+		abandoned, directory := buildSignedPlan(t, c.newRequest(LostEverything)), memoryfs.New().Root()
+		require.NoError(t, c.installPlan(abandoned, id, directory))
+		require.NoError(t, governance.WriteStored(directory, nil))
+		c.runUntilBatch(35)
+		lastBatch := uint64(40)
+		if isReplaced {
+			replacement := buildSignedPlan(t, c.newRequest(LostEverything))
+			require.Greater(t, replacement.Plan.LastBatch, abandoned.Plan.LastBatch)
+			c.restartFromPlan(replacement)
+			lastBatch = replacement.Plan.GetResumeBatch() + 5
+		}
+		c.StopNode(id)
+		c.Directories[id] = directory
+		c.StartNode(id, func(environment *nodetest.Environment) node.Core { return c.newCore(environment, id) })
+		require.EqualValues(t, abandoned.Plan.LastBatch, c.Ledgers[0].Status().Batch)
+		require.True(t, c.RunUntil(time.Minute, func() bool {
+			details := c.Ledgers[0].Status().Details.(ledger.Details)
+			return details.MissingCount == 0 && c.Ledgers[0].Status().Batch >= lastBatch
+		}))
+		for entry, err := range history.ScanEntries(directory) {
+			require.NoError(t, err)
+			require.NoError(t, entry.Certificate.Verify(c.Network))
+		}
 	}
 }

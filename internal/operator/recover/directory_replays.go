@@ -182,9 +182,15 @@ func (d *directoryReplays) countVoteLogs(lastBatch uint64) (currentCount, witnes
 		}
 	}
 	for id := range isCurrent {
-		if !hasVoted[id] {
+		if !hasVoted[id] && !d.isHandingOverKey(id, lastBatch) {
 			witnessCount++
 		}
 	}
 	return len(isCurrent), witnessCount
+}
+
+// isHandingOverKey reports whether two processes may have voted as id on the batch after lastBatch. One vote log then rules out no vote.
+func (d *directoryReplays) isHandingOverKey(id node.ID, lastBatch uint64) bool {
+	marginBatches := protocol.KeyHandoverBatches + d.network.Parameters.MaxUnsettledBatches
+	return d.network.MemberAt(id, lastBatch-min(lastBatch, marginBatches)).Key != d.network.MemberAt(id, lastBatch+marginBatches).Key
 }

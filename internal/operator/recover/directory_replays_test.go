@@ -6,10 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func listMatchers(firstIndex, count int) (ids []node.ID) {
@@ -90,4 +94,46 @@ func TestAbstainingMatcherIsNoWitness(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	_, err := c.planLostLedger(7)
 	require.ErrorContains(t, err, "2 of the given matchers have a current and complete vote log")
+}
+
+// replaceMatcherKey submits a new key for id from effectiveBatch, and returns it.
+func (c *testCluster) replaceMatcherKey(id node.ID, effectiveBatch uint64) *signature.PrivateKey {
+	key := protocoltest.DeriveKey("matcher", 99)
+	c.runUntilBatch(2)
+	member := protocol.Member{Name: "new", Key: key.PublicKey(), Address: "new.example:7000"}
+	amendment := protocoltest.SignLiveAmendment(c.Network, effectiveBatch, c.Network.ProposeMemberChange(id, member))
+	for index := range protocoltest.MatcherCount {
+		c.SendMessage(node.Ledger(0), node.Matcher(index), node.Message{Kind: node.KindAmendmentProposal, Payload: amendment.Append(nil)})
+	}
+	c.runUntilBatch(10)
+	return key
+}
+
+func TestDirectoryOfAPendingKeyIsNoWitness(t *testing.T) {
+	c, id := startCluster(t), node.Matcher(2)
+	key := c.replaceMatcherKey(id, 90)
+	c.StopNode(id)
+	c.Directories[id] = memoryfs.New().Root()
+	c.StartNode(id, func(environment *nodetest.Environment) node.Core {
+		return matcher.New(matcher.Config{Genesis: c.Genesis, Network: c.Network, Index: id.Index, Key: key, FS: c.Directories[id], TrustVoteLog: true}, environment)
+	})
+	c.runUntilSettled(50)
+	directory, err := replay.OpenDirectory(c.Genesis, c.Network, c.Directories[id])
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, directory.ClosedBatch, uint64(45), "the process follows the chain")
+	_, err = c.planLostLedger(3)
+	require.ErrorContains(t, err, "2 of the given matchers have a current and complete vote log")
+}
+
+// The process with the new key may have voted for a later batch than the given directory shows.
+func TestMatcherIsNoWitnessDuringTheHandoverOfItsKey(t *testing.T) {
+	c := startCluster(t)
+	c.replaceMatcherKey(node.Matcher(2), 90)
+	for _, batch := range []uint64{50, 92} {
+		c.runUntilSettled(batch)
+		report, err := c.planLostLedger(3)
+		require.NoError(t, err)
+		require.Equal(t, batch, report.Plan.LastBatch)
+		require.Equal(t, batch > 90, report.HasPendingBatch)
+	}
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -51,7 +51,7 @@ func checkVoidArchive(network *protocol.Network, stores []objectstore.Store, las
 	if len(stores) == 0 {
 		return nil
 	}
-	return resultarchive.CheckNoVoidResult(network, newStoreGroup(stores), lastBatch)
+	return replay.CheckNoVoidBatch(network, newStoreGroup(stores), lastBatch)
 }
 
 // checkEarlierRecovery returns an error if a source has batches that an earlier recovery voids, and none shows that the network has

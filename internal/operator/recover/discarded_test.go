@@ -13,7 +13,11 @@ import (
 	"kiwara.example/kiwara/internal/ledger/history"
 	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/operator/audit"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
@@ -146,4 +150,47 @@ func TestPlanRefusesAnAmendmentThatARecoveryHasLost(t *testing.T) {
 	request := c.newRequest(LostEverything)
 	protocoltest.Amend(request.Network, 1000, protocol.SetParameters("reveal_window_ms", "180"))
 	require.ErrorContains(t, tryBuildPlan(t, &request), "has missed a recovery")
+}
+
+func TestReplacedPlanVoidsNoArchivedInputsOfItsReplacement(t *testing.T) {
+	c := startCluster(t)
+	replacement := c.planWithoutLastBatches()
+	request := c.newRequest(LostEverything)
+	request.StoppedAt = request.StoppedAt.Add(10 * time.Minute)
+	abandoned, resumeBatch := buildSignedPlan(t, request), replacement.Plan.GetResumeBatch()
+	installation := c.newInstallation(abandoned, node.Matcher(1), memoryfs.New().Root())
+	installation.Stores = nil
+	require.NoError(t, installation.Install(t.Context()))
+	c.restartFromPlan(replacement)
+	c.runUntilBatch(resumeBatch + 25)
+	require.Equal(t, resumeBatch+19, buildSignedPlan(t, c.newRequest(LostEverything)).Plan.LastBatch)
+
+	// A matcher of release 0.4.0 does this when it starts.
+	files, err := store.OpenSnapshots(installation.Target.FS)
+	require.NoError(t, err)
+	require.NoError(t, inputarchive.UploadSnapshot(request.Network, files, abandoned.Plan.GetResumeBatch()-1, c.listStores()))
+	expected := fmt.Sprintf("another recovery's settled batch %d", resumeBatch)
+	next := c.newRequest(LostEverything)
+	require.ErrorContains(t, tryBuildPlan(t, &next), expected)
+	archive := audit.Archive{Genesis: c.Genesis, Network: protocoltest.NewNetwork(c.Genesis), Stores: newStoreGroup(c.listStores())}
+	_, err = archive.SelectRange(audit.Bound{}, audit.Bound{})
+	require.ErrorContains(t, err, expected)
+}
+
+func TestMatcherUploadsThePlansSnapshotOnlyOnceABatchHasSettled(t *testing.T) {
+	c := startCluster(t)
+	plan := c.planWithoutLastBatches()
+	name := fmt.Sprintf("snapshots/%012d", plan.Plan.GetResumeBatch()-1)
+	c.restartFromPlan(plan)
+	for _, id := range listMatchers(1, 6) {
+		c.StopNode(id)
+	}
+	c.removeObjects(func(other string) bool { return other == name })
+	c.RunFor(10 * time.Second)
+	require.NotContains(t, c.stores[0].ListAll(), name, "the plan may have been abandoned")
+	for _, id := range listMatchers(1, 6) {
+		c.StartNode(id, func(environment *nodetest.Environment) node.Core { return c.newCore(environment, id) })
+	}
+	c.runUntilBatch(plan.Plan.GetResumeBatch() + 15)
+	require.Contains(t, c.stores[0].ListAll(), name)
 }

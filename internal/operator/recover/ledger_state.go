@@ -1,7 +1,9 @@
 package recover
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 
@@ -9,6 +11,7 @@ import (
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -38,10 +41,16 @@ func (i *ledgerInstaller) importArchivedState(log *ledgerLog, lastBatch uint64) 
 }
 
 // skipArchivedBatches starts an empty log at the newest archived snapshot, so that the installation does not grow with
-// the network's age. The node verifies the skipped batches in the archive once it runs.
+// the network's age. The node verifies the skipped batches in the archive once it runs. A node that does not prune
+// starts there only if the stores have lost a segment, and backfills what its siblings have.
 func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
-	if !i.IsPruning || log.LastBatch() > 0 {
+	if log.LastBatch() > 0 {
 		return nil
+	}
+	if !i.IsPruning {
+		if hasLostSegment, err := i.hasLostSegment(log); err != nil || !hasLostSegment {
+			return err
+		}
 	}
 	imported, err := i.importArchivedState(log, min(i.archivedBatch, i.Plan.LastBatch))
 	if err != nil || imported.Batch() == 0 {
@@ -50,7 +59,28 @@ func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
 	if err := (ledgersnapshot.Files{Directory: log.directory, Network: i.Network}).Write(imported.TakeSnapshot(nil)); err != nil {
 		return err
 	}
-	return log.Skip(imported.Batch() - (imported.Batch()-1)%resultarchive.CountSegmentBatches(i.Network))
+	firstBatch := imported.Batch() - (imported.Batch()-1)%resultarchive.CountSegmentBatches(i.Network)
+	if i.IsPruning {
+		return log.Skip(firstBatch)
+	}
+	return log.StartVolume(firstBatch)
+}
+
+// hasLostSegment reports whether neither the stores nor the plan have some archived batch of log's shards.
+func (i *ledgerInstaller) hasLostSegment(log *ledgerLog) (bool, error) {
+	if i.archive == nil {
+		return false, nil
+	}
+	firstBatches, err := i.archive.ListMissingSegments(min(i.archivedBatch, i.Plan.LastBatch))
+	for _, firstBatch := range firstBatches {
+		for batch := firstBatch; batch < firstBatch+resultarchive.CountSegmentBatches(i.Network) && err == nil; batch++ {
+			_, err = i.readEntry(batch, log.shards)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) && !storage.IsUnavailable(err) {
+		return true, nil
+	}
+	return false, err
 }
 
 // buildMissingBase returns a snapshot from which a pruned log can be replayed, or nil if the log keeps one after the installation.

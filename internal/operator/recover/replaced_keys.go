@@ -61,7 +61,7 @@ func (p *Plan) DescribeReplacedKeys(network *protocol.Network) (lines []string) 
 		line := fmt.Sprintf("%s has %d of %d signatures, for which matchers %v need the keys that they had in batch %d.",
 			s.description, len(*s.signatures), s.requiredCount, replaced, s.keyBatch)
 		if isDescribed[s.isOptional] = true; s.isOptional {
-			line += " Without them, the installation leaves its archived records MISSING, and an empty ledger node needs archive.retained_batches. Balances include it."
+			line += " Without them, the installation leaves its archived records MISSING, and an empty ledger node starts from the newest archived snapshot. Balances include it."
 		} else if s.isAmendment {
 			line += " They are not needed if the planner has a data directory or an --amendment that holds it."
 		}

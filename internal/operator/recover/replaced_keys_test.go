@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
@@ -84,4 +85,20 @@ func TestArchivedRecoveryNeedsNoReplacedKey(t *testing.T) {
 	second := planAfterKeyReplacements(t, c.newRequest(LostEverything), []protocol.LiveAmendment{unsigned}, first.Plan.GetResumeBatch())
 	require.Empty(t, second.Plan.DescribeReplacedKeys(c.Network))
 	require.NoError(t, c.installPlan(second, node.Gateway(0), memoryfs.New().Root()))
+}
+
+func TestLedgerNodeThatDoesNotPruneStartsAfterALostSegment(t *testing.T) {
+	c, id := startCluster(t), node.Ledger(0)
+	c.runUntilBatch(110)
+	c.removeObjects(func(name string) bool {
+		return name == "results/0001/000000000001.segment" || name == "inputs/000000000001"
+	})
+	plan := buildSignedPlan(t, c.newRequest(LostEverything))
+	require.EqualValues(t, 1, plan.MissingBatch)
+	c.restartFromPlan(plan)
+	c.runUntilSettled(plan.Plan.GetResumeBatch() + 5)
+	require.NotZero(t, c.Ledgers[0].Status().Details.(ledger.Details).MissingCount)
+	installation := c.newInstallation(plan, id, c.Directories[id])
+	c.StopNode(id)
+	require.NoError(t, installation.Install(t.Context()), "an installation may be repeated")
 }

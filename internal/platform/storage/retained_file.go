@@ -30,8 +30,12 @@ func LoadFile(directory FS, name string, merge func(content []byte) error, encod
 	} else if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(other string) bool { return !strings.HasPrefix(other, name+retainedInfix) })
-	return errors.Join(err, mergeRetainedFiles(directory, name, names, merge, encode))
+	return errors.Join(err, mergeRetainedFiles(directory, name, SelectRetainedNames(names, name), merge, encode))
+}
+
+// SelectRetainedNames returns those of names under which LoadFile has retained name.
+func SelectRetainedNames(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return !strings.HasPrefix(other, name+retainedInfix) })
 }
 
 func mergeFile(directory FS, name string, merge func(content []byte) error) error {
