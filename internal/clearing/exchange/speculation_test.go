@@ -194,3 +194,26 @@ func TestLaterBatchesAreIndependentOfSpeculationAndRestores(t *testing.T) {
 		}
 	}
 }
+
+func TestWithdrawnOrdersOfRules2CloseFirstUnderRules4(t *testing.T) {
+	for version, expected := range map[string][]uint64{"3": {12, 13}, "4": {2, 3}} {
+		h := newHarness(t, useRules(protocol.Rules2))
+		h.exchange.batch.Thresholds.MassCloseOrders = 1
+		protocoltest.Amend(h.exchange.batch.Network, 2, protocol.SetParameters("rules_version", version))
+		h.expectResults("ok ok ok", 1, placeOrder(11, 2, buy, 1, 100), placeOrder(12, 2, buy, 1, 100), placeOrder(13, 2, buy, 1, 100))
+		h.expectResults("ok ok ok", 1, placeOrder(1, 2, buy, 1, 100), placeOrder(2, 2, buy, 1, 100), placeOrder(3, 2, buy, 1, 100))
+		h.expectResults("ok", 1, protocol.Operation{Kind: protocol.OperationCancelAll})
+		for range 3 {
+			replica := h.restoreReplica(2)
+			h.submit(1, cancelOrder(99))
+			input := h.clearBatch()
+			input.Envelopes[0].Revealed = false
+			require.NoError(t, replica.SpeculateResult(input))
+			input.Envelopes[0].Revealed = true
+			result, err := replica.ApplyBatch(input)
+			require.NoError(t, err)
+			require.Equal(t, h.result.Header, result.Header)
+		}
+		require.ElementsMatch(t, expected, h.listOpenOrderIDs())
+	}
+}

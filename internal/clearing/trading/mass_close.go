@@ -111,11 +111,38 @@ func (t *traderRun) closeWithdrawnOrders() {
 	}
 }
 
+// closeOldWithdrawnOrders is closeWithdrawnOrders for the orders from before rules 3, during a transition. A
+// trader could otherwise keep one pending, by withdrawing others with lower IDs.
+func (t *traderRun) closeOldWithdrawnOrders() {
+	orders, network, batch := &t.trader.Orders, t.step.Network, t.step.Header.Batch
+	if len(orders.Withdrawn) == 0 || network.RulesAt(0) >= protocol.Rules3 || !network.IsWithdrawalTransition(batch) {
+		return
+	}
+	var old, later container.SlotQueue
+	firstLaterBatch := network.FindFirstRulesBatch(protocol.Rules3, batch)
+	for _, queued := range orders.Withdrawn {
+		if orders.Slots.At(queued.Slot).Batch < firstLaterBatch {
+			old = append(old, queued)
+		} else {
+			later = append(later, queued)
+		}
+	}
+	if len(old) == 0 || len(later) == 0 {
+		return
+	}
+	old.Heapify()
+	orders.Withdrawn = old
+	t.closeWithdrawnOrders()
+	orders.Withdrawn = append(later, orders.Withdrawn...)
+	orders.Withdrawn.Heapify()
+}
+
 func (t *traderRun) expireOrders() {
 	timeMS, orders := t.step.Header.TimeMS, &t.trader.Orders
 	if t.step.DueTimesMS[t.id] > timeMS {
 		return
 	}
+	t.closeOldWithdrawnOrders()
 	t.closeWithdrawnOrders()
 	if t.closeManyOrders(orders.ListExpiredSlots(timeMS), nil, portfolio.AnyOrder, protocol.CloseExpired) {
 		orders.Expiries.RemoveUpTo(uint64(timeMS))

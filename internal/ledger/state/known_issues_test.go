@@ -27,8 +27,8 @@ func (v withdrawingVisitor) VisitOrder(trader protocol.TraderID, order *ledgerrp
 	v.Visitor.VisitOrder(trader, &changed)
 }
 
-// checkFalseWithdrawal places an order under firstRules, and checks a state that marks it as withdrawn under lastRules.
-func checkFalseWithdrawal(t *testing.T, firstRules, lastRules protocol.RulesVersion) error {
+// checkFalseWithdrawal places an order under firstRules, and checks a state that marks it as withdrawn after batchCount batches under lastRules.
+func checkFalseWithdrawal(t *testing.T, firstRules, lastRules protocol.RulesVersion, batchCount int) error {
 	const trader = 2
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RulesVersion = firstRules
@@ -36,7 +36,9 @@ func checkFalseWithdrawal(t *testing.T, firstRules, lastRules protocol.RulesVers
 	protocoltest.Amend(generator.Network, 3, protocol.SetParameters("rules_version", fmt.Sprint(lastRules)))
 	order := protocol.Order{ClientOrderID: 1, Account: 2 * trader, TimeInForce: protocol.GoodTillTime, ExpiryMS: 1 << 40, Price: 1, Quantity: 1}
 	applyAndCheckRoots(t, generator, state, map[protocol.TraderID][]protocol.Operation{trader: {{Kind: protocol.OperationPlaceOrder, Order: order}}})
-	applyAndCheckRoots(t, generator, state, nil)
+	for range batchCount {
+		require.NoError(t, state.Apply(generator.ClearOperations(nil)))
+	}
 	applyAndCheckRoots(t, generator, state, nil)
 	orderCount := 0
 	err := generator.CertifyState().CheckShards(generator.Network, allShards, func(visitor shardstate.Visitor) error {
@@ -47,12 +49,16 @@ func checkFalseWithdrawal(t *testing.T, firstRules, lastRules protocol.RulesVers
 }
 
 func TestRootsCoverWhetherAnOrderIsWithdrawn(t *testing.T) {
-	require.ErrorIs(t, checkFalseWithdrawal(t, protocol.Rules4, protocol.Rules4), shardstate.ErrMismatch)
-	require.ErrorIs(t, checkFalseWithdrawal(t, protocol.Rules3, protocol.Rules4), shardstate.ErrMismatch)
-	require.NoError(t, checkFalseWithdrawal(t, protocol.Rules3, protocol.Rules3), "the roots of rules 3 never change")
+	require.ErrorIs(t, checkFalseWithdrawal(t, protocol.Rules4, protocol.Rules4, 1), shardstate.ErrMismatch)
+	require.ErrorIs(t, checkFalseWithdrawal(t, protocol.Rules3, protocol.Rules4, 1), shardstate.ErrMismatch)
+	require.NoError(t, checkFalseWithdrawal(t, protocol.Rules3, protocol.Rules3, 1), "the roots of rules 3 never change")
+}
+
+func TestRootsCoverWhetherAnOrderOfRules2IsWithdrawnAfterTheTransition(t *testing.T) {
+	require.ErrorIs(t, checkFalseWithdrawal(t, protocol.Rules2, protocol.Rules4, protocol.WithdrawalTransitionBatches+1), shardstate.ErrMismatch)
 }
 
 func TestRootsCoverWhetherAnOrderOfRules2IsWithdrawn(t *testing.T) {
-	err := checkFalseWithdrawal(t, protocol.Rules2, protocol.Rules4)
+	err := checkFalseWithdrawal(t, protocol.Rules2, protocol.Rules4, 1)
 	knownissue.ExpectFailure(t, 130, func(t testing.TB) { require.Error(t, err) })
 }

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sort"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/node"
@@ -66,7 +65,7 @@ type Certificate struct {
 // NewCertificate returns the unsigned Certificate of the state after result. scan must pass every
 // row of every shard. saltKey must be the same on every matcher, and unpredictable for traders.
 func NewCertificate(network *protocol.Network, result protocol.ResultHeader, saltKey protocol.Hash, scan func(Visitor)) *Certificate {
-	firstDetailedBatch := findFirstBatch(network, protocol.Rules2, result.Batch)
+	firstDetailedBatch := network.FindFirstRulesBatch(protocol.Rules2, result.Batch)
 	certificate := &Certificate{SaltKey: saltKey, Header: Header{
 		Batch: result.Batch, ResultDigest: result.Digest(network), FirstDetailedBatch: firstDetailedBatch, SaltKeyDigest: sha256.Sum256(saltKey[:]),
 	}}
@@ -79,24 +78,16 @@ func NewCertificate(network *protocol.Network, result protocol.ResultHeader, sal
 	return certificate
 }
 
-// findFirstBatch returns the first batch with rules or later ones, or lastBatch + 1.
-func findFirstBatch(network *protocol.Network, rules protocol.RulesVersion, lastBatch uint64) uint64 {
-	return uint64(sort.Search(int(lastBatch)+1, func(batch int) bool { return network.RulesAt(uint64(batch)) >= rules }))
-}
-
-// findFirstFlaggedBatch returns the first batch for whose orders the roots after batch cover IsWithdrawn. Earlier orders
-// may have been withdrawn under rules 2, which no ledger node learns, or in a batch that a recovery rebuilt, which no matcher does.
+// findFirstFlaggedBatch returns the first batch for whose orders the roots after batch cover IsWithdrawn. Until a transition has ended, earlier
+// orders may have been withdrawn under rules 2, which no ledger node learns, or in a batch that a recovery rebuilt, which no matcher does.
 func findFirstFlaggedBatch(network *protocol.Network, batch uint64) uint64 {
-	if network.RulesAt(batch) < protocol.Rules4 {
+	switch {
+	case network.RulesAt(batch) < protocol.Rules4:
 		return math.MaxUint64
+	case network.IsWithdrawalTransition(batch):
+		return max(network.FindFirstRulesBatch(protocol.Rules3, batch), network.FindLastResumeBatch(batch))
 	}
-	firstBatch := findFirstBatch(network, protocol.Rules3, batch)
-	for _, recovery := range network.ListRecoveries() {
-		if recovery.LastBatch < batch {
-			firstBatch = max(firstBatch, recovery.ResumeBatch)
-		}
-	}
-	return firstBatch
+	return 0
 }
 
 // Verify checks that a quorum signed c.Header, and that it commits to the other fields.

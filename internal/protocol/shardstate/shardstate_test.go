@@ -96,7 +96,7 @@ func TestRootsOmitTheWithdrawalsOfOrdersBeforeARecovery(t *testing.T) {
 	const lastBatch, resumeBatch = 50, 100
 	recovered := protocoltest.NewNetwork(protocoltest.NewGenesis())
 	protocoltest.Amend(recovered, resumeBatch, protocol.Recovery{LastBatch: lastBatch, ResumeBatch: resumeBatch}.Change())
-	for batch, expected := range map[uint64]uint64{lastBatch: 0, resumeBatch - 1: resumeBatch, 2 * resumeBatch: resumeBatch} {
+	for batch, expected := range map[uint64]uint64{lastBatch: 0, resumeBatch - 1: resumeBatch, 2 * resumeBatch: resumeBatch, resumeBatch + protocol.WithdrawalTransitionBatches: 0} {
 		require.Equal(t, expected, findFirstFlaggedBatch(recovered, batch), "batch %d", batch)
 	}
 }

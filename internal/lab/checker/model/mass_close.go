@@ -7,6 +7,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+const maxMassCloseOrders = 16_384
+
 // closeSelected closes or withdraws the orders of t that isSelected accepts.
 func (m *Model) closeSelected(t *trader, reason protocol.CloseReason, isSelected func(*order) bool) {
 	for _, o := range t.orders {
@@ -23,8 +25,23 @@ func (m *Model) closeSelected(t *trader, reason protocol.CloseReason, isSelected
 	t.closeWithdrawnOrders()
 }
 
+// closeOldWithdrawnOrders closes those from before rules 3, during a transition.
+func (m *Model) closeOldWithdrawnOrders(t *trader) {
+	if len(t.withdrawnOrders) == 0 || !m.network.IsWithdrawalTransition(m.batch) {
+		return
+	}
+	t.withdrawnOrders = slices.DeleteFunc(t.withdrawnOrders, func(o *order) bool {
+		if t.massCloseCount >= maxMassCloseOrders || m.network.RulesAt(o.batch) >= protocol.Rules3 {
+			return false
+		}
+		t.closeOrder(o, o.withdrawalReason)
+		t.massCloseCount++
+		return true
+	})
+}
+
 func (t *trader) closeWithdrawnOrders() {
-	for ; len(t.withdrawnOrders) > 0 && t.massCloseCount < 16_384; t.massCloseCount++ {
+	for ; len(t.withdrawnOrders) > 0 && t.massCloseCount < maxMassCloseOrders; t.massCloseCount++ {
 		t.closeOrder(t.withdrawnOrders[0], t.withdrawnOrders[0].withdrawalReason)
 		t.withdrawnOrders = t.withdrawnOrders[1:]
 	}

@@ -200,6 +200,7 @@ func (t *trader) scheduleExpiry(o *order) {
 }
 
 func (m *Model) expireOrders(t *trader) {
+	m.closeOldWithdrawnOrders(t)
 	t.closeWithdrawnOrders()
 	if m.isDue(t.nextExpiryMS) {
 		t.nextExpiryMS = 0
