@@ -28,5 +28,11 @@ It then creates the markers at once, for the nodes that start late. Any other no
 **Edited paths.** A node that has a record of a path which is no longer configured creates no store, because an unknown path may be that store. The cost: from then on, a new directory needs one `mkdir`, which the refusal names.
 `TestNodeWithAnEmptyDataDirectoryRefusesAMountPoint` and `TestEditedPathOfAStoreIsNoNewStore` show both, with `TestNodeTellsANewNetworkFromOneThatItJoins` in `internal/daemon`.
 
-**Still open.** A volume that nobody has written to and its mount point are both empty directories, at a first start and when a store is added. Only a new step for the operator could tell them apart on every node.
+## Why no fix is possible
+
+A volume that nobody has written to and its mount point are both empty directories, at a first start and when a store is added. Only a new step for the operator could tell them apart on every node.
+Release 0.4.0 documents both procedures without such a step, and they must keep working, so a node has to accept that empty directory.
+A mount table is no evidence: a plain directory is a valid store, and a volume that is mounted by hand or into a container appears in none beforehand.
+What a node has written stays under the mount point, and the node reports the store as soon as the volume hides its marker. Pruning also needs a copy in every other store.
+
 Nodes that exchanged markers could at least notice that they disagree. `TestAddedStoreIsNotCreatedInAMountPoint` is expected to fail.

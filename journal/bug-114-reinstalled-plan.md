@@ -15,6 +15,10 @@
 **Without an archive.** A matcher's installation now leaves a receipt in the plan's directory and beside the key, the two things that a second installation needs, and refuses if either has one. That also covers the batches that an archive does not show yet.
 The cost: one of the two directories must be writable, and a matcher that loses its disk between the installation and the first start needs its receipts deleted, as the refusal says. `TestPlanIsInstalledOnAMatcherOnce` shows it.
 
-**Still open.** If both directories come from copies that precede the installation, and there is no archive, every input of the second installation equals that of the first, except the clock.
+## Why no fix is possible
+
+If both directories come from copies that precede the installation, and there is no archive, every input of the second installation equals that of the first, except the clock.
+A ledger node that survives stops the matchers from signing, so this case has lost every disk, and only clients know that the network has run.
 A deadline in the plan would help only if the matchers also waited for it before their first vote. That fixes the length of the outage before the operators have signed, so it was rejected.
+A deadline for `install` alone would refuse a slow recovery, and still accept a second installation before it.
 `TestInstallWithoutAnArchiveOrAReceiptRefusesAPlanThatTheNetworkHasRunPast` is expected to fail.

@@ -13,3 +13,8 @@ With fewer than five logs, it names `trust_vote_log` and the number of matchers 
 
 **Test.** `TestFinalizeVotesWithoutAFinalizationLeaveTheBatchPending` in `internal/operator/recover` replaces `TestFinalizeVotesWithoutAFinalizationNeedAQuorumOfLogs`, which asserted the refusal.
 On real processes, with directories of 0.4.0, the transfer was kept in 3 of 3 runs with four directories and 3 of 3 with three. Each plan ended one batch before it.
+
+## Why no fix is possible
+
+With two vote logs, both may belong to the two matchers outside the quorum of the last settled batch. That batch then exists on no surviving disk, and nothing shows whether it has settled.
+The refusal changes nothing, and `--lost everything` restores every batch that the same sources hold. `TestTwoMatchersDoNotShowTheLastSettledBatch` shows that case.

@@ -16,3 +16,8 @@
 The file has the limits of the takeover itself: a gateway or matcher of 0.4.0 ignores fences, and a host may take over on the word of one that passed the effective batch under 0.4.0.
 
 **Tests.** `TestPlanNeedsNoOldHostAfterATakeoverWithFences` and `TestOnlyATakeoverWithFencesIsRecorded`.
+
+## Why no fix is possible
+
+After a move under 0.4.0, the new hosts' directories are the same whether the old hosts have stopped or have settled later batches, so only the old hosts' directories or their revocation can rule those out.
+The refusal changes nothing, and `--lost everything` restores every batch that the same sources hold, without the assurance. `TestPlanNeedsNoOldHostAfterATakeoverWithFences` requires the refusal.
