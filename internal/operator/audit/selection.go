@@ -69,7 +69,10 @@ func (a *Archive) checkRecoveries() error {
 		if storage.IsUnavailable(err) || err == nil && header.Previous == placeholder.Header.Digest(a.Network) {
 			return err
 		}
-		if err := replay.CheckNoVoidBatch(a.Network, a.Stores, recovery.LastBatch); storage.IsUnavailable(err) {
+		if err = resultarchive.CheckNoVoidResult(a.Network, a.Stores, recovery.LastBatch); err == nil {
+			err = a.newInputReader().CheckNoOtherRecovery(recovery.LastBatch)
+		}
+		if storage.IsUnavailable(err) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("%w, which a recovery plan voids, and no archived result shows that the network has resumed under that plan at batch %d. "+

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
-	"kiwara.example/kiwara/internal/matcher/replay"
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -46,12 +47,15 @@ func (l *ledgerLog) checkVoidRecords(network *protocol.Network, lastBatch uint64
 	return nil
 }
 
-// checkVoidArchive returns an error if stores have the result that follows lastBatch, which network's recoveries void.
+// checkVoidArchive returns an error if stores show a settled batch after lastBatch that network's recoveries void.
 func checkVoidArchive(network *protocol.Network, stores []objectstore.Store, lastBatch uint64) error {
 	if len(stores) == 0 {
 		return nil
 	}
-	return replay.CheckNoVoidBatch(network, newStoreGroup(stores), lastBatch)
+	if err := resultarchive.CheckNoVoidResult(network, newStoreGroup(stores), lastBatch); err != nil {
+		return err
+	}
+	return inputarchive.Reader{Network: network, Stores: newStoreGroup(stores)}.CheckNoOtherRecovery(lastBatch)
 }
 
 // checkEarlierRecovery returns an error if a source has batches that an earlier recovery voids, and none shows that the network has
