@@ -13,3 +13,6 @@
 **Without the amendments file.** The log of a plan that never ran ends with its placeholders. At its start, a ledger node now discards final placeholders that none of its amendments has, and the snapshots among them.
 That loses nothing: if the plan did run, the node adopts it from the matchers and fetches them again. A log that has read errors or cannot be truncated there stays unchanged, and the node names `amendment_files` and exits.
 `TestLedgerNodeThatHasLostAnAbandonedPlansAmendmentDiscardsItsPlaceholders` in `internal/operator/recover` shows it, with and without a second plan.
+
+Release 0.4.0 can also have stored later results after those placeholders. So each start checks that the batches before and after every recovery are no placeholders, and a node that learns of a recovery within its log exits once for that check.
+That costs one restart after the loss of the amendments file of a recovered network. `TestLedgerNodeThatRanPastAReplacedPlanAndLostItsAmendmentsMustBeEmptied` shows it.

@@ -1,6 +1,7 @@
 package recover
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -85,4 +86,41 @@ func TestLedgerNodeThatHasLostAnAbandonedPlansAmendmentDiscardsItsPlaceholders(t
 			require.NoError(t, entry.Certificate.Verify(c.Network))
 		}
 	}
+}
+
+// Release 0.4.0 lets a node store later results after the placeholders of a replaced plan.
+func TestLedgerNodeThatRanPastAReplacedPlanAndLostItsAmendmentsMustBeEmptied(t *testing.T) {
+	c, id, directory := startCluster(t), node.Ledger(0), memoryfs.New().Root()
+	c.runUntilBatch(25)
+	abandoned := buildSignedPlan(t, c.newRequest(LostEverything))
+	require.NoError(t, c.installPlan(abandoned, id, directory))
+	c.runUntilBatch(35)
+	replacement := buildSignedPlan(t, c.newRequest(LostEverything))
+	c.restartFromPlan(replacement)
+	lastBatch := max(abandoned.Plan.GetResumeBatch(), replacement.Plan.GetResumeBatch()) + 2
+	c.runUntilSettled(lastBatch)
+	c.StopNode(id)
+	logs, err := openLogs(c.Network, Source{id, directory}, nil)
+	require.NoError(t, err)
+	for entry, err := range history.ScanEntries(c.Directories[id]) {
+		if require.NoError(t, err); entry.Batch() >= abandoned.Plan.GetResumeBatch() {
+			logs[0].Append(entry)
+		}
+	}
+	require.NoError(t, errors.Join(logs[0].Sync(), closeLogs(logs)))
+
+	var failure error
+	network := protocoltest.NewNetwork(c.Genesis)
+	startNode := func() {
+		c.StartNode(id, func(environment *nodetest.Environment) node.Core {
+			failure, environment.OnFail = nil, func(err error) { failure = err }
+			return ledger.New(environment, ledger.Config{Genesis: c.Genesis, Network: network, Index: id.Index, FS: directory})
+		})
+	}
+	startNode()
+	require.NoError(t, governance.AdoptStored(network, c.Directories[id]))
+	require.True(t, c.RunUntil(5*time.Second, func() bool { return failure != nil }))
+	c.StopNode(id)
+	startNode()
+	require.ErrorContains(t, failure, "batch 30 is a placeholder")
 }
