@@ -49,3 +49,16 @@ Two further overload runs, on cores that other tests also used, timed out before
 
 **Where the client ID is.** It was first a field of 4 bytes after the size class. That moved the later fields, and an independent checker that splits the SDK's frames as the manual of 0.4.0 describes could no longer read them.
 It is now the high 24 bits of the expiry, so every length stays as it was. Two clients of one trader draw the same ID once in 16 million pairs; an envelope of one can then expire, with a true status, when the other overtakes it.
+
+## Keyed REST orders
+
+The last sentence above holds only for the matchers. The bridge can keep the order itself, because it knows both requests.
+
+- **Symptom.** A keyed order waits for the bridge's first 7 s, the history and a window, and a cancel waits for none of them. So the order opened after a confirmed cancel-all without any fault.
+- **Fix.** A cancel marks the keyed requests that it selects by ID, account or market. A marked order is not sealed again, and gets 503. The SDK's queue holds the cancel while a copy of a sealed one is unanswered and unexpired,
+  and a refused one is not retried after the cancel (`clientcore/exclusion.go`). Only the bridge uses exclusions, so the TypeScript SDK has no twin.
+- **Cost.** Such a cancel, and the envelopes behind it, wait for the order's acknowledgment, and after a failover up to its expiry. After 5 s they are refused. Cancels of other orders wait for nothing, unlike under the fourth rule.
+- **Tests.** `clientcore/exclusion_test.go` and `TestCancelMarksOnlyTheKeyedOrdersThatItSelects`.
+- **Measured.** On real processes, 40 keyed orders were each followed by a cancel-all within 0.7 s, four with a paused gateway. 14 got 503, 26 opened first, and none stayed open.
+- **Left.** A faulty gateway can refuse a keyed order and forward it after the cancel. The client cannot tell that from a true refusal, so preventing it would hold every such cancel for up to 5 s in an overload, which a cancel must pass.
+  `TestCancelEndsTheRetriesOfARefusedExclusiveOrder` asserts that choice.

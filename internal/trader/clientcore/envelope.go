@@ -107,6 +107,8 @@ type Envelope struct {
 	unansweredCopyCount int
 	// isSkipped is set if the last copy was refused or rejected, so that later envelopes can be admitted without it.
 	isSkipped bool
+	// isCancelled is set if the envelope has an Exclusion, and a cancel of its order has been sealed.
+	isCancelled bool
 	// sentAt is the time of the last copy, and zero once that has been answered.
 	sentAt time.Time
 	// retryAt is when to send another copy, and zero if none is due.

@@ -185,8 +185,8 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 			isOverdue := now.Sub(envelope.queuedAt) >= deliveryTimeout
 			if q.failover.primary.isKeyReadOnly(trader) {
 				q.finisher.refuseLater(envelope, errReadOnlyKey)
-			} else if envelope.exclusion != nil && envelope.exclusion.ExpiryBatch <= q.view.cutBatch {
-				q.finisher.refuseLater(envelope, ErrExclusionExpired)
+			} else if err := envelope.exclusion.checkSeal(q.view.cutBatch); err != nil {
+				q.finisher.refuseLater(envelope, err)
 			} else if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
 				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, trader.lastObstacle, errNoGateway))
 			} else if obstacle != nil {
@@ -213,6 +213,7 @@ func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 	q.seal(envelope, now)
 	envelope.sender.lastOperationCount = len(envelope.Tags)
 	envelope.sender.order.lastSealed = envelope
+	envelope.sender.order.exclusiveOrders.observeSeal(envelope, q.view.cutBatch)
 	envelope.sender.credit.balance -= float64(envelope.CreditUnits())
 	envelope.reserveQuota()
 }
@@ -230,6 +231,9 @@ func (q *queue) findObstacle(envelope *Envelope, now time.Time) error {
 		return err
 	}
 	if err := envelope.sender.order.checkNewEnvelope(q.view); err != nil {
+		return err
+	}
+	if err := envelope.sender.order.exclusiveOrders.checkCancels(envelope, q.view.cutBatch); err != nil {
 		return err
 	}
 	if err := q.credit.checkBalance(envelope.sender, envelope.sender.credit.balance, envelope.CancelOnly, now); err != nil {

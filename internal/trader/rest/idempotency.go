@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/trading"
 	"kiwara.example/kiwara/internal/trader/witness"
 )
@@ -64,7 +65,7 @@ func (c *call) getIdempotentID() *uint64 {
 type keyedOrders struct {
 	// earlierExpired is closed once no envelope of an earlier process can take effect.
 	earlierExpired chan struct{}
-	// pendingIDs has the IDs whose envelope can still take effect.
+	// pendingIDs has the *keyedRequest of each ID whose envelope can still take effect.
 	pendingIDs sync.Map
 	// unknownIDs queues those of pendingIDs whose envelope has an unknown status.
 	unknownIDs chan uint64
@@ -74,6 +75,36 @@ type keyedOrders struct {
 	searchStart atomic.Pointer[searchStart]
 	// witnesses read the history, because one gateway could omit an order.
 	witnesses *witness.Pool
+}
+
+// keyedRequest is an order that waits for the history or a window, while later requests do not.
+type keyedRequest struct {
+	// order has only the fields by which a cancel selects it.
+	order protocol.Order
+	// isCancelled is set once a later request cancels order, which is then not sent again.
+	isCancelled atomic.Bool
+}
+
+// observeCancels precedes the submission of operations.
+func (k *keyedOrders) observeCancels(operations []client.Operation) {
+	for i := range operations {
+		switch operation := &operations[i]; operation.Kind {
+		case protocol.OperationCancelOrder:
+			if pending, isPending := k.pendingIDs.Load(operation.TargetOrderID); isPending {
+				pending.(*keyedRequest).isCancelled.Store(true)
+			}
+		case protocol.OperationCancelAll:
+			cancel := protocol.Operation{
+				Kind: operation.Kind, FilterByAccount: operation.FilterByAccount, Account: operation.Account,
+				FilterByInstrument: operation.FilterByInstrument, Instrument: operation.Instrument,
+			}
+			for _, pending := range k.pendingIDs.Range {
+				if request := pending.(*keyedRequest); cancel.CancelsOrder(&request.order) {
+					request.isCancelled.Store(true)
+				}
+			}
+		}
+	}
 }
 
 // releaseExpiredIDs runs until the server stops. Each round waits for the envelopes that were sent before it: first those
@@ -128,10 +159,11 @@ func (s *server) placeOrderOnce(ctx context.Context, request *trading.PlaceReque
 	if err != nil {
 		return trading.OrderResult{}, err
 	}
-	if _, isPending := s.keyedOrders.pendingIDs.LoadOrStore(id, nil); isPending {
+	pending := &keyedRequest{order: protocol.Order{ClientOrderID: id, Account: operation.Order.Account, Instrument: operation.Order.Instrument}}
+	if _, isPending := s.keyedOrders.pendingIDs.LoadOrStore(id, pending); isPending {
 		return trading.OrderResult{}, &errorReply{status: http.StatusConflict, Code: "in_progress", Message: "an earlier request with this key has no outcome yet"}
 	}
-	reply, err := s.findOrSendOrder(ctx, operation)
+	reply, err := s.findOrSendOrder(ctx, operation, &pending.isCancelled)
 	if failure, _ := errors.AsType[*client.EnvelopeError](err); failure == nil || failure.Status != client.StatusUnknown {
 		s.keyedOrders.pendingIDs.Delete(id)
 		return reply, err

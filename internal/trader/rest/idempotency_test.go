@@ -106,3 +106,20 @@ func TestKeyOutlivesALongerBatchInterval(t *testing.T) {
 	b.expectReply(`GET /v1/orders`, 200, ``)
 	b.expectReply(order, 200, regexp.QuoteMeta(reply))
 }
+
+func TestCancelMarksOnlyTheKeyedOrdersThatItSelects(t *testing.T) {
+	for _, test := range []struct {
+		operation   client.Operation
+		isCancelled bool
+	}{
+		{client.NewCancelOrder(7), true}, {client.NewCancelOrder(8), false}, {client.NewCancelAll(client.OrderFilter{}), true},
+		{client.NewCancelAll(client.OrderFilter{Account: new(client.AccountID(2)), Instrument: new(client.InstrumentID(1))}), true},
+		{client.NewCancelAll(client.OrderFilter{Account: new(client.AccountID(3))}), false},
+		{client.NewCancelAll(client.OrderFilter{Instrument: new(client.InstrumentID(0))}), false},
+	} {
+		orders, pending := &keyedOrders{}, &keyedRequest{order: protocol.Order{ClientOrderID: 7, Account: 2, Instrument: 1}}
+		orders.pendingIDs.Store(uint64(7), pending)
+		orders.observeCancels([]client.Operation{test.operation})
+		require.Equal(t, test.isCancelled, pending.isCancelled.Load(), "%+v", test.operation)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/client"
@@ -54,7 +55,7 @@ func computeExclusion(network *client.Network, id, settledBatch uint64) clientco
 	return clientcore.Exclusion{Nonce: binary.BigEndian.Uint64(digest[:]) % (1 << keyedNonceBits), ExpiryBatch: expiryBatch}
 }
 
-func (s *server) findOrSendOrder(ctx context.Context, operation client.Operation) (trading.OrderResult, error) {
+func (s *server) findOrSendOrder(ctx context.Context, operation client.Operation, isCancelled *atomic.Bool) (trading.OrderResult, error) {
 	select {
 	case <-s.keyedOrders.earlierExpired:
 	case <-ctx.Done():
@@ -79,6 +80,7 @@ func (s *server) findOrSendOrder(ctx context.Context, operation client.Operation
 			return s.describeRepetition(ctx, operation.Order, earlier, result)
 		}
 		exclusion := computeExclusion(sdk.Network(), id, progress.SettledBatch)
+		exclusion.IsCancelled = isCancelled
 		firstBatch, minBatch = progress.SettledBatch, exclusion.ExpiryBatch
 		// A window may be too short for the margin, so the wait for the next one is not repeated.
 		isEnding := usedBatch == 0 && exclusion.ExpiryBatch < progress.CutBatch+minAdmissionBatches

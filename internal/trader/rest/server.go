@@ -69,6 +69,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer sdk.Close()
 	s.service = trading.NewService(sdk, options.Trader.ID)
+	s.service.BeforeExecute = s.keyedOrders.observeCancels
 	if _, err := s.service.LoadCatalog(connecting); err != nil {
 		return err
 	}
