@@ -22,3 +22,13 @@ Tests: `TestLoweredQuotaAppliesBeforeAVerdictShowsIt` and `quota.test.ts`.
 
 The gateway makes no second read for a trader with the default quota, since that would double the reads of all logins. So a login just after a lower quota was reset to the default can still exceed it.
 `TestQuotaThatWasJustResetIsNotUsedYet` is expected to fail.
+
+## A quota that was just reset
+
+A batch's summary now sets `ChangesCatalog` for a reset too, which needs no new format. The gateway makes the second read for a default quota within `max_unsettled_batches` after such a batch or its own start, and while it has not published the batch that it reads.
+Ledger nodes of 0.4.0 do not set the flag. `TestQuotaThatWasJustResetIsNotUsedYet` passes.
+
+## Why no fix is possible for what is left
+
+Release 0.3.0 cannot be changed. Two processes of one trader can send to different gateways in the same interval, and only the cut sees both, so neither can know the other's slots in time.
+Any fixed share would refuse a single process its quota. `TestTwoClientsTogetherStayWithinTheirTradersQuota` is expected to fail.

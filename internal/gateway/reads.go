@@ -78,6 +78,7 @@ func (r *readPath) handlePublication(batch *ledgerclient.Batch) {
 		node.ObserveSince(r.loop, "acknowledgment_to_publication", recent.cutAt)
 	}
 	r.authenticator.ApplyRevocations(batch.Number(), batch.Summary.Revocations)
+	r.authenticator.ObserveBatch(batch.Number(), batch.Summary.ChangesCatalog)
 	if batch.Summary.ChangesCatalog {
 		r.queries.HandleCatalogChange(batch.Number())
 	}

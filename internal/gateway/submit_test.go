@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -365,8 +364,9 @@ func TestQuotaThatWasJustResetIsNotUsedYet(t *testing.T) {
 	administrator.setQuota(1, 16)
 	cluster.RunFor(3 * time.Second)
 	administrator.setQuota(1, 0)
-	slots := readAnnouncedQuota(t, cluster)
-	knownissue.ExpectFailure(t, 333, func(t testing.TB) { require.EqualValues(t, 16, slots) })
+	require.EqualValues(t, 16, readAnnouncedQuota(t, cluster))
+	cluster.RunFor(3 * time.Second)
+	require.Zero(t, readAnnouncedQuota(t, cluster))
 }
 
 func TestSenderOfBadSignaturesIsScreened(t *testing.T) {

@@ -126,7 +126,7 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 			if added := a.session.FindTrader(trader); added != nil {
 				a.authenticator.storeQuota(added, record)
 			}
-			if slots := record.Limits[protocol.LimitQuotaSlots]; slots != 0 && isAdded {
+			if slots := record.Limits[protocol.LimitQuotaSlots]; isAdded && (slots != 0 || a.authenticator.mayUseResetQuota(batch)) {
 				a.addQuota(trader, slots, batch, func() { done(true, nil) })
 				return
 			}
@@ -139,18 +139,22 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 	})
 }
 
-// addQuota takes the trader's own quota after batch. The next verdicts use that of max_unsettled_batches before them,
+// addQuota takes the trader's own quota after batch, or 0 for the default. The next verdicts use that of max_unsettled_batches before them,
 // so it announces the lower of the two. It waits at most one batch interval for the earlier one.
 func (a *attempt) addQuota(trader protocol.TraderID, slots uint32, batch uint64, done func()) {
 	network, isDone := a.authenticator.network, false
-	finish := func(earlierSlots uint32) {
-		if !isDone {
-			isDone = true
-			a.quotas = append(a.quotas, &kiwarav1.TraderQuota{Trader: uint32(trader), QuotaSlots: min(slots, earlierSlots)})
-			done()
-		}
-	}
 	earlierBatch := batch + 1 - min(batch+1, network.Parameters.MaxUnsettledBatches)
+	finish := func(earlierSlots uint32) {
+		if isDone {
+			return
+		}
+		isDone = true
+		if slots != 0 || earlierSlots != 0 && earlierSlots < network.ParametersAt(batch).TraderQuotaSlots {
+			lowerSlots := min(cmp.Or(slots, earlierSlots), cmp.Or(earlierSlots, network.ParametersAt(earlierBatch).TraderQuotaSlots))
+			a.quotas = append(a.quotas, &kiwarav1.TraderQuota{Trader: uint32(trader), QuotaSlots: lowerSlots})
+		}
+		done()
+	}
 	a.authenticator.environment.After(network.ParametersAt(batch).BatchInterval(), func() { finish(slots) })
 	a.authenticator.lookups.addLookup(a.session.Source, func(finishLookup func()) {
 		a.authenticator.ledger.ReadTrader(earlierBatch, trader, func(record ledgerrpc.Trader, err error) {
@@ -159,7 +163,7 @@ func (a *attempt) addQuota(trader protocol.TraderID, slots uint32, batch uint64,
 				finish(slots)
 				return
 			}
-			finish(cmp.Or(record.Limits[protocol.LimitQuotaSlots], network.ParametersAt(earlierBatch).TraderQuotaSlots))
+			finish(record.Limits[protocol.LimitQuotaSlots])
 		})
 	})
 }

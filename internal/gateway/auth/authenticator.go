@@ -45,6 +45,8 @@ type Authenticator struct {
 	lookups     lookupQueue
 	traders     map[protocol.TraderID]*traderLogins
 	traderCount atomic.Int64
+	// No batch after resetBatch and through publishedBatch has reset a quota to the default.
+	resetBatch, publishedBatch uint64
 }
 
 type traderLogins struct {
@@ -179,6 +181,20 @@ func (a *Authenticator) RefreshQuota(trader *session.Trader) {
 
 func (a *Authenticator) storeQuota(trader *session.Trader, record ledgerrpc.Trader) {
 	trader.StoreQuota(a.environment.Now(), int64(record.Limits[protocol.LimitQuotaSlots]))
+}
+
+// ObserveBatch takes each published batch. mayResetQuota must be set if it has reset a trader's quota to the default.
+func (a *Authenticator) ObserveBatch(batch uint64, mayResetQuota bool) {
+	if mayResetQuota || batch != a.publishedBatch+1 {
+		a.resetBatch = batch
+	}
+	a.publishedBatch = batch
+}
+
+// mayUseResetQuota reports whether the verdicts after batch may still use a quota that was reset to the default by then.
+func (a *Authenticator) mayUseResetQuota(batch uint64) bool {
+	isRecent := batch > a.publishedBatch || a.resetBatch > 0 && batch < a.resetBatch+a.network.Parameters.MaxUnsettledBatches
+	return isRecent && a.network.RulesAt(batch) >= protocol.Rules3
 }
 
 // ApplyRevocations closes the sessions that authenticated with a key that batch revoked.

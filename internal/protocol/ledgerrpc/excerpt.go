@@ -14,7 +14,7 @@ import (
 // Summary is what every gateway needs to know about a slice, whichever traders it serves.
 type Summary struct {
 	OperationCount, FillCount uint32
-	// ChangesCatalog is set if an asset or an instrument was added, changed, halted or resumed.
+	// ChangesCatalog is set if an asset or an instrument was added, changed, halted or resumed, or a trader's quota was reset to the default.
 	ChangesCatalog bool
 	Revocations    []Revocation
 }
@@ -43,6 +43,8 @@ func (s *Summary) addRecord(section *protocol.Section, record *protocol.Record) 
 		s.Revocations = append(s.Revocations, Revocation{protocol.TraderID(section.ID), record.Key.Key})
 	case protocol.RecordAssetRegistered, protocol.RecordInstrumentListed, protocol.RecordHaltChanged, protocol.RecordSettingsChanged:
 		s.ChangesCatalog = true
+	case protocol.RecordLimitChanged:
+		s.ChangesCatalog = s.ChangesCatalog || record.Limit == protocol.Limit{Kind: protocol.LimitQuotaSlots}
 	}
 }
 

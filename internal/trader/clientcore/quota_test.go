@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -169,4 +170,14 @@ func TestOverdueEnvelopeNamesTheQuotaThatDelayedIt(t *testing.T) {
 	h.advanceTime(100 * time.Millisecond)
 	require.Equal(t, StatusRefused, second.Status)
 	require.ErrorIs(t, second.Err, errNoQuota)
+}
+
+// Each client gets the same messages as if it were its trader's only one.
+func TestTwoClientsTogetherStayWithinTheirTradersQuota(t *testing.T) {
+	const quotaSlots = 2048
+	slots := 0
+	for range 2 {
+		slots += startLargeSubmission(t, quotaSlots, newPlaceOrder(1)).cutBatchWith(startBatch+1, protocol.VerdictAdmitted)
+	}
+	knownissue.ExpectFailure(t, 333, func(t testing.TB) { require.LessOrEqual(t, slots, quotaSlots) })
 }
