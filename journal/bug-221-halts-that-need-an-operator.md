@@ -19,3 +19,10 @@
 It halts only if two matchers are faulty and a third starts late without the vote log that `kiwara init` creates. That matcher has an empty disk, and four peers that hold none of its votes.
 A matcher that has voted and lost its disk gets the same answers from two liars and two lagging peers, and must not vote again ([matcher-recovery.md](matcher-recovery.md#the-first-start)). Only the initial log tells the two apart, so its loss is a third fault.
 `TestVoterWithoutItsInitialLogCompletesTheFirstQuorum` is expected to fail.
+
+## Attempt that failed
+
+For a head that matchers of 0.4.0 have accepted, a prototype reset every head above the limit at the next cut, which would need rules 4. The gateway's next chain was then included.
+But its chunks were obsolete by the state before the reset, and `Chunks.Prune` discards what is obsolete at the second newest stable snapshot. Every matcher would delete chunks that its replay needs.
+The chunk store, the pool and the fork detector all rely on heads that only rise, so the prototype was removed. A lost batch is worse than a gateway that must be replaced.
+`TestNewChainFollowsTheLargestIncarnation` is expected to fail.

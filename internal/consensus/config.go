@@ -28,6 +28,10 @@ type Config struct {
 	// IsLogUnreadable says that the host could not read a part of the log, and has left the log unchanged.
 	// An abstention for a gap is then not logged, because the next start finds either the gap or the records.
 	IsLogUnreadable bool
+	// NeedsAbstainingVoters may be nil. While it reports true, leaders propose empty blocks until no connected voter abstains.
+	NeedsAbstainingVoters func() bool
+	// IsKeyPending may be nil. It reports whether, as of the finalized chain, another process still casts this voter's votes.
+	IsKeyPending func() bool
 	// Timing defaults to DefaultTiming when it is the zero value.
 	Timing Timing
 }

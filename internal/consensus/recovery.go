@@ -125,6 +125,10 @@ func (m *Machine) isAbstentionOver() bool {
 
 func (m *Machine) handleRecoveryRequest(from int, request *recoveryRequest) {
 	m.voters[from].silent = true
+	// An answer would count for the process in force, which may hold later votes of the requester.
+	if !m.recovery.complete && m.config.IsKeyPending != nil && m.config.IsKeyPending() {
+		return
+	}
 	response := &RecoveryResponse{Nonce: request.nonce, Certificates: m.listNewestCertificates()}
 	for _, vote := range m.voters[from].latestVotes {
 		if vote != nil {

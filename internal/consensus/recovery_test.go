@@ -101,3 +101,20 @@ func TestVoterWithoutItsInitialLogCompletesTheFirstQuorum(t *testing.T) {
 	s.expireTimeouts()
 	knownissue.ExpectFailure(t, 221, func(t testing.TB) { require.True(t, s.hasSentVote(Nullify, BlockID{View: 2})) })
 }
+
+func TestVoterWithAPendingKeyAnswersNoRecoveryRequest(t *testing.T) {
+	s, isKeyPending := newScript(t), true
+	s.restart(nil)
+	s.machine.config.IsKeyPending = func() bool { return isKeyPending }
+	isAnswered := func() bool {
+		s.sent = nil
+		s.deliver(1, &recoveryRequest{nonce: 1})
+		return slices.ContainsFunc(s.sent, func(message Message) bool {
+			_, isResponse := message.(*RecoveryResponse)
+			return isResponse
+		})
+	}
+	require.False(t, isAnswered())
+	isKeyPending = false
+	require.True(t, isAnswered())
+}

@@ -1,6 +1,9 @@
 package consensus
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // recentViewWindow is how many views below the current one still get finalize
 // votes and retransmissions. A later block finalizes anything older.
@@ -86,8 +89,8 @@ func (m *Machine) selectParent() (parent BlockID, ancestors []*Block, ok bool) {
 }
 
 // isEmptyBlockDue reports whether a notarized payload needs a descendant in
-// order to be finalized. While the parent's own finalization is still likely,
-// it waits for a quarter of the timeout.
+// order to be finalized, or an abstention needs blocks in order to end. While the parent's
+// own finalization or a payload is still likely, it waits for a quarter of the timeout.
 func (m *Machine) isEmptyBlockDue(ancestors []*Block) bool {
 	for _, block := range ancestors {
 		if len(block.Payload) == 0 {
@@ -96,7 +99,13 @@ func (m *Machine) isEmptyBlockDue(ancestors []*Block) bool {
 		parentRound := m.rounds[ancestors[len(ancestors)-1].View]
 		return parentRound.ownVotes[Finalize] == nil || m.hasReached(m.timer.enteredAt+m.timer.timeout()/4)
 	}
-	return false
+	return m.isAbstentionAwaited() && m.hasReached(m.timer.enteredAt+m.timer.timeout()/4)
+}
+
+// isAbstentionAwaited reports whether the next payload may depend on a peer that abstains until more blocks are final.
+func (m *Machine) isAbstentionAwaited() bool {
+	return slices.ContainsFunc(m.voters, func(peer voter) bool { return peer.connected && peer.silent }) &&
+		m.config.NeedsAbstainingVoters != nil && m.config.NeedsAbstainingVoters()
 }
 
 func (m *Machine) proposeBlock(r *round, parent BlockID, ancestors []*Block, allowEmpty bool) {

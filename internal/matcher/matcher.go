@@ -132,7 +132,7 @@ func (m *Matcher) advanceOrdering() {
 	for _, certifier := range m.certifiers {
 		certifier.SendDeferredSignatures()
 	}
-	if !m.orderer.Status().Recovering && m.reporter.SendDueReports(progress) {
+	if m.orderer.MayReport() && m.reporter.SendDueReports(progress) {
 		m.orderer.SendDueProbes()
 		m.orderer.Step()
 	}

@@ -73,3 +73,16 @@ func (a *LiveAmendment) CheckKeyReplacementGap(network *Network, previous []Live
 	}
 	return nil
 }
+
+// HasOverlappingHandovers reports whether more than f matchers' keys are replaced so close to the cut after batch that their
+// handovers overlap. Only release 0.4.0 finalizes such amendments.
+func (n *Network) HasOverlappingHandovers(batch uint64) bool {
+	changes := n.schedule.Load().listKeyChanges(&n.Topology)
+	for last := n.MaxFaulty(); last < len(changes); last++ {
+		firstBatch, lastBatch := changes[last-n.MaxFaulty()].effectiveBatch, changes[last].effectiveBatch
+		if lastBatch < firstBatch+MinKeyReplacementGapBatches && firstBatch <= batch+1 && batch < lastBatch+KeyRetirementBatches {
+			return true
+		}
+	}
+	return false
+}

@@ -44,6 +44,9 @@ func TestAQuorumOfKeysCanCertifyEachBatchOfOverlappingHandovers(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, signerCount, network.Quorum(), batch)
 	}
+	for batch, expected := range map[uint64]bool{98: false, 99: true, 118: true, 119: false} {
+		require.Equal(t, expected, network.HasOverlappingHandovers(batch), batch)
+	}
 	require.EqualValues(t, 102, network.GetVoterBatch(3, 102+protocol.KeyHandoverBatches, protocol.KeyHandoverBatches))
 	require.EqualValues(t, 103+protocol.KeyHandoverBatches, network.GetVoterBatch(3, 103+protocol.KeyHandoverBatches, protocol.KeyHandoverBatches))
 }

@@ -70,6 +70,8 @@ func (o *Orderer) Start(key *signature.PrivateKey, base Position, trustLog bool)
 	o.environment.FillRandom(nonce[:])
 	config := newConsensusConfig(o.network, consensusSigner{o.network, key, &o.finalized.CutBatch})
 	config.Self, config.RecoveryNonce = o.peers.Index(), binary.BigEndian.Uint64(nonce[:])
+	config.NeedsAbstainingVoters = o.hasOverlappingHandovers
+	config.IsKeyPending = func() bool { return o.network.IsKeyPending(node.Matcher(config.Self), o.key, o.finalized.CutBatch+1) }
 	config.IsLogUnreadable = o.store.Votes.HasReadErrors()
 	if config.TrustLog = trustLog; trustLog {
 		o.environment.Logger().Warn("trust_vote_log is set; remove it once the network has resumed")
@@ -119,6 +121,17 @@ func (o *Orderer) SetConnected(matcher int, isConnected bool) {
 
 // Status returns the state of consensus.
 func (o *Orderer) Status() consensus.Status { return o.machine.Status() }
+
+func (o *Orderer) hasOverlappingHandovers() bool {
+	return o.network.HasOverlappingHandovers(o.finalized.CutBatch)
+}
+
+// MayReport is false during a recovery. While handovers overlap, each cut ends the process of a replaced key,
+// so it is also false until this matcher can vote in that one's place.
+func (o *Orderer) MayReport() bool {
+	status := o.Status()
+	return !status.Recovering && !(status.Abstaining && o.hasOverlappingHandovers())
+}
 
 // Finalized returns the state after the last finalized block.
 func (o *Orderer) Finalized() sequencer.State { return o.finalized }

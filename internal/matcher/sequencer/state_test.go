@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fixture"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
@@ -20,6 +21,14 @@ func applyMarker(t testing.TB, state State, marker Marker) (State, []Reference) 
 // applyCut applies a cut in which f + 1 reports list chunks.
 func applyCut(t testing.TB, state State, chunks []Reference) (State, []Reference) {
 	return applyMarker(t, state, newMarker(CutOf(state.CutBatch+1), chunks, chunks, chunks))
+}
+
+// Only matchers of release 0.4.0 list such a chunk. The gateway's next incarnation wraps around.
+func TestNewChainFollowsTheLargestIncarnation(t *testing.T) {
+	state, _ := applyCut(t, State{}, newChain(0, math.MaxUint64, 1))
+	state, _ = applyCut(t, state, nil)
+	_, included := applyCut(t, state, newChain(0, 1, 1))
+	knownissue.ExpectFailure(t, 221, func(t testing.TB) { require.Len(t, included, 1) })
 }
 
 func TestCutIncludesChunksListedByThreeReports(t *testing.T) {

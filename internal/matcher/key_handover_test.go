@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -60,6 +59,5 @@ func replaceAllKeys(t *testing.T, gapBatches uint64) bool {
 // Only release 0.4.0 finalizes such amendments.
 func TestNetworkSurvivesKeyReplacementsInConsecutiveBatches(t *testing.T) {
 	t.Parallel()
-	isSettling := replaceAllKeys(t, 1)
-	knownissue.ExpectFailure(t, 203, func(t testing.TB) { require.True(t, isSettling) })
+	require.True(t, replaceAllKeys(t, 1))
 }
