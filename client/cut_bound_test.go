@@ -65,3 +65,8 @@ func TestOwnCutCountsOnlyIfItsChunkFollowsTheCall(t *testing.T) {
 		require.EqualValues(t, 101, batch, "a later chunk must not prolong the wait")
 	}
 }
+
+func TestProgressIsPolledWithinALongBatchInterval(t *testing.T) {
+	require.Equal(t, 200*time.Millisecond, computePollInterval(&protocol.Parameters{BatchIntervalMS: 200}))
+	require.Equal(t, time.Second, computePollInterval(&protocol.Parameters{BatchIntervalMS: 15_000}))
+}

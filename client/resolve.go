@@ -133,6 +133,11 @@ func (c *Client) waitUntilSettled(ctx context.Context, batch uint64) error {
 	return c.pollProgress(ctx, false, func(progress *kiwarav1.Progress, _ time.Time) bool { return progress.SettledBatch >= batch })
 }
 
+// computePollInterval keeps a long batch interval from delaying a result by one more interval.
+func computePollInterval(parameters *protocol.Parameters) time.Duration {
+	return min(parameters.BatchInterval(), time.Second)
+}
+
 // pollProgress returns once isReached accepts the gateway's progress. The settlement stream cannot replace it, because it skips batches.
 func (c *Client) pollProgress(ctx context.Context, needsOwnCut bool, isReached func(progress *kiwarav1.Progress, queriedAt time.Time) bool) error {
 	for {
@@ -142,7 +147,7 @@ func (c *Client) pollProgress(ctx context.Context, needsOwnCut bool, isReached f
 			return err
 		}
 		select {
-		case <-time.After(c.Network().ParametersAt(progress.CutBatch + 1).BatchInterval()):
+		case <-time.After(computePollInterval(c.Network().ParametersAt(progress.CutBatch + 1))):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

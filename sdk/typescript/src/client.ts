@@ -48,6 +48,8 @@ const SNAPSHOT_POLL_INTERVAL_MS = 500;
 /** A read waits this long and this many intervals for the gateway's next settled batch. That outlasts a change of gateways. */
 const CATCH_UP_TIMEOUT_MS = 5000;
 const CATCH_UP_BATCHES = 15;
+/** Keeps a long batch interval from delaying a result by one more interval. */
+const MAX_POLL_INTERVAL_MS = 1000;
 /** Takes 8,900 years at one batch per millisecond. A `lastBatch` from it on means no limit. */
 const UNREACHABLE_BATCH = 1n << 48n;
 
@@ -490,7 +492,8 @@ export class Client {
       if (isReached(await this.#readProgress(ownCut), queriedAtMs)) {
         return;
       }
-      await new Promise((resolve) => setTimeout(resolve, this.#session.view.parameters.batch_interval_ms));
+      const intervalMs = Math.min(this.#session.view.parameters.batch_interval_ms, MAX_POLL_INTERVAL_MS);
+      await new Promise((resolve) => setTimeout(resolve, intervalMs));
     }
   }
 
