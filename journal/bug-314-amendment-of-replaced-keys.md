@@ -27,3 +27,14 @@ earlier replacements have taken effect is delayed by little more than the minimu
 - **Limit.** The rule counts approvals, not confirmations, of which a gateway holds any three. Three replaced keys can confirm an amendment that a correct operator really signed and nobody submitted.
 - **Tests.** `TestAmendmentOfKeysThatWereReplacedTogetherIsRefused`, `TestKeysThatAGatewayReportsAsReplacedRetireWithTheirBatch`, `TestReplacedKeysCannotUndoTheirReplacementWithARecovery`,
   `TestSubmitRefusesAnAmendmentWhoseSignersAreBeingReplaced`, and their counterparts in `lost-amendment.test.ts`.
+
+## Amendments that nobody submitted, from rules 4
+
+- **Fix.** If fewer than f + 1 of an amendment's confirmations have unretired keys, both SDKs need f + 1 [history confirmations](bug-700-client-adopts-abandoned-plan.md) by such keys. New keys sign those too, so a finalized amendment always gets them.
+- **Cost.** While a client's file lists four pending replacements, it adopts such an amendment only if all three other matchers have confirmed it to its gateway.
+- **Tests.** `TestAmendmentThatReplacedKeysConfirmNeedsHistoryConfirmations`, and its counterpart in `lost-amendment.test.ts`.
+
+## Why no fix is possible before rules 4
+
+Nodes of 0.4.0 keep any three confirmations of a finalized amendment, also those of keys that are then replaced, and send nothing else. The forged amendment has the same bytes as if it had been submitted.
+`TestAmendmentThatReplacedKeysConfirmIsRefusedBeforeRules4` is expected to fail.

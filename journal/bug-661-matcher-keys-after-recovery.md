@@ -12,3 +12,15 @@
 
 **Considered, not built.** One ledger node that is past the resume batch cannot vouch for a recovery either, because such a node accepts a late install of an abandoned plan.
 The certificate of the resume batch would be proof, because its header names the last placeholder. That needs a new message, and nodes that keep that certificate after pruning.
+
+## A ledger node vouches for a recovery
+
+**Fix.** A ledger node sets a flag in its updates while f + 1 connected matchers have sent it exactly its own recoveries. That is the evidence that the receiver would need, and ledger nodes do not lie.
+A node with links to at most 2f matchers takes a recovery from such a sender, also in place of a lost amendment. A holder of an abandoned plan sets no flag. This needs no certificate and no stored state.
+
+**Cost.** One byte per update from node protocol 4 on. A ledger node of 0.4.0 vouches for nothing.
+
+**Tests.** `governance/history_test.go`. The expected failure ran only two matchers in all, which no node can tell from an abandoned plan.
+Its replacement has the same name, requires a refusal in that state, and then starts a third matcher that only the siblings reach.
+
+The reproduction with an emptied ledger node passes on real processes. Its first run showed that the `Gate` decoded updates without their extension, and so never opened: `TestGateOpensForAnUpdateWithAnExtension`.

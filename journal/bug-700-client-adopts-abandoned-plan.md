@@ -18,3 +18,16 @@ Until then nothing is adopted. No recovery from a gateway replaces an amendment 
 - Requiring two gateways keeps clients out while only one has returned after a disaster.
 
 **Tests.** `TestAbandonedPlanIsRefused`, `TestRecoveryFromAGatewayDropsNoAmendmentOfTheNetworkFile`, and their counterparts in `lost-amendment.test.ts`. `TestAbandonedPlanIsRefusedAfterItsResumeBatch` and "known bug 700" are expected to fail.
+
+## History confirmations, from rules 4
+
+- **Fix.** A matcher signs the digests of all its live amendments once it has cleared the resume batch of each recovery among them. It sends that to the gateways after an update of node protocol 4, and they put it in `Hello`.
+  Both SDKs need f + 1 of them for a new recovery whose history selects rules 4. Nobody ever signs one for a plan that did not run. Nothing is stored, because matchers sign again at each start.
+- **Rejected.** Covering the recovery in the cut's digest: clients of 0.4.0 could verify no later cut.
+- **Cost.** 77 bytes per matcher in each `Hello` of an amended network, and one message per matcher and gateway every 5 s. A client whose file lacks a recovery needs a gateway that has heard from three matchers since its start.
+- **Tests.** `TestRecoveryNeedsHistoryConfirmationsFromRules4`, `TestMatchersConfirmARecoveryOnceTheyHaveClearedItsResumeBatch`, and "from rules 4, a recovery needs history confirmations".
+
+## Why no fix is possible before rules 4
+
+Such a network may run release 0.4.0. After a real recovery, its `Hello` has the plan and a cut certificate that does not depend on it. A gateway with an abandoned plan sends the same, and can claim that release.
+A client must accept the first, so it accepts the second. The two expected failures show that case.

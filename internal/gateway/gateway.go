@@ -151,7 +151,7 @@ func (g *Gateway) refreshQuota(trader *session.Trader) {
 
 func (g *Gateway) announceAmendments() {
 	if network := g.config.Network; g.announcedCount < len(network.LiveAmendments()) {
-		message := &kiwarav1.LiveAmendments{Amendments: network.EncodeLiveAmendments()}
+		message := &kiwarav1.LiveAmendments{Amendments: network.EncodeLiveAmendments(), HistoryConfirmations: network.EncodeHistoryConfirmations()}
 		g.announcedCount = len(message.Amendments)
 		g.loops.Read.Post(func() {
 			g.sessions.BroadcastMessage(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_LiveAmendments{LiveAmendments: message}})

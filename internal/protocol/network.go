@@ -100,6 +100,8 @@ type Network struct {
 	schedule atomic.Pointer[schedule]
 	// reachedBatch is 0 until SetReachedBatch is called.
 	reachedBatch atomic.Uint64
+	// historyConfirmations is nil until RecordHistoryConfirmation is called.
+	historyConfirmations atomic.Pointer[[]HistoryConfirmation]
 }
 
 // NewNetwork validates file and returns its Network.

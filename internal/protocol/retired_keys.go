@@ -24,16 +24,20 @@ func (n *Network) GetLastKeyReplacementBatch() (batch uint64) {
 // CheckRemainingSigners returns ErrRetiredSigners unless f + 1 of a's signers have keys that held does not replace by retiredBatch.
 // signing is the network under which a's signatures are valid. It differs from held only if a is a recovery that has lost amendments.
 func (a *LiveAmendment) CheckRemainingSigners(signing, held *Network, retiredBatch uint64) error {
-	remainingCount := 0
-	for _, signed := range a.Signatures {
-		signer := int(signed.Signer)
-		if signer < len(held.Matchers) && signing.MatcherAt(signer, a.KeyBatch).Epoch >= held.MatcherAt(signer, retiredBatch).Epoch {
-			remainingCount++
-		}
-	}
+	remainingCount := countRemainingSigners(a.Signatures, a.KeyBatch, signing, held, retiredBatch)
 	if remainingCount > held.MaxFaulty() {
 		return nil
 	}
 	return fmt.Errorf("%w: %d are not replaced by batch %d, expected at least %d",
 		ErrRetiredSigners, remainingCount, min(retiredBatch, held.GetLastKeyReplacementBatch()), held.MaxFaulty()+1)
+}
+
+func countRemainingSigners(signatures Signatures, keyBatch uint64, signing, held *Network, retiredBatch uint64) (count int) {
+	for _, signed := range signatures {
+		signer := int(signed.Signer)
+		if signer < len(held.Matchers) && signing.MatcherAt(signer, keyBatch).Epoch >= held.MatcherAt(signer, retiredBatch).Epoch {
+			count++
+		}
+	}
+	return count
 }

@@ -2,6 +2,7 @@ package governance
 
 import (
 	"math"
+	"slices"
 
 	"kiwara.example/kiwara/internal/node"
 )
@@ -36,10 +37,8 @@ func (r *Relay) hasUnadoptedRecovery(sender *peer, lastSequence uint32) bool {
 // hasSameRecoveries reports whether the recoveries of sender through lastSequence are this node's. If there are any, it
 // believes only a ledger node: a faulty matcher or gateway could send a recovery, and then an amendment that it has lost.
 func (r *Relay) hasSameRecoveries(sender *peer, lastSequence uint32) bool {
-	for _, held := range r.amendments {
-		if _, isSent := sender.recoveryDigests[held.Sequence]; isRecovery(held) && (!isSent || sender.id.Role != node.RoleLedger) {
-			return false
-		}
+	if slices.ContainsFunc(r.amendments, isRecovery) && (sender.id.Role != node.RoleLedger || !r.hasSentRecoveries(sender)) {
+		return false
 	}
 	return !r.hasUnadoptedRecovery(sender, lastSequence)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -47,16 +46,6 @@ func TestAmendmentAfterARecoveryNeedsOneLedgerNodeThatHoldsTheRecovery(t *testin
 		require.Len(t, c.relays[absent].ListConfirmed(), keptCount+2)
 		require.EqualValues(t, 2000, c.relays[absent].ListConfirmed()[keptCount+1].EffectiveBatch)
 	}
-}
-
-// An empty node has links to two matchers if the keys of five were replaced after the recovery.
-func TestEmptyNodeLearnsAmendmentsAfterARecoveryWithTwoMatchers(t *testing.T) {
-	c, empty := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis())
-	recovered := cloneWithRecovery(empty)
-	appendAmendments(recovered, 1)
-	c.startRelays(recovered, node.Matcher(5), node.Matcher(6), node.Ledger(1), node.Ledger(2))
-	c.startRelays(empty, node.Ledger(0))
-	knownissue.ExpectFailure(t, 661, func(t testing.TB) { require.Len(t, c.relays[node.Ledger(0)].ListConfirmed(), 2) })
 }
 
 func TestCoreGetsNoMessageOfAPeerWithAnUnadoptedRecovery(t *testing.T) {

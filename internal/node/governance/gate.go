@@ -66,7 +66,7 @@ func (g *Gate) HandleMessage(from node.ID, message node.Message) {
 		g.Relay.HandleMessage(from, message)
 	case message.Kind == node.KindAmendments:
 		g.Relay.HandleMessage(from, message)
-		if received, err := decodeUpdate(message.Payload, maxMessageAmendments); err == nil && len(received.amendments) == 0 {
+		if received, _, err := decodeMessage(message.Payload); err == nil && len(received.amendments) == 0 {
 			heldMessages := link.heldMessages
 			*link = gatedLink{isOpen: true}
 			for _, held := range heldMessages {

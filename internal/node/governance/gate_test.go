@@ -76,3 +76,14 @@ func TestGateNeedsNoRoundTripToAPeerWithAGate(t *testing.T) {
 	cluster.RunFor(nodetest.MessageDelay)
 	require.Len(t, core.amendmentCounts, 1)
 }
+
+func TestGateOpensForAnUpdateWithAnExtension(t *testing.T) {
+	c, network, receiver := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis()), node.Gateway(0)
+	appendAmendments(network, 1)
+	c.startRelays(network, node.Matcher(0))
+	require.NotNil(t, c.relays[node.Matcher(0)].historyConfirmation)
+	core := startRecordingGate(c.Cluster, receiver, network.Clone())
+	c.SendMessage(node.Matcher(0), receiver, node.Message{Kind: node.KindCapacity})
+	c.RunFor(time.Second)
+	require.Len(t, core.amendmentCounts, 1)
+}

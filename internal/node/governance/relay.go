@@ -5,7 +5,8 @@
 // node stores it, and sends it to each peer until that peer reports having it. If it is a disaster recovery, or an earlier
 // amendment replaces the key of one of its signers, it proves nothing by itself, and f + 1 matchers must send it. After a
 // recovery, so must they any other amendment, unless a ledger node with the same recoveries sends it. A node with links
-// to fewer than 2f + 1 matchers also believes such a ledger node about an amendment with a replaced signer.
+// to fewer than 2f + 1 matchers also believes such a ledger node about an amendment with a replaced signer, and
+// a ledger node that says that f + 1 matchers send it a recovery.
 package governance
 
 import (
@@ -54,6 +55,10 @@ type Relay struct {
 	// voidErr is set once a recovery has replaced some of amendments. validAmendments are then those of the next start, or nil if it must not start.
 	voidErr         error
 	validAmendments []protocol.LiveAmendment
+	// updateExtension accompanies each update.
+	updateExtension
+	// historySentAt is when the gateways were last sent historyConfirmation.
+	historySentAt time.Duration
 }
 
 // peer is a connected node, with the last confirmedCount that it reported.
@@ -69,6 +74,8 @@ type peer struct {
 	recoveryDigests map[uint32]protocol.Hash
 	// isDiverged is set while this node has not adopted one of recoveryDigests.
 	isDiverged bool
+	// areRecoveriesVouched is that of its last update.
+	areRecoveriesVouched bool
 }
 
 // NewRelay wraps core.
@@ -145,7 +152,7 @@ func (r *Relay) isCatchingUpWith(sender *peer) bool {
 }
 
 func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
-	received, err := decodeUpdate(payload, maxMessageAmendments)
+	received, extension, err := decodeMessage(payload)
 	if err != nil {
 		return err
 	}
@@ -153,14 +160,15 @@ func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
 	if sender == nil {
 		sender = &peer{id: from, recoveryDigests: map[uint32]protocol.Hash{}}
 	}
-	sender.confirmedCount = received.confirmedCount
+	sender.confirmedCount, sender.areRecoveriesVouched = received.confirmedCount, extension.areRecoveriesVouched
+	r.recordHistoryConfirmation(from, extension.historyConfirmation)
 	if len(received.amendments) > 0 {
 		sender.amendments = received.amendments
 		r.recordRecoveries(sender)
 		err = r.addAmendments(received.amendments, sender)
 		r.updateDivergence(sender)
 		if conflict, isConflict := errors.AsType[conflictError](err); isConflict {
-			r.recordConflict(from, conflict.received)
+			r.recordConflict(sender, conflict.received)
 		}
 		r.sendUpdate(from, nil)
 	}
@@ -174,6 +182,8 @@ func (r *Relay) handleTick() {
 		return
 	}
 	r.followNetwork()
+	r.confirmHistory()
+	r.checkRecoveries()
 	for _, peer := range r.peers {
 		r.sendMissing(peer)
 	}
@@ -194,6 +204,7 @@ func (r *Relay) followNetwork() {
 			_ = amendment.Confirm(network, r.config.Key) // A key that is newer than the amendment cannot confirm it.
 		}
 		r.amendments, r.adoptedAt = append(r.amendments, amendment), r.environment.Now()
+		r.areRecoveriesVouched = r.areRecoveriesVouched && !isRecovery(amendment)
 		r.environment.Logger().Info("adopted a live amendment",
 			"sequence", amendment.Sequence, "effective_batch", amendment.EffectiveBatch, "change", amendment.Change.String())
 	}
@@ -225,6 +236,9 @@ func (r *Relay) needsMoreSenders(received *protocol.LiveAmendment, from *peer) b
 	network := r.config.Network
 	hasTrustedSigners := !received.HasReplacedSigner(network) || from.id.Role == node.RoleLedger && !r.reachesCorrectMatchers()
 	if int(received.Sequence) <= len(r.amendments) || (!isRecovery(*received) && hasTrustedSigners && r.hasSameRecoveries(from, received.Sequence)) {
+		return false
+	}
+	if isRecovery(*received) && r.trustsRecoveriesOf(from) {
 		return false
 	}
 	isConfirmedCopy := func(sent protocol.LiveAmendment) bool {
@@ -282,7 +296,7 @@ func (r *Relay) sendMissing(to peer) {
 }
 
 func (r *Relay) sendUpdate(to node.ID, amendments []protocol.LiveAmendment) {
-	r.environment.Send(to, node.Message{Kind: node.KindAmendments, Payload: update{r.confirmedCount, amendments}.encode()})
+	r.environment.Send(to, encodeMessage(update{r.confirmedCount, amendments}, r.updateExtension))
 }
 
 // ListConfirmed returns the amendments that have f + 1 confirmations.

@@ -3,6 +3,7 @@ package governance
 import (
 	"math"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -22,7 +23,43 @@ func (u update) encode() []byte {
 
 func decodeUpdate(data []byte, maxAmendments int) (update, error) {
 	decoder := codec.NewDecoder(data)
-	decoder.Version(updateVersion)
-	decoded := update{decoder.Int(math.MaxInt32), codec.ReadBoundedList(decoder, maxAmendments, protocol.ReadLiveAmendment)}
+	decoded := readUpdate(decoder, maxAmendments)
 	return decoded, decoder.Finish()
+}
+
+func readUpdate(decoder *codec.Decoder, maxAmendments int) update {
+	decoder.Version(updateVersion)
+	return update{decoder.Int(math.MaxInt32), codec.ReadBoundedList(decoder, maxAmendments, protocol.ReadLiveAmendment)}
+}
+
+// updateExtension follows an update from node protocol 4 on, unless it is the zero value. It is not stored.
+type updateExtension struct {
+	// areRecoveriesVouched is set by a ledger node while f + 1 connected matchers have sent it exactly its own recoveries.
+	areRecoveriesVouched bool
+	// historyConfirmation is a matcher's latest, or nil.
+	historyConfirmation *protocol.HistoryConfirmation
+}
+
+func encodeMessage(base update, extension updateExtension) node.Message {
+	payload := base.encode()
+	baseBytes := len(payload)
+	if extension != (updateExtension{}) {
+		payload = codec.AppendBool(payload, extension.areRecoveriesVouched)
+	}
+	if extension.historyConfirmation != nil {
+		payload = extension.historyConfirmation.Append(payload)
+	}
+	return node.Message{Kind: node.KindAmendments, Payload: payload, ExtensionBytes: uint16(len(payload) - baseBytes)}
+}
+
+func decodeMessage(payload []byte) (base update, extension updateExtension, err error) {
+	decoder := codec.NewDecoder(payload)
+	base = readUpdate(decoder, maxMessageAmendments)
+	if decoder.Remaining() > 0 {
+		extension.areRecoveriesVouched = decoder.Bool()
+	}
+	if decoder.Remaining() > 0 {
+		extension.historyConfirmation = new(protocol.ReadHistoryConfirmation(decoder))
+	}
+	return base, extension, decoder.Finish()
 }

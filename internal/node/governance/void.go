@@ -11,7 +11,7 @@ import (
 
 // A disaster recovery takes the sequence number of the first amendment that it has lost. A node that has missed the recovery may
 // hold such void amendments, with valid confirmations. The plan of a recovery that never happened has valid ones too, so f + 1
-// matchers must send a recovery before a node adopts it.
+// matchers must send a recovery before a node adopts it, either to that node or to a ledger node that vouches for it.
 
 const emptyDirectoryAdvice = "move its data directory away and start it with an empty one"
 
@@ -37,21 +37,22 @@ func (r *Relay) sendLaterRecoveries(to node.ID) {
 }
 
 // recordConflict notes that from has sent received, which differs from the held amendment of its sequence number.
-func (r *Relay) recordConflict(from node.ID, received *protocol.LiveAmendment) {
-	if from.Role != node.RoleMatcher || !isRecovery(*received) || len(received.Confirmations) <= r.config.Network.MaxFaulty() || r.voidErr != nil {
+func (r *Relay) recordConflict(from *peer, received *protocol.LiveAmendment) {
+	isVouched := r.trustsRecoveriesOf(from)
+	if from.id.Role != node.RoleMatcher && !isVouched || !isRecovery(*received) || len(received.Confirmations) <= r.config.Network.MaxFaulty() || r.voidErr != nil {
 		return
 	}
 	senderCount := 0
 	for i := range r.peers {
 		sender := &r.peers[i]
-		if sender.id == from && sender.conflictingRecovery == nil {
+		if sender.id == from.id && !isVouched && sender.conflictingRecovery == nil {
 			sender.conflictingRecovery = received
 		}
 		if sender.conflictingRecovery != nil && sender.conflictingRecovery.HasSameContent(received) {
 			senderCount++
 		}
 	}
-	if senderCount <= r.config.Network.MaxFaulty() {
+	if senderCount <= r.config.Network.MaxFaulty() && !isVouched {
 		return
 	}
 	keptCount, advice := int(received.Sequence)-1, "a restart discards them, unless amendment_files lists them"

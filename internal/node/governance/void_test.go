@@ -38,7 +38,7 @@ func newRelayCluster(t *testing.T) *relayCluster {
 func (c *relayCluster) startRelay(id node.ID, files storage.FS) {
 	c.StartNode(id, func(environment *nodetest.Environment) node.Core {
 		environment.OnFail = func(err error) { c.failures[id] = err }
-		c.relays[id] = NewRelay(environment, Config{Network: protocoltest.NewNetwork(protocoltest.NewGenesis()), ID: id, FS: files}, idleCore{})
+		c.relays[id] = NewRelay(environment, Config{Network: protocoltest.NewNetwork(protocoltest.NewGenesis()), ID: id, Key: protocoltest.DeriveKey(id.Role.String(), id.Index), FS: files}, idleCore{})
 		return c.relays[id]
 	})
 	c.RunFor(time.Second)

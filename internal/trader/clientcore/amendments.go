@@ -30,10 +30,12 @@ func (v *chainView) adoptAmendments(amendments [][]byte) error {
 //
 // It amends the network in place, so connections that share it verify each amendment once. After a recovery that has lost
 // amendments it leaves the shared network unchanged, because its other users assume that amendments are only added.
-func (v *chainView) adoptLiveAmendments(encodedAmendments [][]byte, cutCertificate []byte) error {
+func (v *chainView) adoptLiveAmendments(encodedAmendments [][]byte, cutCertificate []byte, historyConfirmations ...[]byte) error {
 	candidate := v.network.Clone()
 	var added []*protocol.LiveAmendment
 	var hasRecovery, hasLostAmendments bool
+	// unprovenSequence is that of the last amendment that needs historyConfirmations, or 0.
+	var unprovenSequence uint32
 	for _, encoded := range encodedAmendments {
 		amendment := &protocol.LiveAmendment{}
 		if err := json.Unmarshal(encoded, amendment); err != nil {
@@ -48,12 +50,20 @@ func (v *chainView) adoptLiveAmendments(encodedAmendments [][]byte, cutCertifica
 		if err != nil {
 			return err
 		}
+		if amendment.NeedsHistoryConfirmations(amended, candidate, v.getRetiredBatch()) {
+			unprovenSequence = amendment.Sequence
+		}
 		candidate, added = amended, append(added, amendment)
 		hasRecovery = hasRecovery || amendment.Change.Kind == protocol.ChangeRecovery
 		hasLostAmendments = hasLostAmendments || isTaken
 	}
 	if hasRecovery {
 		if err := v.verifyResumption(candidate, cutCertificate); err != nil {
+			return err
+		}
+	}
+	if unprovenSequence != 0 {
+		if err := candidate.VerifyHistory(historyConfirmations, unprovenSequence, v.network, v.getRetiredBatch()); err != nil {
 			return err
 		}
 	}
@@ -68,6 +78,9 @@ func (v *chainView) adoptLiveAmendments(encodedAmendments [][]byte, cutCertifica
 	return nil
 }
 
+// getRetiredBatch returns the batch by which a replaced matcher key no longer vouches for a new amendment.
+func (v *chainView) getRetiredBatch() uint64 { return max(v.fileKeyBatch, v.certifiedBatch) }
+
 // cloneWithAmendment verifies amendment. isTaken says that held has another with its sequence number, which only a recovery may replace.
 func (v *chainView) cloneWithAmendment(held *protocol.Network, amendment *protocol.LiveAmendment, isTaken bool) (amended *protocol.Network, err error) {
 	if isTaken {
@@ -80,7 +93,7 @@ func (v *chainView) cloneWithAmendment(held *protocol.Network, amendment *protoc
 		return nil, err
 	}
 	// Keys that were replaced together all verify under the key_batch of the last replacement.
-	if err := amendment.CheckRemainingSigners(amended, held, max(v.fileKeyBatch, v.certifiedBatch)); err != nil {
+	if err := amendment.CheckRemainingSigners(amended, held, v.getRetiredBatch()); err != nil {
 		return nil, fmt.Errorf("live amendment %d: %w; if the network has it, %w", amendment.Sequence, err, errNeedsNewFile)
 	}
 	return amended, nil

@@ -91,6 +91,7 @@ func TestRecoveryFromAGatewayDropsNoAmendmentOfTheNetworkFile(t *testing.T) {
 }
 
 // Under trader reveals, a cut of the network that abandoned the plan does not differ from one of a recovered network.
+// Before rules 4 its nodes may be of release 0.4.0, which sends no history confirmations.
 func TestAbandonedPlanIsRefusedAfterItsResumeBatch(t *testing.T) {
 	h := dialWithFile(t, testNetwork, 0)
 	h.deliverHello(cloneAmended(testNetwork, 451, protocol.Recovery{LastBatch: 20}.Change()), h.newCertifiedProgress(600))
@@ -119,4 +120,65 @@ func TestClientStopsOnceTwoGatewaysNeedANewerNetworkFile(t *testing.T) {
 		h.deliverHello(recovered, h.newCertifiedProgress(460))
 		require.NoError(t, h.core.Err(), "an accepted hello resets the count")
 	}
+}
+
+// confirmHistory returns the confirmations of network by matchers, with their original keys or, if keyBatch is not 0, their replacements.
+func confirmHistory(t *testing.T, network *protocol.Network, keyBatch uint64, matchers ...int) (encoded [][]byte) {
+	for _, matcher := range matchers {
+		key := protocoltest.DeriveKey("matcher", matcher)
+		if keyBatch != 0 {
+			key = protocoltest.DeriveKey("replacement", matcher)
+		}
+		confirmation, err := network.ConfirmHistory(key, keyBatch)
+		require.NoError(t, err)
+		encoded = append(encoded, confirmation.Append(nil))
+	}
+	return encoded
+}
+
+func TestRecoveryNeedsHistoryConfirmationsFromRules4(t *testing.T) {
+	running := cloneAmended(testNetwork, 1, protocol.SetParameters("rules_version", "4"))
+	planned := cloneAmended(running, 451, protocol.Recovery{LastBatch: 20}.Change())
+	replanned := cloneAmended(running, 461, protocol.Recovery{LastBatch: 20}.Change())
+	adoptPlan := func(confirmations [][]byte) int {
+		h := dialWithFile(t, testNetwork, 0)
+		_ = h.core.adoptLiveAmendments(planned.EncodeLiveAmendments(), h.newCertifiedProgress(600).CutCertificate, confirmations...) // The count shows a refusal.
+		return len(h.core.Network().ListRecoveries())
+	}
+	require.Zero(t, adoptPlan(nil))
+	require.Zero(t, adoptPlan(confirmHistory(t, running, 0, 0, 1, 2)), "the network runs without a recovery")
+	require.Zero(t, adoptPlan(confirmHistory(t, replanned, 0, 0, 1, 2)), "the network runs with another plan")
+	require.Zero(t, adoptPlan(confirmHistory(t, planned, 0, 0, 1, 1)), "two matchers")
+	require.Equal(t, 1, adoptPlan(append(confirmHistory(t, replanned, 0, 3), confirmHistory(t, planned, 0, 0, 1, 2)...)))
+}
+
+// signUnsubmittedAmendment returns a network in which two keys are replaced, and its clone with an amendment that those keys
+// and a faulty matcher confirm, and that two correct operators have signed.
+func signUnsubmittedAmendment(t *testing.T, rulesVersion string) (running, forged *protocol.Network) {
+	running = cloneAmended(replaceKeysTogether(2), 300, protocol.SetParameters("rules_version", rulesVersion))
+	moved := running.Gateways[0]
+	moved.ClientAddress = "moved.example:7000"
+	protocoltest.Amend(running, 400, running.ProposeMemberChange(node.Gateway(0), moved))
+	amendments := cloneAmended(running, 1_000_000, protocol.SetParameters("batch_interval_ms", "50")).LiveAmendments()
+	unsubmitted := amendments[len(amendments)-1]
+	unsubmitted.Confirmations, forged = unsubmitted.Confirmations[:3], running.Clone()
+	require.NoError(t, forged.Adopt(&unsubmitted))
+	return running, forged
+}
+
+func TestAmendmentThatReplacedKeysConfirmNeedsHistoryConfirmations(t *testing.T) {
+	running, forged := signUnsubmittedAmendment(t, "4")
+	adoptAmendment := func(confirmations [][]byte) error {
+		return dialWithFile(t, running, 0).core.adoptLiveAmendments(forged.EncodeLiveAmendments(), nil, confirmations...)
+	}
+	require.ErrorContains(t, adoptAmendment(nil), "0 matchers with current keys")
+	require.ErrorContains(t, adoptAmendment(confirmHistory(t, forged, 0, 0, 1, 2)), "1 matchers with current keys")
+	require.NoError(t, adoptAmendment(append(confirmHistory(t, forged, 500, 0, 1), confirmHistory(t, forged, 0, 2)...)))
+}
+
+// Nodes of release 0.4.0 send the same bytes for such an amendment that they have finalized.
+func TestAmendmentThatReplacedKeysConfirmIsRefusedBeforeRules4(t *testing.T) {
+	running, forged := signUnsubmittedAmendment(t, "3")
+	err := dialWithFile(t, running, 0).core.adoptLiveAmendments(forged.EncodeLiveAmendments(), nil)
+	knownissue.ExpectFailure(t, 314, func(t testing.TB) { require.Error(t, err) })
 }

@@ -68,7 +68,7 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	case *kiwarav1.ServerMessage_SubkeyResponses:
 		return c.handleSubkeyResponses(body.SubkeyResponses)
 	case *kiwarav1.ServerMessage_LiveAmendments:
-		return c.adoptLiveAmendments(body.LiveAmendments.GetAmendments(), nil)
+		return c.adoptLiveAmendments(body.LiveAmendments.GetAmendments(), nil, body.LiveAmendments.GetHistoryConfirmations()...)
 	case *kiwarav1.ServerMessage_Progress:
 		return c.view.observeProgress(body.Progress, source == c.failover.primary, false, c.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
@@ -77,8 +77,8 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	return nil
 }
 
-func (c *Core) adoptLiveAmendments(amendments [][]byte, cutCertificate []byte) error {
-	err := c.view.adoptLiveAmendments(amendments, cutCertificate)
+func (c *Core) adoptLiveAmendments(amendments [][]byte, cutCertificate []byte, historyConfirmations ...[]byte) error {
+	err := c.view.adoptLiveAmendments(amendments, cutCertificate, historyConfirmations...)
 	if errors.Is(err, errLostGateway) {
 		c.Stop(err)
 	}
@@ -109,7 +109,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if err := c.view.adoptAmendments(hello.Amendments); err != nil {
 		return err
 	}
-	if err := c.adoptLiveAmendments(hello.LiveAmendments, hello.Progress.GetCutCertificate()); err != nil {
+	if err := c.adoptLiveAmendments(hello.LiveAmendments, hello.Progress.GetCutCertificate(), hello.HistoryConfirmations...); err != nil {
 		c.stopIfFileIsOutdated(source.gateway, err)
 		return err
 	}

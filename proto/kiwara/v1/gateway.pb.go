@@ -1158,8 +1158,10 @@ type Hello struct {
 	Amendments [][]byte `protobuf:"bytes,5,rep,name=amendments,proto3" json:"amendments,omitempty"`
 	// As in LiveAmendments.
 	LiveAmendments [][]byte `protobuf:"bytes,15,rep,name=live_amendments,json=liveAmendments,proto3" json:"live_amendments,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in LiveAmendments.
+	HistoryConfirmations [][]byte `protobuf:"bytes,16,rep,name=history_confirmations,json=historyConfirmations,proto3" json:"history_confirmations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1234,14 +1236,23 @@ func (x *Hello) GetLiveAmendments() [][]byte {
 	return nil
 }
 
+func (x *Hello) GetHistoryConfirmations() [][]byte {
+	if x != nil {
+		return x.HistoryConfirmations
+	}
+	return nil
+}
+
 // Sent with request_id 0 whenever the network has adopted a change of its parameters,
 // rules version or reveal mode.
 type LiveAmendments struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every such change, oldest first, as JSON. A client verifies those that it does not have.
-	Amendments    [][]byte `protobuf:"bytes,1,rep,name=amendments,proto3" json:"amendments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Amendments [][]byte `protobuf:"bytes,1,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	// The latest history confirmation of each matcher, in canonical form and unverified.
+	HistoryConfirmations [][]byte `protobuf:"bytes,2,rep,name=history_confirmations,json=historyConfirmations,proto3" json:"history_confirmations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LiveAmendments) Reset() {
@@ -1277,6 +1288,13 @@ func (*LiveAmendments) Descriptor() ([]byte, []int) {
 func (x *LiveAmendments) GetAmendments() [][]byte {
 	if x != nil {
 		return x.Amendments
+	}
+	return nil
+}
+
+func (x *LiveAmendments) GetHistoryConfirmations() [][]byte {
+	if x != nil {
+		return x.HistoryConfirmations
 	}
 	return nil
 }
@@ -2226,7 +2244,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.kiwara.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xd8\x01\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x8d\x02\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x18\n" +
@@ -2236,11 +2254,13 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x05 \x03(\fR\n" +
 	"amendments\x12'\n" +
-	"\x0flive_amendments\x18\x0f \x03(\fR\x0eliveAmendments\"0\n" +
+	"\x0flive_amendments\x18\x0f \x03(\fR\x0eliveAmendments\x123\n" +
+	"\x15history_confirmations\x18\x10 \x03(\fR\x14historyConfirmations\"e\n" +
 	"\x0eLiveAmendments\x12\x1e\n" +
 	"\n" +
 	"amendments\x18\x01 \x03(\fR\n" +
-	"amendments\"G\n" +
+	"amendments\x123\n" +
+	"\x15history_confirmations\x18\x02 \x03(\fR\x14historyConfirmations\"G\n" +
 	"\fAuthenticate\x127\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x15.kiwara.v1.CredentialR\vcredentials\"T\n" +
 	"\n" +

@@ -1136,6 +1136,17 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HistoryConfirmations) > 0 {
+		for iNdEx := len(m.HistoryConfirmations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HistoryConfirmations[iNdEx])
+			copy(dAtA[i:], m.HistoryConfirmations[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HistoryConfirmations[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.LiveAmendments) > 0 {
 		for iNdEx := len(m.LiveAmendments) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LiveAmendments[iNdEx])
@@ -1215,6 +1226,15 @@ func (m *LiveAmendments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HistoryConfirmations) > 0 {
+		for iNdEx := len(m.HistoryConfirmations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HistoryConfirmations[iNdEx])
+			copy(dAtA[i:], m.HistoryConfirmations[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HistoryConfirmations[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
 	}
 	if len(m.Amendments) > 0 {
 		for iNdEx := len(m.Amendments) - 1; iNdEx >= 0; iNdEx-- {
@@ -2708,6 +2728,12 @@ func (m *Hello) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.HistoryConfirmations) > 0 {
+		for _, b := range m.HistoryConfirmations {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2720,6 +2746,12 @@ func (m *LiveAmendments) SizeVT() (n int) {
 	_ = l
 	if len(m.Amendments) > 0 {
 		for _, b := range m.Amendments {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.HistoryConfirmations) > 0 {
+		for _, b := range m.HistoryConfirmations {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5462,6 +5494,38 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			m.LiveAmendments = append(m.LiveAmendments, make([]byte, postIndex-iNdEx))
 			copy(m.LiveAmendments[len(m.LiveAmendments)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryConfirmations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryConfirmations = append(m.HistoryConfirmations, make([]byte, postIndex-iNdEx))
+			copy(m.HistoryConfirmations[len(m.HistoryConfirmations)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5544,6 +5608,38 @@ func (m *LiveAmendments) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Amendments = append(m.Amendments, make([]byte, postIndex-iNdEx))
 			copy(m.Amendments[len(m.Amendments)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryConfirmations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryConfirmations = append(m.HistoryConfirmations, make([]byte, postIndex-iNdEx))
+			copy(m.HistoryConfirmations[len(m.HistoryConfirmations)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

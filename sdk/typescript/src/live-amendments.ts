@@ -2,6 +2,7 @@ import { readCutCertificate, verifyCutCertificate } from "./acknowledgment.js";
 import type { LiveAmendment } from "./amendment.js";
 import { Reader } from "./bytes.js";
 import type { ChainView } from "./chain-view.js";
+import { verifyHistory } from "./history-confirmation.js";
 import type { Network } from "./network.js";
 
 /** Each recovery adds this to the escrow epoch. */
@@ -12,19 +13,43 @@ export async function applyLiveAmendments(
   { network, certifiedBatch }: Pick<ChainView, "network" | "certifiedBatch">,
   encodedAmendments: Uint8Array[],
   cutCertificate?: Uint8Array,
+  historyConfirmations: Uint8Array[] = [],
 ): Promise<void> {
   const amendments = encodedAmendments.map((encoded): LiveAmendment => JSON.parse(new TextDecoder().decode(encoded)));
-  const applyTo = async (target: Network) => {
-    for (const amendment of amendments) {
-      await target.applyLiveAmendment(amendment, certifiedBatch);
-    }
-  };
-  if (amendments.some((amendment) => amendment.change.kind === "recovery" && !network.hasAmendment(amendment))) {
-    const recovered = network.clone();
-    await applyTo(recovered);
-    await verifyResumption(recovered, cutCertificate);
+  if (amendments.every((amendment) => network.hasAmendment(amendment))) {
+    return;
   }
-  await applyTo(network);
+  const candidate = network.clone();
+  let hasRecovery = false;
+  /** The sequence number of the last amendment that needs `historyConfirmations`, or 0. */
+  let unprovenSequence = 0;
+  for (const amendment of amendments) {
+    if (!candidate.hasAmendment(amendment)) {
+      await candidate.applyLiveAmendment(amendment, certifiedBatch);
+      hasRecovery ||= amendment.change.kind === "recovery";
+      unprovenSequence = needsHistoryConfirmations(candidate, amendment) ? amendment.sequence : unprovenSequence;
+    }
+  }
+  if (hasRecovery) {
+    await verifyResumption(candidate, cutCertificate);
+  }
+  if (unprovenSequence) {
+    await verifyHistory(candidate, network, historyConfirmations, unprovenSequence);
+  }
+  for (const amendment of amendments) {
+    await network.applyLiveAmendment(amendment, certifiedBatch);
+  }
+}
+
+/**
+ * An amendment's own confirmations prove nothing if they precede a recovery, or if their keys are retired. Before rules 4,
+ * the nodes may be of a release that sends no history confirmations. `amended` ends with the amendment.
+ */
+function needsHistoryConfirmations(amended: Network, { change, key_batch, confirmations }: LiveAmendment): boolean {
+  const hasProof =
+    change.kind !== "recovery" &&
+    amended.countRemainingSigners(confirmations ?? [], key_batch, amended) > amended.maxFaulty;
+  return !hasProof && (amended.getParameters(Infinity).rules_version ?? 1) >= 4;
 }
 
 /**

@@ -129,9 +129,19 @@ export class Network {
     return this.file.matchers.length - Math.floor((this.file.matchers.length - 1) / 3);
   }
 
+  /** The number f of matchers that may be faulty: 2 of 7. */
+  get maxFaulty(): number {
+    return this.file.matchers.length - this.quorum;
+  }
+
+  /** The known live amendments, oldest first. */
+  get liveAmendments(): LiveAmendment[] {
+    return this.#periods.map(({ amendment }) => amendment);
+  }
+
   /** Returns an equal network that applies amendments independently. */
   clone(): Network {
-    const clone = new Network({ ...this.#file, live_amendments: this.#periods.map(({ amendment }) => amendment) });
+    const clone = new Network({ ...this.#file, live_amendments: this.liveAmendments });
     [clone.#fileAmendmentCount, clone.#retiredBatch] = [this.#fileAmendmentCount, this.#retiredBatch];
     return clone;
   }
@@ -300,16 +310,21 @@ export class Network {
    * key_batch of the last replacement. `signing` is the network under which the signatures are valid.
    */
   #checkRemainingSigners({ sequence, key_batch, signatures }: LiveAmendment, signing: Network): void {
-    const getEpoch = (network: Network, signer: number, batch: number) => network.#getMatcher(signer, batch).epoch ?? 0;
-    const remainingCount = signatures.filter(
-      ({ signer }) => getEpoch(signing, signer, key_batch) >= getEpoch(this, signer, this.#retiredBatch),
-    ).length;
-    const minCount = this.file.matchers.length - this.quorum + 1;
+    const remainingCount = this.countRemainingSigners(signatures, key_batch, signing);
+    const minCount = this.maxFaulty + 1;
     if (remainingCount < minCount) {
       throw new OutdatedFileError(
         `live amendment ${sequence}: too few of its signers' keys remain: ${remainingCount} are not replaced by batch ${this.#retiredBatch}, expected at least ${minCount}; if the network has it, ${NEW_FILE_ADVICE}`,
       );
     }
+  }
+
+  /** Counts the `signatures` whose keys, as of `keyBatch` in `signing`, this network has not retired. */
+  countRemainingSigners(signatures: MatcherSignature[], keyBatch: number, signing: Network): number {
+    const getEpoch = (network: Network, signer: number, batch: number) => network.#getMatcher(signer, batch).epoch ?? 0;
+    return signatures.filter(
+      ({ signer }) => getEpoch(signing, signer, keyBatch) >= getEpoch(this, signer, this.#retiredBatch),
+    ).length;
   }
 
   /** Reports whether the network has a live amendment that differs from `amendment` at most in its signatures. */

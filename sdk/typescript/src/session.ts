@@ -176,7 +176,7 @@ export class Session implements FailoverHandler {
     } else if (requestId !== 0n || ["acknowledgments", "refusal", "subkeyResponses"].includes(body.case ?? "")) {
       await this.channels.get(requestId)?.handleMessage(body, link);
     } else if (body.case === "liveAmendments") {
-      await applyLiveAmendments(this.view, body.value.amendments);
+      await applyLiveAmendments(this.view, body.value.amendments, undefined, body.value.historyConfirmations);
     } else if (body.case === "progress") {
       await this.view.observeProgress(body.value, link === this.primary, false);
     } else if (body.case === "authenticated" && body.value.failures[0]) {
@@ -233,7 +233,12 @@ export class Session implements FailoverHandler {
       }
     }
     try {
-      await applyLiveAmendments(this.view, hello.liveAmendments, hello.progress?.cutCertificate);
+      await applyLiveAmendments(
+        this.view,
+        hello.liveAmendments,
+        hello.progress?.cutCertificate,
+        hello.historyConfirmations,
+      );
     } catch (error) {
       this.#stopIfFileIsOutdated(link, error);
       throw error;

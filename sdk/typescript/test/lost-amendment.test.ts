@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encodeLiveAmendment, type LiveAmendment } from "../src/amendment.js";
+import { Writer } from "../src/bytes.js";
 import { ChainView } from "../src/chain-view.js";
+import { computeHistoryDigest } from "../src/history-confirmation.js";
 import { Client } from "../src/index.js";
 import { applyLiveAmendments } from "../src/live-amendments.js";
 import { Network } from "../src/network.js";
@@ -101,7 +103,52 @@ test("an abandoned plan is refused", async () => {
   assert.deepEqual(recoveryCounts, [0, 0, 0, 1]);
 });
 
-test("known bug 700: under trader reveals, an abandoned plan is adopted after its resume batch", async () => {
+test("known bug 700: before rules 4 and under trader reveals, an abandoned plan is adopted after its resume batch", async () => {
   const recoveryCount = await offerPlan(600);
   assert.throws(() => assert.equal(recoveryCount, 0));
+});
+
+const RULES_4 = { kind: "parameters", arguments: { rules_version: "4" } };
+const encodeAll = (amendments: LiveAmendment[]) =>
+  amendments.map((amendment) => Buffer.from(JSON.stringify(amendment)));
+
+/** Returns the confirmations of `amendments` by the original keys of `signers`. */
+function confirmHistory(amendments: LiveAmendment[], ...signers: number[]): Uint8Array[] {
+  const network = createFixtureNetwork();
+  const signatures = signQuorum(network, computeHistoryDigest(network, amendments));
+  return signers.map((signer) =>
+    new Writer()
+      .writeUint("count", amendments.length, 4)
+      .writeUint("key_batch", 0, 8)
+      .writeUint("signer", signer, 1)
+      .writeHex("signature", signatures[signer]?.signature ?? "", 64)
+      .toBytes(),
+  );
+}
+
+test("from rules 4, a recovery needs history confirmations", async () => {
+  const running = [signAmendment(1, 1, RULES_4)];
+  const planned = [...running, signAmendment(2, 451, RECOVERY)];
+  const replanned = [...running, signAmendment(2, 461, RECOVERY)];
+  const adoptPlan = async (confirmations: Uint8Array[]) => {
+    const view = new ChainView(createFixtureNetwork());
+    await applyLiveAmendments(view, encodeAll(planned), certifyCut(view.network, 600), confirmations).catch(() => {});
+    return view.network.recoveries.length;
+  };
+  assert.equal(await adoptPlan([]), 0);
+  assert.equal(await adoptPlan(confirmHistory(running, 0, 1, 2)), 0);
+  assert.equal(await adoptPlan(confirmHistory(replanned, 0, 1, 2)), 0);
+  assert.equal(await adoptPlan(confirmHistory(planned, 0, 1, 1)), 0);
+  assert.equal(await adoptPlan([...confirmHistory(replanned, 3), ...confirmHistory(planned, 0, 1, 2)]), 1);
+});
+
+test("from rules 4, an amendment that replaced keys confirm needs history confirmations", async () => {
+  const running = [...replaceKeysTogether(2), signAmendment(3, 300, RULES_4)];
+  const unsubmitted = signAmendment(4, 9000, { kind: "escrow-epoch" });
+  const forged = [...running, { ...unsubmitted, confirmations: unsubmitted.confirmations?.slice(0, 3) }];
+  const adoptAmendment = (confirmations: Uint8Array[]) =>
+    applyLiveAmendments(new ChainView(loadNetwork(running)), encodeAll(forged), undefined, confirmations);
+  await assert.rejects(adoptAmendment([]), /^Error: 0 matchers with current keys/);
+  await assert.rejects(adoptAmendment(confirmHistory(forged, 0, 1, 2)), /^Error: 1 matchers with current keys/);
+  await adoptAmendment(confirmHistory(forged, 2, 3, 4));
 });
