@@ -130,7 +130,7 @@ func (o *Orderer) hasOverlappingHandovers() bool {
 // so it is also false until this matcher can vote in that one's place.
 func (o *Orderer) MayReport() bool {
 	status := o.Status()
-	return !status.Recovering && !(status.Abstaining && o.hasOverlappingHandovers())
+	return !status.Recovering && (!status.Abstaining || !o.hasOverlappingHandovers())
 }
 
 // Finalized returns the state after the last finalized block.
