@@ -44,7 +44,8 @@ func TestMessageThatPrecedesThePeersAmendmentsWaitsForThem(t *testing.T) {
 			c.SendMessage(step.sender, receiver, node.Message{Kind: node.KindCapacity})
 			c.RunFor(5 * time.Second)
 			require.Empty(t, core.amendmentCounts)
-			c.RunFor(10 * time.Second)
+			// Each further maxMessageAmendments take another delayed update.
+			c.RunFor(time.Duration(1+keptCount/maxMessageAmendments) * 10 * time.Second)
 			require.Len(t, core.amendmentCounts, step.expectedCount)
 
 			c.StopNode(step.sender)
@@ -86,4 +87,34 @@ func TestGateOpensForAnUpdateWithAnExtension(t *testing.T) {
 	c.SendMessage(node.Matcher(0), receiver, node.Message{Kind: node.KindCapacity})
 	c.RunFor(time.Second)
 	require.Len(t, core.amendmentCounts, 1)
+}
+
+// Release 0.4.0 sends a new peer its first amendments, and later ones only while the peer reports a lower count.
+func TestGateWaitsForTheLaterAmendmentsOfAPeerOfRelease040(t *testing.T) {
+	for _, laterCount := range []int{0, 1, 2} {
+		c, running, receiver := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis()), node.Gateway(0)
+		appendAmendments(running, 2*maxMessageAmendments+1)
+		abandoned := cloneWithRecovery(running)
+		appendAmendments(running, laterCount)
+		core := startRecordingGate(c.Cluster, receiver, running.Clone())
+		for expectedCount, network := range []*protocol.Network{abandoned, running} {
+			sender, hasAnswered := node.Ledger(expectedCount), false
+			c.Intercept = func(packet *nodetest.Packet) bool {
+				if packet.Kind != node.KindAmendments || packet.From != sender || hasAnswered {
+					return true
+				}
+				sent, _, err := decodeMessage(packet.Payload)
+				require.NoError(t, err)
+				if hasAnswered = len(sent.amendments) == 0; len(sent.amendments) == 1 {
+					*packet = nodetest.Packet{From: sender, To: packet.To, Message: node.Message{Kind: node.KindCapacity}, Delay: packet.Delay}
+				}
+				return true
+			}
+			c.startRelays(network, sender)
+			c.SendMessage(sender, receiver, node.Message{Kind: node.KindCapacity})
+			c.RunFor(time.Second)
+			require.Len(t, core.amendmentCounts, expectedCount)
+			c.StopNode(sender)
+		}
+	}
 }

@@ -76,6 +76,10 @@ type peer struct {
 	isDiverged bool
 	// areRecoveriesVouched is that of its last update.
 	areRecoveriesVouched bool
+	// receivedCount is the length of the prefix of its amendments that it has sent on this connection.
+	receivedCount int
+	// isResending makes this node report at most receivedCount, so that the peer sends the rest.
+	isResending bool
 }
 
 // NewRelay wraps core.
@@ -164,6 +168,9 @@ func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
 	r.recordHistoryConfirmation(from, extension.historyConfirmation)
 	if len(received.amendments) > 0 {
 		sender.amendments = received.amendments
+		if first := int(received.amendments[0].Sequence); first > 0 && first <= sender.receivedCount+1 {
+			sender.receivedCount = max(sender.receivedCount, first-1+len(received.amendments))
+		}
 		r.recordRecoveries(sender)
 		err = r.addAmendments(received.amendments, sender)
 		r.updateDivergence(sender)
@@ -296,7 +303,11 @@ func (r *Relay) sendMissing(to peer) {
 }
 
 func (r *Relay) sendUpdate(to node.ID, amendments []protocol.LiveAmendment) {
-	r.environment.Send(to, encodeMessage(update{r.confirmedCount, amendments}, r.updateExtension))
+	reportedCount := r.confirmedCount
+	if receiver := r.findPeer(to); receiver != nil && receiver.isResending {
+		reportedCount = min(reportedCount, receiver.receivedCount)
+	}
+	r.environment.Send(to, encodeMessage(update{reportedCount, amendments}, r.updateExtension))
 }
 
 // ListConfirmed returns the amendments that have f + 1 confirmations.
