@@ -31,3 +31,13 @@ After a stop of every node, one lost disk together with one dead replica of the 
 Matchers and gateways of 0.4.0 still settle on any two hosts.
 
 **Tests.** `TestSurveyWaitsForAWitnessOfEverySettledBatch`, `TestNodeThatWasRebuiltFromALaggingSiblingIsNoWitness` and `TestMajorityOfOnePlacementSettlesUntilTheNextHasTakenOver`.
+
+## The rebuilt node's restart
+
+A node took any non-empty log for its own, so a restart turned a copy of a lagging sibling into a witness. The [model test](witness-model.md) reproduced it.
+
+**Fix.** A start with empty logs writes `witness/unconfirmed`, which stays until the logs hold a confirmed batch or a recovery plan is installed. The planner had the same fault, and now draws no conclusion from the end of such a log.
+
+**Cost.** With a lost disk and a dead replica, a second restart no longer ends the matchers' wait. It had done so only through this bug.
+
+**Tests.** `TestRestartDoesNotMakeARebuiltNodeAWitness` and `TestUnconfirmedLogDoesNotRuleOutALaterBatch`.

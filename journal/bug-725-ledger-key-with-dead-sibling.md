@@ -11,4 +11,4 @@ Surveying matchers have since stopped confirming a ledger node, and the reproduc
 now accepts a new key without the matchers' certificates. A revocation still needs them. `TestLedgerNodeAcceptsANewKeyDuringTheMatchersSurvey` shows it.
 
 **Two leads from the same test.** A replaced process also exits after 2 s of a partition, which it cannot tell from a finished handover; its message now says to keep the data.
-By reading, a replaced matcher can exit while the batch before its effective one is unsettled, and a restart with two others down would then wait for one of the three. That was not reproduced or changed.
+By reading, a replaced matcher can exit while the batch before its effective one is unsettled, and a restart with two others down would then wait for one of the three. It now runs until that batch has settled (`TestReplacedMatcherRunsUntilItsLastBatchHasSettled`). The halt was not reproduced on processes.

@@ -23,3 +23,19 @@ If they are cut off from the new hosts, so that they write no fence, and another
 
 **Tests.** `TestSurveyAwaitsRevokedHostsThatStillSettle` and `TestRebuiltOldHostDoesNotHideWhatAnUnfinishedMoveSettled`.
 `TestRevocationOfDeadOldHostsCompletesATakeover` and `TestRebuiltNodeDisregardsRevokedHostsAfterTheTakeover` show that a revocation still ends the waits.
+
+## The two limits
+
+**Readiness** by siblings now uses the witnesses' rule: a silent host counts, revoked or not, until its placement was taken over (`TestNodeIsNotReadyWhileSilentRevokedHostsMaySettle`).
+
+**Hosts that are cut off.** A matcher that has seen a takeover tells each unfenced old host, which fences on the word of f + 1. The notice extends a message that 0.4.0 knows, and costs an unfenced host one per matcher and five batch intervals.
+`TestRevokedHostsThatAreCutOffFenceOnTheMatchersNotices` shows it.
+
+### Attempt that failed
+
+A joining host first waited until every shard could settle without the revoked hosts. But ledger nodes without a common shard have no link, so that wait might never end.
+
+### Still open
+
+Until the notices arrive, the revoked hosts can settle a batch for a gateway that has not heard of the takeover. A joining host cannot wait for their fences, because it cannot tell them from dead hosts, whose revocation must end the wait.
+Gateways would have to learn from the matchers which placement counts for each batch, which was not attempted. `TestRevokedHostsSettleNothingBeforeTheNoticesArrive` drops the notices, and is expected to fail.

@@ -131,7 +131,11 @@ func runNode(ctx context.Context, role node.Role, configPath string, logOutput i
 func (d *daemon) openStorage() error {
 	_, _, err := datadir.Find(d.configuration.DataDirectory, d.network.ID)
 	d.isFirstStart = errors.Is(err, datadir.ErrEmpty) || errors.Is(err, fs.ErrNotExist)
-	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id, d.genesis.GetMember(d.id).Key)
+	initialKey := d.genesis.GetMember(d.id).Key
+	if d.id.Role == node.RoleLedger {
+		initialKey = d.member.Key // Its initial files speak only of that key.
+	}
+	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id, initialKey)
 	if err != nil {
 		return err
 	}

@@ -202,7 +202,7 @@ func (m *membership) isKeyReplaced(batch uint64) bool {
 }
 
 // checkOwnKey fails if this node's key was replaced, unless the others still use this process:
-// a matcher for its votes until its handover, and a ledger node for its history.
+// a matcher for its votes until its handover and for its unsettled batches, and a ledger node for its history.
 func (m *membership) checkOwnKey(status node.Status) error {
 	details, _ := status.Details.(matcher.Details)
 	batch := max(status.Batch, details.CutBatch)
@@ -213,6 +213,10 @@ func (m *membership) checkOwnKey(status node.Status) error {
 		return nil
 	}
 	isNeeded := m.id.Role == node.RoleLedger || !m.isKeyReplaced(m.network.GetVoterBatch(m.id.Index, batch, protocol.KeyHandoverBatches))
+	if m.id.Role == node.RoleMatcher && details.Watermark > 0 {
+		// After a restart, an unsettled batch needs a quorum of its own keys again.
+		isNeeded = isNeeded || !m.isKeyReplaced(details.Watermark+1)
+	}
 	if isNeeded && (m.hasSibling() || m.getTime()-m.siblingLostAt < siblingTimeout) {
 		return nil
 	}

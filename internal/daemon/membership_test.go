@@ -130,6 +130,17 @@ func TestReplacedMatcherRunsUntilAQuorumHasCertifiedBatchesWithoutIt(t *testing.
 	require.Error(t, m.observeBatch(testEffectiveBatch, matcher.Details{}), "peers of release 0.4.0 close its links at the effective batch")
 }
 
+func TestReplacedMatcherRunsUntilItsLastBatchHasSettled(t *testing.T) {
+	id := node.Matcher(6)
+	network, previous, _ := replaceKey(id)
+	m := startMembership(network, id, previous.Key)
+	m.HandleConnection(node.Matcher(0), true)
+	details := matcher.Details{CutBatch: testEffectiveBatch + protocol.KeyHandoverBatches, Watermark: testEffectiveBatch - 2}
+	require.NoError(t, m.observeBatch(details.CutBatch, details))
+	details.Watermark++
+	require.Error(t, m.observeBatch(details.CutBatch, details))
+}
+
 func TestRevokedNodesServeUntilTheEffectiveBatchSettlesWithoutThem(t *testing.T) {
 	network, shards := replaceLedgers()
 	m := startMembership(network, node.Gateway(0), network.Gateways[0].Key)

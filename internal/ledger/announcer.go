@@ -22,6 +22,10 @@ type announcer struct {
 	getProgress func() ledgerrpc.Progress
 	logEnd      *logEndGuard
 
+	// keyEndBatch caches getKeyEndBatch for the first amendmentCount live amendments.
+	keyEndBatch    uint64
+	amendmentCount int
+
 	incarnation uint64
 	announcedAt time.Duration
 	// committed is the progress at the last announceCommit.
@@ -70,6 +74,8 @@ func (a *announcer) sendProgress(peer node.ID) {
 		return
 	}
 	progress := a.getProgress()
+	// The successor can be a witness without hearing this process only if that helps to settle no later batch.
+	progress.DurableBatch = min(progress.DurableBatch, a.getKeyEndBatch())
 	progress.Incarnation, progress.CertifiedBatch, progress.Subscribed = a.incarnation, a.peers.CertifiedBatch(), peer == a.peers.PushMatcher()
 	a.environment.Send(peer, progress.Message())
 }

@@ -82,11 +82,15 @@ func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry) (err error) {
 }
 
 func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
-	if from.Role == node.RoleMatcher && !n.isWitness {
+	if from.Role == node.RoleMatcher && fetch.Notice != nil {
+		n.replicas.handleTakeoverNotice(from.Index, fetch.Notice)
+		return nil
+	}
+	if from.Role == node.RoleMatcher && !n.isWitnessInForce() {
 		return nil // The matcher repeats its request at each announcement.
 	}
-	if len(fetch.Shards) == 0 && n.logEnd.isEndUnknown {
-		return nil
+	if len(fetch.Shards) == 0 && (n.logEnd.isEndUnknown || n.isKeyPending()) {
+		return nil // A rebuilt sibling would take the answer for all that this node has helped to settle.
 	}
 	groups := n.replicas.listStoringGroups(fetch.Shards)
 	if len(fetch.Shards) == 0 && len(n.replicas.groups) > 0 {

@@ -3,10 +3,12 @@ package ledger
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -18,84 +20,147 @@ const (
 	fenceFormatVersion = 1
 )
 
-// fenceStore keeps ledgerrpc.Progress.Fences across restarts.
+// fenceRecord holds placement indexes by shard. Its slices are replaced and never modified.
+type fenceRecord struct {
+	// indexes is ledgerrpc.Progress.Fences.
+	indexes []int
+	// takenOverIndexes holds the takeovers that siblings have reported, and whose batches this node holds.
+	// They outlast the added host's disk or key.
+	takenOverIndexes []int
+}
+
+// fenceStore keeps a fenceRecord across restarts.
 type fenceStore struct {
 	environment node.Environment
+	network     *protocol.Network
 	root        storage.FS
-	// indexes is the durable content. It is replaced and never modified.
-	indexes   []int
+	// fenceRecord is the durable content.
+	fenceRecord
 	isWriting bool
 }
 
-// loadFile treats an unreadable file like a lost disk: the node fences again once it has heard the new hosts.
+// loadFile treats an unreadable file like a lost disk: the node fences again once it has heard the new hosts or the matchers.
 func (s *fenceStore) loadFile() {
-	indexes, err := s.readFile()
+	record, err := s.readFile()
 	if err == nil {
-		s.indexes = indexes
+		s.fenceRecord = record
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		s.environment.Logger().Warn("cannot read the fences", "directory", fenceDirectoryName, "error", err)
 	}
 }
 
-func (s *fenceStore) readFile() ([]int, error) {
+func (s *fenceStore) readFile() (fenceRecord, error) {
 	directory, err := s.root.OpenSub(fenceDirectoryName)
 	if err != nil {
-		return nil, err
+		return fenceRecord{}, err
 	}
 	content, err := storage.ReadFile(directory, fenceFileName)
 	if err != nil {
-		return nil, err
+		return fenceRecord{}, err
 	}
 	decoder := codec.NewDecoder(content)
 	decoder.Version(fenceFormatVersion)
-	indexes := ledgerrpc.ReadPlacementIndexes(decoder)
-	return indexes, decoder.Finish()
+	record := fenceRecord{ledgerrpc.ReadPlacementIndexes(decoder), ledgerrpc.ReadPlacementIndexes(decoder)}
+	if recoveryCount, recoveries := decoder.Int(math.MaxInt32), s.network.ListRecoveries(); recoveryCount < len(recoveries) {
+		record.discardVoidIndexes(s.network, recoveries[recoveryCount])
+	}
+	return record, decoder.Finish()
 }
 
-// storeIndexes adopts indexes once they are durable. The caller repeats it until then.
-func (s *fenceStore) storeIndexes(indexes []int) {
+// discardVoidIndexes lowers the indexes of moves that recovery has lost, because later moves get the same ones.
+func (r fenceRecord) discardVoidIndexes(network *protocol.Network, recovery protocol.Recovery) {
+	placements := network.ListPlacements()
+	lastIndex := len(placements) - 1
+	for lastIndex > 0 && placements[lastIndex].FirstBatch >= recovery.ResumeBatch {
+		lastIndex--
+	}
+	for _, indexes := range [][]int{r.indexes, r.takenOverIndexes} {
+		for shard := range indexes {
+			indexes[shard] = min(indexes[shard], lastIndex)
+		}
+	}
+}
+
+// storeRecord adopts record once it is durable. The caller repeats it until then.
+func (s *fenceStore) storeRecord(record fenceRecord) {
 	if s.isWriting {
 		return
 	}
 	s.isWriting = true
+	content := ledgerrpc.AppendPlacementIndexes(ledgerrpc.AppendPlacementIndexes([]byte{fenceFormatVersion}, record.indexes), record.takenOverIndexes)
+	content = codec.AppendCount(content, len(s.network.ListRecoveries()))
 	var err error
 	s.environment.Run(func() {
 		var directory storage.FS
 		if directory, err = s.root.Sub(fenceDirectoryName); err == nil {
-			err = storage.WriteFile(directory, fenceFileName, ledgerrpc.AppendPlacementIndexes([]byte{fenceFormatVersion}, indexes))
+			err = storage.WriteFile(directory, fenceFileName, content)
 		}
 	}, func() {
 		if s.isWriting = false; err != nil {
 			s.environment.Logger().Warn("cannot write the fences", "directory", fenceDirectoryName, "error", err)
 			return
 		}
-		s.indexes = indexes
+		s.fenceRecord = record
 	})
 }
 
-// advanceFences performs step 2 of ledgerrpc.Takeover, and returns the hosts whose answers it awaits.
+// raiseIndex returns indexes, or a copy of shardCount elements in which that of shard has risen to index.
+func raiseIndex(indexes []int, shardCount, shard, index int) []int {
+	if index <= ledgerrpc.GetPlacementIndex(indexes, shard) {
+		return indexes
+	}
+	raised := make([]int, shardCount)
+	copy(raised, indexes)
+	raised[shard] = index
+	return raised
+}
+
+// advanceFences performs step 2 of ledgerrpc.Takeover and records step 3, and returns the hosts whose answers it awaits.
 // Only a witness fences, because the added hosts take its certified batch for a bound of those that it has helped to settle.
 func (r *replicaSet) advanceFences(isWitness bool) (awaitedHosts []int) {
-	var indexes []int
+	record, shardCount := r.fences.fenceRecord, r.network.Parameters.ShardCount
 	for _, g := range r.groups {
 		for _, shard := range g.getShards() {
 			moveIndex := ledgerrpc.FindMoveIndex(r.placements, shard, r.peers.CertifiedBatch())
-			if ledgerrpc.GetPlacementIndex(r.fences.indexes, shard) >= moveIndex || !r.isEarlierHost(shard, moveIndex) {
+			fenceIndex := ledgerrpc.GetPlacementIndex(record.indexes, shard)
+			if min(fenceIndex, ledgerrpc.GetPlacementIndex(record.takenOverIndexes, shard)) >= moveIndex || !r.isEarlierHost(shard, moveIndex) {
 				continue
 			}
-			if awaitedHosts = append(awaitedHosts, r.placements[moveIndex].Hosts[shard]...); isWitness && r.hasReadyMajority(shard, moveIndex) {
-				if indexes == nil {
-					indexes = make([]int, r.network.Parameters.ShardCount)
-					copy(indexes, r.fences.indexes)
-				}
-				indexes[shard] = moveIndex
+			awaitedHosts = append(awaitedHosts, r.placements[moveIndex].Hosts[shard]...)
+			takenOverIndex := min(moveIndex, r.findCoveredTakeoverIndex(shard, g.pipeline.DurableBatch()))
+			record.takenOverIndexes = raiseIndex(record.takenOverIndexes, shardCount, shard, takenOverIndex)
+			if isWitness && r.hasReadyMajority(shard, moveIndex) {
+				record.indexes = raiseIndex(record.indexes, shardCount, shard, moveIndex)
+			} else if isWitness {
+				record.indexes = raiseIndex(record.indexes, shardCount, shard, min(moveIndex, r.findNoticedIndex(shard)))
 			}
 		}
 	}
-	if indexes != nil {
-		r.fences.storeIndexes(indexes)
+	if !slices.Equal(record.indexes, r.fences.indexes) || !slices.Equal(record.takenOverIndexes, r.fences.takenOverIndexes) {
+		r.fences.storeRecord(record)
 	}
 	return awaitedHosts
+}
+
+func (r *replicaSet) handleTakeoverNotice(matcher int, notice *ledgerrpc.TakeoverNotice) {
+	if r.noticedIndexes[matcher] == nil {
+		r.noticedIndexes[matcher] = make([]int, r.network.Parameters.ShardCount)
+	}
+	for _, shard := range notice.Shards {
+		if indexes := r.noticedIndexes[matcher]; shard < len(indexes) {
+			indexes[shard] = max(indexes[shard], notice.PlacementIndex)
+		}
+	}
+}
+
+// findNoticedIndex returns the index of the last placement that has taken shard over according to f + 1 matchers, or 0.
+func (r *replicaSet) findNoticedIndex(shard int) int {
+	indexes := make([]int, len(r.network.Matchers))
+	for matcher := range indexes {
+		indexes[matcher] = ledgerrpc.GetPlacementIndex(r.noticedIndexes[matcher], shard)
+	}
+	slices.Sort(indexes)
+	return indexes[len(indexes)-1-r.network.MaxFaulty()]
 }
 
 // isEarlierHost reports whether this node hosts shard in a placement before placementIndex.
@@ -116,7 +181,7 @@ func (r *replicaSet) hasReadyMajority(shard, moveIndex int) bool {
 		if answer.Takeover == nil || !r.isRecent(answer) || !slices.Contains(answer.Takeover.ReadyShards, shard) {
 			continue
 		}
-		// A host that is cut off from the matchers can be ready by its own certificates.
+		// A host that has just been cut off from the matchers is still ready by its own certificates.
 		if answer.Takeover.DurableBatch >= max(placement.FirstBatch, r.peers.SettledBatch()) {
 			readyCount++
 			hasAddedHost = hasAddedHost || !slices.Contains(r.placements[moveIndex-1].Hosts[shard], host)

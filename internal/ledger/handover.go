@@ -71,9 +71,12 @@ func (r *replicaSet) releaseShards(isWitness bool) {
 		for _, shard := range g.getShards() {
 			moveBatch := r.findMoveBatch(shard)
 			isMoved := !r.isAssigned(g, shard) && r.peers.CertifiedBatch() >= moveBatch
-			// A node that is no witness needs findTakenOverIndex to disregard revoked hosts.
-			if isMoved || !isWitness && len(latest.RevokedLedgers) > 0 {
+			if isMoved {
 				awaitedHosts = append(awaitedHosts, latest.Hosts[shard]...)
+			}
+			// Without the matchers, only isSuperseded lets the siblings confirm a batch while earlier hosts are silent.
+			if len(r.placements) > 1 && !r.peers.IsConfirmedByMatchers() {
+				awaitedHosts = append(awaitedHosts, r.peers.ListHosts(shard)...)
 			}
 			if !isMoved || r.findTakenOverBatch(shard) < moveBatch {
 				delete(g.withdrawnBatches, shard)

@@ -21,7 +21,7 @@ func (n *Node) updateLogEnd(shards []int) {
 	if !guard.isEndUnknown {
 		return
 	}
-	if guard.requiredBatch == 0 && n.peers.IsCurrentWithoutOwnDisk(shards, n.replicas.findTakenOverIndex) {
+	if guard.requiredBatch == 0 && n.peers.IsCurrentWithoutOwnDisk(shards) {
 		guard.requiredBatch = n.peers.CertifiedBatch()
 	}
 	if guard.requiredBatch != 0 && n.replicas.getProgress().DurableBatch >= guard.requiredBatch {

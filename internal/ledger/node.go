@@ -62,10 +62,11 @@ type Node struct {
 	// isOpen is set once the disk has been read. openErr is set while opening a group fails.
 	isOpen  bool
 	openErr error
-	// isWitness is set once the node's last certificate covers every batch that it has helped to settle. Until then it
-	// does not give that to a starting matcher, which could take a copy of a lagging sibling for a second opinion.
-	isWitness bool
-	logEnd    logEndGuard
+	// isWitness is set once the node knows every batch that its key has helped to settle. Until then it gives
+	// a starting matcher no certificate, which could take a copy of a lagging sibling for a second opinion.
+	isWitness    bool
+	witnessFiles witnessFiles
+	logEnd       logEndGuard
 	// recoveryCount is the number of recoveries that the groups are known to agree with. voidErr is set once another voids their results.
 	recoveryCount int
 	voidErr       error
@@ -82,7 +83,8 @@ func New(environment node.Environment, config Config) *Node {
 	n.meter = flow.NewMeter(n.environment, config.Network)
 	n.peers = peers.NewSet(environment, config.Network, config.Index)
 	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, handovers: map[int]handover{}}
-	n.replicas.fences = &fenceStore{environment: environment, root: config.FS}
+	n.replicas.noticedIndexes, n.peers.IsSuperseded = map[int][]int{}, n.replicas.isSuperseded
+	n.replicas.fences = &fenceStore{environment: environment, network: config.Network, root: config.FS}
 	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, key: config.Key, getProgress: n.replicas.getProgress, logEnd: &n.logEnd}
 	return n
 }
@@ -92,7 +94,11 @@ func (n *Node) Start() {
 	if len(n.replicas.groups) == 0 {
 		n.recoveryCount = len(n.config.Network.ListRecoveries())
 	}
-	switch n.openErr = n.replicas.openNewGroups(); {
+	if n.openErr = n.replicas.openNewGroups(); n.openErr == nil {
+		n.logEnd = newLogEndGuard(n.replicas.groups)
+		n.openErr = n.loadWitnessState()
+	}
+	switch {
 	case errors.Is(n.openErr, syscall.ENOSPC):
 		n.environment.After(commit.DiskRetryInterval, n.Start)
 	case n.openErr != nil:
@@ -100,7 +106,6 @@ func (n *Node) Start() {
 	default:
 		n.replicas.fences.loadFile()
 		n.isOpen, n.announcer.incarnation = true, ledgerrpc.NewRandomID(n.environment)
-		n.isWitness, n.logEnd = n.replicas.announcedBatch > 0, newLogEndGuard(n.replicas.groups)
 		n.announcer.announceToAll()
 		n.runTick(n.peers.BatchInterval())
 	}
@@ -160,7 +165,7 @@ func (n *Node) runTick(timeout time.Duration) {
 	}
 	interval, details := n.peers.BatchInterval(), n.collectDetails()
 	n.tickedAt = n.environment.Now()
-	n.isWitness = n.isWitness || n.peers.IsCurrentWithoutOwnDisk(details.Shards, n.replicas.findTakenOverIndex)
+	n.updateWitnessState(details.Shards)
 	n.updateLogEnd(details.Shards)
 	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2
 	if isIdle {
@@ -171,7 +176,7 @@ func (n *Node) runTick(timeout time.Duration) {
 		n.peers.PollCertificates(details.Shards)
 	}
 	n.openErr = n.replicas.openNewGroups()
-	n.replicas.releaseShards(n.isWitness && !n.logEnd.isEndUnknown)
+	n.replicas.releaseShards(n.isWitnessInForce() && !n.logEnd.isEndUnknown)
 	n.announcer.announceCommit()
 	for _, g := range n.replicas.groups {
 		g.runMaintenance()

@@ -32,6 +32,8 @@ type replicaSet struct {
 	announcedBatch uint64
 	handovers      map[int]handover
 	fences         *fenceStore
+	// noticedIndexes holds, by matcher and shard, the highest placement index of any ledgerrpc.TakeoverNotice.
+	noticedIndexes map[int][]int
 }
 
 // openNewGroups may be repeated after an error.

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -92,10 +93,12 @@ func (r *replicaSet) buildTakeover() *ledgerrpc.Takeover {
 		Fences: slices.Repeat([]int{len(r.placements) - 1}, shardCount), TakenOverIndexes: make([]int, shardCount),
 	}
 	for _, g := range r.groups {
-		if g.isAnnounced && g.findUnreadyReason() == "" {
+		// A host that only follows its siblings may be out of the matchers' reach, and could then settle nothing.
+		if g.isAnnounced && r.peers.IsConfirmedByMatchers() && g.findUnreadyReason() == "" {
 			built.ReadyShards = append(built.ReadyShards, g.listAnnouncedShards()...)
 		}
 		for _, shard := range g.getShards() {
+			built.TakenOverIndexes[shard] = max(built.TakenOverIndexes[shard], ledgerrpc.GetPlacementIndex(r.fences.takenOverIndexes, shard))
 			if built.Fences[shard] = ledgerrpc.GetPlacementIndex(r.fences.indexes, shard); g.joining == nil {
 				built.TakenOverIndexes[shard] = max(built.TakenOverIndexes[shard], g.assignment.PlacementIndex)
 			}
@@ -160,6 +163,23 @@ func (r *replicaSet) findTakenOverIndex(shard int) (index int) {
 		}
 	}
 	return index
+}
+
+// findCoveredTakeoverIndex is findTakenOverIndex for the hosts that know no batch after lastBatch. The earlier placements have settled none either.
+func (r *replicaSet) findCoveredTakeoverIndex(shard int, lastBatch uint64) (index int) {
+	for _, host := range r.peers.ListHosts(shard) {
+		if takeover := r.handovers[host].Takeover; takeover != nil && takeover.CertifiedBatch <= lastBatch {
+			index = max(index, ledgerrpc.GetPlacementIndex(takeover.TakenOverIndexes, shard))
+		}
+	}
+	return index
+}
+
+// isSuperseded implements peers.Set.IsSuperseded. Beside a host of release 0.4.0 or earlier, which reports no takeover, a revocation suffices.
+func (r *replicaSet) isSuperseded(shard, placementIndex, host int) bool {
+	batch := r.peers.CertifiedBatch()
+	return placementIndex < r.findCoveredTakeoverIndex(shard, batch) ||
+		r.network.PlacementAt(batch).IsRevoked(node.Ledger(host)) && r.findTakenOverIndex(shard) == len(r.placements)
 }
 
 // listUnfencedHosts returns the hosts that can still settle a batch of shard as the majority of a placement before placementIndex.

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
@@ -167,35 +169,151 @@ func TestRebuiltNodeDisregardsRevokedHostsAfterTheTakeover(t *testing.T) {
 	}
 }
 
-func TestNewLedgerProcessWithADeadSiblingEndsTheSurvey(t *testing.T) {
+func TestRestartDoesNotMakeARebuiltNodeAWitness(t *testing.T) {
 	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
+	h.settleBatches(3, recoveryTimeout)
+	h.stopLedgers(0)
+	h.settleBatches(3, recoveryTimeout)
+	h.stopMatchers()
 	h.stopLedgers(2)
-	member, key := h.Network.GetMember(node.Ledger(0)), protocoltest.DeriveKey("replacement", 0)
-	member.Key, member.Address = key.PublicKey(), "replacement.example:7000"
-	protocoltest.Amend(h.Network, 3, h.Network.ProposeMemberChange(node.Ledger(0), member))
-	h.settleBatches(15, recoveryTimeout)
+	h.RunFor(batchInterval)
+	h.startLedger(1, memoryfs.New())
+	h.restartLedgers(0)
+	h.RunFor(recoveryTimeout)
+	h.restartLedgers(1)
+	require.False(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+	require.True(t, witnessfile.IsUnconfirmed(h.disks[1].Root()))
+
+	h.restartLedgers(2)
+	h.RunFor(recoveryTimeout)
+	require.False(t, witnessfile.IsUnconfirmed(h.disks[1].Root()))
+	h.stopLedgers(2)
+	h.restartLedgers(1)
+	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+}
+
+// startKeyReplacement returns a harness in which node 0 runs with its first key, which the returned one replaces at batch 5.
+func startKeyReplacement(t *testing.T) (*harness, *signature.PrivateKey) {
+	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
+	h.startLedgerWithKey(0, h.disks[0], protocoltest.DeriveKey("ledger", 0))
+	h.settleBatches(3, recoveryTimeout)
+	return h, h.replaceLedgerKey(0, 5)
+}
+
+func TestNewLedgerProcessWithADeadSiblingEndsTheSurvey(t *testing.T) {
+	h, key := startKeyReplacement(t)
+	h.stopLedgers(2)
+	h.publishBatches(8)
+	require.EqualValues(t, 5, h.reader.Watermark(), "the previous key settles no batch after the effective one")
 	h.stopMatchers()
 	h.RunFor(batchInterval)
-	h.StartNode(node.Ledger(0), func(environment *nodetest.Environment) node.Core {
-		h.nodes[0] = New(environment, Config{Genesis: h.Genesis, Network: h.Network, Index: 0, Key: key, FS: memoryfs.New().Root()})
-		return h.nodes[0]
-	})
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete), "the previous process cannot know what the new one has settled")
+	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.EqualValues(t, 11, survey.CertifiedBatch())
+	names, err := witnessfile.ListFiles(h.disks[0].Root())
+	require.NoError(t, err)
+	require.Empty(t, names)
+}
+
+func TestProcessWithAPendingKeyDoesNotConfirmARebuiltNode(t *testing.T) {
+	h, key := startKeyReplacement(t)
+	h.stopLedgers(2)
+	h.settleBatches(1, recoveryTimeout)
+	h.stopMatchers()
+	h.stopLedgers(0, 1)
+	h.RunFor(batchInterval)
+	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	h.startLedger(1, memoryfs.New())
+	h.restartLedgers(2)
+	require.False(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+}
+
+func TestPreviousProcessThatMissedItsReplacementIsNoWitness(t *testing.T) {
+	h, key := startKeyReplacement(t)
+	previousDisk := h.disks[0]
+	h.stopLedgers(0, 1)
+	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	h.publishBatches(5)
+	require.True(t, h.RunUntil(recoveryTimeout, h.isSettled))
+	h.stopMatchers()
+	h.stopLedgers(0, 2)
+	h.RunFor(batchInterval)
+	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))
+	h.restartLedgers(1)
 	isComplete := h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete)
-	require.EqualValues(t, 15, h.getAppliedBatch(0))
-	knownissue.ExpectFailure(t, 792, func(t testing.TB) { require.True(t, isComplete) })
+	knownissue.ExpectFailure(t, 850, func(t testing.TB) { require.False(t, isComplete) })
 }
 
 func TestLateMajorityOfNewHostsEndsTheSurvey(t *testing.T) {
+	for _, isInitialized := range []bool{true, false} {
+		h := newMovingHarness(t, 3, 4, 5)
+		h.stopLedgers(3, 4, 5)
+		h.settleBatches(15, recoveryTimeout)
+		h.stopMatchers()
+		h.RunFor(batchInterval)
+		for _, host := range []int{3, 4} {
+			key, disk := protocoltest.DeriveKey("ledger", host), memoryfs.New()
+			if isInitialized {
+				disk = newInitializedDisk(t, key)
+			}
+			h.startLedgerWithKey(host, disk, key)
+		}
+		survey := h.startSurvey()
+		require.Equal(t, isInitialized, h.RunUntil(recoveryTimeout, survey.IsComplete), "an empty disk may have been lost")
+		for _, host := range []int{3, 4} {
+			require.NoError(t, witnessfile.RemoveFiles(h.disks[host].Root()))
+			h.restartLedgers(host)
+		}
+		require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	}
+}
+
+func TestRebuiltNodeDisregardsUnrevokedHostsAfterTheTakeover(t *testing.T) {
 	h := newMovingHarness(t, 3, 4, 5)
-	h.stopLedgers(3, 4, 5)
-	h.settleBatches(15, recoveryTimeout)
+	h.settleBatches(10, recoveryTimeout)
 	h.stopMatchers()
-	h.RunFor(batchInterval)
+	h.stopLedgers(0, 1, 2)
+	h.RunFor(recoveryTimeout)
 	h.startLedger(3, memoryfs.New())
-	h.startLedger(4, memoryfs.New())
-	survey := h.startSurvey()
-	isComplete := h.RunUntil(recoveryTimeout, survey.IsComplete)
-	knownissue.ExpectFailure(t, 793, func(t testing.TB) { require.True(t, isComplete) })
-	h.restartLedgers(3, 4)
-	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[3].isWitness && h.nodes[3].Status().Ready }))
+}
+
+func TestHostsThatHaveHandedOverAreNoFirstStart(t *testing.T) {
+	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
+	h.settleBatches(int(h.Network.Parameters.MaxUnsettledBatches), recoveryTimeout)
+	h.changePlacement(3, slices.Repeat([][]int{{3, 4, 5}}, h.Network.Parameters.ShardCount)...)
+	h.settleBatches(10, recoveryTimeout)
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return IsHandedOver(h.disks[0].Root()) && IsHandedOver(h.disks[1].Root()) }))
+	h.stopMatchers()
+	h.stopLedgers(0, 1, 2, 3, 4, 5)
+	h.RunFor(batchInterval)
+	h.restartLedgers(0, 1)
+	require.False(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+}
+
+func TestTakeoverOutlastsTheKeyOfTheOnlyAddedHost(t *testing.T) {
+	h := newMovingHarness(t, 1, 2, 3)
+	key := h.replaceLedgerKey(3, 12)
+	h.settleBatches(12, recoveryTimeout)
+	h.stopMatchers()
+	h.stopLedgers(0, 1, 2, 3)
+	h.RunFor(batchInterval)
+	h.restartLedgers(2)
+	h.startLedgerWithKey(3, newInitializedDisk(t, key), key)
+	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+}
+
+func TestNodeIsNotReadyWhileSilentRevokedHostsMaySettle(t *testing.T) {
+	h := newMovingHarness(t, 2, 3, 4)
+	h.stopLedgers(3, 4)
+	protocoltest.Amend(h.Network, 8, h.Network.NewPlacementChange(nil, nil, []int{0, 1}))
+	h.settleBatches(10, recoveryTimeout)
+	h.stopMatchers()
+	h.stopLedgers(0, 1)
+	h.RunFor(batchInterval)
+	h.restartLedgers(2, 3, 4)
+	h.RunFor(recoveryTimeout)
+	require.False(t, h.nodes[2].Status().Ready)
 }

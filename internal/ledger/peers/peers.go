@@ -16,6 +16,9 @@ const minContactTimeout = 5 * time.Second
 
 // Set is one ledger node's view of the other nodes. Call its methods on the event loop.
 type Set struct {
+	// IsSuperseded reports whether the silence of host cannot hide a batch of shard that the placement at placementIndex has settled.
+	IsSuperseded func(shard, placementIndex, host int) bool
+
 	environment node.Environment
 	network     *protocol.Network
 	index       int
@@ -41,7 +44,7 @@ func NewSet(environment node.Environment, network *protocol.Network, index int) 
 	return &Set{
 		environment: environment, network: network, index: index, pushMatcher: node.Matcher(0),
 		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{}, answeredAt: map[node.ID]time.Duration{},
-		requestedBatches: map[node.ID]uint64{},
+		requestedBatches: map[node.ID]uint64{}, IsSuperseded: func(int, int, int) bool { return false },
 	}
 }
 
@@ -179,28 +182,16 @@ func (s *Set) IsConfirmedByMatchers() bool { return s.hasCorrectMatcherContact(s
 func (s *Set) NeedsPoll() bool { return !s.hasCorrectMatcherContact(s.getContactTimeout() / 2) }
 
 // isConfirmedBySiblings reports whether a sibling has recently sent a certificate, and the silent
-// hosts of shard in all placements are too few to have settled a later batch among themselves.
-func (s *Set) isConfirmedBySiblings(shard int, revokedHosts []int) bool {
-	contactCount, silentCount := 0, 0
-	for _, host := range s.ListHosts(shard) {
-		switch {
-		case host == s.index || slices.Contains(revokedHosts, host):
-		case s.hasContact(node.Ledger(host), s.getContactTimeout()):
-			contactCount++
-		default:
-			silentCount++
-		}
-	}
-	return contactCount > 0 && silentCount < s.network.ReplicaQuorum()
+// hosts of shard are too few to have settled a later batch among themselves.
+func (s *Set) isConfirmedBySiblings(shard int) bool {
+	hasContact := func(host int) bool { return s.hasContact(node.Ledger(host), s.getContactTimeout()) }
+	return slices.ContainsFunc(s.ListHosts(shard), hasContact) &&
+		!s.hasUnknownMajority(shard, func(host int) bool { return host == s.index || hasContact(host) })
 }
 
 // IsCurrent reports whether CertifiedBatch can be taken for the network's: the matchers, or the siblings of each of shards, confirm it.
 func (s *Set) IsCurrent(shards []int) bool {
-	if s.IsConfirmedByMatchers() {
-		return true
-	}
-	revokedHosts := s.network.PlacementAt(s.CertifiedBatch()).RevokedLedgers
-	return !slices.ContainsFunc(shards, func(shard int) bool { return !s.isConfirmedBySiblings(shard, revokedHosts) })
+	return s.IsConfirmedByMatchers() || !slices.ContainsFunc(shards, func(shard int) bool { return !s.isConfirmedBySiblings(shard) })
 }
 
 // RequestCertificate asks peer for its latest certificate.

@@ -18,28 +18,26 @@ func (s *Set) hasAnsweredPoll(peer node.ID) bool {
 
 // IsCurrentWithoutOwnDisk is IsCurrent for a node that started with an empty disk or with read errors. That node may have been
 // one of the replicas that settled a batch, so the majority of each placement must be among its siblings.
-// A revoked host counts in the placements from findFirstIndex(shard), which no later one has taken over.
-func (s *Set) IsCurrentWithoutOwnDisk(shards []int, findFirstIndex func(shard int) int) bool {
-	if s.IsConfirmedByMatchers() {
-		return true
-	}
-	revokedHosts := s.network.PlacementAt(s.CertifiedBatch()).RevokedLedgers
+func (s *Set) IsCurrentWithoutOwnDisk(shards []int) bool {
+	hasAnswered := func(host int) bool { return s.hasAnsweredPoll(node.Ledger(host)) }
+	return s.IsConfirmedByMatchers() || len(shards) > 0 && !slices.ContainsFunc(shards, func(shard int) bool { return s.hasUnknownMajority(shard, hasAnswered) })
+}
+
+// hasUnknownMajority reports whether hosts that fail isKnown may have settled a batch of shard after CertifiedBatch.
+func (s *Set) hasUnknownMajority(shard int, isKnown func(host int) bool) bool {
 	for index, placement := range s.network.ListPlacements() {
 		if s.network.ComputeProvenSettledBatch(placement.FirstBatch) > s.CertifiedBatch() {
 			break
 		}
-		for _, shard := range shards {
-			unknownCount := 0
-			for _, host := range placement.Hosts[shard] {
-				isRetired := slices.Contains(revokedHosts, host) && index < findFirstIndex(shard)
-				if !isRetired && !s.hasAnsweredPoll(node.Ledger(host)) {
-					unknownCount++
-				}
-			}
-			if unknownCount >= s.network.ReplicaQuorum() {
-				return false
+		unknownCount := 0
+		for _, host := range placement.Hosts[shard] {
+			if !isKnown(host) && !s.IsSuperseded(shard, index, host) {
+				unknownCount++
 			}
 		}
+		if unknownCount >= s.network.ReplicaQuorum() {
+			return true
+		}
 	}
-	return len(shards) > 0
+	return false
 }

@@ -14,6 +14,7 @@ package feed
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/node"
@@ -41,6 +42,8 @@ type Feed struct {
 	certifiedBatch uint64
 	// stateCertificate is the latest shardstate.Certificate, if there is one.
 	stateCertificate node.Message
+	// nextNoticeTimes holds, by ledger node, the earliest time of the next takeover notice.
+	nextNoticeTimes map[int]time.Duration
 }
 
 // New returns the Feed of the matcher at index matcher.
@@ -55,6 +58,8 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 		progress:     make([]ledgerrpc.Progress, len(network.Ledgers)),
 		results:      map[uint64]*ledgerrpc.Entry{},
 		certificates: map[uint64]*ledgerrpc.Entry{},
+
+		nextNoticeTimes: map[int]time.Duration{},
 	}
 }
 
@@ -190,6 +195,7 @@ func (f *Feed) handleProgress(ledger int, progress ledgerrpc.Progress) {
 	}
 	f.watermark.Update(ledger, progress)
 	f.survey.handleProgress(ledger, progress)
+	f.sendTakeoverNotices()
 }
 
 // Survey returns what the ledger nodes have told this matcher about certified results.

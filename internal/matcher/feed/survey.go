@@ -127,10 +127,12 @@ func (s *Survey) hasMajorityOfEveryShard() bool {
 	return true
 }
 
-// countWitnesses counts an empty disk only at the network's first start, when no node knows of a batch.
+// countWitnesses counts an empty disk only at the network's first start, when no node knows of a batch or a live amendment.
+// A host that has handed over its shards announces no batch either.
 func (s *Survey) countWitnesses(shard int, ledgers []int) (count int) {
+	isFirstStart := s.CertifiedBatch() == 0 && len(s.network.LiveAmendments()) == 0
 	for _, ledger := range ledgers {
-		if current := s.answers[ledger]; current.isReceived && s.watermark.HasAnnouncedShard(ledger, shard) || current.isEmpty && s.CertifiedBatch() == 0 {
+		if current := s.answers[ledger]; current.isReceived && s.watermark.HasAnnouncedShard(ledger, shard) || current.isEmpty && isFirstStart {
 			count++
 		}
 	}

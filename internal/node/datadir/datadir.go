@@ -46,8 +46,8 @@ func formatInitialName(key protocol.PublicKey) string { return "new-" + key.Stri
 // the node id. It fails if they belong to another node, network or version. The lock lasts until it
 // is closed or the process exits.
 //
-// genesisKey is the key that the genesis lists for id. A first start takes over the files that Create
-// made for it. Those of a replacement key are ignored, because they lack what the earlier key signed.
+// A first start takes over the files that Create made for genesisKey. For a matcher that must be the key that the
+// genesis lists, because the files of a replacement key lack what the earlier key signed.
 func Open(path string, networkID protocol.Hash, id node.ID, genesisKey protocol.PublicKey) (files storage.FS, lock io.Closer, err error) {
 	fileLock := flock.New(filepath.Join(path, lockFileName))
 	if files, err = openLocked(path, fileLock, networkID, id, genesisKey); err != nil {

@@ -192,7 +192,7 @@ func listMatcherToMatcher() []Row {
 
 func listMatcherToLedger() []Row {
 	// A matcher asks only for the latest certificate. Each answer reads a batch from the disk, so it gets about one per interval.
-	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload)
+	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload) + ledgerrpc.MaxNoticeBytes
 	return []Row{
 		// Each batch that a ledger node takes makes it expect more of that size. The first of a surge cannot wait for that.
 		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{6, 32 * kiB}).withPush(Push{solicitSlices, attachedEntryBytes}),

@@ -14,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/history"
 	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -30,6 +31,8 @@ type ledgerLog struct {
 	shards    []int
 	// placementIndex is that of the ledgerrpc.Assignment of shards.
 	placementIndex int
+	// isUnconfirmed is witnessfile.IsUnconfirmed of the data directory.
+	isUnconfirmed bool
 	// guard is shared by the logs of one data directory. Only the planner sets it.
 	guard *readGuard
 }
@@ -41,7 +44,7 @@ func openLogs(network *protocol.Network, source Source, archive *resultarchive.R
 		options.Archive = archive
 	}
 	for _, assignment := range ledgerrpc.ListAssignments(network, source.Node.Index) {
-		log := &ledgerLog{node: source.Node, shards: assignment.Shards, placementIndex: assignment.PlacementIndex}
+		log := &ledgerLog{node: source.Node, shards: assignment.Shards, placementIndex: assignment.PlacementIndex, isUnconfirmed: witnessfile.IsUnconfirmed(source.FS)}
 		if log.directory, err = ledger.OpenGroupDirectory(source.FS, assignment); err == nil {
 			log.Store, err = history.Open(log.directory, options)
 		}
@@ -88,6 +91,9 @@ func (i *Installation) installLedger(ctx context.Context) (err error) {
 	logs, err := openLogs(i.Network, i.Target, installer.archive)
 	for index := 0; index < len(logs) && err == nil; index++ {
 		err = installer.fillLog(ctx, logs[index])
+	}
+	if err == nil && i.MissingBatch == 0 {
+		err = witnessfile.RemoveFiles(i.Target.FS) // The plan confirms the last settled batch.
 	}
 	return errors.Join(err, closeLogs(logs))
 }

@@ -86,12 +86,15 @@ func (r *resultReader) searchDigest(batch uint64, storeFinders ...digestFinder) 
 	if inputarchive.FindSegment(r.network, batch).LastBatch == batch {
 		finders = append(finders, storeFinders...)
 	}
+	var readErr error
 	for _, findDigest := range finders {
-		if digest, err := findDigest(batch); err != nil || digest != (protocol.Hash{}) {
-			return digest, err
+		digest, err := findDigest(batch)
+		if err == nil && digest != (protocol.Hash{}) {
+			return digest, nil
 		}
+		readErr = cmp.Or(readErr, err)
 	}
-	return protocol.Hash{}, nil
+	return protocol.Hash{}, readErr
 }
 
 func (r *resultReader) findLoggedDigest(batch uint64) (protocol.Hash, error) {
@@ -270,6 +273,9 @@ func (r *resultReader) isReplicaEndingAt(host node.ID, shard int, lastBatch uint
 		// A log with read errors may end later than it seems. One that ends much earlier is stale, so what it lacks proves nothing.
 		if log.NeedsRescan() {
 			return false
+		}
+		if log.isUnconfirmed {
+			continue // It may be a copy of a lagging sibling's log.
 		}
 		isEnding = isEnding || log.LastBatch() >= r.network.ComputeProvenSettledBatch(lastBatch) || ledger.IsHandedOver(log.directory)
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
@@ -44,7 +45,7 @@ type NodeOptions struct {
 }
 
 // CreateNode generates a key in directory, and writes the node's descriptor and configuration
-// beside it. A matcher also gets its vote log. It replaces no file.
+// beside it. A matcher also gets its vote log, and a ledger node the record of its unused key. It replaces no file.
 func CreateNode(directory string, options NodeOptions) (*protocol.Descriptor, error) {
 	key, member := signature.GeneratePrivateKey(), protocol.Member{Name: options.Name}
 	member.SetEndpoint(options.Role, options.Address)
@@ -59,9 +60,9 @@ func CreateNode(directory string, options NodeOptions) (*protocol.Descriptor, er
 	configuration.Version, configuration.KeyFile = config.Version, KeyFileName
 	configuration.GenesisFile = cmp.Or(configuration.GenesisFile, GenesisFileName)
 	configuration.DataDirectory = cmp.Or(configuration.DataDirectory, DataDirectoryName)
-	if options.Role == node.RoleMatcher {
-		if err := createVoteLog(directory, configuration.DataDirectory, key.PublicKey()); err != nil {
-			return nil, fmt.Errorf("create the vote log in data_directory %s: %w", configuration.DataDirectory, err)
+	if options.Role != node.RoleGateway {
+		if err := createInitialFiles(directory, configuration.DataDirectory, options.Role, key.PublicKey()); err != nil {
+			return nil, fmt.Errorf("create the initial files in data_directory %s: %w", configuration.DataDirectory, err)
 		}
 	}
 	return descriptor, errors.Join(
@@ -71,14 +72,17 @@ func CreateNode(directory string, options NodeOptions) (*protocol.Descriptor, er
 	)
 }
 
-// createVoteLog records that key has never voted, which no later moment can establish.
-func createVoteLog(directory, dataDirectory string, key protocol.PublicKey) error {
+// createInitialFiles records that key has never voted or announced a batch, which no later moment can establish.
+func createInitialFiles(directory, dataDirectory string, role node.Role, key protocol.PublicKey) error {
 	if !filepath.IsAbs(dataDirectory) {
 		dataDirectory = filepath.Join(directory, dataDirectory)
 	}
 	files, err := datadir.Create(dataDirectory, key)
 	if err != nil {
 		return err
+	}
+	if role == node.RoleLedger {
+		return witnessfile.RecordUnusedKey(files, key)
 	}
 	return store.CreateVoteLog(files, func(salt []byte) { rand.Read(salt) })
 }

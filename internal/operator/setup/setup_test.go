@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/node/datadir"
 	"kiwara.example/kiwara/internal/platform/keyfile"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -31,6 +33,16 @@ func TestCreateNodeWritesConsistentFilesOnce(t *testing.T) {
 	stored, err := config.ReadDescriptors(filepath.Join(directory, DescriptorFileName))
 	require.NoError(t, err)
 	require.Equal(t, *descriptor, stored[0])
+}
+
+func TestCreateNodeRecordsThatALedgerKeyIsUnused(t *testing.T) {
+	directory := t.TempDir()
+	descriptor, err := CreateNode(directory, NodeOptions{Role: node.RoleLedger, Name: "east", Address: "east.example:7000"})
+	require.NoError(t, err)
+	files, lock, err := datadir.Open(filepath.Join(directory, DataDirectoryName), protocol.Hash{1}, node.Ledger(3), descriptor.Key)
+	require.NoError(t, err)
+	defer lock.Close()
+	require.True(t, witnessfile.HasUnusedKey(files, descriptor.Key))
 }
 
 func listDescriptors(topology protocol.Topology) (descriptors []protocol.Descriptor) {

@@ -1,7 +1,9 @@
 package ledgerrpc
 
 import (
+	"encoding/binary"
 	"math"
+	"slices"
 
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -16,13 +18,14 @@ import (
 type Takeover struct {
 	// DurableBatch and CertifiedBatch are those of Progress.
 	DurableBatch, CertifiedBatch uint64
-	// ReadyShards lists the shards that the node announces, and in which it follows the certificates.
+	// ReadyShards lists the shards that the node announces, and in which it follows the certificates of f + 1 matchers.
 	ReadyShards []int
 	// JoiningShards is that of Progress.
 	JoiningShards []int
 	// Fences holds, by shard, the index of the first placement for which the node's announcements can still count.
 	Fences []int
 	// TakenOverIndexes holds, by shard, the index of the last placement as whose added host the node has taken over, or 0.
+	// An earlier host reports a sibling's takeover once it holds the batches that the sibling knew.
 	TakenOverIndexes []int
 }
 
@@ -37,6 +40,45 @@ func readTakeover(decoder *codec.Decoder) *Takeover {
 		ReadyShards: readIDs[int](decoder, math.MaxUint16), JoiningShards: readIDs[int](decoder, math.MaxUint16),
 		Fences: ReadPlacementIndexes(decoder), TakenOverIndexes: ReadPlacementIndexes(decoder),
 	}
+}
+
+// MaxNoticeBytes bounds the encoding of a TakeoverNotice: two numbers, and up to 1,024 shards of at most two bytes.
+const MaxNoticeBytes = 2*binary.MaxVarintLen32 + 2*1024
+
+// TakeoverNotice tells an old host that a matcher has seen a takeover. With those of f + 1 matchers, the host fences without hearing the new ones.
+type TakeoverNotice struct {
+	// PlacementIndex is that of the placement that has taken Shards over.
+	PlacementIndex int
+	Shards         []int
+}
+
+func (n *TakeoverNotice) appendTo(payload []byte) []byte {
+	return appendIDs(codec.AppendCount(payload, n.PlacementIndex), n.Shards)
+}
+
+// HasTakeover reports whether the announcements have shown the takeover of some shard.
+func (w *Watermark) HasTakeover() bool { return slices.Max(w.firstSets) > 0 }
+
+// BuildTakeoverNotice returns one takeover from a placement for which the announcements of ledger still count, or nil.
+func (w *Watermark) BuildTakeoverNotice(ledger int) (notice *TakeoverNotice) {
+	if w.progress[ledger] == nil {
+		return nil
+	}
+	for _, shard := range w.hostedShards[ledger] {
+		sets, fenceIndex := w.getReplicaSets(shard), GetPlacementIndex(w.progress[ledger].Fences, shard)
+		isUnfenced := func(set replicaSet) bool {
+			return set.placementIndex >= fenceIndex && slices.Contains(set.hosts, ledger)
+		}
+		if !slices.ContainsFunc(sets[:w.firstSets[shard]], isUnfenced) {
+			continue
+		}
+		if index := sets[w.firstSets[shard]].placementIndex; notice == nil {
+			notice = &TakeoverNotice{index, []int{shard}}
+		} else if notice.PlacementIndex == index {
+			notice.Shards = append(notice.Shards, shard)
+		}
+	}
+	return notice
 }
 
 // AppendPlacementIndexes appends a list of placement indexes, by shard.

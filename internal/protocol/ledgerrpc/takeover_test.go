@@ -25,3 +25,14 @@ func TestHandoverWithATakeoverRoundTrips(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, handover, decoded)
 }
+
+func TestTakeoverNoticeIsAnExtensionOfAFetch(t *testing.T) {
+	fetch := Fetch{Notice: &TakeoverNotice{PlacementIndex: 2, Shards: []int{1, 200}}}
+	message := fetch.Message()
+	baseBytes := len(message.Payload) - int(message.ExtensionBytes)
+	require.Equal(t, Fetch{}.Message().Payload, message.Payload[:baseBytes])
+	require.Equal(t, []byte{2, 2, 1, 200, 1}, message.Payload[baseBytes:])
+	decoded, err := DecodeFetch(message.Payload)
+	require.NoError(t, err)
+	require.Equal(t, fetch.Notice, decoded.Notice)
+}

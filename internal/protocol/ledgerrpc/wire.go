@@ -115,15 +115,26 @@ func DecodeProgress(payload []byte) (Progress, error) {
 type Fetch struct {
 	Batch  uint64
 	Shards []int
+	// Notice, which only a matcher sets, replaces the request. It does not reach a peer of node protocol 3.
+	Notice *TakeoverNotice
 }
 
 // Message returns f as a message.
 func (f Fetch) Message() node.Message {
-	return node.Message{Kind: KindFetch, Payload: appendIDs(binary.AppendUvarint([]byte{FormatVersion}, f.Batch), f.Shards)}
+	payload := appendIDs(binary.AppendUvarint([]byte{FormatVersion}, f.Batch), f.Shards)
+	baseBytes := len(payload)
+	if f.Notice != nil {
+		payload = f.Notice.appendTo(payload)
+	}
+	return node.Message{Kind: KindFetch, Payload: payload, ExtensionBytes: uint16(len(payload) - baseBytes)}
 }
 
 // DecodeFetch decodes the payload of a KindFetch message.
 func DecodeFetch(payload []byte) (Fetch, error) {
 	decoder := newDecoder(payload)
-	return Fetch{decoder.Uvarint(), readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
+	fetch := Fetch{Batch: decoder.Uvarint(), Shards: readIDs[int](decoder, math.MaxUint16)}
+	if decoder.Remaining() > 0 {
+		fetch.Notice = &TakeoverNotice{PlacementIndex: decoder.Int(math.MaxInt32), Shards: readIDs[int](decoder, math.MaxUint16)}
+	}
+	return fetch, decoder.Finish()
 }

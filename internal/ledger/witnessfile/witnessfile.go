@@ -1,0 +1,82 @@
+// Package witnessfile keeps the files that tell whether a ledger node's logs hold every batch that its key has announced.
+// The logs cannot show that: an empty one may have been lost, and a filled one may be a copy of a lagging sibling's.
+package witnessfile
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// DirectoryName is the subdirectory of a node's root that holds the files.
+	DirectoryName = "witness"
+	// UnusedKeyName holds a public key that has announced no batch beyond the logs. It is removed once they have one.
+	UnusedKeyName = "unused-key"
+	// UnconfirmedName is an empty file. It exists from any other start with empty logs until they hold a confirmed batch.
+	UnconfirmedName = "unconfirmed"
+)
+
+// RecordUnusedKey records that key has never announced a batch. Only the creation of key can establish that.
+func RecordUnusedKey(root storage.FS, key protocol.PublicKey) error {
+	return writeFile(root, UnusedKeyName, key[:])
+}
+
+// HasUnusedKey reports whether root has a readable record of key.
+func HasUnusedKey(root storage.FS, key protocol.PublicKey) bool {
+	directory, err := root.OpenSub(DirectoryName)
+	if err != nil {
+		return false
+	}
+	content, err := storage.ReadFile(directory, UnusedKeyName)
+	return err == nil && bytes.Equal(content, key[:])
+}
+
+// RecordUnconfirmed must precede the first append to logs that may have been lost.
+func RecordUnconfirmed(root storage.FS) error { return writeFile(root, UnconfirmedName, nil) }
+
+// IsUnconfirmed reports whether the logs in root may lack batches that their node has helped to settle. It is true after a read error.
+func IsUnconfirmed(root storage.FS) bool {
+	names, err := ListFiles(root)
+	return err != nil || slices.Contains(names, UnconfirmedName)
+}
+
+// ListFiles returns those of UnusedKeyName and UnconfirmedName that exist.
+func ListFiles(root storage.FS) ([]string, error) {
+	directory, err := root.OpenSub(DirectoryName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	names, err := directory.List()
+	return slices.DeleteFunc(names, func(name string) bool { return name != UnusedKeyName && name != UnconfirmedName }), err
+}
+
+// RemoveFiles durably removes both files, if they exist.
+func RemoveFiles(root storage.FS) error {
+	names, err := ListFiles(root)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	directory, err := root.OpenSub(DirectoryName)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		err = errors.Join(err, directory.Remove(name))
+	}
+	return errors.Join(err, directory.Sync())
+}
+
+func writeFile(root storage.FS, name string, content []byte) error {
+	directory, err := root.Sub(DirectoryName)
+	if err != nil {
+		return err
+	}
+	return storage.WriteFile(directory, name, content)
+}
