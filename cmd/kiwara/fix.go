@@ -20,6 +20,7 @@ type fixCommand struct {
 
 func (c *fixCommand) Run(ctx context.Context) error {
 	surviveClosedLog()
+	defer startLogQueue().Close()
 	network, trader, err := c.readCredentials()
 	if err != nil {
 		return err

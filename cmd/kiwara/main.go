@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/internal/platform/buildinfo"
+	"kiwara.example/kiwara/internal/platform/logqueue"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/cli"
 )
@@ -82,6 +84,13 @@ func main() {
 // surviveClosedLog makes a write to a closed stdout or stderr fail, where it would end the process with SIGPIPE.
 // Servers call it. signal.Ignore would also apply to child processes.
 func surviveClosedLog() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
+// startLogQueue makes the default logger independent of the reader of stderr. The caller closes the result.
+func startLogQueue() *logqueue.Writer {
+	writer := logqueue.NewWriter(os.Stderr)
+	log.SetOutput(writer)
+	return writer
+}
 
 // rejectEmptyArguments keeps an unset shell variable from acting like an absent flag.
 func rejectEmptyArguments(arguments []string) error {

@@ -16,6 +16,7 @@ type restCommand struct {
 
 func (c *restCommand) Run(ctx context.Context) error {
 	surviveClosedLog()
+	defer startLogQueue().Close()
 	network, trader, err := c.readCredentials()
 	if err != nil {
 		return err
