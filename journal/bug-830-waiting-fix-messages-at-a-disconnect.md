@@ -7,4 +7,4 @@
 | 830 | With `--cancel-on-disconnect`, orders that had waited opened after the disconnect, and 123 traded | The session handled its whole backlog before the disconnect's cancels | With that option it handles none of it, and consumes no sequence number | `TestDisconnectOpensNoWaitingOrderIfItCancelsEveryOrder` |
 | 831 | A heartbeat timeout dropped a waiting cancel, and its order traded | Only a read error, a Logout or the size bound ended the wait | Every end of the session does | `TestHeartbeatTimeoutEndsADeferral` |
 
-A Logout still follows the messages before it, so their orders can open before the cancels, as they would have without the wait.
+A Logout still opened the waiting orders, which is [bug 870](bug-870-fix-logout-opens-waiting-orders.md).

@@ -211,7 +211,7 @@ func runSession(ctx context.Context, s *session, c *connection) {
 func handleBurst(s *session, c *connection, m Message) {
 	for count := 1; ; count++ {
 		s.idleSince, s.isProbing = time.Now(), false
-		if received := (receivedMessage{m, s.idleSince}); s.isDeferring {
+		if received := (receivedMessage{Message: m, arrivalTime: s.idleSince}); s.isDeferring {
 			s.appendBacklog(c, received)
 		} else {
 			s.dispatchMessage(c, received)

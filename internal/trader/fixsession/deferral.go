@@ -1,9 +1,12 @@
 package fixsession
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/quickfixgo/enum"
+	"github.com/quickfixgo/tag"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 type receivedMessage struct {
 	Message
 	arrivalTime time.Time
+	// isAnswered is set if only the message's sequence number remains to be consumed.
+	isAnswered bool
 }
 
 // deferral holds the input while the application defers a request. The session keeps reading, so that it detects a
@@ -36,6 +41,11 @@ func (s *session) shouldDefer(m receivedMessage) bool {
 }
 
 func (s *session) appendBacklog(c *connection, m receivedMessage) {
+	if m.GetType() == enum.MsgType_LOGOUT && s.CancelsOnDisconnect {
+		s.answerLogoutAheadOfBacklog()
+		return
+	}
+	m.isAnswered = s.answerAheadOfBacklog(m)
 	s.backlog = append(s.backlog, m)
 	for _, f := range m.Message {
 		s.backlogBytes += fieldOverheadBytes + len(f.Value)
@@ -43,6 +53,26 @@ func (s *session) appendBacklog(c *connection, m receivedMessage) {
 	if m.GetType() == enum.MsgType_LOGOUT || s.backlogBytes > maxBacklogBytes {
 		s.endDeferral(c)
 	}
+}
+
+// answerAheadOfBacklog reports whether m is a valid TestRequest or ResendRequest, and answers it if so. The initiator
+// cannot continue without these answers, which depend on no waiting request.
+func (s *session) answerAheadOfBacklog(m receivedMessage) bool {
+	if m.GetType() != enum.MsgType_TEST_REQUEST && m.GetType() != enum.MsgType_RESEND_REQUEST {
+		return false
+	}
+	isValid := checkBeginString(m.Message) == nil && cmp.Or(s.checkCompIDs(m.Message), checkSendingTime(m.Message, m.arrivalTime), s.validateFields(m.Message)) == nil
+	return isValid && m.getNumber(tag.MsgSeqNum) > s.Application.GetNextTargetSequence() && s.applyMessage(m.Message, m.arrivalTime) == nil
+}
+
+// answerLogoutAheadOfBacklog leaves the waiting messages to a resend, as finishBacklog does.
+func (s *session) answerLogoutAheadOfBacklog() {
+	if s.logoutSequence != 0 {
+		s.recordError(errLoggedOut)
+		return
+	}
+	s.sendOrderlyLogout(fmt.Sprintf("the messages from MsgSeqNum (34) %d on were not processed, because a Logout cancels every order; "+
+		"a logon without ResetSeqNumFlag (141) requests them again", s.Application.GetNextTargetSequence()))
 }
 
 // endDeferral handles the deferred request and the backlog now, so that a cancel in the backlog is not lost.
@@ -63,8 +93,9 @@ func (s *session) finishBacklog(c *connection) {
 }
 
 // resumeDeferred handles the deferred request and the backlog, up to the next request that the application defers.
+// With CancelsOnDisconnect, it handles nothing after a Logout.
 func (s *session) resumeDeferred(c *connection) {
-	if !s.isDeferring {
+	if !s.isDeferring || s.CancelsOnDisconnect && s.logoutSequence != 0 {
 		return
 	}
 	s.isDeferring = false

@@ -60,3 +60,30 @@ func TestDisconnectOpensNoWaitingOrderIfItCancelsEveryOrder(t *testing.T) {
 		require.Equal(t, 2, h.application.nextTarget, "the initiator resends both")
 	}, func(config *Config) { config.CancelsOnDisconnect = true })
 }
+
+func TestLogoutOpensNoWaitingOrderIfItCancelsEveryOrder(t *testing.T) {
+	for _, isShutdown := range []bool{false, true} {
+		runWithAcceptor(t, func(t *testing.T, h *harness) {
+			initiator := h.logOn()
+			initiator.RunScript("> 35=D 11=deferred; > 35=D 11=B")
+			if synctest.Wait(); isShutdown {
+				h.shutDown()
+			} else {
+				initiator.RunScript("> 35=5")
+			}
+			initiator.RunScript("< 35=5; EOF")
+			h.closeInitiator(initiator)
+			require.Empty(t, h.application.queuedIDs)
+			require.Equal(t, 2, h.application.nextTarget, "the initiator resends both")
+		}, func(config *Config) { config.CancelsOnDisconnect = true })
+	}
+}
+
+func TestSessionRequestsAreAnsweredOnceDuringADeferral(t *testing.T) {
+	runWithAcceptor(t, func(t *testing.T, h *harness) {
+		initiator, start := h.logOn(), time.Now()
+		initiator.RunScript("> 35=D 11=deferred; > 35=1 112=probe; < 35=0 112=probe; > 35=2 7=1 16=1; < 35=4 34=1 36=2")
+		require.Zero(t, time.Since(start))
+		initiator.RunScript("> 35=1; > 35=D 11=B; > 35=5; < 35=9 11=deferred; < 35=3 45=5; < 35=9 11=B; < 35=1; < 35=5")
+	})
+}

@@ -223,6 +223,9 @@ func (s *session) consumeSequence(sequence int) {
 }
 
 func (s *session) processMessage(received receivedMessage) {
+	if received.isAnswered {
+		return
+	}
 	m := received.Message
 	if cause := s.validateFields(m); cause != nil {
 		s.rejectInvalidMessage(m, cause)

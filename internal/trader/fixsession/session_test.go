@@ -388,7 +388,7 @@ func FuzzSessionSendsOnlyWellFormedMessages(f *testing.F) {
 		s.handleLogon(first)
 		for scanner := newFrameScanner(strings.NewReader(fixtest.FrameBody("FIX.4.4", replacer.Replace(body)))); scanner.Scan(); {
 			if m, err := parseMessage(scanner.Bytes()); err == nil {
-				s.handleMessage(receivedMessage{m, time.Now()})
+				s.handleMessage(receivedMessage{Message: m, arrivalTime: time.Now()})
 			}
 		}
 		s.flushMessages()
