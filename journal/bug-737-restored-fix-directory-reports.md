@@ -6,8 +6,24 @@
 It cannot tell a copy from the original, so every report that is queued when a bridge starts to listen now has PossResend. The ExecID is that of any earlier report.
 The cost is that the flag also appears after an ordinary restart. `TestRestart` shows it.
 
-**Later orders: open.** An order that was replaced after the copy is reported as Canceled with the Text `replaced`. The replacement, like any order that the copy lacks, is not reported, requoted or cancelled on a disconnect.
-`TestOldCopyOfTheDirectoryFollowsAReplaceThatItLacks` is expected to fail.
+## A replaced order was reported as Canceled
 
-No fix was tried. The exchange stores no ClOrdID, so the bridge cannot name those orders, and their records look like those of the trader's other clients.
-A fix needs order IDs that identify the directory.
+An order that was replaced after the copy was reported as Canceled with the Text `replaced`, while its replacement could trade.
+
+**Fix.** The opening of a replacement directly follows the closure of its target, so the chain adopts it, under the last known ClOrdID, with a Restated report. It is then reported, requoted and cancelled like any version.
+A cancel or status request whose ClOrdID the copy lacks can name the chain by OrderID. The journal entry of the batch records whether it adopts, so older journals replay as before.
+An adopted ID can be above the bridge's next one. Continuing from it would reuse the IDs of the lacking orders, so versions are ordered by a depth instead.
+
+**Cost.** The bridge cannot tell its own lost replace from another client's. So it also adopts that, if it happens while the bridge is down or up to 35 batches after its start.
+
+**Tests.** `adoption_test.go`.
+
+## Why no fix is possible for later new orders
+
+A report or a cancel names an order by its ClOrdID, which was stored only in the lost part of the journal. The records of such an order also equal those of the trader's other clients, and do not show whether it is a quote.
+The bridge therefore rejects a cancel of it, and the Text of that rejection, of an unknown order's status and of a mass cancel's report says that the directory may lack orders.
+`TestOldCopyOfTheDirectoryCancelsAnOrderThatItLacks` is expected to fail.
+
+**Rejected by calculation, not tried.** A range of order IDs for each directory would let future copies include such orders in mass cancels and `--cancel-on-disconnect`, still without a ClOrdID or requotes.
+The IDs that are exact in JavaScript and above those of the SDK have 51 bits. With 11 for the directory, one pair of a trader's directories in 2,048 would cancel each other's orders,
+and a start from a copy that lacks 100,000 requests would reuse their IDs about once in 10,000 times. Existing copies have no such range.

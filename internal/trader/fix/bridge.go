@@ -262,7 +262,7 @@ func (b *bridge) handleSettlement(settlement *client.Settlement) {
 	}
 	// The directory may be an old copy, whose successor received the request for such an order.
 	if !b.isCurrent.Load() && readState(b.journal, func(s *state) bool { return s.hasUnrequestedOpening(e.Records) }) {
-		e.PrunedUntilMS = b.startMS
+		e.PrunedUntilMS, e.MayLackOrdersBeforeMS = b.startMS, b.startMS
 	}
 	b.commitReports(e)
 	b.cancelSupersededQuotes(b.lastAppliedID)

@@ -101,7 +101,7 @@ func (s *state) indexCurrentVersions() {
 	for _, id := range s.unarchivedIDs {
 		o := s.Orders[id]
 		wasOpened := o.Status != enum.OrdStatus_PENDING_NEW && o.Status != enum.OrdStatus_REJECTED
-		if id != o.OrderID && (wasOpened || s.getChain(o.OrderID) == nil) {
+		if current := s.getChain(o.OrderID); id != o.OrderID && (current == nil || wasOpened && o.AdoptedDepth >= current.AdoptedDepth) {
 			s.laterVersions[o.OrderID] = o
 		}
 		s.activeIDs = append(s.activeIDs, o.OrderID)

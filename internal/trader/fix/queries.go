@@ -36,14 +36,14 @@ func (t *translator) addStatusReport(o *order, extra fields) {
 	r.Fields = fields{}
 	if o == nil {
 		r.Fields = t.describeUnknownOrder()
-		r.Fields[tag.OrdRejReason] = string(enum.OrdRejReason_UNKNOWN_ORDER)
+		r.Fields[tag.OrdRejReason], r.Fields[tag.Text] = string(enum.OrdRejReason_UNKNOWN_ORDER), t.state.describeMissingOrders()
 	}
 	maps.Copy(r.Fields, extra)
 	t.entry.Reports = append(t.entry.Reports, r)
 }
 
 func (t *translator) reportOrderStatus() error {
-	current := t.state.findChain(t.getField(tag.ClOrdID))
+	current := t.findNamedChain(t.getField(tag.ClOrdID))
 	if current != nil {
 		if err := t.checkTarget(current); err != nil {
 			return err

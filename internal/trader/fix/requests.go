@@ -176,6 +176,9 @@ func (t *translator) addOrder(target *order) error {
 		return nil
 	}
 	o.OrderID, o.FilledLots, o.FilledValue, o.QuoteEntryID = target.OrderID, target.FilledLots, target.FilledValue, target.QuoteEntryID
+	if target.AdoptedDepth > 0 {
+		o.AdoptedDepth = target.AdoptedDepth + 1
+	}
 	if o.Quantity -= target.FilledLots; o.Quantity <= 0 {
 		return fmt.Errorf("OrderQty (38) is %s, expected more than the filled quantity", t.getField(tag.OrderQty))
 	}
@@ -186,7 +189,10 @@ func (t *translator) addOrder(target *order) error {
 // addAmendment requests the cancel of a whole chain, or the replacement of the version that OrigClOrdID names.
 func (t *translator) addAmendment(isReplace bool) error {
 	origClOrdID := t.getField(tag.OrigClOrdID)
-	current := t.state.findChain(origClOrdID)
+	current := t.findNamedChain(origClOrdID)
+	if missing := t.state.describeMissingOrders(); current == nil && missing != "" {
+		return fmt.Errorf("OrigClOrdID (41) %.64q is unknown, so name the order by OrderID (37); %s", origClOrdID, missing)
+	}
 	if current == nil || !current.isActive() {
 		return fmt.Errorf("OrigClOrdID (41) %.64q is not an open order", origClOrdID)
 	}
@@ -237,6 +243,7 @@ func (t *translator) addMassCancel() error {
 	t.entry.Receipts = map[string]receipt{massCancelKeyPrefix + t.getField(tag.ClOrdID): {TimeMS: t.entry.TimeMS}}
 	t.entry.Reports = append(t.entry.Reports, t.buildMassCancelReport(fields{
 		tag.MassCancelResponse: t.getField(tag.MassCancelRequestType), tag.TotalAffectedOrders: fmt.Sprint(len(t.entry.Requests)),
+		tag.Text: t.state.describeMissingOrders(),
 	}))
 	return nil
 }
@@ -279,7 +286,7 @@ func (t *translator) rejectRequest(messageType enum.MsgType, cause error) *repor
 
 func (t *translator) rejectAmendment(isReplace bool, cause error) *report {
 	clOrdID, origClOrdID := t.getField(tag.ClOrdID), t.getField(tag.OrigClOrdID)
-	current := t.state.findChain(origClOrdID)
+	current := t.findNamedChain(origClOrdID)
 	r := newCancelRejection(clOrdID, origClOrdID, current, isReplace, cause.Error(), t.entry.TimeMS)
 	if errors.Is(cause, errDuplicateClOrdID) {
 		r.Fields[tag.CxlRejReason] = string(enum.CxlRejReason_DUPLICATE_CLORDID)

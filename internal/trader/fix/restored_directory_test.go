@@ -5,12 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quickfixgo/enum"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/lab/knownissue"
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
@@ -105,14 +103,4 @@ func TestResendWaitsForTheEnvelopesFromBeforeTheStart(t *testing.T) {
 			require.Equal(t, test.isRefused, len(h.receiveMessage(resend)) == 0, name)
 		})
 	}
-}
-
-func TestOldCopyOfTheDirectoryFollowsAReplaceThatItLacks(t *testing.T) {
-	h := newHarness(t)
-	h.receiveMessage(newOrderA)
-	h.settleRecords(newOpening(1))
-	h.settleRecords(newClosure(1, protocol.CloseReplaced), newOpening(2))
-	knownissue.ExpectFailure(t, 737, func(t testing.TB) {
-		require.Equal(t, enum.OrdStatus_NEW, h.journal.state.findChain("A").Status)
-	})
 }

@@ -22,6 +22,7 @@ func (s *state) applySettlement(e *entry) {
 	s.Batch = new(*e.Batch)
 	execIDPrefix := fmt.Sprint(*e.Batch, "-")
 	index, hasBarrier, appliedCancelIDs := 0, false, slices.Sorted(slices.Values(e.AppliedCancelIDs))
+	replacements := e.listAdoptableReplacements()
 	// An ExecID counts every encoded record, including the copies that client.TraderRecords omits.
 	for record := range (clientcore.TraderRecords{Encoded: e.Records}).All() {
 		index++
@@ -32,7 +33,12 @@ func (s *state) applySettlement(e *entry) {
 		case client.RecordFill:
 			event.applyFill(client.Fill(record.Fill))
 		case client.RecordOrderClosed:
-			event.applyClosure(client.OrderClosure(record.Closure))
+			if replacement, isListed := replacements[index]; isListed && s.canAdopt(record.Closure.ClientOrderID, replacement.ClientOrderID) {
+				event.execID = execIDPrefix + strconv.Itoa(index+1) // That of the opening, which an earlier report may have had.
+				event.adoptReplacement(s.Orders[record.Closure.ClientOrderID], replacement)
+			} else {
+				event.applyClosure(client.OrderClosure(record.Closure))
+			}
 		case client.RecordOrderRejected:
 			event.applyRejection(client.OrderRejection(record.Rejection))
 			hasBarrier = hasBarrier || record.Rejection.ClientOrderID == s.BarrierID
@@ -71,11 +77,7 @@ func (e orderEvent) applyOpening(id uint64) {
 	}
 	r := e.takeRequest(id)
 	if r.TargetID != 0 {
-		target := e.Orders[r.TargetID]
-		target.IsReplaced = false // The chain stays open for the reports of these cancels.
-		e.failPendingCancels(target, reasonOvertaken)
-		target.Status = enum.OrdStatus_CANCELED
-		e.laterVersions[o.OrderID] = o
+		e.advanceChain(e.Orders[r.TargetID], o)
 	}
 	if o.Status = enum.OrdStatus_NEW; o.FilledLots > 0 {
 		o.Status = enum.OrdStatus_PARTIALLY_FILLED
@@ -85,6 +87,14 @@ func (e orderEvent) applyOpening(id uint64) {
 	} else {
 		e.addReport(o, enum.ExecType_REPLACED).Fields = fields{tag.OrigClOrdID: e.Orders[r.TargetID].ClOrdID}
 	}
+}
+
+// advanceChain closes target, and makes its replacement the current version.
+func (e orderEvent) advanceChain(target, replacement *order) {
+	target.IsReplaced = false // The chain stays open for the reports of these cancels.
+	e.failPendingCancels(target, reasonOvertaken)
+	target.Status = enum.OrdStatus_CANCELED
+	e.laterVersions[replacement.OrderID] = replacement
 }
 
 func (e orderEvent) applyFill(fill client.Fill) {

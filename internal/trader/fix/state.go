@@ -30,6 +30,8 @@ type order struct {
 	// IsReplaced is set if the exchange replaced this version while a replace request was pending. Another client may
 	// have done that, so the chain continues only if such a request succeeds.
 	IsReplaced bool `json:",omitempty"`
+	// AdoptedDepth counts the versions from the chain's first adopted one to this one, whose IDs need not increase.
+	AdoptedDepth int `json:",omitempty"`
 	// IsDayOrder tells TimeInForce 0 from 6.
 	IsDayOrder bool `json:",omitempty"`
 	// QuoteEntryID is set for one side of a MassQuote entry.
@@ -122,6 +124,8 @@ type state struct {
 	// Receipts is keyed by ClOrdID. With ClOrdIDs and archive, it is complete for the requests that arrived after PrunedUntilMS.
 	Receipts      map[string]receipt
 	PrunedUntilMS int64
+	// MayLackOrdersBeforeMS is the last start at which the trader had opened orders that no request of the state placed, or 0.
+	MayLackOrdersBeforeMS int64 `json:",omitempty"`
 	// Outbox holds the reports that have no FIX sequence number yet.
 	Outbox []*report
 
@@ -191,6 +195,8 @@ type entry struct {
 	Receipts map[string]receipt `json:",omitempty"`
 	// PrunedUntilMS raises that of the state.
 	PrunedUntilMS int64 `json:",omitempty"`
+	// MayLackOrdersBeforeMS raises that of the state, and lets the chains adopt the unrequested replacements in Records.
+	MayLackOrdersBeforeMS int64 `json:",omitempty"`
 	// Reports answer a FIX message without the exchange.
 	Reports []*report `json:",omitempty"`
 	// FailedIDs are requests that had no effect, because of Reason.
@@ -221,6 +227,7 @@ func (s *state) apply(e *entry) {
 	}
 	s.addReceipts(e.Receipts)
 	s.PrunedUntilMS = max(s.PrunedUntilMS, e.PrunedUntilMS)
+	s.MayLackOrdersBeforeMS = max(s.MayLackOrdersBeforeMS, e.MayLackOrdersBeforeMS)
 	s.Outbox = append(s.Outbox, e.Reports...)
 	for _, id := range e.FailedIDs {
 		s.failRequest(id, e.Reason, e.TimeMS)
