@@ -25,9 +25,20 @@ The expected failures are `TestMassQuoteCancelsManyPendingQuotesInItsOwnEnvelope
 **Fix.** The bridge notes each quote on whose pending cancel a MassQuote has relied. Once that cancel fails, or a later request is applied before it, the bridge cancels the quote, and again until it closes.
 These are the cancels of `--cancel-on-disconnect`, which need no journal entry. Before, the quote stayed open until another MassQuote came. Without a loss, nothing more is sent.
 
-**Still open.** The quote is open from the later MassQuote's batch until the new cancel's. The notes do not survive a restart. The two expected failures remain, since they demand the same batch.
-
-**Why the bridge alone cannot close that gap.** Any unacknowledged envelope can be lost, so a MassQuote must either cancel every unacknowledged quote or wait for the acknowledgments. The first was tried, and doubled the use of the quota.
-The second would delay each quote, and every request behind it, by up to a batch. An operation that cancels a session's quotes and no other order, or an envelope that depends on another, would need new rules, and was not tried.
+**Still open.** The quote is open from the later MassQuote's batch until the new cancel's. The two expected failures remain, since they demand the same batch.
 
 **Tests.** `superseded_quotes_test.go`.
+
+## The notes did not survive a restart
+
+**Fix.** They are part of the MassQuote's journal entry and of the checkpoint. A start cancels each noted quote that is open, without waiting for the outcome of a cancel from before it.
+
+**Cost.** A start can repeat a cancel that is still in flight.
+
+**Test.** `TestSupersededQuoteIsCancelledAfterARestart`.
+
+## Attempt that failed
+
+Any unacknowledged envelope can be lost, so to close the remaining gap a MassQuote must either cancel every unacknowledged quote or wait for the acknowledgments.
+The first was the first fix above. It doubled the use of the quota, so that a fast quoter's quotes and cancels were seconds late without any fault, and it was withdrawn.
+The second was not tried: it would delay each quote, and every request behind it, by up to a batch. Nor was an operation that cancels a session's quotes and no other order, or an envelope that depends on another. Both need new rules.

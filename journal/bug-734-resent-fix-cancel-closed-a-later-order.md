@@ -21,3 +21,10 @@ The receipt no longer showed the earlier order once the cancel's own ClOrdID was
 - **Still open.** With PossResend and renewed times, a cancel whose receipt was pruned equals a first cancel of the later order, and closes it. Refusing both, as for orders, would refuse every
   new PossResend cancel in a directory's first 7 days and in every busy session, and leave those orders open. `TestResentCancelWithRenewedTimesIsRefusedAfterItsReceiptIsPruned` is expected to fail.
 - **Tests.** `TestResentCancelIsRefusedAfterItsClOrdIDIsReused`, `TestResentCancelIsRefusedAfterItsReceiptIsPruned`.
+
+## Why no fix is possible
+
+Take an order A that was cancelled by B, and a later order that reuses A. Either the engine repeats the old cancel, or it sends a new cancel B for the later order, whose first copy is lost.
+With PossResend, renewed times and no OrderID, the bridge receives the same bytes after the same history in both cases, so even a bridge that forgets nothing cannot tell them apart.
+It refuses while a receipt shows that B had another target. Receipts must be bounded, and without one it would have to refuse every such cancel, which leaves orders open that can trade. Closing an order risks no trade.
+A cancel with OrderID (37) never closes another order.

@@ -5,8 +5,19 @@
 **Cause.** The replay writes scratch files, and their error failed `openJournal`. A failed or blocked sync during the start had the same effect.
 
 **Fix.** With `--cancel-on-disconnect`, a start that cannot open the journal reads it again, read-only and into memory. It continues with a failed journal, which cancels and exits.
-A damaged or foreign journal is still refused, because the session's orders are then unknown.
+A foreign or unreadable journal is still refused, because the session's orders are then unknown.
 
 **Cost.** Such a start replays twice, and holds the closed orders in memory.
 
 **Tests.** `TestStartWithoutScratchFilesLoadsTheOrders`, `TestScannedJournalFollowsItsCancels`.
+
+## A damaged journal cancelled nothing
+
+**Fix.** Such a start now cancels the orders of the intact entries. After a gap it reads only orders and outcomes, because a cancel or a replace can refer to a lost entry.
+It accepts no connection, and its error says that other orders may be open. On real processes, two of three orders closed after the second's entry was damaged.
+
+**Test.** `TestDamagedJournalCancelsTheOrdersOfItsIntactEntries`, whose last check is expected to fail.
+
+## Why no fix is possible for a damaged entry
+
+That entry may be the only evidence that its order belongs to the session, and a cancel-all would close the orders of the trader's other clients.

@@ -9,3 +9,10 @@
 **Cost.** A resent cancel whose receipt was pruned closes an order older than itself, if a rejected request for that order has since reused its OrigClOrdID.
 
 **Test.** `TestResentCancelMayNameARefusedResentReplace`.
+
+## A pruned cancel closed the target of a later rejected request
+
+**Fix.** A link records when its request was first sent. A resent cancel that is over 2 minutes older than that, and whose receipt may be pruned, is refused. The margin covers the engine's clock and timestamps.
+The cost above remains only within those 2 minutes, or if the rejected request had PossResend or was resent without a time. Its first transmission is then unknown, as in [bug 734](bug-734-resent-fix-cancel-closed-a-later-order.md#why-no-fix-is-possible).
+
+**Test.** `TestPrunedCancelDoesNotCloseTheTargetOfALaterRejectedRequest`.

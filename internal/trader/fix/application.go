@@ -58,9 +58,6 @@ func (a *application) HandleRequest(message fixsession.Message, arrivalTime time
 		}
 		return &t.entry
 	})
-	if len(t.supersededIDs) > 0 {
-		a.superseded.addQuotes(t.supersededIDs)
-	}
 	// A failed journal consumes no sequence number, so the initiator resends the message after the restart.
 	return rejection, err
 }

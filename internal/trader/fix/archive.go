@@ -34,12 +34,12 @@ type receiptMap struct{ scratchMap }
 
 func (m *receiptMap) addReceipt(clOrdID string, r receipt) {
 	encoded := binary.AppendUvarint(binary.AppendUvarint(binary.AppendVarint(nil, r.TimeMS), r.OrderID), r.Terms)
-	m.setValue(clOrdID, codec.AppendBool(encoded, r.IsSuperseded))
+	m.setValue(clOrdID, codec.AppendBool(binary.AppendVarint(encoded, r.SentMS), r.IsSuperseded))
 }
 
 func decodeReceipt(encoded []byte) receipt {
 	decoder := codec.NewDecoder(encoded)
-	return receipt{TimeMS: decoder.Varint(), OrderID: decoder.Uvarint(), Terms: decoder.Uvarint(), IsSuperseded: decoder.Bool()}
+	return receipt{TimeMS: decoder.Varint(), OrderID: decoder.Uvarint(), Terms: decoder.Uvarint(), SentMS: decoder.Varint(), IsSuperseded: decoder.Bool()}
 }
 
 func (m *receiptMap) findReceipt(clOrdID string) (r receipt, isArchived bool) {

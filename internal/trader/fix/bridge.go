@@ -69,6 +69,7 @@ type bridge struct {
 	Options
 	journal        *journal
 	client         *client.Client
+	isDialed       atomic.Bool
 	defaultAccount client.AccountID
 	catalog        atomic.Pointer[client.Catalog]
 	// appliedCancelIDs and lastAppliedID await the next settlement. Only the client's callbacks use them.
@@ -147,6 +148,7 @@ func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoin
 		return err
 	}
 	defer b.client.Close()
+	b.isDialed.Store(true)
 	trader, err := b.client.GetTrader(connectContext, b.Trader.ID)
 	if err = errors.Join(err, b.refreshCatalog(connectContext)); err != nil {
 		return err
@@ -172,6 +174,7 @@ func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoin
 	}
 	if err == nil {
 		if isRestart {
+			b.cancelSupersededQuotes(0)
 			b.expectedCurrentTime = b.estimateCurrentTime()
 			workers.Go(func() { b.applyEarlierEnvelopes(background) })
 		}

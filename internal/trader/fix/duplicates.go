@@ -20,6 +20,7 @@ import (
 const (
 	// maxResendAge is the age above which a resent order is stale, because the market may have moved.
 	maxResendAge = 2 * time.Minute
+	maxClockSkew = 2 * time.Minute
 	// A sequence reset keeps the receipts of receiptRetention, at most maxReceipts, and those of open orders.
 	receiptRetention = 7 * 24 * time.Hour
 	maxReceipts      = 50_000
@@ -46,6 +47,8 @@ type receipt struct {
 	OrderID uint64 `json:",omitempty"`
 	// Terms is hashTerms of a NewOrderSingle, or amendmentTerms. It is 0 in a journal of 0.4.0 or earlier.
 	Terms uint64 `json:",omitempty"`
+	// SentMS is when a request that links its ClOrdID to a chain was first sent, and 0 if that is unknown.
+	SentMS int64 `json:",omitempty"`
 	// IsSuperseded is set if a rejected request has reused the ClOrdID, which then no longer names the chain.
 	IsSuperseded bool `json:",omitempty"`
 }
@@ -156,10 +159,12 @@ func (t *translator) checkResentCancel() error {
 }
 
 // findTargetReceipt returns the receipt that dates target, which origClOrdID names. A refused replace links its ClOrdID
-// when it is resent, which is after the first transmission of its cancel, so the older receipt of target counts.
+// when it is resent, which is after the first transmission of its cancel, so the link's first transmission counts, or else
+// the older receipt of target.
 func (s *state) findTargetReceipt(origClOrdID string, target *order) receipt {
 	named, current := s.findLatestReceipt(origClOrdID), s.findLatestReceipt(target.ClOrdID)
 	if !s.isClOrdIDUsed(origClOrdID) && current.OrderID == target.OrderID && current.TimeMS < named.TimeMS {
+		current.TimeMS = max(current.TimeMS, min(named.TimeMS, named.SentMS)-maxClockSkew.Milliseconds())
 		return current
 	}
 	return named
@@ -222,7 +227,7 @@ func (t *translator) linkReceipt(clOrdID string, current *order) {
 	case current.OrderID == linked.OrderID:
 		linked.IsSuperseded = false
 	default:
-		linked = receipt{TimeMS: t.entry.TimeMS, OrderID: current.OrderID, Terms: amendmentTerms}
+		linked = receipt{TimeMS: t.entry.TimeMS, OrderID: current.OrderID, Terms: amendmentTerms, SentMS: t.getFirstSentMS()}
 	}
 	if t.entry.Receipts == nil {
 		t.entry.Receipts = map[string]receipt{}
@@ -293,6 +298,17 @@ func (t *translator) getOriginalTimeMS() (timeMS int64) {
 	return timeMS
 }
 
+// getFirstSentMS returns when the request was first sent, and 0 if it is resent with no time or one that may be renewed.
+func (t *translator) getFirstSentMS() int64 {
+	switch {
+	case t.message.HasFlag(tag.PossResend):
+		return 0
+	case t.isResent():
+		return t.getOriginalTimeMS()
+	}
+	return cmp.Or(t.getOriginalTimeMS(), t.arrivalMS, t.entry.TimeMS)
+}
+
 // checkResend fails unless the request is not resent, or is recent and provably was not received before. If that is
 // unknown, the error is a quickfix.MessageRejectError, because no order status would be true.
 func (t *translator) checkResend(receiptKey string) error {
@@ -337,7 +353,6 @@ func (t *translator) rejectPossibleDuplicate(cause string) error {
 
 // isSentAfter reports whether the request's times are after the arrival of earlier.
 func (t *translator) isSentAfter(earlier receipt) bool {
-	const maxClockSkew = 2 * time.Minute
 	return t.getOriginalTimeMS()-earlier.TimeMS > maxClockSkew.Milliseconds()
 }
 

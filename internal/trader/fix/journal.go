@@ -31,6 +31,8 @@ type journal struct {
 	logMutex sync.Mutex
 	// log is nil in a result of scanJournal.
 	log *storage.Log
+	// hasGap is set once scanJournal has skipped damaged entries.
+	hasGap bool
 	// watchdog limits every disk access of log and of the scratch files.
 	watchdog *diskWatchdog
 	// messagePositions locates the entries of the messages since the last reset, from sequence number 1.
@@ -82,15 +84,19 @@ func openJournal(directory storage.FS, id identity, watchdog *diskWatchdog) (j *
 }
 
 // scanJournal recovers the state in directory without a write or a sync, so that its orders can be cancelled.
-// The result has failed with cause, the error of openJournal. It is nil if the journal is unreadable, damaged or empty.
+// The result has failed with cause, the error of openJournal. Of a damaged journal it has the orders of the intact entries.
+// It is nil if the journal is unreadable, foreign or empty.
 func scanJournal(directory storage.FS, id identity, cause error) *journal {
 	j := newJournal(directory, &diskWatchdog{})
 	j.archiveSpace.err, j.messagePositions.space.err = cause, cause
-	log, err := storage.ScanLog(directory, storage.LogOptions{}, func(position storage.Position, record []byte) error {
+	log, err := storage.ScanLog(directory, storage.LogOptions{OnGap: func() { j.hasGap = true }}, func(position storage.Position, record []byte) error {
 		return j.replayRecord(position, record, id)
 	})
-	if err != nil || log.Corruption() != nil || j.state == nil {
+	if err != nil || j.state == nil {
 		return nil
+	}
+	if log.Corruption() != nil {
+		cause = fmt.Errorf("%w; the orders of the damaged entries are unknown and may be open, so use kiwara order cancel", cause)
 	}
 	_ = j.recordError(cause)
 	return j
@@ -108,11 +114,25 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 		j.setState(e.Checkpoint)
 		j.state.restoreIndexes()
 		j.clearMessagePositions()
+	case j.state != nil && j.hasGap:
+		j.state.apply(e.extractOrders())
 	case j.state != nil: // Pruning may leave entries before the first checkpoint.
 		j.state.apply(&e)
 		j.indexMessage(&e, position)
 	}
 	return nil
+}
+
+// extractOrders returns the orders and outcomes of e, without a reference to an entry that may be lost. Each version starts its own chain.
+func (e *entry) extractOrders() *entry {
+	extracted := &entry{FailedIDs: e.FailedIDs, Batch: e.Batch, Records: e.Records, MayLackOrdersBeforeMS: e.MayLackOrdersBeforeMS}
+	for _, r := range e.Requests {
+		if r.Order != nil {
+			r.Order.OrderID, r.TargetID = r.ID, 0
+			extracted.Requests = append(extracted.Requests, r)
+		}
+	}
+	return extracted
 }
 
 func (j *journal) setState(s *state) {

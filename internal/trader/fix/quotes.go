@@ -35,7 +35,7 @@ var quoteSides = []struct {
 // addMassQuote requests, for each entry, the cancel of the earlier quotes and then an order for each side.
 func (t *translator) addMassQuote() error {
 	if err := t.addQuoteEntries(); err != nil {
-		t.entry.Requests, t.supersededIDs = nil, nil
+		t.entry.Requests, t.entry.SupersededIDs = nil, nil
 		return err
 	}
 	t.entry.Receipts = map[string]receipt{massQuoteKeyPrefix + t.getField(tag.QuoteID): {TimeMS: t.entry.TimeMS}}
@@ -204,7 +204,7 @@ func (t *translator) addRequoteCancels(key quoteKey, entry fixsession.Message) {
 		if !t.state.hasCancelInFlight(earlier) || isRepeatable && t.isCancelOverdue(earlier, lastOpenedID) {
 			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
 		} else {
-			t.supersededIDs = append(t.supersededIDs, earlier.OrderID)
+			t.entry.SupersededIDs = append(t.entry.SupersededIDs, earlier.OrderID)
 		}
 	}
 }

@@ -37,8 +37,6 @@ type translator struct {
 	cutTimeMS int64
 
 	entry entry
-	// supersededIDs has the OrderID of each quote on whose pending cancel a MassQuote relies.
-	supersededIDs []uint64
 }
 
 // translate leaves at most Receipts in the entry if it returns a rejection.

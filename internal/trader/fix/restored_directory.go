@@ -73,13 +73,13 @@ func (a *application) ShouldDeferRequest(message fixsession.Message, arrivalTime
 	return time.Now().Before(a.resendDeadline)
 }
 
-// chooseResendDeadline allows resendWaitTimeout beyond expectedCurrentTime, unless a resent order would be stale by then.
+// chooseResendDeadline allows resendWaitTimeout beyond expectedCurrentTime. It allows no wait if a resent order would be stale by then.
 func chooseResendDeadline(expectedCurrentTime time.Time) time.Time {
 	remaining := time.Until(expectedCurrentTime)
-	if remaining < 0 || remaining > maxResendAge-resendWaitTimeout {
-		remaining = 0
+	if remaining > maxResendAge-resendWaitTimeout {
+		return time.Now()
 	}
-	return time.Now().Add(remaining + resendWaitTimeout)
+	return time.Now().Add(max(0, remaining) + resendWaitTimeout)
 }
 
 // refuseUnverifiedResend assumes that the directory lacks orders if message is an unverified resend. checkResend then refuses it.

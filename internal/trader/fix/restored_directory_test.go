@@ -104,3 +104,30 @@ func TestResendWaitsForTheEnvelopesFromBeforeTheStart(t *testing.T) {
 		})
 	}
 }
+
+func TestResendIsRefusedAtOnceIfItWouldBeStaleAfterTheWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, start := newHarness(t), time.Now()
+		a := &application{bridge: &bridge{journal: h.journal, startMS: start.UnixMilli(), expectedCurrentTime: start.Add(35 * 5 * time.Second)}}
+		resend := newOrderA + "43=Y 122=" + fixsession.FormatTime(start.Add(-time.Second))
+		waitForDeferral(t, a, resend)
+		require.Zero(t, time.Since(start))
+		h.timeMS = start.UnixMilli()
+		require.Empty(t, h.receiveMessage(resend))
+		require.ErrorContains(t, h.rejection, "may be a duplicate")
+	})
+}
+
+func TestPrunedCancelDoesNotCloseTheTargetOfALaterRejectedRequest(t *testing.T) {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(newOrderA)
+	h.settleRecords(newOpening(1))
+	// The order B and its cancel C are from an hour later, and their receipts are pruned.
+	cancelTime := testTime.Add(time.Hour)
+	h.commit(&entry{PrunedUntilMS: cancelTime.UnixMilli()})
+	h.resetSessionAt(cancelTime.Add(time.Hour))
+	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=B 41=A 38=-1"))
+	require.Empty(t, h.receiveMessage("35=F 11=C 41=B 43=Y 122="+fixsession.FormatTime(cancelTime)))
+	require.Len(t, h.receiveMessage("35=F 11=D 41=B 43=Y 122="+fixsession.FormatTime(cancelTime.Add(time.Hour))), 1)
+}

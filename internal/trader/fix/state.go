@@ -126,6 +126,8 @@ type state struct {
 	PrunedUntilMS int64
 	// MayLackOrdersBeforeMS is the last start at which the trader had opened orders that no request of the state placed, or 0.
 	MayLackOrdersBeforeMS int64 `json:",omitempty"`
+	// SupersededIDs has the OrderID of each quote on whose pending cancel a MassQuote has relied, and of some closed ones.
+	SupersededIDs map[uint64]bool `json:",omitempty"`
 	// Outbox holds the reports that have no FIX sequence number yet.
 	Outbox []*report
 
@@ -197,6 +199,8 @@ type entry struct {
 	PrunedUntilMS int64 `json:",omitempty"`
 	// MayLackOrdersBeforeMS raises that of the state, and lets the chains adopt the unrequested replacements in Records.
 	MayLackOrdersBeforeMS int64 `json:",omitempty"`
+	// SupersededIDs extends that of the state.
+	SupersededIDs []uint64 `json:",omitempty"`
 	// Reports answer a FIX message without the exchange.
 	Reports []*report `json:",omitempty"`
 	// FailedIDs are requests that had no effect, because of Reason.
@@ -226,6 +230,7 @@ func (s *state) apply(e *entry) {
 		s.addRequest(r, e.TimeMS)
 	}
 	s.addReceipts(e.Receipts)
+	s.addSupersededQuotes(e.SupersededIDs)
 	s.PrunedUntilMS = max(s.PrunedUntilMS, e.PrunedUntilMS)
 	s.MayLackOrdersBeforeMS = max(s.MayLackOrdersBeforeMS, e.MayLackOrdersBeforeMS)
 	s.Outbox = append(s.Outbox, e.Reports...)
@@ -234,6 +239,7 @@ func (s *state) apply(e *entry) {
 	}
 	if e.Batch != nil {
 		s.applySettlement(e)
+		s.dropClosedSupersededQuotes()
 		s.archiveOrders(archiveStepsPerSettlement)
 	}
 	s.archiveOrders(archiveStepsPerRequest * len(e.Requests))

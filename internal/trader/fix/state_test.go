@@ -70,7 +70,6 @@ func (h *harness) receiveMessage(text string) []client.Operation {
 	t.entry.TimeMS = h.timeMS
 	h.rejection = t.translate()
 	h.commit(&t.entry)
-	h.superseded.addQuotes(t.supersededIDs)
 	var operations []client.Operation
 	for _, id := range t.listRequestIDs() {
 		operations = append(operations, h.journal.state.buildOperations(id)...)

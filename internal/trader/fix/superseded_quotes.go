@@ -10,23 +10,26 @@ import (
 // supersededQuotes are those that a MassQuote has not cancelled, because it relied on the pending cancel of an earlier request.
 // If that cancel is lost, the bridge sends another.
 type supersededQuotes struct {
-	// cancelRepeater.mutex also guards the other fields.
+	// cancelRepeater.mutex also guards appliedID.
 	cancelRepeater
-	orderIDs map[uint64]bool
 	// appliedID is the highest ID of a request in an applied envelope.
 	appliedID uint64
 }
 
-// addQuotes must not be called under the journal's lock.
-func (q *supersededQuotes) addQuotes(orderIDs []uint64) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.orderIDs == nil {
-		q.orderIDs = map[uint64]bool{}
-	}
+func (s *state) addSupersededQuotes(orderIDs []uint64) {
 	for _, id := range orderIDs {
-		q.orderIDs[id] = true
+		if s.SupersededIDs == nil {
+			s.SupersededIDs = map[uint64]bool{}
+		}
+		s.SupersededIDs[id] = true
 	}
+}
+
+func (s *state) dropClosedSupersededQuotes() {
+	maps.DeleteFunc(s.SupersededIDs, func(id uint64, _ bool) bool {
+		o := s.getUnarchivedChain(id)
+		return o == nil || !o.isActive()
+	})
 }
 
 // sendCancels takes 0 or the ID of an applied request whose batch the state includes.
@@ -37,22 +40,23 @@ func (q *supersededQuotes) sendCancels(j *journal, appliedID, settledBatch uint6
 	}, settledBatch, enqueue)
 }
 
-// listUncancelled returns the open quotes whose cancels have all failed or been overtaken, and forgets the closed ones.
+// listUncancelled returns the open quotes whose cancels have all failed, been overtaken or been sent before the last start.
 func (q *supersededQuotes) listUncancelled(s *state) (quotes []*order) {
-	for _, id := range slices.Sorted(maps.Keys(q.orderIDs)) {
+	for _, id := range slices.Sorted(maps.Keys(s.SupersededIDs)) {
 		switch o := s.getUnarchivedChain(id); {
-		case o == nil || !o.isActive():
-			delete(q.orderIDs, id)
-		case o.Status == enum.OrdStatus_PENDING_NEW:
-		case len(o.PendingCancels) == 0 || slices.Max(o.PendingCancels) < q.appliedID:
+		case o == nil || !o.isActive() || o.Status == enum.OrdStatus_PENDING_NEW:
+		case len(o.PendingCancels) == 0 || slices.Max(o.PendingCancels) < max(q.appliedID, s.BarrierID):
 			quotes = append(quotes, o)
 		}
 	}
 	return quotes
 }
 
-// cancelSupersededQuotes may be called before Dial has returned, when there is no such quote.
+// cancelSupersededQuotes has no effect before Dial has returned.
 func (b *bridge) cancelSupersededQuotes(appliedID uint64) {
+	if !b.isDialed.Load() {
+		return
+	}
 	settledBatch := readState(b.journal, func(s *state) uint64 {
 		if s.Batch == nil {
 			return 0

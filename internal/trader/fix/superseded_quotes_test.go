@@ -39,7 +39,7 @@ func TestQuoteIsCancelledOnceALaterMassQuoteOvertakesItsCancel(t *testing.T) {
 	h.settleRecords(newClosure(1, client.CloseCancelled))
 	h.expectReports("150=4 41=Q1:AAA-USD:bid")
 	require.Empty(t, h.cancelSupersededQuotes(5))
-	require.Empty(t, h.superseded.orderIDs)
+	require.Empty(t, h.journal.state.SupersededIDs)
 }
 
 func TestQuoteIsCancelledOnceTheCancelOnWhichAMassQuoteReliedFails(t *testing.T) {
@@ -53,4 +53,13 @@ func TestFastQuotingWithoutALossAddsNoCancel(t *testing.T) {
 	h.receiveMessage(formatMassQuote("Q4", "55=AAA-USD 132=1 134=1"))
 	h.settleRecords(newClosure(1, client.CloseCancelled), newOpening(3))
 	require.Empty(t, h.cancelSupersededQuotes(3))
+}
+
+func TestSupersededQuoteIsCancelledAfterARestart(t *testing.T) {
+	h := newSupersedingHarness(t)
+	h.commit(&entry{BarrierID: 6})
+	require.NoError(t, h.journal.resetSession())
+	h.crashAndRecover()
+	h.superseded = supersededQuotes{}
+	require.Equal(t, []string{"cancel 1"}, h.cancelSupersededQuotes(0))
 }

@@ -1,6 +1,7 @@
 package fix
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,9 +9,12 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/quickfixgo/enum"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -73,4 +77,38 @@ func TestStartWithoutScratchFilesLoadsTheOrders(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 7, j.state.LastID)
 	require.ErrorContains(t, j.close(), "archive.tmp")
+}
+
+func TestDamagedJournalCancelsTheOrdersOfItsIntactEntries(t *testing.T) {
+	options := Options{Network: protocoltest.NewFixtureNetwork(), Trader: client.Trader{ID: 1}, Directory: t.TempDir(), CancelOnDisconnect: true}
+	j, err := options.loadJournal()
+	require.NoError(t, err)
+	for index, clOrdID := range []string{"intact", "damaged", "later"} {
+		id := uint64(index + 1)
+		o := &order{Order: client.Order{ClientOrderID: id}, ClOrdID: clOrdID, OrderID: id, FilledValue: zeroValue, Status: enum.OrdStatus_PENDING_NEW}
+		require.NoError(t, j.commit(&entry{Requests: []*request{{ID: id, ClOrdID: clOrdID, Order: o}}}))
+	}
+	replacement := &order{Order: client.Order{ClientOrderID: 4}, ClOrdID: "replacement", OrderID: 2, FilledValue: zeroValue, Status: enum.OrdStatus_PENDING_NEW}
+	require.NoError(t, j.commit(&entry{Requests: []*request{{ID: 4, Order: replacement, TargetID: 2}, {ID: 5, TargetID: 2}}}))
+	require.NoError(t, j.close())
+	paths, err := filepath.Glob(filepath.Join(options.Directory, "*.log"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		stored, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(stored, []byte("damaged"), []byte("DAMAGED")), 0o600))
+	}
+
+	j, err = options.loadJournal()
+	require.NoError(t, err)
+	var abandoned abandonedOrders
+	abandoned.lastID.Store(j.state.LastID)
+	var clOrdIDs []string
+	for _, o := range abandoned.listOrders(j.state) {
+		clOrdIDs = append(clOrdIDs, o.ClOrdID)
+	}
+	require.Equal(t, []string{"intact", "later", "replacement"}, clOrdIDs)
+	require.ErrorIs(t, j.flush(), storage.ErrCorrupt)
+	require.ErrorContains(t, j.close(), "kiwara order cancel")
+	knownissue.ExpectFailure(t, 750, func(t testing.TB) { require.NotNil(t, j.state.findChain("damaged")) })
 }
