@@ -18,10 +18,19 @@ An adopted ID can be above the bridge's next one. Continuing from it would reuse
 
 **Tests.** `adoption_test.go`.
 
-## Why no fix is possible for later new orders
+## A cancel of a later new order was rejected
+
+**Fix.** The state follows, without reports, every order that opens in that period without a request. A cancel with an unknown OrigClOrdID claims the one with its OrderID, which then belongs to the session. Its report has the true filled quantity.
+
+**Cost.** After any restart, the bridge stores the orders that the trader's other clients opened in that period, until they close, and a cancel with such an OrderID closes one.
+If that cancel fails, it gets an OrderCancelReject, and `--cancel-on-disconnect` may not cover the order.
+
+**Test.** `TestCancelClaimsAnOrderThatTheDirectoryLacksByItsOrderID`.
+
+## Why no fix is possible without an OrderID
 
 A report or a cancel names an order by its ClOrdID, which was stored only in the lost part of the journal. The records of such an order also equal those of the trader's other clients, and do not show whether it is a quote.
-The bridge therefore rejects a cancel of it, and the Text of that rejection, of an unknown order's status and of a mass cancel's report says that the directory may lack orders.
+The bridge therefore rejects a cancel that has no OrderID, and the Text of that rejection, of an unknown order's status and of a mass cancel's report says that the directory may lack orders.
 `TestOldCopyOfTheDirectoryCancelsAnOrderThatItLacks` is expected to fail.
 
 **Rejected by calculation, not tried.** A range of order IDs for each directory would let future copies include such orders in mass cancels and `--cancel-on-disconnect`, still without a ClOrdID or requotes.

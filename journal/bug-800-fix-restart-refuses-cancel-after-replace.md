@@ -13,6 +13,10 @@
 ## A pruned cancel closed the target of a later rejected request
 
 **Fix.** A link records when its request was first sent. A resent cancel that is over 2 minutes older than that, and whose receipt may be pruned, is refused. The margin covers the engine's clock and timestamps.
-The cost above remains only within those 2 minutes, or if the rejected request had PossResend or was resent without a time. Its first transmission is then unknown, as in [bug 734](bug-734-resent-fix-cancel-closed-a-later-order.md#why-no-fix-is-possible).
 
-**Test.** `TestPrunedCancelDoesNotCloseTheTargetOfALaterRejectedRequest`.
+**Test.** `TestPrunedCancelDoesNotCloseTheTargetOfALaterRejectedRequest`, whose last check is expected to fail.
+
+## Why no fix is possible for the rest
+
+The cost above remains within those 2 minutes, or if the rejected request had PossResend or was resent without a time. Nothing then shows that the request was first sent after the cancel.
+The same messages arrive when the cancel follows that request and is meant for its order, which is the case at the top, and refusing them let that order trade.

@@ -37,6 +37,15 @@ func (s *state) canAdopt(targetID, replacementID uint64) bool {
 	return target != nil && target.isActive() && replacementID > target.OrderID && s.Orders[replacementID] == nil
 }
 
+// newAdoptedVersion returns the version that continues the open order o as replacement.
+func (o *order) newAdoptedVersion(replacement client.Order) *order {
+	return &order{
+		Order: replacement, ClOrdID: o.ClOrdID, OrderID: o.OrderID, Status: o.Status, AdoptedDepth: o.AdoptedDepth + 1,
+		TotalLots: o.FilledLots + replacement.Quantity, FilledLots: o.FilledLots, FilledValue: o.FilledValue,
+		IsDayOrder: o.IsDayOrder && replacement.ExpiryMS == o.ExpiryMS, QuoteEntryID: o.QuoteEntryID, Route: o.Route,
+	}
+}
+
 // adoptReplacement makes replacement the current version of the chain of target, under the same ClOrdID.
 func (e orderEvent) adoptReplacement(target *order, replacement client.Order) {
 	received := e.getReceipt(target)
@@ -44,11 +53,7 @@ func (e orderEvent) adoptReplacement(target *order, replacement client.Order) {
 		received.Terms = hashTerms(&target.Order)
 	}
 	e.addReceipts(map[string]receipt{target.ClOrdID: received})
-	o := &order{
-		Order: replacement, ClOrdID: target.ClOrdID, OrderID: target.OrderID, Status: target.Status, AdoptedDepth: target.AdoptedDepth + 1,
-		TotalLots: target.FilledLots + replacement.Quantity, FilledLots: target.FilledLots, FilledValue: target.FilledValue,
-		IsDayOrder: target.IsDayOrder && replacement.ExpiryMS == target.ExpiryMS, QuoteEntryID: target.QuoteEntryID, Route: target.Route,
-	}
+	o := target.newAdoptedVersion(replacement)
 	e.Orders[o.ClientOrderID], e.ClOrdIDs[o.ClOrdID] = o, o.ClientOrderID
 	e.unarchivedIDs = append(e.unarchivedIDs, o.ClientOrderID)
 	e.advanceChain(target, o)
@@ -58,15 +63,22 @@ func (e orderEvent) adoptReplacement(target *order, replacement client.Order) {
 }
 
 // findNamedChain is findChain, except that OrderID (37) can name a chain whose latest ClOrdID the directory may lack.
+// That ClOrdID may have been reused from a closed order.
 func (t *translator) findNamedChain(clOrdID string) *order {
-	if current := t.state.findChain(clOrdID); current != nil || t.state.MayLackOrdersBeforeMS == 0 {
+	current := t.state.findChain(clOrdID)
+	if t.state.MayLackOrdersBeforeMS == 0 || t.parseOrderID() == 0 || current != nil && current.isActive() {
 		return current
 	}
+	return t.state.getChain(t.parseOrderID())
+}
+
+// parseOrderID returns OrderID (37), or 0, which no order of the session has, if that is absent or invalid.
+func (t *translator) parseOrderID() uint64 {
 	orderID, err := strconv.ParseUint(t.getField(tag.OrderID), 10, 64)
 	if err != nil {
-		return nil
+		return 0
 	}
-	return t.state.getChain(orderID)
+	return orderID
 }
 
 // describeMissingOrders returns "" unless the directory may lack orders of the session.

@@ -60,6 +60,9 @@ func TestAdoptedVersionIsReplacedByALowerID(t *testing.T) {
 	h := newRestoredHarness(t)
 	require.Equal(t, uint64(901), h.receiveMessage(newOrderA + "35=G 11=B 41=A")[0].TargetOrderID)
 	h.receiveMessage(newOrderA + "35=G 11=C 41=A")
+	require.NoError(t, h.journal.resetSession())
+	h.crashAndRecover()
+	require.Equal(t, uint64(901), h.journal.state.findChain("B").ClientOrderID)
 	h.settleRecords(newClosure(901, protocol.CloseReplaced), newOpening(2))
 	require.NoError(t, h.journal.resetSession())
 	h.crashAndRecover()
@@ -73,6 +76,38 @@ func TestAdoptionKeepsTheReceiptOfItsOrder(t *testing.T) {
 	h.resetSessionAt(testTime.Add(time.Minute))
 	require.Empty(t, h.receiveMessage(newOrderA+"97=Y"))
 	h.expectReports("150=8 103=6 37=1 39=2")
+}
+
+func TestCancelClaimsAnOrderThatTheDirectoryLacksByItsOrderID(t *testing.T) {
+	h := newHarness(t)
+	h.settleAfterStart(newBidOpening(900, 100, 10), newFill(900, 3, 7), newBidOpening(800, 100, 1), newBidOpening(700, 100, 1), newBidOpening(600, 100, 1))
+	h.settleAfterStart(newClosure(900, protocol.CloseReplaced), newBidOpening(901, 101, 9))
+	h.settleRecords(newFill(901, 1, 8), newFill(800, 1, 0), newClosure(700, protocol.CloseCancelled), newBidOpening(500, 100, 1))
+	require.Empty(t, h.receiveMessage("35=q 11=M 530=7"), "they may be another client's")
+	h.expectReports("35=r 533=0")
+	require.NoError(t, h.journal.resetSession())
+	for _, fields := range []string{"37=800", "37=700", "37=500", "37=900 54=2"} {
+		require.Empty(t, h.receiveMessage("35=F 11=B 41=A "+fields), fields)
+		h.expectReports("35=9 11=B")
+	}
+
+	require.Equal(t, []string{"cancel 901"}, summarizeOperations(h.receiveMessage("35=F 11=C 41=A 37=900 54=1")))
+	h.receiveMessage(newOrderA + "11=later")
+	require.Equal(t, []uint64{2, 900}, h.journal.state.activeIDs)
+	require.NoError(t, h.journal.resetSession())
+	h.settleRecords(newClosure(901, protocol.CloseCancelled))
+	h.expectReports("150=4 11=C 41=A 37=900 38=12 14=4 151=0")
+	require.Len(t, h.journal.state.UnclaimedOrders, 1)
+}
+
+func TestClaimedOrderMayHaveTheClOrdIDOfAClosedOne(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA)
+	h.settleAfterStart(newOpening(1), newFill(1, 10, 0), newBidOpening(900, 100, 5))
+	h.takeReports()
+	require.Equal(t, []string{"cancel 900"}, summarizeOperations(h.receiveMessage("35=F 11=B 41=A 37=900")))
+	h.settleRecords(newClosure(900, protocol.CloseCancelled))
+	h.expectReports("150=4 11=B 41=A 37=900 14=0")
 }
 
 func TestOldCopyOfTheDirectoryCancelsAnOrderThatItLacks(t *testing.T) {

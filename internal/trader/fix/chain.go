@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-
-	"github.com/quickfixgo/enum"
 )
 
 // An order chain is a NewOrderSingle and its replacements. They share an OrderID. The chain's current version is the
@@ -58,6 +56,13 @@ func (s *state) isClOrdIDUsed(clOrdID string) bool {
 	return isKnown || isArchived
 }
 
+// addActiveID keeps activeIDs sorted, although the OrderID of a claimed order can be above LastID.
+func (s *state) addActiveID(orderID uint64) {
+	if index, isListed := slices.BinarySearch(s.activeIDs, orderID); !isListed {
+		s.activeIDs = slices.Insert(s.activeIDs, index, orderID)
+	}
+}
+
 func (s *state) dropClosedIDs() {
 	s.activeIDs = slices.DeleteFunc(s.activeIDs, func(orderID uint64) bool {
 		o := s.getUnarchivedChain(orderID)
@@ -100,8 +105,7 @@ func (s *state) indexCurrentVersions() {
 	s.laterVersions, s.activeIDs, s.unarchivedIDs = map[uint64]*order{}, nil, slices.Sorted(maps.Keys(s.Orders))
 	for _, id := range s.unarchivedIDs {
 		o := s.Orders[id]
-		wasOpened := o.Status != enum.OrdStatus_PENDING_NEW && o.Status != enum.OrdStatus_REJECTED
-		if current := s.getChain(o.OrderID); id != o.OrderID && (current == nil || wasOpened && o.AdoptedDepth >= current.AdoptedDepth) {
+		if current := s.getChain(o.OrderID); id != o.OrderID && (current == nil || o.wasOpened() && (!current.wasOpened() || o.AdoptedDepth >= current.AdoptedDepth)) {
 			s.laterVersions[o.OrderID] = o
 		}
 		s.activeIDs = append(s.activeIDs, o.OrderID)

@@ -203,7 +203,7 @@ func (t *translator) addRequoteCancels(key quoteKey, entry fixsession.Message) {
 		isRepeatable := index < repeatCount || earlier.Status != enum.OrdStatus_PENDING_NEW
 		if !t.state.hasCancelInFlight(earlier) || isRepeatable && t.isCancelOverdue(earlier, lastOpenedID) {
 			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
-		} else {
+		} else if !t.state.SupersededIDs[earlier.OrderID] {
 			t.entry.SupersededIDs = append(t.entry.SupersededIDs, earlier.OrderID)
 		}
 	}

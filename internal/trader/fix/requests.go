@@ -188,8 +188,13 @@ func (t *translator) addOrder(target *order) error {
 func (t *translator) addAmendment(isReplace bool) error {
 	origClOrdID := t.getField(tag.OrigClOrdID)
 	current := t.findNamedChain(origClOrdID)
+	var claimed *order
+	if current == nil && !isReplace {
+		claimed = t.findClaimable(origClOrdID)
+		current = claimed
+	}
 	if missing := t.state.describeMissingOrders(); current == nil && missing != "" {
-		return fmt.Errorf("OrigClOrdID (41) %.64q is unknown, so name the order by OrderID (37); %s", origClOrdID, missing)
+		return fmt.Errorf("OrigClOrdID (41) %.64q is unknown, and only a cancel can name an open order by OrderID (37) instead; %s", origClOrdID, missing)
 	}
 	if current == nil || !current.isActive() {
 		return fmt.Errorf("OrigClOrdID (41) %.64q is not an open order", origClOrdID)
@@ -200,6 +205,7 @@ func (t *translator) addAmendment(isReplace bool) error {
 	replacementIDs := t.state.replacementIDs[current.OrderID]
 	switch target := t.state.Orders[t.state.ClOrdIDs[origClOrdID]]; {
 	case !isReplace:
+		t.entry.Claimed = claimed
 		t.addCancel(t.getField(tag.ClOrdID), current)
 		t.linkClOrdID(current)
 		return nil

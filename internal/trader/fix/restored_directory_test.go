@@ -130,4 +130,9 @@ func TestPrunedCancelDoesNotCloseTheTargetOfALaterRejectedRequest(t *testing.T) 
 	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=B 41=A 38=-1"))
 	require.Empty(t, h.receiveMessage("35=F 11=C 41=B 43=Y 122="+fixsession.FormatTime(cancelTime)))
 	require.Len(t, h.receiveMessage("35=F 11=D 41=B 43=Y 122="+fixsession.FormatTime(cancelTime.Add(time.Hour))), 1)
+
+	// This replace may have been sent before the cancel, which would then be its own.
+	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=E 41=A 97=Y"))
+	operations := h.receiveMessage("35=F 11=F 41=E 43=Y 122=" + fixsession.FormatTime(cancelTime))
+	knownissue.ExpectFailure(t, 800, func(t testing.TB) { require.Empty(t, operations) })
 }

@@ -27,6 +27,7 @@ func (s *state) applySettlement(e *entry) {
 	for record := range (clientcore.TraderRecords{Encoded: e.Records}).All() {
 		index++
 		event := orderEvent{s, execIDPrefix + strconv.Itoa(index), e.TimeMS, appliedCancelIDs}
+		s.trackUnclaimed(record, replacements[index], e.MayLackOrdersBeforeMS != 0)
 		switch record.Kind {
 		case client.RecordOrderOpened:
 			event.applyOpening(record.Order.ClientOrderID)
@@ -97,16 +98,20 @@ func (e orderEvent) advanceChain(target, replacement *order) {
 	e.laterVersions[replacement.OrderID] = replacement
 }
 
-func (e orderEvent) applyFill(fill client.Fill) {
-	o := e.Orders[fill.ClientOrderID]
-	if o == nil || !o.isActive() || o.IsReplaced {
-		return
-	}
+func (o *order) addFill(fill client.Fill) {
 	o.FilledLots += fill.Quantity
 	o.FilledValue = new(big.Int).Add(o.FilledValue, big.NewInt(fill.Quantity*fill.Price))
 	if o.Status = enum.OrdStatus_PARTIALLY_FILLED; fill.Remaining == 0 {
 		o.Status = enum.OrdStatus_FILLED
 	}
+}
+
+func (e orderEvent) applyFill(fill client.Fill) {
+	o := e.Orders[fill.ClientOrderID]
+	if o == nil || !o.isActive() || o.IsReplaced {
+		return
+	}
+	o.addFill(fill)
 	r := e.addReport(o, enum.ExecType_TRADE)
 	r.Fill, r.FillID = &fill, fill.FormatID(*e.Batch, e.Identity.Trader)
 }

@@ -47,6 +47,10 @@ func (o *order) isActive() bool {
 	return o.Status == enum.OrdStatus_PENDING_NEW || o.Status == enum.OrdStatus_NEW || o.Status == enum.OrdStatus_PARTIALLY_FILLED
 }
 
+func (o *order) wasOpened() bool {
+	return o.Status != enum.OrdStatus_PENDING_NEW && o.Status != enum.OrdStatus_REJECTED
+}
+
 func (o *order) removePendingCancel(id uint64) {
 	o.PendingCancels = slices.DeleteFunc(slices.Clone(o.PendingCancels), func(other uint64) bool { return other == id })
 }
@@ -126,6 +130,8 @@ type state struct {
 	PrunedUntilMS int64
 	// MayLackOrdersBeforeMS is the last start at which the trader had opened orders that no request of the state placed, or 0.
 	MayLackOrdersBeforeMS int64 `json:",omitempty"`
+	// UnclaimedOrders holds open orders by client order ID.
+	UnclaimedOrders map[uint64]*order `json:",omitempty"`
 	// SupersededIDs has the OrderID of each quote on whose pending cancel a MassQuote has relied, and of some closed ones.
 	SupersededIDs map[uint64]bool `json:",omitempty"`
 	// Outbox holds the reports that have no FIX sequence number yet.
@@ -193,6 +199,8 @@ type entry struct {
 
 	TimeMS   int64      `json:",omitempty"`
 	Requests []*request `json:",omitempty"`
+	// Claimed is the unclaimed order that a cancel in Requests targets.
+	Claimed *order `json:",omitempty"`
 	// Receipts are those that Requests does not imply: of a cancel, of a mass cancel, or of a request that the bridge rejected.
 	Receipts map[string]receipt `json:",omitempty"`
 	// PrunedUntilMS raises that of the state.
@@ -226,6 +234,9 @@ type entry struct {
 }
 
 func (s *state) apply(e *entry) {
+	if e.Claimed != nil {
+		s.claimOrder(e.Claimed, e.TimeMS)
+	}
 	for _, r := range e.Requests {
 		s.addRequest(r, e.TimeMS)
 	}
@@ -279,7 +290,7 @@ func (s *state) addRequest(r *request, timeMS int64) {
 		s.replacementIDs[r.Order.OrderID] = append(s.replacementIDs[r.Order.OrderID], r.ID)
 		return
 	}
-	s.activeIDs = append(s.activeIDs, r.ID)
+	s.addActiveID(r.ID)
 	if r.Order.QuoteEntryID != "" {
 		s.indexQuote(r.Order)
 	}

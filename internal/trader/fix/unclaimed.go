@@ -1,0 +1,73 @@
+package fix
+
+import (
+	"strings"
+
+	"github.com/quickfixgo/enum"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// An unclaimed order was opened around a start by no request of the state. It belongs to another client, or to the
+// session if the directory is an old copy. It has no report until a cancel claims it by naming its OrderID.
+
+// trackUnclaimed applies record to UnclaimedOrders. replacement is that of a closure, or has the ID 0.
+func (s *state) trackUnclaimed(record *protocol.Record, replacement client.Order, mayLackOrders bool) {
+	switch record.Kind {
+	case client.RecordOrderOpened:
+		if id := record.Order.ClientOrderID; mayLackOrders && s.Orders[id] == nil && s.UnclaimedOrders[id] == nil {
+			s.addUnclaimed(&order{Order: client.Order(record.Order), OrderID: id, TotalLots: record.Order.Quantity, FilledValue: zeroValue, Status: enum.OrdStatus_NEW})
+		}
+	case client.RecordFill:
+		if o := s.UnclaimedOrders[record.Fill.ClientOrderID]; o != nil {
+			o.addFill(client.Fill(record.Fill))
+			if !o.isActive() {
+				delete(s.UnclaimedOrders, o.ClientOrderID)
+			}
+		}
+	case client.RecordOrderClosed:
+		o := s.UnclaimedOrders[record.Closure.ClientOrderID]
+		delete(s.UnclaimedOrders, record.Closure.ClientOrderID)
+		if o != nil && replacement.ClientOrderID != 0 && s.Orders[replacement.ClientOrderID] == nil {
+			s.addUnclaimed(o.newAdoptedVersion(replacement))
+		}
+	}
+}
+
+func (s *state) addUnclaimed(o *order) {
+	if s.UnclaimedOrders == nil {
+		s.UnclaimedOrders = map[uint64]*order{}
+	}
+	s.UnclaimedOrders[o.ClientOrderID] = o
+}
+
+// findClaimable returns a copy of the unclaimed order that OrderID (37) names, with clOrdID, or nil.
+func (t *translator) findClaimable(clOrdID string) *order {
+	orderID := t.parseOrderID()
+	if orderID == 0 {
+		return nil
+	}
+	for _, o := range t.state.UnclaimedOrders {
+		if o.OrderID == orderID && t.state.Orders[o.ClientOrderID] == nil && int(o.Instrument) < len(t.catalog.Instruments) {
+			claimed := *o
+			claimed.ClOrdID, claimed.Route, claimed.AdoptedDepth = strings.Clone(clOrdID), t.message.GetReplyRoute(), max(1, o.AdoptedDepth)
+			return &claimed
+		}
+	}
+	return nil
+}
+
+// claimOrder makes an unclaimed order a chain of the session.
+func (s *state) claimOrder(claimed *order, timeMS int64) {
+	o := new(*claimed)
+	o.isNew, o.receivedMS = true, timeMS
+	delete(s.UnclaimedOrders, o.ClientOrderID)
+	s.Orders[o.ClientOrderID], s.ClOrdIDs[o.ClOrdID] = o, o.ClientOrderID
+	s.unarchivedIDs = append(s.unarchivedIDs, o.ClientOrderID)
+	if o.ClientOrderID != o.OrderID {
+		s.laterVersions[o.OrderID] = o
+	}
+	s.addActiveID(o.OrderID)
+	s.countInstrument(o)
+}
