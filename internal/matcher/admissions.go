@@ -10,13 +10,16 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
+// maxWaitingAdmissionsRequests bounds one gateway's unanswered requests. The oldest is dropped.
+const maxWaitingAdmissionsRequests = 64
+
 // admissionsServer answers node.KindAdmissionsRequest.
 type admissionsServer struct {
 	// encoders is keyed by the batches whose reveal windows may be open.
 	encoders map[uint64]func() []byte
-	// requestedBatches is indexed by gateway, and holds its unanswered request or 0. A
-	// gateway can learn of a cut from another matcher before this one has it.
-	requestedBatches [protocol.MaxGateways]uint64
+	// requestedBatches is indexed by gateway, and holds its unanswered requests. A gateway
+	// can learn of several cuts from another matcher before this one has them, and asks only once.
+	requestedBatches [protocol.MaxGateways][]uint64
 }
 
 func (s *admissionsServer) addCut(environment node.Environment, network *protocol.Network, cut *verdict.Cut) {
@@ -38,7 +41,7 @@ func (s *admissionsServer) addCut(environment node.Environment, network *protoco
 	envelopes := &verdict.Cut{Chunks: cut.Chunks, Sources: cut.Sources}
 	s.encoders[batch] = sync.OnceValue(func() []byte { return protocol.Admissions{Batch: batch, Entries: listAdmissions(envelopes)}.Encode() })
 	for gateway := range s.requestedBatches {
-		s.answerRequest(environment, gateway)
+		s.answerRequests(environment, gateway)
 	}
 }
 
@@ -48,16 +51,21 @@ func (s *admissionsServer) handleRequest(environment node.Environment, gateway i
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	s.requestedBatches[gateway] = batch
-	s.answerRequest(environment, gateway)
+	if waiting := s.requestedBatches[gateway]; !slices.Contains(waiting, batch) {
+		s.requestedBatches[gateway] = append(slices.Delete(waiting, 0, len(waiting)/maxWaitingAdmissionsRequests), batch)
+	}
+	s.answerRequests(environment, gateway)
 	return nil
 }
 
-func (s *admissionsServer) answerRequest(environment node.Environment, gateway int) {
-	if encode := s.encoders[s.requestedBatches[gateway]]; encode != nil {
-		s.requestedBatches[gateway] = 0
-		environment.Send(node.Gateway(gateway), node.Message{Kind: node.KindAdmissions, Payload: encode()})
-	}
+func (s *admissionsServer) answerRequests(environment node.Environment, gateway int) {
+	s.requestedBatches[gateway] = slices.DeleteFunc(s.requestedBatches[gateway], func(batch uint64) bool {
+		encode := s.encoders[batch]
+		if encode != nil {
+			environment.Send(node.Gateway(gateway), node.Message{Kind: node.KindAdmissions, Payload: encode()})
+		}
+		return encode != nil
+	})
 }
 
 // listAdmissions relies on cut.Sources being ordered by trader.
