@@ -17,3 +17,12 @@ A gateway serves 60 requests a second for the console's files, after a burst of 
 **Cost:** at most 20 page loads a second per gateway. **Test:** `TestDownloadsOfOneSourceAreBoundedAndDelayNoOther`.
 
 Orders were not changed. A cost for orders that are cancelled in their own batch is avoided by cancelling one batch later, and a cost for all unfilled orders throttles market makers. That needs a decision on a ratio of orders to trades.
+
+## Requests to ledger nodes
+
+**Cause,** by reading. Each of a ledger node's read queues held 1,024 requests of any size. A query may have 4 MiB, so a faulty gateway could make one queue retain several GiB.
+
+**Fix.** A read takes one of the 1,024 slots, and another for each 64 KiB of its decoded lists. Eviction compares slots, so large requests displace no small one. A queue retains at most 64 MiB of lists.
+Replies were bounded already: in memory by the connection's send queue, and in rate by the peer's fair share of the readers' time.
+
+**Cost.** Fewer large queries can wait. **Test:** `TestLargeRequestsAreBoundedInBytesAndDisplaceNoSmallOne`. It was not run on real processes.

@@ -8,8 +8,10 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// QueueCapacity bounds the reads that wait in one queue.
+// QueueCapacity bounds the slots of the reads that wait in one queue. A read takes one, and another for each slotBytes of its request.
 const QueueCapacity = 1024
+
+const slotBytes = 64 << 10
 
 // minReadCost is the least that a peer is charged for a read, so that its virtual time always advances.
 const minReadCost = time.Microsecond
@@ -18,7 +20,11 @@ const minReadCost = time.Microsecond
 type read struct {
 	work         func() (cost time.Duration)
 	done, refuse func()
+	// requestBytes is the memory of the decoded request's lists.
+	requestBytes int
 }
+
+func (r *read) countSlots() int { return 1 + r.requestBytes/slotBytes }
 
 // fairQueue submits reads to each of its node.Queues one at a time, so other work in that queue waits for at
 // most one. It divides its time and capacity among the peers, and only then among each peer's clients, because a
@@ -26,8 +32,9 @@ type read struct {
 type fairQueue struct {
 	idleExecutors []node.Queue
 	peers         []*peerQueue
-	queuedCount   int
-	virtualTime   time.Duration
+	// queuedCount, like the counts of peers and clients, is in slots.
+	queuedCount int
+	virtualTime time.Duration
 }
 
 func newFairQueue(executors ...node.Queue) *fairQueue {
@@ -48,23 +55,26 @@ func (q *fairQueue) getPeer(id node.ID) *peerQueue {
 // add queues a read. A full queue refuses the newest read of the largest client of the peer that has the most.
 func (q *fairQueue) add(from node.ID, id ledgerrpc.ClientID, added read) {
 	peer := q.getPeer(from)
-	if q.queuedCount < QueueCapacity {
-		q.queuedCount++
-	} else if !q.evictRead(peer, id) {
-		added.refuse()
-		return
+	for q.queuedCount+added.countSlots() > QueueCapacity {
+		freedCount := q.evictRead(peer, id, added.countSlots())
+		if freedCount == 0 {
+			added.refuse()
+			return
+		}
+		q.queuedCount -= freedCount
 	}
+	q.queuedCount += added.countSlots()
 	peer.addRead(id, added)
 	q.runNext()
 }
 
-// evictRead refuses a queued read for one of client id of peer, unless that would only exchange two shares.
-func (q *fairQueue) evictRead(peer *peerQueue, id ledgerrpc.ClientID) bool {
+// evictRead refuses a queued read for one of addedCount slots from client id of peer, unless that would only exchange two shares.
+func (q *fairQueue) evictRead(peer *peerQueue, id ledgerrpc.ClientID, addedCount int) (freedCount int) {
 	largest := slices.MaxFunc(q.peers, func(a, b *peerQueue) int { return a.queuedCount - b.queuedCount })
-	if largest.queuedCount >= peer.queuedCount+2 {
+	if largest.queuedCount > peer.queuedCount+addedCount {
 		return largest.evictRead(1)
 	}
-	return peer.evictRead(peer.countReads(id) + 2)
+	return peer.evictRead(peer.countSlots(id) + addedCount + 1)
 }
 
 // selectPeer returns the peer with the earliest startTime among those with waiting clients, or nil.
@@ -90,7 +100,7 @@ func (q *fairQueue) runNext() {
 }
 
 func (q *fairQueue) runRead(peer *peerQueue, owner *client, running read) {
-	q.queuedCount--
+	q.queuedCount -= running.countSlots()
 	q.virtualTime = max(q.virtualTime, peer.startTime)
 	peer.startTime = q.virtualTime
 	executor := q.idleExecutors[0]

@@ -25,6 +25,7 @@ type queueScript struct {
 	manualQueue
 	queue         *fairQueue
 	gateway       node.ID
+	requestBytes  int
 	usedTimes     map[ledgerrpc.ClientID]time.Duration
 	refusalCounts map[ledgerrpc.ClientID]int
 }
@@ -37,7 +38,7 @@ func newQueueScript() *queueScript {
 
 func (s *queueScript) addReads(id ledgerrpc.ClientID, count int, cost time.Duration) {
 	for range count {
-		s.queue.add(s.gateway, id, read{func() time.Duration { return cost }, func() { s.usedTimes[id] += cost }, func() { s.refusalCounts[id]++ }})
+		s.queue.add(s.gateway, id, read{func() time.Duration { return cost }, func() { s.usedTimes[id] += cost }, func() { s.refusalCounts[id]++ }, s.requestBytes})
 	}
 }
 
@@ -129,4 +130,24 @@ func TestReadsWithoutACostDoNotStarveAnotherGateway(t *testing.T) {
 		s.runOne()
 	}
 	require.Equal(t, 2*minReadCost, s.usedTimes[2])
+}
+
+func TestLargeRequestsAreBoundedInBytesAndDisplaceNoSmallOne(t *testing.T) {
+	const smallCount, largeCount, largeBytes = 100, 200, 4 << 20
+	for _, smallGateway := range []node.ID{node.Gateway(0), node.Gateway(1)} {
+		s := newQueueScript()
+		for range 2 {
+			s.gateway, s.requestBytes = node.Gateway(0), largeBytes
+			s.addReads(1, largeCount, time.Millisecond)
+			s.gateway, s.requestBytes = smallGateway, 0
+			s.addReads(2, smallCount, time.Millisecond)
+		}
+		require.Zero(t, s.refusalCounts[2])
+		require.LessOrEqual(t, (2*largeCount-s.refusalCounts[1])*largeBytes, QueueCapacity*slotBytes)
+		for len(s.items) > 0 {
+			s.runOne()
+		}
+		require.Equal(t, 2*smallCount*time.Millisecond, s.usedTimes[2])
+		require.Zero(t, s.queue.queuedCount)
+	}
 }

@@ -26,23 +26,24 @@ type peerQueue struct {
 	busyCount    int
 	virtualTime  time.Duration
 	arrivalCount uint64
-	// maxClientReads is an upper bound on any client's queued reads, which lets a refusal take constant time.
-	maxClientReads int
+	// maxClientSlots is an upper bound on any client's queuedCount, which lets a refusal take constant time.
+	maxClientSlots int
 }
 
 type client struct {
-	id    ledgerrpc.ClientID
-	reads []read
+	id          ledgerrpc.ClientID
+	reads       []read
+	queuedCount int
 	// startTime is the virtual time of the first of reads. arrival orders equal times.
 	startTime time.Duration
 	arrival   uint64
 	wasServed bool
 }
 
-// countReads returns the number of queued reads of a client.
-func (q *peerQueue) countReads(id ledgerrpc.ClientID) int {
+// countSlots returns the slots of a client's queued reads.
+func (q *peerQueue) countSlots(id ledgerrpc.ClientID) int {
 	if owner := q.clients[id]; owner != nil {
-		return len(owner.reads)
+		return owner.queuedCount
 	}
 	return 0
 }
@@ -52,34 +53,44 @@ func (q *peerQueue) addRead(id ledgerrpc.ClientID, added read) {
 	if len(owner.reads) == 0 {
 		q.busyCount++
 	}
-	if owner.reads, q.queuedCount = append(owner.reads, added), q.queuedCount+1; q.clients[id] == nil {
+	owner.reads = append(owner.reads, added)
+	q.addSlots(owner, added.countSlots())
+	if q.clients[id] == nil {
 		q.clients[id] = owner
 		q.enqueueClient(owner)
 	}
-	q.maxClientReads = max(q.maxClientReads, len(owner.reads))
+	q.maxClientSlots = max(q.maxClientSlots, owner.queuedCount)
 }
 
-// evictRead refuses a read of the client with the most, if it has at least minCount.
-func (q *peerQueue) evictRead(minCount int) bool {
-	if q.maxClientReads < minCount {
-		return false
+func (q *peerQueue) addSlots(owner *client, delta int) {
+	owner.queuedCount += delta
+	q.queuedCount += delta
+}
+
+// evictRead refuses a read of the client with the most slots, if it has at least minCount.
+func (q *peerQueue) evictRead(minCount int) (freedCount int) {
+	if q.maxClientSlots < minCount {
+		return 0
 	}
 	largest := &client{}
 	for _, other := range q.clients {
-		if cmp.Or(cmp.Compare(len(other.reads), len(largest.reads)), cmp.Compare(other.id, largest.id)) > 0 {
+		if cmp.Or(cmp.Compare(other.queuedCount, largest.queuedCount), cmp.Compare(other.id, largest.id)) > 0 {
 			largest = other
 		}
 	}
-	count := len(largest.reads)
-	if q.maxClientReads = count; count < minCount {
-		return false
+	q.maxClientSlots = largest.queuedCount
+	if largest.queuedCount < minCount {
+		return 0
 	}
-	largest.reads[count-1].refuse()
-	largest.reads, q.queuedCount = slices.Delete(largest.reads, count-1, count), q.queuedCount-1
+	count := len(largest.reads)
+	evicted := largest.reads[count-1]
+	evicted.refuse()
+	largest.reads = slices.Delete(largest.reads, count-1, count)
+	q.addSlots(largest, -evicted.countSlots())
 	if count == 1 {
 		q.busyCount--
 	}
-	return true
+	return evicted.countSlots()
 }
 
 func (q *peerQueue) enqueueClient(c *client) {
@@ -99,7 +110,8 @@ func (q *peerQueue) takeRead() (*client, read) {
 		}
 		taken := next.reads[0]
 		next.reads[0] = read{}
-		next.reads, q.queuedCount = next.reads[1:], q.queuedCount-1
+		next.reads = next.reads[1:]
+		q.addSlots(next, -taken.countSlots())
 		if len(next.reads) == 0 {
 			q.busyCount--
 		}

@@ -3,6 +3,7 @@
 package query
 
 import (
+	"reflect"
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger/history"
@@ -80,6 +81,7 @@ func (s *Server) HandleQuery(from node.ID, query *ledgerrpc.Query) {
 		client = client<<shardBits | ledgerrpc.ClientID(query.Shard)
 	}
 	queue.add(from, client, read{
+		requestBytes: countListBytes(query.Traders) + countListBytes(query.Accounts) + countListBytes(query.Instruments) + countListBytes(query.ExtraShards),
 		work: func() time.Duration {
 			reply, err := s.answerQuery(query)
 			reply.ID = query.ID
@@ -99,6 +101,8 @@ func (s *Server) HandleQuery(from node.ID, query *ledgerrpc.Query) {
 		},
 	})
 }
+
+func countListBytes[T any](list []T) int { return cap(list) * int(reflect.TypeFor[T]().Size()) }
 
 // Refuse tells a gateway to ask another replica.
 func Refuse(environment node.Environment, gateway node.ID, query *ledgerrpc.Query) {
@@ -136,14 +140,15 @@ func (s *Server) HandleFetch(from node.ID, fetch ledgerrpc.Fetch) {
 	if len(fetch.Shards) == 0 {
 		fetch.Batch = max(fetch.Batch, s.config.History.LastBatch())
 	}
-	s.serveBatch(from, fetch.Batch, fetch.Shards, func(entry *ledgerrpc.Entry) (node.Message, error) {
+	s.serveBatch(from, fetch.Batch, fetch.Shards, countListBytes(fetch.Shards), func(entry *ledgerrpc.Entry) (node.Message, error) {
 		return entry.Message(), nil
 	})
 }
 
 // HandleExcerptRequest sends a gateway its excerpt of subscription.Batch.
 func (s *Server) HandleExcerptRequest(from node.ID, subscription *ledgerrpc.Subscription) {
-	s.serveBatch(from, subscription.Batch, subscription.Shards, func(entry *ledgerrpc.Entry) (node.Message, error) {
+	requestBytes := countListBytes(subscription.Shards) + len(subscription.Filter.Traders) + len(subscription.Filter.Instruments)
+	s.serveBatch(from, subscription.Batch, subscription.Shards, requestBytes, func(entry *ledgerrpc.Entry) (node.Message, error) {
 		excerpt, err := ledgerrpc.NewExcerpt(entry, nil)
 		if err != nil {
 			return node.Message{}, err
@@ -153,7 +158,7 @@ func (s *Server) HandleExcerptRequest(from node.ID, subscription *ledgerrpc.Subs
 }
 
 // serveBatch sends peer what encode makes of a stored batch, applied or not. The peer repeats a request that is dropped.
-func (s *Server) serveBatch(peer node.ID, batch uint64, shards []int, encode func(*ledgerrpc.Entry) (node.Message, error)) {
+func (s *Server) serveBatch(peer node.ID, batch uint64, shards []int, requestBytes int, encode func(*ledgerrpc.Entry) (node.Message, error)) {
 	key := requestKey{peer, batch}
 	if batch == 0 || batch > s.config.History.LastBatch() || s.queuedFetches[key] == maxRepeatedFetches || s.environment.IsSendingTo(peer) {
 		return
@@ -171,6 +176,7 @@ func (s *Server) serveBatch(peer node.ID, batch uint64, shards []int, encode fun
 		queue = s.archivedReads
 	}
 	queue.add(peer, fetchClient, read{
+		requestBytes: requestBytes,
 		work: func() time.Duration {
 			var entry *ledgerrpc.Entry
 			if entry, err = s.config.History.ReadShards(batch, shards); err == nil {
