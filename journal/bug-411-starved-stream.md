@@ -22,8 +22,16 @@
   Results do not show these sponsorships, so batches that a recovery rebuilds start none.
 - **Tests.** `TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient` and `TestSenderThatCannotSponsorCreditsOnlyARecipientBelowItsLimit`.
 
-## What is left
+## A sender that cannot sponsor
 
-A sender without room can still keep an emptied balance in the count of a recipient below its limit. The remaining unit must be counted against the sender, the recipient or nobody, or its credit must fail.
-The first and third make the state unbounded, as above. Whether the recipient empties the balance can depend on the auctions, which follow the transfer's result, so the last means refusing all of that sender's credits to unsponsored balances.
-No other fix was tried. `TestSenderThatCannotSponsorDoesNotKeepAnEmptiedBalanceCounted` is expected to fail.
+- **Symptom.** A sender at its `sponsored_balances` limit could still keep an emptied balance in the count of a recipient below its limit.
+- **Wrong guess.** Counting that balance against nobody was thought to make the state unbounded.
+- **Fix, in rules 4.** The balance becomes *exempt*: it counts against nobody until it is zero. Such a sender's credit fails once the recipient's own and exempt balances together reach its limit, which is the sum that refused it before.
+  Each exempt balance was one of the recipient's own, so it never has more of them than its `balances` limit.
+- **Rejected.** Refusing all of that sender's credits to unsponsored balances would stop its payments, which others can provoke by filling the state.
+- **Cost.** A trader's guaranteed state can reach 78 instead of 62 KiB. Snapshots name an exempt balance by a reserved sponsor.
+- **Tests.** `TestSenderThatCannotSponsorDoesNotKeepAnEmptiedBalanceCounted`, which was the expected failure, `TestExemptBalancesAreBoundedByTheOwnersLimitAndEndAtZero`, and `TestSponsorsOfEmptiedBalancesMatchTheModel`. It was not run on real processes.
+
+## Why no fix is possible
+
+This concerns rules 1 to 3, under which any sender can keep such a balance counted. The count decides operations' results, which those rules must keep byte-identical.

@@ -40,6 +40,14 @@ func TestTransferIntoABalanceThatIsEmptiedDoesNotCountAgainstItsRecipient(t *tes
 	}
 }
 
+func TestTransferKeepsNoEmptiedBalanceCountedUnderRules3(t *testing.T) {
+	h := newHarnessAtBalanceLimit(t, protocol.Rules3)
+	h.submit(2, transferWithID(0, 4, firstCreatedAccount, 1))
+	h.expectResults("ok", 1, transferWithID(0, firstCreatedAccount, 2, 5))
+	results := h.applyOperations(1, transferWithID(0, 2, firstCreatedAccount+1, 5))
+	knownissue.ExpectFailure(t, 411, func(t testing.TB) { require.Equal(t, []protocol.ResultCode{protocol.ResultOK}, results) })
+}
+
 func TestSenderThatCannotSponsorCreditsOnlyARecipientBelowItsLimit(t *testing.T) {
 	h := newHarnessAtBalanceLimit(t, protocol.Rules4)
 	h.expectResults("ok", 2, transferWithID(0, 4, firstCreatedAccount+1, 1))
@@ -62,7 +70,22 @@ func TestSenderThatCannotSponsorDoesNotKeepAnEmptiedBalanceCounted(t *testing.T)
 	h.expectResults("ok", 1, transferWithID(0, 2, firstCreatedAccount+2, 5))
 	last := h.submit(1, transferWithID(0, 2, firstCreatedAccount+3, 5))
 	h.clearBatch()
-	knownissue.ExpectFailure(t, 411, func(t testing.TB) {
-		require.Equal(t, []protocol.ResultCode{protocol.ResultOK}, h.observer.outcomes[last.Nonce].Results)
-	})
+	require.Equal(t, []protocol.ResultCode{protocol.ResultOK}, h.observer.outcomes[last.Nonce].Results)
+}
+
+func TestExemptBalancesAreBoundedByTheOwnersLimitAndEndAtZero(t *testing.T) {
+	const raisedLimit = 8
+	h := newHarnessAtBalanceLimit(t, protocol.Rules4)
+	h.expectResults("ok", 0, setLimit(1, protocol.LimitBalances, raisedLimit))
+	h.expectResults("ok", 1, protocol.Operation{Kind: protocol.OperationCreateAccount})
+	h.expectResults("ok", 2, transferWithID(0, 4, firstCreatedAccount+1, 1))
+	h.submit(2, transferWithID(0, 4, firstCreatedAccount, 1))
+	h.expectResults("ok", 1, transferWithID(0, firstCreatedAccount, 2, 5))
+	h.exchange = h.restoreReplica(2)
+	require.Equal(t, 1, h.exchange.batch.Traders[2].SponsoringCount)
+
+	h.expectResults("ok", 1, transferWithID(0, 2, firstCreatedAccount+2, 5))
+	h.expectResults("limit_exceeded", 2, transferWithID(0, 4, firstCreatedAccount+2, 1))
+	h.expectResults("ok", 1, transferWithID(0, firstCreatedAccount, 2, 1))
+	h.expectResults("ok", 2, transferWithID(0, 4, firstCreatedAccount+2, 1))
 }

@@ -44,6 +44,9 @@ type Holding struct {
 // SponsorID is one more than the ID of the trader whose limit a balance counts against, or 0 for its owner.
 type SponsorID uint32
 
+// ExemptSponsor marks a balance that counts against no trader: its owner emptied it while a sender that could sponsor no more credited it.
+const ExemptSponsor SponsorID = 1<<31 - 1
+
 // Available is negative for an issuer account, and may be after the partial fill of a buy.
 func (h *Holding) Available() int64 { return h.Balance - h.Reserved }
 
@@ -54,8 +57,8 @@ type BalanceStore struct {
 	ByKey    container.IndexTable
 	// EmptyCount counts the holdings, other than Holdings[0], whose balance is 0.
 	EmptyCount int32
-	// SponsoredCount counts the holdings that have a sponsor.
-	SponsoredCount int32
+	// SponsoredCount counts the holdings that have a sponsor, and ExemptCount those of them with ExemptSponsor.
+	SponsoredCount, ExemptCount int32
 }
 
 func newBalanceStore(hashSeed uint32) BalanceStore {
@@ -154,11 +157,19 @@ type SponsorshipChange struct {
 // UpdateSponsor starts or ends the sponsorship of h, whose balance has just changed, and appends that to changes.
 func (s *BalanceStore) UpdateSponsor(h *Holding, newSponsor SponsorID, changes []SponsorshipChange) []SponsorshipChange {
 	if newSponsor != 0 {
-		h.Sponsor, changes = newSponsor, append(changes, SponsorshipChange{newSponsor, 1})
-		s.SponsoredCount++
+		h.Sponsor, changes = newSponsor, s.countSponsorship(SponsorshipChange{newSponsor, 1}, changes)
 	} else if h.Sponsor != 0 && h.Balance == 0 {
-		h.Sponsor, changes = 0, append(changes, SponsorshipChange{h.Sponsor, -1})
-		s.SponsoredCount--
+		changes = s.countSponsorship(SponsorshipChange{h.Sponsor, -1}, changes)
+		h.Sponsor = 0
 	}
 	return changes
+}
+
+func (s *BalanceStore) countSponsorship(change SponsorshipChange, changes []SponsorshipChange) []SponsorshipChange {
+	s.SponsoredCount += int32(change.Delta)
+	if change.Sponsor == ExemptSponsor {
+		s.ExemptCount += int32(change.Delta)
+		return changes
+	}
+	return append(changes, change)
 }

@@ -98,7 +98,18 @@ func (b *Batch) IsAtBalanceLimit(id protocol.TraderID) bool {
 	if b.Version == protocol.Rules1 {
 		return b.IsAtRules1BalanceLimit() && balances.CountBalances() >= Rules1TraderBalanceLimit
 	}
-	return balances.CountBalances()-int(balances.SponsoredCount) >= b.resolveLimit(id, protocol.LimitBalances, b.Traders[id].BalanceLimit)
+	return b.countFreeBalances(id) <= 0
+}
+
+// CanExemptBalances reports whether the running batch may give balances of id the portfolio.ExemptSponsor. Each was one of
+// its own, so it never has more of them than its limit. Any task of step 1 may call it.
+func (b *Batch) CanExemptBalances(id protocol.TraderID) bool {
+	return b.countFreeBalances(id) > int(b.Traders[id].Balances.ExemptCount)
+}
+
+func (b *Batch) countFreeBalances(id protocol.TraderID) int {
+	balances := &b.Traders[id].Balances
+	return b.resolveLimit(id, protocol.LimitBalances, b.Traders[id].BalanceLimit) - (balances.CountBalances() - int(balances.SponsoredCount))
 }
 
 // ComputeEnvelopeCost returns what an envelope adds to the cost of its operations under the history rule.

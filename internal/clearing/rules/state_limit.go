@@ -16,7 +16,7 @@ const (
 	unrestrictedSteps = stateLimitSteps / 2
 )
 
-// guaranteedLimits is the part of the state that each trader may always use: 62 KiB.
+// guaranteedLimits is the part of the state that each trader may always use: 62 KiB, and 16 KiB of exempt balances.
 var guaranteedLimits = protocol.Limits{
 	protocol.LimitOpenOrders:        64,
 	protocol.LimitAccounts:          256,

@@ -66,8 +66,8 @@ type restorer struct {
 	hasRules2State bool
 	// orders is addressed to instruments, in (trader, age) order.
 	orders routing.Outbox[orderReference]
-	// sponsors holds the sponsor of each sponsored balance.
-	sponsors []int
+	// sponsorships has an entry for each balance that a trader sponsors.
+	sponsorships []portfolio.SponsorshipChange
 }
 
 type orderReference struct {
@@ -194,8 +194,8 @@ func (r *restorer) readPortfolios(data []byte) (orders []routing.Outbox[orderRef
 		tasks[i] = task
 	})
 	for _, task := range tasks {
-		for _, sponsor := range task.sponsors {
-			r.Traders[sponsor].SponsoringCount++
+		for _, sponsorship := range task.sponsorships {
+			r.Traders[sponsorship.Sponsor-1].SponsoringCount++
 		}
 		orders, err = append(orders, task.orders), cmp.Or(err, task.decoder.Finish())
 	}
@@ -240,13 +240,15 @@ func (r *restorer) readBalances(id protocol.TraderID) {
 func (r *restorer) readSponsors(balances *portfolio.BalanceStore) {
 	holdings := balances.Holdings[1:]
 	for range r.decoder.Int(len(holdings)) {
-		h, sponsor := &holdings[r.decoder.Int(len(holdings)-1)], r.decoder.Int(len(r.Traders)-1)
+		h, sponsor := &holdings[r.decoder.Int(len(holdings)-1)], portfolio.SponsorID(r.decoder.Int(int(portfolio.ExemptSponsor-1))+1)
+		if sponsor != portfolio.ExemptSponsor && int(sponsor) > len(r.Traders) {
+			r.decoder.Failf("the sponsor of account %d in asset %d is trader %d, but there are %d traders", h.Key.Account(), h.Key.Asset(), sponsor-1, len(r.Traders))
+			return
+		}
 		if h.Sponsor != 0 || h.Balance == 0 {
 			r.decoder.Failf("the sponsored balance of account %d in asset %d is repeated or zero", h.Key.Account(), h.Key.Asset())
 		}
-		h.Sponsor = portfolio.SponsorID(sponsor + 1)
-		balances.SponsoredCount++
-		r.sponsors = append(r.sponsors, sponsor)
+		r.sponsorships = balances.UpdateSponsor(h, sponsor, r.sponsorships)
 	}
 }
 

@@ -125,7 +125,7 @@ func (t *traderRun) checkCreditedBalance(debit *protocol.Movement) (sponsor port
 	case mayNeedSponsor && canSponsor:
 		return portfolio.SponsorID(t.id + 1), true
 	case mayNeedSponsor:
-		return 0, !step.IsAtBalanceLimit(recipient)
+		return portfolio.ExemptSponsor, step.CanExemptBalances(recipient)
 	case credited.Balance != 0:
 		return 0, true
 	case step.Version == protocol.Rules1:

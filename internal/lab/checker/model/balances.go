@@ -37,8 +37,8 @@ type credit struct {
 	amount int64
 	// record is nil for a trading fee, and under rules 1.
 	record *protocol.Movement
-	// isLate is set if the sender may come to sponsor a balance that was not zero.
-	isLate bool
+	// lateSponsor, unless it is nil, may come to sponsor a balance that was not zero.
+	lateSponsor *trader
 }
 
 func (b *balance) available() int64 { return b.amount - b.reserved }
@@ -108,7 +108,7 @@ func (m *Model) Balances(account protocol.AccountID) map[protocol.AssetID]int64 
 }
 
 func (t *trader) addCredit(account protocol.AccountID, assetID protocol.AssetID, amount int64) {
-	t.credits = append(t.credits, credit{balanceKey{account, assetID}, amount, nil, false})
+	t.credits = append(t.credits, credit{balanceKey{account, assetID}, amount, nil, nil})
 }
 
 // addFee joins consecutive fees of one asset, because credits are posted on one goroutine.
@@ -131,8 +131,8 @@ func (m *Model) postCredits(sender *trader) {
 		if b.previousAmount == 0 && b.sponsor == nil && owner != sender && c.record.Kind != protocol.MovementPenalty {
 			b.sponsor = sender
 		}
-		if c.isLate {
-			b.lateSponsor, b.lateAmount = cmp.Or(b.lateSponsor, sender), b.lateAmount+c.amount
+		if c.lateSponsor != nil {
+			b.lateSponsor, b.lateAmount = cmp.Or(b.lateSponsor, c.lateSponsor), b.lateAmount+c.amount
 		}
 	}
 }

@@ -14,10 +14,12 @@ type limits struct {
 	values [protocol.LastLimitKind + 1]int
 	// sponsoredCount counts its balances that have a sponsor, and sponsoringCount those that it sponsors.
 	sponsoredCount, sponsoringCount int
-	orderBaseline                   int
-	debt                            int
-	lastEnvelopeBatch               uint64
-	isThrottled                     bool
+	// exemptCount counts its balances that have itself as their sponsor, which sponsoringCount omits.
+	exemptCount       int
+	orderBaseline     int
+	debt              int
+	lastEnvelopeBatch uint64
+	isThrottled       bool
 }
 
 func (m *Model) hasRules2() bool { return m.rules >= protocol.Rules2 }
@@ -138,8 +140,7 @@ func updateSponsor(t *trader, b *balance) {
 	if b.lateSponsor != nil {
 		if b.amount == b.lateAmount {
 			b.sponsor = b.lateSponsor
-			t.limits.sponsoredCount++
-			b.sponsor.limits.sponsoringCount++
+			countSponsorship(t, b.sponsor, 1)
 		}
 		b.lateSponsor, b.lateAmount = nil, 0
 		return
@@ -154,8 +155,17 @@ func updateSponsor(t *trader, b *balance) {
 	if b.amount == 0 {
 		delta--
 	}
-	t.limits.sponsoredCount += delta
-	if b.sponsor.limits.sponsoringCount += delta; b.amount == 0 {
+	countSponsorship(t, b.sponsor, delta)
+	if b.amount == 0 {
 		b.sponsor = nil
+	}
+}
+
+func countSponsorship(owner, sponsor *trader, delta int) {
+	owner.limits.sponsoredCount += delta
+	if sponsor == owner {
+		owner.limits.exemptCount += delta
+	} else {
+		sponsor.limits.sponsoringCount += delta
 	}
 }

@@ -65,15 +65,20 @@ func (m *Model) moveAssets(t *trader, operation *protocol.Operation) protocol.Re
 	if code := m.checkDebit(t, &debit, operation.Amount); code != protocol.ResultOK {
 		return code
 	}
-	previousCreditCount := t.sponsoringCreditCount
-	if (debit.ID != 0 && len(t.movementIDs.uses) >= m.getLimit(t, protocol.LimitMovementIDs)) || !m.admitCredit(t, &debit) {
+	if debit.ID != 0 && len(t.movementIDs.uses) >= m.getLimit(t, protocol.LimitMovementIDs) {
+		return protocol.ResultLimitExceeded
+	}
+	sponsor, isAdmitted := m.admitCredit(t, &debit)
+	if !isAdmitted {
 		return protocol.ResultLimitExceeded
 	}
 	if m.postMovement(t, debit); debit.ID != 0 {
 		t.movementIDs.useID(operation, m.timeMS)
 	}
 	credited := m.loadBalance(m.traders[m.owners[debit.Counterparty]], debit.Counterparty, debit.Asset)
-	t.credits[len(t.credits)-1].isLate = t.sponsoringCreditCount > previousCreditCount && !m.startedAtZero(credited)
+	if !m.startedAtZero(credited) {
+		t.credits[len(t.credits)-1].lateSponsor = sponsor
+	}
 	return protocol.ResultOK
 }
 
@@ -98,7 +103,8 @@ func (m *Model) checkDebit(t *trader, debit *protocol.Movement, amount int64) pr
 }
 
 // admitCredit reports whether the balance limits allow the credit that matches debit, and if so counts it.
-func (m *Model) admitCredit(t *trader, debit *protocol.Movement) bool {
+// sponsor is the trader against which the balance may come to count, or nil. That is its owner for an exempt balance.
+func (m *Model) admitCredit(t *trader, debit *protocol.Movement) (sponsor *trader, isAdmitted bool) {
 	recipient := m.traders[m.owners[debit.Counterparty]]
 	credited := m.loadBalance(recipient, debit.Counterparty, debit.Asset)
 	isNew := m.startedAtZero(credited)
@@ -106,16 +112,17 @@ func (m *Model) admitCredit(t *trader, debit *protocol.Movement) bool {
 	case debit.Counterparty == m.assets[debit.Asset].IssuerAccount && !isNew,
 		debit.Kind == protocol.MovementRedemption,
 		!isNew && (!m.hasRules4() || recipient == t || credited.sponsor != nil):
-		return true
+		return nil, true
 	case !m.hasRules2():
-		return debit.Kind == protocol.MovementIssuance || !m.isAtBalanceLimit()
+		return nil, debit.Kind == protocol.MovementIssuance || !m.isAtBalanceLimit()
 	case recipient == t:
-		return !m.isAtOwnBalanceLimit(t)
+		return nil, !m.isAtOwnBalanceLimit(t)
 	case t.limits.sponsoringCount+t.sponsoringCreditCount >= m.getLimit(t, protocol.LimitSponsoredBalances):
-		return !isNew && !m.isAtOwnBalanceLimit(recipient)
+		ownOrExemptCount := recipient.balanceCount - recipient.limits.sponsoredCount + recipient.limits.exemptCount
+		return recipient, !isNew && ownOrExemptCount < m.getLimit(recipient, protocol.LimitBalances)
 	}
 	t.sponsoringCreditCount++
-	return true
+	return t, true
 }
 
 // postMovement debits t at once, and queues the credit.
