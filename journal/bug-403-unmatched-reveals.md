@@ -35,3 +35,6 @@ Both the held and the admitted bytes are divided max-min fairly between the trad
 Until f + 1 matchers are upgraded, held reveals are dropped when their batch settles, as they were at once before.
 
 **Tests.** `TestOtherTradersCannotDisplaceALargeReveal` now runs on a cluster with two lying matchers, and fails if refused reveals are dropped. On real processes, the case failed once before the fix and passed twice with it.
+
+The eviction has an expected failure, `TestManyTradersCannotEvictALargeHeldOpening`. Reveals for a batch that is not cut yet share the pool, so the colluders need not send within the round trip.
+Two remedies were not tried: asking the matchers before the cut, and not reading a connection while its reveals are held.

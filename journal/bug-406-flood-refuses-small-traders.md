@@ -28,3 +28,16 @@ The checker was adapted to four CPUs and to envelopes that name their gateway. T
 
 **Tests.** `surge_test.go` in `internal/protocol/flow`, `TestStallAfterASurgeRefusesOnlyItsSenderUntilTheRaisedBound`, `TestSurgeThatDelaysACutRefusesNoSmallTraderOfAnotherGateway`.
 What is left has two expected failures in `known_flood_test.go`: `TestFloodFarAboveCapacityRefusesNoSmallTrader` and `TestCancelsLeaveTheTradersShareForItsOrders`.
+
+## Attempt that failed
+
+A slow start, so that a flood's first cut stays small: after a light load, a burst was limited from 8 times the estimated capacity (at least 16,384 units) instead of from the gateway's part of the ceiling.
+A second version also refused what exceeded twice that. Both ran in the package's model.
+
+| Refused operations | Present | Limit | Limit and refuse |
+|---|---|---|---|
+| Small traders', in `TestFloodFarAboveCapacityRefusesNoSmallTrader` | 6,000 | 2,400 | 0 |
+| `TestNothingIsRefusedBelowCapacity` | 0 | 32,770 | 70,339 |
+| `TestHotTraderKeepsItsRateAtAFailoverThatAddsDelay` | 0 | 135,936 | 811,904 |
+
+A light load does not show the capacity, so a bound that is low enough for slow matchers refuses a step that fast ones would clear. Both were withdrawn. An operator who knows the capacity can set `quota_slots` or `gateway_batch_envelopes`.

@@ -25,3 +25,10 @@ The case of 4 times a link's capacity had been dropped from the tests, and is th
 
 **The misses of the 300 ms bound** came from the estimate of the cut deadline. It dropped the samples of a queue only when a limit ended at a cut, and not after a stall or slow links. For 16 cuts the deadline was then up to 170 ms early,
 and chunks that could have made a cut waited for the next. The samples are now also dropped after a gap of two intervals, and when cuts arrive together. The slowest envelope of the 36 runs took 282 instead of 318 ms.
+
+## Attempt that failed
+
+A saturated link shows only after four batches have settled with a growing delay, which takes long at 4 times its capacity. So a surge whose batches are late by twice the target delay, without a busy stage, also counted as a saturated link.
+In the model, the onset at 4 times the capacity fell from 7.6 to 2.7 s, and the steady delay from 5.9 to 1.4 s, still above the bound of 700 ms. At twice the capacity the steady delay rose from 776 to 863 ms.
+But a network that only became slower looks the same: `TestFaultsWithoutASurgeRefuseNothing` had 112,640 operations refused, and `TestDistanceLimitsNobodyAfterAnOutage` failed.
+With the plain target delay those failed too, and the utilization at 1.3 times the capacity fell to 83%. Both were withdrawn.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -23,6 +24,17 @@ func TestHeldOpeningsEvictOnlyTheLargestTraders(t *testing.T) {
 		}
 		addOpening(1+index%32, 1<<10)
 	}
+}
+
+// The capacity is a sixty-fourth of the default, so 64 traders stand for 4,096.
+func TestManyTradersCannotEvictALargeHeldOpening(t *testing.T) {
+	const capacity, bodyBytes, victim = 1 << 20, 16 << 10, protocol.TraderID(0)
+	var held heldOpenings
+	for trader := range protocol.TraderID(capacity / bodyBytes) {
+		held.addOpening(heldOpening{Opening: Opening{reveal: protocol.Reveal{Trader: trader, Body: make([]byte, bodyBytes)}}}, capacity)
+	}
+	kept := held.takeOpenings(func(held *heldOpening) bool { return held.reveal.Trader == victim })
+	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.Len(t, kept, 1) })
 }
 
 func TestAllowancesLimitTheLargestTradersOfOtherGateways(t *testing.T) {

@@ -37,6 +37,14 @@ func TestCutIncludesChunksListedByThreeReports(t *testing.T) {
 	require.Equal(t, chain[:2], included)
 }
 
+// Matchers 0 and 1 have received a faulty gateway's chunk in time. Matcher 2 is faulty, and signs its report last.
+func TestOneLateReportCannotDecideWhetherAChunkIsIncluded(t *testing.T) {
+	chain := newChain(0, 1, 1)
+	_, listed := applyMarker(t, State{}, newMarker(CutOf(1), chain, chain, chain))
+	_, omitted := applyMarker(t, State{}, newMarker(CutOf(1), chain, chain, nil))
+	knownissue.ExpectFailure(t, 418, func(t testing.TB) { require.Len(t, omitted, len(listed)) })
+}
+
 func TestReportWithFalseSizeDoesNotCount(t *testing.T) {
 	chain := newChain(0, 1, 5)
 	_, included := applyMarker(t, State{}, newMarker(CutOf(1), chain, chain, newChain(0, 1, 6)))
