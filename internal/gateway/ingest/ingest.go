@@ -246,11 +246,12 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	if excluded != nil {
 		deadline = min(deadline, excluded.sentAt)
 	}
-	wasLimited := i.GetGrant().State != flow.StateOpen
+	wasLimited, wasSaturated := i.GetGrant().State != flow.StateOpen, i.control.IsSaturated()
 	i.control.recordCut(&certificate.Header, chunks, deadline)
-	// Cuts that follow a gap, or arrive together, also end a queue.
+	// Cuts that follow a gap, or arrive together, also end a queue. So does the end of a saturation that limited only other gateways.
 	gap, interval := receivedAt-i.disruptions.lastCutAt, i.getParameters().BatchInterval()
-	if isIrregular := isLatest && (gap >= 2*interval || gap <= interval/4); (wasLimited || isIrregular) && i.control.IsOpenWithoutBacklog() {
+	isIrregular, hasDrained := isLatest && (gap >= 2*interval || gap <= interval/4), wasSaturated && !i.control.IsSaturated()
+	if (wasLimited || isIrregular || hasDrained) && i.control.IsOpenWithoutBacklog() {
 		i.schedule.leads = nil // Those of a queue would make the clients miss cuts for another maxScheduleSamples batches.
 	}
 	i.deferAcknowledgments(cut)

@@ -6,17 +6,31 @@ import (
 	"kiwara.example/kiwara/internal/lab/knownissue"
 )
 
-// The nodes are killed before a limit becomes an overload, so the clients hold the operations of the outage.
-// That is about 14 batches of work, which the open share of the restarted gateways releases at once, whatever the seed.
-func TestFlowIsNormalTenBatchesAfterARestartWhileClientsHoldOperations(t *testing.T) {
+func (s *simulation) restartEverythingUnderLoad() {
+	for _, m := range s.machines {
+		m.kill()
+	}
+	s.offerLoad(2, 5)
+	s.offerLoad(0.4, 10)
+	s.heal()
+}
+
+// The nodes are killed before a limit becomes an overload. The operations of the outage are about 14 batches of work,
+// which the clients must not hold for the restarted gateways. The envelopes that were in flight take up to 13 batches.
+func TestClientsReleaseNoBacklogOfAnOutageAfterARestart(t *testing.T) {
 	runOverloadScript(t, *firstSeed, func(s *simulation) {
 		s.offerLoad(2, 7)
-		for _, m := range s.machines {
-			m.kill()
-		}
-		s.offerLoad(2, 5)
-		s.offerLoad(0.4, 10)
-		s.heal()
+		s.restartEverythingUnderLoad()
+		s.offerLoad(0.4, 17)
+		s.requireNormalFlow(t)
+	})
+}
+
+// The nodes are killed before any limit, so the clients have signed over ten batches of work, whatever the seed.
+func TestFlowIsNormalTenBatchesAfterARestartAtTheOnsetOfAFlood(t *testing.T) {
+	runOverloadScript(t, *firstSeed, func(s *simulation) {
+		s.offerLoad(4, 2)
+		s.restartEverythingUnderLoad()
 		s.offerLoad(0.4, 10)
 		knownissue.ExpectFailure(t, 780, s.requireNormalFlow)
 	})

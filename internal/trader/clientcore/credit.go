@@ -15,9 +15,12 @@ const (
 	// maxIntervalsPerCut bounds what a trader earns while it awaits a cut. No new share reaches it while
 	// the exchange or the client lags, and the old one would deepen the queue (journal/flow-control.md).
 	maxIntervalsPerCut = 2
+	// maxHoldIntervals is the time after which a running gateway turns a limit into an overload or a stall.
+	maxHoldIntervals = 8
 
 	noCreditMessage = "the trader has used its credit"
 	stallMessage    = "the gateway reports that batches do not settle"
+	outageMessage   = "the trader has used its credit, and no gateway has renewed it"
 )
 
 var defaultCredit = &kiwarav1.Credit{OrderUnits: protocol.DefaultCreditUnits, CancelUnits: protocol.DefaultCancelUnits}
@@ -31,21 +34,29 @@ type creditAccount struct {
 	// earnedIntervals have been credited since the cut of cutBatch, while the trader awaited an acknowledgment.
 	cutBatch        uint64
 	earnedIntervals float64
+	// exhaustedCredit is the last Credit under which the trader ran out of balance.
+	exhaustedCredit *kiwarav1.Credit
 }
 
 // creditLimiter applies the share that the gateway grants to each trader. An envelope may be sealed while
 // the balance is positive, and one of cancels while the debt is below Credit.CancelUnits.
 type creditLimiter struct {
-	// announced is nil or applies until expiresAt.
-	announced *kiwarav1.Credit
-	expiresAt time.Time
-	view      *chainView
+	// announced is nil, or arrived at announcedAt and applies until expiresAt.
+	announced              *kiwarav1.Credit
+	announcedAt, expiresAt time.Time
+	sender                 sender
+	view                   *chainView
 	// refusal is the last error, which is reused so that a refusal allocates nothing.
 	refusal *kiwarav1.Error
 }
 
 func (l *creditLimiter) setCredit(credit *kiwarav1.Credit, now time.Time) {
-	l.announced, l.expiresAt = credit, now.Add(time.Duration(credit.GetValidMs())*time.Millisecond)
+	l.announced, l.announcedAt = credit, now
+	l.renewCredit(now)
+}
+
+func (l *creditLimiter) renewCredit(now time.Time) {
+	l.expiresAt = now.Add(time.Duration(l.announced.GetValidMs()) * time.Millisecond)
 }
 
 func (l *creditLimiter) getCredit(now time.Time) *kiwarav1.Credit {
@@ -88,17 +99,36 @@ func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) {
 		account.cutBatch, account.earnedIntervals = l.view.cutBatch, 0
 	} else {
 		intervalCount = min(intervalCount, maxIntervalsPerCut-account.earnedIntervals)
+		if !l.sender.canSend() {
+			intervalCount = 0 // Whatever is sealed now would join the resent envelopes, which no share limits.
+		}
 		account.earnedIntervals += intervalCount
 		if isOverload(credit) {
-			l.setCredit(credit, now)
+			l.renewCredit(now)
 		}
 	}
 	account.balance = min(account.balance+rate*intervalCount, share+min(maxBundleBatches*share, extraBurstUnits))
 	account.refilledAt = now
 }
 
+// checkOutage refuses the orders of a trader that has exhausted a Credit which no gateway replaces within its validity
+// and maxHoldIntervals. They would otherwise accumulate, and leave at once under the open share of a restarted gateway.
+func (l *creditLimiter) checkOutage(trader *traderState, isCancelOnly bool, clock *clock) error {
+	if isCancelOnly || l.announced == nil || trader.credit.exhaustedCredit != l.announced || trader.quota.usedSlots == 0 {
+		return nil
+	}
+	validity := time.Duration(l.announced.ValidMs) * time.Millisecond
+	if clock.Now().Sub(l.announcedAt) < max(validity, maxHoldIntervals*l.view.getBatchInterval()) {
+		return nil
+	}
+	return l.getRefusal(outageMessage)
+}
+
 // checkAdmission refuses what cannot be sealed at once during an overload. Otherwise operations wait for their credit.
 func (l *creditLimiter) checkAdmission(trader *traderState, isCancelOnly bool, clock *clock) error {
+	if err := l.checkOutage(trader, isCancelOnly, clock); err != nil {
+		return err
+	}
 	if !isOverload(l.announced) {
 		return nil
 	}
@@ -112,13 +142,17 @@ func (l *creditLimiter) checkAdmission(trader *traderState, isCancelOnly bool, c
 
 // checkBalance returns an error unless balance allows another envelope.
 func (l *creditLimiter) checkBalance(trader *traderState, balance float64, isCancelOnly bool, now time.Time) error {
-	switch credit := l.getCredit(now); {
+	credit := l.getCredit(now)
+	switch {
 	case isCancelOnly && balance+float64(credit.CancelUnits) > 0:
 		return nil
 	case getShare(credit, trader.ID) == 0:
 		return l.getRefusal(stallMessage)
 	case balance > 0:
 		return nil
+	}
+	if credit == l.announced {
+		trader.credit.exhaustedCredit = credit
 	}
 	return l.getRefusal(noCreditMessage)
 }

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -188,4 +189,29 @@ func TestTraderEarnsTwoIntervalsAndKeepsItsOverloadWhileItAwaitsACut(t *testing.
 	require.Equal(t, 2+maxIntervalsPerCut, countAccepted(900*time.Millisecond))
 	h.core.view.cutBatch++
 	require.Equal(t, 1, countAccepted(200*time.Millisecond))
+}
+
+func TestLimitedTraderRefusesItsOrdersAfterAnOutageOfEightIntervals(t *testing.T) {
+	const envelopeUnits = flushOperationCount + protocol.EnvelopeCreditUnits
+	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
+	h.announceCut(&kiwarav1.Credit{OrderUnits: envelopeUnits, CancelUnits: 100, ValidMs: 1600})
+	var held *Envelope
+	for range 20 {
+		held = h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, flushOperationCount)...)
+	}
+	cancel := h.submitOperations(1, newCancelOrder(9))
+	h.advanceTime(1500 * time.Millisecond)
+	small := h.submitOperations(2, newPlaceOrder(1))
+	require.Empty(t, h.finished)
+
+	h.advanceTime(200 * time.Millisecond)
+	require.ErrorContains(t, held.Err, outageMessage)
+	require.False(t, held.isSealed())
+	h.requireLocalRefusal(newPlaceOrder(2), outageMessage)
+	require.NoError(t, errors.Join(cancel.Err, small.Err))
+	h.submitOperations(1, newCancelOrder(8))
+	h.submitOperations(2, newPlaceOrder(2))
+
+	h.core.observeCredit(h.core.failover.primary, &kiwarav1.Credit{OrderUnits: envelopeUnits, ValidMs: 1600})
+	h.submitOperations(1, newPlaceOrder(2))
 }

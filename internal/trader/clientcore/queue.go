@@ -187,6 +187,8 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 				q.finisher.refuseLater(envelope, errReadOnlyKey)
 			} else if err := envelope.exclusion.checkSeal(q.view.cutBatch); err != nil {
 				q.finisher.refuseLater(envelope, err)
+			} else if err := q.credit.checkOutage(trader, envelope.CancelOnly, q.clock); err != nil {
+				q.finisher.refuseLater(envelope, err)
 			} else if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
 				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, trader.lastObstacle, errNoGateway))
 			} else if obstacle != nil {

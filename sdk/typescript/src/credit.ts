@@ -11,6 +11,8 @@ const EXTRA_BURST_UNITS = 32;
 export const MAX_BUNDLE_BATCHES = 2;
 /** Bounds what a trader earns while it awaits a cut. No new share reaches it while the exchange or the client lags. */
 const MAX_INTERVALS_PER_CUT = 2;
+/** The time after which a running gateway turns a limit into an overload or a stall. */
+const MAX_HOLD_INTERVALS = 8;
 
 /** The padded size of an envelope with `operationCount` operations. */
 export function computeSlots(operationCount: number): number {
@@ -29,7 +31,10 @@ export function computeUnits(operationCount: number, slotUnits = 1): number {
 export class CreditAccount {
   balance = Infinity;
   #announced = DEFAULT_CREDIT;
+  #announcedAtMs = 0;
   #expiresAtMs = 0;
+  /** Whether the trader has run out of balance under `#announced`. */
+  #isExhausted = false;
   #refilledAtMs = 0;
   /** `#earnedIntervals` have been credited since this cut, while the trader awaited an acknowledgment. */
   #cutBatch = 0n;
@@ -54,7 +59,9 @@ export class CreditAccount {
 
   setCredit(credit: Credit | undefined, intervalMs: number): void {
     this.#announced = credit ?? DEFAULT_CREDIT;
+    this.#announcedAtMs = Date.now();
     this.#expiresAtMs = Date.now() + this.#announced.validMs;
+    this.#isExhausted = false;
     this.intervalMs = intervalMs;
   }
 
@@ -69,12 +76,25 @@ export class CreditAccount {
       intervalCount = Math.min(intervalCount, MAX_INTERVALS_PER_CUT - this.#earnedIntervals);
       this.#earnedIntervals += intervalCount;
       if (this.isOverloaded) {
-        this.setCredit(this.#announced, this.intervalMs);
+        this.#expiresAtMs = Date.now() + this.#announced.validMs;
       }
     }
     const capacity = share + Math.min(MAX_BUNDLE_BATCHES * share, EXTRA_BURST_UNITS);
     this.balance = Math.min(this.balance + (share || this.credit.cancelUnits) * intervalCount, capacity);
     this.#refilledAtMs = Date.now();
+  }
+
+  /**
+   * Refuses orders once the trader has exhausted a credit that no gateway replaces in time. They would otherwise
+   * accumulate, and leave at once under the open share of a restarted gateway.
+   */
+  checkOutage(isCancelOnly: boolean, hasUnacknowledged: boolean): GatewayError | undefined {
+    const timeoutMs = Math.max(this.#announced.validMs, MAX_HOLD_INTERVALS * this.intervalMs);
+    if (isCancelOnly || !this.#isExhausted || !hasUnacknowledged || Date.now() - this.#announcedAtMs < timeoutMs) {
+      return undefined;
+    }
+    const message = "the trader has used its credit, and no gateway has renewed it";
+    return new GatewayError({ code: ErrorCode.OVERLOADED, message, retryAfterMs: this.intervalMs });
   }
 
   /** Returns an error unless `balance` allows another envelope. */
@@ -83,6 +103,7 @@ export class CreditAccount {
     if ((isCancelOnly && balance + this.credit.cancelUnits > 0) || (share > 0 && balance > 0)) {
       return undefined;
     }
+    this.#isExhausted ||= share > 0 && Date.now() < this.#expiresAtMs;
     const message = share === 0 ? "the gateway reports that batches do not settle" : "the trader has used its credit";
     return new GatewayError({ code: ErrorCode.OVERLOADED, message, retryAfterMs: this.intervalMs });
   }

@@ -120,10 +120,15 @@ export class Queue {
     this.credit.refill(this.session.view.cutBatch, this.quota.usedSlots > 0);
   }
 
+  #checkOutage(isCancelOnly: boolean): Error | undefined {
+    return this.credit.checkOutage(isCancelOnly, this.quota.usedSlots > 0);
+  }
+
   /** Refuses what cannot be sealed at once during an overload. Otherwise operations wait for their credit. */
   #checkAdmission(isCancelOnly: boolean): Error | undefined {
-    if (!this.credit.isOverloaded) {
-      return undefined;
+    const outage = this.#checkOutage(isCancelOnly);
+    if (outage || !this.credit.isOverloaded) {
+      return outage;
     }
     this.#refillCredit();
     return this.credit.checkBalance(this.credit.balance - this.#queuedUnits, isCancelOnly);
@@ -161,8 +166,11 @@ export class Queue {
     let maxOperationCount = 0;
     for (let bundle = this.bundles[0]; bundle; bundle = this.bundles[0]) {
       const obstacle = this.#findObstacle(bundle);
+      const outage = this.#checkOutage(bundle.isCancelOnly);
       if (primary?.isKeyReadOnly) {
         bundle.fail({ status: "refused", cause: createReadOnlyKeyError() });
+      } else if (outage) {
+        bundle.fail({ status: "refused", cause: outage });
       } else if (isUndeliverable(bundle) || (primary?.isTooSlow && view.revealWindowMs > 0)) {
         bundle.fail({ status: "refused", cause: obstacle ?? this.#obstacle ?? createDeliveryError() });
       } else if (obstacle) {

@@ -110,6 +110,21 @@ test("a trader earns two intervals and keeps its overload while it awaits a cut"
   assert.equal(sealed.length, 5);
 });
 
+test("a limited trader refuses its orders after an outage of eight intervals", async (context) => {
+  const credit = { orderUnits: computeUnits(1024), cancelUnits: 2048, validMs: 1600 };
+  const { queue, add, setCredit, advanceTime } = createQueue(context, credit);
+  queue.quota.applyAnnouncement(Infinity);
+  const bundles = Array.from({ length: 10 }, () => add(order, 1024));
+  await advanceTime(1500);
+  assert.equal(queue.bundles.at(-1), bundles[9]);
+  await advanceTime(200);
+  assert.equal(queue.bundles.length, 0);
+  assert.ok(add(order) !== queue.bundles.at(-1));
+  await assertRefused(bundles[9] as Bundle, /no gateway has renewed it/);
+  setCredit(credit);
+  assert.equal(add(order), queue.bundles.at(-1));
+});
+
 test("a large submission fills each batch up to the trader's quota", async (context) => {
   const { session, queue, sealed, add, advanceTime } = createQueue(context, { orderUnits: 1_000_000 });
   queue.quota.applyAnnouncement(8192);
