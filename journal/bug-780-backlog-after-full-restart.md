@@ -29,25 +29,26 @@ Whether these causes explain the cost at the end of [bug 218](bug-218-second-sta
 |---|---|
 | Only a running gateway turned a limit into refusals | In both SDKs, a trader that has exhausted a `Credit`, awaits an acknowledgment, and gets no other `Credit` within its validity and 8 intervals refuses its unsent orders. Its cancels, and the client's other traders, are still held |
 | Two more shares were sealed into the outage | In the Go SDK, a trader that awaits a cut earns nothing without a connection |
-| The delays above 300 ms: a gateway that the queue had not limited kept that queue's samples of the cut deadline, which was then 90 ms early (seed 13) | The samples are also dropped when a saturation ends |
+| The delays above 300 ms: a gateway kept a sample of the cut deadline from the queue, which made the deadline 90 to 130 ms early | A sample is dropped once a chunk makes a cut with a lead that is a quarter of an interval shorter |
 
 The earlier attempt only declared an overload, which keeps two more shares in the queue.
+For the third cause, dropping the samples at the end of a saturation was tried first. It left an envelope of 300 ms in 1 of 24 seeds of `slow_links`, where the slowest now takes 247 ms. The rows marked * have that version.
 
 **Measured** in the simulator, with a copy of the test that records the last of the batches after the restart in which a gateway is limited. The bound is 9.
 
 | Nodes killed after | Change | Failed seeds | Last limited batch |
 |---|---|---|---|
 | 12 batches of overload, as in the test | None | 2 of 24 | 5 to 12 |
-| | The first and third | 0 of 48 | 5 to 9 |
-| | All | 0 of 96 | 0 in 59 seeds, at most 5 in 91, at most 9 |
+| | The first and third* | 0 of 48 | 5 to 9 |
+| | All | 0 of 96 | None in 56 seeds, at most 8 |
 | 7 batches | None | Seed 1, the only one run | 20 or more |
-| | All | 23 of 48 | At most 13 |
+| | All* | 23 of 48 | At most 13 |
 
 **Cost.** A limited trader's orders are refused after 1.6 s of an outage, where they waited for up to 5 s. A running gateway refuses them at the same time.
-In the first scenario 1,340 instead of 1,546 envelopes settled per run. The small trader lost none there, and 3 in all in the second. A trader that has not exhausted its share is unaffected.
+In the first scenario 1,342 instead of 1,546 envelopes settled per run. The small trader lost none there, and 3 in all in the second. A trader that has not exhausted its share is unaffected.
 
 **Left.** Envelopes that were signed before a limit applied are resent, and no share covers them. In the traces of the second scenario the matchers were saturated until those had settled, so only refusing them would be faster.
 A client cannot refuse an envelope that it has sent. Limiting a restarted gateway is the slow start that failed for [bug 406](bug-406-flood-refuses-small-traders.md).
 
-**Tests.** `TestLimitedTraderRefusesItsOrdersAfterAnOutageOfEightIntervals` and its TypeScript twin, and `TestClientsReleaseNoBacklogOfAnOutageAfterARestart`. The latter is the former expected failure, with 17 instead of 10 batches.
+**Tests.** `TestLimitedTraderRefusesItsOrdersAfterAnOutageOfEightIntervals` and its TypeScript twin, `TestIncludedChunkVoidsOnlyAMuchLongerLead`, and `TestClientsReleaseNoBacklogOfAnOutageAfterARestart`. The latter is the former expected failure, with 17 instead of 10 batches.
 `TestFlowIsNormalTenBatchesAfterARestartAtTheOnsetOfAFlood` is expected to fail.

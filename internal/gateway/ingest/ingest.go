@@ -237,7 +237,7 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 		if parameters := i.getParameters(); receivedAt-i.disruptions.lastCutAt > time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval() {
 			i.control.resumedAt = receivedAt
 		}
-		deadline = i.schedule.recordCut(certificate.Header.TimeMS, receivedAt, excluded, i.getParameters().BatchInterval())
+		deadline = i.schedule.recordCut(certificate.Header.TimeMS, receivedAt, chunks, excluded, i.getParameters().BatchInterval())
 		latest.CutHeader, latest.Certificate = certificate.Header, certificate.Append(nil)
 		latest.nextDeadline = deadline + i.config.Network.ParametersAt(batch+1).BatchInterval()
 	}
@@ -246,12 +246,11 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	if excluded != nil {
 		deadline = min(deadline, excluded.sentAt)
 	}
-	wasLimited, wasSaturated := i.GetGrant().State != flow.StateOpen, i.control.IsSaturated()
+	wasLimited := i.GetGrant().State != flow.StateOpen
 	i.control.recordCut(&certificate.Header, chunks, deadline)
-	// Cuts that follow a gap, or arrive together, also end a queue. So does the end of a saturation that limited only other gateways.
+	// Cuts that follow a gap, or arrive together, also end a queue.
 	gap, interval := receivedAt-i.disruptions.lastCutAt, i.getParameters().BatchInterval()
-	isIrregular, hasDrained := isLatest && (gap >= 2*interval || gap <= interval/4), wasSaturated && !i.control.IsSaturated()
-	if (wasLimited || isIrregular || hasDrained) && i.control.IsOpenWithoutBacklog() {
+	if isIrregular := isLatest && (gap >= 2*interval || gap <= interval/4); (wasLimited || isIrregular) && i.control.IsOpenWithoutBacklog() {
 		i.schedule.leads = nil // Those of a queue would make the clients miss cuts for another maxScheduleSamples batches.
 	}
 	i.deferAcknowledgments(cut)

@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// maxScheduleSamples is the number of cuts from which a deadline is estimated.
-const maxScheduleSamples = 16
+const (
+	// maxScheduleSamples is the number of cuts from which a deadline is estimated.
+	maxScheduleSamples = 16
+	// leadToleranceDivisor gives the part of the batch interval by which leads may vary between cuts.
+	leadToleranceDivisor = 4
+)
 
 // cutSchedule converts a batch's time to the last local time at which a chunk could have
 // been sent for it. It needs no synchronized clocks.
@@ -18,11 +22,16 @@ type cutSchedule struct {
 	leads []time.Duration
 }
 
-// recordCut returns the deadline of a cut. excluded, unless it is nil, is the first chunk that missed it.
-func (s *cutSchedule) recordCut(timeMS int64, noticeAt time.Duration, excluded *pendingChunk, batchInterval time.Duration) time.Duration {
+// recordCut returns the deadline of a cut with the chunks included. excluded, unless it is nil, is the first chunk that missed it.
+func (s *cutSchedule) recordCut(timeMS int64, noticeAt time.Duration, included []*pendingChunk, excluded *pendingChunk, batchInterval time.Duration) time.Duration {
 	batchTime := time.Duration(timeMS) * time.Millisecond
 	s.offsets = appendSample(s.offsets, noticeAt-batchTime)
 	earliestNoticeAt := max(batchTime+slices.Min(s.offsets), noticeAt-batchInterval)
+	if len(included) > 0 {
+		// A chunk that made the cut with a much shorter lead shows that a sample is from a queue or a fault that has ended.
+		maxLead := max(0, earliestNoticeAt-included[len(included)-1].sentAt) + batchInterval/leadToleranceDivisor
+		s.leads = slices.DeleteFunc(s.leads, func(lead time.Duration) bool { return lead > maxLead })
+	}
 	if excluded != nil && earliestNoticeAt-excluded.sentAt < 3*batchInterval {
 		s.leads = appendSample(s.leads, max(0, earliestNoticeAt-excluded.sentAt))
 	}

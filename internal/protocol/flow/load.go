@@ -40,9 +40,6 @@ func (h *history) addCut(cut sample) {
 	h.cutUnits = [historyBatches + 1]float64(append(h.cutUnits[1:], cut.units))
 }
 
-// IsSaturated reports whether a stage had reached targetUtilization at the latest cut.
-func (h *history) IsSaturated() bool { return h.utilizations[historyBatches-1] >= targetUtilization }
-
 // RecordSettlement takes the last settled batch.
 func (h *history) RecordSettlement(now time.Duration, settledBatch uint64) {
 	h.unsettled = slices.DeleteFunc(h.unsettled, func(cut sample) bool {
