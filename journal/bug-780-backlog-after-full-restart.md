@@ -47,7 +47,7 @@ For the third cause, dropping the samples at the end of a saturation was tried f
 **Cost.** A limited trader's orders are refused after 1.6 s of an outage, where they waited for up to 5 s. A running gateway refuses them at the same time.
 In the first scenario 1,342 instead of 1,546 envelopes settled per run. The small trader lost none there, and 3 in all in the second. A trader that has not exhausted its share is unaffected.
 
-**Left.** Envelopes that were signed before a limit applied are resent, and no share covers them. In the traces of the second scenario the matchers were saturated until those had settled, so only refusing them would be faster.
+**Left.** Envelopes that were signed before a limit applied are resent, and no share covers them. A trader that was not limited yet also holds its orders, as in any outage. In the traces of the second scenario the matchers were saturated until those had settled, so only refusing them would be faster.
 A client cannot refuse an envelope that it has sent. Limiting a restarted gateway is the slow start that failed for [bug 406](bug-406-flood-refuses-small-traders.md).
 
 **Tests.** `TestLimitedTraderRefusesItsOrdersAfterAnOutageOfEightIntervals` and its TypeScript twin, `TestIncludedChunkVoidsOnlyAMuchLongerLead`, and `TestClientsReleaseNoBacklogOfAnOutageAfterARestart`. The latter is the former expected failure, with 17 instead of 10 batches.

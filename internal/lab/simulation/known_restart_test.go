@@ -6,11 +6,11 @@ import (
 	"kiwara.example/kiwara/internal/lab/knownissue"
 )
 
-func (s *simulation) restartEverythingUnderLoad() {
+func (s *simulation) restartEverythingUnderLoad(loadFactor float64) {
 	for _, m := range s.machines {
 		m.kill()
 	}
-	s.offerLoad(2, 5)
+	s.offerLoad(loadFactor, 5)
 	s.offerLoad(0.4, 10)
 	s.heal()
 }
@@ -20,17 +20,16 @@ func (s *simulation) restartEverythingUnderLoad() {
 func TestClientsReleaseNoBacklogOfAnOutageAfterARestart(t *testing.T) {
 	runOverloadScript(t, *firstSeed, func(s *simulation) {
 		s.offerLoad(2, 7)
-		s.restartEverythingUnderLoad()
+		s.restartEverythingUnderLoad(2)
 		s.offerLoad(0.4, 17)
 		s.requireNormalFlow(t)
 	})
 }
 
-// The nodes are killed before any limit, so the clients have signed over ten batches of work, whatever the seed.
+// The nodes are killed before any limit, so the clients have signed or hold 19 batches of work, whatever the seed.
 func TestFlowIsNormalTenBatchesAfterARestartAtTheOnsetOfAFlood(t *testing.T) {
 	runOverloadScript(t, *firstSeed, func(s *simulation) {
-		s.offerLoad(4, 2)
-		s.restartEverythingUnderLoad()
+		s.restartEverythingUnderLoad(3)
 		s.offerLoad(0.4, 10)
 		knownissue.ExpectFailure(t, 780, s.requireNormalFlow)
 	})
