@@ -62,3 +62,6 @@ The last sentence above holds only for the matchers. The bridge can keep the ord
 - **Measured.** On real processes, 40 keyed orders were each followed by a cancel-all within 0.7 s, four with a paused gateway. 14 got 503, 26 opened first, and none stayed open.
 - **Left.** A faulty gateway can refuse a keyed order and forward it after the cancel. The client cannot tell that from a true refusal, so preventing it would hold every such cancel for up to 5 s in an overload, which a cancel must pass.
   `TestCancelEndsTheRetriesOfARefusedExclusiveOrder` asserts that choice.
+
+`TestIdempotencyKeyOutlivesTheBridge` failed once with 503 for 504, on a loaded machine. It assumed that a keyed order is sent within 1 s while the matchers are paused, but in a window's last batches the bridge rightly waits for the next.
+It now repeats that step after a 503, which has no effect, and still requires the 504, the 409 and a single fill.

@@ -148,10 +148,25 @@ func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
 	b.expectReply(`PUT /v1/orders/1 {"quantity":"1","price":"1"}`, 400, `does not support the header`)
 
 	b.idempotencyKey = "second"
-	b.pauseMatchers(func() {
-		b.expectReply(order+`,"timeout":"1s"}`, 504, `"unknown"`)
-		b.expectReply(order+`}`, 409, `"in_progress"`)
-	})
+	// A pause in a window's last batches keeps the order unsent, which has no effect. The next pause then follows that window.
+	for attempt, isSent := 0, false; !isSent; attempt++ {
+		require.Less(t, attempt, 5, "every attempt got 503")
+		for range attempt * minAdmissionBatches {
+			b.expectReply(`POST /v1/cancel-all {"account":2}`, 200, `"ok"`) // Each takes a batch, and account 2 has no open order.
+		}
+		b.pauseMatchers(func() {
+			response := b.sendRequest(order + `,"timeout":"1s"}`)
+			defer response.Body.Close()
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			b.checkSchema(response, string(body))
+			if isSent = response.StatusCode != http.StatusServiceUnavailable; isSent {
+				require.Equal(t, http.StatusGatewayTimeout, response.StatusCode, "%s", body)
+				require.Contains(t, string(body), `"unknown"`)
+				b.expectReply(order+`}`, 409, `"in_progress"`)
+			}
+		})
+	}
 	require.Eventually(t, func() bool { return b.sendRequest(order+`}`).StatusCode == http.StatusOK }, time.Minute, 100*time.Millisecond)
 	b.expectReply(`GET /v1/orders`, 200, `"quantity":"9","open":"5"`)
 }
