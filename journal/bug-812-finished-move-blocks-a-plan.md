@@ -12,10 +12,12 @@
 
 **Cost.** One empty file per move and added host.
 
-**Limits.** After a move under 0.4.0, or a crash before the file is written on every added host, the planner still needs the old hosts' directories or their revocation.
+**Limits.** After a move under 0.4.0, the planner still needs the old hosts' directories or their revocation.
 The file has the limits of the takeover itself: a gateway or matcher of 0.4.0 ignores fences, and a host may take over on the word of one that passed the effective batch under 0.4.0.
 
 **Tests.** `TestPlanNeedsNoOldHostAfterATakeoverWithFences` and `TestOnlyATakeoverWithFencesIsRecorded`.
+
+At first the file followed the takeover, so a crash or a failed write could omit it. It now precedes the removal of `joining`, and both are repeated after an error. `TestTakeoverEndsOnlyOnceItIsRecorded` shows it.
 
 ## Why no fix is possible
 

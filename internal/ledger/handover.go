@@ -93,7 +93,6 @@ func (r *replicaSet) releaseShards(isWitness bool) {
 			r.environment.Send(node.Ledger(host), ledgerrpc.Handover{IsRequest: true, PlacementBatch: latest.FirstBatch}.Message())
 		}
 	}
-	r.recordFencedTakeovers()
 	r.dropShards()
 }
 

@@ -60,14 +60,20 @@ func (g *group) loadJoiningState() error {
 // finishJoining clears g.joining once that is durable. The caller repeats it until then.
 func (g *group) finishJoining() {
 	g.joining.isRemoving = true
+	isFenced := !g.hasUnfencingPeer && !g.precedesRecovery()
 	var err error
 	g.fileQueue.Run(func() {
+		if isFenced {
+			if err = storage.WriteFile(g.directory, takenOverName); err != nil {
+				return
+			}
+		}
 		if err = g.directory.Remove(joiningName); err == nil || errors.Is(err, fs.ErrNotExist) {
 			err = g.directory.Sync()
 		}
 	}, func() {
 		if g.joining.isRemoving = false; err != nil {
-			g.environment.Logger().Warn("cannot remove a file", "name", joiningName, "error", err)
+			g.environment.Logger().Warn("cannot record the takeover; retrying", "error", err)
 			return
 		}
 		g.environment.Logger().Info("took over shards", "shards", g.getShards(), "batch", g.joining.finalBatch)

@@ -17,18 +17,3 @@ func ReadTakeoverState(directory storage.FS) (isJoining, isFenced bool) {
 	isJoining = err != nil || slices.Contains(names, joiningName)
 	return isJoining, !isJoining && slices.Contains(names, takenOverName)
 }
-
-// recordFencedTakeovers writes takenOverName for each group that advanceJoins has just made stop joining.
-func (r *replicaSet) recordFencedTakeovers() {
-	for _, g := range r.groups {
-		if g.joining == nil || !g.joining.isRemoving || g.hasUnfencingPeer || g.precedesRecovery() {
-			continue
-		}
-		var err error
-		g.fileQueue.Run(func() { err = storage.WriteFile(g.directory, takenOverName) }, func() {
-			if err != nil {
-				g.environment.Logger().Warn("cannot write a file", "name", takenOverName, "error", err)
-			}
-		})
-	}
-}

@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -30,4 +33,23 @@ func TestOnlyATakeoverWithFencesIsRecorded(t *testing.T) {
 		require.False(t, isJoining)
 		require.Equal(t, canFence, isFenced)
 	}
+}
+
+func TestTakeoverEndsOnlyOnceItIsRecorded(t *testing.T) {
+	h, isFailing := newMovingHarness(t, 3, 4, 5), true
+	// storage.WriteFile writes under this name.
+	h.disks[3].SetHook(func(_ memoryfs.Operation, name string) error {
+		if isFailing && strings.HasSuffix(name, "write.tmp") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	h.settleBatches(10, recoveryTimeout)
+	h.RunFor(recoveryTimeout)
+	isFailing = false
+	h.RunFor(recoveryTimeout)
+	directory, err := OpenGroupDirectory(h.disks[3].Root(), ledgerrpc.Assignment{PlacementIndex: 1})
+	require.NoError(t, err)
+	_, isFenced := ReadTakeoverState(directory)
+	require.True(t, isFenced)
 }
