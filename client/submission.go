@@ -206,7 +206,7 @@ func (s *Submission) stopWaiting(cause error) error {
 func (s *Submission) buildError() error {
 	envelope := s.envelope
 	failure := &EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}
-	if envelope.Status == StatusExpired && envelope.Verdict.Code.IsValid() {
+	if envelope.Status == StatusExpired && envelope.Verdict.Code.IsValid() && !IsBatchLost(envelope.Err) {
 		failure.Cause = fmt.Errorf("the last verdict was %s", envelope.Verdict.Code)
 	}
 	if envelope.Status == StatusUnknown {
