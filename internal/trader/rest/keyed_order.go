@@ -47,9 +47,13 @@ type searchStart struct {
 	foundAt time.Time
 }
 
+func computeWindowBatches(network *client.Network) uint64 {
+	return min(network.Parameters.MaxUnsettledBatches+windowMarginBatches, network.Parameters.MaxExpiryBatches)
+}
+
 // computeExclusion returns that of the window in which the batch after settledBatch lies.
 func computeExclusion(network *client.Network, id, settledBatch uint64) clientcore.Exclusion {
-	windowBatches := min(network.Parameters.MaxUnsettledBatches+windowMarginBatches, network.Parameters.MaxExpiryBatches)
+	windowBatches := computeWindowBatches(network)
 	expiryBatch := (settledBatch/windowBatches + 1) * windowBatches
 	digest := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id), expiryBatch))
 	return clientcore.Exclusion{Nonce: binary.BigEndian.Uint64(digest[:]) % (1 << keyedNonceBits), ExpiryBatch: expiryBatch}
@@ -124,6 +128,10 @@ func (s *server) waitForProgress(ctx context.Context, minBatch uint64) (*kiwarav
 }
 
 func (s *server) describeRepetition(ctx context.Context, order, earlier client.Order, result *client.Result) (trading.OrderResult, error) {
+	// A witness has read result, and the bridge's later reads must include it.
+	if err := witness.WaitForBatch(ctx, s.service.Client, result.Batch); err != nil {
+		return trading.OrderResult{}, err
+	}
 	order.ExpiryMS = earlier.ExpiryMS // It is relative to the request's arrival.
 	if order != earlier {
 		message := fmt.Sprintf("a different order used this key in batch %d", result.Batch)

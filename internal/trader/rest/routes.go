@@ -94,7 +94,7 @@ var routes = []*route{
 	}),
 	newRoute("GET", "/v1/statement", "Export fills, movements and balance changes", formatLines, writeStatement, trading.StatementRow{}),
 	newObjectRoute("GET", "/v1/resolutions/{handle}", "Resolve a request whose outcome was unknown", func(ctx context.Context, c *call, f *handleFields) (trading.Resolution, error) {
-		return c.service.Resolve(ctx, f.Handle)
+		return c.resolveHandle(ctx, f.Handle)
 	}),
 	newRoute("GET", "/v1/events", "Stream the trader's events, as one array per batch", formatEvents, streamTraderEvents, trading.EventTypes...),
 

@@ -1,0 +1,89 @@
+package rest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/clientconn"
+	"kiwara.example/kiwara/internal/trader/trading"
+	"kiwara.example/kiwara/internal/trader/witness"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func TestKeyedOrderOfAnotherBridge(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
+	network := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: clustertest.BuildExecutable(t), LedgerCount: 3}).Network()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	config := client.Config{Network: network, Traders: []client.Trader{{ID: 1, Key: protocoltest.DeriveKey("trader", 1)}}}
+	sdk, err := client.Dial(ctx, config)
+	require.NoError(t, err)
+	defer sdk.Close()
+	s := &server{service: trading.NewService(sdk, 1)}
+	s.keyedOrders.witnesses = witness.NewPool(ctx, network, config.Traders...)
+	defer s.keyedOrders.witnesses.Close()
+	order := client.Order{ClientOrderID: keyedIDFlag, Account: 2, Side: client.Buy, Quantity: 1, Price: 1, TimeInForce: client.GoodTillCancelled}
+
+	t.Run("a repetition is not ahead of the bridge's reads", func(t *testing.T) {
+		result := &client.Result{Batch: sdk.SettledBatch() + 5}
+		_, err := s.describeRepetition(ctx, order, order, result)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, sdk.SettledBatch(), result.Batch)
+	})
+
+	t.Run("a handle resolves to the other bridge's order", func(t *testing.T) {
+		var handle, otherKeyHandle client.Handle
+		var result *client.Result
+		// An attempt fails if its window ends first.
+		for handle == "" || otherKeyHandle == "" || result == nil {
+			progress, err := sdk.GetProgress(ctx)
+			require.NoError(t, err)
+			withExclusion := func(id uint64) context.Context {
+				return clientconn.WithExclusion(ctx, computeExclusion(network, id, progress.SettledBatch))
+			}
+			order.ClientOrderID += 2
+			handle = loseOrder(withExclusion(order.ClientOrderID), t, config, order)
+			otherKeyHandle = loseOrder(withExclusion(order.ClientOrderID+1), t, config, order)
+			result, _ = sdk.Execute(withExclusion(order.ClientOrderID), 1, client.NewPlaceOrder(order))
+		}
+		resolution, err := s.resolveHandle(ctx, handle)
+		require.NoError(t, err)
+		require.Equal(t, trading.Resolution{State: "applied", Result: protocol.ResultOK.String(), Batch: result.Batch}, resolution)
+		resolution, err = s.resolveHandle(ctx, otherKeyHandle)
+		require.NoError(t, err)
+		require.Equal(t, "expired", resolution.State)
+	})
+}
+
+// loseOrder submits order from a new client whose envelopes reach no gateway. The handle is empty if none was sent.
+func loseOrder(ctx context.Context, t *testing.T, config client.Config, order client.Order) client.Handle {
+	pending, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sdk, err := client.Dial(clientconn.WithInterceptor(ctx, func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+		return func(encoded []byte) {
+			var frame kiwarav1.ClientFrame
+			if frame.UnmarshalVT(encoded) == nil && slices.ContainsFunc(frame.Messages, func(message *kiwarav1.ClientMessage) bool { return message.GetSubmit() != nil }) {
+				cancel()
+			} else {
+				send(encoded)
+			}
+		}, deliver
+	}), config)
+	require.NoError(t, err)
+	defer sdk.Close()
+	_, err = sdk.Execute(pending, 1, client.NewPlaceOrder(order))
+	failure, isFailure := errors.AsType[*client.EnvelopeError](err)
+	require.True(t, isFailure, "%v", err)
+	return failure.Handle
+}
