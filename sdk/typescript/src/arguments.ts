@@ -3,7 +3,7 @@
 /** Lists every property of `Value`. The compiler keeps it complete. */
 export type PropertySet<Value> = Record<keyof Value, true>;
 
-/** Throws a RangeError if `value` defines a property outside `known`. `name` appears in the error. */
+/** Throws a RangeError if `value` defines a property outside `known`, or one as null. `name` appears in the error. */
 export function checkProperties<Value extends object>(
   name: string,
   value: Value,
@@ -18,6 +18,9 @@ export function checkProperties<Value extends object>(
       throw new RangeError(
         `${name} has the unknown property ${JSON.stringify(property)}, expected only ${Object.keys(known).join(", ")}`,
       );
+    }
+    if (value[property] === null) {
+      throw new RangeError(`${property} is null in ${name}, expected a value; omit an optional property instead`);
     }
   }
 }

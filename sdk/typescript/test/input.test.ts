@@ -70,6 +70,25 @@ test("a value is not coerced, and a field of another operation is not ignored", 
   }
 });
 
+test("null is not a value of an optional property", async () => {
+  const transfer = { kind: "transfer", source: 2, destination: 3, asset: 0, amount: 1 };
+  const calls: Record<string, (options: object) => Promise<unknown>> = {
+    "afterBatch trader gateways onSettlement onConnection connectTimeoutMs verifySettlements disableStandby": async (
+      options,
+    ) => (await Client.connect({ network, ...options })).close(),
+    "afterBatch instruments tickers": (options) => callMethod(["watchMarkets", options, ignoreBatch]),
+    "firstBatch lastBatch newestFirst kinds account": (options) => callMethod(["readHistory", options]),
+    "lastBatch limit": (options) => callMethod(["getTrades", 0, options]),
+    "clientOrderId timeInForce expiryMs": (options) => callMethod(["buildOrder", { ...request, ...options }]),
+    "id reference": (options) => callMethod(["execute", { ...transfer, ...options }]),
+  };
+  for (const [properties, call] of Object.entries(calls)) {
+    for (const property of properties.split(" ")) {
+      await assert.rejects(call({ [property]: null }), new RegExp(`RangeError: ${property} is null`), property);
+    }
+  }
+});
+
 test("connect rejects an unknown or invalid option", async () => {
   for (const [expected, options] of [
     [/unknown property "cancelOnDisconnect"/, { cancelOnDisconnect: true }],
