@@ -44,6 +44,7 @@ export function App({ client, network, demo }: { client: Client; network: Networ
           {instrument ? (
             <MarketPanels
               client={client}
+              network={network}
               catalog={catalog}
               instrument={instrument}
               resumedBatch={resumedBatch}

@@ -1,6 +1,7 @@
 import { type Client, EnvelopeError, type Order, type Resolution } from "@kiwara/sdk";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { describeOrder, explainError, explainRejection, isUnknownStatus } from "./explanations.js";
+import { retryQuery } from "./polling.js";
 
 const ERROR_DISPLAY_MS = 10_000;
 const CANCELLED_MARK_MS = 2000;
@@ -16,7 +17,7 @@ export function useCancels(client: Client, storageKey: string) {
   useEffect(() => {
     const unmarkOrders = () => setMarkedKeys((keys) => keys.filter((key) => !earlierKeys.includes(key)));
     if (earlierKeys.length > 0) {
-      client.waitForEarlierEnvelopes().then(unmarkOrders, unmarkOrders);
+      retryQuery(() => client.waitForEarlierEnvelopes()).then(unmarkOrders, unmarkOrders);
     }
   }, [client, earlierKeys]);
   const [cancelError, setCancelError] = useState<Error>();
@@ -47,7 +48,8 @@ async function executeCancel(client: Client, order: Order): Promise<void> {
     (error) => error,
   );
   while (isUnknownStatus(failure)) {
-    failure = await client.resolve(failure.handle).then(describeFailure, (error) => error);
+    const { handle } = failure;
+    failure = await retryQuery(() => client.resolve(handle)).then(describeFailure, (error) => error);
   }
   if (failure) {
     throw failure;

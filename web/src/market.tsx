@@ -1,4 +1,4 @@
-import type { Catalog, Client, Instrument, Level, MarketData } from "@kiwara/sdk";
+import type { Catalog, Client, Instrument, Level, MarketData, Network } from "@kiwara/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { Chart, type Point } from "./chart.js";
 import { RETRY_INTERVAL_MS, usePolling } from "./polling.js";
@@ -19,6 +19,7 @@ interface MarketView {
 
 interface MarketProps {
   client: Client;
+  network: Network;
   catalog: Catalog;
   instrument: Instrument;
   /** A change restarts the stream, so that it does not replay the batches that were missed. */
@@ -26,8 +27,8 @@ interface MarketProps {
   onSelect(instrumentId: number): void;
 }
 
-export function MarketPanels({ client, catalog, instrument, resumedBatch, onSelect }: MarketProps) {
-  const { prices, book, auction, error } = useMarket(client, instrument.id, resumedBatch);
+export function MarketPanels({ client, network, catalog, instrument, resumedBatch, onSelect }: MarketProps) {
+  const { prices, book, auction, error } = useMarket(client, network, instrument.id, resumedBatch);
   const options = useMemo(
     () =>
       catalog.instruments.map(({ id, symbol, halted, delisted }) => (
@@ -135,16 +136,19 @@ function buildStepCurve(levels: Level[], endPrice: number): Point[] {
   return [...corners, [endPrice, corners.at(-1)?.[1] ?? 0]];
 }
 
-function useMarket(client: Client, instrumentId: number, resumedBatch: bigint): MarketView {
+function useMarket(client: Client, network: Network, instrumentId: number, resumedBatch: bigint): MarketView {
   const [view, setView] = useState<MarketView>({ prices: [] });
   const [attempt, setAttempt] = useState(0);
   useEffect(() => {
     let isSelected = true;
     const updateView = (update: (previous: MarketView) => MarketView) => isSelected && setView(update);
     setView({ prices: [] });
-    const afterBatch = BigInt(
+    const oldestBatch = BigInt(
       Math.max(Number(client.settledBatch) - HISTORY_LENGTH, Number(resumedBatch) - HISTORY_LENGTH, 0),
     );
+    // A cursor among the batches that a recovery has skipped would get BATCH_LOST.
+    const recovery = network.findRecovery(oldestBatch);
+    const afterBatch = recovery ? recovery.resumeBatch - 1n : oldestBatch;
     // The stream begins with old batches, so the current book comes from a query.
     const loaded = client.getMarket(instrumentId).then(({ batch, data }) =>
       updateView((previous) => ({
@@ -163,7 +167,7 @@ function useMarket(client: Client, instrumentId: number, resumedBatch: bigint): 
       isSelected = false;
       stream.close();
     };
-  }, [client, instrumentId, resumedBatch, attempt]);
+  }, [client, network, instrumentId, resumedBatch, attempt]);
   return view;
 }
 

@@ -1,13 +1,16 @@
 import {
   type Client,
+  EnvelopeError,
   type LimitOrder,
   type OrderRequest,
   OrderState,
   type OrderStatus,
   CloseReason,
+  RecordKind,
 } from "@kiwara/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { describeOrder, explainClosure, explainRejection, isUnknownStatus } from "./explanations.js";
+import { retryQuery } from "./polling.js";
 
 const STATUS_INTERVAL_MS = 400;
 
@@ -17,6 +20,8 @@ interface PendingOrder {
   instrument: number;
   quantity: string;
   description: string;
+  /** No earlier batch has the order. The console of release 0.4.0 does not store it. */
+  firstBatch?: string;
 }
 
 type ReportStep = (step: string) => void;
@@ -29,10 +34,18 @@ interface Outcome {
   execution: string;
   /** Describes what was not filled, or is empty. */
   remainder: string;
-  /** The order's lots, and those that were not filled. */
+  /** No earlier batch has the order. */
+  firstBatch: bigint;
+  /** The order's original lots, and those that were filled until then. */
   quantity: bigint;
-  remaining: bigint;
+  filled: bigint;
   isOpen: boolean;
+}
+
+/** The status of the latest order with an ID, and the lots that all orders with that ID have filled by its batch. */
+interface OrderSummary {
+  status: OrderStatus;
+  filled: bigint;
 }
 
 /** Places one order at a time and follows it, also across a reload. `storageKey` identifies the network. */
@@ -47,8 +60,16 @@ export function useOrderProgress(client: Client, storageKey: string) {
     setOutcome(undefined);
     setError(undefined);
     setPending(true);
-    await follow((step) => setSteps((previous) => [...previous, step])).then(setOutcome, setError);
-    sessionStorage.removeItem(storageKey);
+    try {
+      setOutcome(await follow((step) => setSteps((previous) => [...previous, step])));
+      sessionStorage.removeItem(storageKey);
+    } catch (error) {
+      setError(error as Error);
+      // The next reload reads an unknown outcome again.
+      if (!(error instanceof EnvelopeError && error.status === "unknown")) {
+        sessionStorage.removeItem(storageKey);
+      }
+    }
     setPending(false);
   };
   useEffect(() => {
@@ -69,6 +90,7 @@ export function useOrderProgress(client: Client, storageKey: string) {
         instrument: order.instrument,
         quantity: `${order.quantity}`,
         description: describeOrder(client.catalog, order),
+        firstBatch: `${client.settledBatch + 1n}`,
       };
       sessionStorage.setItem(storageKey, JSON.stringify(pending));
       return submitOrder(client, order, pending.description, reportStep).catch((error) => {
@@ -88,13 +110,14 @@ function useOutcomeText(client: Client, outcome?: Outcome): string | undefined {
   useEffect(() => {
     let isOpen = outcome?.isOpen;
     const pollStatus = async (followed: Outcome) => {
+      let order: OrderSummary | undefined;
       while (isOpen) {
         await new Promise((resolve) => setTimeout(resolve, STATUS_INTERVAL_MS));
         // The banner reports a gateway that fails.
-        const status = await client.getOrderStatus(followed.clientOrderId).catch(() => undefined);
-        if (status && isOpen) {
-          isOpen = status.state === OrderState.OPEN;
-          setLatest({ outcome: followed, remainder: describeLaterState(client, followed, status) });
+        order = await readOrder(client, followed, order).catch(() => order);
+        if (order && isOpen) {
+          isOpen = order.status.state === OrderState.OPEN;
+          setLatest({ outcome: followed, remainder: describeLaterState(client, followed, order) });
         }
       }
     };
@@ -111,14 +134,37 @@ function useOutcomeText(client: Client, outcome?: Outcome): string | undefined {
   return outcome && [outcome.execution, outcome.remainder].filter(Boolean).join(", ");
 }
 
+/** Sums the fill records, because a replace also changes the remainder. It reuses the sum of an unchanged `previous`. */
+async function readOrder(
+  client: Client,
+  { clientOrderId, firstBatch }: Pick<Outcome, "clientOrderId" | "firstBatch">,
+  previous?: OrderSummary,
+): Promise<OrderSummary> {
+  const status = await client.getOrderStatus(clientOrderId);
+  if (status.stateBatch === previous?.status.stateBatch && status.remaining === previous.status.remaining) {
+    return { status, filled: previous.filled };
+  }
+  let filled = 0n;
+  if (status.state !== OrderState.UNKNOWN) {
+    const query = { firstBatch, lastBatch: status.batch, newestFirst: true, kinds: [RecordKind.FILL] };
+    for await (const { traders } of client.readHistory(query)) {
+      for (const { record } of traders[0]?.records ?? []) {
+        filled += record.case === "fill" && record.value.clientOrderId === clientOrderId ? record.value.quantity : 0n;
+      }
+    }
+  }
+  return { status, filled };
+}
+
 /** Includes the total of the fills if there have been any since `outcome`. */
-function describeLaterState(client: Client, outcome: Outcome, status: OrderStatus): string {
+function describeLaterState(client: Client, outcome: Outcome, { status, filled }: OrderSummary): string {
   const remainder = describeRemainder(client, outcome.instrument, status);
-  if (!remainder || status.remaining === outcome.remaining) {
-    return remainder || "completely filled";
+  if (!remainder && filled === outcome.quantity) {
+    return "completely filled";
   }
   const { quantity } = client.catalog.getInstrument(outcome.instrument);
-  return `filled ${quantity.format(outcome.quantity - status.remaining)} in total, ${remainder}`;
+  const total = remainder && filled === outcome.filled ? "" : `filled ${quantity.format(filled)} in total`;
+  return [total, remainder].filter(Boolean).join(", ");
 }
 
 function describeRemainder(
@@ -147,33 +193,45 @@ async function submitOrder(
   if (certificate) {
     reportStep(`Acknowledged in batch ${acknowledgment.batch} by ${certificate.signatures.length} matchers`);
   }
-  const { fill, openQuantity } = (await submission.settled).orders[0] ?? {};
+  const { batch, orders } = await submission.settled;
+  const { fill, openQuantity } = orders[0] ?? {};
   reportStep(certificate?.header.epoch ? "Revealed by the matchers from escrow" : "Revealed");
   const { price, quantity } = client.catalog.getInstrument(order.instrument);
   const execution = fill ? `filled ${quantity.format(fill.quantity)} at ${price.format(fill.price)}` : "no fill";
-  const remaining = BigInt(order.quantity) - (fill?.quantity ?? 0n);
+  const filled = fill?.quantity ?? 0n;
+  const remaining = BigInt(order.quantity) - filled;
   const state = openQuantity ? OrderState.OPEN : OrderState.CLOSED;
   return {
     clientOrderId: BigInt(order.clientOrderId),
     instrument: order.instrument,
     execution: `Settled after ${Math.round(performance.now() - startMs)} ms: ${execution}`,
     remainder: describeRemainder(client, order.instrument, { state, remaining, closeReason: CloseReason.EXPIRED }),
+    firstBatch: batch,
     quantity: BigInt(order.quantity),
-    remaining,
+    filled,
     isOpen: state === OrderState.OPEN,
   };
 }
 
-async function followEarlierOrder(client: Client, pending: PendingOrder): Promise<Outcome> {
+/** Returns the order once a batch has it, or its state UNKNOWN once its envelope has expired. */
+async function waitForOrder(client: Client, key: Pick<Outcome, "clientOrderId" | "firstBatch">): Promise<OrderSummary> {
   let hasExpired = false;
-  const expired = client.waitForEarlierEnvelopes().then(() => true);
+  const expired = retryQuery(() => client.waitForEarlierEnvelopes()).then(() => true);
   expired.catch(() => {}); // Only the loop below needs its result.
-  let status = await client.getOrderStatus(BigInt(pending.clientOrderId));
-  while (status.state === OrderState.UNKNOWN && !hasExpired) {
+  let order = await retryQuery(() => readOrder(client, key));
+  while (order.status.state === OrderState.UNKNOWN && !hasExpired) {
     const pause = new Promise<boolean>((resolve) => setTimeout(resolve, STATUS_INTERVAL_MS, false));
     hasExpired = await Promise.race([expired, pause]);
-    status = await client.getOrderStatus(BigInt(pending.clientOrderId));
+    order = await retryQuery(() => readOrder(client, key));
   }
+  return order;
+}
+
+async function followEarlierOrder(client: Client, pending: PendingOrder): Promise<Outcome> {
+  const key = { clientOrderId: BigInt(pending.clientOrderId), firstBatch: BigInt(pending.firstBatch ?? 1) };
+  const { status, filled } = await waitForOrder(client, key).catch((error) => {
+    throw new EnvelopeError("unknown", undefined, error);
+  });
   if (status.state === OrderState.UNKNOWN) {
     throw new Error("It had no effect. Send it again.");
   }
@@ -182,12 +240,12 @@ async function followEarlierOrder(client: Client, pending: PendingOrder): Promis
   }
   const { quantity } = client.catalog.getInstrument(pending.instrument);
   return {
-    clientOrderId: BigInt(pending.clientOrderId),
+    ...key,
     instrument: pending.instrument,
-    execution: `Settled: filled ${quantity.format(BigInt(pending.quantity) - status.remaining)}`,
+    execution: `Settled: filled ${quantity.format(filled)}`,
     remainder: describeRemainder(client, pending.instrument, status),
     quantity: BigInt(pending.quantity),
-    remaining: status.remaining,
+    filled,
     isOpen: status.state === OrderState.OPEN,
   };
 }

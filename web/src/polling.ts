@@ -1,3 +1,4 @@
+import { GatewayError } from "@kiwara/sdk";
 import { useEffect, useState } from "preact/hooks";
 
 interface Polled<Value> {
@@ -9,6 +10,20 @@ interface Polled<Value> {
 
 const OVERDUE_MS = 2000;
 export const RETRY_INTERVAL_MS = 1000;
+
+/** Repeats `query` until it succeeds, or fails with an error that is not transient. */
+export async function retryQuery<Value>(query: () => Promise<Value>): Promise<Value> {
+  for (;;) {
+    try {
+      return await query();
+    } catch (error) {
+      if (!(error instanceof GatewayError && error.isTransient)) {
+        throw error;
+      }
+    }
+    await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+  }
+}
 
 /** Calls the `load` of the first render repeatedly, with its previous value, pausing `intervalMs` between calls. */
 export function usePolling<Value>(load: (previous?: Value) => Promise<Value>, intervalMs: number): Polled<Value> {

@@ -5,9 +5,15 @@
 import assert from "node:assert/strict";
 import { after, type TestContext, test } from "node:test";
 import { chromium, type Page } from "playwright-core";
-import type { ServerMessage } from "../../sdk/typescript/src/generated/kiwara/v1/gateway_pb.js";
+import { ErrorCode, type ServerMessage } from "../../sdk/typescript/src/generated/kiwara/v1/gateway_pb.js";
 import { runCommand, startDemo } from "../../sdk/typescript/test/demo.js";
-import { editServerFrame } from "../../sdk/typescript/test/proxy.js";
+import { createErrorReply, createFillBatch, editServerFrame } from "../../sdk/typescript/test/proxy.js";
+import {
+  createFixtureNetwork,
+  readFixture,
+  type Script,
+  startScriptedGateway,
+} from "../../sdk/typescript/test/scripted-gateway.js";
 
 const demo = await startDemo("--reveal-mode", "escrow");
 const executablePath = process.env.CHROMIUM ?? (await runCommand("which", ["chromium"])).stdout.trim();
@@ -137,9 +143,13 @@ test("the outcome includes later fills, and a pending cancel survives a reload",
   await tab.getByLabel("Limit price").fill("1.00");
   await tab.getByRole("button", { name: "Buy" }).click();
   await tab.getByRole("status").getByText("no fill, 30 still open").waitFor();
+  let clientOrderId = 0n;
   proxy.editReply = ({ body }) => {
     if (body.case === "orderStatus") {
+      clientOrderId = body.value.order?.clientOrderId ?? 0n;
       body.value.remaining = 25n;
+    } else if (body.case === "history") {
+      body.value.batches = [createFillBatch(body.value.batch, clientOrderId, 5n)];
     }
   };
   await tab.getByRole("status").getByText("no fill; now filled 5 in total, 25 still open").waitFor();
@@ -162,6 +172,78 @@ test("the outcome includes later fills, and a pending cancel survives a reload",
   await tab.getByRole("table", { name: "Open orders" }).locator("tbody tr").waitFor({ state: "detached" });
   await findRows("Open orders").waitFor({ state: "detached" });
   assert.equal(wasMarked, true);
+});
+
+async function cancelOpenOrder(): Promise<void> {
+  await findRows("Open orders").getByRole("button", { name: "Cancel" }).click();
+  await findRows("Open orders").waitFor({ state: "detached" });
+}
+
+/** Places an order, and reloads the tab as if it were still pending, after `beforeReload`. */
+async function reloadWithPendingOrder(tab: Page, beforeReload: () => unknown): Promise<void> {
+  await tab.evaluate("Storage.prototype.removeItem = () => {}");
+  await tab.getByLabel("Limit price").fill("1.00");
+  await tab.getByRole("button", { name: "Buy" }).click();
+  await tab.getByRole("status").getByText("no fill, 10 still open").waitFor();
+  await beforeReload();
+  await tab.reload();
+}
+
+test("a replace is not reported as a fill, before or after a reload", async (context) => {
+  const { tab } = await openProxiedTab(context);
+  context.after(cancelOpenOrder);
+  await reloadWithPendingOrder(tab, async () => {
+    const stored = await tab.evaluate<string[]>("Object.values(sessionStorage)");
+    const clientOrderId = stored.map((text) => JSON.parse(text).clientOrderId).find(Boolean);
+    const flags = ["--network", "network.json", "--trader", "1", "--key", "trader.key"];
+    const command = ["order", "replace", clientOrderId, "4", "1.00", ...flags];
+    await runCommand(demo.executable, command, { cwd: demo.directory });
+    await tab.getByRole("status").getByText("no fill; now 4 still open").waitFor();
+  });
+  await tab.getByRole("status").getByText("Settled: filled 0, 4 still open").waitFor();
+});
+
+test("a pending order's outcome survives failed queries after a reload", async (context) => {
+  const { tab, proxy } = await openProxiedTab(context);
+  context.after(cancelOpenOrder);
+  const failQueries = (code: ErrorCode, count: number) => {
+    proxy.editReply = (message) => {
+      if (message.body.case === "orderStatus" && count > 0) {
+        count--;
+        message.body = createErrorReply(code);
+      }
+    };
+  };
+  await reloadWithPendingOrder(tab, () => failQueries(ErrorCode.PERMISSION_DENIED, Infinity));
+  await tab.getByRole("status").getByText("Its outcome is not known yet").waitFor();
+  failQueries(ErrorCode.UNAVAILABLE, 1);
+  await tab.reload();
+  await tab.getByRole("status").getByText("Settled: filled 0, 10 still open").waitFor();
+});
+
+test("the replay of prices starts after the batches that a recovery has skipped", async (context) => {
+  // The network has restored batch 70 and resumed at batch 451.
+  const script: Script = {
+    cutBatch: 460,
+    liveAmendments: [readFixture("protocol/testdata/recovery_amendment.json")],
+    catalog: { assets: [{ symbol: "USD" }], instruments: [{ symbol: "USD-USD", lotUnits: 1n, tickUnits: 1n }] },
+  };
+  const cursor = new Promise((resolve) => {
+    script.onMessage = ({ body }) =>
+      body.case === "subscribe" && body.value.instruments.length > 0 && resolve(body.value.afterBatch);
+  });
+  const { url } = await startScriptedGateway(context, script);
+  const tab = await browser.newPage({ bypassCSP: true });
+  context.after(() => tab.close());
+  await tab.addInitScript(`WebSocket = class extends WebSocket {
+    constructor() {
+      super("${url}");
+    }
+  }`);
+  await tab.route("**/network.json", (route) => route.fulfill({ json: createFixtureNetwork().file }));
+  await tab.goto(`http://${JSON.parse(await demo.readText("gateway-1/config.json")).browser_listen}/`);
+  await tab.getByLabel("Instrument").waitFor();
+  assert.equal(await cursor, 450n);
 });
 
 test("the last price after a long disconnection is current while old batches are replayed", async (context) => {

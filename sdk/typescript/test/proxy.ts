@@ -3,7 +3,14 @@ import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import WebSocket, { WebSocketServer } from "ws";
-import { ClientFrameSchema, ServerFrameSchema, type ServerMessage } from "../src/generated/kiwara/v1/gateway_pb.js";
+import {
+  ClientFrameSchema,
+  type ErrorCode,
+  ErrorSchema,
+  ServerFrameSchema,
+  type ServerMessage,
+} from "../src/generated/kiwara/v1/gateway_pb.js";
+import { type SettledBatch, SettledBatchSchema } from "../src/generated/kiwara/v1/records_pb.js";
 
 export interface ProxyFault {
   /** The first message of this kind triggers the fault. */
@@ -27,6 +34,16 @@ export function editServerFrame(frame: Buffer, editMessage: (message: ServerMess
   const { messages } = fromBinary(ServerFrameSchema, frame);
   for (const message of messages) editMessage(message);
   return Buffer.from(toBinary(ServerFrameSchema, create(ServerFrameSchema, { messages })));
+}
+
+/** Returns a batch whose only record is a fill of `quantity` lots. */
+export function createFillBatch(batch: bigint, clientOrderId: bigint, quantity: bigint): SettledBatch {
+  const record = { case: "fill", value: { clientOrderId, quantity } } as const;
+  return create(SettledBatchSchema, { batch, traders: [{ records: [{ record }] }] });
+}
+
+export function createErrorReply(code: ErrorCode): ServerMessage["body"] {
+  return { case: "error", value: create(ErrorSchema, { code, message: "injected by the proxy" }) };
 }
 
 /** Starts a proxy to the gateway at `gatewayUrl` that fails as `fault` says, and returns its URL. */

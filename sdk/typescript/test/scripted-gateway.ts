@@ -14,6 +14,7 @@ import {
   ServerFrameSchema,
   type ServerMessageSchema,
 } from "../src/generated/kiwara/v1/gateway_pb.js";
+import type { CatalogSchema } from "../src/generated/kiwara/v1/queries_pb.js";
 import { Network, PrivateKey } from "../src/index.js";
 import type { MatcherSignature } from "../src/network.js";
 
@@ -57,6 +58,7 @@ export interface Script {
   cutTimeMs?: number;
   ownCut?: { batch: bigint; chunkAgeUs: bigint };
   liveAmendments?: Uint8Array[];
+  catalog?: Pick<MessageInitShape<typeof CatalogSchema>, "assets" | "instruments">;
   /** Delays every message to the client. Infinity makes the gateway silent. */
   delayMs?: number;
   onMessage?(message: ClientMessage): void;
@@ -78,7 +80,7 @@ export async function startScriptedGateway(
     const batch = BigInt(script.cutBatch ?? 100);
     const replies: Partial<Record<string, Reply>> = {
       subscribe: { case: "subscribed", value: { afterBatch: batch } },
-      getCatalog: { case: "catalog", value: { batch } },
+      getCatalog: { case: "catalog", value: { batch, ...script.catalog } },
       getNetworkStatus: { case: "networkStatus", value: { progress: { settledBatch: batch } } },
       getHistory: { case: "history", value: { batch } },
       getTrades: { case: "trades", value: { batch, nextBatch: batch - 20n } },
