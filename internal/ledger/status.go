@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/recovery"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // Details is the node.Status.Details of a ledger node.
@@ -50,9 +51,25 @@ func (n *Node) Status() node.Status {
 	for _, g := range n.replicas.groups {
 		status.Reason = cmp.Or(status.Reason, g.findUnreadyReason())
 	}
-	status.Reason = cmp.Or(n.logEnd.findUnreadyReason(), status.Reason)
+	status.Reason = cmp.Or(n.logEnd.findUnreadyReason(), status.Reason, n.describeMissingHistory())
 	status.Ready = status.Reason == ""
 	return status
+}
+
+// describeMissingHistory returns "" unless this process has replaced another, and lacks batches of which that one's data may be the only copy.
+// The operator deletes that data once this process is ready. A later disaster recovery has already taken what it could from it.
+func (n *Node) describeMissingHistory() string {
+	keyBatch := n.findKeyStartBatch()
+	if keyBatch == 0 || slices.ContainsFunc(n.config.Network.ListRecoveries(), func(recovery protocol.Recovery) bool { return recovery.ResumeBatch >= keyBatch }) {
+		return ""
+	}
+	for _, g := range n.replicas.groups {
+		if gaps := g.history.ListGaps(); len(gaps) > 0 && gaps[0].FirstBatch <= keyBatch && g.getFirstBatch() <= keyBatch {
+			return fmt.Sprintf("waiting for the history from batch %d, which the previous key held until batch %d: keep the previous process's data directory, "+
+				"and start that process again if this batch does not advance", gaps[0].FirstBatch, keyBatch)
+		}
+	}
+	return ""
 }
 
 // collectDetails gives each batch number of the group that is furthest behind.

@@ -62,6 +62,21 @@ func (n *Node) isKeyPending() bool {
 	return n.config.Key != nil && n.config.Network.IsKeyPending(node.Ledger(n.config.Index), n.config.Key.PublicKey(), n.replicas.announcedBatch)
 }
 
+// findKeyStartBatch returns the effective batch of the live amendment that replaces another key with this process's, or 0.
+func (n *Node) findKeyStartBatch() uint64 {
+	id, amendments := node.Ledger(n.config.Index), n.config.Network.LiveAmendments()
+	for i := range amendments {
+		batch := amendments[i].EffectiveBatch
+		if n.config.Key != nil && n.config.Network.MemberAt(id, batch).Key == n.config.Key.PublicKey() {
+			if n.config.Network.MemberAt(id, batch-1).Key == n.config.Key.PublicKey() {
+				return 0
+			}
+			return batch
+		}
+	}
+	return 0
+}
+
 // getKeyEndBatch returns the effective batch of the live amendment that replaces this process's key, or math.MaxUint64.
 func (a *announcer) getKeyEndBatch() uint64 {
 	amendments := a.network.LiveAmendments()
