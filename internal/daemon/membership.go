@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -248,9 +249,29 @@ func (m *membership) listIdentities(peer node.ID) []protocol.Member {
 		// The previous processes may be the only ones with the history, and hand it over once they have the effective batch.
 		batch = min(batch, max(m.settledBatch, m.network.ComputeProvenSettledBatch(batch)))
 	}
-	return slices.DeleteFunc(m.network.ListMembersSince(peer, max(batch, m.overtakenBatches[peer])), func(member protocol.Member) bool {
+	members := m.network.ListMembersSince(peer, batch)
+	if len(members) > 1 && m.overtakenBatches[peer] > batch {
+		members = m.network.ListMembersSince(peer, max(batch, min(m.overtakenBatches[peer], m.findAvailableBatch(peer.Index))))
+	}
+	return slices.DeleteFunc(members, func(member protocol.Member) bool {
 		return m.isCurrent && m.network.IsKeyPending(peer, member.Key, max(batch, m.highestBatch)+m.network.Parameters.MaxUnsettledBatches)
 	})
+}
+
+// findAvailableBatch returns the highest batch that, for each shard of the node at index ledger, a connected host has announced.
+// Unless that reaches the effective batch, a new process has no source, and only the previous one can catch up.
+func (m *membership) findAvailableBatch(ledger int) uint64 {
+	watermark, availableBatch := m.computeWatermark(m.network.PlacementAt(m.retirementBatch)), uint64(math.MaxUint64)
+	for _, shard := range watermark.HostedShards(ledger) {
+		shardBatch := uint64(0)
+		for _, host := range watermark.Hosts(shard) {
+			if watermark.HasAnnouncedShard(host, shard) {
+				shardBatch = max(shardBatch, m.connectedPeers[node.Ledger(host)].DurableBatch)
+			}
+		}
+		availableBatch = min(availableBatch, shardBatch)
+	}
+	return availableBatch
 }
 
 // listSiteLosses counts a shard's earlier hosts while more of them serve it than of its assigned ones.

@@ -258,3 +258,27 @@ func TestStuckLedgerProcessGivesWayToItsReplacement(t *testing.T) {
 		require.Equal(t, []protocol.Member{next}, m.listIdentities(replaced))
 	}
 }
+
+// Only the previous processes have the state of shard 0, and they hand it over once the matchers have sent them the effective batch.
+func TestStuckLedgerProcessKeepsItsLinkWhileNoOtherHostHasItsShard(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RulesVersion, genesis.Ledgers = protocol.Rules3, append(genesis.Ledgers[:3:3], protocoltest.NewLedgerMember(3))
+	network, replaced := protocoltest.NewNetwork(genesis), node.Ledger(1)
+	previous, next := network.GetMember(replaced), protocoltest.NewLedgerMember(9)
+	protocoltest.Amend(network, testEffectiveBatch, network.ProposeMemberChange(replaced, next))
+	next = network.GetMember(replaced)
+	m := startMembership(network, node.Matcher(0), network.Matchers[0].Key)
+	announceBatch := func(batch uint64, ledgers ...int) {
+		for _, index := range ledgers {
+			m.announceShards(batch, network.GenesisPlacement().ListShards(index), index)
+		}
+		require.NoError(t, m.observeBatch(testEffectiveBatch+5, matcher.Details{}))
+	}
+	announceBatch(testEffectiveBatch+5-network.Parameters.MaxUnsettledBatches, 0, 1, 2)
+	announceBatch(testEffectiveBatch+5, 3)
+	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
+	announceBatch(testEffectiveBatch, 0)
+	require.Equal(t, []protocol.Member{next}, m.listIdentities(replaced))
+	m.HandleConnection(node.Ledger(0), false)
+	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
+}
