@@ -65,7 +65,9 @@ func (m *Matcher) isReplacingKey() bool {
 // shares, key vectors and signature checks. The ledger supplies the current batch, because this matcher's disk may be old.
 func (m *Matcher) isKeyRetired(matcher int, message node.Message) bool {
 	network, batch := m.config.Network, uint64(math.MaxUint64)
-	if survey := m.feed.Survey(); survey.IsComplete() {
+	// An attestation is verified with the keys of its own batch, and the survey may need the certificates of the ledger's latest results.
+	isAttestation := message.Kind == peers.KindAttestation || message.Kind == peers.KindAttestationRetry
+	if survey := m.feed.Survey(); survey.IsComplete() || isAttestation && survey.CertifiedBatch() > 0 {
 		// The lag lets the replaced process clear the effective batch, and vote until its handover.
 		certifiedBatch := survey.CertifiedBatch()
 		batch = network.ComputeProvenSettledBatch(certifiedBatch)

@@ -1,6 +1,7 @@
 package matcher
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -78,4 +79,45 @@ func TestMatchersCertifyTheLedgersResultsAgainDuringTheSurvey(t *testing.T) {
 		require.True(t, results.IsCertified(settledBatch))
 		require.False(t, results.IsCertified(settledBatch+1))
 	}
+}
+
+// restartIntoSurvey restarts every matcher while only one ledger node answers, and returns a condition
+// that holds once each has certified the last settled batch again. isLost selects further packets to drop.
+func restartIntoSurvey(c *testCluster, isLost func(packet *nodetest.Packet) bool) (isCertified func() bool) {
+	c.stopMatchers(0, 1, 2, 3, 4, 5, 6)
+	c.RunFor(c.network.Parameters.BatchInterval())
+	settledBatch := c.settledBatch
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		return packet.From.Role == node.RoleLedger && packet.From.Index > 0 || isLost(packet)
+	})
+	c.restartMatchers(0, 1, 2, 3, 4, 5, 6)
+	return func() bool {
+		return !slices.ContainsFunc(c.matchers, func(restarted *Matcher) bool {
+			return restarted.guard.PermitsSigning() || !restarted.certifiers[certify.SubjectResult].IsCertified(settledBatch)
+		})
+	}
+}
+
+func TestSignaturesOfTheSurveyAreRetransmitted(t *testing.T) {
+	t.Parallel()
+	c, isPartitioned := newTestCluster(t), true
+	c.settleBatches(3)
+	isCertified := restartIntoSurvey(c, func(packet *nodetest.Packet) bool {
+		return isPartitioned && packet.From.Role == node.RoleMatcher && packet.To.Role == node.RoleMatcher
+	})
+	c.RunFor(15 * c.network.Parameters.BatchInterval())
+	require.False(t, isCertified())
+	isPartitioned = false
+	c.waitUntil("the certificates", isCertified)
+}
+
+func TestMatchersWithPendingReplacementsCertifyDuringTheSurvey(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.settleBatches(3)
+	for index, member := range c.network.Matchers[:5] {
+		member.Key, member.Address = protocoltest.DeriveKey("replacement", index).PublicKey(), fmt.Sprint("replacement.example:", 7000+index)
+		protocoltest.Amend(c.network, 900_000+20*uint64(index), c.network.ProposeMemberChange(node.Matcher(index), member))
+	}
+	c.waitUntil("the certificates", restartIntoSurvey(c, func(*nodetest.Packet) bool { return false }))
 }

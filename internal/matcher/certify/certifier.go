@@ -215,7 +215,7 @@ func (c *Certifier) RetransmitSignatures() {
 		if c.isAwaitingQuorum(round) && round.retryCount > 0 {
 			c.reportDispute(batch, round)
 		}
-		if c.isAwaitingQuorum(round) && c.guard.MaySign(batch) && c.environment.Now() >= round.retryAt {
+		if c.isAwaitingQuorum(round) && c.maySign(batch) && c.environment.Now() >= round.retryAt {
 			round.retryCount++
 			round.retryAt = c.environment.Now() + peers.ComputeRetryDelay(c.network, round.retryCount)
 			c.peers.Broadcast(peers.KindAttestationRetry, round.own.Append(nil))
