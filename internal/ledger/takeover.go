@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -49,8 +50,12 @@ func (g *group) loadJoiningState() error {
 		if g.history.LastBatch() >= g.getFirstBatch() {
 			return nil
 		}
-		if err := storage.WriteFile(g.directory, joiningName); err != nil {
-			return err
+		// Read errors can hide a log that has taken over. The group then joins in this run only, since it may lack the earlier placements' batches.
+		hasTakenOver := slices.Contains(names, takenOverName) || snapshot.HasSnapshotSince(names, g.getFirstBatch())
+		if !hasTakenOver || !g.history.NeedsRescan() {
+			if err := storage.WriteFile(g.directory, joiningName); err != nil {
+				return err
+			}
 		}
 	}
 	g.joining = &joiningState{}
