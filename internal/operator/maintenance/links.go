@@ -10,31 +10,42 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// checkLinks refuses to stop a host of shard if a quorum of matchers needs it to reach a majority of hosts.
-// A matcher without that majority learns no watermark, and reports no cut.
+// checkLinks refuses to stop a host of shard if a quorum of matchers, or a gateway, needs it to reach a majority of hosts.
+// Without that majority a matcher learns no watermark and reports no cut, and a gateway is not ready.
 func (c check) checkLinks(shard int, hosts []node.ID) error {
 	others := slices.DeleteFunc(slices.Clone(hosts), func(id node.ID) bool { return id == c.Node })
 	if count, quorum := c.countLinkedMatchers(others), c.network.Quorum(); count < quorum && c.countLinkedMatchers(hosts) >= quorum {
 		return fmt.Errorf("the number of matchers that are connected to %d other replicas of shard %d is %d, expected at least %d: "+
 			"repair the links that the replicas report as disconnected", c.network.ReplicaQuorum(), shard, count, quorum)
 	}
+	for _, id := range c.network.ListNodes() {
+		if id.Role == node.RoleGateway && c.reachesMajority(id, hosts) && !c.reachesMajority(id, others) {
+			return fmt.Errorf("%s is connected to fewer than %d other replicas of shard %d: repair the links that the replicas report as disconnected",
+				id, c.network.ReplicaQuorum(), shard)
+		}
+	}
 	return nil
 }
 
 func (c check) countLinkedMatchers(hosts []node.ID) (matcherCount int) {
 	for matcher := range c.network.Matchers {
-		hostCount := 0
-		for _, host := range hosts {
-			status, isReported := c.statuses[host]
-			if _, isDisconnected := status.DisconnectedPeers[node.Matcher(matcher)]; isReported && !isDisconnected {
-				hostCount++
-			}
-		}
-		if hostCount >= c.network.ReplicaQuorum() {
+		if c.reachesMajority(node.Matcher(matcher), hosts) {
 			matcherCount++
 		}
 	}
 	return matcherCount
+}
+
+// reachesMajority reports whether a majority of replicas among hosts has a status that does not list peer as disconnected.
+func (c check) reachesMajority(peer node.ID, hosts []node.ID) bool {
+	hostCount := 0
+	for _, host := range hosts {
+		status, isReported := c.statuses[host]
+		if _, isDisconnected := status.DisconnectedPeers[peer]; isReported && !isDisconnected {
+			hostCount++
+		}
+	}
+	return hostCount >= c.network.ReplicaQuorum()
 }
 
 // checkRestartWitnesses refuses to stop a matcher in service that would not sign after its restart. It would wait for a

@@ -18,6 +18,7 @@ func TestActionNeedsAQuorumOfOtherNodes(t *testing.T) {
 	setForeign := func(status *admin.Status) { status.Network[0]++ }
 	setBehind := func(status *admin.Status) { status.Batch-- }
 	setBackfilling := func(status *admin.Status) { status.Details = []byte(`{"shards": [0, 1, 2, 3], "missing_count": 7}`) }
+	setGatewayDisconnected := func(status *admin.Status) { status.DisconnectedPeers = map[node.ID]string{node.Gateway(1): "refused"} }
 	for _, test := range []struct {
 		action        Action
 		changedNodes  []node.ID
@@ -30,6 +31,9 @@ func TestActionNeedsAQuorumOfOtherNodes(t *testing.T) {
 		{Action{node.Ledger(0), false}, []node.ID{node.Ledger(1)}, setBackfilling, ""},
 		{Action{node.Ledger(0), true}, []node.ID{node.Ledger(1)}, setBackfilling, "ledger:1 lacks 7 batches"},
 		{Action{node.Ledger(0), true}, []node.ID{node.Ledger(2)}, setBehind, "ledger:2 is at batch 99"},
+		{Action{node.Ledger(0), false}, []node.ID{node.Ledger(2)}, setGatewayDisconnected, "gateway:1 is connected to fewer than 2 other replicas"},
+		{Action{node.Ledger(2), false}, []node.ID{node.Ledger(2)}, setGatewayDisconnected, ""},
+		{Action{node.Ledger(0), false}, []node.ID{node.Ledger(0), node.Ledger(1), node.Ledger(2)}, setGatewayDisconnected, ""},
 		{Action{node.Matcher(0), true}, []node.ID{node.Matcher(1)}, setUnready, ""},
 		{Action{node.Matcher(0), false}, []node.ID{node.Matcher(1), node.Matcher(2)}, setUnready, "matchers is 4, expected at least 5"},
 		{Action{node.Matcher(0), true}, []node.ID{node.Matcher(1), node.Matcher(2)}, setBehind, "matcher:2 is at batch 99"},
