@@ -74,30 +74,31 @@ type Matcher struct {
 	// Start creates the components.
 	store *store.Store
 	// fileQueue serializes the writes to the snapshot directory.
-	fileQueue   node.Queue
-	pool        *sequencer.Pool
-	chunks      *chunks.Cache
-	verifier    *chunks.Verifier
-	fetcher     *chunks.Fetcher
-	chunkServer *chunks.Server
-	reporter    *ordering.Reporter
-	orderer     *ordering.Orderer
-	opening     opening.Stage
-	reveals     *reveal.Stage
-	escrow      *escrow.Stage
-	epochs      *epoch.Manager
-	subkeys     *epoch.SubkeyService
-	pipeline    *pipeline.Pipeline
-	guard       *certify.Guard
-	certifiers  [certify.SubjectCount]*certify.Certifier
-	evidence    *certify.EvidenceLog
-	forks       *certify.ForkDetector
-	notifier    *notifier
-	feed        *feed.Feed
-	snapshots   *snapshot.Manager
-	checkpoints *snapshot.Checkpointer
-	downloader  *snapshot.Downloader
-	archiver    *archive.Archiver
+	fileQueue    node.Queue
+	pool         *sequencer.Pool
+	chunks       *chunks.Cache
+	verifier     *chunks.Verifier
+	fetcher      *chunks.Fetcher
+	chunkServer  *chunks.Server
+	reporter     *ordering.Reporter
+	orderer      *ordering.Orderer
+	opening      opening.Stage
+	reveals      *reveal.Stage
+	escrow       *escrow.Stage
+	epochs       *epoch.Manager
+	subkeys      *epoch.SubkeyService
+	pipeline     *pipeline.Pipeline
+	guard        *certify.Guard
+	certifiers   [certify.SubjectCount]*certify.Certifier
+	evidence     *certify.EvidenceLog
+	forks        *certify.ForkDetector
+	notifier     *notifier
+	feed         *feed.Feed
+	snapshots    *snapshot.Manager
+	checkpoints  *snapshot.Checkpointer
+	downloader   *snapshot.Downloader
+	archiver     *archive.Archiver
+	archiveProbe *archive.Probe
 }
 
 // New returns a matcher that has not yet read its disk.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/node"
@@ -20,7 +21,7 @@ func TestGuardPermitsSigningOnlyAfterTheCertifiedResultIsReproduced(t *testing.T
 	batch, certified := c.settledBatch, c.certificates[c.settledBatch]
 	ledgerFeed := feed.New(c.GetEnvironment(node.Matcher(0)), c.network, 0)
 	var divergence error
-	guard := certify.NewGuard(c.network, 0, c.matchers[0].config.Key, ledgerFeed.Survey(), func(_ uint64, cause error) { divergence = cause })
+	guard := certify.NewGuard(c.network, 0, c.matchers[0].config.Key, ledgerFeed.Survey(), archive.NewProbe(c.network, nil), func(_ uint64, cause error) { divergence = cause })
 
 	forged := *certified
 	forged.Certificate.Header.Batch++

@@ -43,6 +43,7 @@ func (m *Matcher) Start() {
 	m.orderer.Step()
 	m.orderer.Install(state.Position)
 	m.orderer.Step()
+	m.archiveProbe.Start(m.environment, m.orderer.Finalized().ClosedBatch)
 	if state.IsCheckpoint {
 		m.environment.Metrics().AddCounter("restored_checkpoints", 1)
 		m.checkpoints.SuspendRestored(m.orderer.Finalized().CutBatch)
@@ -119,7 +120,8 @@ func (m *Matcher) createEpochs() (err error) {
 func (m *Matcher) createCertification() (err error) {
 	network := m.config.Network
 	m.feed, m.notifier = feed.New(m.environment, network, m.config.Index), &notifier{environment: m.environment, network: network}
-	m.guard = certify.NewGuard(network, m.config.Index, m.config.Key, m.feed.Survey(), m.handleDiverged)
+	m.archiveProbe = archive.NewProbe(network, m.config.Archive.Stores)
+	m.guard = certify.NewGuard(network, m.config.Index, m.config.Key, m.feed.Survey(), m.archiveProbe, m.handleDiverged)
 	m.evidence, err = certify.OpenEvidenceLog(m.environment, network, m.store.Snapshots, m.fileQueue)
 	if err != nil {
 		return err

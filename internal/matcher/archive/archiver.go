@@ -183,6 +183,7 @@ func (a *Archiver) addUpload(added *upload) {
 	if a.spool.hasObject(added.object.Name) {
 		return
 	}
+	added.object.CheckUpload = newChainCheck(a.config.Network, added.object.Name)
 	added.object.OnCorrupt = func(err error) {
 		if !errors.Is(err, errUnreadableLog) {
 			archiving.NewFaultReporter(a.config.Environment)(err)

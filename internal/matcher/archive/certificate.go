@@ -12,7 +12,7 @@ import (
 // its last result does both, through the hash chain, for whoever recomputes that result.
 
 func formatCertificateName(segment Range) string {
-	return formatName(inputDirectory, segment.FirstBatch) + ".certificate"
+	return formatName(inputDirectory, segment.FirstBatch) + certificateSuffix
 }
 
 func verifyCertificate(network *protocol.Network, batch uint64, content []byte) (protocol.ResultHeader, error) {

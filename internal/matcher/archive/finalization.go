@@ -10,7 +10,7 @@ import (
 // A result does not cover the live amendments in its blocks. The finalization of a segment's last block does.
 
 func formatFinalizationName(segment Range) string {
-	return formatName(inputDirectory, segment.FirstBatch) + ".finalization"
+	return formatName(inputDirectory, segment.FirstBatch) + finalizationSuffix
 }
 
 // collectFinalizations takes each finalized block, with the segments that it completes.

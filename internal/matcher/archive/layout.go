@@ -19,6 +19,9 @@ const (
 	snapshotDirectory = "snapshots"
 	gapDirectory      = "gaps"
 	maxSegmentBatches = 10
+
+	certificateSuffix  = ".certificate"
+	finalizationSuffix = ".finalization"
 )
 
 // Range is consecutive batches, both ends included.

@@ -146,12 +146,8 @@ type Inputs struct {
 
 func decodeInputs(batches Range, frames []byte) (*Inputs, error) {
 	inputs := &Inputs{Range: batches, Chunks: map[protocol.Hash][]byte{}, Keys: map[uint64]*store.BatchKeys{}}
-	err := decodeFrame(&frames, func(decoder *codec.Decoder) {
-		decoder.Version(segmentVersion)
-		inputs.Blocks = codec.ReadList(decoder, func(decoder *codec.Decoder) consensus.Block {
-			return consensus.Block{BlockID: consensus.ReadBlockID(decoder), Payload: decoder.Bytes(sequencer.MaxPayloadBytes)}
-		})
-	})
+	var err error
+	inputs.Blocks, err = decodeBlocks(&frames)
 	for batch := batches.FirstBatch; batch <= batches.LastBatch && err == nil; batch++ {
 		err = decodeFrame(&frames, func(decoder *codec.Decoder) {
 			for range decoder.Count(codec.HashBytes) {
@@ -164,6 +160,17 @@ func decodeInputs(batches Range, frames []byte) (*Inputs, error) {
 		})
 	}
 	return inputs, err
+}
+
+// decodeBlocks removes the first frame of a segment from frames.
+func decodeBlocks(frames *[]byte) (blocks []consensus.Block, err error) {
+	err = decodeFrame(frames, func(decoder *codec.Decoder) {
+		decoder.Version(segmentVersion)
+		blocks = codec.ReadList(decoder, func(decoder *codec.Decoder) consensus.Block {
+			return consensus.Block{BlockID: consensus.ReadBlockID(decoder), Payload: decoder.Bytes(sequencer.MaxPayloadBytes)}
+		})
+	})
+	return blocks, err
 }
 
 func decodeFrame(frames *[]byte, read func(*codec.Decoder)) error {

@@ -65,6 +65,24 @@ func verifySnapshot(network *protocol.Network, batch uint64, frames []byte, cont
 	return encoded, errors.Join(protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch), protocol.CheckRange("trailing byte count", len(frames), 0, 0))
 }
 
+// checkSnapshotCertificate reads only the first frame of the snapshot of batch.
+func checkSnapshotCertificate(network *protocol.Network, store objectstore.Store, batch uint64) error {
+	const maxFrameBytes = 1 << 20
+	frames, err := store.GetRange(formatName(snapshotDirectory, batch), 0, maxFrameBytes)
+	if err != nil {
+		return err
+	}
+	encoded, err := objectstore.ReadFrame(&frames, nil)
+	if err != nil {
+		return err
+	}
+	certificate, err := snapshot.VerifyCertificate(network, encoded)
+	if err != nil {
+		return err
+	}
+	return protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch)
+}
+
 // UploadSnapshot copies the stable snapshot of batch to every one of stores. It blocks.
 func UploadSnapshot(network *protocol.Network, files *store.Snapshots, batch uint64, stores []objectstore.Store) error {
 	frames, err := buildSnapshot(network, files, batch)

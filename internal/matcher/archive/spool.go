@@ -84,7 +84,8 @@ func formatFileName(objectName string) string {
 	return strings.Replace(objectName, "/", nameSeparator, 1)
 }
 
-// newObject reads its file unless content is given. It replaces any copy with other bytes, which need not be corrupt.
+// newObject reads its file unless content is given. It replaces a copy with other bytes, which need not
+// be corrupt, unless that copy is certified or belongs to another chain.
 func (s *spool) newObject(name string, content []byte) *objectstore.Object {
 	read := func() ([]byte, error) {
 		if content != nil {
@@ -92,9 +93,10 @@ func (s *spool) newObject(name string, content []byte) *objectstore.Object {
 		}
 		return storage.ReadFile(s.directory, formatFileName(name))
 	}
-	return &objectstore.Object{Name: name, Build: read, OnCorrupt: func(error) {}, Verify: func(stored []byte) error {
+	network := s.config.Network
+	return &objectstore.Object{Name: name, Build: read, CheckUpload: newChainCheck(network, name), OnCorrupt: func(error) {}, Verify: func(stored []byte) error {
 		expected, err := read()
-		if err == nil && !bytes.Equal(stored, expected) {
+		if err == nil && !bytes.Equal(stored, expected) && verifyCertified(network, name, stored) != nil {
 			return errors.New("the copy differs from the spooled file")
 		}
 		return err

@@ -9,12 +9,13 @@ import (
 )
 
 // Guard keeps a matcher from signing while its state lacks a result that the
-// ledger knows to be certified. It prevents a fork when more than f disks are old or empty.
+// ledger or the archive shows to be certified. It prevents a fork when more than f disks are old or empty.
 type Guard struct {
 	network    *protocol.Network
 	index      int
 	key        *signature.PrivateKey
 	survey     *feed.Survey
+	archive    ArchiveProbe
 	onDiverged func(batch uint64, cause error)
 
 	hasDiverged bool
@@ -26,10 +27,16 @@ type Guard struct {
 	reproducedBatch uint64
 }
 
+// ArchiveProbe is what a starting matcher has found in its stores.
+type ArchiveProbe interface {
+	IsComplete() bool
+	CertifiedBatch() uint64
+}
+
 // NewGuard returns the Guard of the matcher at index. It calls onDiverged at most once.
-func NewGuard(network *protocol.Network, index int, key *signature.PrivateKey, survey *feed.Survey, onDiverged func(batch uint64, cause error)) *Guard {
+func NewGuard(network *protocol.Network, index int, key *signature.PrivateKey, survey *feed.Survey, archive ArchiveProbe, onDiverged func(batch uint64, cause error)) *Guard {
 	return &Guard{
-		network: network, index: index, key: key, survey: survey, onDiverged: onDiverged,
+		network: network, index: index, key: key, survey: survey, archive: archive, onDiverged: onDiverged,
 		ownHeaders: make([]protocol.ResultHeader, 2*network.Parameters.MaxUnsettledBatches),
 	}
 }
@@ -86,7 +93,7 @@ func (g *Guard) RecordProgress(closedBatch, clearedBatch uint64) {
 
 // CoversLedger reports whether a chain whose last close is closedBatch holds every certified batch.
 func (g *Guard) CoversLedger(closedBatch uint64) bool {
-	return g.survey.IsComplete() && closedBatch >= g.survey.CertifiedBatch()
+	return g.survey.IsComplete() && g.archive.IsComplete() && closedBatch >= max(g.survey.CertifiedBatch(), g.archive.CertifiedBatch())
 }
 
 // PermitsSigning reports whether the matcher may sign reports, cuts, results and snapshots.
@@ -100,6 +107,11 @@ func (g *Guard) DescribeWait() string {
 	case g.closedBatch < g.survey.CertifiedBatch():
 		return fmt.Sprintf("not signing: the ledger has certified batch %d, but this matcher's log ends at batch %d; waiting for a matcher with the later batches, or for 'kiwara recover'",
 			g.survey.CertifiedBatch(), g.closedBatch)
+	case g.closedBatch < g.archive.CertifiedBatch():
+		return fmt.Sprintf("not signing: the archive has the certified batch %d, but this matcher's log ends at batch %d; waiting for a matcher with the later batches, or for 'kiwara recover'",
+			g.archive.CertifiedBatch(), g.closedBatch)
+	case !g.archive.IsComplete():
+		return "not signing: searching the archive for later batches"
 	case !g.survey.IsComplete():
 		return fmt.Sprintf("not signing: waiting for the latest certificate of the ledger nodes %v", g.survey.ListAwaitedLedgers())
 	}

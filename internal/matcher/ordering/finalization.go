@@ -1,6 +1,8 @@
 package ordering
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 
@@ -28,15 +30,29 @@ func EncodeFinalizationProof(blocks []*Block) []byte {
 
 // VerifyFinalizationProof returns an error unless proof shows that block is finalized.
 func VerifyFinalizationProof(network *protocol.Network, block *Block, proof []byte) error {
-	decoder := codec.NewDecoder(proof)
-	decoder.Version(finalizationProofVersion)
-	records := codec.ReadList(decoder, func(decoder *codec.Decoder) []byte { return decoder.Bytes(math.MaxInt) })
-	if err := decoder.Finish(); err != nil {
-		return err
-	}
-	summary, err := consensus.SummarizeLog(newConsensusConfig(network, NewConsensusSigner(network, nil)), block.source.Parent(), records)
-	if err == nil && (len(summary.Finalized) == 0 || summary.Finalized[0].BlockID != block.BlockID) {
+	finalized, err := ReadFinalizedBlockID(network, proof)
+	if err == nil && finalized != block.BlockID {
 		return fmt.Errorf("the finalization does not cover block %s", block.BlockID)
 	}
 	return err
+}
+
+// ReadFinalizedBlockID verifies proof, and returns the block for which it was encoded.
+func ReadFinalizedBlockID(network *protocol.Network, proof []byte) (consensus.BlockID, error) {
+	decoder := codec.NewDecoder(proof)
+	decoder.Version(finalizationProofVersion)
+	records := codec.ReadList(decoder, func(decoder *codec.Decoder) []byte { return decoder.Bytes(math.MaxInt) })
+	if err := decoder.Finish(); err != nil || len(records) == 0 {
+		return consensus.BlockID{}, cmp.Or(err, errors.New("the finalization proof has no record"))
+	}
+	message, err := consensus.DecodeMessage(network.ID, records[0])
+	first, isBlock := message.(*consensus.Block)
+	if !isBlock {
+		return consensus.BlockID{}, cmp.Or(err, errors.New("the first record of the finalization proof is no block"))
+	}
+	summary, err := consensus.SummarizeLog(newConsensusConfig(network, NewConsensusSigner(network, nil)), first.Parent(), records)
+	if err != nil || len(summary.Finalized) == 0 {
+		return consensus.BlockID{}, cmp.Or(err, fmt.Errorf("the finalization does not cover block %s", first.BlockID))
+	}
+	return summary.Finalized[0].BlockID, nil
 }

@@ -82,7 +82,7 @@ func (i *Installation) checkArchivedAmendments() error {
 // checkNotResumed returns an error if the stores show that the network has run under the plan. Nodes that
 // started from the plan again would give its batches second results.
 func (i *Installation) checkNotResumed() error {
-	if len(i.Stores) == 0 || i.Plan.Snapshot == nil {
+	if len(i.Stores) == 0 {
 		return nil
 	}
 	resumeBatch := i.Plan.GetResumeBatch()
@@ -168,4 +168,40 @@ func (i *Installation) findLastValidBatch(log *ledgerLog) (uint64, error) {
 // endsBeforeResume reports whether log lacks some batch before the plan's first new one.
 func (i *Installation) endsBeforeResume(log *ledgerLog) bool {
 	return log.LastBatch()+1 < i.Plan.GetResumeBatch()
+}
+
+// checkChain returns an error if log belongs to another hash chain than the archive or the plan. Nodes that
+// were started with empty or old disks may have settled the same batch numbers again.
+func (i *ledgerInstaller) checkChain(log *ledgerLog) error {
+	// The hash chain makes the last common batch stand for the earlier ones.
+	if batch := findLastResultBatch(i.Network, min(log.LastBatch(), i.archivedBatch, i.Plan.LastBatch)); batch > 0 {
+		if header, err := i.archive.ReadHeader(batch); storage.IsUnavailable(err) {
+			return err
+		} else if err == nil {
+			if err := log.checkDigest(i.Network, batch, header.Digest(i.Network), "the archive"); err != nil {
+				return err
+			}
+		}
+	}
+	for _, result := range i.Plan.Results {
+		if err := log.checkDigest(i.Network, result.Header.Batch-1, result.Header.Previous, "the plan"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDigest returns an error if the header of batch in l has another digest than expected, which is that in source.
+// It accepts a record that is missing, damaged or void.
+func (l *ledgerLog) checkDigest(network *protocol.Network, batch uint64, expected protocol.Hash, source string) error {
+	if batch == 0 || batch > l.LastBatch() || network.FindRecovery(batch) != nil {
+		return nil
+	}
+	entry, err := l.Read(batch)
+	if storage.IsUnavailable(err) {
+		return err
+	} else if err == nil && entry.Certificate.Header.Digest(network) != expected {
+		return fmt.Errorf("the log has result %s for batch %d, and %s has %s", entry.Certificate.Header.Digest(network), batch, source, expected)
+	}
+	return nil
 }

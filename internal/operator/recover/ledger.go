@@ -110,7 +110,10 @@ func (i *ledgerInstaller) checkLogs() (bases []*state.Snapshot, err error) {
 	}
 	bases = make([]*state.Snapshot, len(logs))
 	for index, log := range logs {
-		if err = i.checkLog(log); err == nil {
+		if err = i.checkChain(log); err == nil {
+			err = i.checkLog(log)
+		}
+		if err == nil {
 			bases[index], err = i.buildMissingBase(log)
 		}
 		if storage.IsUnavailable(err) {
@@ -242,11 +245,17 @@ func (i *ledgerInstaller) repairRecords(log *ledgerLog) error {
 
 // extendLog stops at a batch that only other ledger nodes have, which the node fetches once it runs.
 func (i *ledgerInstaller) extendLog(ctx context.Context, log *ledgerLog) error {
-	for batch := log.LastBatch() + 1; batch < i.Plan.GetResumeBatch() && ctx.Err() == nil; batch++ {
+	firstBatch := log.LastBatch() + 1
+	for batch := firstBatch; batch < i.Plan.GetResumeBatch() && ctx.Err() == nil; batch++ {
 		entry, err := i.readEntry(batch, log.shards)
 		if entry == nil || err != nil {
 			i.MissingBatch = batch
 			return errors.Join(err, log.Sync())
+		}
+		if batch == firstBatch && i.Network.FindRecovery(batch) == nil {
+			if err := log.checkDigest(i.Network, batch-1, entry.Certificate.Header.Previous, "its successor"); err != nil {
+				return fmt.Errorf("%w; move this data directory away and repeat this command", err)
+			}
 		}
 		if log.Append(entry); batch%syncIntervalBatches == 0 {
 			if err := log.Sync(); err != nil {

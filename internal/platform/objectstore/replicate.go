@@ -23,6 +23,8 @@ type Object struct {
 	Name   string
 	Build  func() ([]byte, error)
 	Verify func(content []byte) error
+	// CheckUpload, if not nil, returns an error if the verified content must not be written to store.
+	CheckUpload func(store Store, content []byte) error
 	// OnCorrupt receives the error of each stored copy that fails Verify.
 	OnCorrupt func(error)
 
@@ -49,6 +51,11 @@ func (o *Object) upload(store Store) error {
 	content, err := o.GetVerifiedContent()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoSource, err)
+	}
+	if o.CheckUpload != nil {
+		if err := o.CheckUpload(store, content); err != nil {
+			return err
+		}
 	}
 	if err := store.Put(o.Name, content); err != nil {
 		return err

@@ -1,0 +1,27 @@
+# Bug 922: after a total loss, empty nodes settled from batch 1 again
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** Every disk was lost, the archive was intact, and the nodes started once. They became ready, served the genesis balances, and overwrote the archived inputs.
+`recover install` then appended the archive's batches to the logs of that second chain, and the recovered network lacked an archived transfer.
+
+**Cause.** Three mistakes. A matcher asked only the ledger nodes whether the network had run. It replaced every archived segment that differed from its own.
+`install` compared a log only with the plan's last and recomputed batches.
+
+**Fix.**
+
+- A starting matcher searches its stores for result certificates after its own log (`archive.Probe`), and its guard treats one like a ledger node's. The search is exponential and starts at the log's end, so it covers restored backups too.
+  An empty matcher also checks the first snapshots' certificates, because release 0.4.0 archives no result certificates.
+- No upload, from the logs or the spool, replaces a segment that ends with another block, or puts a finalization beside it. The spool keeps any valid certificate or snapshot.
+- `install` compares the log with the archive at their last common batch, and with the `Previous` of each recomputed result and of the first batch that it appends.
+
+**Rejected.** Keeping only a segment whose finalization is archived. Release 0.4.0 writes none, and its segments are the first that a second chain reaches.
+
+**Cost.** Two or more reads of each store per start. A store that does not answer delays signing by 2 s, or by 10 s on an empty matcher.
+A faulty matcher that uploads a segment with other blocks before any finalization of it is stored is no longer corrected automatically: the others keep their copies in the spool and report the conflict.
+
+**Limits.** The start must not depend on a store, so a second chain is still possible if no store answers or five matchers have none. It then adds its objects under the names that are still free,
+such as certificates beside segments of release 0.4.0 and everything after the archive's end. Ledger nodes do not search their stores. Old matcher disks are not detected in an archive of release 0.4.0.
+
+**Tests.** `TestEmptyMatchersDoNotRestartAnArchivedNetwork`, `TestSecondChainReplacesNoArchivedObject` and `TestInstallRefusesALogOfASecondChain`.
+The tester's script waits for the empty nodes to become ready, so two adapted copies were run: one requires that no batch settles, and one hides the stores during the start and requires the refusal of `install`.
