@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/node"
@@ -12,7 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// joiningName is an empty file in the directory of a group that has yet to take over. Release 0.4.0 did not write it,
+// joiningName is a file in the directory of a group that has yet to take over, empty unless RecordRecoveredBatch wrote it. Release 0.4.0 did not write it,
 // so a group that it filled beyond the effective batch has taken over.
 const joiningName = "joining"
 
@@ -26,6 +27,10 @@ type joiningState struct {
 	// blockedCount is the number of batch intervals in which the group was ready and finalBatch unknown.
 	blockedCount int
 	isRemoving   bool
+	// recoveredBatch is that of RecordRecoveredBatch, or 0. It becomes finalBatch at recoveredDeadline, which sets isUnfenced.
+	recoveredBatch    uint64
+	recoveredDeadline time.Duration
+	isUnfenced        bool
 }
 
 func (g *group) getFirstBatch() uint64 {
@@ -59,13 +64,14 @@ func (g *group) loadJoiningState() error {
 		}
 	}
 	g.joining = &joiningState{}
+	g.loadRecoveredBatch()
 	return nil
 }
 
 // finishJoining clears g.joining once that is durable. The caller repeats it until then.
 func (g *group) finishJoining() {
 	g.joining.isRemoving = true
-	isFenced := !g.hasUnfencingPeer && !g.precedesRecovery()
+	isFenced := !g.hasUnfencingPeer && !g.joining.isUnfenced && !g.precedesRecovery()
 	var err error
 	g.fileQueue.Run(func() {
 		if isFenced {
@@ -130,6 +136,7 @@ func (r *replicaSet) advanceJoins() (awaitedHosts []int) {
 			g.joining.finalBatch = g.getFirstBatch()
 		} else if g.joining.finalBatch == 0 {
 			awaitedHosts = append(awaitedHosts, r.updateFinalBatch(g)...)
+			r.adoptRecoveredBatch(g)
 		}
 		if g.joining.finalBatch != 0 && g.pipeline.DurableBatch() >= g.joining.finalBatch {
 			g.finishJoining()

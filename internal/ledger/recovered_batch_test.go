@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func TestRecoveredHostsAwaitNoOldHostUntilTheNetworkResumes(t *testing.T) {
+	for _, laterBatchCount := range []int{0, 1} {
+		h := newMovingHarness(t, 2, 3, 4)
+		protocoltest.Amend(h.Network, 8, h.Network.NewPlacementChange(nil, nil, []int{0, 1}))
+		h.stopLedgers(3, 4)
+		h.settleBatches(20, recoveryTimeout)
+		recoveredBatch := uint64(len(h.Entries))
+		h.settleBatches(laterBatchCount, recoveryTimeout)
+		h.stopMatchers()
+		h.stopLedgers(0, 1)
+		h.RunFor(batchInterval)
+		for _, index := range []int{3, 4} {
+			disk := memoryfs.New()
+			directory, err := OpenGroupDirectory(disk.Root(), ledgerrpc.Assignment{PlacementIndex: 1})
+			require.NoError(t, err)
+			require.NoError(t, RecordRecoveredBatch(directory, recoveredBatch, false))
+			h.startLedger(index, disk)
+		}
+		require.Equal(t, laterBatchCount == 0, h.RunUntil(recoveredTakeoverDelay+2*recoveryTimeout, h.startSurvey().IsComplete))
+
+		directory, err := OpenGroupDirectory(h.disks[3].Root(), ledgerrpc.Assignment{PlacementIndex: 1})
+		require.NoError(t, err)
+		_, isFenced := ReadTakeoverState(directory)
+		require.False(t, isFenced)
+	}
+}
