@@ -45,7 +45,11 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err = action.Check(network, statuses); err == nil {
+		// An amendment that arrives during the wait can change the hosts of a shard.
+		if err = c.adoptLiveAmendments(ctx, network); err == nil {
+			err = action.Check(network, statuses)
+		}
+		if err == nil {
 			fmt.Fprintf(&stdout, "%s can be %s now\n", c.Node, verb)
 			return nil
 		} else if time.Now().After(deadline) || ctx.Err() != nil {

@@ -1,17 +1,29 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/datadir"
 	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -46,4 +58,30 @@ func TestWipingEveryLedgerNodeInTurnLosesNoBatch(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, batchCount, settledBatch)
 	}
+}
+
+func TestCanStopTakesAnAmendmentThatArrivesDuringItsWait(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	command := canStopCommand{Node: node.Ledger(0), Network: filepath.Join(t.TempDir(), "network.json"), Timeout: time.Minute}
+	content, err := json.Marshal(network.NetworkFile)
+	require.NoError(t, errors.Join(err, os.WriteFile(command.Network, content, 0o600)))
+	// The move replaces ledger:1 by a host that is down.
+	hosts := slices.Repeat([][]int{{0, 2, 3}}, network.Parameters.ShardCount)
+	protocoltest.Amend(network, 50, network.NewPlacementChange(hosts, []protocol.Member{protocoltest.NewLedgerMember(3)}, nil))
+	for index := range 3 {
+		var hasAnswered atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			var answer any = admin.Status{Node: node.Ledger(index), Network: network.ID, Ready: true, Batch: 100, Details: []byte(`{"shards": [0, 1, 2, 3]}`)}
+			if request.URL.Path == "/amendments" {
+				answer = admin.Governance{Node: node.Ledger(index)}
+				if hasAnswered.Swap(true) {
+					answer = admin.Governance{Node: node.Ledger(index), Amendments: network.LiveAmendments()}
+				}
+			}
+			assert.NoError(t, json.NewEncoder(writer).Encode(answer))
+		}))
+		t.Cleanup(server.Close)
+		command.Targets = append(command.Targets, server.Listener.Addr().String())
+	}
+	require.ErrorContains(t, command.Run(t.Context()), "ledger:3 is unreachable")
 }
