@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -100,11 +101,14 @@ func (n *Network) VerifySignatures(batch uint64, digest Hash, signatures ...Matc
 		return nil
 	case slices.Contains(verdicts, true):
 		// The valid signatures show that the content is intact.
-		return fmt.Errorf("the key of matcher %d does not verify its signature of batch %d, unlike other matchers' keys: "+
-			"the amendment that replaced that key is missing, unless the signature is damaged", signatures[index].Signer, batch)
+		return fmt.Errorf("the key of matcher %d does not verify its signature of batch %d, unlike other matchers' keys: %w",
+			signatures[index].Signer, batch, ErrReplacedKey)
 	}
 	return fmt.Errorf("signature of matcher %d is invalid for batch %d on network %s", signatures[index].Signer, batch, n.ID)
 }
+
+// ErrReplacedKey is wrapped by an error of VerifySignatures if only some of the signatures are invalid.
+var ErrReplacedKey = errors.New("the amendment that replaced that key is missing, unless the signature is damaged")
 
 // VerifyQuorum is VerifySignatures that also requires Quorum signatures.
 func (n *Network) VerifyQuorum(batch uint64, digest Hash, signatures Signatures) error {

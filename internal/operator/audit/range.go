@@ -55,6 +55,8 @@ type span struct {
 // splitRange divides batches at the archived snapshots.
 func (a *Archive) splitRange(batches Range) ([]span, error) {
 	snapshotBatches, err := a.newInputReader().ListSnapshots()
+	// A snapshot of a skipped batch may hold a void state.
+	snapshotBatches = slices.DeleteFunc(snapshotBatches, func(batch uint64) bool { return a.Network.FindRecovery(batch) != nil })
 	spans := []span{{Range: batches}}
 	for _, recovery := range a.Network.ListRecoveries() {
 		snapshotBatches = append(snapshotBatches, recovery.ResumeBatch-1)
@@ -114,6 +116,12 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 			if !slices.Contains(report.Findings, finding) {
 				report.Findings = append(report.Findings, finding)
 			}
+		}
+	}
+	if len(report.Findings) > 0 {
+		if err := a.checkNewestSnapshotKeys(); err != nil {
+			report.Findings = slices.Insert(report.Findings, 0, fmt.Sprintf("the other findings may be batches that an unknown disaster recovery has skipped; "+
+				"pass each amendment up to the last that changed a member as --amendment: %v", err))
 		}
 	}
 	if len(spans) == 0 {

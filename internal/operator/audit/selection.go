@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -58,6 +59,17 @@ func (a *Archive) adoptArchivedAmendments() error {
 		}
 	}
 	return err
+}
+
+// checkNewestSnapshotKeys returns an error if a key that Network lacks has signed the newest snapshot, whose amendments are then unknown.
+func (a *Archive) checkNewestSnapshotKeys() error {
+	reader := a.newInputReader()
+	if batches, _ := reader.ListSnapshots(); len(batches) > 0 {
+		if _, _, err := reader.ReadSnapshot(batches[len(batches)-1]); errors.Is(err, protocol.ErrReplacedKey) {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkRecoveries returns an error if the stores have a batch that a recovery voids, and no result that follows its placeholders

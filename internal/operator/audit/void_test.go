@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,26 @@ func TestAbandonedPlanHidesNoArchivedBatch(t *testing.T) {
 		_, err := archive.SelectRange(Bound{}, Bound{})
 		require.ErrorContains(t, err, "the archive has the settled batch 25, which a recovery plan voids")
 	}
+}
+
+func TestExportFromASkippedBatchUsesNoVoidSnapshot(t *testing.T) {
+	c := startArchivingCluster(t, 0)
+	c.runUntilBatch(70)
+	archive := c.archive
+	archive.Network = c.Network.Clone()
+	protocoltest.Amend(archive.Network, 501, protocol.Recovery{LastBatch: 24}.Change())
+	require.NoError(t, archive.Export(t.Context(), Trades, Range{FirstBatch: 65, LastBatch: 70}, io.Discard))
+}
+
+func TestFindingsNameAKeyThatHidesTheArchivedAmendments(t *testing.T) {
+	c := startArchivingCluster(t, 0)
+	c.runUntilBatch(70)
+	// The auditor has another key than the network from batch 20, so it cannot verify the newest snapshot.
+	c.archive.Network = c.Network.Clone()
+	member := c.Network.GetMember(node.Matcher(0))
+	member.Key, member.Address = protocoltest.DeriveKey("replacement", 0).PublicKey(), "replacement.example:7000"
+	protocoltest.Amend(c.archive.Network, 20, c.Network.ProposeMemberChange(node.Matcher(0), member))
+	require.Empty(t, c.auditRange(1, 10).Findings)
+	c.store.Remove("inputs/000000000001")
+	require.Contains(t, c.auditRange(1, 10).Findings[0], "the amendment that replaced that key is missing")
 }
