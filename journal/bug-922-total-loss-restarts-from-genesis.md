@@ -24,4 +24,4 @@ A faulty matcher that uploads a segment with other blocks before any finalizatio
 such as certificates beside segments of release 0.4.0 and everything after the archive's end. Ledger nodes do not search their stores. Old matcher disks are not detected in an archive of release 0.4.0.
 
 **Tests.** `TestEmptyMatchersDoNotRestartAnArchivedNetwork`, `TestSecondChainReplacesNoArchivedObject` and `TestInstallRefusesALogOfASecondChain`.
-The tester's script waits for the empty nodes to become ready, so two adapted copies were run: one requires that no batch settles, and one hides the stores during the start and requires the refusal of `install`.
+The tester's script waits for the empty nodes to become ready, so three adapted copies were run, and pass: two require that no batch settles, from empty disks and from backups of every node, and one hides the stores during the start and requires the refusal of `install`.

@@ -2,7 +2,7 @@
 
 **Found by** reading, in an independent test of the operator's tools.
 
-**Symptom.** `audit --export --from` a batch that a recovery had skipped selected an archived snapshot that the recovery voids. It was shown only in a unit test.
+**Symptom.** `audit --export --from` a batch that a recovery had skipped selected an archived snapshot that the recovery voids. The export takes its assets and instruments from that snapshot. A unit test shows the selection; no wrong row has been seen.
 
 **Cause.** `splitRange` took every archived snapshot.
 

@@ -49,7 +49,11 @@ func TestExportFromASkippedBatchUsesNoVoidSnapshot(t *testing.T) {
 	archive := c.archive
 	archive.Network = c.Network.Clone()
 	protocoltest.Amend(archive.Network, 501, protocol.Recovery{LastBatch: 24}.Change())
-	require.NoError(t, archive.Export(t.Context(), Trades, Range{FirstBatch: 65, LastBatch: 70}, io.Discard))
+	batches := Range{FirstBatch: 65, LastBatch: 70}
+	spans, err := archive.splitRange(batches)
+	require.NoError(t, err)
+	require.Equal(t, []span{{batches, 20}}, spans)
+	require.NoError(t, archive.Export(t.Context(), Trades, batches, io.Discard))
 }
 
 func TestFindingsNameAKeyThatHidesTheArchivedAmendments(t *testing.T) {
