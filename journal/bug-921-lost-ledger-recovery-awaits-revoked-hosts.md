@@ -14,6 +14,7 @@ the group takes over once it holds that batch. It writes no `taken-over`, becaus
 
 **Cost.** The network resumes up to 2 s later if an added host was installed in an empty directory.
 
-**Limits.** An added host that is cut off from every other node for those 2 s, while the old hosts resume, takes over without their fences. So does one after any other recovery.
+**Limits.** An added host that is cut off from every other node for those 2 s, while the old hosts resume, takes over without their fences. The fix opens that case for a host that kept its `joining`; one that was installed in an empty directory took over at once before.
+`TestIsolatedRecoveredHostsDoNotHideWhatTheOldHostsSettled` shows it, and is expected to fail. Fencing the old hosts in `install` would close it, but would halt a network whose added hosts do not run. That was not tried.
 
 **Test.** `TestRecoveredHostsAwaitNoOldHostUntilTheNetworkResumes`.

@@ -21,7 +21,7 @@
 A faulty matcher that uploads a segment with other blocks before any finalization of it is stored is no longer corrected automatically: the others keep their copies in the spool and report the conflict.
 
 **Limits.** The start must not depend on a store, so a second chain is still possible if no store answers or five matchers have none. It then adds its objects under the names that are still free,
-such as certificates beside segments of release 0.4.0 and everything after the archive's end. Ledger nodes do not search their stores. Old matcher disks are not detected in an archive of release 0.4.0.
+such as certificates beside segments of release 0.4.0 and everything after the archive's end. Ledger nodes do not search their stores, which was not tried; `TestEmptyLedgerNodesDoNotRestartAnArchivedNetwork` is expected to fail. Old matcher disks are not detected in an archive of release 0.4.0.
 
 **Tests.** `TestEmptyMatchersDoNotRestartAnArchivedNetwork`, `TestSecondChainReplacesNoArchivedObject` and `TestInstallRefusesALogOfASecondChain`.
 The tester's script waits for the empty nodes to become ready, so three adapted copies were run, and pass: two require that no batch settles, from empty disks and from backups of every node, and one hides the stores during the start and requires the refusal of `install`.

@@ -17,8 +17,8 @@ func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
 	key := h.replaceLedgerKey(0, 122)
 	h.settleBatches(4, promptTimeout)
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		fetch, err := ledgerrpc.DecodeFetch(packet.Message.Payload)
-		return packet.From != node.Ledger(0) || packet.Message.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
+		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
+		return packet.From != node.Ledger(0) || packet.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
 	}
 	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
 	for range 2 {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -35,4 +37,24 @@ func TestRecoveredHostsAwaitNoOldHostUntilTheNetworkResumes(t *testing.T) {
 		_, isFenced := ReadTakeoverState(directory)
 		require.False(t, isFenced)
 	}
+}
+
+func TestIsolatedRecoveredHostsDoNotHideWhatTheOldHostsSettled(t *testing.T) {
+	h := newMovingHarness(t, 2, 3, 4)
+	h.Intercept = func(packet *nodetest.Packet) bool { return packet.Kind != ledgerrpc.KindHandover }
+	h.settleBatches(10, recoveryTimeout)
+	h.stopLedgers(3, 4)
+	for _, index := range []int{3, 4} {
+		directory, err := OpenGroupDirectory(h.disks[index].Root(), ledgerrpc.Assignment{PlacementIndex: 1})
+		require.NoError(t, err)
+		require.NoError(t, RecordRecoveredBatch(directory, uint64(len(h.Entries)), true))
+	}
+	h.settleBatches(2, recoveryTimeout)
+	h.stopMatchers()
+	h.stopLedgers(0, 1, 2)
+	h.RunFor(batchInterval)
+	h.Intercept = nil
+	h.restartLedgers(3, 4)
+	isComplete := h.RunUntil(recoveredTakeoverDelay+2*recoveryTimeout, h.startSurvey().IsComplete)
+	knownissue.ExpectFailure(t, 921, func(t testing.TB) { require.False(t, isComplete) })
 }
