@@ -80,9 +80,10 @@ type heldOpenings struct {
 }
 
 // addOpening returns the openings that it evicts to stay within capacity: the latest ones of the traders that hold the most.
+// It spares the newest of all, so that openings which arrived earlier cannot evict one that only awaits the matchers' replies.
 func (h *heldOpenings) addOpening(added heldOpening, capacity int) (evicted []heldOpening) {
-	// An eviction frees this part of capacity, which amortizes its cost.
-	const evictedDivisor = 4
+	// An eviction frees 1/evictedDivisor of capacity, which amortizes its cost, less the newest 1/sparedDivisor.
+	const evictedDivisor, sparedDivisor = 4, 8
 	added.reveal.Body = bytes.Clone(added.reveal.Body)
 	h.openings = append(h.openings, added)
 	h.byteCount += added.countBytes()
@@ -95,9 +96,12 @@ func (h *heldOpenings) addOpening(added heldOpening, capacity int) (evicted []he
 	}
 	share := computeFairShare(slices.Collect(maps.Values(traderBytes)), capacity-capacity/evictedDivisor)
 	clear(traderBytes)
+	remainingBytes := h.byteCount
 	return h.takeOpenings(func(held *heldOpening) bool {
+		isSpared := remainingBytes <= capacity/sparedDivisor
+		remainingBytes -= held.countBytes()
 		traderBytes[held.reveal.Trader] += held.countBytes()
-		return traderBytes[held.reveal.Trader] > share
+		return !isSpared && traderBytes[held.reveal.Trader] > share
 	})
 }
 

@@ -26,6 +26,28 @@ func TestHeldOpeningsEvictOnlyTheLargestTraders(t *testing.T) {
 	}
 }
 
+// The other traders fill the pool to every level first, and send a sixteenth of its capacity after the victim.
+func TestEarlierOpeningsCannotEvictALargeHeldOpening(t *testing.T) {
+	const capacity, victimBytes, victim = 1 << 20, 16 << 10, protocol.TraderID(0)
+	for _, otherBytes := range []int{1 << 10, 4 << 10, victimBytes} {
+		for earlierBytes := 0; earlierBytes < 2*capacity; earlierBytes += capacity / 16 {
+			var held heldOpenings
+			addOpening := func(trader protocol.TraderID, bodyBytes int) {
+				held.addOpening(heldOpening{Opening: Opening{reveal: protocol.Reveal{Trader: trader, Body: make([]byte, bodyBytes)}}}, capacity)
+				require.LessOrEqual(t, held.byteCount, capacity)
+			}
+			for index := range (earlierBytes + capacity/16) / otherBytes {
+				if index == earlierBytes/otherBytes {
+					addOpening(victim, victimBytes)
+				}
+				addOpening(protocol.TraderID(1+index), otherBytes)
+			}
+			kept := held.takeOpenings(func(held *heldOpening) bool { return held.reveal.Trader == victim })
+			require.Len(t, kept, 1, "after %d bytes in openings of %d", earlierBytes, otherBytes)
+		}
+	}
+}
+
 // The capacity is a sixty-fourth of the default, so 64 traders stand for 4,096.
 func TestManyTradersCannotEvictALargeHeldOpening(t *testing.T) {
 	const capacity, bodyBytes, victim = 1 << 20, 16 << 10, protocol.TraderID(0)
