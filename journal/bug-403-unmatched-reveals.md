@@ -36,5 +36,14 @@ Until f + 1 matchers are upgraded, held reveals are dropped when their batch set
 
 **Tests.** `TestOtherTradersCannotDisplaceALargeReveal` now runs on a cluster with two lying matchers, and fails if refused reveals are dropped. On real processes, the case failed once before the fix and passed twice with it.
 
-The eviction has an expected failure, `TestManyTradersCannotEvictALargeHeldOpening`. Reveals for a batch that is not cut yet share the pool, so the colluders need not send within the round trip.
-Two remedies were not tried: asking the matchers before the cut, and not reading a connection while its reveals are held.
+## Reveals that fill the pool in advance
+
+**Cause.** Reveals for a batch that is not cut yet share the pool, so colluders could fill it at leisure, and the next eviction took a large reveal that had just arrived.
+
+**Fix.** An eviction spares the newest eighth of the pool. The fair share is the same, so it evicts nothing that it kept before. A reveal is now lost only if it exceeds that share and 8 MiB more (by default) are held
+between its arrival and the matchers' replies. That wait is a round trip, plus the time by which this gateway learns of the cut late.
+
+**Cost.** Evictions can be twice as frequent. **Test:** `TestEarlierOpeningsCannotEvictALargeHeldOpening`. It was not run on real processes.
+
+**Left.** A flood within that wait, which `TestManyTradersCannotEvictALargeHeldOpening` shows as an expected failure. No order of eviction removes it: until the replies, the gateway cannot tell the reveals apart, and its memory is bounded.
+Asking the matchers before the cut would shorten the wait. Pausing all reads while the pool is full would avoid the eviction, but would let the colluders delay every other reveal. Neither was built.

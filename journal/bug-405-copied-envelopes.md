@@ -35,3 +35,6 @@ After an amendment to rules 4 they keep trading, but ignore later live amendment
 
 **Tests.** `TestEarlierCopyOfBoundEnvelopeCausesNoMissedReveal` and `TestEarlierCopyOfBoundEnvelopeOvertakesNothing` fail if the signed digest omits the gateway. `TestEnvelopeIsSignedForEachGatewayUnderOneID` covers the failover.
 On real processes, the fee case passes unchanged: 0 of 2,517 orders unrevealed. The cancel case seals its own envelopes as 0.4.0 does and still fails (4 of 680 open); a copy that binds them passes (0 of 680).
+
+**Neither design has been built,** so the rest is open, and not shown to be unfixable. The first stops the clients of 0.4.0, which rules 4 must admit.
+The second changes the signature of an envelope in a chunk, and so every program that verifies chunks or archives.

@@ -41,3 +41,18 @@ A second version also refused what exceeded twice that. Both ran in the package'
 | `TestHotTraderKeepsItsRateAtAFailoverThatAddsDelay` | 0 | 135,936 | 811,904 |
 
 A light load does not show the capacity, so a bound that is low enough for slow matchers refuses a step that fast ones would clear. Both were withdrawn. An operator who knows the capacity can set `quota_slots` or `gateway_batch_envelopes`.
+
+### A reserve for cancels that takes nothing from orders
+
+The gate got a second bucket for cancels. Each way of refilling it made `TestCancelsLeaveTheTradersShareForItsOrders` pass, so each was also measured over 100 batches,
+with a share of 64 (the gate allows 80), 76 units of cancels per batch, and unlimited orders.
+
+| The reserve is refilled | Orders accepted, units per batch | Cancels |
+|---|---|---|
+| As now, with one bucket | 3 | 76 |
+| Before the orders' bucket | 3 | 76 |
+| After it | 79 | 0 |
+| At its own rate | 79 | 76 |
+
+The first moves the refusal by one bucket, and the second refuses cancels before orders. The third doubles the share of any trader that marks envelopes as cancels, at the others' expense.
+Cancels use capacity, so within one share either they or the orders must yield. All were withdrawn. The SDKs keep one bucket too, as the API specifies.

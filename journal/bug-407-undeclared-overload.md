@@ -17,3 +17,18 @@ No stage measures a link. A declared overload changes what large traders get ref
 **Left: the sockets.** A probe through `Flush` would pass the test, but `Flush` bypasses the pacer, in which the writes of a gateway beyond its packet rate wait. So it was not built. The signal must come from the pacer.
 
 **Expected to fail:** `TestGatewayWhoseSocketsFallBehindLimitsItsTraders`.
+
+## Attempt that failed
+
+The age of the pacer's oldest waiting connection went to the controller with each cut. Beyond the target delay it counted as a saturated stage and as the batch's delay, so that the usual budget applied.
+A second version only asked the small traders to bundle two batches. Both ran in the flow package's model, extended by a pacer that writes once per waiting connection,
+with a third of the peak: 13,333 small traders at 23,000 envelopes/s, and 13 market makers. Each cell covers three seeds.
+
+| Writes per second | Longest wait now | With the budget | Refused then: market makers, small traders | With bundling, which refused nothing |
+|---|---|---|---|---|
+| 48,000 and 24,000 | 90 and 170 ms | The same | None | The same |
+| 12,000 | 650 ms | 600 to 660 ms | 99%, 16% | 570 ms |
+| 6,000 | 1.8 s | 1.8 s | 99%, 39 to 42% | 1.8 s |
+
+Writes follow the number of active connections, while a share limits units, and the largest traders first. So it refuses the market makers, who cause almost no writes, and leaves the wait. Both were withdrawn.
+A fix must refuse whole connections. The model has no packet loss or timeouts, so it shows the queue and not the collapse.

@@ -12,3 +12,19 @@ The fix of [bug 406](bug-406-flood-refuses-small-traders.md) covers a surge thro
 Nothing limits that gateway, so the delay remains, and the other gateways' large traders are limited.
 
 **Expected to fail:** the bound on the delay in `TestFloodThroughAnotherGatewayRefusesNoSmallTrader`.
+
+## Attempt that failed
+
+A matcher deferred a gateway's chunks, neither listing nor verifying them, once an earlier one had awaited its verification for a threshold, and then took them one at a time. That needs no estimate of the capacity.
+It ran in the simulator, where signatures are the bottleneck. One gateway was patched to limit nobody, and got three times the capacity for 5 s. The delays are those of a small trader at the other gateway, for three seeds.
+
+| Threshold | Median | Longest | `TestOverloadSettlesMostOfTheSustainedRateAndSparesTheSmallTrader`, whose bound is 700 ms |
+|---|---|---|---|
+| None, as now | 3.7 to 4.9 s | 9.0 to 9.2 s | Passes, at up to 525 ms in two seeds |
+| 100 ms | 127 to 151 ms | 359 to 387 ms | Fails, at 1.66 s |
+| 400 ms | 153 to 174 ms | 1.1 s | Fails for one of two seeds, at 1.28 s |
+| 800 ms | 683 to 774 ms | 2.2 s | Passes unchanged in two seeds |
+
+A threshold that isolates the flood also defers correct gateways in an ordinary overload, and lengthens their queue. At 800 ms it helps, but misses the expected failure's bound of 2 s.
+That version was not run at the peak, where taking one chunk at a time would leave cores idle after a stall. By reading, it also bounds neither a burst within the threshold nor the work of clearing. It was withdrawn, and is the place to continue.
+Flooding matchers were not tried.

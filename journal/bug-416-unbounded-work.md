@@ -26,3 +26,15 @@ Orders were not changed. A cost for orders that are cancelled in their own batch
 Replies were bounded already: in memory by the connection's send queue, and in rate by the peer's fair share of the readers' time.
 
 **Cost.** Fewer large queries can wait. **Test:** `TestLargeRequestsAreBoundedInBytesAndDisplaceNoSmallOne`. It was not run on real processes.
+
+## Attempt that failed
+
+Two changes of the history rule's cost under rules 4 made the expected failure pass. Each ran on the clearing code with `workloads/peak.json`, for 60 batches and three seeds.
+
+| Cost | At the peak | Why it was withdrawn |
+|---|---|---|
+| An order and its cancel cost 2 | No market maker's debt grew | Unfilled `one_batch` orders add history too, and 200 batches of them were not throttled |
+| Every operation costs 1 | The largest trader's debt grew by 11,500 per batch | At that rate it is throttled after 73 s, from 12,500 operations per batch to 1,024 |
+
+A credit of 2 per fill would spare that trader, which has 11,100 fills per batch. That is a ratio of orders to trades, and was not built: it would throttle a market maker whose quotes nobody takes,
+which clearing cannot tell from a trader that fills the disks. Nor does any throttle end the growth, since it lowers a default trader's 8,192 slots only to 1,024. `quota_slots` can do that already. Only a fee would make the history cost something.

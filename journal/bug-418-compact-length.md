@@ -17,10 +17,14 @@ Requiring more reports, or a chunk at every reporter, would let two faulty match
 
 ## Why no fix is possible
 
-Take any rule that decides a cut from the matchers' reports. It must include a chunk that all seven have in time (no censorship), and omit one that none has (no late order).
-Give the chunk to one matcher after another: at some step the decision changes, so there one matcher's report alone decides. Nothing distinguishes the matchers, so the faulty one can hold that position,
-and its gateway can arrange the others' receipts. It chooses what to report when it sends the report. A rule could only reject a report for being late, but a correct matcher's report can be as late
-(partial synchrony), and with two others silent the cut needs it. A faulty leader needs even less, since it picks five of the reports.
+The claim is that some late choice remains under any protocol, not that the present one is the shortest.
+
+Take runs in which every node is correct, and every message between matchers takes d, a delay that the protocol tolerates. In run k, the first k matchers get a gateway's chunk just before their deadline, and the others never.
+Run 7 must include the chunk (no censorship), and run 0 cannot. So for some k the runs k - 1 and k differ in their outcome, or in its probability, and only matcher k has different inputs in them.
+If that matcher and the gateway are faulty, they can produce either run. With links that take e < d, the matcher can wait for d - e before it sends its first message after the deadline, and no correct node sees a difference.
+The fault model allows any matcher to be the faulty one, and promises no lower bound on its links' delay. So it can choose up to one message delay late, whatever the thresholds, rounds or leader.
+
+An earlier version of this argument said that a cut needs the late report when two other matchers are silent. That takes three faults, and is not needed.
 
 | Remedy | Why it leaves the choice |
 |---|---|
@@ -28,4 +32,5 @@ and its gateway can arrange the others' receipts. It chooses what to report when
 | A random choice of the reports, after they are signed | The faulty report still changes the probability, at no cost |
 | A fee for a chunk that only some list | A slow link gives the same reports, and its traders would pay for the exchange's fault (P9) |
 
-So the choice can be shortened, but not removed. It reveals no other order. `TestOneLateReportCannotDecideWhetherAChunkIsIncluded` shows it for the present rule, and is expected to fail.
+So the choice cannot be removed. A faulty leader has longer than that message delay, since it picks five reports at any time before its view ends.
+The argument does not cover that excess, and shortening it, which needs a cut without a leader's choice, was not tried. The choice reveals no other order. `TestOneLateReportCannotDecideWhetherAChunkIsIncluded` shows it for the present rule, and is expected to fail.

@@ -32,3 +32,21 @@ A saturated link shows only after four batches have settled with a growing delay
 In the model, the onset at 4 times the capacity fell from 7.6 to 2.7 s, and the steady delay from 5.9 to 1.4 s, still above the bound of 700 ms. At twice the capacity the steady delay rose from 776 to 863 ms.
 But a network that only became slower looks the same: `TestFaultsWithoutASurgeRefuseNothing` had 112,640 operations refused, and `TestDistanceLimitsNobodyAfterAnOutage` failed.
 With the plain target delay those failed too, and the utilization at 1.3 times the capacity fell to 83%. Both were withdrawn.
+
+### A flood's delay, and the next largest trader
+
+Two parameters of the controller were varied in the model, with three seeds of `TestFloodAddsLittleDelay`. The two delays are for a flood that keeps to its credit, and one that ignores it.
+
+| Change | Added delay, ms | The hot trader's refused operations | Why it was withdrawn |
+|---|---|---|---|
+| None | 193, 398 | 11,520 to 11,648 | |
+| A limited budget is at most 70% of the capacity | 79, 208 | The same | Overloads use 62 to 82% of the capacity, where the tests require 90% |
+| At most 50% | 33, 46 | The same | They use as little as 43% |
+| A large trader keeps all, not a quarter, of its fair share while a queue drains | 572, 1,216 | 0 | Queues of up to 5.7 s |
+| It keeps half | 195, 331 | 0 | Queues of 1.3 s |
+| It keeps a third | 190, 378 | 0 | It only moves the threshold: of 48 floods with other rates and costs, 20 instead of 22 refused the hot trader. The test of a link failed for 7 instead of 4 of 12 seeds |
+
+A batch's delay includes its clearing time, so whatever capacity a flood is granted delays everybody.
+
+**The model's tests depend on their seed.** With the unchanged controller and the seeds 1 to 12, `TestBudgetFollowsARecoveryWithinTwoSeconds` fails for 6 (up to 2,304 operations refused),
+`TestFloodTakesNothingFromOtherLargeTraders` for 4 (89.2% instead of 90% utilization), and `TestOverloadOfALinkKeepsTheThroughputAndAShortQueue` for 4. Their own seed is fixed, so they do not fail intermittently.

@@ -50,5 +50,6 @@ In the first scenario 1,342 instead of 1,546 envelopes settled per run. The smal
 **Left.** Envelopes that were signed before a limit applied are resent, and no share covers them. A trader that was not limited yet also holds its orders, as in any outage. In the traces of the second scenario the matchers were saturated until those had settled, so only refusing them would be faster.
 A client cannot refuse an envelope that it has sent. Limiting a restarted gateway is the slow start that failed for [bug 406](bug-406-flood-refuses-small-traders.md).
 
-**Tests.** `TestLimitedTraderRefusesItsOrdersAfterAnOutageOfEightIntervals` and its TypeScript twin, `TestIncludedChunkVoidsOnlyAMuchLongerLead`, and `TestClientsReleaseNoBacklogOfAnOutageAfterARestart`. The latter is the former expected failure, with 17 instead of 10 batches.
+**Tests.** `TestLimitedTraderRefusesItsOrdersAfterAnOutageOfEightIntervals` and its TypeScript twin, `TestIncludedChunkVoidsOnlyAMuchLongerLead`, and `TestClientsReleaseNoBacklogOfAnOutageAfterARestart`. The latter is the former expected failure, with its scenario, seed and bound of 10 batches.
+It passes for that seed, but a gateway is still limited in 5 of the seeds 1 to 16, so the bug is open in that scenario too. For a while the test allowed 17 batches, which hid that.
 `TestFlowIsNormalTenBatchesAfterARestartAtTheOnsetOfAFlood` is expected to fail.

@@ -16,12 +16,12 @@ func (s *simulation) restartEverythingUnderLoad(loadFactor float64) {
 }
 
 // The nodes are killed before a limit becomes an overload. The operations of the outage are about 14 batches of work,
-// which the clients must not hold for the restarted gateways. The envelopes that were in flight take up to 13 batches.
+// which the clients must not hold for the restarted gateways. Bug 780 still makes about a third of the other seeds fail.
 func TestClientsReleaseNoBacklogOfAnOutageAfterARestart(t *testing.T) {
 	runOverloadScript(t, *firstSeed, func(s *simulation) {
 		s.offerLoad(2, 7)
 		s.restartEverythingUnderLoad(2)
-		s.offerLoad(0.4, 17)
+		s.offerLoad(0.4, 10)
 		s.requireNormalFlow(t)
 	})
 }
