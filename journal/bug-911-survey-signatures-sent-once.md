@@ -9,3 +9,4 @@
 **Fix.** The first transmission and the retransmission use one condition.
 
 **Cost.** None. **Test.** `TestSignaturesOfTheSurveyAreRetransmitted`.
+The reproduction passes in both variants, once each.

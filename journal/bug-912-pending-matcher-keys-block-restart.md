@@ -9,3 +9,4 @@
 **Fix.** Once a ledger node has reported a batch, attestations are judged by that batch. They are verified with the keys of their own batch, so they do not rely on the link. Votes, shares and key vectors still wait.
 
 **Cost.** None measured. **Test.** `TestMatchersWithPendingReplacementsCertifyDuringTheSurvey`.
+The reproduction passes, also with five pending keys and two dead matchers.

@@ -12,3 +12,4 @@ It still counts as joining in that run, because it may lack batches of the earli
 **Limit.** A move that release 0.4.0 finished less than a snapshot interval ago has neither file.
 
 **Cost.** None. **Test.** `TestTransientReadErrorDoesNotReopenATakeover`.
+The reproduction, which replaces two hosts, already passed once after the fix of bug 792, since the third host stores the takeover. A copy that replaces all three fails without this fix, and passes with it.

@@ -42,6 +42,8 @@ type membership struct {
 	settledBatch uint64
 	// overtakenBatches holds the highest batch that a ledger node announced while the one at that ID was too far behind to help settle any.
 	overtakenBatches map[node.ID]uint64
+	// awaitedKeyBatches is the last matcher.Details.AwaitedLedgerKeys.
+	awaitedKeyBatches map[int]uint64
 	// lastBatch is that of the last status, which first had it at lastBatchAt.
 	lastBatch   uint64
 	lastBatchAt time.Duration
@@ -131,7 +133,7 @@ func (m *membership) isAdvancing() bool {
 func (m *membership) observeStatus(status node.Status) error {
 	m.highestBatch, m.isCurrent = max(m.highestBatch, status.Batch), status.Ready && m.isAdvancing()
 	if details, isMatcher := status.Details.(matcher.Details); isMatcher {
-		m.settledBatch = max(m.settledBatch, details.Watermark)
+		m.settledBatch, m.awaitedKeyBatches = max(m.settledBatch, details.Watermark), details.AwaitedLedgerKeys
 	}
 	details, isLedger := status.Details.(ledger.Details)
 	m.network.SetReachedBatch(max(m.highestBatch, details.CertifiedBatch))
@@ -247,7 +249,7 @@ func (m *membership) listIdentities(peer node.ID) []protocol.Member {
 		batch = m.retirementBatch
 	case peer.Role == node.RoleLedger && m.id.Role == node.RoleMatcher:
 		// The previous processes may be the only ones with the history, and hand it over once they have the effective batch.
-		batch = min(batch, max(m.settledBatch, m.network.ComputeProvenSettledBatch(batch)))
+		batch = max(min(batch, max(m.settledBatch, m.network.ComputeProvenSettledBatch(batch))), m.awaitedKeyBatches[peer.Index])
 	}
 	members := m.network.ListMembersSince(peer, batch)
 	if len(members) > 1 && m.overtakenBatches[peer] > batch {

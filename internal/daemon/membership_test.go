@@ -282,3 +282,13 @@ func TestStuckLedgerProcessKeepsItsLinkWhileNoOtherHostHasItsShard(t *testing.T)
 	m.HandleConnection(node.Ledger(0), false)
 	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
 }
+
+func TestSurveyGivesTheLinkToTheKeyThatItAwaits(t *testing.T) {
+	replaced := node.Ledger(1)
+	network, previous, next := replaceKey(replaced)
+	m := startMembership(network, node.Matcher(0), network.Matchers[0].Key)
+	require.NoError(t, m.observeBatch(100, matcher.Details{AwaitedLedgerKeys: map[int]uint64{replaced.Index: testEffectiveBatch}}))
+	require.Equal(t, []protocol.Member{next}, m.listIdentities(replaced))
+	require.NoError(t, m.observeBatch(testEffectiveBatch-2, matcher.Details{}))
+	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
+}

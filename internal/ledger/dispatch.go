@@ -87,6 +87,9 @@ func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
 		return nil
 	}
 	if from.Role == node.RoleMatcher && !n.isWitnessInForce() {
+		if n.isWitness && !n.logEnd.isEndUnknown && n.isKeyPending() && fetch.Batch == n.findKeyStartBatch() {
+			n.environment.Send(from, ledgerrpc.PendingKey{EffectiveBatch: fetch.Batch, StoredBatch: n.replicas.announcedBatch}.Message())
+		}
 		return nil // The matcher repeats its request at each announcement.
 	}
 	if len(fetch.Shards) == 0 && (n.logEnd.isEndUnknown || n.isKeyPending()) {

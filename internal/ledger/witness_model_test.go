@@ -172,6 +172,18 @@ func (m *witnessModel) runBatches(count int) {
 		m.RunFor(batchInterval)
 		m.settledBatch = max(m.settledBatch, m.reader.Watermark(), m.feeds[0].Watermark())
 		m.refuseRevokedHosts()
+		m.linkAwaitedSuccessors()
+	}
+}
+
+// linkAwaitedSuccessors gives each successor that the first matcher's survey awaits the links of its node, for as long as an answer takes.
+func (m *witnessModel) linkAwaitedSuccessors() {
+	awaited := m.feeds[0].Survey().ListAwaitedKeyBatches()
+	for _, host := range m.listHosts(func(host int) bool { return awaited[host] != 0 && m.successors[host] != nil && m.isRunning(host) }) {
+		m.stopHost(host)
+		m.startLedgerWithKey(host, m.successors[host].disk, m.successors[host].key)
+		m.RunFor(5 * batchInterval)
+		m.startLedgerWithKey(host, m.processes[host].disk, m.processes[host].key)
 	}
 }
 

@@ -232,6 +232,42 @@ func TestProcessWithAPendingKeyDoesNotConfirmARebuiltNode(t *testing.T) {
 
 func TestPreviousProcessThatMissedItsReplacementIsNoWitness(t *testing.T) {
 	h, key := startKeyReplacement(t)
+	previousDisk, nextDisk := h.disks[0], newInitializedDisk(t, key)
+	h.stopLedgers(0, 1)
+	h.startLedgerWithKey(0, nextDisk, key)
+	h.publishBatches(5)
+	require.True(t, h.RunUntil(recoveryTimeout, h.isSettled))
+	h.stopMatchers()
+	h.stopLedgers(0, 2)
+	h.RunFor(batchInterval)
+	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))
+	h.restartLedgers(1)
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.Equal(t, map[int]uint64{0: 5}, survey.ListAwaitedKeyBatches())
+	h.startLedgerWithKey(0, nextDisk, key)
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.EqualValues(t, len(h.Entries), survey.CertifiedBatch())
+}
+
+func TestUnusedSuccessorLetsThePreviousProcessEndTheSurvey(t *testing.T) {
+	h, key := startKeyReplacement(t)
+	previousDisk := h.disks[0]
+	h.stopMatchers()
+	h.stopLedgers(2)
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	h.startLedgerWithKey(0, memoryfs.New(), key)
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete), "an empty disk may have been lost")
+	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return len(survey.ListAwaitedKeyBatches()) == 0 }))
+	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+}
+
+// The previous process and a lagging replica confirm a node that has settled later batches with the successor, and lost its disk.
+func TestPreviousProcessDoesNotConfirmARebuiltNode(t *testing.T) {
+	h, key := startKeyReplacement(t)
 	previousDisk := h.disks[0]
 	h.stopLedgers(0, 1)
 	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
@@ -242,6 +278,7 @@ func TestPreviousProcessThatMissedItsReplacementIsNoWitness(t *testing.T) {
 	h.RunFor(batchInterval)
 	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))
 	h.restartLedgers(1)
+	h.startLedger(2, memoryfs.New())
 	isComplete := h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete)
 	knownissue.ExpectFailure(t, 850, func(t testing.TB) { require.False(t, isComplete) })
 }

@@ -26,6 +26,8 @@ type Details struct {
 	ClosedBatch      uint64 `json:"closed_batch"`
 	ClearedBatch     uint64 `json:"cleared_batch"`
 	Watermark        uint64 `json:"watermark"`
+	// AwaitedLedgerKeys holds, by ledger node, the effective batch of the key whose process a starting matcher must hear.
+	AwaitedLedgerKeys map[int]uint64 `json:"awaited_ledger_keys,omitempty"`
 	// EscrowEpoch is the epoch of CutBatch. While MissingEscrowKeyCount is positive, wiping other
 	// matchers can destroy the last copy of a master key.
 	EscrowEpoch           uint32 `json:"escrow_epoch,omitempty"`
@@ -76,7 +78,7 @@ func (m *Matcher) collectDetails() Details {
 		ClearedBatch: m.pipeline.ClearedBatch(), Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.StablePosition().State.CutBatch,
 		EscrowEpoch: m.orderer.Finalized().Epochs.GetCurrent(), MissingEscrowKeyCount: m.epochs.CountMissingKeys(),
 		PendingChunkCount: m.pool.Len(), Evidence: m.evidence.List(), ExcusedMisses: m.reveals.CountExcused(),
-		Archive: m.archiver.Status(),
+		Archive: m.archiver.Status(), AwaitedLedgerKeys: m.feed.Survey().ListAwaitedKeyBatches(),
 	}
 }
 

@@ -2,6 +2,8 @@ package certify
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/feed"
@@ -112,6 +114,9 @@ func (g *Guard) DescribeWait() string {
 			g.archive.CertifiedBatch(), g.closedBatch)
 	case !g.archive.IsComplete():
 		return "not signing: searching the archive for later batches"
+	case len(g.survey.ListAwaitedKeyBatches()) > 0:
+		return fmt.Sprintf("not signing: waiting for the latest certificate of the ledger nodes %v, or for the processes with the new keys of the ledger nodes %v",
+			g.survey.ListAwaitedLedgers(), slices.Sorted(maps.Keys(g.survey.ListAwaitedKeyBatches())))
 	case !g.survey.IsComplete():
 		return fmt.Sprintf("not signing: waiting for the latest certificate of the ledger nodes %v", g.survey.ListAwaitedLedgers())
 	}

@@ -54,7 +54,7 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 		network:      network,
 		matcher:      matcher,
 		watermark:    watermark,
-		survey:       &Survey{environment: environment, network: network, watermark: watermark, answers: map[int]answer{}},
+		survey:       newSurvey(environment, network, watermark),
 		progress:     make([]ledgerrpc.Progress, len(network.Ledgers)),
 		results:      map[uint64]*ledgerrpc.Entry{},
 		certificates: map[uint64]*ledgerrpc.Entry{},
@@ -177,6 +177,11 @@ func (f *Feed) HandleMessage(from node.ID, message node.Message) {
 	case ledgerrpc.KindFetch:
 		if fetch, err := ledgerrpc.DecodeFetch(message.Payload); err == nil {
 			f.serveFetch(from.Index, fetch)
+			return
+		}
+	case ledgerrpc.KindPendingKey:
+		if pending, err := ledgerrpc.DecodePendingKey(message.Payload); err == nil {
+			f.survey.handlePendingKey(from.Index, pending)
 			return
 		}
 	case ledgerrpc.KindEntry:

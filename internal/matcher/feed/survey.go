@@ -24,8 +24,19 @@ type Survey struct {
 	answers        map[int]answer
 	certifiedBatch uint64
 	latestHeader   protocol.ResultHeader
-	// hasMajority is set once a majority of every shard's replicas has answered.
-	hasMajority, isComplete bool
+	// heardBatches holds, by ledger node, a batch through which every key of that node has answered.
+	heardBatches map[int]uint64
+	// awaitedKeyBatches holds, by ledger node, the effective batch of the key whose process must answer next.
+	awaitedKeyBatches map[int]uint64
+	// hasTimer is set while a call of handleTimeout is scheduled.
+	hasTimer, isComplete bool
+}
+
+func newSurvey(environment node.Environment, network *protocol.Network, watermark *ledgerrpc.Watermark) *Survey {
+	return &Survey{
+		environment: environment, network: network, watermark: watermark,
+		answers: map[int]answer{}, heardBatches: map[int]uint64{}, awaitedKeyBatches: map[int]uint64{},
+	}
 }
 
 type answer struct {
@@ -96,6 +107,7 @@ func (s *Survey) handleEntry(ledger int, payload []byte) error {
 		s.latestHeader = entry.Certificate.Header
 	}
 	s.answers[ledger] = answer{incarnation: s.answers[ledger].incarnation, isReceived: true}
+	s.recordHeardBatch(ledger, entry.Batch())
 	s.checkCompletion()
 	return nil
 }
@@ -105,21 +117,33 @@ func (s *Survey) checkCompletion() {
 	case s.isComplete:
 	case len(s.ListAwaitedLedgers()) == 0:
 		s.isComplete = true
-	case !s.hasMajority && s.hasMajorityOfEveryShard():
-		s.hasMajority = true
-		// A later answer can show that the network is not new, or that a later placement is in force.
-		s.environment.After(surveyTimeout, func() {
-			s.hasMajority = s.hasMajorityOfEveryShard()
-			s.isComplete = s.isComplete || s.hasMajority
-		})
+	case !s.hasTimer && s.hasMajorityOfEveryShard(nil):
+		s.hasTimer = true
+		s.environment.After(surveyTimeout, s.handleTimeout)
+	}
+}
+
+// handleTimeout counts the witnesses again: a later answer can show that the network is not new, or that a later placement is in force.
+func (s *Survey) handleTimeout() {
+	unheardKeyBatches := s.listUnheardKeyBatches()
+	s.isComplete = s.isComplete || s.hasMajorityOfEveryShard(unheardKeyBatches)
+	if s.isComplete {
+		clear(s.awaitedKeyBatches)
+	} else if s.hasMajorityOfEveryShard(nil) {
+		s.awaitedKeyBatches = unheardKeyBatches
+	}
+	if s.hasTimer = len(s.awaitedKeyBatches) > 0; s.hasTimer {
+		s.requestAwaitedKeys()
+		s.environment.After(keyPollInterval, s.handleTimeout)
 	}
 }
 
 // hasMajorityOfEveryShard reports whether the witnesses intersect every majority that may have settled a batch.
-func (s *Survey) hasMajorityOfEveryShard() bool {
+// The ledger nodes that are keys of excluded do not count.
+func (s *Survey) hasMajorityOfEveryShard(excluded map[int]uint64) bool {
 	for shard := range s.network.Parameters.ShardCount {
 		for _, hosts := range s.watermark.ListPossibleSettlers(shard) {
-			if s.countWitnesses(shard, hosts) < s.network.ReplicaQuorum() {
+			if s.countWitnesses(shard, hosts, excluded) < s.network.ReplicaQuorum() {
 				return false
 			}
 		}
@@ -129,10 +153,10 @@ func (s *Survey) hasMajorityOfEveryShard() bool {
 
 // countWitnesses counts an empty disk only at the network's first start, when no node knows of a batch or a live amendment.
 // A host that has handed over its shards announces no batch either.
-func (s *Survey) countWitnesses(shard int, ledgers []int) (count int) {
+func (s *Survey) countWitnesses(shard int, ledgers []int, excluded map[int]uint64) (count int) {
 	isFirstStart := s.CertifiedBatch() == 0 && len(s.network.LiveAmendments()) == 0
 	for _, ledger := range ledgers {
-		if current := s.answers[ledger]; current.isReceived && s.watermark.HasAnnouncedShard(ledger, shard) || current.isEmpty && isFirstStart {
+		if current := s.answers[ledger]; current.isReceived && excluded[ledger] == 0 && s.watermark.HasAnnouncedShard(ledger, shard) || current.isEmpty && isFirstStart {
 			count++
 		}
 	}

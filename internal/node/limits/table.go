@@ -257,6 +257,7 @@ func listLedgerToMatcher() []Row {
 		// The event loop copies a whole result for each fetch. A ledger node fetches only unsettled batches.
 		newRow(ledgerrpc.KindFetch, 8*kiB, Rate{8, 64 * kiB}),
 		newResponse(ledgerrpc.KindEntry, 16*kiB, ledgerrpc.KindFetch),
+		newRow(ledgerrpc.KindPendingKey, 64, Rate{64, 4 * kiB}),
 		newRow(ledgerrpc.KindFragment, 64, Rate{1024, 64 * kiB}),
 	}
 }

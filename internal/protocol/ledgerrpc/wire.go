@@ -4,7 +4,7 @@
 //	ledger  -> matcher, gateway  Progress
 //	ledger  -> matcher, ledger   Fetch, answered by an Entry
 //	matcher -> ledger            Entries: a header, then its slices, then its signatures
-//	matcher -> ledger            Fetch of the latest certificate, answered by an Entry
+//	matcher -> ledger            Fetch of the latest certificate, answered by an Entry or a PendingKey
 //	ledger  -> ledger            SnapshotRequest, answered by a SnapshotOffer or a snapshot
 //	matcher -> ledger            the state certificate of each snapshot batch
 //	ledger  -> ledger            Handover
@@ -44,6 +44,7 @@ const (
 	// KindSnapshot carries a snapshot and its certificate.
 	KindSnapshot
 	KindHandover
+	KindPendingKey
 )
 
 // NewRandomID returns an identifier that an earlier start of the node has not used.

@@ -29,6 +29,7 @@ func newExamples() map[string]encodable {
 		"snapshot_request": SnapshotRequest{Batch: 300, Shard: 2},
 		"snapshot_offer":   SnapshotOffer{Shard: 2, Batches: []uint64{150, 300}},
 		"handover":         Handover{PlacementBatch: 300, CompleteShards: []int{2}},
+		"pending_key":      PendingKey{EffectiveBatch: 300, StoredBatch: 7},
 		"fetch":            Fetch{Batch: 300, Shards: []int{0, 31}},
 		"subscription":     &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
 		"excerpt":          &Excerpt{entry.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
@@ -72,6 +73,8 @@ func decodeMessage(message node.Message) (encodable, error) {
 		return DecodeSnapshotOffer(message.Payload)
 	case KindHandover:
 		return DecodeHandover(message.Payload)
+	case KindPendingKey:
+		return DecodePendingKey(message.Payload)
 	case KindQuery:
 		return DecodeQuery(message.Payload)
 	default:

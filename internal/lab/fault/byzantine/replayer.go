@@ -48,6 +48,9 @@ var inventedMessages = map[node.Kind]func(replayerTurn) []byte{
 	},
 	ledgerrpc.KindSnapshotOffer: func(replayerTurn) []byte { return ledgerrpc.SnapshotOffer{}.Message().Payload },
 	ledgerrpc.KindHandover:      func(replayerTurn) []byte { return ledgerrpc.Handover{IsRequest: true}.Message().Payload },
+	ledgerrpc.KindPendingKey: func(t replayerTurn) []byte {
+		return ledgerrpc.PendingKey{EffectiveBatch: t.getBatch()}.Message().Payload
+	},
 	ledgerrpc.KindTransferOffer: func(t replayerTurn) []byte { return buildTransferOffer(t.floodTurn) },
 	ledgerrpc.KindFragment:      func(replayerTurn) []byte { return bulk.Part{}.Encode() },
 }
