@@ -42,7 +42,7 @@ func (s *session) shouldDefer(m receivedMessage) bool {
 
 func (s *session) appendBacklog(c *connection, m receivedMessage) {
 	if m.GetType() == enum.MsgType_LOGOUT && s.CancelsOnDisconnect {
-		s.answerLogoutAheadOfBacklog()
+		s.answerLogoutAheadOfBacklog(m)
 		return
 	}
 	m.isAnswered = s.answerAheadOfBacklog(m)
@@ -61,18 +61,29 @@ func (s *session) answerAheadOfBacklog(m receivedMessage) bool {
 	if m.GetType() != enum.MsgType_TEST_REQUEST && m.GetType() != enum.MsgType_RESEND_REQUEST {
 		return false
 	}
-	isValid := checkBeginString(m.Message) == nil && cmp.Or(s.checkCompIDs(m.Message), checkSendingTime(m.Message, m.arrivalTime), s.validateFields(m.Message)) == nil
+	isValid := s.hasValidHeader(m) && s.validateFields(m.Message) == nil
 	return isValid && m.getNumber(tag.MsgSeqNum) > s.Application.GetNextTargetSequence() && s.applyMessage(m.Message, m.arrivalTime) == nil
 }
 
 // answerLogoutAheadOfBacklog leaves the waiting messages to a resend, as finishBacklog does.
-func (s *session) answerLogoutAheadOfBacklog() {
-	if s.logoutSequence != 0 {
-		s.recordError(errLoggedOut)
-		return
+func (s *session) answerLogoutAheadOfBacklog(m receivedMessage) {
+	sequence, deferredSequence := m.getNumber(tag.MsgSeqNum), s.Application.GetNextTargetSequence()
+	switch {
+	case s.logoutSequence != 0:
+		s.recordError(cmp.Or(s.violation, errLoggedOut))
+	case sequence == deferredSequence && !m.HasFlag(tag.PossDupFlag):
+		s.abortSession(newLowSequenceError(deferredSequence+1, sequence))
+	case sequence == deferredSequence:
+	case sequence < deferredSequence || !s.hasValidHeader(m):
+		s.handleMessage(m) // It rejects or ignores m, and consumes no sequence number.
+	default:
+		s.sendOrderlyLogout(fmt.Sprintf("the messages from MsgSeqNum (34) %d on were not processed, because a Logout cancels every order; "+
+			"a logon without ResetSeqNumFlag (141) requests them again", deferredSequence))
 	}
-	s.sendOrderlyLogout(fmt.Sprintf("the messages from MsgSeqNum (34) %d on were not processed, because a Logout cancels every order; "+
-		"a logon without ResetSeqNumFlag (141) requests them again", s.Application.GetNextTargetSequence()))
+}
+
+func (s *session) hasValidHeader(m receivedMessage) bool {
+	return checkBeginString(m.Message) == nil && cmp.Or(s.checkCompIDs(m.Message), checkSendingTime(m.Message, m.arrivalTime)) == nil
 }
 
 // endDeferral handles the deferred request and the backlog now, so that a cancel in the backlog is not lost.

@@ -87,3 +87,21 @@ func TestSessionRequestsAreAnsweredOnceDuringADeferral(t *testing.T) {
 		initiator.RunScript("> 35=1; > 35=D 11=B; > 35=5; < 35=9 11=deferred; < 35=3 45=5; < 35=9 11=B; < 35=1; < 35=5")
 	})
 }
+
+func TestLogoutAheadOfTheBacklogIsChecked(t *testing.T) {
+	for name, script := range map[string]string{
+		"CompID":             "> 35=5 49=other; < 35=3 373=9; < 35=5",
+		"no OrigSendingTime": "> 35=5 34=1 43=Y; < 35=3 371=122",
+		"duplicate":          "> 35=5 34=2 43=Y; > 35=1 34=3 112=probe; < 35=0 112=probe",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithAcceptor(t, func(t *testing.T, h *harness) {
+				initiator := h.logOn()
+				initiator.RunScript("> 35=D 11=deferred; " + script)
+				h.closeInitiator(initiator)
+				require.Empty(t, h.application.queuedIDs)
+				require.Equal(t, 2, h.application.nextTarget)
+			}, func(config *Config) { config.CancelsOnDisconnect = true })
+		})
+	}
+}
