@@ -14,7 +14,7 @@ An order that was replaced after the copy was reported as Canceled with the Text
 A cancel or status request whose ClOrdID the copy lacks can name the chain by OrderID. The journal entry of the batch records whether it adopts, so older journals replay as before.
 An adopted ID can be above the bridge's next one. Continuing from it would reuse the IDs of the lacking orders, so versions are ordered by a depth instead.
 
-**Cost.** The bridge cannot tell its own lost replace from another client's. So it also adopts that, if it happens while the bridge is down or up to 35 batches after its start.
+**Cost.** The bridge cannot tell its own lost replace from another client's. So it also adopts that, if the new ID is above the OrderID and it happens while the bridge is down or up to 35 batches after its start.
 
 **Tests.** `adoption_test.go`.
 
@@ -23,7 +23,7 @@ An adopted ID can be above the bridge's next one. Continuing from it would reuse
 **Fix.** The state follows, without reports, every order that opens in that period without a request. A cancel with an unknown OrigClOrdID claims the one with its OrderID, which then belongs to the session. Its report has the true filled quantity.
 
 **Cost.** After any restart, the bridge stores the orders that the trader's other clients opened in that period, until they close, and a cancel with such an OrderID closes one.
-If that cancel fails, it gets an OrderCancelReject, and `--cancel-on-disconnect` may not cover the order.
+If that cancel fails, it gets an OrderCancelReject.
 
 **Test.** `TestCancelClaimsAnOrderThatTheDirectoryLacksByItsOrderID`.
 

@@ -63,13 +63,25 @@ func (e orderEvent) adoptReplacement(target *order, replacement client.Order) {
 }
 
 // findNamedChain is findChain, except that OrderID (37) can name a chain whose latest ClOrdID the directory may lack.
-// That ClOrdID may have been reused from a closed order.
+// That ClOrdID may have been reused from a closed order from before the start. The result is nil for an unclaimed order.
 func (t *translator) findNamedChain(clOrdID string) *order {
-	current := t.state.findChain(clOrdID)
-	if t.state.MayLackOrdersBeforeMS == 0 || t.parseOrderID() == 0 || current != nil && current.isActive() {
+	s, orderID := t.state, t.parseOrderID()
+	current := s.findChain(clOrdID)
+	if s.MayLackOrdersBeforeMS == 0 || orderID == 0 || current != nil && (current.isActive() || !s.isFromBeforeStart(clOrdID)) {
 		return current
 	}
-	return t.state.getChain(t.parseOrderID())
+	switch named := s.getChain(orderID); {
+	case named == nil && s.unclaimedChains[orderID] != nil:
+		return nil
+	case named != nil && (named.AdoptedDepth > 0 && named.isActive() || current == nil && s.isFromBeforeStart(named.ClOrdID)):
+		return named
+	}
+	return current
+}
+
+// isFromBeforeStart reports whether clOrdID has no receipt after MayLackOrdersBeforeMS.
+func (s *state) isFromBeforeStart(clOrdID string) bool {
+	return s.findLatestReceipt(clOrdID).TimeMS <= s.MayLackOrdersBeforeMS
 }
 
 // parseOrderID returns OrderID (37), or 0, which no order of the session has, if that is absent or invalid.

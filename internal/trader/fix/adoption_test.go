@@ -116,3 +116,57 @@ func TestOldCopyOfTheDirectoryCancelsAnOrderThatItLacks(t *testing.T) {
 	operations := h.receiveMessage("35=F 11=B 41=A")
 	knownissue.ExpectFailure(t, 737, func(t testing.TB) { require.Equal(t, []string{"cancel 1"}, summarizeOperations(operations)) })
 }
+
+// describeRequest returns the operations of request, and the type and OrderID of each report.
+func (h *harness) describeRequest(request string) []string {
+	summaries := summarizeOperations(h.receiveMessage(request))
+	for _, r := range h.journal.state.Outbox {
+		summaries = append(summaries, string(r.Type)+" "+r.buildMessage(h.catalog).GetValue(tag.OrderID))
+	}
+	h.takeReports()
+	return summaries
+}
+
+func TestWrongOrderIDDoesNotOverrideAKnownClOrdID(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA + "11=earlier")
+	h.receiveMessage(newOrderA + "11=open")
+	h.settleAfterStart(newOpening(1), newFill(1, 10, 0), newOpening(2), newBidOpening(900, 100, 5))
+	h.timeMS = testTime.UnixMilli() + 1
+	h.receiveMessage(newOrderA)
+	h.receiveMessage(newOrderA + "11=B")
+	h.settleRecords(newOpening(3), newFill(3, 10, 0), newOpening(4))
+	h.takeReports()
+	for fields, expected := range map[string]string{
+		"41=A 37=4": "9 3", "41=A 37=2": "9 3", "41=A 37=900": "9 3", "41=A 37=77": "9 3",
+		"41=earlier 37=2": "9 1", "41=earlier 37=4": "9 1", "41=earlier 37=77": "9 1", "41=unknown 37=4": "9 NONE",
+	} {
+		require.Equal(t, []string{expected}, h.describeRequest("35=F 11=C "+fields), fields)
+	}
+	require.Empty(t, h.describeRequest("35=H 11=A 37=77 55=AAA-USD 54=1"))
+	require.ErrorContains(t, h.rejection, "expected 3")
+}
+
+func TestReplaceThatKeepsTheIDEndsTheChainAlsoAfterAStart(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA)
+	h.settleRecords(newOpening(1))
+	h.takeReports()
+	h.settleAfterStart(newClosure(1, protocol.CloseReplaced), newBidOpening(1, 101, 10), newFill(1, 3, 7))
+	h.expectReports("150=4 11=A 37=1 14=0 58=replaced")
+}
+
+func TestClaimedOrderIsAbandonedAfterItsCancelFails(t *testing.T) {
+	h := newHarness(t)
+	h.settleAfterStart(newBidOpening(900, 100, 10))
+	h.receiveMessage("35=F 11=B 41=A 37=900")
+	h.commit(&entry{FailedIDs: []uint64{1}})
+	require.NoError(t, h.journal.resetSession())
+	h.crashAndRecover()
+	var abandoned abandonedOrders
+	require.Empty(t, abandoned.listOrders(h.journal.state), "the connection of the claim has not ended")
+	abandoned.lastID.Store(1)
+	require.Len(t, abandoned.listOrders(h.journal.state), 1)
+	h.settleRecords(newClosure(900, protocol.CloseCancelled))
+	require.Empty(t, abandoned.listOrders(h.journal.state))
+}

@@ -64,10 +64,13 @@ func (s *state) addActiveID(orderID uint64) {
 }
 
 func (s *state) dropClosedIDs() {
-	s.activeIDs = slices.DeleteFunc(s.activeIDs, func(orderID uint64) bool {
-		o := s.getUnarchivedChain(orderID)
-		return o == nil || !o.isActive()
-	})
+	s.activeIDs = slices.DeleteFunc(s.activeIDs, s.isChainClosed)
+	maps.DeleteFunc(s.ClaimIDs, func(orderID, _ uint64) bool { return s.isChainClosed(orderID) })
+}
+
+func (s *state) isChainClosed(orderID uint64) bool {
+	o := s.getUnarchivedChain(orderID)
+	return o == nil || !o.isActive()
 }
 
 // listActiveOrders returns the current versions of the open and pending chains in scope, oldest first.

@@ -17,7 +17,7 @@ const (
 
 // abandonedOrders are those of the connections that have ended under CancelOnDisconnect.
 type abandonedOrders struct {
-	// lastID is the highest OrderID among them.
+	// lastID is at least the ID of each request that placed or claimed one, and below that of any later request.
 	lastID atomic.Uint64
 	cancelRepeater
 }
@@ -34,12 +34,18 @@ func (s *state) hasCancelInFlight(o *order) bool {
 
 // listOrders returns the current versions of the abandoned chains that are open or pending.
 func (a *abandonedOrders) listOrders(s *state) (orders []*order) {
+	lastID := a.lastID.Load()
 	for _, orderID := range s.activeIDs {
-		if orderID > a.lastID.Load() {
+		if orderID > lastID {
 			break
 		}
-		if o := s.getUnarchivedChain(orderID); o != nil && o.isActive() {
-			orders = append(orders, o)
+		if _, isClaimed := s.ClaimIDs[orderID]; !isClaimed && !s.isChainClosed(orderID) {
+			orders = append(orders, s.getUnarchivedChain(orderID))
+		}
+	}
+	for orderID, claimID := range s.ClaimIDs {
+		if claimID <= lastID && !s.isChainClosed(orderID) {
+			orders = append(orders, s.getUnarchivedChain(orderID))
 		}
 	}
 	return orders

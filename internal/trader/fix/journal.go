@@ -31,7 +31,7 @@ type journal struct {
 	logMutex sync.Mutex
 	// log is nil in a result of scanJournal.
 	log *storage.Log
-	// hasGap is set once scanJournal has skipped damaged entries.
+	// hasGap is set once scanJournal has reached a damaged entry, or has found no checkpoint.
 	hasGap bool
 	// watchdog limits every disk access of log and of the scratch files.
 	watchdog *diskWatchdog
@@ -89,13 +89,29 @@ func openJournal(directory storage.FS, id identity, watchdog *diskWatchdog) (j *
 func scanJournal(directory storage.FS, id identity, cause error) *journal {
 	j := newJournal(directory, &diskWatchdog{})
 	j.archiveSpace.err, j.messagePositions.space.err = cause, cause
-	log, err := storage.ScanLog(directory, storage.LogOptions{OnGap: func() { j.hasGap = true }}, func(position storage.Position, record []byte) error {
-		return j.replayRecord(position, record, id)
-	})
+	var lastApplied storage.Position
+	visit := func(position storage.Position, record []byte) error {
+		if !lastApplied.IsBefore(position) {
+			return nil
+		}
+		if j.hasGap && j.state == nil {
+			j.setState(newState(id))
+		}
+		err := j.replayRecord(position, record, id)
+		if j.state != nil {
+			lastApplied = position
+		}
+		return err
+	}
+	// SkipDamage does not report where a gap is, so the first scan finds that.
+	log, err := storage.ScanLog(directory, storage.LogOptions{}, visit)
+	if j.hasGap = err == nil && (log.Corruption() != nil || j.state == nil); j.hasGap {
+		_, err = storage.ScanLog(directory, storage.LogOptions{SkipDamage: true}, visit)
+	}
 	if err != nil || j.state == nil {
 		return nil
 	}
-	if log.Corruption() != nil {
+	if j.hasGap {
 		cause = fmt.Errorf("%w; the orders of the damaged entries are unknown and may be open, so use kiwara order cancel", cause)
 	}
 	_ = j.recordError(cause)
@@ -125,7 +141,7 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 
 // extractOrders returns the orders and outcomes of e, without a reference to an entry that may be lost. Each version starts its own chain.
 func (e *entry) extractOrders() *entry {
-	extracted := &entry{FailedIDs: e.FailedIDs, Batch: e.Batch, Records: e.Records, MayLackOrdersBeforeMS: e.MayLackOrdersBeforeMS}
+	extracted := &entry{Claimed: e.Claimed, FailedIDs: e.FailedIDs, Batch: e.Batch, Records: e.Records, MayLackOrdersBeforeMS: e.MayLackOrdersBeforeMS}
 	for _, r := range e.Requests {
 		if r.Order != nil {
 			r.Order.OrderID, r.TargetID = r.ID, 0

@@ -25,7 +25,7 @@ type earlierRequests struct {
 }
 
 func listEarlierRequests(s *state) earlierRequests {
-	if len(s.Requests) == 0 {
+	if len(s.Requests) == 0 || s.Batch == nil { // A damaged journal may have lost every batch.
 		return earlierRequests{}
 	}
 	earlier := earlierRequests{slices.Sorted(maps.Keys(s.Requests)), *s.Batch}

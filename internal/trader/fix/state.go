@@ -132,6 +132,10 @@ type state struct {
 	MayLackOrdersBeforeMS int64 `json:",omitempty"`
 	// UnclaimedOrders holds open orders by client order ID.
 	UnclaimedOrders map[uint64]*order `json:",omitempty"`
+	// unclaimedChains indexes UnclaimedOrders by OrderID.
+	unclaimedChains map[uint64]*order
+	// ClaimIDs maps the OrderID of each open claimed chain, and of some closed ones, to LastID after its claim.
+	ClaimIDs map[uint64]uint64 `json:",omitempty"`
 	// SupersededIDs has the OrderID of each quote on whose pending cancel a MassQuote has relied, and of some closed ones.
 	SupersededIDs map[uint64]bool `json:",omitempty"`
 	// Outbox holds the reports that have no FIX sequence number yet.
@@ -147,7 +151,7 @@ func newState(id identity) *state {
 	return &state{
 		Identity: id, Orders: map[uint64]*order{}, Requests: map[uint64]*request{}, laterVersions: map[uint64]*order{},
 		replacementIDs: map[uint64][]uint64{}, quoteIDs: map[quoteKey][]uint64{}, ClOrdIDs: map[string]uint64{}, Receipts: map[string]receipt{},
-		targetedVersions: referenceCounts{}, targetedChains: referenceCounts{},
+		targetedVersions: referenceCounts{}, targetedChains: referenceCounts{}, unclaimedChains: map[uint64]*order{},
 	}
 }
 
@@ -164,6 +168,10 @@ func (s *state) restoreIndexes() {
 	}
 	for _, o := range s.Orders {
 		s.countInstrument(o)
+	}
+	s.unclaimedChains = map[uint64]*order{}
+	for _, id := range slices.Sorted(maps.Keys(s.UnclaimedOrders)) {
+		s.addUnclaimed(s.UnclaimedOrders[id])
 	}
 	for _, r := range s.Outbox {
 		s.countInstrument(r.Order)
@@ -239,6 +247,9 @@ func (s *state) apply(e *entry) {
 	}
 	for _, r := range e.Requests {
 		s.addRequest(r, e.TimeMS)
+	}
+	if e.Claimed != nil {
+		s.recordClaim(e.Claimed.OrderID)
 	}
 	s.addReceipts(e.Receipts)
 	s.addSupersededQuotes(e.SupersededIDs)

@@ -23,12 +23,12 @@ func (s *state) trackUnclaimed(record *protocol.Record, replacement client.Order
 		if o := s.UnclaimedOrders[record.Fill.ClientOrderID]; o != nil {
 			o.addFill(client.Fill(record.Fill))
 			if !o.isActive() {
-				delete(s.UnclaimedOrders, o.ClientOrderID)
+				s.removeUnclaimed(o.ClientOrderID)
 			}
 		}
 	case client.RecordOrderClosed:
 		o := s.UnclaimedOrders[record.Closure.ClientOrderID]
-		delete(s.UnclaimedOrders, record.Closure.ClientOrderID)
+		s.removeUnclaimed(record.Closure.ClientOrderID)
 		if o != nil && replacement.ClientOrderID != 0 && s.Orders[replacement.ClientOrderID] == nil {
 			s.addUnclaimed(o.newAdoptedVersion(replacement))
 		}
@@ -39,30 +39,32 @@ func (s *state) addUnclaimed(o *order) {
 	if s.UnclaimedOrders == nil {
 		s.UnclaimedOrders = map[uint64]*order{}
 	}
-	s.UnclaimedOrders[o.ClientOrderID] = o
+	s.UnclaimedOrders[o.ClientOrderID], s.unclaimedChains[o.OrderID] = o, o
+}
+
+func (s *state) removeUnclaimed(id uint64) {
+	if o := s.UnclaimedOrders[id]; o != nil && s.unclaimedChains[o.OrderID] == o {
+		delete(s.unclaimedChains, o.OrderID)
+	}
+	delete(s.UnclaimedOrders, id)
 }
 
 // findClaimable returns a copy of the unclaimed order that OrderID (37) names, with clOrdID, or nil.
 func (t *translator) findClaimable(clOrdID string) *order {
-	orderID := t.parseOrderID()
-	if orderID == 0 {
+	o := t.state.unclaimedChains[t.parseOrderID()]
+	if o == nil || o.OrderID == 0 || t.state.Orders[o.ClientOrderID] != nil || int(o.Instrument) >= len(t.catalog.Instruments) {
 		return nil
 	}
-	for _, o := range t.state.UnclaimedOrders {
-		if o.OrderID == orderID && t.state.Orders[o.ClientOrderID] == nil && int(o.Instrument) < len(t.catalog.Instruments) {
-			claimed := *o
-			claimed.ClOrdID, claimed.Route, claimed.AdoptedDepth = strings.Clone(clOrdID), t.message.GetReplyRoute(), max(1, o.AdoptedDepth)
-			return &claimed
-		}
-	}
-	return nil
+	claimed := *o
+	claimed.ClOrdID, claimed.Route, claimed.AdoptedDepth = strings.Clone(clOrdID), t.message.GetReplyRoute(), max(1, o.AdoptedDepth)
+	return &claimed
 }
 
 // claimOrder makes an unclaimed order a chain of the session.
 func (s *state) claimOrder(claimed *order, timeMS int64) {
 	o := new(*claimed)
 	o.isNew, o.receivedMS = true, timeMS
-	delete(s.UnclaimedOrders, o.ClientOrderID)
+	s.removeUnclaimed(o.ClientOrderID)
 	s.Orders[o.ClientOrderID], s.ClOrdIDs[o.ClOrdID] = o, o.ClientOrderID
 	s.unarchivedIDs = append(s.unarchivedIDs, o.ClientOrderID)
 	if o.ClientOrderID != o.OrderID {
@@ -70,4 +72,12 @@ func (s *state) claimOrder(claimed *order, timeMS int64) {
 	}
 	s.addActiveID(o.OrderID)
 	s.countInstrument(o)
+}
+
+// recordClaim follows the addition of the cancel that has claimed the chain with orderID.
+func (s *state) recordClaim(orderID uint64) {
+	if s.ClaimIDs == nil {
+		s.ClaimIDs = map[uint64]uint64{}
+	}
+	s.ClaimIDs[orderID] = s.LastID
 }
