@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"os/exec"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
@@ -60,11 +59,11 @@ func (r *runner) listMemberAmendments(ctx context.Context) (arguments []string, 
 }
 
 func (r *runner) runAudit(ctx context.Context, arguments ...string) error {
-	output, err := exec.CommandContext(ctx, r.options.Executable, append([]string{"audit", "--genesis", r.local.GenesisPath()}, arguments...)...).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("kiwara audit: %w\n%s", err, output)
+	output, err := r.runCommand(ctx, append([]string{"audit", "--genesis", r.local.GenesisPath()}, arguments...)...)
+	if err != nil && !r.record.hasOnlyLostInputFindings(output) {
+		return err
 	}
-	slog.Info("audit", "output", string(output))
+	slog.Info("audit", "output", output)
 	return nil
 }
 
@@ -73,6 +72,14 @@ type storageStatus struct {
 	MissingCount  uint64            `json:"missing_count"`
 	Archive       *archiving.Status `json:"archive"`
 	PrunedBatch   uint64            `json:"pruned_batch"`
+	encoded       []byte
+}
+
+func (r *runner) getStorageStatus(ctx context.Context, id node.ID) (storageStatus, error) {
+	status, err := r.local.Admin(id).GetStatus(ctx)
+	details := storageStatus{encoded: status.Details}
+	err = cmp.Or(err, json.Unmarshal(status.Details, &details))
+	return details, err
 }
 
 // waitUntilPruned makes the final reads of the first batches come from the archive.
@@ -87,10 +94,9 @@ func (r *runner) waitUntilPruned(ctx context.Context) error {
 func (r *runner) waitForStatus(ctx context.Context, isReached func(storageStatus) bool, roles ...node.Role) error {
 	return runConcurrently(r.local.NodeIDs(roles...), func(id node.ID) error {
 		return retryCall(ctx, func() error {
-			var details storageStatus
-			status, err := r.local.Admin(id).GetStatus(ctx)
-			if err = cmp.Or(err, json.Unmarshal(status.Details, &details)); err == nil && !isReached(details) {
-				return fmt.Errorf("the status of %s stays at %s", id, status.Details)
+			status, err := r.getStorageStatus(ctx, id)
+			if err == nil && !isReached(status) {
+				return fmt.Errorf("the status of %s stays at %s", id, status.encoded)
 			}
 			return err
 		})

@@ -52,6 +52,9 @@ func checkBatches(record *Record, report *Report) {
 	for batch, sections := range groupByBatch(record) {
 		c.batch = uint64(batch)
 		c.usesRules1, c.usesRules3 = c.batch < record.firstRules2Batch, c.batch >= record.firstRules3Batch
+		if record.isSkipped(c.batch-1) && !record.isSkipped(c.batch) {
+			c.resumeAfterRecovery()
+		}
 		c.loadEnvelopes(record)
 		for _, section := range sections {
 			c.checkOutcomes(section)

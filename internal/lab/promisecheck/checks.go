@@ -37,7 +37,7 @@ func checkStatuses(record *Record, report *Report) {
 		case client.StatusMalformed, client.StatusKeyRevoked, client.StatusNonceReused:
 			report.addViolation("P1 false status", "%s is well formed, with a valid key and a new nonce", describeEnvelope(envelope))
 		}
-		if isAcknowledged(envelope) && (!isAdmitted(envelope) || envelope.Batch != envelope.Verdict.Batch) {
+		if isAcknowledged(envelope) && !record.isLost(envelope) && (!isAdmitted(envelope) || envelope.Batch != envelope.Verdict.Batch) {
 			report.addViolation("P1 acknowledgment", "%s was acknowledged for batch %d", describeEnvelope(envelope), envelope.Verdict.Batch)
 		}
 		if envelope.Batch > envelope.ExpiryBatch {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,11 +115,31 @@ func addFault(f fault, duration time.Duration) mutation {
 	}
 }
 
+// skipEveryBatch also edits every acknowledged envelope.
+func skipEveryBatch(edit func(*client.Envelope)) mutation {
+	return func(record *Record) {
+		record.skippedRanges = []skippedRange{{first: 1, last: record.lastBatch}}
+		editAllEnvelopes(func(envelope *client.Envelope) {
+			if isAcknowledged(envelope) {
+				edit(envelope)
+			}
+		})(record)
+	}
+}
+
+// skipBatchBeforeLastRead makes the last reads show orders that a recovery must have closed.
+func skipBatchBeforeLastRead(record *Record) {
+	reads := record.sessions[0].reads
+	batch := reads[len(reads)-2].batch - 1 // The last read is a proof.
+	record.skippedRanges = []skippedRange{{first: batch, last: batch}}
+}
+
 func repeatStream(record *Record) {
 	record.sessions[0].stream = slices.Repeat(record.sessions[0].stream, 2)
 }
 
 var (
+	errBatchLost     = &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST}
 	chargeRecord     = protocol.Record{Kind: client.RecordWithholdingCharge, Charge: protocol.WithholdingCharge{Due: 1, Paid: 1, QuotaSlots: 1}}
 	unrevealedRecord = protocol.Record{Kind: client.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeUnrevealed}}
 )
@@ -132,6 +153,10 @@ var mutations = []struct {
 	{"P1 false status", editApplied(func(e *client.Envelope) { e.Status = client.StatusOverQuota })},
 	{"P1 acknowledgment", editApplied(func(e *client.Envelope) { e.Verdict.Batch++ })},
 	{"P1 acknowledgment", editApplied(func(e *client.Envelope) { e.Status = client.StatusRefused })},
+	{"P1 acknowledgment", editApplied(func(e *client.Envelope) { e.Status, e.Err = client.StatusExpired, errBatchLost })},
+	{"P1 lost batch", editApplied(func(e *client.Envelope) { e.Status, e.Err = client.StatusExpired, errBatchLost })},
+	{"P1 lost batch", skipEveryBatch(func(e *client.Envelope) { e.Status, e.Err = client.StatusExpired, nil })},
+	{"P1 lost batch", skipEveryBatch(func(e *client.Envelope) { e.Status, e.Err = client.StatusRefused, errBatchLost })},
 	{"P1 expiry", editApplied(func(e *client.Envelope) { e.ExpiryBatch = e.Batch - 1 })},
 	{"P1 unreported operations", func(r *Record) { r.sessions[0].sentOperationCount++ }},
 	{"P1 missing outcome", func(r *Record) { r.sessions[0].stream = nil }},
@@ -169,6 +194,8 @@ var mutations = []struct {
 	{"P4 read", func(r *Record) {
 		r.sessions[0].reads[0] = readRecord{reply: &kiwarav1.OpenOrders{Orders: []*kiwarav1.OpenOrder{{Remaining: 1}}}}
 	}},
+	{"P4 read", skipBatchBeforeLastRead},
+	{"P5 skipped batch", skipEveryBatch(func(*client.Envelope) {})},
 	{"P5 replay", func(r *Record) { r.sessions[0].replay = nil }},
 	{"P5 replay", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Fee++ })},
 	{"P5 history", func(r *Record) { r.sessions[0].histories[feeAccount] = r.sessions[0].histories[feeAccount][1:] }},
@@ -216,6 +243,24 @@ func TestEachCheckFailsOnAMutatedRecord(t *testing.T) {
 			test.mutate(mutated)
 			require.Contains(t, Check(mutated, true).Violations, test.expectedCheck)
 		})
+	}
+}
+
+func TestAuditMayLackOnlyTheUnarchivedInputsBeforeARecovery(t *testing.T) {
+	const (
+		lostInputs = "FINDING: batches 61 to 68 were not recomputed: no store has inputs/000000000061\n"
+		summary    = "kiwara: error: the audit has 1 findings\n"
+	)
+	record := &Record{skippedRanges: []skippedRange{{first: 69, last: 460, archivedBatch: 60}}}
+	require.True(t, record.hasOnlyLostInputFindings(lostInputs+summary))
+	require.False(t, new(Record).hasOnlyLostInputFindings(lostInputs+summary))
+	for _, output := range []string{
+		"", summary, lostInputs, lostInputs + "kiwara: error: the audit has 2 findings\n",
+		strings.Replace(lostInputs, "61", "60", 1) + summary,
+		strings.Replace(lostInputs, "68", "67", 1) + summary,
+		strings.Replace(lostInputs, "no store has", "a damaged", 1) + summary,
+	} {
+		require.False(t, record.hasOnlyLostInputFindings(output), output)
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 )
 
 // fault affects the given numbers of nodes at once. Its kind is kill, pause, partition, sitePartition, wipe,
-// rollback, or the behavior of a lying matcher.
+// rollback, lostLedger, lostMatchers, or the behavior of a lying matcher.
 type fault struct {
 	kind                                    string
 	matcherCount, ledgerCount, gatewayCount int
@@ -47,7 +47,8 @@ var scenarios = map[string][]fault{
 		{"partition", 2, 1, 1}, {"rollback", 2, 1, 0}, {"wrong-result", 2, 0, 0}, {"pause", 0, 2, 0}, {"wipe", 2, 1, 1}, {"kill", 7, 4, 2},
 	},
 	// A node whose key is being replaced is the second faulty matcher, or the faulty ledger node.
-	changesScenario: {{sitePartition, 2, 1, 1}, {"kill", 7, 4, 2}, {"pause", 1, 1, 0}, {"kill", 2, 0, 1}, {"kill", 7, 4, 2}},
+	changesScenario:  {{sitePartition, 2, 1, 1}, {"kill", 7, 4, 2}, {"pause", 1, 1, 0}, {"kill", 2, 0, 1}, {"kill", 7, 4, 2}},
+	recoveryScenario: {{lostLedger, 7, 4, 2}, {lostMatchers, 7, 4, 2}},
 }
 
 func (f fault) String() string {
@@ -121,6 +122,9 @@ func (r *runner) runFault(ctx context.Context, f fault, targets []node.ID) (inte
 		err = runConcurrently(targets, r.local.SaveDisk)
 	}
 	waitForDuration(ctx, healthyDuration)
+	if f.needsRecovery() {
+		err = r.degradeCluster(ctx, targets)
+	}
 	if err = errors.Join(err, runConcurrently(targets, inject)); err != nil {
 		return interval, err
 	}
@@ -128,6 +132,11 @@ func (r *runner) runFault(ctx context.Context, f fault, targets []node.ID) (inte
 	waitForDuration(ctx, faultDuration)
 	if f.isTolerable() {
 		err = r.waitForSettlement(ctx, interval.start)
+	}
+	if f.needsRecovery() {
+		if err := r.installRecovery(ctx, f.kind, targets); err != nil {
+			return interval, err
+		}
 	}
 	interval.end = time.Now()
 	if err = errors.Join(err, runConcurrently(targets, reverse)); err != nil {
@@ -163,7 +172,7 @@ func (r *runner) waitForSettlement(ctx context.Context, sealedAfter time.Time) e
 func selectActions(ctx context.Context, local *cluster.Cluster, kind string) (inject, reverse func(node.ID) error) {
 	faults := admin.Faults{Behavior: kind}
 	switch kind {
-	case "kill":
+	case "kill", lostLedger, lostMatchers:
 		return local.Kill, local.Restart
 	case "wipe":
 		return local.Wipe, local.Restart

@@ -234,6 +234,16 @@ func (m *model) finishBatch() {
 	}
 }
 
+// resumeAfterRecovery starts the first batch after skipped ones, as docs/recovery.md describes.
+func (m *model) resumeAfterRecovery() {
+	for i := range m.traders {
+		for _, order := range m.traders[i].orders {
+			m.indexOrder(order, -1)
+		}
+		m.traders[i].hasReducedQuota = false
+	}
+}
+
 // takeDeltas returns the non-zero balance changes since the previous call.
 func (m *model) takeDeltas() (deltas map[balanceKey]int64) {
 	deltas, m.deltas = m.deltas, map[balanceKey]int64{}

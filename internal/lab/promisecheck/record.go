@@ -26,6 +26,8 @@ type Record struct {
 	lastBatch uint64
 	sessions  []*sessionRecord
 	faults    []faultInterval
+	// skippedRanges lists the batches that each recovery of the matchers has skipped, in increasing order.
+	skippedRanges []skippedRange
 	// loadStart and loadEnd bound the time in which operations were sent.
 	loadStart, loadEnd time.Time
 	// onlyTolerableFaults is set if no fault of the run may affect an honest trader.
@@ -113,6 +115,7 @@ func Check(record *Record, withTimeLimits bool) *Report {
 		OperationCounts: map[string]int{}, Violations: map[string]*Violation{},
 	}
 	checkStatuses(record, report)
+	checkRecoveries(record, report)
 	checkQueueOrder(record, report)
 	checkStreams(record, report)
 	checkBatches(record, report)

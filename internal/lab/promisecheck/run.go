@@ -25,7 +25,7 @@ const (
 
 // Options describes one run. The tags define the command's flags.
 type Options struct {
-	Scenario    string              `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum, mixed or changes."`
+	Scenario    string              `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum, mixed, changes or recovery."`
 	RevealMode  protocol.RevealMode `default:"trader" help:"Who opens a commitment: trader or escrow."`
 	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch, back to trader reveals, and rules 4."`
 	Archive     bool                `help:"Archive to two directories. The final reads follow the pruning of the ledger, and the audit covers every batch."`
@@ -49,6 +49,9 @@ func (o Options) Validate() error {
 	if o.Amend && o.Scenario == changesScenario {
 		return errors.New("--scenario changes submits its own amendments, so it excludes --amend")
 	}
+	if o.Scenario == recoveryScenario && (o.Amend || !o.Archive) {
+		return errors.New("--scenario recovery requires --archive, and excludes --amend")
+	}
 	if o.Archive && o.NetworkPath != "" {
 		return errors.New("--archive requires a local cluster, so it excludes --network")
 	}
@@ -67,6 +70,10 @@ type runner struct {
 	local    *cluster.Cluster
 	sessions []*session
 	record   Record
+	// recoveryCount is the number of recovery plans so far.
+	recoveryCount int
+	// archivedBatch is the highest batch that a matcher reported as archived before a loss.
+	archivedBatch uint64
 }
 
 // Run trades under faults and returns the record. It fails if a node crashes or does not recover.
