@@ -68,7 +68,7 @@ func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		source, lock, err := lockDataDirectory(directory, request.Genesis, request.Network, id)
+		source, lock, err := lockDataDirectory(directory, request.Network, id, protocol.PublicKey{}) // Find has seen the node's files.
 		if err != nil {
 			return err
 		}
@@ -103,8 +103,8 @@ func (c *recoverPlanCommand) writePlan(ctx context.Context, request disaster.Req
 }
 
 // lockDataDirectory fails while the node runs.
-func lockDataDirectory(path string, genesis *protocol.Genesis, network *protocol.Network, id node.ID) (disaster.Source, io.Closer, error) {
-	files, lock, err := datadir.Open(path, network.ID, id, genesis.GetMember(id).Key)
+func lockDataDirectory(path string, network *protocol.Network, id node.ID, initialKey protocol.PublicKey) (disaster.Source, io.Closer, error) {
+	files, lock, err := datadir.Open(path, network.ID, id, initialKey)
 	return disaster.Source{Node: id, FS: files}, lock, err
 }
 
@@ -259,7 +259,8 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 		installation.ReceiptDirectories = append(installation.ReceiptDirectories, disaster.ReceiptDirectory{Path: filepath.Dir(configuration.KeyFile), FS: files})
 	}
 	var lock io.Closer
-	if installation.Target, lock, err = lockDataDirectory(configuration.DataDirectory, genesis, network, id); err != nil {
+	initialKey := daemon.SelectInitialKey(genesis, id, installation.Key.PublicKey())
+	if installation.Target, lock, err = lockDataDirectory(configuration.DataDirectory, network, id, initialKey); err != nil {
 		return err
 	}
 	defer lock.Close()

@@ -128,14 +128,18 @@ func runNode(ctx context.Context, role node.Role, configPath string, logOutput i
 	return err
 }
 
+// SelectInitialKey returns the key whose initial files datadir.Open may take over for the process of id that has ownKey.
+func SelectInitialKey(genesis *protocol.Genesis, id node.ID, ownKey protocol.PublicKey) protocol.PublicKey {
+	if id.Role == node.RoleLedger {
+		return ownKey // Its initial files speak only of that key.
+	}
+	return genesis.GetMember(id).Key
+}
+
 func (d *daemon) openStorage() error {
 	_, _, err := datadir.Find(d.configuration.DataDirectory, d.network.ID)
 	d.isFirstStart = errors.Is(err, datadir.ErrEmpty) || errors.Is(err, fs.ErrNotExist)
-	initialKey := d.genesis.GetMember(d.id).Key
-	if d.id.Role == node.RoleLedger {
-		initialKey = d.member.Key // Its initial files speak only of that key.
-	}
-	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id, initialKey)
+	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id, SelectInitialKey(d.genesis, d.id, d.member.Key))
 	if err != nil {
 		return err
 	}
