@@ -147,7 +147,7 @@ func (g *group) createComponents() (err error) {
 	g.queries = query.NewServer(g.environment, query.Config{
 		History: g.history, State: g.state, StateQueue: g.stateQueue, ProveBalances: files.NewBalanceProver(), OnReadError: g.handleReadError,
 	})
-	g.backfiller = recovery.NewBackfiller(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)
+	g.backfiller = recovery.NewBackfiller(g.environment, g.history, g.fileQueue, g.assembler.FetchOld, g.assembler.CancelFetchOld)
 	g.repairer = recovery.NewRepairer(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)
 	g.downloader = recovery.NewDownloader(g.environment, g.network, g.peers, func() { g.recovery.Advance() })
 	g.recovery = recovery.NewMachine(g.environment, recovery.Config{

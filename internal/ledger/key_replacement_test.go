@@ -1,12 +1,16 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -31,4 +35,47 @@ func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
 	h.Intercept = nil
 	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].Status().Ready }))
 	require.Empty(t, h.nodes[0].replicas.groups[0].history.ListGaps())
+}
+
+func TestBackfillPassesBatchesThatNoSiblingSupplies(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(160, promptTimeout)
+	lost := []history.Gap{{FirstBatch: 1, Count: 70}, {FirstBatch: 75, Count: 1}, {FirstBatch: 120, Count: 10}}
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
+		isLost := slices.ContainsFunc(lost, func(gap history.Gap) bool { return gap.Contains(fetch.Batch) })
+		return packet.Kind != ledgerrpc.KindFetch || err != nil || len(fetch.Shards) == 0 || !isLost
+	}
+	h.startLedger(0, memoryfs.New())
+	for range 2 {
+		h.RunFor(3 * recoveryTimeout)
+		require.Equal(t, lost, h.nodes[0].replicas.groups[0].history.ListGaps())
+		require.Zero(t, *h.nodes[0].collectDetails().HeldBatch)
+		h.startLedger(0, h.disks[0])
+	}
+	h.RunFor(recoveryTimeout)
+	h.Intercept = nil
+	h.waitUntilCurrent(0)
+	h.requireHistory(0)
+}
+
+func TestReplacementKeyBecomesReadyWithoutABatchThatEveryReplicaHasLost(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(120, promptTimeout)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
+		return packet.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
+	}
+	for index := range h.nodes {
+		h.startLedger(index, memoryfs.New())
+		h.RunFor(2 * recoveryTimeout)
+		require.Equal(t, []history.Gap{{FirstBatch: 10, Count: 1}}, h.nodes[index].replicas.groups[0].history.ListGaps())
+	}
+	h.Intercept = nil
+	key := h.replaceLedgerKey(0, 122)
+	h.settleBatches(4, recoveryTimeout)
+	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	h.RunFor(3 * recoveryTimeout)
+	require.EqualValues(t, 1, h.nodes[0].collectDetails().MissingCount)
+	knownissue.ExpectFailure(t, 961, func(t testing.TB) { require.True(t, h.nodes[0].Status().Ready) })
 }

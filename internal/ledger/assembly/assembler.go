@@ -205,6 +205,14 @@ func (a *Assembler) FetchOld(batch uint64, done func(*ledgerrpc.Entry)) bool {
 	return true
 }
 
+// CancelFetchOld ends the FetchOld of batch, if that is pending.
+func (a *Assembler) CancelFetchOld(batch uint64) {
+	if assembly := a.requested[batch]; assembly != nil {
+		assembly.stopFetch()
+		delete(a.requested, batch)
+	}
+}
+
 func (a *Assembler) finishRequest(assembly *assembly) {
 	if assembly.onComplete != nil && assembly.isComplete() {
 		assembly.stopFetch()

@@ -3,7 +3,8 @@
 // A store is a sequence of volumes, each of consecutive batches. The first
 // starts at batch 1 and is in the store's own directory. A node that skips
 // ahead to batch N starts another, in the subdirectory N, which the empty file
-// N.volume registers. Backfill then extends the previous volume up to it.
+// N.volume registers. Backfill then extends the previous volume up to it,
+// or starts one in between, after batches that no other node supplies.
 //
 // A volume has three kinds of files:
 //
@@ -155,6 +156,11 @@ func (s *Store) LastBatch() (batch uint64) {
 // Gap is Count missing batches from FirstBatch.
 type Gap struct{ FirstBatch, Count uint64 }
 
+// Contains reports whether batch is in g.
+func (g Gap) Contains(batch uint64) bool {
+	return batch >= g.FirstBatch && batch < g.FirstBatch+g.Count
+}
+
 // ListGaps returns the batches that are missing between volumes, in order.
 func (s *Store) ListGaps() (gaps []Gap) {
 	volumes := s.getVolumes()
@@ -201,8 +207,8 @@ func (s *Store) WriteIndexes() error {
 	return s.visitVolumes(func(volume *volume) error { return volume.index.writeCompleteBlocks() })
 }
 
-// Backfill durably stores and indexes the first batches of a gap. After an error,
-// the next call must start with the same batches.
+// Backfill durably stores and indexes consecutive batches of a gap. Unless they are its first,
+// they start a volume. After an error, the next call for that gap must start with the same batches.
 func (s *Store) Backfill(entries []*ledgerrpc.Entry) error {
 	// The gap may have been pruned since the entries were fetched.
 	for len(entries) > 0 && entries[0].Batch() < s.getVolumes()[0].firstBatch {
@@ -210,6 +216,13 @@ func (s *Store) Backfill(entries []*ledgerrpc.Entry) error {
 	}
 	if len(entries) == 0 {
 		return nil
+	}
+	if firstBatch := entries[0].Batch(); firstBatch > s.findVolume(firstBatch).appendedBatch+1 {
+		if firstBatch <= s.FirstBatch() {
+			return nil // Open would omit the previous volume, which may have unread records.
+		} else if err := s.createVolume(firstBatch); err != nil {
+			return err
+		}
 	}
 	volume := s.findVolume(entries[0].Batch())
 	entries = slices.DeleteFunc(slices.Clone(entries), func(entry *ledgerrpc.Entry) bool { return s.findVolume(entry.Batch()) != volume })

@@ -39,10 +39,11 @@ func TestBackfillClosesAGapThatStartsInPrunedBatches(t *testing.T) {
 	require.NoError(t, store.StartVolume(51))
 
 	var replies []func()
-	backfiller := NewBackfiller(nil, store, synchronousQueue{}, func(batch uint64, done func(*ledgerrpc.Entry)) bool {
+	_, environment := ledgertest.NewEnvironment(t)
+	backfiller := NewBackfiller(environment, store, synchronousQueue{}, func(batch uint64, done func(*ledgerrpc.Entry)) bool {
 		replies = append(replies, func() { done(entries[batch-1]) })
 		return true
-	})
+	}, func(uint64) {})
 	for range 5 {
 		backfiller.Advance()
 		for _, reply := range replies {
