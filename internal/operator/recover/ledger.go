@@ -158,6 +158,9 @@ func (i *ledgerInstaller) fillLog(ctx context.Context, log *ledgerLog) error {
 	if err := i.skipArchivedBatches(log); err != nil {
 		return err
 	}
+	if err := i.copyArchivedBatches(ctx, log); err != nil {
+		return err
+	}
 	if err := i.fillGaps(ctx, log); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package recover
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 func (i *ledgerInstaller) newStateConfig(log *ledgerLog) state.Config {
@@ -42,7 +44,7 @@ func (i *ledgerInstaller) importArchivedState(log *ledgerLog, lastBatch uint64) 
 
 // skipArchivedBatches starts an empty log at the newest archived snapshot, so that the installation does not grow with
 // the network's age. The node verifies the skipped batches in the archive once it runs. A node that does not prune
-// starts there only if the stores have lost a segment, and backfills what its siblings have.
+// starts there only if the stores have lost a segment, and copyArchivedBatches adds the others.
 func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
 	if log.LastBatch() > 0 {
 		return nil
@@ -64,6 +66,34 @@ func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
 		return log.Skip(firstBatch)
 	}
 	return log.StartVolume(firstBatch)
+}
+
+// copyArchivedBatches fills the gaps of a log that is not pruned with every batch that the stores or the plan have.
+// A running node fills them only from its siblings, which may have the same gaps.
+func (i *ledgerInstaller) copyArchivedBatches(ctx context.Context, log *ledgerLog) error {
+	if i.IsPruning {
+		return nil
+	}
+	for _, gap := range log.ListGaps() {
+		var consecutive []*ledgerrpc.Entry
+		lastBatch := min(gap.FirstBatch+gap.Count-1, i.archivedBatch, i.Plan.LastBatch)
+		for batch := gap.FirstBatch; batch <= lastBatch && ctx.Err() == nil; batch++ {
+			entry, readErr := i.readEntry(batch, log.shards)
+			if storage.IsUnavailable(readErr) {
+				return readErr
+			} else if readErr == nil {
+				consecutive = append(consecutive, entry)
+			}
+			if readErr != nil || batch == lastBatch || len(consecutive) == syncIntervalBatches {
+				if err := log.Backfill(consecutive); err != nil {
+					return err
+				}
+				consecutive = nil
+			}
+			i.OnBatch(batch)
+		}
+	}
+	return ctx.Err()
 }
 
 // hasLostSegment reports whether neither the stores nor the plan have some archived batch of log's shards.

@@ -10,6 +10,8 @@ import (
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/ledger"
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
@@ -101,4 +103,20 @@ func TestLedgerNodeThatDoesNotPruneStartsAfterALostSegment(t *testing.T) {
 	installation := c.newInstallation(plan, id, c.Directories[id])
 	c.StopNode(id)
 	require.NoError(t, installation.Install(t.Context()), "an installation may be repeated")
+}
+
+func TestInstallationOmitsOnlyTheLostSegment(t *testing.T) {
+	c, id := startCluster(t), node.Ledger(0)
+	c.runUntilBatch(170)
+	c.removeObjects(func(name string) bool {
+		return name == "results/0001/000000000001.segment" || name == "inputs/000000000001"
+	})
+	installation := c.newInstallation(buildSignedPlan(t, c.newRequest(LostEverything)), id, memoryfs.New().Root())
+	for range 2 {
+		require.NoError(t, installation.Install(t.Context()))
+		logs, err := openLogs(installation.Network, installation.Target, nil)
+		require.NoError(t, err)
+		require.Equal(t, []history.Gap{{FirstBatch: 1, Count: resultarchive.CountSegmentBatches(c.Network)}}, logs[0].ListGaps())
+		require.NoError(t, closeLogs(logs))
+	}
 }
