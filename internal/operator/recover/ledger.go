@@ -89,13 +89,23 @@ func (i *Installation) installLedger(ctx context.Context) (err error) {
 		return err
 	}
 	logs, err := openLogs(i.Network, i.Target, installer.archive)
+	if err == nil && i.needsConfirmation(logs) {
+		err = witnessfile.RecordUnconfirmed(i.Target.FS)
+	}
 	for index := 0; index < len(logs) && err == nil; index++ {
 		err = installer.fillLog(ctx, logs[index])
 	}
-	if err == nil && i.MissingBatch == 0 {
+	if err == nil && !slices.ContainsFunc(logs, func(log *ledgerLog) bool { return log.LastBatch()+1 < i.Plan.GetResumeBatch() }) {
 		err = witnessfile.RemoveFiles(i.Target.FS) // The plan confirms the last settled batch.
 	}
 	return errors.Join(err, closeLogs(logs))
+}
+
+// needsConfirmation reports whether logs may have been lost, which a start cannot see once they are partly filled.
+// It is false for a plan with a snapshot, whose recovery amendment names the last batch that has settled.
+func (i *Installation) needsConfirmation(logs []*ledgerLog) bool {
+	hasUnusedKey := i.Key != nil && witnessfile.HasUnusedKey(i.Target.FS, i.Key.PublicKey())
+	return i.Plan.Snapshot == nil && !hasUnusedKey && !slices.ContainsFunc(logs, func(log *ledgerLog) bool { return log.LastBatch() > 0 })
 }
 
 // checkLogs changes no record or snapshot. It returns, for each log, the snapshot without which it could not start, or nil.

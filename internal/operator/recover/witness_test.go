@@ -1,6 +1,7 @@
 package recover
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -38,5 +40,21 @@ func TestDigestOfAnUnreadableRecordComesFromAnotherSource(t *testing.T) {
 		digest, err := reader.searchDigest(batch, func(uint64) (protocol.Hash, error) { return expected, nil })
 		require.Equal(t, expected, digest)
 		require.Equal(t, expected == protocol.Hash{}, err != nil, "error: %v", err)
+	}
+}
+
+func TestPartialInstallationOnAnEmptyNodeIsUnconfirmed(t *testing.T) {
+	c := startCluster(t)
+	c.runUntilBatch(75)
+	sources := slices.DeleteFunc(c.Network.ListNodes(), func(id node.ID) bool { return id.Role != node.RoleMatcher && id != node.Ledger(0) })
+	request := c.newRequest(LostLedger, sources...)
+	for _, id := range sources {
+		c.StopNode(id)
+	}
+	installation := c.newInstallation(buildSignedPlan(t, request), node.Ledger(1), memoryfs.New().Root())
+	for range 2 {
+		require.NoError(t, installation.Install(t.Context()))
+		require.Greater(t, installation.MissingBatch, uint64(1))
+		require.True(t, witnessfile.IsUnconfirmed(installation.Target.FS))
 	}
 }
