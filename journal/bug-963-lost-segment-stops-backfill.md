@@ -10,4 +10,4 @@ The first window never moves on, so a slow sibling still completes it. `held_bat
 
 **Cost.** Up to 64 fetches are pending instead of 32. Each interruption of a backfill by 3 s or more can add a volume. Passing a lost range takes 3 s per 32 batches.
 
-**Test.** `TestBackfillPassesBatchesThatNoSiblingSupplies`. The reproduction on real processes passes.
+**Test.** `TestBackfillPassesBatchesThatNoSiblingSupplies`. The reproduction on real processes waits for readiness, which bug 961 withholds. A copy that waits for `missing_count` instead passes.
