@@ -291,3 +291,16 @@ func TestAcknowledgmentThatStartsARevealWindowIsNotPaced(t *testing.T) {
 	client.waitForVerdict(client.submitEnvelope(client.sealBuy(1)))
 	require.Equal(t, 1, client.flushedVerdictCount)
 }
+
+func TestLiveAmendmentsAreRepeatedOnceAfterANewHistoryConfirmation(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	protocoltest.Amend(cluster.Network, 1000, protocol.SetParameters("rules_version", "4"))
+	cluster.RunFor(time.Second)
+	open := connectClient(t, cluster, 0)
+	confirmation, err := cluster.Network.ConfirmHistory(protocoltest.DeriveKey("matcher", 0), 1)
+	require.NoError(t, err)
+	cluster.Network.RecordHistoryConfirmation(*confirmation)
+	cluster.RunFor(time.Second)
+	require.Len(t, open.replies[0], 2)
+	require.Contains(t, open.replies[0][1].GetLiveAmendments().GetHistoryConfirmations(), confirmation.Append(nil))
+}

@@ -12,7 +12,10 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,6 +67,8 @@ type Gateway struct {
 	openedCount atomic.Uint32
 	// announcedCount is the number of live amendments that every session has been sent.
 	announcedCount int
+	// announcedConfirmations are the history confirmations that accompanied them, sorted.
+	announcedConfirmations [][]byte
 	// started is closed by markStarted once the gateway has been available.
 	started     chan struct{}
 	markStarted func()
@@ -149,10 +154,17 @@ func (g *Gateway) refreshQuota(trader *session.Trader) {
 	g.loops.Read.Post(func() { g.reads.authenticator.RefreshQuota(trader) })
 }
 
+// announceAmendments repeats the amendments after a new history confirmation, for the clients that have deferred one.
 func (g *Gateway) announceAmendments() {
-	if network := g.config.Network; g.announcedCount < len(network.LiveAmendments()) {
-		message := &kiwarav1.LiveAmendments{Amendments: network.EncodeLiveAmendments(), HistoryConfirmations: network.EncodeHistoryConfirmations()}
-		g.announcedCount = len(message.Amendments)
+	network := g.config.Network
+	var confirmations [][]byte
+	if network.RulesAt(math.MaxUint64) >= protocol.Rules4 {
+		confirmations = network.EncodeHistoryConfirmations()
+		slices.SortFunc(confirmations, bytes.Compare)
+	}
+	if g.announcedCount < len(network.LiveAmendments()) || !slices.EqualFunc(confirmations, g.announcedConfirmations, bytes.Equal) {
+		message := &kiwarav1.LiveAmendments{Amendments: network.EncodeLiveAmendments(), HistoryConfirmations: confirmations}
+		g.announcedCount, g.announcedConfirmations = len(message.Amendments), confirmations
 		g.loops.Read.Post(func() {
 			g.sessions.BroadcastMessage(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_LiveAmendments{LiveAmendments: message}})
 		})

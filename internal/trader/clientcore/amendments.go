@@ -26,7 +26,10 @@ func (v *chainView) adoptAmendments(amendments [][]byte) error {
 	return nil
 }
 
-// adoptLiveAmendments adopts all of encodedAmendments or none. A new recovery needs cutCertificate, which only a Hello has.
+// adoptLiveAmendments adopts none of encodedAmendments if it fails. A new recovery needs cutCertificate, which only a Hello has.
+//
+// An amendment that lacks history confirmations is deferred with its successors, and the gateway repeats them as more arrive.
+// A recovery cannot be deferred, because a client without it would take lost batches for settled.
 //
 // It amends the network in place, so connections that share it verify each amendment once. After a recovery that has lost
 // amendments it leaves the shared network unchanged, because its other users assume that amendments are only added.
@@ -36,6 +39,8 @@ func (v *chainView) adoptLiveAmendments(encodedAmendments [][]byte, cutCertifica
 	var hasRecovery, hasLostAmendments bool
 	// unprovenSequence is that of the last amendment that needs historyConfirmations, or 0.
 	var unprovenSequence uint32
+	// provenCount counts those of added that precede the first such amendment.
+	var provenCount int
 	for _, encoded := range encodedAmendments {
 		amendment := &protocol.LiveAmendment{}
 		if err := json.Unmarshal(encoded, amendment); err != nil {
@@ -52,6 +57,8 @@ func (v *chainView) adoptLiveAmendments(encodedAmendments [][]byte, cutCertifica
 		}
 		if amendment.NeedsHistoryConfirmations(amended, candidate, v.getRetiredBatch()) {
 			unprovenSequence = amendment.Sequence
+		} else if unprovenSequence == 0 {
+			provenCount++
 		}
 		candidate, added = amended, append(added, amendment)
 		hasRecovery = hasRecovery || amendment.Change.Kind == protocol.ChangeRecovery
@@ -64,7 +71,10 @@ func (v *chainView) adoptLiveAmendments(encodedAmendments [][]byte, cutCertifica
 	}
 	if unprovenSequence != 0 {
 		if err := candidate.VerifyHistory(historyConfirmations, unprovenSequence, v.network, v.getRetiredBatch()); err != nil {
-			return err
+			if hasRecovery {
+				return err
+			}
+			added = added[:provenCount]
 		}
 	}
 	if hasLostAmendments {

@@ -168,12 +168,29 @@ func signUnsubmittedAmendment(t *testing.T, rulesVersion string) (running, forge
 
 func TestAmendmentThatReplacedKeysConfirmNeedsHistoryConfirmations(t *testing.T) {
 	running, forged := signUnsubmittedAmendment(t, "4")
-	adoptAmendment := func(confirmations [][]byte) error {
-		return dialWithFile(t, running, 0).core.adoptLiveAmendments(forged.EncodeLiveAmendments(), nil, confirmations...)
+	core := dialWithFile(t, running, 0).core
+	adoptAmendment := func(confirmations [][]byte) []protocol.LiveAmendment {
+		require.NoError(t, core.adoptLiveAmendments(forged.EncodeLiveAmendments(), nil, confirmations...))
+		return core.Network().LiveAmendments()
 	}
-	require.ErrorContains(t, adoptAmendment(nil), "0 matchers with current keys")
-	require.ErrorContains(t, adoptAmendment(confirmHistory(t, forged, 0, 0, 1, 2)), "1 matchers with current keys")
-	require.NoError(t, adoptAmendment(append(confirmHistory(t, forged, 500, 0, 1), confirmHistory(t, forged, 0, 2)...)))
+	require.Equal(t, running.LiveAmendments(), adoptAmendment(nil))
+	require.Equal(t, running.LiveAmendments(), adoptAmendment(confirmHistory(t, forged, 0, 0, 1, 2)), "one current key")
+	require.Equal(t, forged.LiveAmendments(), adoptAmendment(append(confirmHistory(t, forged, 500, 0, 1), confirmHistory(t, forged, 0, 2)...)))
+}
+
+// A gateway of release 0.4.0 sends no history confirmations, and can serve until rules 4 take effect.
+func TestHelloWithAnUnconfirmedAmendmentIsAccepted(t *testing.T) {
+	published := replaceKeysTogether(2)
+	proven := cloneAmended(published, 900_000, protocol.SetParameters("batch_interval_ms", "50"))
+	amendments := cloneAmended(proven, 1_000_000, protocol.SetParameters("rules_version", "4")).LiveAmendments()
+	unproven, running := amendments[len(amendments)-1], proven.Clone()
+	unproven.Confirmations = unproven.Confirmations[:3]
+	require.NoError(t, running.Adopt(&unproven))
+	protocoltest.Amend(running, 1_100_000, protocol.SetParameters("batch_interval_ms", "60"))
+	h := dialWithFile(t, published, 0)
+	h.deliverHello(running, h.newCertifiedProgress(50))
+	require.True(t, h.core.failover.primary.canSend())
+	require.Equal(t, proven.LiveAmendments(), h.core.Network().LiveAmendments())
 }
 
 // Nodes of release 0.4.0 send the same bytes for such an amendment that they have finalized.

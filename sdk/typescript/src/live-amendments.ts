@@ -8,7 +8,12 @@ import type { Network } from "./network.js";
 /** Each recovery adds this to the escrow epoch. */
 const RECOVERY_EPOCH_STRIDE = 1000;
 
-/** Verifies and applies a gateway's live amendments. A new recovery needs `cutCertificate`, which only a hello has. */
+/**
+ * Verifies and applies a gateway's live amendments. A new recovery needs `cutCertificate`, which only a hello has.
+ *
+ * An amendment that lacks history confirmations is deferred with its successors, and the gateway repeats them as more
+ * arrive. A recovery cannot be deferred, because a client without it would take lost batches for settled.
+ */
 export async function applyLiveAmendments(
   { network, certifiedBatch }: Pick<ChainView, "network" | "certifiedBatch">,
   encodedAmendments: Uint8Array[],
@@ -21,20 +26,30 @@ export async function applyLiveAmendments(
   }
   const candidate = network.clone();
   let hasRecovery = false;
-  /** The sequence number of the last amendment that needs `historyConfirmations`, or 0. */
-  let unprovenSequence = 0;
+  /** The amendments that need `historyConfirmations`. */
+  const unproven: LiveAmendment[] = [];
   for (const amendment of amendments) {
     if (!candidate.hasAmendment(amendment)) {
       await candidate.applyLiveAmendment(amendment, certifiedBatch);
       hasRecovery ||= amendment.change.kind === "recovery";
-      unprovenSequence = needsHistoryConfirmations(candidate, amendment) ? amendment.sequence : unprovenSequence;
+      if (needsHistoryConfirmations(candidate, amendment)) {
+        unproven.push(amendment);
+      }
     }
   }
   if (hasRecovery) {
     await verifyResumption(candidate, cutCertificate);
   }
-  if (unprovenSequence) {
-    await verifyHistory(candidate, network, historyConfirmations, unprovenSequence);
+  const [firstUnproven, lastUnproven] = [unproven[0], unproven.at(-1)];
+  if (firstUnproven && lastUnproven) {
+    try {
+      await verifyHistory(candidate, network, historyConfirmations, lastUnproven.sequence);
+    } catch (error) {
+      if (hasRecovery) {
+        throw error;
+      }
+      amendments.splice(amendments.indexOf(firstUnproven));
+    }
   }
   for (const amendment of amendments) {
     await network.applyLiveAmendment(amendment, certifiedBatch);

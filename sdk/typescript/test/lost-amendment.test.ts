@@ -146,9 +146,27 @@ test("from rules 4, an amendment that replaced keys confirm needs history confir
   const running = [...replaceKeysTogether(2), signAmendment(3, 300, RULES_4)];
   const unsubmitted = signAmendment(4, 9000, { kind: "escrow-epoch" });
   const forged = [...running, { ...unsubmitted, confirmations: unsubmitted.confirmations?.slice(0, 3) }];
-  const adoptAmendment = (confirmations: Uint8Array[]) =>
-    applyLiveAmendments(new ChainView(loadNetwork(running)), encodeAll(forged), undefined, confirmations);
-  await assert.rejects(adoptAmendment([]), /^Error: 0 matchers with current keys/);
-  await assert.rejects(adoptAmendment(confirmHistory(forged, 0, 1, 2)), /^Error: 1 matchers with current keys/);
-  await adoptAmendment(confirmHistory(forged, 2, 3, 4));
+  const view = new ChainView(loadNetwork(running));
+  const adoptAmendment = async (confirmations: Uint8Array[]) => {
+    await applyLiveAmendments(view, encodeAll(forged), undefined, confirmations);
+    return view.network.liveAmendments;
+  };
+  assert.deepEqual(await adoptAmendment([]), running);
+  assert.deepEqual(await adoptAmendment(confirmHistory(forged, 0, 1, 2)), running);
+  assert.deepEqual(await adoptAmendment(confirmHistory(forged, 2, 3, 4)), forged);
+});
+
+test("a hello with an unconfirmed amendment is accepted", async (context) => {
+  const published = replaceKeysTogether(2);
+  const proven = [...published, signAmendment(3, 8000, { kind: "escrow-epoch" })];
+  const unproven = signAmendment(4, 9000, RULES_4);
+  const liveAmendments = encodeAll([
+    ...proven,
+    { ...unproven, confirmations: unproven.confirmations?.slice(0, 3) },
+    signAmendment(5, 9100, { kind: "escrow-epoch" }),
+  ]);
+  const network = loadNetwork(published);
+  const gateways = [await startScriptedGateway(context, { index: 0, cutBatch: 50, liveAmendments })];
+  (await Client.connect({ network, gateways })).close();
+  assert.deepEqual(network.liveAmendments, proven);
 });
