@@ -104,7 +104,17 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	submission, err := c.submitExclusive(trader, clientconn.GetExclusion(ctx), operations)
+	var submission *Submission
+	submit := func() (err error) {
+		submission, err = c.submitExclusive(trader, clientconn.GetExclusion(ctx), operations)
+		return err
+	}
+	var err error
+	if guard := clientconn.GetSubmitGuard(ctx); guard != nil {
+		err = guard(ctx, appendConverted(nil, operations), submit)
+	} else {
+		err = submit()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,22 @@ func GetExclusion(ctx context.Context) *clientcore.Exclusion {
 	return exclusion
 }
 
+// SubmitGuard calls submit at most once and returns its error, or refuses operations without calling it.
+type SubmitGuard func(ctx context.Context, operations []protocol.Operation, submit func() error) error
+
+type submitGuardKey struct{}
+
+// WithSubmitGuard returns a context with which client.Client.Execute submits through guard.
+func WithSubmitGuard(ctx context.Context, guard SubmitGuard) context.Context {
+	return context.WithValue(ctx, submitGuardKey{}, guard)
+}
+
+// GetSubmitGuard returns the argument of WithSubmitGuard, or nil.
+func GetSubmitGuard(ctx context.Context) SubmitGuard {
+	guard, _ := ctx.Value(submitGuardKey{}).(SubmitGuard)
+	return guard
+}
+
 // Submit appends operations to one envelope of trader.
 func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operation) (Submission, error) {
 	return c.SubmitExclusive(trader, nil, operations...)

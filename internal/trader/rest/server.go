@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/clientconn"
 	"kiwara.example/kiwara/internal/trader/listener"
 	"kiwara.example/kiwara/internal/trader/trading"
 	"kiwara.example/kiwara/internal/trader/witness"
@@ -44,6 +45,7 @@ type server struct {
 	service     *trading.Service
 	settlements *settlementSignal
 	keyedOrders keyedOrders
+	sequencer   sequencer
 	// caughtUp is closed once the reads include every batch that an earlier process can have seen.
 	caughtUp chan struct{}
 	// isReadOnly describes the key, whose restrictions never change.
@@ -195,6 +197,12 @@ func (r *route) serveCall(c *call) error {
 		if err := c.waitUntilCaughtUp(ctx); err != nil {
 			return err
 		}
+	}
+	if r.method != http.MethodGet {
+		_, isOrder := request.(*trading.PlaceRequest)
+		sequenced := c.sequencer.addRequest(isOrder && c.getIdempotentID() != nil)
+		defer sequenced.finishRequest()
+		ctx = clientconn.WithSubmitGuard(ctx, sequenced.submitInOrder)
 	}
 	return r.serve(ctx, c, request)
 }

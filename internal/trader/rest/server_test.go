@@ -164,6 +164,8 @@ func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
 				require.Equal(t, http.StatusGatewayTimeout, response.StatusCode, "%s", body)
 				require.Contains(t, string(body), `"unknown"`)
 				b.expectReply(order+`}`, 409, `"in_progress"`)
+			} else {
+				require.Regexp(t, `^{"code":"unavailable","message":"[^"]*context deadline exceeded"}\n$`, string(body), "only the wait for the next window may time out")
 			}
 		})
 	}
