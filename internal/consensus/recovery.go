@@ -95,8 +95,10 @@ func (m *Machine) advanceRecovery() {
 	}
 	if !r.mayVote() && m.hasReached(r.nextRequestAt) {
 		r.nextRequestAt = m.now + m.config.Timing.RetransmitInterval
+		// A request also announces the abstention, which a peer forgets at a restart or at a vote of this voter's replaced key.
+		isAwaited := r.complete && m.needsAbstainingVoters()
 		for peer := range m.voters {
-			if m.isPeer(peer) && !r.responders.contains(peer) {
+			if m.isPeer(peer) && (isAwaited || !r.responders.contains(peer)) {
 				m.sendMessage(peer, &recoveryRequest{nonce: m.config.RecoveryNonce})
 			}
 		}

@@ -118,3 +118,20 @@ func TestVoterWithAPendingKeyAnswersNoRecoveryRequest(t *testing.T) {
 	isKeyPending = false
 	require.True(t, isAnswered())
 }
+
+// A peer that has answered can still get a vote of the replaced key, and then takes the voter for active.
+func TestAwaitedVoterKeepsAnnouncingItsAbstention(t *testing.T) {
+	for _, isAwaited := range []bool{false, true} {
+		s := newScript(t)
+		s.restart(nil)
+		s.machine.config.NeedsAbstainingVoters = func() bool { return isAwaited }
+		s.answerRecovery(&RecoveryResponse{Certificates: []*Certificate{newCertificate(Nullify, firstView)}}, 1, 2, 3, 4, 5, 6)
+		s.sent = nil
+		s.expireTimeouts()
+		require.True(t, s.machine.Status().Abstaining)
+		require.Equal(t, isAwaited, slices.ContainsFunc(s.sent, func(message Message) bool {
+			_, isRequest := message.(*recoveryRequest)
+			return isRequest
+		}))
+	}
+}

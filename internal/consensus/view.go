@@ -104,8 +104,11 @@ func (m *Machine) isEmptyBlockDue(ancestors []*Block) bool {
 
 // isAbstentionAwaited reports whether the next payload may depend on a peer that abstains until more blocks are final.
 func (m *Machine) isAbstentionAwaited() bool {
-	return slices.ContainsFunc(m.voters, func(peer voter) bool { return peer.connected && peer.silent }) &&
-		m.config.NeedsAbstainingVoters != nil && m.config.NeedsAbstainingVoters()
+	return slices.ContainsFunc(m.voters, func(peer voter) bool { return peer.connected && peer.silent }) && m.needsAbstainingVoters()
+}
+
+func (m *Machine) needsAbstainingVoters() bool {
+	return m.config.NeedsAbstainingVoters != nil && m.config.NeedsAbstainingVoters()
 }
 
 func (m *Machine) proposeBlock(r *round, parent BlockID, ancestors []*Block, allowEmpty bool) {
