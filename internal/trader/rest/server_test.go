@@ -165,7 +165,10 @@ func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
 				require.Contains(t, string(body), `"unknown"`)
 				b.expectReply(order+`}`, 409, `"in_progress"`)
 			} else {
-				require.Regexp(t, `^{"code":"unavailable","message":"[^"]*context deadline exceeded"}\n$`, string(body), "only the wait for the next window may time out")
+				// The timeout ends the wait for the next window or in the SDK's queue, unless the gateway reports the stall first.
+				const waitTimeout, queueRefusal = `"unavailable","message":"[^"]*context deadline exceeded"`,
+					`"refused","message":"order \d+: envelope status is refused: (context deadline exceeded|overloaded: the gateway reports that batches do not settle)"`
+				require.Regexp(t, `^{"code":(`+waitTimeout+`|`+queueRefusal+`)}\n$`, string(body))
 			}
 		})
 	}
