@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -51,7 +52,7 @@ func TestDamagedLogIsRepairedAndNeverReportedComplete(t *testing.T) {
 		eraseLogRange(t, disk, 50, 60)
 		h.startLedger(0, disk)
 		disk.SetHook(func(_ memoryfs.Operation, name string) error {
-			if name == "write.tmp" {
+			if strings.HasSuffix(name, "write.tmp") {
 				return syscall.ENOSPC
 			}
 			return nil

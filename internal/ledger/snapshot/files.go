@@ -133,7 +133,8 @@ func (f Files) read(name string, legacyShards []int) (snapshot state.Snapshot, e
 	}
 	decoder := codec.NewDecoder(content)
 	if networkID := decoder.Hash(); networkID != f.Network.ID {
-		decoder.Failf("network of %s is %s, expected %s", name, networkID, f.Network.ID)
+		// The data directory belongs to f.Network. Release 0.4.0 can store its exit error under a snapshot's name.
+		return snapshot, fmt.Errorf("%w: network of %s is %s, expected %s", storage.ErrCorrupt, name, networkID, f.Network.ID)
 	}
 	if name == legacyName {
 		return state.Snapshot{Shards: legacyShards, Data: decoder.Raw(decoder.Remaining())}, decoder.Finish()

@@ -80,7 +80,8 @@ func paceContent(header, content []byte) iter.Seq[[]byte] {
 // readPatched reads what follows patchedFileVersion.
 func (f Files) readPatched(decoder *codec.Decoder) (state.Snapshot, error) {
 	snapshot := state.Snapshot{Shards: readShards(decoder)}
-	baseName, encoded := formatName(decoder.Uvarint(), baseSuffix), decoder.Raw(decoder.Remaining())
+	baseBatch := decoder.Uvarint()
+	baseName, encoded := formatName(baseBatch, baseSuffix), decoder.Raw(decoder.Remaining())
 	if err := decoder.Finish(); err != nil {
 		return snapshot, err
 	}
@@ -88,7 +89,10 @@ func (f Files) readPatched(decoder *codec.Decoder) (state.Snapshot, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return snapshot, fmt.Errorf("%w: %s is missing", storage.ErrCorrupt, baseName)
 	}
-	if snapshot.Data = base; err != nil || len(encoded) == 0 {
+	if snapshot.Data = base; err == nil && snapshot.Batch() != baseBatch {
+		return snapshot, fmt.Errorf("%w: batch of %s is %d, expected %d", storage.ErrCorrupt, baseName, snapshot.Batch(), baseBatch)
+	}
+	if err != nil || len(encoded) == 0 {
 		return snapshot, err
 	}
 	if snapshot.Data, err = patch.Apply(base, encoded); err != nil {

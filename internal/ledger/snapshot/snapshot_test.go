@@ -109,3 +109,20 @@ func TestLargeSnapshotsCostWhatChangedAndSurviveOneDamagedFile(t *testing.T) {
 		require.True(t, bytes.Equal(expected[restored.Batch()], restored.TakeSnapshot(nil).Data))
 	}
 }
+
+func TestRestoreSkipsAFileThatHoldsAnExitError(t *testing.T) {
+	generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 2)
+	config := state.Config{Genesis: generator.Genesis, Shards: []int{0, 1}}
+	current := state.New(config)
+	require.NoError(t, current.Apply(generator.GenerateBatch()))
+	for _, suffix := range []string{snapshotSuffix, baseSuffix} {
+		files := Files{memoryfs.New().Root(), generator.Network}
+		require.NoError(t, files.Write(current.TakeSnapshot(nil)))
+		header := append(appendShards(append(files.Network.ID[:], patchedFileVersion), config.Shards), 2)
+		require.NoError(t, storage.WriteFile(files.Directory, formatName(2, snapshotSuffix), header))
+		require.NoError(t, storage.WriteFile(files.Directory, formatName(2, suffix), []byte("batch 217 needs rules 4, which this release lacks")))
+		restored, err := files.Restore(config, 200, slog.New(slog.DiscardHandler))
+		require.NoError(t, err, suffix)
+		require.EqualValues(t, 1, restored.Batch())
+	}
+}

@@ -117,7 +117,9 @@ func listRecordNames(dataDirectory storage.FS) (names []string) {
 	if directory, err := dataDirectory.OpenSub(recordDirectory); err == nil {
 		names, _ = directory.List() // readRecord reports an unreadable directory.
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return len(name) != hex.EncodedLen(recordNameBytes) })
+	return slices.DeleteFunc(names, func(name string) bool {
+		return len(name) != hex.EncodedLen(recordNameBytes) || strings.HasSuffix(name, ".tmp")
+	})
 }
 
 // loadInheritedNames returns the usedNames of the first start that could store them. A store that is configured later is new.

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"iter"
 	"slices"
+	"strings"
+	"unicode"
 )
 
 // A checksummed file is its content followed by "KWF", the format version and
@@ -16,20 +18,26 @@ const (
 	fileMagic = "KWF"
 	// FileTrailerBytes is the length that WriteFile adds after the content.
 	FileTrailerBytes = len(fileMagic) + 1 + crc32.Size
-	temporaryName    = "write.tmp"
 	// fileSyncBytes bounds the dirty data of a large file, so that writing it
 	// delays the syncs of a log on the same disk only briefly.
 	fileSyncBytes = 2 << 20
 )
 
+// formatTemporaryName keeps only the letters of name, so that the next write of a numbered series reuses
+// the file that a crash has left, and no listing takes that file for one of the series.
+func formatTemporaryName(name string) string {
+	return strings.Join(strings.FieldsFunc(name, func(r rune) bool { return !unicode.IsLetter(r) }), "") + ".write.tmp"
+}
+
 // WriteFile atomically and durably replaces name with the concatenation of
-// parts. Calls for one directory must not overlap.
+// parts. Calls for one directory must not overlap if their names have the same letters.
 func WriteFile(directory FS, name string, parts ...[]byte) error {
 	return WriteFileFrom(directory, name, slices.Values(parts))
 }
 
 // WriteFileFrom is WriteFile for parts that are each valid only until the next.
 func WriteFileFrom(directory FS, name string, parts iter.Seq[[]byte]) error {
+	temporaryName := formatTemporaryName(name)
 	file, err := directory.Create(temporaryName)
 	if err != nil {
 		return err

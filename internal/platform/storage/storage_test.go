@@ -275,3 +275,17 @@ func FuzzOpenLog(f *testing.F) {
 		appendSynced(t, log, 0, 1)
 	})
 }
+
+func TestOverlappingWritesOfDifferentFilesKeepTheirContent(t *testing.T) {
+	directory, err := storage.OpenDirectory(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, storage.WriteFileFrom(directory, "7.snapshot", func(yield func([]byte) bool) {
+		yield([]byte("7.snapshot"))
+		require.NoError(t, storage.WriteFile(directory, "failure", []byte("failure")))
+	}))
+	for _, name := range []string{"7.snapshot", "failure"} {
+		content, err := storage.ReadFile(directory, name)
+		require.NoError(t, err)
+		require.Equal(t, name, string(content))
+	}
+}
