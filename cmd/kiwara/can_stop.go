@@ -30,7 +30,8 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.adoptLiveAmendments(ctx, network); err != nil {
+	reports, err := fetchStatusReports(ctx, c.Targets, c.Timeout)
+	if err = cmp.Or(err, adoptLiveAmendments(ctx, network, reports)); err != nil {
 		return err
 	}
 	if network.GetMember(c.Node) == (protocol.Member{}) {
@@ -41,13 +42,13 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 		verb = "wiped"
 	}
 	for deadline := time.Now().Add(c.Wait); ; time.Sleep(canStopInterval) {
-		statuses, err := c.fetchStatuses(ctx)
+		reports, err := c.fetchCurrentReports(ctx)
 		if err != nil {
 			return err
 		}
 		// An amendment that arrives during the wait can change the hosts of a shard.
-		if err = c.adoptLiveAmendments(ctx, network); err == nil {
-			err = action.Check(network, statuses)
+		if err = adoptLiveAmendments(ctx, network, reports); err == nil {
+			err = action.Check(network, listStatuses(reports))
 		}
 		if err == nil {
 			fmt.Fprintf(&stdout, "%s can be %s now\n", c.Node, verb)
@@ -58,19 +59,32 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 	}
 }
 
-func (c *canStopCommand) fetchStatuses(ctx context.Context) (statuses []admin.Status, err error) {
+// fetchCurrentReports asks the responsive targets again if another has failed, because their statuses have aged by up to Timeout meanwhile.
+func (c *canStopCommand) fetchCurrentReports(ctx context.Context) ([]*statusReport, error) {
 	reports, err := fetchStatusReports(ctx, c.Targets, c.Timeout)
+	var addresses []string
+	for _, report := range reports {
+		if report.Status != nil {
+			addresses = append(addresses, report.Address)
+		}
+	}
+	if len(addresses) == len(reports) {
+		return reports, err
+	}
+	return fetchStatusReports(ctx, addresses, c.Timeout)
+}
+
+func listStatuses(reports []*statusReport) (statuses []admin.Status) {
 	for _, report := range reports {
 		if report.Status != nil {
 			statuses = append(statuses, *report.Status)
 		}
 	}
-	return statuses, err
+	return statuses
 }
 
-// adoptLiveAmendments takes them from every target, because they decide which nodes host a shard.
-func (c *canStopCommand) adoptLiveAmendments(ctx context.Context, network *protocol.Network) error {
-	reports, err := fetchStatusReports(ctx, c.Targets, c.Timeout)
+// adoptLiveAmendments takes them from every target that has reported a status, because they decide which nodes host a shard.
+func adoptLiveAmendments(ctx context.Context, network *protocol.Network, reports []*statusReport) (err error) {
 	for _, report := range reports {
 		if report.Status != nil && report.Network == network.ID && err == nil {
 			state, fetchErr := fetchGovernance(ctx, report.Address)

@@ -85,3 +85,26 @@ func TestCanStopTakesAnAmendmentThatArrivesDuringItsWait(t *testing.T) {
 	}
 	require.ErrorContains(t, command.Run(t.Context()), "ledger:3 is unreachable")
 }
+
+func TestCanStopNoticesAFailureWhileItAwaitsAnotherTarget(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	command := canStopCommand{Node: node.Ledger(0), Network: filepath.Join(t.TempDir(), "network.json"), Timeout: time.Minute}
+	content, err := json.Marshal(network.NetworkFile)
+	require.NoError(t, errors.Join(err, os.WriteFile(command.Network, content, 0o600)))
+	// The last target never reports a status, and ledger:1 fails after its status of the first check.
+	for index := range 4 {
+		var statusCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			var answer any = admin.Status{Node: node.Ledger(index), Network: network.ID, Ready: true, Batch: 100, Details: []byte(`{"shards": [0, 1, 2, 3]}`)}
+			if request.URL.Path == "/amendments" {
+				answer = admin.Governance{Node: node.Ledger(index)}
+			} else if index == 3 || index == 1 && statusCount.Add(1) > 2 {
+				panic(http.ErrAbortHandler)
+			}
+			assert.NoError(t, json.NewEncoder(writer).Encode(answer))
+		}))
+		t.Cleanup(server.Close)
+		command.Targets = append(command.Targets, server.Listener.Addr().String())
+	}
+	require.ErrorContains(t, command.Run(t.Context()), "ledger:1 is unreachable")
+}
