@@ -90,6 +90,8 @@ type group struct {
 	joining *joiningState
 	// hasUnfencingPeer is set once a ledger node of release 0.4.0 or earlier has answered while the group was joining.
 	hasUnfencingPeer bool
+	// hasFencedTakeover is set while the directory has the file takenOverName.
+	hasFencedTakeover bool
 }
 
 // openGroup loads the newest snapshot and replays the log after it.

@@ -27,10 +27,11 @@ type joiningState struct {
 	// blockedCount is the number of batch intervals in which the group was ready and finalBatch unknown.
 	blockedCount int
 	isRemoving   bool
-	// recoveredBatch is that of RecordRecoveredBatch, or 0. It becomes finalBatch at recoveredDeadline, which sets isUnfenced.
+	// recoveredBatch is that of RecordRecoveredBatch, or 0. It becomes finalBatch at recoveredDeadline.
 	recoveredBatch    uint64
 	recoveredDeadline time.Duration
-	isUnfenced        bool
+	// isUnfenced is set if finalBatch rests on recoveredBatch, or on a sibling's takeover that is not known to be fenced.
+	isUnfenced bool
 }
 
 func (g *group) getFirstBatch() uint64 {
@@ -51,12 +52,13 @@ func (g *group) loadJoiningState() error {
 	if err != nil {
 		return err
 	}
+	g.hasFencedTakeover = slices.Contains(names, takenOverName)
 	if !slices.Contains(names, joiningName) {
 		if g.history.LastBatch() >= g.getFirstBatch() {
 			return nil
 		}
 		// Read errors can hide a log that has taken over. The group then joins in this run only, since it may lack the earlier placements' batches.
-		hasTakenOver := slices.Contains(names, takenOverName) || snapshot.HasSnapshotSince(names, g.getFirstBatch())
+		hasTakenOver := g.hasFencedTakeover || snapshot.HasSnapshotSince(names, g.getFirstBatch())
 		if !hasTakenOver || !g.history.NeedsRescan() {
 			if err := storage.WriteFile(g.directory, joiningName); err != nil {
 				return err
@@ -88,7 +90,7 @@ func (g *group) finishJoining() {
 			return
 		}
 		g.environment.Logger().Info("took over shards", "shards", g.getShards(), "batch", g.joining.finalBatch)
-		g.joining = nil
+		g.joining, g.hasFencedTakeover = nil, g.hasFencedTakeover || isFenced
 	})
 }
 
@@ -107,7 +109,7 @@ func (r *replicaSet) buildTakeover() *ledgerrpc.Takeover {
 	built := &ledgerrpc.Takeover{
 		DurableBatch: r.announcedBatch, CertifiedBatch: r.peers.CertifiedBatch(), JoiningShards: r.listJoiningShards(),
 		// A shard that the node does not host needs no stored fence.
-		Fences: slices.Repeat([]int{len(r.placements) - 1}, shardCount), TakenOverIndexes: make([]int, shardCount),
+		Fences: slices.Repeat([]int{len(r.placements) - 1}, shardCount), TakenOverIndexes: make([]int, shardCount), FencedTakeoverIndexes: make([]int, shardCount),
 	}
 	for _, g := range r.groups {
 		// A host that only follows its siblings may be out of the matchers' reach, and could then settle nothing.
@@ -118,6 +120,9 @@ func (r *replicaSet) buildTakeover() *ledgerrpc.Takeover {
 			built.TakenOverIndexes[shard] = max(built.TakenOverIndexes[shard], ledgerrpc.GetPlacementIndex(r.fences.takenOverIndexes, shard))
 			if built.Fences[shard] = ledgerrpc.GetPlacementIndex(r.fences.indexes, shard); g.joining == nil {
 				built.TakenOverIndexes[shard] = max(built.TakenOverIndexes[shard], g.assignment.PlacementIndex)
+				if g.hasFencedTakeover {
+					built.FencedTakeoverIndexes[shard] = max(built.FencedTakeoverIndexes[shard], g.assignment.PlacementIndex)
+				}
 			}
 		}
 	}
@@ -150,12 +155,13 @@ func (r *replicaSet) updateFinalBatch(g *group) (awaitedHosts []int) {
 	possibleHosts := ledgerrpc.ListPossibleHosts(r.network)
 	var unfencedHosts []int
 	for _, shard := range g.getShards() {
-		if hosts := r.listUnfencedHosts(shard, g.assignment.PlacementIndex); hosts != nil {
+		if hosts := r.listUnfencedHosts(shard, r.findTakenOverIndex(shard), g.assignment.PlacementIndex); hosts != nil {
 			unfencedHosts, awaitedHosts = append(unfencedHosts, hosts...), append(awaitedHosts, possibleHosts[shard]...)
 		}
 	}
 	if unfencedHosts == nil {
 		g.joining.finalBatch = r.peers.CertifiedBatch()
+		g.joining.isUnfenced = slices.ContainsFunc(g.getShards(), func(shard int) bool { return !r.isTakeoverFenced(shard, g.assignment.PlacementIndex) })
 		for _, answer := range r.handovers {
 			if answer.Takeover != nil {
 				g.joining.finalBatch = max(g.joining.finalBatch, answer.Takeover.CertifiedBatch)
@@ -169,6 +175,16 @@ func (r *replicaSet) updateFinalBatch(g *group) (awaitedHosts []int) {
 		}
 	}
 	return awaitedHosts
+}
+
+// isTakeoverFenced reports whether a sibling or this node has seen the fences for the placement at placementIndex. It requires that the takeover may end.
+func (r *replicaSet) isTakeoverFenced(shard, placementIndex int) bool {
+	for _, host := range r.peers.ListHosts(shard) {
+		if takeover := r.handovers[host].Takeover; takeover != nil && ledgerrpc.GetPlacementIndex(takeover.FencedTakeoverIndexes, shard) >= placementIndex {
+			return true
+		}
+	}
+	return r.findTakenOverIndex(shard) < placementIndex || r.listUnfencedHosts(shard, 0, placementIndex) == nil
 }
 
 // findTakenOverIndex returns the index of the last placement that a host of shard has reported to have taken over, or 0.
@@ -200,10 +216,10 @@ func (r *replicaSet) isSuperseded(shard, placementIndex, host int) bool {
 		r.network.PlacementAt(batch).IsRevoked(node.Ledger(host)) && r.findTakenOverIndex(shard) == len(r.placements)
 }
 
-// listUnfencedHosts returns the hosts that can still settle a batch of shard as the majority of a placement before placementIndex.
-func (r *replicaSet) listUnfencedHosts(shard, placementIndex int) (unfencedHosts []int) {
+// listUnfencedHosts returns the hosts that can still settle a batch of shard as the majority of a placement from firstIndex and before placementIndex.
+func (r *replicaSet) listUnfencedHosts(shard, firstIndex, placementIndex int) (unfencedHosts []int) {
 	revokedHosts := r.listRetiredHosts(shard, placementIndex)
-	for index := r.findTakenOverIndex(shard); index < placementIndex; index++ {
+	for index := firstIndex; index < placementIndex; index++ {
 		hosts := slices.DeleteFunc(slices.Clone(r.placements[index].Hosts[shard]), func(host int) bool {
 			takeover := r.handovers[host].Takeover
 			return slices.Contains(revokedHosts, host) || takeover != nil && ledgerrpc.GetPlacementIndex(takeover.Fences, shard) > index

@@ -53,3 +53,28 @@ func TestTakeoverEndsOnlyOnceItIsRecorded(t *testing.T) {
 	_, isFenced := ReadTakeoverState(directory)
 	require.True(t, isFenced)
 }
+
+func TestASiblingsTakeoverIsRecordedOnlyIfItWasFenced(t *testing.T) {
+	for _, canFence := range []bool{true, false} {
+		h := newMovingHarness(t, 3, 4, 5)
+		h.stopLedgers(5)
+		h.Intercept = func(packet *nodetest.Packet) bool { return canFence || packet.Kind != ledgerrpc.KindHandover }
+		h.settleBatches(10, recoveryTimeout)
+		h.RunFor(recoveryTimeout)
+		h.stopLedgers(0, 1, 2, 3, 4)
+		h.RunFor(batchInterval)
+		if !canFence {
+			directory, err := OpenGroupDirectory(h.disks[3].Root(), ledgerrpc.Assignment{PlacementIndex: 1})
+			require.NoError(t, err)
+			require.NoError(t, RecordRecoveredBatch(directory, uint64(len(h.Entries)), true))
+		}
+		h.Intercept = nil
+		h.restartLedgers(3, 4, 5)
+		h.RunFor(recoveredTakeoverDelay + 2*recoveryTimeout)
+		directory, err := OpenGroupDirectory(h.disks[5].Root(), ledgerrpc.Assignment{PlacementIndex: 1})
+		require.NoError(t, err)
+		isJoining, isFenced := ReadTakeoverState(directory)
+		require.False(t, isJoining)
+		require.Equal(t, canFence, isFenced)
+	}
+}

@@ -27,18 +27,21 @@ type Takeover struct {
 	// TakenOverIndexes holds, by shard, the index of the last placement as whose added host the node has taken over, or 0.
 	// An earlier host reports a sibling's takeover once it holds the batches that the sibling knew.
 	TakenOverIndexes []int
+	// FencedTakeoverIndexes is TakenOverIndexes for the node's own takeovers from fenced placements. One after a recovery can lack the fences.
+	FencedTakeoverIndexes []int
 }
 
 func (t *Takeover) appendTo(payload []byte) []byte {
 	payload = appendIDs(appendIDs(appendUvarints(payload, t.DurableBatch, t.CertifiedBatch), t.ReadyShards), t.JoiningShards)
-	return AppendPlacementIndexes(AppendPlacementIndexes(payload, t.Fences), t.TakenOverIndexes)
+	payload = AppendPlacementIndexes(AppendPlacementIndexes(payload, t.Fences), t.TakenOverIndexes)
+	return AppendPlacementIndexes(payload, t.FencedTakeoverIndexes)
 }
 
 func readTakeover(decoder *codec.Decoder) *Takeover {
 	return &Takeover{
 		DurableBatch: decoder.Uvarint(), CertifiedBatch: decoder.Uvarint(),
 		ReadyShards: readIDs[int](decoder, math.MaxUint16), JoiningShards: readIDs[int](decoder, math.MaxUint16),
-		Fences: ReadPlacementIndexes(decoder), TakenOverIndexes: ReadPlacementIndexes(decoder),
+		Fences: ReadPlacementIndexes(decoder), TakenOverIndexes: ReadPlacementIndexes(decoder), FencedTakeoverIndexes: ReadPlacementIndexes(decoder),
 	}
 }
 
