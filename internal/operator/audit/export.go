@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/csvtext"
 	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -36,6 +38,17 @@ var tableColumns = map[Table][]string{
 
 // Export writes table as CSV, from the certified results of batches, in batch order.
 func (a *Archive) Export(ctx context.Context, table Table, batches Range, output io.Writer) error {
+	err := a.writeTable(ctx, table, batches, output)
+	if err == nil || ctx.Err() != nil || storage.IsUnavailable(err) {
+		return err
+	}
+	if keyErr := a.checkNewestSnapshotKeys(); keyErr != nil {
+		return fmt.Errorf("%w; an unknown disaster recovery may have skipped that batch; %s: %w", err, missingAmendmentAdvice, keyErr)
+	}
+	return err
+}
+
+func (a *Archive) writeTable(ctx context.Context, table Table, batches Range, output io.Writer) error {
 	spans, err := a.splitRange(batches)
 	if err != nil {
 		return err

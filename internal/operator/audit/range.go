@@ -121,7 +121,7 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 	if len(report.Findings) > 0 {
 		if err := a.checkNewestSnapshotKeys(); err != nil {
 			report.Findings = slices.Insert(report.Findings, 0, fmt.Sprintf("the other findings may be batches that an unknown disaster recovery has skipped; "+
-				"pass each amendment up to the last that changed a member as --amendment: %v", err))
+				"%s: %v", missingAmendmentAdvice, err))
 		}
 	}
 	if len(spans) == 0 {

@@ -61,6 +61,9 @@ func (a *Archive) adoptArchivedAmendments() error {
 	return err
 }
 
+// missingAmendmentAdvice accompanies an error of checkNewestSnapshotKeys.
+const missingAmendmentAdvice = "pass each amendment up to the last that changed a member as --amendment"
+
 // checkNewestSnapshotKeys returns an error if a key that Network lacks has signed the newest snapshot, whose amendments are then unknown.
 func (a *Archive) checkNewestSnapshotKeys() error {
 	reader := a.newInputReader()

@@ -67,4 +67,5 @@ func TestFindingsNameAKeyThatHidesTheArchivedAmendments(t *testing.T) {
 	require.Empty(t, c.auditRange(1, 10).Findings)
 	c.store.Remove("inputs/000000000001")
 	require.Contains(t, c.auditRange(1, 10).Findings[0], "the amendment that replaced that key is missing")
+	require.ErrorContains(t, c.archive.Export(t.Context(), Transfers, Range{FirstBatch: 1, LastBatch: 1000}, io.Discard), missingAmendmentAdvice)
 }
