@@ -58,20 +58,25 @@ func (e *Envelope) buildHandle(submitted OperationRange) *Handle {
 
 // FormatHandle returns the text of the Handle of e, which must be sealed. submitted has indexes that Submit returned, and was not refused.
 func (e *Envelope) FormatHandle(network *protocol.Network, submitted OperationRange) string {
-	handle, version := e.buildHandle(submitted), byte(handleVersion)
-	if handle.VersionOperations != nil {
+	return e.buildHandle(submitted).Format(network)
+}
+
+// Format returns the text that ParseHandle reads.
+func (h *Handle) Format(network *protocol.Network) string {
+	version := byte(handleVersion)
+	if h.VersionOperations != nil {
 		version = handleVersionWithRanges
 	}
-	encoded := binary.BigEndian.AppendUint32([]byte{version}, uint32(handle.Trader))
-	for _, value := range []uint64{handle.Nonce, handle.FirstBatch, handle.ExpiryBatch} {
+	encoded := binary.BigEndian.AppendUint32([]byte{version}, uint32(h.Trader))
+	for _, value := range []uint64{h.Nonce, h.FirstBatch, h.ExpiryBatch} {
 		encoded = binary.BigEndian.AppendUint64(encoded, value)
 	}
-	encoded = handle.Operations.appendEncoded(encoded)
-	encoded = append(encoded, byte(len(handle.IDPrefixes)))
-	for _, prefix := range handle.IDPrefixes {
+	encoded = h.Operations.appendEncoded(encoded)
+	encoded = append(encoded, byte(len(h.IDPrefixes)))
+	for _, prefix := range h.IDPrefixes {
 		encoded = append(encoded, prefix[:]...)
 	}
-	for _, operations := range handle.VersionOperations {
+	for _, operations := range h.VersionOperations {
 		encoded = operations.appendEncoded(encoded)
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, computeHandleChecksum(network, encoded)))

@@ -63,6 +63,7 @@ func transferAmount(ctx context.Context, c *call, request *trading.TransferReque
 			return trading.OperationResult{}, errIDWithKey
 		}
 		request.ID = id
+		return c.transferOnce(ctx, request)
 	}
 	return executeOperation(ctx, c, request)
 }

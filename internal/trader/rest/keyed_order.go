@@ -140,18 +140,23 @@ func (s *server) describeRepetition(ctx context.Context, order, earlier client.O
 	return s.service.DescribeOrder(ctx, earlier, result)
 }
 
+// limitToBatchTime returns the earlier of now and the last batch's time, because this machine's clock may be ahead.
+func (s *server) limitToBatchTime(now time.Time) time.Time {
+	if batchTimeMS := s.settlements.lastTimeMS.Load(); batchTimeMS != 0 && batchTimeMS < now.UnixMilli() {
+		return time.UnixMilli(batchTimeMS)
+	}
+	return now
+}
+
 // findSearchStart searches by time, because amendments change the batch interval and recoveries skip batches.
 func (s *server) findSearchStart(ctx context.Context) (uint64, error) {
 	now := time.Now()
 	if start := s.keyedOrders.searchStart.Load(); start != nil && now.Sub(start.foundAt) < searchStartLifetime {
 		return start.batch, nil
 	}
-	nowMS := now.UnixMilli()
-	if batchTimeMS := s.settlements.lastTimeMS.Load(); batchTimeMS != 0 {
-		nowMS = min(nowMS, batchTimeMS) // This machine's clock may be ahead.
-	}
+	endTime := s.limitToBatchTime(now)
 	batches, err := witness.ReadTwice(ctx, s.keyedOrders.witnesses, func(ctx context.Context, sdk *client.Client) (uint64, error) {
-		return sdk.FindBatch(ctx, time.UnixMilli(nowMS).Add(-orderKeyLifetime))
+		return sdk.FindBatch(ctx, endTime.Add(-orderKeyLifetime))
 	})
 	if err != nil {
 		return 0, err

@@ -64,10 +64,29 @@ func TestKeyedOrderOfAnotherBridge(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "expired", resolution.State)
 	})
+
+	t.Run("a handle resolves to the other bridge's transfer", func(t *testing.T) {
+		transfer := client.NewTransfer(2, 3, 0, 1).WithID(keyedIDFlag)
+		result, err := sdk.Execute(ctx, 1, transfer)
+		require.NoError(t, err)
+		handle := loseOperation(ctx, t, config, transfer)
+		resolution, err := s.resolveHandle(ctx, keyedTransfer{keyedIDFlag, time.Now()}.addToHandle(network, handle))
+		require.NoError(t, err)
+		require.Equal(t, trading.Resolution{State: "applied", Result: protocol.ResultOK.String(), Batch: result.Batch}, resolution)
+		for _, unpaid := range []keyedTransfer{{keyedIDFlag + 1, time.Now()}, {keyedIDFlag, time.Now().Add(25 * time.Hour)}} {
+			resolution, err = s.resolveHandle(ctx, unpaid.addToHandle(network, handle))
+			require.NoError(t, err)
+			require.Equal(t, "expired", resolution.State)
+		}
+	})
 }
 
-// loseOrder submits order from a new client whose envelopes reach no gateway. The handle is empty if none was sent.
 func loseOrder(ctx context.Context, t *testing.T, config client.Config, order client.Order) client.Handle {
+	return loseOperation(ctx, t, config, client.NewPlaceOrder(order))
+}
+
+// loseOperation submits operation from a new client whose envelopes reach no gateway. The handle is empty if none was sent.
+func loseOperation(ctx context.Context, t *testing.T, config client.Config, operation client.Operation) client.Handle {
 	pending, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sdk, err := client.Dial(clientconn.WithInterceptor(ctx, func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
@@ -82,7 +101,7 @@ func loseOrder(ctx context.Context, t *testing.T, config client.Config, order cl
 	}), config)
 	require.NoError(t, err)
 	defer sdk.Close()
-	_, err = sdk.Execute(pending, 1, client.NewPlaceOrder(order))
+	_, err = sdk.Execute(pending, 1, operation)
 	failure, isFailure := errors.AsType[*client.EnvelopeError](err)
 	require.True(t, isFailure, "%v", err)
 	return failure.Handle

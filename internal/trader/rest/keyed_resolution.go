@@ -14,6 +14,9 @@ import (
 // The handle's own envelope then has no effect, but a retry under a new key would trade twice.
 func (s *server) resolveHandle(ctx context.Context, text client.Handle) (trading.Resolution, error) {
 	resolution, err := s.service.Resolve(ctx, text)
+	if err == nil && resolution.State != string(client.ResolvedApplied) {
+		resolution, err = s.resolveKeyedTransfer(ctx, text, resolution)
+	}
 	// After any other result, the handle's envelope holds the nonce.
 	if err != nil || resolution.Result != client.StatusNonceReused.String() && resolution.Result != client.StatusExpired.String() {
 		return resolution, err
@@ -42,22 +45,30 @@ func findWindowOpening(ctx context.Context, sdk *client.Client, handle *clientco
 	}
 	network := sdk.Network()
 	firstBatch := handle.ExpiryBatch - min(handle.ExpiryBatch, computeWindowBatches(network)) + 1
+	query := client.HistoryQuery{Trader: handle.Trader, FirstBatch: firstBatch, LastBatch: lastBatch, Kinds: []client.RecordKind{client.RecordOrderOpened}}
+	return findRecordBatch(ctx, sdk, query, func(record *client.Record) bool {
+		id := record.Order.ClientOrderID
+		return record.Kind == client.RecordOrderOpened && id&keyedIDFlag != 0 && computeExclusion(network, id, handle.ExpiryBatch-1).Nonce == handle.Nonce
+	})
+}
+
+// findRecordBatch returns the first batch of query that has a record for which isMatch is true, or 0.
+func findRecordBatch(ctx context.Context, sdk *client.Client, query client.HistoryQuery, isMatch func(*client.Record) bool) (uint64, error) {
 	// A range that starts among skipped batches would get BATCH_LOST.
-	for recovery := network.FindRecovery(firstBatch); recovery != nil; recovery = network.FindRecovery(firstBatch) {
-		firstBatch = recovery.ResumeBatch
+	network := sdk.Network()
+	for recovery := network.FindRecovery(query.FirstBatch); recovery != nil; recovery = network.FindRecovery(query.FirstBatch) {
+		query.FirstBatch = recovery.ResumeBatch
 	}
-	if firstBatch > lastBatch {
+	if query.FirstBatch > query.LastBatch {
 		return 0, nil
 	}
-	query := client.HistoryQuery{Trader: handle.Trader, FirstBatch: firstBatch, LastBatch: lastBatch, Kinds: []client.RecordKind{client.RecordOrderOpened}}
 	for settlement, err := range sdk.ReadHistory(ctx, query) {
 		if err != nil {
 			return 0, err
 		}
 		for _, records := range settlement.Traders {
 			for record := range records.All() {
-				id := record.Order.ClientOrderID
-				if record.Kind == client.RecordOrderOpened && id&keyedIDFlag != 0 && computeExclusion(network, id, handle.ExpiryBatch-1).Nonce == handle.Nonce {
+				if isMatch(record) {
 					return settlement.Batch, nil
 				}
 			}
