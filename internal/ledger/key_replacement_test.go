@@ -11,7 +11,9 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // An operator deletes the previous process's data once the new one is ready.
@@ -35,6 +37,24 @@ func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
 	h.Intercept = nil
 	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].Status().Ready }))
 	require.Empty(t, h.nodes[0].replicas.groups[0].history.ListGaps())
+}
+
+func TestRecoveryDoesNotMakeAReplacementKeyReadyWithoutItsHistory(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(120, promptTimeout)
+	key := h.replaceLedgerKey(0, 122)
+	h.settleBatches(4, promptTimeout)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
+		return packet.From != node.Ledger(0) || packet.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
+	}
+	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	h.RunFor(recoveryTimeout)
+	header := h.Entries[123].Certificate.Header
+	protocoltest.Amend(h.Network, 125, protocol.Recovery{LastBatch: 124, ResultDigest: header.Digest(h.Network), TimeMS: header.TimeMS}.Change())
+	require.Contains(t, h.nodes[0].Status().Reason, "waiting for the history")
+	h.Intercept = nil
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].Status().Ready }))
 }
 
 func TestBackfillPassesBatchesThatNoSiblingSupplies(t *testing.T) {

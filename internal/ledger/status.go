@@ -57,16 +57,24 @@ func (n *Node) Status() node.Status {
 }
 
 // describeMissingHistory returns "" unless this process has replaced another, and lacks batches of which that one's data may be the only copy.
-// The operator deletes that data once this process is ready. A later disaster recovery has already taken what it could from it.
+// The operator deletes that data once this process is ready. After a later disaster recovery, archived batches are exempt,
+// because the recovery may have given up a lost segment. A recovery copies no other history to this process.
 func (n *Node) describeMissingHistory() string {
 	keyBatch := n.findKeyStartBatch()
-	if keyBatch == 0 || slices.ContainsFunc(n.config.Network.ListRecoveries(), func(recovery protocol.Recovery) bool { return recovery.ResumeBatch >= keyBatch }) {
+	if keyBatch == 0 {
 		return ""
 	}
+	isRecovered := slices.ContainsFunc(n.config.Network.ListRecoveries(), func(recovery protocol.Recovery) bool { return recovery.ResumeBatch >= keyBatch })
 	for _, g := range n.replicas.groups {
-		if gaps := g.history.ListGaps(); len(gaps) > 0 && gaps[0].FirstBatch <= keyBatch && g.getFirstBatch() <= keyBatch {
-			return fmt.Sprintf("waiting for the history from batch %d, which the previous key held until batch %d: keep the previous process's data directory, "+
-				"and start that process again if this batch does not advance", gaps[0].FirstBatch, keyBatch)
+		exemptBatch := uint64(0)
+		if archive := g.archiver.Status(); isRecovered && archive != nil {
+			exemptBatch = archive.ArchivedBatch
+		}
+		for _, gap := range g.history.ListGaps() {
+			if gap.FirstBatch <= keyBatch && g.getFirstBatch() <= keyBatch && gap.FirstBatch+gap.Count-1 > exemptBatch {
+				return fmt.Sprintf("waiting for the history from batch %d, which the previous key held until batch %d: keep the previous process's data directory, "+
+					"and start that process again if this batch does not advance", gap.FirstBatch, keyBatch)
+			}
 		}
 	}
 	return ""
