@@ -101,14 +101,21 @@ func (n *Network) VerifySignatures(batch uint64, digest Hash, signatures ...Matc
 		return nil
 	case slices.Contains(verdicts, true):
 		// The valid signatures show that the content is intact.
+		cause := ErrReplacedKey
+		if validCount := len(slices.DeleteFunc(verdicts, func(isValid bool) bool { return !isValid })); validCount > n.MaxFaulty() {
+			cause = ErrPartlyVerified
+		}
 		return fmt.Errorf("the key of matcher %d does not verify its signature of batch %d, unlike other matchers' keys: %w",
-			signatures[index].Signer, batch, ErrReplacedKey)
+			signatures[index].Signer, batch, cause)
 	}
 	return fmt.Errorf("signature of matcher %d is invalid for batch %d on network %s", signatures[index].Signer, batch, n.ID)
 }
 
 // ErrReplacedKey is wrapped by an error of VerifySignatures if only some of the signatures are invalid.
 var ErrReplacedKey = errors.New("the amendment that replaced that key is missing, unless the signature is damaged")
+
+// ErrPartlyVerified is an ErrReplacedKey with more than MaxFaulty valid signatures, so an honest matcher has signed the digest.
+var ErrPartlyVerified = fmt.Errorf("%w", ErrReplacedKey)
 
 // VerifyQuorum is VerifySignatures that also requires Quorum signatures.
 func (n *Network) VerifyQuorum(batch uint64, digest Hash, signatures Signatures) error {

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -12,7 +14,7 @@ const (
 	// A store that neither answers nor fails delays a start by restartProbeTimeout, or by emptyProbeTimeout if the matcher has no batch.
 	restartProbeTimeout = 2 * time.Second
 	emptyProbeTimeout   = 10 * time.Second
-	// maxProbedSnapshots bounds the unusable snapshots that a probe skips.
+	// maxProbedSnapshots bounds the unusable snapshots that a probe skips at each end of the list.
 	maxProbedSnapshots = 3
 )
 
@@ -54,15 +56,14 @@ func (p *Probe) Start(environment node.Environment, closedBatch uint64) {
 }
 
 // searchStore reads the certificate that is skipCount segments beyond the one after lastBatch, and continues
-// with an exponential search. It ends if the next segment has no certificate.
+// with an exponential search. It ends if the next segment has no certificate, and findBatchAfterGap finds nothing.
 func (p *Probe) searchStore(queue node.Queue, store objectstore.Store, lastBatch, skipCount uint64) {
 	var foundBatch uint64
 	queue.Run(func() {
-		reader := Reader{Network: p.network, Stores: &objectstore.Group{Stores: []objectstore.Store{store}, IsSequential: true}}
-		if header, err := reader.ReadCertifiedHeader(FindSegment(p.network, lastBatch+1+skipCount*maxSegmentBatches)); err == nil {
-			foundBatch = header.Batch
-		} else if lastBatch == 0 && skipCount == 0 {
-			foundBatch = reader.findEarlySnapshot() // Release 0.4.0 archives no certificates.
+		if segment := FindSegment(p.network, lastBatch+1+skipCount*maxSegmentBatches); p.hasCertificate(store, segment) {
+			foundBatch = segment.LastBatch
+		} else if skipCount == 0 {
+			foundBatch = p.findBatchAfterGap(store, lastBatch)
 		}
 	}, func() {
 		switch p.certifiedBatch = max(p.certifiedBatch, foundBatch); {
@@ -76,13 +77,39 @@ func (p *Probe) searchStore(queue node.Queue, store objectstore.Store, lastBatch
 	})
 }
 
-// findEarlySnapshot returns the batch of the first snapshot with a valid certificate, or 0. A matcher without amendments cannot verify later ones.
-func (r Reader) findEarlySnapshot() uint64 {
-	batches, _ := r.ListSnapshots() // A store that fails shows nothing.
-	for _, batch := range batches[:min(len(batches), maxProbedSnapshots)] {
-		if checkSnapshotCertificate(r.Network, r.Stores.Stores[0], batch) == nil {
+func (p *Probe) hasCertificate(store objectstore.Store, segment Range) bool {
+	content, err := store.Get(formatCertificateName(segment))
+	if err == nil {
+		_, err = verifyCertificate(p.network, segment.LastBatch, content)
+	}
+	return isSignedByHonestMatcher(err)
+}
+
+// isSignedByHonestMatcher takes the error of a certificate's verification. An old or empty disk lacks the later replacements of keys.
+func isSignedByHonestMatcher(verifyErr error) bool {
+	return verifyErr == nil || errors.Is(verifyErr, protocol.ErrPartlyVerified)
+}
+
+// findBatchAfterGap returns a certified batch after lastBatch, or 0. Inputs are archived from a snapshot on,
+// which may follow lastBatch, and those of release 0.4.0 have no certificates. A store that fails shows nothing.
+func (p *Probe) findBatchAfterGap(store objectstore.Store, lastBatch uint64) uint64 {
+	batches, _ := Reader{Network: p.network, Stores: &objectstore.Group{Stores: []objectstore.Store{store}, IsSequential: true}}.ListSnapshots()
+	batches = slices.DeleteFunc(batches, func(batch uint64) bool { return batch <= lastBatch })
+	// The newest snapshots end the search soonest, and the oldest have the fewest signatures by unknown keys.
+	if len(batches) > 2*maxProbedSnapshots {
+		batches = slices.Delete(batches, maxProbedSnapshots, len(batches)-maxProbedSnapshots)
+	}
+	for _, batch := range slices.Backward(batches) {
+		if checkSnapshotCertificate(p.network, store, batch) == nil {
 			return batch
 		}
 	}
-	return 0
+	for segment := FindSegment(p.network, lastBatch+1); ; {
+		if _, err := store.GetRange(formatName(inputDirectory, segment.FirstBatch), 0, 1); err != nil {
+			return 0
+		}
+		if segment = FindSegment(p.network, segment.LastBatch+1); p.hasCertificate(store, segment) {
+			return segment.LastBatch
+		}
+	}
 }

@@ -65,7 +65,7 @@ func verifySnapshot(network *protocol.Network, batch uint64, frames []byte, cont
 	return encoded, errors.Join(protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch), protocol.CheckRange("trailing byte count", len(frames), 0, 0))
 }
 
-// checkSnapshotCertificate reads only the first frame of the snapshot of batch.
+// checkSnapshotCertificate reads only the first frame of the snapshot of batch. It accepts a certificate that isSignedByHonestMatcher.
 func checkSnapshotCertificate(network *protocol.Network, store objectstore.Store, batch uint64) error {
 	const maxFrameBytes = 1 << 20
 	frames, err := store.GetRange(formatName(snapshotDirectory, batch), 0, maxFrameBytes)
@@ -77,7 +77,7 @@ func checkSnapshotCertificate(network *protocol.Network, store objectstore.Store
 		return err
 	}
 	certificate, err := snapshot.VerifyCertificate(network, encoded)
-	if err != nil {
+	if !isSignedByHonestMatcher(err) {
 		return err
 	}
 	return protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch)
