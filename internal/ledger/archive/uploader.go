@@ -72,6 +72,9 @@ func (u *uploader) extendShard(id segmentID, isDue bool) {
 }
 
 func (u *uploader) uploadSegment(id segmentID, object *objectstore.Object) error {
+	if err := u.checkPredecessor(u.store, id); err != nil {
+		return err
+	}
 	if err := object.Replicate(u.store); err != nil {
 		return err
 	}

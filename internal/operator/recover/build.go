@@ -182,6 +182,9 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := checkArchivedChain(b.Network, b.Stores, base.Exchange.Header(), b.results.archivedBatch); err != nil {
+		return err
+	}
 	if err := b.recomputeMissingSegments(ctx, base.Exchange.Header().Batch); err != nil {
 		return err
 	}
@@ -243,7 +246,7 @@ func (b *planBuilder) writeRecomputed(entry *ledgerrpc.Entry) error {
 func (b *planBuilder) addResult(entry *ledgerrpc.Entry) error {
 	header := entry.Certificate.Header
 	if expected := b.getLastDigest(); header.Previous != expected {
-		return fmt.Errorf("batch %d follows header %s, expected %s", header.Batch, header.Previous, expected)
+		return fmt.Errorf("batch %d follows header %s, expected %s. %s", header.Batch, header.Previous, expected, secondChainAdvice)
 	}
 	if err := b.checkRules(entry); err != nil {
 		return err

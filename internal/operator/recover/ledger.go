@@ -112,8 +112,11 @@ func (i *Installation) needsConfirmation(logs []*ledgerLog) bool {
 func (i *ledgerInstaller) checkLogs() (bases []*state.Snapshot, err error) {
 	logs, err := openLogs(i.Network, i.Target, i.archive)
 	defer func() { err = errors.Join(err, closeLogs(logs)) }()
-	if err == nil && !slices.ContainsFunc(logs, func(log *ledgerLog) bool { return log.LastBatch() > 0 }) {
+	if err == nil {
 		err = i.checkNotResumed()
+	}
+	if err == nil && slices.ContainsFunc(logs, func(log *ledgerLog) bool { return log.LastBatch() == 0 }) {
+		err = i.checkArchive()
 	}
 	if err != nil {
 		return nil, err

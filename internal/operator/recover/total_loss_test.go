@@ -9,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/matcher"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/matchertest"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // startEmptyCluster starts the nodes of c's network again with empty disks. Every matcher uses c's stores.
@@ -60,6 +62,37 @@ func TestEmptyMatchersDoNotRestartAnArchivedNetwork(t *testing.T) {
 	requireRefusal("the archive has the certified batch 40")
 }
 
+func TestProbeFindsBatchesAfterAGap(t *testing.T) {
+	source := startCluster(t)
+	source.runUntilBatch(75)
+	for name, test := range map[string]struct {
+		closedBatch, expected uint64
+		replacedKeyCount      int
+		isRemoved             func(name string) bool
+	}{
+		"archive switched on later": {5, 70, 0, func(name string) bool { return strings.HasPrefix(name, "inputs/") && name < "inputs/000000000041" }},
+		"inputs of release 0.4.0": {5, 70, 0, func(name string) bool {
+			return strings.HasPrefix(name, "snapshots/") || strings.HasSuffix(name, ".certificate") && name < "inputs/000000000051"
+		}},
+		"two unknown keys":        {0, 70, 2, func(name string) bool { return strings.HasPrefix(name, "inputs/") && name < "inputs/000000000041" }},
+		"too few verifiable keys": {0, 0, 5, func(string) bool { return false }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &testCluster{Cluster: source.Cluster, t: t, stores: []*memorystore.Store{{}, {}}}
+			c.copyObjects(source, func(name string) bool { return !test.isRemoved(name) })
+			network := protocoltest.NewNetwork(c.Genesis)
+			network.Matchers = slices.Clone(network.Matchers)
+			for index := range test.replacedKeyCount {
+				network.Matchers[index].Key = protocoltest.DeriveKey("replacement", index).PublicKey()
+			}
+			probe := inputarchive.NewProbe(network, c.listStores())
+			probe.Start(c.GetEnvironment(node.Gateway(0)), test.closedBatch)
+			require.True(t, c.RunUntil(time.Second, probe.IsComplete))
+			require.Equal(t, test.expected, probe.CertifiedBatch())
+		})
+	}
+}
+
 func TestSecondChainReplacesNoArchivedObject(t *testing.T) {
 	c := startCluster(t)
 	c.runUntilBatch(45)
@@ -95,4 +128,55 @@ func TestInstallRefusesAnOldPlanForALostLedger(t *testing.T) {
 	require.NoError(t, c.installPlan(plan, id, memoryfs.New().Root()))
 	c.runUntilBatch(65)
 	c.requireRefusal(plan, id, memoryfs.New().Root(), "the archive shows that the network has reached batch")
+}
+
+// copyObjects writes the selected objects of source's first store to each of c's stores.
+func (c *testCluster) copyObjects(source *testCluster, isSelected func(name string) bool) {
+	for _, name := range slices.DeleteFunc(source.stores[0].ListAll(), func(name string) bool { return !isSelected(name) }) {
+		content, err := source.stores[0].Get(name)
+		require.NoError(c.t, err)
+		for _, store := range c.stores {
+			require.NoError(c.t, store.Put(name, content))
+		}
+	}
+}
+
+func TestRecoveryRefusesAnArchiveOfTwoChains(t *testing.T) {
+	c, second := startCluster(t), startCluster(t)
+	second.StopNode(node.Gateway(1))
+	c.runUntilBatch(70)
+	second.runUntilBatch(110)
+	plan := buildSignedPlan(t, second.newRequest(LostEverything))
+	requirePlanRefusal := func(expected string) {
+		_, err := BuildPlan(t.Context(), c.newRequest(LostEverything), memoryfs.New().Root())
+		require.ErrorContains(t, err, expected)
+		require.ErrorContains(t, err, secondChainAdvice)
+	}
+	c.copyObjects(second, func(name string) bool { return name == "snapshots/000000000040" })
+	requirePlanRefusal("the snapshot of batch 40 has result")
+	c.copyObjects(second, func(name string) bool { return !strings.HasSuffix(name, "000000000001.segment") })
+	requirePlanRefusal("gives batch 40 the result")
+	c.requireRefusal(plan, node.Ledger(0), memoryfs.New().Root(), "gives batch 40 the result")
+}
+
+func TestSecondChainExtendsNoArchivedResults(t *testing.T) {
+	c := startCluster(t)
+	c.runUntilBatch(70)
+	second := matchertest.NewCluster(t, func(environment *nodetest.Environment, config matcher.Config) node.Core {
+		return matcher.New(config, environment)
+	}, c.listStores()...)
+	second.StopNode(node.Gateway(1))
+	require.True(t, second.RunUntil(time.Minute, func() bool { return second.Gateways[0].Status().Batch >= 110 }))
+	_, archivedBatch, err := openResultArchive(c.Network, c.listStores())
+	require.NoError(t, err)
+	require.EqualValues(t, 40, archivedBatch)
+}
+
+func TestInstallRefusesAnOldPlanOnAnOldLog(t *testing.T) {
+	c, id, backup := startCluster(t), node.Ledger(0), memoryfs.New().Root()
+	c.runUntilBatch(45)
+	plan := buildSignedPlan(t, c.newRequest(LostLedger, listMatchers(0, 7)...))
+	require.NoError(t, c.installPlan(plan, id, backup))
+	c.runUntilBatch(65)
+	c.requireRefusal(plan, id, backup, "the archive shows that the network has reached batch")
 }

@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Nodes that all start from empty or old disks, while no store answers, settle a second hash chain with the same batch numbers.
+// Each segment is one node's log, so two chains can meet only where segments do.
+
+// checkPredecessor returns an error if store has a segment before id whose last result does not precede this node's first of id.
+func (c *Config) checkPredecessor(store objectstore.Store, id segmentID) error {
+	if id.firstBatch == 1 {
+		return nil
+	}
+	own, err := c.History.Read(id.firstBatch)
+	if err != nil {
+		return nil //nolint:nilerr // The upload copies a segment that the history lacks from another store, or reports this error.
+	}
+	stored, err := newStoreReader(c.Network, store).readSlice(id.firstBatch-1, id.shard, selectNone)
+	if storage.IsUnavailable(err) {
+		return err
+	} else if err == nil && stored.Certificate.Header.Digest(c.Network) != own.Certificate.Header.Previous {
+		return fmt.Errorf("%w: the store has result %s for batch %d, and this node has %s; "+
+			"if the nodes were started with empty or old disks, stop them and use 'kiwara recover'",
+			objectstore.ErrConflict, stored.Certificate.Header.Digest(c.Network), id.firstBatch-1, own.Certificate.Header.Previous)
+	}
+	return nil
+}
+
+func newStoreReader(network *protocol.Network, store objectstore.Store) *Reader {
+	return NewReader(network, &objectstore.Group{Stores: []objectstore.Store{store}, RequiresEveryStore: true, IsSequential: true})
+}
+
+// CheckChain returns an error, which names the first such batch, if the results up to lastBatch belong to
+// two hash chains. It reads the ends of one shard's segments in each store, and accepts missing and damaged ones.
+func CheckChain(network *protocol.Network, stores *objectstore.Group, lastBatch uint64) error {
+	segmentBatches := CountSegmentBatches(network)
+	failures := make([]error, lastBatch/segmentBatches)
+	var readers []*Reader
+	for _, store := range stores.Stores {
+		readers = append(readers, newStoreReader(network, store))
+	}
+	stores.RunRequests(len(failures), func(index int) {
+		failures[index] = checkBoundary(readers, uint64(index+1)*segmentBatches, lastBatch)
+	})
+	return cmp.Or(failures...)
+}
+
+// checkBoundary returns an error unless the headers of batch in readers, and those of its successor up to lastBatch, give it one digest.
+func checkBoundary(readers []*Reader, batch, lastBatch uint64) error {
+	var expected protocol.Hash
+	for readBatch := batch; readBatch <= min(batch+1, lastBatch); readBatch++ {
+		for _, reader := range readers {
+			header, err := reader.ReadHeader(readBatch)
+			if storage.IsUnavailable(err) {
+				return err
+			} else if err != nil {
+				continue
+			}
+			digest := header.Previous
+			if readBatch == batch {
+				digest = header.Digest(reader.network)
+			}
+			if expected = cmp.Or(expected, digest); digest != expected {
+				return fmt.Errorf("batch %d in %s gives batch %d the result %s, but the archive also has %s",
+					readBatch, reader.stores.Stores[0], batch, digest, expected)
+			}
+		}
+	}
+	return nil
+}
