@@ -30,7 +30,11 @@ func (n *Node) loadWitnessState() error {
 	case n.replicas.announcedBatch > 0 || hasHandedOver || n.config.Key != nil && witnessfile.HasUnusedKey(root, n.config.Key.PublicKey()):
 		n.isWitness = true
 	case !n.logEnd.isEndUnknown: // The log itself records read errors.
-		return witnessfile.RecordUnconfirmed(root)
+		if err := witnessfile.RecordUnconfirmed(root); err != nil || n.config.Key == nil {
+			return err
+		}
+		// This record counts only if the operator deletes the first, which the next start would otherwise write again.
+		return witnessfile.RecordUnusedKey(root, n.config.Key.PublicKey())
 	}
 	return nil
 }

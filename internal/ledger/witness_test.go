@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -263,6 +264,27 @@ func TestUnusedSuccessorLetsThePreviousProcessEndTheSurvey(t *testing.T) {
 	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return len(survey.ListAwaitedKeyBatches()) == 0 }))
 	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))
 	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+}
+
+func TestDeletingTheUnconfirmedFileLetsAnEmptySuccessorAnswer(t *testing.T) {
+	h, key := startKeyReplacement(t)
+	h.stopMatchers()
+	h.stopLedgers(2)
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	disk, hasAnswered := memoryfs.New(), func() bool { return len(survey.ListAwaitedKeyBatches()) == 0 }
+	for range 2 {
+		h.startLedgerWithKey(0, disk, key)
+		require.False(t, h.RunUntil(recoveryTimeout, hasAnswered), "an empty disk may have been lost")
+	}
+	// The halt lasts until the manual step, because nothing distinguishes this disk from a lost one.
+	knownissue.ExpectFailure(t, 980, func(t testing.TB) { require.True(t, hasAnswered()) })
+	h.stopLedgers(0)
+	directory, err := disk.Root().OpenSub(witnessfile.DirectoryName)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(directory.Remove(witnessfile.UnconfirmedName), directory.Sync()))
+	h.startLedgerWithKey(0, disk, key)
+	require.True(t, h.RunUntil(recoveryTimeout, hasAnswered))
 }
 
 // The previous process and a lagging replica confirm a node that has settled later batches with the successor, and lost its disk.

@@ -15,13 +15,14 @@ import (
 const (
 	// DirectoryName is the subdirectory of a node's root that holds the files.
 	DirectoryName = "witness"
-	// UnusedKeyName holds a public key that has announced no batch beyond the logs. It is removed once they have one.
+	// UnusedKeyName holds a public key that has announced no batch beyond the logs, unless UnconfirmedName exists. It is removed once they have one.
 	UnusedKeyName = "unused-key"
 	// UnconfirmedName is an empty file. It exists from any other start with empty logs until they hold a confirmed batch.
 	UnconfirmedName = "unconfirmed"
 )
 
 // RecordUnusedKey records that key has never announced a batch. Only the creation of key can establish that.
+// Any other call must follow a successful RecordUnconfirmed.
 func RecordUnusedKey(root storage.FS, key protocol.PublicKey) error {
 	return writeFile(root, UnusedKeyName, key[:])
 }
