@@ -44,6 +44,9 @@ type membership struct {
 	overtakenBatches map[node.ID]uint64
 	// awaitedKeyBatches is the last matcher.Details.AwaitedLedgerKeys.
 	awaitedKeyBatches map[int]uint64
+	// probedBatch is a stalled ledger node's CertifiedBatch during the one status interval that starts at probedAt, and otherwise 0.
+	probedBatch uint64
+	probedAt    time.Duration
 	// lastBatch is that of the last status, which first had it at lastBatchAt.
 	lastBatch   uint64
 	lastBatchAt time.Duration
@@ -137,6 +140,7 @@ func (m *membership) observeStatus(status node.Status) error {
 	}
 	details, isLedger := status.Details.(ledger.Details)
 	m.network.SetReachedBatch(max(m.highestBatch, details.CertifiedBatch))
+	m.updateProbedBatch(status.Batch, details.CertifiedBatch)
 	switch {
 	case !isLedger:
 		m.retireSettledRevocations()
@@ -148,6 +152,15 @@ func (m *membership) observeStatus(status node.Status) error {
 		m.heldBatch, m.heldAt = status.Batch, m.getTime()
 	}
 	return m.checkOwnKey(status)
+}
+
+// updateProbedBatch lets a stalled ledger node fetch from the successor of a sibling whose stuck previous process has the link.
+// The probe is shorter than siblingTimeout, so a previous process keeps running. A node without a batch awaits the previous processes' state.
+func (m *membership) updateProbedBatch(batch, certifiedBatch uint64) {
+	m.probedBatch = 0
+	if batch > 0 && certifiedBatch > batch && !m.isAdvancing() && m.getTime()-m.probedAt >= minStallDuration {
+		m.probedBatch, m.probedAt = certifiedBatch, m.getTime()
+	}
 }
 
 // hasHistory reports whether a ledger node has nothing left to fetch. It allows the one missing batch that stands
@@ -177,16 +190,27 @@ func (m *membership) retireSettledRevocations() {
 // It ignores a process without a batch, which may be that replacement while the previous one is cut off.
 func (m *membership) recordOvertakenLedgers() {
 	highestBatch := uint64(0)
-	for _, progress := range m.connectedPeers {
-		if progress != nil {
-			highestBatch = max(highestBatch, progress.DurableBatch)
-		}
+	for peer := range m.connectedPeers {
+		highestBatch = max(highestBatch, m.estimateStoredBatch(peer))
 	}
 	for peer, progress := range m.connectedPeers {
 		if progress != nil && progress.DurableBatch > 0 && progress.DurableBatch <= m.network.ComputeProvenSettledBatch(highestBatch) {
 			m.overtakenBatches[peer] = max(m.overtakenBatches[peer], highestBatch)
 		}
 	}
+}
+
+// estimateStoredBatch returns the last batch that peer has announced, or 0. A process announces none after the effective
+// batch of its key's replacement, but keeps storing them, so its CertifiedBatch counts once it is there.
+func (m *membership) estimateStoredBatch(peer node.ID) uint64 {
+	progress := m.connectedPeers[peer]
+	if progress == nil || progress.DurableBatch == 0 {
+		return 0
+	}
+	if batch := progress.DurableBatch; m.network.MemberAt(peer, batch).Key != m.network.MemberAt(peer, batch-1).Key {
+		return max(batch, progress.CertifiedBatch)
+	}
+	return progress.DurableBatch
 }
 
 // computeWatermark uses the announcements of the connected ledger nodes that placement does not revoke.
@@ -247,6 +271,9 @@ func (m *membership) listIdentities(peer node.ID) []protocol.Member {
 		batch = m.network.GetVoterBatch(peer.Index, batch, protocol.KeyRetirementBatches)
 	case peer.Role == node.RoleLedger && m.id.Role == node.RoleLedger:
 		batch = m.retirementBatch
+		if m.probedBatch > 0 && m.network.MemberAt(peer, m.probedBatch).Key != m.network.MemberAt(peer, m.lastBatch).Key {
+			batch = max(batch, m.probedBatch)
+		}
 	case peer.Role == node.RoleLedger && m.id.Role == node.RoleMatcher:
 		// The previous processes may be the only ones with the history, and hand it over once they have the effective batch.
 		batch = max(min(batch, max(m.settledBatch, m.network.ComputeProvenSettledBatch(batch))), m.awaitedKeyBatches[peer.Index])
@@ -268,7 +295,7 @@ func (m *membership) findAvailableBatch(ledger int) uint64 {
 		shardBatch := uint64(0)
 		for _, host := range watermark.Hosts(shard) {
 			if watermark.HasAnnouncedShard(host, shard) {
-				shardBatch = max(shardBatch, m.connectedPeers[node.Ledger(host)].DurableBatch)
+				shardBatch = max(shardBatch, m.estimateStoredBatch(node.Ledger(host)))
 			}
 		}
 		availableBatch = min(availableBatch, shardBatch)

@@ -283,6 +283,50 @@ func TestStuckLedgerProcessKeepsItsLinkWhileNoOtherHostHasItsShard(t *testing.T)
 	require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced))
 }
 
+func TestStuckLedgerProcessGivesWayWhileItsOnlySourceHasAReplacedKey(t *testing.T) {
+	source, stuck := node.Ledger(0), node.Ledger(1)
+	network, _, _ := replaceKey(source)
+	protocoltest.Amend(network, testEffectiveBatch+1, network.ProposeMemberChange(stuck, protocoltest.NewLedgerMember(9)))
+	m := startMembership(network, node.Matcher(0), network.Matchers[0].Key)
+	const cutBatch = testEffectiveBatch + 4
+	announceBatches := func(peer node.ID, durableBatch, certifiedBatch uint64) {
+		m.HandleConnection(peer, true)
+		m.HandleMessage(peer, ledgerrpc.Progress{DurableBatch: durableBatch, CertifiedBatch: certifiedBatch}.Message())
+		require.NoError(t, m.observeBatch(cutBatch, matcher.Details{}))
+	}
+	announceBatches(stuck, cutBatch-network.Parameters.MaxUnsettledBatches, cutBatch)
+	announceBatches(source, testEffectiveBatch-1, cutBatch)
+	require.Len(t, m.listIdentities(stuck), 2, "no source has reached an effective batch")
+	announceBatches(source, testEffectiveBatch, cutBatch)
+	require.Equal(t, []protocol.Member{network.GetMember(stuck)}, m.listIdentities(stuck))
+	require.Len(t, m.listIdentities(source), 2)
+}
+
+// The successor of node 0 lacks a batch that only the successor of node 1 has, whose stuck previous process holds the link.
+func TestStalledLedgerNodeProbesItsStuckSiblingsSuccessor(t *testing.T) {
+	id, stuck := node.Ledger(0), node.Ledger(1)
+	network, _, next := replaceKey(id)
+	protocoltest.Amend(network, testEffectiveBatch+1, network.ProposeMemberChange(stuck, protocoltest.NewLedgerMember(9)))
+	for batch, expectsProbe := range map[uint64]bool{0: false, testEffectiveBatch - 5: true, testEffectiveBatch + 1: false} {
+		m := startMembership(network, id, next.Key)
+		m.HandleConnection(stuck, true)
+		m.core.status = node.Status{Batch: batch, Details: ledger.Details{CertifiedBatch: testEffectiveBatch + 10}}
+		hasProbed, acceptedAt := false, m.now
+		for m.now < time.Minute {
+			m.now += statusInterval
+			require.NoError(t, m.observeStatus(m.Status()))
+			if identities := m.listIdentities(stuck); len(identities) == 2 {
+				acceptedAt = m.now
+			} else {
+				require.Equal(t, []protocol.Member{network.GetMember(stuck)}, identities)
+				require.Less(t, m.now-acceptedAt, siblingTimeout)
+				hasProbed = true
+			}
+		}
+		require.Equal(t, expectsProbe, hasProbed, "at batch %d", batch)
+	}
+}
+
 func TestSurveyGivesTheLinkToTheKeyThatItAwaits(t *testing.T) {
 	replaced := node.Ledger(1)
 	network, previous, next := replaceKey(replaced)
