@@ -17,3 +17,6 @@ By reading, it never becomes ready if an earlier recovery has left a segment of 
 
 **Test.** `TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory`. Both reproductions wait for readiness before their restart, which now skips the fault.
 Adapted copies restart during the backfill, and follow the status. They read the transfer afterwards.
+
+**Follow-up.** A review found that the monitor of read errors took such an unready process for stalled, and would restart it during its backfill. An advancing backfill now counts as progress.
+`TestSuccessorIsNotStalledWhileItsBackfillAdvances` shows it. It was not reproduced on processes.

@@ -32,6 +32,7 @@ func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
 		require.EqualValues(t, 124, h.nodes[0].Status().Batch, h.nodes[0].Status().Reason)
 		require.Contains(t, h.nodes[0].Status().Reason, "waiting for the history")
 		require.False(t, h.nodes[0].Status().Ready)
+		require.EqualValues(t, 10, h.nodes[0].Status().Details.(Details).AwaitedHistoryBatch)
 		h.startLedgerWithKey(0, h.disks[0], key)
 	}
 	h.Intercept = nil

@@ -31,6 +31,8 @@ type Details struct {
 	// MissingCount is the number of certified batches that the node lacks, and at least 1 while that is unknown.
 	MissingCount uint64         `json:"missing_count"`
 	Phase        recovery.Phase `json:"phase,omitempty"`
+	// AwaitedHistoryBatch is the first batch that a replacement key's process lacks, if nothing else keeps it unready, and otherwise 0.
+	AwaitedHistoryBatch uint64 `json:"-"`
 	// PrunedBatch is the last batch that only the archive has.
 	PrunedBatch uint64            `json:"pruned_batch,omitempty"`
 	Archive     *archiving.Status `json:"archive,omitempty"`
@@ -44,25 +46,27 @@ func (n *Node) Status() node.Status {
 	if !n.isOpen || n.openErr != nil {
 		return node.Status{Reason: fmt.Sprintf("cannot write the log: %v", n.openErr), Details: Details{MissingCount: 1}}
 	}
-	status := node.Status{Batch: n.replicas.getProgress().DurableBatch, Details: n.collectDetails()}
+	status, details := node.Status{Batch: n.replicas.getProgress().DurableBatch}, n.collectDetails()
 	if len(n.replicas.groups) == 0 {
 		status.Batch = n.peers.CertifiedBatch()
 	}
 	for _, g := range n.replicas.groups {
 		status.Reason = cmp.Or(status.Reason, g.findUnreadyReason())
 	}
-	status.Reason = cmp.Or(n.logEnd.findUnreadyReason(), status.Reason, n.describeMissingHistory())
-	status.Ready = status.Reason == ""
+	if status.Reason = cmp.Or(n.logEnd.findUnreadyReason(), status.Reason); status.Reason == "" {
+		details.AwaitedHistoryBatch, status.Reason = n.describeMissingHistory()
+	}
+	status.Ready, status.Details = status.Reason == "", details
 	return status
 }
 
-// describeMissingHistory returns "" unless this process has replaced another, and lacks batches of which that one's data may be the only copy.
+// describeMissingHistory returns 0 and "" unless this process has replaced another, and lacks batches of which that one's data may be the only copy.
 // The operator deletes that data once this process is ready. After a later disaster recovery, archived batches are exempt,
 // because the recovery may have given up a lost segment. A recovery copies no other history to this process.
-func (n *Node) describeMissingHistory() string {
+func (n *Node) describeMissingHistory() (firstBatch uint64, reason string) {
 	keyBatch := n.findKeyStartBatch()
 	if keyBatch == 0 {
-		return ""
+		return 0, ""
 	}
 	isRecovered := slices.ContainsFunc(n.config.Network.ListRecoveries(), func(recovery protocol.Recovery) bool { return recovery.ResumeBatch >= keyBatch })
 	for _, g := range n.replicas.groups {
@@ -72,12 +76,12 @@ func (n *Node) describeMissingHistory() string {
 		}
 		for _, gap := range g.history.ListGaps() {
 			if gap.FirstBatch <= keyBatch && g.getFirstBatch() <= keyBatch && gap.FirstBatch+gap.Count-1 > exemptBatch {
-				return fmt.Sprintf("waiting for the history from batch %d, which the previous key held until batch %d: keep the previous process's data directory, "+
+				return gap.FirstBatch, fmt.Sprintf("waiting for the history from batch %d, which the previous key held until batch %d: keep the previous process's data directory, "+
 					"and start that process again if this batch does not advance", gap.FirstBatch, keyBatch)
 			}
 		}
 	}
-	return ""
+	return 0, ""
 }
 
 // collectDetails gives each batch number of the group that is furthest behind.
