@@ -22,3 +22,6 @@ Seven more runs with escrow passed, three of them alone in 46 to 48 s. So did on
 | The bridges and the TypeScript SDK under the promise check's faults | Their own tests |
 | A bound on the CPU time that a flooding matcher costs | The limiter's rates, against its own table |
 | P2 on arm64 | P2 on amd64 |
+
+**A second reader's finding.** After a recovery, the audit may lack every input after the batch that the matchers last reported as archived. Nothing bounds that range, so a run whose matchers archive no input passes this check.
+The scenarios without a recovery still require every batch.
