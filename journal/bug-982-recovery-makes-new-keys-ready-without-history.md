@@ -12,3 +12,5 @@ The new processes were ready at once, and deleting the previous ones' data lost 
 **Cost.** Such a process is unready during its backfill. By reading, one with a lost segment is also unready until it has read every store's progress.
 
 **Test.** `TestRecoveryDoesNotMakeAReplacementKeyReadyWithoutItsHistory`.
+
+[Bug 985](bug-985-archived-gap-makes-new-keys-ready.md) removed that exemption.

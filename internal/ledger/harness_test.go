@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/node"
@@ -37,6 +38,8 @@ type harness struct {
 	nodes  []*Node
 	disks  []*memoryfs.Disk
 	reader *ledgerclient.Reader
+	// archivePolicy is that of the nodes that startLedgerWithKey starts.
+	archivePolicy archive.Policy
 }
 
 type feedCore struct{ feed *feed.Feed }

@@ -7,9 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -41,8 +44,18 @@ func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
 }
 
 func TestRecoveryDoesNotMakeAReplacementKeyReadyWithoutItsHistory(t *testing.T) {
+	t.Run("without an archive", func(t *testing.T) { checkReadinessAfterRecovery(t, archive.Policy{}) })
+	t.Run("with an archive", func(t *testing.T) {
+		checkReadinessAfterRecovery(t, archive.Policy{Stores: []objectstore.Store{&memorystore.Store{}}, IsSequential: true})
+	})
+}
+
+func checkReadinessAfterRecovery(t *testing.T, policy archive.Policy) {
 	h := newHarness(t)
+	h.archivePolicy = policy
+	h.startLedgerWithKey(0, h.disks[0], protocoltest.DeriveKey("ledger", 0))
 	h.settleBatches(120, promptTimeout)
+	h.RunFor(recoveryTimeout)
 	key := h.replaceLedgerKey(0, 122)
 	h.settleBatches(4, promptTimeout)
 	h.Intercept = func(packet *nodetest.Packet) bool {

@@ -8,7 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/ledger/recovery"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 // Details is the node.Status.Details of a ledger node.
@@ -61,21 +60,15 @@ func (n *Node) Status() node.Status {
 }
 
 // describeMissingHistory returns 0 and "" unless this process has replaced another, and lacks batches of which that one's data may be the only copy.
-// The operator deletes that data once this process is ready. After a later disaster recovery, archived batches are exempt,
-// because the recovery may have given up a lost segment. A recovery copies no other history to this process.
+// The operator deletes that data once this process is ready. Archived batches count too, because a node that does not prune never reads the archive.
 func (n *Node) describeMissingHistory() (firstBatch uint64, reason string) {
 	keyBatch := n.findKeyStartBatch()
 	if keyBatch == 0 {
 		return 0, ""
 	}
-	isRecovered := slices.ContainsFunc(n.config.Network.ListRecoveries(), func(recovery protocol.Recovery) bool { return recovery.ResumeBatch >= keyBatch })
 	for _, g := range n.replicas.groups {
-		exemptBatch := uint64(0)
-		if archive := g.archiver.Status(); isRecovered && archive != nil {
-			exemptBatch = archive.ArchivedBatch
-		}
 		for _, gap := range g.history.ListGaps() {
-			if gap.FirstBatch <= keyBatch && g.getFirstBatch() <= keyBatch && gap.FirstBatch+gap.Count-1 > exemptBatch {
+			if gap.FirstBatch <= keyBatch && g.getFirstBatch() <= keyBatch {
 				return gap.FirstBatch, fmt.Sprintf("waiting for the history from batch %d, which the previous key held until batch %d: keep the previous process's data directory, "+
 					"and start that process again if this batch does not advance", gap.FirstBatch, keyBatch)
 			}

@@ -83,7 +83,7 @@ func newInitializedDisk(t *testing.T, key *signature.PrivateKey) *memoryfs.Disk 
 
 func (h *harness) startLedgerWithKey(index int, disk *memoryfs.Disk, key *signature.PrivateKey) {
 	h.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
-		h.nodes[index], h.disks[index] = New(environment, Config{Genesis: h.Genesis, Network: h.Network, Index: index, Key: key, FS: disk.Root()}), disk
+		h.nodes[index], h.disks[index] = New(environment, Config{Genesis: h.Genesis, Network: h.Network, Index: index, Key: key, FS: disk.Root(), Archive: h.archivePolicy}), disk
 		return h.nodes[index]
 	})
 }
