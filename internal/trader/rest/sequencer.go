@@ -3,6 +3,7 @@ package rest
 import (
 	"container/list"
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -17,7 +18,8 @@ import (
 //   - A request waits until the SDK has accepted every earlier one, and is not submitted again after a later one.
 //   - Cancels do not wait, so that they pass an overload, and no request waits for a keyed order's search of the history.
 //     In both cases the earlier request is refused if the later one conflicts with it.
-//   - A keyed order also waits for the replies to earlier requests that conflict with it, because its nonce precedes theirs.
+//   - A keyed order also waits for the outcomes of earlier cancels and conflicting requests, because its nonce precedes theirs.
+//     A later transfer does not refuse it: otherwise continuous transfers would refuse every attempt.
 
 var errOvertaken = &client.EnvelopeError{Status: client.StatusRefused, Cause: &client.Error{
 	Code:    kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
@@ -47,7 +49,7 @@ type sequencedRequest struct {
 	sequencer    *sequencer
 	sequence     uint64
 	isKeyedOrder bool
-	// precedingSubmission was the last one at the request's arrival.
+	// precedingSubmission was the last one at the request's arrival. It is nil once the request has finished.
 	precedingSubmission *submissionRecord
 	// operations is nil until the SDK accepts them.
 	operations []protocol.Operation
@@ -73,9 +75,25 @@ func (s *sequencer) addRequest(isKeyedOrder bool) *sequencedRequest {
 	return r
 }
 
+// finishingWriter finishes its request before it writes the body, which blocks while the client does not read.
+type finishingWriter struct {
+	http.ResponseWriter
+	request *sequencedRequest
+}
+
+func (w finishingWriter) Write(body []byte) (int, error) {
+	w.request.finishRequest()
+	return w.ResponseWriter.Write(body)
+}
+
+// finishRequest is idempotent.
 func (r *sequencedRequest) finishRequest() {
 	r.sequencer.mutex.Lock()
 	defer r.sequencer.mutex.Unlock()
+	if r.precedingSubmission == nil {
+		return
+	}
+	r.precedingSubmission = nil
 	r.leaveQueue()
 	delete(r.sequencer.unanswered, r)
 	close(r.finished)
@@ -109,7 +127,7 @@ func (r *sequencedRequest) trySubmit(operations []protocol.Operation, submit fun
 	s := r.sequencer
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if r.isOvertaken(operations) {
+	if r.precedingSubmission == nil || r.isOvertaken(operations) {
 		return nil, errOvertaken
 	}
 	if blocker := r.findBlocker(operations); blocker != nil {
@@ -144,7 +162,7 @@ func (r *sequencedRequest) findBlocker(operations []protocol.Operation) <-chan s
 	}
 	if r.isKeyedOrder {
 		for earlier := range r.sequencer.unanswered {
-			if earlier.sequence < r.sequence && hasConflict(earlier.operations, operations) {
+			if earlier.sequence < r.sequence && (slices.ContainsFunc(earlier.operations, isOrderCancel) || hasConflict(earlier.operations, operations)) {
 				return earlier.finished
 			}
 		}
@@ -155,11 +173,18 @@ func (r *sequencedRequest) findBlocker(operations []protocol.Operation) <-chan s
 func (r *sequencedRequest) isOvertaken(operations []protocol.Operation) bool {
 	isStrict := !r.isKeyedOrder && !isCancelOnly(operations)
 	for record := r.precedingSubmission.next; record != nil; record = record.next {
+		if r.isKeyedOrder && !slices.ContainsFunc(record.operations, func(operation protocol.Operation) bool { return operation.Kind != protocol.OperationTransfer }) {
+			continue
+		}
 		if record.sequence > r.sequence && (isStrict && !isCancelOnly(record.operations) || hasConflict(operations, record.operations)) {
 			return true
 		}
 	}
 	return false
+}
+
+func isOrderCancel(operation protocol.Operation) bool {
+	return operation.Kind == protocol.OperationCancelOrder || operation.Kind == protocol.OperationCancelAll
 }
 
 func isCancelOnly(operations []protocol.Operation) bool {

@@ -2,10 +2,14 @@ package rest
 
 import (
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -84,4 +88,47 @@ func TestKeyedOrderWaitsForTheReplyToAConflictingRequest(t *testing.T) {
 		earlier.finishRequest()
 		require.Equal(t, "submitted", attemptSubmission(keyed, firstOrder))
 	}
+}
+
+func TestLaterTransferDoesNotRefuseAKeyedOrder(t *testing.T) {
+	s := &sequencer{}
+	keyed := s.addRequest(true)
+	require.Equal(t, "submitted", attemptSubmission(s.addRequest(false), deposit))
+	require.Equal(t, "submitted", attemptSubmission(keyed, firstOrder))
+}
+
+func TestKeyedOrderWaitsForACancelOfAnotherOrderUntilItsReplyStarts(t *testing.T) {
+	s := &sequencer{}
+	earlier, keyed := s.addRequest(false), s.addRequest(true)
+	require.Equal(t, "submitted", attemptSubmission(earlier, firstCancel))
+	require.Equal(t, "waiting", attemptSubmission(keyed, secondOrder))
+	writeJSON(finishingWriter{httptest.NewRecorder(), earlier}, http.StatusOK, 0)
+	require.Equal(t, "submitted", attemptSubmission(keyed, secondOrder))
+	require.Nil(t, earlier.precedingSubmission)
+	earlier.finishRequest()
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+func TestRequestIsNumberedBeforeItsBodyIsRead(t *testing.T) {
+	s := &server{}
+	var requestCounts []uint64
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/orders", readerFunc(func([]byte) (int, error) {
+		requestCounts = append(requestCounts, s.sequencer.requestCount)
+		return 0, io.ErrUnexpectedEOF
+	}))
+	request.Header.Set("Content-Type", "application/json")
+	s.newRouter().ServeHTTP(httptest.NewRecorder(), request)
+	require.NotEmpty(t, requestCounts)
+	knownissue.ExpectFailure(t, 992, func(t testing.TB) { require.EqualValues(t, 1, requestCounts[0]) })
+}
+
+func TestOrderDoesNotWaitForTheReadOfAnUnrelatedReplace(t *testing.T) {
+	knownissue.ExpectFailure(t, 997, func(t testing.TB) {
+		s := &sequencer{}
+		s.addRequest(false) // A replace that is still reading its order.
+		require.Equal(t, "submitted", attemptSubmission(s.addRequest(false), secondOrder))
+	})
 }

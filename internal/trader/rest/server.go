@@ -202,6 +202,7 @@ func (r *route) serveCall(c *call) error {
 		_, isOrder := request.(*trading.PlaceRequest)
 		sequenced := c.sequencer.addRequest(isOrder && c.getIdempotentID() != nil)
 		defer sequenced.finishRequest()
+		c.response = finishingWriter{c.response, sequenced}
 		ctx = clientconn.WithSubmitGuard(ctx, sequenced.submitInOrder)
 	}
 	return r.serve(ctx, c, request)
