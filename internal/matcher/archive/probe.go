@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type Probe struct {
 	pendingCount   int
 	hasTimedOut    bool
 	certifiedBatch uint64
+	objectLocation string
 }
 
 // NewProbe returns a Probe that is incomplete until it has been started, unless stores is empty.
@@ -39,6 +41,9 @@ func (p *Probe) IsComplete() bool { return p.pendingCount == 0 || p.hasTimedOut 
 
 // CertifiedBatch returns the highest batch whose verified certificate has been found, or 0. It never decreases.
 func (p *Probe) CertifiedBatch() uint64 { return p.certifiedBatch }
+
+// DescribeObject returns the name and the store of the object that certifies CertifiedBatch.
+func (p *Probe) DescribeObject() string { return p.objectLocation }
 
 // Start searches each store for the batches after closedBatch.
 func (p *Probe) Start(environment node.Environment, closedBatch uint64) {
@@ -59,14 +64,18 @@ func (p *Probe) Start(environment node.Environment, closedBatch uint64) {
 // with an exponential search. It ends if the next segment has no certificate, and findBatchAfterGap finds nothing.
 func (p *Probe) searchStore(queue node.Queue, store objectstore.Store, lastBatch, skipCount uint64) {
 	var foundBatch uint64
+	var objectName string
 	queue.Run(func() {
 		if segment := FindSegment(p.network, lastBatch+1+skipCount*maxSegmentBatches); p.hasCertificate(store, segment) {
-			foundBatch = segment.LastBatch
+			foundBatch, objectName = segment.LastBatch, formatCertificateName(segment)
 		} else if skipCount == 0 {
-			foundBatch = p.findBatchAfterGap(store, lastBatch)
+			foundBatch, objectName = p.findBatchAfterGap(store, lastBatch)
 		}
 	}, func() {
-		switch p.certifiedBatch = max(p.certifiedBatch, foundBatch); {
+		if foundBatch > p.certifiedBatch {
+			p.certifiedBatch, p.objectLocation = foundBatch, fmt.Sprintf("%s in %s", objectName, store)
+		}
+		switch {
 		case foundBatch > 0:
 			p.searchStore(queue, store, foundBatch, 2*skipCount+1)
 		case skipCount > 0:
@@ -90,9 +99,9 @@ func isSignedByHonestMatcher(verifyErr error) bool {
 	return verifyErr == nil || errors.Is(verifyErr, protocol.ErrPartlyVerified)
 }
 
-// findBatchAfterGap returns a certified batch after lastBatch, or 0. Inputs are archived from a snapshot on,
+// findBatchAfterGap returns a certified batch after lastBatch and the name of its object, or 0. Inputs are archived from a snapshot on,
 // which may follow lastBatch, and those of release 0.4.0 have no certificates. A store that fails shows nothing.
-func (p *Probe) findBatchAfterGap(store objectstore.Store, lastBatch uint64) uint64 {
+func (p *Probe) findBatchAfterGap(store objectstore.Store, lastBatch uint64) (uint64, string) {
 	batches, _ := Reader{Network: p.network, Stores: &objectstore.Group{Stores: []objectstore.Store{store}, IsSequential: true}}.ListSnapshots()
 	batches = slices.DeleteFunc(batches, func(batch uint64) bool { return batch <= lastBatch })
 	// The newest snapshots end the search soonest, and the oldest have the fewest signatures by unknown keys.
@@ -101,15 +110,15 @@ func (p *Probe) findBatchAfterGap(store objectstore.Store, lastBatch uint64) uin
 	}
 	for _, batch := range slices.Backward(batches) {
 		if checkSnapshotCertificate(p.network, store, batch) == nil {
-			return batch
+			return batch, formatName(snapshotDirectory, batch)
 		}
 	}
 	for segment := FindSegment(p.network, lastBatch+1); ; {
 		if _, err := store.GetRange(formatName(inputDirectory, segment.FirstBatch), 0, 1); err != nil {
-			return 0
+			return 0, ""
 		}
 		if segment = FindSegment(p.network, segment.LastBatch+1); p.hasCertificate(store, segment) {
-			return segment.LastBatch
+			return segment.LastBatch, formatCertificateName(segment)
 		}
 	}
 }

@@ -33,6 +33,8 @@ type Guard struct {
 type ArchiveProbe interface {
 	IsComplete() bool
 	CertifiedBatch() uint64
+	// DescribeObject returns the name and the store of the object that certifies CertifiedBatch.
+	DescribeObject() string
 }
 
 // NewGuard returns the Guard of the matcher at index. It calls onDiverged at most once.
@@ -110,8 +112,9 @@ func (g *Guard) DescribeWait() string {
 		return fmt.Sprintf("not signing: the ledger has certified batch %d, but this matcher's log ends at batch %d; waiting for a matcher with the later batches, or for 'kiwara recover'",
 			g.survey.CertifiedBatch(), g.closedBatch)
 	case g.closedBatch < g.archive.CertifiedBatch():
-		return fmt.Sprintf("not signing: the archive has the certified batch %d, but this matcher's log ends at batch %d; waiting for a matcher with the later batches, or for 'kiwara recover'",
-			g.archive.CertifiedBatch(), g.closedBatch)
+		return fmt.Sprintf("not signing: the archive has the certified batch %d (%s), but this matcher's log ends at batch %d; waiting for a matcher with the later batches, or for 'kiwara recover'; "+
+			"if that object is the snapshot of an abandoned plan, remove it from every store and restart this matcher",
+			g.archive.CertifiedBatch(), g.archive.DescribeObject(), g.closedBatch)
 	case !g.archive.IsComplete():
 		return "not signing: searching the archive for later batches"
 	case len(g.survey.ListAwaitedKeyBatches()) > 0:

@@ -56,10 +56,10 @@ func TestEmptyMatchersDoNotRestartAnArchivedNetwork(t *testing.T) {
 			require.Contains(t, m.Status().Reason, expected)
 		}
 	}
-	requireRefusal("the archive has the certified batch 60")
+	requireRefusal("the archive has the certified batch 60 (inputs/000000000051.certificate in memory)")
 	// Release 0.4.0 archives no certificates.
 	c.removeObjects(func(name string) bool { return strings.HasSuffix(name, ".certificate") })
-	requireRefusal("the archive has the certified batch 40")
+	requireRefusal("the archive has the certified batch 40 (snapshots/000000000040")
 }
 
 func TestProbeFindsBatchesAfterAGap(t *testing.T) {
