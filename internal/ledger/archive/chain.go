@@ -21,15 +21,37 @@ func (c *Config) checkPredecessor(store objectstore.Store, id segmentID) error {
 	if err != nil {
 		return nil //nolint:nilerr // The upload copies a segment that the history lacks from another store, or reports this error.
 	}
-	stored, err := newStoreReader(c.Network, store).readSlice(id.firstBatch-1, id.shard, selectNone)
+	stored, err := newStoreReader(c.Network, store).readChainHeader(id.firstBatch-1, id.shard)
 	if storage.IsUnavailable(err) {
 		return err
-	} else if err == nil && stored.Certificate.Header.Digest(c.Network) != own.Certificate.Header.Previous {
+	} else if err == nil && stored.Digest(c.Network) != own.Certificate.Header.Previous {
 		return fmt.Errorf("%w: the store has result %s for batch %d, and this node has %s; "+
 			"if the nodes were started with empty or old disks, stop them and use 'kiwara recover'",
-			objectstore.ErrConflict, stored.Certificate.Header.Digest(c.Network), id.firstBatch-1, own.Certificate.Header.Previous)
+			objectstore.ErrConflict, stored.Digest(c.Network), id.firstBatch-1, own.Certificate.Header.Previous)
 	}
 	return nil
+}
+
+// readChainHeader returns the header of batch from shard or, if that segment is unreadable, from another shard.
+func (r *Reader) readChainHeader(batch uint64, shard int) (protocol.ResultHeader, error) {
+	entry, err := r.readSlice(batch, shard, selectNone)
+	if storage.IsUnavailable(err) {
+		return r.readSubstituteHeader(batch, err)
+	} else if err != nil {
+		return protocol.ResultHeader{}, err
+	}
+	return entry.Certificate.Header, nil
+}
+
+// readSubstituteHeader returns the header of batch from the first readable shard, or readErr if there is none.
+// Another store is no substitute, because it may hold another hash chain.
+func (r *Reader) readSubstituteHeader(batch uint64, readErr error) (protocol.ResultHeader, error) {
+	for shard := range r.shards {
+		if entry, err := r.readSlice(batch, shard, selectNone); err == nil {
+			return entry.Certificate.Header, nil
+		}
+	}
+	return protocol.ResultHeader{}, readErr
 }
 
 func newStoreReader(network *protocol.Network, store objectstore.Store) *Reader {
@@ -57,6 +79,9 @@ func checkBoundary(readers []*Reader, batch, lastBatch uint64) error {
 	for readBatch := batch; readBatch <= min(batch+1, lastBatch); readBatch++ {
 		for _, reader := range readers {
 			header, err := reader.ReadHeader(readBatch)
+			if storage.IsUnavailable(err) {
+				header, err = reader.readSubstituteHeader(readBatch, err)
+			}
 			if storage.IsUnavailable(err) {
 				return err
 			} else if err != nil {

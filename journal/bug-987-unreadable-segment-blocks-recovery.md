@@ -1,0 +1,13 @@
+# Bug 987: an unreadable segment blocked a recovery
+
+**Found by** an independent test of the recovery tools. It is a regression from the fix of bug 971.
+
+**Symptom.** `plan` and `install` failed on EIO from one old segment, although another store had an intact copy.
+
+**Cause.** `CheckChain` returned the first read error of any store.
+
+**Fix.** As for bug 986, it takes the header from another shard in the same store, so it still compares every store's chain.
+
+**Still open.** It fails if no shard in that store is readable at that batch.
+
+**Tests.** `TestChainCheckPassesAnUnreadableSegment`, `TestUnreadableSegmentHidesNoSecondChain`, and the expected failure `TestChainCheckPassesUnreadableSegmentsOfEveryShard`.
