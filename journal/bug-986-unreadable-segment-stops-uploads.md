@@ -11,3 +11,6 @@
 **Still open.** The upload waits if no shard in that store is readable at that batch. By reading, the next summary also needs the unreadable segment.
 
 **Tests.** `TestUploadPassesAnUnreadableSegment`, `TestUnreadableSegmentHidesNoSecondChain`, and the expected failure `TestUploadPassesUnreadableSegmentsOfEveryShard`.
+
+**Limits, by reading.** `uploadSummary` still needs the unreadable segment, so the shard can stop again at its next summary.
+An upload is not refused if two chains diverge inside the unreadable segment, and the other shard already holds the second chain.
