@@ -67,7 +67,11 @@ func (e orderEvent) adoptReplacement(target *order, replacement client.Order) {
 func (t *translator) findNamedChain(clOrdID string) *order {
 	s, orderID := t.state, t.parseOrderID()
 	current := s.findChain(clOrdID)
-	if s.MayLackOrdersBeforeMS == 0 || orderID == 0 || current != nil && (current.isActive() || !s.isFromBeforeStart(clOrdID)) {
+	if s.MayLackOrdersBeforeMS == 0 || orderID == 0 {
+		return current
+	}
+	// A refused replace gives clOrdID a receipt from after the start, so that of the chain's own ClOrdID counts too.
+	if current != nil && (current.isActive() || !s.isFromBeforeStart(clOrdID) && !s.isFromBeforeStart(current.ClOrdID)) {
 		return current
 	}
 	switch named := s.getChain(orderID); {

@@ -170,3 +170,33 @@ func TestClaimedOrderIsAbandonedAfterItsCancelFails(t *testing.T) {
 	h.settleRecords(newClosure(900, protocol.CloseCancelled))
 	require.Empty(t, abandoned.listOrders(h.journal.state))
 }
+
+// newRestoredHarnessWithReusedClOrdID has the filled order A from before a sequence reset, and lacks the open order 900.
+func newRestoredHarnessWithReusedClOrdID(t *testing.T) *harness {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(newOrderA)
+	h.settleRecords(newOpening(1), newFill(1, 10, 0))
+	h.takeReports()
+	h.resetSessionAt(testTime)
+	h.settleAfterStart(newBidOpening(900, 100, 7))
+	h.timeMS = testTime.UnixMilli() + 5000
+	return h
+}
+
+func TestResentOrderThatTheDirectoryMayLackIsNotRejectedFromAnOldReceipt(t *testing.T) {
+	for _, flags := range []string{"43=Y 122=20300102-12:00:00", "97=Y 60=20300102-12:00:04"} {
+		h := newRestoredHarnessWithReusedClOrdID(t)
+		require.Empty(t, h.receiveMessage(newOrderA+"38=7 "+flags))
+		require.NotNil(t, h.rejection, flags)
+		require.True(t, h.rejection.IsBusinessReject())
+		require.Empty(t, h.journal.state.Outbox)
+	}
+}
+
+func TestRefusedReplaceDoesNotBlockACancelByOrderID(t *testing.T) {
+	h := newRestoredHarnessWithReusedClOrdID(t)
+	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=A2 41=A 43=Y 122=20300102-12:00:00"))
+	h.takeReports()
+	require.Equal(t, []string{"cancel 900"}, summarizeOperations(h.receiveMessage("35=F 11=C 41=A2 37=900")))
+}

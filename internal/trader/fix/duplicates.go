@@ -342,8 +342,16 @@ func (t *translator) describeDuplicate(earlier receipt) error {
 		return t.rejectPossibleDuplicate(fmt.Sprintf("a request for OrderID %d used its ClOrdID (11) at %s", earlier.OrderID, formatTime(earlier.TimeMS)))
 	case terms == termsEqual:
 		return errDuplicateClOrdID
+	case t.mayLackRequestAfter(earlier):
+		return t.rejectPossibleDuplicate(t.state.describeMissingOrders())
 	}
 	return errReusedClOrdID
+}
+
+// mayLackRequestAfter reports whether the resend may repeat a request that replaced the receipt earlier after the directory was copied.
+func (t *translator) mayLackRequestAfter(earlier receipt) bool {
+	startMS := t.state.MayLackOrdersBeforeMS
+	return startMS != 0 && earlier.TimeMS <= startMS && (t.message.HasFlag(tag.PossResend) || t.getOriginalTimeMS() <= startMS)
 }
 
 func (t *translator) rejectPossibleDuplicate(cause string) error {
