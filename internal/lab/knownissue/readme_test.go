@@ -15,7 +15,7 @@ func TestReadmeListsEveryExpectedFailure(t *testing.T) {
 	readme, err := fs.ReadFile(repository, "README.md")
 	require.NoError(t, err)
 	var listedBugs []string
-	for _, row := range regexp.MustCompile(`(?m)^\| (\d{3}(?:, \d{3})*) \|`).FindAllSubmatch(readme, -1) {
+	for _, row := range regexp.MustCompile(`(?m)^\| (\d{3,4}(?:, \d{3,4})*) \|`).FindAllSubmatch(readme, -1) {
 		listedBugs = append(listedBugs, strings.Split(string(row[1]), ", ")...)
 	}
 
