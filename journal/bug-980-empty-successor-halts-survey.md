@@ -9,9 +9,9 @@ Nothing settled until the dead replica returned, also after the deletion of `wit
 
 **Fix.** After writing `unconfirmed`, a node also writes `unused-key`, which counts only without the first. Deleting `unconfirmed` thus leaves what `kiwara init` creates. It costs one more small file at such a start.
 
-**Test.** `TestDeletingTheUnconfirmedFileLetsAnEmptySuccessorAnswer`. In the reproduction, the manual step now ends the halt.
+**Test.** `TestDeletingTheUnconfirmedFileLetsASuccessorWithoutABatchAnswer`. The first test, `TestDeletingTheUnconfirmedFileLetsAnEmptySuccessorAnswer`, also passes without the fix, because its successor copies batches from a sibling. In the reproduction, the manual step now ends the halt.
 
 ## Why no fix is possible
 
-The wait before the manual step remains, as an expected failure in that test. The matchers get the same answers if the successor has settled batches with the dead replica and then lost its disk.
+The wait before the manual step remains, as an expected failure in the first test. The matchers get the same answers if the successor has settled batches with the dead replica and then lost its disk.
 Ending the survey there is the fork of bug 850, and only the operator knows which case it is.

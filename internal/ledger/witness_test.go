@@ -287,6 +287,28 @@ func TestDeletingTheUnconfirmedFileLetsAnEmptySuccessorAnswer(t *testing.T) {
 	require.True(t, h.RunUntil(recoveryTimeout, hasAnswered))
 }
 
+// The successor copies no batch while the previous process has the siblings' links, so only its files can make it a witness.
+func TestDeletingTheUnconfirmedFileLetsASuccessorWithoutABatchAnswer(t *testing.T) {
+	h, key := startKeyReplacement(t)
+	h.stopMatchers()
+	h.stopLedgers(2)
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	disk, hasAnswered := memoryfs.New(), func() bool { return len(survey.ListAwaitedKeyBatches()) == 0 }
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.To != node.Ledger(0) || packet.Kind != ledgerrpc.KindEntry
+	}
+	h.startLedgerWithKey(0, disk, key)
+	require.False(t, h.RunUntil(recoveryTimeout, hasAnswered))
+	h.stopLedgers(0)
+	directory, err := disk.Root().OpenSub(witnessfile.DirectoryName)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(directory.Remove(witnessfile.UnconfirmedName), directory.Sync()))
+	h.startLedgerWithKey(0, disk, key)
+	require.True(t, h.RunUntil(recoveryTimeout, hasAnswered))
+	require.Zero(t, h.nodes[0].replicas.announcedBatch)
+}
+
 // The previous process and a lagging replica confirm a node that has settled later batches with the successor, and lost its disk.
 func TestPreviousProcessDoesNotConfirmARebuiltNode(t *testing.T) {
 	h, key := startKeyReplacement(t)
