@@ -45,5 +45,25 @@ between its arrival and the matchers' replies. That wait is a round trip, plus t
 
 **Cost.** Evictions can be twice as frequent. **Test:** `TestEarlierOpeningsCannotEvictALargeHeldOpening`. It was not run on real processes.
 
-**Left.** A flood within that wait, which `TestManyTradersCannotEvictALargeHeldOpening` shows as an expected failure. No order of eviction removes it: until the replies, the gateway cannot tell the reveals apart, and its memory is bounded.
-Asking the matchers before the cut would shorten the wait. Pausing all reads while the pool is full would avoid the eviction, but would let the colluders delay every other reveal. Neither was built.
+## A flood during the wait for the matchers
+
+**Cause.** Until the replies, the gateway cannot tell the reveals apart, and its memory is bounded. So no order of eviction saves a large reveal, and an eviction was silent and final.
+
+**Fix.** The client still has the reveal. The gateway remembers the connections that lost one, and sends each a `RevealRetry` once the matchers have replied. Both SDKs then send that batch's reveals again.
+Those are decided at once, against the trader's own admitted bytes, so no flood can evict them. A copy of a reveal that has used those bytes is dropped without using more.
+
+Excusing the miss was rejected, because the order would still be lost. Pausing all reads while the pool is full would let the colluders delay every other reveal.
+
+**Cost.** One new message, which clients of 0.4.0 ignore, and which is sent only after an eviction. An evicted reveal needs one more round trip to its client within the window.
+An SDK repeats a reveal once per gateway or connection, so a faulty gateway cannot multiply its output.
+
+**Tests.** `TestEvictedRevealsAreRequestedAgain`, `TestRevealRetryRepeatsOnlyTheAcknowledgedRevealsOfItsBatchOnce` and "a RevealRetry repeats the reveals of its batch once".
+On real processes, 300 traders flooded a pool of 1 MiB while the matchers were paused for 0.2 s, and a scripted client revealed 1,024 orders through that gateway.
+In one run each, the envelope ended `unrevealed` before the fix, `applied` with it, and `unrevealed` if the client ignored the message.
+
+**Left,** with an expected failure each:
+
+- A client that ignores the message is as exposed as before (`TestFloodEvictsNoRevealOfAClientThatDoesNotRetry`). It sends a reveal once per connection and without a proof, so the cause above applies to it.
+  Closing its connection would make it resend, but at another gateway, which the same traders can flood.
+- The other gateways can admit more than one gateway may forward, since `gateway_reveal_bytes` bounds each gateway's chunks. About 500,000 admitted slots in one batch use up the default, and the largest traders are then limited
+  (`TestAdmissionsOfManyTradersLeaveRoomForALargeReveal`). Any of them may be failing over. Reserving for all of them would divide every gateway's capacity by the number of gateways, and was not built.

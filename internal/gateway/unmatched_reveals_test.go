@@ -10,6 +10,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
 	"kiwara.example/kiwara/internal/lab/fixture"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -83,6 +84,63 @@ func TestOtherTradersCannotDisplaceALargeReveal(t *testing.T) {
 	require.LessOrEqual(t, batch, cutBatch+3)
 	standby.revealEnvelope(sealed, batch)
 	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_APPLIED, carrier.waitForOutcome(sealed).Status)
+}
+
+// revealDuringFlood commits large envelopes through gateway 0, and reveals them through gateway 1 just before other traders overflow
+// its pool of held reveals. It passes each RevealRetry to handleRetry, and returns the number of envelopes that end unrevealed.
+func revealDuringFlood(t *testing.T, handleRetry func(standby *testClient, envelopes []*sealedEnvelope, batch uint64)) (lostCount int) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.GatewayRevealBytes = protocol.MaxChunkBytes })
+	floodTraders := []uint32{0, 2, 3, 4, 5, 6, 7}
+	carrier, standby, flooder := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1, 1), connectClient(t, cluster, 1, floodTraders...)
+	var envelopes []*sealedEnvelope
+	var encoded []byte
+	for range 3 {
+		// Only a malformed body has the largest size.
+		sealed := carrier.sealBuy(1)
+		sealed.reveal.Body = make([]byte, 1024*protocol.MaxBodyBytesPerSlot)
+		sealed.SizeClass, sealed.Commitment = protocol.SizeClassFor(1024), sealed.reveal.Commitment(cluster.Network)
+		sealed.id = sealed.Sign(cluster.Network, gatewaytest.DeriveTraderKey(1))
+		envelopes, encoded = append(envelopes, sealed), sealed.Append(encoded)
+	}
+	carrier.sendRequest(&kiwarav1.Submit{Envelopes: encoded})
+	batch := carrier.waitForVerdict(envelopes[0]).Batch
+	for _, sealed := range envelopes {
+		require.Equal(t, protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: batch}, carrier.waitForVerdict(sealed))
+		standby.revealEnvelope(sealed, batch)
+	}
+	for _, trader := range floodTraders {
+		flooder.sendRequest(&kiwarav1.Reveal{Batch: batch, Reveals: newFloodReveals(protocol.TraderID(trader))})
+	}
+	cluster.RunFor(10 * nodetest.MessageDelay)
+	for _, message := range standby.replies[0] {
+		if retry := message.GetRevealRetry(); retry != nil {
+			handleRetry(standby, envelopes, retry.Batch)
+		}
+	}
+	for _, sealed := range envelopes {
+		if carrier.waitForOutcome(sealed).Status == kiwarav1.OutcomeStatus_OUTCOME_STATUS_UNREVEALED {
+			lostCount++
+		}
+	}
+	return lostCount
+}
+
+func TestEvictedRevealsAreRequestedAgain(t *testing.T) {
+	retryCount := 0
+	require.Zero(t, revealDuringFlood(t, func(standby *testClient, envelopes []*sealedEnvelope, batch uint64) {
+		retryCount++
+		// Copies of a forwarded reveal must leave the trader's allowance to the evicted ones.
+		for _, sealed := range slices.Concat(slices.Repeat(envelopes[:1], 2), envelopes) {
+			standby.revealEnvelope(sealed, batch)
+		}
+	}))
+	require.Equal(t, 1, retryCount)
+}
+
+// Clients of release 0.4.0 ignore a RevealRetry.
+func TestFloodEvictsNoRevealOfAClientThatDoesNotRetry(t *testing.T) {
+	lostCount := revealDuringFlood(t, func(*testClient, []*sealedEnvelope, uint64) {})
+	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.Zero(t, lostCount) })
 }
 
 func TestAdmissionsKeepTheirEncoding(t *testing.T) {

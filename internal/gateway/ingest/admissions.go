@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // heldOverheadBytes is about the memory of a heldOpening without its body.
@@ -28,6 +29,29 @@ type admissionsLookup struct {
 	replies map[int]protocol.Hash
 	// allowances is nil until f + 1 replies agree, and holds the bytes that each trader may still reveal.
 	allowances map[protocol.TraderID]int
+	// forwarded holds the commitments that allowances has paid for, so that a repeated reveal takes none of it.
+	forwarded map[protocol.Hash]bool
+	// retrySessions have had an opening evicted, and are sent a RevealRetry once allowances is set. hasRetry is its index.
+	retrySessions []*session.Session
+	hasRetry      map[*session.Session]bool
+}
+
+// tryForward charges opening to its trader's allowance. It takes at least what the smallest envelope adds, which bounds forwarded.
+func (l *admissionsLookup) tryForward(opening *Opening) bool {
+	if !l.tryTake(opening.reveal.Trader, protocol.RevealOverheadBytes+max(len(opening.reveal.Body), protocol.MaxBodyBytesPerSlot)) {
+		return false
+	}
+	l.forwarded[opening.commitment] = true
+	return true
+}
+
+func (l *admissionsLookup) addRetrySession(client *session.Session) {
+	if l.hasRetry == nil {
+		l.hasRetry = map[*session.Session]bool{}
+	}
+	if !l.hasRetry[client] {
+		l.hasRetry[client], l.retrySessions = true, append(l.retrySessions, client)
+	}
 }
 
 func (l *admissionsLookup) tryTake(trader protocol.TraderID, size int) bool {
@@ -40,7 +64,7 @@ func (l *admissionsLookup) tryTake(trader protocol.TraderID, size int) bool {
 
 // setAllowances divides spareBytes between the traders of the other gateways, and limits the largest first.
 func (l *admissionsLookup) setAllowances(entries []protocol.Admission, ownGateway int) {
-	l.allowances = make(map[protocol.TraderID]int, len(entries))
+	l.allowances, l.forwarded = make(map[protocol.TraderID]int, len(entries)), map[protocol.Hash]bool{}
 	for _, entry := range entries {
 		if int(entry.Gateway) != ownGateway {
 			l.allowances[entry.Trader] += int(entry.RevealBytes)
@@ -121,7 +145,11 @@ func (h *heldOpenings) takeOpenings(isSelected func(*heldOpening) bool) (taken [
 
 // holdOpening keeps a reveal that the unreserved bytes have refused until the matchers say whether its trader was admitted.
 func (p *revealPacker) holdOpening(reveals *batchReveals, client *session.Session, refused Opening) {
-	p.dropHeld(p.held.addOpening(heldOpening{refused, client, reveals.batch}, p.config.Network.Parameters.GatewayRevealBytes))
+	evicted := p.held.addOpening(heldOpening{refused, client, reveals.batch}, p.config.Network.Parameters.GatewayRevealBytes)
+	for index := range evicted {
+		p.getReveals(evicted[index].batch).admissions.addRetrySession(evicted[index].session)
+	}
+	p.dropHeld(evicted)
 	reveals.admissions.isNeeded = true
 	p.requestAdmissions(reveals)
 }
@@ -164,6 +192,16 @@ func (p *revealPacker) handleAdmissions(matcher int, payload []byte) {
 		}
 	}
 	p.flushReveals(reveals)
+	p.requestRetries(reveals)
+}
+
+// requestRetries asks for the evicted openings again. They are not held this time, so nothing can evict them.
+func (p *revealPacker) requestRetries(reveals *batchReveals) {
+	lookup := &reveals.admissions
+	for _, client := range lookup.retrySessions {
+		client.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_RevealRetry{RevealRetry: &kiwarav1.RevealRetry{Batch: reveals.batch}}})
+	}
+	lookup.retrySessions, lookup.hasRetry = nil, nil
 }
 
 // addReply reports whether payload is the first that quorum matchers have sent.

@@ -48,15 +48,17 @@ func TestEarlierOpeningsCannotEvictALargeHeldOpening(t *testing.T) {
 	}
 }
 
-// The capacity is a sixty-fourth of the default, so 64 traders stand for 4,096.
-func TestManyTradersCannotEvictALargeHeldOpening(t *testing.T) {
-	const capacity, bodyBytes, victim = 1 << 20, 16 << 10, protocol.TraderID(0)
-	var held heldOpenings
-	for trader := range protocol.TraderID(capacity / bodyBytes) {
-		held.addOpening(heldOpening{Opening: Opening{reveal: protocol.Reveal{Trader: trader, Body: make([]byte, bodyBytes)}}}, capacity)
+// Two other gateways have each admitted 1,600 envelopes of 256 slots, which their default reservations allow.
+func TestAdmissionsOfManyTradersLeaveRoomForALargeReveal(t *testing.T) {
+	const traderCount, revealBytes = 3200, 256 * protocol.MaxBodyBytesPerSlot
+	parameters := protocol.DefaultParameters()
+	lookup := admissionsLookup{spareBytes: getReservedRevealBytes(&parameters)}
+	var entries []protocol.Admission
+	for trader := range protocol.TraderID(traderCount) {
+		entries = append(entries, protocol.Admission{Trader: trader, Gateway: 1 + uint8(trader%2), RevealBytes: revealBytes})
 	}
-	kept := held.takeOpenings(func(held *heldOpening) bool { return held.reveal.Trader == victim })
-	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.Len(t, kept, 1) })
+	lookup.setAllowances(entries, 0)
+	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.True(t, lookup.tryTake(0, 16<<10)) })
 }
 
 func TestAllowancesLimitTheLargestTradersOfOtherGateways(t *testing.T) {

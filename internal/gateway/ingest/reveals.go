@@ -194,7 +194,9 @@ func (p *revealPacker) decideOpening(reveals *batchReveals, candidate *Opening) 
 	size := protocol.RevealOverheadBytes + bodyBytes
 	limits := unreservedLimits{getUnreservedRevealBytes(&p.config.Network.Parameters), p.config.CountTraders()}
 	switch {
-	case reveals.admissions.tryTake(trader, size):
+	case reveals.admissions.forwarded[candidate.commitment]:
+		return openingDropped
+	case reveals.admissions.tryForward(candidate):
 		return openingAccepted
 	case p.exceedsQuota(candidate.trader, reveals.batch, reveals.unreserved.countBytes(trader)+size):
 		return openingDropped

@@ -65,6 +65,8 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	case *kiwarav1.ServerMessage_Refusal:
 		c.observeCredit(source, body.Refusal.Credit)
 		return c.handleRefusal(source, body.Refusal)
+	case *kiwarav1.ServerMessage_RevealRetry:
+		c.outbox.retryReveals(source, body.RevealRetry.GetBatch())
 	case *kiwarav1.ServerMessage_SubkeyResponses:
 		return c.handleSubkeyResponses(body.SubkeyResponses)
 	case *kiwarav1.ServerMessage_LiveAmendments:

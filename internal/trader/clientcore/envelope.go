@@ -113,6 +113,8 @@ type Envelope struct {
 	sentAt time.Time
 	// retryAt is when to send another copy, and zero if none is due.
 	retryAt time.Time
+	// revealRetryGateways have had their RevealRetry answered.
+	revealRetryGateways []int
 	// proof and proofIndex are set once, by the acknowledgment.
 	proof      *verdictProof
 	proofIndex int

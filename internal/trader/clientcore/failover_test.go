@@ -313,3 +313,17 @@ func TestEnvelopeThatAwaitsItsExpiryDoesNotDelayAFailover(t *testing.T) {
 	h.runGateways(300*time.Millisecond, map[int]uint64{1: startBatch + 1})
 	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
 }
+
+func TestRevealRetryRepeatsOnlyTheAcknowledgedRevealsOfItsBatchOnce(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1})
+	requested, later, unacknowledged := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newPlaceOrder(2)), h.submitOperations(1, newPlaceOrder(3))
+	h.deliverMessages(newVerdicts(101, protocol.VerdictAdmitted, requested), newVerdicts(102, protocol.VerdictAdmitted, later))
+	for _, batch := range []uint64{0, 101, 101} {
+		h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_RevealRetry{RevealRetry: &kiwarav1.RevealRetry{Batch: batch}}})
+	}
+	reveals := collectSent(h, (*kiwarav1.ClientMessage).GetReveal)
+	require.Len(t, reveals, 3)
+	require.Equal(t, uint64(101), reveals[2].Batch)
+	require.Equal(t, reveals[0].Reveals, reveals[2].Reveals)
+	require.False(t, h.hasSentPlaintext(unacknowledged))
+}

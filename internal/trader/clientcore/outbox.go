@@ -106,6 +106,17 @@ func (o *outbox) sendReveals(target sender, envelopes []*Envelope) {
 	}
 }
 
+// retryReveals answers a RevealRetry. It sends each reveal to a gateway once, so that a faulty one cannot multiply the client's output.
+func (o *outbox) retryReveals(source *link, batch uint64) {
+	envelopes := o.selectPending(func(envelope *Envelope) bool {
+		return envelope.isAcknowledged() && envelope.Verdict.Batch == batch && !slices.Contains(envelope.revealRetryGateways, source.gateway)
+	})
+	for _, envelope := range envelopes {
+		envelope.revealRetryGateways = append(envelope.revealRetryGateways, source.gateway)
+	}
+	o.sendReveals(source, envelopes)
+}
+
 // resendEnvelopes repeats on a new primary what the previous one may have lost.
 func (o *outbox) resendEnvelopes(gateway int) {
 	previousGateway := o.gateway

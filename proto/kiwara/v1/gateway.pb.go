@@ -657,7 +657,7 @@ func (*ClientMessage_ListTraders) isClientMessage_Body() {}
 
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 for Hello, Acknowledgments and Refusal.
+	// 0 for Hello, Acknowledgments, Refusal and RevealRetry.
 	RequestId uint64 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -684,6 +684,7 @@ type ServerMessage struct {
 	//	*ServerMessage_SubkeyResponses
 	//	*ServerMessage_TraderList
 	//	*ServerMessage_LiveAmendments
+	//	*ServerMessage_RevealRetry
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -940,6 +941,15 @@ func (x *ServerMessage) GetLiveAmendments() *LiveAmendments {
 	return nil
 }
 
+func (x *ServerMessage) GetRevealRetry() *RevealRetry {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_RevealRetry); ok {
+			return x.RevealRetry
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -1036,6 +1046,10 @@ type ServerMessage_LiveAmendments struct {
 	LiveAmendments *LiveAmendments `protobuf:"bytes,30,opt,name=live_amendments,json=liveAmendments,proto3,oneof"`
 }
 
+type ServerMessage_RevealRetry struct {
+	RevealRetry *RevealRetry `protobuf:"bytes,44,opt,name=reveal_retry,json=revealRetry,proto3,oneof"`
+}
+
 func (*ServerMessage_Error) isServerMessage_Body() {}
 
 func (*ServerMessage_Hello) isServerMessage_Body() {}
@@ -1081,6 +1095,8 @@ func (*ServerMessage_SubkeyResponses) isServerMessage_Body() {}
 func (*ServerMessage_TraderList) isServerMessage_Body() {}
 
 func (*ServerMessage_LiveAmendments) isServerMessage_Body() {}
+
+func (*ServerMessage_RevealRetry) isServerMessage_Body() {}
 
 // Ends the request or stream that ServerMessage.request_id names.
 type Error struct {
@@ -1950,6 +1966,52 @@ func (x *Reveal) GetReveals() []byte {
 	return nil
 }
 
+// The gateway discarded some of this connection's reveals for a batch, and can now forward them.
+// Send that batch's reveals again at once, oldest first. A connection gets at most one per batch.
+type RevealRetry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevealRetry) Reset() {
+	*x = RevealRetry{}
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevealRetry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevealRetry) ProtoMessage() {}
+
+func (x *RevealRetry) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevealRetry.ProtoReflect.Descriptor instead.
+func (*RevealRetry) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RevealRetry) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
 // Opens the stream that request_id names, or replaces it. The reply is Subscribed,
 // followed by SettledBatch messages in strictly increasing order. Batches with
 // nothing to report are skipped, but never more than 10 in a row once the stream
@@ -1984,7 +2046,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2058,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2071,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Subscribe) GetAfterBatch() uint64 {
@@ -2093,7 +2155,7 @@ type Subscribed struct {
 
 func (x *Subscribed) Reset() {
 	*x = Subscribed{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2167,7 @@ func (x *Subscribed) String() string {
 func (*Subscribed) ProtoMessage() {}
 
 func (x *Subscribed) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2180,7 @@ func (x *Subscribed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribed.ProtoReflect.Descriptor instead.
 func (*Subscribed) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Subscribed) GetAfterBatch() uint64 {
@@ -2137,7 +2199,7 @@ type Unsubscribe struct {
 
 func (x *Unsubscribe) Reset() {
 	*x = Unsubscribe{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[20]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2211,7 @@ func (x *Unsubscribe) String() string {
 func (*Unsubscribe) ProtoMessage() {}
 
 func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[20]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2224,7 @@ func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsubscribe.ProtoReflect.Descriptor instead.
 func (*Unsubscribe) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 var File_kiwara_v1_gateway_proto protoreflect.FileDescriptor
@@ -2206,7 +2268,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x12get_network_status\x18\x10 \x01(\v2\x1b.kiwara.v1.GetNetworkStatusH\x00R\x10getNetworkStatus\x12D\n" +
 	"\x0frequest_subkeys\x18\x14 \x01(\v2\x19.kiwara.v1.RequestSubkeysH\x00R\x0erequestSubkeys\x12;\n" +
 	"\flist_traders\x18\x19 \x01(\v2\x16.kiwara.v1.ListTradersH\x00R\vlistTradersB\x06\n" +
-	"\x04body\"\xb1\n" +
+	"\x04body\"\xee\n" +
 	"\n" +
 	"\rServerMessage\x12\x1d\n" +
 	"\n" +
@@ -2239,7 +2301,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x10subkey_responses\x18\x14 \x01(\v2\x1a.kiwara.v1.SubkeyResponsesH\x00R\x0fsubkeyResponses\x128\n" +
 	"\vtrader_list\x18\x19 \x01(\v2\x15.kiwara.v1.TraderListH\x00R\n" +
 	"traderList\x12D\n" +
-	"\x0flive_amendments\x18\x1e \x01(\v2\x19.kiwara.v1.LiveAmendmentsH\x00R\x0eliveAmendmentsB\x06\n" +
+	"\x0flive_amendments\x18\x1e \x01(\v2\x19.kiwara.v1.LiveAmendmentsH\x00R\x0eliveAmendments\x12;\n" +
+	"\freveal_retry\x18, \x01(\v2\x16.kiwara.v1.RevealRetryH\x00R\vrevealRetryB\x06\n" +
 	"\x04body\"q\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.kiwara.v1.ErrorCodeR\x04code\x12\x18\n" +
@@ -2302,7 +2365,9 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x01(\fR\tresponses\"8\n" +
 	"\x06Reveal\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x18\n" +
-	"\areveals\x18\x02 \x01(\fR\areveals\"\xda\x02\n" +
+	"\areveals\x18\x02 \x01(\fR\areveals\"#\n" +
+	"\vRevealRetry\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\"\xda\x02\n" +
 	"\tSubscribe\x12$\n" +
 	"\vafter_batch\x18\x01 \x01(\x04H\x00R\n" +
 	"afterBatch\x88\x01\x01\x12\x18\n" +
@@ -2359,7 +2424,7 @@ func file_kiwara_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_kiwara_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(ErrorCode)(0),            // 0: kiwara.v1.ErrorCode
 	(Verdict)(0),              // 1: kiwara.v1.Verdict
@@ -2381,40 +2446,41 @@ var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(*RequestSubkeys)(nil),    // 17: kiwara.v1.RequestSubkeys
 	(*SubkeyResponses)(nil),   // 18: kiwara.v1.SubkeyResponses
 	(*Reveal)(nil),            // 19: kiwara.v1.Reveal
-	(*Subscribe)(nil),         // 20: kiwara.v1.Subscribe
-	(*Subscribed)(nil),        // 21: kiwara.v1.Subscribed
-	(*Unsubscribe)(nil),       // 22: kiwara.v1.Unsubscribe
-	(*GetProgress)(nil),       // 23: kiwara.v1.GetProgress
-	(*GetDepth)(nil),          // 24: kiwara.v1.GetDepth
-	(*GetTrades)(nil),         // 25: kiwara.v1.GetTrades
-	(*FindBatch)(nil),         // 26: kiwara.v1.FindBatch
-	(*GetBalanceProof)(nil),   // 27: kiwara.v1.GetBalanceProof
-	(*GetCatalog)(nil),        // 28: kiwara.v1.GetCatalog
-	(*GetMarket)(nil),         // 29: kiwara.v1.GetMarket
-	(*GetTrader)(nil),         // 30: kiwara.v1.GetTrader
-	(*GetBalances)(nil),       // 31: kiwara.v1.GetBalances
-	(*GetOpenOrders)(nil),     // 32: kiwara.v1.GetOpenOrders
-	(*GetOrderStatus)(nil),    // 33: kiwara.v1.GetOrderStatus
-	(*GetHistory)(nil),        // 34: kiwara.v1.GetHistory
-	(*GetNetworkStatus)(nil),  // 35: kiwara.v1.GetNetworkStatus
-	(*ListTraders)(nil),       // 36: kiwara.v1.ListTraders
-	(*SettledBatch)(nil),      // 37: kiwara.v1.SettledBatch
-	(*Progress)(nil),          // 38: kiwara.v1.Progress
-	(*Depth)(nil),             // 39: kiwara.v1.Depth
-	(*Trades)(nil),            // 40: kiwara.v1.Trades
-	(*FoundBatch)(nil),        // 41: kiwara.v1.FoundBatch
-	(*BalanceProof)(nil),      // 42: kiwara.v1.BalanceProof
-	(*Catalog)(nil),           // 43: kiwara.v1.Catalog
-	(*Market)(nil),            // 44: kiwara.v1.Market
-	(*Trader)(nil),            // 45: kiwara.v1.Trader
-	(*Balances)(nil),          // 46: kiwara.v1.Balances
-	(*OpenOrders)(nil),        // 47: kiwara.v1.OpenOrders
-	(*OrderStatus)(nil),       // 48: kiwara.v1.OrderStatus
-	(*History)(nil),           // 49: kiwara.v1.History
-	(*NetworkStatus)(nil),     // 50: kiwara.v1.NetworkStatus
-	(*TraderList)(nil),        // 51: kiwara.v1.TraderList
-	(*Credit)(nil),            // 52: kiwara.v1.Credit
-	(*NextCut)(nil),           // 53: kiwara.v1.NextCut
+	(*RevealRetry)(nil),       // 20: kiwara.v1.RevealRetry
+	(*Subscribe)(nil),         // 21: kiwara.v1.Subscribe
+	(*Subscribed)(nil),        // 22: kiwara.v1.Subscribed
+	(*Unsubscribe)(nil),       // 23: kiwara.v1.Unsubscribe
+	(*GetProgress)(nil),       // 24: kiwara.v1.GetProgress
+	(*GetDepth)(nil),          // 25: kiwara.v1.GetDepth
+	(*GetTrades)(nil),         // 26: kiwara.v1.GetTrades
+	(*FindBatch)(nil),         // 27: kiwara.v1.FindBatch
+	(*GetBalanceProof)(nil),   // 28: kiwara.v1.GetBalanceProof
+	(*GetCatalog)(nil),        // 29: kiwara.v1.GetCatalog
+	(*GetMarket)(nil),         // 30: kiwara.v1.GetMarket
+	(*GetTrader)(nil),         // 31: kiwara.v1.GetTrader
+	(*GetBalances)(nil),       // 32: kiwara.v1.GetBalances
+	(*GetOpenOrders)(nil),     // 33: kiwara.v1.GetOpenOrders
+	(*GetOrderStatus)(nil),    // 34: kiwara.v1.GetOrderStatus
+	(*GetHistory)(nil),        // 35: kiwara.v1.GetHistory
+	(*GetNetworkStatus)(nil),  // 36: kiwara.v1.GetNetworkStatus
+	(*ListTraders)(nil),       // 37: kiwara.v1.ListTraders
+	(*SettledBatch)(nil),      // 38: kiwara.v1.SettledBatch
+	(*Progress)(nil),          // 39: kiwara.v1.Progress
+	(*Depth)(nil),             // 40: kiwara.v1.Depth
+	(*Trades)(nil),            // 41: kiwara.v1.Trades
+	(*FoundBatch)(nil),        // 42: kiwara.v1.FoundBatch
+	(*BalanceProof)(nil),      // 43: kiwara.v1.BalanceProof
+	(*Catalog)(nil),           // 44: kiwara.v1.Catalog
+	(*Market)(nil),            // 45: kiwara.v1.Market
+	(*Trader)(nil),            // 46: kiwara.v1.Trader
+	(*Balances)(nil),          // 47: kiwara.v1.Balances
+	(*OpenOrders)(nil),        // 48: kiwara.v1.OpenOrders
+	(*OrderStatus)(nil),       // 49: kiwara.v1.OrderStatus
+	(*History)(nil),           // 50: kiwara.v1.History
+	(*NetworkStatus)(nil),     // 51: kiwara.v1.NetworkStatus
+	(*TraderList)(nil),        // 52: kiwara.v1.TraderList
+	(*Credit)(nil),            // 53: kiwara.v1.Credit
+	(*NextCut)(nil),           // 54: kiwara.v1.NextCut
 }
 var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.ClientFrame.messages:type_name -> kiwara.v1.ClientMessage
@@ -2422,62 +2488,63 @@ var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	9,  // 2: kiwara.v1.ClientMessage.authenticate:type_name -> kiwara.v1.Authenticate
 	14, // 3: kiwara.v1.ClientMessage.submit:type_name -> kiwara.v1.Submit
 	19, // 4: kiwara.v1.ClientMessage.reveal:type_name -> kiwara.v1.Reveal
-	20, // 5: kiwara.v1.ClientMessage.subscribe:type_name -> kiwara.v1.Subscribe
-	22, // 6: kiwara.v1.ClientMessage.unsubscribe:type_name -> kiwara.v1.Unsubscribe
-	23, // 7: kiwara.v1.ClientMessage.get_progress:type_name -> kiwara.v1.GetProgress
-	24, // 8: kiwara.v1.ClientMessage.get_depth:type_name -> kiwara.v1.GetDepth
-	25, // 9: kiwara.v1.ClientMessage.get_trades:type_name -> kiwara.v1.GetTrades
-	26, // 10: kiwara.v1.ClientMessage.find_batch:type_name -> kiwara.v1.FindBatch
-	27, // 11: kiwara.v1.ClientMessage.get_balance_proof:type_name -> kiwara.v1.GetBalanceProof
-	28, // 12: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
-	29, // 13: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
-	30, // 14: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
-	31, // 15: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
-	32, // 16: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
-	33, // 17: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
-	34, // 18: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
-	35, // 19: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
+	21, // 5: kiwara.v1.ClientMessage.subscribe:type_name -> kiwara.v1.Subscribe
+	23, // 6: kiwara.v1.ClientMessage.unsubscribe:type_name -> kiwara.v1.Unsubscribe
+	24, // 7: kiwara.v1.ClientMessage.get_progress:type_name -> kiwara.v1.GetProgress
+	25, // 8: kiwara.v1.ClientMessage.get_depth:type_name -> kiwara.v1.GetDepth
+	26, // 9: kiwara.v1.ClientMessage.get_trades:type_name -> kiwara.v1.GetTrades
+	27, // 10: kiwara.v1.ClientMessage.find_batch:type_name -> kiwara.v1.FindBatch
+	28, // 11: kiwara.v1.ClientMessage.get_balance_proof:type_name -> kiwara.v1.GetBalanceProof
+	29, // 12: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
+	30, // 13: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
+	31, // 14: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
+	32, // 15: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
+	33, // 16: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
+	34, // 17: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
+	35, // 18: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
+	36, // 19: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
 	17, // 20: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
-	36, // 21: kiwara.v1.ClientMessage.list_traders:type_name -> kiwara.v1.ListTraders
+	37, // 21: kiwara.v1.ClientMessage.list_traders:type_name -> kiwara.v1.ListTraders
 	6,  // 22: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
 	7,  // 23: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
 	11, // 24: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
 	16, // 25: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
 	15, // 26: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
-	21, // 27: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
-	37, // 28: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
-	38, // 29: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
-	39, // 30: kiwara.v1.ServerMessage.depth:type_name -> kiwara.v1.Depth
-	40, // 31: kiwara.v1.ServerMessage.trades:type_name -> kiwara.v1.Trades
-	41, // 32: kiwara.v1.ServerMessage.found_batch:type_name -> kiwara.v1.FoundBatch
-	42, // 33: kiwara.v1.ServerMessage.balance_proof:type_name -> kiwara.v1.BalanceProof
-	43, // 34: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
-	44, // 35: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
-	45, // 36: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
-	46, // 37: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
-	47, // 38: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
-	48, // 39: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
-	49, // 40: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
-	50, // 41: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
+	22, // 27: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
+	38, // 28: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
+	39, // 29: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
+	40, // 30: kiwara.v1.ServerMessage.depth:type_name -> kiwara.v1.Depth
+	41, // 31: kiwara.v1.ServerMessage.trades:type_name -> kiwara.v1.Trades
+	42, // 32: kiwara.v1.ServerMessage.found_batch:type_name -> kiwara.v1.FoundBatch
+	43, // 33: kiwara.v1.ServerMessage.balance_proof:type_name -> kiwara.v1.BalanceProof
+	44, // 34: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
+	45, // 35: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
+	46, // 36: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
+	47, // 37: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
+	48, // 38: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
+	49, // 39: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
+	50, // 40: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
+	51, // 41: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
 	18, // 42: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
-	51, // 43: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
+	52, // 43: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
 	8,  // 44: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
-	0,  // 45: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
-	38, // 46: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
-	10, // 47: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
-	13, // 48: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
-	12, // 49: kiwara.v1.Authenticated.quotas:type_name -> kiwara.v1.TraderQuota
-	6,  // 50: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
-	6,  // 51: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
-	52, // 52: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
-	1,  // 53: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
-	52, // 54: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
-	53, // 55: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	20, // 45: kiwara.v1.ServerMessage.reveal_retry:type_name -> kiwara.v1.RevealRetry
+	0,  // 46: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
+	39, // 47: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
+	10, // 48: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
+	13, // 49: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
+	12, // 50: kiwara.v1.Authenticated.quotas:type_name -> kiwara.v1.TraderQuota
+	6,  // 51: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
+	6,  // 52: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
+	53, // 53: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
+	1,  // 54: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
+	53, // 55: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
+	54, // 56: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_gateway_proto_init() }
@@ -2533,16 +2600,17 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ServerMessage_SubkeyResponses)(nil),
 		(*ServerMessage_TraderList)(nil),
 		(*ServerMessage_LiveAmendments)(nil),
+		(*ServerMessage_RevealRetry)(nil),
 	}
 	file_kiwara_v1_gateway_proto_msgTypes[12].OneofWrappers = []any{}
-	file_kiwara_v1_gateway_proto_msgTypes[18].OneofWrappers = []any{}
+	file_kiwara_v1_gateway_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_gateway_proto_rawDesc), len(file_kiwara_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,6 +103,8 @@ export class Outbox implements Channel {
         this.#handleVerdict(proven);
         this.#sendReveal(this.#pendingById.get(proven.proof.envelope_id), source);
       }
+    } else if (body.case === "revealRetry") {
+      this.#retryReveals(body.value.batch, source);
     } else if (body.case === "subkeyResponses") {
       await this.#subkeyFetcher.addResponses(body.value.responses);
     } else if (body.case === "authenticated" && body.value.quotas[0]) {
@@ -291,6 +293,16 @@ export class Outbox implements Channel {
     const reveals = pending?.seals[0].reveal;
     if (reveals && pending.admittedBatch !== undefined) {
       target?.sendFrame(encodeFrame({ body: { case: "reveal", value: { batch: pending.admittedBatch, reveals } } }));
+    }
+  }
+
+  /** Sends each reveal of `batch` on a link once, so that a faulty one cannot multiply the client's output. */
+  #retryReveals(batch: bigint, source: Link): void {
+    for (const envelope of this.#pending.values()) {
+      if (envelope.admittedBatch === batch && !envelope.revealRetryLinks?.includes(source)) {
+        envelope.revealRetryLinks = [...(envelope.revealRetryLinks ?? []), source];
+        this.#sendReveal(envelope, source);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ import type { Bundle } from "./bundle.js";
 import { ENVELOPE_UNITS } from "./credit.js";
 import type { SealedEnvelope } from "./envelope.js";
 import type { EnvelopeLocation } from "./handle.js";
+import type { Link } from "./link.js";
 import type { Wait } from "./overdue-monitor.js";
 
 const MAX_SEALS = 4;
@@ -29,6 +30,8 @@ export interface PendingEnvelope extends EnvelopeLocation, Wait {
   hasExpiryCheck?: boolean;
   /** The batch from which a gateway has omitted the outcome. */
   omittedBatch?: bigint;
+  /** The links whose RevealRetry has been answered. */
+  revealRetryLinks?: Link[];
 }
 
 /** Includes an envelope that a gateway has refused and forwarded nevertheless. */

@@ -13,6 +13,8 @@ import { type Network, OutdatedFileError } from "./network.js";
 import { OverdueMonitor } from "./overdue-monitor.js";
 import { readElapsedMs } from "./timers.js";
 
+const OUTBOX_MESSAGE_KINDS = ["acknowledgments", "refusal", "revealRetry", "subkeyResponses"];
+
 export interface SessionOptions {
   network: Network;
   /** Without a trader, a client reads public data only. */
@@ -173,7 +175,7 @@ export class Session implements FailoverHandler {
       await this.#handleHello(link, body.value);
     } else if (requestId >= PROBE_ID_FLAG) {
       await this.#handleProbeReply(link, requestId, body);
-    } else if (requestId !== 0n || ["acknowledgments", "refusal", "subkeyResponses"].includes(body.case ?? "")) {
+    } else if (requestId !== 0n || OUTBOX_MESSAGE_KINDS.includes(body.case ?? "")) {
       await this.channels.get(requestId)?.handleMessage(body, link);
     } else if (body.case === "liveAmendments") {
       await applyLiveAmendments(this.view, body.value.amendments, undefined, body.value.historyConfirmations);

@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { copyFile, mkdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
+import { create, fromBinary } from "@bufbuild/protobuf";
+import { ClientFrameSchema, RevealRetrySchema } from "../src/generated/kiwara/v1/gateway_pb.js";
 import {
   Client,
   type ClientOptions,
@@ -16,6 +18,7 @@ import {
   type SettledBatch,
   Side,
 } from "../src/index.js";
+import { Link } from "../src/link.js";
 import { runCommand, startDemo } from "./demo.js";
 import { type ProxyFault, startFaultyProxy } from "./proxy.js";
 
@@ -156,6 +159,25 @@ for (const fault of [
     assert.equal(failures.length, 1);
   });
 }
+
+test("a RevealRetry repeats the reveals of its batch once", async (context) => {
+  const url = await startFaultyProxy(context, demo.consoleUrl, {
+    listAddedReplies({ body }) {
+      const batches = body.case === "acknowledgments" ? body.value.verdictBatches : [];
+      return [...batches, ...batches].map((batch) => ({
+        case: "revealRetry",
+        value: create(RevealRetrySchema, { batch }),
+      }));
+    },
+  });
+  const sendFrame = context.mock.method(Link.prototype, "sendFrame");
+  const client = await connectClient(context, { gateways: [{ url, index: 0 }] });
+  await client.execute({ kind: "createAccount" });
+  const revealCalls = sendFrame.mock.calls.filter(({ arguments: [frame] }) =>
+    fromBinary(ClientFrameSchema, frame).messages.some(({ body }) => body.case === "reveal"),
+  );
+  assert.equal(revealCalls.filter((call) => call.this === revealCalls[0]?.this).length, 2);
+});
 
 test("a transfer with an ID takes effect once across clients, and is recorded", async (context) => {
   const [first, second] = [await connectClient(context), await connectClient(context)];

@@ -27,6 +27,8 @@ export interface ProxyFault {
   roundTripMs?: number;
   /** May modify each message of the gateway. */
   editReply?(message: ServerMessage): void;
+  /** Returns the messages to append to a frame of the gateway for one of its messages. */
+  listAddedReplies?(message: ServerMessage): ServerMessage["body"][];
 }
 
 /** Returns `frame` after `editMessage` has been called for each of its messages. */
@@ -75,10 +77,12 @@ export async function startFaultyProxy(context: TestContext, gatewayUrl: string,
       }
     };
     gateway.on("message", (frame: Buffer) => {
-      relayFrame(
-        editServerFrame(frame, (message) => fault.editReply?.(message)),
-        client,
-      );
+      const messages: Pick<ServerMessage, "body">[] = [];
+      const edited = editServerFrame(frame, (message) => {
+        fault.editReply?.(message);
+        messages.push(...(fault.listAddedReplies?.(message) ?? []).map((body) => ({ body })));
+      });
+      relayFrame(Buffer.concat([edited, toBinary(ServerFrameSchema, create(ServerFrameSchema, { messages }))]), client);
     });
     client.on("message", (frame: Buffer) => relayFrame(frame, gateway, fault.roundTripMs));
   });
