@@ -36,5 +36,24 @@ After an amendment to rules 4 they keep trading, but ignore later live amendment
 **Tests.** `TestEarlierCopyOfBoundEnvelopeCausesNoMissedReveal` and `TestEarlierCopyOfBoundEnvelopeOvertakesNothing` fail if the signed digest omits the gateway. `TestEnvelopeIsSignedForEachGatewayUnderOneID` covers the failover.
 On real processes, the fee case passes unchanged: 0 of 2,517 orders unrevealed. The cancel case seals its own envelopes as 0.4.0 does and still fails (4 of 680 open); a copy that binds them passes (0 of 680).
 
-**Neither design has been built,** so the rest is open, and not shown to be unfixable. The first stops the clients of 0.4.0, which rules 4 must admit.
-The second changes the signature of an envelope in a chunk, and so every program that verifies chunks or archives.
+## Why no fix is possible
+
+The claim holds under two constraints, which compatibility sets. A client of 0.4.0 is served through any gateway, also after a failover. A chunk carries each envelope with the trader's signature, and every matcher can read it before the cut.
+Each of the two sound designs drops one of them, and neither was built.
+
+Gateway 1 and matcher M belong to the faulty operator in run A. The trader has authenticated at both gateways, as the SDKs do with a standby, and signs one unbound envelope.
+
+| Run | The trader sends the envelope to | Gateway 0 | Gateway 1 |
+|---|---|---|---|
+| A | Gateway 0, and would reveal once acknowledged | Is correct. Its chunk reaches M, and its other links are slow | Gets the envelope from M, commits it, and attests a miss |
+| B | Gateway 1, after a failover, and reveals | Has crashed | Is correct |
+| C | Gateway 1, after a failover, and withholds | Has crashed | Is correct, and attests a miss |
+
+1. In A, gateway 1 has every byte that the trader gives it in B and C before the acknowledgment: the credential and the envelope. Neither says where the envelope was sent. So it can send the matchers the same messages.
+2. The correct matchers cannot wait for gateway 0, which never answers in B. They must admit the envelope in B, or a client of 0.4.0 cannot fail over. So they admit the copy in A.
+3. They must close and settle that batch without the reveal in C, or one trader stops settlement. A looks the same until then, so its envelope ends `unrevealed`, and a settled batch never changes (P5).
+4. The fee in A is that in C. Waiving it makes withholding free. A refund once gateway 0's chunk arrives does too, because a withholder can send its envelope to both gateways. Neither restores the order.
+
+Overtaking follows from steps 1 and 2, also under escrow. Let the trader in A send an earlier envelope to gateway 0 as well, which M omits. Nonces have gaps, and an envelope names no predecessor, so A still looks like B, where none exists.
+
+The argument uses nothing of the rules' version, the thresholds or the votes. It needs one slow gateway, which is no fault of the trader (P9). A heuristic could only make the copy lose more races while every link is fast.

@@ -32,5 +32,17 @@ An earlier version of this argument said that a cut needs the late report when t
 | A random choice of the reports, after they are signed | The faulty report still changes the probability, at no cost |
 | A fee for a chunk that only some list | A slow link gives the same reports, and its traders would pay for the exchange's fault (P9) |
 
-So the choice cannot be removed. A faulty leader has longer than that message delay, since it picks five reports at any time before its view ends.
-The argument does not cover that excess, and shortening it, which needs a cut without a leader's choice, was not tried. The choice reveals no other order. `TestOneLateReportCannotDecideWhetherAChunkIsIncluded` shows it for the present rule, and is expected to fail.
+### A faulty leader's window
+
+A faulty leader picks five reports at any time before its view ends. That is the same delay, measured by the protocol's own tolerance, and removing the leader does not remove it:
+
+1. Voters cannot tell a leader that waits from a correct one whose reports and proposal are slow. So whatever delay they allow a correct leader, a faulty one with fast links has for its choice.
+2. No constant can bound that allowance below the links' delay, or no proposal is accepted and settlement stops (P7). The view timeout is already `view_timeout_ms` plus three measured latencies, and a leader that uses over half of it is skipped for a while.
+   A lower `view_timeout_ms` shortens the window, and the delay that correct leaders may have, by the same amount.
+3. Two adjacent faulty leaders have one view each. A deterministic protocol without a leader also leaves one round per faulty matcher.
+   The proof that consensus needs f + 1 rounds (Aguilera and Toueg, 1999) builds a run whose outcome is still open after f - 1 rounds, with one fault unused. The last faulty matcher then decides in round f or later, up to f · d - e after the deadline.
+
+So a deterministic protocol has a window of at least two tolerated delays. The present one has two views, each of which must cover a report and a proposal.
+Another protocol might gain that constant factor, and a randomized one is only shown to keep one delay. None closes the window.
+
+The choice reveals no other order. `TestOneLateReportCannotDecideWhetherAChunkIsIncluded` shows it for the present rule, and is expected to fail.
