@@ -45,6 +45,20 @@ func (c *Client) GetOpenOrders(ctx context.Context, trader TraderID) (*kiwarav1.
 	}.ReadAll(ctx, c.connection)
 }
 
+// GetOpenOrder returns the open order of trader with clientOrderID, or no order. Unlike GetOrderStatus, it never searches the history.
+func (c *Client) GetOpenOrder(ctx context.Context, trader TraderID, clientOrderID uint64) (*kiwarav1.OpenOrders, error) {
+	body := &kiwarav1.ClientMessage_GetOpenOrders{GetOpenOrders: &kiwarav1.GetOpenOrders{Trader: uint32(trader), FirstOrderId: clientOrderID, Limit: 1}}
+	page, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetOpenOrders)
+	if err != nil {
+		return nil, err
+	}
+	page.NextOrderId = nil
+	if len(page.Orders) > 0 && page.Orders[0].GetOrder().GetClientOrderId() != clientOrderID {
+		page.Orders = nil
+	}
+	return page, nil
+}
+
 // GetOrderStatus finds the latest order of trader with clientOrderID in the whole settled history.
 func (c *Client) GetOrderStatus(ctx context.Context, trader TraderID, clientOrderID uint64) (*kiwarav1.OrderStatus, error) {
 	request := &kiwarav1.GetOrderStatus{Trader: uint32(trader), ClientOrderId: clientOrderID}

@@ -105,15 +105,17 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 		return nil, err
 	}
 	var submission *Submission
-	submit := func() (err error) {
-		submission, err = c.submitExclusive(trader, clientconn.GetExclusion(ctx), operations)
-		return err
+	submit := func() (done <-chan struct{}, err error) {
+		if submission, err = c.submitExclusive(trader, clientconn.GetExclusion(ctx), operations); err != nil {
+			return nil, err
+		}
+		return submission.signals.Done, nil
 	}
 	var err error
 	if guard := clientconn.GetSubmitGuard(ctx); guard != nil {
 		err = guard(ctx, appendConverted(nil, operations), submit)
 	} else {
-		err = submit()
+		_, err = submit()
 	}
 	if err != nil {
 		return nil, err

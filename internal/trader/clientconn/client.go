@@ -12,7 +12,6 @@ import (
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // ErrClosed is the cause of every failure after Client.Close.
@@ -25,6 +24,8 @@ var sharedProofs clientcore.ProofCache
 type Client struct {
 	callbacks  callbackQueue
 	querySlots chan struct{}
+	// lowPrioritySlots bounds the queries under WithLowPriority that hold or wait for one of querySlots.
+	lowPrioritySlots chan struct{}
 	// connected is closed when the first connection is ready.
 	connected chan struct{}
 	// lifetime is cancelled, with the cause, when the core stops.
@@ -48,9 +49,9 @@ type Client struct {
 // one is ready, a key is rejected or ctx ends. ctx does not bound the client's lifetime.
 func Dial(ctx context.Context, config clientcore.Config) (*Client, error) {
 	c := &Client{
-		querySlots: make(chan struct{}, kiwarav1.MaxConnectionQueries-clientcore.MaxInternalQueries),
-		connected:  make(chan struct{}),
-		signals:    map[*clientcore.Envelope]*Signals{},
+		querySlots: make(chan struct{}, querySlotCount), lowPrioritySlots: make(chan struct{}, lowPrioritySlotCount),
+		connected: make(chan struct{}),
+		signals:   map[*clientcore.Envelope]*Signals{},
 	}
 	c.callbacks.changed.L = &c.callbacks.mutex
 	core, err := clientcore.New(&environment{client: c, interceptor: getInterceptor(ctx)}, c.routeCallbacks(config), &sharedProofs)

@@ -7,11 +7,32 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
+const (
+	querySlotCount       = kiwarav1.MaxConnectionQueries - clientcore.MaxInternalQueries
+	lowPrioritySlotCount = querySlotCount * 3 / 4
+)
+
+type lowPriorityKey struct{}
+
+// WithLowPriority returns a context whose queries leave a part of the connection's query slots to those of other contexts.
+func WithLowPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, lowPriorityKey{}, true)
+}
+
 // RunQuery sends request and returns the part of the reply that getBody selects.
 func RunQuery[Reply any](ctx context.Context, c *Client, request *kiwarav1.ClientMessage, getBody func(*kiwarav1.ServerMessage) *Reply) (*Reply, error) {
+	if ctx.Value(lowPriorityKey{}) != nil {
+		select {
+		case c.lowPrioritySlots <- struct{}{}:
+			defer func() { <-c.lowPrioritySlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	select {
 	case c.querySlots <- struct{}{}:
 		defer func() { <-c.querySlots }()

@@ -71,7 +71,8 @@ func GetExclusion(ctx context.Context) *clientcore.Exclusion {
 }
 
 // SubmitGuard calls submit at most once and returns its error, or refuses operations without calling it.
-type SubmitGuard func(ctx context.Context, operations []protocol.Operation, submit func() error) error
+// submit returns the Signals.Done of their envelope.
+type SubmitGuard func(ctx context.Context, operations []protocol.Operation, submit func() (<-chan struct{}, error)) error
 
 type submitGuardKey struct{}
 

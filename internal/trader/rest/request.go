@@ -5,7 +5,6 @@ import (
 	"encoding"
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -40,7 +39,7 @@ type commonFields struct {
 }
 
 // readValues merges the fields of the path, the query and the JSON body.
-func (r *route) readValues(request *http.Request) (values []value, err error) {
+func (r *route) readValues(request *http.Request, body []byte) (values []value, err error) {
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return nil, err
@@ -56,7 +55,7 @@ func (r *route) readValues(request *http.Request) (values []value, err error) {
 	if request.ContentLength == 0 {
 		return values, nil
 	}
-	body, err := readBody(request.Body, r.maxBodyBytes)
+	body, err = validateBody(body, r.maxBodyBytes)
 	if err == nil {
 		values, err = appendMembers(values, body)
 	}
@@ -66,12 +65,8 @@ func (r *route) readValues(request *http.Request) (values []value, err error) {
 	return values, nil
 }
 
-// readBody returns valid JSON.
-func readBody(reader io.Reader, maxBytes int64) (json.RawMessage, error) {
-	body, err := io.ReadAll(io.LimitReader(reader, maxBytes+1))
-	if err != nil {
-		return nil, err
-	}
+// validateBody returns valid JSON.
+func validateBody(body []byte, maxBytes int64) (json.RawMessage, error) {
 	if int64(len(body)) > maxBytes {
 		return nil, fmt.Errorf("input exceeds the limit of %d bytes", maxBytes)
 	}
@@ -79,7 +74,7 @@ func readBody(reader io.Reader, maxBytes int64) (json.RawMessage, error) {
 		return body, nil
 	}
 	var decoded json.RawMessage
-	err = jsonfile.Decode(bytes.NewReader(body), maxBytes, &decoded) // It handles a byte order mark, and locates an error.
+	err := jsonfile.Decode(bytes.NewReader(body), maxBytes, &decoded) // It handles a byte order mark, and locates an error.
 	return decoded, err
 }
 

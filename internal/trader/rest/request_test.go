@@ -3,7 +3,6 @@ package rest
 import (
 	"encoding/json"
 	"reflect"
-	"strings"
 	"testing"
 	"unicode/utf8"
 
@@ -19,7 +18,7 @@ func FuzzBodyHasTheMembersOfEncodingJSON(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		body, err := readBody(strings.NewReader(text), maxBodyBytes)
+		body, err := validateBody([]byte(text), maxBodyBytes)
 		if err != nil {
 			return
 		}

@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 
 	"kiwara.example/kiwara/client"
@@ -20,6 +19,8 @@ import (
 //     In both cases the earlier request is refused if the later one conflicts with it.
 //   - A keyed order also waits for the outcomes of earlier cancels and conflicting requests, because its nonce precedes theirs.
 //     A later transfer does not refuse it: otherwise continuous transfers would refuse every attempt.
+//   - A request arrives when its body has been read, so that no other waits for an upload. It is refused if a cancel that
+//     selects one of its orders has started and arrived during the upload.
 
 var errOvertaken = &client.EnvelopeError{Status: client.StatusRefused, Cause: &client.Error{
 	Code:    kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
@@ -34,45 +35,58 @@ type sequencer struct {
 	unsent list.List
 	// unanswered holds the accepted requests that are in progress, except those that only place orders.
 	unanswered map[*sequencedRequest]bool
+	// placements has, by order ID, the accepted placements that can still take effect.
+	placements map[uint64][]placement
 	// lastSubmission ends a log that only the requests in progress reference.
 	lastSubmission *submissionRecord
 }
 
 type submissionRecord struct {
-	sequence   uint64
-	operations []protocol.Operation
-	next       *submissionRecord
+	request *sequencedRequest
+	next    *submissionRecord
 }
 
-// sequencedRequest is a request between its arrival and its reply.
+// sequencedRequest is a request between its header and its reply.
 type sequencedRequest struct {
-	sequencer    *sequencer
-	sequence     uint64
-	isKeyedOrder bool
-	// precedingSubmission was the last one at the request's arrival. It is nil once the request has finished.
+	sequencer *sequencer
+	// headerSequence numbers the start of the request, and sequence its arrival.
+	headerSequence, sequence uint64
+	isKeyedOrder             bool
+	// precedingSubmission is the last one that is known not to overtake the request. It is nil once the request has finished.
 	precedingSubmission *submissionRecord
-	// operations is nil until the SDK accepts them.
-	operations []protocol.Operation
+	// operations is nil until the first attempt to submit them. Every attempt has the same.
+	operations *operationSet
+	// envelopeDone is that of the last accepted submission, or nil.
+	envelopeDone <-chan struct{}
+	// placementsResolved is nil unless the request has entered sequencer.placements. Its removal closes the channel.
+	placementsResolved chan struct{}
 	// element is nil unless the request is in sequencer.unsent. Its removal closes dequeued.
 	element            *list.Element
 	dequeued, finished chan struct{}
 }
 
-// addRequest records an arrival. The caller must call finishRequest.
-func (s *sequencer) addRequest(isKeyedOrder bool) *sequencedRequest {
+// startRequest records a header. The caller must call enterQueue before a submission, and finishRequest in any case.
+func (s *sequencer) startRequest(isKeyedOrder bool) *sequencedRequest {
+	r := &sequencedRequest{sequencer: s, isKeyedOrder: isKeyedOrder, dequeued: make(chan struct{}), finished: make(chan struct{})}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requestCount++; s.lastSubmission == nil {
-		s.lastSubmission, s.unanswered = &submissionRecord{}, map[*sequencedRequest]bool{}
+		s.lastSubmission, s.unanswered, s.placements = &submissionRecord{}, map[*sequencedRequest]bool{}, map[uint64][]placement{}
 	}
-	r := &sequencedRequest{
-		sequencer: s, sequence: s.requestCount, isKeyedOrder: isKeyedOrder, precedingSubmission: s.lastSubmission,
-		dequeued: make(chan struct{}), finished: make(chan struct{}),
-	}
-	if !isKeyedOrder {
+	r.headerSequence, r.precedingSubmission = s.requestCount, s.lastSubmission
+	return r
+}
+
+// enterQueue records the arrival.
+func (r *sequencedRequest) enterQueue() {
+	s := r.sequencer
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requestCount++
+	r.sequence = s.requestCount
+	if !r.isKeyedOrder {
 		r.element = s.unsent.PushBack(r)
 	}
-	return r
 }
 
 // finishingWriter finishes its request before it writes the body, which blocks while the client does not read.
@@ -96,6 +110,7 @@ func (r *sequencedRequest) finishRequest() {
 	r.precedingSubmission = nil
 	r.leaveQueue()
 	delete(r.sequencer.unanswered, r)
+	r.releasePlacements()
 	close(r.finished)
 }
 
@@ -108,61 +123,68 @@ func (r *sequencedRequest) leaveQueue() {
 }
 
 // submitInOrder is a clientconn.SubmitGuard.
-func (r *sequencedRequest) submitInOrder(ctx context.Context, operations []protocol.Operation, submit func() error) error {
+func (r *sequencedRequest) submitInOrder(ctx context.Context, operations []protocol.Operation, submit func() (<-chan struct{}, error)) error {
 	for {
 		blocker, err := r.trySubmit(operations, submit)
 		if blocker == nil {
 			return err
 		}
-		select {
-		case <-blocker:
-		case <-ctx.Done():
-			return &client.EnvelopeError{Status: client.StatusRefused, Cause: ctx.Err()}
+		if err := waitForSignal(ctx, blocker); err != nil {
+			return err
 		}
 	}
 }
 
+// waitForSignal precedes a submission, so its error is a refusal.
+func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return &client.EnvelopeError{Status: client.StatusRefused, Cause: ctx.Err()}
+	}
+}
+
 // trySubmit returns a channel to wait for, or else the outcome of the submission.
-func (r *sequencedRequest) trySubmit(operations []protocol.Operation, submit func() error) (blocker <-chan struct{}, err error) {
+func (r *sequencedRequest) trySubmit(operations []protocol.Operation, submit func() (<-chan struct{}, error)) (blocker <-chan struct{}, err error) {
 	s := r.sequencer
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if r.precedingSubmission == nil || r.isOvertaken(operations) {
+	if r.operations == nil {
+		r.operations = newOperationSet(operations)
+	}
+	if r.precedingSubmission == nil || r.isOvertaken() {
 		return nil, errOvertaken
 	}
-	if blocker := r.findBlocker(operations); blocker != nil {
+	if blocker := r.findBlocker(); blocker != nil {
 		return blocker, nil
 	}
-	if err := submit(); err != nil {
+	envelopeDone, err := submit()
+	if err != nil {
 		return nil, err
 	}
-	r.operations = operations
+	r.envelopeDone = envelopeDone
 	r.leaveQueue()
-	if slices.ContainsFunc(operations, func(operation protocol.Operation) bool { return operation.Kind != protocol.OperationPlaceOrder }) {
+	r.registerPlacements()
+	if !r.operations.isPlacementOnly {
 		s.unanswered[r] = true
 	}
-	s.lastSubmission.next = &submissionRecord{sequence: r.sequence, operations: operations}
+	s.lastSubmission.next = &submissionRecord{request: r}
 	s.lastSubmission = s.lastSubmission.next
 	return nil, nil
 }
 
 // findBlocker returns nil if r need not wait.
-func (r *sequencedRequest) findBlocker(operations []protocol.Operation) <-chan struct{} {
-	if isCancelOnly(operations) {
+func (r *sequencedRequest) findBlocker() <-chan struct{} {
+	if r.operations.isCancelOnly {
 		return nil
 	}
-	element := r.element
-	if element == nil {
-		element = r.sequencer.unsent.Back()
-	}
-	for ; element != nil; element = element.Prev() {
-		if earlier := element.Value.(*sequencedRequest); earlier.sequence < r.sequence {
-			return earlier.dequeued
-		}
+	if earlier := r.findEarlierUnsent(); earlier != nil {
+		return earlier.dequeued
 	}
 	if r.isKeyedOrder {
 		for earlier := range r.sequencer.unanswered {
-			if earlier.sequence < r.sequence && (slices.ContainsFunc(earlier.operations, isOrderCancel) || hasConflict(earlier.operations, operations)) {
+			if earlier.sequence < r.sequence && (earlier.operations.hasOrderCancel || hasConflict(earlier.operations, r.operations)) {
 				return earlier.finished
 			}
 		}
@@ -170,49 +192,39 @@ func (r *sequencedRequest) findBlocker(operations []protocol.Operation) <-chan s
 	return nil
 }
 
-func (r *sequencedRequest) isOvertaken(operations []protocol.Operation) bool {
-	isStrict := !r.isKeyedOrder && !isCancelOnly(operations)
-	for record := r.precedingSubmission.next; record != nil; record = record.next {
-		if r.isKeyedOrder && !slices.ContainsFunc(record.operations, func(operation protocol.Operation) bool { return operation.Kind != protocol.OperationTransfer }) {
-			continue
+// findEarlierUnsent returns nil if sequencer.unsent has no earlier request.
+func (r *sequencedRequest) findEarlierUnsent() *sequencedRequest {
+	element := r.element
+	if element == nil {
+		element = r.sequencer.unsent.Back()
+	}
+	for ; element != nil; element = element.Prev() {
+		if earlier := element.Value.(*sequencedRequest); earlier.sequence < r.sequence {
+			return earlier
 		}
-		if record.sequence > r.sequence && (isStrict && !isCancelOnly(record.operations) || hasConflict(operations, record.operations)) {
+	}
+	return nil
+}
+
+// isOvertaken advances precedingSubmission, so that each submission is compared once.
+func (r *sequencedRequest) isOvertaken() bool {
+	for ; r.precedingSubmission.next != nil; r.precedingSubmission = r.precedingSubmission.next {
+		if r.isOvertakenBy(r.precedingSubmission.next.request) {
 			return true
 		}
 	}
 	return false
 }
 
-func isOrderCancel(operation protocol.Operation) bool {
-	return operation.Kind == protocol.OperationCancelOrder || operation.Kind == protocol.OperationCancelAll
-}
-
-func isCancelOnly(operations []protocol.Operation) bool {
-	return !slices.ContainsFunc(operations, func(operation protocol.Operation) bool { return !operation.Kind.IsCancel() })
-}
-
-// hasConflict reports whether an operation of either list changes the effect of one of the other.
-func hasConflict(first, second []protocol.Operation) bool {
-	for i := range first {
-		for j := range second {
-			if affectsOperation(&first[i], &second[j]) || affectsOperation(&second[j], &first[i]) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func affectsOperation(operation, other *protocol.Operation) bool {
-	opensOrder := other.Kind == protocol.OperationPlaceOrder || other.Kind == protocol.OperationReplaceOrder
-	switch operation.Kind {
-	case protocol.OperationCancelOrder, protocol.OperationCancelAll:
-		return opensOrder && operation.CancelsOrder(&other.Order)
-	case protocol.OperationPlaceOrder, protocol.OperationReplaceOrder:
-		return opensOrder && operation.Order.ClientOrderID == other.Order.ClientOrderID
-	case protocol.OperationTransfer:
-		return opensOrder && (operation.Account == other.Order.Account || operation.Destination == other.Order.Account)
+func (r *sequencedRequest) isOvertakenBy(other *sequencedRequest) bool {
+	switch {
+	case other.sequence <= r.sequence:
+		return other.headerSequence > r.headerSequence && other.operations.cancelsOrderOf(r.operations)
+	case r.isKeyedOrder && other.operations.isTransferOnly:
+		return false
+	case !r.isKeyedOrder && !r.operations.isCancelOnly && !other.operations.isCancelOnly:
+		return true
 	default:
-		return operation.Kind == other.Kind
+		return hasConflict(r.operations, other.operations)
 	}
 }

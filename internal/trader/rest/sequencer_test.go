@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -22,12 +21,19 @@ var (
 	deposit       = protocol.Operation{Kind: protocol.OperationTransfer, Account: 3, Destination: 2}
 )
 
+// addRequest records a request whose upload takes no time.
+func (s *sequencer) addRequest(isKeyedOrder bool) *sequencedRequest {
+	r := s.startRequest(isKeyedOrder)
+	r.enterQueue()
+	return r
+}
+
 // attemptSubmission returns "waiting", "refused" or "submitted".
 func attemptSubmission(request *sequencedRequest, operation protocol.Operation) string {
 	outcome := "refused"
-	blocker, _ := request.trySubmit([]protocol.Operation{operation}, func() error {
+	blocker, _ := request.trySubmit([]protocol.Operation{operation}, func() (<-chan struct{}, error) {
 		outcome = "submitted"
-		return nil
+		return make(chan struct{}), nil
 	})
 	if blocker != nil {
 		return "waiting"
@@ -54,7 +60,7 @@ func TestLocallyRefusedRequestKeepsItsPosition(t *testing.T) {
 	for _, operation := range []protocol.Operation{firstOrder, cancelAll, deposit} {
 		s, errOverloaded := &sequencer{}, errors.New("overloaded")
 		earlier, later, keyed := s.addRequest(false), s.addRequest(false), s.addRequest(true)
-		require.ErrorIs(t, earlier.submitInOrder(t.Context(), []protocol.Operation{operation}, func() error { return errOverloaded }), errOverloaded)
+		require.ErrorIs(t, earlier.submitInOrder(t.Context(), []protocol.Operation{operation}, func() (<-chan struct{}, error) { return nil, errOverloaded }), errOverloaded)
 		require.Equal(t, "waiting", attemptSubmission(later, secondOrder))
 		require.Equal(t, "waiting", attemptSubmission(keyed, secondOrder))
 		require.Equal(t, "submitted", attemptSubmission(earlier, operation))
@@ -122,13 +128,27 @@ func TestRequestIsNumberedBeforeItsBodyIsRead(t *testing.T) {
 	request.Header.Set("Content-Type", "application/json")
 	s.newRouter().ServeHTTP(httptest.NewRecorder(), request)
 	require.NotEmpty(t, requestCounts)
-	knownissue.ExpectFailure(t, 992, func(t testing.TB) { require.EqualValues(t, 1, requestCounts[0]) })
+	require.EqualValues(t, 1, requestCounts[0])
 }
 
-func TestOrderDoesNotWaitForTheReadOfAnUnrelatedReplace(t *testing.T) {
-	knownissue.ExpectFailure(t, 997, func(t testing.TB) {
+func TestOnlyALaterCancelRefusesAnUpload(t *testing.T) {
+	for _, test := range []struct {
+		uploaded, other protocol.Operation
+		expected        string
+	}{
+		{firstOrder, cancelAll, "refused"}, {firstOrder, firstCancel, "refused"}, {secondOrder, firstCancel, "submitted"},
+		{firstOrder, secondOrder, "submitted"}, {deposit, firstOrder, "submitted"}, {cancelAll, firstOrder, "submitted"},
+	} {
 		s := &sequencer{}
-		s.addRequest(false) // A replace that is still reading its order.
-		require.Equal(t, "submitted", attemptSubmission(s.addRequest(false), secondOrder))
-	})
+		uploading := s.startRequest(false)
+		require.Equal(t, "submitted", attemptSubmission(s.addRequest(false), test.other))
+		uploading.enterQueue()
+		require.Equal(t, test.expected, attemptSubmission(uploading, test.uploaded), "%s during %s", test.other.Kind, test.uploaded.Kind)
+	}
+	s := &sequencer{}
+	cancel, order := s.startRequest(false), s.startRequest(false)
+	cancel.enterQueue()
+	require.Equal(t, "submitted", attemptSubmission(cancel, cancelAll))
+	order.enterQueue()
+	require.Equal(t, "submitted", attemptSubmission(order, firstOrder))
 }

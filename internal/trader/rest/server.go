@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"reflect"
@@ -175,7 +176,23 @@ func (r *route) serveCall(c *call) error {
 	if c.isReadOnly && r.method != http.MethodGet {
 		return permissionDenied.withMessage("the bridge's key is read-only")
 	}
-	values, err := r.readValues(c.request)
+	var sequenced *sequencedRequest
+	if r.method == http.MethodGet {
+		// Later orders wait for the queries of a change, so those must not queue behind reads.
+		c.request = c.request.WithContext(clientconn.WithLowPriority(c.request.Context()))
+	} else {
+		sequenced = c.sequencer.startRequest(r.requestType == reflect.TypeFor[trading.PlaceRequest]() && c.getIdempotentID() != nil)
+		defer sequenced.finishRequest()
+		c.response = finishingWriter{c.response, sequenced}
+	}
+	body, err := io.ReadAll(io.LimitReader(c.request.Body, r.maxBodyBytes+1))
+	if err != nil {
+		return fmt.Errorf("request body: %w", err)
+	}
+	if sequenced != nil {
+		sequenced.enterQueue()
+	}
+	values, err := r.readValues(c.request, body)
 	if err := cmp.Or(err, r.checkIdempotencyKey(c.request)); err != nil {
 		return err
 	}
@@ -198,12 +215,8 @@ func (r *route) serveCall(c *call) error {
 			return err
 		}
 	}
-	if r.method != http.MethodGet {
-		_, isOrder := request.(*trading.PlaceRequest)
-		sequenced := c.sequencer.addRequest(isOrder && c.getIdempotentID() != nil)
-		defer sequenced.finishRequest()
-		c.response = finishingWriter{c.response, sequenced}
-		ctx = clientconn.WithSubmitGuard(ctx, sequenced.submitInOrder)
+	if sequenced != nil {
+		ctx = trading.WithTargetGuard(clientconn.WithSubmitGuard(ctx, sequenced.submitInOrder), sequenced)
 	}
 	return r.serve(ctx, c, request)
 }

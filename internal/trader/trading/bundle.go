@@ -1,20 +1,13 @@
 package trading
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
-
-// maxStatusQueries is the number of replacements in a bundle above which one read of all open orders finds their targets.
-const maxStatusQueries = 8
 
 // BundleResult is the outcome of one request of a bundle. An order that was opened also has the fields of OrderResult.
 type BundleResult struct {
@@ -36,9 +29,6 @@ func (s *Service) ExecuteBundle(ctx context.Context, requests []Request) ([]Bund
 	buildOperation, isOpened := s.newBundleBuilder(ctx, requests), make(map[uint64]bool, len(requests))
 	for i, request := range requests {
 		operation, err := buildOperation(request)
-		if closed, isClosed := errors.AsType[*ClosedOrderError](err); isClosed {
-			operation, err = newFailingReplacement(closed.ID), nil
-		}
 		if id := operation.Order.ClientOrderID; err == nil && opensOrder(operation.Kind) {
 			if isOpened[id] {
 				err = fmt.Errorf("an earlier operation also opens order %d, expected one placement or replacement per ID", id)
@@ -80,34 +70,27 @@ func opensOrder(kind client.OperationKind) bool {
 }
 
 func (s *Service) newBundleBuilder(ctx context.Context, requests []Request) func(Request) (client.Operation, error) {
-	replacementCount := 0
+	var targetIDs []uint64
 	for _, request := range requests {
-		if _, isReplacement := request.(*ReplaceRequest); isReplacement {
-			replacementCount++
+		if replacement, isReplacement := request.(*ReplaceRequest); isReplacement {
+			targetIDs = append(targetIDs, replacement.ID)
 		}
 	}
-	getOpenOrders := sync.OnceValues(func() (*kiwarav1.OpenOrders, error) {
-		if err := s.catchUp(ctx); err != nil {
-			return nil, err
-		}
-		return s.Client.GetOpenOrders(ctx, s.Trader)
-	})
+	getTargets := sync.OnceValues(func() (Targets, error) { return s.findTargets(ctx, targetIDs) })
 	return func(request Request) (client.Operation, error) {
 		replacement, isReplacement := request.(*ReplaceRequest)
-		if !isReplacement || replacementCount <= maxStatusQueries {
+		if !isReplacement {
 			return request.BuildOperation(ctx, s)
 		}
-		open, err := getOpenOrders()
+		targets, err := getTargets()
 		if err != nil {
 			return client.Operation{}, err
 		}
-		index, isOpen := slices.BinarySearchFunc(open.Orders, replacement.ID, func(order *kiwarav1.OpenOrder, id uint64) int {
-			return cmp.Compare(order.Order.GetClientOrderId(), id)
-		})
+		target, isOpen := targets.Terms[replacement.ID]
 		if !isOpen {
-			return client.Operation{}, &ClosedOrderError{replacement.ID, open.Batch, "not open"}
+			return newFailingReplacement(replacement.ID), nil
 		}
-		return replacement.buildReplacement(ctx, s, open.Orders[index].Order)
+		return replacement.buildReplacement(ctx, s, target)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // Request describes one operation.
@@ -92,26 +91,32 @@ func (e *ClosedOrderError) Error() string {
 
 // BuildOperation implements Request. Its error may be a *ClosedOrderError.
 func (r *ReplaceRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
-	if err := s.catchUp(ctx); err != nil {
+	targets, err := s.findTargets(ctx, []uint64{r.ID})
+	if err != nil {
 		return client.Operation{}, err
+	}
+	if target, isOpen := targets.Terms[r.ID]; isOpen {
+		return r.buildReplacement(ctx, s, target)
+	}
+	if guard := getTargetGuard(ctx); guard != nil {
+		guard.AbandonSubmission()
 	}
 	status, err := s.Client.GetOrderStatus(ctx, s.Trader, r.ID)
 	if err != nil {
 		return client.Operation{}, err
+	} else if status.Order != nil { // A later request has opened the ID.
+		return client.Operation{}, &ClosedOrderError{r.ID, targets.Batch, "not open"}
 	}
-	if status.Order == nil {
-		return client.Operation{}, &ClosedOrderError{r.ID, status.Batch, describeState(status)}
-	}
-	return r.buildReplacement(ctx, s, status.Order)
+	return client.Operation{}, &ClosedOrderError{r.ID, status.Batch, describeState(status)}
 }
 
-func (r *ReplaceRequest) buildReplacement(ctx context.Context, s *Service, target *kiwarav1.Order) (client.Operation, error) {
-	instrument, err := s.getListing(ctx, client.InstrumentID(target.Instrument))
+func (r *ReplaceRequest) buildReplacement(ctx context.Context, s *Service, target TargetTerms) (client.Operation, error) {
+	instrument, err := s.getListing(ctx, target.Instrument)
 	if err != nil {
 		return client.Operation{}, err
 	}
-	order, err := instrument.ParseOrder(client.AccountID(target.Account), client.Side(target.Side), r.Quantity, r.Price)
-	order.ClientOrderID, order.TimeInForce, order.ExpiryMS = r.ID, client.TimeInForce(target.TimeInForce), target.ExpiryMs
+	order, err := instrument.ParseOrder(target.Account, target.Side, r.Quantity, r.Price)
+	order.ClientOrderID, order.TimeInForce, order.ExpiryMS = r.ID, target.TimeInForce, target.ExpiryMS
 	operation := client.NewReplaceOrder(r.ID, order)
 	if err != nil || r.ExpectedOpen == "" {
 		return operation, err
