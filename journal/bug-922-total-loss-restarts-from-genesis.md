@@ -25,3 +25,16 @@ such as certificates beside segments of release 0.4.0 and everything after the a
 
 **Tests.** `TestEmptyMatchersDoNotRestartAnArchivedNetwork`, `TestSecondChainReplacesNoArchivedObject` and `TestInstallRefusesALogOfASecondChain`.
 The tester's script waits for the empty nodes to become ready, so three adapted copies were run, and pass: two require that no batch settles, from empty disks and from backups of every node, and one hides the stores during the start and requires the refusal of `install`.
+
+## No store answers
+
+**Fix.** A search that ends with a failed read no longer counts as an answer. Unless the matcher or a ledger node has a result of the last minute, the matcher signs nothing until one store has answered, and asks again every second.
+
+**Rejected.** Waiting at every start: three matchers that restart during an outage of the stores would stop trading. Waiting for every store: one dead store would block each start after an outage.
+
+**Cost.** A network's first start, and a start after more than a minute without a batch, need one store.
+
+**Still open.** Backups that are less than a minute old look like a restart. A store that answers may show nothing: it is empty or lags, its inputs are of release 0.4.0, or its signatures are by unknown keys.
+The expected failures are in `TestOldDisksDoNotRestartAnArchivedNetwork` and `TestProbeFindsBatchesAfterFiveReplacedKeys`.
+
+**Tests.** `TestEmptyMatchersWaitForAStore` and `TestMatchersWithOldBatchesWaitForOneStore`. `TestRestartWithinAMinuteNeedsNoStore` and `TestEmptyMatcherOfARunningNetworkNeedsNoStore` bound the cost.

@@ -8,4 +8,4 @@
 
 **Fix.** The halt stays, because the matcher cannot tell that the plan was abandoned. The status names the object, its store and the remedy, and docs/recovery.md describes the case.
 
-**Test.** `TestEmptyMatchersDoNotRestartAnArchivedNetwork` requires the object's name.
+**Test.** `TestEmptyMatchersDoNotRestartAnArchivedNetwork` requires the object's name. `TestSnapshotOfAnAbandonedPlanStopsNoMatcher` is expected to fail.

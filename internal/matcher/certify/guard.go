@@ -32,6 +32,10 @@ type Guard struct {
 // ArchiveProbe is what a starting matcher has found in its stores.
 type ArchiveProbe interface {
 	IsComplete() bool
+	// DescribeWait returns why IsComplete is false.
+	DescribeWait() string
+	// RecordBatchTime takes the time of the newest result that the matcher or a ledger node has, or 0.
+	RecordBatchTime(timeMS int64)
 	CertifiedBatch() uint64
 	// DescribeObject returns the name and the store of the object that certifies CertifiedBatch.
 	DescribeObject() string
@@ -85,6 +89,7 @@ func (g *Guard) RecordResult(header protocol.ResultHeader) {
 func (g *Guard) RecordProgress(closedBatch, clearedBatch uint64) {
 	g.closedBatch = closedBatch
 	expected := g.survey.LatestHeader()
+	g.archive.RecordBatchTime(max(expected.TimeMS, g.ownHeaders[clearedBatch%uint64(len(g.ownHeaders))].TimeMS))
 	if expected.Batch == g.reproducedBatch || expected.Batch > clearedBatch {
 		return
 	}
@@ -115,13 +120,13 @@ func (g *Guard) DescribeWait() string {
 		return fmt.Sprintf("not signing: the archive has the certified batch %d (%s), but this matcher's log ends at batch %d; waiting for a matcher with the later batches, or for 'kiwara recover'; "+
 			"if that object is the snapshot of an abandoned plan, remove it from every store and restart this matcher",
 			g.archive.CertifiedBatch(), g.archive.DescribeObject(), g.closedBatch)
-	case !g.archive.IsComplete():
-		return "not signing: searching the archive for later batches"
 	case len(g.survey.ListAwaitedKeyBatches()) > 0:
 		return fmt.Sprintf("not signing: waiting for the latest certificate of the ledger nodes %v, or for the processes with the new keys of the ledger nodes %v",
 			g.survey.ListAwaitedLedgers(), slices.Sorted(maps.Keys(g.survey.ListAwaitedKeyBatches())))
 	case !g.survey.IsComplete():
 		return fmt.Sprintf("not signing: waiting for the latest certificate of the ledger nodes %v", g.survey.ListAwaitedLedgers())
+	case !g.archive.IsComplete():
+		return "not signing: " + g.archive.DescribeWait()
 	}
 	return fmt.Sprintf("not signing: replaying up to the certified batch %d", g.survey.LatestHeader().Batch)
 }

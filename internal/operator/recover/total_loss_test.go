@@ -35,13 +35,17 @@ func (c *testCluster) setStoreFault(fault memorystore.Fault) {
 	}
 }
 
-// startSecondChain settles other batches from 1, by starting empty nodes while the stores fail. It repairs the stores.
+// startSecondChain settles other batches from 1, by starting empty nodes while the stores look empty and refuse writes. It repairs the stores.
 func (c *testCluster) startSecondChain() *testCluster {
-	c.setStoreFault(memorystore.Unreachable)
+	backup := &testCluster{t: c.t, stores: []*memorystore.Store{{}}}
+	backup.copyObjects(c, func(string) bool { return true })
+	c.removeObjects(func(string) bool { return true })
+	c.setStoreFault(memorystore.Full)
 	second, _ := c.startEmptyCluster()
 	second.StopNode(node.Gateway(1))
 	second.runUntilBatch(25)
 	c.setStoreFault(memorystore.NoFault)
+	c.copyObjects(backup, func(string) bool { return true })
 	return second
 }
 
