@@ -65,13 +65,16 @@ func (a *Archive) writeTable(ctx context.Context, table Table, batches Range, ou
 		rows.Release()
 	}
 	_, err = io.WriteString(output, strings.Join(tableColumns[table], ",")+"\n")
-	results := a.newResultReader()
+	results, chain := a.newResultReader(), hashChain{network: a.Network}
 	for batch := spans[0].snapshotBatch + 1; batch <= batches.LastBatch && err == nil; batch++ {
 		var entry *ledgerrpc.Entry
-		if a.Network.FindRecovery(batch) != nil {
+		if recovery := a.Network.FindRecovery(batch); recovery != nil {
 			exporter.rules1 = rules1Movements{archive: a, batches: span{batches, batch}}
+			chain.previousDigest = &recovery.ResultDigest
 		} else if entry, err = results.ReadBatch(batch); err == nil {
-			err = errors.Join(exporter.addBatch(entry), ctx.Err())
+			if err = chain.appendHeader(&entry.Certificate.Header); err == nil {
+				err = errors.Join(exporter.addBatch(entry), ctx.Err())
+			}
 		}
 		if batches.Contains(batch) {
 			a.reportBatch()

@@ -96,7 +96,12 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	parallel.Run(len(spans), jobCount, func(index int) {
-		checks := [...]func(context.Context, span) (RangeReport, error){a.verifyResults, a.recomputeResults}
+		checks := [...]func(context.Context, span) (RangeReport, error){
+			func(ctx context.Context, part span) (RangeReport, error) {
+				return a.verifyResults(ctx, part, part.FirstBatch > batches.FirstBatch)
+			},
+			a.recomputeResults,
+		}
 		parallel.Run(len(checks), len(checks), func(check int) {
 			var err error
 			if parts[index][check], err = checks[check](ctx, spans[index]); err != nil {
@@ -131,9 +136,19 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 }
 
 // verifyResults checks each certificate, Merkle path and sum of postings, and the hash chain. It skips the rest of an unreadable segment.
-func (a *Archive) verifyResults(ctx context.Context, batches span) (report RangeReport, err error) {
+// If hasPredecessor, the chain includes the batch before the span, whose own span reports it if it is unusable.
+func (a *Archive) verifyResults(ctx context.Context, batches span, hasPredecessor bool) (report RangeReport, err error) {
 	results, segmentBatches := a.newResultReader(), resultarchive.CountSegmentBatches(a.Network)
-	var previousDigest *protocol.Hash
+	chain := hashChain{network: a.Network}
+	if recovery := a.Network.FindRecovery(batches.FirstBatch - 1); recovery != nil {
+		chain.previousDigest = &recovery.ResultDigest
+	} else if hasPredecessor {
+		if header, err := results.ReadHeader(batches.FirstBatch - 1); storage.IsUnavailable(err) {
+			return report, err
+		} else if err == nil {
+			chain.previousDigest = new(header.Digest(a.Network))
+		}
+	}
 	for batch := batches.FirstBatch; batch <= batches.LastBatch && ctx.Err() == nil; batch++ {
 		entry, err := results.ReadBatch(batch)
 		if storage.IsUnavailable(err) {
@@ -141,20 +156,36 @@ func (a *Archive) verifyResults(ctx context.Context, batches span) (report Range
 		} else if err != nil {
 			lastBatch := min((batch+segmentBatches-1)/segmentBatches*segmentBatches, batches.LastBatch)
 			report.Findings = append(report.Findings, fmt.Sprintf("the results of batches %d to %d were not verified: %v", batch, lastBatch, err))
-			batch, previousDigest = lastBatch, nil
+			batch, chain.previousDigest = lastBatch, nil
 			continue
 		}
-		header := &entry.Certificate.Header
-		if previousDigest != nil {
-			err = checkPrevious(header, *previousDigest)
-		}
-		if previousDigest, err = new(header.Digest(a.Network)), errors.Join(err, checkZeroSum(entry)); err != nil {
+		if err := errors.Join(chain.appendHeader(&entry.Certificate.Header), checkZeroSum(entry)); err != nil {
 			report.Findings = append(report.Findings, err.Error())
 		} else {
 			report.VerifiedCount++
 		}
 	}
 	return report, nil
+}
+
+// hashChain checks that consecutive results belong to one chain. Nodes that start with empty or old disks can certify a second one.
+type hashChain struct {
+	network *protocol.Network
+	// previousDigest is nil if the preceding result is unknown.
+	previousDigest *protocol.Hash
+}
+
+// appendHeader returns an error unless header follows the previous one, and equals the result that a recovery has restored at its batch.
+func (c *hashChain) appendHeader(header *protocol.ResultHeader) (err error) {
+	if c.previousDigest != nil {
+		err = checkPrevious(header, *c.previousDigest)
+	}
+	digest := header.Digest(c.network)
+	c.previousDigest = &digest
+	if recovery := c.network.FindRecovery(header.Batch + 1); recovery != nil && recovery.LastBatch == header.Batch && recovery.ResultDigest != digest {
+		err = errors.Join(err, fmt.Errorf("batch %d has result %s, but a disaster recovery has restored result %s", header.Batch, digest, recovery.ResultDigest))
+	}
+	return err
 }
 
 // openSpan moves batches.snapshotBatch back past each unusable snapshot, which is a finding in report.

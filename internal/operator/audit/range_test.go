@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"errors"
+	"path"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -311,4 +313,31 @@ func TestRangeOfSkippedBatchesIsAFinding(t *testing.T) {
 	report, err := archive.AuditRange(t.Context(), Range{FirstBatch: 200, LastBatch: 300}, 1)
 	require.NoError(t, err)
 	require.Len(t, report.Findings, 1)
+}
+
+// Each chain is complete in itself, and they meet at a snapshot, where a span starts.
+func TestArchiveOfTwoChainsIsAFinding(t *testing.T) {
+	c, second := startArchivingCluster(t, 0), startArchivingCluster(t, 0)
+	second.StopNode(node.Gateway(1))
+	c.runUntilBatch(70)
+	second.runUntilBatch(110)
+	for _, name := range second.store.ListAll() {
+		if path.Base(name) >= "000000000040" {
+			content, err := second.store.Get(name)
+			require.NoError(t, errors.Join(err, c.store.Put(name, content)))
+		}
+	}
+	report := c.auditRange(1, 80)
+	require.Len(t, report.Findings, 1)
+	require.Contains(t, report.Findings[0], "batch 41 follows header")
+	require.EqualValues(t, 79, report.VerifiedCount)
+	require.ErrorContains(t, c.archive.Export(t.Context(), Trades, Range{FirstBatch: 1, LastBatch: 80}, &strings.Builder{}), "batch 41 follows header")
+}
+
+func TestResultThatARecoveryDidNotRestoreBreaksTheChain(t *testing.T) {
+	network, header := protocoltest.NewNetwork(protocoltest.NewGenesis()), protocol.ResultHeader{Batch: 20}
+	protocoltest.Amend(network, 451, protocol.Recovery{LastBatch: 20, ResultDigest: header.Digest(network)}.Change())
+	require.NoError(t, (&hashChain{network: network}).appendHeader(&header))
+	header.TimeMS++
+	require.ErrorContains(t, (&hashChain{network: network}).appendHeader(&header), "a disaster recovery has restored")
 }

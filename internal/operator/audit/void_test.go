@@ -48,7 +48,9 @@ func TestExportFromASkippedBatchUsesNoVoidSnapshot(t *testing.T) {
 	c.runUntilBatch(70)
 	archive := c.archive
 	archive.Network = c.Network.Clone()
-	protocoltest.Amend(archive.Network, 501, protocol.Recovery{LastBatch: 24}.Change())
+	restored, err := c.archive.newResultReader().ReadHeader(24)
+	require.NoError(t, err)
+	protocoltest.Amend(archive.Network, 501, protocol.Recovery{LastBatch: 24, ResultDigest: restored.Digest(c.Network)}.Change())
 	batches := Range{FirstBatch: 65, LastBatch: 70}
 	spans, err := archive.splitRange(batches)
 	require.NoError(t, err)
