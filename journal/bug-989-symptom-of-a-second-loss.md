@@ -1,4 +1,4 @@
-# Bug 989: the manual gave the wrong symptom for a second loss of the matchers
+# Bug 989: matchers reported the wrong cause after a second loss
 
 **Found by** the independent promise check, whose scenario `recover-matchers` waits for the documented status after each of two losses.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Since the fix of bug 660, a node takes a recovery only from three matchers, and ignores the peers that hold it until then. Empty matchers cannot tell those peers from holders of an abandoned plan.
 
-**Fix.** Only the manual changed: it names this status too. The warning in the matchers' logs still suggests an abandoned plan as one cause.
+**Fix.** A recovery's last batch is certified whether or not its plan was abandoned. A matcher that is behind that batch, and ignores a ledger node for that recovery, now reports it, and says that it lacks the recovery.
+The warning in its log says to keep the peer's data directory if the network has run since. At first only the manual changed.
 
-**Test.** None. The unchanged scenario still fails at that wait.
+**Cost.** None. The matcher ignores those peers as before.
+
+**Test.** `TestEmptyMatcherReportsTheBatchOfAnUnadoptedRecovery`.

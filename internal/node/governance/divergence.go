@@ -1,8 +1,10 @@
 package governance
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"kiwara.example/kiwara/internal/node"
 )
@@ -19,8 +21,30 @@ func (r *Relay) recordRecoveries(sender *peer) {
 	for i := range sender.amendments {
 		if sent := &sender.amendments[i]; isRecovery(*sent) && len(sender.recoveryDigests) < maxPeerRecoveries {
 			sender.recoveryDigests[sent.Sequence] = sent.Digest(r.config.Network)
+			lastBatch, _ := strconv.ParseUint(sent.Change.Arguments["last_batch"], 10, 64) // It only appears in Status.
+			sender.recoveredBatch = max(sender.recoveredBatch, lastBatch)
 		}
 	}
+}
+
+// Status implements node.Core. A matcher's core does not hear the ledger nodes that hold an unadopted recovery,
+// and would report them as silent. The last batch of that recovery is certified even if its plan was abandoned.
+func (r *Relay) Status() node.Status {
+	status := r.Core.Status()
+	if status.Ready || r.config.ID.Role != node.RoleMatcher {
+		return status
+	}
+	var certifiedBatch uint64
+	for i := range r.peers {
+		if sender := &r.peers[i]; sender.isDiverged && sender.id.Role == node.RoleLedger {
+			certifiedBatch = max(certifiedBatch, sender.recoveredBatch)
+		}
+	}
+	if certifiedBatch > status.Batch {
+		status.Reason = fmt.Sprintf("not signing: the ledger has certified batch %d and holds a later disaster recovery, but this matcher is at batch %d and lacks that recovery; "+
+			"waiting for %d matchers that hold it, or for 'kiwara recover' (%s)", certifiedBatch, status.Batch, r.config.Network.MaxFaulty()+1, status.Reason)
+	}
+	return status
 }
 
 // hasUnadoptedRecovery reports whether sender has sent a recovery, numbered at most lastSequence, that this node does not hold.
@@ -46,7 +70,8 @@ func (r *Relay) hasSameRecoveries(sender *peer, lastSequence uint32) bool {
 func (r *Relay) updateDivergence(sender *peer) {
 	wasDiverged := sender.isDiverged
 	if sender.isDiverged = r.hasUnadoptedRecovery(sender, math.MaxUint32); sender.isDiverged && !wasDiverged {
-		r.environment.Logger().Warn("ignoring a peer until enough matchers send its disaster recovery; if that plan was abandoned, move the peer's data directory away",
+		r.environment.Logger().Warn("ignoring a peer until enough matchers send its disaster recovery; if the network has run since that recovery, "+
+			"keep the peer's data directory, which 'kiwara recover' needs once the matchers have lost theirs; move it away only if no matcher has ever started with that plan",
 			"peer", sender.id, "required_matchers", r.config.Network.MaxFaulty()+1)
 	}
 }

@@ -79,3 +79,15 @@ func TestCoreWithALostAmendmentGetsNoMessageOfARecoveredPeer(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Empty(t, core.amendmentCounts)
 }
+
+func TestEmptyMatcherReportsTheBatchOfAnUnadoptedRecovery(t *testing.T) {
+	c, network, id := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis()), node.Matcher(0)
+	recovered := cloneWithRecovery(network)
+	c.startRelays(network, id, node.Matcher(4), node.Matcher(5), node.Matcher(6), node.Ledger(1))
+	c.startRelays(recovered, node.Gateway(0))
+	require.Empty(t, c.relays[id].Status().Reason)
+	c.startRelays(recovered, node.Ledger(0))
+	require.Contains(t, NewGate(c.relays[id]).Status().Reason, "not signing: the ledger has certified batch 20 ")
+	c.startRelays(recovered, node.Matcher(1), node.Matcher(2), node.Matcher(3))
+	require.Empty(t, c.relays[id].Status().Reason)
+}

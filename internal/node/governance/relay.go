@@ -72,6 +72,8 @@ type peer struct {
 	conflictingRecovery *protocol.LiveAmendment
 	// recoveryDigests holds, by sequence number, the recoveries that it has sent.
 	recoveryDigests map[uint32]protocol.Hash
+	// recoveredBatch is the highest last batch of those recoveries, unverified.
+	recoveredBatch uint64
 	// isDiverged is set while this node has not adopted one of recoveryDigests.
 	isDiverged bool
 	// areRecoveriesVouched is that of its last update.
