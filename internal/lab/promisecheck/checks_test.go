@@ -251,9 +251,13 @@ func TestAuditMayLackOnlyTheUnarchivedInputsBeforeARecovery(t *testing.T) {
 		lostInputs = "FINDING: batches 61 to 68 were not recomputed: no store has inputs/000000000061\n"
 		summary    = "kiwara: error: the audit has 1 findings\n"
 	)
-	record := &Record{skippedRanges: []skippedRange{{first: 69, last: 460, archivedBatch: 60}}}
+	parameters := protocol.Parameters{BatchIntervalMS: 200, MaxUnsettledBatches: 10}
+	record := &Record{parameters: parameters, skippedRanges: []skippedRange{{first: 69, last: 460, archivedBatch: 60}}}
 	require.True(t, record.hasOnlyLostInputFindings(lostInputs+summary))
-	require.False(t, new(Record).hasOnlyLostInputFindings(lostInputs+summary))
+	require.False(t, (&Record{parameters: parameters}).hasOnlyLostInputFindings(lostInputs+summary))
+	stalled := &Record{parameters: parameters, skippedRanges: []skippedRange{{first: 69, last: 460}}}
+	require.True(t, stalled.hasOnlyLostInputFindings(strings.Replace(lostInputs, "61", "24", 1)+summary))
+	require.False(t, stalled.hasOnlyLostInputFindings(strings.Replace(lostInputs, "61", "23", 1)+summary))
 	for _, output := range []string{
 		"", summary, lostInputs, lostInputs + "kiwara: error: the audit has 2 findings\n",
 		strings.Replace(lostInputs, "61", "60", 1) + summary,

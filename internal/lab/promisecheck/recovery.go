@@ -25,6 +25,9 @@ const (
 	lostLedger, lostMatchers = "lost-ledger", "lost-matchers"
 	// backlogDuration is the time in which the matchers acknowledge batches that cannot settle.
 	backlogDuration = 600 * time.Millisecond
+	// The inputs that are lost with the matchers are at most an incomplete segment, the unsettled batches, and those of maxUploadDelay.
+	inputSegmentBatches = 10
+	maxUploadDelay      = 5 * time.Second
 )
 
 var (
@@ -65,8 +68,9 @@ func checkRecoveries(record *Record, report *Report) {
 }
 
 // hasOnlyLostInputFindings reports whether every finding in the output of a failed audit is the documented one:
-// the last inputs before a skipped range, which no matcher had reported as archived, are gone.
+// the last inputs before a skipped range, which no matcher had reported as archived, are gone. Their number is bounded.
 func (r *Record) hasOnlyLostInputFindings(output string) bool {
+	maxLostCount := inputSegmentBatches + r.parameters.MaxUnsettledBatches + uint64(maxUploadDelay/r.parameters.BatchInterval())
 	findingCount := 0
 	for line := range strings.Lines(output) {
 		if !strings.HasPrefix(line, "FINDING") {
@@ -74,7 +78,7 @@ func (r *Record) hasOnlyLostInputFindings(output string) bool {
 		}
 		var first, last uint64
 		_, err := fmt.Sscanf(line, "FINDING: batches %d to %d were not recomputed: no store has inputs/", &first, &last)
-		if err != nil || !slices.ContainsFunc(r.skippedRanges, func(skipped skippedRange) bool { return first > skipped.archivedBatch && last+1 == skipped.first }) {
+		if err != nil || last-first >= maxLostCount || !slices.ContainsFunc(r.skippedRanges, func(skipped skippedRange) bool { return first > skipped.archivedBatch && last+1 == skipped.first }) {
 			return false
 		}
 		findingCount++
