@@ -13,6 +13,6 @@
 
 **Cost.** One more header read per uploaded segment. `plan` and such an `install` read two headers per segment and store, so they grow with the network's age.
 
-**Limits.** The check reads the first shard that has each batch, and cannot see across a segment that every shard has lost. The operator removes the second chain's objects, by their modification times.
+**Limits.** The check reads the first shard that has each batch, and cannot see across a segment that every shard has lost; `TestChainCheckFindsASecondChainAfterALostSegment` is expected to fail. The operator removes the second chain's objects, by their modification times.
 
 **Tests.** `TestSecondChainExtendsNoArchivedResults` and `TestRecoveryRefusesAnArchiveOfTwoChains`. The tester's script counts any refusal as a failure, so an adapted copy follows the error's advice and plans again. It passes with and without pruning, and with a short second chain.

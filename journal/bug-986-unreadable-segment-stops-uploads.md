@@ -8,9 +8,13 @@
 
 **Fix.** The check then takes that batch's header from another shard in the same store. Ignoring the error would let a second chain extend the first. It costs up to one more read per shard after a failed read.
 
-**Still open.** The upload waits if no shard in that store is readable at that batch. By reading, the next summary also needs the unreadable segment.
+If no shard in that store is readable at that batch, another store's copy decides.
 
-**Tests.** `TestUploadPassesAnUnreadableSegment`, `TestUnreadableSegmentHidesNoSecondChain`, and the expected failure `TestUploadPassesUnreadableSegmentsOfEveryShard`.
+**Still open.** The upload waits if no shard of any store is readable at that batch. Nothing then shows which chain the archive holds.
 
-**Limits, by reading.** `uploadSummary` still needs the unreadable segment, so the shard can stop again at its next summary.
-An upload is not refused if two chains diverge inside the unreadable segment, and the other shard already holds the second chain.
+**Wrong guess.** The next summary also needs the unreadable segment, but a failed summary is skipped with a warning, and stops no upload.
+
+**Limit, by reading.** If two chains diverge inside the unreadable segment and the substitute holds the second, the upload is not refused. That needs bug 922 first.
+
+**Tests.** `TestUploadPassesAnUnreadableSegment`, `TestUploadPassesUnreadableSegmentsOfEveryShard`, `TestUnreadableSegmentHidesNoSecondChain` and `TestAnotherStoreShowsASecondChainBehindUnreadableSegments`.
+`TestUploadPassesASegmentThatIsUnreadableInEveryStore` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** As for bug 986, it takes the header from another shard in the same store, so it still compares every store's chain.
 
-**Still open.** It fails if no shard in that store is readable at that batch.
+If no shard in that store is readable at that batch, it suffices that another store has supplied the header. Every readable copy is still compared.
 
-**Tests.** `TestChainCheckPassesAnUnreadableSegment`, `TestUnreadableSegmentHidesNoSecondChain`, and the expected failure `TestChainCheckPassesUnreadableSegmentsOfEveryShard`.
+**Cost.** A copy that is unreadable only during the check is not compared; see bug 971. If no store supplies the batch, the read error remains.
+
+**Tests.** `TestChainCheckPassesAnUnreadableSegment`, `TestUnreadableSegmentHidesNoSecondChain`, and `TestChainCheckPassesUnreadableSegmentsOfEveryShard`.

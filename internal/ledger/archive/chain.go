@@ -13,6 +13,7 @@ import (
 // Each segment is one node's log, so two chains can meet only where segments do.
 
 // checkPredecessor returns an error if store has a segment before id whose last result does not precede this node's first of id.
+// If no shard of store is readable at that batch, another store's copy decides.
 func (c *Config) checkPredecessor(store objectstore.Store, id segmentID) error {
 	if id.firstBatch == 1 {
 		return nil
@@ -22,6 +23,11 @@ func (c *Config) checkPredecessor(store objectstore.Store, id segmentID) error {
 		return nil //nolint:nilerr // The upload copies a segment that the history lacks from another store, or reports this error.
 	}
 	stored, err := newStoreReader(c.Network, store).readChainHeader(id.firstBatch-1, id.shard)
+	for index := 0; index < len(c.Stores) && storage.IsUnavailable(err); index++ {
+		if substitute, readErr := newStoreReader(c.Network, c.Stores[index]).readChainHeader(id.firstBatch-1, id.shard); readErr == nil {
+			stored, err = substitute, nil
+		}
+	}
 	if storage.IsUnavailable(err) {
 		return err
 	} else if err == nil && stored.Digest(c.Network) != own.Certificate.Header.Previous {
@@ -44,7 +50,6 @@ func (r *Reader) readChainHeader(batch uint64, shard int) (protocol.ResultHeader
 }
 
 // readSubstituteHeader returns the header of batch from the first readable shard, or readErr if there is none.
-// Another store is no substitute, because it may hold another hash chain.
 func (r *Reader) readSubstituteHeader(batch uint64, readErr error) (protocol.ResultHeader, error) {
 	for shard := range r.shards {
 		if entry, err := r.readSlice(batch, shard, selectNone); err == nil {
@@ -59,7 +64,8 @@ func newStoreReader(network *protocol.Network, store objectstore.Store) *Reader 
 }
 
 // CheckChain returns an error, which names the first such batch, if the results up to lastBatch belong to
-// two hash chains. It reads the ends of one shard's segments in each store, and accepts missing and damaged ones.
+// two hash chains. It reads the ends of one shard's segments in each store, and accepts missing and damaged ones,
+// and unreadable ones of which another store has a copy.
 func CheckChain(network *protocol.Network, stores *objectstore.Group, lastBatch uint64) error {
 	segmentBatches := CountSegmentBatches(network)
 	failures := make([]error, lastBatch/segmentBatches)
@@ -77,16 +83,20 @@ func CheckChain(network *protocol.Network, stores *objectstore.Group, lastBatch 
 func checkBoundary(readers []*Reader, batch, lastBatch uint64) error {
 	var expected protocol.Hash
 	for readBatch := batch; readBatch <= min(batch+1, lastBatch); readBatch++ {
+		var readErr error
+		hasHeader := false
 		for _, reader := range readers {
 			header, err := reader.ReadHeader(readBatch)
 			if storage.IsUnavailable(err) {
 				header, err = reader.readSubstituteHeader(readBatch, err)
 			}
 			if storage.IsUnavailable(err) {
-				return err
-			} else if err != nil {
+				readErr = cmp.Or(readErr, err)
+			}
+			if err != nil {
 				continue
 			}
+			hasHeader = true
 			digest := header.Previous
 			if readBatch == batch {
 				digest = header.Digest(reader.network)
@@ -95,6 +105,9 @@ func checkBoundary(readers []*Reader, batch, lastBatch uint64) error {
 				return fmt.Errorf("batch %d in %s gives batch %d the result %s, but the archive also has %s",
 					readBatch, reader.stores.Stores[0], batch, digest, expected)
 			}
+		}
+		if readErr != nil && !hasHeader {
+			return readErr
 		}
 	}
 	return nil

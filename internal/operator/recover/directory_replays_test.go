@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/node"
@@ -63,6 +64,7 @@ func TestTwoMatchersDoNotShowTheLastSettledBatch(t *testing.T) {
 	c.runUntilSettled(4)
 	_, err := c.planLostLedger(2)
 	require.ErrorContains(t, err, "batch 4 may have settled")
+	knownissue.ExpectFailure(t, 810, func(t testing.TB) { require.NoError(t, err) })
 }
 
 func TestFinalizeVotesWithoutAFinalizationLeaveTheBatchPending(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -56,6 +57,7 @@ func TestPlanNeedsNoOldHostAfterATakeoverWithFences(t *testing.T) {
 	require.NoError(t, tryWithMarkers("taken-over"))
 	require.ErrorContains(t, tryWithMarkers("joining"), "batch 101 may have settled")
 	require.ErrorContains(t, tryWithMarkers(), "batch 101 may have settled", "release 0.4.0 has no fences")
+	knownissue.ExpectFailure(t, 812, func(t testing.TB) { require.NoError(t, tryWithMarkers()) })
 }
 
 func TestHostsOfDifferentPlacementsAreNoMajority(t *testing.T) {
