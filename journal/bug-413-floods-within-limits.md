@@ -2,7 +2,7 @@
 
 **Found by** earlier tests with flooding nodes.
 
-**Symptom, as the test shows it.** A flood through a gateway that limits nothing has 2,000 operations of another's small traders refused. Flooding matchers have no test, since the simulator does not charge for serving chunks.
+**Symptom, as the test shows it.** A flood through a gateway that limits nothing has 2,000 operations of another's small traders refused.
 
 Matchers must divide their capacity between gateways.
 
@@ -27,4 +27,26 @@ It ran in the simulator, where signatures are the bottleneck. One gateway was pa
 
 A threshold that isolates the flood also defers correct gateways in an ordinary overload, and lengthens their queue. At 800 ms it helps, but misses the expected failure's bound of 2 s.
 That version was not run at the peak, where taking one chunk at a time would leave cores idle after a stall. By reading, it also bounds neither a burst within the threshold nor the work of clearing. It was withdrawn, and is the place to continue.
-Flooding matchers were not tried.
+
+## Flooding matchers
+
+**Reproduced** with `scripts/bench-on-one-core` and `peak_two_valid_flooding`, changed to 4,000 traders, 3,000 operations/s and a flood of 28 s. The host was busy, so the figures vary.
+With 200,000 accounts instead of 2,000,000, nothing failed.
+
+**Cause.** The limits let a matcher catch up: 48 messages per interval, where a current one sends up to 25, and every stored chunk's bytes once. A receiver cannot tell whether its peer needs that.
+`TestFloodingMatcherCausesNoMoreWorkThanACurrentOne` counts both with the real limits in virtual time, and is expected to fail.
+
+### Attempt that failed
+
+The limits were lowered until that test passed: 25 messages and 64 KiB per interval, and an eighth of the present shares for serving chunks and vectors.
+
+| Limits | Flood | p99, ms | Operations failed | Reads failed |
+|---|---|---|---|---|
+| As now | None | 559 | 0 | 0 |
+| As now | Two matchers | 11,010 and 3,289 | 7.5% and 0.001% | 39% and 0.75% |
+| Lowered | Two matchers | 2,470 and 3,301 | 0 | 0 and 0.05% |
+
+The delay stayed at seconds. The correct matchers used 0.49 and 0.51 of the core, against 0.52 and 0.53.
+The cost was large. At 20,000 operations/s on four cores, two correct matchers that had been down for 15 s were back in service after 42 and 47 s, instead of 2.8 s (one run each).
+The load had ended by then, so they may never catch up under load, and the network tolerates no further fault meanwhile. That is worse than the flood, so the limits are unchanged.
+[Pacing](flooding-matchers.md#what-fills-the-core) had failed earlier.

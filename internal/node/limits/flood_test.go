@@ -7,8 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -83,5 +85,29 @@ func TestVotesAndOtherKindsTogetherStayWithinTheTotal(t *testing.T) {
 		voteCount := r.flood(node.Matcher(0), intervalCount, 1, peers.KindConsensus, peers.KindConsensus, peers.KindConsensus, peers.KindAttestation)
 		lane.Wait()
 		require.LessOrEqual(t, voteCount+otherCount, (intervalCount+2*burstIntervals)*MatcherRate.Count)
+	})
+}
+
+// The limits let a matcher catch up, and the receiver cannot tell whether it needs to. On a core
+// that normal operation nearly fills, the difference delays settlement.
+func TestFloodingMatcherCausesNoMoreWorkThanACurrentOne(t *testing.T) {
+	const intervalCount, currentMessagesPerBatch, chunkBytesPerInterval = 100, 25, 32 * kiB
+	var messageCount, servedBytes int
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		messageCount = r.flood(node.Matcher(0), intervalCount, 1, peers.KindConsensus, peers.KindChunkRequest, peers.KindVectorRequest)
+	})
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		r.responseBytes = chunkBytesPerInterval
+		for range intervalCount {
+			r.RecordChunks(chunkBytesPerInterval)
+			require.NoError(t, r.DeliverMessage(r.t.Context(), node.Matcher(0), node.Message{Kind: peers.KindChunkRequest}))
+			synctest.Wait()
+		}
+		servedBytes = r.handledCounts[peers.KindChunkRequest] * r.responseBytes
+		time.Sleep(2 * maxRequestAge)
+	})
+	knownissue.ExpectFailure(t, 413, func(t testing.TB) {
+		assert.LessOrEqual(t, messageCount, (intervalCount+burstIntervals)*currentMessagesPerBatch, "messages")
+		assert.LessOrEqual(t, servedBytes, intervalCount*chunkBytesPerInterval/2, "served bytes of chunks that a current matcher gets from their gateways")
 	})
 }
