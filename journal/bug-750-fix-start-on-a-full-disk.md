@@ -18,6 +18,15 @@ It accepts no connection, and its error says that other orders may be open. On r
 
 **Test.** `TestDamagedJournalCancelsTheOrdersOfItsIntactEntries`, whose last check is expected to fail.
 
-## Why no fix is possible for a damaged entry
+## The order of a damaged entry that was reported
 
-That entry may be the only evidence that its order belongs to the session, and a cancel-all would close the orders of the trader's other clients.
+The damaged entry was first taken for the only evidence of its order. But the journal also stores each report, which names the order.
+
+**Fix.** After a gap, the scan tracks every order that opens without a request, and claims one when a stored report names it. On real processes all three orders now close, and the three that another client had placed between them stay open.
+
+**Test.** `TestOrderOfADamagedEntryIsCancelledIfAnIntactReportNamesIt`.
+
+## Why no fix is possible for the rest
+
+If no report of the order was stored or is intact, nothing shows that it belongs to the session, and a cancel-all would close the orders of the trader's other clients.
+An order whose request and opening are both damaged is left too, although a report may name it. That takes damage to two entries, and was not attempted.

@@ -20,3 +20,9 @@
 
 The cost above remains within those 2 minutes, or if the rejected request had PossResend or was resent without a time. Nothing then shows that the request was first sent after the cancel.
 The same messages arrive when the cancel follows that request and is meant for its order, which is the case at the top, and refusing them let that order trade.
+
+## Attempt that failed
+
+The margin of 2 minutes was set to 0. A resent cancel from 30 s before the rejected replace was then refused, as it should be. So was that replace's own cancel, with a TransactTime 3 s before the replace's arrival, and its order stayed open.
+TransactTime may come from another clock than the session's, or be copied from the order, so no margin separates the two. OrigSendingTime would be comparable, but does not help:
+a session resends in sequence order, so a cancel with PossDupFlag arrives before every later request. Only a resend by the application, with its TransactTime, can arrive after one.

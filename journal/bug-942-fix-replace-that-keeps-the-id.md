@@ -8,3 +8,6 @@
 The tester's script expects the Restated report, and so still fails.
 
 **Test.** `TestReplaceThatKeepsTheIDEndsTheChainAlsoAfterAStart`, which also passes on the earlier code.
+
+**Is it still a bug?** No. The report is true: the session's order has ended. A bridge always replaces under a new ID, so a replace that keeps the ID is another client's, whose orders are not reported.
+The session's own replace could have a lower ID in one case, which is [bug 1081](bug-1081-fix-restore-ends-claimed-order.md).

@@ -6,5 +6,13 @@
 - **Cause.** `describeDuplicate` took terms that differ from the old receipt as proof that the request had no effect, but the copy lacked the newer receipt.
 - **Fix.** If the directory may lack orders, the receipt is from before that start, and the resend is too or has PossResend, it gets BusinessMessageReject.
 - **Cost.** The engine must check such an order's outcome, also if the order never arrived.
-- **Left, by reading.** A resend with the same terms as the old order still gets that order's status, if it has PossResend or a time within 2 minutes of it.
 - **Test.** `TestResentOrderThatTheDirectoryMayLackIsNotRejectedFromAnOldReceipt`. On real processes the order now buys 7 lots.
+
+## The resend has the old order's terms
+
+- **Symptom.** A resend with the same ClOrdID and terms got the older order's status: Filled, for an open order. A copy from before the sequence reset gave that answer for any terms, because it still held the ClOrdID as in use. Both showed on real processes.
+- **Cause.** The first fix guarded only the answer for different terms. It also missed a resend whose wait ended before the bridge could tell whether it lacks orders, and a MassQuote with a reused QuoteID.
+- **Fix.** `checkLackingRequest` precedes every answer from a stored receipt, and gives BusinessMessageReject. The exception is the current ClOrdID of an open order, which no request can reuse. A wait that ends early counts as a possibly old copy.
+- **Cost.** A true duplicate of a closed order from before such a start gets that rejection instead of its status, also after an ordinary restart during which another client of the trader opened an order.
+- **Not covered.** If the lacking request opened nothing, the start looks like an ordinary one. Its resend is then answered like one whose original never arrived, and has no effect. A status request for the reused ClOrdID belongs to bug 737.
+- **Tests.** `TestResendThatTheDirectoryMayLackDoesNotGetAnOlderOrdersStatus`. `TestAdoptionKeepsTheReceiptOfItsOrder` asserted the old answer. It now expects the rejection, and the old answer once the directory is taken as complete.

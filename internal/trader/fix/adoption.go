@@ -34,7 +34,11 @@ func (e *entry) listAdoptableReplacements() map[int]client.Order {
 // canAdopt reports whether the session may have replaced the order with targetID by replacementID, in a request that the state lacks.
 func (s *state) canAdopt(targetID, replacementID uint64) bool {
 	target := s.Orders[targetID]
-	return target != nil && target.isActive() && replacementID > target.OrderID && s.Orders[replacementID] == nil
+	if target == nil || !target.isActive() || s.Orders[replacementID] != nil {
+		return false
+	}
+	// The session's IDs increase, but can be below the OrderID of a claimed order.
+	return replacementID > target.OrderID || target.AdoptedDepth > 0 && replacementID != target.OrderID
 }
 
 // newAdoptedVersion returns the version that continues the open order o as replacement.

@@ -75,6 +75,9 @@ func TestAdoptionKeepsTheReceiptOfItsOrder(t *testing.T) {
 	h.takeReports()
 	h.resetSessionAt(testTime.Add(time.Minute))
 	require.Empty(t, h.receiveMessage(newOrderA+"97=Y"))
+	require.ErrorContains(t, h.rejection, "old copy of its directory")
+	h.journal.state.MayLackOrdersBeforeMS = 0 // The receipt alone then decides the answer.
+	require.Empty(t, h.receiveMessage(newOrderA+"97=Y"))
 	h.expectReports("150=8 103=6 37=1 39=2")
 }
 
@@ -199,4 +202,51 @@ func TestRefusedReplaceDoesNotBlockACancelByOrderID(t *testing.T) {
 	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=A2 41=A 43=Y 122=20300102-12:00:00"))
 	h.takeReports()
 	require.Equal(t, []string{"cancel 900"}, summarizeOperations(h.receiveMessage("35=F 11=C 41=A2 37=900")))
+}
+
+func TestResendThatTheDirectoryMayLackDoesNotGetAnOlderOrdersStatus(t *testing.T) {
+	for name, test := range map[string]struct{ hasReset, isUnverified bool }{
+		"the copy follows the reset": {true, false}, "the copy precedes the reset": {false, false}, "the network is stopped": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.resetSessionAt(testTime)
+			for _, request := range []string{newOrderA, newOrderA + "11=B", formatMassQuote("Q", twoSides)} {
+				h.receiveMessage(request)
+			}
+			h.settleRecords(newOpening(1), newOpening(2), newFill(1, 10, 0))
+			h.takeReports()
+			if test.hasReset {
+				h.resetSessionAt(testTime)
+			}
+			start := testTime.Add(10 * time.Second)
+			b := &bridge{journal: h.journal, startMS: start.UnixMilli()}
+			if test.isUnverified {
+				require.NoError(t, (&application{bridge: b}).refuseUnverifiedResend(parseRequest(newOrderA+"97=Y"), start))
+			} else {
+				b.handleSettlement(&client.Settlement{Batch: 2, Traders: []client.TraderRecords{{Encoded: new(newOpening(900)).Append(nil)}}})
+			}
+			h.timeMS = start.Add(time.Second).UnixMilli()
+			for _, flags := range []string{"43=Y 122=20300102-12:00:05 ", "97=Y "} {
+				for _, request := range []string{newOrderA + flags, newOrderA + flags + "38=7", formatMassQuote("Q", twoSides) + " " + flags} {
+					require.Empty(t, h.receiveMessage(request))
+					require.ErrorContains(t, h.rejection, "old copy of its directory", request)
+					require.Empty(t, h.journal.state.Outbox)
+				}
+				require.Empty(t, h.receiveMessage(newOrderA+flags+"11=B"))
+				h.expectReports("11=B 37=2 39=0 103=6") // No request can reuse the ClOrdID of an open order.
+			}
+		})
+	}
+}
+
+// The bridge's own IDs can be below that of a claimed order.
+func TestClaimedOrderFollowsAReplaceWithALowerIDThatTheDirectoryLacks(t *testing.T) {
+	h := newHarness(t)
+	h.settleAfterStart(newBidOpening(900, 100, 10))
+	h.receiveMessage("35=F 11=B 41=A 37=900")
+	h.commit(&entry{FailedIDs: []uint64{1}})
+	h.takeReports()
+	h.settleAfterStart(newClosure(900, protocol.CloseReplaced), newBidOpening(2, 101, 10), newFill(2, 3, 7))
+	h.expectReports("150=D 11=A 37=900 198=2", "150=F 11=A 37=900 14=3")
 }

@@ -334,6 +334,9 @@ func (t *translator) checkResend(receiptKey string) error {
 
 // describeDuplicate returns the rejection of a resent request that has the ClOrdID of earlier.
 func (t *translator) describeDuplicate(earlier receipt) error {
+	if err := t.checkLackingRequest(earlier); err != nil {
+		return err
+	}
 	if t.message.GetType() != enum.MsgType_ORDER_SINGLE {
 		return errDuplicateClOrdID
 	}
@@ -342,10 +345,21 @@ func (t *translator) describeDuplicate(earlier receipt) error {
 		return t.rejectPossibleDuplicate(fmt.Sprintf("a request for OrderID %d used its ClOrdID (11) at %s", earlier.OrderID, formatTime(earlier.TimeMS)))
 	case terms == termsEqual:
 		return errDuplicateClOrdID
-	case t.mayLackRequestAfter(earlier):
-		return t.rejectPossibleDuplicate(t.state.describeMissingOrders())
 	}
 	return errReusedClOrdID
+}
+
+// checkLackingRequest fails if the message may be the resend of a request that the directory lacks, and that reused the
+// ID of earlier. Neither the status of earlier nor a rejection would then be true.
+func (t *translator) checkLackingRequest(earlier receipt) error {
+	if !t.isResent() || !t.mayLackRequestAfter(earlier) {
+		return nil
+	}
+	// No request can reuse the ClOrdID of an open order's current version. The directory lacks that of an adopted version.
+	if chain := t.state.getChain(earlier.OrderID); chain != nil && chain.isActive() && chain.AdoptedDepth == 0 && chain.ClOrdID == t.getField(tag.ClOrdID) {
+		return nil
+	}
+	return t.rejectPossibleDuplicate(t.state.describeMissingOrders())
 }
 
 // mayLackRequestAfter reports whether the resend may repeat a request that replaced the receipt earlier after the directory was copied.

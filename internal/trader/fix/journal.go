@@ -132,6 +132,7 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 		j.clearMessagePositions()
 	case j.state != nil && j.hasGap:
 		j.state.apply(e.extractOrders())
+		j.state.claimReportedOrder(e.Message)
 	case j.state != nil: // Pruning may leave entries before the first checkpoint.
 		j.state.apply(&e)
 		j.indexMessage(&e, position)
@@ -141,7 +142,7 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 
 // extractOrders returns the orders and outcomes of e, without a reference to an entry that may be lost. Each version starts its own chain.
 func (e *entry) extractOrders() *entry {
-	extracted := &entry{Claimed: e.Claimed, FailedIDs: e.FailedIDs, Batch: e.Batch, Records: e.Records, MayLackOrdersBeforeMS: e.MayLackOrdersBeforeMS}
+	extracted := &entry{Claimed: e.Claimed, FailedIDs: e.FailedIDs, Batch: e.Batch, Records: e.Records, MayLackOrdersBeforeMS: e.MayLackOrdersBeforeMS, followsGap: true}
 	for _, r := range e.Requests {
 		if r.Order != nil {
 			r.Order.OrderID, r.TargetID = r.ID, 0

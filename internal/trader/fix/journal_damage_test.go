@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/quickfixgo/enum"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -70,4 +72,24 @@ func TestDamagedJournalMayHaveRequestsAndNoBatch(t *testing.T) {
 	j, clOrdIDs := loadDamagedJournal(t, `"Batch":7`, &entry{Batch: new(uint64(7))}, newOrderEntry(1, "A"))
 	require.Equal(t, []string{"A"}, clOrdIDs)
 	require.Empty(t, listEarlierRequests(j.state).ids)
+}
+
+func TestOrderOfADamagedEntryIsCancelledIfAnIntactReportNamesIt(t *testing.T) {
+	const otherClientsID = 900
+	catalog := newHarness(t).catalog
+	newSettlement := func(batch uint64, records ...protocol.Record) *entry {
+		e := &entry{Batch: &batch}
+		for _, record := range records {
+			e.Records = record.Append(e.Records)
+		}
+		return e
+	}
+	newReport := func(id uint64, clOrdID string) *entry {
+		return newMessageEntry(int(id), newExecutionReport(newPendingOrder(id, clOrdID), enum.ExecType_NEW, "E", 0).buildMessage(catalog).Encode())
+	}
+	damaged := &entry{Reason: "damaged", Requests: slices.Concat(newOrderEntry(1, "open").Requests, newOrderEntry(2, "filled").Requests, newOrderEntry(3, "closed").Requests)}
+	_, clOrdIDs := loadDamagedJournal(t, "damaged", damaged,
+		newSettlement(1, newOpening(1), newOpening(2), newOpening(3), newOpening(otherClientsID), newFill(2, 1, 0)),
+		newReport(1, "open"), newReport(2, "filled"), newReport(3, "closed"), newSettlement(2, newClosure(3, protocol.CloseCancelled)))
+	require.Equal(t, []string{"open"}, clOrdIDs)
 }

@@ -53,9 +53,14 @@ type report struct {
 
 // getMessageType returns the MsgType of an encoded message, which is its third field.
 func getMessageType(message []byte) enum.MsgType {
-	_, rest, _ := bytes.Cut(message, []byte("\x0135="))
+	return enum.MsgType(findEncodedField(message, "\x0135="))
+}
+
+// findEncodedField returns the value after the first occurrence of prefix, which is a delimiter, a tag and "=".
+func findEncodedField(message []byte, prefix string) []byte {
+	_, rest, _ := bytes.Cut(message, []byte(prefix))
 	value, _, _ := bytes.Cut(rest, []byte("\x01"))
-	return enum.MsgType(value)
+	return value
 }
 
 func isReport(message []byte) bool {

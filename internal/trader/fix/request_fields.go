@@ -1,6 +1,7 @@
 package fix
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -129,8 +130,12 @@ func (t *translator) parseTimeInForce() (timeInForce client.TimeInForce, expiryM
 	}
 }
 
-// getDayEndMS returns the next midnight UTC.
+// getDayEndMS returns the midnight UTC after the request's arrival, or after its first transmission if it is resent.
 func (t *translator) getDayEndMS() int64 {
 	const dayMS = 24 * 60 * 60 * 1000
-	return (t.entry.TimeMS/dayMS + 1) * dayMS
+	timeMS := cmp.Or(t.arrivalMS, t.entry.TimeMS)
+	if originalMS := t.getOriginalTimeMS(); t.isResent() && originalMS != 0 {
+		timeMS = min(timeMS, originalMS)
+	}
+	return (timeMS/dayMS + 1) * dayMS
 }

@@ -130,7 +130,8 @@ func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 	case messageType == enum.MsgType_MASS_QUOTE:
 		return t.checkResend(massQuoteKeyPrefix + t.getField(tag.QuoteID))
 	case t.state.isClOrdIDUsed(clOrdID):
-		return errDuplicateClOrdID
+		// An old copy of the directory may also lack the sequence reset that freed clOrdID.
+		return cmp.Or(t.checkLackingRequest(t.state.findLatestReceipt(clOrdID)), errDuplicateClOrdID)
 	}
 	return t.checkResend(clOrdID)
 }

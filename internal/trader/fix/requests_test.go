@@ -233,3 +233,17 @@ func TestFilledAmountBeyond64Bits(t *testing.T) {
 	require.Equal(t, "184467440737095516.16", formatFilledAmount(o, h.catalog))
 	require.Equal(t, "42949672.96", formatAveragePrice(o, h.catalog))
 }
+
+func TestDayOrderEndsWithTheDayOfItsFirstTransmission(t *testing.T) {
+	midnight := time.Date(2030, 1, 3, 0, 0, 0, 0, time.UTC)
+	for fields, expected := range map[string]time.Time{
+		"43=Y 122=20300102-23:59:58": midnight, "97=Y 60=20300102-23:59:58": midnight,
+		"43=Y 122=20300103-00:00:01": midnight.AddDate(0, 0, 1), "60=20300102-23:59:58": midnight.AddDate(0, 0, 1),
+	} {
+		h := newHarness(t)
+		h.timeMS = midnight.Add(10 * time.Second).UnixMilli()
+		require.Equal(t, expected.UnixMilli(), h.receiveMessage(newOrderA + fields)[0].Order.ExpiryMS, fields)
+	}
+	deferred := translator{arrivalMS: midnight.UnixMilli() - 1, entry: entry{TimeMS: midnight.UnixMilli() + 1}}
+	require.Equal(t, midnight.UnixMilli(), deferred.getDayEndMS())
+}

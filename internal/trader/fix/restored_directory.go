@@ -87,5 +87,5 @@ func (a *application) refuseUnverifiedResend(message fixsession.Message, arrival
 	if !a.isUnverifiedResend(message, arrivalTime) {
 		return nil
 	}
-	return a.journal.stageEntry(func(*state) *entry { return &entry{PrunedUntilMS: a.startMS} })
+	return a.journal.stageEntry(func(*state) *entry { return &entry{PrunedUntilMS: a.startMS, MayLackOrdersBeforeMS: a.startMS} })
 }

@@ -27,7 +27,7 @@ func (s *state) applySettlement(e *entry) {
 	for record := range (clientcore.TraderRecords{Encoded: e.Records}).All() {
 		index++
 		event := orderEvent{s, execIDPrefix + strconv.Itoa(index), e.TimeMS, appliedCancelIDs}
-		s.trackUnclaimed(record, replacements[index], e.MayLackOrdersBeforeMS != 0)
+		s.trackUnclaimed(record, replacements[index], e.MayLackOrdersBeforeMS != 0 || e.followsGap)
 		switch record.Kind {
 		case client.RecordOrderOpened:
 			event.applyOpening(record.Order.ClientOrderID)

@@ -128,7 +128,8 @@ type state struct {
 	// Receipts is keyed by ClOrdID. With ClOrdIDs and archive, it is complete for the requests that arrived after PrunedUntilMS.
 	Receipts      map[string]receipt
 	PrunedUntilMS int64
-	// MayLackOrdersBeforeMS is the last start at which the trader had opened orders that no request of the state placed, or 0.
+	// MayLackOrdersBeforeMS is the last start at which the trader had opened orders that no request of the state placed,
+	// or at which a resend arrived before that could be ruled out. It is 0 if there was none.
 	MayLackOrdersBeforeMS int64 `json:",omitempty"`
 	// UnclaimedOrders holds open orders by client order ID.
 	UnclaimedOrders map[uint64]*order `json:",omitempty"`
@@ -239,6 +240,9 @@ type entry struct {
 	// NeedsConfirmation keeps the report in Message until an entry's ConfirmedSequence reaches MessageSequence.
 	NeedsConfirmation bool `json:",omitempty"`
 	ConfirmedSequence int  `json:",omitempty"`
+
+	// followsGap is set after a damaged entry, which may have held the request for an order that Records opens.
+	followsGap bool
 }
 
 func (s *state) apply(e *entry) {

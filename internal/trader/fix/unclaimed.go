@@ -1,6 +1,7 @@
 package fix
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/quickfixgo/enum"
@@ -80,4 +81,18 @@ func (s *state) recordClaim(orderID uint64) {
 		s.ClaimIDs = map[uint64]uint64{}
 	}
 	s.ClaimIDs[orderID] = s.LastID
+}
+
+// claimReportedOrder claims the unclaimed order that message, a stored one, names. After a damaged entry, its report
+// may be the only evidence that an order is the session's.
+func (s *state) claimReportedOrder(message []byte) {
+	const secondaryOrderIDPrefix, clOrdIDPrefix = "\x01198=", "\x0111="
+	id, err := strconv.ParseUint(string(findEncodedField(message, secondaryOrderIDPrefix)), 10, 64)
+	if err != nil || s.UnclaimedOrders[id] == nil || s.Orders[id] != nil {
+		return
+	}
+	claimed := *s.UnclaimedOrders[id]
+	claimed.ClOrdID = string(findEncodedField(message, clOrdIDPrefix))
+	s.claimOrder(&claimed, 0)
+	s.recordClaim(claimed.OrderID)
 }
