@@ -23,7 +23,8 @@ type Config struct {
 	// AfterBatch resumes OnSettlement after this batch. The default is the latest settled batch.
 	AfterBatch *uint64
 
-	// OnEnvelope is called exactly once for each envelope, when its Status is final.
+	// OnEnvelope is called exactly once for each envelope, when its Status is final. If only the orders of an
+	// unsent envelope are refused, they count as an envelope of their own.
 	OnEnvelope func(*Envelope)
 	// OnSettlement is called in strictly increasing batch order, after the OnEnvelope calls that the
 	// batch caused. Batches without a record of Traders may be skipped.

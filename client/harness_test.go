@@ -35,6 +35,7 @@ func TestEndToEnd(t *testing.T) {
 		"a result has no fill of a later order with its ID": testReusedOrderID,
 		"another client resolves an unknown status":         testResolution,
 		"a delayed order does not open after its cancel":    testDelayedOrder,
+		"a refusal of orders spares their cancel":           testCancelBesideRefusedOrder,
 		"a stale gateway does not end a wait early":         testWaitThroughStaleGateway,
 		"a stale gateway does not end a history early":      testHistoryThroughStaleGateway,
 		"Close waits for callbacks, which may call Drain":   testDrainAndCloseWithCallbacks,

@@ -169,12 +169,8 @@ func wrapOverload(err error) error {
 // WaitAcknowledged returns the verified acknowledgment. The error is an *EnvelopeError. If a failing
 // gateway loses the acknowledgment of an applied envelope, it has StatusUnknown, and WaitSettled succeeds.
 func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, error) {
-	select {
-	case <-s.signals.Acknowledged:
-	case <-ctx.Done():
-		if err := s.stopWaiting(ctx.Err()); err != nil {
-			return nil, err
-		}
+	if err := s.waitForSignal(ctx, s.signals.Acknowledged); err != nil {
+		return nil, err
 	}
 	if _, err := s.locateOperations(); err != nil {
 		return nil, err
@@ -194,7 +190,26 @@ func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, err
 	return nil, s.buildError()
 }
 
-// locateOperations needs an acknowledged or final envelope. It returns an error if an earlier wait has withdrawn the operations.
+// waitForSignal returns nil if signal is closed or the envelope's status is final. A refusal does not wait for the
+// cancels that the envelope has kept.
+func (s *Submission) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	split := s.signals.Split
+	for {
+		select {
+		case <-signal:
+			return nil
+		case <-ctx.Done():
+			return s.stopWaiting(ctx.Err())
+		case <-split:
+			if refusal := s.connection.FindRefusal(s.envelope, s.operations); refusal != nil {
+				return &EnvelopeError{Status: StatusRefused, Cause: refusal}
+			}
+			split = nil
+		}
+	}
+}
+
+// locateOperations needs an acknowledged or final envelope. It returns an error if the operations were withdrawn from it.
 func (s *Submission) locateOperations() (clientcore.OperationRange, error) {
 	located, refusal := s.envelope.LocateOperations(s.operations)
 	if refusal != nil {
@@ -258,7 +273,7 @@ func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
 // waitApplied returns an *EnvelopeError unless the envelope's status becomes StatusApplied.
 func (s *Submission) waitApplied(ctx context.Context) (located clientcore.OperationRange, err error) {
 	if !s.signals.WaitDone(ctx) {
-		if err := s.stopWaiting(ctx.Err()); err != nil {
+		if err := s.waitForSignal(ctx, s.signals.Done); err != nil {
 			return located, err
 		}
 	}

@@ -65,3 +65,11 @@ The last sentence above holds only for the matchers. The bridge can keep the ord
 
 `TestIdempotencyKeyOutlivesTheBridge` failed once with 503 for 504, on a loaded machine. It assumed that a keyed order is sent within 1 s while the matchers are paused, but in a window's last batches the bridge rightly waits for the next.
 It now repeats that step after a 503, which has no effect, and still requires the 504, the 409 and a single fill.
+
+## Attempt that failed: holding the cancel of a refused keyed order
+
+The queue was changed to distrust the refusal, and to hold the cancel until the order is admitted or expired. In a unit test the gateway kept refusing the order as overloaded, with batches of 200 ms.
+A cancel-all, which otherwise leaves at once, waited 2.2 s for an order with 10 batches to its expiry. With 25 it was refused after 5 s. Every later cancel of the trader queues behind it.
+So an ordinary overload would stop cancels, to guard against a faulty gateway, and the change was dropped. `TestCancelIsNotSentWhileARefusedExclusiveOrderCanBeAdmitted` is expected to fail.
+
+**Not built.** An envelope of only cancels with the order's nonce would pass an overload and exclude the order, at the cost of one batch. Other bridges take `nonce_reused` as a sign that the key's order was sent, so that needs a change of the idempotency protocol.

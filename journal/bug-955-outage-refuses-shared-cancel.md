@@ -6,10 +6,12 @@
 
 **Cause.** The queue appends a cancel to the last unsealed envelope, and refuses whole envelopes unless they hold only cancels. An overload's refusal does the same.
 
-**Open.** No fix was built. Three were considered:
+**Fix.** Both refusals keep the submissions that hold only cancels, at their position in the queue, so no order of operations changes. A submission with both kinds is never divided, and is refused.
+In Go the envelope withdraws the others, a new envelope reports them to `OnEnvelope`, and their waits end at once (`clientcore/split.go`). In TypeScript the cancels move to a new bundle, and their promises follow.
+The outage's refusal now covers the whole queue. It stopped at the first cancel that had to wait, behind which orders would have accumulated as in bug 780.
 
-- Sparing every envelope with a cancel undoes the refusal of held orders for any trader that cancels often.
-- Giving cancels their own envelopes costs 3 units for each change between orders and cancels, while credit is short.
-- Refusing only the orders is right. It needs an outcome per submission of a shared envelope, which `Enqueue` and the TypeScript bundles lack.
+**Rejected.** Sparing every envelope with a cancel undoes the refusal of held orders for any trader that cancels often. Giving cancels their own envelopes costs 3 units for each change between orders and cancels, while credit is short.
 
-**Test.** `TestOutageDoesNotRefuseACancelThatSharesAnEnvelopeWithOrders` is expected to fail.
+**Cost.** A channel for each Go envelope with a `Submission`, and a list of its cancels' indexes. Throughput was not measured.
+
+**Tests.** `clientcore/split_test.go`, `testCancelBesideRefusedOrder` in `client` on real processes, and the tests of the refusals in `credit.test.ts`.

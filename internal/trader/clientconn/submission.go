@@ -11,6 +11,8 @@ import (
 // Signals are closed as an envelope progresses, in either order. Acknowledged is also closed if it gets no acknowledgment.
 type Signals struct {
 	Acknowledged, Done chan struct{}
+	// Split is closed if the envelope's submissions, except those of only cancels, are refused before Done. See Client.FindRefusal.
+	Split chan struct{}
 	// Orders is set before Done is closed, if the envelope was applied.
 	Orders      *SettledOrders
 	closedCount int
@@ -24,7 +26,7 @@ type sharedWait struct {
 	ended       chan struct{}
 }
 
-// WaitDone reports whether Done was closed before ctx ended. Only one of an envelope's callers selects on a
+// WaitDone reports whether Done was closed before Split and the end of ctx. Only one of an envelope's callers selects on a
 // context that they share, because each select takes the lock of the context's channel twice.
 func (s *Signals) WaitDone(ctx context.Context) (isDone bool) {
 	contextDone, first := ctx.Done(), s.firstWait.Load()
@@ -43,6 +45,8 @@ func (s *Signals) WaitDone(ctx context.Context) (isDone bool) {
 	select {
 	case <-s.Done:
 		return true
+	case <-s.Split:
+		return false
 	case <-contextDone:
 		return false
 	}
@@ -105,7 +109,7 @@ func (c *Client) SubmitExclusive(trader protocol.TraderID, exclusion *clientcore
 	}
 	signals := c.signals[envelope]
 	if signals == nil {
-		signals = &Signals{Acknowledged: make(chan struct{}), Done: make(chan struct{})}
+		signals = &Signals{Acknowledged: make(chan struct{}), Done: make(chan struct{}), Split: make(chan struct{})}
 		c.signals[envelope] = signals
 	}
 	return Submission{envelope, firstIndex, signals}, nil
@@ -133,6 +137,14 @@ func (c *Client) ExportHandle(envelope *clientcore.Envelope, operations clientco
 	return handle, refusal
 }
 
+// FindRefusal returns the cause if operations were withdrawn from envelope, which need not be final.
+func (c *Client) FindRefusal(envelope *clientcore.Envelope, operations clientcore.OperationRange) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, refusal := envelope.LocateOperations(operations)
+	return refusal
+}
+
 // ConfirmExpiry is clientcore.Core.ConfirmExpiry. The error is that of ctx or of a client that has stopped.
 func (c *Client) ConfirmExpiry(ctx context.Context, handle *clientcore.Handle) (clientcore.ExpiryResult, error) {
 	done := make(chan clientcore.ExpiryResult, 1)
@@ -152,6 +164,12 @@ func (c *Client) signalAcknowledged(envelope *clientcore.Envelope) {
 }
 
 func (c *Client) signalDone(envelope *clientcore.Envelope) {
+	if envelope.SplitFrom != nil {
+		if signals := c.signals[envelope.SplitFrom]; signals != nil {
+			close(signals.Split)
+		}
+		return
+	}
 	if envelope.Status == clientcore.StatusApplied {
 		// The outcomes of one trader and batch are consecutive.
 		if len(c.applied) > 0 && (c.applied[0].Batch != envelope.Batch || c.applied[0].Trader != envelope.Trader) {

@@ -179,7 +179,6 @@ func (c *Core) SubmitExclusive(traderID protocol.TraderID, tag int64, exclusion 
 	}
 	envelope, firstIndex, err = c.queue.addOperations(trader, tag, exclusion, operations)
 	if err == nil {
-		firstIndex += envelope.countWithdrawnOperations()
 		c.finisher.pendingOperationCount += len(operations)
 		c.updateStreamPause()
 	}

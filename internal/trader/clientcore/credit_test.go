@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -215,17 +214,4 @@ func TestLimitedTraderRefusesItsOrdersAfterAnOutageOfEightIntervals(t *testing.T
 
 	h.core.observeCredit(h.core.failover.primary, &kiwarav1.Credit{OrderUnits: envelopeUnits, ValidMs: 1600})
 	h.submitOperations(1, newPlaceOrder(2))
-}
-
-func TestOutageDoesNotRefuseACancelThatSharesAnEnvelopeWithOrders(t *testing.T) {
-	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
-	h.announceCut(&kiwarav1.Credit{OrderUnits: flushOperationCount + protocol.EnvelopeCreditUnits, CancelUnits: 100, ValidMs: 1600})
-	for range 20 {
-		h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, flushOperationCount)...)
-	}
-	order := h.submitOperations(1, newPlaceOrder(2))
-	cancel := h.submitOperations(1, newCancelOrder(9))
-	h.advanceTime(1700 * time.Millisecond)
-	require.ErrorContains(t, order.Err, outageMessage)
-	knownissue.ExpectFailure(t, 955, func(t testing.TB) { require.NoError(t, cancel.Err) })
 }

@@ -72,6 +72,9 @@ type Envelope struct {
 	Creations []protocol.Creation
 	// Settled holds the trader's records in Batch, if the settlement stream delivered the outcome.
 	Settled TraderRecords
+	// SplitFrom is set if the operations were refused and withdrawn from that envelope, which has kept its cancels.
+	// Submit returned SplitFrom for them, and never this envelope.
+	SplitFrom *Envelope
 
 	// The time of a step that did not happen is zero.
 	SealedAt, AcknowledgedAt, RevealedAt, DoneAt time.Time
@@ -97,6 +100,10 @@ type Envelope struct {
 	queuedAt       time.Time
 	// withdrawals does not change once the envelope is acknowledged or final.
 	withdrawals []withdrawal
+	// cancelRanges has the submitted indexes of the submissions that hold only cancels. Adjacent ones share a range.
+	cancelRanges []OperationRange
+	// isSplit is set once the envelope's other submissions have been refused. It then accepts no more operations.
+	isSplit bool
 	// hasLongKind is set if a slot may use up to longSlotWeight slots of the quota. No packed order does.
 	hasLongKind bool
 	// queuedUnits and quotaSlots are what the envelope adds to its sender's creditAccount and quotaWindow.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -57,6 +58,16 @@ func TestCancelEndsTheRetriesOfARefusedExclusiveOrder(t *testing.T) {
 	h.advanceTime(time.Second)
 	require.Equal(t, 2, h.countCopies(cancel))
 	require.Equal(t, 1, h.countCopies(order))
+}
+
+// A faulty gateway can forward the order after its refusal, and the matchers cannot tell that it precedes the cancel.
+func TestCancelIsNotSentWhileARefusedExclusiveOrderCanBeAdmitted(t *testing.T) {
+	h := newEscrowHarness(t)
+	order := h.submitExclusiveOrder(1, nil)
+	h.deliverMessages(newRefusal(overloaded, order))
+	cancel := h.submitOperations(1, newCancelOrder(1))
+	require.True(t, order.mayExecuteUnacknowledged())
+	knownissue.ExpectFailure(t, 304, func(t testing.TB) { require.Zero(t, h.countCopies(cancel)) })
 }
 
 func TestCancelledExclusionIsNotSealed(t *testing.T) {

@@ -51,6 +51,7 @@ type queue struct {
 	flushCount       uint64
 }
 
+// addOperations returns an index that counts the withdrawn operations.
 func (q *queue) addOperations(trader *traderState, tag int64, exclusion *Exclusion, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
 	isCancelOnly, hasLongKind := classifyOperations(operations)
 	envelope = trader.getOpenEnvelope()
@@ -68,6 +69,10 @@ func (q *queue) addOperations(trader *traderState, tag int64, exclusion *Exclusi
 		envelope = q.openEnvelope(trader)
 		envelope.exclusion = exclusion
 	}
+	submittedIndex := envelope.GetSubmittedRange().EndIndex
+	if isCancelOnly {
+		envelope.addCancelRange(OperationRange{submittedIndex, submittedIndex + len(operations)})
+	}
 	for i := range operations {
 		envelope.Body = operations[i].Append(envelope.Body)
 		envelope.Tags = append(envelope.Tags, tag)
@@ -82,7 +87,7 @@ func (q *queue) addOperations(trader *traderState, tag int64, exclusion *Exclusi
 	case !q.isFlushScheduled:
 		q.scheduleFlush(q.schedule.computeDelay(envelope.queuedAt, q.credit.getBundleBatches(envelope.queuedAt)))
 	}
-	return envelope, firstIndex, nil
+	return envelope, submittedIndex, nil
 }
 
 // classifyOperations returns the values of Envelope.CancelOnly and Envelope.hasLongKind for operations.
@@ -178,6 +183,7 @@ func (q *queue) flush() {
 func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.Time) []*Envelope {
 	q.credit.refillAccount(trader, now)
 	q.refuseExcess(trader, now)
+	q.refuseDuringOutage(trader)
 	takenCount := 0
 	for _, envelope := range trader.queued {
 		if !envelope.isFinal() && envelope.Err == nil {
@@ -186,8 +192,6 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 			if q.failover.primary.isKeyReadOnly(trader) {
 				q.finisher.refuseLater(envelope, errReadOnlyKey)
 			} else if err := envelope.exclusion.checkSeal(q.view.cutBatch); err != nil {
-				q.finisher.refuseLater(envelope, err)
-			} else if err := q.credit.checkOutage(trader, envelope.CancelOnly, q.clock); err != nil {
 				q.finisher.refuseLater(envelope, err)
 			} else if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
 				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, trader.lastObstacle, errNoGateway))
@@ -255,12 +259,32 @@ func (q *queue) refuseExcess(trader *traderState, now time.Time) {
 			continue
 		}
 		if err := q.credit.checkBalance(trader, available, envelope.CancelOnly, now); err != nil {
-			q.finisher.refuseLater(envelope, err)
-			envelope.removeQueuedUnits()
-			continue
+			if q.credit.checkBalance(trader, available, true, now) == nil {
+				q.refuseExceptCancels(envelope, err)
+			} else {
+				q.refuseEnvelope(envelope, err)
+			}
 		}
 		available -= float64(envelope.queuedUnits)
 	}
+}
+
+// refuseDuringOutage also refuses the orders behind a cancel that waits, which would otherwise accumulate.
+func (q *queue) refuseDuringOutage(trader *traderState) {
+	err := q.credit.checkOutage(trader, false, q.clock)
+	if err == nil {
+		return
+	}
+	for _, envelope := range trader.queued {
+		if !envelope.isFinal() && envelope.Err == nil && !envelope.CancelOnly {
+			q.refuseExceptCancels(envelope, err)
+		}
+	}
+}
+
+func (q *queue) refuseEnvelope(envelope *Envelope, cause error) {
+	q.finisher.refuseLater(envelope, cause)
+	envelope.removeQueuedUnits()
 }
 
 // removeQueuedUnits follows the sealing or the refusal of e.

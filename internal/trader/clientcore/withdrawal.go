@@ -9,7 +9,7 @@ import (
 
 var errResealedWithoutOperations = errors.New("the reveal mode or epoch changed after a wait for the operations had ended, and their envelope was sealed again without them")
 
-// withdrawal is a submission that left an unsealed envelope, or a later version of one, which other submissions share.
+// withdrawal is a submission, or several adjacent ones, that left an unsealed envelope, or a later version of one, which other submissions share.
 // The indexes that Submit returns count the withdrawn operations, so they never change.
 type withdrawal struct {
 	operations OperationRange
@@ -18,11 +18,15 @@ type withdrawal struct {
 
 func (r OperationRange) count() int { return r.EndIndex - r.FirstIndex }
 
+func (r OperationRange) containsIndex(index int) bool {
+	return r.FirstIndex <= index && index < r.EndIndex
+}
+
 // LocateOperations takes the indexes that Submit returned, and returns those in e.
 // If the operations were withdrawn, it returns the cause of their refusal instead.
 func (e *Envelope) LocateOperations(submitted OperationRange) (located OperationRange, refusal error) {
 	for _, withdrawn := range e.withdrawals {
-		if withdrawn.operations == submitted {
+		if withdrawn.operations.containsIndex(submitted.FirstIndex) {
 			return OperationRange{}, withdrawn.cause
 		}
 	}
@@ -76,9 +80,13 @@ func (e *Envelope) withdrawExportedOperations() {
 func (e *Envelope) removeOperations(removed withdrawal) {
 	located := locateRange(e.withdrawals, removed.operations)
 	kept := slices.Delete(e.AppendOperations(nil), located.FirstIndex, located.EndIndex)
-	e.Body, e.Tags = protocol.AppendBody(nil, kept...), slices.Concat(e.Tags[:located.FirstIndex], e.Tags[located.EndIndex:])
-	e.CancelOnly, e.hasLongKind = classifyOperations(kept)
+	e.setOperations(kept, slices.Concat(e.Tags[:located.FirstIndex], e.Tags[located.EndIndex:]))
 	e.withdrawals = append(slices.Clip(e.withdrawals), removed)
+}
+
+func (e *Envelope) setOperations(operations []protocol.Operation, tags []int64) {
+	e.Body, e.Tags = protocol.AppendBody(nil, operations...), tags
+	e.CancelOnly, e.hasLongKind = classifyOperations(operations)
 }
 
 // withdrawOperations refuses one submission in an unsealed envelope with cause, and keeps the others.
@@ -92,8 +100,12 @@ func (q *queue) withdrawOperations(envelope *Envelope, submitted OperationRange,
 		return
 	}
 	envelope.removeOperations(withdrawal{submitted, cause})
-	releasedUnits := max(envelope.queuedUnits-computeCreditUnits(len(envelope.Tags)), 0)
-	envelope.queuedUnits -= releasedUnits
-	envelope.sender.credit.queuedUnits -= releasedUnits
+	envelope.releaseWithdrawnUnits()
 	q.finisher.pendingOperationCount -= located.count()
+}
+
+func (e *Envelope) releaseWithdrawnUnits() {
+	releasedUnits := max(e.queuedUnits-computeCreditUnits(len(e.Tags)), 0)
+	e.queuedUnits -= releasedUnits
+	e.sender.credit.queuedUnits -= releasedUnits
 }

@@ -26,9 +26,12 @@ export class Bundle {
   readonly operations: Operation[] = [];
   isCancelOnly = true;
   hasLongKind = false;
-  readonly queuedAtMs = readElapsedMs();
+  /** The submissions that hold only cancels, in order. */
+  readonly cancelParts: BundlePart[] = [];
   readonly acknowledged = new Deferred<Acknowledgment | Failure>();
   readonly applied = new Deferred<AppliedEnvelope | Failure>();
+
+  constructor(readonly queuedAtMs = readElapsedMs()) {}
 
   get operationCount(): number {
     return this.operations.length;
@@ -40,6 +43,19 @@ export class Bundle {
     this.hasLongKind ||= operations.some(usesLongSlot);
   }
 
+  /**
+   * Refuses an unsealed bundle. Its submissions of only cancels, which may use a reserve of credit, move to the
+   * returned bundle.
+   */
+  refuseExceptCancels(cause: Error): Bundle | undefined {
+    const cancels = new Bundle(this.queuedAtMs);
+    for (const part of this.cancelParts) {
+      part.moveToBundle(cancels);
+    }
+    this.fail({ status: "refused", cause });
+    return cancels.operationCount > 0 ? cancels : undefined;
+  }
+
   fail(failure: Failure): void {
     this.acknowledged.resolve(failure);
     this.applied.resolve(failure);
@@ -48,26 +64,49 @@ export class Bundle {
 
 /** The operations of one submission, which `bundle` ends with at first. */
 export class BundlePart {
-  readonly #firstIndex: number;
-  readonly #endIndex: number;
+  #firstIndex: number;
+  #endIndex: number;
 
   constructor(
     private readonly network: Network,
-    private readonly bundle: Bundle,
+    private bundle: Bundle,
     operations: Operation[],
   ) {
     this.#firstIndex = bundle.operationCount - operations.length;
     this.#endIndex = bundle.operationCount;
+    if (operations.every(isCancel)) {
+      bundle.cancelParts.push(this);
+    }
+  }
+
+  /** Appends the operations to `destination`. The waits continue there once the previous bundle has failed. */
+  moveToBundle(destination: Bundle): void {
+    const operations = this.bundle.operations.slice(this.#firstIndex, this.#endIndex);
+    this.bundle = destination;
+    this.#firstIndex = destination.operationCount;
+    destination.addOperations(operations);
+    this.#endIndex = destination.operationCount;
+    destination.cancelParts.push(this);
   }
 
   waitAcknowledged(): Promise<Acknowledgment> {
-    return this.bundle.acknowledged.promise.then((value) => ("status" in value ? this.#throwFailure(value) : value));
+    const { bundle } = this;
+    return bundle.acknowledged.promise.then((value) => {
+      if (this.bundle !== bundle) {
+        return this.waitAcknowledged();
+      }
+      return "status" in value ? this.#throwFailure(value) : value;
+    });
   }
 
   waitSettled(): Promise<Result> {
-    return this.bundle.applied.promise.then((value) =>
-      "status" in value ? this.#throwFailure(value) : this.#extractResult(value),
-    );
+    const { bundle } = this;
+    return bundle.applied.promise.then((value) => {
+      if (this.bundle !== bundle) {
+        return this.waitSettled();
+      }
+      return "status" in value ? this.#throwFailure(value) : this.#extractResult(value);
+    });
   }
 
   #extractResult(applied: AppliedEnvelope): Result {

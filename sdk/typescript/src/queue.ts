@@ -163,14 +163,12 @@ export class Queue {
     }
     this.#refillCredit();
     this.#refuseExcess();
+    this.#refuseDuringOutage();
     let maxOperationCount = 0;
     for (let bundle = this.bundles[0]; bundle; bundle = this.bundles[0]) {
       const obstacle = this.#findObstacle(bundle);
-      const outage = this.#checkOutage(bundle.isCancelOnly);
       if (primary?.isKeyReadOnly) {
         bundle.fail({ status: "refused", cause: createReadOnlyKeyError() });
-      } else if (outage) {
-        bundle.fail({ status: "refused", cause: outage });
       } else if (isUndeliverable(bundle) || (primary?.isTooSlow && view.revealWindowMs > 0)) {
         bundle.fail({ status: "refused", cause: obstacle ?? this.#obstacle ?? createDeliveryError() });
       } else if (obstacle) {
@@ -232,15 +230,33 @@ export class Queue {
       return;
     }
     let availableUnits = this.credit.balance + this.credit.share;
-    this.bundles = this.bundles.filter((bundle) => {
+    this.bundles = this.bundles.flatMap((bundle) => {
       const cause = this.credit.checkBalance(availableUnits, bundle.isCancelOnly);
-      if (cause) {
+      if (cause && this.credit.checkBalance(availableUnits, true)) {
         bundle.fail({ status: "refused", cause });
         this.#queuedUnits -= computeUnits(bundle.operationCount);
-      } else {
-        availableUnits -= computeUnits(bundle.operationCount);
+        return [];
       }
-      return !cause;
+      const kept = cause ? this.#refuseExceptCancels(bundle, cause) : bundle;
+      availableUnits -= computeUnits(kept?.operationCount ?? 0);
+      return kept ?? [];
     });
+  }
+
+  /** Also refuses the orders behind a cancel that waits, which would otherwise accumulate. */
+  #refuseDuringOutage(): void {
+    const cause = this.#checkOutage(false);
+    if (cause) {
+      this.bundles = this.bundles.flatMap((bundle) =>
+        bundle.isCancelOnly ? bundle : (this.#refuseExceptCancels(bundle, cause) ?? []),
+      );
+    }
+  }
+
+  /** Returns the bundle that takes the position of `bundle`, if it has any cancels. */
+  #refuseExceptCancels(bundle: Bundle, cause: Error): Bundle | undefined {
+    const cancels = bundle.refuseExceptCancels(cause);
+    this.#queuedUnits += computeUnits(cancels?.operationCount ?? 0) - computeUnits(bundle.operationCount);
+    return cancels;
   }
 }

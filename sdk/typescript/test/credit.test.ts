@@ -2,10 +2,10 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setImmediate as runMicrotasks } from "node:timers/promises";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import type { Bundle, Failure } from "../src/bundle.js";
+import { type Bundle, BundlePart, type Failure } from "../src/bundle.js";
 import { computeSlots, computeUnits } from "../src/credit.js";
 import { CreditSchema, TraderSchema } from "../src/generated/kiwara/v1/queries_pb.js";
-import { LimitKind, SettledBatchSchema } from "../src/generated/kiwara/v1/records_pb.js";
+import { LimitKind, ResultCode, SettledBatchSchema } from "../src/generated/kiwara/v1/records_pb.js";
 import type { Operation } from "../src/index.js";
 import { Queue } from "../src/queue.js";
 import { joinFragment } from "../src/requests.js";
@@ -123,6 +123,59 @@ test("a limited trader refuses its orders after an outage of eight intervals", a
   await assertRefused(bundles[9] as Bundle, /no gateway has renewed it/);
   setCredit(credit);
   assert.equal(add(order), queue.bundles.at(-1));
+});
+
+for (const [cause, laterCredit] of [
+  ["no gateway has renewed it", undefined],
+  ["has used its credit", { orderUnits: 1, cancelUnits: 2048, overloaded: true }],
+  ["batches do not settle", { cancelUnits: 2048 }],
+] as const) {
+  test(`the refusal "${cause}" spares the cancels that share a bundle with orders`, async (context) => {
+    const credit = { orderUnits: computeUnits(1024), cancelUnits: 2048, validMs: 1600 };
+    const { session, queue, sealed, add, setCredit, advanceTime } = createQueue(context, credit);
+    queue.quota.applyAnnouncement(Infinity);
+    const submit = (...operations: Operation[]) => {
+      const part = new BundlePart(session.view.network, queue.addOperations(operations), operations);
+      return { acknowledged: part.waitAcknowledged(), settled: part.waitSettled() };
+    };
+    const expectRefusal = (submission: ReturnType<typeof submit>) =>
+      Promise.all(Object.values(submission).map((promise) => assert.rejects(promise, new RegExp(cause))));
+    for (let count = 0; count < 10; count++) {
+      add(order, 1024);
+    }
+    const cancelOrder: Operation = { kind: "cancelOrder", clientOrderId: 9n };
+    const refusals = [expectRefusal(submit(order))];
+    const first = submit(cancel);
+    refusals.push(expectRefusal(submit(cancel, order)));
+    const second = submit(cancelOrder, cancel);
+    await advanceTime(0);
+    if (laterCredit) {
+      setCredit(laterCredit);
+    }
+    await advanceTime(1700);
+    const cancels = sealed.at(-1) as Bundle;
+    assert.deepEqual(cancels.operations, [cancel, cancelOrder, cancel]);
+    await Promise.all(refusals);
+
+    const acknowledgment = { batch: 7n };
+    const outcome = { results: [ResultCode.OK, ResultCode.UNKNOWN_ORDER, ResultCode.OK], creations: [] };
+    cancels.acknowledged.resolve(acknowledgment as never);
+    cancels.applied.resolve({ batch: 7n, outcome, orders: { getResult() {} } } as never);
+    await assert.rejects(second.settled, { index: 0, code: ResultCode.UNKNOWN_ORDER });
+    assert.deepEqual((await first.settled).codes, [ResultCode.OK]);
+    assert.equal(await first.acknowledged, acknowledgment);
+  });
+}
+
+test("an outage refuses the orders behind a cancel that waits", async (context) => {
+  const credit = { orderUnits: computeUnits(1024), validMs: 1600 };
+  const { queue, add, advanceTime } = createQueue(context, credit);
+  queue.quota.applyAnnouncement(Infinity);
+  const cancels = Array.from({ length: 10 }, () => add(cancel, 1024));
+  const last = add(order);
+  await advanceTime(1700);
+  assert.equal(queue.bundles.at(-1), cancels[9]);
+  await assertRefused(last, /no gateway has renewed it/);
 });
 
 test("a large submission fills each batch up to the trader's quota", async (context) => {
