@@ -14,7 +14,21 @@ the group takes over once it holds that batch. It writes no `taken-over`, becaus
 
 **Cost.** The network resumes up to 2 s later if an added host was installed in an empty directory.
 
-**Limits.** An added host that is cut off from every other node for those 2 s, while the old hosts resume, takes over without their fences. The fix opens that case for a host that kept its `joining`; one that was installed in an empty directory took over at once before.
-`TestIsolatedRecoveredHostsDoNotHideWhatTheOldHostsSettled` shows it, and is expected to fail. Fencing the old hosts in `install` would close it, but would halt a network whose added hosts do not run. That was not tried.
-
 **Test.** `TestRecoveredHostsAwaitNoOldHostUntilTheNetworkResumes`.
+
+## The fork that this fix opened
+
+An added host that started late, and reached no other node for those 2 s, took over without the batches that the old hosts had settled since the recovery. Restored matchers could then miss those.
+
+**Wrong guess.** That fencing the old hosts in `install` would halt a network whose added hosts do not run. Such a network already waits, because starting matchers need a majority of the new hosts from the effective batch.
+
+**Rejected.** A longer wait, or one for the matchers. Matchers that were restored to the state after the installation look the same as those of a recovery whose old hosts are gone.
+
+**Fix.** `install` also fences each earlier host of an effective move, in `fences/recovered-indexes`. The earlier placements then settle nothing after the plan's last batch, which makes that batch the bound that the added hosts assume.
+The node announces this fence to matchers and gateways, but not to the added hosts, because its log may be empty.
+
+**Cost.** After such a recovery, settlement waits until a majority of the new hosts has caught up, and the old hosts cannot stand in for it.
+
+**Limit.** Like any fence, it is in the host's directory. The fork remains possible if a majority of the old hosts starts without the plan, which docs/recovery.md forbids, or loses its disks again before the takeover.
+
+**Tests.** `TestIsolatedRecoveredHostsDoNotHideWhatTheOldHostsSettled` and `TestInstallFencesTheOldHostsOfAnEffectiveMove`.

@@ -17,12 +17,14 @@ import (
 const (
 	fenceDirectoryName = "fences"
 	fenceFileName      = "placement-indexes"
-	fenceFormatVersion = 1
+	// recoveredFenceFileName holds the record of RecordRecoveredFences.
+	recoveredFenceFileName = "recovered-indexes"
+	fenceFormatVersion     = 1
 )
 
 // fenceRecord holds placement indexes by shard. Its slices are replaced and never modified.
 type fenceRecord struct {
-	// indexes is ledgerrpc.Progress.Fences.
+	// indexes holds the first placement for which the node's announcements count.
 	indexes []int
 	// takenOverIndexes holds the takeovers that siblings have reported, and whose batches this node holds.
 	// They outlast the added host's disk or key.
@@ -36,25 +38,42 @@ type fenceStore struct {
 	root        storage.FS
 	// fenceRecord is the durable content.
 	fenceRecord
-	isWriting bool
+	// recoveredIndexes holds the fences of RecordRecoveredFences. They stop the earlier placements from settling, but
+	// ledgerrpc.Takeover omits them, because the node may lack batches that it has helped to settle.
+	recoveredIndexes []int
+	isWriting        bool
 }
 
 // loadFile treats an unreadable file like a lost disk: the node fences again once it has heard the new hosts or the matchers.
 func (s *fenceStore) loadFile() {
-	record, err := s.readFile()
-	if err == nil {
-		s.fenceRecord = record
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		s.environment.Logger().Warn("cannot read the fences", "directory", fenceDirectoryName, "error", err)
-	}
+	s.fenceRecord, s.recoveredIndexes = s.loadRecord(fenceFileName), s.loadRecord(recoveredFenceFileName).indexes
 }
 
-func (s *fenceStore) readFile() (fenceRecord, error) {
+func (s *fenceStore) loadRecord(name string) fenceRecord {
+	record, err := s.readFile(name)
+	if err == nil {
+		return record
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.environment.Logger().Warn("cannot read the fences", "directory", fenceDirectoryName, "file", name, "error", err)
+	}
+	return fenceRecord{}
+}
+
+// listAnnouncedIndexes returns ledgerrpc.Progress.Fences.
+func (s *fenceStore) listAnnouncedIndexes() []int {
+	indexes := s.indexes
+	for shard, index := range s.recoveredIndexes {
+		indexes = raiseIndex(indexes, len(s.recoveredIndexes), shard, index)
+	}
+	return indexes
+}
+
+func (s *fenceStore) readFile(name string) (fenceRecord, error) {
 	directory, err := s.root.OpenSub(fenceDirectoryName)
 	if err != nil {
 		return fenceRecord{}, err
 	}
-	content, err := storage.ReadFile(directory, fenceFileName)
+	content, err := storage.ReadFile(directory, name)
 	if err != nil {
 		return fenceRecord{}, err
 	}
@@ -81,21 +100,28 @@ func (r fenceRecord) discardVoidIndexes(network *protocol.Network, recovery prot
 	}
 }
 
+func (r fenceRecord) encodeFile(network *protocol.Network) []byte {
+	content := ledgerrpc.AppendPlacementIndexes(ledgerrpc.AppendPlacementIndexes([]byte{fenceFormatVersion}, r.indexes), r.takenOverIndexes)
+	return codec.AppendCount(content, len(network.ListRecoveries()))
+}
+
+func writeFenceFile(root storage.FS, name string, content []byte) error {
+	directory, err := root.Sub(fenceDirectoryName)
+	if err != nil {
+		return err
+	}
+	return storage.WriteFile(directory, name, content)
+}
+
 // storeRecord adopts record once it is durable. The caller repeats it until then.
 func (s *fenceStore) storeRecord(record fenceRecord) {
 	if s.isWriting {
 		return
 	}
 	s.isWriting = true
-	content := ledgerrpc.AppendPlacementIndexes(ledgerrpc.AppendPlacementIndexes([]byte{fenceFormatVersion}, record.indexes), record.takenOverIndexes)
-	content = codec.AppendCount(content, len(s.network.ListRecoveries()))
+	content := record.encodeFile(s.network)
 	var err error
-	s.environment.Run(func() {
-		var directory storage.FS
-		if directory, err = s.root.Sub(fenceDirectoryName); err == nil {
-			err = storage.WriteFile(directory, fenceFileName, content)
-		}
-	}, func() {
+	s.environment.Run(func() { err = writeFenceFile(s.root, fenceFileName, content) }, func() {
 		if s.isWriting = false; err != nil {
 			s.environment.Logger().Warn("cannot write the fences", "directory", fenceDirectoryName, "error", err)
 			return
@@ -123,7 +149,7 @@ func (r *replicaSet) advanceFences(isWitness bool) (awaitedHosts []int) {
 		for _, shard := range g.getShards() {
 			moveIndex := ledgerrpc.FindMoveIndex(r.placements, shard, r.peers.CertifiedBatch())
 			fenceIndex := ledgerrpc.GetPlacementIndex(record.indexes, shard)
-			if min(fenceIndex, ledgerrpc.GetPlacementIndex(record.takenOverIndexes, shard)) >= moveIndex || !r.isEarlierHost(shard, moveIndex) {
+			if min(fenceIndex, ledgerrpc.GetPlacementIndex(record.takenOverIndexes, shard)) >= moveIndex || !isEarlierHost(r.placements, r.peers.Index(), shard, moveIndex) {
 				continue
 			}
 			awaitedHosts = append(awaitedHosts, r.placements[moveIndex].Hosts[shard]...)
@@ -163,10 +189,10 @@ func (r *replicaSet) findNoticedIndex(shard int) int {
 	return indexes[len(indexes)-1-r.network.MaxFaulty()]
 }
 
-// isEarlierHost reports whether this node hosts shard in a placement before placementIndex.
-func (r *replicaSet) isEarlierHost(shard, placementIndex int) bool {
-	for _, placement := range r.placements[:placementIndex] {
-		if slices.Contains(placement.Hosts[shard], r.peers.Index()) {
+// isEarlierHost reports whether host has shard in one of placements before placementIndex.
+func isEarlierHost(placements []*protocol.Placement, host, shard, placementIndex int) bool {
+	for _, placement := range placements[:placementIndex] {
+		if slices.Contains(placement.Hosts[shard], host) {
 			return true
 		}
 	}

@@ -1,11 +1,11 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -49,12 +49,24 @@ func TestIsolatedRecoveredHostsDoNotHideWhatTheOldHostsSettled(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, RecordRecoveredBatch(directory, uint64(len(h.Entries)), true))
 	}
-	h.settleBatches(2, recoveryTimeout)
+	h.stopLedgers(0, 1, 2)
+	for index, disk := range h.disks {
+		require.NoError(t, RecordRecoveredFences(disk.Root(), h.Network, index, uint64(len(h.Entries))))
+	}
+	h.restartLedgers(0, 1, 2)
+	h.publishBatches(2)
+	h.RunFor(recoveryTimeout)
+	settledBatch := h.reader.Watermark()
+	require.Zero(t, slices.Max(h.nodes[0].replicas.buildTakeover().Fences), "a recovered fence is no bound of the settled batches")
 	h.stopMatchers()
 	h.stopLedgers(0, 1, 2)
 	h.RunFor(batchInterval)
 	h.Intercept = nil
 	h.restartLedgers(3, 4)
-	isComplete := h.RunUntil(recoveredTakeoverDelay+2*recoveryTimeout, h.startSurvey().IsComplete)
-	knownissue.ExpectFailure(t, 921, func(t testing.TB) { require.False(t, isComplete) })
+	survey := h.startSurvey()
+	require.True(t, h.RunUntil(recoveredTakeoverDelay+2*recoveryTimeout, survey.IsComplete))
+	require.GreaterOrEqual(t, survey.CertifiedBatch(), settledBatch)
+
+	h.restartLedgers(2)
+	require.True(t, h.RunUntil(recoveryTimeout, h.isSettled), "the new placement settles the later batches")
 }

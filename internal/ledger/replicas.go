@@ -89,11 +89,11 @@ func (r *replicaSet) getProgress() ledgerrpc.Progress {
 	if slices.Sort(shards); shards != nil {
 		r.announcedBatch = durableBatch
 	}
-	joiningShards := r.listJoiningShards()
-	if shards = slices.Compact(shards); slices.Equal(shards, r.placements[0].ListShards(r.peers.Index())) && joiningShards == nil && r.fences.indexes == nil {
+	joiningShards, fences := r.listJoiningShards(), r.fences.listAnnouncedIndexes()
+	if shards = slices.Compact(shards); slices.Equal(shards, r.placements[0].ListShards(r.peers.Index())) && joiningShards == nil && fences == nil {
 		return ledgerrpc.Progress{DurableBatch: r.announcedBatch}
 	}
-	return ledgerrpc.Progress{DurableBatch: r.announcedBatch, IsReassigned: true, Shards: shards, JoiningShards: joiningShards, Fences: r.fences.indexes}
+	return ledgerrpc.Progress{DurableBatch: r.announcedBatch, IsReassigned: true, Shards: shards, JoiningShards: joiningShards, Fences: fences}
 }
 
 // isAssigned reports whether shard has stayed with this node in every placement since that of g.

@@ -85,6 +85,9 @@ func (i *Installation) installLedger(ctx context.Context) (err error) {
 	if err == nil {
 		err = installer.discardVoidResults(bases)
 	}
+	if err == nil && i.Plan.Snapshot == nil {
+		err = ledger.RecordRecoveredFences(i.Target.FS, i.Network, i.Target.Node.Index, i.Plan.LastBatch)
+	}
 	if err != nil {
 		return err
 	}

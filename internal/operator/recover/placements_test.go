@@ -79,3 +79,16 @@ func TestHostsOfDifferentPlacementsAreNoMajority(t *testing.T) {
 	require.NoError(t, tryWithMarker("joining", true))
 	require.ErrorContains(t, tryWithMarker("joining", false), "[ledger:0 ledger:3]", "release 0.4.0 accepts such a majority")
 }
+
+func TestInstallFencesTheOldHostsOfAnEffectiveMove(t *testing.T) {
+	for moveBatch, expected := range map[uint64]bool{3: true, 4: false} {
+		request := newRequest()
+		moveShards(request.Network, moveBatch, []int{2, 3, 4}, 3, 4)
+		addLedgerSource(t, request, 0, 3)
+		plan := &Plan{LastBatch: 3, Amendments: request.Network.LiveAmendments()}
+		installation := Installation{Genesis: request.Genesis, Network: request.Network, Plan: plan, Target: request.Sources[0], OnBatch: func(uint64) {}}
+		require.NoError(t, installation.installLedger(t.Context()))
+		_, err := installation.Target.FS.OpenSub("fences")
+		require.Equal(t, expected, err == nil, "move at batch %d", moveBatch)
+	}
+}
