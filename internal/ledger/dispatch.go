@@ -38,8 +38,12 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 		return nil
 	}
 	switch (route{from.Role, message.Kind}) {
-	case route{node.RoleMatcher, ledgerrpc.KindEntry}, route{node.RoleLedger, ledgerrpc.KindEntry}:
-		return decodeAndHandle(from, message, ledgerrpc.DecodeEntry, n.handleEntry)
+	case route{node.RoleMatcher, ledgerrpc.KindEntry}:
+		return decodeAndHandle(from, message, ledgerrpc.DecodeEntry, func(from node.ID, entry *ledgerrpc.Entry) error { return n.handleEntry(from, entry, false) })
+	case route{node.RoleLedger, ledgerrpc.KindEntry}:
+		return decodeAndHandle(from, message, ledgerrpc.DecodeSiblingEntry, func(from node.ID, entry ledgerrpc.SiblingEntry) error {
+			return n.handleEntry(from, entry.Entry, entry.IsKeyReplaced)
+		})
 	case route{node.RoleMatcher, ledgerrpc.KindFetch}, route{node.RoleLedger, ledgerrpc.KindFetch}:
 		return decodeAndHandle(from, message, ledgerrpc.DecodeFetch, n.handleFetch)
 	case route{node.RoleMatcher, ledgerrpc.KindStateCertificate}:
@@ -68,11 +72,11 @@ func decodeAndHandle[T any](from node.ID, message node.Message, decode func([]by
 	return handle(from, decoded)
 }
 
-func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry) (err error) {
+func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry, isKeyReplaced bool) (err error) {
 	if entry.HasSignatures() {
 		err = n.peers.AddCertificate(from, &entry.Certificate, false)
 		if err == nil && len(entry.Slices) == 0 {
-			n.peers.RecordPollAnswer(from)
+			n.peers.RecordPollAnswer(from, entry.Batch(), isKeyReplaced)
 		}
 	}
 	for i := 0; i < len(n.replicas.groups) && err == nil; i++ {
@@ -87,8 +91,8 @@ func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
 		return nil
 	}
 	if from.Role == node.RoleMatcher && !n.isWitnessInForce() {
-		if n.isWitness && !n.logEnd.isEndUnknown && n.isKeyPending() && fetch.Batch == n.findKeyStartBatch() {
-			n.environment.Send(from, ledgerrpc.PendingKey{EffectiveBatch: fetch.Batch, StoredBatch: n.replicas.announcedBatch}.Message())
+		if !n.logEnd.isEndUnknown && n.isKeyPending() && fetch.Batch == n.findKeyStartBatch() {
+			n.environment.Send(from, ledgerrpc.PendingKey{EffectiveBatch: fetch.Batch, StoredBatch: n.replicas.announcedBatch, IsUnconfirmed: !n.isWitness}.Message())
 		}
 		return nil // The matcher repeats its request at each announcement.
 	}
@@ -100,7 +104,7 @@ func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
 		groups = append(groups, slices.MaxFunc(n.replicas.groups, func(a, b *group) int { return cmp.Compare(a.history.LastBatch(), b.history.LastBatch()) }))
 	}
 	for _, g := range groups {
-		g.queries.HandleFetch(from, fetch)
+		g.queries.HandleFetch(from, fetch, from.Role == node.RoleLedger && len(fetch.Shards) == 0 && g.history.LastBatch() >= n.announcer.getKeyEndBatch())
 	}
 	return nil
 }

@@ -309,22 +309,65 @@ func TestDeletingTheUnconfirmedFileLetsASuccessorWithoutABatchAnswer(t *testing.
 	require.Zero(t, h.nodes[0].replicas.announcedBatch)
 }
 
-// The previous process and a lagging replica confirm a node that has settled later batches with the successor, and lost its disk.
+// The node that has settled later batches with the successor has lost its disk.
 func TestPreviousProcessDoesNotConfirmARebuiltNode(t *testing.T) {
+	for _, hasEffectiveBatch := range []bool{false, true} {
+		h, key := startKeyReplacement(t)
+		previousKey, previousDisk, nextDisk := protocoltest.DeriveKey("ledger", 0), h.disks[0], newInitializedDisk(t, key)
+		h.startLedgerWithKey(0, previousDisk, previousKey)
+		if hasEffectiveBatch {
+			h.settleBatches(3, recoveryTimeout)
+		}
+		h.stopLedgers(0, 1)
+		h.startLedgerWithKey(0, nextDisk, key)
+		h.publishBatches(5)
+		require.True(t, h.RunUntil(recoveryTimeout, h.isSettled))
+		h.stopMatchers()
+		h.stopLedgers(0, 2)
+		h.RunFor(batchInterval)
+		h.startLedgerWithKey(0, previousDisk, previousKey)
+		h.restartLedgers(1)
+		h.startLedger(2, memoryfs.New())
+		survey := h.startSurvey()
+		require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete), "hasEffectiveBatch=%t", hasEffectiveBatch)
+		h.startLedgerWithKey(0, nextDisk, key)
+		require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+		require.EqualValues(t, len(h.Entries), survey.CertifiedBatch())
+	}
+}
+
+func TestSurveyAwaitsSuccessorsThatAreAMajority(t *testing.T) {
 	h, key := startKeyReplacement(t)
-	previousDisk := h.disks[0]
-	h.stopLedgers(0, 1)
-	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	otherKey := h.replaceLedgerKey(1, 6)
+	previousDisks, nextDisk := slices.Clone(h.disks), newInitializedDisk(t, key)
+	h.stopLedgers(0, 1, 2)
+	h.startLedgerWithKey(0, nextDisk, key)
+	h.startLedgerWithKey(1, newInitializedDisk(t, otherKey), otherKey)
 	h.publishBatches(5)
 	require.True(t, h.RunUntil(recoveryTimeout, h.isSettled))
 	h.stopMatchers()
-	h.stopLedgers(0, 2)
+	h.stopLedgers(0, 1)
 	h.RunFor(batchInterval)
-	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))
-	h.restartLedgers(1)
-	h.startLedger(2, memoryfs.New())
-	isComplete := h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete)
-	knownissue.ExpectFailure(t, 850, func(t testing.TB) { require.False(t, isComplete) })
+	for index, disk := range previousDisks {
+		h.startLedgerWithKey(index, disk, protocoltest.DeriveKey("ledger", index))
+	}
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	h.startLedgerWithKey(0, nextDisk, key)
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.EqualValues(t, len(h.Entries), survey.CertifiedBatch())
+}
+
+func TestEmptySuccessorsEndTheSurveyOnceEveryKeyHasAnswered(t *testing.T) {
+	h, key := startKeyReplacement(t)
+	otherKey := h.replaceLedgerKey(1, 6)
+	h.stopMatchers()
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	h.startLedgerWithKey(0, memoryfs.New(), key)
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete), "the silent successor may have settled a batch with one that has lost its disk")
+	h.startLedgerWithKey(1, memoryfs.New(), otherKey)
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
 }
 
 func TestLateMajorityOfNewHostsEndsTheSurvey(t *testing.T) {

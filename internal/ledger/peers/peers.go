@@ -33,8 +33,8 @@ type Set struct {
 	latest protocol.ResultCertificate
 	// contactedAt holds the time of each peer's last certificate.
 	contactedAt map[node.ID]time.Duration
-	// answeredAt holds the time at which each peer last sent its latest certificate, and not that of a requested batch.
-	answeredAt map[node.ID]time.Duration
+	// pollAnswers holds each peer's last message with its latest certificate, and not that of a requested batch.
+	pollAnswers map[node.ID]pollAnswer
 	// requestedBatches holds the highest batch whose slices were requested from each matcher.
 	requestedBatches map[node.ID]uint64
 }
@@ -43,7 +43,7 @@ type Set struct {
 func NewSet(environment node.Environment, network *protocol.Network, index int) *Set {
 	return &Set{
 		environment: environment, network: network, index: index, pushMatcher: node.Matcher(0),
-		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{}, answeredAt: map[node.ID]time.Duration{},
+		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{}, pollAnswers: map[node.ID]pollAnswer{},
 		requestedBatches: map[node.ID]uint64{}, IsSuperseded: func(int, int, int) bool { return false },
 	}
 }

@@ -2,18 +2,30 @@ package peers
 
 import (
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// RecordPollAnswer records that peer has sent its latest certificate, which AddCertificate has accepted.
-func (s *Set) RecordPollAnswer(peer node.ID) {
-	s.answeredAt[peer], s.contactedAt[peer] = s.environment.Now(), s.environment.Now()
+type pollAnswer struct {
+	receivedAt time.Duration
+	batch      uint64
 }
 
-func (s *Set) hasAnsweredPoll(peer node.ID) bool {
-	answeredAt, found := s.answeredAt[peer]
-	return found && s.environment.Now()-answeredAt < s.getContactTimeout()
+// RecordPollAnswer records that peer has sent its latest certificate, that of batch, which AddCertificate has accepted.
+// isKeyReplaced is that of ledgerrpc.SiblingEntry.
+func (s *Set) RecordPollAnswer(peer node.ID, batch uint64, isKeyReplaced bool) {
+	if s.contactedAt[peer] = s.environment.Now(); !isKeyReplaced {
+		s.pollAnswers[peer] = pollAnswer{s.environment.Now(), batch}
+	}
+}
+
+// hasAnsweredPoll is false for a sibling whose next key may have helped to settle later batches.
+func (s *Set) hasAnsweredPoll(sibling node.ID) bool {
+	answer, found := s.pollAnswers[sibling]
+	return found && s.environment.Now()-answer.receivedAt < s.getContactTimeout() &&
+		ledgerrpc.FindUnheardKeyBatch(s.network, sibling.Index, answer.batch, s.CertifiedBatch()) == 0
 }
 
 // IsCurrentWithoutOwnDisk is IsCurrent for a node that started with an empty disk or with read errors. That node may have been

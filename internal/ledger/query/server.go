@@ -136,12 +136,13 @@ func (s *Server) answerQuery(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
 }
 
 // HandleFetch sends a matcher or a sibling a stored certificate and slices.
-func (s *Server) HandleFetch(from node.ID, fetch ledgerrpc.Fetch) {
+// isKeyReplaced is that of ledgerrpc.SiblingEntry.
+func (s *Server) HandleFetch(from node.ID, fetch ledgerrpc.Fetch, isKeyReplaced bool) {
 	if len(fetch.Shards) == 0 {
 		fetch.Batch = max(fetch.Batch, s.config.History.LastBatch())
 	}
 	s.serveBatch(from, fetch.Batch, fetch.Shards, countListBytes(fetch.Shards), func(entry *ledgerrpc.Entry) (node.Message, error) {
-		return entry.Message(), nil
+		return ledgerrpc.SiblingEntry{Entry: entry, IsKeyReplaced: isKeyReplaced}.Message(), nil
 	})
 }
 

@@ -26,6 +26,8 @@ type Survey struct {
 	latestHeader   protocol.ResultHeader
 	// heardBatches holds, by ledger node, a batch through which every key of that node has answered.
 	heardBatches map[int]uint64
+	// unconfirmedBatches holds, by ledger node, the effective batch of a key whose process has answered with a disk that may have been lost.
+	unconfirmedBatches map[int]uint64
 	// awaitedKeyBatches holds, by ledger node, the effective batch of the key whose process must answer next.
 	awaitedKeyBatches map[int]uint64
 	// hasTimer is set while a call of handleTimeout is scheduled.
@@ -35,7 +37,7 @@ type Survey struct {
 func newSurvey(environment node.Environment, network *protocol.Network, watermark *ledgerrpc.Watermark) *Survey {
 	return &Survey{
 		environment: environment, network: network, watermark: watermark,
-		answers: map[int]answer{}, heardBatches: map[int]uint64{}, awaitedKeyBatches: map[int]uint64{},
+		answers: map[int]answer{}, heardBatches: map[int]uint64{}, unconfirmedBatches: map[int]uint64{}, awaitedKeyBatches: map[int]uint64{},
 	}
 }
 
@@ -115,7 +117,7 @@ func (s *Survey) handleEntry(ledger int, payload []byte) error {
 func (s *Survey) checkCompletion() {
 	switch {
 	case s.isComplete:
-	case len(s.ListAwaitedLedgers()) == 0:
+	case len(s.ListAwaitedLedgers()) == 0 && !s.needsUnheardKeys():
 		s.isComplete = true
 	case !s.hasTimer && s.hasMajorityOfEveryShard(nil):
 		s.hasTimer = true

@@ -24,20 +24,24 @@ func (s *Survey) ListAwaitedKeyBatches() map[int]uint64 {
 }
 
 // listUnheardKeyBatches returns, by ledger node that has answered, the effective batch of its next key if that may have announced a batch.
-// A key announces once the batch before its effective one is certified, and the answers cover the watermark under which that was cut.
 func (s *Survey) listUnheardKeyBatches() map[int]uint64 {
-	keyBatches, amendments := map[int]uint64{}, s.network.LiveAmendments()
+	keyBatches := map[int]uint64{}
 	for ledger, heardBatch := range s.heardBatches {
-		heardKey := s.network.MemberAt(node.Ledger(ledger), heardBatch).Key
-		for i := range amendments {
-			batch := amendments[i].EffectiveBatch
-			if batch > heardBatch && s.network.ComputeProvenSettledBatch(batch-1) <= s.CertifiedBatch() && s.network.MemberAt(node.Ledger(ledger), batch).Key != heardKey {
-				keyBatches[ledger] = batch
-				break
-			}
+		if batch := ledgerrpc.FindUnheardKeyBatch(s.network, ledger, heardBatch, s.CertifiedBatch()); batch != 0 {
+			keyBatches[ledger] = batch
 		}
 	}
 	return keyBatches
+}
+
+// needsUnheardKeys reports whether the answers are a majority only with processes whose successors may know later batches. It is for
+// a survey in which every node has answered. Once every key has too, only the loss of a majority's disks can hide a settled batch.
+func (s *Survey) needsUnheardKeys() bool {
+	hasSilentKey := false
+	for ledger, heardBatch := range s.heardBatches {
+		hasSilentKey = hasSilentKey || ledgerrpc.FindUnheardKeyBatch(s.network, ledger, max(heardBatch, s.unconfirmedBatches[ledger]), s.CertifiedBatch()) != 0
+	}
+	return hasSilentKey && s.hasMajorityOfEveryShard(nil) && !s.hasMajorityOfEveryShard(s.listUnheardKeyBatches())
 }
 
 func (s *Survey) requestAwaitedKeys() {
@@ -49,7 +53,12 @@ func (s *Survey) requestAwaitedKeys() {
 func (s *Survey) handlePendingKey(ledger int, pending ledgerrpc.PendingKey) {
 	if batch, isAwaited := s.awaitedKeyBatches[ledger]; isAwaited && batch == pending.EffectiveBatch {
 		s.certifiedBatch = max(s.certifiedBatch, pending.StoredBatch)
-		s.recordHeardBatch(ledger, batch)
+		if pending.IsUnconfirmed {
+			s.unconfirmedBatches[ledger] = batch
+		} else {
+			s.recordHeardBatch(ledger, batch)
+		}
+		s.checkCompletion()
 	}
 }
 
