@@ -39,3 +39,11 @@ A joining host first waited until every shard could settle without the revoked h
 
 Until the notices arrive, the revoked hosts can settle a batch for a gateway that has not heard of the takeover. A joining host cannot wait for their fences, because it cannot tell them from dead hosts, whose revocation must end the wait.
 Gateways would have to learn from the matchers which placement counts for each batch, which was not attempted. `TestRevokedHostsSettleNothingBeforeTheNoticesArrive` drops the notices, and is expected to fail.
+
+### Second attempt that failed
+
+A revoked host announced no batch after its revocation's effective one, like a replaced key. That made `TestRevokedHostsSettleNothingBeforeTheNoticesArrive` pass, but brought back the halt of [bug 201](bug-201-revocation-applies-early.md).
+On processes, with two hosts revoked before their successors had started, settlement stopped at that batch, and without the change it went on. A halted network finalizes no amendment, so if the successors never start, it cannot move the shards back.
+That takes one operator's mistake, whereas the fork takes a partition, a failure of the successors before the notices arrive, and a restore of the matchers. The change was withdrawn.
+
+No rule on the ledger nodes alone avoids both: a revoked host cannot tell late successors from ones that are cut off and have taken over. The matchers would have to decide the takeover in a block, which changes which blocks are valid.

@@ -28,6 +28,7 @@ It sees that from the certificate's batch or, once the previous process holds th
 **Wrong guess.** The first version ignored every successor that had started empty, and so halted a plain restart during a rotation of three such keys. Such a successor now answers too, which counts once every node and key has answered.
 
 **Cost.** A restart just before a rotation of three keys passed the first effective batch after 7 to 9 s; one run before the fix took 6 s. Successors without the directory of `kiwara init` are confirmed later, or need the manual step of [bug 980](bug-980-empty-successor-halts-survey.md).
+With two such successors, a restart between their effective batches halted in one run, which it did not in one run before the fix. With three, that restart halted both before and after it, and the manual step ended the halt.
 
 **Limit.** A previous process of 0.4.0 sends no flag, so upgrade a node before replacing its key.
 
