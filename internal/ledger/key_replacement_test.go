@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -68,6 +69,29 @@ func checkReadinessAfterRecovery(t *testing.T, policy archive.Policy) {
 	require.Contains(t, h.nodes[0].Status().Reason, "waiting for the history")
 	h.Intercept = nil
 	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].Status().Ready }))
+}
+
+// The recovery makes ledger 1's key take effect early. Ledger 0's is replaced afterwards, but before the batch for which that one was scheduled.
+func TestKeysStartAtTheBatchesThatARecoveryLeaves(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(120, promptTimeout)
+	earlyKey := h.replaceLedgerKey(1, 50_000)
+	header := h.Entries[119].Certificate.Header
+	protocoltest.Amend(h.Network, 121, protocol.Recovery{LastBatch: 120, ResultDigest: header.Digest(h.Network), TimeMS: header.TimeMS}.Change())
+	laterKey := h.replaceLedgerKey(0, 122)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
+		return packet.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
+	}
+	h.startLedgerWithKey(0, newInitializedDisk(t, laterKey), laterKey)
+	h.startLedgerWithKey(1, newInitializedDisk(t, earlyKey), earlyKey)
+	h.RunFor(recoveryTimeout)
+	for index, expectedBatch := range []uint64{122, 121} {
+		awaitedBatch, reason := h.nodes[index].describeMissingHistory()
+		require.NotZero(t, awaitedBatch, "ledger %d awaits no history", index)
+		require.Contains(t, reason, fmt.Sprintf("held until batch %d:", expectedBatch))
+		require.Equal(t, expectedBatch, ledgerrpc.FindUnheardKeyBatch(h.Network, index, 120, 50_000), "the batch that a survey requests")
+	}
 }
 
 func TestBackfillPassesBatchesThatNoSiblingSupplies(t *testing.T) {

@@ -66,15 +66,11 @@ func (n *Node) isKeyPending() bool {
 	return n.config.Key != nil && n.config.Network.IsKeyPending(node.Ledger(n.config.Index), n.config.Key.PublicKey(), n.replicas.announcedBatch)
 }
 
-// findKeyStartBatch returns the effective batch of the live amendment that replaces another key with this process's, or 0.
+// findKeyStartBatch returns the batch in which a live amendment replaces another key with this process's, or 0.
 func (n *Node) findKeyStartBatch() uint64 {
-	id, amendments := node.Ledger(n.config.Index), n.config.Network.LiveAmendments()
-	for i := range amendments {
-		batch := amendments[i].EffectiveBatch
+	id := node.Ledger(n.config.Index)
+	for _, batch := range n.config.Network.ListKeyChangeBatches(id) {
 		if n.config.Key != nil && n.config.Network.MemberAt(id, batch).Key == n.config.Key.PublicKey() {
-			if n.config.Network.MemberAt(id, batch-1).Key == n.config.Key.PublicKey() {
-				return 0
-			}
 			return batch
 		}
 	}

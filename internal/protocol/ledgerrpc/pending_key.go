@@ -31,10 +31,8 @@ func DecodePendingKey(payload []byte) (PendingKey, error) {
 // FindUnheardKeyBatch returns the effective batch of the key of ledger that follows the one at heardBatch, if that key may have announced a batch, and otherwise 0.
 // A key announces once the batch before its effective one is certified. certifiedBatch must cover the watermark under which that was cut.
 func FindUnheardKeyBatch(network *protocol.Network, ledger int, heardBatch, certifiedBatch uint64) uint64 {
-	heardKey, amendments := network.MemberAt(node.Ledger(ledger), heardBatch).Key, network.LiveAmendments()
-	for i := range amendments {
-		batch := amendments[i].EffectiveBatch
-		if batch > heardBatch && network.ComputeProvenSettledBatch(batch-1) <= certifiedBatch && network.MemberAt(node.Ledger(ledger), batch).Key != heardKey {
+	for _, batch := range network.ListKeyChangeBatches(node.Ledger(ledger)) {
+		if batch > heardBatch && network.ComputeProvenSettledBatch(batch-1) <= certifiedBatch {
 			return batch
 		}
 	}
