@@ -12,3 +12,4 @@ The warning in its log says to keep the peer's data directory if the network has
 **Cost.** None. The matcher ignores those peers as before.
 
 **Test.** `TestEmptyMatcherReportsTheBatchOfAnUnadoptedRecovery`.
+The unchanged scenario now gets past that wait, and passes in both reveal modes at 1,000 operations per second. See bug 1071 for 3,000.
