@@ -18,6 +18,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
+const incompleteAuditFormat = "the audit is incomplete; repeat it once the store answers: %w"
+
 // RangeReport is the result of an audit of archived batches.
 type RangeReport struct {
 	Range
@@ -105,7 +107,7 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 		parallel.Run(len(checks), len(checks), func(check int) {
 			var err error
 			if parts[index][check], err = checks[check](ctx, spans[index]); err != nil {
-				abort(fmt.Errorf("the audit is incomplete; repeat it once the store answers: %w", err))
+				abort(fmt.Errorf(incompleteAuditFormat, err))
 			}
 		})
 	})
@@ -128,6 +130,9 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 			report.Findings = slices.Insert(report.Findings, 0, fmt.Sprintf("the other findings may be batches that an unknown disaster recovery has skipped; "+
 				"%s: %v", missingAmendmentAdvice, err))
 		}
+	}
+	if err := a.checkConfirmedAmendments(report); err != nil {
+		return nil, fmt.Errorf(incompleteAuditFormat, err)
 	}
 	if len(spans) == 0 {
 		report.Findings = append(report.Findings, fmt.Sprintf("no batch was verified, because a disaster recovery has skipped batches %d to %d", batches.FirstBatch, batches.LastBatch))
@@ -238,7 +243,7 @@ func (a *Archive) recomputeResults(ctx context.Context, batches span) (report Ra
 		}
 		report.RecomputedCount, report.OperationCount = report.RecomputedCount+1, report.OperationCount+uint64(result.OperationCount)
 		a.reportBatch()
-		return nil
+		return a.checkInputCertificate(result.Header.Batch, &report)
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(err, a.describeGaps(Range{FirstBatch: batches.snapshotBatch + 1, LastBatch: batches.FirstBatch + report.RecomputedCount}))
