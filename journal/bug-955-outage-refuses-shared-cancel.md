@@ -15,3 +15,6 @@ The outage's refusal now covers the whole queue. It stopped at the first cancel 
 **Cost.** A channel for each Go envelope with a `Submission`, and a list of its cancels' indexes. Throughput was not measured.
 
 **Tests.** `clientcore/split_test.go`, `testCancelBesideRefusedOrder` in `client` on real processes, and the tests of the refusals in `credit.test.ts`.
+
+**Still open.** The 5 s delivery timeout counts from an envelope's first operation and refuses all of it, so a cancel that joined later is refused early, also in TypeScript. No fix was tried.
+`TestDeliveryTimeoutOfAnOrderSparesALaterCancelInItsEnvelope` is the expected failure.

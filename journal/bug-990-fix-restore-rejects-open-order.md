@@ -16,3 +16,5 @@
 - **Cost.** A true duplicate of a closed order from before such a start gets that rejection instead of its status, also after an ordinary restart during which another client of the trader opened an order.
 - **Not covered.** If the lacking request opened nothing, the start looks like an ordinary one. Its resend is then answered like one whose original never arrived, and has no effect. A status request for the reused ClOrdID belongs to bug 737.
 - **Tests.** `TestResendThatTheDirectoryMayLackDoesNotGetAnOlderOrdersStatus`. `TestAdoptionKeepsTheReceiptOfItsOrder` asserted the old answer. It now expects the rejection, and the old answer once the directory is taken as complete.
+
+Since the fix of bug 1020, "Not covered" applies only to a lacking request that never reached a batch. That entry names the expected failure.

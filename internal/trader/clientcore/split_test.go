@@ -2,12 +2,14 @@ package clientcore
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -105,4 +107,14 @@ func TestSubmitReturnsTheIndexOfACancelWhoseOwnFlushSplitsItsEnvelope(t *testing
 	located, refusal := envelope.LocateOperations(cancels)
 	require.NoError(t, refusal)
 	require.Equal(t, OperationRange{0, flushOperationCount - 1}, located)
+}
+
+func TestDeliveryTimeoutOfAnOrderSparesALaterCancelInItsEnvelope(t *testing.T) {
+	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
+	h.submitOperations(1, newPlaceOrder(1))
+	h.advanceTime(deliveryTimeout - 100*time.Millisecond)
+	envelope, cancel := h.submitTagged(1, newCancelOrder(9))
+	h.advanceTime(time.Second)
+	_, refusal := envelope.LocateOperations(cancel)
+	knownissue.ExpectFailure(t, 955, func(t testing.TB) { require.NoError(t, errors.Join(envelope.Err, refusal)) })
 }

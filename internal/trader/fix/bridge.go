@@ -264,7 +264,7 @@ func (b *bridge) handleSettlement(settlement *client.Settlement) {
 		e.Records = settlement.Traders[0].Encoded
 	}
 	// The directory may be an old copy, whose successor received the request for such an order.
-	if !b.isCurrent.Load() && readState(b.journal, func(s *state) bool { return s.hasUnrequestedOpening(e.Records) }) {
+	if !b.isCurrent.Load() && readState(b.journal, func(s *state) bool { return s.hasUnrequestedOrder(e.Records) }) {
 		e.PrunedUntilMS, e.MayLackOrdersBeforeMS = b.startMS, b.startMS
 	}
 	b.commitReports(e)

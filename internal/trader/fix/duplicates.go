@@ -15,6 +15,7 @@ import (
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -270,10 +271,13 @@ func (s *state) pruneReceipts(now time.Time) {
 	}
 }
 
-// hasUnrequestedOpening reports whether the next batch's records open an order that no pending request places.
-func (s *state) hasUnrequestedOpening(records []byte) bool {
+// hasUnrequestedOrder reports whether the next batch's records open or reject an order that no pending request places.
+func (s *state) hasUnrequestedOrder(records []byte) bool {
 	for record := range (client.TraderRecords{Encoded: records}).All() {
 		if record.Kind == client.RecordOrderOpened && s.Requests[record.Order.ClientOrderID] == nil {
+			return true
+		}
+		if record.Kind == client.RecordOrderRejected && record.Rejection.Operation != protocol.OperationCancelOrder && s.Requests[record.Rejection.ClientOrderID] == nil {
 			return true
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
@@ -135,4 +136,46 @@ func TestPrunedCancelDoesNotCloseTheTargetOfALaterRejectedRequest(t *testing.T) 
 	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=E 41=A 97=Y"))
 	operations := h.receiveMessage("35=F 11=F 41=E 43=Y 122=" + fixsession.FormatTime(cancelTime))
 	knownissue.ExpectFailure(t, 800, func(t testing.TB) { require.Empty(t, operations) })
+}
+
+func TestResendIsRefusedIfTheDirectoryLacksARejectedOrder(t *testing.T) {
+	start := testTime.Add(10 * time.Second)
+	resendAfterRecords := func(records []byte) []client.Operation {
+		h := newHarness(t)
+		h.resetSessionAt(testTime)
+		h.receiveMessage(newOrderA + "11=B") // It is pending, with the ID 1.
+		b := &bridge{journal: h.journal, startMS: start.UnixMilli()}
+		b.handleSettlement(&client.Settlement{Batch: 1, Traders: []client.TraderRecords{{Encoded: records}}})
+		h.timeMS = start.Add(time.Second).UnixMilli()
+		return h.receiveMessage(newOrderA + "43=Y 122=" + fixsession.FormatTime(start.Add(-time.Second)))
+	}
+	for _, test := range []struct {
+		id        uint64
+		operation protocol.OperationKind
+		isRefused bool
+	}{
+		{900, protocol.OperationPlaceOrder, true}, {900, protocol.OperationReplaceOrder, true},
+		{900, protocol.OperationCancelOrder, false}, {1, protocol.OperationPlaceOrder, false},
+	} {
+		rejection := protocol.OrderRejection{ClientOrderID: test.id, Operation: test.operation, Code: protocol.ResultUnknownOrder}
+		operations := resendAfterRecords((&protocol.Record{Kind: protocol.RecordOrderRejected, Rejection: rejection}).Append(nil))
+		require.Equal(t, test.isRefused, len(operations) == 0, "%+v", test)
+	}
+	// A request that the bridge rejected before it reached a batch has no record.
+	operations := resendAfterRecords(nil)
+	knownissue.ExpectFailure(t, 1020, func(t testing.TB) { require.Empty(t, operations) })
+}
+
+func TestResendOfAReusedClOrdIDWithoutARecordDoesNotGetAnOlderOrdersStatus(t *testing.T) {
+	h, start := newHarness(t), testTime.Add(10*time.Second)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(newOrderA)
+	h.settleRecords(newOpening(1), newFill(1, 10, 0))
+	h.takeReports()
+	h.resetSessionAt(testTime)
+	// The directory is copied here. Its successor rejects another order A before that reaches a batch.
+	(&bridge{journal: h.journal, startMS: start.UnixMilli()}).handleSettlement(&client.Settlement{Batch: 2})
+	h.timeMS = start.Add(time.Second).UnixMilli()
+	require.Empty(t, h.receiveMessage(newOrderA+"43=Y 122="+fixsession.FormatTime(start.Add(-time.Second))))
+	knownissue.ExpectFailure(t, 990, func(t testing.TB) { require.Empty(t, h.journal.state.Outbox) })
 }

@@ -128,7 +128,7 @@ type state struct {
 	// Receipts is keyed by ClOrdID. With ClOrdIDs and archive, it is complete for the requests that arrived after PrunedUntilMS.
 	Receipts      map[string]receipt
 	PrunedUntilMS int64
-	// MayLackOrdersBeforeMS is the last start at which the trader had opened orders that no request of the state placed,
+	// MayLackOrdersBeforeMS is the last start at which the exchange had opened or rejected orders that no request of the state placed,
 	// or at which a resend arrived before that could be ruled out. It is 0 if there was none.
 	MayLackOrdersBeforeMS int64 `json:",omitempty"`
 	// UnclaimedOrders holds open orders by client order ID.

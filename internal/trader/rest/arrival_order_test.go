@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -159,6 +160,33 @@ func TestServerKeepsTheArrivalOrder(t *testing.T) {
 		upload.expectReply(503, "a later request was sent first")
 	})
 
+	t.Run("a cancel marks only the keyed orders that arrived before it", func(t *testing.T) {
+		// These orders wait before their search, because the bridge never closes earlierExpired.
+		getKeyedID := func(key string) uint64 {
+			return *(&call{request: &http.Request{Header: http.Header{idempotencyHeader: {key}}}}).getIdempotentID()
+		}
+		sendKeyedOrder := func(key string) *keyedRequest {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/orders?timeout=1h", strings.NewReader(`{`+testOrderFields+`}`))
+			request.Header.Set(idempotencyHeader, key)
+			go b.newRouter().ServeHTTP(httptest.NewRecorder(), request)
+			var pending any
+			require.Eventually(t, func() (isPending bool) {
+				pending, isPending = b.keyedOrders.pendingIDs.Load(getKeyedID(key))
+				return isPending
+			}, time.Minute, time.Millisecond)
+			return pending.(*keyedRequest)
+		}
+		earlier, blocker := sendKeyedOrder("earlier"), b.sequencer.addRequest(false)
+		defer blocker.finishRequest()
+		bundle := b.sendChange(t, "POST /v1/operations", fmt.Sprintf(`{"operations":[{"operation":"cancel_order","id":"%d"},{"operation":"cancel_order","id":"%d"},`+
+			`{"operation":"replace_order","id":3,"quantity":"2","price":"1"}]}`, getKeyedID("earlier"), getKeyedID("later")))
+		later := sendKeyedOrder("later")
+		blocker.finishRequest()
+		bundle.expectReply(200, `"open"`)
+		require.True(t, earlier.isCancelled.Load())
+		require.False(t, later.isCancelled.Load())
+	})
+
 	t.Run("a replace finds the order that earlier requests leave", func(t *testing.T) {
 		blocker := b.sequencer.addRequest(false)
 		defer blocker.finishRequest()
@@ -217,4 +245,33 @@ func TestReplaceWaitsOnlyForAPlacementWithOtherTerms(t *testing.T) {
 	_, err = resolveTarget(t.Context(), map[uint64]trading.TargetTerms{1: {ExpiryMS: 1}})
 	require.NoError(t, err)
 	require.Empty(t, s.placements)
+}
+
+func TestReplaceIsRefusedIfItsReadMayIncludeALaterCancel(t *testing.T) {
+	for _, test := range []struct {
+		targetID  uint64
+		cancel    protocol.Operation
+		isRefused bool
+	}{{1, firstCancel, true}, {1, cancelAll, true}, {2, firstCancel, false}} {
+		for _, cancelledReadCount := range []int{1, 2} {
+			s, readCount := &sequencer{}, 0
+			earlierCancel, placing, replacing := s.addRequest(false), s.addRequest(false), s.addRequest(false)
+			attemptSubmission(earlierCancel, cancelAll)
+			if cancelledReadCount == 2 { // A placement with other terms causes the second read.
+				attemptSubmission(placing, protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{ClientOrderID: test.targetID}})
+			} else {
+				placing.finishRequest()
+			}
+			_, err := replacing.ResolveTargets(t.Context(), []uint64{test.targetID}, func() (trading.Targets, error) {
+				placing.finishRequest()
+				if readCount++; readCount < cancelledReadCount {
+					return trading.Targets{Terms: map[uint64]trading.TargetTerms{test.targetID: {ExpiryMS: 1}}}, nil
+				}
+				require.Equal(t, "submitted", attemptSubmission(s.addRequest(false), test.cancel))
+				return trading.Targets{}, nil
+			})
+			require.Equal(t, cancelledReadCount, readCount)
+			require.Equal(t, test.isRefused, err != nil, "%+v", test)
+		}
+	}
 }

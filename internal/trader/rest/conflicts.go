@@ -8,8 +8,10 @@ import (
 
 // operationSet has the operations of one request. Only list may be used without the sequencer's mutex.
 type operationSet struct {
-	list                                                          []protocol.Operation
-	isCancelOnly, isPlacementOnly, isTransferOnly, hasOrderCancel bool
+	list                                          []protocol.Operation
+	isCancelOnly, isPlacementOnly, hasOrderCancel bool
+	// closesOrders is set if list has a cancel of orders or a replace.
+	closesOrders bool
 	// index has the roles of each key of list. It is nil until a comparison needs it.
 	index map[conflictKey]conflictRole
 }
@@ -32,16 +34,18 @@ const (
 	// roleCancels marks the key whose orders an operation cancels, and roleAffects those whose operations it changes otherwise.
 	roleCancels
 	roleAffects
+	// roleTransfers marks the keys of a transfer's accounts.
+	roleTransfers
 )
 
 func newOperationSet(operations []protocol.Operation) *operationSet {
-	set := &operationSet{list: operations, isCancelOnly: true, isPlacementOnly: true, isTransferOnly: true}
+	set := &operationSet{list: operations, isCancelOnly: true, isPlacementOnly: true}
 	for i := range operations {
 		kind := operations[i].Kind
 		set.isCancelOnly = set.isCancelOnly && kind.IsCancel()
 		set.isPlacementOnly = set.isPlacementOnly && kind == protocol.OperationPlaceOrder
-		set.isTransferOnly = set.isTransferOnly && kind == protocol.OperationTransfer
 		set.hasOrderCancel = set.hasOrderCancel || kind == protocol.OperationCancelOrder || kind == protocol.OperationCancelAll
+		set.closesOrders = set.closesOrders || set.hasOrderCancel || kind == protocol.OperationReplaceOrder
 	}
 	return set
 }
@@ -77,7 +81,7 @@ func yieldConflictKeys(o *protocol.Operation, yield func(conflictKey, conflictRo
 		}
 		return yield(newOrderIDKey(o.Order.ClientOrderID), roleAffected|roleAffects)
 	case protocol.OperationTransfer:
-		return yield(newFilterKey(true, o.Account, false, 0), roleAffects) && yield(newFilterKey(true, o.Destination, false, 0), roleAffects)
+		return yield(newFilterKey(true, o.Account, false, 0), roleTransfers) && yield(newFilterKey(true, o.Destination, false, 0), roleTransfers)
 	default:
 		return yield(conflictKey{kind: o.Kind}, roleAffected|roleAffects)
 	}
@@ -115,7 +119,8 @@ func hasSharedKey(first *operationSet, firstRoles conflictRole, second *operatio
 
 // hasConflict reports whether an operation of either set changes the effect of one of the other.
 func hasConflict(first, second *operationSet) bool {
-	return hasSharedKey(first, roleCancels|roleAffects, second, roleAffected) || hasSharedKey(first, roleAffected, second, roleCancels|roleAffects)
+	const changingRoles = roleCancels | roleAffects | roleTransfers
+	return hasSharedKey(first, changingRoles, second, roleAffected) || hasSharedKey(first, roleAffected, second, changingRoles)
 }
 
 func (s *operationSet) cancelsOrderOf(other *operationSet) bool {

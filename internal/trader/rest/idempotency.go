@@ -81,29 +81,32 @@ type keyedOrders struct {
 type keyedRequest struct {
 	// order has only the fields by which a cancel selects it.
 	order protocol.Order
+	// sequence is the request's sequencedRequest.sequence.
+	sequence uint64
 	// isCancelled is set once a later request cancels order, which is then not sent again.
 	isCancelled atomic.Bool
 }
 
-// observeCancels precedes the submission of operations.
-func (k *keyedOrders) observeCancels(operations []client.Operation) {
+// observeCancels precedes the submission of operations, whose request has the arrival number sequence.
+func (k *keyedOrders) observeCancels(operations []protocol.Operation, sequence uint64) {
 	for i := range operations {
 		switch operation := &operations[i]; operation.Kind {
 		case protocol.OperationCancelOrder:
 			if pending, isPending := k.pendingIDs.Load(operation.TargetOrderID); isPending {
-				pending.(*keyedRequest).isCancelled.Store(true)
+				pending.(*keyedRequest).observeCancel(operation, sequence)
 			}
 		case protocol.OperationCancelAll:
-			cancel := protocol.Operation{
-				Kind: operation.Kind, FilterByAccount: operation.FilterByAccount, Account: operation.Account,
-				FilterByInstrument: operation.FilterByInstrument, Instrument: operation.Instrument,
-			}
 			for _, pending := range k.pendingIDs.Range {
-				if request := pending.(*keyedRequest); cancel.CancelsOrder(&request.order) {
-					request.isCancelled.Store(true)
-				}
+				pending.(*keyedRequest).observeCancel(operation, sequence)
 			}
 		}
+	}
+}
+
+// observeCancel ignores the cancel of an earlier request, for whose outcome r waits in the sequencer.
+func (r *keyedRequest) observeCancel(cancel *protocol.Operation, sequence uint64) {
+	if r.sequence < sequence && cancel.CancelsOrder(&r.order) {
+		r.isCancelled.Store(true)
 	}
 }
 
@@ -150,28 +153,28 @@ func (s *server) waitForEarlierEnvelopes() bool {
 	}
 }
 
-func (s *server) placeOrderOnce(ctx context.Context, request *trading.PlaceRequest, id uint64) (trading.OrderResult, error) {
+func (c *call) placeOrderOnce(ctx context.Context, request *trading.PlaceRequest, id uint64) (trading.OrderResult, error) {
 	if request.ID != nil {
 		return trading.OrderResult{}, errIDWithKey
 	}
 	request.ID = &id
-	operation, err := request.BuildOperation(ctx, s.service)
+	operation, err := request.BuildOperation(ctx, c.service)
 	if err != nil {
 		return trading.OrderResult{}, err
 	}
-	pending := &keyedRequest{order: protocol.Order{ClientOrderID: id, Account: operation.Order.Account, Instrument: operation.Order.Instrument}}
-	if _, isPending := s.keyedOrders.pendingIDs.LoadOrStore(id, pending); isPending {
+	pending := &keyedRequest{sequence: c.sequence, order: protocol.Order{ClientOrderID: id, Account: operation.Order.Account, Instrument: operation.Order.Instrument}}
+	if _, isPending := c.keyedOrders.pendingIDs.LoadOrStore(id, pending); isPending {
 		return trading.OrderResult{}, &errorReply{status: http.StatusConflict, Code: "in_progress", Message: "an earlier request with this key has no outcome yet"}
 	}
-	reply, err := s.findOrSendOrder(ctx, operation, &pending.isCancelled)
+	reply, err := c.findOrSendOrder(ctx, operation, &pending.isCancelled)
 	if failure, _ := errors.AsType[*client.EnvelopeError](err); failure == nil || failure.Status != client.StatusUnknown {
-		s.keyedOrders.pendingIDs.Delete(id)
+		c.keyedOrders.pendingIDs.Delete(id)
 		return reply, err
 	}
 	go func() {
 		select {
-		case s.keyedOrders.unknownIDs <- id:
-		case <-s.lifetime.Done():
+		case c.keyedOrders.unknownIDs <- id:
+		case <-c.lifetime.Done():
 		}
 	}()
 	return reply, err

@@ -108,18 +108,21 @@ func TestKeyOutlivesALongerBatchInterval(t *testing.T) {
 }
 
 func TestCancelMarksOnlyTheKeyedOrdersThatItSelects(t *testing.T) {
+	const cancelOne, cancelAll = protocol.OperationCancelOrder, protocol.OperationCancelAll
 	for _, test := range []struct {
-		operation   client.Operation
+		operation   protocol.Operation
 		isCancelled bool
 	}{
-		{client.NewCancelOrder(7), true}, {client.NewCancelOrder(8), false}, {client.NewCancelAll(client.OrderFilter{}), true},
-		{client.NewCancelAll(client.OrderFilter{Account: new(client.AccountID(2)), Instrument: new(client.InstrumentID(1))}), true},
-		{client.NewCancelAll(client.OrderFilter{Account: new(client.AccountID(3))}), false},
-		{client.NewCancelAll(client.OrderFilter{Instrument: new(client.InstrumentID(0))}), false},
+		{protocol.Operation{Kind: cancelOne, TargetOrderID: 7}, true}, {protocol.Operation{Kind: cancelOne, TargetOrderID: 8}, false}, {protocol.Operation{Kind: cancelAll}, true},
+		{protocol.Operation{Kind: cancelAll, FilterByAccount: true, Account: 2, FilterByInstrument: true, Instrument: 1}, true},
+		{protocol.Operation{Kind: cancelAll, FilterByAccount: true, Account: 3}, false},
+		{protocol.Operation{Kind: cancelAll, FilterByInstrument: true}, false},
 	} {
-		orders, pending := &keyedOrders{}, &keyedRequest{order: protocol.Order{ClientOrderID: 7, Account: 2, Instrument: 1}}
+		orders, pending := &keyedOrders{}, &keyedRequest{sequence: 5, order: protocol.Order{ClientOrderID: 7, Account: 2, Instrument: 1}}
 		orders.pendingIDs.Store(uint64(7), pending)
-		orders.observeCancels([]client.Operation{test.operation})
+		orders.observeCancels([]protocol.Operation{test.operation}, 4)
+		require.False(t, pending.isCancelled.Load(), "an earlier request has %+v", test.operation)
+		orders.observeCancels([]protocol.Operation{test.operation}, 6)
 		require.Equal(t, test.isCancelled, pending.isCancelled.Load(), "%+v", test.operation)
 	}
 }

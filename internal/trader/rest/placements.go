@@ -75,6 +75,7 @@ func (r *sequencedRequest) deletePlacements() {
 			delete(placements, order.ClientOrderID)
 		}
 	}
+	delete(r.sequencer.unanswered, r)
 	close(r.placementsResolved)
 }
 
@@ -102,14 +103,42 @@ func (r *sequencedRequest) ResolveTargets(ctx context.Context, ids []uint64, rea
 		}
 	}
 	if mergeTerms(targets.Terms, candidates) {
-		return targets, nil
+		return targets, r.checkMissingTargets(ids, targets)
 	}
 	for _, candidate := range candidates {
 		if err := waitForSignal(ctx, candidate.resolved); err != nil {
 			return targets, err
 		}
 	}
-	return read()
+	if targets, err = read(); err != nil {
+		return targets, err
+	}
+	return targets, r.checkMissingTargets(ids, targets)
+}
+
+// checkMissingTargets refuses r if targets lacks one of ids that a later request may have cancelled before the read.
+// The account and market of a missing target are unknown, so any cancel-all counts.
+func (r *sequencedRequest) checkMissingTargets(ids []uint64, targets trading.Targets) error {
+	isMissing := map[uint64]bool{}
+	for _, id := range ids {
+		if _, isOpen := targets.Terms[id]; !isOpen {
+			isMissing[id] = true
+		}
+	}
+	if len(isMissing) == 0 {
+		return nil
+	}
+	mayCancelTarget := func(operation protocol.Operation) bool {
+		return operation.Kind == protocol.OperationCancelAll || operation.Kind == protocol.OperationCancelOrder && isMissing[operation.TargetOrderID]
+	}
+	r.sequencer.mutex.Lock()
+	defer r.sequencer.mutex.Unlock()
+	for record := r.precedingSubmission; record != nil && record.next != nil; record = record.next {
+		if later := record.next.request; later.sequence > r.sequence && slices.ContainsFunc(later.operations.list, mayCancelTarget) {
+			return errOvertaken
+		}
+	}
+	return nil
 }
 
 // AbandonSubmission implements trading.TargetGuard.

@@ -31,6 +31,8 @@ type call struct {
 	response http.ResponseWriter
 	request  *http.Request
 	timeout  time.Duration
+	// sequence is sequencedRequest.sequence, and 0 for a GET request.
+	sequence uint64
 }
 
 type (

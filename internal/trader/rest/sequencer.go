@@ -17,7 +17,7 @@ import (
 //   - A request waits until the SDK has accepted every earlier one, and is not submitted again after a later one.
 //   - Cancels do not wait, so that they pass an overload, and no request waits for a keyed order's search of the history.
 //     In both cases the earlier request is refused if the later one conflicts with it.
-//   - A keyed order also waits for the outcomes of earlier cancels and conflicting requests, because its nonce precedes theirs.
+//   - A keyed order also waits for the outcomes of earlier cancels, replaces and conflicting requests, because its nonce precedes theirs.
 //     A later transfer does not refuse it: otherwise continuous transfers would refuse every attempt.
 //   - A request arrives when its body has been read, so that no other waits for an upload. It is refused if a cancel that
 //     selects one of its orders has started and arrived during the upload.
@@ -33,7 +33,7 @@ type sequencer struct {
 	requestCount uint64
 	// unsent holds, by arrival, each *sequencedRequest other than a keyed order that the SDK has not accepted yet.
 	unsent list.List
-	// unanswered holds the accepted requests that are in progress, except those that only place orders.
+	// unanswered holds the accepted requests that can still take effect, except those that only place orders.
 	unanswered map[*sequencedRequest]bool
 	// placements has, by order ID, the accepted placements that can still take effect.
 	placements map[uint64][]placement
@@ -58,16 +58,16 @@ type sequencedRequest struct {
 	operations *operationSet
 	// envelopeDone is that of the last accepted submission, or nil.
 	envelopeDone <-chan struct{}
-	// placementsResolved is nil unless the request has entered sequencer.placements. Its removal closes the channel.
+	// placementsResolved is nil until a submission is accepted. The removal from sequencer.placements and sequencer.unanswered closes it.
 	placementsResolved chan struct{}
 	// element is nil unless the request is in sequencer.unsent. Its removal closes dequeued.
-	element            *list.Element
-	dequeued, finished chan struct{}
+	element  *list.Element
+	dequeued chan struct{}
 }
 
 // startRequest records a header. The caller must call enterQueue before a submission, and finishRequest in any case.
 func (s *sequencer) startRequest(isKeyedOrder bool) *sequencedRequest {
-	r := &sequencedRequest{sequencer: s, isKeyedOrder: isKeyedOrder, dequeued: make(chan struct{}), finished: make(chan struct{})}
+	r := &sequencedRequest{sequencer: s, isKeyedOrder: isKeyedOrder, dequeued: make(chan struct{})}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requestCount++; s.lastSubmission == nil {
@@ -109,9 +109,7 @@ func (r *sequencedRequest) finishRequest() {
 	}
 	r.precedingSubmission = nil
 	r.leaveQueue()
-	delete(r.sequencer.unanswered, r)
 	r.releasePlacements()
-	close(r.finished)
 }
 
 func (r *sequencedRequest) leaveQueue() {
@@ -184,8 +182,8 @@ func (r *sequencedRequest) findBlocker() <-chan struct{} {
 	}
 	if r.isKeyedOrder {
 		for earlier := range r.sequencer.unanswered {
-			if earlier.sequence < r.sequence && (earlier.operations.hasOrderCancel || hasConflict(earlier.operations, r.operations)) {
-				return earlier.finished
+			if earlier.sequence < r.sequence && (earlier.operations.closesOrders || hasConflict(earlier.operations, r.operations)) {
+				return earlier.placementsResolved
 			}
 		}
 	}
@@ -220,9 +218,9 @@ func (r *sequencedRequest) isOvertakenBy(other *sequencedRequest) bool {
 	switch {
 	case other.sequence <= r.sequence:
 		return other.headerSequence > r.headerSequence && other.operations.cancelsOrderOf(r.operations)
-	case r.isKeyedOrder && other.operations.isTransferOnly:
-		return false
-	case !r.isKeyedOrder && !r.operations.isCancelOnly && !other.operations.isCancelOnly:
+	case r.isKeyedOrder:
+		return hasSharedKey(other.operations, roleCancels|roleAffects, r.operations, roleAffected)
+	case !r.operations.isCancelOnly && !other.operations.isCancelOnly:
 		return true
 	default:
 		return hasConflict(r.operations, other.operations)

@@ -28,12 +28,13 @@ func (s *sequencer) addRequest(isKeyedOrder bool) *sequencedRequest {
 	return r
 }
 
-// attemptSubmission returns "waiting", "refused" or "submitted".
-func attemptSubmission(request *sequencedRequest, operation protocol.Operation) string {
-	outcome := "refused"
-	blocker, _ := request.trySubmit([]protocol.Operation{operation}, func() (<-chan struct{}, error) {
+// attemptSubmission returns "waiting", "refused" or "submitted". The envelope is final at once.
+func attemptSubmission(request *sequencedRequest, operations ...protocol.Operation) string {
+	outcome, envelopeDone := "refused", make(chan struct{})
+	close(envelopeDone)
+	blocker, _ := request.trySubmit(operations, func() (<-chan struct{}, error) {
 		outcome = "submitted"
-		return make(chan struct{}), nil
+		return envelopeDone, nil
 	})
 	if blocker != nil {
 		return "waiting"
@@ -100,6 +101,39 @@ func TestLaterTransferDoesNotRefuseAKeyedOrder(t *testing.T) {
 	s := &sequencer{}
 	keyed := s.addRequest(true)
 	require.Equal(t, "submitted", attemptSubmission(s.addRequest(false), deposit))
+	require.Equal(t, "submitted", attemptSubmission(keyed, firstOrder))
+}
+
+func TestLaterBundleRefusesAKeyedOrderOnlyForItsOtherOperations(t *testing.T) {
+	for _, test := range []struct {
+		bundled  protocol.Operation
+		expected string
+	}{{secondOrder, "submitted"}, {firstOrder, "refused"}, {firstCancel, "refused"}, {cancelAll, "refused"}} {
+		s := &sequencer{}
+		keyed := s.addRequest(true)
+		require.Equal(t, "submitted", attemptSubmission(s.addRequest(false), deposit, test.bundled))
+		require.Equal(t, test.expected, attemptSubmission(keyed, firstOrder), "%+v", test.bundled)
+	}
+}
+
+func TestKeyedOrderWaitsForTheEnvelopeOfARequestThatHasTimedOut(t *testing.T) {
+	s, envelopeDone := &sequencer{}, make(chan struct{})
+	earlier := s.addRequest(false)
+	require.NoError(t, earlier.submitInOrder(t.Context(), []protocol.Operation{cancelAll}, func() (<-chan struct{}, error) { return envelopeDone, nil }))
+	earlier.finishRequest()
+	keyed := s.addRequest(true)
+	require.Equal(t, "waiting", attemptSubmission(keyed, firstOrder))
+	close(envelopeDone)
+	<-earlier.placementsResolved
+	require.Equal(t, "submitted", attemptSubmission(keyed, firstOrder))
+}
+
+func TestKeyedOrderWaitsForAReplaceOfAnotherOrder(t *testing.T) {
+	s := &sequencer{}
+	earlier, keyed := s.addRequest(false), s.addRequest(true)
+	require.Equal(t, "submitted", attemptSubmission(earlier, protocol.Operation{Kind: protocol.OperationReplaceOrder, Order: secondOrder.Order}))
+	require.Equal(t, "waiting", attemptSubmission(keyed, firstOrder))
+	earlier.finishRequest()
 	require.Equal(t, "submitted", attemptSubmission(keyed, firstOrder))
 }
 

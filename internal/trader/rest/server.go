@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientconn"
 	"kiwara.example/kiwara/internal/trader/listener"
 	"kiwara.example/kiwara/internal/trader/trading"
@@ -72,7 +73,6 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer sdk.Close()
 	s.service = trading.NewService(sdk, options.Trader.ID)
-	s.service.BeforeExecute = s.keyedOrders.observeCancels
 	if _, err := s.service.LoadCatalog(connecting); err != nil {
 		return err
 	}
@@ -216,7 +216,12 @@ func (r *route) serveCall(c *call) error {
 		}
 	}
 	if sequenced != nil {
-		ctx = trading.WithTargetGuard(clientconn.WithSubmitGuard(ctx, sequenced.submitInOrder), sequenced)
+		c.sequence = sequenced.sequence
+		guard := func(ctx context.Context, operations []protocol.Operation, submit func() (<-chan struct{}, error)) error {
+			c.keyedOrders.observeCancels(operations, c.sequence)
+			return sequenced.submitInOrder(ctx, operations, submit)
+		}
+		ctx = trading.WithTargetGuard(clientconn.WithSubmitGuard(ctx, guard), sequenced)
 	}
 	return r.serve(ctx, c, request)
 }

@@ -28,9 +28,6 @@ func RetryOverloaded(ctx context.Context, submit func() error) error {
 
 // ExecuteOperations is client.Client.Execute with RetryOverloaded and ExplainRejection.
 func (s *Service) ExecuteOperations(ctx context.Context, operations ...client.Operation) (result *client.Result, err error) {
-	if s.BeforeExecute != nil {
-		s.BeforeExecute(operations)
-	}
 	err = RetryOverloaded(ctx, func() error {
 		result, err = s.Client.Execute(ctx, s.Trader, operations...)
 		return err

@@ -18,8 +18,6 @@ type Service struct {
 	Client *client.Client
 	// Trader is unused by the reads of public data.
 	Trader client.TraderID
-	// BeforeExecute, unless it is nil, takes the operations of each ExecuteOperations before they are submitted.
-	BeforeExecute func(operations []client.Operation)
 
 	// catalog may be old or empty. Symbols, decimals, lots and ticks never change, so it is loaded again only for an
 	// entry that it lacks, or to show settings.

@@ -1,0 +1,15 @@
+# Bug 1020: after a restore, a FIX order that was reported as rejected traded
+
+- **Found by** an independent test of the clients.
+- **Symptom.** An order was rejected in a halted market. The bridge then started from an older copy of its directory, requested the message again, and bought 7 lots.
+- **Cause.** A start counted as a possibly old copy only if the history opened an order that no pending request placed. A rejected order opens nothing.
+- **Fix.** The rejection record of such an order or replace counts too, so the resend gets BusinessMessageReject. That also covers bug 990 for a lacking order that the exchange rejected.
+- **Cost.** Resends are also refused after an ordinary restart during which an order of another client of the trader was rejected.
+- **Test.** `TestResendIsRefusedIfTheDirectoryLacksARejectedOrder`. On real processes the order now buys nothing.
+
+## Still open
+
+A request that the bridge rejected before it reached a batch, for example in an outage, has no record. If the copy lacks only such requests, their resend looks like one whose original never arrived.
+It executes if it is at most 2 minutes old, or gets the status of an older order with its ClOrdID (bug 990). The test above and `TestResendOfAReusedClOrdIDWithoutARecordDoesNotGetAnOlderOrdersStatus` have the expected failures.
+
+Refusing every resend from before a start would close both. It would also refuse each order that an engine sends while the bridge restarts, which 0.4.0 executes, so it was not tried.
