@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 )
@@ -22,10 +24,9 @@ var sharedProofs clientcore.ProofCache
 
 // Client is a connection to one gateway at a time, on behalf of any number of traders.
 type Client struct {
-	callbacks  callbackQueue
-	querySlots chan struct{}
-	// lowPrioritySlots bounds the queries under WithLowPriority that hold or wait for one of querySlots.
-	lowPrioritySlots chan struct{}
+	callbacks   callbackQueue
+	querySlots  chan struct{}
+	lowPriority lowPriorityLimiter
 	// connected is closed when the first connection is ready.
 	connected chan struct{}
 	// lifetime is cancelled, with the cause, when the core stops.
@@ -49,7 +50,7 @@ type Client struct {
 // one is ready, a key is rejected or ctx ends. ctx does not bound the client's lifetime.
 func Dial(ctx context.Context, config clientcore.Config) (*Client, error) {
 	c := &Client{
-		querySlots: make(chan struct{}, querySlotCount), lowPrioritySlots: make(chan struct{}, lowPrioritySlotCount),
+		querySlots: make(chan struct{}, querySlotCount), lowPriority: lowPriorityLimiter{slots: semaphore.NewWeighted(lowPrioritySlotCount)},
 		connected: make(chan struct{}),
 		signals:   map[*clientcore.Envelope]*Signals{},
 	}

@@ -11,28 +11,34 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-const (
-	querySlotCount       = kiwarav1.MaxConnectionQueries - clientcore.MaxInternalQueries
-	lowPrioritySlotCount = querySlotCount * 3 / 4
-)
-
-type lowPriorityKey struct{}
-
-// WithLowPriority returns a context whose queries leave a part of the connection's query slots to those of other contexts.
-func WithLowPriority(ctx context.Context) context.Context {
-	return context.WithValue(ctx, lowPriorityKey{}, true)
-}
+const querySlotCount = kiwarav1.MaxConnectionQueries - clientcore.MaxInternalQueries
 
 // RunQuery sends request and returns the part of the reply that getBody selects.
 func RunQuery[Reply any](ctx context.Context, c *Client, request *kiwarav1.ClientMessage, getBody func(*kiwarav1.ServerMessage) *Reply) (*Reply, error) {
-	if ctx.Value(lowPriorityKey{}) != nil {
-		select {
-		case c.lowPrioritySlots <- struct{}{}:
-			defer func() { <-c.lowPrioritySlots }()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	reply, err := c.sendQueryByPriority(ctx, request)
+	if err != nil {
+		return nil, err
 	}
+	if body := getBody(reply); body != nil {
+		return body, nil
+	}
+	return nil, fmt.Errorf("gateway answered %T with %T", request.Body, reply.Body)
+}
+
+func (c *Client) sendQueryByPriority(ctx context.Context, request *kiwarav1.ClientMessage) (*kiwarav1.ServerMessage, error) {
+	if ctx.Value(lowPriorityKey{}) == nil {
+		return c.sendQuery(ctx, request)
+	}
+	release, err := c.lowPriority.acquireSlots(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.sendQuery(ctx, request)
+	release(reply)
+	return reply, err
+}
+
+func (c *Client) sendQuery(ctx context.Context, request *kiwarav1.ClientMessage) (*kiwarav1.ServerMessage, error) {
 	select {
 	case c.querySlots <- struct{}{}:
 		defer func() { <-c.querySlots }()
@@ -59,10 +65,7 @@ func RunQuery[Reply any](ctx context.Context, c *Client, request *kiwarav1.Clien
 	if err != nil {
 		return nil, err
 	}
-	if body := getBody(reply); body != nil {
-		return body, nil
-	}
-	return nil, fmt.Errorf("gateway answered %T with %T", request.Body, reply.Body)
+	return reply, nil
 }
 
 // PageLimit is the number of entries that a paged query asks for.

@@ -12,11 +12,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -274,4 +276,21 @@ func TestReplaceIsRefusedIfItsReadMayIncludeALaterCancel(t *testing.T) {
 			require.Equal(t, test.isRefused, err != nil, "%+v", test)
 		}
 	}
+}
+
+func TestUnrelatedOrderDoesNotWaitForTheSettlementThatAReplaceNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &sequencer{}
+		require.Equal(t, "submitted", attemptSubmission(s.addRequest(false), firstOrder))
+		replacing := s.addRequest(false)
+		go func() {
+			_, _ = replacing.ResolveTargets(t.Context(), []uint64{1}, func() (trading.Targets, error) {
+				return trading.Targets{Terms: map[uint64]trading.TargetTerms{1: {Account: firstOrder.Order.Account, ExpiryMS: 1}}}, nil
+			})
+		}()
+		synctest.Wait()
+		unrelated := protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{ClientOrderID: 2, Account: 3, Instrument: 1}}
+		outcome := attemptSubmission(s.addRequest(false), unrelated)
+		knownissue.ExpectFailure(t, 1089, func(t testing.TB) { require.Equal(t, "submitted", outcome) })
+	})
 }
