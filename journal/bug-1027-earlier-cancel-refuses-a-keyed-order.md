@@ -1,4 +1,4 @@
-# Bug 1087: an earlier cancel refused a keyed REST order
+# Bugs 1027 and 1087: an earlier cancel refused a keyed REST order
 
 - **Found by** two independent tests, of the clients and of the REST bridge.
 - **Symptom.** A bundle with a cancel-all waited for its decoding or for the read of its replace. A keyed order that arrived meanwhile got 503, "a later request cancels the order".
