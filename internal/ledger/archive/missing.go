@@ -1,23 +1,55 @@
 package archive
 
 import (
+	"cmp"
 	"path"
 	"slices"
+
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
+// maxVerifiedShards bounds the segments that ListMissingSegments holds in memory.
+const maxVerifiedShards = 8
+
 // ListMissingSegments returns the increasing first batches, up to lastBatch, of the segments that no store has for some shard.
-func (r *Reader) ListMissingSegments(lastBatch uint64) (firstBatches []uint64, err error) {
-	for shard := range r.shards {
-		names, err := r.stores.List(path.Dir(formatProgressName(shard)))
-		if err != nil {
-			return nil, err
-		}
-		for id := findSegment(r.network, shard, 1); id.firstBatch <= lastBatch; id.firstBatch += id.batchCount {
-			if _, exists := slices.BinarySearch(names, path.Base(id.formatName())); !exists {
-				firstBatches = append(firstBatches, id.firstBatch)
+// With verifiesContent it reads every segment, and a damaged copy does not count.
+func (r *Reader) ListMissingSegments(lastBatch uint64, verifiesContent bool) ([]uint64, error) {
+	firstBatches, failures := make([][]uint64, len(r.shards)), make([]error, len(r.shards))
+	parallel.Run(len(r.shards), maxVerifiedShards, func(shard int) {
+		firstBatches[shard], failures[shard] = r.listMissingShardSegments(shard, lastBatch, verifiesContent)
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(firstBatches...)))), nil
+}
+
+func (r *Reader) listMissingShardSegments(shard int, lastBatch uint64, verifiesContent bool) (firstBatches []uint64, err error) {
+	names, err := r.stores.List(path.Dir(formatProgressName(shard)))
+	if err != nil {
+		return nil, err
+	}
+	for id := findSegment(r.network, shard, 1); id.firstBatch <= lastBatch; id.firstBatch += id.batchCount {
+		_, exists := slices.BinarySearch(names, path.Base(id.formatName()))
+		if exists && verifiesContent {
+			err := r.verifyAnyCopy(id)
+			if storage.IsUnavailable(err) {
+				return nil, err
 			}
+			exists = err == nil
+		}
+		if !exists {
+			firstBatches = append(firstBatches, id.firstBatch)
 		}
 	}
-	slices.Sort(firstBatches)
-	return slices.Compact(firstBatches), nil
+	return firstBatches, nil
+}
+
+func (r *Reader) verifyAnyCopy(id segmentID) error {
+	_, err := objectstore.ReadValid(r.stores, id.formatName(), func(content []byte) (struct{}, error) {
+		return struct{}{}, verifySegment(r.network, id, content)
+	})
+	return err
 }

@@ -203,20 +203,28 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// recomputeMissingSegments adds the batches up to baseBatch that the stores have lost and no log has. The
+// recomputeMissingSegments adds the batches up to baseBatch that the stores have lost or damaged and no host retains. The
 // state does not need them, but an empty ledger node's history does.
 func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch uint64) error {
 	if b.results.archive == nil {
 		return nil
 	}
-	firstBatches, err := b.results.archive.ListMissingSegments(baseBatch)
+	// A ledger that has survived needs no old segment, so its recovery does not read them all.
+	firstBatches, err := b.results.archive.ListMissingSegments(baseBatch, b.Loss != LostMatchers)
 	if err != nil {
 		return err
 	}
 	for _, firstBatch := range firstBatches {
 		lastBatch := min(firstBatch+resultarchive.CountSegmentBatches(b.Network)-1, baseBatch)
 		for batch := firstBatch; batch <= lastBatch && ctx.Err() == nil; batch++ {
-			if logged, _ := b.results.readLogs(batch); logged != nil || b.Network.FindRecovery(batch) != nil {
+			// An installation reads the segment of baseBatch, whatever the other nodes have.
+			if b.Network.FindRecovery(batch) != nil || lastBatch < baseBatch && b.results.isRetainedInLogs(batch) {
+				continue
+			}
+			if logged, _ := b.results.readLogs(batch); logged != nil {
+				if err := b.writeRecomputed(logged); err != nil {
+					return err
+				}
 				continue
 			}
 			entry, err := b.results.inputs.recomputeBatch(batch)
@@ -251,7 +259,14 @@ func (b *planBuilder) addResult(entry *ledgerrpc.Entry) error {
 	if err := b.checkRules(entry); err != nil {
 		return err
 	}
-	if !entry.HasSignatures() {
+	isInstallable := entry.HasSignatures()
+	if isInstallable {
+		var err error
+		if isInstallable, err = b.results.isInstallable(header.Batch); err != nil {
+			return err
+		}
+	}
+	if !isInstallable {
 		if err := b.writeRecomputed(entry); err != nil {
 			return err
 		}

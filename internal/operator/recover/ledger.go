@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sort"
 
@@ -23,6 +22,8 @@ import (
 
 const syncIntervalBatches = 256
 
+var errNoIntactCopy = errors.New("no store has an intact copy")
+
 // ledgerLog is the history of some shards on one ledger node.
 type ledgerLog struct {
 	*history.Store
@@ -35,6 +36,8 @@ type ledgerLog struct {
 	isUnconfirmed bool
 	// guard is shared by the logs of one data directory. Only the planner sets it.
 	guard *readGuard
+	// retainedShards is shards without those that the node has handed over. Only the planner sets it.
+	retainedShards []int
 }
 
 // openLogs also returns the logs that it opened before an error. archive may be nil.
@@ -245,7 +248,7 @@ func (i *ledgerInstaller) fillGaps(ctx context.Context, log *ledgerLog) error {
 
 // isInLostSegment reports whether readErr says that no store has batch, and the plan has omitted its result.
 func (i *ledgerInstaller) isInLostSegment(batch uint64, readErr error) bool {
-	return batch <= i.Plan.LastOptionalBatch && errors.Is(readErr, fs.ErrNotExist)
+	return batch <= i.Plan.LastOptionalBatch && errors.Is(readErr, errNoIntactCopy)
 }
 
 // repairRecords replaces each damaged record of a recomputed batch.
@@ -302,7 +305,9 @@ func (i *ledgerInstaller) readEntry(batch uint64, shards []int) (entry *ledgerrp
 	case index < len(results) && results[index].Header.Batch == batch:
 		entry, err = i.readRecomputed(results[index], shards)
 	case batch <= i.archivedBatch:
-		entry, err = i.archive.ReadEntry(batch, shards)
+		if entry, err = i.archive.ReadEntry(batch, shards); err != nil && !storage.IsUnavailable(err) {
+			err = fmt.Errorf("%w of batch %d: %w", errNoIntactCopy, batch, err)
+		}
 	}
 	return entry, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 
@@ -101,13 +100,13 @@ func (i *ledgerInstaller) hasLostSegment(log *ledgerLog) (bool, error) {
 	if i.archive == nil {
 		return false, nil
 	}
-	firstBatches, err := i.archive.ListMissingSegments(min(i.archivedBatch, i.Plan.LastBatch))
+	firstBatches, err := i.archive.ListMissingSegments(min(i.archivedBatch, i.Plan.LastBatch), true)
 	for _, firstBatch := range firstBatches {
 		for batch := firstBatch; batch < firstBatch+resultarchive.CountSegmentBatches(i.Network) && err == nil; batch++ {
 			_, err = i.readEntry(batch, log.shards)
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) && !storage.IsUnavailable(err) {
+	if errors.Is(err, errNoIntactCopy) {
 		return true, nil
 	}
 	return false, err

@@ -44,7 +44,7 @@ type Plan struct {
 	// Amendments holds every live amendment. If the matchers are lost, they end with the protocol.Recovery and then the
 	// repeated replacements of traders' keys.
 	Amendments []protocol.LiveAmendment `json:"amendments"`
-	// Results holds the recomputed batches, in increasing order.
+	// Results holds the recomputed batches, and the logged ones that an empty ledger node could not get otherwise, in increasing order.
 	Results []protocol.ResultCertificate `json:"results"`
 	// LastOptionalBatch is the last of Results that only restores a lost segment of the archive and that some replaced matcher key
 	// would have to sign. Install omits the results up to it that lack signatures, so that no recovery depends on such keys.

@@ -32,6 +32,9 @@ func (r *resultReader) addLogs(source Source) error {
 	logs, err := openLogs(r.network, Source{source.Node, guard.wrapFS(source.FS)}, r.archive)
 	for _, log := range logs {
 		log.guard, r.logs = guard, append(r.logs, log)
+		if !ledger.IsHandedOver(log.directory) {
+			log.retainedShards = log.SelectStoredShards(log.shards)
+		}
 	}
 	return err
 }
@@ -137,15 +140,43 @@ func (r *resultReader) readArchive(batch uint64) (*ledgerrpc.Entry, error) {
 	return r.archive.ReadBatch(batch)
 }
 
+// isInstallable reports whether an empty ledger node gets batch, which a log or the archive has, if the plan omits it.
+func (r *resultReader) isInstallable(batch uint64) (bool, error) {
+	switch {
+	case r.network.FindRecovery(batch) != nil:
+		return true, nil
+	case batch <= r.archivedBatch:
+		_, err := r.archive.ReadBatch(batch)
+		if storage.IsUnavailable(err) {
+			return false, err
+		}
+		return err == nil, nil
+	}
+	hasHandover := slices.ContainsFunc(r.logs, func(log *ledgerLog) bool { return len(log.retainedShards) < len(log.shards) })
+	return !hasHandover || r.isRetainedInLogs(batch), nil
+}
+
+// isRetainedInLogs reports whether the nodes that still host each shard have batch, so that an empty node can fetch it. A node does
+// not open a log that it has handed over, and gets no later batch of a shard that it has handed over.
+func (r *resultReader) isRetainedInLogs(batch uint64) bool {
+	entry, _ := r.mergeLogs(batch, func(log *ledgerLog) []int { return log.retainedShards })
+	return entry != nil
+}
+
 func (r *resultReader) readLogs(batch uint64) (*ledgerrpc.Entry, error) {
+	return r.mergeLogs(batch, func(log *ledgerLog) []int { return log.shards })
+}
+
+// mergeLogs takes the slices of getShards from each log.
+func (r *resultReader) mergeLogs(batch uint64, getShards func(*ledgerLog) []int) (*ledgerrpc.Entry, error) {
 	merged := &ledgerrpc.Entry{Slices: make([]ledgerrpc.Slice, r.network.Parameters.ShardCount)}
 	isMissing := func(shard int) bool { return merged.Slices[shard].Data == nil }
 	var failures error
 	for _, log := range r.logs {
-		if batch > log.LastBatch() || !slices.ContainsFunc(log.shards, isMissing) {
+		if batch > log.LastBatch() || !slices.ContainsFunc(getShards(log), isMissing) {
 			continue
 		}
-		if err := r.mergeRecord(merged, log, batch); err != nil {
+		if err := r.mergeRecord(merged, log, batch, getShards(log)); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", log.node, err))
 		}
 	}
@@ -157,7 +188,7 @@ func (r *resultReader) readLogs(batch uint64) (*ledgerrpc.Entry, error) {
 	return merged, nil
 }
 
-func (r *resultReader) mergeRecord(merged *ledgerrpc.Entry, log *ledgerLog, batch uint64) error {
+func (r *resultReader) mergeRecord(merged *ledgerrpc.Entry, log *ledgerLog, batch uint64, shards []int) error {
 	entry, err := log.Read(batch)
 	if err != nil {
 		return err
@@ -168,7 +199,7 @@ func (r *resultReader) mergeRecord(merged *ledgerrpc.Entry, log *ledgerLog, batc
 		}
 		merged.Certificate = entry.Certificate
 	}
-	for _, slice := range entry.Slices {
+	for _, slice := range entry.SelectShards(shards).Slices {
 		if err := slice.Verify(r.network, &merged.Certificate.Header); err != nil {
 			return err
 		}
