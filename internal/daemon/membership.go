@@ -38,12 +38,16 @@ type membership struct {
 	// retirementBatch is the batch as of which this node refuses revoked ledger nodes and, on a ledger node, its
 	// siblings' replaced keys. It follows highestBatch only as far as this node does not depend on them.
 	retirementBatch uint64
+	// certifiedBatch is the highest that a ledger node has announced to this process.
+	certifiedBatch uint64
 	// settledBatch is the highest watermark that a matcher has reported.
 	settledBatch uint64
 	// overtakenBatches holds the highest batch that a ledger node announced while the one at that ID was too far behind to help settle any.
 	overtakenBatches map[node.ID]uint64
 	// awaitedKeyBatches is the last matcher.Details.AwaitedLedgerKeys.
 	awaitedKeyBatches map[int]uint64
+	// gaplessBatch is the highest ledger.Details.GaplessBatch of a stalled ledger node, which needs no key that is replaced by then.
+	gaplessBatch uint64
 	// probedBatch is a stalled ledger node's CertifiedBatch during the one status interval that starts at probedAt, and otherwise 0.
 	probedBatch uint64
 	probedAt    time.Duration
@@ -88,7 +92,7 @@ func (m *membership) isConnected(peer node.ID) bool {
 func (m *membership) HandleMessage(from node.ID, message node.Message) {
 	if from.Role == node.RoleLedger && message.Kind == ledgerrpc.KindProgress && m.isConnected(from) {
 		if progress, err := ledgerrpc.DecodeProgress(message.Payload); err == nil {
-			m.connectedPeers[from] = &progress
+			m.connectedPeers[from], m.certifiedBatch = &progress, max(m.certifiedBatch, progress.CertifiedBatch)
 		}
 	}
 	m.Core.HandleMessage(from, message)
@@ -140,7 +144,7 @@ func (m *membership) observeStatus(status node.Status) error {
 	}
 	details, isLedger := status.Details.(ledger.Details)
 	m.network.SetReachedBatch(max(m.highestBatch, details.CertifiedBatch))
-	m.updateProbedBatch(status.Batch, details.CertifiedBatch)
+	m.updateStalledLinks(status.Batch, details)
 	switch {
 	case !isLedger:
 		m.retireSettledRevocations()
@@ -154,12 +158,16 @@ func (m *membership) observeStatus(status node.Status) error {
 	return m.checkOwnKey(status)
 }
 
-// updateProbedBatch lets a stalled ledger node fetch from the successor of a sibling whose stuck previous process has the link.
+// updateStalledLinks lets a stalled ledger node fetch from the successor of a sibling whose previous process has the link.
+// The successor keeps the link if this node has every batch through the effective one, and otherwise gets it for a probe.
 // The probe is shorter than siblingTimeout, so a previous process keeps running. A node without a batch awaits the previous processes' state.
-func (m *membership) updateProbedBatch(batch, certifiedBatch uint64) {
-	m.probedBatch = 0
-	if batch > 0 && certifiedBatch > batch && !m.isAdvancing() && m.getTime()-m.probedAt >= minStallDuration {
-		m.probedBatch, m.probedAt = certifiedBatch, m.getTime()
+func (m *membership) updateStalledLinks(batch uint64, details ledger.Details) {
+	if m.probedBatch = 0; m.isAdvancing() {
+		return
+	}
+	m.gaplessBatch = max(m.gaplessBatch, details.GaplessBatch)
+	if batch > 0 && details.CertifiedBatch > batch && m.getTime()-m.probedAt >= minStallDuration {
+		m.probedBatch, m.probedAt = details.CertifiedBatch, m.getTime()
 	}
 }
 
@@ -236,7 +244,9 @@ func (m *membership) checkOwnKey(status node.Status) error {
 	if m.id.Role == node.RoleMatcher {
 		batch = max(batch, m.network.GetVoterBatch(m.id.Index, batch, 0))
 	}
-	if !m.isKeyReplaced(batch) {
+	// A matcher that has missed its handover gets no more batches from its peers.
+	knownBatch := max(batch, m.certifiedBatch)
+	if !m.isKeyReplaced(knownBatch) {
 		return nil
 	}
 	isNeeded := m.id.Role == node.RoleLedger || !m.isKeyReplaced(m.network.GetVoterBatch(m.id.Index, batch, protocol.KeyHandoverBatches))
@@ -248,7 +258,7 @@ func (m *membership) checkOwnKey(status node.Status) error {
 		return nil
 	}
 	// A partition looks the same as siblings that have closed their links.
-	return fmt.Errorf("an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready, and start this one again if that waits for history", m.id, batch)
+	return fmt.Errorf("an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready, and start this one again if that waits for history", m.id, knownBatch)
 }
 
 func (m *membership) hasSibling() bool {
@@ -271,8 +281,8 @@ func (m *membership) listIdentities(peer node.ID) []protocol.Member {
 		batch = m.network.GetVoterBatch(peer.Index, batch, protocol.KeyRetirementBatches)
 	case peer.Role == node.RoleLedger && m.id.Role == node.RoleLedger:
 		batch = m.retirementBatch
-		if m.probedBatch > 0 && m.network.MemberAt(peer, m.probedBatch).Key != m.network.MemberAt(peer, m.lastBatch).Key {
-			batch = max(batch, m.probedBatch)
+		if stalledBatch := max(batch, m.gaplessBatch, m.probedBatch); m.network.MemberAt(peer, stalledBatch).Key != m.network.MemberAt(peer, batch).Key {
+			batch = stalledBatch
 		}
 	case peer.Role == node.RoleLedger && m.id.Role == node.RoleMatcher:
 		// The previous processes may be the only ones with the history, and hand it over once they have the effective batch.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
@@ -139,6 +140,31 @@ func TestReplacedMatcherRunsUntilItsLastBatchHasSettled(t *testing.T) {
 	require.NoError(t, m.observeBatch(details.CutBatch, details))
 	details.Watermark++
 	require.Error(t, m.observeBatch(details.CutBatch, details))
+}
+
+func TestReplacedMatcherThatMissedItsHandoverExits(t *testing.T) {
+	id := node.Matcher(6)
+	network, previous, _ := replaceKey(id)
+	m := startMembership(network, id, previous.Key)
+	details := matcher.Details{CutBatch: testEffectiveBatch - 5}
+	require.NoError(t, m.observeBatch(details.CutBatch, details))
+	m.HandleConnection(node.Matcher(0), true)
+	m.HandleConnection(node.Ledger(0), true)
+	m.HandleMessage(node.Ledger(0), ledgerrpc.Progress{CertifiedBatch: testEffectiveBatch + protocol.KeyHandoverBatches}.Message())
+	require.NoError(t, m.observeBatch(details.CutBatch, details), "a peer may need its signature of an unsettled batch")
+	m.HandleConnection(node.Ledger(0), false)
+	m.HandleConnection(node.Matcher(0), false)
+	require.ErrorContains(t, m.observeBatch(details.CutBatch, details), "replaced the key of matcher:6")
+}
+
+func TestReplacedMatcherThatHearsOfNoLaterBatchExits(t *testing.T) {
+	id := node.Matcher(6)
+	network, previous, _ := replaceKey(id)
+	m := startMembership(network, id, previous.Key)
+	require.NoError(t, m.observeBatch(testEffectiveBatch-5, matcher.Details{}))
+	m.now += time.Hour
+	err := m.observeBatch(testEffectiveBatch-5, matcher.Details{})
+	knownissue.ExpectFailure(t, 1006, func(t testing.TB) { require.Error(t, err) })
 }
 
 func TestRevokedNodesServeUntilTheEffectiveBatchSettlesWithoutThem(t *testing.T) {
@@ -319,7 +345,7 @@ func TestStalledLedgerNodeProbesItsStuckSiblingsSuccessor(t *testing.T) {
 	id, stuck := node.Ledger(0), node.Ledger(1)
 	network, _, next := replaceKey(id)
 	protocoltest.Amend(network, testEffectiveBatch+1, network.ProposeMemberChange(stuck, protocoltest.NewLedgerMember(9)))
-	for batch, expectsProbe := range map[uint64]bool{0: false, testEffectiveBatch - 5: true, testEffectiveBatch + 1: false} {
+	for batch, expectsProbe := range map[uint64]bool{0: false, testEffectiveBatch - 5: true, testEffectiveBatch + 1: true, testEffectiveBatch + 10: false} {
 		m := startMembership(network, id, next.Key)
 		m.HandleConnection(stuck, true)
 		m.core.status = node.Status{Batch: batch, Details: ledger.Details{CertifiedBatch: testEffectiveBatch + 10}}
@@ -337,6 +363,42 @@ func TestStalledLedgerNodeProbesItsStuckSiblingsSuccessor(t *testing.T) {
 		}
 		require.Equal(t, expectsProbe, hasProbed, "at batch %d", batch)
 	}
+}
+
+// The previous process gets no more batches, and runs for as long as this node gives it the link.
+func TestStalledLedgerNodeRefusesAReplacedKeyWhoseBatchesItHas(t *testing.T) {
+	replaced, id := node.Ledger(0), node.Ledger(1)
+	network, previous, next := replaceKey(replaced)
+	protocoltest.Amend(network, 2*testEffectiveBatch, network.ProposeMemberChange(id, protocoltest.NewLedgerMember(9)))
+	for _, key := range []protocol.PublicKey{network.Ledgers[id.Index].Key, network.GetMember(id).Key} {
+		m := startMembership(network, id, key)
+		observeFor := func(duration time.Duration, batch, gaplessBatch uint64) {
+			m.core.status = node.Status{Batch: batch, Details: ledger.Details{CertifiedBatch: batch, GaplessBatch: gaplessBatch}}
+			for deadline := m.now + duration; m.now < deadline; m.now += statusInterval {
+				require.NoError(t, m.observeStatus(m.Status()))
+			}
+		}
+		observeFor(time.Minute, testEffectiveBatch+3, testEffectiveBatch-1)
+		require.Equal(t, []protocol.Member{previous, next}, m.listIdentities(replaced), "the previous process may have the only copy of a gap")
+		observeFor(time.Minute, testEffectiveBatch+3, testEffectiveBatch+3)
+		require.Equal(t, []protocol.Member{next}, m.listIdentities(replaced))
+		observeFor(statusInterval, testEffectiveBatch+500, testEffectiveBatch+3)
+		require.Equal(t, []protocol.Member{next}, m.listIdentities(replaced), "the node is catching up from the successor")
+	}
+}
+
+// The successors need about 30 batches to copy a history of testEffectiveBatch batches.
+func TestGatewayReachesTheHistoryDuringTheBackfillOfEveryReplica(t *testing.T) {
+	network := newAmendableNetwork()
+	for index := range network.Ledgers {
+		protocoltest.Amend(network, testEffectiveBatch+uint64(index), network.ProposeMemberChange(node.Ledger(index), protocoltest.NewLedgerMember(9+index)))
+	}
+	m := startMembership(network, node.Gateway(0), network.Gateways[0].Key)
+	require.NoError(t, m.observeBatch(testEffectiveBatch+10, nil))
+	identities := slices.Concat(m.listIdentities(node.Ledger(0)), m.listIdentities(node.Ledger(1)), m.listIdentities(node.Ledger(2)))
+	knownissue.ExpectFailure(t, 1005, func(t testing.TB) {
+		require.Greater(t, len(identities), len(network.Ledgers), "the gateway accepts no previous process")
+	})
 }
 
 func TestSurveyGivesTheLinkToTheKeyThatItAwaits(t *testing.T) {

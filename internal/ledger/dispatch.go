@@ -90,7 +90,7 @@ func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
 		n.replicas.handleTakeoverNotice(from.Index, fetch.Notice)
 		return nil
 	}
-	if from.Role == node.RoleMatcher && !n.isWitnessInForce() {
+	if from.Role == node.RoleMatcher && (!n.isWitness || n.isKeyPending()) {
 		if !n.logEnd.isEndUnknown && n.isKeyPending() && fetch.Batch == n.findKeyStartBatch() {
 			n.environment.Send(from, ledgerrpc.PendingKey{EffectiveBatch: fetch.Batch, StoredBatch: n.replicas.announcedBatch, IsUnconfirmed: !n.isWitness}.Message())
 		}
@@ -104,7 +104,7 @@ func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
 		groups = append(groups, slices.MaxFunc(n.replicas.groups, func(a, b *group) int { return cmp.Compare(a.history.LastBatch(), b.history.LastBatch()) }))
 	}
 	for _, g := range groups {
-		g.queries.HandleFetch(from, fetch, from.Role == node.RoleLedger && len(fetch.Shards) == 0 && g.history.LastBatch() >= n.announcer.getKeyEndBatch())
+		g.queries.HandleFetch(from, fetch, len(fetch.Shards) == 0 && g.history.LastBatch() >= n.announcer.getKeyEndBatch())
 	}
 	return nil
 }

@@ -36,11 +36,49 @@ func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
 		require.Contains(t, h.nodes[0].Status().Reason, "waiting for the history")
 		require.False(t, h.nodes[0].Status().Ready)
 		require.EqualValues(t, 10, h.nodes[0].Status().Details.(Details).AwaitedHistoryBatch)
+		require.EqualValues(t, 9, h.nodes[0].collectDetails().GaplessBatch)
 		h.startLedgerWithKey(0, h.disks[0], key)
 	}
 	h.Intercept = nil
 	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].Status().Ready }))
 	require.Empty(t, h.nodes[0].replicas.groups[0].history.ListGaps())
+	require.EqualValues(t, 124, h.nodes[0].collectDetails().GaplessBatch)
+}
+
+// The successor cannot reach its effective batch before the survey ends, and the previous process has passed it.
+func TestPreviousProcessWithTheEffectiveBatchEndsTheSurveyAfterItsSuccessor(t *testing.T) {
+	h, key := startKeyReplacement(t)
+	previousDisk := h.disks[0]
+	h.stopLedgers(1, 2)
+	h.publishBatches(5)
+	h.stopMatchers()
+	h.RunFor(batchInterval)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.To.Role != node.RoleLedger || packet.Kind != ledgerrpc.KindEntry
+	}
+	h.restartLedgers(1)
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.Equal(t, map[int]uint64{0: 5}, survey.ListAwaitedKeyBatches())
+	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return len(survey.ListAwaitedKeyBatches()) == 0 }))
+	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.EqualValues(t, 8, survey.CertifiedBatch())
+}
+
+// Only the successor can know what the two lost disks have settled.
+func TestReplacedProcessDoesNotEndTheSurveyWithEmptySiblings(t *testing.T) {
+	h, _ := startKeyReplacement(t)
+	h.publishBatches(5)
+	h.stopMatchers()
+	h.RunFor(batchInterval)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.From.Role != node.RoleLedger || packet.To.Role != node.RoleLedger
+	}
+	h.startLedger(1, memoryfs.New())
+	h.startLedger(2, memoryfs.New())
+	require.False(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
 }
 
 func TestRecoveryDoesNotMakeAReplacementKeyReadyWithoutItsHistory(t *testing.T) {

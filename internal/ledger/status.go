@@ -34,6 +34,8 @@ type Details struct {
 	Phase     recovery.Phase `json:"phase,omitempty"`
 	// AwaitedHistoryBatch is the first batch that a replacement key's process lacks, if nothing else keeps it unready, and otherwise 0.
 	AwaitedHistoryBatch uint64 `json:"-"`
+	// GaplessBatch is the batch through which the logs lack nothing that is not lost, or 0 if a record is damaged. Unlike HeldBatch, it needs no verification.
+	GaplessBatch uint64 `json:"-"`
 	// PrunedBatch is the last batch that only the archive has.
 	PrunedBatch uint64            `json:"pruned_batch,omitempty"`
 	Archive     *archiving.Status `json:"archive,omitempty"`
@@ -86,6 +88,9 @@ func (n *Node) collectDetails() Details {
 	var awaitedCount uint64
 	for i, g := range n.replicas.groups {
 		*details.HeldBatch = min(*details.HeldBatch, g.findHeldBatch())
+		if gaplessBatch := g.findGaplessBatch(); i == 0 || gaplessBatch < details.GaplessBatch {
+			details.GaplessBatch = gaplessBatch
+		}
 		if snapshotBatch, verifiedBatch := g.snapshots.LatestBatches(); i == 0 || verifiedBatch < details.VerifiedBatch {
 			details.SnapshotBatch, details.VerifiedBatch = snapshotBatch, verifiedBatch
 		}
@@ -105,6 +110,17 @@ func (n *Node) collectDetails() Details {
 	details.LostCount = details.MissingCount - awaitedCount
 	slices.Sort(details.Shards)
 	return details
+}
+
+func (g *group) findGaplessBatch() uint64 {
+	if g.repairer.DamagedCount() > 0 {
+		return 0
+	}
+	batch := g.pipeline.DurableBatch()
+	for _, gap := range g.listAwaitedGaps() {
+		batch = min(batch, gap.FirstBatch-1)
+	}
+	return batch
 }
 
 func (n *Node) updateGauges(details *Details) {

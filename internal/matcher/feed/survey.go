@@ -43,6 +43,10 @@ func newSurvey(environment node.Environment, network *protocol.Network, watermar
 
 type answer struct {
 	incarnation uint64
+	// durableBatch is that of the last announcement before isReceived.
+	durableBatch uint64
+	// isKeyReplaced is that of ledgerrpc.SiblingEntry.
+	isKeyReplaced bool
 	// isReceived is set once that incarnation has sent its last stored certificate.
 	isReceived bool
 	// isEmpty is set while it announces that it has none. It may have lost its disk, so it is no witness.
@@ -89,7 +93,7 @@ func (s *Survey) handleProgress(ledger int, progress ledgerrpc.Progress) {
 	previous := s.answers[ledger]
 	hasAnswered := previous.incarnation == progress.Incarnation && (previous.isReceived || previous.isEmpty && s.isComplete)
 	if !hasAnswered {
-		s.answers[ledger] = answer{incarnation: progress.Incarnation, isEmpty: progress.DurableBatch == 0}
+		s.answers[ledger] = answer{incarnation: progress.Incarnation, durableBatch: progress.DurableBatch, isEmpty: progress.DurableBatch == 0}
 		if progress.DurableBatch > 0 {
 			s.environment.Send(node.Ledger(ledger), ledgerrpc.Fetch{}.Message())
 		}
@@ -98,7 +102,7 @@ func (s *Survey) handleProgress(ledger int, progress ledgerrpc.Progress) {
 }
 
 func (s *Survey) handleEntry(ledger int, payload []byte) error {
-	entry, err := ledgerrpc.DecodeEntry(payload)
+	entry, err := ledgerrpc.DecodeSiblingEntry(payload)
 	if err != nil || s.answers[ledger].isReceived {
 		return err
 	}
@@ -108,8 +112,13 @@ func (s *Survey) handleEntry(ledger int, payload []byte) error {
 		}
 		s.latestHeader = entry.Certificate.Header
 	}
-	s.answers[ledger] = answer{incarnation: s.answers[ledger].incarnation, isReceived: true}
-	s.recordHeardBatch(ledger, entry.Batch())
+	heardBatch := entry.Batch()
+	if entry.IsKeyReplaced {
+		// The process announces no batch after its successor's effective one, and cannot answer for that key.
+		heardBatch = max(s.answers[ledger].durableBatch, 1) - 1
+	}
+	s.answers[ledger] = answer{incarnation: s.answers[ledger].incarnation, isReceived: true, isKeyReplaced: entry.IsKeyReplaced}
+	s.recordHeardBatch(ledger, heardBatch)
 	s.checkCompletion()
 	return nil
 }
@@ -117,7 +126,7 @@ func (s *Survey) handleEntry(ledger int, payload []byte) error {
 func (s *Survey) checkCompletion() {
 	switch {
 	case s.isComplete:
-	case len(s.ListAwaitedLedgers()) == 0 && !s.needsUnheardKeys():
+	case len(s.ListAwaitedLedgers()) == 0 && !s.needsUnheardKeys() && !s.hasReplacedKey():
 		s.isComplete = true
 	case !s.hasTimer && s.hasMajorityOfEveryShard(nil):
 		s.hasTimer = true

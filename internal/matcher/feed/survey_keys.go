@@ -9,7 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// A process that stopped before its key's replacement cannot know what its successor has helped to settle. If a majority
+// A process whose key is replaced cannot know what its successor has helped to settle. If a majority
 // depends on its answer, the survey also hears the successor. The two share one link, so they answer in turn.
 
 // keyPollInterval stays within the rate limit of a matcher's Fetch.
@@ -42,6 +42,11 @@ func (s *Survey) needsUnheardKeys() bool {
 		hasSilentKey = hasSilentKey || ledgerrpc.FindUnheardKeyBatch(s.network, ledger, max(heardBatch, s.unconfirmedBatches[ledger]), s.CertifiedBatch()) != 0
 	}
 	return hasSilentKey && s.hasMajorityOfEveryShard(nil) && !s.hasMajorityOfEveryShard(s.listUnheardKeyBatches())
+}
+
+// hasReplacedKey reports whether a process has answered whose key is no longer in force. It counts only towards a majority.
+func (s *Survey) hasReplacedKey() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.answers)), func(current answer) bool { return current.isKeyReplaced })
 }
 
 func (s *Survey) requestAwaitedKeys() {

@@ -96,15 +96,13 @@ func (t *Transport) serveDialed(ctx context.Context, peerLink *link, c *connecti
 	return earlier
 }
 
-// dialEarlierKey returns nil once ctx ends or no identity precedes key.
+// dialEarlierKey returns nil once ctx ends. It outlasts a period in which no identity precedes key, because SetIdentities can restore one.
 func (t *Transport) dialEarlierKey(ctx context.Context, peerLink *link, key protocol.PublicKey) *connection {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		identities := peerLink.listEarlier(key)
-		if len(identities) == 0 {
-			break
-		}
-		if c, err := t.openConnection(ctx, identities[attempt%len(identities)], controlLane); err == nil {
-			return c
+		if identities := peerLink.listEarlier(key); len(identities) > 0 {
+			if c, err := t.openConnection(ctx, identities[attempt%len(identities)], controlLane); err == nil {
+				return c
+			}
 		}
 		waitForDelay(ctx, maxRedialDelay)
 	}

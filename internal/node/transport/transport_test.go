@@ -382,9 +382,11 @@ func TestEarlierKeyTakesAndKeepsTheLink(t *testing.T) {
 		}
 		peer := Peer{ID: dialerID, Dial: !isPeerDialer, Identities: []protocol.Member{getMember(unknownKey, 2)}}
 		own := startEndpoint(t, newTestTransport(t, acceptorKey, peer, listeners[acceptorKey]))
-		own.SetIdentities(dialerID, []protocol.Member{getMember(dialerKey, 1), getMember(unknownKey, 2)})
 		later := startProcess(unknownKey)
 		require.True(t, <-own.connections)
+		// The earlier key is accepted only after the later one has the link, as at the end of a probe.
+		time.Sleep(maxRedialDelay / 5)
+		own.SetIdentities(dialerID, []protocol.Member{getMember(dialerKey, 1), getMember(unknownKey, 2)})
 
 		earlier := startProcess(dialerKey)
 		require.False(t, <-own.connections)

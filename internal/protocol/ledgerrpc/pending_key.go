@@ -39,7 +39,7 @@ func FindUnheardKeyBatch(network *protocol.Network, ledger int, heardBatch, cert
 	return 0
 }
 
-// SiblingEntry is a KindEntry message between ledger nodes.
+// SiblingEntry is a KindEntry message from a ledger node.
 type SiblingEntry struct {
 	*Entry
 	// IsKeyReplaced is set if the sender holds the effective batch of its key's replacement, so its successor may know later batches.
