@@ -36,10 +36,10 @@ After an amendment to rules 4 they keep trading, but ignore later live amendment
 **Tests.** `TestEarlierCopyOfBoundEnvelopeCausesNoMissedReveal` and `TestEarlierCopyOfBoundEnvelopeOvertakesNothing` fail if the signed digest omits the gateway. `TestEnvelopeIsSignedForEachGatewayUnderOneID` covers the failover.
 On real processes, the fee case passes unchanged: 0 of 2,517 orders unrevealed. The cancel case seals its own envelopes as 0.4.0 does and still fails (4 of 680 open); a copy that binds them passes (0 of 680).
 
-## Why no fix is possible
+## Why no fix is possible without a new chunk format
 
-The claim holds under two constraints, which compatibility sets. A client of 0.4.0 is served through any gateway, also after a failover. A chunk carries each envelope with the trader's signature, and every matcher can read it before the cut.
-Each of the two sound designs drops one of them, and neither was built.
+The claim holds under two constraints. A client of 0.4.0 is served through any gateway, also after a failover. A chunk carries each envelope with the trader's signature, and every matcher can read it before the cut.
+Compatibility sets only the first: the chunk format is between nodes, and the half-aggregate design changes it while serving clients of 0.4.0. So a fix is possible, but none was built.
 
 Gateway 1 and matcher M belong to the faulty operator in run A. The trader has authenticated at both gateways, as the SDKs do with a standby, and signs one unbound envelope.
 
@@ -56,4 +56,5 @@ Gateway 1 and matcher M belong to the faulty operator in run A. The trader has a
 
 Overtaking follows from steps 1 and 2, also under escrow. Let the trader in A send an earlier envelope to gateway 0 as well, which M omits. Nonces have gaps, and an envelope names no predecessor, so A still looks like B, where none exists.
 
-The argument uses nothing of the rules' version, the thresholds or the votes. It needs one slow gateway, which is no fault of the trader (P9). A heuristic could only make the copy lose more races while every link is fast.
+The argument uses nothing of the rules' version, the thresholds or the votes. It needs gateway 0 to reach no correct matcher until the batch closes, which is no fault of the trader (P9).
+The reproduced attack had fast links, and the argument does not exclude a defence against that case alone.

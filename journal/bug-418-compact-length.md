@@ -22,7 +22,7 @@ The claim is that some late choice remains under any protocol, not that the pres
 Take runs in which every node is correct, and every message between matchers takes d, a delay that the protocol tolerates. In run k, the first k matchers get a gateway's chunk just before their deadline, and the others never.
 Run 7 must include the chunk (no censorship), and run 0 cannot. So for some k the runs k - 1 and k differ in their outcome, or in its probability, and only matcher k has different inputs in them.
 If that matcher and the gateway are faulty, they can produce either run. With links that take e < d, the matcher can wait for d - e before it sends its first message after the deadline, and no correct node sees a difference.
-The fault model allows any matcher to be the faulty one, and promises no lower bound on its links' delay. So it can choose up to one message delay late, whatever the thresholds, rounds or leader.
+The fault model allows any matcher to be the faulty one, and promises no lower bound on its links' delay. So it can choose up to d - e late, whatever the thresholds, rounds or leader.
 
 An earlier version of this argument said that a cut needs the late report when two other matchers are silent. That takes three faults, and is not needed.
 
@@ -40,9 +40,9 @@ A faulty leader picks five reports at any time before its view ends. That is the
 2. No constant can bound that allowance below the links' delay, or no proposal is accepted and settlement stops (P7). The view timeout is already `view_timeout_ms` plus three measured latencies, and a leader that uses over half of it is skipped for a while.
    A lower `view_timeout_ms` shortens the window, and the delay that correct leaders may have, by the same amount.
 3. Two adjacent faulty leaders have one view each. A deterministic protocol without a leader also leaves one round per faulty matcher.
-   The proof that consensus needs f + 1 rounds (Aguilera and Toueg, 1999) builds a run whose outcome is still open after f - 1 rounds, with one fault unused. The last faulty matcher then decides in round f or later, up to f · d - e after the deadline.
+   The proof that consensus needs f + 1 rounds (Aguilera and Toueg, 1999) builds a run whose outcome is still open after f - 1 rounds, with one fault unused. The last faulty matcher then decides in round f or later, up to f · d - e after the deadline. That proof was not checked against its source.
 
-So a deterministic protocol has a window of at least two tolerated delays. The present one has two views, each of which must cover a report and a proposal.
-Another protocol might gain that constant factor, and a randomized one is only shown to keep one delay. None closes the window.
+If it holds, a deterministic protocol with f = 2 has a window of at least 2d - e. The present one has two views, each of which must cover a report and a proposal: at least 200 ms by default.
+Another protocol might gain that constant factor, and a randomized one is only shown to keep d - e. None closes the window.
 
 The choice reveals no other order. `TestOneLateReportCannotDecideWhetherAChunkIsIncluded` shows it for the present rule, and is expected to fail.
