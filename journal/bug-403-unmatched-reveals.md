@@ -67,3 +67,7 @@ In one run each, the envelope ended `unrevealed` before the fix, `applied` with 
   Closing its connection would make it resend, but at another gateway, which the same traders can flood.
 - The other gateways can admit more than one gateway may forward, since `gateway_reveal_bytes` bounds each gateway's chunks. About 500,000 admitted slots in one batch use up the default, and the largest traders are then limited
   (`TestAdmissionsOfManyTradersLeaveRoomForALargeReveal`). Any of them may be failing over. Reserving for all of them would divide every gateway's capacity by the number of gateways, and was not built.
+- The second gateway's own admitted envelopes can reserve all of its bytes, which leaves a failover almost none (`TestAdmittedEnvelopesLeaveAnAllowanceForAFailover`). That takes the same 500,000 slots, but only 64 default quotas.
+  On real processes, 96 traders did it with 512 cancel-only envelopes in one run. Those reservations cannot be taken back, so a fix must lower every gateway's credit ceiling. It was not built.
+
+The `RevealRetry` was run on real processes only with reveal windows of seconds, not with the default. Bugs 1095 to 1098 were found in this fix.

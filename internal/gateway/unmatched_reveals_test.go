@@ -86,6 +86,15 @@ func TestOtherTradersCannotDisplaceALargeReveal(t *testing.T) {
 	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_APPLIED, carrier.waitForOutcome(sealed).Status)
 }
 
+// sealLargestBody returns an envelope whose body is malformed, because no valid one has the largest size.
+func (c *testClient) sealLargestBody(trader protocol.TraderID) *sealedEnvelope {
+	sealed := c.sealBuy(trader)
+	sealed.reveal.Body = make([]byte, 1024*protocol.MaxBodyBytesPerSlot)
+	sealed.SizeClass, sealed.Commitment = protocol.SizeClassFor(1024), sealed.reveal.Commitment(c.cluster.Network)
+	sealed.id = sealed.Sign(c.cluster.Network, gatewaytest.DeriveTraderKey(trader))
+	return sealed
+}
+
 // revealDuringFlood commits large envelopes through gateway 0, and reveals them through gateway 1 just before other traders overflow
 // its pool of held reveals. It passes each RevealRetry to handleRetry, and returns the number of envelopes that end unrevealed.
 func revealDuringFlood(t *testing.T, handleRetry func(standby *testClient, envelopes []*sealedEnvelope, batch uint64)) (lostCount int) {
@@ -95,11 +104,7 @@ func revealDuringFlood(t *testing.T, handleRetry func(standby *testClient, envel
 	var envelopes []*sealedEnvelope
 	var encoded []byte
 	for range 3 {
-		// Only a malformed body has the largest size.
-		sealed := carrier.sealBuy(1)
-		sealed.reveal.Body = make([]byte, 1024*protocol.MaxBodyBytesPerSlot)
-		sealed.SizeClass, sealed.Commitment = protocol.SizeClassFor(1024), sealed.reveal.Commitment(cluster.Network)
-		sealed.id = sealed.Sign(cluster.Network, gatewaytest.DeriveTraderKey(1))
+		sealed := carrier.sealLargestBody(1)
 		envelopes, encoded = append(envelopes, sealed), sealed.Append(encoded)
 	}
 	carrier.sendRequest(&kiwarav1.Submit{Envelopes: encoded})
@@ -141,6 +146,43 @@ func TestEvictedRevealsAreRequestedAgain(t *testing.T) {
 func TestFloodEvictsNoRevealOfAClientThatDoesNotRetry(t *testing.T) {
 	lostCount := revealDuringFlood(t, func(*testClient, []*sealedEnvelope, uint64) {})
 	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.Zero(t, lostCount) })
+}
+
+// revealBesideOwnEnvelopes returns the status of a large envelope of gateway 0 that is revealed through gateway 1. In that batch other traders
+// have filled gateway 1's unreserved bytes, and most of its credit with envelopes whose verdict is code.
+func revealBesideOwnEnvelopes(t *testing.T, code protocol.VerdictCode) kiwarav1.OutcomeStatus {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.GatewayRevealBytes = protocol.MaxChunkBytes })
+	floodTraders := []uint32{0, 2, 3, 4, 5, 6, 7}
+	carrier, standby, flooder := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1, 1), connectClient(t, cluster, 1, floodTraders...)
+	var ownEnvelopes []*sealedEnvelope
+	for _, trader := range floodTraders {
+		own := flooder.sealOperations(protocol.TraderID(trader), slices.Repeat([]protocol.Operation{newCancel(1)}, 1024)...)
+		if code == protocol.VerdictExpiryTooFar {
+			own.ExpiryBatch = 1 << 30
+			own.id = own.Sign(cluster.Network, gatewaytest.DeriveTraderKey(own.Trader))
+		}
+		ownEnvelopes = append(ownEnvelopes, flooder.submitEnvelope(own))
+	}
+	sealed := carrier.submitEnvelope(carrier.sealLargestBody(1))
+	batch := carrier.waitForVerdict(sealed).Batch
+	for _, own := range ownEnvelopes {
+		require.Equal(t, protocol.Verdict{Code: code, Batch: batch}, flooder.waitForVerdict(own))
+	}
+	for _, trader := range floodTraders[:3] {
+		flooder.sendRequest(&kiwarav1.Reveal{Batch: batch, Reveals: newFloodReveals(protocol.TraderID(trader))})
+	}
+	cluster.RunFor(10 * nodetest.MessageDelay)
+	standby.revealEnvelope(sealed, batch)
+	return carrier.waitForOutcome(sealed).Status
+}
+
+func TestRejectedEnvelopesTakeNoAllowanceFromAFailover(t *testing.T) {
+	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_MALFORMED, revealBesideOwnEnvelopes(t, protocol.VerdictExpiryTooFar))
+}
+
+func TestAdmittedEnvelopesLeaveAnAllowanceForAFailover(t *testing.T) {
+	status := revealBesideOwnEnvelopes(t, protocol.VerdictAdmitted)
+	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_MALFORMED, status) })
 }
 
 func TestAdmissionsKeepTheirEncoding(t *testing.T) {

@@ -21,7 +21,9 @@ type acknowledgedCut struct {
 	// sessions is in the order of their first envelopes.
 	sessions    []sessionLeaves
 	commitments commitments
-	badSigners  []protocol.TraderID
+	// admittedUnits is commitments.countUnits() before any reveal.
+	admittedUnits int
+	badSigners    []protocol.TraderID
 }
 
 // verdictTree proves the verdicts of one gateway's envelopes in one cut.
@@ -69,7 +71,10 @@ func verifyCut(config Config, payload []byte, chunks []*pendingChunk) (*acknowle
 		func() {
 			cut.sessions, cut.badSigners = groupLeaves(notice, submissions), listBadSigners(notice.Verdicts, submissions)
 		},
-		func() { cut.commitments = listCommitments(notice, submissions) },
+		func() {
+			cut.commitments = listCommitments(notice, submissions)
+			cut.admittedUnits = cut.commitments.countUnits()
+		},
 	}
 	parallel.Run(len(steps), len(steps), func(step int) { steps[step]() })
 	return cut, err

@@ -21,7 +21,7 @@ const heldOverheadBytes = 256
 // admissionsLookup learns from the matchers which traders one batch has admitted through other gateways. It starts
 // once the unreserved bytes refuse a reveal, so that reveals which open nothing cannot displace a failover's.
 type admissionsLookup struct {
-	// isCut is set once the batch's notice is applied. spareBytes is then what this gateway's envelopes have not reserved.
+	// isCut is set once the batch's notice is applied. spareBytes is then what this gateway's admitted envelopes have not reserved.
 	isCut      bool
 	spareBytes int
 	isNeeded   bool
@@ -29,29 +29,38 @@ type admissionsLookup struct {
 	replies map[int]protocol.Hash
 	// allowances is nil until f + 1 replies agree, and holds the bytes that each trader may still reveal.
 	allowances map[protocol.TraderID]int
-	// forwarded holds the commitments that allowances has paid for, so that a repeated reveal takes none of it.
-	forwarded map[protocol.Hash]bool
+	// forwarded holds the commitments of the forwarded reveals, so that a repeated one takes nothing from allowances.
+	// Until allowances is set they are in forwardedLog, which is cheaper for the batches that need no lookup.
+	forwarded    map[protocol.Hash]bool
+	forwardedLog []protocol.Hash
 	// retrySessions have had an opening evicted, and are sent a RevealRetry once allowances is set. hasRetry is its index.
 	retrySessions []*session.Session
 	hasRetry      map[*session.Session]bool
+	// pruneLength is the length of retrySessions at which its closed sessions are removed.
+	pruneLength int
 }
 
-// tryForward charges opening to its trader's allowance. It takes at least what the smallest envelope adds, which bounds forwarded.
-func (l *admissionsLookup) tryForward(opening *Opening) bool {
-	if !l.tryTake(opening.reveal.Trader, protocol.RevealOverheadBytes+max(len(opening.reveal.Body), protocol.MaxBodyBytesPerSlot)) {
-		return false
+func (l *admissionsLookup) recordForwarded(commitment protocol.Hash) {
+	if l.allowances == nil {
+		l.forwardedLog = append(l.forwardedLog, commitment)
+	} else {
+		l.forwarded[commitment] = true
 	}
-	l.forwarded[opening.commitment] = true
-	return true
 }
 
+// addRetrySession keeps retrySessions within twice the peak number of its open sessions.
 func (l *admissionsLookup) addRetrySession(client *session.Session) {
-	if l.hasRetry == nil {
-		l.hasRetry = map[*session.Session]bool{}
+	if l.hasRetry[client] {
+		return
 	}
-	if !l.hasRetry[client] {
-		l.hasRetry[client], l.retrySessions = true, append(l.retrySessions, client)
+	if len(l.retrySessions) >= l.pruneLength {
+		l.retrySessions = slices.DeleteFunc(l.retrySessions, (*session.Session).IsClosed)
+		l.pruneLength, l.hasRetry = 2*len(l.retrySessions), map[*session.Session]bool{}
+		for _, open := range l.retrySessions {
+			l.hasRetry[open] = true
+		}
 	}
+	l.hasRetry[client], l.retrySessions = true, append(l.retrySessions, client)
 }
 
 func (l *admissionsLookup) tryTake(trader protocol.TraderID, size int) bool {
@@ -64,7 +73,11 @@ func (l *admissionsLookup) tryTake(trader protocol.TraderID, size int) bool {
 
 // setAllowances divides spareBytes between the traders of the other gateways, and limits the largest first.
 func (l *admissionsLookup) setAllowances(entries []protocol.Admission, ownGateway int) {
-	l.allowances, l.forwarded = make(map[protocol.TraderID]int, len(entries)), map[protocol.Hash]bool{}
+	l.allowances, l.forwarded = make(map[protocol.TraderID]int, len(entries)), make(map[protocol.Hash]bool, len(l.forwardedLog))
+	for _, commitment := range l.forwardedLog {
+		l.forwarded[commitment] = true
+	}
+	l.forwardedLog = nil
 	for _, entry := range entries {
 		if int(entry.Gateway) != ownGateway {
 			l.allowances[entry.Trader] += int(entry.RevealBytes)
@@ -201,7 +214,7 @@ func (p *revealPacker) requestRetries(reveals *batchReveals) {
 	for _, client := range lookup.retrySessions {
 		client.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_RevealRetry{RevealRetry: &kiwarav1.RevealRetry{Batch: reveals.batch}}})
 	}
-	lookup.retrySessions, lookup.hasRetry = nil, nil
+	lookup.retrySessions, lookup.hasRetry, lookup.pruneLength = nil, nil, 0
 }
 
 // addReply reports whether payload is the first that quorum matchers have sent.

@@ -242,7 +242,7 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 		latest.nextDeadline = deadline + i.config.Network.ParametersAt(batch+1).BatchInterval()
 	}
 	i.latestCut.Store(&latest)
-	i.reveals.expectReveals(batch, i.chain.next.Incarnation, cut.commitments, countUnits(chunks), receivedAt)
+	i.reveals.expectReveals(batch, i.chain.next.Incarnation, cut.commitments, cut.admittedUnits, receivedAt)
 	if excluded != nil {
 		deadline = min(deadline, excluded.sentAt)
 	}
@@ -265,13 +265,6 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 		i.resends.recordCut(batch, cut.matcher)
 		i.onCut(certificate)
 	}
-}
-
-func countUnits(chunks []*pendingChunk) (unitCount int) {
-	for _, chunk := range chunks {
-		unitCount += chunk.units
-	}
-	return unitCount
 }
 
 // sendAcknowledgments encodes off the event loop, where each frame is sent as soon as it is built.

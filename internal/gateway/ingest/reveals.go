@@ -69,6 +69,14 @@ func listCommitments(notice *protocol.CutNotice, submissions []*Submission) comm
 	return listed
 }
 
+// countUnits returns the credit units of the envelopes, which bound their reveals.
+func (c commitments) countUnits() (unitCount int) {
+	for _, admitted := range c {
+		unitCount += admitted.envelope.CreditUnits()
+	}
+	return unitCount
+}
+
 // revealPacker packs the reveals of each unsettled batch into chunks.
 type revealPacker struct {
 	environment node.Environment
@@ -108,7 +116,7 @@ func (p *revealPacker) getReveals(batch uint64) *batchReveals {
 }
 
 // expectReveals records the commitments of a cut, and releases the reveals that
-// arrived before the gateway knew of their cut. unitCount is the credit of this gateway's envelopes in it.
+// arrived before the gateway knew of their cut. unitCount is admitted.countUnits().
 func (p *revealPacker) expectReveals(batch, incarnation uint64, admitted commitments, unitCount int, noticeAt time.Duration) {
 	p.cutBatch, p.incarnation = max(p.cutBatch, batch), incarnation
 	reveals := p.getReveals(batch)
@@ -189,6 +197,7 @@ func (p *revealPacker) decideOpening(reveals *batchReveals, candidate *Opening) 
 	key := commitment{trader, candidate.reveal.Nonce, candidate.commitment}
 	if opened, found := reveals.unopened[key]; found && bodyBytes <= protocol.MaxBodyBytesPerSlot<<opened.envelope.SizeClass {
 		delete(reveals.unopened, key)
+		reveals.admissions.recordForwarded(candidate.commitment)
 		return openingAccepted
 	}
 	size := protocol.RevealOverheadBytes + bodyBytes
@@ -196,11 +205,13 @@ func (p *revealPacker) decideOpening(reveals *batchReveals, candidate *Opening) 
 	switch {
 	case reveals.admissions.forwarded[candidate.commitment]:
 		return openingDropped
-	case reveals.admissions.tryForward(candidate):
+	case reveals.admissions.tryTake(trader, size):
+		reveals.admissions.recordForwarded(candidate.commitment)
 		return openingAccepted
 	case p.exceedsQuota(candidate.trader, reveals.batch, reveals.unreserved.countBytes(trader)+size):
 		return openingDropped
 	case reveals.unreserved.tryTake(trader, size, limits):
+		reveals.admissions.recordForwarded(candidate.commitment)
 		return openingAccepted
 	case reveals.admissions.allowances == nil:
 		return openingHeld
