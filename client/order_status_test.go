@@ -44,4 +44,11 @@ func TestRejectedReplacementOutlivesAContinuedSearch(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, kiwarav1.OrderState_ORDER_STATE_REJECTED, status.State)
 	require.Equal(t, result.Batch, status.StateBatch)
+
+	c.mustExecute(t, sdk, 1, client.NewPlaceOrder(newOrder(1, 9, client.Buy, 1, 1)))
+	for id, expectedCount := range map[uint64]int{8: 0, 9: 1} {
+		open, err := sdk.GetOpenOrder(c.ctx, 1, id)
+		require.NoError(t, err)
+		require.Len(t, open.Orders, expectedCount, "GetOpenOrder of ID %d", id)
+	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A replay reads none of them.
 
-**Fix, in part.** A damaged certificate or amendment is a finding. That costs one small read per segment and amendment.
+**Fix, in part.** In an audit of [one store](bug-1100-audit-of-old-archive-needs-every-store.md), a damaged certificate or amendment is a finding. That costs one small read per segment and amendment.
 
 **Still open, with no attempt.** A finalization can only be verified against its block, which the replay does not expose. A missing object looks like one of 0.4.0, which archived none, and the archive does not record the release.
 

@@ -10,7 +10,8 @@ import (
 )
 
 // A recovery needs the certificates of the inputs and the confirmed amendments, which no replay reads.
-// Release 0.4.0 archived neither, so only a damaged one is a finding.
+// Release 0.4.0 archived neither, so only a damaged one is a finding. Only an audit of one store reads them,
+// because the read of a missing object waits for every store, including one that the audit can otherwise do without.
 
 // addDamage adds readErr to the findings unless the object is intact or missing. It returns readErr if a store did not answer.
 func (r *RangeReport) addDamage(object string, readErr error) error {
@@ -26,7 +27,7 @@ func (r *RangeReport) addDamage(object string, readErr error) error {
 // checkInputCertificate does nothing unless batch ends a segment of inputs.
 func (a *Archive) checkInputCertificate(batch uint64, report *RangeReport) error {
 	segment := inputarchive.FindSegment(a.Network, batch)
-	if segment.LastBatch != batch {
+	if segment.LastBatch != batch || len(a.Stores.Stores) > 1 {
 		return nil
 	}
 	_, err := a.newInputReader().ReadCertifiedHeader(segment)
@@ -34,6 +35,9 @@ func (a *Archive) checkInputCertificate(batch uint64, report *RangeReport) error
 }
 
 func (a *Archive) checkConfirmedAmendments(report *RangeReport) error {
+	if len(a.Stores.Stores) > 1 {
+		return nil
+	}
 	results, amendments := a.newResultReader(), a.Network.LiveAmendments()
 	for i := range amendments {
 		_, readErr := results.ReadConfirmedAmendment(&amendments[i])

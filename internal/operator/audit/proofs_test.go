@@ -7,6 +7,8 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -33,4 +35,14 @@ func TestDamagedProofsOfARecoveryAreFindings(t *testing.T) {
 	require.Contains(t, report.Findings[0], "the certificate of the inputs of batches 11 to 20 is unusable")
 	require.Contains(t, report.Findings[1], "the copy of live amendment 1 is unusable")
 	require.EqualValues(t, 10, report.RecomputedCount)
+}
+
+// Release 0.4.0 archived no certificates of inputs.
+func TestAuditWithoutInputCertificatesToleratesASilentStore(t *testing.T) {
+	c, silent := startArchivingCluster(t, 0), &memorystore.Store{}
+	c.runUntilBatch(75)
+	c.store.Remove("inputs/000000000001.certificate")
+	silent.SetFault(memorystore.Unreachable)
+	c.archive.Stores = &objectstore.Group{Stores: []objectstore.Store{c.store, silent}}
+	require.Empty(t, c.auditRange(1, 10).Findings)
 }

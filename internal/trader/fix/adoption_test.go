@@ -211,7 +211,7 @@ func TestResendThatTheDirectoryMayLackDoesNotGetAnOlderOrdersStatus(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			h.resetSessionAt(testTime)
-			for _, request := range []string{newOrderA, newOrderA + "11=B", formatMassQuote("Q", twoSides)} {
+			for _, request := range []string{newOrderA, newOrderA + "11=B", formatMassQuote("Q", twoSides), newOrderA + "11=pending"} {
 				h.receiveMessage(request)
 			}
 			h.settleRecords(newOpening(1), newOpening(2), newFill(1, 10, 0))
@@ -228,7 +228,7 @@ func TestResendThatTheDirectoryMayLackDoesNotGetAnOlderOrdersStatus(t *testing.T
 			}
 			h.timeMS = start.Add(time.Second).UnixMilli()
 			for _, flags := range []string{"43=Y 122=20300102-12:00:05 ", "97=Y "} {
-				for _, request := range []string{newOrderA + flags, newOrderA + flags + "38=7", formatMassQuote("Q", twoSides) + " " + flags} {
+				for _, request := range []string{newOrderA + flags, newOrderA + flags + "38=7", formatMassQuote("Q", twoSides) + " " + flags, newOrderA + flags + "11=pending"} {
 					require.Empty(t, h.receiveMessage(request))
 					require.ErrorContains(t, h.rejection, "old copy of its directory", request)
 					require.Empty(t, h.journal.state.Outbox)

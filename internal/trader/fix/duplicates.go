@@ -360,7 +360,7 @@ func (t *translator) checkLackingRequest(earlier receipt) error {
 		return nil
 	}
 	// No request can reuse the ClOrdID of an open order's current version. The directory lacks that of an adopted version.
-	if chain := t.state.getChain(earlier.OrderID); chain != nil && chain.isActive() && chain.AdoptedDepth == 0 && chain.ClOrdID == t.getField(tag.ClOrdID) {
+	if chain := t.state.getChain(earlier.OrderID); chain != nil && chain.isActive() && chain.wasOpened() && chain.AdoptedDepth == 0 && chain.ClOrdID == t.getField(tag.ClOrdID) {
 		return nil
 	}
 	return t.rejectPossibleDuplicate(t.state.describeMissingOrders())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -181,7 +182,8 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 	return nil
 }
 
-func isZeroSize(size string) bool { return strings.Trim(size, "0.") == "" }
+// isZeroSize reports whether size is absent or a decimal zero.
+var isZeroSize = regexp.MustCompile(`^(0+\.?0*|\.0+)?$`).MatchString
 
 // addRequoteCancels cancels the earlier quotes. A repeated cancel uses the trader's quota, and fails unless the first
 // is lost. So only an overdue one is repeated, and for a pending quote only as far as the operations of entry offset that.

@@ -77,6 +77,8 @@ func TestInvalidMassQuoteHasNoEffect(t *testing.T) {
 		formatMassQuote("Q", twoSides+"62=today"):                  "ValidUntilTime (62)",
 		formatMassQuote("Q", "55=AAA-USD 134=1"):                   `bid: price is ""`,
 		formatMassQuote("Q", "55=AAA-USD 132=1 133=1 134=1 135=1"): "expected more than BidPx",
+		formatMassQuote("Q", "55=AAA-USD 132=1 134=."):             "bid: quantity",
+		formatMassQuote("Q", "55=AAA-USD 132=1 134=0.0.0"):         "bid: quantity",
 		formatMassQuote("first", twoSides):                         "already in use",
 		"35=i 117=Q 296=0":                                         "no QuoteEntryID",
 	} {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
@@ -134,8 +135,17 @@ func (t *translator) parseTimeInForce() (timeInForce client.TimeInForce, expiryM
 func (t *translator) getDayEndMS() int64 {
 	const dayMS = 24 * 60 * 60 * 1000
 	timeMS := cmp.Or(t.arrivalMS, t.entry.TimeMS)
-	if originalMS := t.getOriginalTimeMS(); t.isResent() && originalMS != 0 {
-		timeMS = min(timeMS, originalMS)
+	first, hasFirst := t.message.GetTime(tag.OrigSendingTime)
+	if !hasFirst || t.message.HasFlag(tag.PossResend) {
+		first, hasFirst = t.message.GetTime(tag.TransactTime)
+	}
+	if hasFirst && t.isResent() {
+		// The difference of two of the initiator's times does not depend on the offset of its clock.
+		sent, hasSent := t.message.GetTime(tag.SendingTime)
+		if !hasSent {
+			sent = time.UnixMilli(timeMS)
+		}
+		timeMS -= max(0, sent.Sub(first).Milliseconds())
 	}
 	return (timeMS/dayMS + 1) * dayMS
 }

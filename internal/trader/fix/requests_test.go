@@ -239,6 +239,9 @@ func TestDayOrderEndsWithTheDayOfItsFirstTransmission(t *testing.T) {
 	for fields, expected := range map[string]time.Time{
 		"43=Y 122=20300102-23:59:58": midnight, "97=Y 60=20300102-23:59:58": midnight,
 		"43=Y 122=20300103-00:00:01": midnight.AddDate(0, 0, 1), "60=20300102-23:59:58": midnight.AddDate(0, 0, 1),
+		"43=Y 122=20300103-00:00:03 60=20300102-23:59:58": midnight.AddDate(0, 0, 1),
+		"43=Y 122=20300102-23:59:57 52=20300103-00:00:04": midnight.AddDate(0, 0, 1), // The initiator's clock is 6 s behind.
+		"43=Y 122=20300103-00:00:04 52=20300103-00:00:16": midnight,                  // It is 6 s ahead.
 	} {
 		h := newHarness(t)
 		h.timeMS = midnight.Add(10 * time.Second).UnixMilli()

@@ -1,0 +1,6 @@
+# Bug 1049: emptied processes of replaced ledger keys halted a recovery
+
+- **Found by** an independent test of the operator's tools, with random surviving directories.
+- **Symptom.** After `--lost ledger`, two previous processes were installed with empty directories and started beside their successors. Nothing settled, in 3 of 3 runs.
+- **Cause,** by reading: an unready node gave a sibling's link to the previous key, as in bug 1001.
+- **Fix and test.** Those of bug 1001. The reproduction passed one run with that fix, and has no test of its own.
