@@ -13,7 +13,7 @@
 The node records it, siblings adopt the record, and `held_batch`, from which the four checks derive, passes it. A successor reports no gap from before its key unless it has adopted the record, and a node with read errors reports none.
 
 **Cost.** One small request per sibling and batch interval while a backfill is stalled. `missing_count` and its alert still count lost batches.
-If a backup with a lost batch is restored, `can-stop --wipe` does not protect it until a sibling has fetched it.
+The fix caused [bug 1101](bug-1101-restored-last-copy-wiped.md).
 
 **Tests.** `TestReplacementKeyBecomesReadyWithoutABatchThatEveryReplicaHasLost`, `TestMoveFinishesWithoutABatchThatEveryReplicaHasLost`, `TestLostBatchesDoNotDelayTheRetirementOfASibling` and `TestLostBatchIsBackfilledFromARestoredDirectory`.
 

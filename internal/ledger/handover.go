@@ -130,6 +130,9 @@ func (r *replicaSet) findTakenOverBatch(shard int) uint64 {
 		if !r.isRecent(answer) || isJoining || answer.PlacementBatch != latest.FirstBatch || !slices.Contains(answer.CompleteShards, shard) {
 			return 0
 		}
+		if answer.Takeover != nil && ledgerrpc.HasUnreplicatedCopy(r.buildGapReports(), answer.Takeover.GapReports, shard) {
+			return 0
+		}
 		batch = min(batch, answer.HeldBatch)
 	}
 	return batch

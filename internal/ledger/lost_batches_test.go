@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/ledger/history"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -99,4 +100,57 @@ func TestLostBatchIsBackfilledFromARestoredDirectory(t *testing.T) {
 	h.waitUntilCurrent(1)
 	h.RunFor(2 * batchInterval)
 	require.Empty(t, h.nodes[1].replicas.groups[0].lost.gaps)
+}
+
+// loseBatchWithBackup lets every node record batch 10 as lost, and returns a directory of node 0 that has it.
+func (h *harness) loseBatchWithBackup() *memoryfs.Disk {
+	backup := h.disks[0]
+	h.wipeLedgers(0, 1, 2)
+	h.requireLostCount(1, 0, 1, 2)
+	return backup
+}
+
+func TestRestoredCopyOverridesEveryRecordOfItsLoss(t *testing.T) {
+	h := newGapHarness(t)
+	backup := h.loseBatchWithBackup()
+	h.stopLedgers(2)
+	h.startLedger(0, backup)
+	h.RunFor(recoveryTimeout)
+	h.requireLostCount(0, 1)
+	require.EqualValues(t, 9, h.nodes[1].collectDetails().GaplessBatch)
+
+	// Node 2 has the stale record, and never sees the restored directory.
+	h.stopLedgers(0, 1)
+	h.startLedger(1, h.disks[1])
+	h.startLedger(2, h.disks[2])
+	h.RunFor(recoveryTimeout)
+	h.requireLostCount(0, 1, 2)
+
+	h.wipeLedgers(0)
+	h.requireLostCount(1, 0, 1, 2)
+}
+
+func TestRestoredHostKeepsAShardUntilItsLastCopyIsFetched(t *testing.T) {
+	h := newGapHarness(t)
+	backup := h.loseBatchWithBackup()
+	h.changePlacement(1, slices.Repeat([][]int{{1, 2, 3}}, h.Network.Parameters.ShardCount)...)
+	h.settleBatches(15, recoveryTimeout)
+	require.True(t, h.RunUntil(3*recoveryTimeout, func() bool { return IsHandedOver(h.disks[0].Root()) }))
+
+	// The new hosts do not learn of the copy, so they report that they are complete.
+	dropFetches := h.Intercept
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		handover, err := ledgerrpc.DecodeHandover(packet.Payload)
+		return dropFetches(packet) && (packet.Kind != ledgerrpc.KindHandover || err != nil || handover.IsRequest || packet.From != node.Ledger(0))
+	}
+	h.startLedger(0, backup)
+	h.settleBatches(5, recoveryTimeout)
+	h.RunFor(recoveryTimeout)
+	h.requireLostCount(1, 1, 2, 3)
+	require.False(t, IsHandedOver(backup.Root()))
+	require.True(t, ledgerrpc.HasUnreplicatedCopy(h.nodes[0].collectDetails().Logs, h.nodes[1].collectDetails().Logs, 0))
+
+	h.Intercept = nil
+	require.True(t, h.RunUntil(3*recoveryTimeout, func() bool { return IsHandedOver(backup.Root()) }))
+	require.Empty(t, h.nodes[3].replicas.groups[0].history.ListGaps())
 }

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/recovery"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Details is the node.Status.Details of a ledger node.
@@ -30,8 +31,10 @@ type Details struct {
 	// MissingCount is the number of certified batches that the node lacks, and at least 1 while that is unknown.
 	MissingCount uint64 `json:"missing_count"`
 	// LostCount is the part of MissingCount that every replica lacks. HeldBatch passes those batches.
-	LostCount uint64         `json:"lost_count,omitempty"`
-	Phase     recovery.Phase `json:"phase,omitempty"`
+	LostCount uint64 `json:"lost_count,omitempty"`
+	// Logs lists the gaps and the stored batches of each log.
+	Logs  []ledgerrpc.GapReport `json:"logs,omitempty"`
+	Phase recovery.Phase        `json:"phase,omitempty"`
 	// AwaitedHistoryBatch is the first batch that a replacement key's process lacks, if nothing else keeps it unready, and otherwise 0.
 	AwaitedHistoryBatch uint64 `json:"-"`
 	// GaplessBatch is the batch through which the logs lack nothing that is not lost, or 0 if a record is damaged. Unlike HeldBatch, it needs no verification.
@@ -107,7 +110,7 @@ func (n *Node) collectDetails() Details {
 		lostCount, missingCount := g.countLostBatches(), g.countMissingBatches()
 		details.MissingCount, awaitedCount = max(details.MissingCount, missingCount), max(awaitedCount, missingCount-min(missingCount, lostCount))
 	}
-	details.LostCount = details.MissingCount - awaitedCount
+	details.LostCount, details.Logs = details.MissingCount-awaitedCount, n.replicas.buildGapReports()
 	slices.Sort(details.Shards)
 	return details
 }

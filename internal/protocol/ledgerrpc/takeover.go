@@ -29,7 +29,7 @@ type Takeover struct {
 	TakenOverIndexes []int
 	// FencedTakeoverIndexes is TakenOverIndexes for the node's own takeovers from fenced placements. One after a recovery can lack the fences.
 	FencedTakeoverIndexes []int
-	// GapReports has an element for each log of the node, unless none has a gap.
+	// GapReports has an element for each log of the node.
 	GapReports []GapReport
 }
 
