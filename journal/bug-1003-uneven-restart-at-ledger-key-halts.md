@@ -10,7 +10,7 @@
 it counts only once the successor has answered too. It never completes a survey without a majority, as the last node to answer.
 The fix of [bug 1001](bug-1001-staggered-ledger-keys-halt.md) covers siblings that stopped just after the effective batch, and the probe that made the previous process exit.
 
-**Limit.** A matcher of 0.4.0 receives no flag, and counts the previous process as it does in that release. A successor that started empty needs the manual step of [bug 980](bug-980-empty-successor-halts-survey.md).
+**Limit.** A matcher of 0.4.0 cannot read the flag, so it [gets no answer](bug-1142-replaced-process-forks-old-matchers.md) from the previous process, and can still halt. A successor that started empty needs the manual step of [bug 980](bug-980-empty-successor-halts-survey.md).
 
 **Tests.** `TestPreviousProcessWithTheEffectiveBatchEndsTheSurveyAfterItsSuccessor` and `TestReplacedProcessDoesNotEndTheSurveyWithEmptySiblings`.
 The reproduction on real processes passes, with the siblings stopped before and after the effective batch.

@@ -53,13 +53,18 @@ func TestPreviousProcessWithTheEffectiveBatchEndsTheSurveyAfterItsSuccessor(t *t
 	h.publishBatches(5)
 	h.stopMatchers()
 	h.RunFor(batchInterval)
+	requiresExtension := map[int]bool{}
 	h.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.To.Role == node.RoleMatcher && packet.Kind == ledgerrpc.KindEntry {
+			requiresExtension[packet.From.Index] = packet.RequiresExtension
+		}
 		return packet.To.Role != node.RoleLedger || packet.Kind != ledgerrpc.KindEntry
 	}
 	h.restartLedgers(1)
 	survey := h.startSurvey()
 	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
 	require.Equal(t, map[int]uint64{0: 5}, survey.ListAwaitedKeyBatches())
+	require.Equal(t, map[int]bool{0: true, 1: false}, requiresExtension, "only the previous process's answer is withheld from release 0.4.0")
 	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
 	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return len(survey.ListAwaitedKeyBatches()) == 0 }))
 	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))

@@ -146,6 +146,8 @@ func (t *Transport) Send(to node.ID, message node.Message) {
 	}
 	if selected := peerLink.selectConnection(peerLink.selectLane(message)); selected == nil {
 		t.config.Metrics.AddCounter("transport_disconnected_drops", 1)
+	} else if message.RequiresExtension && selected.version < extensionVersion {
+		return
 	} else if !selected.queue.push(selected.adaptMessage(message)) {
 		t.config.Metrics.AddCounter("transport_queue_full_drops", 1)
 	} else if !slices.Contains(t.unflushed, selected) {

@@ -218,19 +218,22 @@ func TestPeerOfVersion3GetsVotesOnTheControlLane(t *testing.T) {
 }
 
 func TestExtensionIsOmittedForAPeerOfVersion3(t *testing.T) {
-	for version, expected := range map[uint8]string{3: "base", 4: "base+"} {
+	for version, payloads := range map[uint8][]string{3: {"base"}, 4: {"required+", "base+"}} {
 		acceptor := startAcceptor(t)
 		control := frameReader{source: dialRaw(t, acceptor, dialerKey, hello{versionRange{3, version}, testNetworkID, controlLane}.encode())}
 		require.True(t, <-acceptor.connections)
+		acceptor.Send(dialerID, node.Message{Kind: voteKind, Payload: []byte("required+"), ExtensionBytes: 1, RequiresExtension: true})
 		acceptor.Send(dialerID, node.Message{Kind: voteKind, Payload: []byte("base+"), ExtensionBytes: 1})
 
 		_, err := readHello(control.source, testNetworkID)
-		var actual node.Message
-		for err == nil && actual.Kind == heartbeatKind {
-			actual, err = control.readFrame()
+		for _, expected := range payloads {
+			var actual node.Message
+			for err == nil && actual.Kind == heartbeatKind {
+				actual, err = control.readFrame()
+			}
+			require.NoError(t, err)
+			require.Equal(t, expected, string(actual.Payload))
 		}
-		require.NoError(t, err)
-		require.Equal(t, expected, string(actual.Payload))
 	}
 }
 
@@ -366,7 +369,8 @@ func TestHandshakesAboveTheBurstWaitForTheRate(t *testing.T) {
 
 // Two processes of one peer run at once, the later key first. Each side of the link must prefer the earlier key.
 func TestEarlierKeyTakesAndKeepsTheLink(t *testing.T) {
-	for _, isPeerDialer := range []bool{true, false} {
+	for _, test := range []struct{ isPeerDialer, isAfterProbe bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
+		isPeerDialer := test.isPeerDialer
 		listeners := map[*signature.PrivateKey]net.Listener{}
 		getMember := func(key *signature.PrivateKey, epoch uint32) protocol.Member {
 			return protocol.Member{Key: key.PublicKey(), Address: listeners[key].Addr().String(), Epoch: epoch}
@@ -380,13 +384,19 @@ func TestEarlierKeyTakesAndKeepsTheLink(t *testing.T) {
 			peer := Peer{ID: acceptorID, Dial: isPeerDialer, Identities: []protocol.Member{getMember(acceptorKey, 0)}}
 			return startEndpoint(t, newTestTransport(t, key, peer, listeners[key]))
 		}
-		peer := Peer{ID: dialerID, Dial: !isPeerDialer, Identities: []protocol.Member{getMember(unknownKey, 2)}}
+		bothKeys := []protocol.Member{getMember(dialerKey, 1), getMember(unknownKey, 2)}
+		peer := Peer{ID: dialerID, Dial: !isPeerDialer, Identities: bothKeys}
+		if test.isAfterProbe {
+			peer.Identities = bothKeys[1:]
+		}
 		own := startEndpoint(t, newTestTransport(t, acceptorKey, peer, listeners[acceptorKey]))
 		later := startProcess(unknownKey)
 		require.True(t, <-own.connections)
-		// The earlier key is accepted only after the later one has the link, as at the end of a probe.
-		time.Sleep(maxRedialDelay / 5)
-		own.SetIdentities(dialerID, []protocol.Member{getMember(dialerKey, 1), getMember(unknownKey, 2)})
+		if test.isAfterProbe {
+			// The earlier key is accepted only after the later one has the link.
+			time.Sleep(maxRedialDelay / 5)
+			own.SetIdentities(dialerID, bothKeys)
+		}
 
 		earlier := startProcess(dialerKey)
 		require.False(t, <-own.connections)
