@@ -183,7 +183,7 @@ func (m *membership) hasHistory(details ledger.Details) bool {
 	}
 	hasRevocation := len(m.network.PlacementAt(m.highestBatch).RevokedLedgers) > len(m.network.PlacementAt(m.retirementBatch).RevokedLedgers)
 	isSurveyRunning := matcherCount >= m.network.Quorum() && !hasRevocation
-	return (details.IsConfirmedByMatchers || isSurveyRunning) && details.MissingCount <= details.LostCount+1
+	return (details.IsConfirmedByMatchers || isSurveyRunning) && details.MissingCount <= 1
 }
 
 // retireSettledRevocations advances retirementBatch as far as batches have settled without the revoked nodes.

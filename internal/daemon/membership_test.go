@@ -183,18 +183,6 @@ func TestRevokedNodesServeUntilTheEffectiveBatchSettlesWithoutThem(t *testing.T)
 	require.Empty(t, m.listIdentities(node.Ledger(0)))
 }
 
-func TestLostBatchesDoNotDelayTheRetirementOfASibling(t *testing.T) {
-	const batch = 2 * testEffectiveBatch
-	network, _ := replaceLedgers()
-	m := startMembership(network, node.Ledger(3), network.GetMember(node.Ledger(3)).Key)
-	for _, missingCount := range []uint64{42, 41} {
-		for range 2 {
-			require.NoError(t, m.observeBatch(batch, ledger.Details{IsConfirmedByMatchers: true, MissingCount: missingCount, LostCount: 40}))
-		}
-		require.Equal(t, missingCount == 41, len(m.listIdentities(node.Ledger(0))) == 0)
-	}
-}
-
 func TestLedgerNodeRetiresASiblingOnlyOnceItHoldsItsHistory(t *testing.T) {
 	const batch = 2 * testEffectiveBatch
 	incomplete, complete := ledger.Details{IsConfirmedByMatchers: true, MissingCount: 500}, ledger.Details{IsConfirmedByMatchers: true}

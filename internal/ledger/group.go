@@ -92,7 +92,6 @@ type group struct {
 	hasUnfencingPeer bool
 	// hasFencedTakeover is set while the directory has the file takenOverName.
 	hasFencedTakeover bool
-	lost              lostBatches
 }
 
 // openGroup loads the newest snapshot and replays the log after it.
@@ -112,7 +111,6 @@ func openGroup(config groupConfig) (*group, error) {
 	if err := g.createComponents(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	g.loadLostBatches()
 	g.initialBatch, g.openedAt = store.LastBatch(), g.environment.Now()
 	g.peers.AddStoredBatch(store.LastBatch())
 	g.assembler.AdvanceWindow(g.pipeline.AppliedBatch())
@@ -256,11 +254,11 @@ func (g *group) findArchivableBatch() uint64 {
 	return min(g.peers.SettledBatch(), lastBatch)
 }
 
-// findHeldBatch returns the highest N for which the group holds every batch of its shards through N: each is lost, or
+// findHeldBatch returns the highest N for which the group holds every batch of its shards through N: each is either
 // verified in the archive and pruned, or has an intact record that this process has written or read back.
 // Every claim that the node's history is complete derives from it.
 func (g *group) findHeldBatch() uint64 {
-	return min(g.repairer.FindIntactBatch(g.listAwaitedGaps()), g.pipeline.DurableBatch())
+	return min(g.repairer.FindIntactBatch(), g.pipeline.DurableBatch())
 }
 
 // countMissingBatches returns the number of certified batches of which the group has no intact

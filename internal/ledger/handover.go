@@ -66,7 +66,7 @@ func (r *replicaSet) handleHandover(from node.ID, message ledgerrpc.Handover) er
 // It must be called once per batch interval. isWitness is false while the node may lack batches that it has helped to settle.
 func (r *replicaSet) releaseShards(isWitness bool) {
 	latest := r.getLatestPlacement()
-	awaitedHosts := slices.Concat(r.advanceFences(isWitness), r.advanceJoins(), r.advanceLostBatches())
+	awaitedHosts := append(r.advanceFences(isWitness), r.advanceJoins()...)
 	for _, g := range r.groups {
 		for _, shard := range g.getShards() {
 			moveBatch := r.findMoveBatch(shard)
@@ -90,7 +90,7 @@ func (r *replicaSet) releaseShards(isWitness bool) {
 		if host == r.peers.Index() {
 			r.handovers[host] = handover{r.buildHandover(), r.environment.Now()}
 		} else if r.peers.IsConnected(node.Ledger(host)) {
-			r.environment.Send(node.Ledger(host), ledgerrpc.Handover{IsRequest: true, PlacementBatch: max(1, latest.FirstBatch)}.Message())
+			r.environment.Send(node.Ledger(host), ledgerrpc.Handover{IsRequest: true, PlacementBatch: latest.FirstBatch}.Message())
 		}
 	}
 	r.dropShards()
@@ -128,9 +128,6 @@ func (r *replicaSet) findTakenOverBatch(shard int) uint64 {
 		answer := r.handovers[host]
 		isJoining := answer.Takeover != nil && slices.Contains(answer.Takeover.JoiningShards, shard)
 		if !r.isRecent(answer) || isJoining || answer.PlacementBatch != latest.FirstBatch || !slices.Contains(answer.CompleteShards, shard) {
-			return 0
-		}
-		if answer.Takeover != nil && ledgerrpc.HasUnreplicatedCopy(r.buildGapReports(), answer.Takeover.GapReports, shard) {
 			return 0
 		}
 		batch = min(batch, answer.HeldBatch)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
@@ -157,4 +158,25 @@ func TestBackfillPassesBatchesThatNoSiblingSupplies(t *testing.T) {
 	h.Intercept = nil
 	h.waitUntilCurrent(0)
 	h.requireHistory(0)
+}
+
+func TestReplacementKeyBecomesReadyWithoutABatchThatEveryReplicaHasLost(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(120, promptTimeout)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
+		return packet.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
+	}
+	for index := range h.nodes {
+		h.startLedger(index, memoryfs.New())
+		h.RunFor(2 * recoveryTimeout)
+		require.Equal(t, []history.Gap{{FirstBatch: 10, Count: 1}}, h.nodes[index].replicas.groups[0].history.ListGaps())
+	}
+	h.Intercept = nil
+	key := h.replaceLedgerKey(0, 122)
+	h.settleBatches(4, recoveryTimeout)
+	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	h.RunFor(3 * recoveryTimeout)
+	require.EqualValues(t, 1, h.nodes[0].collectDetails().MissingCount)
+	knownissue.ExpectFailure(t, 961, func(t testing.TB) { require.True(t, h.nodes[0].Status().Ready) })
 }

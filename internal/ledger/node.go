@@ -82,7 +82,7 @@ func New(environment node.Environment, config Config) *Node {
 	n := &Node{environment: ledgerrpc.NewFragmenter(environment, config.Network.MaxFaulty()), config: config}
 	n.meter = flow.NewMeter(n.environment, config.Network)
 	n.peers = peers.NewSet(environment, config.Network, config.Index)
-	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, findKeyStartBatch: n.findKeyStartBatch, handovers: map[int]handover{}}
+	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, handovers: map[int]handover{}}
 	n.replicas.noticedIndexes, n.peers.IsSuperseded = map[int][]int{}, n.replicas.isSuperseded
 	n.replicas.fences = &fenceStore{environment: environment, network: config.Network, root: config.FS}
 	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, key: config.Key, getProgress: n.replicas.getProgress, logEnd: &n.logEnd}

@@ -23,8 +23,6 @@ type replicaSet struct {
 	network     *protocol.Network
 	peers       *peers.Set
 	openGroup   func(ledgerrpc.Assignment) (*group, error)
-	// findKeyStartBatch is that of Node.
-	findKeyStartBatch func() uint64
 
 	groups []*group
 	// openedCount is the number of assignments that have been opened, when the network had amendmentCount live amendments.

@@ -8,7 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/ledger/recovery"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
-	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Details is the node.Status.Details of a ledger node.
@@ -29,15 +28,11 @@ type Details struct {
 	// RepairedCount is the number of damaged batches replaced since the start.
 	RepairedCount uint64 `json:"repaired_count"`
 	// MissingCount is the number of certified batches that the node lacks, and at least 1 while that is unknown.
-	MissingCount uint64 `json:"missing_count"`
-	// LostCount is the part of MissingCount that every replica lacks. HeldBatch passes those batches.
-	LostCount uint64 `json:"lost_count,omitempty"`
-	// Logs lists the gaps and the stored batches of each log.
-	Logs  []ledgerrpc.GapReport `json:"logs,omitempty"`
-	Phase recovery.Phase        `json:"phase,omitempty"`
+	MissingCount uint64         `json:"missing_count"`
+	Phase        recovery.Phase `json:"phase,omitempty"`
 	// AwaitedHistoryBatch is the first batch that a replacement key's process lacks, if nothing else keeps it unready, and otherwise 0.
 	AwaitedHistoryBatch uint64 `json:"-"`
-	// GaplessBatch is the batch through which the logs lack nothing that is not lost, or 0 if a record is damaged. Unlike HeldBatch, it needs no verification.
+	// GaplessBatch is the batch through which the logs lack nothing, or 0 if a record is damaged. Unlike HeldBatch, it needs no verification.
 	GaplessBatch uint64 `json:"-"`
 	// PrunedBatch is the last batch that only the archive has.
 	PrunedBatch uint64            `json:"pruned_batch,omitempty"`
@@ -74,7 +69,7 @@ func (n *Node) describeMissingHistory() (firstBatch uint64, reason string) {
 		return 0, ""
 	}
 	for _, g := range n.replicas.groups {
-		for _, gap := range g.listAwaitedGaps() {
+		for _, gap := range g.history.ListGaps() {
 			if gap.FirstBatch <= keyBatch && g.getFirstBatch() <= keyBatch {
 				return gap.FirstBatch, fmt.Sprintf("waiting for the history from batch %d, which the previous key held until batch %d: keep the previous process's data directory, "+
 					"and start that process again if this batch does not advance", gap.FirstBatch, keyBatch)
@@ -88,7 +83,6 @@ func (n *Node) describeMissingHistory() (firstBatch uint64, reason string) {
 func (n *Node) collectDetails() Details {
 	details := Details{Shards: []int{}, JoiningShards: n.replicas.listJoiningShards(), CertifiedBatch: n.peers.CertifiedBatch(), Phase: recovery.Following}
 	details.HeldBatch, details.IsConfirmedByMatchers = new(details.CertifiedBatch), n.peers.IsConfirmedByMatchers()
-	var awaitedCount uint64
 	for i, g := range n.replicas.groups {
 		*details.HeldBatch = min(*details.HeldBatch, g.findHeldBatch())
 		if gaplessBatch := g.findGaplessBatch(); i == 0 || gaplessBatch < details.GaplessBatch {
@@ -106,11 +100,8 @@ func (n *Node) collectDetails() Details {
 		details.PrunedBatch = max(details.PrunedBatch, g.history.FirstBatch()-1)
 		details.Shards = append(details.Shards, g.getShards()...)
 		details.RepairedCount += g.repairer.RepairedCount()
-		// The backfill can store batches between the two counts.
-		lostCount, missingCount := g.countLostBatches(), g.countMissingBatches()
-		details.MissingCount, awaitedCount = max(details.MissingCount, missingCount), max(awaitedCount, missingCount-min(missingCount, lostCount))
+		details.MissingCount = max(details.MissingCount, g.countMissingBatches())
 	}
-	details.LostCount, details.Logs = details.MissingCount-awaitedCount, n.replicas.buildGapReports()
 	slices.Sort(details.Shards)
 	return details
 }
@@ -120,7 +111,7 @@ func (g *group) findGaplessBatch() uint64 {
 		return 0
 	}
 	batch := g.pipeline.DurableBatch()
-	for _, gap := range g.listAwaitedGaps() {
+	for _, gap := range g.history.ListGaps() {
 		batch = min(batch, gap.FirstBatch-1)
 	}
 	return batch

@@ -107,7 +107,7 @@ func (r *replicaSet) listJoiningShards() (shards []int) {
 func (r *replicaSet) buildTakeover() *ledgerrpc.Takeover {
 	shardCount := r.network.Parameters.ShardCount
 	built := &ledgerrpc.Takeover{
-		DurableBatch: r.announcedBatch, CertifiedBatch: r.peers.CertifiedBatch(), JoiningShards: r.listJoiningShards(), GapReports: r.buildGapReports(),
+		DurableBatch: r.announcedBatch, CertifiedBatch: r.peers.CertifiedBatch(), JoiningShards: r.listJoiningShards(),
 		// A shard that the node does not host needs no stored fence.
 		Fences: slices.Repeat([]int{len(r.placements) - 1}, shardCount), TakenOverIndexes: make([]int, shardCount), FencedTakeoverIndexes: make([]int, shardCount),
 	}

@@ -49,8 +49,8 @@ func (r *Repairer) RepairedCount() uint64 { return r.repairedCount }
 func (r *Repairer) IsIncomplete(shard int) bool { return r.incompleteShards[shard] }
 
 // FindIntactBatch returns the batch up to which each record is verified in the archive and pruned,
-// or has been written or read back since the start and has failed no later read. Of the missing batches, only those in gaps count.
-func (r *Repairer) FindIntactBatch(gaps []history.Gap) uint64 {
+// or has been written or read back since the start and has failed no later read.
+func (r *Repairer) FindIntactBatch() uint64 {
 	intactBatch := r.history.LastBatch()
 	if r.scrub.isFirstPass && r.scrub.nextBatch <= r.scrub.lastBatch {
 		intactBatch = min(intactBatch, r.scrub.nextBatch-1)
@@ -58,7 +58,7 @@ func (r *Repairer) FindIntactBatch(gaps []history.Gap) uint64 {
 	for batch := range r.damaged {
 		intactBatch = min(intactBatch, batch-1)
 	}
-	if len(gaps) > 0 {
+	if gaps := r.history.ListGaps(); len(gaps) > 0 {
 		intactBatch = min(intactBatch, gaps[0].FirstBatch-1)
 	}
 	if unverifiedBatch := r.history.GetUnverifiedBatch(); unverifiedBatch > 0 && r.history.IsPruned(unverifiedBatch) {

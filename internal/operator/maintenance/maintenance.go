@@ -36,10 +36,6 @@ func (a Action) Check(network *protocol.Network, statuses []admin.Status) error 
 			c.statuses[status.Node] = status
 		}
 		c.highest.addStatus(status, a.Node)
-		var details ledger.Details
-		if status.Node == a.Node && json.Unmarshal(status.Details, &details) == nil && details.HeldBatch != nil {
-			c.ownLogs, c.hasOwnLogs = append(c.ownLogs, details.Logs...), true
-		}
 	}
 	switch a.Node.Role {
 	case node.RoleMatcher:
@@ -56,9 +52,6 @@ type check struct {
 	network  *protocol.Network
 	statuses map[node.ID]admin.Status
 	highest  highestBatch
-	// ownLogs lists the logs of every process of Node. hasOwnLogs is set if one has reported them.
-	ownLogs    []ledgerrpc.GapReport
-	hasOwnLogs bool
 }
 
 func (c check) listRoleNodes() []node.ID {
@@ -156,10 +149,6 @@ func (c check) checkReplica(shard int, status admin.Status) error {
 		return fmt.Errorf("lacks %d batches", details.MissingCount)
 	case details.HeldBatch != nil && *details.HeldBatch < c.highest.batch:
 		return fmt.Errorf("holds a verified history through batch %d, expected batch %d, which %s reports", *details.HeldBatch, c.highest.batch, c.highest.reporter)
-	case details.LostCount > 0 && !c.hasOwnLogs:
-		return fmt.Errorf("has lost %d batches, and %s does not report whether it has them: start it, and list it among the targets", details.LostCount, c.Node)
-	case ledgerrpc.HasUnreplicatedCopy(c.ownLogs, details.Logs, shard):
-		return fmt.Errorf("has yet to fetch lost batches of shard %d that %s has", shard, c.Node)
 	}
 	return c.checkBatch(status)
 }

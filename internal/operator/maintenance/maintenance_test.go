@@ -90,17 +90,3 @@ func TestProcessWithAPendingKeyDoesNotHideTheCurrentOne(t *testing.T) {
 	pending := []admin.Status{{Node: node.Matcher(1), Network: network.ID, Reason: "waiting for the effective batch"}}
 	require.NoError(t, Action{Node: node.Matcher(0)}.Check(network, slices.Concat(pending, statuses, pending)))
 }
-
-func TestWipeKeepsTheLastCopyOfALostBatch(t *testing.T) {
-	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
-	buildStatus := func(index int, fields string) admin.Status {
-		details := `{"shards": [0, 1, 2, 3], "confirmed_by_matchers": true, "held_batch": 100, ` + fields + `}`
-		return admin.Status{Node: node.Ledger(index), Network: network.ID, Ready: true, Batch: 100, Details: []byte(details)}
-	}
-	const lost = `"lost_count": 10, "logs": [{"shards": [0, 1, 2, 3], "gaps": [{"first_batch": 1, "count": 10, "lost": true}], "copies": [{"first_batch": 11, "count": 90}]}]`
-	const restored = `"logs": [{"shards": [0, 1, 2, 3], "copies": [{"first_batch": 10, "count": 91}]}]`
-	wipe, siblings := Action{node.Ledger(0), true}, []admin.Status{buildStatus(1, lost), buildStatus(2, lost)}
-	require.NoError(t, wipe.Check(network, append(siblings, buildStatus(0, lost))))
-	require.ErrorContains(t, wipe.Check(network, append(siblings, buildStatus(0, restored))), "ledger:1 has yet to fetch lost batches of shard 0")
-	require.ErrorContains(t, wipe.Check(network, siblings), "ledger:0 does not report whether it has them")
-}

@@ -52,7 +52,7 @@ func ListPossibleHosts(network *protocol.Network) [][]int {
 // Handover asks a sibling which shards it has taken over, or answers that.
 type Handover struct {
 	IsRequest bool
-	// PlacementBatch is the FirstBatch of the sender's latest placement. In a request it is at least 1, or 0 from release 0.4.0 or earlier.
+	// PlacementBatch is the FirstBatch of the sender's latest placement. It is 0 in a request of release 0.4.0 or earlier.
 	PlacementBatch uint64
 	// CompleteShards lists the shards of that placement that the sender serves with their whole history.
 	CompleteShards []int

@@ -29,14 +29,12 @@ type Takeover struct {
 	TakenOverIndexes []int
 	// FencedTakeoverIndexes is TakenOverIndexes for the node's own takeovers from fenced placements. One after a recovery can lack the fences.
 	FencedTakeoverIndexes []int
-	// GapReports has an element for each log of the node.
-	GapReports []GapReport
 }
 
 func (t *Takeover) appendTo(payload []byte) []byte {
 	payload = appendIDs(appendIDs(appendUvarints(payload, t.DurableBatch, t.CertifiedBatch), t.ReadyShards), t.JoiningShards)
 	payload = AppendPlacementIndexes(AppendPlacementIndexes(payload, t.Fences), t.TakenOverIndexes)
-	return appendGapReports(AppendPlacementIndexes(payload, t.FencedTakeoverIndexes), t.GapReports)
+	return AppendPlacementIndexes(payload, t.FencedTakeoverIndexes)
 }
 
 func readTakeover(decoder *codec.Decoder) *Takeover {
@@ -44,7 +42,6 @@ func readTakeover(decoder *codec.Decoder) *Takeover {
 		DurableBatch: decoder.Uvarint(), CertifiedBatch: decoder.Uvarint(),
 		ReadyShards: readIDs[int](decoder, math.MaxUint16), JoiningShards: readIDs[int](decoder, math.MaxUint16),
 		Fences: ReadPlacementIndexes(decoder), TakenOverIndexes: ReadPlacementIndexes(decoder), FencedTakeoverIndexes: ReadPlacementIndexes(decoder),
-		GapReports: readGapReports(decoder),
 	}
 }
 

@@ -20,7 +20,7 @@ func TestProgressWithoutItsExtensionIsThatOfProtocol3(t *testing.T) {
 func TestHandoverWithATakeoverRoundTrips(t *testing.T) {
 	handover := Handover{PlacementBatch: 300, Takeover: &Takeover{
 		DurableBatch: 301, CertifiedBatch: 302, ReadyShards: []int{0, 1}, JoiningShards: []int{1}, Fences: []int{2, 0}, TakenOverIndexes: []int{1, 0},
-		FencedTakeoverIndexes: []int{0, 1}, GapReports: []GapReport{{[]int{0}, []ReportedGap{{10, 200, true}, {300, 1, false}}, []ReportedGap{{1, 9, false}}}, {[]int{1}, nil, nil}},
+		FencedTakeoverIndexes: []int{0, 1},
 	}}
 	decoded, err := DecodeHandover(handover.Message().Payload)
 	require.NoError(t, err)
