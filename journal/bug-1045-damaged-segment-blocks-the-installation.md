@@ -11,3 +11,5 @@ Every `install` failed with "stored data is corrupt". With pruning it succeeded,
 `--lost matchers` still compares only names.
 
 **Test.** `TestRecoveryTreatsADamagedSegmentAsLost`. The reproduction on real processes passes with and without pruning.
+
+**Measured cost.** For 4,020 batches in 100 MB of segments, `recover plan` took 8.5 to 9.8 s of CPU time instead of 2.6 to 2.7 s, in three alternating runs on a busy machine.

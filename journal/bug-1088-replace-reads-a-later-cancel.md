@@ -6,3 +6,5 @@
 - **Fix.** A replace whose target is missing gets 503 if a later cancel of that ID, or a later cancel-all, has been sent.
 - **Cost.** A replace of an order that really is closed gets 503 instead of its status if an unrelated cancel-all passes it.
 - **Test.** `TestReplaceIsRefusedIfItsReadMayIncludeALaterCancel`. On real processes, 8 of 8 replaces got `unknown_order` before the fix, and none after it.
+
+**Open in part.** Counting every later cancel-all caused [bug 1130](bug-1130-rest-cancel-all-refuses-unrelated-bundles.md), so one with a filter no longer counts. `TestFilteredCancelAllRefusesNoReplaceOfAClosedOrder` expects that failure.

@@ -183,7 +183,7 @@ func (m *membership) hasHistory(details ledger.Details) bool {
 	}
 	hasRevocation := len(m.network.PlacementAt(m.highestBatch).RevokedLedgers) > len(m.network.PlacementAt(m.retirementBatch).RevokedLedgers)
 	isSurveyRunning := matcherCount >= m.network.Quorum() && !hasRevocation
-	return (details.IsConfirmedByMatchers || isSurveyRunning) && details.MissingCount <= 1
+	return (details.IsConfirmedByMatchers || isSurveyRunning) && details.MissingCount <= 1 && !details.HasDamage
 }
 
 // retireSettledRevocations advances retirementBatch as far as batches have settled without the revoked nodes.
@@ -258,7 +258,7 @@ func (m *membership) checkOwnKey(status node.Status) error {
 		return nil
 	}
 	// A partition looks the same as siblings that have closed their links.
-	return fmt.Errorf("an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready, and start this one again if that waits for history", m.id, knownBatch)
+	return fmt.Errorf("an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready, and start this one again if that waits for history or the matchers wait for this node", m.id, knownBatch)
 }
 
 func (m *membership) hasSibling() bool {

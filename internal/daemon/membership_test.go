@@ -375,6 +375,43 @@ func TestStalledLedgerNodeRefusesAReplacedKeyWhoseBatchesItHas(t *testing.T) {
 	}
 }
 
+func TestLedgerNodeWithADamagedRecordRetiresNoKey(t *testing.T) {
+	network, previous, next := replaceKey(node.Ledger(0))
+	m := startMembership(network, node.Ledger(1), network.Ledgers[1].Key)
+	observeDamage := func(hasDamage bool) []protocol.Member {
+		for range 3 {
+			m.now += retirementDelay
+			require.NoError(t, m.observeBatch(m.highestBatch+testEffectiveBatch, ledger.Details{IsConfirmedByMatchers: true, MissingCount: 1, HasDamage: hasDamage}))
+		}
+		return m.listIdentities(node.Ledger(0))
+	}
+	require.Contains(t, observeDamage(true), previous)
+	require.Equal(t, []protocol.Member{next}, observeDamage(false))
+	identities := observeDamage(true)
+	knownissue.ExpectFailure(t, 1143, func(t testing.TB) { require.Contains(t, identities, previous, "the damage is found after the retirement") })
+}
+
+// The gap is after the batches that the previous process has.
+func TestAdvancingLedgerNodeFetchesALaterGapFromTheSuccessor(t *testing.T) {
+	network, _, next := replaceKey(node.Ledger(0))
+	m := startMembership(network, node.Ledger(1), network.Ledgers[1].Key)
+	isSuccessorPreferred := false
+	for batch := uint64(3 * testEffectiveBatch); m.now < time.Minute; batch, m.now = batch+1, m.now+statusInterval {
+		m.core.status = node.Status{Batch: batch, Details: ledger.Details{CertifiedBatch: batch, GaplessBatch: testEffectiveBatch + 3, MissingCount: 100}}
+		require.NoError(t, m.observeStatus(m.Status()))
+		isSuccessorPreferred = isSuccessorPreferred || m.listIdentities(node.Ledger(0))[0] == next
+	}
+	knownissue.ExpectFailure(t, 1141, func(t testing.TB) { require.True(t, isSuccessorPreferred) })
+}
+
+func TestPreviousLedgerProcessOutlastsALateStartOfItsSiblings(t *testing.T) {
+	network, previous, _ := replaceKey(node.Ledger(0))
+	m := startMembership(network, node.Ledger(0), previous.Key)
+	m.now += 4 * time.Second
+	err := m.observeBatch(testEffectiveBatch, ledger.Details{CertifiedBatch: testEffectiveBatch})
+	knownissue.ExpectFailure(t, 1144, func(t testing.TB) { require.NoError(t, err) })
+}
+
 // The successors need about 30 batches to copy a history of testEffectiveBatch batches.
 func TestGatewayReachesTheHistoryDuringTheBackfillOfEveryReplica(t *testing.T) {
 	network := newAmendableNetwork()

@@ -160,6 +160,18 @@ func TestDamagedIndexIsRebuiltWithoutPeers(t *testing.T) {
 	}
 }
 
+func TestStatusShowsDamageUntilItIsRepaired(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(longHistoryBatches, promptTimeout)
+	h.stopMatchers()
+	h.stopLedgers(0, 1, 2)
+	flipBit(t, h.disks[0], logName, 300)
+	h.startLedger(0, h.disks[0])
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].collectDetails().HasDamage }))
+	h.startLedger(1, h.disks[1])
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return !h.nodes[0].collectDetails().HasDamage }))
+}
+
 func TestReplicasDamagedInDifferentRecordsRepairEachOther(t *testing.T) {
 	h := newHarness(t)
 	h.settleBatches(recovery.StartReplayBatches+100, promptTimeout)

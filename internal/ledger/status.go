@@ -34,6 +34,8 @@ type Details struct {
 	AwaitedHistoryBatch uint64 `json:"-"`
 	// GaplessBatch is the batch through which the logs lack nothing, or 0 if a record is damaged. Unlike HeldBatch, it needs no verification.
 	GaplessBatch uint64 `json:"-"`
+	// HasDamage is set while a record is known to be damaged.
+	HasDamage bool `json:"-"`
 	// PrunedBatch is the last batch that only the archive has.
 	PrunedBatch uint64            `json:"pruned_batch,omitempty"`
 	Archive     *archiving.Status `json:"archive,omitempty"`
@@ -99,6 +101,7 @@ func (n *Node) collectDetails() Details {
 		}
 		details.PrunedBatch = max(details.PrunedBatch, g.history.FirstBatch()-1)
 		details.Shards = append(details.Shards, g.getShards()...)
+		details.HasDamage = details.HasDamage || g.repairer.DamagedCount() > 0
 		details.RepairedCount += g.repairer.RepairedCount()
 		details.MissingCount = max(details.MissingCount, g.countMissingBatches())
 	}

@@ -1,6 +1,7 @@
 package recover
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // copyLog returns a copy of ledger node 0 up to lastBatch, whose records after handoverBatch lack its first shard.
@@ -86,6 +88,17 @@ func TestRecoveryTreatsADamagedSegmentAsLost(t *testing.T) {
 	plan := buildSignedPlan(t, c.newRequest(LostEverything))
 	require.EqualValues(t, 1, plan.MissingBatch)
 	require.NoError(t, c.installPlan(plan, node.Ledger(0), memoryfs.New().Root()))
+}
+
+// Empty nodes that prune need the segment, and its only intact copy is in the log of a node that does not upload it again.
+func TestPlanHoldsADamagedSegmentThatASurvivorRetains(t *testing.T) {
+	c := startCluster(t)
+	c.runUntilBatch(110)
+	c.corruptObject("results/0001/000000000001.segment")
+	plan := buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 3), node.Ledger(0))...))
+	knownissue.ExpectFailure(t, 1120, func(t testing.TB) {
+		require.True(t, slices.ContainsFunc(plan.Plan.Results, func(result protocol.ResultCertificate) bool { return result.Header.Batch == 1 }))
+	})
 }
 
 func TestPlanStartsFromASnapshotBeyondTheArchivedResults(t *testing.T) {

@@ -278,6 +278,21 @@ func TestReplaceIsRefusedIfItsReadMayIncludeALaterCancel(t *testing.T) {
 	}
 }
 
+func TestFilteredCancelAllRefusesNoReplaceOfAClosedOrder(t *testing.T) {
+	resolveMissingTarget := func(account protocol.AccountID) error {
+		s := &sequencer{}
+		_, err := s.addRequest(false).ResolveTargets(t.Context(), []uint64{1}, func() (trading.Targets, error) {
+			cancel := protocol.Operation{Kind: protocol.OperationCancelAll, FilterByAccount: true, Account: account}
+			require.Equal(t, "submitted", attemptSubmission(s.addRequest(false), cancel))
+			return trading.Targets{}, nil
+		})
+		return err
+	}
+	require.NoError(t, resolveMissingTarget(firstOrder.Order.Account+1))
+	err := resolveMissingTarget(firstOrder.Order.Account)
+	knownissue.ExpectFailure(t, 1088, func(t testing.TB) { require.Error(t, err, "the cancel-all may have closed the order") })
+}
+
 func TestUnrelatedOrderDoesNotWaitForTheSettlementThatAReplaceNeeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &sequencer{}

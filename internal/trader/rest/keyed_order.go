@@ -93,11 +93,16 @@ func (s *server) findOrSendOrder(ctx context.Context, operation client.Operation
 		if isEnding || isUsed {
 			continue
 		}
-		if retryDeadline.IsZero() {
-			retryDeadline = time.Now().Add(windowRetryTimeout)
-		}
+		attemptTime := time.Now()
 		reply, err := s.sendOrder(clientconn.WithExclusion(ctx, exclusion), operation)
-		switch failure, _ := errors.AsType[*client.EnvelopeError](err); {
+		failure, _ := errors.AsType[*client.EnvelopeError](err)
+		if failure != nil && failure.Status == client.StatusRefused {
+			attemptTime = time.Now() // The wait for earlier requests does not count.
+		}
+		if retryDeadline.IsZero() {
+			retryDeadline = attemptTime.Add(windowRetryTimeout)
+		}
+		switch {
 		case failure != nil && failure.Status == client.StatusNonceReused:
 			minBatch = failure.Batch
 		case failure != nil && hasMissedWindow(failure) && time.Now().Before(retryDeadline):

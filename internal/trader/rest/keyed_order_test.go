@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/clientconn"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 	"kiwara.example/kiwara/internal/trader/trading"
 	"kiwara.example/kiwara/internal/trader/witness"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -63,6 +65,22 @@ func TestKeyedOrderOfAnotherBridge(t *testing.T) {
 		resolution, err = s.resolveHandle(ctx, otherKeyHandle)
 		require.NoError(t, err)
 		require.Equal(t, "expired", resolution.State)
+	})
+
+	t.Run("the wait for earlier requests leaves time for another window", func(t *testing.T) {
+		s.settlements, s.keyedOrders.earlierExpired = &settlementSignal{}, make(chan struct{})
+		close(s.keyedOrders.earlierExpired)
+		errSecondAttempt, attemptCount := errors.New("second attempt"), 0
+		guarded := clientconn.WithSubmitGuard(ctx, func(context.Context, []protocol.Operation, func() (<-chan struct{}, error)) error {
+			if attemptCount++; attemptCount > 1 {
+				return errSecondAttempt
+			}
+			time.Sleep(windowRetryTimeout)
+			return &client.EnvelopeError{Status: client.StatusRefused, Cause: clientcore.ErrExclusionExpired}
+		})
+		order.ClientOrderID += 2
+		_, err := s.findOrSendOrder(guarded, client.NewPlaceOrder(order), &atomic.Bool{})
+		require.ErrorIs(t, err, errSecondAttempt)
 	})
 
 	t.Run("a handle resolves to the other bridge's transfer", func(t *testing.T) {

@@ -117,7 +117,7 @@ func (r *sequencedRequest) ResolveTargets(ctx context.Context, ids []uint64, rea
 }
 
 // checkMissingTargets refuses r if targets lacks one of ids that a later request may have cancelled before the read.
-// The account and market of a missing target are unknown, so any cancel-all counts.
+// The account and market of a missing target are unknown, so only a cancel-all without a filter counts.
 func (r *sequencedRequest) checkMissingTargets(ids []uint64, targets trading.Targets) error {
 	isMissing := map[uint64]bool{}
 	for _, id := range ids {
@@ -129,7 +129,8 @@ func (r *sequencedRequest) checkMissingTargets(ids []uint64, targets trading.Tar
 		return nil
 	}
 	mayCancelTarget := func(operation protocol.Operation) bool {
-		return operation.Kind == protocol.OperationCancelAll || operation.Kind == protocol.OperationCancelOrder && isMissing[operation.TargetOrderID]
+		isUnfiltered := !operation.FilterByAccount && !operation.FilterByInstrument
+		return operation.Kind == protocol.OperationCancelAll && isUnfiltered || operation.Kind == protocol.OperationCancelOrder && isMissing[operation.TargetOrderID]
 	}
 	r.sequencer.mutex.Lock()
 	defer r.sequencer.mutex.Unlock()
