@@ -4,4 +4,4 @@
 - **Symptom.** After `--lost ledger`, two previous processes were installed with empty directories and started beside their successors. Nothing settled, in 3 of 3 runs.
 - **Cause,** by reading: an unready node gave a sibling's link to the previous key, as in bug 1001.
 - **Fix and test.** Those of bug 1001. The reproduction passed one run with that fix, and has no test of its own.
-- **Open in part.** In a later test with another seed, the ledger again did not resume while an emptied previous process ran (one run; its control passed). See [bug 1141](bug-1141-aged-rotation-never-completes.md).
+- **Open in part.** In a later test with another seed, the ledger again did not resume while an emptied previous process ran (one run; its control passed). It looks like this bug, but its cause was not traced. See [bug 1141](bug-1141-aged-rotation-never-completes.md).

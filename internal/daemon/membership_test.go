@@ -388,7 +388,9 @@ func TestLedgerNodeWithADamagedRecordRetiresNoKey(t *testing.T) {
 	require.Contains(t, observeDamage(true), previous)
 	require.Equal(t, []protocol.Member{next}, observeDamage(false))
 	identities := observeDamage(true)
-	knownissue.ExpectFailure(t, 1143, func(t testing.TB) { require.Contains(t, identities, previous, "the damage is found after the retirement") })
+	knownissue.ExpectFailure(t, 1143, func(t testing.TB) {
+		require.Contains(t, identities, previous, "the damage is found after the retirement")
+	})
 }
 
 // The gap is after the batches that the previous process has.
