@@ -45,22 +45,39 @@ func (r *Role) UnmarshalText(text []byte) error {
 
 // ID names a node by its role and its index in the network's list for that role.
 type ID struct {
-	Role  Role
-	Index int
+	Role Role
+	// Generation counts the live replacements of a ledger node's key, and is 0 for the other roles.
+	// Each generation is a replica with its own link. The text of an ID omits it.
+	Generation uint32
+	Index      int
 }
 
 // Matcher returns the ID of the matcher at index.
-func Matcher(index int) ID { return ID{RoleMatcher, index} }
+func Matcher(index int) ID { return ID{Role: RoleMatcher, Index: index} }
 
-// Ledger returns the ID of the ledger node at index.
-func Ledger(index int) ID { return ID{RoleLedger, index} }
+// Ledger returns the ID of the ledger node at index, with its first key.
+func Ledger(index int) ID { return ID{Role: RoleLedger, Index: index} }
 
 // Gateway returns the ID of the gateway at index.
-func Gateway(index int) ID { return ID{RoleGateway, index} }
+func Gateway(index int) ID { return ID{Role: RoleGateway, Index: index} }
 
-// Compare orders IDs by role and index.
+// WithGeneration returns the ID of the same node with the key of generation.
+func (id ID) WithGeneration(generation uint32) ID {
+	id.Generation = generation
+	return id
+}
+
+// Describe is String, followed by the generation unless that is 0.
+func (id ID) Describe() string {
+	if id.Generation == 0 {
+		return id.String()
+	}
+	return fmt.Sprintf("%s (key generation %d)", id, id.Generation)
+}
+
+// Compare orders IDs by role, index and generation.
 func (id ID) Compare(other ID) int {
-	return cmp.Or(cmp.Compare(id.Role, other.Role), cmp.Compare(id.Index, other.Index))
+	return cmp.Or(cmp.Compare(id.Role, other.Role), cmp.Compare(id.Index, other.Index), cmp.Compare(id.Generation, other.Generation))
 }
 
 func (id ID) String() string { return fmt.Sprintf("%s:%d", id.Role, id.Index) }

@@ -100,8 +100,9 @@ func (p *Period) isKeyUsed(topology *Topology, key PublicKey) bool {
 	return slices.ContainsFunc(members, func(other Member) bool { return other.Key == key })
 }
 
+// getMember ignores id.Generation.
 func (p *Period) getMember(topology *Topology, id node.ID) Member {
-	if member, isChanged := p.members[id]; isChanged {
+	if member, isChanged := p.members[id.WithGeneration(0)]; isChanged {
 		return member
 	}
 	return p.getFirstMember(topology, id)
@@ -149,8 +150,9 @@ func (n *Network) MatcherAt(index int, batch uint64) Member {
 	return n.Matchers[index]
 }
 
-// ListMembersSince returns, oldest first, each member that id is in batch or in a later one.
+// ListMembersSince returns, oldest first, each member that id is in batch or in a later one. It ignores id.Generation.
 func (n *Network) ListMembersSince(id node.ID, batch uint64) []Member {
+	id = id.WithGeneration(0)
 	var members []Member
 	for _, amendment := range n.Amendments {
 		if amendment.Node == id && batch < amendment.EffectiveBatch {

@@ -21,6 +21,8 @@ type Period struct {
 	startsEpochSetup bool
 	// placement is nil until an amendment changes that of the genesis.
 	placement *Placement
+	// configuration is shared by consecutive periods with the same placement and ledger keys.
+	configuration *Configuration
 	// members holds the nodes that amendments of kind ChangeMember up to FirstBatch have changed or added.
 	members           map[node.ID]Member
 	addedGatewayCount int
@@ -46,6 +48,7 @@ func newSchedule(file *NetworkFile) *schedule {
 	for _, amendment := range file.Amendments {
 		first.formerMembers = append(first.formerMembers, amendment.Previous)
 	}
+	first.configuration = newConfiguration(0, file.GenesisPlacement(), nil)
 	return &schedule{periods: []*Period{first}}
 }
 
@@ -81,9 +84,11 @@ func (s *schedule) extend(topology *Topology, a *LiveAmendment) *schedule {
 	if s.unsupported != nil {
 		return extended
 	}
-	next := *s.periods[len(s.periods)-1]
+	previous := s.periods[len(s.periods)-1]
+	next := *previous
 	next.FirstBatch, next.startsEpochSetup = a.EffectiveBatch, false
 	if extended.unsupported = a.Change.apply(topology, &next); extended.unsupported == nil {
+		next.configuration = deriveConfiguration(topology, a.Sequence, previous, &next)
 		extended.periods = advancePeriods(append(slices.Clip(s.periods), &next), next.FirstBatch)
 	}
 	return extended

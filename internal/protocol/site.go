@@ -37,6 +37,7 @@ func (n *Network) GetSite(id node.ID) string { return n.GetSiteAt(id, math.MaxUi
 
 // GetSiteAt is Topology.GetSite as of batch. A node that is added later has its first site.
 func (n *Network) GetSiteAt(id node.ID, batch uint64) string {
+	id = id.WithGeneration(0)
 	for _, period := range n.schedule.Load().periods {
 		if period.getMember(&n.Topology, id) != (Member{}) {
 			batch = max(batch, period.FirstBatch)

@@ -40,11 +40,14 @@ const (
 	SectionOrderChanges
 	// SectionTerms has an instrument's new Terms, from rules 3 on. It is in every slice, and serves only to update the shard's state.
 	SectionTerms
+	// SectionVoters has no records. Its ID is Voters.Current, and during a transition a second one has the ID Voters.Next.
+	// It ends every slice from a network's first live amendment on, under any rules.
+	SectionVoters
 )
 
 var sectionKindNames = []string{
 	SectionAsset: "asset", SectionInstrument: "instrument", SectionTrader: "trader",
-	SectionTraderPart: "trader_part", SectionOrderChanges: "order_changes", SectionTerms: "terms",
+	SectionTraderPart: "trader_part", SectionOrderChanges: "order_changes", SectionTerms: "terms", SectionVoters: "voters",
 }
 
 // IsTraderHistory reports whether a section of kind k has records for the client of the trader that its ID names.
@@ -63,7 +66,7 @@ func (k SectionKind) String() string { return formatEnum(k, sectionKindNames) }
 // Section holds the records of one asset, instrument or trader in one slice. It aliases the slice.
 type Section struct {
 	Kind SectionKind
-	// ID is an AssetID, an InstrumentID or a TraderID.
+	// ID is an AssetID, an InstrumentID, a TraderID or a Configuration.Number.
 	ID uint32
 	// Records is the input of a RecordReader.
 	Records []byte

@@ -272,6 +272,7 @@ func listLedgerToLedger() []Row {
 		newRow(ledgerrpc.KindSnapshotRequest, 64, Rate{1024, 64 * kiB}),
 		newRow(ledgerrpc.KindSnapshotOffer, 64*kiB, Rate{1024, miB}),
 		newResponse(ledgerrpc.KindSnapshot, node.MaxPayloadBytes, ledgerrpc.KindSnapshotRequest),
+		newRow(ledgerrpc.KindInventory, miB, Rate{256, 4 * miB}),
 		newRow(ledgerrpc.KindHandover, 16*kiB, Rate{256, 256 * kiB}),
 		newRow(ledgerrpc.KindTransferOffer, 64, Rate{256, 16 * kiB}),
 		newRow(ledgerrpc.KindFragment, partBytes, bulkRate),

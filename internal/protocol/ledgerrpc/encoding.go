@@ -3,6 +3,7 @@ package ledgerrpc
 import (
 	"encoding/binary"
 
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
@@ -41,4 +42,12 @@ func appendUvarints(buffer []byte, values ...uint64) []byte {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	return buffer
+}
+
+func appendVoters(buffer []byte, voters protocol.Voters) []byte {
+	return appendUvarints(buffer, uint64(voters.Current), uint64(voters.Next))
+}
+
+func readVoters(decoder *codec.Decoder) protocol.Voters {
+	return protocol.Voters{Current: decoder.Uvarint32(), Next: decoder.Uvarint32()}
 }

@@ -45,6 +45,7 @@ const (
 	KindSnapshot
 	KindHandover
 	KindPendingKey
+	KindInventory
 )
 
 // NewRandomID returns an identifier that an earlier start of the node has not used.

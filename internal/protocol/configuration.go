@@ -1,0 +1,160 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// Configuration is the replicas of each shard after a live amendment. A replica is a ledger index and a key
+// generation, so a key replacement is a move from one generation to the next. It is read-only.
+//
+// A configuration is in force from the effective batch of its amendment, but settles batches only once Voters names it.
+type Configuration struct {
+	// Number is the sequence of the amendment, or 0 for the genesis. Only a change of the placement or of a ledger key has one.
+	Number uint32
+	// Replicas is indexed by shard, and has the order of Placement.Hosts.
+	Replicas [][]node.ID
+
+	// generations holds the generation of each ledger index whose key has been replaced.
+	generations    map[int]uint32
+	revokedLedgers []int
+}
+
+func newConfiguration(number uint32, placement *Placement, generations map[int]uint32) *Configuration {
+	c := &Configuration{Number: number, Replicas: make([][]node.ID, len(placement.Hosts)), generations: generations, revokedLedgers: placement.RevokedLedgers}
+	for shard, hosts := range placement.Hosts {
+		for _, host := range hosts {
+			c.Replicas[shard] = append(c.Replicas[shard], c.GetReplica(host))
+		}
+	}
+	return c
+}
+
+// deriveConfiguration returns the configuration of next, which the amendment with sequence has derived from previous.
+func deriveConfiguration(topology *Topology, sequence uint32, previous, next *Period) *Configuration {
+	generations := map[int]uint32{}
+	maps.Copy(generations, previous.configuration.generations)
+	for id, member := range next.members {
+		if id.Role == node.RoleLedger && member.Key != previous.getMember(topology, id).Key {
+			generations[id.Index]++
+		}
+	}
+	if next.placement == previous.placement && maps.Equal(generations, previous.configuration.generations) {
+		return previous.configuration
+	}
+	return newConfiguration(sequence, next.getPlacement(topology), generations)
+}
+
+// GetReplica returns the ID, with its generation in c, of the ledger node at index ledger.
+func (c *Configuration) GetReplica(ledger int) node.ID {
+	return node.Ledger(ledger).WithGeneration(c.generations[ledger])
+}
+
+// HasReplica reports whether replica is one of those of shard.
+func (c *Configuration) HasReplica(shard int, replica node.ID) bool {
+	return slices.Contains(c.Replicas[shard], replica)
+}
+
+// ListShards returns the increasing shards of replica.
+func (c *Configuration) ListShards(replica node.ID) (shards []int) {
+	for shard := range c.Replicas {
+		if c.HasReplica(shard, replica) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// CountReplicas returns the number of replicas of shard that satisfy isCounted.
+func (c *Configuration) CountReplicas(shard int, isCounted func(replica node.ID) bool) (count int) {
+	for _, replica := range c.Replicas[shard] {
+		if isCounted(replica) {
+			count++
+		}
+	}
+	return count
+}
+
+// IsReplaced reports whether c has a later key of the ledger node id.
+func (c *Configuration) IsReplaced(id node.ID) bool {
+	return id.Role == node.RoleLedger && id.Generation < c.generations[id.Index]
+}
+
+// IsRetired reports whether c replaces or revokes the key of id. No later configuration uses that key.
+func (c *Configuration) IsRetired(id node.ID) bool {
+	return c.IsReplaced(id) || id.Role == node.RoleLedger && slices.Contains(c.revokedLedgers, id.Index)
+}
+
+// GetConfiguration returns the configuration with number, or nil if n has not adopted its amendment.
+func (n *Network) GetConfiguration(number uint32) *Configuration {
+	periods := n.schedule.Load().periods
+	if uint64(number) >= uint64(len(periods)) || periods[number].configuration.Number != number {
+		return nil
+	}
+	return periods[number].configuration
+}
+
+// ConfigurationAt returns the configuration that is in force in batch. The Voters of batch may name an earlier one.
+func (n *Network) ConfigurationAt(batch uint64) *Configuration {
+	return n.PeriodAt(batch).configuration
+}
+
+// LatestConfiguration returns the last of ListConfigurations, which may be pending.
+func (n *Network) LatestConfiguration() *Configuration { return n.getLatestPeriod().configuration }
+
+// ListConfigurations returns every configuration, oldest first.
+func (n *Network) ListConfigurations() (configurations []*Configuration) {
+	for _, period := range n.schedule.Load().periods {
+		configurations = append(configurations, period.configuration)
+	}
+	return slices.Compact(configurations)
+}
+
+// ListShardReplicas returns, for each shard, its replicas in every configuration, those of the latest first.
+func (n *Network) ListShardReplicas() [][]node.ID {
+	replicas := make([][]node.ID, n.Parameters.ShardCount)
+	for _, configuration := range slices.Backward(n.ListConfigurations()) {
+		for shard := range replicas {
+			for _, replica := range configuration.Replicas[shard] {
+				if !slices.Contains(replicas[shard], replica) {
+					replicas[shard] = append(replicas[shard], replica)
+				}
+			}
+		}
+	}
+	return replicas
+}
+
+// ListGenerations returns id with each generation, pending ones included, oldest first.
+func (n *Network) ListGenerations(id node.ID) (ids []node.ID) {
+	if id.Role != node.RoleLedger {
+		return []node.ID{id}
+	}
+	for generation := range n.LatestConfiguration().generations[id.Index] + 1 {
+		ids = append(ids, id.WithGeneration(generation))
+	}
+	return ids
+}
+
+// ListKnownGenerations is ListKnownNodes with every generation of each ledger node.
+func (n *Network) ListKnownGenerations() (ids []node.ID) {
+	for _, id := range n.ListKnownNodes() {
+		ids = append(ids, n.ListGenerations(id)...)
+	}
+	return ids
+}
+
+// IdentifyKey returns id with the generation that has key. That is 0 for a key that no live amendment has introduced.
+func (n *Network) IdentifyKey(id node.ID, key PublicKey) node.ID {
+	if id.Role != node.RoleLedger {
+		return id
+	}
+	for _, period := range n.schedule.Load().periods {
+		if period.getMember(&n.Topology, id).Key == key {
+			return period.configuration.GetReplica(id.Index)
+		}
+	}
+	return id.WithGeneration(0)
+}

@@ -1,0 +1,90 @@
+package protocol
+
+import "kiwara.example/kiwara/internal/node"
+
+// Voters names, by Configuration.Number, the replicas that decide whether a batch is settled. The matchers fix it with the
+// batch's cut, and certify it in the batch's slices.
+//
+// A configuration becomes Current only after MaxUnsettledBatches consecutive batches have named it as Next, and no batch
+// is cut further above the watermark. So the first batch to settle after any batch H has H's Current or Next as its Current.
+type Voters struct {
+	// Current is the one configuration whose majorities settle the batch.
+	Current uint32 `json:"current"`
+	// Next exceeds Current during a transition, and otherwise equals it.
+	Next uint32 `json:"next"`
+}
+
+// AppendSections appends the sections of kind SectionVoters that state v.
+func (v Voters) AppendSections(buffer []byte) []byte {
+	buffer = AppendSection(buffer, SectionVoters, v.Current)
+	if v.Next != v.Current {
+		buffer = AppendSection(buffer, SectionVoters, v.Next)
+	}
+	return buffer
+}
+
+// FindVoters returns what the sections of a certified slice state, and false if it has no SectionVoters.
+func FindVoters(slice []byte) (voters Voters, isFound bool) {
+	for sections := NewSliceReader(slice); sections.Next(); {
+		if sections.Kind != SectionVoters {
+			continue
+		}
+		if !isFound {
+			voters.Current = sections.ID
+		}
+		voters.Next, isFound = sections.ID, true
+	}
+	return voters, isFound
+}
+
+// ReadVoters returns the voters of batch, given any of its certified slices.
+func (n *Network) ReadVoters(batch uint64, slice []byte) Voters {
+	voters, isFound := FindVoters(slice)
+	if !isFound {
+		return n.GetImpliedVoters(batch)
+	}
+	return voters
+}
+
+// GetImpliedVoters returns the voters of a batch without a SectionVoters: batch 0, one before the first live amendment, a
+// placeholder of a Recovery, or a batch of release 0.5.0 or earlier, in which configurations took over at their effective batch.
+func (n *Network) GetImpliedVoters(batch uint64) Voters {
+	if recovery := n.FindRecovery(batch); recovery != nil {
+		return n.getResumingVoters(recovery)
+	}
+	return Voters{n.ConfigurationAt(batch).Number, n.ConfigurationAt(batch + n.Parameters.MaxUnsettledBatches).Number}
+}
+
+func (n *Network) getResumingVoters(recovery *Recovery) Voters {
+	number := n.ConfigurationAt(recovery.ResumeBatch).Number
+	return Voters{number, number}
+}
+
+// HasWriteQuorum reports whether shard has the batch with voters. hasBatch reports whether a replica has announced that
+// batch, or a later one, for shard. The result is false until n has adopted the configuration.
+func (n *Network) HasWriteQuorum(shard int, voters Voters, hasBatch func(replica node.ID) bool) bool {
+	return n.hasMajority(shard, voters.Current, hasBatch)
+}
+
+// HasReadQuorum reports whether shard can have settled no batch above highestBatch, whose voters are given. A witness is
+// a replica that holds every batch of shard that it has ever announced, and whose last one is at most highestBatch.
+// The result is false until n has adopted the configurations.
+func (n *Network) HasReadQuorum(shard int, highestBatch uint64, voters Voters, isWitness func(replica node.ID) bool) bool {
+	voters = n.GetFollowingVoters(highestBatch, voters)
+	return n.hasMajority(shard, voters.Current, isWitness) && n.hasMajority(shard, voters.Next, isWitness)
+}
+
+// GetFollowingVoters returns the two configurations of which one settles the first batch above batch, whose voters are given.
+// They are those voters, unless a Recovery has replaced them since.
+func (n *Network) GetFollowingVoters(batch uint64, voters Voters) Voters {
+	recoveries := n.ListRecoveries()
+	if len(recoveries) > 0 && batch < recoveries[len(recoveries)-1].ResumeBatch {
+		return n.getResumingVoters(&recoveries[len(recoveries)-1])
+	}
+	return voters
+}
+
+func (n *Network) hasMajority(shard int, number uint32, isCounted func(replica node.ID) bool) bool {
+	configuration := n.GetConfiguration(number)
+	return configuration != nil && configuration.CountReplicas(shard, isCounted) >= n.ReplicaQuorum()
+}
