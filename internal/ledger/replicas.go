@@ -91,7 +91,7 @@ func (r *replicaSet) getProgress() ledgerrpc.Progress {
 	}
 	joiningShards, fences := r.listJoiningShards(), r.fences.listAnnouncedIndexes()
 	if shards = slices.Compact(shards); slices.Equal(shards, r.placements[0].ListShards(r.peers.Index())) && joiningShards == nil && fences == nil {
-		return ledgerrpc.Progress{DurableBatch: r.announcedBatch}
+		return ledgerrpc.Progress{DurableBatch: r.announcedBatch, Shards: shards}
 	}
 	return ledgerrpc.Progress{DurableBatch: r.announcedBatch, IsReassigned: true, Shards: shards, JoiningShards: joiningShards, Fences: fences}
 }

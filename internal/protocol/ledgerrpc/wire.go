@@ -20,6 +20,7 @@ import (
 	"math"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
@@ -62,54 +63,49 @@ type Progress struct {
 	// Incarnation is drawn at random at each start. DurableBatch never decreases
 	// within one incarnation.
 	Incarnation uint64
-	// DurableBatch is the last batch that is synced for all of the node's replicas.
+	// DurableBatch is the last batch that is synced for all of Shards.
 	DurableBatch uint64
+	// Voters are those of DurableBatch.
+	Voters protocol.Voters
 	// CertifiedBatch is the last batch whose certificate the node has seen. It fetches
 	// what it lacks up to there, so a push would be a duplicate.
 	CertifiedBatch uint64
 	// Subscribed asks the receiving matcher to push slices after each clear.
 	Subscribed bool
-	// IsReassigned is set if DurableBatch covers Shards instead of the node's shards of the genesis.
-	// The receiver therefore needs no amendment to interpret it.
-	IsReassigned bool
-	Shards       []int
-	// The remaining fields need IsReassigned, and do not reach a peer of node protocol 3.
+	// IsWitness is set if the node holds every batch of Shards that its key has ever announced.
+	IsWitness bool
+	// Shards lists the shards that the node follows, whether it votes for them or not.
+	Shards []int
+	// ReadyShards lists those for which it is durably a witness, is current, and has links to a quorum of matchers.
+	ReadyShards []int
+	// CompleteShards lists those in whose history a majority of the voters shares each of its gaps.
+	CompleteShards []int
 
-	// JoiningShards lists the shards for which an earlier placement may settle a batch that the node lacks.
-	JoiningShards []int
-	// Fences is nil or holds, by shard, the index of the first placement for which DurableBatch counts.
-	Fences []int
+	// IsReassigned, JoiningShards and Fences are not sent.
+	IsReassigned          bool
+	JoiningShards, Fences []int
 }
 
 // Message returns p as a message.
 func (p Progress) Message() node.Message {
 	payload := binary.BigEndian.AppendUint64([]byte{FormatVersion}, p.Incarnation)
-	payload = appendUvarints(payload, p.DurableBatch, p.CertifiedBatch)
-	if payload = codec.AppendBool(payload, p.Subscribed); p.IsReassigned {
-		payload = appendIDs(payload, p.Shards)
-	}
-	baseBytes := len(payload)
-	if p.IsReassigned && len(p.JoiningShards)+len(p.Fences) > 0 {
-		payload = AppendPlacementIndexes(appendIDs(payload, p.JoiningShards), p.Fences)
-	}
-	return node.Message{Kind: KindProgress, Payload: payload, ExtensionBytes: uint16(len(payload) - baseBytes)}
+	payload = appendUvarints(appendVoters(appendUvarints(payload, p.DurableBatch), p.Voters), p.CertifiedBatch)
+	payload = codec.AppendBool(codec.AppendBool(payload, p.Subscribed), p.IsWitness)
+	return node.Message{Kind: KindProgress, Payload: appendIDs(appendIDs(appendIDs(payload, p.Shards), p.ReadyShards), p.CompleteShards)}
 }
 
 // DecodeProgress decodes the payload of a KindProgress message.
 func DecodeProgress(payload []byte) (Progress, error) {
 	decoder := newDecoder(payload)
-	progress := Progress{Incarnation: decoder.Uint64(), DurableBatch: decoder.Uvarint(), CertifiedBatch: decoder.Uvarint(), Subscribed: decoder.Bool()}
-	if progress.IsReassigned = decoder.Remaining() > 0; progress.IsReassigned {
-		progress.Shards = readIDs[int](decoder, math.MaxUint16)
-	}
-	if decoder.Remaining() > 0 {
-		progress.JoiningShards, progress.Fences = readIDs[int](decoder, math.MaxUint16), ReadPlacementIndexes(decoder)
-		if len(progress.JoiningShards)+len(progress.Fences) == 0 {
-			decoder.Failf("joining shards and fences are empty, expected them to be omitted")
-		}
+	progress := Progress{
+		Incarnation: decoder.Uint64(), DurableBatch: decoder.Uvarint(), Voters: readVoters(decoder), CertifiedBatch: decoder.Uvarint(),
+		Subscribed: decoder.Bool(), IsWitness: decoder.Bool(),
+		Shards: readShards(decoder), ReadyShards: readShards(decoder), CompleteShards: readShards(decoder),
 	}
 	return progress, decoder.Finish()
 }
+
+func readShards(decoder *codec.Decoder) []int { return readIDs[int](decoder, math.MaxUint16) }
 
 // Fetch asks for the certificate of Batch and the slices of Shards. Without
 // Shards, it asks for the receiver's latest certificate if that is of Batch or
