@@ -136,8 +136,10 @@ func (t *translator) getDayEndMS() int64 {
 	const dayMS = 24 * 60 * 60 * 1000
 	timeMS := cmp.Or(t.arrivalMS, t.entry.TimeMS)
 	first, hasFirst := t.message.GetTime(tag.OrigSendingTime)
-	if !hasFirst || t.message.HasFlag(tag.PossResend) {
-		first, hasFirst = t.message.GetTime(tag.TransactTime)
+	// With PossResend, either time may have been renewed, so the earlier one counts.
+	created, hasCreated := t.message.GetTime(tag.TransactTime)
+	if hasCreated && (!hasFirst || t.message.HasFlag(tag.PossResend) && created.Before(first)) {
+		first, hasFirst = created, true
 	}
 	if hasFirst && t.isResent() {
 		// The difference of two of the initiator's times does not depend on the offset of its clock.

@@ -250,3 +250,22 @@ func TestDayOrderEndsWithTheDayOfItsFirstTransmission(t *testing.T) {
 	deferred := translator{arrivalMS: midnight.UnixMilli() - 1, entry: entry{TimeMS: midnight.UnixMilli() + 1}}
 	require.Equal(t, midnight.UnixMilli(), deferred.getDayEndMS())
 }
+
+func TestPossResendIsDatedByItsEarlierTime(t *testing.T) {
+	const beforeMidnight, afterMidnight = "20300102-23:59:58", "20300103-00:00:05"
+	midnight := time.Date(2030, 1, 3, 0, 0, 0, 0, time.UTC)
+	for _, request := range []string{newOrderA + "11=B ", newOrderA + "35=G 11=B 41=A ", formatMassQuote("Q", twoSides)} {
+		for times, expected := range map[string]time.Time{
+			"122=" + beforeMidnight:                               midnight,
+			"43=Y 122=" + beforeMidnight:                          midnight,
+			"122=" + beforeMidnight + " 60=" + afterMidnight:      midnight,
+			"43=Y 122=" + afterMidnight + " 60=" + beforeMidnight: midnight,
+			"122=" + afterMidnight:                                midnight.AddDate(0, 0, 1),
+		} {
+			h := newHarness(t)
+			h.timeMS = midnight.Add(10 * time.Second).UnixMilli()
+			h.receiveMessage(newOrderA)
+			require.Equal(t, expected.UnixMilli(), h.receiveMessage(request + "97=Y " + times)[0].Order.ExpiryMS, request+times)
+		}
+	}
+}
