@@ -19,7 +19,7 @@ const canStopInterval = 130 * time.Millisecond
 type canStopCommand struct {
 	Node    node.ID       `arg:"" help:"The node to stop, such as ledger:2."`
 	Targets []string      `arg:"" help:"The nodes of the same role, and optionally others, as for kiwara status. One that is not listed counts as down."`
-	Network string        `required:"" placeholder:"FILE" help:"The network file, with every amendment applied."`
+	Network string        `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file, with every amendment applied."`
 	Wipe    bool          `help:"Check that the node's data can be deleted too."`
 	Wait    time.Duration `default:"2s" help:"How long to repeat a check that fails."`
 	Timeout time.Duration `default:"3s" help:"How long to wait for a node's response."`

@@ -97,7 +97,7 @@ func (c *amendedCluster) replaceKey(id node.ID) {
 	original, _ := c.StartCommand("%s --config %s", id.Role, c.ConfigPath(id))
 	directory, changeFlags := c.initializeNode(id)
 	effectiveBatch := c.submitChange(changeFlags)
-	require.Error(c.t, original.Wait(), "the process with the old key exits at the effective batch")
+	require.NoError(c.t, original.Wait(), "the process with the old key exits with status 0, which no supervisor restarts")
 	c.startNode(id.Role, directory)
 	require.NoError(c.t, c.WaitForBatch(c.t.Context(), effectiveBatch+amendmentLeadBatches/2, node.Gateway(0)))
 }

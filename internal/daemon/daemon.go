@@ -192,11 +192,15 @@ func (d *daemon) runServices(ctx context.Context) error {
 	for _, service := range append(d.services, d.runCore, d.runTransport, d.monitorStatus, d.monitorFailedReads, d.recordProgress) {
 		group.Go(func() error { return service(ctx) })
 	}
-	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+	switch err := group.Wait(); {
+	case errors.Is(err, node.ErrRetired):
+		d.logger.Info("node retired", "reason", err)
+	case err != nil && !errors.Is(err, context.Canceled):
 		d.logger.Error("node failed", "error", err)
 		return err
+	default:
+		d.logger.Info("node stopped")
 	}
-	d.logger.Info("node stopped")
 	return nil
 }
 

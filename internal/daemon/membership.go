@@ -258,7 +258,7 @@ func (m *membership) checkOwnKey(status node.Status) error {
 		return nil
 	}
 	// A partition looks the same as siblings that have closed their links.
-	return fmt.Errorf("an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready, and start this one again if that waits for history or the matchers wait for this node", m.id, knownBatch)
+	return fmt.Errorf("%w: an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready, and start this one again if that waits for history or the matchers wait for this node", node.ErrRetired, m.id, knownBatch)
 }
 
 func (m *membership) hasSibling() bool {

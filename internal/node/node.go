@@ -8,9 +8,14 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"time"
 )
+
+// ErrRetired is wrapped by the error with which a process ends as planned after the replacement of its key.
+// Its exit status is 0, so that no supervisor restarts it.
+var ErrRetired = errors.New("this process is retired")
 
 // Core is the protocol logic of one node.
 type Core interface {
@@ -58,7 +63,7 @@ type Environment interface {
 	NewQueue() Queue
 	// FillRandom fills buffer with random bytes.
 	FillRandom(buffer []byte)
-	// Fail stops the node with an unrecoverable error.
+	// Fail stops the node with an unrecoverable error, or with one that wraps ErrRetired.
 	Fail(err error)
 	Logger() *slog.Logger
 	Metrics() Metrics
