@@ -38,3 +38,19 @@ The tester's script waits for the empty nodes to become ready, so three adapted 
 The expected failures are in `TestOldDisksDoNotRestartAnArchivedNetwork` and `TestProbeFindsBatchesAfterFiveReplacedKeys`.
 
 **Tests.** `TestEmptyMatchersWaitForAStore` and `TestMatchersWithOldBatchesWaitForOneStore`. `TestRestartWithinAMinuteNeedsNoStore` and `TestEmptyMatcherOfARunningNetworkNeedsNoStore` bound the cost.
+
+## Empty disks without an archive
+
+**Cause.** Every fix above looked for evidence that the network had run, and the default settings keep none outside the nodes. The root was in consensus: an empty vote log became trusted if the voter was still in view 1.
+
+**Fix.** An empty log is untrusted in every view, so the claim that a key has never voted comes only from `kiwara init`, `kiwara recover install` or `trust_vote_log`. A matcher that abstains and knows no finalized block signs no report either.
+The state `logUnknown` and its two transitions are gone. The first start already had those logs, so no documented procedure changes, except that a test network needs `trust_vote_log` to restart from its genesis.
+
+**Tests.** `TestEmptyLogCastsNoVoteInTheFirstView` and `TestNetworkWithEmptyDisksAndNoArchiveSignsNothing` fail without the fix. `TestFirstStartNeedsOnlyAQuorumOfVoteLogs` bounds its cost.
+The second replaces `TestEmptyLedgerNodesDoNotRestartAnArchivedNetwork`, whose harness now creates the initial logs, and is stricter, because no node has a store.
+
+## Why backups of every node are inherent
+
+Take run A, in which every node stops at time t and starts again at t', and run B, in which the nodes run on after t, and are restored at t' from copies taken at t. From t' on, each node has the same disk, clock and messages in both runs,
+unless a store or a client tells it otherwise. A must resume, so B does too, and settles its batch numbers again. The same holds for t = 0, with copies of the directories that `kiwara init` created.
+A store that answers with a later certificate separates the runs, which is all that the search above can add. Its rule of one minute therefore stays: it chooses between waiting for a silent store and trading, and no longer decides anything about empty disks.

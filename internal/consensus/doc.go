@@ -51,14 +51,13 @@
 // finalized block, and Application.IsChainCurrent holds.
 //
 // The log is untrusted if a gap in it can have held a vote of an unfinalized
-// view, if a peer shows a vote that it lacks, or if it is empty although a
-// certificate exists. The voter then abstains.
+// view, if a peer shows a vote that it lacks, or if it is empty. The voter then abstains.
 // It collects at least q answers, and lets w be the highest view that they prove. It
 // cannot have voted above w + 1, even if f of the peers lie: a vote in view v
 // follows a certificate for v - 1, and one correct signer of that certificate
 // is among any q peers. It votes again once a view above w + 1 is finalized.
 // A voter whose rollback no peer reveals counts as one of the f faults.
 //
-// The log of a new key starts with EncodeInitialRecord, so a voter that joins
-// late votes at once. A rollback to that record is treated as any other.
+// The log of a new key starts with EncodeInitialRecord, so a first start needs q such logs, and
+// voters whose logs are all empty decide nothing. A rollback to that record is treated as any other.
 package consensus

@@ -99,6 +99,7 @@ func newCluster(t *testing.T, seed uint64, twinVoters ...int) *cluster {
 		c.byzantine.add(voter)
 	}
 	for _, h := range c.hosts {
+		h.replaceDisk(BlockID{}, [][]byte{EncodeInitialRecord()})
 		h.start()
 	}
 	return c

@@ -152,7 +152,7 @@ func (m *Machine) Status() Status {
 		Tip:             m.blocks.tip,
 		FinalizedHeight: m.finalized.Height,
 		Recovering:      !m.recovery.complete,
-		Abstaining:      m.recovery.logState == logUntrusted,
+		Abstaining:      m.recovery.logState != logTrusted,
 		NeedsSnapshot:   m.needsSnapshot(),
 		TimeoutCount:    m.timer.expiryCount,
 		Timeout:         m.timer.timeout(),

@@ -31,7 +31,7 @@ func (s *script) ApplyFinalized(block *Block)               { s.applied = append
 // newScript returns a voter that has recovered at genesis.
 func newScript(t *testing.T) *script {
 	s := &script{t: t, validity: Valid}
-	s.restart(nil)
+	s.restart([][]byte{EncodeInitialRecord()})
 	s.answerRecovery(&RecoveryResponse{}, 1, 2, 3, 4, 5, 6)
 	return s
 }

@@ -10,8 +10,9 @@ import (
 type logState uint8
 
 const (
-	// logUnknown is an empty log: a lost disk, or a first start without EncodeInitialRecord.
-	logUnknown logState = iota
+	// logEmpty is a log without a logStateRecord. It has the effect of logUntrusted, also in
+	// the first view, because the voters cannot tell a first start from the loss of every disk.
+	logEmpty logState = iota
 	logTrusted
 	logUntrusted
 )
@@ -87,10 +88,7 @@ func (m *Machine) advanceRecovery() {
 		r.complete = true
 		m.raiseForgottenView()
 	}
-	if r.logState == logUnknown && m.view > 1 {
-		m.setLogState(logUntrusted)
-	}
-	if r.complete && (r.logState == logUnknown || r.logState == logUntrusted && m.isAbstentionOver()) {
+	if r.complete && m.isAbstentionOver() {
 		m.setLogState(logTrusted)
 	}
 	if !r.mayVote() && m.hasReached(r.nextRequestAt) {

@@ -60,6 +60,17 @@ func TestInitialLogIsTrustedUnlessAPeerHoldsAVote(t *testing.T) {
 	}
 }
 
+func TestEmptyLogCastsNoVoteInTheFirstView(t *testing.T) {
+	s := newScript(t)
+	s.restart(nil)
+	s.answerRecovery(&RecoveryResponse{}, 1, 2, 3, 4, 5, 6)
+	s.deliver(1, firstBlock)
+	s.expireTimeouts()
+	require.True(t, s.machine.Status().Abstaining)
+	require.False(t, s.hasSentVote(Notarize, firstBlock.BlockID))
+	require.False(t, s.hasSentVote(Nullify, firstView))
+}
+
 func TestRecoveryIgnoresAnswersWithAnotherNonce(t *testing.T) {
 	s := newScript(t)
 	s.restart(s.records)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -54,7 +55,9 @@ func startClusterWithOwnParameters(t testing.TB, genesis *protocol.Genesis) *tes
 		outcomes: map[uint64]protocol.OutcomeStatus{},
 	}
 	for index := range c.matchers {
-		c.startMatcher(index, memoryfs.New())
+		disk := memoryfs.New()
+		require.NoError(t, store.CreateVoteLog(disk.Root(), func(salt []byte) { copy(salt, "test") }))
+		c.startMatcher(index, disk)
 	}
 	for index := range protocoltest.LedgerCount {
 		c.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {

@@ -57,6 +57,9 @@ func (m *Matcher) findUnreadyReason() string {
 		return m.guard.DescribeWait()
 	case status.Recovering:
 		return "recovering the consensus state from a quorum of matchers"
+	case m.orderer.IsAwaitingFirstBlock():
+		return "not signing: the vote log is empty, and no matcher has a finalized block; if the network has ever run, mount its data directories or use 'kiwara recover'; " +
+			"a new network needs a quorum of the vote logs that 'kiwara init' has created, or trust_vote_log"
 	case status.Abstaining:
 		return "abstaining until a new view is finalized, because the vote log was empty, old or corrupt"
 	case m.peers.CountConnected() < m.config.Network.Quorum():

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/matchertest"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -36,9 +37,11 @@ func StartCluster(t testing.TB, options ...func(*protocol.Parameters)) *Cluster 
 	network := protocoltest.NewNetwork(genesis)
 	c := &Cluster{Cluster: nodetest.NewCluster(t), Network: network, Gateways: make([]*gateway.Gateway, len(network.Gateways)), t: t}
 	for index := range network.Matchers {
+		directory := memoryfs.New().Root()
+		matchertest.CreateVoteLog(t, directory)
 		c.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core {
 			key := protocoltest.DeriveKey("matcher", index)
-			return matcher.New(matcher.Config{Genesis: genesis, Network: network, Index: index, Key: key, FS: memoryfs.New().Root()}, environment)
+			return matcher.New(matcher.Config{Genesis: genesis, Network: network, Index: index, Key: key, FS: directory}, environment)
 		})
 	}
 	for index := range network.Ledgers {

@@ -23,6 +23,7 @@ func TestSpoolYieldsAFullDiskToTheLogs(t *testing.T) {
 	c := matchertest.NewCluster(t, func(environment *nodetest.Environment, config matcher.Config) node.Core {
 		disks = append(disks, memoryfs.New())
 		config.FS, config.Archive.Stores = disks[config.Index].Root(), stores
+		matchertest.CreateVoteLog(t, config.FS)
 		return matcher.New(config, environment)
 	})
 	runUntilBatch := func(batch uint64) {

@@ -5,8 +5,11 @@ package matchertest
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -36,6 +39,7 @@ func NewCluster(t testing.TB, newMatcher func(*nodetest.Environment, matcher.Con
 		config := matcher.Config{
 			Genesis: genesis, Network: network, Index: index, Key: protocoltest.DeriveKey("matcher", index), FS: c.addDirectory(node.Matcher(index)),
 		}
+		CreateVoteLog(t, config.FS)
 		c.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core { return newMatcher(environment, config) })
 	}
 	for index := range network.Ledgers {
@@ -53,6 +57,11 @@ func NewCluster(t testing.TB, newMatcher func(*nodetest.Environment, matcher.Con
 		})
 	}
 	return c
+}
+
+// CreateVoteLog prepares the empty directory of a matcher for the network's first start, as `kiwara init` does.
+func CreateVoteLog(t testing.TB, directory storage.FS) {
+	require.NoError(t, store.CreateVoteLog(directory, func(salt []byte) { copy(salt, "matchertest") }))
 }
 
 func (c *Cluster) addDirectory(id node.ID) storage.FS {

@@ -126,11 +126,17 @@ func (o *Orderer) hasOverlappingHandovers() bool {
 	return o.network.HasOverlappingHandovers(o.finalized.CutBatch)
 }
 
-// MayReport is false during a recovery. While handovers overlap, each cut ends the process of a replaced key,
-// so it is also false until this matcher can vote in that one's place.
+// MayReport is false during a recovery, and while IsAwaitingFirstBlock. While handovers overlap, each cut ends the
+// process of a replaced key, so it is also false until this matcher can vote in that one's place.
 func (o *Orderer) MayReport() bool {
 	status := o.Status()
-	return !status.Recovering && (!status.Abstaining || !o.hasOverlappingHandovers())
+	return !status.Recovering && !o.IsAwaitingFirstBlock() && (!status.Abstaining || !o.hasOverlappingHandovers())
+}
+
+// IsAwaitingFirstBlock reports whether this matcher abstains and knows no finalized block, as after the loss of every disk.
+func (o *Orderer) IsAwaitingFirstBlock() bool {
+	status := o.Status()
+	return status.Abstaining && status.Tip.Height == 0
 }
 
 // Finalized returns the state after the last finalized block.

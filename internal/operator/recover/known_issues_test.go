@@ -7,10 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
-	"kiwara.example/kiwara/internal/matcher"
-	"kiwara.example/kiwara/internal/matcher/matchertest"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
@@ -53,15 +50,4 @@ func TestInstallWithoutAnArchiveOrAReceiptRefusesAPlanThatTheNetworkHasRunPast(t
 	installation.Stores, installation.ReceiptDirectories = nil, nil
 	err := installation.Install(t.Context())
 	knownissue.ExpectFailure(t, 114, func(t testing.TB) { require.Error(t, err) })
-}
-
-// Only the ledger nodes have the stores.
-func TestEmptyLedgerNodesDoNotRestartAnArchivedNetwork(t *testing.T) {
-	c := startCluster(t)
-	c.runUntilBatch(65)
-	restarted := matchertest.NewCluster(t, func(environment *nodetest.Environment, config matcher.Config) node.Core {
-		return matcher.New(config, environment)
-	}, c.listStores()...)
-	hasSettled := restarted.RunUntil(5*time.Second, func() bool { return restarted.Gateways[0].Status().Batch > 0 })
-	knownissue.ExpectFailure(t, 922, func(t testing.TB) { require.False(t, hasSettled) })
 }

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/matchertest"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
@@ -47,6 +48,40 @@ func (c *testCluster) startSecondChain() *testCluster {
 	c.setStoreFault(memorystore.NoFault)
 	c.copyObjects(backup, func(string) bool { return true })
 	return second
+}
+
+func TestNetworkWithEmptyDisksAndNoArchiveSignsNothing(t *testing.T) {
+	t.Parallel()
+	var matchers []*matcher.Matcher
+	c := matchertest.NewCluster(t, func(environment *nodetest.Environment, config matcher.Config) node.Core {
+		config.FS = memoryfs.New().Root()
+		matchers = append(matchers, matcher.New(config, environment))
+		return matchers[config.Index]
+	})
+	c.Intercept = func(packet *nodetest.Packet) bool {
+		require.NotEqual(t, peers.KindReport, packet.Kind)
+		return true
+	}
+	c.RunFor(30 * time.Second)
+	for _, m := range matchers {
+		require.Zero(t, m.Status().Details.(matcher.Details).FinalizedHeight)
+		require.Contains(t, m.Status().Reason, "the vote log is empty, and no matcher has a finalized block")
+	}
+}
+
+func TestFirstStartNeedsOnlyAQuorumOfVoteLogs(t *testing.T) {
+	t.Parallel()
+	var matchers []*matcher.Matcher
+	c := matchertest.NewCluster(t, func(environment *nodetest.Environment, config matcher.Config) node.Core {
+		if config.Index >= config.Network.Quorum() {
+			config.FS = memoryfs.New().Root()
+		}
+		matchers = append(matchers, matcher.New(config, environment))
+		return matchers[config.Index]
+	})
+	require.True(t, c.RunUntil(10*time.Second, func() bool {
+		return !slices.ContainsFunc(matchers, func(m *matcher.Matcher) bool { return !m.Status().Ready })
+	}))
 }
 
 func TestEmptyMatchersDoNotRestartAnArchivedNetwork(t *testing.T) {
