@@ -62,3 +62,5 @@ require (
 )
 
 ignore node_modules
+
+tool kiwara.example/kiwara/cmd/kiwara

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAuctionRules(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"many small orders do not set the price":            testSweep,

@@ -27,9 +27,11 @@ func (c *testCluster) dialMeasuringEnvelopes(t *testing.T) (sdk *client.Client, 
 }
 
 func TestEnvelopeLengthHidesPriceQuantityAndSide(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	for name, rules := range map[string]protocol.RulesVersion{"rules 2": protocol.Rules2, "rules 3": protocol.Rules3} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := startCluster(t, executable, func(parameters *protocol.Parameters) {
 				parameters.RulesVersion, parameters.RevealMode = rules, protocol.RevealEscrow
 			})
@@ -54,6 +56,7 @@ func TestEnvelopeLengthHidesPriceQuantityAndSide(t *testing.T) {
 }
 
 func TestEnvelopesBecomeCompactWithRules3(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, clustertest.BuildExecutable(t), func(parameters *protocol.Parameters) {
 		parameters.RulesVersion, parameters.RevealMode = protocol.Rules2, protocol.RevealEscrow
 	})

@@ -17,6 +17,7 @@ import (
 
 // TestEscrow uses the default batch interval and reveal window.
 func TestEscrow(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	runInParallel(t, func(t *testing.T) *testCluster {
 		return startCluster(t, executable, func(parameters *protocol.Parameters) {

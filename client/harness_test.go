@@ -24,8 +24,9 @@ type testCluster struct {
 	ctx context.Context
 }
 
-// TestEndToEnd builds the binary once, and gives each subtest its own cluster.
+// TestEndToEnd gives each subtest its own cluster.
 func TestEndToEnd(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
@@ -40,9 +41,10 @@ func TestEndToEnd(t *testing.T) {
 		"a stale gateway does not end a history early":      testHistoryThroughStaleGateway,
 		"Close waits for callbacks, which may call Drain":   testDrainAndCloseWithCallbacks,
 		"no operation fails across mode and epoch switches": testModeSwitches,
+		"a callback calls the client during a backlog":      testCallbackWithBacklog,
 	})
-	t.Run("a callback calls the client during a backlog", func(t *testing.T) { testCallbackWithBacklog(t, startCluster(t, executable)) })
 	t.Run("a killed gateway costs no order and no fee", func(t *testing.T) {
+		t.Parallel()
 		testGatewayLoss(t, startCluster(t, executable, func(parameters *protocol.Parameters) { parameters.FreeWithholdingIncidents = 0 }))
 	})
 }

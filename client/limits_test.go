@@ -17,6 +17,7 @@ import (
 )
 
 func TestGenesisProvisionsAMarketMaker(t *testing.T) {
+	t.Parallel()
 	const administrator, broker, maker, orderCount = 0, 1, 2, 8
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.TraderQuotaSlots, genesis.Parameters.MaxOpenOrdersPerTrader = 2, 1
@@ -47,6 +48,7 @@ func TestGenesisProvisionsAMarketMaker(t *testing.T) {
 }
 
 func TestLargeSubmissionIsSpreadOverBatches(t *testing.T) {
+	t.Parallel()
 	const broker, maker, restricted, orderCount = 1, 2, 3, 6000
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.TraderQuotaSlots, genesis.Traders[maker].QuotaSlots = protocol.RevealEscrow, 512, 4096

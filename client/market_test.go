@@ -12,6 +12,7 @@ import (
 )
 
 func TestDerivedReads(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, clustertest.BuildExecutable(t))
 	t.Run("trades and dates", func(t *testing.T) { testTradesAndDates(t, c) })
 	t.Run("depth and reservations", func(t *testing.T) { testDepthAndReservations(t, c) })

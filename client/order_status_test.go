@@ -13,6 +13,7 @@ import (
 
 // The interceptor ends each rejected replacement's search early, as a gateway does in a long history.
 func TestRejectedReplacementOutlivesAContinuedSearch(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, clustertest.BuildExecutable(t))
 	ctx := clientconn.WithInterceptor(c.ctx, func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
 		return send, func(encoded []byte) {

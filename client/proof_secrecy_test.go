@@ -16,6 +16,7 @@ import (
 
 // Under rules 2 the only trader of a batch can derive its salts, which shows that the test can detect that.
 func TestOnlyTraderOfBatchCannotDeriveProofSalts(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	for name, test := range map[string]struct {
 		rules       protocol.RulesVersion
@@ -27,6 +28,7 @@ func TestOnlyTraderOfBatchCannotDeriveProofSalts(t *testing.T) {
 		"trader":  {protocol.Rules3, protocol.RevealTrader, false},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := startCluster(t, executable, func(parameters *protocol.Parameters) {
 				parameters.RulesVersion, parameters.RevealMode = test.rules, test.mode
 			})

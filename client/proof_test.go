@@ -16,6 +16,7 @@ import (
 )
 
 func TestProofs(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	c := startCluster(t, executable, func(parameters *protocol.Parameters) { parameters.SnapshotIntervalBatches = 5 })
 	t.Run("saved proofs", func(t *testing.T) { testSavedProofs(t, c) })

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -15,7 +16,8 @@ import (
 
 // testTrading shares one cluster. Its subtests trade at prices that cross no other subtest's orders.
 func testTrading(t *testing.T, c *testCluster) {
-	runInParallel(t, func(t *testing.T) *testCluster { return newTestCluster(t, c.Cluster) }, map[string]clusterTest{
+	subtests := map[string]func(*testing.T){}
+	for name, test := range map[string]clusterTest{
 		"crossing orders":        testCrossingOrders,
 		"order management":       testOrderManagement,
 		"offline acknowledgment": testOfflineAcknowledgment,
@@ -24,7 +26,10 @@ func testTrading(t *testing.T, c *testCluster) {
 		"new trader":             testNewTrader,
 		"paged open orders":      testPagedOpenOrders,
 		"slow market consumer":   testSlowMarketConsumer,
-	})
+	} {
+		subtests[name] = func(t *testing.T) { test(t, newTestCluster(t, c.Cluster)) }
+	}
+	clustertest.RunConcurrently(t, subtests)
 }
 
 func testCrossingOrders(t *testing.T, c *testCluster) {

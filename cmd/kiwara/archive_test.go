@@ -21,9 +21,14 @@ import (
 )
 
 func TestArchiveInDirectories(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
-	t.Run("rules 1", func(t *testing.T) { checkArchive(t, executable, protocol.Rules1, protocol.RevealTrader, t.TempDir()) })
+	t.Run("rules 1", func(t *testing.T) {
+		t.Parallel()
+		checkArchive(t, executable, protocol.Rules1, protocol.RevealTrader, t.TempDir())
+	})
 	t.Run("escrow", func(t *testing.T) {
+		t.Parallel()
 		checkArchive(t, executable, protocol.LatestRules, protocol.RevealEscrow, t.TempDir())
 	})
 }

@@ -29,6 +29,7 @@ import (
 
 // This is the procedure of docs/operations.md, "Replacing a machine", with no other wait between the wipes.
 func TestWipingEveryLedgerNodeInTurnLosesNoBatch(t *testing.T) {
+	t.Parallel()
 	const settledBatch = 40
 	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
 	genesis.Parameters.SnapshotIntervalBatches = 5

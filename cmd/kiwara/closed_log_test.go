@@ -13,6 +13,7 @@ import (
 
 // Each command writes an error to stderr, and reaches its exit only if that write raises no fatal signal.
 func TestServersSurviveAWriteToAClosedLog(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	for _, arguments := range []string{
 		"matcher --config missing.json", "ledger --config missing.json", "gateway --config missing.json",

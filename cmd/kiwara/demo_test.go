@@ -41,7 +41,9 @@ func putMatcherState(t *testing.T, url, host, state string) string {
 }
 
 func TestDemoSettlesItsPrintedOrderWithTwoFaultyMatchers(t *testing.T) {
+	t.Parallel()
 	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
+	clustertest.ReserveCPU(t)
 	s.RequireFailure("reveal_window_ms is 1,", "demo --reveal-window 1ms")
 	command, lines := s.StartCommand("demo --directory cluster")
 	matchersURL := readAfterPrefix(t, lines, "Console: ") + "demo/matchers/"

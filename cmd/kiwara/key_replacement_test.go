@@ -45,17 +45,20 @@ func startReplacement(t *testing.T, trader int, delayMS int64) *clustertest.Shel
 }
 
 func TestOperatorsReplaceAKey(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		trader  int
 		delayMS int64
 	}{"administrator": {0, 0}, "trader": {1, 1}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := startReplacement(t, test.trader, test.delayMS)
 			s.RequireSuccess("trader create-account --key new.key")
 			s.RequireFailure("is not registered", "balances")
 		})
 	}
 	t.Run("objection", func(t *testing.T) {
+		t.Parallel()
 		s := startReplacement(t, 1, 0)
 		require.Contains(t, s.RequireSuccess("trader status"), strings.TrimSpace(s.RequireSuccess("key show new.key")))
 		s.RequireFailure("is not registered", "balances --key new.key")

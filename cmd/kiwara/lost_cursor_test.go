@@ -33,6 +33,7 @@ func sendGet(t *testing.T, url string, header ...string) (*http.Response, error)
 }
 
 func TestEveryInterfaceRefusesALostCursor(t *testing.T) {
+	t.Parallel()
 	d := startRecoveryDrill(t, clustertest.BuildExecutable(t), protocol.RevealEscrow, true)
 	status, err := d.cluster.Admin(node.Matcher(0)).GetStatus(t.Context())
 	require.NoError(t, err)

@@ -109,6 +109,7 @@ func (c *amendedCluster) placeOrder() (batch uint64) {
 }
 
 func TestLedgerKeyIsReplacedWithoutRestartingOtherNodes(t *testing.T) {
+	t.Parallel()
 	c := startAmendedCluster(t)
 	c.RequireFailure("exists", "amendment propose trader.key --network %s --check-with %s --effective-batch 9000 --escrow-epoch", c.NetworkPath(), c.ConfigPath(node.Matcher(2)))
 	c.replaceKey(node.Ledger(1))
@@ -120,6 +121,7 @@ func TestLedgerKeyIsReplacedWithoutRestartingOtherNodes(t *testing.T) {
 }
 
 func TestGatewaysAreAddedAndMovedWithoutRestartingOtherNodes(t *testing.T) {
+	t.Parallel()
 	c, moved := startAmendedCluster(t), node.Gateway(0)
 	added := node.Gateway(len(c.NodeIDs(node.RoleGateway)))
 	directory, changeFlags := c.initializeNode(added)
@@ -145,6 +147,7 @@ func TestGatewaysAreAddedAndMovedWithoutRestartingOtherNodes(t *testing.T) {
 }
 
 func TestMatcherIsReplacedWithoutRestartingOtherNodes(t *testing.T) {
+	t.Parallel()
 	c := startAmendedCluster(t)
 	c.replaceKey(node.Matcher(6))
 

@@ -30,6 +30,7 @@ func initializeNodes(s *clustertest.Shell) (descriptors string) {
 }
 
 func TestGenesisNeedsNoTemplate(t *testing.T) {
+	t.Parallel()
 	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
 	command := "genesis create --name example --administrator " + s.RequireSuccess("key generate administrator.key") + initializeNodes(s)
 	s.RequireFailure("pass --fee-asset", "%s", command)
@@ -49,6 +50,7 @@ func TestGenesisNeedsNoTemplate(t *testing.T) {
 }
 
 func TestGenesisRefusesAnAmbiguousTemplate(t *testing.T) {
+	t.Parallel()
 	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
 	command := "genesis create --name example --template template.json --fee-asset EUR --fee-asset-decimals 2 --administrator " +
 		s.RequireSuccess("key generate administrator.key") + initializeNodes(s)
@@ -66,6 +68,7 @@ func TestGenesisRefusesAnAmbiguousTemplate(t *testing.T) {
 }
 
 func TestOperatorsFormAndAmendANetwork(t *testing.T) {
+	t.Parallel()
 	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
 	require.Contains(t, s.RequireSuccess(""), "Usage: kiwara")
 	template := "\ufeff" + `{"parameters": {"shard_count": 8}, "assets": [{"symbol": "USD", "decimals": 2}]}` + "\r\n"

@@ -15,6 +15,7 @@ import (
 )
 
 func TestAmendmentListFailsIfItCannotWrite(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	started := clustertest.Start(t, cluster.Options{Genesis: protocoltest.NewGenesis(), Executable: executable, LedgerCount: 3, GatewayCount: 1})
 	readOnly, err := os.Open(started.NetworkPath())

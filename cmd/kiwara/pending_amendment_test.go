@@ -25,6 +25,7 @@ func (c *amendedCluster) submitDistantChange(verb, changeFlags string) {
 }
 
 func TestPendingAmendmentsChangeNothing(t *testing.T) {
+	t.Parallel()
 	c := startAmendedCluster(t)
 	targets, networkFlag := c.Cluster.Directory(), "--network "+c.NetworkPath()
 	readSiteLosses := func() []protocol.SiteLoss {

@@ -21,6 +21,7 @@ import (
 
 // This is the procedure of docs/operations.md, "Adding and removing ledger nodes".
 func TestLedgerNodesAreAddedAndRemovedWithoutARestart(t *testing.T) {
+	t.Parallel()
 	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
 	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.RevealMode = 5, protocol.RevealEscrow
 	running, s := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3}), clustertest.NewShell(t, executable)

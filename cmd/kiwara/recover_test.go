@@ -146,11 +146,15 @@ func (d *recoveryDrill) checkLostCursors(resumeBatch uint64) {
 func runInBothModes(t *testing.T, hasArchive bool, drill func(*recoveryDrill)) {
 	executable := clustertest.BuildExecutable(t)
 	for _, mode := range []protocol.RevealMode{protocol.RevealTrader, protocol.RevealEscrow} {
-		t.Run(mode.String(), func(t *testing.T) { drill(startRecoveryDrill(t, executable, mode, hasArchive)) })
+		t.Run(mode.String(), func(t *testing.T) {
+			t.Parallel()
+			drill(startRecoveryDrill(t, executable, mode, hasArchive))
+		})
 	}
 }
 
 func TestRecoverMatchersFromTheLedgerAlone(t *testing.T) {
+	t.Parallel()
 	runInBothModes(t, false, func(d *recoveryDrill) {
 		statement := d.runAs(2, "statement")
 		d.RequireFailure("another process is using it", "recover plan early --lost matchers %s", d.formatSources(node.RoleLedger))
@@ -165,6 +169,7 @@ func TestRecoverMatchersFromTheLedgerAlone(t *testing.T) {
 }
 
 func TestRecoverTheLedgerFromTheMatchersAndTheArchive(t *testing.T) {
+	t.Parallel()
 	runInBothModes(t, true, func(d *recoveryDrill) {
 		statement := d.runAs(2, "statement")
 		d.controlNodes(d.cluster.Rollback, node.RoleLedger)
@@ -187,6 +192,7 @@ func TestRecoverTheLedgerFromTheMatchersAndTheArchive(t *testing.T) {
 }
 
 func TestRecoverEverythingFromTheArchive(t *testing.T) {
+	t.Parallel()
 	runInBothModes(t, true, func(d *recoveryDrill) {
 		statement, backup := d.runAs(2, "statement"), d.t.TempDir()
 		status, err := d.cluster.Admin(node.Matcher(0)).GetStatus(d.t.Context())

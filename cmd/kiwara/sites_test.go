@@ -20,6 +20,7 @@ import (
 )
 
 func TestGenesisSpreadsReplicasAndNamesTheSitesThatStopTheNetwork(t *testing.T) {
+	t.Parallel()
 	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
 	command := "genesis create --name example --fee-asset USD --fee-asset-decimals 2 --administrator " + s.RequireSuccess("key generate administrator.key")
 	// Consecutive ledger nodes share a site. The last two share a host instead.
@@ -55,6 +56,7 @@ func TestGenesisSpreadsReplicasAndNamesTheSitesThatStopTheNetwork(t *testing.T) 
 }
 
 func TestRunningNetworkNamesItsSitesAndThenSurvivesTheLossOfOne(t *testing.T) {
+	t.Parallel()
 	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
 	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.RevealMode = 5, protocol.RevealEscrow
 	running, s := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 4}), clustertest.NewShell(t, executable)

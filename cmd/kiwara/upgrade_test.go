@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,9 +25,6 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// A genesis fixes its nodes' ports, so only the test that listens on fixtureLockAddress may run a fixture.
-const fixtureLockAddress = "127.0.0.1:16320"
-
 const proposeCommand = "amendment propose rules.json --network network.json --check-with gateway0"
 
 // releaseFixture is an extracted archive of scripts/record-release-fixture.
@@ -39,9 +35,11 @@ type releaseFixture struct {
 
 // KIWARA_PREVIOUS_RELEASE may name the binary of an earlier release, which then trades during the first amendment.
 func TestNetworkOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"} {
 		t.Run(release, func(t *testing.T) {
+			t.Parallel()
 			f := releaseFixture{clustertest.NewShell(t, executable), t}
 			f.extractArchive("testdata/release-" + release + ".tar.bz2")
 			checkUpgrade(t, f)
@@ -173,12 +171,13 @@ func (f releaseFixture) readText(path string) string {
 
 // startNodes runs every node until the test ends.
 func (f releaseFixture) startNodes() {
-	var lock net.Listener
-	require.Eventually(f.t, func() bool {
-		lock, _ = net.Listen("tcp", fixtureLockAddress)
-		return lock != nil
-	}, 2*time.Minute, 100*time.Millisecond, "%s is in use", fixtureLockAddress)
-	f.t.Cleanup(func() { lock.Close() })
+	network, err := config.ReadNetwork(filepath.Join(f.Directory, "network.json"))
+	require.NoError(f.t, err)
+	// A genesis fixes its nodes' ports, so fixtures with the same ones take turns.
+	_, firstPort, err := net.SplitHostPort(network.Matchers[0].Address)
+	require.NoError(f.t, err)
+	clustertest.Lock(f.t, "port-"+firstPort)
+	clustertest.ReserveCPU(f.t)
 	for _, path := range f.listPaths("*/config.json") {
 		role := strings.TrimRight(filepath.Dir(path), "0123456789")
 		command, _ := f.StartCommand("%s --config %s", role, path)

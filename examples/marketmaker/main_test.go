@@ -16,6 +16,7 @@ import (
 )
 
 func TestQuotesFollowTradesAndAreWithdrawn(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode = protocol.RevealEscrow
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})

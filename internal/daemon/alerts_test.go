@@ -11,6 +11,7 @@ import (
 )
 
 func TestHealthyNodesExportEveryMetricOfTheManualAndTheAlerts(t *testing.T) {
+	t.Parallel()
 	manual, err := os.ReadFile("../../docs/operations.md")
 	require.NoError(t, err)
 	rules, err := os.ReadFile("../../deploy/alerts.yaml")

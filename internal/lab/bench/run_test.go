@@ -27,9 +27,12 @@ func newSmallOptions(t *testing.T, executable string, durationSeconds float64) O
 }
 
 func TestRun(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 
 	t.Run("faults occur and the history is checked", func(t *testing.T) {
+		t.Parallel()
+		clustertest.ReserveCPU(t)
 		options := newSmallOptions(t, executable, 7)
 		addFault := func(atSeconds, durationSeconds float64, kind workload.FaultKind, target workload.TargetKind, index int) {
 			options.Workload.Faults = append(options.Workload.Faults, workload.Fault{
@@ -60,6 +63,8 @@ func TestRun(t *testing.T) {
 	})
 
 	t.Run("client faults occur and stay out of the figures", func(t *testing.T) {
+		t.Parallel()
+		clustertest.ReserveCPU(t)
 		options := newSmallOptions(t, executable, 5)
 		options.Cluster.GatewayCount = 1
 		for i, kind := range []workload.FaultKind{workload.FaultMassCancel, workload.FaultDust, workload.FaultRejectFlood, workload.FaultSweep} {
@@ -80,6 +85,7 @@ func TestRun(t *testing.T) {
 	})
 
 	t.Run("another fault of the node is no evidence", func(t *testing.T) {
+		t.Parallel()
 		options := newSmallOptions(t, executable, 2)
 		running := clustertest.Start(t, options.buildClusterOptions())
 		require.NoError(t, running.Admin(node.Matcher(0)).SetFaults(t.Context(), admin.Faults{Behavior: "flood"}))
@@ -92,6 +98,7 @@ func TestRun(t *testing.T) {
 	})
 
 	t.Run("a second run on an existing cluster contradicts the genesis", func(t *testing.T) {
+		t.Parallel()
 		options := newSmallOptions(t, executable, 1)
 		options.GenesisPath = clustertest.Start(t, options.buildClusterOptions()).GenesisPath()
 		first, err := Run(t.Context(), options)

@@ -229,6 +229,7 @@ var mutations = []struct {
 }
 
 func TestEachCheckFailsOnAMutatedRecord(t *testing.T) {
+	t.Parallel()
 	options := Options{Seed: 1, Rate: 1000, Duration: 8 * time.Second, TraderCount: 64}
 	existing := clustertest.Start(t, cluster.Options{Genesis: BuildGenesis(options), LedgerCount: 3})
 	options.NetworkPath = existing.NetworkPath()

@@ -19,6 +19,7 @@ import (
 )
 
 func TestEveryNodeRecoversFromItsFault(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -54,6 +55,7 @@ func TestEveryNodeRecoversFromItsFault(t *testing.T) {
 }
 
 func TestFloodingGatewayIsSuspendedWhileBatchesSettle(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -70,6 +72,7 @@ func TestFloodingGatewayIsSuspendedWhileBatchesSettle(t *testing.T) {
 }
 
 func TestStartReportsTheLogOfAFailedNode(t *testing.T) {
+	t.Parallel()
 	_, err := cluster.Start(t.Context(), cluster.Options{
 		Executable: clustertest.BuildExecutable(t), Genesis: protocoltest.NewGenesis(),
 		Configure: func(id node.ID, configuration *config.Node) {

@@ -6,24 +6,26 @@ import (
 	"net"
 )
 
-// Ephemeral ranges start at 16000 or above, so no outgoing connection takes the port of a
-// node that is down.
-const (
-	firstPort      = 10240
-	portsPerBlock  = 32
-	portBlockCount = 176
+// portRange is blockCount consecutive blocks of ports.
+type portRange struct{ firstPort, portsPerBlock, blockCount int }
+
+// Ephemeral ranges start at 16000 or above, so no outgoing connection takes the port of a node that is down.
+var (
+	clusterPorts = portRange{firstPort: 10240, portsPerBlock: 32, blockCount: 160}
+	singlePorts  = portRange{firstPort: 15360, portsPerBlock: 2, blockCount: 320}
 )
 
 // portAllocator assigns free loopback ports from blocks. It listens on the first port of each block
 // that it uses, which keeps other clusters on this machine out of the block.
 type portAllocator struct {
+	portRange
 	blockLocks        []net.Listener
 	nextPort, endPort int
 }
 
 // ReserveAddress returns a free loopback address that no cluster or outgoing connection takes before release is called.
 func ReserveAddress() (address string, release func(), err error) {
-	var ports portAllocator
+	ports := portAllocator{portRange: singlePorts}
 	err = ports.assignAddresses([]*string{&address})
 	return address, ports.release, err
 }
@@ -45,11 +47,11 @@ func (a *portAllocator) assignAddresses(addresses []*string) error {
 }
 
 func (a *portAllocator) lockBlock() (err error) {
-	for _, block := range rand.Perm(portBlockCount) {
-		port := firstPort + block*portsPerBlock
+	for _, block := range rand.Perm(a.blockCount) {
+		port := a.firstPort + block*a.portsPerBlock
 		var lock net.Listener
 		if lock, err = listenOnLoopback(port); err == nil {
-			a.blockLocks, a.nextPort, a.endPort = append(a.blockLocks, lock), port+1, port+portsPerBlock
+			a.blockLocks, a.nextPort, a.endPort = append(a.blockLocks, lock), port+1, port+a.portsPerBlock
 			return nil
 		}
 	}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestMatchersBehindTheLedgerWait(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

@@ -27,18 +27,22 @@ type shell struct {
 	*clustertest.Shell
 	t           *testing.T
 	networkPath string
+	// cacheDirectory is the XDG_CACHE_HOME of every trader of one cluster.
+	cacheDirectory string
 }
 
 func (s *shell) startCluster(t *testing.T, genesis *protocol.Genesis) *cluster.Cluster {
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: s.Executable, LedgerCount: 3, GatewayCount: 2})
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	s.networkPath = started.NetworkPath()
+	s.networkPath, s.cacheDirectory = started.NetworkPath(), t.TempDir()
+	s.Environment = append(s.Environment, "XDG_CACHE_HOME="+s.cacheDirectory)
 	return started
 }
 
 func (s *shell) switchTrader(t *testing.T, trader int) *shell {
-	switched := &shell{clustertest.NewShell(t, s.Executable), t, s.networkPath}
-	switched.Environment = []string{"KIWARA_NETWORK=" + s.networkPath, "KIWARA_KEY=trader.key", fmt.Sprint("KIWARA_TRADER=", trader)}
+	switched := &shell{clustertest.NewShell(t, s.Executable), t, s.networkPath, s.cacheDirectory}
+	switched.Environment = []string{
+		"KIWARA_NETWORK=" + s.networkPath, "KIWARA_KEY=trader.key", fmt.Sprint("KIWARA_TRADER=", trader), "XDG_CACHE_HOME=" + s.cacheDirectory,
+	}
 	require.NoError(t, client.WriteKey(filepath.Join(switched.Directory, "trader.key"), protocoltest.DeriveKey("trader", trader)))
 	return switched
 }
@@ -57,6 +61,7 @@ func (s *shell) expectFailure(line, message string) {
 }
 
 func TestCommands(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}

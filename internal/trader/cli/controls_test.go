@@ -20,6 +20,7 @@ import (
 )
 
 func TestControls(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealMode = 50, protocol.RevealEscrow
 	for len(genesis.Traders) < 130 {

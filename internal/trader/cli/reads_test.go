@@ -18,6 +18,7 @@ import (
 )
 
 func TestReadsAndProofs(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS, genesis.Parameters.SnapshotIntervalBatches = 50, 2000, 10
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}

@@ -16,6 +16,7 @@ import (
 
 // Renaming the stored batch has the effect of a previous command whose gateway was ahead of all others.
 func TestCommandReadsNoOlderBatchThanThePreviousOne(t *testing.T) {
+	t.Parallel()
 	const leadBatches = 40
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
@@ -29,7 +30,7 @@ func TestCommandReadsNoOlderBatchThanThePreviousOne(t *testing.T) {
 		return batch
 	}
 	advanceStoredBatch := func(minBatch, batchCount uint64) uint64 {
-		paths, err := filepath.Glob(filepath.Join(os.Getenv("XDG_CACHE_HOME"), "kiwara", "*", "*"))
+		paths, err := filepath.Glob(filepath.Join(root.cacheDirectory, "kiwara", "*", "*"))
 		require.NoError(t, err)
 		require.Len(t, paths, 1)
 		stored, err := strconv.ParseUint(filepath.Base(paths[0]), 10, 64)

@@ -51,6 +51,7 @@ func expectReplies(t *testing.T, initiator *fixtest.Initiator, request string, e
 }
 
 func TestBridge(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 1000
 	executable := clustertest.BuildExecutable(t)

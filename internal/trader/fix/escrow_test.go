@@ -81,6 +81,7 @@ func runBridge(ctx context.Context, t *testing.T, options fix.Options) (stop fun
 }
 
 func TestEscrowedOrderThatArrivesAfterARestartIsReportedOnce(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
 	// These lengthen the expiry, so that a slow restart does not outlast it.
@@ -110,6 +111,7 @@ func TestEscrowedOrderThatArrivesAfterARestartIsReportedOnce(t *testing.T) {
 }
 
 func TestDroppedRequestsAreRejectedWithOneGateway(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})
@@ -128,6 +130,7 @@ func TestDroppedRequestsAreRejectedWithOneGateway(t *testing.T) {
 }
 
 func TestOrderQueuedBeforeTheFirstStartIsRefused(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})
@@ -140,6 +143,7 @@ func TestOrderQueuedBeforeTheFirstStartIsRefused(t *testing.T) {
 }
 
 func TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry(t *testing.T) {
+	t.Parallel()
 	const waitBatches = 50 // That is twice the SDK's default expiry.
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
@@ -168,6 +172,7 @@ func TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry(t *testing.T) {
 
 // The reveals are lost, and the stream omits the outcomes. The history has them.
 func TestUnknownStatusResolvesWithoutARestart(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = protocol.RevealTrader, 100, 2000
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})
@@ -204,6 +209,7 @@ func TestUnknownStatusResolvesWithoutARestart(t *testing.T) {
 }
 
 func TestOneGatewayCannotCauseAFalseRejection(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})

@@ -10,6 +10,7 @@ import (
 )
 
 func TestStatusAndSecurityList(t *testing.T) {
+	t.Parallel()
 	e := startExchange(t)
 	initiator := e.startBridge(t).Connect()
 	expectReplies(t, initiator, "35=AF 584=none 585=7", "35=8 150=I 584=none 911=0 912=Y 37=NONE")
@@ -32,6 +33,7 @@ func TestStatusAndSecurityList(t *testing.T) {
 }
 
 func TestCancelOnDisconnect(t *testing.T) {
+	t.Parallel()
 	e := startExchange(t)
 	bridge := fixtest.StartBridge(t, e.executable, e.networkPath, counterparty, "--cancel-on-disconnect")
 	waitUntilCancelled := func() {

@@ -18,6 +18,7 @@ import (
 
 // This test needs g++ and Debian's libquickfix-dev.
 func TestQuickFIXCppTradesWithTheDocumentedSettings(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	executable := filepath.Join(directory, "initiator")
 	output, err := exec.Command("g++", "-std=c++14", "-w", "-pthread", "-o", executable, "testdata/initiator.cpp", "-lquickfix").CombinedOutput()

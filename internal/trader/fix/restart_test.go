@@ -56,6 +56,7 @@ func newLaggingEditor() func(*kiwarav1.ServerFrame) {
 }
 
 func TestRestart(t *testing.T) {
+	t.Parallel()
 	const logOn, order = "> " + fixtest.Logon + " 141=Y; < 35=A;", "> 35=D 11=A 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1; < 11=A 150=0"
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100

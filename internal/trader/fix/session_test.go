@@ -109,6 +109,7 @@ func checkFillsAcrossReset(t *testing.T, e exchange, disconnect func(*fillRecord
 }
 
 func TestSession(t *testing.T) {
+	t.Parallel()
 	e := startExchange(t)
 	t.Run("reset after a logout", func(t *testing.T) {
 		require.Zero(t, checkFillsAcrossReset(t, e, func(r *fillRecorder, _ *fixtest.Bridge) { r.logOut() }))

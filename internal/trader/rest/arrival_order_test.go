@@ -143,6 +143,7 @@ func (b *localBridge) expectExpiry(t *testing.T, id uint64, hasExpiry bool) {
 }
 
 func TestServerKeepsTheArrivalOrder(t *testing.T) {
+	t.Parallel()
 	b := startLocalBridge(t)
 	formatPlacement := func(id int, fields string) string {
 		return fmt.Sprintf(`{"operation":"place_order",%s,"id":%d%s}`, testOrderFields, id, fields)

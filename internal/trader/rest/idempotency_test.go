@@ -22,6 +22,7 @@ import (
 )
 
 func TestOneGatewayCannotCauseADuplicateOrder(t *testing.T) {
+	t.Parallel()
 	const order = `POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"2","price":"1"`
 	b := startBridge(t)
 	b.expectReply(`POST /v1/orders {"side":"sell","symbol":"AAA-USD","quantity":"9","price":"1","account":3}`, 200, `"open"`)
@@ -53,6 +54,7 @@ func TestOneGatewayCannotCauseADuplicateOrder(t *testing.T) {
 }
 
 func TestTwoBridgesPlaceAKeyedOrderOnce(t *testing.T) {
+	t.Parallel()
 	const keyCount, order = 12, `POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"1","price":"1","timeout":"2m"}`
 	first := startBridge(t)
 	first.expectReply(`POST /v1/orders {"side":"sell","symbol":"AAA-USD","quantity":"99","price":"1","account":3}`, 200, `"open"`)
@@ -93,6 +95,7 @@ func (b *bridge) sendUntilDecided(line string) string {
 }
 
 func TestKeyOutlivesALongerBatchInterval(t *testing.T) {
+	t.Parallel()
 	const order, intervalMS = `POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"1","price":"1","one_batch":true,"timeout":"2m"}`, 15_000
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS = 50

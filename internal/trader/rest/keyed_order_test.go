@@ -23,6 +23,7 @@ import (
 )
 
 func TestKeyedOrderOfAnotherBridge(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
 	network := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: clustertest.BuildExecutable(t), LedgerCount: 3}).Network()

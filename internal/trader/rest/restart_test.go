@@ -10,6 +10,7 @@ import (
 
 // A bridge cannot tell a stopped network from a gateway that lacks the batches which its previous process has seen.
 func TestRestartedBridgeReadsOnlyThroughACurrentGateway(t *testing.T) {
+	t.Parallel()
 	b := startBridge(t)
 	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"2","price":"1"}`, 200, `"open"`)
 	b.pauseMatchers(func() {
@@ -22,6 +23,7 @@ func TestRestartedBridgeReadsOnlyThroughACurrentGateway(t *testing.T) {
 }
 
 func TestRestartedBridgeDelaysNeitherChangesNorResumedStreams(t *testing.T) {
+	t.Parallel()
 	b := startBridge(t)
 	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"2","price":"1"}`, 200, `"open"`)
 	b.pauseMatchers(func() {
@@ -39,6 +41,7 @@ func TestRestartedBridgeDelaysNeitherChangesNorResumedStreams(t *testing.T) {
 }
 
 func TestRestartedBridgeReplacesOnlyThroughACurrentGateway(t *testing.T) {
+	t.Parallel()
 	b := startBridge(t)
 	b.expectReply(`POST /v1/orders {"id":"7","side":"buy","symbol":"AAA-USD","quantity":"2","price":"1"}`, 200, `"open"`)
 	b.pauseMatchers(func() {

@@ -44,6 +44,7 @@ func TestOpenAPIFileIsCurrent(t *testing.T) {
 }
 
 func TestEveryRouteRepliesAsOpenAPIDescribes(t *testing.T) {
+	t.Parallel()
 	b := startBridge(t)
 	events, market := b.openStream("/v1/events"), b.openStream("/v1/markets/AAA-USD/events")
 	market.expectEvent(`^\[{"batch":\d+,"price":null,"volume":"0",.*"bids":\[\],"asks":\[\]}\]$`)
@@ -94,6 +95,7 @@ func TestEveryRouteRepliesAsOpenAPIDescribes(t *testing.T) {
 }
 
 func TestOperationsShareABatch(t *testing.T) {
+	t.Parallel()
 	b := startBridge(t)
 	sendOperations := func(operations ...string) (rows []trading.BundleResult, summaries []string) {
 		require.NoError(t, json.Unmarshal([]byte(b.expectReply(`POST /v1/operations {"operations":[`+strings.Join(operations, ",")+`]}`, 200, ``)), &rows))
@@ -132,6 +134,7 @@ func TestOperationsShareABatch(t *testing.T) {
 }
 
 func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
+	t.Parallel()
 	b := startBridge(t)
 	const transfer, order = `POST /v1/transfers {"symbol":"USD","amount":"1","to":3}`, `POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"2","price":"1"`
 	b.expectReply(`POST /v1/orders {"side":"sell","symbol":"AAA-USD","quantity":"9","price":"1","account":3}`, 200, `"open"`)
@@ -177,6 +180,7 @@ func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
 }
 
 func TestErrorEventEndsAStream(t *testing.T) {
+	t.Parallel()
 	b := startBridge(t)
 	const path = "/v1/markets/AAA-USD/events"
 	var streams []*eventStream
@@ -193,6 +197,7 @@ func TestErrorEventEndsAStream(t *testing.T) {
 }
 
 func TestReadOnlyKeyIsForbiddenToSend(t *testing.T) {
+	t.Parallel()
 	b, key := startBridge(t), protocoltest.DeriveKey("reader", 1)
 	require.NoError(t, client.WriteKey(filepath.Join(b.shell.Directory, "reader.key"), key))
 	b.shell.RequireSuccess("trader add-key --read-only %s --trader 1 --key trader.key --network %s", key.PublicKey(), b.cluster.NetworkPath())
@@ -205,6 +210,7 @@ func TestReadOnlyKeyIsForbiddenToSend(t *testing.T) {
 }
 
 func TestInvalidRequestsPlaceNothing(t *testing.T) {
+	t.Parallel()
 	b := startBridge(t)
 	const order = `POST /v1/orders {"symbol":"AAA-USD","quantity":"1",`
 	const placement = `{"operation":"place_order","symbol":"AAA-USD","quantity":"1","side":"buy","price":"1","id":1}`
@@ -243,6 +249,7 @@ func TestInvalidRequestsPlaceNothing(t *testing.T) {
 }
 
 func TestListingsAfterTheStartAreServed(t *testing.T) {
+	t.Parallel()
 	b := startBridge(t)
 	sdk, err := client.Dial(t.Context(), client.Config{Network: b.cluster.Network(), Traders: []client.Trader{
 		{ID: 0, Key: protocoltest.DeriveKey("trader", 0)}, {ID: 1, Key: protocoltest.DeriveKey("trader", 1)},
@@ -270,6 +277,7 @@ func TestListingsAfterTheStartAreServed(t *testing.T) {
 }
 
 func TestPythonExample(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("python3"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("python3 is not installed")
 	}

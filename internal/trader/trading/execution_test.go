@@ -30,6 +30,7 @@ func (r *countingReader) GetHistory(ctx context.Context, query client.HistoryQue
 }
 
 func TestExecutionNeedsNoQueryPerReplacement(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealWindowMS = 2000
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})

@@ -12,6 +12,7 @@ import (
 )
 
 func TestStatusOfAReusedOrderID(t *testing.T) {
+	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealWindowMS = 2000
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})

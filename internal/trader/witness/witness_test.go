@@ -32,6 +32,7 @@ func queryClient(ctx context.Context, sdk *client.Client) (*client.Client, error
 }
 
 func TestOnlyGatewaySuffices(t *testing.T) {
+	t.Parallel()
 	_, pool := startPool(t, 1)
 	answers, err := witness.ReadTwice(t.Context(), pool, queryClient)
 	require.NoError(t, err)
@@ -39,6 +40,7 @@ func TestOnlyGatewaySuffices(t *testing.T) {
 }
 
 func TestAnyTwoOfThreeGatewaysSuffice(t *testing.T) {
+	t.Parallel()
 	started, pool := startPool(t, 3)
 	for paused := range 3 {
 		require.NoError(t, started.Pause(node.Gateway(paused)))
@@ -60,6 +62,7 @@ func TestAnyTwoOfThreeGatewaysSuffice(t *testing.T) {
 }
 
 func TestAddedGatewayIsRequiredOnlyFromItsEffectiveBatch(t *testing.T) {
+	t.Parallel()
 	const dayBatches = 432_000
 	added := protocol.Member{Name: "added", Key: protocoltest.DeriveKey("gateway", 9).PublicKey(), ClientAddress: clustertest.FindFreeAddress(t)}
 	for marginBatches, isPending := range map[uint64]bool{dayBatches: true, 50: false} {

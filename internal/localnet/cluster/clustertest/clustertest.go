@@ -3,8 +3,6 @@ package clustertest
 
 import (
 	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,22 +14,9 @@ import (
 
 const logTailBytes = 2 << 10
 
-// BuildExecutable builds the kiwara binary and returns its path, which is valid until t ends.
-// It skips t under -short.
-func BuildExecutable(t testing.TB) string {
-	t.Helper()
-	if testing.Short() {
-		t.Skip("-short excludes tests that start processes")
-	}
-	path := filepath.Join(t.TempDir(), "kiwara")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-pgo=off", "-ldflags=-s", "-o", path,
-		"kiwara.example/kiwara/cmd/kiwara").CombinedOutput()
-	require.NoError(t, err, "go build: %s", output)
-	return path
-}
-
 // Start returns a ready cluster that stops when t ends, and fails t if a node crashed.
-// options.Genesis defaults to protocoltest.NewGenesis, and options.Executable to a new build.
+// options.Genesis defaults to protocoltest.NewGenesis, and options.Executable to BuildExecutable.
+// It first waits in ReserveCPU, so a test starts its timeouts after it.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
 	if options.Executable == "" {
@@ -40,6 +25,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	if options.Genesis == nil {
 		options.Genesis = protocoltest.NewGenesis()
 	}
+	ReserveCPU(t)
 	started, err := cluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {

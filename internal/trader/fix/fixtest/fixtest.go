@@ -101,9 +101,10 @@ func (b *Bridge) Connect(settings ...string) *Initiator {
 
 // StartInitiator starts an initiator at sequence number 1. settings are additional NAME=value lines.
 func (b *Bridge) StartInitiator(settings ...string) *Initiator {
+	// QuickFIX registers sessions globally, so the qualifier separates those of parallel tests.
 	parsed, err := quickfix.ParseSettings(strings.NewReader(fmt.Sprintf(
 		"[SESSION]\nBeginString=FIX.4.4\nSenderCompID=%s\nTargetCompID=KIWARA\nSocketConnectHost=127.0.0.1\nSocketConnectPort=%d\n"+
-			"HeartBtInt=30\nReconnectInterval=1\n%s", b.compID, b.Address.Port(), strings.Join(settings, "\n"))))
+			"SessionQualifier=%[2]d\nHeartBtInt=30\nReconnectInterval=1\n%[3]s", b.compID, b.Address.Port(), strings.Join(settings, "\n"))))
 	require.NoError(b.t, err)
 	i := &Initiator{Messages: make(chan *quickfix.Message, 1<<16)}
 	engine, err := quickfix.NewInitiator(callbacks{i}, quickfix.NewMemoryStoreFactory(), parsed, quickfix.NewNullLogFactory())
