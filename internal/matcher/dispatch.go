@@ -142,6 +142,8 @@ func (m *Matcher) HandleConnection(peer node.ID, connected bool) {
 			m.escrow.HandleConnected(peer.Index)
 			m.reporter.HandleConnected()
 		}
+	case peer.Role == node.RoleLedger && !connected:
+		m.feed.HandleDisconnection(peer)
 	case peer.Role == node.RoleGateway && connected:
 		m.notifier.resendNotices(peer.Index, m.orderer.Finalized().ClosedBatch+1)
 	}

@@ -127,7 +127,7 @@ func (m *Matcher) advance() {
 // advanceOrdering runs consensus, and sends the signatures and reports that the guard permits.
 func (m *Matcher) advanceOrdering() {
 	m.orderer.Step()
-	progress := ordering.Progress{Finalized: m.orderer.Finalized(), ProposedCut: m.orderer.ProposedCut(), Watermark: m.feed.Watermark()}
+	progress := ordering.Progress{Finalized: m.orderer.Finalized(), ProposedCut: m.orderer.ProposedCut(), Ledger: m.feed}
 	progress.Definition = m.epochs.GetDefinition()
 	m.guard.RecordProgress(progress.Finalized.ClosedBatch, m.pipeline.ClearedBatch())
 	for _, certifier := range m.certifiers {

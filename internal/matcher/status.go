@@ -7,6 +7,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/opening/reveal"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // maxWatermarkLag is the number of cuts that a ready matcher may have failed to report for its own watermark.
@@ -26,8 +27,10 @@ type Details struct {
 	ClosedBatch      uint64 `json:"closed_batch"`
 	ClearedBatch     uint64 `json:"cleared_batch"`
 	Watermark        uint64 `json:"watermark"`
-	// AwaitedLedgerKeys holds, by ledger node, the effective batch of the key whose process a starting matcher must hear.
-	AwaitedLedgerKeys map[int]uint64 `json:"awaited_ledger_keys,omitempty"`
+	// Voters are those of CutBatch.
+	Voters protocol.Voters `json:"voters"`
+	// UnreadyReplicas keep the ledger configuration that is in force from taking over: each is down, behind, or still copies history.
+	UnreadyReplicas []node.ID `json:"unready_replicas,omitempty"`
 	// EscrowEpoch is the epoch of CutBatch. While MissingEscrowKeyCount is positive, wiping other
 	// matchers can destroy the last copy of a master key.
 	EscrowEpoch           uint32 `json:"escrow_epoch,omitempty"`
@@ -74,14 +77,18 @@ func (m *Matcher) findUnreadyReason() string {
 }
 
 func (m *Matcher) collectDetails() Details {
-	status := m.orderer.Status()
+	status, finalized := m.orderer.Status(), m.orderer.Finalized()
+	voters := finalized.Voters.Voters
+	if !finalized.Voters.IsSet {
+		voters = m.config.Network.GetImpliedVoters(finalized.CutBatch)
+	}
 	return Details{
 		View: status.View, Leader: status.Leader, StandbyLeaders: m.orderer.ListStandbyLeaders(), FinalizedHeight: status.Tip.Height, ViewTimeoutCount: status.TimeoutCount,
-		CutBatch: m.orderer.Finalized().CutBatch, ClosedBatch: m.orderer.Finalized().ClosedBatch,
+		CutBatch: finalized.CutBatch, ClosedBatch: finalized.ClosedBatch,
 		ClearedBatch: m.pipeline.ClearedBatch(), Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.StablePosition().State.CutBatch,
-		EscrowEpoch: m.orderer.Finalized().Epochs.GetCurrent(), MissingEscrowKeyCount: m.epochs.CountMissingKeys(),
+		EscrowEpoch: finalized.Epochs.GetCurrent(), MissingEscrowKeyCount: m.epochs.CountMissingKeys(),
 		PendingChunkCount: m.pool.Len(), Evidence: m.evidence.List(), ExcusedMisses: m.reveals.CountExcused(),
-		Archive: m.archiver.Status(), AwaitedLedgerKeys: m.feed.Survey().ListAwaitedKeyBatches(),
+		Archive: m.archiver.Status(), Voters: voters, UnreadyReplicas: m.feed.ListUnreadyReplicas(finalized.CutBatch, voters.Next),
 	}
 }
 

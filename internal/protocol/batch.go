@@ -33,6 +33,8 @@ type BatchInput struct {
 	// SaltSecret salts the slices from rules 3 on, and affects no record. Like TimeMS, the cut marker fixes it.
 	// No client can compute it.
 	SaltSecret Hash
+	// Voters, unless it is nil, ends each slice and affects no record. The cut marker fixes it too.
+	Voters *Voters
 	// Envelopes is strictly increasing in (Trader, Nonce, ID).
 	Envelopes []BatchEnvelope
 }

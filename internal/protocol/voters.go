@@ -1,6 +1,10 @@
 package protocol
 
-import "kiwara.example/kiwara/internal/node"
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+)
 
 // Voters names, by Configuration.Number, the replicas that decide whether a batch is settled. The matchers fix it with the
 // batch's cut, and certify it in the batch's slices.
@@ -72,6 +76,18 @@ func (n *Network) HasWriteQuorum(shard int, voters Voters, hasBatch func(replica
 func (n *Network) HasReadQuorum(shard int, highestBatch uint64, voters Voters, isWitness func(replica node.ID) bool) bool {
 	voters = n.GetFollowingVoters(highestBatch, voters)
 	return n.hasMajority(shard, voters.Current, isWitness) && n.hasMajority(shard, voters.Next, isWitness)
+}
+
+// ListReadVoters returns the sorted replicas that HasReadQuorum counts, without those of a configuration that n has not adopted.
+func (n *Network) ListReadVoters(shard int, highestBatch uint64, voters Voters) (replicas []node.ID) {
+	voters = n.GetFollowingVoters(highestBatch, voters)
+	for _, number := range []uint32{voters.Current, voters.Next} {
+		if configuration := n.GetConfiguration(number); configuration != nil {
+			replicas = append(replicas, configuration.Replicas[shard]...)
+		}
+	}
+	slices.SortFunc(replicas, node.ID.Compare)
+	return slices.Compact(replicas)
 }
 
 // GetFollowingVoters returns the two configurations of which one settles the first batch above batch, whose voters are given.

@@ -195,6 +195,9 @@ func (s *Step) assembleSlice(shard int) []byte {
 		pieces = append(pieces, task.encoder.orderChanges[shard]...)
 	}
 	pieces = append(pieces, s.changes.TermsSections)
+	if s.Input.Voters != nil {
+		pieces = append(pieces, s.Input.Voters.AppendSections(nil))
+	}
 	if s.Version >= protocol.Rules2 {
 		pieces[0] = []byte{protocol.ProvableSliceVersion}
 		if slices.ContainsFunc(pieces[1:], func(piece []byte) bool { return len(piece) > 0 }) {

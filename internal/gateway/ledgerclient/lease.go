@@ -26,12 +26,9 @@ func (r *Reader) renewLease(query *ledgerrpc.Query) {
 		return
 	}
 	r.renewedBatches[query.Batch] = watermark
-	for _, id := range r.network.ListKnownNodes() {
-		if id.Role != node.RoleLedger || !r.connected[id.Index] {
-			continue
-		}
+	for _, id := range r.watermark.ListReplicas() {
 		// The shards of one assignment share a state. No request waits for the reply.
-		for _, shard := range r.listAssignmentShards(id.Index) {
+		for _, shard := range r.listAssignmentShards(id) {
 			r.environment.Send(id, (&ledgerrpc.Query{ID: r.nextRequestID, Kind: ledgerrpc.QueryOpenOrder, Shard: shard, Batch: query.Batch, Client: query.Client}).Message())
 			r.nextRequestID++
 		}
@@ -39,10 +36,10 @@ func (r *Reader) renewLease(query *ledgerrpc.Query) {
 }
 
 // listAssignmentShards returns one shard that the ledger node still hosts from each of its assignments.
-func (r *Reader) listAssignmentShards(ledger int) (shards []int) {
-	for _, assignment := range ledgerrpc.ListAssignments(r.network, ledger) {
+func (r *Reader) listAssignmentShards(replica node.ID) (shards []int) {
+	for _, assignment := range ledgerrpc.ListAssignments(r.network, replica.Index) {
 		for _, shard := range assignment.Shards {
-			if r.watermark.HasAnnouncedShard(ledger, shard) {
+			if r.watermark.HasBatch(replica, shard, 0) {
 				shards = append(shards, shard)
 				break
 			}

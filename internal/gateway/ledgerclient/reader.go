@@ -30,9 +30,9 @@ type Reader struct {
 	gateway     int
 	onProgress  func()
 	watermark   *ledgerrpc.Watermark
-	// connected and announcedAt are keyed by ledger node.
-	connected   map[int]bool
-	announcedAt map[int]time.Duration
+	// connected and announcedAt are keyed by replica.
+	connected   map[node.ID]bool
+	announcedAt map[node.ID]time.Duration
 	// settledBound is at least every batch that had settled when the Reader started.
 	settledBound uint64
 
@@ -63,8 +63,8 @@ func New(environment node.Environment, network *protocol.Network, gateway int, o
 		gateway:        gateway,
 		onProgress:     onProgress,
 		watermark:      ledgerrpc.NewWatermark(network),
-		connected:      map[int]bool{},
-		announcedAt:    map[int]time.Duration{},
+		connected:      map[node.ID]bool{},
+		announcedAt:    map[node.ID]time.Duration{},
 		settledBound:   math.MaxUint64,
 		pending:        map[uint64]*pendingBatch{},
 		renewedBatches: map[uint64]uint64{},
@@ -98,11 +98,11 @@ func (r *Reader) dispatchMessage(from node.ID, message node.Message) error {
 	case !isComplete:
 		return nil
 	case message.Kind == ledgerrpc.KindProgress:
-		return r.handleProgress(from.Index, message.Payload)
+		return r.handleProgress(from, message.Payload)
 	case message.Kind == ledgerrpc.KindExcerpt:
 		return r.handleExcerpt(message.Payload)
 	case message.Kind == ledgerrpc.KindReply:
-		return r.handleReply(from.Index, message.Payload)
+		return r.handleReply(from, message.Payload)
 	}
 	return fmt.Errorf("unexpected message kind %d", message.Kind)
 }
@@ -112,7 +112,10 @@ func (r *Reader) HandleConnection(peer node.ID, connected bool) {
 	if peer.Role != node.RoleLedger {
 		return
 	}
-	r.connected[peer.Index] = connected
+	r.connected[peer] = connected
+	if !connected {
+		r.watermark.Remove(peer)
+	}
 	r.updateSubscriptions()
 }
 
@@ -127,18 +130,14 @@ func (r *Reader) IsProvenCurrent() bool { return r.ready && r.watermark.Batch() 
 // IsCatchingUp reports whether TakeSettled has yet to return batches that settled while the Reader was cut off.
 func (r *Reader) IsCatchingUp() bool { return r.takenBatch < r.catchUpBatch }
 
-// FindUnreachableShard returns a shard most of whose replicas are disconnected or silent, or -1.
+// FindUnreachableShard returns a shard most of whose voters are disconnected or silent, or -1.
 func (r *Reader) FindUnreachableShard() int {
 	const maxSilentIntervals = 10
 	silentSince := r.environment.Now() - max(2*time.Second, maxSilentIntervals*r.network.ParametersAt(r.takenBatch).BatchInterval())
+	isResponding := func(replica node.ID) bool { return r.connected[replica] && r.announcedAt[replica] > silentSince }
+	_, voters := r.watermark.FindHighestBatch()
 	for shard := range r.getShardCount() {
-		respondingCount := 0
-		for _, host := range r.watermark.Hosts(shard) {
-			if r.connected[host] && r.announcedAt[host] > silentSince {
-				respondingCount++
-			}
-		}
-		if respondingCount < r.network.ReplicaQuorum() {
+		if !r.network.HasWriteQuorum(shard, voters, isResponding) {
 			return shard
 		}
 	}
@@ -148,6 +147,9 @@ func (r *Reader) FindUnreachableShard() int {
 // Watermark returns the last settled batch. It never decreases.
 func (r *Reader) Watermark() uint64 { return r.watermark.Batch() }
 
+// SettledVoters returns the voters of Watermark.
+func (r *Reader) SettledVoters() protocol.Voters { return r.watermark.Voters() }
+
 // TakenBatch returns the last batch that TakeSettled returned or, before that,
 // the watermark at which the Reader became ready.
 func (r *Reader) TakenBatch() uint64 { return r.takenBatch }
@@ -155,28 +157,31 @@ func (r *Reader) TakenBatch() uint64 { return r.takenBatch }
 // ShardBatches returns a copy of the last batch that each shard has.
 func (r *Reader) ShardBatches() []uint64 { return r.watermark.ShardBatches() }
 
-// findReplica returns the first replica of shard, in cyclic order from firstReplica, whose host
-// is connected and has announced batch. Batch 0 needs no announcement. host is -1 if there is none.
-func (r *Reader) findReplica(shard, firstReplica int, batch uint64) (replica, host int) {
-	hosts := r.watermark.Hosts(shard)
-	for offset := range hosts {
-		replica = (firstReplica + offset) % len(hosts)
-		if host = hosts[replica]; r.connected[host] && (batch == 0 || r.watermark.HasBatch(host, batch)) {
-			return replica, host
+// findReplica returns the first replica of shard, in cyclic order from the one at firstIndex, that is connected
+// and has announced batch. Batch 0 needs no announcement. index is -1 if there is none.
+func (r *Reader) findReplica(shard, firstIndex int, batch uint64) (index int, replica node.ID) {
+	replicas := r.watermark.ListShardReplicas(shard)
+	for offset := range replicas {
+		index = (firstIndex + offset) % len(replicas)
+		replica = replicas[index]
+		if r.connected[replica] && (r.watermark.HasBatch(replica, shard, batch) || batch == 0 && r.watermark.GetAnnouncement(replica) == nil) {
+			return index, replica
 		}
 	}
-	return firstReplica, -1
+	return -1, node.ID{}
 }
 
-// getHomeReplica prefers a replica at this gateway's site. Beyond that it spreads the gateways over
-// the replicas, and gives consecutive shards the same host, so that their slices share a message.
-func (r *Reader) getHomeReplica(shard int) int {
-	replicaCount, hosts, site := r.network.Parameters.ReplicaCount, r.watermark.Hosts(shard), r.network.GetSiteAt(node.Gateway(r.gateway), r.network.GetReachedBatch())
-	firstReplica := (r.gateway + replicaCount - shard%replicaCount) % replicaCount
-	for offset := range hosts {
-		if replica := (firstReplica + offset) % len(hosts); r.network.GetSiteAt(node.Ledger(hosts[replica]), r.network.GetReachedBatch()) == site {
-			return replica
+// getHomeIndex returns the index of a voter of shard, and prefers one at this gateway's site. Beyond that it spreads the
+// gateways over the voters, and gives consecutive shards the same host, so that their slices share a message.
+func (r *Reader) getHomeIndex(shard int) int {
+	voterCount, replicas := r.network.Parameters.ReplicaCount, r.watermark.ListShardReplicas(shard)
+	site := r.network.GetSiteAt(node.Gateway(r.gateway), r.network.GetReachedBatch())
+	firstIndex := (r.gateway + voterCount - shard%voterCount) % voterCount
+	for offset := range voterCount {
+		index := (firstIndex + offset) % voterCount
+		if r.network.GetSiteAt(replicas[index], r.network.GetReachedBatch()) == site {
+			return index
 		}
 	}
-	return firstReplica
+	return firstIndex
 }

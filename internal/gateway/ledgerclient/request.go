@@ -34,7 +34,7 @@ type request struct {
 	// maxAttempts falls to the number of replicas once a refusal means that the batch has expired there.
 	maxAttempts, refusalCount int
 	// expiredHosts lists the ledger nodes that refused a state which they need not keep.
-	expiredHosts []int
+	expiredHosts []node.ID
 	cancelTimer  func()
 	done         func(*ledgerrpc.Reply, error)
 }
@@ -63,9 +63,9 @@ func (r *Reader) attemptRequest(request *request) {
 		r.finishRequest(request, &ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable})
 		return
 	}
-	if replica, host := r.findReplica(query.Shard, request.nextReplica, query.Batch); host >= 0 {
-		r.environment.Send(node.Ledger(host), query.Message())
-		request.nextReplica = replica + 1
+	if index, replica := r.findReplica(query.Shard, request.nextReplica, query.Batch); index >= 0 {
+		r.environment.Send(replica, query.Message())
+		request.nextReplica = index + 1
 	}
 	timeout := firstRequestTimeout << request.attemptCount
 	if query.Kind == ledgerrpc.QueryBalanceProof || query.Kind.IsHistory() && query.GetScanBatch(0)+oldHistoryBatches < r.watermark.Batch() {
@@ -75,7 +75,7 @@ func (r *Reader) attemptRequest(request *request) {
 	request.attemptCount++
 }
 
-func (r *Reader) handleReply(ledger int, payload []byte) error {
+func (r *Reader) handleReply(ledger node.ID, payload []byte) error {
 	var reply *ledgerrpc.Reply
 	var err error
 	r.runWork(len(payload) <= maxInlineReplyBytes, func() { reply, err = ledgerrpc.DecodeReply(payload) }, func() {
@@ -98,7 +98,7 @@ func (r *Reader) runWork(isInline bool, work, done func()) {
 	done()
 }
 
-func (r *Reader) acceptReply(ledger int, request *request, reply *ledgerrpc.Reply) {
+func (r *Reader) acceptReply(ledger node.ID, request *request, reply *ledgerrpc.Reply) {
 	if reply.Status == ledgerrpc.StatusUnavailable {
 		request.refusalCount++
 		if r.mayHaveExpired(&request.query) {
@@ -116,15 +116,15 @@ func (r *Reader) acceptReply(ledger int, request *request, reply *ledgerrpc.Repl
 }
 
 // finishWithReply ends request, and makes the replica that answered the first one for the shard's next query.
-func (r *Reader) finishWithReply(ledger int, request *request, reply *ledgerrpc.Reply) {
+func (r *Reader) finishWithReply(ledger node.ID, request *request, reply *ledgerrpc.Reply) {
 	request.cancelTimer()
-	r.queryReplicas[request.query.Shard] = max(0, slices.Index(r.watermark.Hosts(request.query.Shard), ledger))
+	r.queryReplicas[request.query.Shard] = max(0, slices.Index(r.watermark.ListShardReplicas(request.query.Shard), ledger))
 	r.finishRequest(request, reply)
 }
 
 // acceptExpiry asks the remaining replicas at once, and fails request as soon as most have refused, so that it does not
 // wait for a slow one. A lease keeps a state on every replica, so one that has restarted is not enough to fail it.
-func (r *Reader) acceptExpiry(ledger int, request *request, reply *ledgerrpc.Reply) {
+func (r *Reader) acceptExpiry(ledger node.ID, request *request, reply *ledgerrpc.Reply) {
 	replicaCount := r.network.Parameters.ReplicaCount
 	request.maxAttempts = min(request.maxAttempts, replicaCount)
 	if !slices.Contains(request.expiredHosts, ledger) {

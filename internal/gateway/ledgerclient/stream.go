@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -89,17 +90,18 @@ func (r *Reader) TakeSettled() *Batch {
 	return &pending.Batch
 }
 
-func (r *Reader) handleProgress(ledger int, payload []byte) error {
+func (r *Reader) handleProgress(ledger node.ID, payload []byte) error {
 	progress, err := ledgerrpc.DecodeProgress(payload)
 	if err != nil {
 		return err
 	}
-	previousShards, previousBatch := r.watermark.HostedShards(ledger), r.watermark.Batch()
+	previousLayout, previousBatch := r.watermark.LayoutVersion(), r.watermark.Batch()
 	advanced := r.watermark.Update(ledger, progress)
-	if !slices.Equal(previousShards, r.watermark.HostedShards(ledger)) {
+	if r.watermark.LayoutVersion() != previousLayout {
 		r.updateSubscriptions()
 	}
-	if r.announcedAt[ledger] = r.environment.Now(); r.settledBound == math.MaxUint64 {
+	r.announcedAt[ledger] = r.environment.Now()
+	if r.settledBound == math.MaxUint64 {
 		r.settledBound = r.watermark.GetUpperBound()
 	}
 	if !r.ready && r.watermark.IsCurrent() {
@@ -155,17 +157,17 @@ func (r *Reader) fetchMissing(batch uint64, attempt int, timeout time.Duration) 
 	if pending.isComplete() {
 		return
 	}
-	shardsByHost := map[int][]int{}
+	shardsByHost := map[node.ID][]int{}
 	for shard, data := range pending.Slices {
-		source, _ := r.findReplica(shard, r.getHomeReplica(shard), 0)
-		replica, host := r.findReplica(shard, source+attempt, batch)
+		sourceIndex, _ := r.findReplica(shard, r.getHomeIndex(shard), 0)
+		index, host := r.findReplica(shard, max(sourceIndex, 0)+attempt, batch)
 		// A source pushes a slice before announcing it, so the latest one is in transit.
-		inTransit := attempt == 0 && replica == source && batch == r.watermark.Batch()
-		if data == nil && host >= 0 && !inTransit {
+		inTransit := attempt == 0 && index == sourceIndex && batch == r.watermark.Batch()
+		if data == nil && index >= 0 && !inTransit {
 			shardsByHost[host] = append(shardsByHost[host], shard)
 		}
 	}
-	for _, host := range slices.Sorted(maps.Keys(shardsByHost)) {
+	for _, host := range slices.SortedFunc(maps.Keys(shardsByHost), node.ID.Compare) {
 		r.sendSubscription(host, batch, shardsByHost[host])
 		r.environment.Metrics().AddCounter("ledger_fetches", 1)
 	}

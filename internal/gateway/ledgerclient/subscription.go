@@ -25,7 +25,7 @@ type subscriber struct {
 	// isFilterPaused is set for minFilterInterval after a change was sent.
 	isFilterPaused bool
 	// subscribedShards holds the shards that each ledger node is to push.
-	subscribedShards map[int][]int
+	subscribedShards map[node.ID][]int
 }
 
 func (s *subscriber) isOwnFilterVersion(version uint64) bool {
@@ -46,7 +46,7 @@ func (r *Reader) sendFilter() {
 	if r.isFilterPaused {
 		return
 	}
-	r.sendSubscriptions(func(_ int, shards []int) bool { return len(shards) > 0 })
+	r.sendSubscriptions(func(_ node.ID, shards []int) bool { return len(shards) > 0 })
 	sentVersion := r.filterVersion
 	r.isFilterPaused = true
 	r.environment.After(minFilterInterval, func() {
@@ -59,36 +59,36 @@ func (r *Reader) sendFilter() {
 // updateSubscriptions chooses each shard's source again, and sends the subscriptions that change.
 func (r *Reader) updateSubscriptions() {
 	previous := r.subscribedShards
-	r.subscribedShards = map[int][]int{}
+	r.subscribedShards = map[node.ID][]int{}
 	for shard := range r.network.Parameters.ShardCount {
-		if _, host := r.findReplica(shard, r.getHomeReplica(shard), 0); host >= 0 {
+		if index, host := r.findReplica(shard, r.getHomeIndex(shard), 0); index >= 0 {
 			r.subscribedShards[host] = append(r.subscribedShards[host], shard)
 		}
 	}
-	r.sendSubscriptions(func(host int, shards []int) bool { return !slices.Equal(shards, previous[host]) })
+	r.sendSubscriptions(func(host node.ID, shards []int) bool { return !slices.Equal(shards, previous[host]) })
 }
 
 // sendSubscriptions sends the subscriptions for which isDue holds.
-func (r *Reader) sendSubscriptions(isDue func(host int, shards []int) bool) {
-	for _, host := range slices.Sorted(maps.Keys(r.connected)) {
+func (r *Reader) sendSubscriptions(isDue func(host node.ID, shards []int) bool) {
+	for _, host := range slices.SortedFunc(maps.Keys(r.connected), node.ID.Compare) {
 		if shards := r.subscribedShards[host]; r.connected[host] && isDue(host, shards) {
 			r.sendSubscription(host, 0, shards)
 		}
 	}
 }
 
-func (r *Reader) sendSubscription(host int, batch uint64, shards []int) {
+func (r *Reader) sendSubscription(host node.ID, batch uint64, shards []int) {
 	subscription := ledgerrpc.Subscription{Batch: batch, Shards: shards}
 	if len(shards) > 0 {
 		subscription.FilterVersion, subscription.Filter = r.filterVersion, r.filter
 	}
-	r.environment.Send(node.Ledger(host), subscription.Message())
+	r.environment.Send(host, subscription.Message())
 }
 
 func (r *Reader) repeatSubscriptions() {
 	for shard := range r.queryReplicas {
-		r.queryReplicas[shard] = r.getHomeReplica(shard)
+		r.queryReplicas[shard] = r.getHomeIndex(shard)
 	}
-	r.sendSubscriptions(func(int, []int) bool { return true })
+	r.sendSubscriptions(func(node.ID, []int) bool { return true })
 	r.environment.After(subscriptionInterval, r.repeatSubscriptions)
 }

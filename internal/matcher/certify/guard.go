@@ -2,8 +2,6 @@ package certify
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/feed"
@@ -120,11 +118,8 @@ func (g *Guard) DescribeWait() string {
 		return fmt.Sprintf("not signing: the archive has the certified batch %d (%s), but this matcher's log ends at batch %d; waiting for a matcher with the later batches, or for 'kiwara recover'; "+
 			"if that object is the snapshot of an abandoned plan, remove it from every store and restart this matcher",
 			g.archive.CertifiedBatch(), g.archive.DescribeObject(), g.closedBatch)
-	case len(g.survey.ListAwaitedKeyBatches()) > 0:
-		return fmt.Sprintf("not signing: waiting for the latest certificate of the ledger nodes %v, or for the processes with the new keys of the ledger nodes %v",
-			g.survey.ListAwaitedLedgers(), slices.Sorted(maps.Keys(g.survey.ListAwaitedKeyBatches())))
 	case !g.survey.IsComplete():
-		return fmt.Sprintf("not signing: waiting for the latest certificate of the ledger nodes %v", g.survey.ListAwaitedLedgers())
+		return "not signing: " + g.survey.DescribeWait()
 	case !g.archive.IsComplete():
 		return "not signing: " + g.archive.DescribeWait()
 	}

@@ -14,7 +14,6 @@ package feed
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/node"
@@ -33,8 +32,6 @@ type Feed struct {
 	matcher     int
 	watermark   *ledgerrpc.Watermark
 	survey      *Survey
-	// progress holds each ledger node's latest announcement.
-	progress []ledgerrpc.Progress
 	// results holds this matcher's own headers and slices, without signatures.
 	results      map[uint64]*ledgerrpc.Entry
 	certificates map[uint64]*ledgerrpc.Entry
@@ -42,8 +39,6 @@ type Feed struct {
 	certifiedBatch uint64
 	// stateCertificate is the latest shardstate.Certificate, if there is one.
 	stateCertificate node.Message
-	// nextNoticeTimes holds, by ledger node, the earliest time of the next takeover notice.
-	nextNoticeTimes map[int]time.Duration
 }
 
 // New returns the Feed of the matcher at index matcher.
@@ -55,11 +50,8 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 		matcher:      matcher,
 		watermark:    watermark,
 		survey:       newSurvey(environment, network, watermark),
-		progress:     make([]ledgerrpc.Progress, len(network.Ledgers)),
 		results:      map[uint64]*ledgerrpc.Entry{},
 		certificates: map[uint64]*ledgerrpc.Entry{},
-
-		nextNoticeTimes: map[int]time.Duration{},
 	}
 }
 
@@ -77,25 +69,28 @@ func (f *Feed) AddResult(header protocol.ResultHeader, shardSlices [][]byte, tre
 }
 
 func (f *Feed) pushResult(result *ledgerrpc.Entry) {
-	entries := make([]*ledgerrpc.Entry, len(f.progress))
-	var ledgers []int
-	for ledger, progress := range f.progress {
-		if progress.Subscribed && progress.CertifiedBatch < result.Batch() {
-			if entries[ledger] = result.SelectShards(f.watermark.HostedShards(ledger)); entries[ledger].DataBytes() > maxAttachedBytes {
-				ledgers = append(ledgers, ledger)
-			}
+	entries := map[node.ID]*ledgerrpc.Entry{}
+	var replicas []node.ID
+	for _, replica := range f.watermark.ListReplicas() {
+		progress := f.watermark.GetAnnouncement(replica)
+		if progress == nil || !progress.Subscribed || progress.CertifiedBatch >= result.Batch() {
+			continue
+		}
+		entries[replica] = result.SelectShards(progress.Shards)
+		if entries[replica].DataBytes() > maxAttachedBytes {
+			replicas = append(replicas, replica)
 		}
 	}
 	// A certificate from this matcher has served as the offer.
 	if f.certificates[result.Batch()] == nil {
-		for _, ledger := range ledgers {
-			f.sendEntry(ledger, result.SelectShards(nil))
+		for _, replica := range replicas {
+			f.sendEntry(replica, result.SelectShards(nil))
 		}
 	}
 	// The largest transfer ends last, so it starts first.
-	slices.SortStableFunc(ledgers, func(a, b int) int { return entries[b].DataBytes() - entries[a].DataBytes() })
-	for _, ledger := range ledgers {
-		f.sendEntry(ledger, entries[ledger])
+	slices.SortStableFunc(replicas, func(a, b node.ID) int { return entries[b].DataBytes() - entries[a].DataBytes() })
+	for _, replica := range replicas {
+		f.sendEntry(replica, entries[replica])
 	}
 }
 
@@ -113,41 +108,39 @@ func (f *Feed) sendCertificates(batch uint64) {
 	if f.results[batch] == nil || f.certificates[batch] == nil || !f.survey.IsComplete() {
 		return
 	}
-	for ledger, progress := range f.progress {
-		if !f.isCertificateSender(ledger) || progress.DurableBatch >= batch {
+	for _, replica := range f.watermark.ListReplicas() {
+		progress := f.watermark.GetAnnouncement(replica)
+		if !f.isCertificateSender(replica) || progress != nil && progress.DurableBatch >= batch {
 			continue
 		}
-		entry := f.selectCertified(batch, f.watermark.HostedShards(ledger))
+		entry := f.selectCertified(batch, f.watermark.ListHostedShards(replica))
 		if entry.DataBytes() > maxAttachedBytes {
 			entry = f.certificates[batch]
 		}
-		f.sendEntry(ledger, entry)
+		f.sendEntry(replica, entry)
 	}
 }
 
 // AddStateCertificate sends a verified certificate, and retains it for ledger nodes that start later.
 func (f *Feed) AddStateCertificate(certificate *shardstate.Certificate) {
 	f.stateCertificate = certificate.Message()
-	for ledger := range f.progress {
-		f.sendStateCertificate(ledger)
+	for _, replica := range f.watermark.ListReplicas() {
+		f.sendStateCertificate(replica)
 	}
 }
 
-func (f *Feed) sendStateCertificate(ledger int) {
-	if f.stateCertificate.Payload != nil && f.isCertificateSender(ledger) {
-		f.environment.Send(node.Ledger(ledger), f.stateCertificate)
+func (f *Feed) sendStateCertificate(replica node.ID) {
+	if f.stateCertificate.Payload != nil && f.isCertificateSender(replica) {
+		f.environment.Send(replica, f.stateCertificate)
 	}
 }
 
 // isCertificateSender selects, for each ledger node, the matcher it subscribes to
 // and f + 1 fixed ones. Any f + 1 include a correct matcher and a signer of the
 // fastest quorum.
-func (f *Feed) isCertificateSender(ledger int) bool {
-	if f.progress[ledger].Incarnation == 0 && len(f.watermark.HostedShards(ledger)) == 0 {
-		return false
-	}
-	matcherCount := len(f.network.Matchers)
-	return f.progress[ledger].Subscribed || (f.matcher+matcherCount-ledger%matcherCount)%matcherCount <= f.network.MaxFaulty()
+func (f *Feed) isCertificateSender(replica node.ID) bool {
+	progress, matcherCount := f.watermark.GetAnnouncement(replica), len(f.network.Matchers)
+	return progress != nil && progress.Subscribed || (f.matcher+matcherCount-replica.Index%matcherCount)%matcherCount <= f.network.MaxFaulty()
 }
 
 // retainEntry stores entry and drops those that are certain to be settled: a
@@ -171,44 +164,40 @@ func (f *Feed) HandleMessage(from node.ID, message node.Message) {
 	switch message.Kind {
 	case ledgerrpc.KindProgress:
 		if progress, err := ledgerrpc.DecodeProgress(message.Payload); err == nil {
-			f.handleProgress(from.Index, progress)
+			f.handleProgress(from, progress)
 			return
 		}
 	case ledgerrpc.KindFetch:
 		if fetch, err := ledgerrpc.DecodeFetch(message.Payload); err == nil {
-			f.serveFetch(from.Index, fetch)
-			return
-		}
-	case ledgerrpc.KindPendingKey:
-		if pending, err := ledgerrpc.DecodePendingKey(message.Payload); err == nil {
-			f.survey.handlePendingKey(from.Index, pending)
+			f.serveFetch(from, fetch)
 			return
 		}
 	case ledgerrpc.KindEntry:
-		if f.survey.handleEntry(from.Index, message.Payload) == nil {
+		if f.survey.handleEntry(from, message.Payload) == nil {
 			return
 		}
 	}
 	f.environment.Metrics().AddCounter("invalid_messages", 1)
 }
 
-func (f *Feed) handleProgress(ledger int, progress ledgerrpc.Progress) {
-	f.progress = append(f.progress, make([]ledgerrpc.Progress, max(0, ledger+1-len(f.progress)))...)
-	hasRestarted := progress.Incarnation != f.progress[ledger].Incarnation
-	if f.progress[ledger] = progress; hasRestarted {
-		f.sendStateCertificate(ledger)
+func (f *Feed) handleProgress(replica node.ID, progress ledgerrpc.Progress) {
+	previous := f.watermark.GetAnnouncement(replica)
+	f.watermark.Update(replica, progress)
+	if previous == nil || previous.Incarnation != progress.Incarnation {
+		f.sendStateCertificate(replica)
 	}
-	f.watermark.Update(ledger, progress)
-	f.survey.handleProgress(ledger, progress)
-	f.sendTakeoverNotices()
+	f.survey.handleProgress(replica, progress)
 }
+
+// HandleDisconnection forgets what replica has announced.
+func (f *Feed) HandleDisconnection(replica node.ID) { f.watermark.Remove(replica) }
 
 // Survey returns what the ledger nodes have told this matcher about certified results.
 func (f *Feed) Survey() *Survey { return f.survey }
 
 // serveFetch sends only requested slices during the survey. A ledger node takes any other
 // certificate for the network's latest, which this matcher does not know yet.
-func (f *Feed) serveFetch(ledger int, fetch ledgerrpc.Fetch) {
+func (f *Feed) serveFetch(replica node.ID, fetch ledgerrpc.Fetch) {
 	if len(fetch.Shards) == 0 {
 		fetch.Batch = max(fetch.Batch, f.certifiedBatch)
 	}
@@ -216,7 +205,7 @@ func (f *Feed) serveFetch(ledger int, fetch ledgerrpc.Fetch) {
 		return
 	}
 	if entry := f.selectCertified(fetch.Batch, fetch.Shards); len(entry.Slices) > 0 || f.survey.IsComplete() {
-		f.sendEntry(ledger, entry)
+		f.sendEntry(replica, entry)
 	}
 }
 
@@ -230,12 +219,15 @@ func (f *Feed) selectCertified(batch uint64, shards []int) *ledgerrpc.Entry {
 	return &ledgerrpc.Entry{Certificate: certified.Certificate, Slices: result.SelectShards(shards).Slices}
 }
 
-func (f *Feed) sendEntry(ledger int, entry *ledgerrpc.Entry) {
-	f.environment.SendParts(node.Ledger(ledger), ledgerrpc.KindEntry, entry.EncodeParts()...)
+func (f *Feed) sendEntry(replica node.ID, entry *ledgerrpc.Entry) {
+	f.environment.SendParts(replica, ledgerrpc.KindEntry, entry.EncodeParts()...)
 }
 
 // Watermark returns the last settled batch. It starts at 0 and never decreases.
 func (f *Feed) Watermark() uint64 { return f.watermark.Batch() }
+
+// SettledVoters returns the voters of Watermark.
+func (f *Feed) SettledVoters() protocol.Voters { return f.watermark.Voters() }
 
 // ShardBatches returns a copy of the last batch that each shard has.
 func (f *Feed) ShardBatches() []uint64 { return f.watermark.ShardBatches() }

@@ -1,8 +1,10 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -10,51 +12,32 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// surveyTimeout is how long the other ledger nodes are awaited once a majority of every shard
-// has answered. That majority may have old disks, but a dead node must not block a start.
+// surveyTimeout is how long the other voters are awaited once every shard has a read quorum.
+// Those witnesses may have been restored from backups, but a dead node must not block a start.
 const surveyTimeout = 2 * time.Second
 
 // Survey finds the latest certified result that the ledger nodes know. A matcher's
 // own disk cannot tell it that, and neither can peers that were restored with it.
+//
+// It needs a read quorum of every shard. The answers of all replicas are no substitute,
+// because a restored matcher may not know the amendments that have added others.
 type Survey struct {
 	environment node.Environment
 	network     *protocol.Network
 	watermark   *ledgerrpc.Watermark
-	// answers is keyed by ledger node.
-	answers        map[int]answer
-	certifiedBatch uint64
-	latestHeader   protocol.ResultHeader
-	// heardBatches holds, by ledger node, a batch through which every key of that node has answered.
-	heardBatches map[int]uint64
-	// unconfirmedBatches holds, by ledger node, the effective batch of a key whose process has answered with a disk that may have been lost.
-	unconfirmedBatches map[int]uint64
-	// awaitedKeyBatches holds, by ledger node, the effective batch of the key whose process must answer next.
-	awaitedKeyBatches map[int]uint64
+	// answeredIncarnations holds, by replica, the incarnation that has sent its last stored certificate.
+	answeredIncarnations map[node.ID]uint64
+	certifiedBatch       uint64
+	latestHeader         protocol.ResultHeader
 	// hasTimer is set while a call of handleTimeout is scheduled.
 	hasTimer, isComplete bool
 }
 
 func newSurvey(environment node.Environment, network *protocol.Network, watermark *ledgerrpc.Watermark) *Survey {
-	return &Survey{
-		environment: environment, network: network, watermark: watermark,
-		answers: map[int]answer{}, heardBatches: map[int]uint64{}, unconfirmedBatches: map[int]uint64{}, awaitedKeyBatches: map[int]uint64{},
-	}
+	return &Survey{environment: environment, network: network, watermark: watermark, answeredIncarnations: map[node.ID]uint64{}}
 }
 
-type answer struct {
-	incarnation uint64
-	// durableBatch is that of the last announcement before isReceived.
-	durableBatch uint64
-	// isKeyReplaced is that of ledgerrpc.SiblingEntry.
-	isKeyReplaced bool
-	// isReceived is set once that incarnation has sent its last stored certificate.
-	isReceived bool
-	// isEmpty is set while it announces that it has none. It may have lost its disk, so it is no witness.
-	isEmpty bool
-}
-
-// IsComplete reports whether every ledger node has answered, or a majority of every set of replicas
-// that may have settled a batch did so surveyTimeout ago. It never becomes false again.
+// IsComplete reports whether every shard has had a read quorum, with all of its voters or for surveyTimeout. It never becomes false again.
 func (s *Survey) IsComplete() bool { return s.isComplete }
 
 // CertifiedBatch returns the highest batch whose certificate a ledger node has verified. It never decreases.
@@ -64,46 +47,23 @@ func (s *Survey) CertifiedBatch() uint64 { return max(s.certifiedBatch, s.latest
 // It changes at most once per start of a ledger node.
 func (s *Survey) LatestHeader() protocol.ResultHeader { return s.latestHeader }
 
-// ListAwaitedLedgers returns the indexes of the ledger nodes that have not answered. A removed one counts until it is
-// revoked, and after that while it is part of a silent majority of possible settlers, because it settles batches until the takeover.
-func (s *Survey) ListAwaitedLedgers() []int {
-	ledgers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(ledgerrpc.ListPossibleHosts(s.network)...))))
-	revoked := s.network.PlacementAt(s.CertifiedBatch()).RevokedLedgers
-	return slices.DeleteFunc(ledgers, func(ledger int) bool {
-		return s.answers[ledger].isReceived || s.answers[ledger].isEmpty || slices.Contains(revoked, ledger) && !s.isInSilentMajority(ledger)
-	})
-}
-
-// isInSilentMajority reports whether ledger and other hosts that have sent no certificate may have settled a batch among themselves.
-func (s *Survey) isInSilentMajority(ledger int) bool {
-	isReceived := func(host int) bool { return s.answers[host].isReceived }
-	for shard := range s.network.Parameters.ShardCount {
-		for _, hosts := range s.watermark.ListPossibleSettlers(shard) {
-			if slices.Contains(hosts, ledger) && len(slices.DeleteFunc(slices.Clone(hosts), isReceived)) >= s.network.ReplicaQuorum() {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// handleProgress requests the certificate at every announcement until it arrives.
-func (s *Survey) handleProgress(ledger int, progress ledgerrpc.Progress) {
+// handleProgress requests a witness's certificate at every announcement until it arrives.
+func (s *Survey) handleProgress(replica node.ID, progress ledgerrpc.Progress) {
 	s.certifiedBatch = max(s.certifiedBatch, progress.CertifiedBatch, progress.DurableBatch)
-	previous := s.answers[ledger]
-	hasAnswered := previous.incarnation == progress.Incarnation && (previous.isReceived || previous.isEmpty && s.isComplete)
-	if !hasAnswered {
-		s.answers[ledger] = answer{incarnation: progress.Incarnation, durableBatch: progress.DurableBatch, isEmpty: progress.DurableBatch == 0}
-		if progress.DurableBatch > 0 {
-			s.environment.Send(node.Ledger(ledger), ledgerrpc.Fetch{}.Message())
-		}
+	if s.isComplete && progress.DurableBatch == 0 {
+		// It will have only copies of the others' batches.
+		s.answeredIncarnations[replica] = progress.Incarnation
+	}
+	if progress.IsWitness && !s.hasAnswered(replica) {
+		s.environment.Send(replica, ledgerrpc.Fetch{}.Message())
 	}
 	s.checkCompletion()
 }
 
-func (s *Survey) handleEntry(ledger int, payload []byte) error {
-	entry, err := ledgerrpc.DecodeSiblingEntry(payload)
-	if err != nil || s.answers[ledger].isReceived {
+func (s *Survey) handleEntry(replica node.ID, payload []byte) error {
+	entry, err := ledgerrpc.DecodeEntry(payload)
+	progress := s.watermark.GetAnnouncement(replica)
+	if err != nil || progress == nil || s.hasAnswered(replica) {
 		return err
 	}
 	if entry.Batch() > s.latestHeader.Batch {
@@ -112,64 +72,91 @@ func (s *Survey) handleEntry(ledger int, payload []byte) error {
 		}
 		s.latestHeader = entry.Certificate.Header
 	}
-	heardBatch := entry.Batch()
-	if entry.IsKeyReplaced {
-		// The process announces no batch after its successor's effective one, and cannot answer for that key.
-		heardBatch = max(s.answers[ledger].durableBatch, 1) - 1
-	}
-	s.answers[ledger] = answer{incarnation: s.answers[ledger].incarnation, isReceived: true, isKeyReplaced: entry.IsKeyReplaced}
-	s.recordHeardBatch(ledger, heardBatch)
+	s.answeredIncarnations[replica] = progress.Incarnation
 	s.checkCompletion()
 	return nil
 }
 
+// hasAnswered reports whether replica has sent its last certificate, or has none.
+func (s *Survey) hasAnswered(replica node.ID) bool {
+	progress := s.watermark.GetAnnouncement(replica)
+	if progress == nil {
+		return false
+	}
+	incarnation, hasSent := s.answeredIncarnations[replica]
+	return progress.DurableBatch == 0 || hasSent && incarnation == progress.Incarnation
+}
+
+// isFirstStart reports whether no node knows of a batch or a live amendment. Only then does an empty disk count as a witness.
+func (s *Survey) isFirstStart() bool {
+	return s.CertifiedBatch() == 0 && len(s.network.LiveAmendments()) == 0
+}
+
+func (s *Survey) isWitness(replica node.ID, shard int) bool {
+	return s.hasAnswered(replica) && (s.watermark.IsWitness(replica, shard) || s.isFirstStart() && s.watermark.HasBatch(replica, shard, 0))
+}
+
 func (s *Survey) checkCompletion() {
 	switch {
-	case s.isComplete:
-	case len(s.ListAwaitedLedgers()) == 0 && !s.needsUnheardKeys() && !s.hasReplacedKey():
+	case s.isComplete || len(s.listShardsWithoutQuorum()) > 0:
+	case !slices.ContainsFunc(s.listVoters(nil), func(replica node.ID) bool { return !s.hasAnswered(replica) }):
 		s.isComplete = true
-	case !s.hasTimer && s.hasMajorityOfEveryShard(nil):
+	case !s.hasTimer:
 		s.hasTimer = true
 		s.environment.After(surveyTimeout, s.handleTimeout)
 	}
 }
 
-// handleTimeout counts the witnesses again: a later answer can show that the network is not new, or that a later placement is in force.
+// handleTimeout counts the witnesses again: a later answer can show that the network is not new, or that other replicas vote.
 func (s *Survey) handleTimeout() {
-	unheardKeyBatches := s.listUnheardKeyBatches()
-	s.isComplete = s.isComplete || s.hasMajorityOfEveryShard(unheardKeyBatches)
-	if s.isComplete {
-		clear(s.awaitedKeyBatches)
-	} else if s.hasMajorityOfEveryShard(nil) {
-		s.awaitedKeyBatches = unheardKeyBatches
-	}
-	if s.hasTimer = len(s.awaitedKeyBatches) > 0; s.hasTimer {
-		s.requestAwaitedKeys()
-		s.environment.After(keyPollInterval, s.handleTimeout)
-	}
+	s.hasTimer = false
+	s.isComplete = s.isComplete || len(s.listShardsWithoutQuorum()) == 0
 }
 
-// hasMajorityOfEveryShard reports whether the witnesses intersect every majority that may have settled a batch.
-// The ledger nodes that are keys of excluded do not count.
-func (s *Survey) hasMajorityOfEveryShard(excluded map[int]uint64) bool {
+func (s *Survey) listShardsWithoutQuorum() (shards []int) {
+	highestBatch, voters := s.watermark.FindHighestBatch()
 	for shard := range s.network.Parameters.ShardCount {
-		for _, hosts := range s.watermark.ListPossibleSettlers(shard) {
-			if s.countWitnesses(shard, hosts, excluded) < s.network.ReplicaQuorum() {
-				return false
-			}
+		if !s.network.HasReadQuorum(shard, highestBatch, voters, func(replica node.ID) bool { return s.isWitness(replica, shard) }) {
+			shards = append(shards, shard)
 		}
 	}
-	return true
+	return shards
 }
 
-// countWitnesses counts an empty disk only at the network's first start, when no node knows of a batch or a live amendment.
-// A host that has handed over its shards announces no batch either.
-func (s *Survey) countWitnesses(shard int, ledgers []int, excluded map[int]uint64) (count int) {
-	isFirstStart := s.CertifiedBatch() == 0 && len(s.network.LiveAmendments()) == 0
-	for _, ledger := range ledgers {
-		if current := s.answers[ledger]; current.isReceived && excluded[ledger] == 0 && s.watermark.HasAnnouncedShard(ledger, shard) || current.isEmpty && isFirstStart {
-			count++
+// listVoters returns the sorted replicas that count for the read quorums of shards, or of every shard if that is nil.
+func (s *Survey) listVoters(shards []int) (replicas []node.ID) {
+	highestBatch, voters := s.watermark.FindHighestBatch()
+	for shard := range s.network.Parameters.ShardCount {
+		if shards == nil || slices.Contains(shards, shard) {
+			replicas = append(replicas, s.network.ListReadVoters(shard, highestBatch, voters)...)
 		}
 	}
-	return count
+	slices.SortFunc(replicas, node.ID.Compare)
+	return slices.Compact(replicas)
+}
+
+// DescribeWait returns why IsComplete is false.
+func (s *Survey) DescribeWait() string {
+	highestBatch, voters := s.watermark.FindHighestBatch()
+	if s.network.GetConfiguration(voters.Next) == nil {
+		return fmt.Sprintf("waiting for live amendment %d, which defines the ledger nodes that settle batch %d", voters.Next, highestBatch)
+	}
+	var silent, unconfirmed []string
+	for _, replica := range s.listVoters(s.listShardsWithoutQuorum()) {
+		switch progress := s.watermark.GetAnnouncement(replica); {
+		case progress != nil && !progress.IsWitness && !s.isFirstStart():
+			unconfirmed = append(unconfirmed, replica.Describe())
+		case !s.hasAnswered(replica):
+			silent = append(silent, replica.Describe())
+		}
+	}
+	var reasons []string
+	if len(silent) > 0 {
+		reasons = append(reasons, "waiting for the latest certificate of "+strings.Join(silent, ", "))
+	}
+	if len(unconfirmed) > 0 {
+		reasons = append(reasons, fmt.Sprintf("the data of %s was lost, and may have held settled batches after batch %d. Start every other ledger process, also those with later keys. "+
+			"If too few remain, accept that loss: stop one of those nodes, run 'kiwara accept-loss' on it and start it", strings.Join(unconfirmed, ", "), highestBatch))
+	}
+	return cmp.Or(strings.Join(reasons, "; "), "waiting for the ledger nodes to announce their shards")
 }

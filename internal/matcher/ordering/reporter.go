@@ -59,9 +59,16 @@ type Progress struct {
 	Finalized sequencer.State
 	// ProposedCut is the highest cut seen with a verified quorum of reports.
 	ProposedCut uint64
-	Watermark   uint64
+	Ledger      Ledger
 	// Definition, if not nil, is added to each cut report.
 	Definition escrow.Definition
+}
+
+// Ledger is what the ledger nodes have announced to this matcher.
+type Ledger interface {
+	Watermark() uint64
+	// FindReadyConfiguration returns the sequencer.Content.ReadyConfiguration of the cut of batch, given the voters that it would replace.
+	FindReadyConfiguration(batch uint64, current uint32) uint32
 }
 
 // Signer holds a matcher's key, and says for which batches it may be used.
@@ -156,15 +163,16 @@ func (r *Reporter) isSettled(report pendingReport) bool {
 
 // isWithinBacklogLimit is the backpressure rule. It never holds back a close.
 func (r *Reporter) isWithinBacklogLimit(id sequencer.MarkerID) bool {
-	return id.Phase == sequencer.PhaseClose || id.Batch <= r.progress.Watermark+r.network.Parameters.MaxUnsettledBatches
+	return id.Phase == sequencer.PhaseClose || id.Batch <= r.progress.Ledger.Watermark()+r.network.Parameters.MaxUnsettledBatches
 }
 
 func (r *Reporter) sendReport(id sequencer.MarkerID) {
-	var definition escrow.Definition
+	content := sequencer.Content{MarkerID: id, ClockMS: r.environment.WallClock().UnixMilli(), Chunks: r.pool.List(id)}
 	if id.Phase == sequencer.PhaseCut {
-		definition = r.progress.Definition
+		content.Definition = r.progress.Definition
+		content.ReadyConfiguration = r.progress.Ledger.FindReadyConfiguration(id.Batch, r.progress.Finalized.Voters.Next)
 	}
-	report := sequencer.NewReport(r.network, r.signer.Key(), r.peers.Index(), id, r.environment.WallClock().UnixMilli(), r.pool.List(id), definition...)
+	report := sequencer.SignReport(r.network, r.signer.Key(), r.peers.Index(), content)
 	r.peers.Broadcast(peers.KindReport, report.Encoded)
 	r.reports.Add(report)
 	// The sync overlaps the exchange of reports, so that the vote need not wait for it.

@@ -84,7 +84,7 @@ func (p *Pipeline) decideCut(state sequencer.State, saltSecret protocol.Hash, co
 	for _, chunk := range commits {
 		gateways[chunk.Gateway].Chunks = append(gateways[chunk.Gateway].Chunks, chunk)
 	}
-	terms := verdict.Terms{TimeMS: state.TimeMS, SaltSecret: saltSecret, Epoch: state.Epochs.GetCurrent(), AdmitsEpoch: state.Epochs.Admits}
+	terms := verdict.Terms{TimeMS: state.TimeMS, SaltSecret: saltSecret, Voters: state.Voters.GetStated(), Epoch: state.Epochs.GetCurrent(), AdmitsEpoch: state.Epochs.Admits}
 	return p.verdicts.Decide(terms, gateways)
 }
 

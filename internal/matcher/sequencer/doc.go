@@ -10,6 +10,7 @@
 //     predecessor is included, and its gateway's capacity is not used up. The
 //     highest incarnation replaces older chains and the lowest digest wins a fork.
 //   - A reveal chunk counts if any of the close's reports lists it.
+//   - A ledger configuration that f + 1 of a cut's reports name starts to take over: see VoterSchedule.
 //
 // A quorum contains f + 1 correct matchers, so a chunk that every correct
 // matcher lists cannot be omitted, and a commit chunk that none lists cannot be

@@ -96,6 +96,15 @@ func (m Marker) selectListed(threshold int) []Reference {
 	return selected
 }
 
+func (m Marker) countReports(isCounted func(*Report) bool) (count int) {
+	for _, report := range m {
+		if isCounted(report) {
+			count++
+		}
+	}
+	return count
+}
+
 // listDefinitions returns the epoch definitions of the reports that have one.
 func (m Marker) listDefinitions() (definitions []escrow.Definition) {
 	for _, report := range m {

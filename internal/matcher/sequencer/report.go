@@ -13,10 +13,13 @@ import (
 // reportOverheadBytes bounds what a report adds to a payload besides its references and its definition.
 const reportOverheadBytes = 128
 
-// The versions of a report without and with a Definition.
 const (
-	reportVersion           = 1
+	// plainReportVersion is that of a close. Release 0.5.0 and earlier also used it for a cut without a Definition.
+	plainReportVersion = 1
+	// definitionReportVersion is that of those releases' cuts with a Definition.
 	definitionReportVersion = 2
+	// readinessReportVersion is that of a cut.
+	readinessReportVersion = 3
 )
 
 // Phase is the step of a batch that a marker ends.
@@ -49,18 +52,25 @@ func (id MarkerID) String() string {
 	return fmt.Sprintf("close %d", id.Batch)
 }
 
-// Report is one matcher's signed statement that a marker is due and that it
-// holds Chunks. A matcher may sign several reports for one marker, and any of
-// them may be used. A Report is immutable.
-type Report struct {
+// Content is what a matcher states in a Report.
+type Content struct {
 	MarkerID
 	// ClockMS is the signer's wall clock in Unix milliseconds.
 	ClockMS int64
 	// Chunks is strictly increasing in gateway, chain position and digest.
 	Chunks []Reference
+	// ReadyConfiguration is set in a cut report, to the number of the highest protocol.Configuration that can settle batches.
+	ReadyConfiguration uint32
 	// Definition is set in the cut reports of a matcher that holds enough certified dealings for
 	// a requested escrow epoch. Every marker has a correct report, so no leader can omit them all.
 	Definition escrow.Definition
+}
+
+// Report is one matcher's signed statement that a marker is due and that it
+// holds Chunks. A matcher may sign several reports for one marker, and any of
+// them may be used. A Report is immutable.
+type Report struct {
+	Content
 	protocol.MatcherSignature
 	// Encoded is the canonical form, signature included.
 	Encoded []byte
@@ -68,19 +78,26 @@ type Report struct {
 	unsignedBytes int
 }
 
-// NewReport signs a report as the matcher at index signer, and retains chunks and definition.
+func (r *Report) getVersion() byte { return r.Encoded[0] }
+
+// SignReport signs content as the matcher at index signer, and retains its chunks and definition.
+func SignReport(network *protocol.Network, key *signature.PrivateKey, signer int, content Content) *Report {
+	unsigned := binary.BigEndian.AppendUint64([]byte{plainReportVersion, byte(content.Phase)}, content.Batch)
+	unsigned = appendReferences(binary.BigEndian.AppendUint64(unsigned, uint64(content.ClockMS)), content.Chunks)
+	if content.Phase == PhaseCut {
+		unsigned[0] = readinessReportVersion
+		unsigned = codec.AppendBool(binary.AppendUvarint(unsigned, uint64(content.ReadyConfiguration)), content.Definition != nil)
+		if content.Definition != nil {
+			unsigned = content.Definition.Append(unsigned)
+		}
+	}
+	signed := network.SignAsMatcher(key, signer, content.Batch, network.Digest(protocol.DomainReport, unsigned))
+	return &Report{Content: content, MatcherSignature: signed, Encoded: signed.Append(unsigned), unsignedBytes: len(unsigned)}
+}
+
+// NewReport is SignReport for a report that names no later configuration.
 func NewReport(network *protocol.Network, key *signature.PrivateKey, signer int, id MarkerID, clockMS int64, chunks []Reference, definition ...escrow.Dealing) *Report {
-	unsigned := binary.BigEndian.AppendUint64([]byte{reportVersion, byte(id.Phase)}, id.Batch)
-	unsigned = appendReferences(binary.BigEndian.AppendUint64(unsigned, uint64(clockMS)), chunks)
-	if definition != nil {
-		unsigned[0] = definitionReportVersion
-		unsigned = escrow.Definition(definition).Append(unsigned)
-	}
-	signed := network.SignAsMatcher(key, signer, id.Batch, network.Digest(protocol.DomainReport, unsigned))
-	return &Report{
-		MarkerID: id, ClockMS: clockMS, Chunks: chunks, Definition: definition, MatcherSignature: signed,
-		Encoded: signed.Append(unsigned), unsignedBytes: len(unsigned),
-	}
+	return SignReport(network, key, signer, Content{MarkerID: id, ClockMS: clockMS, Chunks: chunks, Definition: definition})
 }
 
 // DecodeReport decodes and retains data. It verifies no signature.
@@ -89,13 +106,17 @@ func DecodeReport(network *protocol.Network, data []byte) (*Report, error) {
 		return nil, err
 	}
 	decoder := codec.NewDecoder(data)
-	version := decoder.VersionUpTo(definitionReportVersion)
-	report := &Report{MarkerID: MarkerID{Phase(decoder.Uint8()), decoder.Uint64()}, ClockMS: int64(decoder.Uint64()), Encoded: data}
+	version := decoder.VersionUpTo(readinessReportVersion)
+	report := &Report{Content: Content{MarkerID: MarkerID{Phase(decoder.Uint8()), decoder.Uint64()}, ClockMS: int64(decoder.Uint64())}, Encoded: data}
 	if report.Phase != PhaseCut && report.Phase != PhaseClose {
 		decoder.Failf("phase is %d, expected %d or %d", report.Phase, PhaseCut, PhaseClose)
 	}
 	report.Chunks = readReferences(decoder, report.MarkerID)
-	if version == definitionReportVersion {
+	hasDefinition := version == definitionReportVersion
+	if version == readinessReportVersion {
+		report.ReadyConfiguration, hasDefinition = decoder.Uvarint32(), decoder.Bool()
+	}
+	if hasDefinition {
 		report.Definition = escrow.ReadDefinition(network, decoder)
 	}
 	report.unsignedBytes = decoder.Offset()

@@ -11,10 +11,11 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// The versions of an encoded State without and with Epochs.
+// The versions of an encoded State: without Epochs and Voters, with only Epochs, and with Voters.
 const (
 	stateVersion       = 1
 	escrowStateVersion = 2
+	votersStateVersion = 3
 )
 
 // Head is the end of a gateway's included chain.
@@ -46,6 +47,8 @@ type State struct {
 	Amendments []protocol.LiveAmendment
 	// Epochs is the escrow schedule as of CutBatch.
 	Epochs escrow.Schedule
+	// Voters is that of CutBatch.
+	Voters VoterSchedule
 	// heads is indexed by gateway, up to the last one that has an included chunk.
 	heads []Head
 }
@@ -95,6 +98,7 @@ func (s State) Apply(network *protocol.Network, markers []Marker) (State, []Deci
 			decisions[i] = Decision{id, s.selectChains(candidates, network.Parameters.GatewayBatchEnvelopes), marker.hashSignatures()}
 			s.CutBatch, s.TimeMS = id.Batch, max(s.TimeMS, marker.getMedianClockMS())
 			s.Epochs = s.Epochs.ApplyCut(network, id.Batch, marker.listDefinitions())
+			s.Voters = s.Voters.applyCut(network, marker, len(s.Amendments) > 0)
 			s.heads = advanceHeads(s.heads, decisions[i].Chunks)
 		case id == CloseOf(s.ClosedBatch+1) && id.Batch <= s.CutBatch:
 			decisions[i] = Decision{MarkerID: id, Chunks: removeUnregistered(network, id.Batch, marker.selectListed(1))}
@@ -184,8 +188,14 @@ func (s State) Append(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, head.Incarnation), head.NextSequence)
 		buffer = append(buffer, head.Digest[:]...)
 	}
-	if !s.Epochs.IsZero() {
+	hasEpochs := !s.Epochs.IsZero()
+	if s.Voters.IsSet {
+		buffer[versionOffset] = votersStateVersion
+		buffer = codec.AppendBool(s.Voters.append(buffer), hasEpochs)
+	} else if hasEpochs {
 		buffer[versionOffset] = escrowStateVersion
+	}
+	if hasEpochs {
 		buffer = s.Epochs.Append(buffer)
 	}
 	return buffer
@@ -200,13 +210,17 @@ func ReadState(decoder *codec.Decoder) State {
 }
 
 func readMarkerState(decoder *codec.Decoder) State {
-	version := decoder.VersionUpTo(escrowStateVersion)
+	version := decoder.VersionUpTo(votersStateVersion)
 	state := State{CutBatch: decoder.Uvarint(), ClosedBatch: decoder.Uvarint(), TimeMS: decoder.Varint()}
 	for range decoder.Int(protocol.MaxGateways) {
 		position := protocol.ChainHead{Incarnation: decoder.Uvarint(), NextSequence: decoder.Uvarint()}
 		state.heads = append(state.heads, Head{position, decoder.Hash()})
 	}
-	if version == escrowStateVersion {
+	hasEpochs := version == escrowStateVersion
+	if version == votersStateVersion {
+		state.Voters, hasEpochs = readVoterSchedule(decoder), decoder.Bool()
+	}
+	if hasEpochs {
 		state.Epochs = escrow.ReadSchedule(decoder, state.CutBatch)
 	}
 	return state

@@ -16,6 +16,7 @@ const taskEnvelopes = 1024
 type Terms struct {
 	TimeMS     int64
 	SaltSecret protocol.Hash
+	Voters     *protocol.Voters
 	// Epoch is that of the cut header.
 	Epoch uint32
 	// AdmitsEpoch reports whether the batch admits an Envelope.Epoch. If it is nil, only Epoch is admitted.
@@ -32,7 +33,7 @@ func (s *State) Decide(terms Terms, gateways []GatewayChunks) *Cut {
 	if s.admitsEpoch = terms.AdmitsEpoch; s.admitsEpoch == nil {
 		s.admitsEpoch = func(epoch uint32) bool { return epoch == terms.Epoch }
 	}
-	cut := newCut(protocol.BatchInput{Batch: s.batch, TimeMS: terms.TimeMS, SaltSecret: terms.SaltSecret}, gateways)
+	cut := newCut(protocol.BatchInput{Batch: s.batch, TimeMS: terms.TimeMS, SaltSecret: terms.SaltSecret, Voters: terms.Voters}, gateways)
 	cut.Header = protocol.CutHeader{Batch: s.batch, TimeMS: terms.TimeMS, Epoch: terms.Epoch}
 	s.uncommitted = cut
 	s.authenticate()

@@ -3,7 +3,6 @@ package ledgerrpc
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -57,31 +56,6 @@ type TakeoverNotice struct {
 
 func (n *TakeoverNotice) appendTo(payload []byte) []byte {
 	return appendIDs(codec.AppendCount(payload, n.PlacementIndex), n.Shards)
-}
-
-// HasTakeover reports whether the announcements have shown the takeover of some shard.
-func (w *Watermark) HasTakeover() bool { return slices.Max(w.firstSets) > 0 }
-
-// BuildTakeoverNotice returns one takeover from a placement for which the announcements of ledger still count, or nil.
-func (w *Watermark) BuildTakeoverNotice(ledger int) (notice *TakeoverNotice) {
-	if w.progress[ledger] == nil {
-		return nil
-	}
-	for _, shard := range w.hostedShards[ledger] {
-		sets, fenceIndex := w.getReplicaSets(shard), GetPlacementIndex(w.progress[ledger].Fences, shard)
-		isUnfenced := func(set replicaSet) bool {
-			return set.placementIndex >= fenceIndex && slices.Contains(set.hosts, ledger)
-		}
-		if !slices.ContainsFunc(sets[:w.firstSets[shard]], isUnfenced) {
-			continue
-		}
-		if index := sets[w.firstSets[shard]].placementIndex; notice == nil {
-			notice = &TakeoverNotice{index, []int{shard}}
-		} else if notice.PlacementIndex == index {
-			notice.Shards = append(notice.Shards, shard)
-		}
-	}
-	return notice
 }
 
 // AppendPlacementIndexes appends a list of placement indexes, by shard.

@@ -1,191 +1,196 @@
 package ledgerrpc
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// Watermark computes the last settled batch from the ledger nodes' Progress: a
-// shard has a batch when a majority of its replicas hold it durably, and a
-// batch is settled when every shard has it.
-//
-// While a shard moves, the majority must be that of one placement, so that a starting node can tell
-// whose answers cover every settled batch. A placement counts from its first batch, and until its hosts
-// have fenced it. It is awaited until a later one has taken over, which Takeover describes.
+// Watermark computes the last settled batch from the replicas' Progress: a shard has a batch
+// once that has its protocol.Network.HasWriteQuorum, and a batch is settled when every shard has it.
 type Watermark struct {
-	network       *protocol.Network
-	genesisShards [][]int
-	// hostedShards, by ledger node, and hosts, by shard, follow the announcements.
-	hostedShards map[int][]int
-	hosts        [][]int
-	// progress holds the latest announcement of each ledger node that has sent one.
-	progress map[int]*Progress
-	// shardBatches never decreases: a batch that a shard had stays recoverable
-	// when one replica loses its disk afterwards.
-	shardBatches []uint64
-	// shardReported is set once a majority of the shard's replicas has announced.
-	shardReported []bool
-	// replicaSets, by shard, is that of the first amendmentCount live amendments.
-	replicaSets    [][]replicaSet
-	amendmentCount int
-	// firstSets holds, by shard, the index of the first of replicaSets that still counts. It never decreases.
-	firstSets []int
+	network *protocol.Network
+	// announcements holds the latest one of each replica, until its link closes.
+	announcements map[node.ID]*Progress
+	// shards is indexed by shard.
+	shards []shardState
+	// batch is the lowest of the shards' batches, and voters are those of batch.
+	batch  uint64
+	voters protocol.Voters
+
+	// replicas is the sorted keys of hostedShards.
+	replicas     []node.ID
+	hostedShards map[node.ID][]int
+	// layoutVersion rises whenever those or a shardState.replicas may have changed.
+	layoutVersion uint64
+}
+
+type shardState struct {
+	// batch never decreases: a batch that a shard had stays recoverable when one replica loses its disk afterwards.
+	batch  uint64
+	voters protocol.Voters
+	// hasQuorum is set once any batch has had a write quorum.
+	hasQuorum bool
+	// replicas is the result of Watermark.ListShardReplicas.
+	replicas []node.ID
 }
 
 // NewWatermark returns a Watermark at batch 0.
 func NewWatermark(network *protocol.Network) *Watermark {
-	watermark := &Watermark{
-		network:       network,
-		hostedShards:  map[int][]int{},
-		hosts:         slices.Clone(network.LatestPlacement().Hosts),
-		progress:      map[int]*Progress{},
-		shardBatches:  make([]uint64, network.Parameters.ShardCount),
-		shardReported: make([]bool, network.Parameters.ShardCount),
-		firstSets:     make([]int, network.Parameters.ShardCount),
-	}
-	for shard, hosts := range watermark.hosts {
-		for _, host := range hosts {
-			watermark.hostedShards[host] = append(watermark.hostedShards[host], shard)
-		}
-	}
-	genesisPlacement := network.GenesisPlacement()
-	for ledger := range network.Ledgers {
-		watermark.genesisShards = append(watermark.genesisShards, genesisPlacement.ListShards(ledger))
-	}
-	return watermark
+	w := &Watermark{network: network, announcements: map[node.ID]*Progress{}, shards: make([]shardState, network.Parameters.ShardCount)}
+	w.updateLayout()
+	return w
 }
 
-// Update records the progress of a ledger node and reports whether Batch rose.
-func (w *Watermark) Update(ledger int, progress Progress) bool {
-	previous := w.progress[ledger]
+// Update records the progress of replica and reports whether Batch rose.
+func (w *Watermark) Update(replica node.ID, progress Progress) bool {
+	previous := w.announcements[replica]
 	if previous != nil && previous.Incarnation == progress.Incarnation && previous.DurableBatch > progress.DurableBatch {
 		return false
 	}
-	previousBatch := w.Batch()
-	if w.progress[ledger] = &progress; progress.IsReassigned || ledger >= len(w.genesisShards) {
-		end, _ := slices.BinarySearch(progress.Shards, len(w.hosts))
-		w.setHostedShards(ledger, progress.Shards[:end])
-	} else {
-		w.setHostedShards(ledger, w.genesisShards[ledger])
+	knownShardCount, _ := slices.BinarySearch(progress.Shards, len(w.shards))
+	progress.Shards = progress.Shards[:knownShardCount]
+	w.announcements[replica] = &progress
+	if previous == nil || !slices.Equal(previous.Shards, progress.Shards) {
+		w.updateLayout()
 	}
-	for _, shard := range w.hostedShards[ledger] {
+	for _, shard := range progress.Shards {
 		w.updateShard(shard)
 	}
-	return w.Batch() > previousBatch
-}
-
-func (w *Watermark) setHostedShards(ledger int, shards []int) {
-	if slices.Equal(shards, w.hostedShards[ledger]) {
-		return
+	lowest := slices.MinFunc(w.shards, func(a, b shardState) int { return cmp.Compare(a.batch, b.batch) })
+	if lowest.batch == w.batch {
+		return false
 	}
-	w.hostedShards[ledger] = shards
-	for shard, hosts := range w.hosts {
-		if !slices.Contains(shards, shard) {
-			w.hosts[shard] = slices.DeleteFunc(slices.Clone(hosts), func(host int) bool { return host == ledger })
-		} else if !slices.Contains(hosts, ledger) {
-			w.hosts[shard] = append(slices.Clip(hosts), ledger)
-		}
+	hasNewVoters := lowest.voters.Current != w.voters.Current
+	w.batch, w.voters = lowest.batch, lowest.voters
+	if hasNewVoters {
+		w.updateLayout()
+	}
+	return true
+}
+
+// Remove forgets the announcement of a replica whose link has closed. It may lose its disk before the next one.
+func (w *Watermark) Remove(replica node.ID) {
+	if w.announcements[replica] != nil {
+		delete(w.announcements, replica)
+		w.updateLayout()
 	}
 }
 
-func (w *Watermark) getReplicaSets(shard int) []replicaSet {
-	if count := len(w.network.LiveAmendments()); w.replicaSets == nil || count != w.amendmentCount {
-		w.replicaSets, w.amendmentCount = listReplicaSets(w.network), count
-	}
-	return w.replicaSets[shard]
-}
-
-// HasAnnouncedShard reports whether the latest announcement of the node at index ledger covers shard.
-func (w *Watermark) HasAnnouncedShard(ledger, shard int) bool {
-	return w.progress[ledger] != nil && slices.Contains(w.hosts[shard], ledger)
-}
-
+// updateShard tries each announced batch, because only an announcement tells the voters of a batch.
 func (w *Watermark) updateShard(shard int) {
-	sets := w.getReplicaSets(shard)
-	getDurableBatch := func(ledger int) uint64 {
-		if !w.HasAnnouncedShard(ledger, shard) {
-			return 0
+	state := &w.shards[shard]
+	for _, announcer := range state.replicas {
+		candidate := w.announcements[announcer]
+		if candidate == nil || state.hasQuorum && candidate.DurableBatch <= state.batch {
+			continue
 		}
-		return w.progress[ledger].DurableBatch
+		hasBatch := func(replica node.ID) bool { return w.HasBatch(replica, shard, candidate.DurableBatch) }
+		if w.network.HasWriteQuorum(shard, candidate.Voters, hasBatch) {
+			state.batch, state.voters, state.hasQuorum = candidate.DurableBatch, candidate.Voters, true
+		}
 	}
-	isJoining := func(ledger int) bool { return slices.Contains(w.progress[ledger].JoiningShards, shard) }
-	w.firstSets[shard] = max(w.firstSets[shard], findFirstSettlingSet(sets, w.network.ReplicaQuorum(), getDurableBatch, isJoining))
-	for index := w.firstSets[shard]; index < len(sets); index++ {
-		batches := make([]uint64, 0, 8)
-		for _, host := range w.hosts[shard] {
-			// A host of no known placement has its shard from an amendment that this node has yet to receive.
-			isOfLaterPlacement := index == len(sets)-1 && !slices.ContainsFunc(sets, func(set replicaSet) bool { return slices.Contains(set.hosts, host) })
-			progress := w.progress[host]
-			// A host that has fenced the last set does so for such an amendment too.
-			isFenced := progress != nil && index < len(sets)-1 && GetPlacementIndex(progress.Fences, shard) > sets[index].placementIndex
-			if progress != nil && !isFenced && (slices.Contains(sets[index].hosts, host) || isOfLaterPlacement) {
-				batches = append(batches, progress.DurableBatch)
+}
+
+func (w *Watermark) updateLayout() {
+	configuration := w.network.GetConfiguration(w.voters.Current)
+	w.hostedShards = map[node.ID][]int{}
+	for shard, voters := range configuration.Replicas {
+		w.shards[shard].replicas = slices.Clone(voters)
+		for _, voter := range voters {
+			w.hostedShards[voter] = append(w.hostedShards[voter], shard)
+		}
+	}
+	for _, replica := range slices.SortedFunc(maps.Keys(w.announcements), node.ID.Compare) {
+		w.hostedShards[replica] = w.announcements[replica].Shards
+		for _, shard := range w.hostedShards[replica] {
+			if !configuration.HasReplica(shard, replica) {
+				w.shards[shard].replicas = append(w.shards[shard].replicas, replica)
 			}
 		}
-		slices.Sort(batches)
-		if majority := len(batches) - w.network.ReplicaQuorum(); majority >= 0 && batches[majority] >= sets[index].firstBatch {
-			w.shardBatches[shard] = max(w.shardBatches[shard], batches[majority])
-			w.shardReported[shard] = true
-		}
 	}
-}
-
-// ListPossibleSettlers returns the read-only sets of hosts of which a majority may have settled a batch of
-// shard. A set is omitted if the announcements prove that its first batch cannot have been cut, provided
-// that they cover the batches of the earlier sets.
-func (w *Watermark) ListPossibleSettlers(shard int) (hostSets [][]int) {
-	for _, set := range w.getReplicaSets(shard)[w.firstSets[shard]:] {
-		if w.network.ComputeProvenSettledBatch(set.firstBatch) <= w.getHighestBatch() {
-			hostSets = append(hostSets, set.hosts)
-		}
-	}
-	return hostSets
+	w.replicas = slices.SortedFunc(maps.Keys(w.hostedShards), node.ID.Compare)
+	w.layoutVersion++
 }
 
 // Batch returns the last settled batch. It never decreases.
-func (w *Watermark) Batch() uint64 { return slices.Min(w.shardBatches) }
+func (w *Watermark) Batch() uint64 { return w.batch }
 
-// IsCurrent reports whether Batch rests on up-to-date replicas: a majority of
-// every shard has announced, and no node is further ahead than cuts may be. It has also passed
+// Voters returns those of Batch.
+func (w *Watermark) Voters() protocol.Voters { return w.voters }
+
+// FindHighestBatch returns the highest batch of the current announcements, and its voters.
+func (w *Watermark) FindHighestBatch() (batch uint64, voters protocol.Voters) {
+	voters = w.network.GetImpliedVoters(0)
+	for _, replica := range w.replicas {
+		if progress := w.announcements[replica]; progress != nil && progress.DurableBatch > batch {
+			batch, voters = progress.DurableBatch, progress.Voters
+		}
+	}
+	return batch, voters
+}
+
+// IsCurrent reports whether Batch rests on up-to-date replicas: every shard has had a write
+// quorum, and no node is further ahead than cuts may be. It has also passed
 // the batches that a disaster recovery skips, which no client may see again.
 func (w *Watermark) IsCurrent() bool {
-	if slices.ContainsFunc(w.network.ListRecoveries(), func(recovery protocol.Recovery) bool { return w.Batch()+1 < recovery.ResumeBatch }) {
+	if slices.ContainsFunc(w.network.ListRecoveries(), func(recovery protocol.Recovery) bool { return w.batch+1 < recovery.ResumeBatch }) {
 		return false
 	}
-	return !slices.Contains(w.shardReported, false) && w.network.ComputeProvenSettledBatch(w.getHighestBatch()) <= w.Batch()
+	highestBatch, _ := w.FindHighestBatch()
+	lacksQuorum := slices.ContainsFunc(w.shards, func(state shardState) bool { return !state.hasQuorum })
+	return !lacksQuorum && w.network.ComputeProvenSettledBatch(highestBatch) <= w.batch
 }
 
-func (w *Watermark) getHighestBatch() (batch uint64) {
-	for _, progress := range w.progress {
-		batch = max(batch, progress.DurableBatch)
-	}
-	return batch
-}
-
-// GetUpperBound returns a batch above which none had settled before the announcements, or
-// math.MaxUint64. That takes every possible settler of some shard, of which one keeps each settled batch.
+// GetUpperBound returns a batch above which none had settled before the announcements, or math.MaxUint64.
+// That takes a read quorum of some shard, and also its other voters, because a witness may have been restored from a backup.
 func (w *Watermark) GetUpperBound() uint64 {
-	for shard := range w.hosts {
-		isSilent := func(host int) bool { return !w.HasAnnouncedShard(host, shard) }
-		if !slices.ContainsFunc(slices.Concat(w.ListPossibleSettlers(shard)...), isSilent) {
-			return w.getHighestBatch()
+	highestBatch, voters := w.FindHighestBatch()
+	for shard := range w.shards {
+		isWitness := func(replica node.ID) bool { return w.IsWitness(replica, shard) }
+		isSilent := func(replica node.ID) bool { return !w.HasBatch(replica, shard, 0) }
+		if w.network.HasReadQuorum(shard, highestBatch, voters, isWitness) && !slices.ContainsFunc(w.network.ListReadVoters(shard, highestBatch, voters), isSilent) {
+			return highestBatch
 		}
 	}
 	return math.MaxUint64
 }
 
-// ShardBatches returns a copy of the last batch that each shard has.
-func (w *Watermark) ShardBatches() []uint64 { return slices.Clone(w.shardBatches) }
+// ShardBatches returns the last batch that each shard has.
+func (w *Watermark) ShardBatches() []uint64 {
+	batches := make([]uint64, len(w.shards))
+	for shard := range batches {
+		batches[shard] = w.shards[shard].batch
+	}
+	return batches
+}
 
-// Hosts returns the read-only indexes of the ledger nodes whose HostedShards include shard.
-func (w *Watermark) Hosts(shard int) []int { return w.hosts[shard] }
+// LayoutVersion rises whenever a result of ListReplicas, ListShardReplicas or ListHostedShards may have changed.
+func (w *Watermark) LayoutVersion() uint64 { return w.layoutVersion }
 
-// HostedShards returns the read-only shards that ledger has announced or, before that, was assigned.
-func (w *Watermark) HostedShards(ledger int) []int { return w.hostedShards[ledger] }
+// ListReplicas returns, sorted and read-only, the voters of Batch and the other replicas that have an announcement.
+func (w *Watermark) ListReplicas() []node.ID { return w.replicas }
 
-// HasBatch reports whether the node at index ledger has announced batch.
-func (w *Watermark) HasBatch(ledger int, batch uint64) bool {
-	return w.progress[ledger] != nil && w.progress[ledger].DurableBatch >= batch
+// ListShardReplicas returns, read-only, the replica_count voters of shard in Batch, followed by the other replicas that announce shard.
+func (w *Watermark) ListShardReplicas(shard int) []node.ID { return w.shards[shard].replicas }
+
+// ListHostedShards returns the read-only shards that replica announces or, without an announcement, votes for in Batch.
+func (w *Watermark) ListHostedShards(replica node.ID) []int { return w.hostedShards[replica] }
+
+// GetAnnouncement returns the read-only announcement of replica, or nil.
+func (w *Watermark) GetAnnouncement(replica node.ID) *Progress { return w.announcements[replica] }
+
+// HasBatch reports whether replica announces batch, or a later one, for shard.
+func (w *Watermark) HasBatch(replica node.ID, shard int, batch uint64) bool {
+	progress := w.announcements[replica]
+	return progress != nil && progress.DurableBatch >= batch && slices.Contains(progress.Shards, shard)
+}
+
+// IsWitness reports whether replica announces shard as a witness.
+func (w *Watermark) IsWitness(replica node.ID, shard int) bool {
+	return w.HasBatch(replica, shard, 0) && w.announcements[replica].IsWitness
 }
