@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,30 @@ func TestRejectedReplacementOutlivesAContinuedSearch(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, open.Orders, expectedCount, "GetOpenOrder of ID %d", id)
 	}
+}
+
+// The interceptor continues a search until a reply names a later batch, in which the order could have opened and closed.
+func TestContinuedSearchNamesTheBatchThatItHasSearchedFrom(t *testing.T) {
+	c := startCluster(t, clustertest.BuildExecutable(t))
+	var firstBatch atomic.Uint64
+	ctx := clientconn.WithInterceptor(c.ctx, func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+		return send, func(encoded []byte) {
+			var frame kiwarav1.ServerFrame
+			_ = frame.UnmarshalVT(encoded) // The gateway encoded it.
+			for _, message := range frame.Messages {
+				status := message.GetOrderStatus()
+				if status != nil && (firstBatch.CompareAndSwap(0, status.Batch) || status.Batch == firstBatch.Load()) {
+					status.NextBatch = 1
+				}
+			}
+			encoded, _ = frame.MarshalVT()
+			deliver(encoded)
+		}
+	})
+	sdk := (&testCluster{c.Cluster, ctx}).dialTraders(t, 1)
+	c.mustExecute(t, sdk, 1, client.NewPlaceOrder(newOrder(1, 6, client.Buy, 1, 1)))
+	status, err := sdk.GetOrderStatus(c.ctx, 1, 7)
+	require.NoError(t, err)
+	require.Equal(t, kiwarav1.OrderState_ORDER_STATE_UNKNOWN, status.State)
+	require.Equal(t, firstBatch.Load(), status.Batch)
 }

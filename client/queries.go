@@ -59,15 +59,22 @@ func (c *Client) GetOpenOrder(ctx context.Context, trader TraderID, clientOrderI
 	return page, nil
 }
 
-// GetOrderStatus finds the latest order of trader with clientOrderID in the whole settled history.
+// GetOrderStatus finds the latest order of trader with clientOrderID in the settled history up to the result's Batch.
 func (c *Client) GetOrderStatus(ctx context.Context, trader TraderID, clientOrderID uint64) (*kiwarav1.OrderStatus, error) {
 	request := &kiwarav1.GetOrderStatus{Trader: uint32(trader), ClientOrderId: clientOrderID}
 	var rejectedReplacement *kiwarav1.OrderStatus
+	var searchedBatch uint64
 	for {
 		body := &kiwarav1.ClientMessage_GetOrderStatus{GetOrderStatus: request}
 		status, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetOrderStatus)
-		if err != nil || status.State != kiwarav1.OrderState_ORDER_STATE_UNKNOWN {
+		if err != nil || status.State == kiwarav1.OrderState_ORDER_STATE_OPEN {
 			return status, err
+		}
+		// A continued search reads only older batches, whichever batch its reply names.
+		searchedBatch = cmp.Or(searchedBatch, status.Batch)
+		status.Batch = searchedBatch
+		if status.State != kiwarav1.OrderState_ORDER_STATE_UNKNOWN {
+			return status, nil
 		}
 		if rejectedReplacement == nil && status.StateBatch != 0 {
 			rejectedReplacement = &kiwarav1.OrderStatus{

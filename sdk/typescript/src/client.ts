@@ -306,16 +306,22 @@ export class Client {
     return { ...lastPage, orders: pages.flatMap((page) => page.orders) };
   }
 
-  /** Finds the latest order with `clientOrderId` in the whole settled history. */
+  /** Finds the latest order with `clientOrderId` in the settled history up to the result's `batch`. */
   async getOrderStatus(clientOrderId: bigint, ...extraArguments: never[]): Promise<OrderStatus> {
     checkNoExtraArguments("getOrderStatus", extraArguments);
     checkUint("clientOrderId", clientOrderId, 64);
     const { trader } = this.#getTrading();
     let status: OrderStatus | undefined;
     let rejectedReplacement: OrderStatus | undefined;
+    let searchedBatch: bigint | undefined;
     do {
       const value = { trader, clientOrderId, lastBatch: status?.nextBatch };
       status = await runQuery(this.#session, { case: "getOrderStatus", value }, "orderStatus");
+      if (status.state !== OrderState.OPEN) {
+        // A continued search reads only older batches, whichever batch its reply names.
+        searchedBatch ??= status.batch;
+        status.batch = searchedBatch;
+      }
       if (status.state !== OrderState.UNKNOWN) {
         return status;
       }

@@ -14,7 +14,7 @@ import {
   ServerFrameSchema,
   type ServerMessageSchema,
 } from "../src/generated/kiwara/v1/gateway_pb.js";
-import type { CatalogSchema } from "../src/generated/kiwara/v1/queries_pb.js";
+import type { CatalogSchema, OrderStatusSchema } from "../src/generated/kiwara/v1/queries_pb.js";
 import { Network, PrivateKey } from "../src/index.js";
 import type { MatcherSignature } from "../src/network.js";
 
@@ -59,6 +59,7 @@ export interface Script {
   ownCut?: { batch: bigint; chunkAgeUs: bigint };
   liveAmendments?: Uint8Array[];
   catalog?: Pick<MessageInitShape<typeof CatalogSchema>, "assets" | "instruments">;
+  orderStatus?: Pick<MessageInitShape<typeof OrderStatusSchema>, "state" | "nextBatch">;
   /** Delays every message to the client. Infinity makes the gateway silent. */
   delayMs?: number;
   onMessage?(message: ClientMessage): void;
@@ -83,6 +84,7 @@ export async function startScriptedGateway(
       getCatalog: { case: "catalog", value: { batch, ...script.catalog } },
       getNetworkStatus: { case: "networkStatus", value: { progress: { settledBatch: batch } } },
       getHistory: { case: "history", value: { batch } },
+      getOrderStatus: { case: "orderStatus", value: { batch, ...script.orderStatus } },
       getTrades: { case: "trades", value: { batch, nextBatch: batch - 20n } },
     };
     return kind === "getProgress" ? { case: "progress", value: describeProgress() } : replies[kind];
