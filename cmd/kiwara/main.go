@@ -16,12 +16,13 @@ import (
 
 	"kiwara.example/kiwara/internal/platform/buildinfo"
 	"kiwara.example/kiwara/internal/platform/logqueue"
+	"kiwara.example/kiwara/internal/platform/shutdown"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/cli"
 )
 
 // commandLine lists the commands. Each has the method Run() error or Run(context.Context) error;
-// the context is cancelled by the first SIGINT or SIGTERM.
+// the context is cancelled by the signals of package shutdown.
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
@@ -61,10 +62,7 @@ type commandLine struct {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// Restoring the default handlers lets a second signal end a shutdown that hangs.
-	context.AfterFunc(ctx, stop)
-
+	ctx := shutdown.NotifyContext()
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
@@ -79,6 +77,7 @@ func main() {
 	command.FatalIfErrorf(cmp.Or(rejectEmptyArguments(os.Args), rejectRepeatedFlags(command)))
 	command.FatalIfErrorf(command.Run())
 	command.FatalIfErrorf(stdout.err)
+	os.Exit(shutdown.GetExitStatus(ctx))
 }
 
 // surviveClosedLog makes a write to a closed stdout or stderr fail, where it would end the process with SIGPIPE.

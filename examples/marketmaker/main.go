@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
+	"syscall"
 	"time"
 
 	"kiwara.example/kiwara/client"
@@ -42,8 +43,8 @@ func main() {
 	flag.Func("half-spread", "the distance of each quote from the price, in `ticks` (default 2)", newDecimalParser(&o.halfSpreadTicks))
 	flag.Parse()
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	context.AfterFunc(ctx, stop)
+	// The handler stays in place during the shutdown, because a terminal that closes can send SIGHUP twice.
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	if err := makeMarket(ctx, o); err != nil {
 		log.Fatal(err)
 	}

@@ -2,17 +2,15 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/internal/lab/promisecheck"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/platform/shutdown"
 )
 
 type commandLine struct {
@@ -25,9 +23,7 @@ func (c *commandLine) Run() error {
 	if c.WriteGenesis != "" {
 		return jsonfile.Write(c.WriteGenesis, promisecheck.BuildGenesis(c.Options))
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	record, err := promisecheck.Run(ctx, c.Options)
+	record, err := promisecheck.Run(shutdown.NotifyContext(), c.Options)
 	if err != nil {
 		return err
 	}
