@@ -85,5 +85,12 @@ func TestRunningNetworkNamesItsSitesAndThenSurvivesTheLossOfOne(t *testing.T) {
 	for _, id := range lostNodes {
 		require.NoError(t, running.Kill(id))
 	}
+	// With two matchers down, the loss of a third stops the network, whichever nodes are asked.
+	require.NotContains(t, s.RequireFailure("not ready", "status %s", running.Directory()), "continues after the loss of any one")
+	const expectedAfterLoss = "Losing site fra stops the network: 3 of 7 matchers remain"
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(s.RequireSuccess("status %s", running.ConfigPath(node.Matcher(6))), expectedAfterLoss); time.Sleep(100 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the status lacks %q", expectedAfterLoss)
+	}
+	require.NotContains(t, s.RequireSuccess("status %s", running.ConfigPath(node.Ledger(3))), "continues")
 	s.RequireSuccess("order buy %s 1 50 %s --trader 1 --key 1.key", genesis.Instruments[0].Symbol, network)
 }

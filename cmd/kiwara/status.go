@@ -19,7 +19,6 @@ import (
 	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/setup"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 type statusCommand struct {
@@ -138,24 +137,8 @@ func (c *statusCommand) printReports(reports []*statusReport) error {
 		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.Node, report.Name, report.Network, report.Batch,
 			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, describeState(report.Status))
 	}
-	if losses := findSiteLosses(reports); losses != nil {
-		fmt.Fprint(table, "\n", describeSiteLosses(losses))
-	}
+	fmt.Fprint(table, describeCurrentSiteLosses(reports))
 	return table.Flush()
-}
-
-// findSiteLosses returns those of the node with the highest batch, which knows the placement in force.
-// It prefers matchers and gateways, which also know the ledger nodes that serve each shard.
-func findSiteLosses(reports []*statusReport) []protocol.SiteLoss {
-	reports = slices.DeleteFunc(slices.Clone(reports), func(report *statusReport) bool { return report.Status == nil || report.SiteLosses == nil })
-	if len(reports) == 0 {
-		return nil
-	}
-	isLedger := func(report *statusReport) bool { return report.Node.Role == node.RoleLedger }
-	if others := slices.DeleteFunc(slices.Clone(reports), isLedger); slices.ContainsFunc(others, (*statusReport).isReady) {
-		reports = others
-	}
-	return slices.MaxFunc(reports, func(left, right *statusReport) int { return cmp.Compare(left.Batch, right.Batch) }).SiteLosses
 }
 
 func describeState(status *admin.Status) string {

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
@@ -49,9 +51,10 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 		faults     admin.Faults
 		siteLosses []protocol.SiteLoss
 	}
+	disconnectedPeers := d.listDisconnectedPeers()
 	state, err := eventloop.Call(ctx, d.loop, func() loopState {
 		status := d.core.Status()
-		return loopState{status, d.faults, d.membership.listSiteLosses(status)}
+		return loopState{status, d.faults, d.membership.listSiteLosses(status, slices.Collect(maps.Keys(disconnectedPeers)))}
 	})
 	if err != nil {
 		return admin.Status{}, err
@@ -62,7 +65,7 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 		Site: d.network.GetSiteAt(d.id, state.Batch), SiteLosses: state.siteLosses,
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
 		PeerCount: len(d.listCurrentPeers()), Faults: state.faults, PreviousFailure: d.previousFailure,
-		DisconnectedPeers: formatErrors(d.listDisconnectedPeers()), SuspendedPeers: formatErrors(d.limiter.ListSuspended()),
+		DisconnectedPeers: formatErrors(disconnectedPeers), SuspendedPeers: formatErrors(d.limiter.ListSuspended()),
 	}
 	if err := d.network.CheckSupported(math.MaxUint64); err != nil {
 		status.UpgradeRequired = err.Error()
@@ -136,6 +139,7 @@ func (d *daemon) exportStatus(status node.Status) {
 	d.metrics.SetGauge("node_ready", convertToGauge(status.Ready))
 	d.metrics.SetGauge("disk_used_ratio", measureDiskUse(d.configuration.DataDirectory))
 	d.metrics.SetGauge("node_batch", float64(status.Batch))
+	d.metrics.SetGauge("max_unsettled_batches", float64(d.network.ParametersAt(status.Batch).MaxUnsettledBatches))
 	d.metrics.SetGauge("suspended_peers", float64(len(d.limiter.ListSuspended())))
 	d.metrics.SetGauge("transport_disconnected_peers", float64(len(d.listDisconnectedPeers())))
 }

@@ -315,7 +315,7 @@ func (m *membership) findAvailableBatch(ledger int) uint64 {
 
 // listSiteLosses counts a shard's earlier hosts while more of them serve it than of its assigned ones.
 // A ledger node receives no announcements, so it returns nil while it can see that a move may be unfinished.
-func (m *membership) listSiteLosses(status node.Status) []protocol.SiteLoss {
+func (m *membership) listSiteLosses(status node.Status, downNodes []node.ID) []protocol.SiteLoss {
 	batch := max(m.highestBatch, status.Batch)
 	placement := m.network.PlacementAt(batch)
 	if details, isLedger := status.Details.(ledger.Details); isLedger && m.mayBeMoving(details.Shards, placement) {
@@ -333,7 +333,7 @@ func (m *membership) listSiteLosses(status node.Status) []protocol.SiteLoss {
 			}
 		}
 	}
-	return m.network.ListSiteLossesAt(batch, hosts)
+	return m.network.ListSiteLossesAt(batch, hosts, downNodes)
 }
 
 func countMatches(hosts []int, isMatch func(host int) bool) (count int) {

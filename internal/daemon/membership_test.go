@@ -211,7 +211,7 @@ func TestSiteLossesCountTheNodesThatServe(t *testing.T) {
 	m := startMembership(network, node.Gateway(0), network.Gateways[0].Key)
 	losesShards := func(batch uint64) bool {
 		require.NoError(t, m.observeBatch(batch, nil))
-		return slices.ContainsFunc(m.listSiteLosses(m.Status()), func(loss protocol.SiteLoss) bool {
+		return slices.ContainsFunc(m.listSiteLosses(m.Status(), nil), func(loss protocol.SiteLoss) bool {
 			return slices.Contains(loss.StopReasons, fmt.Sprintf("%[1]d of %[1]d shards lose their majority of replicas", len(shards)))
 		})
 	}

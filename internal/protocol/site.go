@@ -90,11 +90,12 @@ type SiteLoss struct {
 
 // ListSiteLosses is ListSiteLossesAt after every live amendment, pending ones included.
 func (n *Network) ListSiteLosses() []SiteLoss {
-	return n.ListSiteLossesAt(math.MaxUint64, n.LatestPlacement().Hosts)
+	return n.ListSiteLossesAt(math.MaxUint64, n.LatestPlacement().Hosts, nil)
 }
 
 // ListSiteLossesAt returns the effect of each site's loss in batch, in the order of the site names. hosts holds the ledger nodes that serve each shard.
-func (n *Network) ListSiteLossesAt(batch uint64, hosts [][]int) (losses []SiteLoss) {
+// downNodes are lost in addition to each site.
+func (n *Network) ListSiteLossesAt(batch uint64, hosts [][]int, downNodes []node.ID) (losses []SiteLoss) {
 	ids := n.ListNodesAt(batch)
 	for _, ledger := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts...)))) {
 		if !slices.Contains(ids, node.Ledger(ledger)) {
@@ -107,7 +108,10 @@ func (n *Network) ListSiteLossesAt(batch uint64, hosts [][]int) (losses []SiteLo
 		nodesBySite[site] = append(nodesBySite[site], id)
 	}
 	for _, site := range slices.Sorted(maps.Keys(nodesBySite)) {
-		losses = append(losses, SiteLoss{site, n.listStopReasons(batch, hosts, nodesBySite[site])})
+		lostNodes := slices.DeleteFunc(slices.Clone(ids), func(id node.ID) bool {
+			return !slices.Contains(nodesBySite[site], id) && !slices.Contains(downNodes, id)
+		})
+		losses = append(losses, SiteLoss{site, n.listStopReasons(batch, hosts, lostNodes)})
 	}
 	return losses
 }

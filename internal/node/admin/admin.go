@@ -41,7 +41,7 @@ type Status struct {
 	Batch   uint64          `json:"batch"`
 	Details json.RawMessage `json:"details,omitempty"`
 
-	// SiteLosses says, for each site of the network, whether its loss stops settlement.
+	// SiteLosses says, for each site of the network, whether its loss stops settlement while DisconnectedPeers are down.
 	SiteLosses []protocol.SiteLoss `json:"site_losses,omitempty"`
 
 	PeerCount int `json:"peer_count"`

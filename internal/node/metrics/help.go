@@ -62,6 +62,7 @@ var helpByName = map[string]string{
 	"ledger_wrong_results":         "Pushed results that the certificate contradicted.",
 	"ledger_wrong_states":          "Shard states that the certified root contradicted.",
 	"missing_escrow_keys":          "Escrow master keys that this matcher should hold and does not.",
+	"max_unsettled_batches":        "The parameter max_unsettled_batches at the node's batch.",
 	"node_batch":                   "The highest batch that the node has cleared, stored or published.",
 	"node_failed":                  "1 if the node has exited with an error since its last clean shutdown, otherwise 0.",
 	"node_ready":                   "1 while the node is in service, otherwise 0.",
