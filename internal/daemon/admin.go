@@ -15,12 +15,13 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/node/membership"
+	"kiwara.example/kiwara/internal/node/transport"
 	"kiwara.example/kiwara/internal/platform/buildinfo"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
-	statusInterval = time.Second
 	// restartPopulationDelay keeps populateHeap from slowing down the clients' backlog after a restart.
 	restartPopulationDelay = 15 * time.Second
 	maxFaultDelayMS        = 10_000
@@ -54,17 +55,17 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 	disconnectedPeers := d.listDisconnectedPeers()
 	state, err := eventloop.Call(ctx, d.loop, func() loopState {
 		status := d.core.Status()
-		return loopState{status, d.faults, d.membership.listSiteLosses(status, slices.Collect(maps.Keys(disconnectedPeers)))}
+		return loopState{status, d.faults, d.membership.ListSiteLosses(status, slices.Collect(maps.Keys(disconnectedPeers)))}
 	})
 	if err != nil {
 		return admin.Status{}, err
 	}
 	status := admin.Status{
 		Node: d.id, Name: d.member.Name, Network: d.network.ID, AmendmentCount: len(d.network.Amendments),
-		Version: buildinfo.FormatVersion(protocol.Release), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: d.transport.GetLowestVersion(),
+		Version: buildinfo.FormatVersion(protocol.Release), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: transport.ProtocolVersion,
 		Site: d.network.GetSiteAt(d.id, state.Batch), SiteLosses: state.siteLosses,
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
-		PeerCount: len(d.listCurrentPeers()), Faults: state.faults, PreviousFailure: d.previousFailure,
+		PeerCount: len(*d.expectedPeers.Load()), Faults: state.faults, PreviousFailure: d.previousFailure,
 		DisconnectedPeers: formatErrors(disconnectedPeers), SuspendedPeers: formatErrors(d.limiter.ListSuspended()),
 	}
 	if err := d.network.CheckSupported(math.MaxUint64); err != nil {
@@ -77,7 +78,7 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 func formatErrors(errorsByPeer map[node.ID]error) map[node.ID]string {
 	texts := map[node.ID]string{}
 	for peer, err := range errorsByPeer {
-		texts[peer] = err.Error()
+		texts[peer.WithGeneration(0)] = err.Error()
 	}
 	return texts
 }
@@ -112,7 +113,7 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 	if d.highestBatch.Load() > 0 {
 		populationDelay = restartPopulationDelay
 	}
-	for ticks := time.Tick(statusInterval); ; {
+	for ticks := time.Tick(membership.ObserveInterval); ; {
 		var status node.Status
 		keyErr, err := eventloop.Call(ctx, d.loop, func() (err error) {
 			status, err = d.followMembership()
@@ -153,7 +154,7 @@ func (d *daemon) computeDistances() (map[node.ID]time.Duration, error) {
 		return nil, errors.New("site_delays_ms requires test_network in the genesis")
 	}
 	distances := map[node.ID]time.Duration{}
-	for _, id := range d.network.ListKnownNodes() {
+	for _, id := range d.network.ListKnownGenerations() {
 		site := d.network.GetSiteAt(id, d.highestBatch.Load())
 		delayMS := d.configuration.SiteDelaysMS[site]
 		if err := protocol.CheckRange(fmt.Sprintf("site_delays_ms[%q]", site), delayMS, 0, maxFaultDelayMS); err != nil {

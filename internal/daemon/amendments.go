@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/node/limits"
+	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/node/transport"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -130,12 +130,9 @@ func (d *daemon) writeProgress(name string, batch uint64) error {
 }
 
 func (d *daemon) createMembership() error {
-	d.membership = &membership{
-		Core: d.core, network: d.network, id: d.id, key: d.member.Key, getTime: d.loop.Now,
-		highestBatch: d.highestBatch.Load(), retirementBatch: d.retirementBatch.Load(),
-	}
+	stored := membership.Progress{HighestBatch: d.highestBatch.Load(), RetirementBatch: d.retirementBatch.Load()}
+	d.membership = membership.New(membership.Config{Network: d.network, ID: d.id, Key: d.member.Key, Progress: stored, GetTime: d.loop.Now}, d.core)
 	d.core = d.membership
-	d.network.SetReachedBatch(d.highestBatch.Load())
 	d.updateLinks()
 	return nil
 }
@@ -143,32 +140,36 @@ func (d *daemon) createMembership() error {
 // followMembership returns the status, after which it has updated the links. It runs on the event loop.
 func (d *daemon) followMembership() (node.Status, error) {
 	status := d.core.Status()
-	if err := d.membership.observeStatus(status); err != nil {
+	if err := d.membership.Observe(status); err != nil {
 		return status, fmt.Errorf("key_file %s: %w", d.configuration.KeyFile, err)
 	}
-	d.highestBatch.Store(d.membership.highestBatch)
-	d.retirementBatch.Store(d.membership.retirementBatch)
+	d.highestBatch.Store(d.membership.GetProgress().HighestBatch)
+	d.retirementBatch.Store(d.membership.GetProgress().RetirementBatch)
 	d.updateLinks()
 	return status, nil
 }
 
 func (d *daemon) updateLinks() {
-	for _, peer := range listPeers(d.network, d.id) {
+	var expectedPeers []node.ID
+	for _, link := range d.membership.ListLinks() {
 		d.transport.SetPeer(transport.Peer{
-			ID: peer, Dial: isDialer(d.id, peer), VoteKinds: limits.ListVoteKinds(d.id.Role, peer.Role), Identities: d.membership.listIdentities(peer),
+			ID: link.Peer, Dial: link.IsDialer, VoteKinds: limits.ListVoteKinds(d.id.Role, link.Peer.Role), Identities: link.Identities,
 		})
+		if link.IsExpected {
+			expectedPeers = append(expectedPeers, link.Peer)
+		}
 	}
+	d.expectedPeers.Store(&expectedPeers)
 }
 
-// listCurrentPeers leaves out the peers that are revoked, or whose addition is pending.
-func (d *daemon) listCurrentPeers() []node.ID {
-	current := d.network.ListNodesAt(d.highestBatch.Load())
-	return slices.DeleteFunc(listPeers(d.network, d.id), func(peer node.ID) bool { return !slices.Contains(current, peer) })
-}
-
+// listDisconnectedPeers returns the expected peers that are not connected, without their generations.
 func (d *daemon) listDisconnectedPeers() map[node.ID]error {
-	disconnected, current := d.transport.ListDisconnected(), d.listCurrentPeers()
-	maps.DeleteFunc(disconnected, func(peer node.ID, _ error) bool { return !slices.Contains(current, peer) })
+	reasons, disconnected := d.transport.ListDisconnected(), map[node.ID]error{}
+	for _, peer := range *d.expectedPeers.Load() {
+		if reasons[peer] != nil {
+			disconnected[peer.WithGeneration(0)] = reasons[peer]
+		}
+	}
 	return disconnected
 }
 

@@ -28,6 +28,7 @@ import (
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/node/limits"
+	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/node/metrics"
 	"kiwara.example/kiwara/internal/node/sizing"
 	"kiwara.example/kiwara/internal/node/transport"
@@ -39,7 +40,7 @@ import (
 
 const drainTimeout = 3 * time.Second
 
-// daemon is the wiring of one node. Only faults, populateHeap, highestBatch and retirementBatch change after the services have started.
+// daemon is the wiring of one node. Only faults, populateHeap, highestBatch, retirementBatch and expectedPeers change after the services have started.
 type daemon struct {
 	*identity
 	configuration *config.Node
@@ -54,7 +55,7 @@ type daemon struct {
 	core          node.Core
 	// relay wraps the core of the role, and membership wraps relay. Each then replaces core.
 	relay      *governance.Relay
-	membership *membership
+	membership *membership.Core
 
 	// environment and partition pass everything through until a test network injects a fault.
 	environment *netfault.DelayedEnvironment
@@ -69,8 +70,9 @@ type daemon struct {
 	previousFailure string
 	// faults belongs to the event loop.
 	faults admin.Faults
-	// highestBatch and retirementBatch are copies of those of membership, for other goroutines.
+	// highestBatch, retirementBatch and expectedPeers are copies of those of membership, for other goroutines.
 	highestBatch, retirementBatch atomic.Uint64
+	expectedPeers                 atomic.Pointer[[]node.ID]
 
 	// services run concurrently until their context ends. One that fails stops the others.
 	services []func(ctx context.Context) error

@@ -15,7 +15,6 @@ import (
 	"kiwara.example/kiwara/internal/platform/keyfile"
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const otherProcessTimeout = 3 * time.Second
@@ -79,30 +78,6 @@ func findMember(network *protocol.Network, key protocol.PublicKey) (node.ID, pro
 		}
 	}
 	return node.ID{}, protocol.Member{}, false
-}
-
-// listPeers returns the nodes that self exchanges messages with: every other node, except that
-// gateways do not link to each other, and ledger nodes only if they share a shard. It includes pending and revoked nodes.
-func listPeers(network *protocol.Network, self node.ID) []node.ID {
-	possibleHosts := ledgerrpc.ListPossibleHosts(network)
-	return slices.DeleteFunc(network.ListKnownNodes(), func(peer node.ID) bool {
-		if peer.Role != self.Role {
-			return false
-		}
-		return peer == self || self.Role == node.RoleGateway ||
-			self.Role == node.RoleLedger && !hasCommonShard(possibleHosts, self.Index, peer.Index)
-	})
-}
-
-func hasCommonShard(possibleHosts [][]int, firstLedger, secondLedger int) bool {
-	return slices.ContainsFunc(possibleHosts, func(hosts []int) bool {
-		return slices.Contains(hosts, firstLedger) && slices.Contains(hosts, secondLedger)
-	})
-}
-
-// isDialer reports whether self dials peer. Gateways dial every peer, so they need no peer listener.
-func isDialer(self, peer node.ID) bool {
-	return self.Role > peer.Role || self.Role == peer.Role && self.Index > peer.Index
 }
 
 // checkOtherProcess refuses to start a moved node beside the process that it replaces. Its peers could not tell the two apart.

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/recovery"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // Details is the node.Status.Details of a ledger node.
@@ -15,6 +16,8 @@ type Details struct {
 	Shards []int `json:"shards"`
 	// JoiningShards lists those of Shards that the node has yet to take over from their previous hosts.
 	JoiningShards []int `json:"joining_shards,omitempty"`
+	// Voters are those of the last durable batch.
+	Voters protocol.Voters `json:"voters"`
 	// CertifiedBatch is the highest batch that the node knows to exist.
 	CertifiedBatch uint64 `json:"certified_batch"`
 	SnapshotBatch  uint64 `json:"snapshot_batch"`

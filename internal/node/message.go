@@ -6,10 +6,6 @@ const MaxPayloadBytes = 32 << 20
 // Message is one unit of traffic between nodes.
 type Message struct {
 	Kind Kind
-	// RequiresExtension is set on sending if a peer of node protocol 3 would misread the message, and so must not get it.
-	RequiresExtension bool
-	// ExtensionBytes is set on sending, to the length of the end of Payload that is omitted for a peer of node protocol 3.
-	ExtensionBytes uint16
 	// KeyEpoch is set on receipt, to the protocol.Member.Epoch of the key that authenticated the sender.
 	KeyEpoch uint32
 	Payload  []byte

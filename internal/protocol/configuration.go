@@ -96,6 +96,11 @@ func (n *Network) GetConfiguration(number uint32) *Configuration {
 	return periods[number].configuration
 }
 
+// GetEffectiveBatch returns the batch from which the configuration with number, which n must have adopted, is in force.
+func (n *Network) GetEffectiveBatch(number uint32) uint64 {
+	return n.schedule.Load().periods[number].FirstBatch
+}
+
 // ConfigurationAt returns the configuration that is in force in batch. The Voters of batch may name an earlier one.
 func (n *Network) ConfigurationAt(batch uint64) *Configuration {
 	return n.PeriodAt(batch).configuration

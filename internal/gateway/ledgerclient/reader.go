@@ -147,9 +147,6 @@ func (r *Reader) FindUnreachableShard() int {
 // Watermark returns the last settled batch. It never decreases.
 func (r *Reader) Watermark() uint64 { return r.watermark.Batch() }
 
-// SettledVoters returns the voters of Watermark.
-func (r *Reader) SettledVoters() protocol.Voters { return r.watermark.Voters() }
-
 // TakenBatch returns the last batch that TakeSettled returned or, before that,
 // the watermark at which the Reader became ready.
 func (r *Reader) TakenBatch() uint64 { return r.takenBatch }

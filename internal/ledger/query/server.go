@@ -144,7 +144,6 @@ func (s *Server) HandleFetch(from node.ID, fetch ledgerrpc.Fetch, isKeyReplaced 
 	s.serveBatch(from, fetch.Batch, fetch.Shards, countListBytes(fetch.Shards), func(entry *ledgerrpc.Entry) (node.Message, error) {
 		message := ledgerrpc.SiblingEntry{Entry: entry, IsKeyReplaced: isKeyReplaced}.Message()
 		// A matcher that cannot read the flag would end its survey without this process's successor.
-		message.RequiresExtension = isKeyReplaced && from.Role == node.RoleMatcher
 		return message, nil
 	})
 }

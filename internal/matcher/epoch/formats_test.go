@@ -47,6 +47,10 @@ func TestFormatsMatchFixtures(t *testing.T) {
 	}
 	c.RunFor(time.Second)
 	fixture.CheckBytes(t, "definition_report", sequencer.NewReport(network, c.getNodeKey(0), 0, sequencer.CutOf(1), 5, nil, c.matchers[0].GetDefinition()...).Encoded)
+	released, err := sequencer.DecodeReport(network, fixture.ReadBytes(t, "definition_report_0.5.0", nil))
+	require.NoError(t, err)
+	require.NoError(t, released.Verify(network))
+	require.Equal(t, c.matchers[0].GetDefinition(), released.Definition)
 	c.cutUntil(2)
 	fixture.CheckBytes(t, "schedule", c.state.Epochs.Append(nil))
 	fixture.CheckBytes(t, "dealing", first[peers.KindDealing])

@@ -226,9 +226,6 @@ func (f *Feed) sendEntry(replica node.ID, entry *ledgerrpc.Entry) {
 // Watermark returns the last settled batch. It starts at 0 and never decreases.
 func (f *Feed) Watermark() uint64 { return f.watermark.Batch() }
 
-// SettledVoters returns the voters of Watermark.
-func (f *Feed) SettledVoters() protocol.Voters { return f.watermark.Voters() }
-
 // ShardBatches returns a copy of the last batch that each shard has.
 func (f *Feed) ShardBatches() []uint64 { return f.watermark.ShardBatches() }
 

@@ -106,7 +106,7 @@ func (r *recording) addBatch(b *testing.B, input *protocol.BatchInput) {
 		batch.shareDigests[matcher] = escrow.HashVector(batch.shares[matcher])
 	})
 	rand.New(rand.NewPCG(number, 0)).Shuffle(len(envelopes), func(i, j int) { envelopes[i], envelopes[j] = envelopes[j], envelopes[i] })
-	report := &sequencer.Report{MarkerID: sequencer.CutOf(number), ClockMS: input.TimeMS}
+	report := &sequencer.Report{Content: sequencer.Content{MarkerID: sequencer.CutOf(number), ClockMS: input.TimeMS}}
 	for part := range slices.Chunk(envelopes, min(len(envelopes)/chunksPerBatch+1, protocol.MaxChunkEnvelopes)) {
 		chunk := r.signChunk(len(batch.chunks)%len(r.nextHeaders), part)
 		batch.chunks, report.Chunks = append(batch.chunks, chunk.Encoded), append(report.Chunks, sequencer.NewReference(chunk))

@@ -76,9 +76,8 @@ type Report struct {
 	Encoded []byte
 	// unsignedBytes is the length of the prefix of Encoded that is signed.
 	unsignedBytes int
+	version       uint8
 }
-
-func (r *Report) getVersion() byte { return r.Encoded[0] }
 
 // SignReport signs content as the matcher at index signer, and retains its chunks and definition.
 func SignReport(network *protocol.Network, key *signature.PrivateKey, signer int, content Content) *Report {
@@ -92,7 +91,7 @@ func SignReport(network *protocol.Network, key *signature.PrivateKey, signer int
 		}
 	}
 	signed := network.SignAsMatcher(key, signer, content.Batch, network.Digest(protocol.DomainReport, unsigned))
-	return &Report{Content: content, MatcherSignature: signed, Encoded: signed.Append(unsigned), unsignedBytes: len(unsigned)}
+	return &Report{Content: content, MatcherSignature: signed, Encoded: signed.Append(unsigned), unsignedBytes: len(unsigned), version: unsigned[0]}
 }
 
 // NewReport is SignReport for a report that names no later configuration.
@@ -107,7 +106,7 @@ func DecodeReport(network *protocol.Network, data []byte) (*Report, error) {
 	}
 	decoder := codec.NewDecoder(data)
 	version := decoder.VersionUpTo(readinessReportVersion)
-	report := &Report{Content: Content{MarkerID: MarkerID{Phase(decoder.Uint8()), decoder.Uint64()}, ClockMS: int64(decoder.Uint64())}, Encoded: data}
+	report := &Report{Content: Content{MarkerID: MarkerID{Phase(decoder.Uint8()), decoder.Uint64()}, ClockMS: int64(decoder.Uint64())}, Encoded: data, version: version}
 	if report.Phase != PhaseCut && report.Phase != PhaseClose {
 		decoder.Failf("phase is %d, expected %d or %d", report.Phase, PhaseCut, PhaseClose)
 	}

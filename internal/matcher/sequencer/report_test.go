@@ -62,8 +62,9 @@ func FuzzDecodeReport(f *testing.F) {
 		f.Add(report.Encoded)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if report, err := DecodeReport(testNetwork, data); err == nil {
-			encoded := signReport(0, report.MarkerID, report.ClockMS, report.Chunks)
+		report, err := DecodeReport(testNetwork, data)
+		if err == nil && (report.version == readinessReportVersion) == (report.Phase == PhaseCut) && report.version != definitionReportVersion {
+			encoded := SignReport(testNetwork, protocoltest.DeriveKey("matcher", 0), 0, report.Content)
 			require.Equal(t, data[:report.unsignedBytes], encoded.Encoded[:encoded.unsignedBytes])
 		}
 	})

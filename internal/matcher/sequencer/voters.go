@@ -33,7 +33,7 @@ func (v VoterSchedule) applyCut(network *protocol.Network, marker Marker, hasAme
 	inForce := network.ConfigurationAt(batch).Number
 	switch {
 	case !v.IsSet:
-		if hasAmendments && marker.countReports(func(report *Report) bool { return report.getVersion() >= readinessReportVersion }) >= threshold {
+		if hasAmendments && marker.countReports(func(report *Report) bool { return report.version >= readinessReportVersion }) >= threshold {
 			return VoterSchedule{Voters: protocol.Voters{Current: inForce, Next: inForce}, IsSet: true}
 		}
 	case v.Next != v.Current:

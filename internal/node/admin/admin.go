@@ -28,7 +28,7 @@ type Status struct {
 	AmendmentCount int           `json:"amendment_count"`
 	Version        string        `json:"version"`
 	UptimeSeconds  float64       `json:"uptime_seconds"`
-	// ProtocolVersion is the lowest version that the node has negotiated with a connected peer.
+	// ProtocolVersion is the version of the protocol between nodes, which must be the same on all of them.
 	ProtocolVersion uint8 `json:"protocol_version"`
 	// UpgradeRequired, if set, names the batch before which this release will stop, and why.
 	UpgradeRequired string `json:"upgrade_required,omitempty"`

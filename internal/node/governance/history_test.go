@@ -76,12 +76,6 @@ func TestOnlyALedgerNodeVouchesForARecovery(t *testing.T) {
 	require.Empty(t, c.relays[id].ListConfirmed())
 }
 
-func TestExtensionIsOmittedForAnEarlierProtocol(t *testing.T) {
-	base := update{confirmedCount: 1}
-	message := encodeMessage(base, updateExtension{true, &protocol.HistoryConfirmation{AmendmentCount: 1}})
-	require.Equal(t, base.encode(), message.Payload[:len(message.Payload)-int(message.ExtensionBytes)])
-}
-
 // clearingCore reports the batch at its pointer.
 type clearingCore struct {
 	idleCore

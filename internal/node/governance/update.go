@@ -32,7 +32,7 @@ func readUpdate(decoder *codec.Decoder, maxAmendments int) update {
 	return update{decoder.Int(math.MaxInt32), codec.ReadBoundedList(decoder, maxAmendments, protocol.ReadLiveAmendment)}
 }
 
-// updateExtension follows an update from node protocol 4 on, unless it is the zero value. It is not stored.
+// updateExtension follows an update in a message. It is not stored.
 type updateExtension struct {
 	// areRecoveriesVouched is set by a ledger node while f + 1 connected matchers have sent it exactly its own recoveries.
 	areRecoveriesVouched bool
@@ -41,23 +41,17 @@ type updateExtension struct {
 }
 
 func encodeMessage(base update, extension updateExtension) node.Message {
-	payload := base.encode()
-	baseBytes := len(payload)
-	if extension != (updateExtension{}) {
-		payload = codec.AppendBool(payload, extension.areRecoveriesVouched)
-	}
+	payload := codec.AppendBool(base.encode(), extension.areRecoveriesVouched)
 	if extension.historyConfirmation != nil {
 		payload = extension.historyConfirmation.Append(payload)
 	}
-	return node.Message{Kind: node.KindAmendments, Payload: payload, ExtensionBytes: uint16(len(payload) - baseBytes)}
+	return node.Message{Kind: node.KindAmendments, Payload: payload}
 }
 
 func decodeMessage(payload []byte) (base update, extension updateExtension, err error) {
 	decoder := codec.NewDecoder(payload)
 	base = readUpdate(decoder, maxMessageAmendments)
-	if decoder.Remaining() > 0 {
-		extension.areRecoveriesVouched = decoder.Bool()
-	}
+	extension.areRecoveriesVouched = decoder.Bool()
 	if decoder.Remaining() > 0 {
 		extension.historyConfirmation = new(protocol.ReadHistoryConfirmation(decoder))
 	}

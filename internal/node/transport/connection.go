@@ -29,7 +29,6 @@ type connection struct {
 	socket  *bufferedSocket
 	stream  *tls.Conn
 	lane    lane
-	version uint8
 	peerKey protocol.PublicKey
 	queue   sendQueue
 	// peerKeyEpoch is set when the connection is attached to a link.
@@ -51,14 +50,6 @@ func newConnection(socket net.Conn, newStream func(net.Conn, *tls.Config) *tls.C
 	buffered := &bufferedSocket{Conn: socket, reader: bufio.NewReaderSize(socket, socketBufferBytes)}
 	stream := newStream(buffered, config)
 	return &connection{socket: buffered, stream: stream, records: bufio.NewWriterSize(stream, tlsRecordBytes), writerWake: make(chan struct{}, 1)}
-}
-
-// adaptMessage returns message without the part that the peer's protocol version cannot decode.
-func (c *connection) adaptMessage(message node.Message) node.Message {
-	if c.version < extensionVersion {
-		message.Payload = message.Payload[:len(message.Payload)-int(message.ExtensionBytes)]
-	}
-	return message
 }
 
 // exchangeFrames reads and writes until ctx ends or the connection fails, and returns the cause.

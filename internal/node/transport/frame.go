@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// helloBytes is the size of a hello: highest version, network ID, lane, lowest version.
+	// helloBytes is the size of a hello: version, network ID, lane, and the version again, which earlier releases read as the lowest one.
 	helloBytes = 1 + codec.HashBytes + 1 + 1
 	// frameHeaderBytes is the size of a frame's header: kind, big-endian uint32 payload length.
 	frameHeaderBytes = 1 + 4
@@ -28,55 +28,39 @@ const (
 	laneCount
 )
 
-// voteLaneVersion is the first protocol version with a vote lane.
-const voteLaneVersion = 4
-
-// extensionVersion is the first protocol version that decodes the last node.Message.ExtensionBytes of a payload.
-const extensionVersion = 4
-
 // hasHeartbeats reports whether the lane is closed after readTimeout without input.
 func (l lane) hasHeartbeats() bool { return l != bulkLane }
 
-// versionRange is the protocol versions that a node speaks. A version covers the framing and the
-// format of every node.Kind.
-type versionRange struct{ lowest, highest uint8 }
+// ProtocolVersion covers the framing and the format of every node.Kind. Nodes of different versions refuse each other.
+const ProtocolVersion = 5
 
-// supportedVersions must overlap the range of the previous release, so that nodes can be upgraded
-// one at a time. Version 2 had no negotiation.
-var supportedVersions = versionRange{3, voteLaneVersion}
-
-// hello is the first message of each side of a connection. Its layout never changes.
+// hello is the first message of each side of a connection. Its layout never changes, so that every release can name the other's version.
 type hello struct {
-	versions  versionRange
 	networkID protocol.Hash
 	lane      lane
 }
 
 func (h hello) encode() []byte {
-	return append(append([]byte{h.versions.highest}, h.networkID[:]...), byte(h.lane), h.versions.lowest)
+	return append(append([]byte{ProtocolVersion}, h.networkID[:]...), byte(h.lane), ProtocolVersion)
 }
 
-// negotiate reads the peer's hello, and returns its lane and the highest version that both sides speak.
-func (h hello) negotiate(reader io.Reader) (_ lane, version uint8, _ error) {
+// readPeerHello checks the peer's hello against h, and returns its lane.
+func (h hello) readPeerHello(reader io.Reader) (lane, error) {
 	var received [helloBytes]byte
-	// A hello of version 2 lacks the last byte.
-	if _, err := io.ReadFull(reader, received[:helloBytes-1]); err != nil {
-		return 0, 0, err
+	if _, err := io.ReadFull(reader, received[:1]); err != nil {
+		return 0, err
 	}
-	if received[0] < h.versions.lowest {
-		return 0, 0, fmt.Errorf("peer has protocol version %d, expected at least %d: upgrade the peer", received[0], h.versions.lowest)
+	if received[0] != ProtocolVersion {
+		return 0, fmt.Errorf("peer has node protocol %d, expected %d as in release %s: every node must run the same release", received[0], ProtocolVersion, protocol.Release)
 	}
-	if _, err := io.ReadFull(reader, received[helloBytes-1:]); err != nil {
-		return 0, 0, err
-	}
-	if lowest := received[helloBytes-1]; lowest > h.versions.highest {
-		return 0, 0, fmt.Errorf("peer needs protocol version %d, expected at most %d: upgrade this node", lowest, h.versions.highest)
+	if _, err := io.ReadFull(reader, received[1:]); err != nil {
+		return 0, err
 	}
 	if peerNetworkID := protocol.Hash(received[1:]); peerNetworkID != h.networkID {
-		return 0, 0, fmt.Errorf("peer is on network %s, expected %s", peerNetworkID, h.networkID)
+		return 0, fmt.Errorf("peer is on network %s, expected %s", peerNetworkID, h.networkID)
 	}
 	selected := lane(received[1+codec.HashBytes])
-	return selected, min(received[0], h.versions.highest), protocol.CheckRange("lane", selected, controlLane, voteLane)
+	return selected, protocol.CheckRange("lane", selected, controlLane, voteLane)
 }
 
 func appendFrameHeader(buffer []byte, message node.Message) []byte {

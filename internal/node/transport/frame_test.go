@@ -21,28 +21,11 @@ func TestStreamFixture(t *testing.T) {
 }
 
 func encodeHello(networkID protocol.Hash, selected lane) []byte {
-	return hello{supportedVersions, networkID, selected}.encode()
+	return hello{networkID, selected}.encode()
 }
 
 func readHello(reader io.Reader, networkID protocol.Hash) (lane, error) {
-	selected, _, err := hello{versions: supportedVersions, networkID: networkID}.negotiate(reader)
-	return selected, err
-}
-
-func TestNegotiationSelectsTheHighestCommonVersion(t *testing.T) {
-	negotiate := func(own, peer versionRange) (uint8, error) {
-		_, version, err := hello{versions: own}.negotiate(bytes.NewReader(hello{versions: peer}.encode()))
-		return version, err
-	}
-	for _, ranges := range [][2]versionRange{{{3, 4}, {3, 6}}, {{4, 6}, {3, 4}}} {
-		version, err := negotiate(ranges[0], ranges[1])
-		require.NoError(t, err)
-		require.EqualValues(t, 4, version)
-	}
-	_, err := negotiate(versionRange{3, 4}, versionRange{5, 6})
-	require.EqualError(t, err, "peer needs protocol version 5, expected at most 4: upgrade this node")
-	_, err = readHello(bytes.NewReader(hello{versions: versionRange{highest: 2}}.encode()[:helloBytes-1]), testNetworkID)
-	require.EqualError(t, err, "peer has protocol version 2, expected at least 3: upgrade the peer")
+	return hello{networkID: networkID}.readPeerHello(reader)
 }
 
 func FuzzReadStream(f *testing.F) {

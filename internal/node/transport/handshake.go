@@ -17,8 +17,6 @@ const (
 	handshakeTimeout = 3 * time.Second
 	minRedialDelay   = 10 * time.Millisecond
 	maxRedialDelay   = 250 * time.Millisecond
-	// voteLanePollDelay bounds the time from the connection of a control lane to the dial of its vote lane.
-	voteLanePollDelay = 25 * time.Millisecond
 	// maxPendingHandshakes bounds the memory that unauthenticated connections can hold.
 	maxPendingHandshakes = 256
 	// handshakesPerSecond takes about a twentieth of a core. The burst lets every peer connect at once.
@@ -32,7 +30,7 @@ func (t *Transport) redialLane(ctx context.Context, peerLink *link, selected lan
 	delay := minRedialDelay
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		for !peerLink.mayDial(selected) && ctx.Err() == nil {
-			waitForDelay(ctx, voteLanePollDelay)
+			waitForDelay(ctx, maxRedialDelay)
 		}
 		startTime := time.Now()
 		if err := t.dialLane(ctx, peerLink, selected, attempt); err != nil {
@@ -129,12 +127,16 @@ func (t *Transport) acceptConnections(ctx context.Context, group *sync.WaitGroup
 func (t *Transport) acceptLane(ctx context.Context, socket net.Conn) {
 	defer socket.Close()
 	c := newConnection(socket, tls.Server, t.serverTLS)
-	selected, err := t.performHandshake(ctx, c)
+	selected, handshakeErr := t.performHandshake(ctx, c)
 	t.pendingHandshakes.Remove(socket)
-	if err != nil {
+	if !c.stream.ConnectionState().HandshakeComplete {
 		return
 	}
-	if peerLink, err := t.findLink(c.stream.ConnectionState()); err == nil {
+	switch peerLink, err := t.findLink(c.stream.ConnectionState()); {
+	case err != nil:
+	case handshakeErr != nil:
+		peerLink.recordError(handshakeErr)
+	default:
 		c.lane = selected
 		peerLink.serveConnection(ctx, c)
 	}
@@ -147,7 +149,7 @@ func (t *Transport) findLink(state tls.ConnectionState) (*link, error) {
 		return nil, err
 	}
 	for _, peerLink := range t.getLinks() {
-		if peerLink.dials || !hasKey(peerLink.getIdentities(), key) {
+		if !hasKey(peerLink.getIdentities(), key) {
 			continue
 		}
 		// This refusal precedes Receiver.AdmitConnection, whose limit the earlier key needs.
@@ -156,7 +158,7 @@ func (t *Transport) findLink(state tls.ConnectionState) (*link, error) {
 		}
 		return peerLink, nil
 	}
-	return nil, fmt.Errorf("key %s belongs to no peer that dials this node on network %s", key, t.config.NetworkID)
+	return nil, fmt.Errorf("key %s belongs to no peer of this node on network %s", key, t.config.NetworkID)
 }
 
 // performHandshake authenticates c, exchanges hellos, and returns the lane that the peer named.
@@ -176,7 +178,7 @@ func (t *Transport) performHandshake(ctx context.Context, c *connection) (lane, 
 }
 
 func (t *Transport) exchangeHellos(c *connection) (peerLane lane, err error) {
-	own := hello{supportedVersions, t.config.NetworkID, c.lane}
+	own := hello{t.config.NetworkID, c.lane}
 	// The first write performs the TLS handshake.
 	if _, err = c.stream.Write(own.encode()); err != nil {
 		return 0, err
@@ -184,8 +186,7 @@ func (t *Transport) exchangeHellos(c *connection) (peerLane lane, err error) {
 	if c.peerKey, err = pinnedtls.GetPeerKey(c.stream.ConnectionState()); err != nil {
 		return 0, err
 	}
-	peerLane, c.version, err = own.negotiate(c.stream)
-	return peerLane, err
+	return own.readPeerHello(c.stream)
 }
 
 func (t *Transport) reportHandshakeFailure(ctx context.Context, address net.Addr, err error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -22,8 +23,10 @@ var (
 type link struct {
 	transport *Transport
 	id        node.ID
-	dials     bool
 	voteKinds []node.Kind
+	dials     atomic.Bool
+	// hasDialers belongs to Transport.SetPeer.
+	hasDialers bool
 
 	// mutex guards the fields below. It is held across Receiver.DeliverConnection to order the calls.
 	mutex       sync.Mutex
@@ -130,17 +133,18 @@ func (l *link) selectLane(message node.Message) lane {
 }
 
 // selectConnection returns the connection of a lane, or nil if the peer is disconnected. The control
-// lane stands in for another while that is connecting, or if the peer's version lacks it.
+// lane stands in for another while that is connecting.
 func (l *link) selectConnection(selected lane) *connection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return cmp.Or(l.connections[selected], l.connections[controlLane])
 }
 
-// mayDial reports false for a lane that the peer is not known to accept.
+// mayDial is false for a connected lane, which the peer has dialed.
 func (l *link) mayDial(selected lane) bool {
-	control := l.selectConnection(controlLane)
-	return selected != voteLane || control != nil && control.version >= voteLaneVersion
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.dials.Load() && l.connections[selected] == nil
 }
 
 func (l *link) getIdentities() []protocol.Member {

@@ -7,8 +7,7 @@
 // other. One side of a link dials every lane, and redials until the transport stops.
 //
 // A connection starts with a mutual TLS 1.3 handshake, in which each side must prove a pinned key,
-// and a hello from each side, in which the network ID must match and the ranges of protocol versions
-// must overlap. Frames of the highest common version follow.
+// and a hello from each side, in which the network ID and the protocol version must match. Frames follow.
 //
 // A peer is connected while its control lane is. An idle control or vote lane carries heartbeats, and
 // one that receives nothing for readTimeout is closed. The other lanes close with the control lane.
@@ -37,7 +36,7 @@ import (
 // Peer is a node with which this one keeps a link.
 type Peer struct {
 	ID node.ID
-	// Dial is set on exactly one side of a link.
+	// Dial is set on one side of a link. It may change, and the link keeps its connections then.
 	Dial bool
 	// Identities lists the keys that the peer may use, each with its address. There is more than
 	// one only while a key or an address is being replaced. A later key gets the link only while
@@ -146,9 +145,7 @@ func (t *Transport) Send(to node.ID, message node.Message) {
 	}
 	if selected := peerLink.selectConnection(peerLink.selectLane(message)); selected == nil {
 		t.config.Metrics.AddCounter("transport_disconnected_drops", 1)
-	} else if message.RequiresExtension && selected.version < extensionVersion {
-		return
-	} else if !selected.queue.push(selected.adaptMessage(message)) {
+	} else if !selected.queue.push(message) {
 		t.config.Metrics.AddCounter("transport_queue_full_drops", 1)
 	} else if !slices.Contains(t.unflushed, selected) {
 		t.unflushed = append(t.unflushed, selected)
@@ -165,16 +162,20 @@ func (t *Transport) Flush() {
 
 func (t *Transport) getLinks() map[node.ID]*link { return *t.links.Load() }
 
-// SetPeer adds peer, or calls SetIdentities if it has a link. Calls must not overlap each other.
+// SetPeer adds peer, or updates the Identities and Dial of its link. Calls must not overlap each other.
 func (t *Transport) SetPeer(peer Peer) {
-	if t.getLinks()[peer.ID] != nil {
-		t.SetIdentities(peer.ID, peer.Identities)
-		return
+	peerLink := t.getLinks()[peer.ID]
+	if peerLink == nil {
+		peerLink = &link{transport: t, id: peer.ID, voteKinds: peer.VoteKinds}
+		links := maps.Clone(t.getLinks())
+		links[peer.ID] = peerLink
+		t.links.Store(&links)
 	}
-	links := maps.Clone(t.getLinks())
-	links[peer.ID] = &link{transport: t, id: peer.ID, dials: peer.Dial, voteKinds: peer.VoteKinds, identities: peer.Identities}
-	if t.links.Store(&links); peer.Dial {
-		t.undialed <- links[peer.ID]
+	peerLink.setIdentities(peer.Identities)
+	peerLink.dials.Store(peer.Dial)
+	if peer.Dial && !peerLink.hasDialers {
+		peerLink.hasDialers = true
+		t.undialed <- peerLink
 	}
 }
 
@@ -202,15 +203,4 @@ func (t *Transport) ListDisconnected() map[node.ID]error {
 		}
 	}
 	return reasons
-}
-
-// GetLowestVersion returns the lowest protocol version that a connected peer has negotiated.
-func (t *Transport) GetLowestVersion() uint8 {
-	version := supportedVersions.highest
-	for _, peerLink := range t.getLinks() {
-		if c := peerLink.selectConnection(controlLane); c != nil {
-			version = min(version, c.version)
-		}
-	}
-	return version
 }

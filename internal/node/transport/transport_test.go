@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -201,40 +202,43 @@ func TestThrottledFrameDelaysNoVote(t *testing.T) {
 	require.EqualValues(t, voteKind, (<-dialer.messages).Kind)
 }
 
-func TestPeerOfVersion3GetsVotesOnTheControlLane(t *testing.T) {
-	acceptor := startAcceptor(t)
-	control := frameReader{source: dialRaw(t, acceptor, dialerKey, hello{versionRange{3, 3}, testNetworkID, controlLane}.encode())}
-	require.True(t, <-acceptor.connections)
-	require.False(t, acceptor.getLinks()[dialerID].mayDial(voteLane))
-	acceptor.Send(dialerID, node.Message{Kind: voteKind})
-
-	_, err := readHello(control.source, testNetworkID)
-	var actual node.Message
-	for err == nil && actual.Kind == heartbeatKind {
-		actual, err = control.readFrame()
+func TestPeerOfAnotherReleaseIsRefusedWithItsVersion(t *testing.T) {
+	for _, version := range []byte{2, 3, 4, 6} {
+		acceptor := startAcceptor(t)
+		otherHello := encodeHello(testNetworkID, controlLane)
+		otherHello[0], otherHello[helloBytes-1] = version, min(version, 3)
+		received, _ := io.ReadAll(dialRaw(t, acceptor, dialerKey, otherHello, appendFrameHeader(nil, node.Message{Kind: 1})))
+		require.EqualValues(t, ProtocolVersion, received[helloBytes-1], "an earlier release reads the lowest version there")
+		require.ErrorContains(t, acceptor.ListDisconnected()[dialerID], fmt.Sprintf("peer has node protocol %d, expected 5", version))
+		require.Empty(t, acceptor.connections)
 	}
-	require.NoError(t, err)
-	require.EqualValues(t, voteKind, actual.Kind)
 }
 
-func TestExtensionIsOmittedForAPeerOfVersion3(t *testing.T) {
-	for version, payloads := range map[uint8][]string{3: {"base"}, 4: {"required+", "base+"}} {
-		acceptor := startAcceptor(t)
-		control := frameReader{source: dialRaw(t, acceptor, dialerKey, hello{versionRange{3, version}, testNetworkID, controlLane}.encode())}
-		require.True(t, <-acceptor.connections)
-		acceptor.Send(dialerID, node.Message{Kind: voteKind, Payload: []byte("required+"), ExtensionBytes: 1, RequiresExtension: true})
-		acceptor.Send(dialerID, node.Message{Kind: voteKind, Payload: []byte("base+"), ExtensionBytes: 1})
-
-		_, err := readHello(control.source, testNetworkID)
-		for _, expected := range payloads {
-			var actual node.Message
-			for err == nil && actual.Kind == heartbeatKind {
-				actual, err = control.readFrame()
-			}
-			require.NoError(t, err)
-			require.Equal(t, expected, string(actual.Payload))
-		}
+func TestLinkKeepsItsConnectionsWhenTheOtherSideBecomesTheDialer(t *testing.T) {
+	var peers [2]Peer
+	var listeners [2]net.Listener
+	keys, ids := []*signature.PrivateKey{acceptorKey, dialerKey}, []node.ID{acceptorID, dialerID}
+	for side := range peers {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		listeners[side] = rawsocket.WrapListener(listener)
+		peers[side] = Peer{ID: ids[side], Identities: []protocol.Member{{Key: keys[side].PublicKey(), Address: listener.Addr().String()}}}
 	}
+	peers[0].Dial = true
+	first := startEndpoint(t, newTestTransport(t, acceptorKey, peers[1], listeners[0]))
+	second := startEndpoint(t, newTestTransport(t, dialerKey, peers[0], listeners[1]))
+	require.True(t, <-first.connections)
+	require.True(t, <-second.connections)
+	control := first.getLinks()[dialerID].selectConnection(controlLane)
+
+	peers[0].Dial, peers[1].Dial = false, true
+	first.SetPeer(peers[1])
+	require.False(t, first.getLinks()[dialerID].mayDial(controlLane))
+	second.SetPeer(peers[0])
+	require.Same(t, control, first.getLinks()[dialerID].selectConnection(controlLane))
+	control.socket.Close()
+	require.False(t, <-first.connections)
+	require.True(t, <-first.connections)
 }
 
 func TestFlushDoesNotWaitForAFullSocket(t *testing.T) {

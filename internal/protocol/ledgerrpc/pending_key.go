@@ -51,7 +51,7 @@ type SiblingEntry struct {
 func (e SiblingEntry) Message() node.Message {
 	message := e.Entry.Message()
 	if e.IsKeyReplaced {
-		message.Payload, message.ExtensionBytes = codec.AppendBool(message.Payload, true), 1
+		message.Payload = codec.AppendBool(message.Payload, true)
 	}
 	return message
 }

@@ -120,11 +120,10 @@ type Fetch struct {
 // Message returns f as a message.
 func (f Fetch) Message() node.Message {
 	payload := appendIDs(binary.AppendUvarint([]byte{FormatVersion}, f.Batch), f.Shards)
-	baseBytes := len(payload)
 	if f.Notice != nil {
 		payload = f.Notice.appendTo(payload)
 	}
-	return node.Message{Kind: KindFetch, Payload: payload, ExtensionBytes: uint16(len(payload) - baseBytes)}
+	return node.Message{Kind: KindFetch, Payload: payload}
 }
 
 // DecodeFetch decodes the payload of a KindFetch message.

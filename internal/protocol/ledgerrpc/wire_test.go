@@ -8,7 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 type encodable interface{ Message() node.Message }
@@ -24,7 +23,7 @@ func newExamples() map[string]encodable {
 	market := MarketState{7, protocol.MarketData{Price: 100, Volume: 5, Asks: []protocol.Level{{Price: 101, Quantity: 2}}}}
 	return map[string]encodable{
 		"entry":            &entry,
-		"progress":         Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, CertifiedBatch: 301, Subscribed: true},
+		"progress":         Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, Voters: protocol.Voters{Current: 1, Next: 2}, CertifiedBatch: 301, Subscribed: true, IsWitness: true, Shards: []int{1, 3}, ReadyShards: []int{1}, CompleteShards: []int{3}},
 		"transfer_offer":   transferOffer{id: 1, kind: KindEntry, totalBytes: 300},
 		"snapshot_request": SnapshotRequest{Batch: 300, Shard: 2},
 		"snapshot_offer":   SnapshotOffer{Shard: 2, Batches: []uint64{150, 300}},
@@ -105,38 +104,6 @@ func FuzzDecodeMessage(f *testing.F) {
 			require.Equal(t, payload, decoded.Message().Payload)
 		}
 	})
-}
-
-func TestWatermarkNeedsAMajorityOfCurrentReplicas(t *testing.T) {
-	watermark := NewWatermark(protocoltest.NewFixtureNetwork())
-	for _, step := range []struct {
-		description   string
-		ledger        int
-		progress      Progress
-		expectedBatch uint64
-	}{
-		{"one replica is no majority", 0, Progress{Incarnation: 1, DurableBatch: 5}, 0},
-		{"the second highest counts", 1, Progress{Incarnation: 1, DurableBatch: 3}, 3},
-		{"a reordered announcement is ignored", 0, Progress{Incarnation: 1, DurableBatch: 2}, 3},
-		{"the first replica still counts", 2, Progress{Incarnation: 1, DurableBatch: 4}, 4},
-		{"a wipe does not lower the watermark", 0, Progress{Incarnation: 2}, 4},
-		{"the wiped replica no longer counts", 1, Progress{Incarnation: 1, DurableBatch: 5}, 4},
-	} {
-		previousBatch := watermark.Batch()
-		require.Equal(t, step.expectedBatch > previousBatch, watermark.Update(step.ledger, step.progress), step.description)
-		require.Equal(t, step.expectedBatch, watermark.Batch(), step.description)
-	}
-}
-
-func TestProgressOfAReassignedNodeListsItsShards(t *testing.T) {
-	progress := Progress{Incarnation: 1, DurableBatch: 300, IsReassigned: true, Shards: []int{1, 3}}
-	fixture.CheckBytes(t, "reassigned_progress", progress.Message().Payload)
-	decoded, err := DecodeProgress(progress.Message().Payload)
-	require.NoError(t, err)
-	watermark := NewWatermark(protocoltest.NewFixtureNetwork())
-	watermark.Update(0, Progress{DurableBatch: 300})
-	watermark.Update(7, decoded)
-	require.Equal(t, []uint64{0, 300, 0, 300}, watermark.ShardBatches())
 }
 
 func TestHandoverWithAHeldBatchMatchesItsFixture(t *testing.T) {

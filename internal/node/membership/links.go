@@ -1,0 +1,84 @@
+package membership
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Link is this node's end of the link to a peer.
+type Link struct {
+	// Peer has the generation of a ledger node's key.
+	Peer node.ID
+	// IsDialer is set at one end, or briefly at both or neither while they have different amendments.
+	IsDialer bool
+	// Identities lists the members as which Peer may connect, the one in force first. It is empty for a retired key.
+	Identities []protocol.Member
+	// IsExpected is set if Peer should be running: it has been added, and has the key with which its node votes.
+	IsExpected bool
+}
+
+// ListLinks returns a link to every other process, except that gateways do not link to each other,
+// and ledger nodes only if they have ever shared a shard. It includes pending and retired keys.
+func (m *Core) ListLinks() (links []Link) {
+	shardReplicas, latest := m.network.ListShardReplicas(), m.network.LatestConfiguration()
+	addedNodes := m.network.ListNodesAt(m.progress.HighestBatch)
+	for _, peer := range m.network.ListKnownGenerations() {
+		if !m.hasLink(peer, shardReplicas) {
+			continue
+		}
+		isExpected := slices.Contains(addedNodes, peer.WithGeneration(0)) || len(m.voters.ListShards(peer)) > 0
+		if peer.Role == node.RoleLedger {
+			isExpected = isExpected && m.voters.GetReplica(peer.Index) == peer
+		}
+		links = append(links, Link{peer, isDialer(m.id, peer, latest), m.listIdentities(peer), isExpected})
+	}
+	return links
+}
+
+func (m *Core) hasLink(peer node.ID, shardReplicas [][]node.ID) bool {
+	if peer.Role != m.id.Role {
+		return true
+	}
+	hasBoth := func(replicas []node.ID) bool {
+		return slices.Contains(replicas, m.id) && slices.Contains(replicas, peer)
+	}
+	return peer != m.id && (peer.Role == node.RoleMatcher || peer.Role == node.RoleLedger && slices.ContainsFunc(shardReplicas, hasBoth))
+}
+
+// isDialer reports whether self dials peer. Gateways dial every peer, so they need no peer listener.
+// A ledger key that will be retired dials its siblings, so that they do not dial its address for ever.
+func isDialer(self, peer node.ID, latest *protocol.Configuration) bool {
+	if self.Role == peer.Role && latest.IsRetired(self) != latest.IsRetired(peer) {
+		return latest.IsRetired(self)
+	}
+	return self.Compare(peer) > 0
+}
+
+// listIdentities returns Link.Identities. A node that may lag behind the network accepts every later key, because its peers may have no other.
+func (m *Core) listIdentities(peer node.ID) []protocol.Member {
+	batch := m.progress.HighestBatch
+	if m.id.Role != node.RoleLedger && m.voters.IsRetired(peer) {
+		return nil
+	}
+	if peer.Role == node.RoleMatcher {
+		batch = m.network.GetVoterBatch(peer.Index, batch, protocol.KeyRetirementBatches)
+	}
+	members := m.listMembers(peer, batch)
+	reachableBatch := max(batch, m.progress.HighestBatch) + m.network.Parameters.MaxUnsettledBatches
+	return slices.DeleteFunc(slices.Clone(members), func(member protocol.Member) bool {
+		return m.isCurrent && member.Key != members[0].Key && m.network.IsKeyPending(peer, member.Key, reachableBatch)
+	})
+}
+
+// listMembers is protocol.Network.ListMembersSince for the generation of id. A replaced generation keeps its last member.
+func (m *Core) listMembers(id node.ID, batch uint64) []protocol.Member {
+	isOtherGeneration := func(member protocol.Member) bool { return m.network.IdentifyKey(id, member.Key) != id }
+	members := slices.DeleteFunc(m.network.ListMembersSince(id, batch), isOtherGeneration)
+	if len(members) > 0 {
+		return members
+	}
+	members = slices.DeleteFunc(m.network.ListMembersSince(id, 0), isOtherGeneration)
+	return members[max(0, len(members)-1):]
+}
