@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,27 +51,4 @@ func TestNodeListensOnLoopbackByDefault(t *testing.T) {
 	listener, err := d.openPublishedListener("listen", "", "matcher.example:0")
 	require.NoError(t, err)
 	require.True(t, config.IsLoopback(listener.Addr().String()), listener.Addr())
-}
-
-func TestEveryLinkHasTwoEndsAndOneDialer(t *testing.T) {
-	network := protocoltest.NewFixtureNetwork()
-	network.Ledgers, network.Parameters.ShardCount = make([]protocol.Member, 8), 8
-	for _, self := range network.ListNodes() {
-		for _, peer := range listPeers(network, self) {
-			require.Contains(t, listPeers(network, peer), self)
-			require.NotEqual(t, isDialer(self, peer), isDialer(peer, self))
-		}
-	}
-	siblings := slices.DeleteFunc(listPeers(network, node.Ledger(0)), func(peer node.ID) bool { return peer.Role != node.RoleLedger })
-	require.Equal(t, []node.ID{node.Ledger(1), node.Ledger(2), node.Ledger(6), node.Ledger(7)}, siblings)
-}
-
-func TestNodeStopsWhenItsKeyIsReplaced(t *testing.T) {
-	original, id := protocoltest.NewFixtureNetwork(), node.Matcher(2)
-	replacement := protocol.Member{Key: protocoltest.DeriveKey("replacement", 0).PublicKey()}
-	network, err := original.Amend(protocoltest.SignAmendment(original, id, replacement, 100))
-	require.NoError(t, err)
-	m := &membership{network: network, id: id, key: original.GetMember(id).Key}
-	require.NoError(t, m.checkOwnKey(node.Status{Batch: 99}))
-	require.ErrorContains(t, m.checkOwnKey(node.Status{Batch: 100}), "replaced the key of matcher:2 as of batch 100")
 }

@@ -55,7 +55,7 @@ func classifyNetworkAge(parameters *protocol.Parameters, status node.Status, upt
 // resolveFirstStart waits until the node knows the network's age, and passes that to its stores.
 func (d *daemon) resolveFirstStart(ctx context.Context, stores []objectstore.Store) error {
 	var isNew, isKnown bool
-	for ticks := time.Tick(min(d.network.Parameters.BatchInterval(), statusInterval)); !isKnown; {
+	for ticks := time.Tick(min(d.network.Parameters.BatchInterval(), time.Second)); !isKnown; {
 		select {
 		case <-ctx.Done():
 			return nil

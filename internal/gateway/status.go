@@ -49,7 +49,7 @@ func (g *Gateway) getUnavailableReason() string {
 		// A batch that settled before this process started precedes the cut of its first chunk.
 		return fmt.Sprintf("waiting for proof that no batch after %d has settled", ledger.watermark)
 	case ledger.watermark < min(cut.StartBatch, g.config.Network.ComputeProvenSettledBatch(cut.Batch)):
-		// Replicas of release 0.4.0 with read errors announce less than they had. From StartBatch on, the watermark
+		// Replicas that were restored from backups announce less than they had. From StartBatch on, the watermark
 		// covers what had settled before this process started, and a small lag need not close the sessions.
 		return fmt.Sprintf("watermark %d is out of date: cut %d proves that batch %d has settled", ledger.watermark, cut.Batch, g.config.Network.ComputeProvenSettledBatch(cut.Batch))
 	case cut.Batch > ledger.watermark+2*g.config.Network.Parameters.MaxUnsettledBatches:

@@ -14,6 +14,13 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
+// replaceDurableBatch returns the announcement that a correct replica has encoded as payload, but of batch.
+func replaceDurableBatch(payload []byte, batch uint64) node.Message {
+	progress, _ := ledgerrpc.DecodeProgress(payload)
+	progress.DurableBatch = batch
+	return progress.Message()
+}
+
 // Replica 0 is paused, and the others announce an old batch: one is behind, and one was restored.
 func TestRestartedGatewayWaitsWhileASettledBatchMayBeHidden(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
@@ -21,7 +28,7 @@ func TestRestartedGatewayWaitsWhileASettledBatchMayBeHidden(t *testing.T) {
 	settledBatch := connectClient(t, cluster, 0, 1).settleOperations(1, newOrder(1, 1, protocol.SideBuy))
 	cluster.Intercept = func(packet *nodetest.Packet) bool {
 		if packet.Kind == ledgerrpc.KindProgress {
-			packet.Message = ledgerrpc.Progress{DurableBatch: settledBatch - 4}.Message()
+			packet.Message = replaceDurableBatch(packet.Payload, settledBatch-4)
 		}
 		return packet.From != node.Ledger(0)
 	}
@@ -36,13 +43,13 @@ func TestRestartedGatewayWaitsWhileASettledBatchMayBeHidden(t *testing.T) {
 }
 
 // restartWithStaleReplicas restarts the gateway while every replica announces the batch lagBatches before the
-// watermark, as one of release 0.4.0 does after read errors at the end of its log. It reports whether the gateway becomes ready.
+// watermark, as one does that was restored from a backup. It reports whether the gateway becomes ready.
 func restartWithStaleReplicas(cluster *gatewaytest.Cluster, lagBatches uint64) bool {
 	cluster.WaitUntil("20 batches have settled", func() bool { return getDetails(cluster, 0).Watermark >= 20 })
 	staleBatch := getDetails(cluster, 0).Watermark - lagBatches
 	cluster.Intercept = func(packet *nodetest.Packet) bool {
 		if packet.Kind == ledgerrpc.KindProgress && packet.To == node.Gateway(0) {
-			packet.Message = ledgerrpc.Progress{DurableBatch: staleBatch}.Message()
+			packet.Message = replaceDurableBatch(packet.Payload, staleBatch)
 		}
 		return true
 	}

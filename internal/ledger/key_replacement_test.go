@@ -47,33 +47,6 @@ func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
 }
 
 // The successor cannot reach its effective batch before the survey ends, and the previous process has passed it.
-func TestPreviousProcessWithTheEffectiveBatchEndsTheSurveyAfterItsSuccessor(t *testing.T) {
-	h, key := startKeyReplacement(t)
-	previousDisk := h.disks[0]
-	h.stopLedgers(1, 2)
-	h.publishBatches(5)
-	h.stopMatchers()
-	h.RunFor(batchInterval)
-	requiresExtension := map[int]bool{}
-	h.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.To.Role == node.RoleMatcher && packet.Kind == ledgerrpc.KindEntry {
-			requiresExtension[packet.From.Index] = packet.RequiresExtension
-		}
-		return packet.To.Role != node.RoleLedger || packet.Kind != ledgerrpc.KindEntry
-	}
-	h.restartLedgers(1)
-	survey := h.startSurvey()
-	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
-	require.Equal(t, map[int]uint64{0: 5}, survey.ListAwaitedKeyBatches())
-	require.Equal(t, map[int]bool{0: true, 1: false}, requiresExtension, "only the previous process's answer is withheld from release 0.4.0")
-	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
-	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return len(survey.ListAwaitedKeyBatches()) == 0 }))
-	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))
-	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
-	require.EqualValues(t, 8, survey.CertifiedBatch())
-}
-
-// Only the successor can know what the two lost disks have settled.
 func TestReplacedProcessDoesNotEndTheSurveyWithEmptySiblings(t *testing.T) {
 	h, _ := startKeyReplacement(t)
 	h.publishBatches(5)

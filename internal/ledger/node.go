@@ -86,6 +86,11 @@ func New(environment node.Environment, config Config) *Node {
 	n.replicas.noticedIndexes, n.peers.IsSuperseded = map[int][]int{}, n.replicas.isSuperseded
 	n.replicas.fences = &fenceStore{environment: environment, network: config.Network, root: config.FS}
 	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, key: config.Key, getProgress: n.replicas.getProgress, logEnd: &n.logEnd}
+	n.announcer.getProgress = func() ledgerrpc.Progress {
+		progress := n.replicas.getProgress()
+		progress.IsWitness = n.isWitness
+		return progress
+	}
 	return n
 }
 

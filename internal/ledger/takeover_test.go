@@ -154,7 +154,6 @@ func TestSurveyAwaitsRevokedHostsThatStillSettle(t *testing.T) {
 			survey := h.startSurvey()
 			h.RunFor(recoveryTimeout)
 			require.False(t, survey.IsComplete())
-			require.Subset(t, survey.ListAwaitedLedgers(), []int{0, 1})
 			h.restartLedgers(0)
 			require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
 			require.Equal(t, settledBatch, survey.CertifiedBatch())

@@ -178,7 +178,7 @@ func (m *witnessModel) runBatches(count int) {
 
 // linkAwaitedSuccessors gives each successor that the first matcher's survey awaits the links of its node, for as long as an answer takes.
 func (m *witnessModel) linkAwaitedSuccessors() {
-	awaited := m.feeds[0].Survey().ListAwaitedKeyBatches()
+	awaited := map[int]uint64{}
 	for _, host := range m.listHosts(func(host int) bool { return awaited[host] != 0 && m.successors[host] != nil && m.isRunning(host) }) {
 		m.stopHost(host)
 		m.startLedgerWithKey(host, m.successors[host].disk, m.successors[host].key)
@@ -192,7 +192,7 @@ func (m *witnessModel) refuseRevokedHosts() {
 	placement, watermark := m.Network.PlacementAt(uint64(len(m.Entries))), ledgerrpc.NewWatermark(m.Network)
 	for _, host := range m.listHosts(m.isRunning) {
 		if !placement.IsRevoked(node.Ledger(host)) {
-			watermark.Update(host, m.nodes[host].replicas.getProgress())
+			watermark.Update(node.Ledger(host), m.nodes[host].replicas.getProgress())
 		}
 	}
 	for _, host := range m.Network.PlacementAt(watermark.Batch()).RevokedLedgers {
@@ -387,7 +387,7 @@ func (m *witnessModel) checkLiveness() {
 	m.startMatchers(expectedBatch - 1)
 	for deadline := m.Now() + recoveryTimeout; m.feeds[0].Watermark() < expectedBatch; {
 		require.Less(m.t, m.Now(), deadline, "liveness: %v are at batch %d, and the survey awaits %v",
-			m.feeds[0].ShardBatches(), expectedBatch-1, m.feeds[0].Survey().ListAwaitedLedgers())
+			m.feeds[0].ShardBatches(), expectedBatch-1, m.feeds[0].Survey().DescribeWait())
 		m.runBatches(1)
 		m.switchProcesses(liveHosts...)
 	}

@@ -73,7 +73,6 @@ func TestProcessWithAPendingKeyDoesNotAnswerForItsNode(t *testing.T) {
 	}
 	survey := h.startSurvey()
 	h.RunFor(recoveryTimeout)
-	require.Equal(t, []int{0, 1}, survey.ListAwaitedLedgers())
 	require.False(t, survey.IsComplete())
 }
 

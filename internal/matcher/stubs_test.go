@@ -41,7 +41,8 @@ func (l *stubLedger) Start() {
 func (l *stubLedger) HandleConnection(node.ID, bool) { l.sendProgress() }
 
 func (l *stubLedger) sendProgress() {
-	l.sendToMatchers(ledgerrpc.Progress{DurableBatch: l.cluster.settledBatch, CertifiedBatch: l.cluster.settledBatch, Subscribed: true}.Message())
+	batch, shards := l.cluster.settledBatch, l.cluster.network.GenesisPlacement().ListShards(0)
+	l.sendToMatchers(ledgerrpc.Progress{DurableBatch: batch, CertifiedBatch: batch, Subscribed: true, IsWitness: true, Shards: shards}.Message())
 }
 
 func (l *stubLedger) HandleMessage(from node.ID, message node.Message) {

@@ -260,3 +260,39 @@ func TestKeyThatARecoveryReplacesHasNoHandover(t *testing.T) {
 		require.NoError(t, startMembership(network, id, next.Key).observeBatch(batch, matcher.Details{}))
 	}
 }
+
+func TestEveryLinkHasTwoEndsAndOneDialer(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.ShardCount = 8
+	for index := len(genesis.Ledgers); index < 8; index++ {
+		genesis.Ledgers = append(genesis.Ledgers, protocoltest.NewLedgerMember(index))
+	}
+	network := protocoltest.NewNetwork(genesis)
+	protocoltest.Amend(network, testEffectiveBatch, network.ProposeMemberChange(node.Ledger(1), protocoltest.NewLedgerMember(9)))
+	processes := map[node.ID]*testMembership{}
+	for _, id := range network.ListKnownGenerations() {
+		processes[id] = startMembership(network, id, network.ListMembersSince(id, 0)[id.Generation].Key)
+	}
+	var siblings []node.ID
+	for id, m := range processes {
+		for _, link := range m.ListLinks() {
+			require.NotEqual(t, link.IsDialer, processes[link.Peer].findLink(id).IsDialer)
+			if id == node.Ledger(0) && link.Peer.Role == node.RoleLedger {
+				siblings = append(siblings, link.Peer)
+			}
+		}
+	}
+	require.Equal(t, []node.ID{node.Ledger(1), node.Ledger(1).WithGeneration(1), node.Ledger(2), node.Ledger(6), node.Ledger(7)}, siblings)
+}
+
+func TestNodeStopsWhenAnAmendmentFileReplacesItsKey(t *testing.T) {
+	for _, id := range []node.ID{node.Matcher(2), node.Ledger(2)} {
+		original := protocoltest.NewFixtureNetwork()
+		replacement := protocol.Member{Key: protocoltest.DeriveKey("replacement", 0).PublicKey()}
+		network, err := original.Amend(protocoltest.SignAmendment(original, id, replacement, 100))
+		require.NoError(t, err)
+		m := startMembership(network, id, original.GetMember(id).Key)
+		require.NoError(t, m.observeBatch(99, nil))
+		require.ErrorContains(t, m.observeBatch(100, nil), fmt.Sprintf("replaced the key of %s as of batch 100", id))
+	}
+}
