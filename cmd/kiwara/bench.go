@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/bench"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/platform/affinity"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
@@ -17,18 +19,21 @@ import (
 const maxScale = 10_000
 
 type benchCommand struct {
-	Workload   string              `required:"" xor:"mode" placeholder:"FILE" help:"The workload to run."`
-	JSON       bool                `help:"Print the report as JSON."`
-	Seed       *uint64             `placeholder:"N" help:"Replace the workload's seed."`
-	RateScale  float64             `default:"1" placeholder:"X" help:"Multiply the rates of the phases."`
-	TimeScale  float64             `default:"1" placeholder:"X" help:"Multiply durations and fault times."`
-	RevealMode protocol.RevealMode `default:"escrow" placeholder:"trader|escrow" help:"Who opens the commitments. An existing cluster keeps its own mode."`
-	Profiles   string              `placeholder:"DIRECTORY" help:"Save a CPU profile of each role, from the end of the last phase."`
+	Workload   string               `required:"" xor:"mode" placeholder:"FILE" help:"The workload to run."`
+	JSON       bool                 `help:"Print the report as JSON."`
+	Seed       *uint64              `placeholder:"N" help:"Replace the workload's seed."`
+	RateScale  float64              `default:"1" placeholder:"X" help:"Multiply the rates of the phases."`
+	TimeScale  float64              `default:"1" placeholder:"X" help:"Multiply durations and fault times."`
+	RevealMode *protocol.RevealMode `placeholder:"trader|escrow" help:"Who opens the commitments. Default: that of the workload's parameters, or escrow. An existing cluster keeps its own mode."`
+	Preset     protocol.Preset      `placeholder:"NAME" help:"Timing parameters: single-site, multi-site or low-latency. Default: multi-site if the workload has sites, or single-site. An existing cluster keeps its own."`
+	Profiles   string               `placeholder:"DIRECTORY" help:"Save a CPU profile of each role, from the end of the last phase."`
 
-	Gateways     int    `group:"Local cluster:" placeholder:"N" help:"Gateway processes. The default follows the rate and the connections."`
-	Ledgers      int    `group:"Local cluster:" placeholder:"N" help:"Ledger processes. The default is one per shard, or per CPU if there are fewer."`
-	Directory    string `group:"Local cluster:" placeholder:"DIRECTORY" help:"Keep the nodes' logs and data in this empty directory."`
-	archiveFlags `group:"Local cluster:"`
+	Gateways      int           `group:"Local cluster:" placeholder:"N" help:"Gateway processes. The default follows the rate and the connections."`
+	Ledgers       int           `group:"Local cluster:" placeholder:"N" help:"Ledger processes. The default is one per shard, or per CPU if there are fewer."`
+	Directory     string        `group:"Local cluster:" placeholder:"DIRECTORY" help:"Keep the nodes' logs and data in this empty directory."`
+	NodeCPUs      affinity.CPUs `group:"Local cluster:" name:"node-cpus" placeholder:"LIST" help:"Confine the nodes to these CPUs, such as 0-23. Default: those that --generator-cpus leaves."`
+	GeneratorCPUs affinity.CPUs `group:"Local cluster:" name:"generator-cpus" placeholder:"LIST" help:"Confine the generators, and the checker during the load, to these CPUs. Default: those that --node-cpus leaves."`
+	archiveFlags  `group:"Local cluster:"`
 
 	WriteGenesis string   `group:"Existing cluster:" placeholder:"FILE" help:"Write a genesis template with the workload's population, and exit."`
 	Genesis      string   `group:"Existing cluster:" placeholder:"FILE" help:"Use the running, so far unused cluster with this genesis."`
@@ -53,8 +58,8 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	memory.ReserveHeap(bench.ComputeCoordinatorHeapBytes(load))
 	report, err := bench.Run(ctx, bench.Options{
-		Workload: load, Logger: slog.Default(), ProfileDirectory: c.Profiles, MayLowerPriority: true,
-		Cluster:     cluster.Options{Directory: c.Directory, GatewayCount: c.Gateways, LedgerCount: c.Ledgers, Archive: c.buildArchiveConfig()},
+		Workload: load, Logger: slog.Default(), ProfileDirectory: c.Profiles, OwnsProcess: true, GeneratorCPUs: c.GeneratorCPUs,
+		Cluster:     cluster.Options{Directory: c.Directory, GatewayCount: c.Gateways, LedgerCount: c.Ledgers, CPUs: c.NodeCPUs, Archive: c.buildArchiveConfig()},
 		GenesisPath: c.Genesis, AdminAddresses: c.Admin, GeneratorCount: c.Generators, ListenAddress: c.Listen,
 	})
 	if err != nil {
@@ -74,8 +79,15 @@ func (c *benchCommand) readWorkload() (*workload.Workload, error) {
 	); err != nil {
 		return nil, err
 	}
-	if load.RevealMode = c.RevealMode; c.Seed != nil {
+	load.Preset, load.RevealMode = c.Preset, protocol.RevealEscrow
+	parameters, err := load.BuildParameters()
+	if err != nil {
+		return nil, err
+	}
+	load.RevealMode = *cmp.Or(c.RevealMode, &parameters.RevealMode)
+	if c.Seed != nil {
 		load.Seed = *c.Seed
 	}
-	return load.Scale(c.RateScale, c.TimeScale), nil
+	load = load.Scale(c.RateScale, c.TimeScale)
+	return load, load.Validate()
 }

@@ -19,7 +19,8 @@ type demoCommand struct {
 	Port         uint16              `placeholder:"PORT" help:"The console's port on loopback. Default: any free port."`
 	Directory    string              `type:"path" placeholder:"DIRECTORY" help:"Keep the keys, logs and data in this new directory. Default: a temporary one."`
 	RevealMode   protocol.RevealMode `default:"escrow" placeholder:"trader|escrow" help:"Who opens sealed orders: their traders, or the matchers from an escrow. Default: escrow."`
-	RevealWindow time.Duration       `placeholder:"DURATION" help:"How long a batch waits for reveals after its cut. Default: 150ms."`
+	Preset       protocol.Preset     `default:"single-site" help:"Timing parameters: single-site, multi-site or low-latency."`
+	RevealWindow time.Duration       `placeholder:"DURATION" help:"How long a batch waits for reveals after its cut. Default: that of the preset."`
 	archiveFlags
 }
 
@@ -34,7 +35,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	fmt.Fprintln(os.Stderr, "Starting a local cluster...")
 	started, err := demo.Start(ctx, demo.Options{
 		Cluster: cluster.Options{Executable: executable, Directory: c.Directory, Archive: c.buildArchiveConfig()}, ConsolePort: c.Port,
-		RevealMode: c.RevealMode, RevealWindow: c.RevealWindow,
+		Preset: c.Preset, RevealMode: c.RevealMode, RevealWindow: c.RevealWindow,
 	})
 	if errors.Is(err, context.Canceled) {
 		return errors.New("interrupted before the cluster was ready")

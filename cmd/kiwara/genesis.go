@@ -22,7 +22,7 @@ type genesisCommand struct {
 type genesisCreateCommand struct {
 	Descriptors      []string             `arg:"" help:"The descriptor file of every node, in any order."`
 	Name             string               `required:"" help:"The network's name."`
-	Preset           string               `default:"single-site" help:"Timing parameters: single-site or multi-site."`
+	Preset           protocol.Preset      `default:"single-site" help:"Timing parameters: single-site, multi-site or low-latency."`
 	RevealMode       *protocol.RevealMode `placeholder:"trader|escrow" help:"Who opens sealed orders: their traders, or the matchers from an escrow. Default: that of the template, or escrow."`
 	Template         string               `placeholder:"FILE" help:"A partial genesis with the initial assets, instruments, traders and balances. Its parameters override the preset's."`
 	Administrator    *protocol.PublicKey  `placeholder:"PUBLIC_KEY" help:"Add a trader with this key who administers the network and receives its fees."`

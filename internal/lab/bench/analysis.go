@@ -123,6 +123,6 @@ func (a *analysis) buildReport(stoppedAt time.Duration) *Report {
 	}
 	report := a.statistics.buildReport(stoppedAt)
 	report.ViolationDetails = append([]checker.Violation{}, findings.Violations...)
-	report.Checked = Checked{findings.CheckedBatches, findings.CheckedOperations, findings.CheckedReads}
+	report.Checked = Checked{findings.CheckedBatches, findings.CheckedOperations, findings.CheckedReads, findings.CheckedMarketUpdates}
 	return report
 }

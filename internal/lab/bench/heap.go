@@ -25,7 +25,7 @@ const maxReservedMemoryShare = 0.12
 const maxSpoolMemoryShare = 0.25
 
 func (m heapModel) computeTotalBytes(load *workload.Workload) float64 {
-	return m.perAccount*float64(load.Accounts) + m.perConnection*float64(load.Connections) + m.perOperationPerSecond*load.MaxRate()
+	return m.perAccount*float64(load.Accounts) + m.perConnection*float64(load.EstimateConnections()) + m.perOperationPerSecond*load.MaxRate()
 }
 
 // computeReservedBytes returns the heap of each of processCount processes.
@@ -48,7 +48,10 @@ func ComputeCoordinatorHeapBytes(load *workload.Workload) int64 {
 func canSpoolInMemory(load *workload.Workload) bool {
 	// This is twice the mean, since the generator of the hot trader has more than an equal part.
 	const historyBytesPerOperation = 250
-	return countOperations(load.Phases)*historyBytesPerOperation <= maxSpoolMemoryShare*readAvailableBytes()
+	// A subscriber records about 250 bytes per batch, and a batch takes at least 50 ms with any preset.
+	const historyBytesPerSubscriberSecond = 5000
+	subscriberSeconds := float64(load.MarketDataSubscribers) * load.Duration().Seconds()
+	return countOperations(load.Phases)*historyBytesPerOperation+subscriberSeconds*historyBytesPerSubscriberSecond <= maxSpoolMemoryShare*readAvailableBytes()
 }
 
 // readAvailableBytes returns 0 on a system without /proc.

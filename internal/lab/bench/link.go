@@ -16,7 +16,7 @@ import (
 )
 
 // linkVersion changes with the messages below and with the history encoding.
-const linkVersion = 5
+const linkVersion = 6
 
 // link is the TCP connection between the coordinator and one generator. The coordinator sends an
 // assignment, commandStart and commandStop, in that order, and any number of commandSendPart.

@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/platform/affinity"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -47,9 +48,11 @@ type Options struct {
 	ListenAddress string
 	// ProfileDirectory, if set, receives one CPU profile per role.
 	ProfileDirectory string
-	// MayLowerPriority lets Run lower this process's scheduling priority permanently, so that
-	// the checker yields to the cluster and the generators.
-	MayLowerPriority bool
+	// GeneratorCPUs confines the local generators. If only it or Cluster.CPUs is set, the other gets the remaining CPUs.
+	GeneratorCPUs affinity.CPUs
+	// OwnsProcess lets Run lower this process's scheduling priority permanently, and confine it to
+	// GeneratorCPUs during the load, so that the checker yields to the cluster.
+	OwnsProcess bool
 }
 
 func (o *Options) validate() error {
@@ -58,6 +61,8 @@ func (o *Options) validate() error {
 		return errors.New("the workload has faults, which cannot be injected into an existing cluster")
 	case o.GenesisPath != "" && len(o.Workload.SiteRoundTripsMS) > 0:
 		return errors.New("the workload has site_round_trips_ms, which cannot be applied to an existing cluster")
+	case o.GenesisPath != "" && o.isConfined():
+		return errors.New("--node-cpus and --generator-cpus require a local cluster")
 	case o.GenesisPath == "" && o.ListenAddress != "":
 		return errors.New("--listen requires --genesis, because a local cluster listens on loopback only")
 	case o.GenesisPath == "" && len(o.AdminAddresses) > 0:
@@ -84,7 +89,7 @@ func (o *Options) buildClusterOptions() cluster.Options {
 	load.GatewayCount = options.GatewayCount
 	options.Genesis, options.Profiling = workload.NewPopulation(load).BuildGenesis(), o.ProfileDirectory != ""
 	parameters := options.Genesis.Parameters
-	ledgerCount := max(runtime.GOMAXPROCS(0), countTargets(load, workload.TargetLedger), parameters.ReplicaCount)
+	ledgerCount := max(cmp.Or(len(options.CPUs), runtime.GOMAXPROCS(0)), countTargets(load, workload.TargetLedger), parameters.ReplicaCount)
 	options.LedgerCount = cmp.Or(options.LedgerCount, min(ledgerCount, parameters.ShardCount))
 	options.MatcherCount = workload.MatcherCount
 	return options
@@ -93,7 +98,7 @@ func (o *Options) buildClusterOptions() cluster.Options {
 // countProcesses returns the default number of generators, and of gateways.
 func countProcesses(load *workload.Workload) int {
 	count := min(int(math.Ceil(math.Sqrt(load.MaxRate()/singleProcessRate))), runtime.GOMAXPROCS(0)/cpusPerProcess)
-	return min(max(count, (load.Connections-1)/connectionsPerProcess+1), load.Connections)
+	return min(max(count, (load.EstimateConnections()-1)/connectionsPerProcess+1), load.Connections)
 }
 
 // countCheckerThreads gives the checker about twice the CPU time that it needs.
@@ -117,6 +122,9 @@ func checkGenesis(genesis *protocol.Genesis, load *workload.Workload) error {
 	expected := workload.NewPopulation(load).BuildGenesis()
 	if !genesis.Parameters.TestNetwork {
 		return errors.New("test_network is false, expected true: the keys of simulated traders are public")
+	}
+	if genesis.BandPPM != load.BandPPM {
+		return fmt.Errorf("band_ppm is %d, expected %d as in workload %q", genesis.BandPPM, load.BandPPM, load.Name)
 	}
 	if !slices.Equal(genesis.Traders, expected.Traders) || !slices.Equal(genesis.Allocations, expected.Allocations) {
 		return fmt.Errorf("the traders or allocations are not those of workload %q; start from --write-genesis", load.Name)

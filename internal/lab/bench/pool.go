@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/platform/affinity"
 )
 
 const (
@@ -38,14 +39,20 @@ type generatorPool struct {
 }
 
 // spawnGenerators starts count local generator processes, which end with ctx.
-func (p *generatorPool) spawnGenerators(ctx context.Context, executable, address string, count int) {
-	threadLimit := fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxGeneratorThreads))
+func (p *generatorPool) spawnGenerators(ctx context.Context, executable, address string, count int, cpus affinity.CPUs) {
+	threadLimit := fmt.Sprintf("GOMAXPROCS=%d", min(cmp.Or(len(cpus), runtime.GOMAXPROCS(0)), maxGeneratorThreads))
 	for range count {
 		p.processes.Go(func() {
 			command := exec.CommandContext(ctx, executable, "bench", "--join", address)
 			command.Env = append(os.Environ(), threadLimit)
-			if output, err := command.CombinedOutput(); err != nil {
-				p.fail(fmt.Errorf("a generator process failed (%w): %.4000s", err, bytes.TrimSpace(output)))
+			var output bytes.Buffer
+			command.Stdout, command.Stderr = &output, &output
+			err := cpus.StartCommand(command)
+			if err == nil {
+				err = command.Wait()
+			}
+			if err != nil {
+				p.fail(fmt.Errorf("a generator process failed (%w): %.4000s", err, bytes.TrimSpace(output.Bytes())))
 			}
 		})
 	}

@@ -14,6 +14,9 @@ type Report struct {
 	Seed        uint64              `json:"seed"`
 	RevealMode  protocol.RevealMode `json:"reveal_mode"`
 	Connections int                 `json:"connections"`
+	// Parameters and BandPPM are those of the genesis.
+	Parameters protocol.Parameters `json:"parameters"`
+	BandPPM    int64               `json:"band_ppm"`
 	Summary
 	ViolationDetails []checker.Violation `json:"violation_details"`
 	Checked          Checked             `json:"checked"`
@@ -49,6 +52,11 @@ type Summary struct {
 	FailedReadShare   float64 `json:"failed_read_share"`
 	ReadMS            Latency `json:"read_ms"`
 
+	MarketUpdatesPerSecond float64 `json:"market_updates_per_s"`
+	MarketDataMS           Latency `json:"market_data_ms"`
+	ColdStarts             uint64  `json:"cold_starts"`
+	ColdStartMS            Latency `json:"cold_start_ms"`
+
 	WithholdingFees       uint64 `json:"withholding_fees"`
 	HonestWithholdingFees uint64 `json:"honest_withholding_fees"`
 
@@ -83,9 +91,10 @@ type Service struct {
 
 // Checked is the amount of history that the checker compared with its model.
 type Checked struct {
-	Batches    uint64 `json:"batches"`
-	Operations int    `json:"operations"`
-	Reads      int    `json:"reads"`
+	Batches       uint64 `json:"batches"`
+	Operations    int    `json:"operations"`
+	Reads         int    `json:"reads"`
+	MarketUpdates int    `json:"market_updates"`
 }
 
 // Second describes the operations that were due in one second of the run.

@@ -44,8 +44,8 @@ func (r *Report) WriteText(writer io.Writer) error {
 	for _, violation := range r.ViolationDetails {
 		fmt.Fprintln(table, "violation:", violation)
 	}
-	fmt.Fprintf(table, "checked %d batches, %d operations and %d reads: %d violations\n",
-		r.Checked.Batches, r.Checked.Operations, r.Checked.Reads, r.Violations)
+	fmt.Fprintf(table, "checked %d batches, %d operations, %d reads and %d market updates: %d violations\n",
+		r.Checked.Batches, r.Checked.Operations, r.Checked.Reads, r.Checked.MarketUpdates, r.Violations)
 	return table.Flush()
 }
 
@@ -56,6 +56,14 @@ func (t textTable) writeServiceRows(total *Summary) {
 	t.writeRow("  market makers", "%s", func(s *Summary) []any { return []any{s.MarketMakers.SettleMS} })
 	t.writeRow("  other traders", "%s", func(s *Summary) []any { return []any{s.OtherTraders.SettleMS} })
 	t.writeRow("read ms: p50 / p99 / p99.9 / max", "%s", func(s *Summary) []any { return []any{s.ReadMS} })
+	if total.MarketUpdatesPerSecond > 0 {
+		t.writeRow("market data ms: p50 / p99 / p99.9 / max", "%s", func(s *Summary) []any { return []any{s.MarketDataMS} })
+		t.writeRow("  updates/s", "%.0f", func(s *Summary) []any { return []any{s.MarketUpdatesPerSecond} })
+	}
+	if total.ColdStarts > 0 {
+		t.writeRow("cold start ms: p50 / p99 / p99.9 / max", "%s", func(s *Summary) []any { return []any{s.ColdStartMS} })
+		t.writeRow("  traders", "%d", func(s *Summary) []any { return []any{s.ColdStarts} })
+	}
 	t.writeRow("failed %: all / other traders / cancels / reads", "%.3f / %.3f / %.3f / %.3f", func(s *Summary) []any {
 		return convertToPercent(s.FailedShare, s.OtherTraders.FailedShare, s.FailedCancelShare, s.FailedReadShare)
 	})

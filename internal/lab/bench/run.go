@@ -9,6 +9,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -23,6 +24,7 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/platform/affinity"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -45,6 +47,8 @@ type run struct {
 	pool         generatorPool
 	analysis     analysis
 	clock        loadgen.Clock
+	// allowedCPUs is set if the run confines its processes.
+	allowedCPUs affinity.CPUs
 	// lastLoadedBatch is the batch that had settled when the last operation was answered.
 	lastLoadedBatch uint64
 }
@@ -56,6 +60,9 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	r := &run{Options: options}
+	if err := r.assignCPUs(); err != nil {
+		return nil, err
+	}
 	r.GeneratorCount = cmp.Or(r.GeneratorCount, countProcesses(r.Workload))
 	if r.Cluster.Executable == "" {
 		if r.Cluster.Executable, err = os.Executable(); err != nil {
@@ -116,6 +123,9 @@ func (r *run) attachCluster(ctx context.Context) (err error) {
 	if err := checkGenesis(r.genesis, r.Workload); err != nil {
 		return fmt.Errorf("%s: %w", r.GenesisPath, err)
 	}
+	if r.Workload.Parameters, err = json.Marshal(r.genesis.Parameters); err != nil {
+		return err
+	}
 	r.adminClients, err = groupByRole(ctx, r.AdminAddresses)
 	return err
 }
@@ -130,7 +140,7 @@ func (r *run) connectGenerators(ctx context.Context) error {
 	r.Logger.Info("connecting the traders", "generators", r.GeneratorCount, "connections", r.Workload.Connections,
 		"gateways", len(r.network.Gateways), "ledgers", len(r.network.Ledgers), "coordinator", listener.Addr())
 	if r.ListenAddress == "" {
-		r.pool.spawnGenerators(ctx, r.Cluster.Executable, listener.Addr().String(), r.GeneratorCount+countDisruptorProcesses(r.Workload))
+		r.pool.spawnGenerators(ctx, r.Cluster.Executable, listener.Addr().String(), r.GeneratorCount+countDisruptorProcesses(r.Workload), r.GeneratorCPUs)
 	}
 	if err := r.pool.acceptGenerators(ctx, listener, assignment{
 		Version: linkVersion, Workload: r.Workload, Network: r.network.NetworkFile,
@@ -146,8 +156,11 @@ func (r *run) connectGenerators(ctx context.Context) error {
 func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(countCheckerThreads(r.Workload)))
 	// A node that a fault restarts would inherit the priority, and fault proxies run in this process.
-	if r.MayLowerPriority && len(r.Workload.ListNodeFaults()) == 0 {
+	if r.OwnsProcess && len(r.Workload.ListNodeFaults()) == 0 {
 		lowerPriority()
+	}
+	if err := r.moveChecker(r.GeneratorCPUs); err != nil {
+		return nil, err
 	}
 	r.clock = loadgen.Clock{Start: time.Now()}
 	if err := r.pool.sendCommand(commandStart); err != nil {
@@ -235,12 +248,16 @@ func (r *run) stopGenerators(ctx context.Context) (time.Duration, error) {
 	}
 	r.Logger.Info("the load has ended", "settled_batch", r.lastLoadedBatch, "checked_batch", r.analysis.checkedBatch.Load())
 	// The checker may now use every CPU.
+	if err := r.moveChecker(r.allowedCPUs); err != nil {
+		return 0, err
+	}
 	runtime.SetDefaultGOMAXPROCS()
 	return r.clock.Elapsed(), r.pool.sendCommand(commandStop)
 }
 
 func (r *run) buildReport(samples []resourceSample, faults []FaultReport, stoppedAt time.Duration) *Report {
 	report := r.analysis.buildReport(stoppedAt)
+	report.Parameters, report.BandPPM = r.genesis.Parameters, r.genesis.BandPPM
 	addLateCheckerUsage(samples, r.Workload, cluster.MeasureProcess(os.Getpid()))
 	report.Faults, report.Resources = append(faults, r.reportClientFaults()...), summarizeResources(samples[0], samples[len(samples)-1], report.SettledOperations)
 	report.UncheckedBatches = r.lastLoadedBatch - min(r.lastLoadedBatch, report.Checked.Batches)

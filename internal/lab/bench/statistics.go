@@ -27,7 +27,9 @@ type statistics struct {
 	// withheldBatches lists, by trader and in increasing order, the batches in which it withheld,
 	// delayed or corrupted a reveal on purpose. A charge removes the entries below its batch.
 	withheldBatches map[protocol.TraderID][]uint64
-	violationCount  int
+	// isStarted marks the cold traders of which an envelope has been counted.
+	isStarted      []bool
+	violationCount int
 
 	operations []protocol.Operation
 	records    protocol.RecordReader
@@ -39,6 +41,7 @@ func newStatistics(load *workload.Workload) *statistics {
 		timeline:        make([]Second, (load.Duration()+time.Second-1)/time.Second),
 		batches:         newBatchTimes(),
 		accountBatches:  make([]uint32, load.Accounts),
+		isStarted:       make([]bool, load.Traders),
 		withheldBatches: map[protocol.TraderID][]uint64{},
 	}
 	for index := range load.Phases {
@@ -61,6 +64,9 @@ func (s *statistics) addSegment(segment *history.Segment) error {
 	for i := range segment.Settlements {
 		s.addSettlement(&segment.Settlements[i])
 	}
+	for i := range segment.MarketBatches {
+		s.addMarketBatch(&segment.MarketBatches[i])
+	}
 	for _, read := range segment.Reads {
 		s.phases[s.findPhase(read.SentAt)].reads.addSample(read.ReceivedAt - read.SentAt)
 	}
@@ -68,6 +74,30 @@ func (s *statistics) addSegment(segment *history.Segment) error {
 		s.phases[s.findPhase(dueAt)].counts[counterFailedReads]++
 	}
 	return nil
+}
+
+// addMarketBatch counts a subscriber's updates in the phase in which they arrived.
+func (s *statistics) addMarketBatch(message *history.MarketBatch) {
+	phase := s.phases[s.findPhase(message.ReceivedAt)]
+	for i := range message.Markets {
+		if message.IsMeasured && !message.Markets[i].IsEmpty() {
+			phase.counts[counterMarketUpdates]++
+			phase.marketData.addSample(message.Delay)
+		}
+	}
+}
+
+// countColdStart measures the first operation of a cold trader's first recorded envelope.
+func (s *statistics) countColdStart(envelope *history.Envelope) {
+	if s.workload.ColdTraderShare == 0 || !s.workload.IsCold(envelope.Trader) || s.isStarted[envelope.Trader] {
+		return
+	}
+	s.isStarted[envelope.Trader] = true
+	phase := s.phases[s.findPhase(envelope.IntendedAt[0])]
+	phase.counts[counterColdStarts]++
+	if envelope.Status == protocol.OutcomeApplied {
+		phase.coldStarts.addSample(envelope.FinishedAt - envelope.IntendedAt[0])
+	}
 }
 
 // updateViolationCount assigns the new violations to the phase in which the last
@@ -95,6 +125,7 @@ func (s *statistics) addEnvelope(envelope *history.Envelope) (err error) {
 			s.withheldBatches[envelope.Trader] = slices.Insert(batches, index, envelope.Batch)
 		}
 	}
+	s.countColdStart(envelope)
 	isSigned := envelope.ID != protocol.Hash{}
 	for i, intendedAt := range envelope.IntendedAt {
 		phase := s.phases[s.findPhase(intendedAt)]

@@ -49,16 +49,18 @@ const (
 	counterFees
 	counterHonestFees
 	counterViolations
+	counterMarketUpdates
+	counterColdStarts
 	counterCount
 )
 
 // tally counts the operations that were due in a period, and the fills and
 // accounts of the settlements that were seen in it.
 type tally struct {
-	makers, brokers operationTally
-	reads           histogram
-	counts          [counterCount]uint64
-	failureCounts   map[string]uint64
+	makers, brokers               operationTally
+	reads, marketData, coldStarts histogram
+	counts                        [counterCount]uint64
+	failureCounts                 map[string]uint64
 	// The first and last time at which one of the operations was seen settled.
 	firstSettledAt, lastSettledAt time.Duration
 }
@@ -81,6 +83,8 @@ func (t *tally) merge(other *tally) {
 	t.makers.merge(&other.makers)
 	t.brokers.merge(&other.brokers)
 	t.reads.merge(&other.reads)
+	t.marketData.merge(&other.marketData)
+	t.coldStarts.merge(&other.coldStarts)
 	for name, count := range other.counts {
 		t.counts[name] += count
 	}
@@ -120,6 +124,11 @@ func (t *tally) summarize(duration time.Duration, batchCount uint64) Summary {
 		FailedReadShare:   computeShare(counterFailedReads, t.reads.totalCount+t.counts[counterFailedReads]),
 		ReadMS:            t.reads.summarize(),
 		Violations:        int(t.counts[counterViolations]),
+
+		MarketUpdatesPerSecond: computeRatio(t.counts[counterMarketUpdates], duration.Seconds(), 1),
+		MarketDataMS:           t.marketData.summarize(),
+		ColdStarts:             t.counts[counterColdStarts],
+		ColdStartMS:            t.coldStarts.summarize(),
 
 		WithholdingFees:       t.counts[counterFees],
 		HonestWithholdingFees: t.counts[counterHonestFees],

@@ -55,6 +55,8 @@ type observedBatch struct {
 	envelopes   []*history.Envelope
 	settlements []*history.Settlement
 	reads       []*history.Read
+	// marketBatches also has the messages of later batches whose streams skipped this one.
+	marketBatches []*history.MarketBatch
 }
 
 // New returns a Checker for a history that starts from genesis. network must have each live
@@ -79,6 +81,9 @@ func (c *Checker) Add(segment *history.Segment) {
 	}
 	for index := range segment.Settlements {
 		c.addSettlement(&segment.Settlements[index])
+	}
+	for index := range segment.MarketBatches {
+		c.addMarketBatch(&segment.MarketBatches[index])
 	}
 	for index := range segment.Reads {
 		c.addRead(&segment.Reads[index])
@@ -122,6 +127,7 @@ func (c *Checker) checkBatch(batch *observedBatch) {
 	c.adoptForwardedCopies(batch)
 	c.checkBatchTime(batch)
 	input, previousControls := c.buildInput(batch), c.encodeControls(batch)
+	marketChanges := c.startMarketChanges(batch)
 	// The checks that do not need the model run beside it, since one heavy trader leaves most cores idle.
 	applied := make(chan error)
 	go func() { applied <- c.model.ApplyBatch(input) }()
@@ -136,6 +142,7 @@ func (c *Checker) checkBatch(batch *observedBatch) {
 	c.checkResults(batch)
 	c.checkTraderRecords(batch.number, deliveries)
 	c.checkMarketData(batch, previousControls)
+	c.checkMarketUpdates(batch, marketChanges)
 	for _, read := range batch.reads {
 		c.checkBalances(read)
 	}

@@ -53,4 +53,6 @@ type Report struct {
 	CheckedBatches    uint64 `json:"checked_batches"`
 	CheckedOperations int    `json:"checked_operations"`
 	CheckedReads      int    `json:"checked_reads"`
+	// CheckedMarketUpdates counts the changes of an instrument that streams delivered.
+	CheckedMarketUpdates int `json:"checked_market_updates"`
 }

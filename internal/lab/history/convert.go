@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -70,34 +69,6 @@ func (r *Read) SetAnswer(answer *kiwarav1.Balances, receivedAt time.Duration) {
 	for _, balance := range answer.Balances {
 		r.Balances = append(r.Balances, Balance{protocol.AccountID(balance.Account), protocol.AssetID(balance.Asset), balance.Amount})
 	}
-}
-
-// ConvertMarkets returns the record of a batch's market data. An instrument of watched that has
-// none gets an empty section, so that the checker can detect an omission.
-func ConvertMarkets(connection uint32, watched []protocol.InstrumentID, source *kiwarav1.SettledBatch, receivedAt time.Duration) Settlement {
-	var sections []protocol.Section
-	for _, market := range source.Markets {
-		if data := market.Data; data != nil {
-			record := protocol.Record{Kind: protocol.RecordMarketData, MarketData: protocol.MarketData{
-				Price: data.Price, Volume: data.Volume, Imbalance: data.Imbalance, Bids: convertLevels(data.Bids), Asks: convertLevels(data.Asks),
-				Demand: convertLevels(data.Demand), Supply: convertLevels(data.Supply),
-			}}
-			sections = append(sections, protocol.Section{Kind: protocol.SectionInstrument, ID: market.Instrument, Records: record.Append(nil)})
-		}
-	}
-	for _, instrument := range watched {
-		if !slices.ContainsFunc(sections, func(section protocol.Section) bool { return section.ID == uint32(instrument) }) {
-			sections = append(sections, protocol.Section{Kind: protocol.SectionInstrument, ID: uint32(instrument)})
-		}
-	}
-	return Settlement{connection, source.Batch, source.TimeMs, receivedAt, sections}
-}
-
-func convertLevels(source []*kiwarav1.Level) (levels []protocol.Level) {
-	for _, level := range source {
-		levels = append(levels, protocol.Level{Price: level.Price, Quantity: level.Quantity})
-	}
-	return levels
 }
 
 // FormatRefusalCode returns the name of err's API error code, such as "overloaded".

@@ -18,6 +18,7 @@ const (
 	tagSettlement
 	tagRead
 	tagFailedRead
+	tagMarketBatch
 )
 
 // typicalBytesPerEnvelope is a low estimate that includes the envelope's settlement records.
@@ -91,8 +92,10 @@ func DecodeSegment(data []byte) (*Segment, error) {
 			segment.Reads = append(segment.Reads, decoder.readBalanceRead())
 		case tagFailedRead:
 			segment.FailedReads = append(segment.FailedReads, decoder.readTime())
+		case tagMarketBatch:
+			segment.MarketBatches = append(segment.MarketBatches, decoder.readMarketBatch())
 		default:
-			decoder.Failf("record tag is %d, expected %d to %d", tag, tagEnvelope, tagFailedRead)
+			decoder.Failf("record tag is %d, expected %d to %d", tag, tagEnvelope, tagMarketBatch)
 		}
 	}
 	if err := decoder.Err(); err != nil {
@@ -123,6 +126,7 @@ type segmentDecoder struct {
 	times    arena[time.Duration]
 	sections arena[protocol.Section]
 	accounts arena[protocol.AccountID]
+	markets  arena[MarketUpdate]
 }
 
 func readList[T integer](decoder *codec.Decoder, memory *arena[T]) []T {

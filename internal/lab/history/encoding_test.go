@@ -26,6 +26,13 @@ var sampleSegment = &Segment{
 		Connection: 1, Accounts: []protocol.AccountID{2, 3}, MinBatch: 4, Batch: 5,
 		Balances: []Balance{{Account: 2, Asset: 6, Amount: -7}}, SentAt: 8, ReceivedAt: 9,
 	}},
+	MarketBatches: []MarketBatch{{
+		Connection: 1, AfterBatch: 2, Batch: 3, TimeMS: 4, ReceivedAt: -5, Delay: 6, IsMeasured: true,
+		Markets: []MarketUpdate{
+			{Instrument: 7, DataDigest: 8, Data: []byte{9}, HasBand: true, BandReference: 10, ReopeningTimeMS: 11, Halted: true},
+			{Data: []byte{12}, HasHalted: true, SettingsChanged: true},
+		},
+	}},
 	FailedReads: []time.Duration{17},
 }
 
@@ -38,6 +45,9 @@ func encodeSegment(segment *Segment) (buffer []byte) {
 	}
 	for _, read := range segment.Reads {
 		buffer = read.Append(buffer)
+	}
+	for _, message := range segment.MarketBatches {
+		buffer = message.Append(buffer)
 	}
 	for _, dueAt := range segment.FailedReads {
 		buffer = AppendFailedRead(buffer, dueAt)

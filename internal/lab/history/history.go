@@ -16,9 +16,10 @@ import (
 // Segment is a part of one process's history. Each list is in the order of
 // observation for any one connection. A reader may retain a Segment's memory.
 type Segment struct {
-	Envelopes   []Envelope
-	Settlements []Settlement
-	Reads       []Read
+	Envelopes     []Envelope
+	Settlements   []Settlement
+	Reads         []Read
+	MarketBatches []MarketBatch
 	// FailedReads has the time at which each unanswered or refused read was due.
 	FailedReads []time.Duration
 	// CompleteThrough is a batch that every connection of the process has seen

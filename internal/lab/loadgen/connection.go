@@ -34,7 +34,13 @@ type connection struct {
 	injector    traderfault.Injector
 	// deliver passes a frame to the socket that is sending. The lock of client guards it.
 	deliver *func(frame []byte)
-	// seenBatch is the last batch of which everything is recorded.
+	// cold is nil if the connection is dialed before the load.
+	cold *coldStart
+	// skippedThrough is the last batch that a cold connection does not record.
+	skippedThrough uint64
+	// isReading is set once a cold connection is one of Generator.readers.
+	isReading bool
+	// seenBatch is the last batch of which everything is recorded, or math.MaxUint64 for a cold connection that is not open.
 	seenBatch atomic.Uint64
 	// mutex guards the traders' models, which a sender and the callbacks share.
 	mutex sync.Mutex
@@ -44,13 +50,13 @@ type connection struct {
 	intendedTimes []time.Duration
 }
 
-func (g *Generator) addConnection(index int, ids ...protocol.TraderID) {
+func (g *Generator) newConnection(index int, ids ...protocol.TraderID) *connection {
 	added := &connection{generator: g, index: uint32(index)}
 	for _, id := range ids {
 		added.credentials = append(added.credentials, clientcore.Trader{ID: id, Key: workload.DeriveTraderKey(id)})
 		g.traders[id] = trader{model: g.population.NewTrader(id), connection: added}
 	}
-	g.connections = append(g.connections, added)
+	return added
 }
 
 // listGateways returns the connection's failover order, nearest first. The connections
@@ -87,7 +93,7 @@ func (c *connection) sendOperation(arrival workload.Arrival, refusals *refusalBu
 	operation := g.traders[arrival.Trader].model.ChooseOperation(arrival)
 	c.mutex.Unlock()
 	g.pendingCount.Add(1)
-	if err := c.client.Enqueue(arrival.Trader, int64(arrival.At), operation); err != nil {
+	if err := c.enqueueOperation(arrival, operation); err != nil {
 		if operation.Kind.IsCancel() {
 			c.mutex.Lock()
 			g.traders[arrival.Trader].model.HandleFailure(&operation)
@@ -95,6 +101,13 @@ func (c *connection) sendOperation(arrival workload.Arrival, refusals *refusalBu
 		}
 		refusals.addRefusal(arrival, operation, err)
 	}
+}
+
+func (c *connection) enqueueOperation(arrival workload.Arrival, operation protocol.Operation) error {
+	if c.cold != nil && c.cold.dialErr != nil {
+		return c.cold.dialErr
+	}
+	return c.client.Enqueue(arrival.Trader, int64(arrival.At), operation)
 }
 
 func (c *connection) handleEnvelope(envelope *clientcore.Envelope) {
@@ -139,6 +152,12 @@ func (c *connection) applyResults(envelope *clientcore.Envelope) {
 }
 
 func (c *connection) handleSettlement(settlement *clientcore.Settlement) {
+	if c.cold != nil {
+		if settlement.Batch <= c.skippedThrough && len(settlement.Traders) == 0 {
+			return
+		}
+		c.allowReads()
+	}
 	record := history.ConvertSettlement(c.index, settlement, c.generator.getClock().Elapsed())
 	c.generator.recorder.addRecord(record.Append)
 	c.seenBatch.Store(settlement.Batch)

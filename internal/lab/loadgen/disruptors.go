@@ -57,7 +57,7 @@ func ConnectDisruptors(ctx context.Context, options Options) (*Disruptors, error
 func (d *Disruptors) dial(ctx context.Context, c *recordedDisruptor) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	// The generators' connection indexes end one above the operator's ID.
+	// connectionIndexes leaves these indexes free.
 	connection := uint32(c.Trader) + 1
 	c.SDK, err = client.Dial(ctx, client.Config{
 		Network: c.Network, Gateways: []int{c.Gateway}, Traders: []client.Trader{{ID: c.Trader, Key: workload.DeriveTraderKey(c.Trader)}},

@@ -3,8 +3,8 @@
 //
 // The load is open-loop: each operation has an intended send time that no
 // response delays. Trader t uses connection t mod connections, and connection c
-// belongs to generator c mod Options.Count. Generator 0 also connects the
-// operator and watches every batch.
+// belongs to generator c mod Options.Count, as market-data subscriber c does. A cold trader
+// has a connection of its own. Generator 0 also connects the operator and watches every batch.
 package loadgen
 
 import (
@@ -19,11 +19,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/internal/lab/fault/traderfault"
-	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
@@ -54,19 +52,26 @@ type Options struct {
 
 // Generator is a set of connected traders.
 type Generator struct {
-	options     Options
-	population  *workload.Population
-	connections []*connection
-	forwarders  []*traderfault.Forwarder
-	schedules   []*workload.Schedule
+	options    Options
+	population *workload.Population
+	indexes    connectionIndexes
+	// connections are dialed before the load, and coldConnections during it.
+	connections, coldConnections []*connection
+	streams                      []*marketStream
+	forwarders                   []*traderfault.Forwarder
+	schedules                    []*workload.Schedule
 	// traders is indexed by ID. Other generators' traders are zero.
 	traders  []trader
 	recorder *recorder
 	// sealers maps the ID of each pending duplicated envelope to its *connection.
 	sealers sync.Map
 
-	// watchedBatch is the last batch that watchBatches has recorded, or math.MaxUint64 without its subscription.
-	watchedBatch atomic.Uint64
+	// mutex guards seenBatch and readers.
+	mutex sync.Mutex
+	// seenBatch is the batch that every connection had recorded at the last TakeHistory.
+	seenBatch uint64
+	// readers has the connections that may send reads.
+	readers []*connection
 
 	// clock is nil before Start.
 	clock atomic.Pointer[Clock]
@@ -77,14 +82,31 @@ type Generator struct {
 	goroutines   sync.WaitGroup
 }
 
+// connectionIndexes divides the indexes of the history's connections. Those below firstObserver are the
+// shared connections', the operator's and the disruptors'.
+type connectionIndexes struct{ firstObserver, firstSubscriber, firstCold uint32 }
+
+func newConnectionIndexes(options Options) (indexes connectionIndexes) {
+	// The operator and the disruptors follow the traders, and a disruptor's index is its ID plus 1.
+	const reservedCount = 2
+	load := options.Workload
+	indexes.firstObserver = uint32(load.Traders + len(load.ListDisruptors()) + reservedCount)
+	indexes.firstSubscriber = indexes.firstObserver + uint32(options.Count)
+	indexes.firstCold = indexes.firstSubscriber + uint32(load.MarketDataSubscribers)
+	return indexes
+}
+
 func newGenerator(options Options) *Generator {
 	g := &Generator{
-		options: options, population: workload.NewPopulation(options.Workload),
+		options: options, population: workload.NewPopulation(options.Workload), indexes: newConnectionIndexes(options),
 		traders: make([]trader, options.Workload.Traders+1), recorder: newRecorder(),
 	}
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.assignTraders()
-	g.watchedBatch.Store(math.MaxUint64)
+	if options.Index == 0 || len(g.connections) == 0 {
+		g.addObserver()
+	}
+	g.addSubscribers()
 	g.pendingCount.Store(int64(len(g.schedules)))
 	return g
 }
@@ -97,12 +119,18 @@ func Connect(ctx context.Context, options Options) (*Generator, error) {
 	for _, connection := range g.connections {
 		dials.Go(func() error { return connection.dial(dialContext) })
 	}
+	for _, stream := range g.streams {
+		dials.Go(func() error { return stream.dial(dialContext) })
+	}
 	err := dials.Wait()
 	if err == nil && options.Workload.DuplicateShare > 0 {
 		err = g.dialForwarders(ctx)
 	}
 	if err == nil {
 		err = g.waitForSetup(ctx)
+	}
+	if err == nil {
+		err = g.waitForStreams(ctx)
 	}
 	if err != nil {
 		g.Close()
@@ -130,21 +158,28 @@ func (g *Generator) waitForSetup(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// assignTraders gives a cold trader to the generator and the sender of the connection that it would otherwise use.
 func (g *Generator) assignTraders() {
 	load := g.options.Workload
 	sharedSenderCount := min(max(int(load.MaxRate())/g.options.Count/senderRate, minSharedSenders), maxSharedSenders)
 	tradersBySender := make([][]protocol.TraderID, sharedSenderCount+1)
 	for index := g.options.Index; index < load.Connections; index += g.options.Count {
-		var ids []protocol.TraderID
-		for id := index; id < load.Traders; id += load.Connections {
-			ids = append(ids, protocol.TraderID(id))
-		}
-		sender := len(g.connections) % sharedSenderCount
-		if ids[0] == workload.HotTrader {
+		sender := index / g.options.Count % sharedSenderCount
+		if protocol.TraderID(index) == workload.HotTrader {
 			sender = sharedSenderCount
 		}
-		tradersBySender[sender] = append(tradersBySender[sender], ids...)
-		g.addConnection(index, ids...)
+		var warmIDs []protocol.TraderID
+		for id := protocol.TraderID(index); int(id) < load.Traders; id += protocol.TraderID(load.Connections) {
+			tradersBySender[sender] = append(tradersBySender[sender], id)
+			if load.IsCold(id) {
+				g.addColdConnection(id)
+			} else {
+				warmIDs = append(warmIDs, id)
+			}
+		}
+		if len(warmIDs) > 0 {
+			g.connections = append(g.connections, g.newConnection(index, warmIDs...))
+		}
 	}
 	for _, ids := range tradersBySender {
 		if len(ids) > 0 {
@@ -152,8 +187,9 @@ func (g *Generator) assignTraders() {
 		}
 	}
 	if g.options.Index == 0 {
-		g.addConnection(load.Connections, g.population.Operator())
+		g.connections = append(g.connections, g.newConnection(load.Connections, g.population.Operator()))
 	}
+	g.readers = slices.Clone(g.connections)
 }
 
 // Start sends the load in the background, at offsets on clock.
@@ -163,9 +199,6 @@ func (g *Generator) Start(clock Clock) {
 		g.goroutines.Go(func() { g.sendOperations(clock, schedule) })
 	}
 	g.goroutines.Go(func() { g.sendReads(clock) })
-	if g.options.Index == 0 {
-		g.goroutines.Go(func() { g.watchBatches(clock) })
-	}
 }
 
 // getClock returns the run's clock. Before Start, every offset is negative.
@@ -178,7 +211,7 @@ func (g *Generator) getClock() Clock {
 
 func (g *Generator) sendOperations(clock Clock, schedule *workload.Schedule) {
 	defer g.pendingCount.Add(-1)
-	refusals := &refusalBuffer{generator: g, indexes: map[protocol.TraderID]int{}}
+	refusals := g.newRefusalBuffer()
 	defer refusals.recordRefusals()
 	var now time.Duration
 	due := make([]workload.Arrival, 0, maxPrefetchedArrivals)
@@ -207,60 +240,52 @@ func (g *Generator) sendArrivals(arrivals []workload.Arrival, refusals *refusalB
 		memory.PrefetchValue(g.traders[arrival.Trader].connection)
 	}
 	for _, arrival := range arrivals {
-		memory.PrefetchValue(g.traders[arrival.Trader].connection.client)
+		if connection := g.traders[arrival.Trader].connection; connection.cold == nil {
+			memory.PrefetchValue(connection.client)
+		}
 	}
 	for _, arrival := range arrivals {
-		g.traders[arrival.Trader].connection.sendOperation(arrival, refusals)
-	}
-}
-
-// watchBatches records every batch, as if on one more connection, so that gaps
-// can be measured while no trader has a record. It includes the market data of
-// instruments 0, 3, 15, 63 and so on.
-func (g *Generator) watchBatches(clock Clock) {
-	operator := g.traders[g.population.Operator()].connection
-	request := &kiwarav1.Subscribe{EveryBatch: true}
-	// watched is empty for the first message, which only names the batch after which the stream starts.
-	var instruments, watched []protocol.InstrumentID
-	for rank := 1; rank <= g.options.Workload.Instruments; rank *= 4 {
-		instruments, request.Instruments = append(instruments, protocol.InstrumentID(rank-1)), append(request.Instruments, uint32(rank-1))
-	}
-	g.watchedBatch.Store(operator.seenBatch.Load())
-	endWatch := func(error) { g.watchedBatch.Store(math.MaxUint64) }
-	defer endWatch(nil)
-	cancel, err := operator.client.Subscribe(request, func(batch *kiwarav1.SettledBatch) bool {
-		record := history.ConvertMarkets(operator.index+1, watched, batch, clock.Elapsed())
-		g.recorder.addRecord(record.Append)
-		g.watchedBatch.Store(batch.Batch)
-		watched = instruments
-		return true
-	}, endWatch)
-	if err == nil {
-		<-g.lifetime.Done()
-		cancel()
+		if connection := g.traders[arrival.Trader].connection; connection.cold == nil || !connection.deferArrival(arrival) {
+			connection.sendOperation(arrival, refusals)
+		}
 	}
 }
 
 // IsDrained reports whether every operation has been sent and has a final answer.
 func (g *Generator) IsDrained() bool { return g.pendingCount.Load() == 0 }
 
-// GetSettledBatch returns the highest batch that a connection has seen.
-func (g *Generator) GetSettledBatch() (batch uint64) {
-	if watchedBatch := g.watchedBatch.Load(); watchedBatch != math.MaxUint64 {
-		batch = watchedBatch
+// getSeenRange returns the lowest and the highest of the last batches that the open connections have recorded.
+func (g *Generator) getSeenRange() (lowest, highest uint64) {
+	lowest = math.MaxUint64
+	include := func(batch uint64) {
+		if batch != math.MaxUint64 {
+			lowest, highest = min(lowest, batch), max(highest, batch)
+		}
 	}
 	for _, connection := range g.connections {
-		batch = max(batch, connection.seenBatch.Load())
+		include(connection.seenBatch.Load())
 	}
-	return batch
+	for _, connection := range g.coldConnections {
+		include(connection.seenBatch.Load())
+	}
+	for _, stream := range g.streams {
+		include(stream.seenBatch.Load())
+	}
+	return lowest, highest
+}
+
+// GetSettledBatch returns the highest batch that a connection has seen.
+func (g *Generator) GetSettledBatch() uint64 {
+	_, highest := g.getSeenRange()
+	return highest
 }
 
 // TakeHistory returns the history since the previous call. It accumulates without a limit.
 func (g *Generator) TakeHistory() History {
-	seenBatch := g.watchedBatch.Load()
-	for _, connection := range g.connections {
-		seenBatch = min(seenBatch, connection.seenBatch.Load())
-	}
+	g.mutex.Lock()
+	seenBatch, _ := g.getSeenRange()
+	g.seenBatch = seenBatch
+	g.mutex.Unlock()
 	return g.recorder.takeSegment(seenBatch)
 }
 
@@ -269,9 +294,14 @@ func (g *Generator) TakeHistory() History {
 func (g *Generator) Close() {
 	g.stop()
 	g.goroutines.Wait()
-	for _, connection := range g.connections {
+	for _, connection := range slices.Concat(g.connections, g.coldConnections) {
 		if connection.client != nil {
 			connection.client.Close()
+		}
+	}
+	for _, stream := range g.streams {
+		if stream.client != nil {
+			stream.client.Close()
 		}
 	}
 	for _, forwarder := range g.forwarders {

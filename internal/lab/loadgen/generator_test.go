@@ -82,6 +82,39 @@ func TestDelayedWatcherKeepsTheHistoryIncomplete(t *testing.T) {
 	for _, connection := range generator.connections {
 		connection.seenBatch.Store(20)
 	}
-	generator.watchedBatch.Store(12)
+	generator.streams[0].seenBatch.Store(12)
 	require.EqualValues(t, 11, generator.TakeHistory().CompleteThrough)
+}
+
+func TestColdTraderHasItsOwnConnectionAndNoIndexRepeats(t *testing.T) {
+	const generatorCount = 3
+	for _, share := range []float64{0.25, 1} {
+		load := workload.New("test", workload.Phase{DurationSeconds: 1})
+		load.Connections, load.ColdTraderShare, load.MarketDataSubscribers = 8, share, 10
+		var indexes []uint32
+		var traders []protocol.TraderID
+		var coldCount, subscriberCount int
+		for index := range generatorCount {
+			generator := newGenerator(Options{Workload: load, Index: index, Count: generatorCount})
+			for _, connection := range slices.Concat(generator.connections, generator.coldConnections) {
+				indexes = append(indexes, connection.index)
+				for _, credential := range connection.credentials {
+					traders = append(traders, credential.ID)
+					require.Equal(t, load.IsCold(credential.ID), connection.cold != nil)
+				}
+			}
+			for _, stream := range generator.streams {
+				indexes = append(indexes, stream.index)
+				if !stream.isObserver {
+					subscriberCount++
+				}
+			}
+			coldCount += len(generator.coldConnections)
+		}
+		require.InDelta(t, share*float64(load.Traders), coldCount, 2)
+		require.Equal(t, load.MarketDataSubscribers, subscriberCount)
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(indexes))), len(indexes))
+		require.Len(t, traders, load.Traders+1)
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(traders))), load.Traders+1)
+	}
 }

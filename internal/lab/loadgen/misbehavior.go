@@ -36,7 +36,12 @@ func (g *Generator) chooseBehavior(key traderfault.EnvelopeKey) history.Behavior
 }
 
 func (g *Generator) chooseFault(key traderfault.EnvelopeKey) traderfault.Fault {
-	return traderfault.Fault{Behavior: g.chooseBehavior(key), RevealDelay: g.options.Workload.LateRevealDelay()}
+	behavior := g.chooseBehavior(key)
+	// A second connection would authenticate a cold trader before its first operation.
+	if behavior == history.BehaviorDuplicated && g.traders[key.Trader].connection.cold != nil {
+		behavior = history.BehaviorHonest
+	}
+	return traderfault.Fault{Behavior: behavior, RevealDelay: g.options.Workload.LateRevealDelay()}
 }
 
 // injectFaults is the clientconn.Interceptor of a trading connection.

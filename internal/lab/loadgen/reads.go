@@ -29,7 +29,10 @@ func (g *Generator) sendReads(clock Clock) {
 		if clock.SleepUntil(g.lifetime, dueAt) != nil {
 			break
 		}
-		connection := g.connections[random.IntN(len(g.connections))]
+		connection := g.chooseReader(random)
+		if connection == nil {
+			continue
+		}
 		trader := connection.credentials[random.IntN(len(connection.credentials))].ID
 		read := &history.Read{Connection: connection.index, Accounts: g.chooseAccounts(random, trader, count%2 == 0), SentAt: dueAt}
 		recordFailure := func() {
@@ -47,6 +50,16 @@ func (g *Generator) sendReads(clock Clock) {
 			}
 		})
 	}
+}
+
+// chooseReader returns nil while all of the generator's traders are cold.
+func (g *Generator) chooseReader(random *rand.Rand) *connection {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.readers) == 0 {
+		return nil
+	}
+	return g.readers[random.IntN(len(g.readers))]
 }
 
 func (g *Generator) chooseAccounts(random *rand.Rand, trader protocol.TraderID, isCrossShard bool) []protocol.AccountID {

@@ -27,6 +27,10 @@ type refusalGroup struct {
 	intendedAt []time.Duration
 }
 
+func (g *Generator) newRefusalBuffer() *refusalBuffer {
+	return &refusalBuffer{generator: g, indexes: map[protocol.TraderID]int{}}
+}
+
 func (b *refusalBuffer) addRefusal(arrival workload.Arrival, operation protocol.Operation, err error) {
 	index, isFound := b.indexes[arrival.Trader]
 	if !isFound || !errors.Is(err, b.groups[index].err) {

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	feeRatePPM = 100
+	quoteSymbol = "USD"
+	feeRatePPM  = 100
 	// One quote unit is a cent and one base unit is a share. No run exhausts
 	// these balances, so only deliberately unfunded orders lack funds.
 	brokerQuoteUnits = 1_000_000_000_000
@@ -19,8 +20,6 @@ const (
 	// These limits let one market maker send all of 4,000,000 operations/s, with padding.
 	makerQuotaSlots = 1 << 21
 	makerOpenOrders = 1 << 22
-	// The genesis of a larger population raises the state limit in proportion.
-	accountsPerDefaultStateLimit = 4_000_000
 
 	// UnfundedLots is a valid quantity that no account has enough base units to sell.
 	UnfundedLots = 1 << 32
@@ -32,22 +31,19 @@ func (p *Population) BuildGenesis() *protocol.Genesis {
 	issuerAccount, _ := p.AccountRange(p.Operator())
 	genesis := &protocol.Genesis{
 		Version:             protocol.GenesisVersion,
-		Topology:            protocol.Topology{Name: p.workload.Name, Parameters: protocol.DefaultParameters()},
+		Topology:            protocol.Topology{Name: p.workload.Name, Parameters: p.workload.getParameters()},
+		BandPPM:             p.workload.BandPPM,
 		Administrator:       p.Operator(),
 		FeeAccount:          issuerAccount + 1,
 		WithholdingFeeAsset: QuoteAsset,
-		Assets:              []protocol.Asset{{Symbol: "USD", Decimals: 2, IssuerAccount: issuerAccount}},
+		Assets:              []protocol.Asset{{Symbol: quoteSymbol, Decimals: 2, IssuerAccount: issuerAccount}},
 		Allocations:         p.buildAllocations(),
-	}
-	genesis.Parameters.TestNetwork, genesis.Parameters.RevealMode = true, p.workload.RevealMode
-	if len(p.workload.SiteRoundTripsMS) > 0 {
-		genesis.Parameters.SetMultiSiteTiming()
 	}
 	for instrument := range protocol.InstrumentID(p.workload.Instruments) {
 		symbol := formatSymbol(instrument)
 		genesis.Assets = append(genesis.Assets, protocol.Asset{Symbol: symbol, IssuerAccount: issuerAccount})
 		genesis.Instruments = append(genesis.Instruments, protocol.Instrument{
-			Symbol: symbol + "-USD", Base: BaseAsset(instrument), Quote: QuoteAsset,
+			Symbol: symbol + "-" + quoteSymbol, Base: BaseAsset(instrument), Quote: QuoteAsset,
 			LotUnits: 1, TickUnits: 1, FeeRatePPM: feeRatePPM,
 		})
 	}
@@ -58,9 +54,6 @@ func (p *Population) BuildGenesis() *protocol.Genesis {
 			entry.QuotaSlots, entry.OpenOrders = makerQuotaSlots, makerOpenOrders
 		}
 		genesis.Traders = append(genesis.Traders, entry)
-	}
-	if p.workload.Accounts > accountsPerDefaultStateLimit {
-		genesis.Parameters.StateLimitMiB = protocol.DefaultStateLimitMiB * int64(p.workload.Accounts) / accountsPerDefaultStateLimit
 	}
 	p.addDisruptors(genesis)
 	return genesis
@@ -95,11 +88,14 @@ func allocateFromFirstAccount(accountCount uint32, firstAsset protocol.AssetID, 
 	}
 }
 
-// formatSymbol returns AAA, AAB and so on.
+// formatSymbol returns AAA, AAB and so on, and USD1 in place of the quote asset's symbol.
 func formatSymbol(instrument protocol.InstrumentID) string {
 	symbol := ""
 	for ; instrument > 0 || len(symbol) < 3; instrument /= 26 {
 		symbol = fmt.Sprintf("%c%s", 'A'+instrument%26, symbol)
+	}
+	if symbol == quoteSymbol {
+		return symbol + "1"
 	}
 	return symbol
 }

@@ -3,7 +3,6 @@ package workload
 import "math"
 
 const (
-	batchesPerSecond = 5
 	// passiveFillsPerAuction is the measured number of resting quotes that trade
 	// in an instrument that gets a marketable order.
 	passiveFillsPerAuction = 1.0
@@ -30,7 +29,9 @@ func (w *Workload) computeMix(rate float64) mix {
 	marketable, resting := orders*w.MarketableShare, orders*w.RestingShare
 	quotes := orders - marketable
 	restingQuotes := min(max(w.CancelShare, resting-marketable), quotes, resting)
-	hot := marketable * min(w.HotAccountFillShare*w.estimateFillsPerOrder(marketable*rate/batchesPerSecond), 1)
+	parameters := w.getParameters()
+	ordersPerBatch := marketable * rate * parameters.BatchInterval().Seconds()
+	hot := marketable * min(w.HotAccountFillShare*w.estimateFillsPerOrder(ordersPerBatch), 1)
 	return mix{
 		hotShare:               hot,
 		cancelShare:            divideShares(w.CancelShare, 1-hot),

@@ -26,7 +26,10 @@ const (
 	holdingPeriod = 8191
 
 	minReferencePriceTicks = 10_000
-	maxDriftFactor         = 100
+	// ticksPerPriceLevel makes the default band, around any price of the workload, cover all of its prices.
+	ticksPerPriceLevel = 1 + million/protocol.DefaultBandPPM
+	million            = 1_000_000
+	maxDriftFactor     = 100
 )
 
 // Population assigns a workload's accounts and holdings to its traders. It does
@@ -100,7 +103,19 @@ func (p *Population) HeldInstrument(account protocol.AccountID) protocol.Instrum
 
 // ReferencePriceTicks returns every instrument's price at the start of the run.
 func (p *Population) ReferencePriceTicks() int64 {
-	return max(minReferencePriceTicks, 2*int64(p.workload.PriceLevels))
+	return max(minReferencePriceTicks, ticksPerPriceLevel*int64(p.workload.PriceLevels))
+}
+
+// GetSweepPrices returns the lowest price above the simulated traders' orders, and the number of prices from it
+// on that lie in every band that their trades can set. That number is at least 1, and unbounded without a band.
+func (p *Population) GetSweepPrices() (lowestTicks, priceCount int64) {
+	reference, halfRange := p.ReferencePriceTicks(), int64(p.workload.PriceLevels)/2
+	lowestTicks = reference + halfRange + 1
+	if p.workload.BandPPM == 0 {
+		return lowestTicks, math.MaxInt64
+	}
+	lowestCenter, settings := reference-halfRange, protocol.MarketSettings{BandPPM: p.workload.BandPPM}
+	return lowestTicks, max(lowestCenter+settings.ComputeBandWidth(lowestCenter)-lowestTicks+1, 1)
 }
 
 // BaseAsset returns the asset that instrument trades.

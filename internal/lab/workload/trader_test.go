@@ -20,13 +20,13 @@ type marketRun struct {
 	exchange   *exchange.Exchange
 	traders    []*Trader
 	input      protocol.BatchInput
-	// counts covers the batches after warmupBatchCount.
+	// counts covers the batches after warmupDuration.
 	counts map[string]float64
 	// openOrderCounts has the size of all books after each batch.
 	openOrderCounts []int
 }
 
-const warmupBatchCount = 10
+const warmupDuration = 2 * time.Second
 
 func runMarket(t *testing.T, workload *Workload) *marketRun {
 	r := &marketRun{population: NewPopulation(workload), counts: map[string]float64{}, input: protocol.BatchInput{Batch: 1}}
@@ -38,7 +38,7 @@ func runMarket(t *testing.T, workload *Workload) *marketRun {
 	}
 	var operations []protocol.Operation
 	for arrival := range workload.NewSchedule(ids).Arrivals() {
-		if arrival.At > time.Duration(r.input.Batch)*time.Second/batchesPerSecond {
+		if arrival.At > time.Duration(r.input.Batch)*r.genesis.Parameters.BatchInterval() {
 			r.clearBatch(t, operations)
 			operations = nil
 		}
@@ -54,7 +54,7 @@ func runMarket(t *testing.T, workload *Workload) *marketRun {
 }
 
 func (r *marketRun) countIf(name string, condition bool) {
-	if condition && r.input.Batch > warmupBatchCount {
+	if condition && time.Duration(r.input.Batch)*r.genesis.Parameters.BatchInterval() > warmupDuration {
 		r.counts[name]++
 	}
 }
@@ -72,6 +72,7 @@ func (r *marketRun) countOperation(arrival Arrival, operation *protocol.Operatio
 // clearBatch requires that each envelope's nonce is its index in operations.
 func (r *marketRun) clearBatch(t *testing.T, operations []protocol.Operation) {
 	slices.SortStableFunc(r.input.Envelopes, func(a, b protocol.BatchEnvelope) int { return cmp.Compare(a.Trader, b.Trader) })
+	r.input.TimeMS = int64(r.input.Batch) * int64(r.genesis.Parameters.BatchIntervalMS)
 	result, err := r.exchange.ApplyBatch(&r.input)
 	require.NoError(t, err)
 	for _, slice := range result.Slices {
@@ -81,6 +82,9 @@ func (r *marketRun) clearBatch(t *testing.T, operations []protocol.Operation) {
 				code := record.Outcome.Results[0]
 				r.traders[section.ID].HandleResult(&operations[record.Outcome.Nonce], code)
 				r.countIf(code.String(), true)
+			case protocol.RecordBandChanged:
+				r.countIf("band changes", true)
+				r.countIf("pauses", record.Band.ReopeningTimeMS != 0)
 			case protocol.RecordFill:
 				r.traders[section.ID].HandleFill(&record.Fill)
 				r.countIf("fills", true)
@@ -98,10 +102,15 @@ func (r *marketRun) clearBatch(t *testing.T, operations []protocol.Operation) {
 }
 
 func TestAchievedSharesAreNearTheGoals(t *testing.T) {
-	for _, name := range []string{"peak", "quote_heavy"} {
-		t.Run(name, func(t *testing.T) {
-			workload, err := Read("../../../workloads/" + name + ".json")
+	for _, test := range []struct {
+		name   string
+		preset protocol.Preset
+	}{{"peak", protocol.PresetSingleSite}, {"peak", protocol.PresetLowLatency}, {"quote_heavy", protocol.PresetSingleSite}} {
+		t.Run(test.name+" "+string(test.preset), func(t *testing.T) {
+			t.Parallel()
+			workload, err := Read("../../../workloads/" + test.name + ".json")
 			require.NoError(t, err)
+			workload.Preset = test.preset
 			workload.Traders, workload.Accounts, workload.Instruments, workload.InvalidShare = 2000, 100_000, 300, 0.003
 			workload.Phases = []Phase{{DurationSeconds: 16, Rate: 15_000}}
 			counts := runMarket(t, workload).counts
@@ -113,9 +122,29 @@ func TestAchievedSharesAreNearTheGoals(t *testing.T) {
 			require.InDelta(t, workload.HotAccountFillShare, counts["hot"]/counts["fills"], 0.03)
 			require.InDelta(t, workload.InvalidShare/3, counts["insufficient_funds"]/counts["operations"], 0.0003)
 			require.Zero(t, counts["self_trade"])
+			require.Zero(t, counts["price_outside_band"])
 			require.Zero(t, counts["unknown_order"])
 		})
 	}
+}
+
+func TestDefaultBandNeitherRefusesNorPausesAnyPriceRange(t *testing.T) {
+	for _, priceLevels := range []int{200, 2000, maxPriceLevels} {
+		workload := New("test", Phase{DurationSeconds: 6, Rate: 3000})
+		workload.PriceLevels, workload.Instruments, workload.RestingShare = priceLevels, 300, 0.9
+		counts := runMarket(t, workload).counts
+		require.Positive(t, counts["band changes"])
+		require.Zero(t, counts["price_outside_band"]+counts["insufficient_funds"], "price_levels %d: %v", priceLevels, counts)
+		require.Zero(t, counts["pauses"], "price_levels %d", priceLevels)
+	}
+}
+
+func TestFallingMarketPausesAndKeepsTrading(t *testing.T) {
+	workload := New("test", Phase{DurationSeconds: 30, Rate: 2000, PriceDriftBPS: -100})
+	counts := runMarket(t, workload).counts
+	require.Positive(t, counts["pauses"])
+	require.Greater(t, counts["fills"], counts["marketable"]/2)
+	require.Greater(t, counts["ok"]/counts["operations"], 0.95)
 }
 
 func TestBooksReachASteadySize(t *testing.T) {
@@ -133,7 +162,7 @@ func TestExtremeWorkloadsTrade(t *testing.T) {
 		"one price level":        func(w *Workload) { w.PriceLevels, w.Instruments = 1, 1 },
 		"steep skew":             func(w *Workload) { w.InstrumentZipf, w.TraderZipf = 2000, 2000 },
 		"only marketable orders": func(w *Workload) { w.CancelShare, w.MarketableShare = 0, 1 },
-		"falling prices":         func(w *Workload) { w.Phases[0].PriceDriftBPS = -300 },
+		"falling prices":         func(w *Workload) { w.Phases[0].PriceDriftBPS, w.BandPPM = -300, 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			workload := New("test", Phase{DurationSeconds: 6, Rate: 2000})

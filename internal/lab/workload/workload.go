@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -16,7 +17,7 @@ import (
 const (
 	maxFileBytes       = 1 << 20
 	maxTraders         = 1_000_000
-	maxInstruments     = 100_000
+	maxInstruments     = 1_000_000
 	maxRate            = 100_000_000
 	maxDurationSeconds = 24 * 60 * 60
 	maxPriceLevels     = 1_000_000
@@ -65,6 +66,14 @@ type Workload struct {
 	ReadsPerSecond           float64 `json:"reads_per_s"`
 	VerifySettlements        bool    `json:"verify_settlements"`
 
+	MarketDataSubscribers int `json:"market_data_subscribers"`
+	// ColdTraderShare is a fraction of the traders.
+	ColdTraderShare float64 `json:"cold_trader_share"`
+
+	// Parameters is an object with some fields of protocol.Parameters.
+	Parameters json.RawMessage `json:"parameters,omitempty"`
+	BandPPM    int64           `json:"band_ppm"`
+
 	// SiteRoundTripsMS is symmetric. Node i of each role, and connection i, is at site i mod its length.
 	SiteRoundTripsMS [][]float64 `json:"site_round_trips_ms"`
 
@@ -73,6 +82,8 @@ type Workload struct {
 
 	// The run supplies these, not the file.
 	RevealMode protocol.RevealMode `json:"-"`
+	// Preset, if set, replaces the one that SiteRoundTripsMS selects.
+	Preset protocol.Preset `json:"-"`
 	// GatewayCount is the number of disruptors of each client fault.
 	GatewayCount int `json:"-"`
 }
@@ -89,7 +100,7 @@ func newUnresolved() *Workload {
 	return &Workload{
 		Seed: 1, Traders: 200, MarketMakers: omitted, Accounts: omitted, Instruments: 30, Connections: omitted,
 		InstrumentZipf: 1, TraderZipf: 0.5, PriceLevels: 200, LateRevealMS: 300, ReadsPerSecond: 200,
-		MarketMakerShare: 0.72, CancelShare: 0.3, MarketableShare: 0.45, RestingShare: 0.5,
+		MarketMakerShare: 0.72, CancelShare: 0.3, MarketableShare: 0.45, RestingShare: 0.5, BandPPM: protocol.DefaultBandPPM,
 	}
 }
 
@@ -121,7 +132,10 @@ func Read(path string) (*Workload, error) {
 
 // Validate returns an error for each field that is out of range.
 func (w *Workload) Validate() error {
+	_, parametersErr := w.BuildParameters()
 	failures := []error{
+		parametersErr,
+		protocol.SettingBandPPM.CheckValue(w.BandPPM),
 		protocol.CheckRange("the length of name", len(w.Name), 1, 200),
 		protocol.CheckRange("traders", w.Traders, 1, maxTraders),
 		protocol.CheckRange("market_makers", w.MarketMakers, 0, w.Traders),
@@ -145,6 +159,8 @@ func (w *Workload) Validate() error {
 		protocol.CheckRange("client_round_trip_ms", w.ClientRoundTripMS, 0, 10_000),
 		protocol.CheckRange("reads_per_s", w.ReadsPerSecond, 0, 1_000_000),
 		protocol.CheckRange("the length of phases", len(w.Phases), 1, 1000),
+		protocol.CheckRange("market_data_subscribers", w.MarketDataSubscribers, 0, maxTraders),
+		w.validateColdTraders(),
 		w.validateSites(),
 	}
 	for i, phase := range w.Phases {

@@ -44,10 +44,20 @@ func TestOmittedFieldsGetDefaultsAndZeroIsKept(t *testing.T) {
 
 func TestErrorsNameTheFieldAndValue(t *testing.T) {
 	for fields, expected := range map[string]string{
-		`"tradres": 5`:                 `tradres`,
-		`"cancel_share": 1.5`:          `cancel_share is 1.5, expected 0 to 1`,
-		`"traders": 10, "accounts": 9`: `accounts is 9, expected 10 to`,
-		`"instrument_zipf": -1`:        `instrument_zipf is -1`,
+		`"tradres": 5`:                  `tradres`,
+		`"cancel_share": 1.5`:           `cancel_share is 1.5, expected 0 to 1`,
+		`"traders": 10, "accounts": 9`:  `accounts is 9, expected 10 to`,
+		`"instrument_zipf": -1`:         `instrument_zipf is -1`,
+		`"band_ppm": 900001`:            `band_ppm is 900001`,
+		`"cold_trader_share": 2`:        `cold_trader_share is 2`,
+		`"market_data_subscribers": -1`: `market_data_subscribers is -1`,
+
+		`"parameters": {"shards": 4}`:            `parameters: json: unknown field "shards"`,
+		`"parameters": {"batch_interval_ms": 1}`: `parameters: batch_interval_ms is 1`,
+		`"parameters": {"test_network": false}`:  `parameters: test_network is false`,
+		`"parameters": [1]`:                      `parameters: line 1`,
+
+		`"cold_trader_share": 0.5, "faults": [{"target": "client", "kind": "dust"}]`: `cold_trader_share is 0.5, expected 0 with the fault dust`,
 
 		`"site_round_trips_ms": [[0, 30], [30]]`:    `site_round_trips_ms[1] has 1 entries, expected 2`,
 		`"site_round_trips_ms": [[0, 30], [31, 0]]`: `site_round_trips_ms[1][0] is 31, expected 30`,

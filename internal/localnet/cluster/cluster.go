@@ -21,6 +21,7 @@ import (
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/setup"
+	"kiwara.example/kiwara/internal/platform/affinity"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -46,6 +47,8 @@ type Options struct {
 	// SiteRoundTripsMS, if set, has one row per site. Node i of each role is at site i mod the site
 	// count, and each message between sites is delayed by half their entry. It requires a test network.
 	SiteRoundTripsMS [][]float64
+	// CPUs, if set, confines every node.
+	CPUs affinity.CPUs
 	// Profiling enables admin.Client.GetProfile on every node.
 	Profiling bool
 	// Environment holds NAME=value entries for each role's processes, which override the defaults.

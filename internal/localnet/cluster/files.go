@@ -68,7 +68,7 @@ func (c *Cluster) createNode(id node.ID) error {
 	c.descriptors = append(c.descriptors, *descriptor)
 	c.nodeIDs = append(c.nodeIDs, id)
 	c.nodes[id] = &localNode{
-		id: id, executable: c.options.Executable, directory: directory,
+		id: id, executable: c.options.Executable, directory: directory, cpus: c.options.CPUs,
 		environment: slices.Concat(os.Environ(), c.options.Environment[id.Role]), configuration: options.Config,
 	}
 	return nil

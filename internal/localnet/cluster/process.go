@@ -14,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/setup"
+	"kiwara.example/kiwara/internal/platform/affinity"
 )
 
 const (
@@ -29,6 +30,7 @@ type localNode struct {
 	executable    string
 	directory     string
 	environment   []string
+	cpus          affinity.CPUs
 	configuration config.Node
 	// failure describes the first unexpected exit.
 	failure atomic.Pointer[error]
@@ -64,7 +66,7 @@ func (n *localNode) startProcess() error {
 	if _, err := command.StdinPipe(); err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	if err := n.cpus.StartCommand(command); err != nil {
 		return err
 	}
 	n.process = &process{command: command, exited: make(chan struct{})}

@@ -31,8 +31,9 @@ type Options struct {
 	Cluster cluster.Options
 	// ConsolePort is 0 for any free port.
 	ConsolePort uint16
+	Preset      protocol.Preset
 	RevealMode  protocol.RevealMode
-	// RevealWindow is 0 for that of protocol.DefaultParameters.
+	// RevealWindow is 0 for that of Preset.
 	RevealWindow time.Duration
 }
 
@@ -48,11 +49,15 @@ type Demo struct {
 
 // Start starts the cluster and waits until it is ready. The caller must call Stop.
 func Start(ctx context.Context, options Options) (_ *Demo, err error) {
+	parameters, err := options.Preset.BuildParameters()
+	if err != nil {
+		return nil, err
+	}
 	d := &Demo{}
 	if d.listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", options.ConsolePort)); err != nil {
 		return nil, fmt.Errorf("console: %w", err)
 	}
-	options.Cluster.Genesis, d.traders = generateGenesis()
+	options.Cluster.Genesis, d.traders = generateGenesis(parameters)
 	options.Cluster.Genesis.Parameters.RevealMode = options.RevealMode
 	if options.RevealWindow != 0 {
 		options.Cluster.Genesis.Parameters.RevealWindowMS = int(options.RevealWindow.Milliseconds())

@@ -43,10 +43,10 @@ const (
 )
 
 // generateGenesis returns a test network without members, and its traders with new random keys.
-func generateGenesis() (*protocol.Genesis, []client.Trader) {
+func generateGenesis(parameters protocol.Parameters) (*protocol.Genesis, []client.Trader) {
 	genesis := &protocol.Genesis{
 		Version:    protocol.GenesisVersion,
-		Topology:   protocol.Topology{Name: "demo", Parameters: protocol.DefaultParameters()},
+		Topology:   protocol.Topology{Name: "demo", Parameters: parameters},
 		BandPPM:    protocol.DefaultBandPPM,
 		FeeAccount: getAccount(AdministratorID),
 		Assets:     []protocol.Asset{quoteAsset: {Symbol: "USD", Decimals: 2}},

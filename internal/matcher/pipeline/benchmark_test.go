@@ -94,7 +94,7 @@ func newBenchmarkMatcher(b *testing.B, recorded *recording, total *measurement) 
 		b: b, recorded: recorded, total: total,
 		handles: map[protocol.Hash]*chunks.Handle{}, uncheckedCounts: map[uint64]int{}, sentShareBytes: map[uint64]int{},
 	}
-	m.Loop = eventloop.New(eventloop.Config{Send: m.answerShares, Logger: slog.New(slog.DiscardHandler), Metrics: m})
+	m.Loop = eventloop.New(eventloop.Config{Send: m.answerShares, Logger: slog.New(slog.DiscardHandler), Metrics: m, PeerLimits: node.NoPeerLimits{}})
 	network, keyring := recorded.network, escrowtest.NewKeyring(recorded.network, recordedEpoch, 0)
 	group := peers.NewGroup(m, 0, len(network.Matchers))
 	for matcher := 1; matcher < len(network.Matchers); matcher++ {

@@ -13,25 +13,13 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// The presets of protocol.Parameters.
-const (
-	// PresetSingleSite suits round trips of a few milliseconds.
-	PresetSingleSite = "single-site"
-	// PresetMultiSite suits round trips of up to 80 ms with some packet loss.
-	PresetMultiSite = "multi-site"
-)
-
 // NewGenesis returns a genesis that has only the parameters of preset.
-func NewGenesis(preset string) (*protocol.Genesis, error) {
-	parameters := protocol.DefaultParameters()
-	parameters.RevealMode = protocol.RevealEscrow
-	switch preset {
-	case PresetSingleSite:
-	case PresetMultiSite:
-		parameters.SetMultiSiteTiming()
-	default:
-		return nil, fmt.Errorf("preset is %q, expected %s or %s", preset, PresetSingleSite, PresetMultiSite)
+func NewGenesis(preset protocol.Preset) (*protocol.Genesis, error) {
+	parameters, err := preset.BuildParameters()
+	if err != nil {
+		return nil, err
 	}
+	parameters.RevealMode = protocol.RevealEscrow
 	return &protocol.Genesis{Version: protocol.GenesisVersion, Topology: protocol.Topology{Parameters: parameters}}, nil
 }
 

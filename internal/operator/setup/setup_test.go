@@ -72,7 +72,7 @@ func TestCheckMembershipDetectsSubstitutions(t *testing.T) {
 }
 
 func TestPresetsAreValid(t *testing.T) {
-	for _, preset := range []string{PresetSingleSite, PresetMultiSite} {
+	for _, preset := range []protocol.Preset{protocol.PresetSingleSite, protocol.PresetMultiSite, protocol.PresetLowLatency} {
 		genesis, err := NewGenesis(preset)
 		require.NoError(t, err)
 		require.NoError(t, genesis.Parameters.Validate())

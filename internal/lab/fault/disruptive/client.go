@@ -88,7 +88,7 @@ func (c *Client) Run(lifetime context.Context, duration time.Duration) {
 		c.restOrders(resting, func(index int) client.Order { return c.buildDistinctAsk(index, massCancelInstrumentCount) })
 		c.closeOrders(lifetime, client.NewCancelAll(client.OrderFilter{}))
 	case workload.FaultSweep:
-		c.restOrders(resting, func(index int) client.Order { return c.buildDistinctAsk(index, 1) })
+		c.restOrders(resting, c.buildSweptAsk)
 		c.closeOrders(lifetime, c.buildSweep())
 	case workload.FaultDust:
 		c.sendDust(ctx)

@@ -46,11 +46,20 @@ func (c *Client) buildDistinctAsk(index, instrumentCount int) client.Order {
 	}
 }
 
+// buildSweptAsk is buildDistinctAsk for the first instrument. Its prices repeat as often as the band requires.
+func (c *Client) buildSweptAsk(index int) client.Order {
+	order := c.buildDistinctAsk(index, 1)
+	lowestTicks, priceCount := c.Population.GetSweepPrices()
+	order.Price = lowestTicks + int64(index)%priceCount
+	return order
+}
+
 // buildSweep buys every ask of the first instrument, the other traders' too.
 func (c *Client) buildSweep() client.Operation {
 	const sweepLots = 1 << 28
 	_, openOrders := c.GetLimits(&c.Network.Parameters)
-	order := c.buildDistinctAsk(openOrders, 1)
+	_, priceCount := c.Population.GetSweepPrices()
+	order := c.buildSweptAsk(int(min(int64(openOrders), priceCount-1)))
 	order.Account, _ = c.Population.AccountRange(c.Trader)
 	order.Side, order.TimeInForce, order.Quantity = client.Buy, client.OneBatch, sweepLots
 	return client.NewPlaceOrder(order)
