@@ -20,6 +20,7 @@ import (
 )
 
 func TestGenesisSpreadsReplicasAndNamesTheSitesThatStopTheNetwork(t *testing.T) {
+	t.Parallel()
 	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
 	command := "genesis create --name example --fee-asset USD --fee-asset-decimals 2 --administrator " + s.RequireSuccess("key generate administrator.key")
 	// Consecutive ledger nodes share a site. The last two share a host instead.
@@ -55,6 +56,7 @@ func TestGenesisSpreadsReplicasAndNamesTheSitesThatStopTheNetwork(t *testing.T) 
 }
 
 func TestRunningNetworkNamesItsSitesAndThenSurvivesTheLossOfOne(t *testing.T) {
+	t.Parallel()
 	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
 	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.RevealMode = 5, protocol.RevealEscrow
 	running, s := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 4}), clustertest.NewShell(t, executable)
@@ -83,5 +85,12 @@ func TestRunningNetworkNamesItsSitesAndThenSurvivesTheLossOfOne(t *testing.T) {
 	for _, id := range lostNodes {
 		require.NoError(t, running.Kill(id))
 	}
+	// With two matchers down, the loss of a third stops the network, whichever nodes are asked.
+	require.NotContains(t, s.RequireFailure("not ready", "status %s", running.Directory()), "continues after the loss of any one")
+	const expectedAfterLoss = "Losing site fra stops the network: 3 of 7 matchers remain"
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(s.RequireSuccess("status %s", running.ConfigPath(node.Matcher(6))), expectedAfterLoss); time.Sleep(100 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the status lacks %q", expectedAfterLoss)
+	}
+	require.NotContains(t, s.RequireSuccess("status %s", running.ConfigPath(node.Ledger(3))), "continues")
 	s.RequireSuccess("order buy %s 1 50 %s --trader 1 --key 1.key", genesis.Instruments[0].Symbol, network)
 }
