@@ -20,6 +20,7 @@ func TestGenesisAndDemoTakeThePreset(t *testing.T) {
 	require.Equal(t, 50, genesis.Parameters.BatchIntervalMS)
 
 	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
+	clustertest.ReserveCPU(t)
 	s.RequireFailure(`preset is "fast"`, "demo --preset fast")
 	s.RequireSuccess("demo --preset low-latency --duration 200ms --directory cluster")
 	network, err := config.ReadNetwork(filepath.Join(s.Directory, "cluster", "network.json"))

@@ -10,9 +10,12 @@ import (
 )
 
 func TestSubscribersAndColdTradersAreCheckedUnderANarrowBand(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
 	for name, coldShare := range map[string]float64{"some traders are cold": 0.2, "all traders are cold": 1} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			clustertest.ReserveCPU(t)
 			options := newSmallOptions(t, executable, 2)
 			load := options.Workload
 			load.Preset, load.RevealMode, load.Parameters = protocol.PresetLowLatency, protocol.RevealEscrow, []byte(`{"shard_count": 4}`)

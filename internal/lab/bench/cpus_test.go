@@ -60,10 +60,12 @@ func (r *cpuRecorder) Write(line []byte) (int, error) {
 }
 
 func TestRunConfinesItsProcesses(t *testing.T) {
+	t.Parallel()
 	allowed, err := affinity.ReadAllowed()
 	if err != nil || len(allowed) < 2 {
 		t.Skip("the test requires Linux and two CPUs")
 	}
+	clustertest.ReserveCPU(t)
 	// The link's name tells this run's processes from those of other tests.
 	recorder := &cpuRecorder{filepath.Join(t.TempDir(), "kiwara"), map[string][]string{}}
 	require.NoError(t, os.Symlink(clustertest.BuildExecutable(t), recorder.executable))
