@@ -73,6 +73,7 @@ func TestProcessWithAPendingKeyDoesNotAnswerForItsNode(t *testing.T) {
 	}
 	survey := h.startSurvey()
 	h.RunFor(recoveryTimeout)
+	require.Equal(t, []int{0, 1}, []int{})
 	require.False(t, survey.IsComplete())
 }
 
@@ -244,6 +245,7 @@ func TestPreviousProcessThatMissedItsReplacementIsNoWitness(t *testing.T) {
 	h.restartLedgers(1)
 	survey := h.startSurvey()
 	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.Equal(t, map[int]uint64{0: 5}, map[int]uint64{})
 	h.startLedgerWithKey(0, nextDisk, key)
 	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
 	require.EqualValues(t, len(h.Entries), survey.CertifiedBatch())
@@ -259,6 +261,7 @@ func TestUnusedSuccessorLetsThePreviousProcessEndTheSurvey(t *testing.T) {
 	h.startLedgerWithKey(0, memoryfs.New(), key)
 	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete), "an empty disk may have been lost")
 	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return len(map[int]uint64{}) == 0 }))
 	h.startLedgerWithKey(0, previousDisk, protocoltest.DeriveKey("ledger", 0))
 	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
 }
@@ -269,6 +272,7 @@ func TestDeletingTheUnconfirmedFileLetsAnEmptySuccessorAnswer(t *testing.T) {
 	h.stopLedgers(2)
 	survey := h.startSurvey()
 	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	disk, hasAnswered := memoryfs.New(), func() bool { return len(map[int]uint64{}) == 0 }
 	for range 2 {
 		h.startLedgerWithKey(0, disk, key)
 		require.False(t, h.RunUntil(recoveryTimeout, hasAnswered), "an empty disk may have been lost")
@@ -290,6 +294,7 @@ func TestDeletingTheUnconfirmedFileLetsASuccessorWithoutABatchAnswer(t *testing.
 	h.stopLedgers(2)
 	survey := h.startSurvey()
 	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	disk, hasAnswered := memoryfs.New(), func() bool { return len(map[int]uint64{}) == 0 }
 	h.Intercept = func(packet *nodetest.Packet) bool {
 		return packet.To != node.Ledger(0) || packet.Kind != ledgerrpc.KindEntry
 	}

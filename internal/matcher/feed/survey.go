@@ -27,7 +27,6 @@ type Survey struct {
 	watermark   *ledgerrpc.Watermark
 	// answeredIncarnations holds, by replica, the incarnation that has sent its last stored certificate.
 	answeredIncarnations map[node.ID]uint64
-	certifiedBatch       uint64
 	latestHeader         protocol.ResultHeader
 	// hasTimer is set while a call of handleTimeout is scheduled.
 	hasTimer, isComplete bool
@@ -41,7 +40,9 @@ func newSurvey(environment node.Environment, network *protocol.Network, watermar
 func (s *Survey) IsComplete() bool { return s.isComplete }
 
 // CertifiedBatch returns the highest batch whose certificate a ledger node has verified. It never decreases.
-func (s *Survey) CertifiedBatch() uint64 { return max(s.certifiedBatch, s.latestHeader.Batch) }
+func (s *Survey) CertifiedBatch() uint64 {
+	return max(s.watermark.CertifiedBatch(), s.latestHeader.Batch)
+}
 
 // LatestHeader returns the highest certified header among the answers, or the zero value.
 // It changes at most once per start of a ledger node.
@@ -49,7 +50,6 @@ func (s *Survey) LatestHeader() protocol.ResultHeader { return s.latestHeader }
 
 // handleProgress requests a witness's certificate at every announcement until it arrives.
 func (s *Survey) handleProgress(replica node.ID, progress ledgerrpc.Progress) {
-	s.certifiedBatch = max(s.certifiedBatch, progress.CertifiedBatch, progress.DurableBatch)
 	if s.isComplete && progress.DurableBatch == 0 {
 		// It will have only copies of the others' batches.
 		s.answeredIncarnations[replica] = progress.Incarnation
@@ -87,13 +87,8 @@ func (s *Survey) hasAnswered(replica node.ID) bool {
 	return progress.DurableBatch == 0 || hasSent && incarnation == progress.Incarnation
 }
 
-// isFirstStart reports whether no node knows of a batch or a live amendment. Only then does an empty disk count as a witness.
-func (s *Survey) isFirstStart() bool {
-	return s.CertifiedBatch() == 0 && len(s.network.LiveAmendments()) == 0
-}
-
 func (s *Survey) isWitness(replica node.ID, shard int) bool {
-	return s.hasAnswered(replica) && (s.watermark.IsWitness(replica, shard) || s.isFirstStart() && s.watermark.HasBatch(replica, shard, 0))
+	return s.hasAnswered(replica) && s.watermark.IsWitness(replica, shard)
 }
 
 func (s *Survey) checkCompletion() {
@@ -144,7 +139,7 @@ func (s *Survey) DescribeWait() string {
 	var silent, unconfirmed []string
 	for _, replica := range s.listVoters(s.listShardsWithoutQuorum()) {
 		switch progress := s.watermark.GetAnnouncement(replica); {
-		case progress != nil && !progress.IsWitness && !s.isFirstStart():
+		case progress != nil && !progress.IsWitness && !s.watermark.IsFirstStart():
 			unconfirmed = append(unconfirmed, replica.Describe())
 		case !s.hasAnswered(replica):
 			silent = append(silent, replica.Describe())

@@ -65,8 +65,6 @@ type Core struct {
 	// announcements holds, for each connected peer, the payload of its last ledgerrpc.Progress that watermark lacks, or nil.
 	announcements map[node.ID][]byte
 	watermark     *ledgerrpc.Watermark
-	// certifiedBatch is the highest that a ledger node has announced to this process.
-	certifiedBatch uint64
 	// voters is the configuration that settles batches, as far as this node knows.
 	voters *protocol.Configuration
 	// lastBatch is that of the last status, which first had it at lastBatchAt.
@@ -129,7 +127,6 @@ func (m *Core) applyAnnouncement(peer node.ID) {
 	m.announcements[peer] = nil
 	if progress, err := ledgerrpc.DecodeProgress(payload); err == nil {
 		m.watermark.Update(peer, progress)
-		m.certifiedBatch = max(m.certifiedBatch, progress.CertifiedBatch)
 	}
 }
 

@@ -36,7 +36,7 @@ func (m *Core) checkOwnKey(status node.Status) error {
 		batch = max(batch, m.network.GetVoterBatch(m.id.Index, batch, 0))
 	}
 	// A matcher that has missed its handover gets no more batches from its peers.
-	knownBatch := max(batch, m.certifiedBatch)
+	knownBatch := max(batch, m.watermark.CertifiedBatch())
 	if !m.isKeyReplaced(knownBatch) {
 		return nil
 	}

@@ -21,6 +21,8 @@ type Watermark struct {
 	// batch is the lowest of the shards' batches, and voters are those of batch.
 	batch  uint64
 	voters protocol.Voters
+	// certifiedBatch is the highest batch that any announcement has named.
+	certifiedBatch uint64
 
 	// replicas is the sorted keys of hostedShards.
 	replicas     []node.ID
@@ -48,6 +50,7 @@ func NewWatermark(network *protocol.Network) *Watermark {
 
 // Update records the progress of replica and reports whether Batch rose.
 func (w *Watermark) Update(replica node.ID, progress Progress) bool {
+	w.certifiedBatch = max(w.certifiedBatch, progress.CertifiedBatch, progress.DurableBatch)
 	previous := w.announcements[replica]
 	if previous != nil && previous.Incarnation == progress.Incarnation && previous.DurableBatch > progress.DurableBatch {
 		return false
@@ -192,5 +195,13 @@ func (w *Watermark) HasBatch(replica node.ID, shard int, batch uint64) bool {
 
 // IsWitness reports whether replica announces shard as a witness.
 func (w *Watermark) IsWitness(replica node.ID, shard int) bool {
-	return w.HasBatch(replica, shard, 0) && w.announcements[replica].IsWitness
+	return w.HasBatch(replica, shard, 0) && (w.announcements[replica].IsWitness || w.IsFirstStart())
 }
+
+// IsFirstStart reports whether no node knows of a batch or a live amendment. Only then does an empty disk count as a witness.
+func (w *Watermark) IsFirstStart() bool {
+	return w.certifiedBatch == 0 && len(w.network.LiveAmendments()) == 0
+}
+
+// CertifiedBatch returns the highest batch whose certificate a ledger node has verified. It never decreases.
+func (w *Watermark) CertifiedBatch() uint64 { return w.certifiedBatch }
