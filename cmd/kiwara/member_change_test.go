@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -75,7 +76,7 @@ func (c *amendedCluster) submitAmendment(verb, changeFlags string, effectiveBatc
 }
 
 // startNode starts the node in directory with every amendment so far. The end of the test kills it.
-func (c *amendedCluster) startNode(role node.Role, directory string) {
+func (c *amendedCluster) startNode(role node.Role, directory string) *exec.Cmd {
 	configPath := filepath.Join(directory, "config.json")
 	configuration, err := config.ReadNode(configPath)
 	require.NoError(c.t, err)
@@ -83,6 +84,7 @@ func (c *amendedCluster) startNode(role node.Role, directory string) {
 	require.NoError(c.t, jsonfile.Write(configPath, configuration))
 	started, _ := c.StartCommand("%s --config %s", role, configPath)
 	c.t.Cleanup(func() { _ = started.Wait() })
+	return started
 }
 
 // initializeNode creates a node in the directory "new", and returns its path and the flags that make it the node id.
@@ -97,8 +99,8 @@ func (c *amendedCluster) replaceKey(id node.ID) {
 	original, _ := c.StartCommand("%s --config %s", id.Role, c.ConfigPath(id))
 	directory, changeFlags := c.initializeNode(id)
 	effectiveBatch := c.submitChange(changeFlags)
-	require.NoError(c.t, original.Wait(), "the process with the old key exits with status 0, which no supervisor restarts")
 	c.startNode(id.Role, directory)
+	require.NoError(c.t, original.Wait(), "the process with the old key exits with status 0, which no supervisor restarts")
 	require.NoError(c.t, c.WaitForBatch(c.t.Context(), effectiveBatch+amendmentLeadBatches/2, node.Gateway(0)))
 }
 

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -23,10 +24,15 @@ func TestGuardPermitsSigningOnlyAfterTheCertifiedResultIsReproduced(t *testing.T
 	var divergence error
 	guard := certify.NewGuard(c.network, 0, c.matchers[0].config.Key, ledgerFeed.Survey(), archive.NewProbe(c.network, nil), func(_ uint64, cause error) { divergence = cause })
 
+	for index := range c.network.Ledgers {
+		progress := ledgerrpc.Progress{DurableBatch: batch, IsWitness: true, Shards: c.network.GenesisPlacement().ListShards(index)}
+		ledgerFeed.HandleMessage(node.Ledger(index), progress.Message())
+	}
 	forged := *certified
 	forged.Certificate.Header.Batch++
 	ledgerFeed.HandleMessage(node.Ledger(0), forged.Message())
-	require.Zero(t, ledgerFeed.Survey().CertifiedBatch())
+	require.Equal(t, batch, ledgerFeed.Survey().CertifiedBatch())
+	require.Zero(t, ledgerFeed.Survey().LatestHeader())
 	for index := range c.network.Ledgers {
 		require.False(t, guard.PermitsSigning())
 		ledgerFeed.HandleMessage(node.Ledger(index), certified.Message())

@@ -86,20 +86,3 @@ func (n *Network) HasOverlappingHandovers(batch uint64) bool {
 	}
 	return false
 }
-
-// checkSingleReplicaKey returns an error if a, as the successor of previous, replaces the key of a ledger node that has no
-// sibling to copy its shards from. It is no condition of a block's validity, because release 0.4.0 has no such limit.
-func (a *LiveAmendment) checkSingleReplicaKey(network *Network, previous []LiveAmendment) error {
-	if network.Parameters.ReplicaCount > 1 {
-		return nil
-	}
-	replayed := replaySchedule(&network.NetworkFile, previous)
-	before, after := replayed.findPeriod(a.EffectiveBatch), replayed.extend(&network.Topology, a).findPeriod(a.EffectiveBatch)
-	for id, member := range after.members {
-		if id.Role == node.RoleLedger && member.Key != before.getMember(&network.Topology, id).Key {
-			return fmt.Errorf("cannot replace the key of %s: replica_count is 1, so its new process has no replica to copy the shards from; "+
-				"move them with `kiwara amendment rebalance --add DESCRIPTOR --remove %[1]s`", id)
-		}
-	}
-	return nil
-}

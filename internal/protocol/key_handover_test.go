@@ -29,21 +29,6 @@ func TestOverlappingKeyReplacementIsRefusedButValidInABlock(t *testing.T) {
 	require.NoError(t, propose(node.Ledger(1), 101).ValidateProposal(network, previous, 1))
 }
 
-func TestKeyReplacementOfASingleReplicaIsRefusedButValidInABlock(t *testing.T) {
-	genesis := protocoltest.NewGenesis()
-	genesis.Parameters.RulesVersion, genesis.Parameters.ReplicaCount = protocol.Rules3, 1
-	network := protocoltest.NewNetwork(genesis)
-	propose := func(id node.ID, member protocol.Member) *protocol.LiveAmendment {
-		return network.ProposeLiveAmendment(nil, 1, network.ProposeMemberChange(id, member), 100)
-	}
-	require.ErrorContains(t, propose(node.Ledger(1), newReplacement(0)).ValidateProposal(network, nil, 1), "cannot replace the key of ledger:1: replica_count is 1")
-	require.NoError(t, propose(node.Ledger(1), newReplacement(0)).Validate(network, nil, 1))
-	require.NoError(t, propose(node.Matcher(1), newReplacement(0)).ValidateProposal(network, nil, 1))
-	moved := network.GetMember(node.Ledger(1))
-	moved.Address = "moved.example:7000"
-	require.NoError(t, propose(node.Ledger(1), moved).ValidateProposal(network, nil, 1))
-}
-
 // Release 0.4.0 has finalized replacements in consecutive batches.
 func TestAQuorumOfKeysCanCertifyEachBatchOfOverlappingHandovers(t *testing.T) {
 	network := newRules3Network()

@@ -141,9 +141,6 @@ func (a *LiveAmendment) ValidateProposal(network *Network, previous []LiveAmendm
 	if err := a.Validate(network, previous, cutBatch); err != nil {
 		return err
 	}
-	if err := a.checkSingleReplicaKey(network, previous); err != nil {
-		return err
-	}
 	return a.CheckKeyReplacementGap(network, previous)
 }
 

@@ -8,10 +8,9 @@ import (
 )
 
 // A transport sends on a link before the sender's Relay has learned of that link, so a peer's other messages can precede its
-// amendments. A peer without amendments sends none. But every release answers an update that has amendments with one that has
+// amendments. A peer without amendments sends none. But every peer answers an update that has amendments with one that has
 // none, after the updates of its HandleConnection, and ignores an amendment of sequence 0. That makes a probe.
-// A peer that sends a probe itself has sent all its recoveries before its answer. Release 0.4.0 has sent only its first
-// maxMessageAmendments, and sends the others while this node reports a lower count.
+// A peer has sent all its recoveries before its answer.
 
 const (
 	probeInterval = time.Second
@@ -31,7 +30,6 @@ type Gate struct {
 type gatedLink struct {
 	// isOpen is set once the peer has answered a probe and sent its recoveries.
 	isOpen        bool
-	hasSentProbe  bool
 	heldMessages  []node.Message
 	heldByteCount int
 }
@@ -69,7 +67,7 @@ func (g *Gate) HandleMessage(from node.ID, message node.Message) {
 		g.Relay.HandleMessage(from, message)
 	case message.Kind == node.KindAmendments:
 		g.Relay.HandleMessage(from, message)
-		if received, _, err := decodeMessage(message.Payload); err == nil && g.advanceHandshake(g.findPeer(from), link, received) {
+		if received, _, err := decodeMessage(message.Payload); err == nil && len(received.amendments) == 0 {
 			heldMessages := link.heldMessages
 			*link = gatedLink{isOpen: true}
 			for _, held := range heldMessages {
@@ -80,19 +78,4 @@ func (g *Gate) HandleMessage(from node.ID, message node.Message) {
 		link.heldMessages = append(link.heldMessages, message)
 		link.heldByteCount += len(message.Payload) + heldOverheadBytes
 	}
-}
-
-// advanceHandshake takes an update that the Relay has handled, and reports whether the Relay now knows every recovery of sender.
-func (g *Gate) advanceHandshake(sender *peer, link *gatedLink, received update) bool {
-	isAnswer := len(received.amendments) == 0
-	link.hasSentProbe = link.hasSentProbe || !isAnswer && received.amendments[0].Sequence == 0
-	if !isAnswer && !sender.isResending {
-		return false
-	}
-	wasResending := sender.isResending
-	sender.isResending = !link.hasSentProbe && sender.receivedCount < received.confirmedCount
-	if sender.isResending != wasResending {
-		g.sendUpdate(sender.id, nil)
-	}
-	return !sender.isResending
 }

@@ -21,7 +21,7 @@ func startRecordingGate(cluster *nodetest.Cluster, id node.ID, network *protocol
 	return core
 }
 
-// The senders have no Gate, like those of release 0.4.0.
+// The senders have no Gate, so they answer only a probe.
 func TestMessageThatPrecedesThePeersAmendmentsWaitsForThem(t *testing.T) {
 	for _, keptCount := range []int{0, maxMessageAmendments + 1} {
 		c, running, receiver := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis()), node.Gateway(0)
@@ -87,34 +87,4 @@ func TestGateOpensForAnUpdateWithAnExtension(t *testing.T) {
 	c.SendMessage(node.Matcher(0), receiver, node.Message{Kind: node.KindCapacity})
 	c.RunFor(time.Second)
 	require.Len(t, core.amendmentCounts, 1)
-}
-
-// Release 0.4.0 sends a new peer its first amendments, and later ones only while the peer reports a lower count.
-func TestGateWaitsForTheLaterAmendmentsOfAPeerOfRelease040(t *testing.T) {
-	for _, laterCount := range []int{0, 1, 2} {
-		c, running, receiver := newRelayCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis()), node.Gateway(0)
-		appendAmendments(running, 2*maxMessageAmendments+1)
-		abandoned := cloneWithRecovery(running)
-		appendAmendments(running, laterCount)
-		core := startRecordingGate(c.Cluster, receiver, running.Clone())
-		for expectedCount, network := range []*protocol.Network{abandoned, running} {
-			sender, hasAnswered := node.Ledger(expectedCount), false
-			c.Intercept = func(packet *nodetest.Packet) bool {
-				if packet.Kind != node.KindAmendments || packet.From != sender || hasAnswered {
-					return true
-				}
-				sent, _, err := decodeMessage(packet.Payload)
-				require.NoError(t, err)
-				if hasAnswered = len(sent.amendments) == 0; len(sent.amendments) == 1 {
-					*packet = nodetest.Packet{From: sender, To: packet.To, Message: node.Message{Kind: node.KindCapacity}, Delay: packet.Delay}
-				}
-				return true
-			}
-			c.startRelays(network, sender)
-			c.SendMessage(sender, receiver, node.Message{Kind: node.KindCapacity})
-			c.RunFor(time.Second)
-			require.Len(t, core.amendmentCounts, expectedCount)
-			c.StopNode(sender)
-		}
-	}
 }

@@ -78,10 +78,6 @@ type peer struct {
 	isDiverged bool
 	// areRecoveriesVouched is that of its last update.
 	areRecoveriesVouched bool
-	// receivedCount is the length of the prefix of its amendments that it has sent on this connection.
-	receivedCount int
-	// isResending makes this node report at most receivedCount, so that the peer sends the rest.
-	isResending bool
 }
 
 // NewRelay wraps core.
@@ -170,9 +166,6 @@ func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
 	r.recordHistoryConfirmation(from, extension.historyConfirmation)
 	if len(received.amendments) > 0 {
 		sender.amendments = received.amendments
-		if first := int(received.amendments[0].Sequence); first > 0 && first <= sender.receivedCount+1 {
-			sender.receivedCount = max(sender.receivedCount, first-1+len(received.amendments))
-		}
 		r.recordRecoveries(sender)
 		err = r.addAmendments(received.amendments, sender)
 		r.updateDivergence(sender)
@@ -305,11 +298,7 @@ func (r *Relay) sendMissing(to peer) {
 }
 
 func (r *Relay) sendUpdate(to node.ID, amendments []protocol.LiveAmendment) {
-	reportedCount := r.confirmedCount
-	if receiver := r.findPeer(to); receiver != nil && receiver.isResending {
-		reportedCount = min(reportedCount, receiver.receivedCount)
-	}
-	r.environment.Send(to, encodeMessage(update{reportedCount, amendments}, r.updateExtension))
+	r.environment.Send(to, encodeMessage(update{r.confirmedCount, amendments}, r.updateExtension))
 }
 
 // ListConfirmed returns the amendments that have f + 1 confirmations.
