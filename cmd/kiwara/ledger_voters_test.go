@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
@@ -127,7 +128,7 @@ func TestThreeLedgerKeysRotateWhileTheHistoryStaysReadable(t *testing.T) {
 	}
 	for exitCount, startTime := 0, time.Now(); exitCount < len(previous); {
 		require.Less(t, time.Since(startTime), votersTimeout, "%d previous processes have exited", exitCount)
-		_, err := c.connected.ProveRecords(t.Context(), 1, orderBatch, func(*protocol.Record) bool { return true })
+		_, err := c.connected.ProveRecords(t.Context(), 1, orderBatch, func(*client.Record) bool { return true })
 		require.NoError(t, err)
 		select {
 		case err := <-exits:
@@ -139,7 +140,7 @@ func TestThreeLedgerKeysRotateWhileTheHistoryStaysReadable(t *testing.T) {
 	for _, successor := range successors {
 		successor.waitUntilReady()
 	}
-	_, err := c.connected.ProveRecords(t.Context(), 1, orderBatch, func(*protocol.Record) bool { return true })
+	_, err := c.connected.ProveRecords(t.Context(), 1, orderBatch, func(*client.Record) bool { return true })
 	require.NoError(t, err)
 	c.placeOrder()
 }
