@@ -28,11 +28,27 @@ It then creates the markers at once, for the nodes that start late. Any other no
 **Edited paths.** A node that has a record of a path which is no longer configured creates no store, because an unknown path may be that store. The cost: from then on, a new directory needs one `mkdir`, which the refusal names.
 `TestNodeWithAnEmptyDataDirectoryRefusesAMountPoint` and `TestEditedPathOfAStoreIsNoNewStore` show both, with `TestNodeTellsANewNetworkFromOneThatItJoins` in `internal/daemon`.
 
-## Why no fix is possible
+## Why no fix seemed possible
 
 A volume that nobody has written to and its mount point are both empty directories, at a first start and when a store is added. Only a new step for the operator could tell them apart on every node.
 Release 0.4.0 documents both procedures without such a step, and they must keep working, so a node has to accept that empty directory.
 A mount table is no evidence: a plain directory is a valid store, and a volume that is mounted by hand or into a container appears in none beforehand.
 What a node has written stays under the mount point, and the node reports the store as soon as the volume hides its marker. Pruning also needs a copy in every other store.
 
-Nodes that exchanged markers could at least notice that they disagree. `TestAddedStoreIsNotCreatedInAMountPoint` is expected to fail.
+Nodes that exchanged markers could at least notice that they disagree.
+
+## An operator's command creates the store
+
+The argument above holds only while the procedures of 0.4.0 must stay. One more step costs less than a store on the wrong disk.
+
+**Fix.** `kiwara archive init` creates the network's subdirectory and the marker. Nodes and tools need that subdirectory before and after every access, and a write creates directories only below it, so an unmount between the check and the write creates nothing either.
+
+**Deleted.** Every guess of whether a store may be new: the network's age from uptime, the inherited paths, edited paths, a matcher's spool as evidence, and the markers that nodes created.
+
+**Kept.** The node's record of the marker. The subdirectory alone would do for new networks, but nodes up to 0.5.0 may have left one under a mount point, and so does an `archive init` on an unmounted volume.
+
+**Rejected.** A marker with a fixed name, which would make a replacement at the same path one step without `--marker`. A mount point that had been initialized by mistake would then pass for the store for ever.
+
+**Earlier stores.** They have the subdirectory, and need no step. A store of 0.4.0 has no marker until `archive init` adds one.
+
+**Tests.** `TestNoNodeOrReaderCreatesAStore` replaces the expected failure, and `TestNewNetworkWaitsUntilAnOperatorCreatesItsStore` runs the procedure on processes. The tests of the deleted guesses went with them.

@@ -4,14 +4,19 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/audit"
 	"kiwara.example/kiwara/internal/platform/keyfile"
@@ -31,6 +36,37 @@ func TestArchiveInDirectories(t *testing.T) {
 		t.Parallel()
 		checkArchive(t, executable, protocol.LatestRules, protocol.RevealEscrow, t.TempDir())
 	})
+}
+
+func TestNewNetworkWaitsUntilAnOperatorCreatesItsStore(t *testing.T) {
+	t.Parallel()
+	executable, store := clustertest.BuildExecutable(t), t.TempDir()
+	genesis, s := protocoltest.NewGenesis(), clustertest.NewShell(t, executable)
+	genesis.Parameters.SnapshotIntervalBatches = 4
+	running := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3, Configure: func(id node.ID, configuration *config.Node) {
+		if id.Role == node.RoleLedger {
+			configuration.Archive.Stores = []string{store}
+		}
+	}})
+	waitForArchive := func(condition func(*archiving.Status) bool) {
+		require.Eventually(t, func() bool {
+			status, err := running.Admin(node.Ledger(0)).GetStatus(t.Context())
+			var details ledger.Details
+			return err == nil && json.Unmarshal(status.Details, &details) == nil && condition(details.Archive)
+		}, time.Minute, 50*time.Millisecond)
+	}
+	waitForArchive(func(status *archiving.Status) bool {
+		return strings.Contains(status.Error, "kiwara archive init "+store)
+	})
+	entries, err := os.ReadDir(store)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+
+	command := "archive init --network " + running.NetworkPath()
+	s.RequireFailure("no such file or directory", "%s %s/absent", command, store)
+	s.RequireFailure("--marker identifies one store", "%s %s %[2]s --marker A", command, store)
+	require.Equal(t, s.RequireSuccess("%s %s", command, store), s.RequireSuccess("%s %s", command, store))
+	waitForArchive(func(status *archiving.Status) bool { return status.ArchivedBatch > 0 })
 }
 
 func TestArchiveInS3(t *testing.T) {
@@ -93,6 +129,6 @@ func checkArchive(t *testing.T, executable string, rules protocol.RulesVersion, 
 	transfers := []string{"issuance 0 0 2 NEW 10.0  ", "transfer 1 2 4 NEW 2.5 " + transferText, "redemption 2 4 0 NEW 0.1  "}
 	require.Equal(t, transfers, parseRows(t, s.RequireSuccess("%s --export transfers", command), 2))
 	require.Equal(t, transfers[2:], parseRows(t, s.RequireSuccess("%s --export transfers --from %d", command, lastBatch), 2))
-	s.RequireFailure("does not exist", "audit --genesis %s --archive absent", running.GenesisPath())
+	s.RequireFailure("holds no archive of this network", "audit --genesis %s --archive absent", running.GenesisPath())
 	s.RequireFailure("expected a batch number", "%s --from yesterday", command)
 }

@@ -33,7 +33,7 @@ type archiveAuditFlags struct {
 }
 
 func (c *auditCommand) auditArchive(ctx context.Context, genesis *protocol.Genesis, network *protocol.Network) error {
-	stores, err := objectstore.OpenExisting(network.ID.String(), c.Archive...)
+	stores, err := objectstore.Open(network.ID.String(), c.Archive...)
 	if err = cmp.Or(err, protocol.CheckRange("--jobs", c.Jobs, 0, maxAuditJobs)); err != nil {
 		return err
 	}

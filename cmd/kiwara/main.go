@@ -57,6 +57,7 @@ type commandLine struct {
 	Amendment amendmentCommand `cmd:"" group:"operations" help:"Change a network's rules, parameters or nodes with a quorum of operators."`
 	Status    statusCommand    `cmd:"" group:"operations" help:"Show the state of running nodes. Fails unless all are ready."`
 	CanStop   canStopCommand   `cmd:"" group:"operations" help:"Check that a node can safely be stopped or wiped now. Fails otherwise."`
+	Archive   archiveCommand   `cmd:"" group:"operations" help:"Create a directory store for the archive."`
 	Recover   recoverCommand   `cmd:"" group:"operations" help:"Restart a network that has lost every matcher disk, every ledger disk, or both."`
 	Audit     auditCommand     `cmd:"" group:"operations" help:"Recompute or export archived batches, or verify nodes' data directories."`
 }

@@ -60,7 +60,7 @@ func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
 	if request.Genesis, request.Network, err = config.ReadGenesis(c.Genesis, c.Amendments...); err != nil {
 		return err
 	}
-	if request.Stores, err = objectstore.OpenExisting(request.Network.ID.String(), c.Archive...); err != nil {
+	if request.Stores, err = objectstore.Open(request.Network.ID.String(), c.Archive...); err != nil {
 		return err
 	}
 	for _, directory := range c.Directories {
@@ -249,7 +249,7 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 	installation.Key, keyErr = keyfile.Read(configuration.KeyFile)
 	installation.Plan, planErr = readPlan(c.Directory, network)
 	installation.Files, filesErr = storage.OpenDirectory(c.Directory)
-	installation.Stores, storesErr = objectstore.OpenExisting(network.ID.String(), configuration.Archive.Stores...)
+	installation.Stores, storesErr = objectstore.Open(network.ID.String(), configuration.Archive.Stores...)
 	if err := errors.Join(planErr, filesErr, storesErr, keyErr); err != nil {
 		return err
 	}
@@ -267,9 +267,6 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 	printReplacedKeys(network, installation.Plan)
 	if err := installation.Install(ctx); err != nil {
 		return fmt.Errorf("install on %s: %w", id, err)
-	}
-	if err := daemon.RecordExistingStores(configuration, network, installation.Target.FS); err != nil {
-		return err
 	}
 	if installation.MissingBatch != 0 {
 		fmt.Fprintf(&stdout, "%s must fetch batch %d from another ledger node. Start those with the directories that the plan was built from.\n", id, installation.MissingBatch)

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -46,7 +45,6 @@ type daemon struct {
 	logger        *slog.Logger
 	metrics       *metrics.Registry
 	fileSystem    storage.FS
-	isFirstStart  bool
 	readMonitor   storage.ReadMonitor
 	transport     *transport.Transport
 	limiter       *limits.Limiter
@@ -137,8 +135,6 @@ func SelectInitialKey(genesis *protocol.Genesis, id node.ID, ownKey protocol.Pub
 }
 
 func (d *daemon) openStorage() error {
-	_, _, err := datadir.Find(d.configuration.DataDirectory, d.network.ID)
-	d.isFirstStart = errors.Is(err, datadir.ErrEmpty) || errors.Is(err, fs.ErrNotExist)
 	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id, SelectInitialKey(d.genesis, d.id, d.member.Key))
 	if err != nil {
 		return err

@@ -45,6 +45,8 @@ func buildLargeArchive(b *testing.B, load *workload.Workload, lastBatch uint64) 
 	if directory == "" {
 		directory = b.TempDir()
 	}
+	_, err := objectstore.CreateDirectory(run.Network.ID.String(), directory, "")
+	require.NoError(b, err)
 	stores, err := objectstore.Open(run.Network.ID.String(), directory)
 	require.NoError(b, err)
 	built := largeArchive{run.Network, &countingStore{Store: stores[0]}, lastBatch}

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
@@ -28,6 +30,9 @@ func (c *Cluster) createFiles() (err error) {
 	}
 	if err == nil {
 		c.network, err = setup.WriteGenesis(c.options.Directory, &c.genesis)
+	}
+	if err == nil {
+		err = c.createArchiveStores()
 	}
 	return err
 }
@@ -108,4 +113,25 @@ func (c *Cluster) configureArchive(id node.ID, archive *config.Archive) (err err
 		}
 	}
 	return err
+}
+
+// createArchiveStores runs `kiwara archive init` for the directories of Options.Archive.
+func (c *Cluster) createArchiveStores() error {
+	if c.options.Archive == nil {
+		return nil
+	}
+	locations := c.options.Archive.Stores
+	if len(locations) == 0 {
+		locations = c.ListArchiveDirectories()
+	}
+	for _, location := range locations {
+		if strings.Contains(location, "://") {
+			continue
+		}
+		output, err := exec.Command(c.options.Executable, "archive", "init", location, "--network", c.NetworkPath()).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("create the store %s: %w: %s", location, err, output)
+		}
+	}
+	return nil
 }

@@ -193,9 +193,3 @@ func (s *spool) changeFile(change func() error) {
 		}
 	}, nil)
 }
-
-// MayHaveSpool returns false only if no process with stores has run on the data directory root. It blocks.
-func MayHaveSpool(root storage.FS) bool {
-	_, err := root.OpenSub(spoolDirectory)
-	return !errors.Is(err, fs.ErrNotExist)
-}

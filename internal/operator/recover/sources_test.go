@@ -1,7 +1,6 @@
 package recover
 
 import (
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -113,9 +112,11 @@ func TestRemovedHostCanSettleABatchUntilItIsRevoked(t *testing.T) {
 }
 
 func TestPlanNeedsAnAnswerFromEveryStore(t *testing.T) {
-	request, unmounted := newRequest(), filepath.Join(t.TempDir(), "unmounted")
+	request, mounted, unmounted := newRequest(), t.TempDir(), t.TempDir()
 	addLedgerSource(t, request, 0, 1)
-	stores, err := objectstore.Open("network", t.TempDir(), unmounted)
+	_, err := objectstore.CreateDirectory("network", mounted, "")
+	require.NoError(t, err)
+	stores, err := objectstore.Open("network", mounted, unmounted)
 	require.NoError(t, err)
 	request.Loss, request.Stores = LostEverything, stores
 	require.ErrorContains(t, tryBuildPlan(t, request), unmounted)

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -9,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
 func openNodeStore(t *testing.T, disk *memoryfs.Disk, root string) Store {
-	stores, err := OpenForNode(disk.Root(), NeverArchived, "network", nil, root)
+	stores, err := OpenForNode(disk.Root(), "network", nil, root)
 	require.NoError(t, err)
 	return stores[0]
 }
@@ -30,105 +31,114 @@ func unmountVolume(t *testing.T, root string) (mount func()) {
 	}
 }
 
+func createDirectory(t *testing.T, root string) string {
+	_, err := CreateDirectory("network", root, "")
+	require.NoError(t, err)
+	return root
+}
+
+func requireEmptyDirectory(t *testing.T, path string) {
+	entries, err := os.ReadDir(path)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestNoNodeOrReaderCreatesAStore(t *testing.T) {
+	root := t.TempDir()
+	stores := []Store{openStores(t, root)[0], openNodeStore(t, memoryfs.New(), root)}
+	for _, store := range stores {
+		requireUnavailable(t, store)
+		require.ErrorContains(t, store.Put("a/1", nil), "kiwara archive init "+root)
+	}
+	requireEmptyDirectory(t, root)
+	createDirectory(t, root)
+	checkContract(t, stores[1])
+	_, err := stores[0].Get("a/1")
+	require.NoError(t, err)
+}
+
+// The volume is unmounted between the check that precedes a write and that write.
+func TestWriteNeverCreatesTheNamespace(t *testing.T) {
+	root := t.TempDir()
+	require.ErrorIs(t, storage.CreateSubdirectories(filepath.Join(root, "network"), "a/b", directoryMode), fs.ErrNotExist)
+	requireEmptyDirectory(t, root)
+}
+
 func TestNodeRefusesTheMountPointOfItsStore(t *testing.T) {
-	root, disk := t.TempDir(), memoryfs.New()
+	root, disk := createDirectory(t, t.TempDir()), memoryfs.New()
 	store := openNodeStore(t, disk, root)
 	checkContract(t, store)
 
 	mount := unmountVolume(t, root)
 	requireUnavailable(t, store)
-	requireUnavailable(t, openNodeStore(t, disk, root+"/"))
-	require.NoDirExists(t, filepath.Join(root, "network"))
+	requireUnavailable(t, openNodeStore(t, memoryfs.New(), root))
+	requireEmptyDirectory(t, root)
 
-	// A node that has never archived cannot know better. It convinces no other node, and notices its mistake after the mount.
-	wipedNodeStore := openNodeStore(t, memoryfs.New(), root)
-	require.NoError(t, wipedNodeStore.Put("a/9", nil))
+	createDirectory(t, root)
 	requireUnavailable(t, store)
+	requireUnavailable(t, openNodeStore(t, disk, root+"/"))
 	mount()
-	requireUnavailable(t, wipedNodeStore)
 	require.NoError(t, store.Put("a/9", nil))
 }
 
-func TestNodeThatOnlyReadsAStoreOfRelease040RefusesItsMountPoint(t *testing.T) {
+func TestStoreOfRelease040NeedsNoMarker(t *testing.T) {
 	root := t.TempDir()
-	require.NoError(t, openStores(t, root)[0].Put("a/1", []byte("x")))
+	require.NoError(t, os.Mkdir(filepath.Join(root, "network"), 0o700))
 	store := openNodeStore(t, memoryfs.New(), root)
+	checkContract(t, store)
+	require.NoDirExists(t, filepath.Join(root, "network", markerDirectory))
+	mount := unmountVolume(t, root)
+	requireUnavailable(t, store)
+	mount()
+
+	createDirectory(t, root)
 	_, err := store.Get("a/1")
 	require.NoError(t, err)
 	unmountVolume(t, root)
+	require.NoError(t, os.Mkdir(filepath.Join(root, "network"), 0o700))
 	requireUnavailable(t, store)
 }
 
-func TestUpgradedNodeRefusesAMountPointAtItsFirstStart(t *testing.T) {
-	roots, disk := []string{t.TempDir(), t.TempDir()}, memoryfs.New()
-	for _, store := range openStores(t, roots...) {
-		require.NoError(t, store.Put("a/1", nil))
-	}
-	restartNode := func() []Store {
-		stores, err := OpenForNode(disk.Root(), MayHaveArchived, "network", nil, roots...)
-		require.NoError(t, err)
-		return stores
-	}
-	mount := unmountVolume(t, roots[1])
-	var stores []Store
-	for range 2 {
-		stores = restartNode()
-		require.NoError(t, stores[0].Put("a/2", nil))
-		requireUnavailable(t, stores[1])
-		require.NoDirExists(t, filepath.Join(roots[1], "network"))
-	}
-	mount()
-	require.NoError(t, stores[1].Put("a/2", nil))
-
-	roots = append(roots, t.TempDir())
-	checkContract(t, restartNode()[2])
-}
-
-func TestStoreThatIsConfiguredAfterTheFirstStartIsNew(t *testing.T) {
-	disk := memoryfs.New()
-	_, err := OpenForNode(disk.Root(), NeverArchived, "network", nil)
-	require.NoError(t, err)
-	stores, err := OpenForNode(disk.Root(), MayHaveArchived, "network", nil, t.TempDir())
-	require.NoError(t, err)
-	checkContract(t, stores[0])
+func TestCreateDirectoryKeepsTheMarkerAndCreatesNoRoot(t *testing.T) {
+	root := t.TempDir()
+	firstMarker, firstErr := CreateDirectory("network", root, "")
+	secondMarker, secondErr := CreateDirectory("network", root, "")
+	require.NoError(t, errors.Join(firstErr, secondErr))
+	require.Equal(t, firstMarker, secondMarker)
+	_, err := CreateDirectory("network", filepath.Join(root, "absent"), "")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	_, err = CreateDirectory("network", root, "../name")
+	require.ErrorContains(t, err, `marker is "../name"`)
 }
 
 func TestRefusalSaysHowToAcceptAReplacedStore(t *testing.T) {
-	root := t.TempDir()
+	root := createDirectory(t, t.TempDir())
 	store := openNodeStore(t, memoryfs.New(), root)
 	require.NoError(t, store.Put("a/1", nil))
 	unmountVolume(t, root)
-	path := regexp.MustCompile("create the empty file (.*)").FindStringSubmatch(store.Put("a/1", nil).Error())[1]
-	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	createDirectory(t, root)
+	marker := regexp.MustCompile(`--marker (\w+)`).FindStringSubmatch(store.Put("a/1", nil).Error())[1]
+	_, err := CreateDirectory("network", root, marker)
+	require.NoError(t, err)
 	checkContract(t, store)
 }
 
 func TestNodeWithAFullDiskUploadsAndRecordsItsStoreLater(t *testing.T) {
-	root, disk := t.TempDir(), memoryfs.New()
+	root, disk := createDirectory(t, t.TempDir()), memoryfs.New()
 	disk.SetCapacity(0)
 	store := openNodeStore(t, disk, root)
 	require.NoError(t, store.Put("a/1", nil))
 	disk.SetCapacity(1 << 20)
 	require.NoError(t, store.Put("a/2", nil))
 	unmountVolume(t, root)
-	requireUnavailable(t, openNodeStore(t, disk, root))
-}
-
-func TestReaderRefusesADirectoryWithoutAnArchive(t *testing.T) {
-	root := t.TempDir()
-	stores, err := OpenExisting("network", root)
-	require.NoError(t, err)
-	requireUnavailable(t, stores[0])
-	require.NoError(t, openStores(t, root)[0].Put("a/1", nil))
-	_, err = stores[0].Get("a/2")
-	require.ErrorIs(t, err, fs.ErrNotExist)
+	requireUnavailable(t, openNodeStore(t, disk, createDirectory(t, root)))
 }
 
 func TestUnreadableRecordOfAStoreIsNotReplaced(t *testing.T) {
-	root, disk := t.TempDir(), memoryfs.New()
+	root, disk := createDirectory(t, t.TempDir()), memoryfs.New()
 	require.NoError(t, openNodeStore(t, disk, root).Put("a/1", nil))
 	mount := unmountVolume(t, root)
+	createDirectory(t, root)
 	disk.UnreadablePrefix = recordDirectory
 	store := openNodeStore(t, disk, root)
 	requireUnavailable(t, store)
@@ -141,26 +151,26 @@ func TestUnreadableRecordOfAStoreIsNotReplaced(t *testing.T) {
 func TestRelativeStoreKeepsItsRecordUnderAnotherResolvedPath(t *testing.T) {
 	disk := memoryfs.New()
 	openResolvedStore := func(root string) Store {
-		stores, err := OpenForNode(disk.Root(), NeverArchived, "network", map[string]string{root: "../store0"}, root)
+		stores, err := OpenForNode(disk.Root(), "network", map[string]string{root: "../store0"}, root)
 		require.NoError(t, err)
 		return stores[0]
 	}
-	root, movedRoot := t.TempDir(), filepath.Join(t.TempDir(), "store0")
+	root, movedRoot := createDirectory(t, t.TempDir()), filepath.Join(t.TempDir(), "store0")
 	require.NoError(t, openResolvedStore(root).Put("a/1", nil))
 	require.NoError(t, os.Rename(root, movedRoot))
 	mount := unmountVolume(t, movedRoot)
-	store := openResolvedStore(movedRoot)
+	store := openResolvedStore(createDirectory(t, movedRoot))
 	requireUnavailable(t, store)
 	mount()
 	require.NoError(t, store.Put("a/2", nil))
 }
 
 func TestNodeWithACorruptRecordRefusesAMountPoint(t *testing.T) {
-	root, disk := t.TempDir(), memoryfs.New()
+	root, disk := createDirectory(t, t.TempDir()), memoryfs.New()
 	require.NoError(t, openNodeStore(t, disk, root).Put("a/1", nil))
 	directory, err := disk.Root().Sub(recordDirectory)
 	require.NoError(t, err)
-	file, err := directory.Open(directoryStore{root: root}.formatRecordName(nil))
+	file, err := directory.Open(formatRecordName(root))
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("corrupt"), 8)
 	require.NoError(t, err)
@@ -169,62 +179,4 @@ func TestNodeWithACorruptRecordRefusesAMountPoint(t *testing.T) {
 	requireUnavailable(t, store)
 	mount()
 	require.NoError(t, store.Put("a/2", nil))
-}
-
-func openNodeStores(t *testing.T, disk *memoryfs.Disk, priorUse PriorUse, roots ...string) []Store {
-	stores, err := OpenForNode(disk.Root(), priorUse, "network", nil, roots...)
-	require.NoError(t, err)
-	return stores
-}
-
-func TestNodeWithAnEmptyDataDirectoryRefusesAMountPoint(t *testing.T) {
-	root, disk := t.TempDir(), memoryfs.New()
-	require.NoError(t, openNodeStore(t, memoryfs.New(), root).Put("a/1", nil))
-	mount := unmountVolume(t, root)
-	stores := openNodeStores(t, disk, EmptyDataDirectory, root)
-	require.Error(t, stores[0].Put("a/2", nil))
-	require.NoError(t, ResolveFirstStart(stores, false))
-	requireUnavailable(t, stores[0])
-	requireUnavailable(t, openNodeStore(t, disk, root))
-	require.NoDirExists(t, filepath.Join(root, "network"))
-	mount()
-	require.NoError(t, stores[0].Put("a/2", nil))
-}
-
-func TestFirstStartOfANetworkCreatesItsStores(t *testing.T) {
-	roots, disk := []string{t.TempDir(), filepath.Join(t.TempDir(), "late")}, memoryfs.New()
-	stores := openNodeStores(t, disk, EmptyDataDirectory, roots...)
-	_, err := stores[0].Get("a/1")
-	require.ErrorIs(t, err, fs.ErrNotExist)
-	require.ErrorContains(t, ResolveFirstStart(stores, true), "late does not exist")
-
-	lateNodeStores := openNodeStores(t, memoryfs.New(), EmptyDataDirectory, roots[0])
-	require.NoError(t, ResolveFirstStart(lateNodeStores, false))
-	checkContract(t, lateNodeStores[0])
-	require.NoError(t, os.Mkdir(roots[1], 0o700))
-	checkContract(t, openNodeStores(t, disk, MayHaveArchived, roots...)[1])
-}
-
-func TestEditedPathOfAStoreIsNoNewStore(t *testing.T) {
-	root, editedRoot, disk := t.TempDir(), filepath.Join(t.TempDir(), "store"), memoryfs.New()
-	require.NoError(t, openNodeStore(t, disk, root).Put("a/1", nil))
-	require.NoError(t, os.Rename(root, editedRoot))
-	mount := unmountVolume(t, editedRoot)
-	requireUnavailable(t, openNodeStore(t, disk, editedRoot))
-	mount()
-	require.NoError(t, openNodeStore(t, disk, editedRoot).Put("a/2", nil))
-
-	replacement := openNodeStore(t, disk, t.TempDir())
-	path := regexp.MustCompile("create the directory (.*)").FindStringSubmatch(replacement.Put("a/1", nil).Error())[1]
-	require.NoError(t, os.Mkdir(path, 0o700))
-	checkContract(t, replacement)
-}
-
-// Nothing tells the mount point of a volume that no node has used from that volume.
-func TestAddedStoreIsNotCreatedInAMountPoint(t *testing.T) {
-	root, addedRoot, disk := t.TempDir(), t.TempDir(), memoryfs.New()
-	require.NoError(t, openNodeStore(t, disk, root).Put("a/1", nil))
-	unmountVolume(t, addedRoot)
-	err := openNodeStores(t, disk, MayHaveArchived, root, addedRoot)[1].Put("a/1", nil)
-	knownissue.ExpectFailure(t, 104, func(t testing.TB) { require.Error(t, err) })
 }

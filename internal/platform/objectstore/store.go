@@ -21,12 +21,12 @@ type Store interface {
 }
 
 // Open returns the store at each location, a directory or the URL of a bucket, without accessing it.
-// Every object is below namespace.
+// Every object is below namespace. A directory is unavailable until CreateDirectory has been called for it.
 func Open(namespace string, locations ...string) (stores []Store, err error) {
 	stores = make([]Store, len(locations))
 	for i, location := range locations {
 		if !strings.Contains(location, "://") {
-			stores[i] = directoryStore{location, namespace}
+			stores[i] = directoryStore{root: location, namespace: namespace}
 		} else if stores[i], err = openBucket(location, namespace); err != nil {
 			return nil, err
 		}

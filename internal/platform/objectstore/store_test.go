@@ -67,11 +67,11 @@ func TestMemoryStore(t *testing.T) {
 }
 
 func TestDirectoryStore(t *testing.T) {
-	root, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	root, link := createDirectory(t, t.TempDir()), filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(root, link))
 	checkContract(t, openStores(t, root)[0])
 	requireUnavailable(t, openStores(t, filepath.Join(root, "unmounted"))[0])
-	require.NoError(t, CheckIndependence(openStores(t, root, t.TempDir()), "probe"))
+	require.NoError(t, CheckIndependence(openStores(t, root, createDirectory(t, t.TempDir())), "probe"))
 	require.ErrorContains(t, CheckIndependence(openStores(t, root, link), "probe"), "not an independent store")
 }
 

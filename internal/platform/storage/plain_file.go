@@ -26,6 +26,22 @@ func CreateDirectories(path string, mode fs.FileMode) error {
 	return osFS(parent).Sync()
 }
 
+// CreateSubdirectories durably creates each directory of the slash-separated relativePath below base. Unlike
+// CreateDirectories it never creates base, which may be on a volume that has been unmounted.
+func CreateSubdirectories(base, relativePath string, mode fs.FileMode) error {
+	for name := range strings.SplitSeq(relativePath, "/") {
+		err := os.Mkdir(filepath.Join(base, name), mode)
+		if err == nil {
+			err = osFS(base).Sync()
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		base = filepath.Join(base, name)
+	}
+	return nil
+}
+
 // CreatePlainFile durably creates the file at path. The error wraps fs.ErrExist if there is one.
 func CreatePlainFile(path string, content []byte, mode fs.FileMode) error {
 	if err := createSyncedFile(path, content, mode); err != nil {
