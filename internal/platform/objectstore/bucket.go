@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,12 +42,17 @@ func openBucket(location, namespace string) (Store, error) {
 	if (parsed.Scheme != "https" && parsed.Scheme != "http") || parsed.User != nil || bucket == "" {
 		return nil, fmt.Errorf("store is %q, expected a directory or %s", parsed.Redacted(), locationSyntax)
 	}
+	// MinIO removes a leading slash from a key, but not from the prefix of a listing, which is then empty.
+	keyPrefix := path.Join(prefix, namespace)
+	if !fs.ValidPath(keyPrefix) {
+		return nil, fmt.Errorf("the store on %s has the prefix %q, expected one that does not start with '/' or '..'", parsed.Host, prefix)
+	}
 	transport, err := minio.DefaultTransport(parsed.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = maxConcurrentRequests
-	options := minio.Options{Secure: parsed.Scheme == "https", Creds: credentials.NewEnvAWS(), Transport: transport, MaxRetries: 1}
+	options := minio.Options{Secure: parsed.Scheme == "https", Creds: credentials.NewEnvAWS(), Transport: checkedTransport{transport}, MaxRetries: 1}
 	for key, values := range parsed.Query() {
 		switch key {
 		case "region":
@@ -60,7 +67,7 @@ func openBucket(location, namespace string) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("store %s: %w", location, err)
 	}
-	return &bucketStore{minio.Core{Client: client}, location, bucket, path.Join(prefix, namespace)}, nil
+	return &bucketStore{minio.Core{Client: client}, location, bucket, keyPrefix}, nil
 }
 
 func (s *bucketStore) String() string { return s.location }
@@ -100,7 +107,7 @@ func (s *bucketStore) download(ctx context.Context, name string, options minio.G
 	stallTimer := time.AfterFunc(stallTimeout, cancel)
 	defer stallTimer.Stop()
 	body, info, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, name), options)
-	if minio.ToErrorResponse(err).Code == minio.InvalidRange {
+	if minio.ToErrorResponse(err).Code == minio.InvalidRange && options.Header().Get("Range") != "" {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -113,18 +120,24 @@ func (s *bucketStore) download(ctx context.Context, name string, options minio.G
 	return content.Bytes(), cmp.Or(err, body.Close())
 }
 
+// List sorts the names, because a directory bucket lists them in any order.
 func (s *bucketStore) List(directory string) (names []string, err error) {
+	prefix := path.Join(s.prefix, directory) + "/"
 	err = sendWithRetries(transferTimeout, func(ctx context.Context) error {
 		names = nil
-		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: path.Join(s.prefix, directory) + "/"}) {
-			if object.Err != nil {
+		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+			name, hasPrefix := strings.CutPrefix(object.Key, prefix)
+			switch {
+			case object.Err != nil:
 				return object.Err
-			}
-			if !strings.HasSuffix(object.Key, "/") {
-				names = append(names, path.Base(object.Key))
+			case !hasPrefix:
+				return fmt.Errorf("%w: the listing has the key %q, expected the prefix %q", errUnexpectedResponse, object.Key, prefix)
+			case name != "" && !strings.Contains(name, "/"):
+				names = append(names, name)
 			}
 		}
 		return ctx.Err()
 	})
-	return names, err
+	slices.Sort(names)
+	return slices.Compact(names), err
 }

@@ -27,7 +27,7 @@ const (
 )
 
 // sendWithRetries repeats send after a transient error. The library's own retries would not cover a response's body.
-// The error is fs.ErrNotExist or wraps storage.ErrUnavailable alone, so a missing credentials file is no missing object.
+// The error is fs.ErrNotExist, for errNoSuchKey, or wraps storage.ErrUnavailable alone, so a missing credentials file is no missing object.
 func sendWithRetries(timeout time.Duration, send func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
@@ -37,7 +37,7 @@ func sendWithRetries(timeout time.Duration, send func(context.Context) error) er
 		switch {
 		case err == nil:
 			return nil
-		case response.Code == minio.NoSuchKey:
+		case errors.Is(err, errNoSuchKey):
 			return fs.ErrNotExist
 		case response.Code == minio.AccessDenied:
 			return fmt.Errorf("%w: %s (check the credentials; without s3:ListBucket, a missing object gives this error too)", storage.ErrUnavailable, err.Error())
@@ -57,7 +57,7 @@ func isTransient(err error) bool {
 	}
 	switch response.StatusCode {
 	case 0:
-		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errOversized)
+		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errOversized) && !errors.Is(err, errUnexpectedResponse)
 	case http.StatusRequestTimeout, http.StatusTooManyRequests:
 		return true
 	}

@@ -143,7 +143,7 @@ func TestGroupTellsAFailureFromAbsence(t *testing.T) {
 }
 
 func TestInvalidURLsAreRefusedWithoutTheirSecrets(t *testing.T) {
-	for _, location := range []string{"s3://bucket/x", "https://127.0.0.1", "https://user:hidden@127.0.0.1/b", "https://127.0.0.1/b?secret=hidden", "https://u:hidden@127.0.0.1:x/b"} {
+	for _, location := range []string{"s3://bucket/x", "https://127.0.0.1", "https://127.0.0.1/b//x", "https://127.0.0.1/b/../x", "https://user:hidden@127.0.0.1/b", "https://127.0.0.1/b?secret=hidden", "https://u:hidden@127.0.0.1:x/b"} {
 		_, err := Open("network", location)
 		require.Error(t, err, location)
 		require.NotContains(t, err.Error(), "hidden")
