@@ -10,11 +10,12 @@
 
 If no shard in that store is readable at that batch, another store's copy decides.
 
-**Still open.** The upload waits if no shard of any store is readable at that batch. Nothing then shows which chain the archive holds.
+If no shard of any store is readable at that batch, the upload at first waited, because nothing shows which chain the archive holds. It now proceeds.
+Waiting left every later batch without an archived copy after one fault. Proceeding replaces no object, a second chain needs backups of every node, and a plan still checks each boundary and fails while it is unreadable.
 
 **Wrong guess.** The next summary also needs the unreadable segment, but a failed summary is skipped with a warning, and stops no upload.
 
 **Limit, by reading.** If two chains diverge inside the unreadable segment and the substitute holds the second, the upload is not refused. That needs bug 922 first.
 
 **Tests.** `TestUploadPassesAnUnreadableSegment`, `TestUploadPassesUnreadableSegmentsOfEveryShard`, `TestUnreadableSegmentHidesNoSecondChain` and `TestAnotherStoreShowsASecondChainBehindUnreadableSegments`.
-`TestUploadPassesASegmentThatIsUnreadableInEveryStore` is expected to fail.
+`TestUploadPassesASegmentThatIsUnreadableInEveryStore` covers the last case.

@@ -13,7 +13,8 @@ import (
 // Each segment is one node's log, so two chains can meet only where segments do.
 
 // checkPredecessor returns an error if store has a segment before id whose last result does not precede this node's first of id.
-// If no shard of store is readable at that batch, another store's copy decides.
+// If no shard of store is readable at that batch, another store's copy decides. Without one it returns nil: the upload may be
+// the only copy of later batches, and CheckChain finds a second chain once the predecessor is readable.
 func (c *Config) checkPredecessor(store objectstore.Store, id segmentID) error {
 	if id.firstBatch == 1 {
 		return nil
@@ -28,9 +29,7 @@ func (c *Config) checkPredecessor(store objectstore.Store, id segmentID) error {
 			stored, err = substitute, nil
 		}
 	}
-	if storage.IsUnavailable(err) {
-		return err
-	} else if err == nil && stored.Digest(c.Network) != own.Certificate.Header.Previous {
+	if err == nil && stored.Digest(c.Network) != own.Certificate.Header.Previous {
 		return fmt.Errorf("%w: the store has result %s for batch %d, and this node has %s; "+
 			"if the nodes were started with empty or old disks, stop them and use 'kiwara recover'",
 			objectstore.ErrConflict, stored.Digest(c.Network), id.firstBatch-1, own.Certificate.Header.Previous)

@@ -79,7 +79,7 @@ func TestUploadPassesASegmentThatIsUnreadableInEveryStore(t *testing.T) {
 	h := newUnreadableHarness(t, "000000000009.segment")
 	h.stores[1].OnRead = h.stores[0].OnRead
 	h.settleBatches(16)
-	knownissue.ExpectFailure(t, 986, func(t testing.TB) { require.EqualValues(t, 32, h.archiver.Status().ArchivedBatch) })
+	require.EqualValues(t, 32, h.archiver.Status().ArchivedBatch)
 }
 
 func TestChainCheckFindsASecondChainAfterALostSegment(t *testing.T) {
