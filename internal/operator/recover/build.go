@@ -203,8 +203,8 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// recomputeMissingSegments adds the batches up to baseBatch that the stores have lost or damaged and no host retains. The
-// state does not need them, but an empty ledger node's history does.
+// recomputeMissingSegments adds the batches up to baseBatch that the stores have lost or damaged. The state does not
+// need them, but an empty ledger node's history does, and one that prunes reads them only from the stores.
 func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch uint64) error {
 	if b.results.archive == nil {
 		return nil
@@ -217,8 +217,7 @@ func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch ui
 	for _, firstBatch := range firstBatches {
 		lastBatch := min(firstBatch+resultarchive.CountSegmentBatches(b.Network)-1, baseBatch)
 		for batch := firstBatch; batch <= lastBatch && ctx.Err() == nil; batch++ {
-			// An installation reads the segment of baseBatch, whatever the other nodes have.
-			if b.Network.FindRecovery(batch) != nil || lastBatch < baseBatch && b.results.isRetainedInLogs(batch) {
+			if b.Network.FindRecovery(batch) != nil {
 				continue
 			}
 			if logged, _ := b.results.readLogs(batch); logged != nil {

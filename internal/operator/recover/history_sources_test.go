@@ -1,7 +1,6 @@
 package recover
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 // copyLog returns a copy of ledger node 0 up to lastBatch, whose records after handoverBatch lack its first shard.
@@ -96,9 +94,14 @@ func TestPlanHoldsADamagedSegmentThatASurvivorRetains(t *testing.T) {
 	c.runUntilBatch(110)
 	c.corruptObject("results/0001/000000000001.segment")
 	plan := buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 3), node.Ledger(0))...))
-	knownissue.ExpectFailure(t, 1120, func(t testing.TB) {
-		require.True(t, slices.ContainsFunc(plan.Plan.Results, func(result protocol.ResultCertificate) bool { return result.Header.Batch == 1 }))
-	})
+	installation := c.newInstallation(plan, node.Ledger(1), memoryfs.New().Root())
+	installation.IsPruning = true
+	require.NoError(t, installation.Install(t.Context()))
+	archive, _, err := openResultArchive(c.Network, c.listStores())
+	require.NoError(t, err)
+	firstBatches, err := archive.ListMissingSegments(40, true)
+	require.NoError(t, err)
+	require.Empty(t, firstBatches)
 }
 
 func TestPlanStartsFromASnapshotBeyondTheArchivedResults(t *testing.T) {
