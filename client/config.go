@@ -40,6 +40,10 @@ type Config struct {
 	MaxOperationsPerEnvelope int
 	// MaxPendingOperations bounds the operations without a final status. The default is 2^20.
 	MaxPendingOperations int
+	// HoldsDuringOverload keeps submissions without credit queued, in order, for the delivery timeout of 5 s, instead of
+	// refusing them at once. A submission of only cancels does not wait for such orders: those before it or in its
+	// envelope are refused. Set it if the caller would otherwise submit again, which loses the order of submissions.
+	HoldsDuringOverload bool
 	// ExpiryBatches is the distance from the last known cut to an envelope's expiry, and so bounds how
 	// late a sent operation can take effect. The default is 15 more than the network's max_unsettled_batches.
 	ExpiryBatches uint64
@@ -61,6 +65,7 @@ func (c *Config) convert() clientcore.Config {
 		Traders:        mapSlice(c.Traders, func(trader Trader) clientcore.Trader { return clientcore.Trader(trader) }),
 		BundleInterval: c.BundleInterval, MaxOperationsPerEnvelope: c.MaxOperationsPerEnvelope, MaxPendingOperations: c.MaxPendingOperations,
 		ExpiryBatches: c.ExpiryBatches, StallTimeout: c.StallTimeout, DisableStandby: c.DisableStandby, VerifySettlements: c.VerifySettlements,
+		HoldsDuringOverload: c.HoldsDuringOverload,
 	}
 	if c.OnEnvelope != nil {
 		converted.OnEnvelope = func(envelope *clientcore.Envelope) { c.OnEnvelope(newEnvelope(c.Network, envelope)) }

@@ -42,6 +42,22 @@ type InstrumentDefinition struct {
 	FeeRatePPM uint32 `json:"fee_rate_ppm"`
 }
 
+// Decimal is Mantissa / 10^Scale.
+type Decimal = protocol.Decimal
+
+// ParseDecimal accepts a positive decimal number whose digits, without the fraction's trailing zeros, fit 64 bits.
+func ParseDecimal(text string) (Decimal, error) { return protocol.ParseDecimal(text) }
+
+// OrderRevision is what NewAmendOrder changes. The exchange converts it as Instrument.ParseOrder does.
+type OrderRevision struct {
+	// Quantity is the new open quantity, in the base asset.
+	Quantity Decimal
+	// Price is the new limit, in the quote asset for one whole base asset.
+	Price Decimal
+	// OpenQuantity, unless it is zero, fails the operation if the order has another open quantity.
+	OpenQuantity Decimal
+}
+
 // Limit is one limit of one trader.
 type Limit struct {
 	Kind LimitKind
@@ -64,12 +80,18 @@ type Operation struct {
 
 	// Order is the order to open.
 	Order Order
-	// TargetOrderID is the client order ID of the order to cancel or replace.
+	// TargetOrderID is the client order ID of the order to cancel, replace or amend.
 	TargetOrderID uint64
 	// TargetQuantity, unless it is 0, fails a replace whose target has another open quantity.
 	TargetQuantity int64
 	// TimeoutMS is the delay of the dead-man switch.
 	TimeoutMS int64
+	// Revision amends the order TargetOrderID.
+	Revision *OrderRevision
+
+	// Generation is that of the session SessionID. A session request guards the next GuardedCount operations.
+	SessionID, Generation uint64
+	GuardedCount          int
 
 	Instrument InstrumentID
 	Asset      AssetID
@@ -78,7 +100,7 @@ type Operation struct {
 	Amount               int64
 	// MovementID, unless it is 0, makes a transfer, an issuance or a redemption take effect at most once.
 	MovementID uint64
-	// Reference is text for the statements of both parties to a movement.
+	// Reference is text for the statements of both parties to a movement, or the bytes that a session request records.
 	Reference string
 
 	// Trader gets Limit.
@@ -98,6 +120,7 @@ func (o *Operation) convert() protocol.Operation {
 		Order: protocol.Order(o.Order), TargetOrderID: o.TargetOrderID, TargetQuantity: o.TargetQuantity, TimeoutMS: o.TimeoutMS,
 		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: protocol.Limit(o.Limit),
+		Revision: (*protocol.OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
 		Key: o.Key, NewAsset: (*protocol.Asset)(o.NewAsset), NewInstrument: (*protocol.Instrument)(o.NewInstrument),
 	}
 }
@@ -109,6 +132,7 @@ func newOperation(o protocol.Operation) Operation {
 		Order: Order(o.Order), TargetOrderID: o.TargetOrderID, TargetQuantity: o.TargetQuantity, TimeoutMS: o.TimeoutMS,
 		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: Limit(o.Limit),
+		Revision: (*OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
 		Key: o.Key, NewAsset: (*AssetDefinition)(o.NewAsset), NewInstrument: (*InstrumentDefinition)(o.NewInstrument),
 	}
 }

@@ -11,6 +11,13 @@ func NewPlaceOrder(order Order) Operation {
 	return Operation{Kind: protocol.OperationPlaceOrder, Order: order}
 }
 
+// NewPlaceUniqueOrder opens order, unless a unique order of the trader opened with its ClientOrderID in the last hour, in
+// whichever process. Such a repetition succeeds with ResultAlreadyApplied, whatever its other fields are, and
+// Result.FirstBatches names the batch of the opening. It needs rules version 5.
+func NewPlaceUniqueOrder(order Order) Operation {
+	return Operation{Kind: protocol.OperationPlaceUniqueOrder, Order: order}
+}
+
 // NewCancelOrder closes the open order clientOrderID.
 func NewCancelOrder(clientOrderID uint64) Operation {
 	return Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: clientOrderID}
@@ -20,6 +27,29 @@ func NewCancelOrder(clientOrderID uint64) Operation {
 // must have the same account, instrument and side.
 func NewReplaceOrder(clientOrderID uint64, replacement Order) Operation {
 	return Operation{Kind: protocol.OperationReplaceOrder, TargetOrderID: clientOrderID, Order: replacement}
+}
+
+// NewAmendOrder is NewReplaceOrder without a read: the replacement keeps the ID, account, instrument, side, time in force
+// and expiry of the open order clientOrderID. It needs rules version 5.
+func NewAmendOrder(clientOrderID uint64, revision OrderRevision) Operation {
+	return Operation{Kind: protocol.OperationAmendOrder, TargetOrderID: clientOrderID, Revision: &revision}
+}
+
+// MaxSessionReferenceBytes bounds the reference of NewSessionRequest.
+const MaxSessionReferenceBytes = protocol.MaxSessionReferenceBytes
+
+// NewOpenSession starts a generation of the session sessionID. Once it succeeds, each request of an earlier generation
+// has a record or can never take effect. Use the batch of Client.GetCertifiedCut as generation. The result is
+// ResultInvalidTime if the trader has used that or a higher one, in any session. It needs rules version 5.
+func NewOpenSession(sessionID, generation uint64) Operation {
+	return Operation{Kind: protocol.OperationOpenSession, SessionID: sessionID, Generation: generation}
+}
+
+// NewSessionRequest guards the next operationCount operations of its submission, which must be orders or cancels. If a
+// session has generation, a RecordSessionRequest with reference precedes their records. Otherwise they and the request
+// get ResultNotAuthorized. It needs rules version 5.
+func NewSessionRequest(generation uint64, operationCount int, reference string) Operation {
+	return Operation{Kind: protocol.OperationSessionRequest, Generation: generation, GuardedCount: operationCount, Reference: reference}
 }
 
 // OrderFilter selects open orders. A nil field matches every order.

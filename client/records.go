@@ -52,6 +52,36 @@ type Record struct {
 	Limit Limit
 	// Status is set for RecordStatusChanged.
 	Status TraderStatus
+	// UsedID is set for RecordOrderIDUsed.
+	UsedID UsedOrderID
+	// Session is set for RecordSessionOpened.
+	Session Session
+	// Request is set for RecordSessionRequest.
+	Request SessionRequest
+}
+
+// UsedOrderID directly precedes the opening of a unique order, and is the only record of a repeated one.
+type UsedOrderID struct {
+	ClientOrderID uint64
+	// FirstBatch opened the order.
+	FirstBatch uint64
+}
+
+// Session is a session after a successful NewOpenSession.
+type Session struct {
+	ID, Generation uint64
+	// RequestCount counts the recorded requests of all generations. It is 0 for a new or evicted session.
+	RequestCount uint64
+}
+
+// SessionRequest directly precedes the records of the OperationCount operations that a NewSessionRequest guarded.
+type SessionRequest struct {
+	SessionID uint64
+	// RequestCount includes this request, so a gap shows an omitted record.
+	RequestCount   uint64
+	OperationCount int
+	// Reference need not be UTF-8.
+	Reference string
 }
 
 // TraderStatus holds what the administrator and the operators have imposed on a trader.
@@ -191,7 +221,7 @@ func newRecord(source *protocol.Record) Record {
 		Kind: source.Kind, Order: Order(source.Order), Rejection: OrderRejection(source.Rejection), Closure: OrderClosure(source.Closure),
 		Fill: Fill(source.Fill), Charge: WithholdingCharge(source.Charge), Key: TraderKey(source.Key), Account: source.Account,
 		Posting: Posting(source.Posting), Movement: Movement(source.Movement), Limit: Limit(source.Limit), Miss: ExcusedMiss(source.Miss),
-		Status: TraderStatus(source.Status),
+		Status: TraderStatus(source.Status), UsedID: UsedOrderID(source.UsedID), Session: Session(source.Session), Request: SessionRequest(source.Request),
 	}
 	if outcome := &source.Outcome; source.Kind == RecordOutcome {
 		record.Outcome = Outcome{outcome.Nonce, outcome.IDPrefix, Status(outcome.Status), outcome.Results, convertCreations(outcome.Creations)}

@@ -35,6 +35,11 @@ type Result struct {
 	// Codes has one entry per operation.
 	Codes     []ResultCode
 	Creations []Creation
+	// Orders holds the orders that the submission opened, by client order ID. Of several with one ID, it has the last.
+	Orders map[uint64]Order
+	// FirstBatches holds, by client order ID, the batch that opened each of the submission's successful unique orders.
+	// After ResultAlreadyApplied, that is the batch of the earlier order.
+	FirstBatches map[uint64]uint64
 	// Fills lists the executions, in Batch, of the orders that the submission opened.
 	Fills []Fill
 	// Closures holds those of the same orders that Batch cancelled, replaced or expired, by client order ID.
@@ -137,7 +142,7 @@ func (c *Client) submitExclusive(trader TraderID, exclusion *clientcore.Exclusio
 		return nil, err
 	}
 	submission.submitted = mapSlice(operations, func(operation Operation) submittedOperation {
-		return submittedOperation{operation.Kind, operation.Order.ClientOrderID}
+		return submittedOperation{operation.Kind, new(operation.convert()).GetOpenedOrderID()}
 	})
 	return &submission, nil
 }
@@ -283,7 +288,7 @@ func (s *Submission) waitApplied(ctx context.Context) (located clientcore.Operat
 	return located, err
 }
 
-// isSuccess reports whether the operation has taken effect, now or under the same movement ID before.
+// isSuccess reports whether the operation has taken effect, now or under the same ID before.
 func isSuccess(code ResultCode) bool { return code == ResultOK || code == ResultAlreadyApplied }
 
 // selectResults returns the part of an envelope's results that concerns operations, with relative indexes.
@@ -300,18 +305,21 @@ func selectResults(operations clientcore.OperationRange, allCodes []ResultCode, 
 
 // collectOrderEvents finds what happened in the batch to the orders that s opened.
 func (r *Result) collectOrderEvents(s *Submission, located clientcore.OperationRange) error {
-	r.Closures = map[uint64]OrderClosure{}
+	r.Orders, r.FirstBatches, r.Closures = map[uint64]Order{}, map[uint64]uint64{}, map[uint64]OrderClosure{}
 	orders := s.signals.Orders
 	var fillNumbers []int32
 	for i, operation := range s.submitted {
-		opensOrder := operation.kind == protocol.OperationPlaceOrder || operation.kind == protocol.OperationReplaceOrder
-		if !opensOrder || r.Codes[i] != ResultOK {
+		if operation.kind == protocol.OperationPlaceUniqueOrder && isSuccess(r.Codes[i]) {
+			r.FirstBatches[operation.clientOrderID] = orders.GetFirstBatch(operation.clientOrderID)
+		}
+		if !operation.kind.OpensOrder() || r.Codes[i] != ResultOK {
 			continue
 		}
 		state := orders.GetState(s.envelope, located.FirstIndex+i, operation.clientOrderID)
 		if state.IsAmbiguous {
 			return s.buildAmbiguityError(operation.clientOrderID)
 		}
+		r.Orders[operation.clientOrderID] = Order(state.Order)
 		delete(r.Closures, operation.clientOrderID)
 		if state.IsClosed {
 			r.Closures[operation.clientOrderID] = OrderClosure(state.Closure)

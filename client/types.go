@@ -102,6 +102,9 @@ const (
 	RecordLimitChanged      = protocol.RecordLimitChanged
 	RecordExcusedMiss       = protocol.RecordExcusedMiss
 	RecordStatusChanged     = protocol.RecordStatusChanged
+	RecordOrderIDUsed       = protocol.RecordOrderIDUsed
+	RecordSessionOpened     = protocol.RecordSessionOpened
+	RecordSessionRequest    = protocol.RecordSessionRequest
 )
 
 // The result codes. An operation with any code but ResultOK has no effect.

@@ -9,6 +9,8 @@ const (
 	MaxAccountsPerTrader = 1 << 16
 	// MovementIDRetentionMS is the batch time for which a used Operation.MovementID is refused.
 	MovementIDRetentionMS = 24 * 60 * 60 * 1000
+	// UniqueOrderIDRetentionMS is the batch time for which the ID of a unique order opens no other unique order.
+	UniqueOrderIDRetentionMS = 60 * 60 * 1000
 )
 
 // OperationKind selects an operation and the fields of Operation that it uses.
@@ -60,6 +62,16 @@ const (
 	OperationSetSuspension
 	// OperationCancelKeyReplacement objects to the sender's pending KeyReplacement. Any trader may send it.
 	OperationCancelKeyReplacement
+	// OperationAmendOrder replaces the open order TargetOrderID by one that differs only in what Revision sets.
+	// This kind and the following ones exist from rules 5 on, and any trader may send them.
+	OperationAmendOrder
+	// OperationOpenSession gives the session SessionID the new Generation, which fences the requests of its earlier ones.
+	OperationOpenSession
+	// OperationSessionRequest runs the next GuardedCount operations only if a session has Generation, and records Reference.
+	OperationSessionRequest
+
+	// OperationPlaceUniqueOrder opens Order, unless its ID opened a unique order within UniqueOrderIDRetentionMS.
+	OperationPlaceUniqueOrder = OperationPlaceOrder + annotatedKindFlag
 )
 
 var operationKindNames = []string{
@@ -84,18 +96,31 @@ var operationKindNames = []string{
 	OperationSetSuspension:    "set_suspension",
 
 	OperationCancelKeyReplacement: "cancel_key_replacement",
+	OperationAmendOrder:           "amend_order",
+	OperationOpenSession:          "open_session",
+	OperationSessionRequest:       "session_request",
+	OperationPlaceUniqueOrder:     "place_unique_order",
 }
 
 func (k OperationKind) String() string { return formatEnum(k, operationKindNames) }
 
 // IsCancel reports whether a cancel-only envelope may hold k.
 func (k OperationKind) IsCancel() bool {
-	return k == OperationCancelOrder || k == OperationCancelAll || k == OperationSetDeadManSwitch
+	return k == OperationCancelOrder || k == OperationCancelAll || k == OperationSetDeadManSwitch || k.isSession()
+}
+
+func (k OperationKind) isSession() bool {
+	return k == OperationOpenSession || k == OperationSessionRequest
+}
+
+// OpensOrder reports whether a successful operation of kind k writes a RecordOrderOpened.
+func (k OperationKind) OpensOrder() bool {
+	return k == OperationPlaceOrder || k == OperationReplaceOrder || k == OperationPlaceUniqueOrder || k == OperationAmendOrder
 }
 
 // IsTrading reports whether a trade-only key may sign k.
 func (k OperationKind) IsTrading() bool {
-	return k == OperationPlaceOrder || k == OperationReplaceOrder || k.IsCancel()
+	return k.OpensOrder() || k.IsCancel()
 }
 
 // Operation is one entry of a body. Only the fields that Kind names are encoded; the others decode as zero.
@@ -110,10 +135,14 @@ type Operation struct {
 	Setting            SettingKind
 
 	Order Order
-	// TargetOrderID is the client order ID of the order to cancel or replace.
+	// TargetOrderID is the client order ID of the order to cancel, replace or amend.
 	TargetOrderID  uint64
 	TargetQuantity int64
 	TimeoutMS      int64
+	Revision       *OrderRevision
+
+	SessionID, Generation uint64
+	GuardedCount          int
 
 	Instrument  InstrumentID
 	Asset       AssetID
@@ -122,7 +151,7 @@ type Operation struct {
 	// Amount is in units of Asset, or is the value of Setting.
 	Amount int64
 	// MovementID, unless it is 0, makes a transfer, an issuance or a redemption take effect at most once. Reference is
-	// text for the statements of both parties. Both exist from rules 2 on.
+	// text for the statements of both parties. Both exist from rules 2 on. The Reference of a session request is any bytes.
 	MovementID uint64
 	Reference  string
 
@@ -136,10 +165,21 @@ type Operation struct {
 
 // GetMinRules returns the first rules version under which a body with o is well formed.
 func (o *Operation) GetMinRules() RulesVersion {
-	if o.Kind > OperationSetHalt || o.isAnnotated() || o.ReadOnly {
-		return Rules2
+	switch {
+	case o.Kind <= OperationSetHalt && !o.isAnnotated() && !o.ReadOnly:
+		return Rules1
+	case o.Kind >= OperationAmendOrder, o.Kind == OperationSetLimit && o.Limit.Kind >= LimitUniqueOrderIDs:
+		return Rules5
 	}
-	return Rules1
+	return Rules2
+}
+
+// GetOpenedOrderID returns the client order ID of the order that o opens, if OperationKind.OpensOrder holds.
+func (o *Operation) GetOpenedOrderID() uint64 {
+	if o.Kind == OperationAmendOrder {
+		return o.TargetOrderID
+	}
+	return o.Order.ClientOrderID
 }
 
 // GetTraderKey returns the key that an OperationAddKey registers.

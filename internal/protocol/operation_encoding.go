@@ -1,11 +1,15 @@
 package protocol
 
-import "kiwara.example/kiwara/internal/protocol/codec"
+import (
+	"encoding/binary"
+
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
 
 // MaxBodyOperations bounds the number of operations in a body.
 const MaxBodyOperations = 1 << MaxSizeClass
 
-// annotatedKindFlag is added to the kind of a movement that is followed by its ID and reference.
+// annotatedKindFlag is added to the kind of a movement that is followed by its ID and reference, and to that of a unique order.
 const annotatedKindFlag = 0x80
 
 func (k OperationKind) isMovement() bool { return k >= OperationTransfer && k <= OperationRedeem }
@@ -29,12 +33,14 @@ type BodyReader struct {
 	// Operation is the operation that the last Next read.
 	Operation
 	readCount int
-	decoder   codec.Decoder
+	// guardedUntil is the readCount of the last operation that the latest session request guards.
+	guardedUntil int
+	decoder      codec.Decoder
 }
 
 // Reset positions r before the first operation of body.
 func (r *BodyReader) Reset(body []byte) {
-	r.readCount, r.decoder = 0, *codec.NewDecoder(body)
+	r.readCount, r.guardedUntil, r.decoder = 0, 0, *codec.NewDecoder(body)
 	r.decoder.Version(BodyVersion)
 }
 
@@ -46,14 +52,32 @@ func (r *BodyReader) Next() bool {
 	r.readCount++
 	r.Operation = Operation{}
 	r.read(&r.decoder)
+	if r.Kind > OperationSetDeadManSwitch {
+		r.checkGuard()
+	}
 	return r.decoder.Err() == nil
+}
+
+// checkGuard follows each operation that may be a session request, or one that no request can guard.
+func (r *BodyReader) checkGuard() {
+	if r.readCount <= r.guardedUntil && !r.Kind.OpensOrder() {
+		r.decoder.Failf("operation %d is %s, but a session_request guards only orders and cancels", r.readCount-1, r.Kind)
+	}
+	if r.Kind == OperationSessionRequest {
+		r.guardedUntil = r.readCount + r.GuardedCount
+	}
 }
 
 // Offset returns the index in the body of the next operation.
 func (r *BodyReader) Offset() int { return r.decoder.Offset() }
 
 // Finish returns an error unless the iteration ended with a well-formed body.
-func (r *BodyReader) Finish() error { return finishDecoding("body", &r.decoder) }
+func (r *BodyReader) Finish() error {
+	if r.readCount < r.guardedUntil {
+		r.decoder.Failf("a session_request guards operation %d, but there are %d operations", r.guardedUntil-1, r.readCount)
+	}
+	return finishDecoding("body", &r.decoder)
+}
 
 // DecodeBody appends the operations that a BodyReader finds in body.
 func DecodeBody(operations []Operation, body []byte) ([]Operation, error) {
@@ -78,7 +102,7 @@ func (o *Operation) Append(buffer []byte) []byte {
 	}
 	buffer = append(buffer, byte(o.Kind))
 	switch o.Kind {
-	case OperationPlaceOrder:
+	case OperationPlaceOrder, OperationPlaceUniqueOrder:
 		return o.Order.Append(buffer)
 	case OperationCancelOrder:
 		return appendUvarint(buffer, o.TargetOrderID)
@@ -113,6 +137,12 @@ func (o *Operation) Append(buffer []byte) []byte {
 		return codec.AppendBool(buffer, o.Halted)
 	case OperationSetSuspension:
 		return codec.AppendBool(appendUvarint(buffer, o.Trader), o.Suspended)
+	case OperationAmendOrder:
+		return o.Revision.Append(appendUvarint(buffer, o.TargetOrderID))
+	case OperationOpenSession:
+		return appendUvarint(binary.BigEndian.AppendUint64(buffer, o.SessionID), o.Generation)
+	case OperationSessionRequest:
+		return codec.AppendBytes(codec.AppendCount(appendUvarint(buffer, o.Generation), o.GuardedCount), o.Reference)
 	}
 	return buffer
 }
@@ -173,6 +203,14 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		o.Halted = decoder.Bool()
 	case OperationSetSuspension:
 		o.Trader, o.Suspended = TraderID(decoder.Uvarint32()), decoder.Bool()
+	case OperationPlaceUniqueOrder:
+		o.Order.read(decoder)
+	case OperationAmendOrder:
+		o.TargetOrderID, o.Revision = decoder.Uvarint(), new(readOrderRevision(decoder))
+	case OperationOpenSession:
+		o.SessionID, o.Generation = decoder.Uint64(), readGeneration(decoder)
+	case OperationSessionRequest:
+		o.Generation, o.GuardedCount, o.Reference = readGeneration(decoder), readGuardedCount(decoder), readSessionReference(decoder)
 	default:
 		decoder.Failf("operation kind %d is undefined", uint8(o.Kind))
 	}

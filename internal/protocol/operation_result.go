@@ -6,7 +6,7 @@ type ResultCode uint8
 // The result codes. docs/market-rules.md gives the order in which each operation's conditions are checked.
 const (
 	ResultOK ResultCode = iota
-	// ResultNotAuthorized: the key is trade-only, or the sender is not the issuer or the administrator.
+	// ResultNotAuthorized: the key is trade-only, the sender is not the issuer or the administrator, or no session has the generation.
 	ResultNotAuthorized
 	// ResultUnknownAccount: the account does not exist, or must belong to the sender and does not.
 	ResultUnknownAccount
@@ -19,7 +19,7 @@ const (
 	ResultInvalidQuantity
 	ResultInvalidPrice
 	ResultNotionalTooLarge
-	// ResultInvalidTime: an expiry is not after the batch time, or a timeout is out of range.
+	// ResultInvalidTime: an expiry is not after the batch time, or a timeout or a generation is out of range.
 	ResultInvalidTime
 	ResultInvalidAmount
 	// ResultInvalidKey: the key is not a curve point, or has small order.
@@ -37,7 +37,7 @@ const (
 	ResultReplaceMismatch
 	// ResultLastKey: the key is the trader's only full key.
 	ResultLastKey
-	// ResultAlreadyApplied: an identical movement with that ID has taken effect.
+	// ResultAlreadyApplied: an identical movement, or a unique order, with that ID has taken effect.
 	ResultAlreadyApplied
 	// ResultMovementIDConflict: a different movement with that ID has taken effect.
 	ResultMovementIDConflict

@@ -106,6 +106,7 @@ func TestDecodeBodyRejectsInvalidStructure(t *testing.T) {
 func FuzzBodyIsCanonical(f *testing.F) {
 	f.Add(protocol.AppendBody(nil, sampleOperations...))
 	f.Add(protocol.AppendBody(nil, rules2Operations...))
+	f.Add(protocol.AppendBody(nil, rules5Operations...))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if operations, err := protocol.DecodeBody(nil, body); err == nil {
 			require.Equal(t, body, protocol.AppendBody(nil, operations...))

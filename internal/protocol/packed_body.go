@@ -8,7 +8,7 @@ import (
 )
 
 // A packed body is the form in which a compact envelope encrypts a body. The length of each entry depends on its
-// operation's kind alone, since the fields of trading operations have fixed widths. docs/formats.md has the bytes.
+// operation's kind alone, and on the reference of a session request, since the fields of trading operations have fixed widths. docs/formats.md has the bytes.
 
 // The first byte of an entry. One up to maxLiteralBytes is the length of the canonical bytes that follow, so 0 is padding.
 const (
@@ -35,6 +35,15 @@ const (
 	packedTargetBytes = 8 + targetQuantityBytes
 )
 
+// The lengths of the literal entries of rules 5, which every valid operation fits. A tag of their own would change
+// what a body with that tag means under earlier rules.
+const (
+	uniqueOrderEntryBytes    = 33
+	literalExpiryBytes       = 9
+	amendOrderEntryBytes     = 40
+	sessionRequestEntryBytes = 11
+)
+
 // PackBody appends the packed form of body, and reports whether body is well-formed.
 func PackBody(buffer, body []byte) (packed []byte, isValid bool) {
 	var reader BodyReader
@@ -56,6 +65,15 @@ func (o *Operation) getPackedBytes() int {
 		return o.Order.getPackedBytes() + packedTargetBytes
 	case OperationCancelOrder:
 		return packedCancelBytes
+	case OperationPlaceUniqueOrder:
+		if o.Order.TimeInForce == GoodTillTime {
+			return uniqueOrderEntryBytes + literalExpiryBytes
+		}
+		return uniqueOrderEntryBytes
+	case OperationAmendOrder:
+		return amendOrderEntryBytes
+	case OperationSessionRequest:
+		return sessionRequestEntryBytes + len(o.Reference)
 	}
 	if o.HasLongKind() {
 		return MaxBodyBytesPerSlot

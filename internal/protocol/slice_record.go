@@ -62,6 +62,13 @@ const (
 	RecordOrdersSwept
 	// RecordTermsChanged has Terms, and is the only record of a SectionTerms.
 	RecordTermsChanged
+	// RecordOrderIDUsed has UsedID. It directly precedes the RecordOrderOpened of a unique order, and is the only record
+	// of a repeated one. This kind and the following ones exist from rules 5 on.
+	RecordOrderIDUsed
+	// RecordSessionOpened has Session.
+	RecordSessionOpened
+	// RecordSessionRequest has Request. It directly precedes the records of the guarded operations.
+	RecordSessionRequest
 )
 
 var recordKindNames = []string{
@@ -88,10 +95,13 @@ var recordKindNames = []string{
 	RecordOrdersWithdrawn:   "orders_withdrawn",
 	RecordOrdersSwept:       "orders_swept",
 	RecordTermsChanged:      "terms_changed",
+	RecordOrderIDUsed:       "order_id_used",
+	RecordSessionOpened:     "session_opened",
+	RecordSessionRequest:    "session_request",
 }
 
-// GetLastRecordKind returns the highest kind that a client decodes. The later ones only update a shard's state.
-func GetLastRecordKind() RecordKind { return RecordStatusChanged }
+// GetLastRecordKind returns the highest kind that a client decodes.
+func GetLastRecordKind() RecordKind { return RecordSessionRequest }
 
 func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
 
@@ -133,6 +143,9 @@ type Record struct {
 	Withdrawal Withdrawal
 	Sweep      Sweep
 	Terms      Terms
+	UsedID     UsedOrderID
+	Session    Session
+	Request    SessionRequest
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -181,6 +194,12 @@ func (r *Record) payload() recordPayload {
 		return &r.Sweep
 	case RecordTermsChanged:
 		return &r.Terms
+	case RecordOrderIDUsed:
+		return &r.UsedID
+	case RecordSessionOpened:
+		return &r.Session
+	case RecordSessionRequest:
+		return &r.Request
 	default:
 		return nil
 	}
@@ -287,6 +306,12 @@ func (r *RecordReader) Next() bool {
 		r.Sweep = readSweep(decoder)
 	case RecordTermsChanged:
 		r.Terms = ReadTerms(decoder)
+	case RecordOrderIDUsed:
+		r.UsedID = readUsedOrderID(decoder)
+	case RecordSessionOpened:
+		r.Session = ReadSession(decoder)
+	case RecordSessionRequest:
+		r.Request = readSessionRequest(decoder)
 	}
 	return decoder.Err() == nil
 }

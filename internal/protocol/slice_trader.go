@@ -14,8 +14,9 @@ type OrderRejection struct {
 	// ClientOrderID is that of the new order, or the target of a cancel. The rejection does not change an open
 	// order that has this ID.
 	ClientOrderID uint64
-	Operation     OperationKind
-	Code          ResultCode
+	// Operation is OperationPlaceOrder for a unique order, and OperationReplaceOrder for OperationAmendOrder.
+	Operation OperationKind
+	Code      ResultCode
 }
 
 // Append appends the canonical bytes of r.
@@ -30,6 +31,21 @@ func ReadOrderRejection(decoder *codec.Decoder) OrderRejection {
 		Operation:     readEnum[OperationKind](decoder, "operation kind", operationKindNames),
 		Code:          readEnum[ResultCode](decoder, "result code", resultCodeNames),
 	}
+}
+
+// UsedOrderID names the batch in which a unique order with ClientOrderID opened.
+type UsedOrderID struct {
+	ClientOrderID uint64
+	FirstBatch    uint64
+}
+
+// Append appends the canonical bytes of u.
+func (u *UsedOrderID) Append(buffer []byte) []byte {
+	return appendUvarint(appendUvarint(buffer, u.ClientOrderID), u.FirstBatch)
+}
+
+func readUsedOrderID(decoder *codec.Decoder) UsedOrderID {
+	return UsedOrderID{decoder.Uvarint(), decoder.Uvarint()}
 }
 
 // CloseReason says why an order was closed before it was filled completely.

@@ -24,7 +24,9 @@ const (
 	LimitMovementIDs
 	// LimitHistoryRate bounds the trader's failed and non-trading operations per batch, on average.
 	LimitHistoryRate
-	LastLimitKind = LimitHistoryRate
+	// LimitUniqueOrderIDs bounds the IDs of the trader's unique orders within UniqueOrderIDRetentionMS, from rules 5 on.
+	LimitUniqueOrderIDs
+	LastLimitKind = LimitUniqueOrderIDs
 )
 
 var limitKindNames = []string{
@@ -35,6 +37,7 @@ var limitKindNames = []string{
 	LimitSponsoredBalances: "sponsored_balances",
 	LimitMovementIDs:       "movement_ids",
 	LimitHistoryRate:       "history_rate",
+	LimitUniqueOrderIDs:    "unique_order_ids",
 }
 
 func (k LimitKind) String() string { return formatEnum(k, limitKindNames) }
@@ -72,20 +75,51 @@ func (l *Limits) ListSet() (set []Limit) {
 	return set
 }
 
+// laterLimitsFlag is added to the first value if a list of the set limits of rules 5 or later follows the other values.
+// Without such a limit, the bytes are those of rules 2.
+const laterLimitsFlag = 2 * MaxLimitValue
+
 // Append appends the canonical bytes of l.
 func (l *Limits) Append(buffer []byte) []byte {
-	for _, value := range l[1:] {
+	fixed, later := *l, *l
+	clear(later[:LimitUniqueOrderIDs])
+	hasLater := later != Limits{}
+	if hasLater {
+		fixed[LimitQuotaSlots] += laterLimitsFlag
+	}
+	for _, value := range fixed[LimitQuotaSlots:LimitUniqueOrderIDs] {
 		buffer = appendUvarint(buffer, value)
+	}
+	if hasLater {
+		return codec.AppendList(buffer, later.ListSet(), (*Limit).Append)
 	}
 	return buffer
 }
 
 // ReadLimits reads what Limits.Append wrote.
 func ReadLimits(decoder *codec.Decoder) (limits Limits) {
-	for kind := 1; kind < len(limits); kind++ {
+	flagged := decoder.Uvarint()
+	limits[LimitQuotaSlots] = uint32(decoder.CheckMaximum(flagged&^laterLimitsFlag, MaxLimitValue))
+	for kind := LimitQuotaSlots + 1; kind < LimitUniqueOrderIDs; kind++ {
 		limits[kind] = uint32(decoder.Int(MaxLimitValue))
 	}
+	if flagged&laterLimitsFlag != 0 {
+		limits.readLater(decoder)
+	}
 	return limits
+}
+
+func (l *Limits) readLater(decoder *codec.Decoder) {
+	previous := LimitUniqueOrderIDs - 1
+	for _, limit := range codec.ReadList(decoder, readLimit) {
+		if limit.Kind <= previous || limit.Value == 0 || limit.Value > MaxLimitValue {
+			decoder.Failf("limit %s is %d after %s, expected increasing kinds and a value from 1 to %d", limit.Kind, limit.Value, previous, MaxLimitValue)
+		}
+		l[limit.Kind], previous = limit.Value, limit.Kind
+	}
+	if previous < LimitUniqueOrderIDs {
+		decoder.Failf("the later limits are flagged but empty")
+	}
 }
 
 // Append appends the canonical bytes of l.

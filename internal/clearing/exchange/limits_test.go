@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/clearing/rules"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -37,7 +38,7 @@ func TestRetriedTransferPaysOnce(t *testing.T) {
 	h.expectResults("ok", 2, transferWithID(7, 4, 2, 1))
 	h.expectResults("ok", 1, transfer)
 	h.expectResults("already_applied", 1, transfer)
-	require.Len(t, h.exchange.batch.Traders[1].MovementIDs.Entries, 1)
+	require.Equal(t, 1, new(h.exchange.batch.Traders[1].IDLogs[portfolio.MovementIDs].GetEntries()).GetLength())
 }
 
 func TestFullMovementLogRefusesAndForgetsNothing(t *testing.T) {

@@ -79,10 +79,11 @@ func digestUpgradedBatches(t *testing.T, lastRules protocol.RulesVersion) string
 	return digests.String()
 }
 
-// Release 0.3.0 wrote the first fixture, and release 0.4.0 the second.
+// Release 0.3.0 wrote the first fixture, release 0.4.0 the second, and release 0.5.0 the third.
 func TestUpgradedRandomBatchesFixture(t *testing.T) {
 	fixture.CheckText(t, "upgraded_random_batches.txt", digestUpgradedBatches(t, protocol.Rules2))
 	fixture.CheckText(t, "rules3_random_batches.txt", digestUpgradedBatches(t, protocol.Rules3))
+	fixture.CheckText(t, "rules4_random_batches.txt", digestUpgradedBatches(t, protocol.Rules4))
 }
 
 func TestRules4AgreeAcrossTheAmendment(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package portfolio stores one trader's orders, balances, movement IDs and settings. Slot and holding index 0 is never
+// Package portfolio stores one trader's orders, balances, used IDs and settings. Slot and holding index 0 is never
 // used and means "none".
 package portfolio
 
@@ -25,8 +25,8 @@ type Trader struct {
 	TraderSettings
 	FirstAccount protocol.AccountID
 	AccountCount int
-	// MovementIDs is nil until the trader uses one.
-	MovementIDs *MovementLog
+	// An element of IDLogs is nil until the trader uses an ID of that kind.
+	IDLogs [IDKindCount]*IDLog
 	// SponsoringCount is the number of other traders' balances that it sponsors.
 	SponsoringCount int
 	// BalanceLimit repeats Limits[protocol.LimitBalances] for the tasks of other traders, since step 1 replaces the LimitState.
@@ -50,6 +50,7 @@ type TraderSettings struct {
 	QuotaReducedBatch uint64
 	// IncidentStarts holds the first batches of the latest withholding incidents, oldest first.
 	IncidentStarts []uint64
+	Sessions       Sessions
 }
 
 // FindKey returns the index of key in s.Keys, or -1.

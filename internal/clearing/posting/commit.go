@@ -24,7 +24,7 @@ func (s *Step) Commit() error {
 			s.Traders[change.Sponsor-1].SponsoringCount += change.Delta
 		}
 		for _, effects := range task.source.Effects {
-			s.TrackMovementLog(effects.Sender)
+			s.TrackIDLogs(effects.Sender)
 		}
 	}
 	return s.joinViolations(nil)
@@ -39,9 +39,11 @@ func (t *task) commit() {
 	t.commitPostings()
 	for _, effects := range t.source.Effects {
 		t.selectTrader(effects.Sender)
-		t.trader.MovementIDs.RemoveExpired(t.step.Header.TimeMS, 2*len(effects.UsedMovementIDs))
-		for _, used := range effects.UsedMovementIDs {
-			t.trader.AddMovementID(used)
+		t.trader.IDLogs[portfolio.MovementIDs].RemoveExpired(t.step.Header.TimeMS, 2*len(effects.UsedIDs[portfolio.MovementIDs]))
+		for kind := range portfolio.IDKindCount {
+			for _, used := range effects.UsedIDs[kind] {
+				t.trader.AddUsedID(kind, used)
+			}
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (b *Batch) Start(input *protocol.BatchInput) {
 		b.ReserveFullFees()
 	}
 	if b.Version >= protocol.Rules3 {
-		b.ExpireMovementIDs(input.TimeMS)
+		b.ExpireUsedIDs(input.TimeMS)
 		b.applyStateLimit()
 	}
 }

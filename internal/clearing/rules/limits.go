@@ -43,6 +43,7 @@ func (b *Batch) computeDefaultLimits() protocol.Limits {
 		protocol.LimitSponsoredBalances: 1 << 16,
 		protocol.LimitMovementIDs:       1 << 18,
 		protocol.LimitHistoryRate:       1 << 10,
+		protocol.LimitUniqueOrderIDs:    1 << 21,
 	}
 }
 

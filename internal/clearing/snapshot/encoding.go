@@ -12,10 +12,11 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// The snapshot versions. Version 2 adds the state of rules 2, each part directly after what it extends.
+// The snapshot versions. Version 2 adds the state of rules 2, and version 3 that of rules 5, each part directly after what it extends.
 const (
 	rules1SnapshotVersion = 1
-	snapshotVersion       = 2
+	rules2SnapshotVersion = 2
+	snapshotVersion       = 3
 )
 
 // lastClearedRulesTag and state.State.LastClearedRules precede the version, unless that field is 0. The tag differs from every version.
@@ -29,8 +30,11 @@ func (s *Snapshot) encodePrefix() []byte {
 }
 
 func getSnapshotVersion(rules protocol.RulesVersion) uint8 {
-	if rules == protocol.Rules1 {
+	switch {
+	case rules == protocol.Rules1:
 		return rules1SnapshotVersion
+	case rules < protocol.Rules5:
+		return rules2SnapshotVersion
 	}
 	return snapshotVersion
 }
@@ -116,7 +120,11 @@ func (s *Snapshot) appendSettings(buffer []byte, trader *traderSnapshot) []byte 
 	if s.version == rules1SnapshotVersion {
 		return buffer
 	}
-	return trader.appendRules2State(buffer)
+	buffer = trader.appendRules2State(buffer)
+	if s.version == rules2SnapshotVersion {
+		return buffer
+	}
+	return trader.appendRules5State(buffer)
 }
 
 func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {
@@ -126,11 +134,25 @@ func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {
 	if buffer = codec.AppendBool(buffer, t.registrationKey != nil); t.registrationKey != nil {
 		buffer = append(buffer, t.registrationKey[:]...)
 	}
-	buffer = codec.AppendCount(buffer, len(t.movementIDs))
-	for _, used := range t.movementIDs {
-		buffer = binary.BigEndian.AppendUint64(appendUvarints(buffer, used.ID, uint64(used.TimeMS)), used.Fingerprint)
+	movements := &t.usedIDs.movements
+	buffer = codec.AppendCount(buffer, movements.GetLength())
+	for i := range movements.GetLength() {
+		used := movements.At(i)
+		buffer = binary.BigEndian.AppendUint64(appendUvarints(buffer, used.ID, uint64(used.TimeMS)), used.Value)
 	}
 	return buffer
+}
+
+// appendRules5State writes the batch and the time of each unique order as the difference from the previous one's.
+func (t *traderSnapshot) appendRules5State(buffer []byte) []byte {
+	orders, previous := &t.usedIDs.uniqueOrders, &portfolio.UsedID{}
+	buffer = codec.AppendCount(buffer, orders.GetLength())
+	for i := range orders.GetLength() {
+		used := orders.At(i)
+		buffer = appendUvarints(buffer, used.ID, used.Value-previous.Value, uint64(used.TimeMS-previous.TimeMS))
+		previous = used
+	}
+	return codec.AppendList(buffer, t.settings.Sessions, (*protocol.Session).Append)
 }
 
 // appendDeadline writes NoDeadlineMS as 0. A real deadline is after some batch time, so it is positive.

@@ -156,6 +156,12 @@ func (r *Rebuilder) applyTradingRecord(id uint32, record *protocol.Record) error
 		r.applyMovement(protocol.TraderID(id), &record.Movement)
 	case protocol.RecordPosting:
 		return r.applyPosting(&current.Traders[id].Balances, record.Posting)
+	case protocol.RecordOrderIDUsed:
+		r.applyUsedOrderID(&current.Traders[id], record.UsedID)
+	case protocol.RecordSessionOpened:
+		current.Traders[id].Sessions.StoreSession(record.Session)
+	case protocol.RecordSessionRequest:
+		return r.applySessionRequest(id, &record.Request)
 	default:
 	}
 	return nil
@@ -195,11 +201,36 @@ func (r *Rebuilder) applyMovement(id protocol.TraderID, moved *protocol.Movement
 	current, key := r.current, portfolio.NewHoldingKey(moved.Account, moved.Asset)
 	switch owner, sender := &current.Traders[id], current.Owners[moved.Counterparty]; {
 	case moved.Amount < 0 && moved.ID != 0:
-		owner.MovementIDs.RemoveExpired(current.LastHeader.TimeMS, 2)
-		owner.AddMovementID(portfolio.UsedMovementID{ID: moved.ID, Fingerprint: portfolio.ComputeFingerprint(buildMovementOperation(moved)), TimeMS: current.LastHeader.TimeMS})
+		r.addUsedID(owner, portfolio.MovementIDs, moved.ID, portfolio.ComputeFingerprint(buildMovementOperation(moved)))
 	case moved.Amount > 0 && moved.Kind != protocol.MovementPenalty && sender != id && owner.Balances.GetBalance(moved.Account, moved.Asset) == 0:
 		r.sponsors[key] = cmp.Or(r.sponsors[key], portfolio.SponsorID(sender+1))
 	}
+}
+
+// addUsedID removes more expired entries than it adds, so a long replay holds no more IDs than clearing did.
+func (r *Rebuilder) addUsedID(owner *portfolio.Trader, kind portfolio.IDKind, id, value uint64) {
+	const removalsPerAddition = 2
+	timeMS := r.current.LastHeader.TimeMS
+	owner.IDLogs[kind].RemoveExpired(timeMS, removalsPerAddition)
+	owner.AddUsedID(kind, portfolio.UsedID{ID: id, Value: value, TimeMS: timeMS})
+}
+
+// applyUsedOrderID ignores the record of a repeated order.
+func (r *Rebuilder) applyUsedOrderID(owner *portfolio.Trader, used protocol.UsedOrderID) {
+	_, isRepeated := owner.IDLogs[portfolio.UniqueOrderIDs].FindValue(used.ClientOrderID, r.current.LastHeader.TimeMS)
+	if !isRepeated {
+		r.addUsedID(owner, portfolio.UniqueOrderIDs, used.ClientOrderID, used.FirstBatch)
+	}
+}
+
+func (r *Rebuilder) applySessionRequest(id uint32, request *protocol.SessionRequest) error {
+	sessions := &r.current.Traders[id].Sessions
+	index := sessions.FindID(request.SessionID)
+	if index < 0 {
+		return fmt.Errorf("trader %d has no session %d", id, request.SessionID)
+	}
+	sessions.StoreSession(protocol.Session{ID: request.SessionID, Generation: (*sessions)[index].Generation, RequestCount: request.RequestCount})
+	return nil
 }
 
 // buildMovementOperation is the inverse of newDebit, but for the fields that the operation's kind does not encode.

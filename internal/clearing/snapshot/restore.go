@@ -20,13 +20,14 @@ import (
 
 // Lower bounds on the encoded length of list elements, which bound what Restore allocates.
 const (
-	minAssetBytes      = 3
-	minInstrumentBytes = 8
-	minSettingsBytes   = 38
-	minKeyBytes        = 33
-	minBalanceBytes    = 3
-	minOrderBytes      = 9
-	minMovementIDBytes = 10
+	minAssetBytes         = 3
+	minInstrumentBytes    = 8
+	minSettingsBytes      = 38
+	minKeyBytes           = 33
+	minBalanceBytes       = 3
+	minOrderBytes         = 9
+	minMovementIDBytes    = 10
+	minUniqueOrderIDBytes = 3
 )
 
 // Restore returns the State whose Snapshot encoded to data, and does not retain data. It checks the structure and
@@ -40,9 +41,8 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, 
 			r.decoder.Failf("last_cleared_rules is 0, expected a rules version")
 		}
 	}
-	if r.hasRules2State = !r.decoder.SkipByte(rules1SnapshotVersion); r.hasRules2State {
-		r.decoder.Version(snapshotVersion)
-	}
+	version := r.decoder.VersionUpTo(snapshotVersion)
+	r.hasRules2State, r.hasRules5State = version > rules1SnapshotVersion, version > rules2SnapshotVersion
 	r.readMarkets()
 	traderCount := r.decoder.Count(minSettingsBytes)
 	r.Traders = slices.Grow(r.Traders, traderCount)
@@ -62,8 +62,8 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, 
 
 type restorer struct {
 	*state.State
-	decoder        *codec.Decoder
-	hasRules2State bool
+	decoder                        *codec.Decoder
+	hasRules2State, hasRules5State bool
 	// orders is addressed to instruments, in (trader, age) order.
 	orders routing.Outbox[orderReference]
 	// sponsorships has an entry for each balance that a trader sponsors.
@@ -138,9 +138,24 @@ func (r *restorer) readRules2State(id protocol.TraderID) {
 		r.SetRegistrationKey(id, protocol.PublicKey(decoder.Hash()))
 	}
 	for range decoder.Count(minMovementIDBytes) {
-		trader.AddMovementID(portfolio.UsedMovementID{ID: decoder.Uvarint(), TimeMS: int64(decoder.Uvarint()), Fingerprint: decoder.Uint64()})
+		trader.AddUsedID(portfolio.MovementIDs, portfolio.UsedID{ID: decoder.Uvarint(), TimeMS: int64(decoder.Uvarint()), Value: decoder.Uint64()})
 	}
-	r.TrackMovementLog(id)
+	if r.hasRules5State {
+		r.readRules5State(trader)
+	}
+	r.TrackIDLogs(id)
+}
+
+func (r *restorer) readRules5State(trader *portfolio.Trader) {
+	decoder := r.decoder
+	var used portfolio.UsedID
+	for range decoder.Count(minUniqueOrderIDBytes) {
+		used = portfolio.UsedID{ID: decoder.Uvarint(), Value: used.Value + decoder.Uvarint(), TimeMS: used.TimeMS + int64(decoder.Uvarint())}
+		trader.AddUsedID(portfolio.UniqueOrderIDs, used)
+	}
+	for range decoder.Int(protocol.MaxSessionsPerTrader) {
+		trader.Sessions = append(trader.Sessions, protocol.ReadSession(decoder))
+	}
 }
 
 func (r *restorer) readOwners() {

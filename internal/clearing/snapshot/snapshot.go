@@ -46,12 +46,19 @@ type Snapshot struct {
 
 type snapshotPage [snapshotPageTraders]traderSnapshot
 
+type usedIDViews struct {
+	movements, uniqueOrders container.PagedQueue[portfolio.UsedID]
+}
+
+// noUsedIDs is never modified. Most traders share it.
+var noUsedIDs usedIDViews
+
 type traderSnapshot struct {
 	copyOnce        sync.Once
 	balances        balanceView
 	settings        portfolio.TraderSettings
 	registrationKey *protocol.PublicKey
-	movementIDs     []portfolio.UsedMovementID
+	usedIDs         *usedIDViews
 	// orders holds the open orders, withdrawn ones included, in no particular order.
 	orders container.PagedList[portfolio.Order]
 }
@@ -104,7 +111,12 @@ func (s *Snapshot) getTrader(id protocol.TraderID) *traderSnapshot {
 }
 
 func (t *traderSnapshot) copyFrom(live *portfolio.Trader) {
-	t.settings, t.registrationKey, t.movementIDs = live.TraderSettings, live.RegistrationKey, live.MovementIDs.GetEntries()
+	t.settings, t.registrationKey = live.TraderSettings, live.RegistrationKey
+	if live.IDLogs != [portfolio.IDKindCount]*portfolio.IDLog{} {
+		t.usedIDs = &usedIDViews{live.IDLogs[portfolio.MovementIDs].GetEntries(), live.IDLogs[portfolio.UniqueOrderIDs].GetEntries()}
+	} else {
+		t.usedIDs = &noUsedIDs
+	}
 	t.balances.holdings, t.balances.sponsoredCount = live.Balances.Holdings, int(live.Balances.SponsoredCount)
 	orderCount := live.Orders.CountOrders()
 	t.orders.First = make([]portfolio.Order, 0, min(container.FirstPageLength, orderCount))

@@ -36,7 +36,7 @@ type State struct {
 	Owners []protocol.TraderID
 	// BalanceCount is the number of non-zero balances.
 	BalanceCount int
-	MovementLogs MovementLogs
+	IDLogs       [portfolio.IDKindCount]IDLogTracker
 	// TradersByRegistrationKey has the traders that were registered under rules 2 or later.
 	TradersByRegistrationKey map[protocol.PublicKey]protocol.TraderID
 	// KeyReplacementTimesMS has the traders with a pending key replacement.

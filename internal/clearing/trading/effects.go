@@ -24,7 +24,7 @@ type Effects struct {
 	// Movements has a debit and a credit for each movement. IssuedAssets is in the order of their first issuance.
 	Movements          []Movement
 	IssuedAssets       []protocol.AssetID
-	UsedMovementIDs    []portfolio.UsedMovementID
+	UsedIDs            [portfolio.IDKindCount][]portfolio.UsedID
 	QuotaUpdates       []protocol.AdmissionUpdate
 	RegistryOperations []RegistryOperation
 	// WithdrawalRecords holds the encoded records of kind protocol.RecordOrdersWithdrawn.

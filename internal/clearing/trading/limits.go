@@ -3,6 +3,7 @@ package trading
 import (
 	"math"
 
+	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/clearing/rules"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -17,6 +18,10 @@ type batchUsage struct {
 	restingAllowance int64
 	// movements is nil before the first one.
 	movements *movementUsage
+	// newIDs maps the IDs that the batch has used to their portfolio.UsedID.Value. They join the trader's logs at the commit.
+	newIDs [portfolio.IDKindCount]map[uint64]uint64
+	// ownsSessions is set once the trader's sessions are a copy, which no rollback or snapshot shares.
+	ownsSessions bool
 }
 
 // startRestingAllowance must precede any change of the current trader's orders. Repeating it in a batch changes nothing,

@@ -17,8 +17,6 @@ type Movement struct {
 
 // movementUsage holds what the current trader's earlier movements of the batch mean for its later ones.
 type movementUsage struct {
-	// fingerprints is keyed by movement ID.
-	fingerprints     map[uint64]uint64
 	issuedAmounts    map[protocol.AssetID]int64
 	sponsorshipCount int
 }
@@ -33,7 +31,7 @@ func (t *traderRun) addMovement(debit protocol.Movement, sponsor portfolio.Spons
 // moveAsset applies a transfer, an issuance or a redemption.
 func (t *traderRun) moveAsset(operation *protocol.Operation) protocol.ResultCode {
 	if t.usage.movements == nil {
-		t.usage.movements = &movementUsage{fingerprints: map[uint64]uint64{}, issuedAmounts: map[protocol.AssetID]int64{}}
+		t.usage.movements = &movementUsage{issuedAmounts: map[protocol.AssetID]int64{}}
 	}
 	step, usage := t.step, t.usage.movements
 	if code := t.checkMovementID(operation); code != protocol.ResultOK {
@@ -50,8 +48,7 @@ func (t *traderRun) moveAsset(operation *protocol.Operation) protocol.ResultCode
 		return code
 	}
 	sponsor, isAllowed := t.checkCreditedBalance(&debit)
-	timeMS := step.Header.TimeMS
-	if !isAllowed || (debit.ID != 0 && t.trader.MovementIDs.CountInUse(timeMS)+len(usage.fingerprints) >= step.GetLimit(t.id, protocol.LimitMovementIDs)) {
+	if !isAllowed || (debit.ID != 0 && t.countUsedIDs(portfolio.MovementIDs) >= step.GetLimit(t.id, protocol.LimitMovementIDs)) {
 		return protocol.ResultLimitExceeded
 	}
 
@@ -60,17 +57,13 @@ func (t *traderRun) moveAsset(operation *protocol.Operation) protocol.ResultCode
 		usage.sponsorshipCount++
 	}
 	if debit.ID != 0 {
-		used, effects := portfolio.UsedMovementID{ID: debit.ID, Fingerprint: portfolio.ComputeFingerprint(operation), TimeMS: timeMS}, t.useEffects()
-		usage.fingerprints[used.ID], effects.UsedMovementIDs = used.Fingerprint, append(effects.UsedMovementIDs, used)
+		t.addUsedID(portfolio.MovementIDs, debit.ID, portfolio.ComputeFingerprint(operation))
 	}
 	return protocol.ResultOK
 }
 
 func (t *traderRun) checkMovementID(operation *protocol.Operation) protocol.ResultCode {
-	fingerprint, isInUse := t.usage.movements.fingerprints[operation.MovementID]
-	if !isInUse {
-		fingerprint, isInUse = t.trader.MovementIDs.FindFingerprint(operation.MovementID, t.step.Header.TimeMS)
-	}
+	fingerprint, isInUse := t.findUsedID(portfolio.MovementIDs, operation.MovementID)
 	switch {
 	case !isInUse:
 		return protocol.ResultOK

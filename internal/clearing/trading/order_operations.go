@@ -3,6 +3,7 @@ package trading
 import (
 	"kiwara.example/kiwara/internal/clearing/book"
 	"kiwara.example/kiwara/internal/clearing/container"
+	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/clearing/state"
 	"kiwara.example/kiwara/internal/protocol"
@@ -85,6 +86,32 @@ func (t *traderRun) placeOrder(operation *preparedOperation, body []byte) protoc
 	return t.recordOrderResult(operation.kind, operation.order.ClientOrderID, code)
 }
 
+func (t *traderRun) placeUniqueOrder(request *protocol.Order) protocol.ResultCode {
+	id, batch := request.ClientOrderID, t.step.Header.Batch
+	firstBatch, isUsed := t.findUsedID(portfolio.UniqueOrderIDs, id)
+	if isUsed {
+		t.recordUsedID(id, firstBatch)
+		return protocol.ResultAlreadyApplied
+	}
+	operation := t.singleOrder.prepareOrder(t.step, t.id, request)
+	code := t.checkOrder(operation, nil)
+	if code == protocol.ResultOK && t.countUsedIDs(portfolio.UniqueOrderIDs) >= t.step.GetLimit(t.id, protocol.LimitUniqueOrderIDs) {
+		code = protocol.ResultLimitExceeded
+	}
+	if code == protocol.ResultOK {
+		t.addUsedID(portfolio.UniqueOrderIDs, id, batch)
+		t.recordUsedID(id, batch)
+		t.openOrder(operation)
+		t.Records.Data = request.Append(t.Records.StartRecord(protocol.RecordOrderOpened))
+	}
+	return t.recordOrderResult(protocol.OperationPlaceOrder, id, code)
+}
+
+func (t *traderRun) recordUsedID(clientOrderID, firstBatch uint64) {
+	used := protocol.UsedOrderID{ClientOrderID: clientOrderID, FirstBatch: firstBatch}
+	t.Records.Data = used.Append(t.Records.StartRecord(protocol.RecordOrderIDUsed))
+}
+
 func (t *traderRun) cancelOrder(clientOrderID uint64) protocol.ResultCode {
 	target := t.findTarget(clientOrderID)
 	if target.slot == 0 {
@@ -111,6 +138,38 @@ func (t *traderRun) replaceOrder(operation *preparedOperation) protocol.ResultCo
 		t.Records.Data = request.Append(t.Records.StartRecord(protocol.RecordOrderOpened))
 	}
 	return code
+}
+
+// amendOrder builds a replacement from its target. A quantity or a price that does not convert becomes 0, which is invalid.
+func (t *traderRun) amendOrder(clientOrderID uint64, revision *protocol.OrderRevision) protocol.ResultCode {
+	location := t.findTarget(clientOrderID)
+	if location.slot == 0 {
+		return protocol.ResultUnknownOrder
+	}
+	request := t.getRequest(location)
+	lot, tick := market.NewSteps(&t.step.Instruments[request.Instrument].Instrument, t.step.Assets)
+	if revision.OpenQuantity.Mantissa != 0 && lot.ConvertDecimal(revision.OpenQuantity) != t.getOrder(location).Remaining {
+		return protocol.ResultReplaceMismatch
+	}
+	request.Quantity, request.Price = lot.ConvertDecimal(revision.Quantity), tick.ConvertDecimal(revision.Price)
+	operation := t.singleOrder.prepareOrder(t.step, t.id, &request)
+	operation.targetOrderID = clientOrderID
+	return t.replaceOrder(operation)
+}
+
+// getRequest returns the order at location with its time in force and its expiry, which the set of new orders lacks.
+func (t *traderRun) getRequest(location orderLocation) protocol.Order {
+	o := t.getOrder(location)
+	if !location.isNew {
+		return o.GetRequest()
+	}
+	change := &t.BookChanges.Messages[o.BookEntry]
+	if change.Kind == book.ChangeInsertResting {
+		return t.RestingOrders[change.Index].GetRequest()
+	}
+	request := o.GetRequest()
+	request.TimeInForce = protocol.OneBatch
+	return request
 }
 
 func (t *traderRun) closeOrder(location orderLocation, reason protocol.CloseReason) {

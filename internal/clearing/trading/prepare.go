@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/clearing/state"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // preparedOperation is a decoded operation, with everything about it that does not depend on the trader's other
@@ -27,6 +28,11 @@ type preparedOperation struct {
 	hasConflict, isOverBalanceLimit bool
 
 	kind protocol.OperationKind
+}
+
+// decode reads o again from its body.
+func (o *preparedOperation) decode(body []byte) protocol.Operation {
+	return protocol.ReadOperation(codec.NewDecoder(container.GetSpan(body, o.encoded)))
 }
 
 // placement holds the keys under which the new order of the operation at index reads its trader's state.
@@ -69,6 +75,11 @@ func (g *bodyGroup) prepare(step *Step, envelopeIndexes []uint32) {
 		}
 		g.bodies = append(g.bodies, container.NewSpan(start, len(g.operations)))
 	}
+	g.readPlacements(step)
+}
+
+// readPlacements sets the fields that describe the order of each placement.
+func (g *bodyGroup) readPlacements(step *Step) {
 	for i := range g.placements {
 		request := &g.operations[g.placements[i].index].order
 		g.placements[i].holdingKey = portfolio.NewHoldingKey(request.Account, step.Instruments[request.Instrument].ReservedAsset(request.Side))
@@ -77,6 +88,14 @@ func (g *bodyGroup) prepare(step *Step, envelopeIndexes []uint32) {
 	for i := range g.placements {
 		g.operations[g.placements[i].index].readState(step, &g.placements[i])
 	}
+}
+
+// prepareOrder makes request the only operation of g. It serves the orders that preparation does not see in their body.
+func (g *bodyGroup) prepareOrder(step *Step, sender protocol.TraderID, request *protocol.Order) *preparedOperation {
+	g.operations, g.placements = append(g.operations[:0], preparedOperation{order: *request}), g.placements[:0]
+	g.operations[0].code = g.addPlacement(step, sender, request)
+	g.readPlacements(step)
+	return &g.operations[0]
 }
 
 // decodeBody appends the operations of envelope, and reports whether it is well formed.

@@ -4,7 +4,6 @@ import (
 	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // traderRun applies the operations of one trader at a time, the current trader, and writes to the buffers of its task.
@@ -24,7 +23,10 @@ type workerScratch struct {
 	reservations []reservation
 	outcomes     []protocol.Outcome
 	results      []protocol.ResultCode
-	group        bodyGroup
+	// requests has the recorded session requests of the current body.
+	requests []guardedRange
+	// group receives the envelopes that are not prepared in advance, and singleOrder a unique or amended order.
+	group, singleOrder bodyGroup
 }
 
 func (s *Step) takeWorkerScratch() *workerScratch {
@@ -102,7 +104,7 @@ func (t *traderRun) applyBody(operations []preparedOperation, envelope *protocol
 		return
 	}
 	firstResult := len(t.results)
-	for index := range operations {
+	for index := 0; index < len(operations); index++ {
 		if upcoming := index + operationPrefetchDistance; upcoming < cap(operations) && t.participant.weight > groupWeight {
 			t.prefetchOrderCheck(&operations[:upcoming+1][upcoming])
 		}
@@ -114,14 +116,18 @@ func (t *traderRun) applyBody(operations []preparedOperation, envelope *protocol
 			code = t.cancelOrder(operation.targetOrderID)
 		case protocol.OperationReplaceOrder:
 			code = t.recordOrderResult(operation.kind, operation.order.ClientOrderID, t.replaceOrder(operation))
+		case protocol.OperationSessionRequest:
+			index += t.startRequest(new(operation.decode(envelope.Body)))
+			continue
 		default:
 			if code = t.checkOtherOperation(operation.kind, envelope.Key); code == protocol.ResultOK {
-				decoded := protocol.ReadOperation(codec.NewDecoder(container.GetSpan(envelope.Body, operation.encoded)))
+				decoded := operation.decode(envelope.Body)
 				code = t.applyOtherOperation(&decoded, outcome, index)
 			}
 		}
 		t.results = append(t.results, code)
 	}
+	t.finishRequests()
 	outcome.Results = t.results[firstResult:]
 	t.Records.MarkBoundary()
 }
@@ -140,13 +146,19 @@ func (t *traderRun) checkOtherOperation(kind protocol.OperationKind, key protoco
 	return protocol.ResultOK
 }
 
-// applyOtherOperation applies an operation that names no single order.
+// applyOtherOperation applies an operation that preparation has only checked for its structure.
 func (t *traderRun) applyOtherOperation(operation *protocol.Operation, outcome *protocol.Outcome, index int) protocol.ResultCode {
 	switch kind := operation.Kind; {
 	case kind == protocol.OperationCancelAll:
 		return t.countOrderResult(t.cancelAllOrders(operation))
 	case kind == protocol.OperationSetDeadManSwitch:
 		return t.countOrderResult(t.setDeadManSwitch(operation.TimeoutMS))
+	case kind == protocol.OperationPlaceUniqueOrder:
+		return t.placeUniqueOrder(&operation.Order)
+	case kind == protocol.OperationAmendOrder:
+		return t.recordOrderResult(protocol.OperationReplaceOrder, operation.TargetOrderID, t.amendOrder(operation.TargetOrderID, operation.Revision))
+	case kind == protocol.OperationOpenSession:
+		return t.countOrderResult(t.openSession(operation.SessionID, operation.Generation))
 	case kind <= protocol.OperationRedeem:
 		return t.moveAsset(operation)
 	}

@@ -113,11 +113,11 @@ func (q *query) encodeHistory(views []*records.View, nextBatch uint64, selected 
 }
 
 // getExcludedKinds returns the records.Selection.ExcludedKinds that leaves only kinds, if there are any.
-func getExcludedKinds(kinds []kiwarav1.RecordKind, lastKind uint32) (excluded uint32, failure *kiwarav1.Error) {
+func getExcludedKinds(kinds []kiwarav1.RecordKind, lastKind uint32) (excluded uint64, failure *kiwarav1.Error) {
 	if len(kinds) == 0 {
 		return records.GetUnknownKinds(lastKind), nil
 	}
-	excluded = math.MaxUint32
+	excluded = math.MaxUint64
 	for _, kind := range kinds {
 		if kind <= 0 || kiwarav1.RecordKind_name[int32(kind)] == "" {
 			return 0, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "an element of kinds is %d, expected a RecordKind", kind)

@@ -70,6 +70,16 @@ func convertRecord(record *protocol.Record) *kiwarav1.Record {
 		message.Record = &kiwarav1.Record_LimitChanged{LimitChanged: ConvertLimit(&record.Limit)}
 	case protocol.RecordStatusChanged:
 		message.Record = &kiwarav1.Record_StatusChanged{StatusChanged: ConvertStatus(&record.Status)}
+	case protocol.RecordOrderIDUsed:
+		message.Record = &kiwarav1.Record_OrderIdUsed{OrderIdUsed: &kiwarav1.UsedOrderId{ClientOrderId: record.UsedID.ClientOrderID, FirstBatch: record.UsedID.FirstBatch}}
+	case protocol.RecordSessionOpened:
+		session := &record.Session
+		message.Record = &kiwarav1.Record_SessionOpened{SessionOpened: &kiwarav1.Session{Id: session.ID, Generation: session.Generation, RequestCount: session.RequestCount}}
+	case protocol.RecordSessionRequest:
+		request := &record.Request
+		message.Record = &kiwarav1.Record_SessionRequest{SessionRequest: &kiwarav1.SessionRequest{
+			SessionId: request.SessionID, RequestCount: request.RequestCount, OperationCount: uint32(request.OperationCount), Reference: []byte(request.Reference),
+		}}
 	default:
 	}
 	return message

@@ -117,7 +117,7 @@ func TestOutcomeSelectionCostsOnlyTheOutcomes(t *testing.T) {
 	slice := protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, trader, outcome, outcome, fills)
 	view, err := NewView(&ledgerclient.Batch{Slices: [][]byte{slice}})
 	require.NoError(t, err)
-	selected := &Selection{Traders: []protocol.TraderID{trader}, ExcludedKinds: ^uint32(1 << protocol.RecordOutcome), Canonical: true}
+	selected := &Selection{Traders: []protocol.TraderID{trader}, ExcludedKinds: ^uint64(1 << protocol.RecordOutcome), Canonical: true}
 	fragment, err := new(Encoder).EncodeFragment(view, selected, 0)
 	require.NoError(t, err)
 	require.Equal(t, selected.GetLookupCost()+filteredByteCost*time.Duration(2*len(outcome)), fragment.Cost)

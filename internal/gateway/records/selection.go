@@ -11,11 +11,11 @@ import (
 )
 
 // GetUnknownKinds returns the Selection.ExcludedKinds of a request's last_record_kind.
-func GetUnknownKinds(lastKind uint32) uint32 {
+func GetUnknownKinds(lastKind uint32) uint64 {
 	if lastKind >= uint32(protocol.GetLastRecordKind()) {
 		return 0
 	}
-	return math.MaxUint32 << (max(lastKind, uint32(protocol.RecordPosting)) + 1)
+	return math.MaxUint64 << (max(lastKind, uint32(protocol.RecordPosting)) + 1)
 }
 
 // The nominal CPU time to look up an ID, and to send a byte of a slice.
@@ -46,7 +46,7 @@ type Selection struct {
 	Traders     []protocol.TraderID
 	Instruments []protocol.InstrumentID
 	// ExcludedKinds has bit k set if the traders' records of kind k are omitted.
-	ExcludedKinds                 uint32
+	ExcludedKinds                 uint64
 	Tickers, Canonical, Fragments bool
 	// Proofs needs batches that were read with ledgerclient.HistoryQuery.Proofs, unless they have none of Traders.
 	Proofs bool
@@ -85,7 +85,7 @@ func (s *Selection) AddToFilter(filter *ledgerrpc.Filter) (isChanged bool) {
 
 // HasOnlyOutcomes reports whether s excludes every other kind of a trader's records.
 func (s *Selection) HasOnlyOutcomes() bool {
-	return s.ExcludedKinds == ^uint32(1<<protocol.RecordOutcome)
+	return s.ExcludedKinds == ^uint64(1<<protocol.RecordOutcome)
 }
 
 func (s *Selection) copiesSections() bool {

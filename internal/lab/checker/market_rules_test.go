@@ -42,6 +42,10 @@ var failuresByOperation = map[protocol.OperationKind]string{
 	protocol.OperationSetSuspension:    "not_authorized unknown_trader",
 
 	protocol.OperationCancelKeyReplacement: "not_authorized unknown_key",
+	protocol.OperationPlaceUniqueOrder:     orderFailures + " already_applied limit_exceeded not_authorized trader_suspended",
+	protocol.OperationAmendOrder:           "unknown_order replace_mismatch invalid_quantity invalid_price notional_too_large self_trade insufficient_funds not_authorized",
+	protocol.OperationOpenSession:          "invalid_time",
+	protocol.OperationSessionRequest:       "not_authorized unknown_order already_applied",
 }
 
 // recordRareFailures causes the failures that random histories do not reach.
@@ -73,6 +77,7 @@ func TestEachResultOfEachOperationIsChecked(t *testing.T) {
 		falsifyResults(t, recordRandomHistory(t, seed, 100), unchecked)
 		falsifyResults(t, recordUpgradedHistory(t, seed), unchecked)
 		falsifyResults(t, recordControlledHistory(t, seed), unchecked)
+		falsifyResults(t, recordRequestHistory(t, seed), unchecked)
 	}
 	require.Empty(t, unchecked)
 }

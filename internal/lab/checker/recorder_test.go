@@ -21,13 +21,13 @@ const batchInterval = 200 * time.Millisecond
 // recorder produces the history that one connection would see of the production
 // clearing code. It keeps balances and quotas from that code's output.
 type recorder struct {
-	t           testing.TB
-	genesis     *protocol.Genesis
-	network     *protocol.Network
-	exchange    *exchange.Exchange
-	source      protocoltest.OperationSource
-	drawsRules2 bool
-	nonce       uint64
+	t                        testing.TB
+	genesis                  *protocol.Genesis
+	network                  *protocol.Network
+	exchange                 *exchange.Exchange
+	source                   protocoltest.OperationSource
+	drawsRules2, drawsRules5 bool
+	nonce                    uint64
 	// timeOffset is added to the time of the following batches.
 	timeOffset time.Duration
 	// segments has one entry per batch.
@@ -142,6 +142,13 @@ func (r *recorder) drawEnvelope(trader protocol.TraderID) history.Envelope {
 		operations[index] = r.source.DrawOperation(trader, r.nextBatchTime().Milliseconds())
 		if r.drawsRules2 && random.IntN(4) == 0 {
 			operations[index] = r.source.DrawRules2Operation(trader)
+		}
+	}
+	if r.drawsRules5 && random.IntN(3) > 0 {
+		requests := r.source.DrawRules5Operations(trader, uint64(len(r.segments)+1), r.nextBatchTime().Milliseconds())
+		operations = slices.Insert(operations[1:], random.IntN(len(operations)), requests...)
+		if random.IntN(20) == 0 { // This may break the guard of a request.
+			random.Shuffle(len(operations), func(i, j int) { operations[i], operations[j] = operations[j], operations[i] })
 		}
 	}
 	envelope := r.sealEnvelope(trader, operations)

@@ -53,7 +53,7 @@ func (s OperationSource) DrawRules2Operation(trader protocol.TraderID) protocol.
 		return s.DrawControl()
 	}
 	if random.IntN(3) == 0 {
-		limit := protocol.Limit{Kind: protocol.LimitKind(1 + random.IntN(int(protocol.LastLimitKind))), Value: uint32(s.drawValue(0, 5))}
+		limit := protocol.Limit{Kind: protocol.LimitKind(1 + random.IntN(int(protocol.LimitHistoryRate))), Value: uint32(s.drawValue(0, 5))}
 		return protocol.Operation{Kind: protocol.OperationSetLimit, Trader: protocol.TraderID(s.drawID(TraderCount)), Limit: limit}
 	}
 	return protocol.Operation{

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -176,6 +177,17 @@ func describeRecord(record *client.Record) (kind any, details proofDetails) {
 		return record.Kind, proofDetails{
 			[]string{"account", "asset", "change_units", "balance_units"},
 			[]any{posting.Account, posting.Asset, exactInteger(posting.Delta), exactInteger(posting.Balance)},
+		}
+	case client.RecordOrderIDUsed:
+		return record.Kind, proofDetails{[]string{"order", "first_batch"}, []any{orderID(record.UsedID.ClientOrderID), record.UsedID.FirstBatch}}
+	case client.RecordSessionOpened:
+		session := &record.Session
+		return record.Kind, proofDetails{[]string{"session", "generation", "request_count"}, []any{orderID(session.ID), session.Generation, session.RequestCount}}
+	case client.RecordSessionRequest:
+		request := &record.Request
+		return record.Kind, proofDetails{
+			[]string{"session", "request_count", "operation_count", "reference_hex"},
+			[]any{orderID(request.SessionID), request.RequestCount, request.OperationCount, hex.EncodeToString([]byte(request.Reference))},
 		}
 	default:
 		return record.Kind, proofDetails{}

@@ -102,7 +102,7 @@ func (c *registerTraderCommand) Run(ctx context.Context) error {
 
 type setLimitCommand struct {
 	Target client.TraderID  `arg:"" name:"trader-id" help:"The trader whose limit changes."`
-	Limit  client.LimitKind `arg:"" help:"quota_slots, open_orders, accounts, balances, sponsored_balances, movement_ids or history_rate."`
+	Limit  client.LimitKind `arg:"" help:"quota_slots, open_orders, accounts, balances, sponsored_balances, movement_ids, history_rate or unique_order_ids."`
 	Value  uint32           `arg:"" help:"The new limit, or 0 for the default."`
 	submitFlags
 }

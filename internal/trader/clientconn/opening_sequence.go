@@ -22,10 +22,21 @@ type openingSequence struct {
 
 // openingRun holds the orders that one envelope opened, and the indexes of their operations.
 type openingRun struct {
-	orders  []protocol.Order
+	orders  []expectedOpening
 	indexes []int
 	// foreignCount is the number of other clients' successful operations since the previous run.
 	foreignCount int
+}
+
+// expectedOpening is what an operation tells of the order that it opened.
+type expectedOpening struct {
+	protocol.Order
+	// isAmended is set if only the client order ID is known.
+	isAmended bool
+}
+
+func matchesOpening(opened protocol.Order, expected expectedOpening) bool {
+	return opened == expected.Order || expected.isAmended && opened.ClientOrderID == expected.ClientOrderID
 }
 
 // readOpeningSequence takes the argument of indexOrders.
@@ -53,9 +64,10 @@ func readOpeningSequence(envelopes []*clientcore.Envelope) *openingSequence {
 
 func listOpenedOrders(envelope *clientcore.Envelope) (run openingRun) {
 	for index, operation := range envelope.AppendOperations(nil) {
-		opensOrder := operation.Kind == protocol.OperationPlaceOrder || operation.Kind == protocol.OperationReplaceOrder
-		if opensOrder && envelope.Results[index] == protocol.ResultOK {
-			run.orders, run.indexes = append(run.orders, operation.Order), append(run.indexes, index)
+		if operation.Kind.OpensOrder() && envelope.Results[index] == protocol.ResultOK {
+			expected := expectedOpening{operation.Order, operation.Kind == protocol.OperationAmendOrder}
+			expected.ClientOrderID = operation.GetOpenedOrderID()
+			run.orders, run.indexes = append(run.orders, expected), append(run.indexes, index)
 		}
 	}
 	return run
@@ -104,7 +116,7 @@ func (q *openingSequence) listStartsAfter(previousEnds []int, run openingRun) (s
 			maxStart = min(maxStart, previousEnds[i+1]-1)
 		}
 		for start := previousEnd; start <= maxStart && q.canCause(run.foreignCount, previousEnd, start); start++ {
-			if slices.Equal(q.openings[start:start+len(run.orders)], run.orders) {
+			if slices.EqualFunc(q.openings[start:start+len(run.orders)], run.orders, matchesOpening) {
 				starts = append(starts, start)
 			}
 		}

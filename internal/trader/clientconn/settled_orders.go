@@ -17,6 +17,8 @@ type SettledOrders struct {
 	reusedIDs        map[uint64]bool
 	stateByOperation map[operationKey]OrderState
 	fills            []protocol.Fill
+	// firstBatches is keyed by the client order IDs of the unique orders.
+	firstBatches map[uint64]uint64
 }
 
 // operationKey names an operation among those of one client.
@@ -27,6 +29,7 @@ type operationKey struct {
 
 // OrderState describes an order after the batch that opened it.
 type OrderState struct {
+	Order        protocol.Order
 	OpenQuantity int64
 	// FillNumber counts from 1 in the order of the records. It is 0 if the order did not trade.
 	FillNumber int32
@@ -51,6 +54,11 @@ func (s *SettledOrders) GetState(envelope *clientcore.Envelope, index int, clien
 	return s.states[stateIndex]
 }
 
+// GetFirstBatch returns the batch that opened the unique order with clientOrderID, or 0 if this batch names none.
+func (s *SettledOrders) GetFirstBatch(clientOrderID uint64) uint64 {
+	return s.firstBatches[clientOrderID]
+}
+
 // GetFill takes an OrderState.FillNumber other than 0.
 func (s *SettledOrders) GetFill(fillNumber int32) protocol.Fill { return s.fills[fillNumber-1] }
 
@@ -59,20 +67,22 @@ func (s *SettledOrders) GetFill(fillNumber int32) protocol.Fill { return s.fills
 func indexOrders(envelopes []*clientcore.Envelope) *SettledOrders {
 	const typicalOrderBytes = 32
 	records := envelopes[0].Settled
-	s := &SettledOrders{lastIndexByID: make(map[uint64]int32, len(records.Encoded)/typicalOrderBytes)}
+	s := &SettledOrders{lastIndexByID: make(map[uint64]int32, len(records.Encoded)/typicalOrderBytes), firstBatches: map[uint64]uint64{}}
 	for record := range records.All() {
 		switch record.Kind {
 		case protocol.RecordOrderOpened:
 			s.lastIndexByID[record.Order.ClientOrderID] = int32(len(s.states))
-			s.states = append(s.states, OrderState{OpenQuantity: record.Order.Quantity})
+			s.states = append(s.states, OrderState{Order: record.Order, OpenQuantity: record.Order.Quantity})
+		case protocol.RecordOrderIDUsed:
+			s.firstBatches[record.UsedID.ClientOrderID] = record.UsedID.FirstBatch
 		case protocol.RecordOrderClosed:
 			if index, isOpened := s.lastIndexByID[record.Closure.ClientOrderID]; isOpened {
-				s.states[index] = OrderState{FillNumber: s.states[index].FillNumber, IsClosed: true, Closure: record.Closure}
+				s.states[index] = OrderState{Order: s.states[index].Order, FillNumber: s.states[index].FillNumber, IsClosed: true, Closure: record.Closure}
 			}
 		case protocol.RecordFill:
 			if index, isOpened := s.lastIndexByID[record.Fill.ClientOrderID]; isOpened {
 				s.fills = append(s.fills, record.Fill)
-				s.states[index] = OrderState{OpenQuantity: record.Fill.Remaining, FillNumber: int32(len(s.fills))}
+				s.states[index] = OrderState{Order: s.states[index].Order, OpenQuantity: record.Fill.Remaining, FillNumber: int32(len(s.fills))}
 			}
 		}
 	}

@@ -40,6 +40,7 @@ func TestOnlyTheLastOrderWithAnIDHasItsFill(t *testing.T) {
 				if i == len(envelopes)-1 {
 					expected = OrderState{OpenQuantity: 7, FillNumber: 1}
 				}
+				expected.Order = envelope.AppendOperations(nil)[0].Order
 				require.Equal(t, expected, orders.GetState(envelope, 0, 7), "%s, envelope %d of %v", name, i, quantities)
 			}
 		}
@@ -72,7 +73,7 @@ func settleEnvelopes(bodies [][]protocol.Operation) (envelopes []*clientcore.Env
 		closure := protocol.OrderClosure{ClientOrderID: 7, Reason: reason, Remaining: 9}
 		events = (&protocol.Record{Kind: protocol.RecordOrderClosed, Closure: closure}).Append(events)
 		if open != nil {
-			states[*open] = OrderState{IsClosed: true, Closure: closure}
+			states[*open] = OrderState{Order: states[*open].Order, IsClosed: true, Closure: closure}
 		}
 		open = nil
 	}
@@ -83,11 +84,12 @@ func settleEnvelopes(bodies [][]protocol.Operation) (envelopes []*clientcore.Env
 			envelope.Results = append(envelope.Results, protocol.ResultOK)
 			if operation.Kind == protocol.OperationCancelAll && open != nil {
 				closeOrder(protocol.CloseCancelled)
-			} else if operation.Kind == protocol.OperationPlaceOrder {
+			} else if operation.Kind.OpensOrder() {
 				if open != nil {
 					closeOrder(protocol.CloseReplaced)
 				}
 				events, open = (&protocol.Record{Kind: protocol.RecordOrderOpened, Order: operation.Order}).Append(events), &operationKey{envelope.Nonce, index}
+				states[*open] = OrderState{Order: operation.Order}
 			}
 		}
 		outcome := protocol.Outcome{Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]), Status: protocol.OutcomeApplied, Results: envelope.Results}
@@ -95,7 +97,7 @@ func settleEnvelopes(bodies [][]protocol.Operation) (envelopes []*clientcore.Env
 	}
 	if open != nil {
 		fill := protocol.Fill{ClientOrderID: 7, Account: 2, Side: protocol.SideBuy, Price: 100, Quantity: 2, Remaining: 7}
-		events, states[*open] = (&protocol.Record{Kind: protocol.RecordFill, Fill: fill}).Append(events), OrderState{OpenQuantity: 7, FillNumber: 1}
+		events, states[*open] = (&protocol.Record{Kind: protocol.RecordFill, Fill: fill}).Append(events), OrderState{Order: states[*open].Order, OpenQuantity: 7, FillNumber: 1}
 	}
 	for _, envelope := range envelopes {
 		envelope.Settled = clientcore.TraderRecords{Trader: 1, Encoded: append(outcomes, events...)}
@@ -118,7 +120,9 @@ func TestCancelsTellEqualOrdersApart(t *testing.T) {
 
 func TestStateIsTrueOrAmbiguous(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	choices := []protocol.Operation{newOpening(100), newOpening(100), newOpening(101), {Kind: protocol.OperationCancelAll}, {Kind: protocol.OperationSetDeadManSwitch}}
+	unique, amend := newOpening(100), newOpening(101) // The body of an amend omits the Order that settleEnvelopes opens.
+	unique.Kind, amend.Kind, amend.TargetOrderID, amend.Revision = protocol.OperationPlaceUniqueOrder, protocol.OperationAmendOrder, 7, &protocol.OrderRevision{}
+	choices := []protocol.Operation{newOpening(100), unique, amend, newOpening(101), {Kind: protocol.OperationCancelAll}, {Kind: protocol.OperationSetDeadManSwitch}}
 	for range 3000 {
 		bodies := make([][]protocol.Operation, 1+random.IntN(6))
 		for i := range bodies {

@@ -52,6 +52,8 @@ type Config struct {
 	MaxOperationsPerEnvelope int
 	// MaxPendingOperations bounds the operations without a final status. The default is 2^20.
 	MaxPendingOperations int
+	// HoldsDuringOverload keeps submissions without credit queued until deliveryTimeout, unless they delay a cancel.
+	HoldsDuringOverload bool
 	// ExpiryBatches is the distance from the last known cut to an envelope's expiry. The default
 	// is 15 more than the network's max_unsettled_batches.
 	ExpiryBatches uint64

@@ -105,7 +105,8 @@ func (c *Core) wireOrderPath() {
 		schedule: flushSchedule{
 			clock: &c.clock, view: &c.view, minInterval: config.BundleInterval, canBundle: config.MaxOperationsPerEnvelope > 1, phase: random,
 		},
-		maxOperations: config.MaxOperationsPerEnvelope, seal: c.sealer.sealEnvelope, emit: c.signer.signEnvelopes,
+		maxOperations: config.MaxOperationsPerEnvelope, holdsDuringOverload: config.HoldsDuringOverload,
+		seal: c.sealer.sealEnvelope, emit: c.signer.signEnvelopes,
 	}
 	c.subkeys = subkeyFetcher{clock: &c.clock, view: &c.view, roster: &c.roster, sender: &c.failover}
 	c.view.expiryBatches = config.ExpiryBatches

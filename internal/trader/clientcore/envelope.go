@@ -97,7 +97,8 @@ type Envelope struct {
 	hasExpiryCheck bool
 	// exportedRanges are the submissions with a handle. It lists the versions so far, so no later version may have their operations.
 	exportedRanges []OperationRange
-	queuedAt       time.Time
+	// queuedAt is the time of the first operation. joinedAt is that of the last one that joined while the envelope was held, if any.
+	queuedAt, joinedAt time.Time
 	// withdrawals does not change once the envelope is acknowledged or final.
 	withdrawals []withdrawal
 	// cancelRanges has the submitted indexes of the submissions that hold only cancels. Adjacent ones share a range.

@@ -19,12 +19,15 @@ const (
 	retriesPerBatch = 8
 	// maxFlushDelay bounds the wait for a flush, so that a long batch interval does not use up deliveryTimeout.
 	maxFlushDelay = 2 * time.Second
+	// maxJoinAge is the age up to which an envelope that waits accepts operations. Each restarts its deliveryTimeout.
+	maxJoinAge = 250 * time.Millisecond
 )
 
 // queue is the only component that holds operations. Each trader's operations wait in order, in unsealed envelopes.
 //
 // A flush seals every trader's envelopes up to the first that has an obstacle: no recent cut, no subkeys, an
-// earlier envelope's retry, no credit or no quota. The flushSchedule decides when to flush. An envelope is refused after deliveryTimeout.
+// earlier envelope's retry, no credit or no quota. The flushSchedule decides when to flush. An envelope is refused deliveryTimeout
+// after its last operation joined it.
 type queue struct {
 	clock    *clock
 	view     *chainView
@@ -36,6 +39,8 @@ type queue struct {
 	schedule flushSchedule
 
 	maxOperations int
+	// holdsDuringOverload is Config.HoldsDuringOverload.
+	holdsDuringOverload bool
 	// seal fills in the signed fields, and emit takes ownership of the sealed envelopes of one flush.
 	seal func(envelope *Envelope, now time.Time)
 	emit func(envelopes []*Envelope)
@@ -60,7 +65,7 @@ func (q *queue) addOperations(trader *traderState, tag int64, exclusion *Exclusi
 	}
 	addedUnits := computeCreditUnits(firstIndex+len(operations)) - computeCreditUnits(firstIndex)
 	// An operation that fits the padding is paid for, unless the envelope was accepted only as a cancel.
-	if addedUnits > 0 || envelope.CancelOnly && !isCancelOnly {
+	if !q.holdsDuringOverload && (addedUnits > 0 || envelope.CancelOnly && !isCancelOnly) {
 		if err := q.credit.checkAdmission(trader, isCancelOnly, q.clock); err != nil {
 			return nil, 0, err
 		}
@@ -68,6 +73,8 @@ func (q *queue) addOperations(trader *traderState, tag int64, exclusion *Exclusi
 	if firstIndex == 0 {
 		envelope = q.openEnvelope(trader)
 		envelope.exclusion = exclusion
+	} else if q.hasObstacle {
+		envelope.joinedAt = q.clock.Now()
 	}
 	submittedIndex := envelope.GetSubmittedRange().EndIndex
 	if isCancelOnly {
@@ -101,8 +108,11 @@ func classifyOperations(operations []protocol.Operation) (isCancelOnly, hasLongK
 	return isCancelOnly, hasLongKind
 }
 
-// canAppend reports whether envelope, with its padding, still fits the trader's quota after addedCount more operations.
+// canAppend reports whether envelope is recent and, with its padding, still fits the trader's quota after addedCount more operations.
 func (q *queue) canAppend(envelope *Envelope, addedCount int, hasLongKind bool) bool {
+	if q.hasObstacle && q.clock.Now().Sub(envelope.queuedAt) > maxJoinAge {
+		return false
+	}
 	count := len(envelope.Tags) + addedCount
 	return count <= q.maxOperations && q.quotas.estimateSlots(count, envelope.hasLongKind || hasLongKind) <= q.quotas.getQuota(&envelope.sender.quota)
 }
@@ -123,6 +133,7 @@ func (q *queue) openEnvelope(trader *traderState) *Envelope {
 		envelope.Tags = make([]int64, 0, trader.lastOperationCount)
 	}
 	envelope.queuedAt = q.clock.Now()
+	envelope.joinedAt = envelope.queuedAt
 	if len(trader.queued) == 0 {
 		q.traders = append(q.traders, trader)
 	}
@@ -188,7 +199,7 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 	for _, envelope := range trader.queued {
 		if !envelope.isFinal() && envelope.Err == nil {
 			obstacle := q.findObstacle(envelope, now)
-			isOverdue := now.Sub(envelope.queuedAt) >= deliveryTimeout
+			isOverdue := now.Sub(envelope.joinedAt) >= deliveryTimeout
 			if q.failover.primary.isKeyReadOnly(trader) {
 				q.finisher.refuseLater(envelope, errReadOnlyKey)
 			} else if err := envelope.exclusion.checkSeal(q.view.cutBatch); err != nil {
@@ -248,22 +259,36 @@ func (q *queue) findObstacle(envelope *Envelope, now time.Time) error {
 	return q.quotas.checkEnvelope(envelope)
 }
 
+// listRefusable returns the envelopes of trader that a lack of credit may refuse before their deliveryTimeout.
+// A queue that holds refuses only the orders that would delay a cancel.
+func (q *queue) listRefusable(trader *traderState) []*Envelope {
+	if !q.holdsDuringOverload {
+		return trader.queued
+	}
+	for index, envelope := range slices.Backward(trader.queued) {
+		if !envelope.isFinal() && envelope.Err == nil && envelope.hasCancelSubmission() {
+			return trader.queued[:index+1]
+		}
+	}
+	return nil
+}
+
 // refuseExcess refuses, during an overload, the envelopes that the next batch's credit does not cover.
 func (q *queue) refuseExcess(trader *traderState, now time.Time) {
 	if !q.credit.isOverloaded(now) {
 		return
 	}
 	available := trader.credit.balance + getShare(q.credit.getCredit(now), trader.ID)
-	for _, envelope := range trader.queued {
+	for _, envelope := range q.listRefusable(trader) {
 		if envelope.isFinal() || envelope.Err != nil {
 			continue
 		}
-		if err := q.credit.checkBalance(trader, available, envelope.CancelOnly, now); err != nil {
-			if q.credit.checkBalance(trader, available, true, now) == nil {
-				q.refuseExceptCancels(envelope, err)
-			} else {
-				q.refuseEnvelope(envelope, err)
-			}
+		switch err := q.credit.checkBalance(trader, available, envelope.CancelOnly, now); {
+		case err == nil, q.holdsDuringOverload && envelope.CancelOnly:
+		case q.holdsDuringOverload, q.credit.checkBalance(trader, available, true, now) == nil:
+			q.refuseExceptCancels(envelope, err)
+		default:
+			q.refuseEnvelope(envelope, err)
 		}
 		available -= float64(envelope.queuedUnits)
 	}
@@ -275,7 +300,7 @@ func (q *queue) refuseDuringOutage(trader *traderState) {
 	if err == nil {
 		return
 	}
-	for _, envelope := range trader.queued {
+	for _, envelope := range q.listRefusable(trader) {
 		if !envelope.isFinal() && envelope.Err == nil && !envelope.CancelOnly {
 			q.refuseExceptCancels(envelope, err)
 		}

@@ -17,10 +17,15 @@ func (e *Envelope) addCancelRange(submitted OperationRange) {
 	e.cancelRanges = append(e.cancelRanges, submitted)
 }
 
+// hasCancelSubmission reports whether e has a submission of only cancels that its caller has not withdrawn.
+func (e *Envelope) hasCancelSubmission() bool {
+	return slices.ContainsFunc(e.cancelRanges, func(cancels OperationRange) bool { return locateRange(e.withdrawals, cancels).count() > 0 })
+}
+
 // refuseExceptCancels refuses an unsealed envelope that is not CancelOnly. If it has submissions of only cancels, it
 // keeps those and its position in the queue, and a new envelope reports the refusal of the others.
 func (q *queue) refuseExceptCancels(envelope *Envelope, cause error) {
-	if len(envelope.cancelRanges) == 0 {
+	if !envelope.hasCancelSubmission() {
 		q.refuseEnvelope(envelope, cause)
 		return
 	}
@@ -40,10 +45,6 @@ func (q *queue) refuseExceptCancels(envelope *Envelope, cause error) {
 			withdrawals = appendWithdrawal(withdrawals, withdrawal{submitted, cause})
 		}
 		index++
-	}
-	if len(kept) == 0 { // Their callers have withdrawn the cancels.
-		q.refuseEnvelope(envelope, cause)
-		return
 	}
 	envelope.setOperations(kept, keptTags)
 	envelope.withdrawals, envelope.isSplit = slices.Concat(envelope.withdrawals, withdrawals), true

@@ -2,14 +2,12 @@ package clientcore
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -109,12 +107,21 @@ func TestSubmitReturnsTheIndexOfACancelWhoseOwnFlushSplitsItsEnvelope(t *testing
 	require.Equal(t, OperationRange{0, flushOperationCount - 1}, located)
 }
 
-func TestDeliveryTimeoutOfAnOrderSparesALaterCancelInItsEnvelope(t *testing.T) {
-	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
-	h.submitOperations(1, newPlaceOrder(1))
-	h.advanceTime(deliveryTimeout - 100*time.Millisecond)
-	envelope, cancel := h.submitTagged(1, newCancelOrder(9))
-	h.advanceTime(time.Second)
-	_, refusal := envelope.LocateOperations(cancel)
-	knownissue.ExpectFailure(t, 955, func(t testing.TB) { require.NoError(t, errors.Join(envelope.Err, refusal)) })
+func TestEachSubmissionWaitsForItsOwnDeliveryTimeout(t *testing.T) {
+	const step = 100 * time.Millisecond
+	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour}) // No subkeys arrive.
+	var envelopes []*Envelope
+	for index := range 2 * deliveryTimeout / step {
+		envelope, _ := h.submitTagged(1, []protocol.Operation{newPlaceOrder(1), newCancelOrder(9)}[index%2])
+		envelopes = append(envelopes, envelope)
+		for earlierIndex, earlier := range envelopes {
+			switch age := (index - time.Duration(earlierIndex)) * step; {
+			case age < deliveryTimeout:
+				require.NoError(t, earlier.Err, "submission %d after %s", earlierIndex, age)
+			case age > deliveryTimeout+maxJoinAge+step:
+				require.Equal(t, StatusRefused, earlier.Status, "submission %d after %s", earlierIndex, age)
+			}
+		}
+		h.advanceTime(step)
+	}
 }

@@ -11,25 +11,44 @@ import (
 // validateOperations checks that operations have a decodable encoding, since one malformed
 // operation would fail every other operation that is bundled with it.
 func validateOperations(operations []protocol.Operation, maxCount int, rules protocol.RulesVersion) error {
+	hasSessionRequest := false
 	for i := range operations {
 		if err := validateOperation(&operations[i], rules); err != nil {
 			return fmt.Errorf("operations[%d]: %w", i, err)
 		}
+		hasSessionRequest = hasSessionRequest || operations[i].Kind == protocol.OperationSessionRequest
 	}
-	return protocol.CheckRange("the number of operations", len(operations), 1, maxCount)
+	err := protocol.CheckRange("the number of operations", len(operations), 1, maxCount)
+	if err != nil || !hasSessionRequest {
+		return err
+	}
+	// A request that guarded more than its submission would also guard another caller's operations.
+	return checkEncoding(operations...)
 }
 
 func validateOperation(operation *protocol.Operation, rules protocol.RulesVersion) error {
 	switch kind, order := operation.Kind, &operation.Order; {
-	case kind.IsTrading() && order.Side <= protocol.SideSell && order.TimeInForce <= protocol.GoodTillTime:
+	case kind >= protocol.OperationPlaceOrder && kind <= protocol.OperationSetDeadManSwitch &&
+		order.Side <= protocol.SideSell && order.TimeInForce <= protocol.GoodTillTime:
 		return nil
 	case operation.GetMinRules() > rules:
-		return fmt.Errorf("movement IDs, references, limits, controls and read-only keys need rules version %d, but the network has version %d", operation.GetMinRules(), rules)
+		return fmt.Errorf("this %s needs rules version %d, but the network has version %d", kind, operation.GetMinRules(), rules)
 	case kind == protocol.OperationRegisterAsset && operation.NewAsset == nil:
 		return errors.New("NewAsset is nil")
 	case kind == protocol.OperationListInstrument && operation.NewInstrument == nil:
 		return errors.New("NewInstrument is nil")
+	case kind == protocol.OperationAmendOrder && operation.Revision == nil:
+		return errors.New("an amend_order has no Revision")
+	case kind == protocol.OperationSessionRequest:
+		return nil // Its encoding is valid only together with its operations.
 	}
-	_, err := protocol.DecodeBody(nil, protocol.AppendBody(nil, *operation))
-	return cmp.Or(protocol.ValidateReference(operation.Reference), err)
+	return cmp.Or(protocol.ValidateReference(operation.Reference), checkEncoding(*operation))
+}
+
+func checkEncoding(operations ...protocol.Operation) error {
+	var reader protocol.BodyReader
+	reader.Reset(protocol.AppendBody(nil, operations...))
+	for reader.Next() {
+	}
+	return reader.Finish()
 }

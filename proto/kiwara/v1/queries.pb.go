@@ -104,6 +104,9 @@ const (
 	RecordKind_RECORD_KIND_LIMIT_CHANGED      RecordKind = 16
 	RecordKind_RECORD_KIND_EXCUSED_MISS       RecordKind = 17
 	RecordKind_RECORD_KIND_STATUS_CHANGED     RecordKind = 20
+	RecordKind_RECORD_KIND_ORDER_ID_USED      RecordKind = 24
+	RecordKind_RECORD_KIND_SESSION_OPENED     RecordKind = 25
+	RecordKind_RECORD_KIND_SESSION_REQUEST    RecordKind = 26
 )
 
 // Enum value maps for RecordKind.
@@ -124,6 +127,9 @@ var (
 		16: "RECORD_KIND_LIMIT_CHANGED",
 		17: "RECORD_KIND_EXCUSED_MISS",
 		20: "RECORD_KIND_STATUS_CHANGED",
+		24: "RECORD_KIND_ORDER_ID_USED",
+		25: "RECORD_KIND_SESSION_OPENED",
+		26: "RECORD_KIND_SESSION_REQUEST",
 	}
 	RecordKind_value = map[string]int32{
 		"RECORD_KIND_UNSPECIFIED":        0,
@@ -141,6 +147,9 @@ var (
 		"RECORD_KIND_LIMIT_CHANGED":      16,
 		"RECORD_KIND_EXCUSED_MISS":       17,
 		"RECORD_KIND_STATUS_CHANGED":     20,
+		"RECORD_KIND_ORDER_ID_USED":      24,
+		"RECORD_KIND_SESSION_OPENED":     25,
+		"RECORD_KIND_SESSION_REQUEST":    26,
 	}
 )
 
@@ -3146,7 +3155,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x10ORDER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12ORDER_STATE_FILLED\x10\x02\x12\x16\n" +
 	"\x12ORDER_STATE_CLOSED\x10\x03\x12\x18\n" +
-	"\x14ORDER_STATE_REJECTED\x10\x04*\xc1\x03\n" +
+	"\x14ORDER_STATE_REJECTED\x10\x04*\xa1\x04\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -3164,7 +3173,10 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x14RECORD_KIND_MOVEMENT\x10\x0f\x12\x1d\n" +
 	"\x19RECORD_KIND_LIMIT_CHANGED\x10\x10\x12\x1c\n" +
 	"\x18RECORD_KIND_EXCUSED_MISS\x10\x11\x12\x1e\n" +
-	"\x1aRECORD_KIND_STATUS_CHANGED\x10\x14B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x1aRECORD_KIND_STATUS_CHANGED\x10\x14\x12\x1d\n" +
+	"\x19RECORD_KIND_ORDER_ID_USED\x10\x18\x12\x1e\n" +
+	"\x1aRECORD_KIND_SESSION_OPENED\x10\x19\x12\x1f\n" +
+	"\x1bRECORD_KIND_SESSION_REQUEST\x10\x1aB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_queries_proto_rawDescOnce sync.Once

@@ -486,6 +486,7 @@ const (
 	LimitKind_LIMIT_KIND_SPONSORED_BALANCES LimitKind = 5
 	LimitKind_LIMIT_KIND_MOVEMENT_IDS       LimitKind = 6
 	LimitKind_LIMIT_KIND_HISTORY_RATE       LimitKind = 7
+	LimitKind_LIMIT_KIND_UNIQUE_ORDER_IDS   LimitKind = 8
 )
 
 // Enum value maps for LimitKind.
@@ -499,6 +500,7 @@ var (
 		5: "LIMIT_KIND_SPONSORED_BALANCES",
 		6: "LIMIT_KIND_MOVEMENT_IDS",
 		7: "LIMIT_KIND_HISTORY_RATE",
+		8: "LIMIT_KIND_UNIQUE_ORDER_IDS",
 	}
 	LimitKind_value = map[string]int32{
 		"LIMIT_KIND_UNSPECIFIED":        0,
@@ -509,6 +511,7 @@ var (
 		"LIMIT_KIND_SPONSORED_BALANCES": 5,
 		"LIMIT_KIND_MOVEMENT_IDS":       6,
 		"LIMIT_KIND_HISTORY_RATE":       7,
+		"LIMIT_KIND_UNIQUE_ORDER_IDS":   8,
 	}
 )
 
@@ -797,6 +800,9 @@ type Record struct {
 	//	*Record_LimitChanged
 	//	*Record_ExcusedMiss
 	//	*Record_StatusChanged
+	//	*Record_OrderIdUsed
+	//	*Record_SessionOpened
+	//	*Record_SessionRequest
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -965,6 +971,33 @@ func (x *Record) GetStatusChanged() *TraderStatus {
 	return nil
 }
 
+func (x *Record) GetOrderIdUsed() *UsedOrderId {
+	if x != nil {
+		if x, ok := x.Record.(*Record_OrderIdUsed); ok {
+			return x.OrderIdUsed
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetSessionOpened() *Session {
+	if x != nil {
+		if x, ok := x.Record.(*Record_SessionOpened); ok {
+			return x.SessionOpened
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetSessionRequest() *SessionRequest {
+	if x != nil {
+		if x, ok := x.Record.(*Record_SessionRequest); ok {
+			return x.SessionRequest
+		}
+	}
+	return nil
+}
+
 type isRecord_Record interface {
 	isRecord_Record()
 }
@@ -1026,6 +1059,18 @@ type Record_StatusChanged struct {
 	StatusChanged *TraderStatus `protobuf:"bytes,20,opt,name=status_changed,json=statusChanged,proto3,oneof"`
 }
 
+type Record_OrderIdUsed struct {
+	OrderIdUsed *UsedOrderId `protobuf:"bytes,24,opt,name=order_id_used,json=orderIdUsed,proto3,oneof"`
+}
+
+type Record_SessionOpened struct {
+	SessionOpened *Session `protobuf:"bytes,25,opt,name=session_opened,json=sessionOpened,proto3,oneof"`
+}
+
+type Record_SessionRequest struct {
+	SessionRequest *SessionRequest `protobuf:"bytes,26,opt,name=session_request,json=sessionRequest,proto3,oneof"`
+}
+
 func (*Record_Outcome) isRecord_Record() {}
 
 func (*Record_OrderOpened) isRecord_Record() {}
@@ -1053,6 +1098,12 @@ func (*Record_LimitChanged) isRecord_Record() {}
 func (*Record_ExcusedMiss) isRecord_Record() {}
 
 func (*Record_StatusChanged) isRecord_Record() {}
+
+func (*Record_OrderIdUsed) isRecord_Record() {}
+
+func (*Record_SessionOpened) isRecord_Record() {}
+
+func (*Record_SessionRequest) isRecord_Record() {}
 
 // The final answer to one envelope.
 type Outcome struct {
@@ -1303,7 +1354,8 @@ func (x *Order) GetExpiryMs() int64 {
 type OrderRejection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new order's ID, or the target of a cancel.
-	ClientOrderId uint64         `protobuf:"varint,1,opt,name=client_order_id,json=clientOrderId,proto3" json:"client_order_id,omitempty"`
+	ClientOrderId uint64 `protobuf:"varint,1,opt,name=client_order_id,json=clientOrderId,proto3" json:"client_order_id,omitempty"`
+	// PLACE for a unique order, and REPLACE for amend_order.
 	Operation     OrderOperation `protobuf:"varint,2,opt,name=operation,proto3,enum=kiwara.v1.OrderOperation" json:"operation,omitempty"`
 	Code          ResultCode     `protobuf:"varint,3,opt,name=code,proto3,enum=kiwara.v1.ResultCode" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2224,8 +2276,10 @@ type MarketUpdate struct {
 	Band       *Band                  `protobuf:"bytes,4,opt,name=band,proto3" json:"band,omitempty"`
 	// The instrument's entry in the catalog has changed.
 	SettingsChanged bool `protobuf:"varint,5,opt,name=settings_changed,json=settingsChanged,proto3" json:"settings_changed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Present with settings_changed.
+	Delisted      *bool `protobuf:"varint,6,opt,name=delisted,proto3,oneof" json:"delisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MarketUpdate) Reset() {
@@ -2289,6 +2343,13 @@ func (x *MarketUpdate) GetBand() *Band {
 func (x *MarketUpdate) GetSettingsChanged() bool {
 	if x != nil {
 		return x.SettingsChanged
+	}
+	return false
+}
+
+func (x *MarketUpdate) GetDelisted() bool {
+	if x != nil && x.Delisted != nil {
+		return *x.Delisted
 	}
 	return false
 }
@@ -2564,6 +2625,193 @@ func (x *ExcusedMiss) GetGateway() uint32 {
 	return 0
 }
 
+// Directly precedes the opening of a unique order, and is the only record of a repeated one.
+type UsedOrderId struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClientOrderId uint64                 `protobuf:"varint,1,opt,name=client_order_id,json=clientOrderId,proto3" json:"client_order_id,omitempty"`
+	// The batch that opened the order.
+	FirstBatch    uint64 `protobuf:"varint,2,opt,name=first_batch,json=firstBatch,proto3" json:"first_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsedOrderId) Reset() {
+	*x = UsedOrderId{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedOrderId) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedOrderId) ProtoMessage() {}
+
+func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedOrderId.ProtoReflect.Descriptor instead.
+func (*UsedOrderId) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *UsedOrderId) GetClientOrderId() uint64 {
+	if x != nil {
+		return x.ClientOrderId
+	}
+	return 0
+}
+
+func (x *UsedOrderId) GetFirstBatch() uint64 {
+	if x != nil {
+		return x.FirstBatch
+	}
+	return 0
+}
+
+// From this record on, no request of the session's earlier generations takes effect.
+type Session struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The recorded requests of all generations. 0 for a new or evicted session.
+	RequestCount  uint64 `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Session) Reset() {
+	*x = Session{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Session) ProtoMessage() {}
+
+func (x *Session) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Session.ProtoReflect.Descriptor instead.
+func (*Session) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Session) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Session) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Session) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+// Directly precedes the records of the operations that a session request guards.
+type SessionRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// Includes this request.
+	RequestCount   uint64 `protobuf:"varint,2,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	OperationCount uint32 `protobuf:"varint,3,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
+	// The sender's bytes.
+	Reference     []byte `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionRequest) Reset() {
+	*x = SessionRequest{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionRequest) ProtoMessage() {}
+
+func (x *SessionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
+func (*SessionRequest) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SessionRequest) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *SessionRequest) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *SessionRequest) GetOperationCount() uint32 {
+	if x != nil {
+		return x.OperationCount
+	}
+	return 0
+}
+
+func (x *SessionRequest) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
 var File_kiwara_v1_records_proto protoreflect.FileDescriptor
 
 const file_kiwara_v1_records_proto_rawDesc = "" +
@@ -2581,7 +2829,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +
 	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\x12'\n" +
-	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xa5\x06\n" +
+	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xe6\a\n" +
 	"\x06Record\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.kiwara.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\forder_opened\x18\x02 \x01(\v2\x10.kiwara.v1.OrderH\x00R\vorderOpened\x12B\n" +
@@ -2598,7 +2846,10 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\bmovement\x18\x0f \x01(\v2\x13.kiwara.v1.MovementH\x00R\bmovement\x127\n" +
 	"\rlimit_changed\x18\x10 \x01(\v2\x10.kiwara.v1.LimitH\x00R\flimitChanged\x12;\n" +
 	"\fexcused_miss\x18\x11 \x01(\v2\x16.kiwara.v1.ExcusedMissH\x00R\vexcusedMiss\x12@\n" +
-	"\x0estatus_changed\x18\x14 \x01(\v2\x17.kiwara.v1.TraderStatusH\x00R\rstatusChangedB\b\n" +
+	"\x0estatus_changed\x18\x14 \x01(\v2\x17.kiwara.v1.TraderStatusH\x00R\rstatusChanged\x12<\n" +
+	"\rorder_id_used\x18\x18 \x01(\v2\x16.kiwara.v1.UsedOrderIdH\x00R\vorderIdUsed\x12;\n" +
+	"\x0esession_opened\x18\x19 \x01(\v2\x12.kiwara.v1.SessionH\x00R\rsessionOpened\x12D\n" +
+	"\x0fsession_request\x18\x1a \x01(\v2\x19.kiwara.v1.SessionRequestH\x00R\x0esessionRequestB\b\n" +
 	"\x06record\"\xe3\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12,\n" +
@@ -2698,7 +2949,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\bdelisted\x18\x0e \x01(\bR\bdelisted\"P\n" +
 	"\x04Band\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\x03R\treference\x12*\n" +
-	"\x11reopening_time_ms\x18\x02 \x01(\x03R\x0freopeningTimeMs\"\xd1\x01\n" +
+	"\x11reopening_time_ms\x18\x02 \x01(\x03R\x0freopeningTimeMs\"\xff\x01\n" +
 	"\fMarketUpdate\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x01 \x01(\rR\n" +
@@ -2706,8 +2957,10 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\v2\x15.kiwara.v1.MarketDataR\x04data\x12\x1b\n" +
 	"\x06halted\x18\x03 \x01(\bH\x00R\x06halted\x88\x01\x01\x12#\n" +
 	"\x04band\x18\x04 \x01(\v2\x0f.kiwara.v1.BandR\x04band\x12)\n" +
-	"\x10settings_changed\x18\x05 \x01(\bR\x0fsettingsChangedB\t\n" +
-	"\a_halted\"\xf8\x01\n" +
+	"\x10settings_changed\x18\x05 \x01(\bR\x0fsettingsChanged\x12\x1f\n" +
+	"\bdelisted\x18\x06 \x01(\bH\x01R\bdelisted\x88\x01\x01B\t\n" +
+	"\a_haltedB\v\n" +
+	"\t_delisted\"\xf8\x01\n" +
 	"\n" +
 	"MarketData\x12\x14\n" +
 	"\x05price\x18\x01 \x01(\x03R\x05price\x12\x16\n" +
@@ -2729,7 +2982,23 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\timbalance\x18\x04 \x01(\x12R\timbalance\"=\n" +
 	"\vExcusedMiss\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
-	"\agateway\x18\x02 \x01(\rR\agateway*\xe8\x01\n" +
+	"\agateway\x18\x02 \x01(\rR\agateway\"V\n" +
+	"\vUsedOrderId\x12&\n" +
+	"\x0fclient_order_id\x18\x01 \x01(\x04R\rclientOrderId\x12\x1f\n" +
+	"\vfirst_batch\x18\x02 \x01(\x04R\n" +
+	"firstBatch\"^\n" +
+	"\aSession\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rrequest_count\x18\x03 \x01(\x04R\frequestCount\"\x9b\x01\n" +
+	"\x0eSessionRequest\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x12#\n" +
+	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12'\n" +
+	"\x0foperation_count\x18\x03 \x01(\rR\x0eoperationCount\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\fR\treference*\xe8\x01\n" +
 	"\rOutcomeStatus\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OUTCOME_STATUS_APPLIED\x10\x01\x12\x1d\n" +
@@ -2795,7 +3064,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x16MOVEMENT_KIND_TRANSFER\x10\x01\x12\x1a\n" +
 	"\x16MOVEMENT_KIND_ISSUANCE\x10\x02\x12\x1c\n" +
 	"\x18MOVEMENT_KIND_REDEMPTION\x10\x03\x12\x19\n" +
-	"\x15MOVEMENT_KIND_PENALTY\x10\x04*\xee\x01\n" +
+	"\x15MOVEMENT_KIND_PENALTY\x10\x04*\x8f\x02\n" +
 	"\tLimitKind\x12\x1a\n" +
 	"\x16LIMIT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16LIMIT_KIND_QUOTA_SLOTS\x10\x01\x12\x1a\n" +
@@ -2804,7 +3073,8 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x13LIMIT_KIND_BALANCES\x10\x04\x12!\n" +
 	"\x1dLIMIT_KIND_SPONSORED_BALANCES\x10\x05\x12\x1b\n" +
 	"\x17LIMIT_KIND_MOVEMENT_IDS\x10\x06\x12\x1b\n" +
-	"\x17LIMIT_KIND_HISTORY_RATE\x10\a*\xfb\x01\n" +
+	"\x17LIMIT_KIND_HISTORY_RATE\x10\a\x12\x1f\n" +
+	"\x1bLIMIT_KIND_UNIQUE_ORDER_IDS\x10\b*\xfb\x01\n" +
 	"\vSettingKind\x12\x1c\n" +
 	"\x18SETTING_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19SETTING_KIND_FEE_RATE_PPM\x10\x01\x12\x1b\n" +
@@ -2828,7 +3098,7 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -2862,6 +3132,9 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(*Level)(nil),             // 29: kiwara.v1.Level
 	(*Ticker)(nil),            // 30: kiwara.v1.Ticker
 	(*ExcusedMiss)(nil),       // 31: kiwara.v1.ExcusedMiss
+	(*UsedOrderId)(nil),       // 32: kiwara.v1.UsedOrderId
+	(*Session)(nil),           // 33: kiwara.v1.Session
+	(*SessionRequest)(nil),    // 34: kiwara.v1.SessionRequest
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
 	10, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
@@ -2881,28 +3154,31 @@ var file_kiwara_v1_records_proto_depIdxs = []int32{
 	19, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
 	31, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
 	23, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
-	0,  // 17: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
-	1,  // 18: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
-	13, // 19: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
-	2,  // 20: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
-	3,  // 21: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
-	4,  // 22: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
-	1,  // 23: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
-	5,  // 24: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
-	2,  // 25: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
-	6,  // 26: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
-	7,  // 27: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
-	28, // 28: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
-	26, // 29: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
-	29, // 30: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	29, // 31: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	29, // 32: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	29, // 33: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	32, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
+	33, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
+	34, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
+	0,  // 20: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
+	1,  // 21: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
+	13, // 22: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
+	2,  // 23: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
+	3,  // 24: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
+	4,  // 25: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
+	1,  // 26: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
+	5,  // 27: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
+	2,  // 28: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
+	6,  // 29: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
+	7,  // 30: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
+	28, // 31: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	26, // 32: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
+	29, // 33: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	29, // 34: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	29, // 35: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	29, // 36: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -2925,6 +3201,9 @@ func file_kiwara_v1_records_proto_init() {
 		(*Record_LimitChanged)(nil),
 		(*Record_ExcusedMiss)(nil),
 		(*Record_StatusChanged)(nil),
+		(*Record_OrderIdUsed)(nil),
+		(*Record_SessionOpened)(nil),
+		(*Record_SessionRequest)(nil),
 	}
 	file_kiwara_v1_records_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
@@ -2933,7 +3212,7 @@ func file_kiwara_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,7 @@ func (m *Model) applyEnvelopes(t *trader) {
 			memory.PrefetchSlice(upcoming.Body)
 		}
 		envelope, start := &t.envelopes[index], len(*buffer)
-		status := t.openEnvelope(envelope, buffer, m.hasRules2())
+		status := t.openEnvelope(envelope, buffer, m.rules)
 		t.outcomes = append(t.outcomes, protocol.Outcome{
 			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]),
 			Status: status, Results: make([]protocol.ResultCode, len(*buffer)-start),
@@ -38,18 +38,25 @@ func (m *Model) applyEnvelopes(t *trader) {
 	operations, orderSuccessCount := *buffer, 0
 	for envelopeIndex := range t.outcomes {
 		outcome, keyIndex := &t.outcomes[envelopeIndex], t.findKey(t.envelopes[envelopeIndex].Key)
-		for index := range outcome.Results {
+		for index := 0; index < len(outcome.Results); index++ {
 			switch operation := &operations[index]; {
 			case t.keys[keyIndex].TradeOnly && !operation.Kind.IsTrading():
 				outcome.Results[index] = protocol.ResultNotAuthorized
 			case m.exceedsBatchLimit(t, operation.Kind, keyIndex):
 				outcome.Results[index] = protocol.ResultLimitExceeded
-			case operation.Kind >= protocol.OperationCreateAccount:
+			case operation.Kind == protocol.OperationSessionRequest:
+				end := index + 1 + operation.GuardedCount
+				m.applyRequest(t, operations[index:end], outcome.Results[index:end])
+				index = end - 1
+			case operation.Kind >= protocol.OperationCreateAccount && !operation.Kind.IsTrading():
 				t.registrations = append(t.registrations, registration{*operation, outcome, index})
 			default:
-				if outcome.Results[index] = m.applyOperation(t, operation); outcome.Results[index] == protocol.ResultOK && operation.Kind.IsTrading() {
-					orderSuccessCount++
-				}
+				outcome.Results[index] = m.applyOperation(t, operation)
+			}
+		}
+		for index, result := range outcome.Results {
+			if result == protocol.ResultOK && operations[index].Kind.IsTrading() {
+				orderSuccessCount++
 			}
 		}
 		operations = operations[len(outcome.Results):]
@@ -73,7 +80,7 @@ func (t *trader) findKey(key protocol.PublicKey) int {
 
 // openEnvelope returns the envelope's status and, if it is applied, appends its
 // operations to buffer.
-func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protocol.Operation, hasRules2 bool) protocol.OutcomeStatus {
+func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protocol.Operation, rules protocol.RulesVersion) protocol.OutcomeStatus {
 	switch {
 	case envelope.Verdict == protocol.VerdictOverQuota:
 		return protocol.OutcomeOverQuota
@@ -91,7 +98,8 @@ func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protoc
 	for index := len(*buffer); index < len(extended); index++ {
 		operation := &extended[index]
 		needsRules2 := operation.Kind >= protocol.OperationSetLimit || operation.ReadOnly || operation.MovementID != 0 || operation.Reference != ""
-		if (envelope.CancelOnly && !operation.Kind.IsCancel()) || (needsRules2 && !hasRules2) {
+		needsRules5 := operation.Kind > protocol.OperationCancelKeyReplacement || operation.Limit.Kind == protocol.LimitUniqueOrderIDs
+		if (envelope.CancelOnly && !operation.Kind.IsCancel()) || (needsRules2 && rules < protocol.Rules2) || (needsRules5 && rules < protocol.Rules5) {
 			return protocol.OutcomeMalformed
 		}
 	}
@@ -108,6 +116,13 @@ func (m *Model) applyOperation(t *trader, operation *protocol.Operation) protoco
 		rejection.Code = m.replaceOrder(t, operation)
 	case protocol.OperationCancelOrder:
 		rejection.ClientOrderID, rejection.Code = operation.TargetOrderID, t.cancelOrder(operation.TargetOrderID)
+	case protocol.OperationPlaceUniqueOrder:
+		rejection.Operation, rejection.Code = protocol.OperationPlaceOrder, m.placeUniqueOrder(t, &operation.Order)
+	case protocol.OperationAmendOrder:
+		rejection.ClientOrderID, rejection.Operation = operation.TargetOrderID, protocol.OperationReplaceOrder
+		rejection.Code = m.amendOrder(t, operation.TargetOrderID, operation.Revision)
+	case protocol.OperationOpenSession:
+		return m.openSession(t, operation.SessionID, operation.Generation)
 	case protocol.OperationCancelAll:
 		return m.cancelAll(t, operation)
 	case protocol.OperationSetDeadManSwitch:
@@ -115,7 +130,7 @@ func (m *Model) applyOperation(t *trader, operation *protocol.Operation) protoco
 	default:
 		return m.moveAssets(t, operation)
 	}
-	if rejection.Code != protocol.ResultOK {
+	if rejection.Code != protocol.ResultOK && rejection.Code != protocol.ResultAlreadyApplied {
 		t.records = rejection.Append(t.beginRecord(protocol.RecordOrderRejected))
 	}
 	return rejection.Code

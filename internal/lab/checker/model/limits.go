@@ -28,8 +28,8 @@ func (m *Model) hasRules4() bool { return m.rules >= protocol.Rules4 }
 
 func (m *Model) getLimit(t *trader, kind protocol.LimitKind) int {
 	parameters := m.network.ParametersAt(m.batch)
-	defaults := [...]int{0, int(parameters.TraderQuotaSlots), parameters.MaxOpenOrdersPerTrader, 65_536, 1_048_576, 65_536, 262_144, 1024}
-	if guaranteed := [...]int{0, 0, 64, 256, 256, 64, 64, 0}[kind]; m.hasRules3() && m.freeStateSteps < 12 && guaranteed > 0 {
+	defaults := [...]int{0, int(parameters.TraderQuotaSlots), parameters.MaxOpenOrdersPerTrader, 65_536, 1_048_576, 65_536, 262_144, 1024, 2_097_152}
+	if guaranteed := [...]int{0, 0, 64, 256, 256, 64, 64, 0, 256}[kind]; m.hasRules3() && m.freeStateSteps < 12 && guaranteed > 0 {
 		defaults[kind] = min(defaults[kind], guaranteed<<m.freeStateSteps)
 	}
 	if t.id == m.genesis.Administrator && kind > protocol.LimitAccounts {
@@ -43,7 +43,8 @@ func (m *Model) measureState() int64 {
 	size := int64(64*m.balanceCount + 8*len(m.owners))
 	for _, t := range m.traders {
 		t.movementIDs.removeExpired(m.timeMS)
-		size += int64(512*(len(t.orders)-len(t.withdrawnOrders)) + 128*len(t.movementIDs.uses))
+		t.uniqueOrders.removeExpired(m.timeMS)
+		size += int64(512*(len(t.orders)-len(t.withdrawnOrders)) + 128*len(t.movementIDs.uses) + 80*len(t.uniqueOrders.uses))
 	}
 	return size
 }

@@ -57,6 +57,8 @@ type trader struct {
 	withholding                     withholding
 	limits                          limits
 	movementIDs                     movementIDs
+	uniqueOrders                    uniqueOrders
+	sessions                        sessions
 	// withdrawnOrders is in client order ID order.
 	withdrawnOrders []*order
 

@@ -106,8 +106,8 @@ func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.Re
 	return protocol.ResultOK
 }
 
-// placeOrder opens request, and closes replaced unless that is nil, or does neither.
-func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) protocol.ResultCode {
+// checkOrder returns the result of opening request in exchange for replaced, which may be nil.
+func (m *Model) checkOrder(t *trader, request *protocol.Order, replaced *order) protocol.ResultCode {
 	if code := m.checkOrderFields(t, request); code != protocol.ResultOK {
 		return code
 	}
@@ -131,8 +131,17 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	case available < reservation:
 		return protocol.ResultInsufficientFunds
 	}
+	return protocol.ResultOK
+}
 
-	p.ranks[request.Side].addRank(rank)
+// placeOrder opens request, and closes replaced unless that is nil, or does neither.
+func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) protocol.ResultCode {
+	if code := m.checkOrder(t, request, replaced); code != protocol.ResultOK {
+		return code
+	}
+	b := m.books[request.Instrument]
+	p, reservation := m.loadPosition(t, request.Account, b), b.computeReservation(request, b.getFeeRate(m.batch), 0)
+	p.ranks[request.Side].addRank(rankPrice(request.Side, request.Price))
 	if replaced != nil {
 		t.closeOrder(replaced, protocol.CloseReplaced)
 	}
