@@ -31,7 +31,11 @@ export class Bundle {
   readonly acknowledged = new Deferred<Acknowledgment | Failure>();
   readonly applied = new Deferred<AppliedEnvelope | Failure>();
 
-  constructor(readonly queuedAtMs = readElapsedMs()) {}
+  /** `queuedAtMs` is the time of the first operation. `joinedAtMs` is that of the last one that joined a held bundle, if any. */
+  constructor(
+    readonly queuedAtMs = readElapsedMs(),
+    public joinedAtMs = queuedAtMs,
+  ) {}
 
   get operationCount(): number {
     return this.operations.length;
@@ -48,7 +52,7 @@ export class Bundle {
    * returned bundle.
    */
   refuseExceptCancels(cause: Error): Bundle | undefined {
-    const cancels = new Bundle(this.queuedAtMs);
+    const cancels = new Bundle(this.queuedAtMs, this.joinedAtMs);
     for (const part of this.cancelParts) {
       part.moveToBundle(cancels);
     }

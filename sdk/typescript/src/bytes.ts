@@ -50,7 +50,7 @@ export class Writer {
   }
 
   /** Writes each property of `fields` as an unsigned varint, in insertion order. */
-  writeUvarints(fields: Record<string, Integer>, bitCount: 32 | 64 = 64): this {
+  writeUvarints(fields: Record<string, Integer>, bitCount: 32 | 40 | 64 = 64): this {
     for (const [field, value] of Object.entries(fields)) {
       let remaining = checkUint(field, value, bitCount);
       for (; remaining >= 0x80n; remaining >>= 7n) {

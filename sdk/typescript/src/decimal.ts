@@ -1,6 +1,7 @@
 import type { Integer } from "./bytes.js";
 
 const MAX_COUNT = 2n ** 63n - 1n;
+const MAX_MANTISSA = 2n ** 64n - 1n;
 const MAX_FRACTION_DIGITS = 128;
 /** A step without a finite decimal form is shown with this many digits more than its denominator has. */
 const GUARD_DIGITS = 5;
@@ -27,11 +28,8 @@ export class Scale {
 
   /** Converts a positive decimal string to steps. It accepts an exact multiple, or what `format` gives for one. */
   parse(text: string): bigint {
-    const [numerator, denominator] = parseDecimal(text);
-    if (numerator === 0n) {
-      const shown = typeof text === "string" ? JSON.stringify(text) : `the ${typeof text} ${text}`;
-      throw new RangeError(`${this.field} is ${shown}, expected a positive decimal string`);
-    }
+    const { mantissa: numerator, scale } = parseDecimal(this.field, text);
+    const denominator = 10n ** BigInt(scale);
     const [dividend, divisor] = [numerator * this.denominator, denominator * this.numerator];
     const count = divideRounded(dividend, divisor);
     const isFormattedValue = numerator * 10n ** BigInt(this.#digitCount) === this.#computeDigits(count) * denominator;
@@ -68,9 +66,30 @@ function computeGcd(first: bigint, second: bigint): bigint {
   return second === 0n ? first : computeGcd(second, first % second);
 }
 
-/** Returns the value of a plain decimal number, and 0 for anything else. */
-function parseDecimal(text: string): [numerator: bigint, denominator: bigint] {
+/** `mantissa / 10 ** scale`. */
+interface Decimal {
+  mantissa: bigint;
+  scale: number;
+}
+
+/** Returns a plain positive decimal number without the trailing zeros of its fraction, and throws for anything else. */
+function parseDecimal(field: string, text: string): Decimal {
   const match = typeof text === "string" ? /^(\d{0,64})(?:\.(\d{0,128}))?$/.exec(text) : null;
   const [, whole = "", fraction = ""] = match ?? [];
-  return [BigInt(whole + fraction), 10n ** BigInt(fraction.length)];
+  const digits = fraction.replace(/0+$/, "");
+  const mantissa = BigInt(whole + digits);
+  if (mantissa === 0n) {
+    const shown = typeof text === "string" ? JSON.stringify(text) : `the ${typeof text} ${text}`;
+    throw new RangeError(`${field} is ${shown}, expected a positive decimal string`);
+  }
+  return { mantissa, scale: digits.length };
+}
+
+/** Converts a positive decimal string to the form that the exchange converts itself. */
+export function splitDecimal(field: string, text: string): Decimal {
+  const decimal = parseDecimal(field, text);
+  if (decimal.mantissa > MAX_MANTISSA) {
+    throw new RangeError(`${field} is ${text}, expected digits that fit 64 bits`);
+  }
+  return decimal;
 }

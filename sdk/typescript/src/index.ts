@@ -31,8 +31,11 @@ export type {
   Order,
   Posting,
   Record as TraderRecord,
+  Session,
+  SessionRequest,
   SettledBatch,
   Ticker,
+  UsedOrderId,
 } from "./generated/kiwara/v1/records_pb.js";
 export {
   CloseReason,

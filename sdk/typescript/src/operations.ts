@@ -1,5 +1,6 @@
 import { checkBoolean, checkProperties, type PropertySet } from "./arguments.js";
 import { checkRange, checkUint, type Integer, KEY_BYTES, Writer } from "./bytes.js";
+import { splitDecimal } from "./decimal.js";
 import { LimitKind, SettingKind, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 
 export const MAX_BODY_OPERATIONS = 1024;
@@ -8,6 +9,8 @@ const MAX_REFERENCE_BYTES = 48;
 /** Added to the kind of a movement that is followed by its ID and reference. */
 const ANNOTATED_KIND_FLAG = 0x80;
 const READ_ONLY_KEY_BYTE = 2;
+const MAX_SESSION_REFERENCE_BYTES = 84;
+const GENERATION_BITS = 40;
 
 /** A limit order in ticks and lots. `Client.buildOrder` converts decimal strings to it. */
 export interface LimitOrder {
@@ -65,7 +68,21 @@ export type Operation =
   | { kind: "setHaltAll"; halted: boolean }
   | { kind: "setSuspension"; trader: number; suspended: boolean }
   /** Objects to the operators' pending replacement of the trader's keys. */
-  | { kind: "cancelKeyReplacement" };
+  | { kind: "cancelKeyReplacement" }
+  /**
+   * Opens `order`, unless a unique order of the trader opened with its ID in the last hour. Such a repetition succeeds
+   * with ALREADY_APPLIED, and `Result.firstBatches` names the batch of the opening.
+   */
+  | { kind: "placeUniqueOrder"; order: LimitOrder }
+  /** A replacement that keeps all other fields of its target. The values are decimal strings, as for `buildOrder`. */
+  | { kind: "amendOrder"; clientOrderId: Integer; quantity: string; price: string; openQuantity?: string }
+  /** Fences the session's earlier generations. `generation` is a batch above all that the trader has used. */
+  | { kind: "openSession"; sessionId: Integer; generation: Integer }
+  /**
+   * Runs the next `operationCount` orders or cancels of its submission only if a session has `generation`, and records
+   * up to 84 bytes of `reference` before them.
+   */
+  | { kind: "sessionRequest"; generation: Integer; operationCount: number; reference: Uint8Array };
 
 const KIND_CODES: Record<Operation["kind"], number> = {
   placeOrder: 1,
@@ -89,6 +106,10 @@ const KIND_CODES: Record<Operation["kind"], number> = {
   setHaltAll: 18,
   setSuspension: 19,
   cancelKeyReplacement: 20,
+  amendOrder: 21,
+  openSession: 22,
+  sessionRequest: 23,
+  placeUniqueOrder: 129,
 };
 
 export const ORDER_PROPERTIES: PropertySet<LimitOrder> = {
@@ -132,11 +153,30 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   setHaltAll: { kind: true, halted: true },
   setSuspension: { kind: true, trader: true, suspended: true },
   cancelKeyReplacement: { kind: true },
+  placeUniqueOrder: { kind: true, order: true },
+  amendOrder: { kind: true, clientOrderId: true, quantity: true, price: true, openQuantity: true },
+  openSession: { kind: true, sessionId: true, generation: true },
+  sessionRequest: { kind: true, generation: true, operationCount: true, reference: true },
 };
 
 /** Reports whether a cancel-only envelope may hold the operation. */
-export function isCancel({ kind }: Operation): boolean {
-  return kind === "cancelOrder" || kind === "cancelAll" || kind === "setDeadManSwitch";
+export function isCancel(operation: Operation): boolean {
+  const { kind } = operation;
+  return kind === "cancelOrder" || kind === "cancelAll" || kind === "setDeadManSwitch" || isSessionKind(operation);
+}
+
+export function isSessionKind({ kind }: Operation): boolean {
+  return kind === "openSession" || kind === "sessionRequest";
+}
+
+/** What an operation tells of the order that it opens. */
+export type ExpectedOrder = LimitOrder | { clientOrderId: Integer };
+
+export function getExpectedOrder(operation: Operation): ExpectedOrder | undefined {
+  if (operation.kind === "amendOrder") {
+    return { clientOrderId: operation.clientOrderId };
+  }
+  return "order" in operation ? operation.order : undefined;
 }
 
 /** Compares by value, since the range check also accepts a bigint. */
@@ -144,23 +184,49 @@ export function isGoodTillTime({ timeInForce }: LimitOrder): boolean {
   return BigInt(timeInForce) === BigInt(TimeInForce.GOOD_TILL_TIME);
 }
 
-/** Protects a queued operation from changes by its caller. Only an order is nested. */
+/** Protects a queued operation from changes by its caller. Only an order and a request's reference are nested. */
 export function copyOperation(operation: Operation): Operation {
+  if (operation.kind === "sessionRequest" && operation.reference instanceof Uint8Array) {
+    return { ...operation, reference: Uint8Array.from(operation.reference) };
+  }
   const { order } = operation as { order?: LimitOrder };
   return (order && typeof order === "object" ? { ...operation, order: { ...order } } : { ...operation }) as Operation;
 }
 
 export function getAnnotations(operation: Operation): MovementAnnotations | undefined {
-  const { id, reference } = operation as MovementAnnotations;
-  return id !== undefined || (reference ?? "") !== "" ? (operation as MovementAnnotations) : undefined;
+  if (operation.kind !== "transfer" && operation.kind !== "issue" && operation.kind !== "redeem") {
+    return undefined;
+  }
+  return operation.id !== undefined || (operation.reference ?? "") !== "" ? operation : undefined;
+}
+
+function getMinRules(operation: Operation): number {
+  const { kind } = operation;
+  const isLaterLimit = kind === "setLimit" && operation.limit >= LimitKind.UNIQUE_ORDER_IDS;
+  if (KIND_CODES[kind] >= KIND_CODES.amendOrder || isLaterLimit) {
+    return 5;
+  }
+  return KIND_CODES[kind] >= KIND_CODES.setLimit || kind === "addReadOnlyKey" || getAnnotations(operation) ? 2 : 1;
 }
 
 /** Throws a RangeError if one of `operations` would make its whole envelope malformed under `rulesVersion`. */
 export function checkRules(operations: Operation[], rulesVersion = 1): void {
-  for (const operation of rulesVersion < 2 ? operations : []) {
-    const { kind } = operation;
-    if (KIND_CODES[kind] >= KIND_CODES.setLimit || kind === "addReadOnlyKey" || getAnnotations(operation)) {
-      throw new RangeError(`the fields of ${kind} need rules version 2, but the network has ${rulesVersion}`);
+  for (const operation of operations) {
+    const minRules = getMinRules(operation);
+    if (minRules > rulesVersion) {
+      throw new RangeError(
+        `the fields of ${operation.kind} need rules version ${minRules}, but the network has ${rulesVersion}`,
+      );
+    }
+  }
+}
+
+/** Throws a RangeError unless the request at `index` guards only orders and cancels among `operations`. */
+function checkGuard(operations: Operation[], index: number, operationCount: number): void {
+  checkRange("operationCount", operationCount, 1, operations.length - 1 - index);
+  for (const guarded of operations.slice(index + 1, index + 1 + Number(operationCount))) {
+    if (!getExpectedOrder(guarded) && (!isCancel(guarded) || isSessionKind(guarded))) {
+      throw new RangeError(`a sessionRequest guards ${guarded.kind}, expected only orders and cancels`);
     }
   }
 }
@@ -179,24 +245,62 @@ function writeAnnotations(writer: Writer, { id, reference = "" }: MovementAnnota
 export function encodeBody(operations: Operation[]): Uint8Array {
   checkRange("the number of operations", operations.length, 1, MAX_BODY_OPERATIONS);
   const writer = new Writer().writeVersion();
-  for (const operation of operations) {
-    if (!Object.hasOwn(KIND_CODES, operation.kind)) {
-      throw new RangeError(`kind is ${operation.kind}, expected one of ${Object.keys(KIND_CODES).join(", ")}`);
-    }
-    checkProperties<object>(operation.kind, operation, KIND_PROPERTIES[operation.kind]);
-    const annotations = getAnnotations(operation);
-    writeFields(writer.writeRaw([KIND_CODES[operation.kind] + (annotations ? ANNOTATED_KIND_FLAG : 0)]), operation);
-    if (annotations) {
-      writeAnnotations(writer, annotations);
+  for (const [index, operation] of operations.entries()) {
+    writeOperation(writer, operation);
+    if (operation.kind === "sessionRequest") {
+      checkGuard(operations, index, operation.operationCount);
     }
   }
   return writer.toBytes();
 }
 
+/** Writes the canonical bytes of `operation`, or throws as `encodeBody` does. */
+export function writeOperation(writer: Writer, operation: Operation): Writer {
+  if (!Object.hasOwn(KIND_CODES, operation.kind)) {
+    throw new RangeError(`kind is ${operation.kind}, expected one of ${Object.keys(KIND_CODES).join(", ")}`);
+  }
+  checkProperties<object>(operation.kind, operation, KIND_PROPERTIES[operation.kind]);
+  const annotations = getAnnotations(operation);
+  writeFields(writer.writeRaw([KIND_CODES[operation.kind] + (annotations ? ANNOTATED_KIND_FLAG : 0)]), operation);
+  if (annotations) {
+    writeAnnotations(writer, annotations);
+  }
+  return writer;
+}
+
+function writeRevision(writer: Writer, { quantity, price, openQuantity }: Operation & { kind: "amendOrder" }): Writer {
+  const anyQuantity = { mantissa: 0n, scale: 0 };
+  const expected = openQuantity === undefined ? anyQuantity : splitDecimal("openQuantity", openQuantity);
+  writer.writeRaw([0]); // No flag is defined.
+  for (const { mantissa, scale } of [splitDecimal("quantity", quantity), splitDecimal("price", price), expected]) {
+    writer.writeUint("mantissa", mantissa, 8).writeRaw([scale]);
+  }
+  return writer;
+}
+
+function writeSessionReference(writer: Writer, reference: Uint8Array): Writer {
+  if (!(reference instanceof Uint8Array)) {
+    throw new RangeError(`reference is of type ${typeof reference}, expected a Uint8Array`);
+  }
+  checkRange("the length of reference", reference.length, 0, MAX_SESSION_REFERENCE_BYTES);
+  return writer.writeBytes(reference);
+}
+
 function writeFields(writer: Writer, operation: Operation): Writer {
   switch (operation.kind) {
     case "placeOrder":
+    case "placeUniqueOrder":
       return writeOrder(writer, operation.order);
+    case "amendOrder":
+      return writeRevision(writer.writeUvarints({ clientOrderId: operation.clientOrderId }), operation);
+    case "openSession":
+      return writer
+        .writeUint("sessionId", operation.sessionId, 8)
+        .writeUvarints({ generation: operation.generation }, GENERATION_BITS);
+    case "sessionRequest": {
+      const { generation, operationCount, reference } = operation;
+      return writeSessionReference(writer.writeUvarints({ generation, operationCount }, GENERATION_BITS), reference);
+    }
     case "cancelOrder":
       return writer.writeUvarints({ clientOrderId: operation.clientOrderId });
     case "replaceOrder": {
@@ -246,7 +350,7 @@ function writeFields(writer: Writer, operation: Operation): Writer {
         .writeUvarints({ instrument: operation.instrument }, 32)
         .writeBool(checkBoolean("halted", operation.halted));
     case "setLimit":
-      checkRange("limit", operation.limit, LimitKind.QUOTA_SLOTS, LimitKind.HISTORY_RATE);
+      checkRange("limit", operation.limit, LimitKind.QUOTA_SLOTS, LimitKind.UNIQUE_ORDER_IDS);
       return writer.writeUvarints({ trader: operation.trader, limit: operation.limit, value: operation.value }, 32);
     case "setMarket":
       checkRange("setting", operation.setting, SettingKind.FEE_RATE_PPM, SettingKind.DELISTED);

@@ -1,7 +1,15 @@
-/** The body of a compact envelope, in which an entry's length depends on its operation's kind alone. */
+/** The body of a compact envelope, in which an entry's length depends on its operation's kind, and on a request's reference. */
 
 import { Writer } from "./bytes.js";
-import { encodeBody, getAnnotations, isCancel, isGoodTillTime, type LimitOrder, type Operation } from "./operations.js";
+import {
+  getAnnotations,
+  isCancel,
+  isGoodTillTime,
+  isSessionKind,
+  type LimitOrder,
+  type Operation,
+  writeOperation,
+} from "./operations.js";
 
 export const LONG_SLOT_BYTES = 96;
 const CANCEL_TAG = 0x60;
@@ -16,6 +24,10 @@ const CANCEL_BYTES = 9;
 const ORDER_BYTES = 24;
 const EXPIRY_BYTES = 8;
 const TARGET_BYTES = 13;
+const UNIQUE_ORDER_BYTES = 33;
+const LITERAL_EXPIRY_BYTES = 9;
+const AMEND_ORDER_BYTES = 40;
+const SESSION_REQUEST_BYTES = 11;
 
 /** Reports whether some valid values make an operation of this kind longer than a short slot. */
 export function isLongKind(operation: Operation): boolean {
@@ -27,7 +39,7 @@ export function isLongKind(operation: Operation): boolean {
     case "redeem":
       return getAnnotations(operation) !== undefined;
     default:
-      return !isCancel(operation) && operation.kind !== "createAccount";
+      return isSessionKind(operation) || (!isCancel(operation) && operation.kind !== "createAccount");
   }
 }
 
@@ -46,10 +58,18 @@ function getEntryLength(operation: Operation): number {
     const expiryLength = isGoodTillTime(operation.order) ? EXPIRY_BYTES : 0;
     return ORDER_BYTES + expiryLength + (operation.kind === "replaceOrder" ? TARGET_BYTES : 0);
   }
-  if (operation.kind === "cancelOrder") {
-    return CANCEL_BYTES;
+  switch (operation.kind) {
+    case "cancelOrder":
+      return CANCEL_BYTES;
+    case "placeUniqueOrder":
+      return UNIQUE_ORDER_BYTES + (isGoodTillTime(operation.order) ? LITERAL_EXPIRY_BYTES : 0);
+    case "amendOrder":
+      return AMEND_ORDER_BYTES;
+    case "sessionRequest":
+      return SESSION_REQUEST_BYTES + operation.reference.length;
+    default:
+      return isLongKind(operation) ? LONG_SLOT_BYTES : ORDER_BYTES;
   }
-  return isLongKind(operation) ? LONG_SLOT_BYTES : ORDER_BYTES;
 }
 
 function packEntry(operation: Operation): Writer {
@@ -67,7 +87,7 @@ function packEntry(operation: Operation): Writer {
         .writeUint("openQuantity", openQuantity, 5);
     }
   }
-  return new Writer().writeBytes(encodeBody([operation]).subarray(1));
+  return new Writer().writeBytes(writeOperation(new Writer(), operation).toBytes());
 }
 
 /** Holds for every valid order. */

@@ -14,6 +14,8 @@ import { readElapsedMs } from "./timers.js";
 const DELIVERY_TIMEOUT_MS = 5000;
 /** Bounds the wait for a flush, so that a long batch interval does not use up DELIVERY_TIMEOUT_MS. */
 const MAX_FLUSH_DELAY_MS = 2000;
+/** The age up to which a bundle that waits accepts operations. Each restarts its DELIVERY_TIMEOUT_MS. */
+const MAX_JOIN_AGE_MS = 250;
 /** How long a stale cut waits for a busy primary's reply before the standby is asked too. */
 const MAX_PRIMARY_PROBE_WAIT_MS = 500;
 /** How long a link that was opened for such probes is kept. A failed one is replaced before a bundle times out. */
@@ -24,7 +26,7 @@ const FLUSH_OPERATION_COUNT = 128;
 const RETRIES_PER_BATCH = 8;
 
 export function isUndeliverable(bundle: Bundle): boolean {
-  return readElapsedMs() - bundle.queuedAtMs >= DELIVERY_TIMEOUT_MS;
+  return readElapsedMs() - bundle.joinedAtMs >= DELIVERY_TIMEOUT_MS;
 }
 
 export function createDeliveryError(): Error {
@@ -79,6 +81,8 @@ export class Queue {
     }
     if (!hasRoom) {
       this.bundles.push(bundle);
+    } else if (this.#obstacle) {
+      bundle.joinedAtMs = readElapsedMs();
     }
     bundle.addOperations(operations);
     this.#queuedUnits += addedUnits;
@@ -104,8 +108,11 @@ export class Queue {
     }
   }
 
-  /** Whether `bundle`, with its padding, still fits the trader's quota after `operations`. */
+  /** Whether `bundle` is recent and, with its padding, still fits the trader's quota after `operations`. */
   #canAppend(bundle: Bundle, operations: Operation[]): boolean {
+    if (this.#obstacle && readElapsedMs() - bundle.queuedAtMs > MAX_JOIN_AGE_MS) {
+      return false;
+    }
     const count = bundle.operationCount + operations.length;
     const hasLongKind = bundle.hasLongKind || operations.some(usesLongSlot);
     return count <= MAX_BODY_OPERATIONS && this.#estimateSlots(count, hasLongKind) <= this.quota.slots;

@@ -6,6 +6,7 @@ import { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 import { RecordSchema, TimeInForce, type Record as TraderRecord } from "./generated/kiwara/v1/records_pb.js";
 
 const ID_PREFIX_BYTES = 16;
+const SESSION_ID_BYTES = 8;
 
 export function decodeRecords(batch: bigint, trader: number, encoded: Uint8Array): TraderRecord[] {
   const records: TraderRecord[] = [];
@@ -82,6 +83,20 @@ function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<type
       return {
         case: "statusChanged",
         value: { ...status, replacementKey: reader.readRaw(status.replacementTimeMs ? KEY_BYTES : 0) },
+      };
+    }
+    case RecordKind.ORDER_ID_USED:
+      return { case: "orderIdUsed", value: { clientOrderId: readBig(), firstBatch: readBig() } };
+    case RecordKind.SESSION_OPENED:
+      return {
+        case: "sessionOpened",
+        value: { id: reader.readBigUint(SESSION_ID_BYTES), generation: readBig(), requestCount: readBig() },
+      };
+    case RecordKind.SESSION_REQUEST: {
+      const head = { sessionId: reader.readBigUint(SESSION_ID_BYTES), requestCount: readBig() };
+      return {
+        case: "sessionRequest",
+        value: { ...head, operationCount: readNumber(), reference: reader.readBytes() },
       };
     }
     default:

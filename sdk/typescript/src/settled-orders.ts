@@ -1,6 +1,6 @@
 import { CloseReason, type Order, type Outcome, type Record, ResultCode } from "./generated/kiwara/v1/records_pb.js";
-import type { LimitOrder, Operation } from "./operations.js";
-import type { OrderResult } from "./submission.js";
+import { type ExpectedOrder, getExpectedOrder, type Operation } from "./operations.js";
+import { isSuccess, type OrderResult } from "./submission.js";
 
 /** An order that the batch opened, and its state after the batch. */
 interface Opening extends Pick<OrderResult, "openQuantity" | "fill"> {
@@ -12,7 +12,7 @@ interface Opening extends Pick<OrderResult, "openQuantity" | "fill"> {
 /** An order that an envelope of this client opened with its operation at `index`. */
 interface OwnOrder {
   index: number;
-  order: LimitOrder;
+  order: ExpectedOrder;
 }
 
 /** The orders that an envelope of this client opened. The last run has no outcome, and stands for the end of the batch. */
@@ -28,7 +28,10 @@ interface Run {
 /** `isAmbiguous` is set if the records fit several equal orders that ended differently. */
 export type MatchedOrder = OrderResult & { isAmbiguous?: true };
 
-function isSameOrder(opened: Order | undefined, submitted: LimitOrder): boolean {
+function isSameOrder(opened: Order | undefined, submitted: ExpectedOrder): boolean {
+  if (!("account" in submitted)) {
+    return opened?.clientOrderId === BigInt(submitted.clientOrderId);
+  }
   const keys = ["clientOrderId", "account", "instrument", "side", "timeInForce", "price", "quantity"] as const;
   const hasSameExpiry = opened?.expiryMs === BigInt(submitted.expiryMs ?? 0);
   return hasSameExpiry && keys.every((key) => BigInt(opened[key]) === BigInt(submitted[key]));
@@ -37,6 +40,8 @@ function isSameOrder(opened: Order | undefined, submitted: LimitOrder): boolean 
 /** The states of a trader's orders after one batch. All of the batch's submissions share one pass over its records. */
 export class SettledOrders {
   readonly #ownOrders = new Map<Outcome, OwnOrder[]>();
+  readonly #operations = new Map<Outcome, Operation[]>();
+  #firstBatches?: Map<bigint, bigint>;
   #results?: Map<Outcome, (MatchedOrder | undefined)[]>;
 
   constructor(
@@ -46,12 +51,31 @@ export class SettledOrders {
 
   /** Takes each of the client's envelopes that the batch applied, before the first `getResult`. */
   addEnvelope(outcome: Outcome, operations: Operation[]): void {
-    const orders = operations.flatMap((operation, index) =>
-      (operation.kind === "placeOrder" || operation.kind === "replaceOrder") && outcome.results[index] === ResultCode.OK
-        ? { index, order: operation.order }
-        : [],
-    );
+    const orders = operations.flatMap((operation, index) => {
+      const order = getExpectedOrder(operation);
+      return order && outcome.results[index] === ResultCode.OK ? { index, order } : [];
+    });
     this.#ownOrders.set(outcome, orders);
+    this.#operations.set(outcome, operations);
+  }
+
+  /** Returns `Result.firstBatches` for the operations from `firstIndex` to before `endIndex` in the envelope of `outcome`. */
+  selectFirstBatches(outcome: Outcome, firstIndex: number, endIndex: number): Map<bigint, bigint> {
+    const selected = new Map<bigint, bigint>();
+    for (let index = firstIndex; index < endIndex; index++) {
+      const operation = this.#operations.get(outcome)?.[index];
+      if (operation?.kind === "placeUniqueOrder" && isSuccess(outcome.results[index] as ResultCode)) {
+        const id = BigInt(operation.order.clientOrderId);
+        this.#firstBatches ??= this.#indexFirstBatches();
+        selected.set(id, this.#firstBatches.get(id) ?? 0n);
+      }
+    }
+    return selected;
+  }
+
+  #indexFirstBatches(): Map<bigint, bigint> {
+    const used = this.records.flatMap(({ record }) => (record.case === "orderIdUsed" ? record.value : []));
+    return new Map(used.map(({ clientOrderId, firstBatch }) => [clientOrderId, firstBatch]));
   }
 
   /** Describes the order that the operation at `index` in the envelope of `outcome` opened, if any. */
@@ -86,9 +110,10 @@ export class SettledOrders {
   }
 
   #describeOrder(clientOrderId: bigint, candidates: (Opening | undefined)[]): MatchedOrder {
-    const { openQuantity = 0n, fill } = candidates[0] ?? {};
-    const result = { clientOrderId, batch: this.batch, openQuantity };
-    const isDifferent = (other?: Opening) => other && (other.openQuantity !== openQuantity || other.fill !== fill);
+    const { openQuantity = 0n, fill, order } = candidates[0] ?? {};
+    const result = { clientOrderId, batch: this.batch, openQuantity, ...(order && { order }) };
+    const isDifferent = (other?: Opening) =>
+      other && (other.openQuantity !== openQuantity || other.fill !== fill || !isSameOrder(order, other.order));
     if (candidates.length === 0 || candidates.some(isDifferent)) {
       return { ...result, isAmbiguous: true };
     }

@@ -1,6 +1,6 @@
 import type { Acknowledgment } from "./acknowledgment.js";
 import { OperationError } from "./errors.js";
-import { type Creation, type Fill, type Outcome, ResultCode } from "./generated/kiwara/v1/records_pb.js";
+import { type Creation, type Fill, type Order, type Outcome, ResultCode } from "./generated/kiwara/v1/records_pb.js";
 import type { EnvelopeLocation } from "./handle.js";
 import type { SettledOrders } from "./settled-orders.js";
 
@@ -20,12 +20,16 @@ export interface Result {
   creations: Creation[];
   /** One per order that the submission opened. */
   orders: OrderResult[];
+  /** The batch that opened each successful unique order, by ID. After ALREADY_APPLIED, it is that of the earlier order. */
+  firstBatches: Map<bigint, bigint>;
 }
 
 /** An order after its first auction. */
 export interface OrderResult {
   clientOrderId: bigint;
   batch: bigint;
+  /** The order as it opened. */
+  order?: Order;
   /** Absent if the order did not trade in `batch`. */
   fill?: Fill;
   /** The lots that rest in the book after `batch`. */
@@ -40,7 +44,7 @@ export interface AppliedEnvelope {
   location: EnvelopeLocation;
 }
 
-/** Whether the operation has taken effect, now or under the same movement ID before. */
+/** Whether the operation has taken effect, now or under the same ID before. */
 export function isSuccess(code: ResultCode): boolean {
   return code === ResultCode.OK || code === ResultCode.ALREADY_APPLIED;
 }
@@ -75,7 +79,8 @@ export function checkAmbiguity(applied: AppliedEnvelope, firstIndex: number, end
 export function extractResult(applied: AppliedEnvelope, firstIndex: number, endIndex: number): Result {
   const { codes, creations } = selectResults(applied.outcome, firstIndex, endIndex);
   const orders = codes.flatMap((_, index) => applied.orders.getResult(applied.outcome, firstIndex + index) ?? []);
-  const result: Result = { batch: applied.batch, codes, creations, orders };
+  const firstBatches = applied.orders.selectFirstBatches(applied.outcome, firstIndex, endIndex);
+  const result: Result = { batch: applied.batch, codes, creations, orders, firstBatches };
   const rejectedIndex = codes.findIndex((code) => !isSuccess(code));
   if (rejectedIndex >= 0) {
     throw new OperationError(rejectedIndex, codes[rejectedIndex] as ResultCode, result);

@@ -160,7 +160,7 @@ for (const [cause, laterCredit] of [
     const acknowledgment = { batch: 7n };
     const outcome = { results: [ResultCode.OK, ResultCode.UNKNOWN_ORDER, ResultCode.OK], creations: [] };
     cancels.acknowledged.resolve(acknowledgment as never);
-    cancels.applied.resolve({ batch: 7n, outcome, orders: { getResult() {} } } as never);
+    cancels.applied.resolve({ batch: 7n, outcome, orders: { getResult() {}, selectFirstBatches() {} } } as never);
     await assert.rejects(second.settled, { index: 0, code: ResultCode.UNKNOWN_ORDER });
     assert.deepEqual((await first.settled).codes, [ResultCode.OK]);
     assert.equal(await first.acknowledged, acknowledgment);
@@ -240,4 +240,21 @@ test("fragments join into one batch", () => {
   };
   assert.deepEqual(joinFragment(createBatch([1n], true), createBatch([2n], false)), createBatch([1n, 2n], false));
   assert.throws(() => joinFragment(createBatch([], true), { ...createBatch([], false), batch: 8n }), /last fragment/);
+});
+
+test("each submission waits for its own delivery timeout", async (context) => {
+  const { session, add, advanceTime } = createQueue(context, { orderUnits: 1000 });
+  session.view.cutCurrentAtMs = -Infinity;
+  const stepMs = 100;
+  const refusalAgesMs: number[] = [];
+  for (let index = 0; index < 100; index++) {
+    const submittedAtMs = Date.now();
+    void add(index % 2 ? cancel : order).applied.promise.then(() => refusalAgesMs.push(Date.now() - submittedAtMs));
+    await advanceTime(stepMs);
+  }
+  assert.ok(refusalAgesMs.length > 40);
+  assert.deepEqual(
+    refusalAgesMs.filter((ageMs) => ageMs < 5000 || ageMs > 5250 + 2 * stepMs),
+    [],
+  );
 });
