@@ -31,6 +31,7 @@ func TestEndToEnd(t *testing.T) {
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
 		"a large batch arrives in order":                    testLargeBatch,
+		"the exchange remembers requests":                   testRequests,
 		"balances of many accounts reflect one batch":       testBalancesOfManyAccounts,
 		"a result names the orders that its batch closed":   testClosures,
 		"a result has no fill of a later order with its ID": testReusedOrderID,

@@ -51,5 +51,7 @@ test("only the last order with an ID has its fill, whichever clients opened the 
 test("an order is ambiguous if the records also fit another client's equal order that ended differently", () => {
   assert.equal(settleReplacements([9n, 9n], [1], 1)[0]?.isAmbiguous, true);
   assert.equal(settleReplacements([5n, 9n], [1], 1)[0]?.fill?.quantity, 2n);
-  assert.deepEqual(settleReplacements([9n, 9n], [0], 1), [{ clientOrderId: 7n, batch: 1n, openQuantity: 0n }]);
+  const { order, ...state } = settleReplacements([9n, 9n], [0], 1)[0] ?? {};
+  assert.deepEqual(state, { clientOrderId: 7n, batch: 1n, openQuantity: 0n });
+  assert.equal(order?.quantity, 9n);
 });
