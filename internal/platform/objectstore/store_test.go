@@ -67,11 +67,11 @@ func TestMemoryStore(t *testing.T) {
 }
 
 func TestDirectoryStore(t *testing.T) {
-	root, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	root, link := createDirectory(t, t.TempDir()), filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(root, link))
 	checkContract(t, openStores(t, root)[0])
 	requireUnavailable(t, openStores(t, filepath.Join(root, "unmounted"))[0])
-	require.NoError(t, CheckIndependence(openStores(t, root, t.TempDir()), "probe"))
+	require.NoError(t, CheckIndependence(openStores(t, root, createDirectory(t, t.TempDir())), "probe"))
 	require.ErrorContains(t, CheckIndependence(openStores(t, root, link), "probe"), "not an independent store")
 }
 
@@ -143,7 +143,7 @@ func TestGroupTellsAFailureFromAbsence(t *testing.T) {
 }
 
 func TestInvalidURLsAreRefusedWithoutTheirSecrets(t *testing.T) {
-	for _, location := range []string{"s3://bucket/x", "https://127.0.0.1", "https://user:hidden@127.0.0.1/b", "https://127.0.0.1/b?secret=hidden", "https://u:hidden@127.0.0.1:x/b"} {
+	for _, location := range []string{"s3://bucket/x", "https://127.0.0.1", "https://127.0.0.1/b//x", "https://127.0.0.1/b/../x", "https://user:hidden@127.0.0.1/b", "https://127.0.0.1/b?secret=hidden", "https://u:hidden@127.0.0.1:x/b"} {
 		_, err := Open("network", location)
 		require.Error(t, err, location)
 		require.NotContains(t, err.Error(), "hidden")
