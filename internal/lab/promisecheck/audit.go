@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // auditCluster has 'kiwara audit' recompute the certified results offline, without speculation. With an
@@ -68,11 +69,11 @@ func (r *runner) runAudit(ctx context.Context, arguments ...string) error {
 }
 
 type storageStatus struct {
-	JoiningShards []int             `json:"joining_shards"`
-	MissingCount  uint64            `json:"missing_count"`
-	Archive       *archiving.Status `json:"archive"`
-	PrunedBatch   uint64            `json:"pruned_batch"`
-	encoded       []byte
+	Voters       protocol.Voters   `json:"voters"`
+	MissingCount uint64            `json:"missing_count"`
+	Archive      *archiving.Status `json:"archive"`
+	PrunedBatch  uint64            `json:"pruned_batch"`
+	encoded      []byte
 }
 
 func (r *runner) getStorageStatus(ctx context.Context, id node.ID) (storageStatus, error) {

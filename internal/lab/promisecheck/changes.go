@@ -46,7 +46,7 @@ func (r *runner) changeTopology(ctx context.Context, faultIndex int) (effectiveB
 	return effectiveBatch, err
 }
 
-// waitForChange waits until the change of effectiveBatch is in force, and no shard is moving.
+// waitForChange waits until the change of effectiveBatch has given every ledger node its voters and its whole history.
 func (r *runner) waitForChange(ctx context.Context, effectiveBatch uint64) error {
 	if effectiveBatch == 0 {
 		return nil
@@ -56,7 +56,13 @@ func (r *runner) waitForChange(ctx context.Context, effectiveBatch uint64) error
 	if err := r.local.WaitForBatch(ctx, effectiveBatch); err != nil {
 		return err
 	}
-	isComplete := func(status storageStatus) bool { return len(status.JoiningShards) == 0 && status.MissingCount == 0 }
+	network, _, err := r.local.ReadAmendedNetwork(ctx)
+	if err != nil {
+		return err
+	}
+	isComplete := func(status storageStatus) bool {
+		return status.Voters.Current == network.ConfigurationAt(effectiveBatch).Number && status.MissingCount == 0
+	}
 	return r.waitForStatus(ctx, isComplete, node.RoleLedger)
 }
 
