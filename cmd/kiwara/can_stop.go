@@ -17,12 +17,13 @@ import (
 const canStopInterval = 130 * time.Millisecond
 
 type canStopCommand struct {
-	Node    node.ID       `arg:"" help:"The node to stop, such as ledger:2."`
-	Targets []string      `arg:"" help:"The nodes of the same role, and optionally others, as for kiwara status. One that is not listed counts as down."`
-	Network string        `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file, with every amendment applied."`
-	Wipe    bool          `help:"Check that the node's data can be deleted too."`
-	Wait    time.Duration `default:"2s" help:"How long to repeat a check that fails."`
-	Timeout time.Duration `default:"3s" help:"How long to wait for a node's response."`
+	Node       node.ID       `arg:"" help:"The node to stop, such as ledger:2."`
+	Targets    []string      `arg:"" help:"The nodes of the same role, and optionally others, as for kiwara status. One that is not listed counts as down."`
+	Network    string        `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file, with every amendment applied."`
+	Wipe       bool          `help:"Check that the node's data can be deleted too."`
+	Generation *uint32       `placeholder:"N" help:"Check only the process with this key of a ledger node: 0 is its first key. By default, those of all of its keys."`
+	Wait       time.Duration `default:"2s" help:"How long to repeat a check that fails."`
+	Timeout    time.Duration `default:"3s" help:"How long to wait for a node's response."`
 }
 
 func (c *canStopCommand) Run(ctx context.Context) error {
@@ -37,7 +38,10 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 	if network.GetMember(c.Node) == (protocol.Member{}) {
 		return fmt.Errorf("node is %s, which %s does not list", c.Node, c.Network)
 	}
-	action, verb := maintenance.Action{Node: c.Node, Wipe: c.Wipe}, "stopped"
+	if keyCount := len(network.ListGenerations(c.Node)); c.Generation != nil && (c.Node.Role != node.RoleLedger || int(*c.Generation) >= keyCount) {
+		return fmt.Errorf("--generation is %d, expected a ledger node and a value below %d, the number of keys that %s has had", *c.Generation, keyCount, c.Node)
+	}
+	action, verb := maintenance.Action{Node: c.Node, Wipe: c.Wipe, Generation: c.Generation}, "stopped"
 	if c.Wipe {
 		verb = "wiped"
 	}

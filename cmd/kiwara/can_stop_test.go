@@ -72,7 +72,10 @@ func TestCanStopTakesAnAmendmentThatArrivesDuringItsWait(t *testing.T) {
 	for index := range 3 {
 		var hasAnswered atomic.Bool
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			var answer any = admin.Status{Node: node.Ledger(index), Network: network.ID, Ready: true, Batch: 100, Details: []byte(`{"shards": [0, 1, 2, 3]}`)}
+			var answer any = admin.Status{Node: node.Ledger(index), Network: network.ID, Ready: true, Batch: 100, Details: []byte(`{"shards": [0, 1, 2, 3], "witnessed_shards": [0, 1, 2, 3], "voters": {"current": 0, "next": 0}}`)}
+			if hasAnswered.Load() {
+				answer = admin.Status{Node: node.Ledger(index), Network: network.ID, Ready: true, Batch: 100, Details: []byte(`{"shards": [0, 1, 2, 3], "witnessed_shards": [0, 1, 2, 3], "voters": {"current": 0, "next": 1}}`)}
+			}
 			if request.URL.Path == "/amendments" {
 				answer = admin.Governance{Node: node.Ledger(index)}
 				if hasAnswered.Swap(true) {
@@ -96,7 +99,7 @@ func TestCanStopNoticesAFailureWhileItAwaitsAnotherTarget(t *testing.T) {
 	for index := range 4 {
 		var statusCount atomic.Int32
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			var answer any = admin.Status{Node: node.Ledger(index), Network: network.ID, Ready: true, Batch: 100, Details: []byte(`{"shards": [0, 1, 2, 3]}`)}
+			var answer any = admin.Status{Node: node.Ledger(index), Network: network.ID, Ready: true, Batch: 100, Details: []byte(`{"shards": [0, 1, 2, 3], "witnessed_shards": [0, 1, 2, 3], "voters": {"current": 0, "next": 0}}`)}
 			if request.URL.Path == "/amendments" {
 				answer = admin.Governance{Node: node.Ledger(index)}
 			} else if index == 3 || index == 1 && statusCount.Add(1) > 2 {

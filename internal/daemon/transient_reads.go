@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/eventloop"
 )
@@ -28,9 +27,7 @@ var errRestartRequired = errors.New("the node must restart to use it")
 
 // stallDetector tells when a node is out of service, or makes no progress.
 type stallDetector struct {
-	batch uint64
-	// historyBatch is the last nonzero ledger.Details.AwaitedHistoryBatch.
-	historyBatch uint64
+	batch        uint64
 	progressedAt time.Duration
 	restartCount int
 }
@@ -40,10 +37,6 @@ func (s *stallDetector) observeStatus(status node.Status, now, batchInterval tim
 		s.progressedAt, s.restartCount = now, 0
 	}
 	s.batch = status.Batch
-	// A process with a replacement key serves during its backfill, and its restart can make the previous processes exit.
-	if details, _ := status.Details.(ledger.Details); details.AwaitedHistoryBatch != 0 && details.AwaitedHistoryBatch != s.historyBatch {
-		s.progressedAt, s.historyBatch = now, details.AwaitedHistoryBatch
-	}
 	return now-s.progressedAt >= max(minRereadDelay, minRereadBatches*batchInterval)<<min(s.restartCount, maxDoublings)
 }
 

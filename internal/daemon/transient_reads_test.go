@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/node"
 )
 
@@ -29,14 +28,3 @@ func TestEachRestartForReadErrorsDoublesTheTimeToBecomeReady(t *testing.T) {
 	require.True(t, detector.observeStatus(node.Status{Ready: true, Batch: 1}, 22*time.Second, interval), "service resets the delay")
 }
 
-func TestSuccessorIsNotStalledWhileItsBackfillAdvances(t *testing.T) {
-	var detector stallDetector
-	isStalled := func(second, historyBatch uint64) bool {
-		status := node.Status{Batch: 1000 + second, Details: ledger.Details{AwaitedHistoryBatch: historyBatch}}
-		return detector.observeStatus(status, time.Duration(second)*time.Second, 200*time.Millisecond)
-	}
-	for second := range uint64(10) {
-		require.False(t, isStalled(second, 1+second))
-	}
-	require.True(t, isStalled(11, 10))
-}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -16,15 +15,9 @@ type announcer struct {
 	environment node.Environment
 	network     *protocol.Network
 	peers       *peers.Set
-	// key is that of this process. It is nil in tests.
-	key *signature.PrivateKey
 	// getProgress returns the fields that describe the stored batches.
 	getProgress func() ledgerrpc.Progress
-	logEnd      *logEndGuard
-
-	// keyEndBatch caches getKeyEndBatch for the first amendmentCount live amendments.
-	keyEndBatch    uint64
-	amendmentCount int
+	witness     *witnessState
 
 	incarnation uint64
 	announcedAt time.Duration
@@ -43,16 +36,16 @@ func (a *announcer) announceToAll() {
 func (a *announcer) announceCommit() {
 	previous := a.committed
 	a.committed = a.getProgress()
-	hasNewShards := a.committed.IsReassigned != previous.IsReassigned || !slices.Equal(a.committed.Shards, previous.Shards) ||
-		!slices.Equal(a.committed.JoiningShards, previous.JoiningShards) || !slices.Equal(a.committed.Fences, previous.Fences)
-	if a.committed.DurableBatch == previous.DurableBatch && !hasNewShards {
+	hasNewRole := a.committed.Voters != previous.Voters || a.committed.IsWitness != previous.IsWitness || !slices.Equal(a.committed.Shards, previous.Shards) ||
+		!slices.Equal(a.committed.ReadyShards, previous.ReadyShards) || !slices.Equal(a.committed.CompleteShards, previous.CompleteShards)
+	if a.committed.DurableBatch == previous.DurableBatch && !hasNewRole {
 		return
 	}
 	parameters := a.network.ParametersAt(a.committed.DurableBatch)
 	usualBacklog := 2 + parameters.RevealWindowMS/parameters.BatchIntervalMS
 	interval := uint64(max(1, (int(parameters.MaxUnsettledBatches)-usualBacklog)/2))
 	a.announceTo(node.RoleGateway, a.network.CountGateways())
-	if hasNewShards || a.committed.DurableBatch/interval > previous.DurableBatch/interval {
+	if hasNewRole || a.committed.DurableBatch/interval > previous.DurableBatch/interval {
 		a.announceTo(node.RoleMatcher, len(a.network.Matchers))
 	}
 }
@@ -64,18 +57,11 @@ func (a *announcer) announceTo(role node.Role, peerCount int) {
 	}
 }
 
-// sendProgress sends nothing while this process's key is pending. A starting peer, which cannot know
-// that, would take its empty disk for that of the process in force. Nor does it while the end of the log is unknown.
 func (a *announcer) sendProgress(peer node.ID) {
-	if a.logEnd.isEndUnknown {
-		return
-	}
-	if a.key != nil && a.network.IsKeyPending(node.Ledger(a.peers.Index()), a.key.PublicKey(), a.peers.CertifiedBatch()+1) {
+	if a.witness.isEndUnknown {
 		return
 	}
 	progress := a.getProgress()
-	// The successor can be a witness without hearing this process only if that helps to settle no later batch.
-	progress.DurableBatch = min(progress.DurableBatch, a.getKeyEndBatch())
 	progress.Incarnation, progress.CertifiedBatch, progress.Subscribed = a.incarnation, a.peers.CertifiedBatch(), peer == a.peers.PushMatcher()
 	a.environment.Send(peer, progress.Message())
 }

@@ -37,13 +37,13 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 	if !isComplete {
 		return nil
 	}
+	// A retired key may be stolen. Its process may still have the last copy of a batch, and needs the inventories to exit.
+	if message.Kind != ledgerrpc.KindEntry && message.Kind != ledgerrpc.KindInventory && from.Role == node.RoleLedger && n.peers.IsRetired(from) {
+		return nil
+	}
 	switch (route{from.Role, message.Kind}) {
-	case route{node.RoleMatcher, ledgerrpc.KindEntry}:
-		return decodeAndHandle(from, message, ledgerrpc.DecodeEntry, func(from node.ID, entry *ledgerrpc.Entry) error { return n.handleEntry(from, entry, false) })
-	case route{node.RoleLedger, ledgerrpc.KindEntry}:
-		return decodeAndHandle(from, message, ledgerrpc.DecodeSiblingEntry, func(from node.ID, entry ledgerrpc.SiblingEntry) error {
-			return n.handleEntry(from, entry.Entry, entry.IsKeyReplaced)
-		})
+	case route{node.RoleMatcher, ledgerrpc.KindEntry}, route{node.RoleLedger, ledgerrpc.KindEntry}:
+		return decodeAndHandle(from, message, ledgerrpc.DecodeEntry, n.handleEntry)
 	case route{node.RoleMatcher, ledgerrpc.KindFetch}, route{node.RoleLedger, ledgerrpc.KindFetch}:
 		return decodeAndHandle(from, message, ledgerrpc.DecodeFetch, n.handleFetch)
 	case route{node.RoleMatcher, ledgerrpc.KindStateCertificate}:
@@ -58,8 +58,8 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 		return decodeAndHandle(from, message, ledgerrpc.DecodeSnapshotOffer, n.handleSnapshotOffer)
 	case route{node.RoleLedger, ledgerrpc.KindSnapshot}:
 		return decodeAndHandle(from, message, snapshot.DecodeCertified, n.handleSnapshot)
-	case route{node.RoleLedger, ledgerrpc.KindHandover}:
-		return decodeAndHandle(from, message, ledgerrpc.DecodeHandover, n.replicas.handleHandover)
+	case route{node.RoleLedger, ledgerrpc.KindInventory}:
+		return decodeAndHandle(from, message, ledgerrpc.DecodeInventory, n.handleInventory)
 	}
 	return fmt.Errorf("message kind %d is not expected from a %s", message.Kind, from.Role)
 }
@@ -72,11 +72,11 @@ func decodeAndHandle[T any](from node.ID, message node.Message, decode func([]by
 	return handle(from, decoded)
 }
 
-func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry, isKeyReplaced bool) (err error) {
+func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry) (err error) {
 	if entry.HasSignatures() {
 		err = n.peers.AddCertificate(from, &entry.Certificate, false)
 		if err == nil && len(entry.Slices) == 0 {
-			n.peers.RecordPollAnswer(from, entry.Batch(), isKeyReplaced)
+			n.peers.RecordPollAnswer(from)
 		}
 	}
 	for i := 0; i < len(n.replicas.groups) && err == nil; i++ {
@@ -86,25 +86,15 @@ func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry, isKeyReplaced b
 }
 
 func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
-	if from.Role == node.RoleMatcher && fetch.Notice != nil {
-		n.replicas.handleTakeoverNotice(from.Index, fetch.Notice)
-		return nil
-	}
-	if from.Role == node.RoleMatcher && (!n.isWitness || n.isKeyPending()) {
-		if !n.logEnd.isEndUnknown && n.isKeyPending() && fetch.Batch == n.findKeyStartBatch() {
-			n.environment.Send(from, ledgerrpc.PendingKey{EffectiveBatch: fetch.Batch, StoredBatch: n.replicas.announcedBatch, IsUnconfirmed: !n.isWitness}.Message())
-		}
+	if from.Role == node.RoleMatcher && !n.witness.isWitness {
 		return nil // The matcher repeats its request at each announcement.
-	}
-	if len(fetch.Shards) == 0 && (n.logEnd.isEndUnknown || n.isKeyPending()) {
-		return nil // A rebuilt sibling would take the answer for all that this node has helped to settle.
 	}
 	groups := n.replicas.listStoringGroups(fetch.Shards)
 	if len(fetch.Shards) == 0 && len(n.replicas.groups) > 0 {
 		groups = append(groups, slices.MaxFunc(n.replicas.groups, func(a, b *group) int { return cmp.Compare(a.history.LastBatch(), b.history.LastBatch()) }))
 	}
 	for _, g := range groups {
-		g.queries.HandleFetch(from, fetch, len(fetch.Shards) == 0 && g.history.LastBatch() >= n.announcer.getKeyEndBatch())
+		g.queries.HandleFetch(from, fetch)
 	}
 	return nil
 }

@@ -31,18 +31,6 @@ const maxReadyLagBatches = 3
 // node they would delay it.
 const maxBackgroundDelay = 2 * time.Second
 
-// handedOverName is an empty file in the directory of a group that has handed over its last shard.
-const handedOverName = "handed-over"
-
-var errHandedOver = errors.New("the group has handed over its shards")
-
-// IsHandedOver reports whether the group in directory has handed over its last shard.
-func IsHandedOver(directory storage.FS) bool {
-	// The name suffices, because the file is written atomically and its content may be unreadable.
-	names, _ := directory.List()
-	return slices.Contains(names, handedOverName)
-}
-
 // groupConfig holds what a group shares with its node.
 type groupConfig struct {
 	meter         *flow.Meter
@@ -84,27 +72,20 @@ type group struct {
 	openedAt     time.Duration
 	// isAnnounced is set once the group has caught up with what its node announces.
 	isAnnounced bool
-	// withdrawnBatches holds, for each shard that the group no longer announces, the highest batch that the node knew by then.
-	withdrawnBatches map[int]uint64
-	// joining is nil once the group has taken over from the earlier placements.
+	// releaseBatches holds, for each shard for which the group no longer votes, the end of its log when it learned that.
+	releaseBatches map[int]uint64
+	// joining is nil unless the file joiningName applies.
 	joining *joiningState
-	// hasUnfencingPeer is set once a ledger node of release 0.4.0 or earlier has answered while the group was joining.
-	hasUnfencingPeer bool
-	// hasFencedTakeover is set while the directory has the file takenOverName.
-	hasFencedTakeover bool
 }
 
 // openGroup loads the newest snapshot and replays the log after it.
 func openGroup(config groupConfig) (*group, error) {
-	if IsHandedOver(config.directory) {
-		return nil, errHandedOver
-	}
 	store, err := config.openValidHistory()
 	if err != nil {
 		return nil, err
 	}
 	g := &group{groupConfig: config, history: store, stateQueue: commit.NewLazyQueue(config.environment, config.meter), fileQueue: config.environment.NewQueue()}
-	g.withdrawnBatches = map[int]uint64{}
+	g.releaseBatches = map[int]uint64{}
 	if err := g.loadJoiningState(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -135,7 +116,7 @@ func (g *group) createComponents() (err error) {
 	if g.state, err = files.Restore(g.stateConfig, g.history.LastBatch(), g.environment.Logger()); err != nil {
 		return err
 	}
-	// The state may be older than a handover, and a download can replace it before the replay gets there.
+	// The state may be older than a release, and a download can replace it before the replay gets there.
 	g.state.KeepShards(g.history.SelectStoredShards(g.state.Shards()))
 	if g.snapshots, err = snapshot.NewManager(g.environment, g.peers, files, g.fileQueue); err != nil {
 		return err
@@ -163,18 +144,6 @@ func (g *group) createComponents() (err error) {
 func (g *group) getShards() []int { return g.recovery.Shards() }
 
 func (g *group) hostsShard(shard int) bool { return slices.Contains(g.getShards(), shard) }
-
-func (g *group) listAnnouncedShards() []int {
-	return slices.DeleteFunc(slices.Clone(g.getShards()), func(shard int) bool { return g.withdrawnBatches[shard] != 0 })
-}
-
-func (g *group) removeShard(shard int) {
-	delete(g.withdrawnBatches, shard)
-	if g.recovery.RemoveShard(shard); len(g.getShards()) == 0 {
-		// Without the file, the next start opens the group and hands its shards over again.
-		g.fileQueue.Run(func() { _ = storage.WriteFile(g.directory, handedOverName) }, nil)
-	}
-}
 
 func (g *group) handleEntry(from node.ID, entry *ledgerrpc.Entry) error {
 	defer g.advancePipeline()
@@ -222,6 +191,7 @@ func (g *group) handleReadError(err error) {
 
 // runMaintenance must be called once per batch interval.
 func (g *group) runMaintenance() {
+	g.advanceJoining()
 	g.downloader.Poll(g.getShards(), g.pipeline.AppliedBatch())
 	g.recovery.Advance()
 	g.backfiller.Advance()
@@ -254,13 +224,6 @@ func (g *group) findArchivableBatch() uint64 {
 	return min(g.peers.SettledBatch(), lastBatch)
 }
 
-// findHeldBatch returns the highest N for which the group holds every batch of its shards through N: each is either
-// verified in the archive and pruned, or has an intact record that this process has written or read back.
-// Every claim that the node's history is complete derives from it.
-func (g *group) findHeldBatch() uint64 {
-	return min(g.repairer.FindIntactBatch(), g.pipeline.DurableBatch())
-}
-
 // countMissingBatches returns the number of certified batches of which the group has no intact
 // copy. It is at least 1 while the node does not know how far the network is, or has not verified its copies.
 func (g *group) countMissingBatches() uint64 {
@@ -269,15 +232,10 @@ func (g *group) countMissingBatches() uint64 {
 	for _, gap := range g.history.ListGaps() {
 		count += gap.Count
 	}
-	if g.findHeldBatch() < certifiedBatch || !g.peers.IsCurrent(g.getShards()) {
+	if g.listVerified().GetPrefixEnd() < certifiedBatch || !g.peers.IsCurrent(g.getShards()) {
 		return max(count, 1)
 	}
 	return count
-}
-
-// isComplete reports whether the group is ready and holds every batch that it has announced.
-func (g *group) isComplete() bool {
-	return g.findUnreadyReason() == "" && g.findHeldBatch() == g.pipeline.DurableBatch()
 }
 
 func (g *group) findUnreadyReason() string {
@@ -285,6 +243,8 @@ func (g *group) findUnreadyReason() string {
 	switch diskErr, stall := cmp.Or(g.pipeline.DiskErr(), g.recovery.DiskErr()), g.assembler.DescribeStall(); {
 	case diskErr != nil:
 		return fmt.Sprintf("cannot write the log: %v", diskErr)
+	case g.mayLackEarlierHostsBatches() && g.joining.requiredBatch == 0:
+		return "an earlier release left this move unfinished: start a majority of the previous hosts of these shards"
 	case !g.peers.IsCurrent(g.getShards()):
 		return "waiting for a result certificate"
 	case stall != "":

@@ -33,22 +33,32 @@ const (
 type harness struct {
 	*nodetest.Cluster
 	*ledgertest.Generator
-	t      *testing.T
-	feeds  []*feed.Feed
-	nodes  []*Node
-	disks  []*memoryfs.Disk
-	reader *ledgerclient.Reader
-	// archivePolicy is that of the nodes that startLedgerWithKey starts.
+	t     *testing.T
+	feeds []*feed.Feed
+	// nodes and disks hold, by index, the first generation of replicas and replicaDisks.
+	nodes        []*Node
+	disks        []*memoryfs.Disk
+	replicas     map[node.ID]*Node
+	replicaDisks map[node.ID]*memoryfs.Disk
+	retired      map[node.ID]bool
+	schedule     voterSchedule
+	reader       *ledgerclient.Reader
+	// archivePolicy is that of the nodes that start later.
 	archivePolicy archive.Policy
 }
 
 type feedCore struct{ feed *feed.Feed }
 
-func (feedCore) Start()                         {}
-func (feedCore) HandleConnection(node.ID, bool) {}
-func (feedCore) Status() node.Status            { return node.Status{} }
+func (feedCore) Start()              {}
+func (feedCore) Status() node.Status { return node.Status{} }
 func (c feedCore) HandleMessage(from node.ID, message node.Message) {
 	c.feed.HandleMessage(from, message)
+}
+
+func (c feedCore) HandleConnection(peer node.ID, connected bool) {
+	if !connected {
+		c.feed.HandleDisconnection(peer)
+	}
 }
 
 type readerCore struct{ *ledgerclient.Reader }
@@ -67,12 +77,9 @@ func newHarnessGenesis() *protocol.Genesis {
 
 func newHarnessWithGenesis(t *testing.T, genesis *protocol.Genesis) *harness {
 	h := &harness{Cluster: nodetest.NewCluster(t), Generator: ledgertest.NewGenerator(t, genesis, 1), t: t}
-	for index := range genesis.Matchers {
-		h.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core {
-			h.feeds = append(h.feeds, feed.New(environment, h.Network, index))
-			return feedCore{h.feeds[index]}
-		})
-	}
+	h.replicas, h.replicaDisks, h.retired = map[node.ID]*Node{}, map[node.ID]*memoryfs.Disk{}, map[node.ID]bool{}
+	h.feeds, h.SelectVoters = make([]*feed.Feed, len(genesis.Matchers)), h.selectVoters
+	h.startMatchers()
 	h.nodes, h.disks = make([]*Node, len(genesis.Ledgers)), make([]*memoryfs.Disk, len(genesis.Ledgers))
 	for index := range h.nodes {
 		h.startLedger(index, memoryfs.New())
@@ -82,10 +89,7 @@ func newHarnessWithGenesis(t *testing.T, genesis *protocol.Genesis) *harness {
 }
 
 func (h *harness) startLedger(index int, disk *memoryfs.Disk) {
-	h.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
-		h.nodes[index], h.disks[index] = New(environment, Config{Genesis: h.Genesis, Network: h.Network, Index: index, FS: disk.Root()}), disk
-		return h.nodes[index]
-	})
+	h.startReplica(node.Ledger(index), disk)
 }
 
 func (h *harness) startReader() {

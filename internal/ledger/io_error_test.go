@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -119,28 +118,4 @@ func TestNodeWithAPermanentReadErrorSettlesBatchesWhileASiblingIsDown(t *testing
 	h.startLedger(1, h.disks[1])
 	h.settleBatches(3, recoveryTimeout)
 	h.waitUntilCurrent(1)
-}
-
-func TestTransientReadErrorDoesNotReopenATakeover(t *testing.T) {
-	// The first snapshot is that of batch 20.
-	for lastBatch, isRecorded := range map[int]bool{10: true, 25: false} {
-		genesis := protocoltest.NewGenesis()
-		genesis.Parameters.SnapshotIntervalBatches = 20
-		h := newHarnessWithGenesis(t, genesis)
-		h.changePlacement(3, slices.Repeat([][]int{{3, 4, 5}}, genesis.Parameters.ShardCount)...)
-		h.settleBatches(lastBatch, recoveryTimeout)
-		h.stopMatchers()
-		h.stopLedgers(0, 1, 2, 3, 4, 5)
-		h.RunFor(batchInterval)
-		if !isRecorded { // Release 0.4.0 has taken over.
-			require.NoError(t, h.nodes[3].replicas.groups[0].directory.Remove(takenOverName))
-		}
-		h.disks[3].UnreadablePrefix = "placement-1/000000000001.log"
-		h.startLedger(3, h.disks[3])
-		require.Zero(t, h.nodes[3].replicas.groups[0].history.LastBatch())
-		h.RunFor(batchInterval)
-		h.disks[3].UnreadablePrefix = ""
-		h.startLedger(3, h.disks[3])
-		require.Empty(t, h.nodes[3].replicas.listJoiningShards())
-	}
 }

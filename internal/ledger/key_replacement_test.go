@@ -1,130 +1,266 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
-	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
-	"kiwara.example/kiwara/internal/platform/objectstore"
-	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-// An operator deletes the previous process's data once the new one is ready.
-func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
-	h := newHarness(t)
-	h.settleBatches(120, promptTimeout)
-	key := h.replaceLedgerKey(0, 122)
-	h.settleBatches(4, promptTimeout)
-	h.Intercept = func(packet *nodetest.Packet) bool {
-		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
-		return packet.From != node.Ledger(0) || packet.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
-	}
-	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
-	for range 2 {
-		h.RunFor(recoveryTimeout)
-		require.EqualValues(t, 124, h.nodes[0].Status().Batch, h.nodes[0].Status().Reason)
-		require.Contains(t, h.nodes[0].Status().Reason, "waiting for the history")
-		require.False(t, h.nodes[0].Status().Ready)
-		require.EqualValues(t, 10, h.nodes[0].Status().Details.(Details).AwaitedHistoryBatch)
-		require.EqualValues(t, 9, h.nodes[0].collectDetails().GaplessBatch)
-		h.startLedgerWithKey(0, h.disks[0], key)
-	}
-	h.Intercept = nil
-	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].Status().Ready }))
-	require.Empty(t, h.nodes[0].replicas.groups[0].history.ListGaps())
-	require.EqualValues(t, 124, h.nodes[0].collectDetails().GaplessBatch)
+// startSuccessor replaces the key of the node at index in batchCount batches, and starts the new process with an empty disk.
+func (h *harness) startSuccessor(index int, batchCount uint64) node.ID {
+	id := h.replaceLedgerKey(index, uint64(len(h.Entries))+batchCount)
+	h.startReplica(id, memoryfs.New())
+	return id
 }
 
-// The successor cannot reach its effective batch before the survey ends, and the previous process has passed it.
-func TestReplacedProcessDoesNotEndTheSurveyWithEmptySiblings(t *testing.T) {
-	h, _ := startKeyReplacement(t)
-	h.publishBatches(5)
-	h.stopMatchers()
+func (h *harness) waitUntilRetired(id node.ID) {
+	h.t.Helper()
+	require.True(h.t, h.RunUntil(recoveryTimeout, func() bool { return h.retired[id] }), "%s: %+v", id.Describe(), h.replicas[id].Status())
+}
+
+// isolateRetiredKeys does what the links of matchers and gateways do.
+func (h *harness) isolateRetiredKeys() {
+	voting := h.Network.GetConfiguration(h.schedule.Current)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.From.Role == packet.To.Role || !voting.IsRetired(packet.From) && !voting.IsRetired(packet.To)
+	}
+}
+
+func TestPreviousKeyVotesUntilItsSuccessorIsReady(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 3)
+	h.stopLedgers(2)
+	id := h.replaceLedgerKey(0, 5)
+	h.settleBatches(30, promptTimeout)
+	require.True(t, h.nodes[0].Status().Ready)
+
+	successor := h.startReplica(id, memoryfs.New())
+	h.settleBatches(3, promptTimeout)
+	require.Contains(t, successor.Status().Reason, "for the matchers to make it a voter")
+	h.settleUntilPromoted()
+	h.RunFor(recoveryTimeout)
+	require.True(t, successor.Status().Ready)
+	require.Contains(t, h.nodes[0].Status().Reason, "has replaced this key")
+	require.Empty(t, h.retired, "a voter that is down has verified nothing")
+	h.restartLedgers(2)
+	h.waitUntilRetired(node.Ledger(0))
+}
+
+// The successor's empty directory looks like a lost disk.
+func TestMatchersRestartWithADeadReplicaAndAnEmptySuccessor(t *testing.T) {
+	t.Parallel()
+	for _, batchCount := range []int{0, 2, 5, 11, 12, 13, 20} {
+		h := newThreeNodeHarness(t, 3)
+		h.stopLedgers(2)
+		id := h.replaceLedgerKey(0, 5)
+		if batchCount > 0 {
+			h.startReplica(id, memoryfs.New())
+			h.settleBatches(batchCount, recoveryTimeout)
+		}
+		h.stopMatchers()
+		h.RunFor(promptTimeout)
+		disk := h.replicaDisks[id]
+		if disk == nil {
+			disk = memoryfs.New()
+		}
+		h.startReplica(id, disk)
+		h.startMatchers()
+		h.settleUntilPromoted()
+	}
+}
+
+func TestKeyOfASingleReplicaIsReplaced(t *testing.T) {
+	t.Parallel()
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.ReplicaCount, genesis.Parameters.SnapshotIntervalBatches, genesis.Ledgers = 1, 20, genesis.Ledgers[:1]
+	h := newHarnessWithGenesis(t, genesis)
+	h.settleBatches(120, promptTimeout)
+	id := h.startSuccessor(0, 2)
+	h.settleUntilPromoted()
+	h.waitUntilRetired(node.Ledger(0))
+	h.settleBatches(3, recoveryTimeout)
+	require.True(t, h.replicas[id].Status().Ready)
+	h.requireReadableHistory(120)
+}
+
+func TestHistoryStaysReadableWhileEveryKeyOfAShardIsReplaced(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 120)
+	h.dropFetches(func(batch uint64) bool { return batch == 10 })
+	for index := range 3 {
+		h.startSuccessor(index, 2+uint64(index))
+	}
+	for range 40 {
+		h.settleBatches(1, recoveryTimeout)
+		h.requireReadableHistory(120)
+	}
+	require.EqualValues(t, 2, h.schedule.Current, "the last complete replica keeps voting")
+	require.Empty(t, h.retired)
+
+	h.Intercept = nil
+	h.settleUntilPromoted()
+	for index := range 3 {
+		h.waitUntilRetired(node.Ledger(index))
+	}
+	h.requireReadableHistory(120)
+}
+
+// The previous processes stop at their retirement, so only their successors have the later batches of the gap.
+func TestLateSuccessorFillsItsGapWhilePreviousProcessesAreRestarted(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 30)
+	h.startSuccessor(0, 2)
+	h.startSuccessor(1, 3)
+	h.settleUntilPromoted()
+	h.isolateRetiredKeys()
+	h.settleBatches(120, recoveryTimeout)
+	h.startLedger(0, memoryfs.New())
+	id := h.startSuccessor(2, 2)
+	for range 60 {
+		for _, index := range []int{0, 1} {
+			if h.retired[node.Ledger(index)] {
+				h.restartLedgers(index)
+			}
+		}
+		h.settleBatches(1, recoveryTimeout)
+	}
+	require.True(t, h.replicas[id].Status().Ready, h.replicas[id].Status().Reason)
+	require.Empty(t, h.replicas[id].replicas.groups[0].history.ListGaps())
+	for index := range 3 {
+		h.waitUntilRetired(node.Ledger(index))
+	}
+}
+
+func TestRetiredProcessRepairsDamageThatIsFoundAfterItsExit(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 30)
+	id := h.startSuccessor(0, 2)
+	h.settleUntilPromoted()
+	h.waitUntilRetired(node.Ledger(0))
+	h.isolateRetiredKeys()
+	h.stopLedgers(1, 2)
+	h.StopNode(id)
+	file, err := h.disks[1].Root().Open("000000000001.log")
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damaged"), 10_000)
+	require.NoError(t, err)
+	h.restartLedgers(1)
+	successor := h.startReplica(id, memoryfs.New())
+	h.RunFor(recoveryTimeout)
+	require.Positive(t, h.nodes[1].replicas.groups[0].repairer.DamagedCount())
+	require.False(t, successor.Status().Ready)
+
+	h.restartLedgers(0)
+	h.waitUntilCurrent(1)
+	h.requireHistory(1)
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return successor.Status().Ready }))
+}
+
+func TestPreviousProcessOutlastsALateStartOfItsSiblings(t *testing.T) {
+	t.Parallel()
+	for _, batchCount := range []int{2, 8, 12, 20} {
+		h := newThreeNodeHarness(t, 3)
+		h.stopLedgers(2)
+		id := h.startSuccessor(0, 2)
+		h.settleBatches(batchCount, recoveryTimeout)
+		h.stopMatchers()
+		h.stopLedgers(0, 1)
+		h.StopNode(id)
+		h.RunFor(promptTimeout)
+		h.restartLedgers(0)
+		h.RunFor(6 * recoveryTimeout)
+		require.Empty(t, h.retired)
+		h.restartLedgers(1)
+		h.startReplica(id, h.replicaDisks[id])
+		h.startMatchers()
+		h.settleUntilPromoted()
+	}
+}
+
+func TestProcessThatMissedItsRetirementExitsOnTheSiblingsWord(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 30)
+	h.stopLedgers(0)
+	h.startSuccessor(0, 2)
+	h.settleUntilPromoted()
+	h.isolateRetiredKeys()
+	h.restartLedgers(0)
+	h.waitUntilRetired(node.Ledger(0))
+	require.False(t, IsHandedOver(h.disks[0].Root()), "a restart must serve the history again")
+}
+
+func TestRetiredKeyGetsNoBatchOrSnapshotAndConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 30)
+	h.startSuccessor(0, 2)
+	h.settleUntilPromoted()
+	h.waitUntilRetired(node.Ledger(0))
+	kinds := map[node.Kind]bool{}
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.To == node.Ledger(0) && packet.From.Role == node.RoleLedger {
+			kinds[packet.Kind] = true
+		}
+		return true
+	}
+	forged := ledgerrpc.Inventory{IsRequest: true, DurableBatch: 1000, IsWitness: true, Shards: []int{0, 1, 2, 3}}
+	for _, message := range []node.Message{
+		ledgerrpc.Fetch{Batch: 5, Shards: []int{0}}.Message(), ledgerrpc.Fetch{}.Message(), ledgerrpc.SnapshotRequest{Batch: 20}.Message(), forged.Message(),
+	} {
+		h.SendMessage(node.Ledger(0), node.Ledger(1), message)
+	}
 	h.RunFor(batchInterval)
-	h.Intercept = func(packet *nodetest.Packet) bool {
-		return packet.From.Role != node.RoleLedger || packet.To.Role != node.RoleLedger
-	}
-	h.startLedger(1, memoryfs.New())
-	h.startLedger(2, memoryfs.New())
-	require.False(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+	require.Equal(t, map[node.Kind]bool{ledgerrpc.KindInventory: true}, kinds)
+	require.LessOrEqual(t, h.nodes[1].peers.FindHighestWitness().DurableBatch, uint64(len(h.Entries)))
 }
 
-func TestRecoveryDoesNotMakeAReplacementKeyReadyWithoutItsHistory(t *testing.T) {
-	t.Run("without an archive", func(t *testing.T) { checkReadinessAfterRecovery(t, archive.Policy{}) })
-	t.Run("with an archive", func(t *testing.T) {
-		checkReadinessAfterRecovery(t, archive.Policy{Stores: []objectstore.Store{&memorystore.Store{}}, IsSequential: true})
-	})
-}
-
-func checkReadinessAfterRecovery(t *testing.T, policy archive.Policy) {
-	h := newHarness(t)
-	h.archivePolicy = policy
-	h.startLedgerWithKey(0, h.disks[0], protocoltest.DeriveKey("ledger", 0))
-	h.settleBatches(120, promptTimeout)
-	h.RunFor(recoveryTimeout)
-	key := h.replaceLedgerKey(0, 122)
-	h.settleBatches(4, promptTimeout)
-	h.Intercept = func(packet *nodetest.Packet) bool {
-		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
-		return packet.From != node.Ledger(0) || packet.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
-	}
-	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
-	h.RunFor(recoveryTimeout)
-	header := h.Entries[123].Certificate.Header
-	protocoltest.Amend(h.Network, 125, protocol.Recovery{LastBatch: 124, ResultDigest: header.Digest(h.Network), TimeMS: header.TimeMS}.Change())
-	require.Contains(t, h.nodes[0].Status().Reason, "waiting for the history")
-	h.Intercept = nil
-	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].Status().Ready }))
-}
-
-// The recovery makes ledger 1's key take effect early. Ledger 0's is replaced afterwards, but before the batch for which that one was scheduled.
-func TestKeysStartAtTheBatchesThatARecoveryLeaves(t *testing.T) {
-	h := newHarness(t)
-	h.settleBatches(120, promptTimeout)
-	earlyKey := h.replaceLedgerKey(1, 50_000)
-	header := h.Entries[119].Certificate.Header
-	protocoltest.Amend(h.Network, 121, protocol.Recovery{LastBatch: 120, ResultDigest: header.Digest(h.Network), TimeMS: header.TimeMS}.Change())
-	laterKey := h.replaceLedgerKey(0, 122)
-	h.Intercept = func(packet *nodetest.Packet) bool {
-		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
-		return packet.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
-	}
-	h.startLedgerWithKey(0, newInitializedDisk(t, laterKey), laterKey)
-	h.startLedgerWithKey(1, newInitializedDisk(t, earlyKey), earlyKey)
-	h.RunFor(recoveryTimeout)
-	for index, expectedBatch := range []uint64{122, 121} {
-		awaitedBatch, reason := h.nodes[index].describeMissingHistory()
-		require.NotZero(t, awaitedBatch, "ledger %d awaits no history", index)
-		require.Contains(t, reason, fmt.Sprintf("held until batch %d:", expectedBatch))
-		require.Equal(t, expectedBatch, ledgerrpc.FindUnheardKeyBatch(h.Network, index, 120, 50_000), "the batch that a survey requests")
+// An operator may delete the previous process's data once the new one is ready.
+func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
+	t.Parallel()
+	for _, hasRecovery := range []bool{false, true} {
+		h := newHarness(t)
+		h.settleBatches(120, promptTimeout)
+		h.dropFetches(func(batch uint64) bool { return batch == 10 })
+		id := h.startSuccessor(0, 2)
+		h.settleUntilPromoted()
+		if hasRecovery {
+			header := h.Entries[len(h.Entries)-1].Certificate.Header
+			protocoltest.Amend(h.Network, header.Batch+1, protocol.Recovery{LastBatch: header.Batch, ResultDigest: header.Digest(h.Network), TimeMS: header.TimeMS}.Change())
+		}
+		for range 2 {
+			h.RunFor(recoveryTimeout)
+			require.Contains(t, h.replicas[id].Status().Reason, "waiting for the history from batch 10,")
+			require.Empty(t, h.retired)
+			h.startReplica(id, h.replicaDisks[id])
+		}
+		h.Intercept = nil
+		require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.replicas[id].Status().Ready }))
+		require.Empty(t, h.replicas[id].replicas.groups[0].history.ListGaps())
+		h.waitUntilRetired(node.Ledger(0))
 	}
 }
 
 func TestBackfillPassesBatchesThatNoSiblingSupplies(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(160, promptTimeout)
 	lost := []history.Gap{{FirstBatch: 1, Count: 70}, {FirstBatch: 75, Count: 1}, {FirstBatch: 120, Count: 10}}
-	h.Intercept = func(packet *nodetest.Packet) bool {
-		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
-		isLost := slices.ContainsFunc(lost, func(gap history.Gap) bool { return gap.Contains(fetch.Batch) })
-		return packet.Kind != ledgerrpc.KindFetch || err != nil || len(fetch.Shards) == 0 || !isLost
-	}
+	h.dropFetches(func(batch uint64) bool {
+		return slices.ContainsFunc(lost, func(gap history.Gap) bool { return gap.Contains(batch) })
+	})
 	h.startLedger(0, memoryfs.New())
 	for range 2 {
 		h.RunFor(3 * recoveryTimeout)
 		require.Equal(t, lost, h.nodes[0].replicas.groups[0].history.ListGaps())
-		require.Zero(t, *h.nodes[0].collectDetails().HeldBatch)
+		require.Zero(t, h.nodes[0].collectDetails().HeldBatch)
 		h.startLedger(0, h.disks[0])
 	}
 	h.RunFor(recoveryTimeout)
@@ -133,23 +269,57 @@ func TestBackfillPassesBatchesThatNoSiblingSupplies(t *testing.T) {
 	h.requireHistory(0)
 }
 
-func TestReplacementKeyBecomesReadyWithoutABatchThatEveryReplicaHasLost(t *testing.T) {
-	h := newHarness(t)
-	h.settleBatches(120, promptTimeout)
-	h.Intercept = func(packet *nodetest.Packet) bool {
-		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
-		return packet.Kind != ledgerrpc.KindFetch || err != nil || fetch.Batch != 10
-	}
+// newHarnessWithALostBatch returns a harness in which no running replica has batch 10, and the disks that they had before.
+func newHarnessWithALostBatch(t *testing.T) (h *harness, backups []*memoryfs.Disk) {
+	h = newThreeNodeHarness(t, 120)
+	backups = slices.Clone(h.disks)
+	h.dropFetches(func(batch uint64) bool { return batch == 10 })
 	for index := range h.nodes {
 		h.startLedger(index, memoryfs.New())
 		h.RunFor(2 * recoveryTimeout)
 		require.Equal(t, []history.Gap{{FirstBatch: 10, Count: 1}}, h.nodes[index].replicas.groups[0].history.ListGaps())
 	}
 	h.Intercept = nil
-	key := h.replaceLedgerKey(0, 122)
-	h.settleBatches(4, recoveryTimeout)
-	h.startLedgerWithKey(0, newInitializedDisk(t, key), key)
-	h.RunFor(3 * recoveryTimeout)
-	require.EqualValues(t, 1, h.nodes[0].collectDetails().MissingCount)
-	knownissue.ExpectFailure(t, 961, func(t testing.TB) { require.True(t, h.nodes[0].Status().Ready) })
+	return h, backups
+}
+
+func TestBatchThatEveryReplicaHasLostBlocksNoReplacementOrMove(t *testing.T) {
+	t.Parallel()
+	h, _ := newHarnessWithALostBatch(t)
+	id := h.startSuccessor(0, 2)
+	h.settleUntilPromoted()
+	h.waitUntilRetired(node.Ledger(0))
+	require.True(t, h.replicas[id].Status().Ready, h.replicas[id].Status().Reason)
+	require.EqualValues(t, 1, h.replicas[id].collectDetails().MissingCount)
+
+	h.moveShards(3, 4, 5)
+	h.settleUntilPromoted()
+	h.RunFor(2 * recoveryTimeout)
+	h.restartLedgers(1)
+	for _, released := range []*Node{h.replicas[id], h.nodes[1], h.nodes[2]} {
+		details := released.Status().Details.(Details)
+		require.Empty(t, details.Shards)
+		require.Equal(t, ledgerrpc.BatchRanges{{First: 10, Last: 10}}, ledgerrpc.NewBatchPrefix(120).Subtract(details.Holdings.ListLocal(0)))
+	}
+}
+
+// Every voter lacks the batch, and still nobody treats it as lost.
+func TestRestoredLastCopyIsNotReleasedUntilTheVotersHaveIt(t *testing.T) {
+	t.Parallel()
+	h, backups := newHarnessWithALostBatch(t)
+	h.stopLedgers(0)
+	id := h.startSuccessor(0, 2)
+	h.settleUntilPromoted()
+	h.RunFor(2 * recoveryTimeout)
+	require.True(t, h.replicas[id].Status().Ready)
+
+	h.dropFetches(func(batch uint64) bool { return batch == 10 })
+	h.startLedger(0, backups[0])
+	h.RunFor(recoveryTimeout)
+	require.Empty(t, h.retired)
+	require.Contains(t, h.replicas[id].Status().Reason, "waiting for the history from batch 10,")
+	h.isolateRetiredKeys()
+	h.waitUntilRetired(node.Ledger(0))
+	h.requireHistory(1)
+	h.requireHistory(2)
 }

@@ -4,7 +4,7 @@
 // A result certificate is the decision to commit, so replicas need no consensus. This
 // package only connects the components and routes messages to them:
 //
-//	peers      connections, and the highest certificate that any peer has shown
+//	peers      connections, the highest certificate that any peer has shown, and the siblings' inventories
 //	assembly   collects and verifies each batch's certificate and slices
 //	commit     stores the batches in order, and applies them
 //	history    the log of every batch, and its index
@@ -21,6 +21,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -46,7 +47,7 @@ type Config struct {
 	// Index is the node's index among the ledger nodes.
 	Index int
 	FS    storage.FS
-	// Key seals the archived segments.
+	// Key determines the generation, and seals the archived segments. Without one, the generation is 0.
 	Key     *signature.PrivateKey
 	Archive archive.Policy
 }
@@ -62,11 +63,7 @@ type Node struct {
 	// isOpen is set once the disk has been read. openErr is set while opening a group fails.
 	isOpen  bool
 	openErr error
-	// isWitness is set once the node knows every batch that its key has helped to settle. Until then it gives
-	// a starting matcher no certificate, which could take a copy of a lagging sibling for a second opinion.
-	isWitness    bool
-	witnessFiles witnessFiles
-	logEnd       logEndGuard
+	witness witnessState
 	// recoveryCount is the number of recoveries that the groups are known to agree with. voidErr is set once another voids their results.
 	recoveryCount int
 	voidErr       error
@@ -81,16 +78,14 @@ type Node struct {
 func New(environment node.Environment, config Config) *Node {
 	n := &Node{environment: ledgerrpc.NewFragmenter(environment, config.Network.MaxFaulty()), config: config}
 	n.meter = flow.NewMeter(n.environment, config.Network)
-	n.peers = peers.NewSet(environment, config.Network, config.Index)
-	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, handovers: map[int]handover{}}
-	n.replicas.noticedIndexes, n.peers.IsSuperseded = map[int][]int{}, n.replicas.isSuperseded
-	n.replicas.fences = &fenceStore{environment: environment, network: config.Network, root: config.FS}
-	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, key: config.Key, getProgress: n.replicas.getProgress, logEnd: &n.logEnd}
-	n.announcer.getProgress = func() ledgerrpc.Progress {
-		progress := n.replicas.getProgress()
-		progress.IsWitness = n.isWitness
-		return progress
+	id := node.Ledger(config.Index)
+	if config.Key != nil {
+		id = config.Network.IdentifyKey(id, config.Key.PublicKey())
 	}
+	n.peers = peers.NewSet(environment, config.Network, id)
+	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, root: config.FS, openGroup: n.openGroup}
+	n.witness = witnessState{environment: environment, root: config.FS}
+	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, getProgress: n.getProgress, witness: &n.witness}
 	return n
 }
 
@@ -100,8 +95,8 @@ func (n *Node) Start() {
 		n.recoveryCount = len(n.config.Network.ListRecoveries())
 	}
 	if n.openErr = n.replicas.openNewGroups(); n.openErr == nil {
-		n.logEnd = newLogEndGuard(n.replicas.groups)
-		n.openErr = n.loadWitnessState()
+		hasReadErrors := slices.ContainsFunc(n.replicas.groups, func(g *group) bool { return g.history.NeedsRescan() })
+		n.openErr = n.witness.loadFiles(n.config.Key, n.replicas.initialBatch > 0 || n.replicas.released != nil, hasReadErrors)
 	}
 	switch {
 	case errors.Is(n.openErr, syscall.ENOSPC):
@@ -109,18 +104,13 @@ func (n *Node) Start() {
 	case n.openErr != nil:
 		n.environment.Fail(fmt.Errorf("read the ledger's data directory: %w", n.openErr))
 	default:
-		n.replicas.fences.loadFile()
 		n.isOpen, n.announcer.incarnation = true, ledgerrpc.NewRandomID(n.environment)
 		n.announcer.announceToAll()
 		n.runTick(n.peers.BatchInterval())
 	}
 }
 
-func (n *Node) openGroup(assignment ledgerrpc.Assignment) (*group, error) {
-	directory, err := OpenGroupDirectory(n.config.FS, assignment)
-	if err != nil {
-		return nil, err
-	}
+func (n *Node) openGroup(assignment ledgerrpc.Assignment, directory storage.FS) (*group, error) {
 	return openGroup(groupConfig{
 		environment: n.environment, network: n.config.Network, peers: n.peers, directory: directory, assignment: assignment,
 		stateConfig: state.Config{Genesis: n.config.Genesis, Shards: assignment.Shards, HashSeed: ledgerrpc.NewRandomID(n.environment)},
@@ -130,7 +120,24 @@ func (n *Node) openGroup(assignment ledgerrpc.Assignment) (*group, error) {
 	})
 }
 
+// getProgress returns the fields that describe the stored batches.
+func (n *Node) getProgress() ledgerrpc.Progress {
+	r := n.replicas
+	shards := r.updateAnnouncedGroups()
+	return ledgerrpc.Progress{
+		DurableBatch: r.announced.Batch, Voters: r.getVoters(), IsWitness: n.witness.isWitness,
+		Shards: shards, ReadyShards: r.readyShards, CompleteShards: r.completeShards,
+	}
+}
+
+func (n *Node) advanceWitness() {
+	if !n.witness.isDurable {
+		n.witness.advance(n.getProgress().DurableBatch, func() (uint64, bool) { return n.peers.FindLatestBatch(n.replicas.collectShards((*group).getShards)) })
+	}
+}
+
 func (n *Node) handleDurable() {
+	n.advanceWitness()
 	previousBatch := n.announcer.committed.DurableBatch
 	n.announcer.announceCommit()
 	if batch := n.announcer.committed.DurableBatch; batch > previousBatch {
@@ -155,6 +162,8 @@ func (n *Node) HandleConnection(peer node.ID, connected bool) {
 		n.announcer.announceToAll()
 	case connected && peer.Role != node.RoleLedger:
 		n.announcer.sendProgress(peer)
+	case connected:
+		n.requestInventory(peer)
 	}
 	if connected && peer.Role != node.RoleGateway {
 		n.peers.RequestCertificate(peer)
@@ -170,8 +179,8 @@ func (n *Node) runTick(timeout time.Duration) {
 	}
 	interval, details := n.peers.BatchInterval(), n.collectDetails()
 	n.tickedAt = n.environment.Now()
-	n.updateWitnessState(details.Shards)
-	n.updateLogEnd(details.Shards)
+	n.advanceWitness()
+	n.exchangeInventories()
 	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2
 	if isIdle {
 		n.announcer.announceToAll()
@@ -181,7 +190,11 @@ func (n *Node) runTick(timeout time.Duration) {
 		n.peers.PollCertificates(details.Shards)
 	}
 	n.openErr = n.replicas.openNewGroups()
-	n.replicas.releaseShards(n.isWitnessInForce() && !n.logEnd.isEndUnknown)
+	if err := n.replicas.releaseShards(); err != nil {
+		n.environment.Fail(err)
+		return
+	}
+	n.replicas.updateReadiness(n.witness.isDurable)
 	n.announcer.announceCommit()
 	for _, g := range n.replicas.groups {
 		g.runMaintenance()

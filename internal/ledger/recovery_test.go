@@ -167,9 +167,10 @@ func TestStatusShowsDamageUntilItIsRepaired(t *testing.T) {
 	h.stopLedgers(0, 1, 2)
 	flipBit(t, h.disks[0], logName, 300)
 	h.startLedger(0, h.disks[0])
-	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].collectDetails().HasDamage }))
+	hasDamage := func() bool { return len(h.nodes[0].Status().Details.(Details).Holdings.ListStored(0)) > 1 }
+	require.True(t, h.RunUntil(recoveryTimeout, hasDamage))
 	h.startLedger(1, h.disks[1])
-	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return !h.nodes[0].collectDetails().HasDamage }))
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return !hasDamage() }))
 }
 
 func TestReplicasDamagedInDifferentRecordsRepairEachOther(t *testing.T) {

@@ -1,11 +1,10 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 
+	"kiwara.example/kiwara/internal/ledger/commit"
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -13,50 +12,68 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// replicaSet makes a node's groups follow the placement.
+// replicaSet makes a node's groups follow the amendments.
 //
-// The shards that an amendment adds form a new group, which starts like a node with an empty
-// disk and is announced once it has caught up with the others. A shard that an amendment takes
-// away is served until every one of its new hosts has all of it, so it never has fewer copies.
+// The shards that an amendment adds form a new group, which starts like a node with an empty disk and is announced
+// once it has caught up with the others. The matchers decide when it votes. release.go ends a group's shards.
 type replicaSet struct {
 	environment node.Environment
 	network     *protocol.Network
 	peers       *peers.Set
-	openGroup   func(ledgerrpc.Assignment) (*group, error)
+	root        storage.FS
+	openGroup   func(ledgerrpc.Assignment, storage.FS) (*group, error)
 
 	groups []*group
-	// openedCount is the number of assignments that have been opened, when the network had amendmentCount live amendments.
-	openedCount, amendmentCount int
-	placements                  []*protocol.Placement
-	// announcedBatch never decreases.
-	announcedBatch uint64
-	handovers      map[int]handover
-	fences         *fenceStore
-	// noticedIndexes holds, by matcher and shard, the highest placement index of any ledgerrpc.TakeoverNotice.
-	noticedIndexes map[int][]int
+	// released describes the directories of the groups that have released every shard.
+	released ledgerrpc.Holdings
+	// openedCount is the number of assignments that have been opened. It is complete for configuration.
+	openedCount   int
+	configuration *protocol.Configuration
+	// announced is the last batch of every announced group. It never decreases.
+	announced commit.Record
+	// initialBatch is the end of the longest log at the start. A gateway takes announcements for upper bounds, so no group announces less.
+	initialBatch uint64
+	// readyShards and completeShards are those of ledgerrpc.Progress.
+	readyShards, completeShards []int
 }
 
 // openNewGroups may be repeated after an error.
 func (r *replicaSet) openNewGroups() error {
-	amendmentCount := len(r.network.LiveAmendments())
-	if r.placements != nil && amendmentCount == r.amendmentCount {
+	latest := r.network.LatestConfiguration()
+	if latest == r.configuration {
 		return nil
 	}
 	for _, assignment := range ledgerrpc.ListAssignments(r.network, r.peers.Index())[r.openedCount:] {
-		opened, err := r.openGroup(assignment)
-		if errors.Is(err, errHandedOver) {
-			r.openedCount++
-			continue
-		} else if err != nil {
+		if err := r.openAssignment(assignment); err != nil {
 			return err
 		}
-		r.groups, r.openedCount = append(r.groups, opened), r.openedCount+1
-		if r.placements == nil {
-			// A gateway takes announcements for upper bounds, so a group is not announced until it has replayed its log.
-			r.announcedBatch = max(r.announcedBatch, opened.pipeline.DurableBatch(), opened.initialBatch)
-		}
+		r.openedCount++
 	}
-	r.placements, r.amendmentCount = r.network.ListPlacements(), amendmentCount
+	r.configuration = latest
+	return nil
+}
+
+func (r *replicaSet) openAssignment(assignment ledgerrpc.Assignment) error {
+	directory, err := OpenGroupDirectory(r.root, assignment)
+	if err != nil {
+		return err
+	}
+	if IsHandedOver(directory) {
+		r.released = append(r.released, ledgerrpc.Holding{Shards: assignment.Shards, Stored: readHandedOver(directory)})
+		return nil
+	}
+	opened, err := r.openGroup(assignment, directory)
+	if err != nil {
+		return err
+	}
+	r.groups = append(r.groups, opened)
+	if r.configuration != nil {
+		return nil
+	}
+	r.initialBatch = max(r.initialBatch, opened.initialBatch)
+	if entry, err := opened.history.Read(opened.initialBatch); err == nil && entry.Batch() > r.announced.Batch {
+		r.announced = commit.DescribeRecord(entry)
+	}
 	return nil
 }
 
@@ -70,41 +87,60 @@ func (r *replicaSet) listGroups(shards ...int) (groups []*group) {
 	return groups
 }
 
-// listStoringGroups returns the groups whose log may have a slice of one of shards, also from before a handover.
+// listStoringGroups returns the groups whose log may have a slice of one of shards, also from before its release.
 func (r *replicaSet) listStoringGroups(shards []int) []*group {
 	return slices.DeleteFunc(slices.Clone(r.groups), func(g *group) bool {
 		return !slices.ContainsFunc(shards, func(shard int) bool { return slices.Contains(g.assignment.Shards, shard) })
 	})
 }
 
-// getProgress returns the durable batch and the shards of the announced groups.
-func (r *replicaSet) getProgress() ledgerrpc.Progress {
-	var shards []int
-	durableBatch := uint64(math.MaxUint64)
+// collectShards returns the increasing shards that listShards returns for any group.
+func (r *replicaSet) collectShards(listShards func(*group) []int) (shards []int) {
 	for _, g := range r.groups {
-		if g.isAnnounced = g.pipeline.DurableBatch() >= r.announcedBatch; g.isAnnounced {
-			shards, durableBatch = append(shards, g.listAnnouncedShards()...), min(durableBatch, g.pipeline.DurableBatch())
+		shards = append(shards, listShards(g)...)
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
+func (r *replicaSet) getVoters() protocol.Voters { return r.announced.GetVoters(r.network) }
+
+// updateAnnouncedGroups advances announced, and returns the shards that it covers.
+func (r *replicaSet) updateAnnouncedGroups() []int {
+	minBatch := max(r.announced.Batch, r.initialBatch)
+	var lowest *commit.Record
+	shards := r.collectShards(func(g *group) []int {
+		durable := g.pipeline.DurableRecord()
+		g.isAnnounced = durable.Batch >= minBatch && !durable.IsUnreadable && !g.mayLackEarlierHostsBatches()
+		if !g.isAnnounced {
+			return nil
 		}
-	}
-	if slices.Sort(shards); shards != nil {
-		r.announcedBatch = durableBatch
-	}
-	joiningShards, fences := r.listJoiningShards(), r.fences.listAnnouncedIndexes()
-	if shards = slices.Compact(shards); slices.Equal(shards, r.placements[0].ListShards(r.peers.Index())) && joiningShards == nil && fences == nil {
-		return ledgerrpc.Progress{DurableBatch: r.announcedBatch, Shards: shards}
-	}
-	return ledgerrpc.Progress{DurableBatch: r.announcedBatch, IsReassigned: true, Shards: shards, JoiningShards: joiningShards, Fences: fences}
-}
-
-// isAssigned reports whether shard has stayed with this node in every placement since that of g.
-func (r *replicaSet) isAssigned(g *group, shard int) bool {
-	return !slices.ContainsFunc(r.placements[min(g.assignment.PlacementIndex, len(r.placements)):], func(placement *protocol.Placement) bool {
-		return !slices.Contains(placement.Hosts[shard], r.peers.Index())
+		if lowest == nil || durable.Batch < lowest.Batch {
+			lowest = &durable
+		}
+		return g.getShards()
 	})
+	if lowest != nil {
+		r.announced = *lowest
+	}
+	return shards
 }
 
-func (r *replicaSet) getLatestPlacement() *protocol.Placement {
-	return r.placements[len(r.placements)-1]
+// updateReadiness must be called once per batch interval.
+func (r *replicaSet) updateReadiness(isDurableWitness bool) {
+	canVote := isDurableWitness && r.peers.IsConfirmedByMatchers() && r.peers.HasMatcherQuorum()
+	r.readyShards = r.collectShards(func(g *group) []int {
+		if !canVote || !g.isAnnounced || g.findUnreadyReason() != "" {
+			return nil
+		}
+		return g.getShards()
+	})
+	r.completeShards = r.collectShards(func(g *group) []int {
+		if !g.isAnnounced {
+			return nil
+		}
+		return g.listCompleteShards()
+	})
 }
 
 // OpenGroupDirectory returns the directory of an assignment's log and snapshots, under a node's root.

@@ -9,23 +9,30 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Details is the node.Status.Details of a ledger node.
 type Details struct {
-	Shards []int `json:"shards"`
-	// JoiningShards lists those of Shards that the node has yet to take over from their previous hosts.
-	JoiningShards []int `json:"joining_shards,omitempty"`
-	// Voters are those of the last durable batch.
+	// Generation is that of the process's key.
+	Generation uint32 `json:"generation"`
+	Shards     []int  `json:"shards"`
+	// Voters are those of the status's batch.
 	Voters protocol.Voters `json:"voters"`
+	// WitnessedShards lists the shards of which the node holds every batch that it has announced, so that a read quorum counts it.
+	WitnessedShards []int `json:"witnessed_shards"`
+	// ReadyShards and CompleteShards are those of ledgerrpc.Progress.
+	ReadyShards    []int `json:"ready_shards"`
+	CompleteShards []int `json:"complete_shards"`
+	// Holdings lists the batches in the data directory, also those of released shards. It is nil while the directory is not open.
+	Holdings ledgerrpc.Holdings `json:"holdings"`
 	// CertifiedBatch is the highest batch that the node knows to exist.
 	CertifiedBatch uint64 `json:"certified_batch"`
 	SnapshotBatch  uint64 `json:"snapshot_batch"`
 	// VerifiedBatch is the last batch at which the state has matched the matchers' certified roots.
 	VerifiedBatch uint64 `json:"verified_batch"`
 	// HeldBatch is the batch through which the node holds a verified copy of every batch of Shards.
-	// It is nil in the status of release 0.4.0 and earlier.
-	HeldBatch *uint64 `json:"held_batch"`
+	HeldBatch uint64 `json:"held_batch"`
 	// IsConfirmedByMatchers is set if f + 1 matchers have recently confirmed CertifiedBatch.
 	IsConfirmedByMatchers bool `json:"confirmed_by_matchers"`
 	// RepairedCount is the number of damaged batches replaced since the start.
@@ -33,12 +40,6 @@ type Details struct {
 	// MissingCount is the number of certified batches that the node lacks, and at least 1 while that is unknown.
 	MissingCount uint64         `json:"missing_count"`
 	Phase        recovery.Phase `json:"phase,omitempty"`
-	// AwaitedHistoryBatch is the first batch that a replacement key's process lacks, if nothing else keeps it unready, and otherwise 0.
-	AwaitedHistoryBatch uint64 `json:"-"`
-	// GaplessBatch is the batch through which the logs lack nothing, or 0 if a record is damaged. Unlike HeldBatch, it needs no verification.
-	GaplessBatch uint64 `json:"-"`
-	// HasDamage is set while a record is known to be damaged.
-	HasDamage bool `json:"-"`
 	// PrunedBatch is the last batch that only the archive has.
 	PrunedBatch uint64            `json:"pruned_batch,omitempty"`
 	Archive     *archiving.Status `json:"archive,omitempty"`
@@ -47,52 +48,64 @@ type Details struct {
 // Status implements node.Core.
 func (n *Node) Status() node.Status {
 	if n.voidErr != nil {
-		return node.Status{Reason: n.voidErr.Error(), Details: Details{MissingCount: 1}}
+		return node.Status{Reason: n.voidErr.Error(), Details: Details{Generation: n.peers.ID().Generation, MissingCount: 1}}
 	}
 	if !n.isOpen || n.openErr != nil {
-		return node.Status{Reason: fmt.Sprintf("cannot write the log: %v", n.openErr), Details: Details{MissingCount: 1}}
+		return node.Status{Reason: fmt.Sprintf("cannot write the log: %v", n.openErr), Details: Details{Generation: n.peers.ID().Generation, MissingCount: 1}}
 	}
-	status, details := node.Status{Batch: n.replicas.getProgress().DurableBatch}, n.collectDetails()
+	progress, details := n.getProgress(), n.collectDetails()
+	details.Generation, details.Voters = n.peers.ID().Generation, progress.Voters
+	details.ReadyShards, details.CompleteShards = progress.ReadyShards, progress.CompleteShards
+	details.Holdings = append(append(ledgerrpc.Holdings{}, n.replicas.listHoldings()...), n.replicas.listReleasedHoldings()...)
+	if progress.IsWitness {
+		details.WitnessedShards = progress.Shards
+	}
+	status := node.Status{Batch: progress.DurableBatch, Reason: cmp.Or(n.describeReplacedKey(), n.witness.findUnreadyReason()), Details: details}
 	if len(n.replicas.groups) == 0 {
 		status.Batch = n.peers.CertifiedBatch()
 	}
 	for _, g := range n.replicas.groups {
 		status.Reason = cmp.Or(status.Reason, g.findUnreadyReason())
 	}
-	if status.Reason = cmp.Or(n.logEnd.findUnreadyReason(), status.Reason); status.Reason == "" {
-		details.AwaitedHistoryBatch, status.Reason = n.describeMissingHistory()
-	}
-	status.Ready, status.Details = status.Reason == "", details
+	status.Reason = cmp.Or(status.Reason, n.describeUnfinishedReplacement(progress.Voters))
+	status.Ready = status.Reason == ""
 	return status
 }
 
-// describeMissingHistory returns 0 and "" unless this process has replaced another, and lacks batches of which that one's data may be the only copy.
-// The operator deletes that data once this process is ready. Archived batches count too, because a node that does not prune never reads the archive.
-func (n *Node) describeMissingHistory() (firstBatch uint64, reason string) {
-	keyBatch := n.findKeyStartBatch()
-	if keyBatch == 0 {
-		return 0, ""
+func (n *Node) describeReplacedKey() string {
+	if !n.peers.FindVotingConfiguration().IsReplaced(n.peers.ID()) {
+		return ""
 	}
-	for _, g := range n.replicas.groups {
-		for _, gap := range g.history.ListGaps() {
-			if gap.FirstBatch <= keyBatch && g.getFirstBatch() <= keyBatch {
-				return gap.FirstBatch, fmt.Sprintf("waiting for the history from batch %d, which the previous key held until batch %d: keep the previous process's data directory, "+
-					"and start that process again if this batch does not advance", gap.FirstBatch, keyBatch)
-			}
-		}
-	}
-	return 0, ""
+	return "an amendment has replaced this key; the process exits once every voter of its shards runs and holds its batches"
 }
 
-// collectDetails gives each batch number of the group that is furthest behind.
-func (n *Node) collectDetails() Details {
-	details := Details{Shards: []int{}, JoiningShards: n.replicas.listJoiningShards(), CertifiedBatch: n.peers.CertifiedBatch(), Phase: recovery.Following}
-	details.HeldBatch, details.IsConfirmedByMatchers = new(details.CertifiedBatch), n.peers.IsConfirmedByMatchers()
-	for i, g := range n.replicas.groups {
-		*details.HeldBatch = min(*details.HeldBatch, g.findHeldBatch())
-		if gaplessBatch := g.findGaplessBatch(); i == 0 || gaplessBatch < details.GaplessBatch {
-			details.GaplessBatch = gaplessBatch
+// describeUnfinishedReplacement returns "" unless this process has a replacement key, and the previous one's process is still needed.
+func (n *Node) describeUnfinishedReplacement(voters protocol.Voters) string {
+	network, id := n.config.Network, n.peers.ID()
+	if id.Generation == 0 {
+		return ""
+	}
+	configurations := network.ListConfigurations()
+	first := configurations[slices.IndexFunc(configurations, func(c *protocol.Configuration) bool { return c.GetReplica(id.Index) == id })]
+	effectiveBatch := network.LiveAmendments()[first.Number-1].EffectiveBatch
+	if len(n.replicas.groups) > 0 && voters.Current < first.Number {
+		return fmt.Sprintf("waiting for the effective batch of this key, %d, and then for the matchers to make it a voter", effectiveBatch)
+	}
+	for _, g := range n.replicas.groups {
+		if awaited := g.listAwaitedBatches(); awaited != nil && awaited[0].First <= effectiveBatch && g.assignment.Configuration < first.Number {
+			return fmt.Sprintf("waiting for the history from batch %d, which the previous key held: keep the previous process's data directory, "+
+				"and start that process again if this batch does not advance", awaited[0].First)
 		}
+	}
+	return ""
+}
+
+// collectDetails returns the fields that summarize the groups. It gives each batch number of the one that is furthest behind.
+func (n *Node) collectDetails() Details {
+	details := Details{Shards: []int{}, CertifiedBatch: n.peers.CertifiedBatch(), Phase: recovery.Following}
+	details.HeldBatch, details.IsConfirmedByMatchers = details.CertifiedBatch, n.peers.IsConfirmedByMatchers()
+	for i, g := range n.replicas.groups {
+		details.HeldBatch = min(details.HeldBatch, g.listVerified().GetPrefixEnd())
 		if snapshotBatch, verifiedBatch := g.snapshots.LatestBatches(); i == 0 || verifiedBatch < details.VerifiedBatch {
 			details.SnapshotBatch, details.VerifiedBatch = snapshotBatch, verifiedBatch
 		}
@@ -104,7 +117,6 @@ func (n *Node) collectDetails() Details {
 		}
 		details.PrunedBatch = max(details.PrunedBatch, g.history.FirstBatch()-1)
 		details.Shards = append(details.Shards, g.getShards()...)
-		details.HasDamage = details.HasDamage || g.repairer.DamagedCount() > 0
 		details.RepairedCount += g.repairer.RepairedCount()
 		details.MissingCount = max(details.MissingCount, g.countMissingBatches())
 	}
@@ -112,20 +124,9 @@ func (n *Node) collectDetails() Details {
 	return details
 }
 
-func (g *group) findGaplessBatch() uint64 {
-	if g.repairer.DamagedCount() > 0 {
-		return 0
-	}
-	batch := g.pipeline.DurableBatch()
-	for _, gap := range g.history.ListGaps() {
-		batch = min(batch, gap.FirstBatch-1)
-	}
-	return batch
-}
-
 func (n *Node) updateGauges(details *Details) {
 	metrics := n.environment.Metrics()
-	metrics.SetGauge("ledger_lag_batches", float64(details.CertifiedBatch-min(details.CertifiedBatch, n.replicas.getProgress().DurableBatch)))
+	metrics.SetGauge("ledger_lag_batches", float64(details.CertifiedBatch-min(details.CertifiedBatch, n.getProgress().DurableBatch)))
 	metrics.SetGauge("ledger_missing_batches", float64(details.MissingCount))
 	metrics.SetGauge("ledger_verified_batch", float64(details.VerifiedBatch))
 	if details.Archive != nil {

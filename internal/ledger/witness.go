@@ -1,96 +1,91 @@
 package ledger
 
 import (
-	"math"
+	"errors"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// A process is a witness if it knows every batch that its node has helped to settle. That takes two facts:
+// witnessState tells whether the logs hold every batch that this key has announced. Only then does the node count in a read quorum.
 //
-//   - It knows every batch that its key has announced. Unless package witnessfile shows that, matchers or siblings must confirm the latest batch.
-//   - Its key is in force at its last batch. No key announces a batch after the effective one of its
-//     replacement, so a successor that holds that batch covers its predecessors.
+// A start casts doubt on that if the logs are empty or have read errors. The node is a witness again once it holds
+// a batch that others have confirmed as the latest. Package witnessfile carries the doubt over a restart.
+type witnessState struct {
+	environment node.Environment
+	root        storage.FS
 
-// witnessFiles tracks the removal of the files of package witnessfile.
-type witnessFiles struct {
-	// requiredBatch, if not 0, is the batch from which the logs no longer need the files.
+	isWitness bool
+	// isDurable is set once isWitness needs no file of package witnessfile, and none denies it.
+	isDurable bool
+	// isEndUnknown is set from a start with read errors until isWitness. A peer must not take the readable end of
+	// the log for this node's progress, so it announces nothing, as if it were down.
+	isEndUnknown bool
+	// requiredBatch, if not 0, is at least every batch that had settled before the start.
 	requiredBatch uint64
-	isRemoved     bool
 }
 
-// loadWitnessState must follow the opening of the logs, and precede the first append.
-func (n *Node) loadWitnessState() error {
-	root, hasHandedOver := n.config.FS, n.replicas.openedCount > len(n.replicas.groups)
+// loadFiles must follow the opening of the logs, and precede the first append. key may be nil.
+func (w *witnessState) loadFiles(key *signature.PrivateKey, hasBatch, hasReadErrors bool) error {
+	w.isEndUnknown = hasReadErrors
 	switch {
-	case witnessfile.IsUnconfirmed(root):
-		n.environment.Logger().Warn("the logs were empty at an earlier start: starting matchers do not count this node until running ones or its siblings confirm the latest batch",
+	case witnessfile.IsUnconfirmed(w.root):
+		w.environment.Logger().Warn("the logs were empty at an earlier start: starting matchers do not count this node until running ones or its siblings confirm the latest batch",
 			"file", witnessfile.DirectoryName+"/"+witnessfile.UnconfirmedName)
-	case n.replicas.announcedBatch > 0 || hasHandedOver || n.config.Key != nil && witnessfile.HasUnusedKey(root, n.config.Key.PublicKey()):
-		n.isWitness = true
-	case !n.logEnd.isEndUnknown: // The log itself records read errors.
-		if err := witnessfile.RecordUnconfirmed(root); err != nil || n.config.Key == nil {
-			return err
-		}
-		// This record counts only if the operator deletes the first, which the next start would otherwise write again.
-		return witnessfile.RecordUnusedKey(root, n.config.Key.PublicKey())
+	case hasReadErrors: // The log itself records them.
+	case hasBatch || key != nil && witnessfile.HasUnusedKey(w.root, key.PublicKey()):
+		w.isWitness, w.requiredBatch = true, 1
+	default:
+		return witnessfile.RecordUnconfirmed(w.root)
 	}
 	return nil
 }
 
-// updateWitnessState must be called once per batch interval.
-func (n *Node) updateWitnessState(shards []int) {
-	files := &n.witnessFiles
-	n.isWitness = n.isWitness || n.peers.IsCurrentWithoutOwnDisk(shards)
-	if n.isWitness && files.requiredBatch == 0 {
-		files.requiredBatch = n.peers.CertifiedBatch()
+// advance takes the announced batch. findLatestBatch is peers.Set.FindLatestBatch for every shard of the node.
+func (w *witnessState) advance(announcedBatch uint64, findLatestBatch func() (uint64, bool)) {
+	if w.requiredBatch == 0 {
+		if batch, isConfirmed := findLatestBatch(); isConfirmed {
+			w.requiredBatch = max(batch, 1)
+		}
 	}
-	if files.isRemoved || files.requiredBatch == 0 || n.replicas.getProgress().DurableBatch < files.requiredBatch {
+	if w.isDurable || w.requiredBatch == 0 || announcedBatch < w.requiredBatch {
 		return
 	}
-	// Like the opening of a group, this syncs on the event loop once per directory.
-	err := witnessfile.RemoveFiles(n.config.FS)
-	if files.isRemoved = err == nil; err != nil {
-		n.environment.Logger().Warn("cannot remove the files of a directory", "directory", witnessfile.DirectoryName, "error", err)
+	w.isWitness, w.isEndUnknown = true, false
+	// Like the opening of a group, this syncs on the event loop once per start.
+	err := witnessfile.RemoveFiles(w.root)
+	w.isDurable = err == nil
+	if err != nil {
+		w.environment.Logger().Warn("cannot remove the files of a directory", "directory", witnessfile.DirectoryName, "error", err)
 	}
 }
 
-// isWitnessInForce reports whether this process knows every batch that its node has helped to settle, under any key.
-func (n *Node) isWitnessInForce() bool {
-	return n.isWitness && !n.isKeyPending() && n.replicas.announcedBatch < n.announcer.getKeyEndBatch()
-}
-
-// isKeyPending reports whether this process has yet to reach the effective batch of its key.
-func (n *Node) isKeyPending() bool {
-	return n.config.Key != nil && n.config.Network.IsKeyPending(node.Ledger(n.config.Index), n.config.Key.PublicKey(), n.replicas.announcedBatch)
-}
-
-// findKeyStartBatch returns the batch in which a live amendment replaces another key with this process's, or 0.
-func (n *Node) findKeyStartBatch() uint64 {
-	id := node.Ledger(n.config.Index)
-	for _, batch := range n.config.Network.ListKeyChangeBatches(id) {
-		if n.config.Key != nil && n.config.Network.MemberAt(id, batch).Key == n.config.Key.PublicKey() {
-			return batch
+// AcceptLoss makes the stopped node with root and key a witness of its logs as they are. Batches that only it had helped to settle may then be lost.
+func AcceptLoss(root storage.FS, assignments []ledgerrpc.Assignment, key protocol.PublicKey) error {
+	for _, assignment := range assignments {
+		directory, err := OpenGroupDirectory(root, assignment)
+		if err == nil && IsJoining(directory) {
+			err = errors.Join(directory.Remove(joiningName), directory.Sync())
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return 0
+	if err := witnessfile.RemoveFiles(root); err != nil {
+		return err
+	}
+	return witnessfile.RecordUnusedKey(root, key)
 }
 
-// getKeyEndBatch returns the effective batch of the live amendment that replaces this process's key, or math.MaxUint64.
-func (a *announcer) getKeyEndBatch() uint64 {
-	amendments := a.network.LiveAmendments()
-	if a.keyEndBatch != 0 && a.amendmentCount == len(amendments) {
-		return a.keyEndBatch
+// findUnreadyReason returns "" once the end of the log is known.
+func (w *witnessState) findUnreadyReason() string {
+	if !w.isEndUnknown {
+		return ""
 	}
-	a.keyEndBatch, a.amendmentCount = math.MaxUint64, len(amendments)
-	hasOwnKey := func(batch uint64) bool {
-		return a.key != nil && a.network.MemberAt(node.Ledger(a.peers.Index()), batch).Key == a.key.PublicKey()
-	}
-	for i := range amendments {
-		if batch := amendments[i].EffectiveBatch; hasOwnKey(batch-1) && !hasOwnKey(batch) {
-			a.keyEndBatch = batch
-		}
-	}
-	return a.keyEndBatch
+	return "the log had read errors that may hide settled batches: waiting to catch up with running matchers, or with every sibling. " +
+		"If neither can confirm the last batch, copy the data directory to a working disk"
 }

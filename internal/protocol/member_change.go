@@ -180,17 +180,6 @@ func (n *Network) MemberAt(id node.ID, batch uint64) Member {
 	return Member{}
 }
 
-// ListKeyChangeBatches returns, in ascending order, the batches in which live amendments replace the key of id.
-// An amendment's EffectiveBatch does not show that batch, because a recovery makes pending amendments take effect early.
-func (n *Network) ListKeyChangeBatches(id node.ID) (batches []uint64) {
-	for _, period := range n.schedule.Load().periods[1:] {
-		if batch := period.FirstBatch; n.MemberAt(id, batch).Key != n.MemberAt(id, batch-1).Key {
-			batches = append(batches, batch)
-		}
-	}
-	return slices.Compact(batches)
-}
-
 // IsKeyPending reports whether key becomes that of the node id after batch.
 func (n *Network) IsKeyPending(id node.ID, key PublicKey, batch uint64) bool {
 	return slices.IndexFunc(n.ListMembersSince(id, batch), func(member Member) bool { return member.Key == key }) > 0

@@ -69,6 +69,7 @@ func (r *runner) runAudit(ctx context.Context, arguments ...string) error {
 }
 
 type storageStatus struct {
+	Shards       []int             `json:"shards"`
 	Voters       protocol.Voters   `json:"voters"`
 	MissingCount uint64            `json:"missing_count"`
 	Archive      *archiving.Status `json:"archive"`

@@ -46,7 +46,7 @@ func (r *runner) changeTopology(ctx context.Context, faultIndex int) (effectiveB
 	return effectiveBatch, err
 }
 
-// waitForChange waits until the change of effectiveBatch has given every ledger node its voters and its whole history.
+// waitForChange waits until the change of effectiveBatch is in force, and no shard is moving.
 func (r *runner) waitForChange(ctx context.Context, effectiveBatch uint64) error {
 	if effectiveBatch == 0 {
 		return nil
@@ -61,7 +61,7 @@ func (r *runner) waitForChange(ctx context.Context, effectiveBatch uint64) error
 		return err
 	}
 	isComplete := func(status storageStatus) bool {
-		return status.Voters.Current == network.ConfigurationAt(effectiveBatch).Number && status.MissingCount == 0
+		return len(status.Shards) == 0 || status.Voters.Current >= network.ConfigurationAt(effectiveBatch).Number && status.MissingCount == 0
 	}
 	return r.waitForStatus(ctx, isComplete, node.RoleLedger)
 }

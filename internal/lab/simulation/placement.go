@@ -18,9 +18,6 @@ type replicaKey struct {
 
 // recordDurableBatch reports whether progress is new for one of its shards.
 func (m *monitor) recordDurableBatch(from *machine, progress ledgerrpc.Progress) (isNew bool) {
-	if !progress.IsReassigned {
-		progress.Shards = m.simulation.network.GenesisPlacement().ListShards(from.id.Index)
-	}
 	for _, shard := range progress.Shards {
 		key := replicaKey{from.id, shard}
 		if announced := m.durableBatches[key]; progress.DurableBatch > announced {

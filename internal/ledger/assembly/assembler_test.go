@@ -15,7 +15,7 @@ import (
 func TestEntriesAreJoinedFromSeveralPeersAndTakenInOrder(t *testing.T) {
 	generator, shards := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 1), []int{1, 3}
 	_, environment := ledgertest.NewEnvironment(t)
-	assembler := New(environment, generator.Network, peers.NewSet(environment, generator.Network, 0), shards, 0)
+	assembler := New(environment, generator.Network, peers.NewSet(environment, generator.Network, node.Ledger(0)), shards, 0)
 	first, second := generator.GenerateBatch(), generator.GenerateBatch()
 	requireNext := func(expected *ledgerrpc.Entry) {
 		actual, _ := assembler.TakeNext()

@@ -92,16 +92,16 @@ func (f *fetcher) chooseMatcher(assembly *assembly, attempt int) node.ID {
 // fetchFromSiblings cycles through each shard's siblings, and starts with the
 // one that last served it, so that a stalled sibling delays a catch-up only once.
 func (f *fetcher) fetchFromSiblings(batch uint64, shards []int, attempt int) {
-	shardsByLedger := map[int][]int{}
+	shardsBySibling := map[node.ID][]int{}
 	for _, shard := range shards {
 		if siblings := f.peers.ListSiblings(shard); len(siblings) > 0 {
 			first := max(slices.Index(siblings, f.lastSiblings[shard]), 0)
-			ledger := siblings[(first+attempt)%len(siblings)].Index
-			shardsByLedger[ledger] = append(shardsByLedger[ledger], shard)
+			sibling := siblings[(first+attempt)%len(siblings)]
+			shardsBySibling[sibling] = append(shardsBySibling[sibling], shard)
 		}
 	}
-	for _, ledger := range slices.Sorted(maps.Keys(shardsByLedger)) {
-		f.environment.Send(node.Ledger(ledger), ledgerrpc.Fetch{Batch: batch, Shards: shardsByLedger[ledger]}.Message())
+	for _, sibling := range slices.SortedFunc(maps.Keys(shardsBySibling), node.ID.Compare) {
+		f.environment.Send(sibling, ledgerrpc.Fetch{Batch: batch, Shards: shardsBySibling[sibling]}.Message())
 		f.environment.Metrics().AddCounter("ledger_fetches", 1)
 	}
 }

@@ -40,8 +40,8 @@ type Config struct {
 
 // Position is a point from which a Pipeline can continue.
 type Position struct {
-	// Batch is stored and applied.
-	Batch uint64
+	// Record is that of the last batch, which is stored and applied.
+	Record
 	// Digest is that of the header of Batch, or zero if that is damaged.
 	Digest    protocol.Hash
 	Validator *state.Validator
@@ -55,9 +55,10 @@ type Pipeline struct {
 	// validator belongs to the running commit.
 	validator *state.Validator
 
-	// appliedBatch <= durableBatch <= acceptedBatch.
-	appliedBatch, durableBatch, acceptedBatch uint64
-	acceptedDigest                            protocol.Hash
+	// appliedBatch <= durable.Batch <= acceptedBatch.
+	appliedBatch, acceptedBatch uint64
+	durable                     Record
+	acceptedDigest              protocol.Hash
 	// uncommitted holds the accepted batches that wait for the running commit. The certificate of the last arrived at certifiedAt.
 	uncommitted  []*ledgerrpc.Entry
 	certifiedAt  time.Duration
@@ -72,7 +73,7 @@ func NewPipeline(environment node.Environment, config Config) *Pipeline {
 
 // SetPosition requires IsIdle.
 func (p *Pipeline) SetPosition(position Position) {
-	p.appliedBatch, p.durableBatch, p.acceptedBatch = position.Batch, position.Batch, position.Batch
+	p.appliedBatch, p.durable, p.acceptedBatch = position.Batch, position.Record, position.Batch
 	p.acceptedDigest, p.validator = position.Digest, position.Validator
 }
 
@@ -80,7 +81,10 @@ func (p *Pipeline) SetPosition(position Position) {
 func (p *Pipeline) IsIdle() bool { return p.appliedBatch == p.acceptedBatch }
 
 // DurableBatch returns the last batch that is synced and validated. Later work in StateQueue sees it applied.
-func (p *Pipeline) DurableBatch() uint64 { return p.durableBatch }
+func (p *Pipeline) DurableBatch() uint64 { return p.durable.Batch }
+
+// DurableRecord describes DurableBatch.
+func (p *Pipeline) DurableRecord() Record { return p.durable }
 
 // AppliedBatch returns the last batch that is applied.
 func (p *Pipeline) AppliedBatch() uint64 { return p.appliedBatch }
@@ -141,12 +145,12 @@ func (p *Pipeline) writeEntries(entries []*ledgerrpc.Entry, done func()) {
 }
 
 func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry, indexInputs []*history.IndexInput) {
-	p.durableBatch, p.isCommitting = entries[len(entries)-1].Batch(), false
+	p.durable, p.isCommitting = DescribeRecord(entries[len(entries)-1]), false
 	p.config.OnDurable()
 	var applyDelay time.Duration
 	// Applying a small batch costs less than the timer's wake-up.
 	if entries[0].DataBytes() > maxInlineValidationBytes {
-		applyDelay = p.config.GetApplyDelay(p.durableBatch)
+		applyDelay = p.config.GetApplyDelay(p.durable.Batch)
 	}
 	p.config.StateQueue.holdWork(applyDelay, func() {
 		for i, entry := range entries {

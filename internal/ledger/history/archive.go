@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -113,10 +114,26 @@ func (b IndexBuilder) AddIndex(index Index, offset int) {
 // Build returns the index.
 func (b IndexBuilder) Build() Index { return Index(b.block.encode()) }
 
+// ArchiveLossError reports a pruned batch of which every store has denied an intact copy.
+type ArchiveLossError struct {
+	Batch uint64
+	Cause error
+}
+
+func (e *ArchiveLossError) Error() string {
+	return fmt.Sprintf("no store has the pruned batch %d: %v", e.Batch, e.Cause)
+}
+
+func (e *ArchiveLossError) Unwrap() error { return e.Cause }
+
 // ReadShards is Read for some of the shards, and also reads a pruned batch.
 func (s *Store) ReadShards(batch uint64, shards []int) (*ledgerrpc.Entry, error) {
 	if s.IsPruned(batch) {
-		return s.options.Archive.ReadEntry(batch, shards)
+		entry, err := s.options.Archive.ReadEntry(batch, shards)
+		if err != nil && !storage.IsUnavailable(err) {
+			return nil, &ArchiveLossError{batch, err}
+		}
+		return entry, err
 	}
 	entry, err := s.Read(batch)
 	if err != nil {

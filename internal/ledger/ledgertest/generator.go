@@ -23,6 +23,8 @@ type Generator struct {
 	Network *protocol.Network
 	// Entries[i] is the whole of batch i + 1.
 	Entries []*ledgerrpc.Entry
+	// SelectVoters, if set, returns the voters that the slices of the next batch state, or nil.
+	SelectVoters func(batch uint64) *protocol.Voters
 
 	t        testing.TB
 	random   *rand.Rand
@@ -49,6 +51,9 @@ func (g *Generator) GenerateBatch() *ledgerrpc.Entry {
 // ClearOperations clears and certifies the next batch, with the operations of each trader of the genesis.
 func (g *Generator) ClearOperations(operations map[protocol.TraderID][]protocol.Operation) *ledgerrpc.Entry {
 	input := protocol.BatchInput{Batch: uint64(len(g.Entries) + 1), TimeMS: int64(200 * len(g.Entries))}
+	if g.SelectVoters != nil {
+		input.Voters = g.SelectVoters(input.Batch)
+	}
 	for trader := range protocol.TraderID(protocoltest.TraderCount) {
 		for i, body := range slices.Collect(slices.Chunk(operations[trader], protocol.MaxBodyOperations)) {
 			input.Envelopes = append(input.Envelopes, protocol.BatchEnvelope{

@@ -16,45 +16,45 @@ const minContactTimeout = 5 * time.Second
 
 // Set is one ledger node's view of the other nodes. Call its methods on the event loop.
 type Set struct {
-	// IsSuperseded reports whether the silence of host cannot hide a batch of shard that the placement at placementIndex has settled.
-	IsSuperseded func(shard, placementIndex, host int) bool
-
 	environment node.Environment
 	network     *protocol.Network
-	index       int
+	id          node.ID
 	connected   map[node.ID]bool
 	pushMatcher node.ID
 	pollCount   int
-	// possibleHosts is that of the first amendmentCount live amendments.
-	possibleHosts  [][]int
-	amendmentCount int
+	// hosts is the result of listPossibleHosts when configuration was the latest.
+	hosts         [][]node.ID
+	configuration *protocol.Configuration
 
 	// latest is the verified certificate of the highest batch.
 	latest protocol.ResultCertificate
 	// contactedAt holds the time of each peer's last certificate.
 	contactedAt map[node.ID]time.Duration
-	// pollAnswers holds each peer's last message with its latest certificate, and not that of a requested batch.
-	pollAnswers map[node.ID]pollAnswer
+	inventories map[node.ID]*receivedInventory
 	// requestedBatches holds the highest batch whose slices were requested from each matcher.
 	requestedBatches map[node.ID]uint64
 }
 
-// NewSet returns the Set of the ledger node at index, with every peer disconnected.
-func NewSet(environment node.Environment, network *protocol.Network, index int) *Set {
+// NewSet returns the Set of the replica id, with every peer disconnected.
+func NewSet(environment node.Environment, network *protocol.Network, id node.ID) *Set {
 	return &Set{
-		environment: environment, network: network, index: index, pushMatcher: node.Matcher(0),
-		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{}, pollAnswers: map[node.ID]pollAnswer{},
-		requestedBatches: map[node.ID]uint64{}, IsSuperseded: func(int, int, int) bool { return false },
+		environment: environment, network: network, id: id, pushMatcher: node.Matcher(0),
+		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{}, inventories: map[node.ID]*receivedInventory{},
+		requestedBatches: map[node.ID]uint64{},
 	}
 }
 
+// ID returns the ID of this process, with the generation of its key.
+func (s *Set) ID() node.ID { return s.id }
+
 // Index returns the index of this ledger node.
-func (s *Set) Index() int { return s.index }
+func (s *Set) Index() int { return s.id.Index }
 
 // SetConnected records the state of a link, and reports whether PushMatcher has changed.
 func (s *Set) SetConnected(peer node.ID, connected bool) bool {
 	previous := s.pushMatcher
 	s.connected[peer] = connected
+	delete(s.inventories, peer)
 	s.pushMatcher = s.findNearestMatcher()
 	return s.pushMatcher != previous
 }
@@ -68,10 +68,10 @@ func (s *Set) findNearestMatcher() node.ID {
 		}
 	}
 	if len(local) == 0 {
-		return s.FindConnectedMatcher(s.index)
+		return s.FindConnectedMatcher(s.id.Index)
 	}
 	localRank := 0
-	for ledger := range s.index {
+	for ledger := range s.id.Index {
 		if s.isLocal(node.Ledger(ledger)) {
 			localRank++
 		}
@@ -80,7 +80,7 @@ func (s *Set) findNearestMatcher() node.ID {
 }
 
 func (s *Set) isLocal(peer node.ID) bool {
-	return s.network.GetSiteAt(peer, s.CertifiedBatch()) == s.network.GetSiteAt(node.Ledger(s.index), s.CertifiedBatch())
+	return s.network.GetSiteAt(peer, s.CertifiedBatch()) == s.network.GetSiteAt(node.Ledger(s.id.Index), s.CertifiedBatch())
 }
 
 // IsConnected reports whether the link to peer is up.
@@ -101,22 +101,30 @@ func (s *Set) FindConnectedMatcher(firstIndex int) node.ID {
 	return node.Matcher(firstIndex % matcherCount)
 }
 
-// ListSiblings returns the connected nodes that may host another replica of shard.
+// ListSiblings returns the connected processes that may store shard, the hosts of the latest placement first.
 func (s *Set) ListSiblings(shard int) (siblings []node.ID) {
-	for _, host := range s.ListHosts(shard) {
-		if host != s.index && s.connected[node.Ledger(host)] {
-			siblings = append(siblings, node.Ledger(host))
+	if latest := s.network.LatestConfiguration(); latest != s.configuration {
+		s.hosts, s.configuration = listPossibleHosts(s.network), latest
+	}
+	for _, host := range s.hosts[shard] {
+		if s.connected[host] {
+			siblings = append(siblings, host)
 		}
 	}
 	return siblings
 }
 
-// ListHosts returns the read-only indexes of the nodes that may host shard.
-func (s *Set) ListHosts(shard int) []int {
-	if count := len(s.network.LiveAmendments()); s.possibleHosts == nil || count != s.amendmentCount {
-		s.possibleHosts, s.amendmentCount = ledgerrpc.ListPossibleHosts(s.network), count
+// listPossibleHosts returns, by shard, every generation of each node that has had it. A new key copies the shards of all earlier placements.
+func listPossibleHosts(network *protocol.Network) [][]node.ID {
+	hosts := make([][]node.ID, network.Parameters.ShardCount)
+	for shard, indexes := range ledgerrpc.ListPossibleHosts(network) {
+		for _, index := range indexes {
+			generations := network.ListGenerations(node.Ledger(index))
+			slices.Reverse(generations)
+			hosts[shard] = append(hosts[shard], generations...)
+		}
 	}
-	return s.possibleHosts[shard]
+	return hosts
 }
 
 // CertifiedBatch returns the highest batch that is known to have a certificate.
@@ -181,23 +189,24 @@ func (s *Set) IsConfirmedByMatchers() bool { return s.hasCorrectMatcherContact(s
 // NeedsPoll reports whether IsConfirmedByMatchers is false, or has less than half of its timeout left.
 func (s *Set) NeedsPoll() bool { return !s.hasCorrectMatcherContact(s.getContactTimeout() / 2) }
 
-// isConfirmedBySiblings reports whether a sibling has recently sent a certificate, and the silent
-// hosts of shard are too few to have settled a later batch among themselves.
-func (s *Set) isConfirmedBySiblings(shard int) bool {
-	hasContact := func(host int) bool { return s.hasContact(node.Ledger(host), s.getContactTimeout()) }
-	return slices.ContainsFunc(s.ListHosts(shard), hasContact) &&
-		!s.hasUnknownMajority(shard, func(host int) bool { return host == s.index || hasContact(host) })
-}
-
-// IsCurrent reports whether CertifiedBatch can be taken for the network's: the matchers, or the siblings of each of shards, confirm it.
-func (s *Set) IsCurrent(shards []int) bool {
-	return s.IsConfirmedByMatchers() || !slices.ContainsFunc(shards, func(shard int) bool { return !s.isConfirmedBySiblings(shard) })
+// HasMatcherQuorum reports whether the links to a quorum of matchers are up.
+func (s *Set) HasMatcherQuorum() bool {
+	matcherCount := 0
+	for index := range s.network.Matchers {
+		if s.connected[node.Matcher(index)] {
+			matcherCount++
+		}
+	}
+	return matcherCount >= s.network.Quorum()
 }
 
 // RequestCertificate asks peer for its latest certificate.
 func (s *Set) RequestCertificate(peer node.ID) {
 	s.environment.Send(peer, ledgerrpc.Fetch{Batch: s.CertifiedBatch()}.Message())
 }
+
+// RecordPollAnswer records that peer has sent its latest certificate, which AddCertificate has accepted.
+func (s *Set) RecordPollAnswer(peer node.ID) { s.contactedAt[peer] = s.environment.Now() }
 
 // RequestSlices asks matcher for the slices of shards in batch. The answer is no contact, because a
 // matcher also sends it while it does not know how far the network is.

@@ -136,15 +136,12 @@ func (s *Server) answerQuery(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
 }
 
 // HandleFetch sends a matcher or a sibling a stored certificate and slices.
-// isKeyReplaced is that of ledgerrpc.SiblingEntry.
-func (s *Server) HandleFetch(from node.ID, fetch ledgerrpc.Fetch, isKeyReplaced bool) {
+func (s *Server) HandleFetch(from node.ID, fetch ledgerrpc.Fetch) {
 	if len(fetch.Shards) == 0 {
 		fetch.Batch = max(fetch.Batch, s.config.History.LastBatch())
 	}
 	s.serveBatch(from, fetch.Batch, fetch.Shards, countListBytes(fetch.Shards), func(entry *ledgerrpc.Entry) (node.Message, error) {
-		message := ledgerrpc.SiblingEntry{Entry: entry, IsKeyReplaced: isKeyReplaced}.Message()
-		// A matcher that cannot read the flag would end its survey without this process's successor.
-		return message, nil
+		return entry.Message(), nil
 	})
 }
 

@@ -24,7 +24,7 @@ func TestWorkOfARoundOfOffersIsLinearInTheShards(t *testing.T) {
 	network, cluster := protocoltest.NewNetwork(genesis), nodetest.NewCluster(t)
 	cluster.StartNode(node.Ledger(0), func(*nodetest.Environment) node.Core { return idleCore{} })
 	environment := cluster.GetEnvironment(node.Ledger(0))
-	peerSet, sibling := peers.NewSet(environment, network, 0), node.Ledger(1)
+	peerSet, sibling := peers.NewSet(environment, network, node.Ledger(0)), node.Ledger(1)
 	peerSet.SetConnected(sibling, true)
 	peerSet.AddStoredBatch(10_000)
 	var requestedBatch uint64

@@ -150,7 +150,7 @@ func (m *Machine) install(downloaded []snapshot.Certified) {
 	m.phase = Installing
 	certificate, stateConfig := downloaded[0].Certificate, m.config.StateConfig
 	stateConfig.Shards = m.shards
-	position := commit.Position{Batch: certificate.Header.Batch, Digest: certificate.Header.ResultDigest}
+	position := commit.Position{Record: commit.Record{Batch: certificate.Header.Batch, IsUnreadable: true}, Digest: certificate.Header.ResultDigest}
 	var parts []state.Snapshot
 	for _, certified := range downloaded {
 		parts = append(parts, certified.Snapshot)

@@ -8,10 +8,19 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const maxRepairs = 16
+
+type damageCause uint8
+
+const (
+	causeCorruption damageCause = iota + 1
+	// causeReadError may be transient.
+	causeReadError
+)
 
 // Repairer finds and replaces damaged batches and index files. Call its methods on the event loop.
 type Repairer struct {
@@ -21,8 +30,11 @@ type Repairer struct {
 	fetch       FetchFunc
 
 	// A batch stays in damaged from its first failed read until its replacement is durable.
+	damaged map[uint64]damageCause
 	// repairing holds the batches that are being fetched or written.
-	damaged, repairing                 map[uint64]bool
+	repairing map[uint64]bool
+	// unarchived holds the pruned batches that a sibling has requested, and of which every store has denied an intact copy.
+	unarchived                         ledgerrpc.BatchRanges
 	repairedCount                      uint64
 	isRebuildingIndex, isUpdatingIndex bool
 	// incompleteShards holds the shards of which a stored record has no slice.
@@ -34,7 +46,7 @@ type Repairer struct {
 func NewRepairer(environment node.Environment, store *history.Store, fileQueue node.Queue, fetch FetchFunc) *Repairer {
 	return &Repairer{
 		environment: environment, history: store, fileQueue: fileQueue, fetch: fetch,
-		damaged: map[uint64]bool{}, repairing: map[uint64]bool{}, incompleteShards: map[int]bool{},
+		damaged: map[uint64]damageCause{}, repairing: map[uint64]bool{}, incompleteShards: map[int]bool{},
 		scrub: scrub{nextBatch: store.FirstBatch(), lastBatch: store.LastBatch(), isFirstPass: true},
 	}
 }
@@ -48,31 +60,16 @@ func (r *Repairer) RepairedCount() uint64 { return r.repairedCount }
 // IsIncomplete reports whether a read has found a record without a slice of shard.
 func (r *Repairer) IsIncomplete(shard int) bool { return r.incompleteShards[shard] }
 
-// FindIntactBatch returns the batch up to which each record is verified in the archive and pruned,
-// or has been written or read back since the start and has failed no later read.
-func (r *Repairer) FindIntactBatch() uint64 {
-	intactBatch := r.history.LastBatch()
-	if r.scrub.isFirstPass && r.scrub.nextBatch <= r.scrub.lastBatch {
-		intactBatch = min(intactBatch, r.scrub.nextBatch-1)
-	}
-	for batch := range r.damaged {
-		intactBatch = min(intactBatch, batch-1)
-	}
-	if gaps := r.history.ListGaps(); len(gaps) > 0 {
-		intactBatch = min(intactBatch, gaps[0].FirstBatch-1)
-	}
-	if unverifiedBatch := r.history.GetUnverifiedBatch(); unverifiedBatch > 0 && r.history.IsPruned(unverifiedBatch) {
-		intactBatch = min(intactBatch, unverifiedBatch-1)
-	}
-	return intactBatch
-}
-
 // HandleReadError records a damaged batch and starts its repair. That of urgentBatch may exceed the limit on repairs.
 func (r *Repairer) HandleReadError(err error, urgentBatch uint64) {
 	damage, isDamage := errors.AsType[*history.DamageError](err)
 	missing, isSliceMissing := errors.AsType[*history.MissingSliceError](err)
+	loss, isUnarchived := errors.AsType[*history.ArchiveLossError](err)
 	switch {
 	case errors.Is(err, history.ErrMissing):
+	case isUnarchived:
+		r.environment.Logger().Error("cannot read the history", "error", err)
+		r.unarchived = r.unarchived.Add(ledgerrpc.BatchRanges{{First: loss.Batch, Last: loss.Batch}})
 	case isSliceMissing:
 		r.incompleteShards[missing.Shard] = true
 	case !isDamage:
@@ -80,10 +77,13 @@ func (r *Repairer) HandleReadError(err error, urgentBatch uint64) {
 	case damage.IsIndex:
 		r.rebuildIndex(damage)
 	default:
-		if !r.damaged[damage.Batch] {
+		if r.damaged[damage.Batch] == 0 {
 			r.environment.Logger().Error("repairing a damaged batch from other nodes", "error", err)
 		}
-		r.damaged[damage.Batch] = true
+		r.damaged[damage.Batch] = causeCorruption
+		if storage.IsUnreadable(err) {
+			r.damaged[damage.Batch] = causeReadError
+		}
 		if len(r.repairing) < maxRepairs || damage.Batch == urgentBatch {
 			r.startRepair(damage.Batch)
 		}
@@ -92,7 +92,7 @@ func (r *Repairer) HandleReadError(err error, urgentBatch uint64) {
 
 // AdvanceRepairs starts the repairs that had no free slot or have failed. It must be called once per batch interval.
 func (r *Repairer) AdvanceRepairs() {
-	maps.DeleteFunc(r.damaged, func(batch uint64, _ bool) bool { return r.history.IsPruned(batch) })
+	maps.DeleteFunc(r.damaged, func(batch uint64, _ damageCause) bool { return r.history.IsPruned(batch) })
 	for _, batch := range slices.Sorted(maps.Keys(r.damaged)) {
 		if len(r.repairing) >= maxRepairs {
 			return

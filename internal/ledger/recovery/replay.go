@@ -8,7 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/ledger/commit"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/state"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 // replayStep is the outcome of replayLog.
@@ -38,7 +37,8 @@ func (m *Machine) replayLog(batchCount uint64) (step replayStep) {
 		}
 	}
 	step.shards = current.Shards()
-	step.position = commit.Position{Batch: current.Batch(), Digest: m.readDigest(current.Batch()), Validator: current.NewValidator()}
+	step.position = m.readPosition(current.Batch())
+	step.position.Validator = current.NewValidator()
 	return step
 }
 
@@ -59,15 +59,16 @@ func (m *Machine) replayNext() error {
 	return cmp.Or(m.config.StateConfig.CheckStoredShards(shards), m.config.State.Apply(entry))
 }
 
-// readDigest returns the digest that the batch after batch must name, or zero if batch is unreadable.
-func (m *Machine) readDigest(batch uint64) (digest protocol.Hash) {
+// readPosition returns the position after batch, without its validator.
+func (m *Machine) readPosition(batch uint64) commit.Position {
 	if batch == 0 {
-		return m.config.Network.ID
+		return commit.Position{Digest: m.config.Network.ID}
 	}
-	if entry, err := m.config.History.Read(batch); err == nil {
-		digest = entry.Certificate.Header.Digest(m.config.Network)
+	entry, err := m.config.History.Read(batch)
+	if err != nil {
+		return commit.Position{Record: commit.Record{Batch: batch, IsUnreadable: true}}
 	}
-	return digest
+	return commit.Position{Record: commit.DescribeRecord(entry), Digest: entry.Certificate.Header.Digest(m.config.Network)}
 }
 
 func (m *Machine) adoptStep(step replayStep) {

@@ -12,7 +12,7 @@ const (
 	// reads scrubStepBatches per batch interval, and starts again after scrubPause.
 	scrubStepBatches = 16
 	scrubPause       = time.Hour
-	// Wipes and handovers wait for the first pass, so its steps continue up to the first of these bounds.
+	// Wipes and releases wait for the first pass, so its steps continue up to the first of these bounds.
 	firstPassStepBatches = 256
 	firstPassStepBytes   = 4 << 20
 	// maxScrubbedDamage is the number of damaged batches at which the scrub waits for their repairs.

@@ -102,11 +102,6 @@ func (f Files) list() (files []fileInfo, err error) {
 	return files, err
 }
 
-// HasSnapshotSince reports whether names, which lists a directory, includes a snapshot of firstBatch or a later one.
-func HasSnapshotSince(names []string, firstBatch uint64) bool {
-	return slices.ContainsFunc(listBatches(names, snapshotSuffix), func(batch uint64) bool { return batch >= firstBatch })
-}
-
 func listBatches(names []string, suffix string) (batches []uint64) {
 	for _, name := range names {
 		if batch, _ := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64); name == formatName(batch, suffix) {

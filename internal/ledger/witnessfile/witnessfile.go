@@ -21,8 +21,7 @@ const (
 	UnconfirmedName = "unconfirmed"
 )
 
-// RecordUnusedKey records that key has never announced a batch. Only the creation of key can establish that.
-// Any other call must follow a successful RecordUnconfirmed.
+// RecordUnusedKey records that key has never announced a batch. Only the creation of key, or an operator, can establish that.
 func RecordUnusedKey(root storage.FS, key protocol.PublicKey) error {
 	return writeFile(root, UnusedKeyName, key[:])
 }

@@ -192,7 +192,7 @@ func listMatcherToMatcher() []Row {
 
 func listMatcherToLedger() []Row {
 	// A matcher asks only for the latest certificate. Each answer reads a batch from the disk, so it gets about one per interval.
-	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload) + ledgerrpc.MaxNoticeBytes
+	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload)
 	return []Row{
 		// Each batch that a ledger node takes makes it expect more of that size. The first of a surge cannot wait for that.
 		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{6, 32 * kiB}).withPush(Push{solicitSlices, attachedEntryBytes}),
@@ -257,7 +257,6 @@ func listLedgerToMatcher() []Row {
 		// The event loop copies a whole result for each fetch. A ledger node fetches only unsettled batches.
 		newRow(ledgerrpc.KindFetch, 8*kiB, Rate{8, 64 * kiB}),
 		newResponse(ledgerrpc.KindEntry, 16*kiB, ledgerrpc.KindFetch),
-		newRow(ledgerrpc.KindPendingKey, 64, Rate{64, 4 * kiB}),
 		newRow(ledgerrpc.KindFragment, 64, Rate{1024, 64 * kiB}),
 	}
 }
@@ -273,7 +272,6 @@ func listLedgerToLedger() []Row {
 		newRow(ledgerrpc.KindSnapshotOffer, 64*kiB, Rate{1024, miB}),
 		newResponse(ledgerrpc.KindSnapshot, node.MaxPayloadBytes, ledgerrpc.KindSnapshotRequest),
 		newRow(ledgerrpc.KindInventory, miB, Rate{256, 4 * miB}),
-		newRow(ledgerrpc.KindHandover, 16*kiB, Rate{256, 256 * kiB}),
 		newRow(ledgerrpc.KindTransferOffer, 64, Rate{256, 16 * kiB}),
 		newRow(ledgerrpc.KindFragment, partBytes, bulkRate),
 	}

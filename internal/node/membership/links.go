@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Link is this node's end of the link to a peer.
@@ -22,10 +23,10 @@ type Link struct {
 // ListLinks returns a link to every other process, except that gateways do not link to each other,
 // and ledger nodes only if they have ever shared a shard. It includes pending and retired keys.
 func (m *Core) ListLinks() (links []Link) {
-	shardReplicas, latest := m.network.ListShardReplicas(), m.network.LatestConfiguration()
+	shardHosts, latest := ledgerrpc.ListPossibleHosts(m.network), m.network.LatestConfiguration()
 	addedNodes := m.network.ListNodesAt(m.progress.HighestBatch)
 	for _, peer := range m.network.ListKnownGenerations() {
-		if !m.hasLink(peer, shardReplicas) {
+		if !m.hasLink(peer, shardHosts) {
 			continue
 		}
 		isExpected := slices.Contains(addedNodes, peer.WithGeneration(0)) || len(m.voters.ListShards(peer)) > 0
@@ -37,14 +38,15 @@ func (m *Core) ListLinks() (links []Link) {
 	return links
 }
 
-func (m *Core) hasLink(peer node.ID, shardReplicas [][]node.ID) bool {
+func (m *Core) hasLink(peer node.ID, shardHosts [][]int) bool {
 	if peer.Role != m.id.Role {
 		return true
 	}
-	hasBoth := func(replicas []node.ID) bool {
-		return slices.Contains(replicas, m.id) && slices.Contains(replicas, peer)
+	// Any generation counts, because a new key also copies the shards that its index had earlier.
+	hasBoth := func(hosts []int) bool {
+		return slices.Contains(hosts, m.id.Index) && slices.Contains(hosts, peer.Index)
 	}
-	return peer != m.id && (peer.Role == node.RoleMatcher || peer.Role == node.RoleLedger && slices.ContainsFunc(shardReplicas, hasBoth))
+	return peer != m.id && (peer.Role == node.RoleMatcher || peer.Role == node.RoleLedger && slices.ContainsFunc(shardHosts, hasBoth))
 }
 
 // isDialer reports whether self dials peer. Gateways dial every peer, so they need no peer listener.

@@ -3,7 +3,6 @@
 package nodetest
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -81,9 +80,7 @@ func (c *Cluster) StopNode(id node.ID) {
 func (c *Cluster) GetEnvironment(id node.ID) *Environment { return c.nodes[id] }
 
 func (c *Cluster) listNodes() []*Environment {
-	return slices.SortedFunc(maps.Values(c.nodes), func(a, b *Environment) int {
-		return cmp.Or(cmp.Compare(a.id.Role, b.id.Role), cmp.Compare(a.id.Index, b.id.Index))
-	})
+	return slices.SortedFunc(maps.Values(c.nodes), func(a, b *Environment) int { return a.id.Compare(b.id) })
 }
 
 // Now returns the virtual time.

@@ -1,23 +1,28 @@
 package maintenance
 
 import (
+	"cmp"
 	"encoding/json"
 
-	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // highestBatch is the highest batch that any node reports. A wipe requires that the other nodes have it.
 type highestBatch struct {
 	batch    uint64
 	reporter node.ID
+	// voters are the latest that any node reports, which are those of votersBatch.
+	voters      *protocol.Voters
+	votersBatch uint64
 }
 
 func (h *highestBatch) addStatus(status admin.Status, wipedNode node.ID) {
 	var details struct {
-		CertifiedBatch uint64 `json:"certified_batch"`
-		Watermark      uint64 `json:"watermark"`
+		CertifiedBatch uint64           `json:"certified_batch"`
+		Watermark      uint64           `json:"watermark"`
+		Voters         *protocol.Voters `json:"voters"`
 	}
 	_ = json.Unmarshal(status.Details, &details) // A node without details still reports status.Batch.
 	batch := max(details.CertifiedBatch, details.Watermark)
@@ -26,19 +31,32 @@ func (h *highestBatch) addStatus(status admin.Status, wipedNode node.ID) {
 		batch = max(batch, status.Batch)
 	}
 	if batch > h.batch {
-		*h = highestBatch{batch, status.Node}
+		h.batch, h.reporter = batch, status.Node
 	}
+	// A node without shards has a batch, and no voters.
+	if voters := details.Voters; voters != nil && (h.voters == nil || cmp.Or(cmp.Compare(voters.Next, h.voters.Next), cmp.Compare(voters.Current, h.voters.Current), cmp.Compare(status.Batch, h.votersBatch)) > 0) {
+		h.voters, h.votersBatch = voters, status.Batch
+	}
+}
+
+// getVoters returns the configuration in force if no status names the voters.
+func (h highestBatch) getVoters(network *protocol.Network) protocol.Voters {
+	if h.voters == nil {
+		return network.GetImpliedVoters(h.batch)
+	}
+	return *h.voters
 }
 
 // isHighestBatchConfirmed reports whether c.highest includes the word of f + 1 matchers, directly or through a ledger
 // node. Otherwise stale replicas may agree on a batch that is below the last one on a silent node's disk.
 func (c check) isHighestBatchConfirmed() bool {
-	matcherCount := 0
-	for id, status := range c.statuses {
-		var details ledger.Details
-		if id.Role == node.RoleLedger && json.Unmarshal(status.Details, &details) == nil && details.IsConfirmedByMatchers {
+	for _, replica := range c.replicas {
+		if replica.details.IsConfirmedByMatchers {
 			return true
 		}
+	}
+	matcherCount := 0
+	for id, status := range c.statuses {
 		if id.Role == node.RoleMatcher && status.Ready {
 			matcherCount++
 		}

@@ -88,9 +88,6 @@ func (i *Installation) installLedger(ctx context.Context) (err error) {
 	if err == nil {
 		err = installer.discardVoidResults(bases)
 	}
-	if err == nil && i.Plan.Snapshot == nil {
-		err = ledger.RecordRecoveredFences(i.Target.FS, i.Network, i.Target.Node.Index, i.Plan.LastBatch)
-	}
 	if err != nil {
 		return err
 	}
@@ -168,12 +165,6 @@ func (i *ledgerInstaller) discardVoidResults(bases []*state.Snapshot) error {
 }
 
 func (i *ledgerInstaller) fillLog(ctx context.Context, log *ledgerLog) error {
-	// A plan with a snapshot has a recovery's amendment, which ends every takeover.
-	if firstBatch := i.Network.ListPlacements()[log.placementIndex].FirstBatch; i.Plan.Snapshot == nil && log.placementIndex > 0 && firstBatch <= i.Plan.LastBatch {
-		if err := ledger.RecordRecoveredBatch(log.directory, i.Plan.LastBatch, log.LastBatch() >= firstBatch); err != nil {
-			return err
-		}
-	}
 	if err := i.skipArchivedBatches(log); err != nil {
 		return err
 	}

@@ -271,7 +271,8 @@ func (r *resultReader) findTakeovers(shard int, lastBatch uint64) (joinedIndex, 
 		if !slices.Contains(log.shards, shard) || log.LastBatch() < firstBatch || !r.isReplicaEndingAt(log.node, shard, lastBatch) {
 			continue
 		}
-		isJoining, isFenced := ledger.ReadTakeoverState(log.directory)
+		isJoining := ledger.IsJoining(log.directory)
+		isFenced := !isJoining
 		// A recovery ends the joining, and leaves its file.
 		if !isJoining || slices.ContainsFunc(r.network.ListRecoveries(), func(recovery protocol.Recovery) bool {
 			return firstBatch <= recovery.ResumeBatch && recovery.ResumeBatch <= lastBatch+1

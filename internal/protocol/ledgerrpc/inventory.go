@@ -1,45 +1,72 @@
 package ledgerrpc
 
 import (
-	"math"
+	"slices"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// BatchRange is the batches from First through Last.
-type BatchRange struct {
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last"`
+// Holding lists the batches of Shards in one log.
+type Holding struct {
+	Shards []int `json:"shards"`
+	// Stored holds the batches that the log may have, locally or in the archive.
+	Stored BatchRanges `json:"stored"`
+	// Verified holds those that the node has written or read back since its start, or has verified in the archive.
+	// It is empty if the log no longer votes for Shards.
+	Verified BatchRanges `json:"verified"`
+	// PrunedBatch is the last batch that only the archive has.
+	PrunedBatch uint64 `json:"pruned_batch,omitempty"`
 }
 
-// ShardInventory lists a replica's batches of Shard. Each list is increasing, and has a gap between any two ranges.
-type ShardInventory struct {
-	Shard int `json:"shard"`
-	// Stored holds the batches that the replica may have, locally or in the archive.
-	Stored []BatchRange `json:"stored"`
-	// Verified holds those that it has written or read back since its start.
-	Verified []BatchRange `json:"verified"`
+// Holdings describes the logs of one replica. A shard that has left it and returned is in several.
+type Holdings []Holding
+
+func (h Holdings) collectBatches(shard int, getBatches func(*Holding) BatchRanges) (batches BatchRanges) {
+	for i := range h {
+		if slices.Contains(h[i].Shards, shard) {
+			batches = batches.Add(getBatches(&h[i]))
+		}
+	}
+	return batches
+}
+
+// ListStored returns the batches of shard that the replica may be able to serve.
+func (h Holdings) ListStored(shard int) BatchRanges {
+	return h.collectBatches(shard, func(holding *Holding) BatchRanges { return holding.Stored })
+}
+
+// ListLocal returns the batches of shard of which the replica's disk may have a copy.
+func (h Holdings) ListLocal(shard int) BatchRanges {
+	return h.collectBatches(shard, func(holding *Holding) BatchRanges {
+		return holding.Stored.Subtract(NewBatchPrefix(holding.PrunedBatch))
+	})
+}
+
+// ListVerified returns the batches of shard that the replica is known to hold.
+func (h Holdings) ListVerified(shard int) BatchRanges {
+	return h.collectBatches(shard, func(holding *Holding) BatchRanges { return holding.Verified })
 }
 
 // Inventory tells a sibling which batches the sender holds.
 type Inventory struct {
 	// IsRequest asks for the receiver's Inventory.
 	IsRequest bool
-	// DurableBatch, Voters and IsWitness are those of the sender's Progress.
+	// DurableBatch, Voters, IsWitness and Shards are those of the sender's Progress.
 	DurableBatch uint64
 	Voters       protocol.Voters
 	IsWitness    bool
-	Shards       []ShardInventory
+	Shards       []int
+	Holdings     Holdings
 }
 
 // Message returns i as a message.
 func (i Inventory) Message() node.Message {
 	payload := appendUvarints(codec.AppendBool([]byte{FormatVersion}, i.IsRequest), i.DurableBatch)
-	payload = codec.AppendBool(appendVoters(payload, i.Voters), i.IsWitness)
-	payload = codec.AppendList(payload, i.Shards, func(shard *ShardInventory, buffer []byte) []byte {
-		return appendRanges(appendRanges(codec.AppendCount(buffer, shard.Shard), shard.Stored), shard.Verified)
+	payload = appendIDs(codec.AppendBool(appendVoters(payload, i.Voters), i.IsWitness), i.Shards)
+	payload = codec.AppendList(payload, i.Holdings, func(holding *Holding, buffer []byte) []byte {
+		return appendUvarints(holding.Verified.Append(holding.Stored.Append(appendIDs(buffer, holding.Shards))), holding.PrunedBatch)
 	})
 	return node.Message{Kind: KindInventory, Payload: payload}
 }
@@ -47,23 +74,11 @@ func (i Inventory) Message() node.Message {
 // DecodeInventory decodes the payload of a KindInventory message.
 func DecodeInventory(payload []byte) (Inventory, error) {
 	decoder := newDecoder(payload)
-	inventory := Inventory{IsRequest: decoder.Bool(), DurableBatch: decoder.Uvarint(), Voters: readVoters(decoder), IsWitness: decoder.Bool()}
-	inventory.Shards = codec.ReadList(decoder, func(decoder *codec.Decoder) ShardInventory {
-		return ShardInventory{decoder.Int(math.MaxUint16), readRanges(decoder), readRanges(decoder)}
+	inventory := Inventory{
+		IsRequest: decoder.Bool(), DurableBatch: decoder.Uvarint(), Voters: readVoters(decoder), IsWitness: decoder.Bool(), Shards: readShards(decoder),
+	}
+	inventory.Holdings = codec.ReadList(decoder, func(decoder *codec.Decoder) Holding {
+		return Holding{readShards(decoder), ReadBatchRanges(decoder), ReadBatchRanges(decoder), decoder.Uvarint()}
 	})
 	return inventory, decoder.Finish()
-}
-
-func appendRanges(buffer []byte, ranges []BatchRange) []byte {
-	return codec.AppendList(buffer, ranges, func(r *BatchRange, buffer []byte) []byte { return appendUvarints(buffer, r.First, r.Last) })
-}
-
-func readRanges(decoder *codec.Decoder) []BatchRange {
-	ranges := codec.ReadList(decoder, func(decoder *codec.Decoder) BatchRange { return BatchRange{decoder.Uvarint(), decoder.Uvarint()} })
-	for index, r := range ranges {
-		if r.First > r.Last || index > 0 && (r.First == 0 || r.First-1 <= ranges[index-1].Last) {
-			decoder.Failf("range %d is %d to %d, expected increasing ranges with gaps between them", index, r.First, r.Last)
-		}
-	}
-	return ranges
 }

@@ -4,10 +4,10 @@
 //	ledger  -> matcher, gateway  Progress
 //	ledger  -> matcher, ledger   Fetch, answered by an Entry
 //	matcher -> ledger            Entries: a header, then its slices, then its signatures
-//	matcher -> ledger            Fetch of the latest certificate, answered by an Entry or a PendingKey
+//	matcher -> ledger            Fetch of the latest certificate, answered by an Entry
 //	ledger  -> ledger            SnapshotRequest, answered by a SnapshotOffer or a snapshot
 //	matcher -> ledger            the state certificate of each snapshot batch
-//	ledger  -> ledger            Handover
+//	ledger  -> ledger            Inventory
 //	gateway -> ledger            Subscription, Query
 //	ledger  -> gateway           Excerpt, Reply
 //
@@ -44,8 +44,6 @@ const (
 	KindSnapshotOffer
 	// KindSnapshot carries a snapshot and its certificate.
 	KindSnapshot
-	KindHandover
-	KindPendingKey
 	KindInventory
 )
 
@@ -78,12 +76,8 @@ type Progress struct {
 	Shards []int
 	// ReadyShards lists those for which it is durably a witness, is current, and has links to a quorum of matchers.
 	ReadyShards []int
-	// CompleteShards lists those in whose history a majority of the voters shares each of its gaps.
+	// CompleteShards lists those of which it lacks only batches that a majority of the voters, and its other siblings, lack too.
 	CompleteShards []int
-
-	// IsReassigned, JoiningShards and Fences are not sent.
-	IsReassigned          bool
-	JoiningShards, Fences []int
 }
 
 // Message returns p as a message.
@@ -113,25 +107,16 @@ func readShards(decoder *codec.Decoder) []int { return readIDs[int](decoder, mat
 type Fetch struct {
 	Batch  uint64
 	Shards []int
-	// Notice, which only a matcher sets, replaces the request. It does not reach a peer of node protocol 3.
-	Notice *TakeoverNotice
 }
 
 // Message returns f as a message.
 func (f Fetch) Message() node.Message {
-	payload := appendIDs(binary.AppendUvarint([]byte{FormatVersion}, f.Batch), f.Shards)
-	if f.Notice != nil {
-		payload = f.Notice.appendTo(payload)
-	}
-	return node.Message{Kind: KindFetch, Payload: payload}
+	return node.Message{Kind: KindFetch, Payload: appendIDs(binary.AppendUvarint([]byte{FormatVersion}, f.Batch), f.Shards)}
 }
 
 // DecodeFetch decodes the payload of a KindFetch message.
 func DecodeFetch(payload []byte) (Fetch, error) {
 	decoder := newDecoder(payload)
 	fetch := Fetch{Batch: decoder.Uvarint(), Shards: readIDs[int](decoder, math.MaxUint16)}
-	if decoder.Remaining() > 0 {
-		fetch.Notice = &TakeoverNotice{PlacementIndex: decoder.Int(math.MaxInt32), Shards: readIDs[int](decoder, math.MaxUint16)}
-	}
 	return fetch, decoder.Finish()
 }

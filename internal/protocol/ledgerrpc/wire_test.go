@@ -27,11 +27,12 @@ func newExamples() map[string]encodable {
 		"transfer_offer":   transferOffer{id: 1, kind: KindEntry, totalBytes: 300},
 		"snapshot_request": SnapshotRequest{Batch: 300, Shard: 2},
 		"snapshot_offer":   SnapshotOffer{Shard: 2, Batches: []uint64{150, 300}},
-		"handover":         Handover{PlacementBatch: 300, CompleteShards: []int{2}},
-		"pending_key":      PendingKey{EffectiveBatch: 300, StoredBatch: 7},
-		"fetch":            Fetch{Batch: 300, Shards: []int{0, 31}},
-		"subscription":     &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
-		"excerpt":          &Excerpt{entry.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
+		"inventory": Inventory{IsRequest: true, DurableBatch: 300, Voters: protocol.Voters{Current: 1, Next: 2}, IsWitness: true, Shards: []int{2}, Holdings: Holdings{
+			{Shards: []int{2}, Stored: BatchRanges{{1, 9}, {11, 300}}, Verified: BatchRanges{{11, 300}}, PrunedBatch: 4},
+		}},
+		"fetch":        Fetch{Batch: 300, Shards: []int{0, 31}},
+		"subscription": &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
+		"excerpt":      &Excerpt{entry.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
 		"query": &Query{
 			ID: 1, Kind: QueryHistory, Shard: 2, Batch: 300, Trader: 4, Traders: []protocol.TraderID{5, 6}, Accounts: []protocol.AccountID{7},
 			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true, ExtraShards: []int{12},
@@ -70,10 +71,8 @@ func decodeMessage(message node.Message) (encodable, error) {
 		return DecodeSnapshotRequest(message.Payload)
 	case KindSnapshotOffer:
 		return DecodeSnapshotOffer(message.Payload)
-	case KindHandover:
-		return DecodeHandover(message.Payload)
-	case KindPendingKey:
-		return DecodePendingKey(message.Payload)
+	case KindInventory:
+		return DecodeInventory(message.Payload)
 	case KindQuery:
 		return DecodeQuery(message.Payload)
 	default:
@@ -104,12 +103,4 @@ func FuzzDecodeMessage(f *testing.F) {
 			require.Equal(t, payload, decoded.Message().Payload)
 		}
 	})
-}
-
-func TestHandoverWithAHeldBatchMatchesItsFixture(t *testing.T) {
-	handover := Handover{PlacementBatch: 300, CompleteShards: []int{2}, HeldBatch: 301}
-	fixture.CheckBytes(t, "held_handover", handover.Message().Payload)
-	decoded, err := DecodeHandover(handover.Message().Payload)
-	require.NoError(t, err)
-	require.Equal(t, handover, decoded)
 }

@@ -47,10 +47,7 @@ var inventedMessages = map[node.Kind]func(replayerTurn) []byte{
 		return ledgerrpc.SnapshotRequest{Batch: t.getBatch() / interval * interval, Shard: t.round % t.network.Parameters.ShardCount}.Message().Payload
 	},
 	ledgerrpc.KindSnapshotOffer: func(replayerTurn) []byte { return ledgerrpc.SnapshotOffer{}.Message().Payload },
-	ledgerrpc.KindHandover:      func(replayerTurn) []byte { return ledgerrpc.Handover{IsRequest: true}.Message().Payload },
-	ledgerrpc.KindPendingKey: func(t replayerTurn) []byte {
-		return ledgerrpc.PendingKey{EffectiveBatch: t.getBatch()}.Message().Payload
-	},
+	ledgerrpc.KindInventory:     func(replayerTurn) []byte { return ledgerrpc.Inventory{IsRequest: true}.Message().Payload },
 	ledgerrpc.KindTransferOffer: func(t replayerTurn) []byte { return buildTransferOffer(t.floodTurn) },
 	ledgerrpc.KindFragment:      func(replayerTurn) []byte { return bulk.Part{}.Encode() },
 }

@@ -33,38 +33,33 @@ func (h *harness) countOldReplicas() (count int) {
 	return count
 }
 
-func TestOldHostsKeepShardsUntilTheNewOnesHoldEveryAnnouncedBatch(t *testing.T) {
+func TestOldHostsKeepShardsUntilEveryNewOneHasVerifiedTheirBatches(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
-	h.settleBatches(10, promptTimeout)
-	// The new hosts receive the batches up to the effective one, and learn of none after it.
-	areAnswersDropped := true
+	h.settleBatches(120, promptTimeout)
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.Kind == ledgerrpc.KindEntry && isNewHost(packet.To) {
-			entry, _ := ledgerrpc.DecodeEntry(packet.Payload)
-			return entry.Batch() <= 12
-		}
-		return packet.Kind != ledgerrpc.KindHandover || !areAnswersDropped
+		fetch, _ := ledgerrpc.DecodeFetch(packet.Payload)
+		return packet.From != node.Ledger(6) || packet.Kind != ledgerrpc.KindFetch || fetch.Batch != 10
 	}
 	h.moveEveryShard()
-	// The reader awaits the new hosts from the effective batch on, but one of release 0.4.0 settles what the old ones announce.
-	for range 5 {
-		h.publishBatch(h.GenerateBatch())
-		h.RunFor(batchInterval)
-	}
-	for _, ledger := range h.nodes[:oldHostCount] {
-		require.EqualValues(t, 15, ledger.announcer.committed.DurableBatch)
-	}
-	areAnswersDropped = false
-	h.RunFor(5 * batchInterval)
+	h.settleUntilPromoted()
+	h.RunFor(recoveryTimeout)
 	require.Equal(t, 12, h.countOldReplicas())
 
+	// After a restart, a stored record counts only once it has been read back.
+	h.Intercept = func(packet *nodetest.Packet) bool { return packet.Kind != ledgerrpc.KindInventory }
+	h.RunFor(recoveryTimeout)
+	h.waitUntilCurrent(6)
+	h.restartLedgers(6)
 	h.Intercept = nil
+	h.RunFor(maxBackgroundDelay / 2)
+	require.Equal(t, 12, h.countOldReplicas())
 	h.RunFor(recoveryTimeout)
 	require.Zero(t, h.countOldReplicas())
 	h.settleUntilMoved(3)
 }
 
-func TestPendingRevocationDoesNotPostponeAHandover(t *testing.T) {
+func TestPendingRevocationDoesNotPostponeARelease(t *testing.T) {
 	h := newHarness(t)
 	h.settleBatches(10, promptTimeout)
 	h.moveEveryShard()
@@ -73,7 +68,7 @@ func TestPendingRevocationDoesNotPostponeAHandover(t *testing.T) {
 	require.Zero(t, h.countOldReplicas())
 }
 
-func TestHandoverEndsAlthoughTheNewHostsAreAlwaysBehind(t *testing.T) {
+func TestShardsAreReleasedAlthoughTheNewHostsAreAlwaysBehind(t *testing.T) {
 	h := newHarness(t)
 	h.settleBatches(10, promptTimeout)
 	h.Intercept = func(packet *nodetest.Packet) bool {
@@ -89,30 +84,6 @@ func TestHandoverEndsAlthoughTheNewHostsAreAlwaysBehind(t *testing.T) {
 	}
 	require.Zero(t, h.countOldReplicas())
 	require.True(t, h.RunUntil(recoveryTimeout, h.isSettled))
-}
-
-// Release 0.4.0 neither sends nor decodes a held batch.
-func TestHandoverWithRelease040(t *testing.T) {
-	h, answerCount := newHarness(t), 0
-	h.settleBatches(10, promptTimeout)
-	h.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.Kind != ledgerrpc.KindHandover {
-			return true
-		}
-		message, err := ledgerrpc.DecodeHandover(packet.Payload)
-		require.NoError(t, err)
-		if message.IsRequest {
-			packet.Payload = ledgerrpc.Handover{IsRequest: true}.Message().Payload
-		} else if len(message.CompleteShards) == 4 {
-			require.Equal(t, ledgerrpc.Handover{PlacementBatch: 12, CompleteShards: []int{0, 1, 2, 3}}, message)
-			answerCount++
-		}
-		return true
-	}
-	h.moveEveryShard()
-	h.settleBatches(20, 2*promptTimeout)
-	require.Positive(t, answerCount)
-	require.Equal(t, 12, h.countOldReplicas())
 }
 
 func TestStaleNewHostsDoNotConfirmEachOther(t *testing.T) {

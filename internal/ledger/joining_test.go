@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+func isAddedHost(id node.ID) bool { return id.Role == node.RoleLedger && id.Index > 2 }
+
+// isEntryAbove reports whether packet gives an added host a batch above lastBatch.
+func isEntryAbove(packet *nodetest.Packet, lastBatch uint64) bool {
+	if packet.Kind != ledgerrpc.KindEntry || !isAddedHost(packet.To) {
+		return false
+	}
+	entry, _ := ledgerrpc.DecodeEntry(packet.Payload)
+	return entry.Batch() > lastBatch
+}
+
+// stopDuringAMoveOfRelease050 leaves disks on which the old hosts have settled batch 12, after the effective batch 5, while the new ones end at batch 8.
+func stopDuringAMoveOfRelease050(t *testing.T) *harness {
+	h := newThreeNodeHarness(t, 3)
+	h.schedule.isUnstated = true
+	h.StopNode(node.Gateway(0))
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		return !isEntryAbove(packet, 8) && packet.Kind != ledgerrpc.KindInventory
+	}
+	h.moveShards(3, 4, 5)
+	h.publishBatches(9)
+	h.stopMatchers()
+	h.stopLedgers(0, 1, 2, 3, 4, 5)
+	h.RunFor(batchInterval)
+	h.Intercept, h.schedule.isUnstated = nil, false
+	return h
+}
+
+func TestNewHostsOfAnUnfinishedMoveOfRelease050AwaitTheOldOnes(t *testing.T) {
+	t.Parallel()
+	h := stopDuringAMoveOfRelease050(t)
+	h.restartLedgers(3, 4, 5)
+	h.launchReader()
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.False(t, h.reader.IsProvenCurrent())
+	require.EqualValues(t, 8, h.getAppliedBatch(3))
+	require.Contains(t, h.nodes[3].Status().Reason, "start a majority of the previous hosts")
+
+	h.restartLedgers(0, 1)
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.EqualValues(t, 12, survey.CertifiedBatch())
+	h.startMatchers()
+	h.settleUntilMoved(3)
+	require.False(t, IsJoining(h.nodes[3].replicas.groups[0].directory))
+}
+
+func TestOldHostsOfRelease050KeepBatchesThatTheNewOnesLack(t *testing.T) {
+	t.Parallel()
+	h := stopDuringAMoveOfRelease050(t)
+	for _, index := range []int{3, 4, 5} {
+		// Release 0.4.0 did not write the file.
+		require.NoError(t, h.nodes[index].replicas.groups[0].directory.Remove(joiningName))
+	}
+	h.Intercept = func(packet *nodetest.Packet) bool { return !isEntryAbove(packet, 8) }
+	h.restartLedgers(0, 1, 2, 3, 4, 5)
+	h.RunFor(recoveryTimeout)
+	require.Len(t, h.nodes[0].collectDetails().Shards, 4)
+	h.Intercept = nil
+	h.RunFor(recoveryTimeout)
+	require.Empty(t, h.nodes[0].collectDetails().Shards)
+}
+
+func TestTransientReadErrorDoesNotMakeAHostJoinAgain(t *testing.T) {
+	t.Parallel()
+	h := newMovingHarness(t, 3, 4, 5)
+	h.settleUntilPromoted()
+	h.stopMatchers()
+	h.stopLedgers(0, 1, 2, 3, 4, 5)
+	h.disks[3].UnreadablePrefix = "placement-1/000000000001.log"
+	h.restartLedgers(3)
+	require.Zero(t, h.nodes[3].replicas.groups[0].history.LastBatch())
+	require.False(t, IsJoining(h.nodes[3].replicas.groups[0].directory))
+}

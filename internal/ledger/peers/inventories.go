@@ -1,0 +1,103 @@
+package peers
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+type receivedInventory struct {
+	ledgerrpc.Inventory
+	receivedAt time.Duration
+}
+
+// RecordInventory keeps the inventory of a sibling, or of this node, until its link closes or the contact timeout passes.
+func (s *Set) RecordInventory(replica node.ID, inventory ledgerrpc.Inventory) {
+	s.inventories[replica] = &receivedInventory{inventory, s.environment.Now()}
+}
+
+// GetInventory returns the read-only inventory of replica, or nil if it has expired.
+func (s *Set) GetInventory(replica node.ID) *ledgerrpc.Inventory {
+	received := s.inventories[replica]
+	if received == nil || replica != s.id && s.environment.Now()-received.receivedAt >= s.getContactTimeout() {
+		return nil
+	}
+	return &received.Inventory
+}
+
+// SendToSiblings sends message to every connected ledger node.
+func (s *Set) SendToSiblings(message node.Message) {
+	for _, peer := range slices.SortedFunc(maps.Keys(s.connected), node.ID.Compare) {
+		if peer.Role == node.RoleLedger && s.connected[peer] {
+			s.environment.Send(peer, message)
+		}
+	}
+}
+
+// IsRetired reports whether the voters of this node's last batch have replaced or revoked the key of peer.
+func (s *Set) IsRetired(peer node.ID) bool {
+	own := s.GetInventory(s.id)
+	return own != nil && s.getKnownConfiguration(own.Voters.Current).IsRetired(peer)
+}
+
+// getKnownConfiguration returns the last adopted configuration up to number.
+func (s *Set) getKnownConfiguration(number uint32) *protocol.Configuration {
+	number = min(number, s.network.LatestConfiguration().Number)
+	for s.network.GetConfiguration(number) == nil {
+		number--
+	}
+	return s.network.GetConfiguration(number)
+}
+
+// findHighestInventory returns the inventory with the highest batch among those that satisfy isCounted, or an empty one.
+// It ignores retired siblings, whose keys may be stolen.
+func (s *Set) findHighestInventory(isCounted func(*ledgerrpc.Inventory) bool) *ledgerrpc.Inventory {
+	highest := &ledgerrpc.Inventory{Voters: s.network.GetImpliedVoters(0)}
+	for _, replica := range slices.SortedFunc(maps.Keys(s.inventories), node.ID.Compare) {
+		inventory := s.GetInventory(replica)
+		if inventory != nil && inventory.DurableBatch > highest.DurableBatch && isCounted(inventory) && (replica == s.id || !s.IsRetired(replica)) {
+			highest = inventory
+		}
+	}
+	return highest
+}
+
+// FindVotingConfiguration returns the Current of the highest batch that this node or a sibling holds.
+// It is an earlier one until this node has adopted that amendment.
+func (s *Set) FindVotingConfiguration() *protocol.Configuration {
+	return s.getKnownConfiguration(s.findHighestInventory(func(*ledgerrpc.Inventory) bool { return true }).Voters.Current)
+}
+
+// IsWitness reports whether the inventory of replica shows that it holds every batch of shard that it has announced.
+func (s *Set) IsWitness(replica node.ID, shard int) bool {
+	inventory := s.GetInventory(replica)
+	return inventory != nil && inventory.IsWitness && slices.Contains(inventory.Shards, shard)
+}
+
+// FindHighestWitness returns the inventory of the witness with the highest batch.
+func (s *Set) FindHighestWitness() *ledgerrpc.Inventory {
+	return s.findHighestInventory(func(inventory *ledgerrpc.Inventory) bool { return inventory.IsWitness })
+}
+
+// FindLatestBatch returns a batch above which none of shards had settled one when this node started. That takes the
+// certificates of f + 1 matchers, or a read quorum of each shard. This node is part of that only if it is a witness.
+func (s *Set) FindLatestBatch(shards []int) (batch uint64, isConfirmed bool) {
+	if s.IsConfirmedByMatchers() {
+		return s.CertifiedBatch(), true
+	}
+	highest := s.FindHighestWitness()
+	lacksQuorum := func(shard int) bool {
+		return !s.network.HasReadQuorum(shard, highest.DurableBatch, highest.Voters, func(replica node.ID) bool { return s.IsWitness(replica, shard) })
+	}
+	return highest.DurableBatch, len(shards) > 0 && !slices.ContainsFunc(shards, lacksQuorum)
+}
+
+// IsCurrent reports whether CertifiedBatch can be taken for the latest batch of shards.
+func (s *Set) IsCurrent(shards []int) bool {
+	batch, isConfirmed := s.FindLatestBatch(shards)
+	return isConfirmed && batch <= s.CertifiedBatch()
+}

@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger/recovery"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// A former voter stores and serves a shard until each current voter holds every batch that it has. It then releases
+// the shard, and keeps the files. A process whose key is replaced releases all of its shards at once, by exiting.
+
+// handedOverName is a file in the directory of a group that has released its last shard.
+// It lists the batches that the directory may hold, and is empty if release 0.5.0 or an earlier one wrote it.
+const handedOverName = "handed-over"
+
+// IsHandedOver reports whether the group in directory has released its last shard.
+func IsHandedOver(directory storage.FS) bool {
+	// The name suffices, because the file is written atomically and its content may be unreadable.
+	names, _ := directory.List()
+	return slices.Contains(names, handedOverName)
+}
+
+func encodeHandedOver(local ledgerrpc.BatchRanges) []byte {
+	return local.Append([]byte{ledgerrpc.FormatVersion})
+}
+
+// readHandedOver returns the batches that the file handedOverName lists, or all if it is empty or unreadable.
+func readHandedOver(directory storage.FS) ledgerrpc.BatchRanges {
+	content, err := storage.ReadFile(directory, handedOverName)
+	decoder := codec.NewDecoder(content)
+	decoder.Version(ledgerrpc.FormatVersion)
+	local := ledgerrpc.ReadBatchRanges(decoder)
+	if err != nil || decoder.Finish() != nil {
+		return ledgerrpc.AllBatches
+	}
+	return local
+}
+
+// hasEnded reports whether a configuration up to number has taken shard from this group, or replaced its key.
+// If the shard returns to the node, it is in another group.
+func (g *group) hasEnded(shard int, number uint32) bool {
+	id := g.peers.ID()
+	for candidate := g.assignment.Configuration; candidate <= min(number, g.network.LatestConfiguration().Number); candidate++ {
+		configuration := g.network.GetConfiguration(candidate)
+		if configuration != nil && (configuration.IsReplaced(id) || !configuration.HasReplica(shard, configuration.GetReplica(id.Index))) {
+			return true
+		}
+	}
+	return false
+}
+
+// isHeldByVoters reports whether each replica of shard in voting has seen this group's last batch as a voter,
+// and has verified every batch that the group has through that one.
+func (g *group) isHeldByVoters(shard int, voting *protocol.Configuration) bool {
+	releaseBatch, hasEnded := g.releaseBatches[shard]
+	if !hasEnded {
+		return false
+	}
+	local := ledgerrpc.Holdings{g.describeLog([]int{shard})}.ListLocal(shard)
+	return !slices.ContainsFunc(voting.Replicas[shard], func(voter node.ID) bool {
+		inventory := g.peers.GetInventory(voter)
+		if inventory == nil || !slices.Contains(inventory.Shards, shard) || !g.hasEnded(shard, inventory.Voters.Current) {
+			return true
+		}
+		required := local.Intersect(ledgerrpc.NewBatchPrefix(max(releaseBatch, inventory.DurableBatch)))
+		return required.Subtract(inventory.Holdings.ListVerified(shard)) != nil
+	})
+}
+
+// releaseShards must be called once per batch interval. It returns an error that wraps node.ErrRetired once the process must exit.
+func (r *replicaSet) releaseShards() error {
+	voting := r.peers.FindVotingConfiguration()
+	isReplaced, isNeeded := voting.IsReplaced(r.peers.ID()), false
+	for _, g := range r.groups {
+		for _, shard := range g.getShards() {
+			if _, isNoted := g.releaseBatches[shard]; !isNoted && g.hasEnded(shard, voting.Number) {
+				g.releaseBatches[shard] = g.history.LastBatch()
+			}
+			// Release 0.4.0 could store a shard again after it had handed it over, which left a hole in its history.
+			hasHole := g.repairer.IsIncomplete(shard) && g.hasEnded(shard, voting.Number)
+			if !hasHole && !g.isHeldByVoters(shard, voting) {
+				isNeeded = true
+			} else if !isReplaced && g.recovery.Phase() == recovery.Following {
+				r.releaseShard(g, shard)
+			}
+		}
+	}
+	r.groups = slices.DeleteFunc(slices.Clone(r.groups), func(g *group) bool { return len(g.getShards()) == 0 })
+	if isReplaced && !isNeeded {
+		return fmt.Errorf("%w: its key is replaced, and the voters hold every batch in its data directory", node.ErrRetired)
+	}
+	return nil
+}
+
+func (r *replicaSet) releaseShard(g *group, shard int) {
+	r.environment.Logger().Info("released a shard", "shard", shard, "batch", g.releaseBatches[shard])
+	delete(g.releaseBatches, shard)
+	g.recovery.RemoveShard(shard)
+	if len(g.getShards()) > 0 {
+		return
+	}
+	local := ledgerrpc.Holdings{g.describeLog([]int{shard})}.ListLocal(shard)
+	// Batches that are being committed may still reach the log.
+	local = local.Add(ledgerrpc.NewBatchRanges(ledgerrpc.BatchRange{First: g.history.LastBatch() + 1, Last: r.peers.CertifiedBatch()}))
+	r.released = append(r.released, ledgerrpc.Holding{Shards: g.assignment.Shards, Stored: local})
+	// Without the file, the next start opens the group and releases its shards again.
+	g.fileQueue.Run(func() { _ = storage.WriteFile(g.directory, handedOverName, encodeHandedOver(local)) }, nil)
+}
+
+// listReleasedHoldings describes the files of the shards that the node no longer serves.
+func (r *replicaSet) listReleasedHoldings() ledgerrpc.Holdings {
+	holdings := slices.Clone(r.released)
+	for _, g := range r.groups {
+		if shards := slices.DeleteFunc(slices.Clone(g.assignment.Shards), g.hostsShard); len(shards) > 0 {
+			holdings = append(holdings, g.describeLog(shards))
+		}
+	}
+	return holdings
+}
