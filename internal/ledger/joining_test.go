@@ -53,6 +53,7 @@ func TestNewHostsOfAnUnfinishedMoveOfRelease050AwaitTheOldOnes(t *testing.T) {
 	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
 	require.EqualValues(t, 12, survey.CertifiedBatch())
 	h.startMatchers()
+	h.RunFor(recoveryTimeout)
 	h.settleUntilMoved(3)
 	require.False(t, IsJoining(h.nodes[3].replicas.groups[0].directory))
 }

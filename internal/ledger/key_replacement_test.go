@@ -58,10 +58,10 @@ func TestPreviousKeyVotesUntilItsSuccessorIsReady(t *testing.T) {
 // The successor's empty directory looks like a lost disk.
 func TestMatchersRestartWithADeadReplicaAndAnEmptySuccessor(t *testing.T) {
 	t.Parallel()
-	for _, batchCount := range []int{0, 2, 5, 11, 12, 13, 20} {
+	for _, batchCount := range []int{0, 2, 12, 13, 14, 22, 23, 24} {
 		h := newThreeNodeHarness(t, 3)
 		h.stopLedgers(2)
-		id := h.replaceLedgerKey(0, 5)
+		id := h.replaceLedgerKey(0, h.Network.GetMinEffectiveBatch(3))
 		if batchCount > 0 {
 			h.startReplica(id, memoryfs.New())
 			h.settleBatches(batchCount, recoveryTimeout)

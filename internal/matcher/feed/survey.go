@@ -50,14 +50,22 @@ func (s *Survey) LatestHeader() protocol.ResultHeader { return s.latestHeader }
 
 // handleProgress requests a witness's certificate at every announcement until it arrives.
 func (s *Survey) handleProgress(replica node.ID, progress ledgerrpc.Progress) {
-	if s.isComplete && progress.DurableBatch == 0 {
-		// It will have only copies of the others' batches.
-		s.answeredIncarnations[replica] = progress.Incarnation
-	}
 	if progress.IsWitness && !s.hasAnswered(replica) {
 		s.environment.Send(replica, ledgerrpc.Fetch{}.Message())
 	}
 	s.checkCompletion()
+	if s.isComplete {
+		s.recordEmptyReplicas()
+	}
+}
+
+// recordEmptyReplicas spares the replicas without a batch a later request. They will have only copies of the others' batches.
+func (s *Survey) recordEmptyReplicas() {
+	for _, replica := range s.watermark.ListReplicas() {
+		if progress := s.watermark.GetAnnouncement(replica); progress != nil && progress.DurableBatch == 0 {
+			s.answeredIncarnations[replica] = progress.Incarnation
+		}
+	}
 }
 
 func (s *Survey) handleEntry(replica node.ID, payload []byte) error {
