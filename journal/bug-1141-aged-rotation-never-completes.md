@@ -5,3 +5,8 @@
   Since the fix of [bug 1140](bug-1140-previous-processes-declare-batches-lost.md), its reproduction ends the same way.
 - **Cause.** The node installs a successor's snapshot during a probe, and then follows the matchers. An advancing node never probes, and an unready one retires no key, so it asks only the previous processes, which lack the gap.
 - **Test.** `TestAdvancingLedgerNodeFetchesALaterGapFromTheSuccessor` is expected to fail.
+
+## Fixed by certified voters
+
+Each key has [its own links](ledger-voters.md), so a node can ask previous processes and successors alike. That test and the probes are deleted.
+`TestLedgerKeysKeepTheirLinksToEachOtherAndNoTimeoutEndsTheirProcesses` checks the links, and `TestThreeLedgerKeysRotateWhileTheHistoryStaysReadable` the whole rotation, on processes.

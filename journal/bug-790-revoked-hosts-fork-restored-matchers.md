@@ -47,3 +47,8 @@ On processes, with two hosts revoked before their successors had started, settle
 That takes one operator's mistake, whereas the fork takes a partition, a failure of the successors before the notices arrive, and a restore of the matchers. The change was withdrawn.
 
 No rule on the ledger nodes alone avoids both: a revoked host cannot tell late successors from ones that are cut off and have taken over. The matchers would have to decide the takeover in a block, which changes which blocks are valid.
+
+## Fixed by certified voters
+
+The matchers now [decide the change in their cuts](ledger-voters.md), and each result names its one write quorum. A former voter's announcement counts for no later batch, whatever a gateway has missed. Fences, notices and the tests named above are deleted.
+`TestFormerVotersSettleNothingForANodeThatLacksTheAmendment` covers the open rest, and `TestRestoredMatchersDoNotForkPastRevokedHostsThatStillVote` the first symptom, on processes.

@@ -15,3 +15,8 @@ Nothing settled until the dead replica returned, also after the deletion of `wit
 
 The wait before the manual step remains, as an expected failure in the first test. The matchers get the same answers if the successor has settled batches with the dead replica and then lost its disk.
 Ending the survey there is the fork of bug 850, and only the operator knows which case it is.
+
+## Fixed by certified voters
+
+That argument assumed that a key starts to vote at its effective batch. With [certified voters](ledger-voters.md) the previous key votes until its successor is a witness, and the last batch says which of them counts.
+`TestMatchersRestartAtALedgerKeyWithADeadSiblingAndAnEmptySuccessor` resumes without a manual step, on processes. The tests named above are deleted.
