@@ -54,8 +54,6 @@ func (r *read) buildReply() ledgerrpc.Reply {
 		return r.readOpenOrder()
 	case ledgerrpc.QueryAccountOrders:
 		return r.readAccountOrders()
-	case ledgerrpc.QueryInstrumentOrders:
-		return r.scanOrders()
 	case ledgerrpc.QueryLevels:
 		return r.readLevels()
 	case ledgerrpc.QueryListings:

@@ -16,20 +16,13 @@ const (
 	traderScanRows = 8
 )
 
-// scanOrders answers a ledgerrpc.QueryAccountOrders or a ledgerrpc.QueryInstrumentOrders.
+// scanOrders answers a ledgerrpc.QueryAccountOrders.
 func (r *read) scanOrders() (reply ledgerrpc.Reply) {
-	trader, shardCount := r.Trader, protocol.TraderID(len(r.state.accounts))
-	for firstID := r.FirstOrderID; len(r.state.traders[trader].Accounts) > 0; {
-		if r.scannedCount >= maxScannedRows || len(reply.Orders) >= r.GetPageRows() {
-			reply.HasMore, reply.NextTrader, reply.NextOrderID = true, trader, firstID
-			break
-		}
-		if firstID = r.scanTables(trader, firstID, &reply); firstID == 0 {
-			if trader += shardCount; r.Kind == ledgerrpc.QueryAccountOrders {
-				break
-			}
-		}
+	nextID := r.scanTables(r.Trader, r.FirstOrderID, &reply)
+	for nextID != 0 && r.scannedCount < maxScannedRows && len(reply.Orders) < r.GetPageRows() {
+		nextID = r.scanTables(r.Trader, nextID, &reply)
 	}
+	reply.HasMore, reply.NextOrderID = nextID != 0, nextID
 	return reply
 }
 

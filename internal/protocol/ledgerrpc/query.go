@@ -67,9 +67,6 @@ const (
 	// QueryAccountOrders returns, unsorted, about Limit of Trader's Orders in Accounts, from FirstOrderID.
 	// From rules 3 on, a first page may instead have in Balances all that those orders reserve.
 	QueryAccountOrders
-	// QueryInstrumentOrders is QueryAccountOrders for Instruments, and continues with the shard's later traders.
-	// A gateway uses it only before rules 3.
-	QueryInstrumentOrders
 	// QueryLevels returns the Levels of Instruments[0] on Shard and ExtraShards: up to Limit of each side, from FirstRanks.
 	QueryLevels
 )
@@ -154,11 +151,10 @@ func (q *Query) SelectsSection(section *protocol.Section) (found bool) {
 	return found
 }
 
-// SelectsOrder reports whether order is in one of Accounts or of Instruments.
+// SelectsOrder reports whether order is in one of Accounts.
 func (q *Query) SelectsOrder(order *protocol.Order) bool {
 	_, hasAccount := slices.BinarySearch(q.Accounts, order.Account)
-	_, hasInstrument := slices.BinarySearch(q.Instruments, order.Instrument)
-	return hasAccount || hasInstrument
+	return hasAccount
 }
 
 // Message returns q as a message.
@@ -256,8 +252,7 @@ type Reply struct {
 	HasParts bool
 	// Cost estimates the time that the query took. It is computed from the rows and bytes read.
 	Cost time.Duration
-	// NextTrader and NextOrderID are the Trader and the FirstOrderID of the next page of an order scan.
-	NextTrader  protocol.TraderID
+	// NextOrderID is the FirstOrderID of the next page of an order scan.
 	NextOrderID uint64
 	TimeMS      int64
 	Proof       []byte
@@ -276,7 +271,7 @@ func (r *Reply) Message() node.Message {
 	payload = codec.AppendList(payload, r.Entries, (*Entry).Append)
 	payload = binary.AppendUvarint(payload, r.ScannedCount)
 	payload = appendUvarints(codec.AppendBool(payload, r.HasMore), uint64(r.NextBalance.Account), uint64(r.NextBalance.Asset))
-	payload = appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost), uint64(r.NextTrader), r.NextOrderID, uint64(r.TimeMS))
+	payload = appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost), r.NextOrderID, uint64(r.TimeMS))
 	payload = codec.AppendBytes(payload, r.Proof)
 	if r.Levels.CountLevels() > 0 {
 		payload[0] = levelReplyVersion
@@ -308,7 +303,6 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		NextBalance:  BalanceKey{protocol.AccountID(decoder.Uvarint()), protocol.AssetID(decoder.Uvarint32())},
 		HasParts:     decoder.Bool(),
 		Cost:         time.Duration(decoder.Int(math.MaxInt)),
-		NextTrader:   protocol.TraderID(decoder.Uvarint32()),
 		NextOrderID:  decoder.Uvarint(),
 		TimeMS:       int64(decoder.Uvarint()),
 		Proof:        append([]byte(nil), decoder.Bytes(math.MaxInt)...),
