@@ -97,6 +97,7 @@ func (s *missScenario) stopSettlement(backlogBytes int, recoveryTime time.Durati
 }
 
 func TestOnlyAnAttestedMissCountsAgainstItsTrader(t *testing.T) {
+	t.Parallel()
 	skipStep := func(*missScenario) {}
 	for name, testCase := range map[string]struct {
 		beforeSubmit, afterSubmit, afterAcknowledgment func(*missScenario)

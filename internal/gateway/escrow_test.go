@@ -57,6 +57,7 @@ func TestCompactEnvelopeIsRefusedUnderRules2(t *testing.T) {
 }
 
 func TestAcknowledgmentsOfManySessionsAccompanyTheirOutcomes(t *testing.T) {
+	t.Parallel()
 	cluster := startEscrowCluster(t)
 	const sessionCount, traderCount = 800, 4
 	clients, envelopes := make([]*testClient, sessionCount), make([]*sealedEnvelope, sessionCount)

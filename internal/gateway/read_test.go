@@ -188,6 +188,7 @@ func TestRejectedReplacementKeepsTheStatusOfAnEndedOrder(t *testing.T) {
 }
 
 func TestHistoryPagesCoverTheRangeOnce(t *testing.T) {
+	t.Parallel()
 	cluster := gatewaytest.StartCluster(t)
 	trading := connectClient(t, cluster, 0, 1, 2)
 	firstBatch := trading.settleTrade(1)

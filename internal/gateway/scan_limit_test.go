@@ -15,6 +15,7 @@ import (
 )
 
 func TestLongScansWaitAtTheGatewayAndShortOnesDoNot(t *testing.T) {
+	t.Parallel()
 	const scansPerTrader, maxRunningScans, ledgerDelay = 2, 8, 2 * time.Second
 	cluster := gatewaytest.StartCluster(t)
 	cluster.RunFor(2 * ledgerrpc.RecentHistoryBatches * cluster.Network.Parameters.BatchInterval())

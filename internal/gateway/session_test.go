@@ -45,6 +45,7 @@ func TestMessagesAfterAuthenticateWaitForIt(t *testing.T) {
 }
 
 func TestSimultaneousAuthenticationsFitTheLedgerQueue(t *testing.T) {
+	t.Parallel()
 	cluster := gatewaytest.StartCluster(t)
 	clients := make([]*testClient, 128)
 	for i := range clients {
@@ -157,6 +158,7 @@ func TestGatewayThatWasCutOffIsNotReadyUntilItHasPublishedTheMissedBatches(t *te
 }
 
 func TestGatewayThatWasCutOffRefusesNoOrderForTheAgeOfItsChunks(t *testing.T) {
+	t.Parallel()
 	cluster := gatewaytest.StartCluster(t)
 	earlier, returned := connectClient(t, cluster, 1, 1), cluster.Gateways[1]
 	cluster.Intercept = func(packet *nodetest.Packet) bool {
@@ -174,6 +176,7 @@ func TestGatewayThatWasCutOffRefusesNoOrderForTheAgeOfItsChunks(t *testing.T) {
 }
 
 func TestProbeClosesTheSessionOfAGatewayWhoseWatermarkIsOutOfDate(t *testing.T) {
+	t.Parallel()
 	cluster := gatewaytest.StartCluster(t)
 	standby := connectClient(t, cluster, 1)
 	cluster.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Gateway(1) }
@@ -209,6 +212,7 @@ func TestMalformedFrameClosesTheSession(t *testing.T) {
 }
 
 func TestFloodOfRequestsIsThrottledWithoutAffectingOthers(t *testing.T) {
+	t.Parallel()
 	for name, traders := range map[string][]uint32{"anonymous": nil, "one trader": {1}} {
 		t.Run(name, func(t *testing.T) {
 			cluster := gatewaytest.StartCluster(t)

@@ -16,6 +16,7 @@ import (
 
 // Replica 0 is paused, and the others announce an old batch: one is behind, and one was restored.
 func TestRestartedGatewayWaitsWhileASettledBatchMayBeHidden(t *testing.T) {
+	t.Parallel()
 	cluster := gatewaytest.StartCluster(t)
 	cluster.RunFor(time.Second)
 	settledBatch := connectClient(t, cluster, 0, 1).settleOperations(1, newOrder(1, 1, protocol.SideBuy))
@@ -51,6 +52,7 @@ func restartWithStaleReplicas(cluster *gatewaytest.Cluster, lagBatches uint64) b
 }
 
 func TestRestartedGatewayServesNoBatchBeforeOneThatACutProvesSettled(t *testing.T) {
+	t.Parallel()
 	cluster := gatewaytest.StartCluster(t)
 	require.False(t, restartWithStaleReplicas(cluster, cluster.Network.Parameters.MaxUnsettledBatches+2))
 	require.Contains(t, cluster.Gateways[0].Status().Reason, "has settled")
@@ -60,6 +62,7 @@ func TestRestartedGatewayServesNoBatchBeforeOneThatACutProvesSettled(t *testing.
 }
 
 func TestOwnCutFollowsARequestOnlyWhileTheGatewayReachesTheMatchers(t *testing.T) {
+	t.Parallel()
 	cluster := gatewaytest.StartCluster(t)
 	client := connectClient(t, cluster, 0)
 	for _, reachesMatchers := range []bool{true, false} {

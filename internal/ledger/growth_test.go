@@ -63,6 +63,7 @@ func (h *harness) settleUntilMoved(minCopyCount int) {
 }
 
 func TestShardsMoveWithoutAGapOrFewerCopies(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(150, promptTimeout)
 	request := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{2, 5}, LastBatch: 150}
@@ -102,6 +103,7 @@ func TestOldHostKeepsItsShardsWhileANewOneIsDown(t *testing.T) {
 }
 
 func TestDeadNodeIsReplacedAndAWipedOneFollowsThePlacement(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(120, promptTimeout)
 	h.StopNode(node.Ledger(0))

@@ -30,6 +30,7 @@ func newSlowReplayHarness(t *testing.T, batchCount int) *harness {
 }
 
 func TestWipedNodeServesBeforeItHasTheHistory(t *testing.T) {
+	t.Parallel()
 	h := newSlowReplayHarness(t, 600)
 	query := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{2, 4}, LastBatch: 600}
 	expectedHistory, _ := h.readAllHistory(query)
@@ -65,6 +66,7 @@ func (h *harness) requireScan(disk *memoryfs.Disk) {
 }
 
 func TestInstallationSurvivesPowerLossAndSnapshotLossAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	h, random := newSlowReplayHarness(t, 150), rand.New(rand.NewPCG(7, 8))
 	expectedState := h.encodeState(0)
 	var crashedDisks []*memoryfs.Disk

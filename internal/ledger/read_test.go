@@ -132,6 +132,7 @@ func TestHistoryHoldsExactlyTheRequestedSections(t *testing.T) {
 }
 
 func TestOutcomeQuerySkipsThePartsAfterTheOutcomes(t *testing.T) {
+	t.Parallel()
 	const trader, shardCount = 2, 32
 	genesis := newHarnessGenesis()
 	genesis.Parameters.ShardCount = shardCount
@@ -204,6 +205,7 @@ func TestReadsOutlastTheFullQueueOfTheOnlyReplica(t *testing.T) {
 }
 
 func TestOrderSearchFindsTheLatestEnd(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(longHistoryBatches, promptTimeout)
 	for _, lastBatch := range []uint64{3, 200, 257, longHistoryBatches} {

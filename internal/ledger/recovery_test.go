@@ -117,6 +117,7 @@ func TestReaderStartsAtTheWatermarkDespiteAWipedReplica(t *testing.T) {
 }
 
 func TestFlippedBitIsRepaired(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(longHistoryBatches, promptTimeout)
 	h.stopMatchers()
@@ -145,6 +146,7 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 }
 
 func TestDamagedIndexIsRebuiltWithoutPeers(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(3*longHistoryBatches, promptTimeout)
 	h.Intercept = func(*nodetest.Packet) bool { return false }
@@ -161,6 +163,7 @@ func TestDamagedIndexIsRebuiltWithoutPeers(t *testing.T) {
 }
 
 func TestStatusShowsDamageUntilItIsRepaired(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(longHistoryBatches, promptTimeout)
 	h.stopMatchers()
@@ -173,6 +176,7 @@ func TestStatusShowsDamageUntilItIsRepaired(t *testing.T) {
 }
 
 func TestReplicasDamagedInDifferentRecordsRepairEachOther(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(recovery.StartReplayBatches+100, promptTimeout)
 	h.stopMatchers()

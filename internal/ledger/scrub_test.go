@@ -30,6 +30,7 @@ func (h *harness) hasUnreadableBatch(index int) bool {
 }
 
 func TestDamagedLogIsRepairedAndNeverReportedComplete(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(2*longHistoryBatches, promptTimeout)
 	intactDisk := h.disks[0].Clone()

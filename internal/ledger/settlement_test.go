@@ -207,6 +207,7 @@ func TestSettlementSurvivesLossAndReordering(t *testing.T) {
 }
 
 func TestSliceAboveTheMessageLimitSettles(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.Intercept = func(packet *nodetest.Packet) bool { return len(packet.Payload) <= node.MaxPayloadBytes }
 	h.publishBatch(h.generateLargeBatch(node.MaxPayloadBytes))

@@ -35,6 +35,7 @@ func (h *harness) getCounter(index int, name string) uint64 {
 }
 
 func TestEverySnapshotMatchesTheRootsOfTheExchange(t *testing.T) {
+	t.Parallel()
 	for _, rules2Batch := range []uint64{0, 70} {
 		genesis := newHarnessGenesis()
 		if rules2Batch > 0 {
@@ -56,6 +57,7 @@ func TestEverySnapshotMatchesTheRootsOfTheExchange(t *testing.T) {
 }
 
 func TestWrongSnapshotOfASiblingIsRefused(t *testing.T) {
+	t.Parallel()
 	for wrongSibling := 1; wrongSibling <= 2; wrongSibling++ {
 		h := newSlowReplayHarness(t, 600)
 		h.corruptSnapshots(wrongSibling, 580)
@@ -75,6 +77,7 @@ func TestWrongSnapshotOfASiblingIsRefused(t *testing.T) {
 }
 
 func TestSnapshotIsInstalledIfEitherSiblingIsSilent(t *testing.T) {
+	t.Parallel()
 	h := newSlowReplayHarness(t, 1200)
 	delayEntries := h.Intercept
 	for silent := 1; silent <= 2; silent++ {
@@ -88,6 +91,7 @@ func TestSnapshotIsInstalledIfEitherSiblingIsSilent(t *testing.T) {
 }
 
 func TestRebuildTimeIsIndependentOfTheNetworksAge(t *testing.T) {
+	t.Parallel()
 	var durations []time.Duration
 	for _, batchCount := range []int{200, 2000} {
 		h := newSlowReplayHarness(t, batchCount)

@@ -173,6 +173,7 @@ func TestWithholdingRule(t *testing.T) {
 }
 
 func TestUnitsThatPassThroughManyAccountsLeaveBoundedHoldings(t *testing.T) {
+	t.Parallel()
 	const accountCount, assetCount, unitCount = 30_000, 3, 5000
 	const firstAccount = protocoltest.TraderCount * protocoltest.AccountsPerTrader
 	h := newHarness(t)

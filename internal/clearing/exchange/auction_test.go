@@ -43,6 +43,7 @@ func TestManySmallOrdersDoNotSetThePrice(t *testing.T) {
 }
 
 func TestSweepSharesALevelProRata(t *testing.T) {
+	t.Parallel()
 	const orderCount = 20_000
 	h := newHarness(t, useLargeBalances)
 	h.submitAll(1, placeUnitOrders(orderCount, 2, sell, 10_000))
@@ -115,6 +116,7 @@ func clearLargeBook(t *testing.T, batches [][][]protocol.Operation, traders []in
 
 // The rounding of one lot depends on the order of the accounts, and so do the later books.
 func TestLargeAuctionsDoNotDependOnTraderIDs(t *testing.T) {
+	t.Parallel()
 	const roleCount = 6
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -221,6 +221,7 @@ func TestClosedOrdersFreeTheirMemory(t *testing.T) {
 
 // The observer compares the auctions and the depth with those of the whole book.
 func TestDeepBookOfALargeTrader(t *testing.T) {
+	t.Parallel()
 	const orderCount, priceCount, minPrice = 70_000, 40_000, 1000
 	random, h := rand.New(rand.NewPCG(1, 20)), newHarness(t, useLargeBalances)
 	asks := make([]protocol.Operation, orderCount)
@@ -252,6 +253,7 @@ func TestDeepBookOfALargeTrader(t *testing.T) {
 
 // The observer checks each posting against the fills. A replica that was restored in between has other slots and tables.
 func TestSweepsOfAlternatingAccounts(t *testing.T) {
+	t.Parallel()
 	const orderCount, minPrice = 120_000, 1000
 	h := newHarness(t, useLargeBalances)
 	h.exchange.batch.Thresholds.SharedCommitBytes = 1 << 16

@@ -81,12 +81,14 @@ func digestUpgradedBatches(t *testing.T, lastRules protocol.RulesVersion) string
 
 // Release 0.3.0 wrote the first fixture, release 0.4.0 the second, and release 0.5.0 the third.
 func TestUpgradedRandomBatchesFixture(t *testing.T) {
+	t.Parallel()
 	fixture.CheckText(t, "upgraded_random_batches.txt", digestUpgradedBatches(t, protocol.Rules2))
 	fixture.CheckText(t, "rules3_random_batches.txt", digestUpgradedBatches(t, protocol.Rules3))
 	fixture.CheckText(t, "rules4_random_batches.txt", digestUpgradedBatches(t, protocol.Rules4))
 }
 
 func TestRules4AgreeAcrossTheAmendment(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		random, h := rand.New(rand.NewPCG(seed, 7)), newScarceHarness(t, seed)
 		h.upgradeRulesAt(2)
@@ -109,6 +111,7 @@ func TestRules4AgreeAcrossTheAmendment(t *testing.T) {
 
 // Release 0.1.0 wrote the fixture. A state digest covers every earlier result.
 func TestRandomBatchesFixture(t *testing.T) {
+	t.Parallel()
 	var digests strings.Builder
 	for seed := range uint64(24) {
 		random, h := rand.New(rand.NewPCG(seed, 1)), newScarceHarness(t, seed)
@@ -156,6 +159,7 @@ func TestLaterBatchesChangeNoPendingSnapshot(t *testing.T) {
 
 // Run it with -race.
 func TestSnapshotIsReadWhileBatchesRun(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		random, h := rand.New(rand.NewPCG(seed, 6)), newScarceHarness(t, seed)
 		h.upgradeRulesAt(2)

@@ -29,6 +29,7 @@ func normalizeState(e *Exchange) []byte {
 }
 
 func TestRebuiltStateEqualsTheClearedOne(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(48) {
 		random, h := rand.New(rand.NewPCG(seed, 5)), newScarceHarness(t, seed)
 		h.upgradeRulesAt(1 + seed)

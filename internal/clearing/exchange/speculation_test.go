@@ -35,6 +35,7 @@ func speculateRandomly(t *testing.T, e *Exchange, input *protocol.BatchInput, ra
 }
 
 func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
+	t.Parallel()
 	reusedCount, rebuiltCount := 0, 0
 	for seed := range uint64(80) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -102,6 +103,7 @@ func submitSweepBatch(h *harness, random *rand.Rand, batch int) (orderCount int)
 }
 
 func TestSweepsAreIndependentOfSpeculationAndRestores(t *testing.T) {
+	t.Parallel()
 	crossedCount := 0
 	for seed := range uint64(30) {
 		random, h := rand.New(rand.NewPCG(seed, 4)), newHarness(t, useRules(protocol.Rules2))

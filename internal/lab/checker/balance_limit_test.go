@@ -11,6 +11,7 @@ import (
 // The production code clears a small genesis, below the limit. The checker gets the same genesis with
 // 33 million more balances, which the model counts but does not store.
 func TestOperationAcceptedAtTheBalanceLimitIsReported(t *testing.T) {
+	t.Parallel()
 	const emptyAccount, heldAsset, otherAsset = 1, 1, 2
 	newTransfer := func(destination protocol.AccountID, amount int64) protocol.Operation {
 		return protocol.Operation{Kind: protocol.OperationTransfer, Account: 2, Destination: destination, Asset: heldAsset, Amount: amount}

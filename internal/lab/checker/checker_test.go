@@ -15,6 +15,7 @@ import (
 // The production clearing code and the model were written separately from the
 // market rules, so this is also their differential test.
 func TestProductionHistoriesHaveNoViolation(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		report := recordRandomHistory(t, seed, 100).check()
 		require.Empty(t, report.Violations, "seed %d", seed)
@@ -25,12 +26,14 @@ func TestProductionHistoriesHaveNoViolation(t *testing.T) {
 }
 
 func TestUpgradedHistoriesHaveNoViolation(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		require.Empty(t, recordUpgradedHistory(t, seed).check().Violations, "seed %d", seed)
 	}
 }
 
 func TestMassCloseOverSeveralBatchesHasNoViolation(t *testing.T) {
+	t.Parallel()
 	r := newRecorder(t, protocoltest.NewGenesis(), 0)
 	var envelopes []history.Envelope
 	for range 40 {

@@ -38,6 +38,7 @@ func recordControlledHistory(t *testing.T, seed uint64) *recorder {
 }
 
 func TestControlsAreChecked(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(45) {
 		require.Empty(t, recordControlledHistory(t, seed).check().Violations, "seed %d", seed)
 	}

@@ -66,6 +66,7 @@ func recordRareFailures(t *testing.T) *recorder {
 }
 
 func TestEachResultOfEachOperationIsChecked(t *testing.T) {
+	t.Parallel()
 	unchecked := map[string]bool{}
 	for kind, failures := range failuresByOperation {
 		for result := range strings.FieldsSeq("ok " + failures) {
@@ -175,6 +176,7 @@ var editsByRecordKind = map[protocol.RecordKind]map[string]recordEdit{
 }
 
 func TestEachRuleThatShowsInARecordIsChecked(t *testing.T) {
+	t.Parallel()
 	for kind, edits := range editsByRecordKind {
 		for name, edit := range edits {
 			t.Run(name, func(t *testing.T) {

@@ -245,6 +245,7 @@ func scanAllPages(t *testing.T, store *history.Store, query ledgerrpc.Query) (en
 }
 
 func TestPruningChangesNoQueryResult(t *testing.T) {
+	t.Parallel()
 	const batchCount = summarySegmentCount*testSegmentBatches + 60
 	h, random := newHarness(t, 30), rand.New(rand.NewPCG(3, 3))
 	h.settleBatches(batchCount)

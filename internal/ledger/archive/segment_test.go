@@ -60,6 +60,7 @@ func TestCorruptSegmentNeverGivesAWrongEntry(t *testing.T) {
 
 // Segments of 32 batches compress less than whole ones.
 func TestPeakResultsTakeAtMost15BytesPerOperation(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("-short excludes the clearing of two million operations")
 	}
@@ -99,6 +100,7 @@ func TestSealIsValidOnlyFromACurrentLedgerNode(t *testing.T) {
 
 // Results of 20,000 operations per batch give blocks of several partitions.
 func TestPartialReadsEqualWholeOnesAndRequireASeal(t *testing.T) {
+	t.Parallel()
 	run := ledgertest.NewWorkloadRun(t, workload.New("partitions", workload.Phase{DurationSeconds: 5, Rate: 100_000}))
 	id, entries := findSegment(run.Network, 1, 1), []*ledgerrpc.Entry(nil)
 	for result := range run.ClearBatches() {

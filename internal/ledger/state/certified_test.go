@@ -22,6 +22,7 @@ func applyAndCheckRoots(t *testing.T, generator *ledgertest.Generator, state *St
 }
 
 func TestRandomOperationsGiveTheRootsOfTheExchange(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		genesis := protocoltest.NewGenesis()
 		genesis.Parameters.RulesVersion = protocol.Rules1
@@ -71,6 +72,7 @@ func TestMassCloseOverSeveralBatchesGivesTheRootsOfTheExchange(t *testing.T) {
 
 // Each round rests orders of two traders in two batches on both sides of two books, and then sweeps most of them.
 func TestSweepsGiveTheRootsOfTheExchange(t *testing.T) {
+	t.Parallel()
 	const maker, otherMaker, taker, batchOrders, middlePrice, priceCount = 1, 2, 3, 20_000, 1000, 20
 	genesis, random := protocoltest.NewGenesis(), rand.New(rand.NewPCG(1, 2))
 	for i := range genesis.Allocations {

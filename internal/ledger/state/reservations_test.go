@@ -25,6 +25,7 @@ func sumReservations(state *State, trader protocol.TraderID) map[ledgerrpc.Balan
 
 // The trader grows under rules 2, and then trades through the upgrade, a change of fees, a restore, a sweep and a mass close.
 func TestLargeTraderReadsItsReservationsWithoutAScan(t *testing.T) {
+	t.Parallel()
 	const maker, taker, firstAccount, upgradeBatch, maxAge = 1, 2, protocoltest.AccountsPerTrader, 5, 3
 	genesis, random := protocoltest.NewGenesis(), rand.New(rand.NewPCG(1, 3))
 	genesis.Parameters.RulesVersion, genesis.Parameters.MaxOpenOrdersPerTrader = protocol.Rules2, 1<<20

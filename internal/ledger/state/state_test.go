@@ -43,6 +43,7 @@ func answerAllQueries(state *State, batch uint64) (replies [][]byte) {
 }
 
 func TestLaterBatchesDoNotChangeAVersion(t *testing.T) {
+	t.Parallel()
 	recordKinds := map[protocol.RecordKind]bool{}
 	for seed := range uint64(4) {
 		generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), seed)

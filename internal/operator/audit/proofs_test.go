@@ -13,6 +13,7 @@ import (
 )
 
 func TestDamagedProofsOfARecoveryAreFindings(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	c.runUntilBatch(110)
 	c.archive.Network = c.Network.Clone()
@@ -39,6 +40,7 @@ func TestDamagedProofsOfARecoveryAreFindings(t *testing.T) {
 
 // Release 0.4.0 archived no certificates of inputs.
 func TestAuditWithoutInputCertificatesToleratesASilentStore(t *testing.T) {
+	t.Parallel()
 	c, silent := startArchivingCluster(t, 0), &memorystore.Store{}
 	c.runUntilBatch(75)
 	c.store.Remove("inputs/000000000001.certificate")

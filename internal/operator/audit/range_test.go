@@ -81,6 +81,7 @@ func (c *archivingCluster) alterFrame(name string, distanceFromEnd int) {
 }
 
 func TestEachDamagedObjectIsAFindingForItsBatchesOnly(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	c.runUntilBatch(110)
 	require.Equal(t, &RangeReport{Range{FirstBatch: 15, LastBatch: 67}, 53, 53, 0, 106, []string{}}, c.auditRange(15, 67))
@@ -106,6 +107,7 @@ func TestEachDamagedObjectIsAFindingForItsBatchesOnly(t *testing.T) {
 }
 
 func TestRangeIsSelectedByNumberDateOrTime(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	selectRange := func(texts ...string) (Range, error) {
 		var bounds [2]Bound
@@ -163,12 +165,14 @@ func (c *archivingCluster) runStoreOutage(beforeRecovery func()) (spooledNames [
 }
 
 func TestInputsSurviveAStoreOutageAndARestart(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	require.Contains(t, c.runStoreOutage(func() {}), "inputs_000000000021")
 	require.Empty(t, c.auditRange(1, 120).Findings)
 }
 
 func TestFullSpoolLosesNoInputs(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 50_000)
 	spooledNames := c.runStoreOutage(func() {})
 	require.Contains(t, spooledNames, "inputs_000000000021")
@@ -178,6 +182,7 @@ func TestFullSpoolLosesNoInputs(t *testing.T) {
 }
 
 func TestLostSpooledInputsAreRecordedAsAGap(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	c.runStoreOutage(func() {
 		directory, err := c.Directories[node.Matcher(0)].Sub("spool")
@@ -189,6 +194,7 @@ func TestLostSpooledInputsAreRecordedAsAGap(t *testing.T) {
 }
 
 func TestBatchesAfterDamagedSnapshotsAreRecomputedFromAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	c.runUntilBatch(110)
 	c.alterFrame("snapshots/000000000040", 1)
@@ -228,6 +234,7 @@ func (c *archivingCluster) requireSameResultOrError(attempt func() (any, error))
 }
 
 func TestFailedReadIsNeitherAFindingNorTheEndOfTheArchive(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	c.runUntilBatch(75)
 	c.requireSameResultOrError(func() (any, error) {
@@ -277,6 +284,7 @@ func (f exhaustedFS) Create(name string) (storage.File, error) {
 }
 
 func TestMatcherWithoutFileDescriptorsDropsNoInput(t *testing.T) {
+	t.Parallel()
 	c, isExhausted := startArchivingCluster(t, 0), false
 	c.runUntilBatch(5)
 	c.matcherConfig.FS = exhaustedFS{FS: c.matcherConfig.FS, isExhausted: &isExhausted}
@@ -317,6 +325,7 @@ func TestRangeOfSkippedBatchesIsAFinding(t *testing.T) {
 
 // Each chain is complete in itself, and they meet at a snapshot, where a span starts.
 func TestArchiveOfTwoChainsIsAFinding(t *testing.T) {
+	t.Parallel()
 	c, second := startArchivingCluster(t, 0), startArchivingCluster(t, 0)
 	second.StopNode(node.Gateway(1))
 	c.runUntilBatch(70)

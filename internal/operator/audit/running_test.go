@@ -37,6 +37,7 @@ func TestMatcherMayDeleteItsInputsDuringTheScan(t *testing.T) {
 }
 
 func TestAuditThatRecomputesNothingHasAFinding(t *testing.T) {
+	t.Parallel()
 	cluster := runCluster(t, newHonestMatcher)
 	removeChunks(t, cluster.Directories[node.Matcher(0)])
 	require.Contains(t, auditNodes(t, cluster, node.Matcher(0), node.Ledger(0)).String(), "FINDING: matcher:0")
@@ -61,6 +62,7 @@ func copyLog(t *testing.T, cluster *matchertest.Cluster, editEntry func(*ledgerr
 }
 
 func TestAuditContinuesAfterAHandover(t *testing.T) {
+	t.Parallel()
 	cluster := runCluster(t, newHonestMatcher)
 	cluster.Network = cluster.Network.Clone()
 	hosts := slices.Repeat([][]int{{0, 1, 2}}, cluster.Network.Parameters.ShardCount)

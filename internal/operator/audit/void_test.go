@@ -31,6 +31,7 @@ func TestVoidRecordThatIsNeverServedIsNoFinding(t *testing.T) {
 }
 
 func TestAbandonedPlanHidesNoArchivedBatch(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	c.runUntilBatch(110)
 	// The stores end before the first resume batch, and have passed the second under no recovery.
@@ -44,6 +45,7 @@ func TestAbandonedPlanHidesNoArchivedBatch(t *testing.T) {
 }
 
 func TestExportFromASkippedBatchUsesNoVoidSnapshot(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	c.runUntilBatch(70)
 	archive := c.archive
@@ -59,6 +61,7 @@ func TestExportFromASkippedBatchUsesNoVoidSnapshot(t *testing.T) {
 }
 
 func TestFindingsNameAKeyThatHidesTheArchivedAmendments(t *testing.T) {
+	t.Parallel()
 	c := startArchivingCluster(t, 0)
 	c.runUntilBatch(70)
 	// The auditor has another key than the network from batch 20, so it cannot verify the newest snapshot.

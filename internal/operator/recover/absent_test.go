@@ -17,6 +17,7 @@ import (
 )
 
 func TestLedgerNodeThatMissedTheRecoveryDiscardsVoidResults(t *testing.T) {
+	t.Parallel()
 	c, id := startCluster(t), node.Ledger(0)
 	c.runUntilBatch(75)
 	c.removeObjects(func(name string) bool { return name == "inputs/000000000041" })
@@ -59,6 +60,7 @@ func TestLedgerNodeThatMissedTheRecoveryDiscardsVoidResults(t *testing.T) {
 }
 
 func TestLedgerNodeThatHasLostAnAbandonedPlansAmendmentDiscardsItsPlaceholders(t *testing.T) {
+	t.Parallel()
 	for _, isReplaced := range []bool{false, true} {
 		c, id := startCluster(t), node.Ledger(0)
 		c.runUntilBatch(25)
@@ -90,6 +92,7 @@ func TestLedgerNodeThatHasLostAnAbandonedPlansAmendmentDiscardsItsPlaceholders(t
 
 // Release 0.4.0 lets a node store later results after the placeholders of a replaced plan.
 func TestLedgerNodeThatRanPastAReplacedPlanAndLostItsAmendmentsMustBeEmptied(t *testing.T) {
+	t.Parallel()
 	c, id, directory := startCluster(t), node.Ledger(0), memoryfs.New().Root()
 	c.runUntilBatch(25)
 	abandoned := buildSignedPlan(t, c.newRequest(LostEverything))

@@ -17,6 +17,7 @@ import (
 const lastSegmentName = "inputs/000000000061"
 
 func TestPlanAdoptsNoAmendmentThatAStoreHasAdded(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(78)
 	unsubmitted := protocoltest.SignLiveAmendment(c.Network, 1000, protocol.SetParameters("reveal_window_ms", "180"))
@@ -38,6 +39,7 @@ func TestPlanAdoptsNoAmendmentThatAStoreHasAdded(t *testing.T) {
 }
 
 func TestPlanKeepsAPendingAmendmentOrEndsBeforeIt(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(62)
 	pending := protocoltest.SignLiveAmendment(c.Network, 1000, protocol.SetParameters("reveal_window_ms", "180"))

@@ -112,6 +112,7 @@ func (c *testCluster) replaceMatcherKey(id node.ID, effectiveBatch uint64) *sign
 }
 
 func TestDirectoryOfAPendingKeyIsNoWitness(t *testing.T) {
+	t.Parallel()
 	c, id := startCluster(t), node.Matcher(2)
 	key := c.replaceMatcherKey(id, 90)
 	c.StopNode(id)
@@ -129,6 +130,7 @@ func TestDirectoryOfAPendingKeyIsNoWitness(t *testing.T) {
 
 // The process with the new key may have voted for a later batch than the given directory shows.
 func TestMatcherIsNoWitnessDuringTheHandoverOfItsKey(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.replaceMatcherKey(node.Matcher(2), 90)
 	for _, batch := range []uint64{50, 92} {

@@ -34,6 +34,7 @@ func (c *testCluster) planWithoutLastBatches() signedPlan {
 }
 
 func TestAbandonedPlanVoidsNoSettledBatch(t *testing.T) {
+	t.Parallel()
 	c, id := startCluster(t), node.Ledger(0)
 	abandoned := c.planWithoutLastBatches()
 	c.StopNode(id)
@@ -50,6 +51,7 @@ func TestAbandonedPlanVoidsNoSettledBatch(t *testing.T) {
 }
 
 func TestAbandonedPlanVoidsNoBatchOfAnOmittedStore(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(110)
 	for _, name := range c.stores[0].ListAll() {
@@ -66,6 +68,7 @@ func TestAbandonedPlanVoidsNoBatchOfAnOmittedStore(t *testing.T) {
 }
 
 func TestReplacedPlanVoidsNoBatchOfItsReplacement(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	replacement := c.planWithoutLastBatches()
 	request := c.newRequest(LostEverything)
@@ -86,6 +89,7 @@ func TestReplacedPlanVoidsNoBatchOfItsReplacement(t *testing.T) {
 }
 
 func TestInstallDiscardsWhatAMissedRecoveryVoids(t *testing.T) {
+	t.Parallel()
 	c, id := startCluster(t), node.Ledger(0)
 	first, absentDirectory := c.planWithoutLastBatches(), c.Directories[id]
 	c.restartFromPlan(first)
@@ -127,6 +131,7 @@ func TestInstallRefusesToDiscardALogThatThePlannerHasNotRead(t *testing.T) {
 }
 
 func TestInstallRestoresARecomputedSegmentThatItPrunes(t *testing.T) {
+	t.Parallel()
 	const name = "results/0001/000000000041.segment"
 	c := startCluster(t)
 	c.runUntilBatch(150)
@@ -143,6 +148,7 @@ func TestInstallRestoresARecomputedSegmentThatItPrunes(t *testing.T) {
 }
 
 func TestPlanRefusesAnAmendmentThatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	plan := c.planWithoutLastBatches()
 	c.restartFromPlan(plan)
@@ -153,6 +159,7 @@ func TestPlanRefusesAnAmendmentThatARecoveryHasLost(t *testing.T) {
 }
 
 func TestReplacedPlanVoidsNoArchivedInputsOfItsReplacement(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	replacement := c.planWithoutLastBatches()
 	request := c.newRequest(LostEverything)
@@ -178,6 +185,7 @@ func TestReplacedPlanVoidsNoArchivedInputsOfItsReplacement(t *testing.T) {
 }
 
 func TestMatcherUploadsThePlansSnapshotOnlyOnceABatchHasSettled(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	plan := c.planWithoutLastBatches()
 	name := fmt.Sprintf("snapshots/%012d", plan.Plan.GetResumeBatch()-1)

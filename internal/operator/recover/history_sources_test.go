@@ -50,6 +50,7 @@ func TestPlanHoldsTheBatchesOfAHandedOverLog(t *testing.T) {
 }
 
 func TestPlanHoldsTheBatchesOfAHandedOverShard(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(18)
 	require.Zero(t, c.installOnEmptyNode(c.copyLog(10, 14)))
@@ -65,6 +66,7 @@ func (c *testCluster) corruptObject(name string) {
 }
 
 func TestRecoveryTreatsADamagedSegmentAsLost(t *testing.T) {
+	t.Parallel()
 	const segmentName = "results/0001/000000000001.segment"
 	c := startCluster(t)
 	c.runUntilBatch(110)
@@ -90,6 +92,7 @@ func TestRecoveryTreatsADamagedSegmentAsLost(t *testing.T) {
 
 // Empty nodes that prune need the segment, and its only intact copy is in the log of a node that does not upload it again.
 func TestPlanHoldsADamagedSegmentThatASurvivorRetains(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(110)
 	c.corruptObject("results/0001/000000000001.segment")
@@ -105,6 +108,7 @@ func TestPlanHoldsADamagedSegmentThatASurvivorRetains(t *testing.T) {
 }
 
 func TestPlanStartsFromASnapshotBeyondTheArchivedResults(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(110)
 	c.removeObjects(func(name string) bool {

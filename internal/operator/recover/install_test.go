@@ -67,6 +67,7 @@ func (c *testCluster) requireRefusal(plan signedPlan, id node.ID, directory stor
 }
 
 func TestInstallRefusesAPlanThatTheNetworkHasRunPast(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(50)
 	plan := buildSignedPlan(t, c.newRequest(LostEverything))
@@ -78,6 +79,7 @@ func TestInstallRefusesAPlanThatTheNetworkHasRunPast(t *testing.T) {
 }
 
 func TestInstallRefusesAPlanThatAStoreOrLogContradicts(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(30)
 	stale := buildSignedPlan(t, c.newRequest(LostEverything))
@@ -151,6 +153,7 @@ func TestInstallStoresRecomputedBatchesInTheMiddleOfALog(t *testing.T) {
 }
 
 func TestInstallLeavesAPrunedLogASnapshot(t *testing.T) {
+	t.Parallel()
 	for _, removedPrefix := range []string{"inputs/", "snapshots/"} {
 		c, id := startCluster(t), node.Ledger(0)
 		c.runUntilBatch(70)
@@ -170,6 +173,7 @@ func TestInstallLeavesAPrunedLogASnapshot(t *testing.T) {
 }
 
 func TestInstallChangesNothingInAnUnreadableLog(t *testing.T) {
+	t.Parallel()
 	for _, firstBatch := range []uint64{1, 41} {
 		c, id, disk := startCluster(t), node.Ledger(0), memoryfs.New()
 		c.runUntilBatch(70)
@@ -198,6 +202,7 @@ func TestInstallChangesNothingInAnUnreadableLog(t *testing.T) {
 }
 
 func TestRecoveryCopiesNoVoidRecord(t *testing.T) {
+	t.Parallel()
 	c, id := startCluster(t), node.Ledger(0)
 	c.runUntilBatch(25)
 	first := buildSignedPlan(t, c.newRequest(LostEverything))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestInstallationDoesNotGrowWithTheSkippedBatches(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(25)
 	// The plans are built before either changes a ledger node's directory.
@@ -41,6 +42,7 @@ func TestInstallationDoesNotGrowWithTheSkippedBatches(t *testing.T) {
 
 // The plan and the key are restored from copies that precede the first installation.
 func TestInstallWithoutAnArchiveOrAReceiptRefusesAPlanThatTheNetworkHasRunPast(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(25)
 	plan := buildSignedPlan(t, c.newRequest(LostEverything))

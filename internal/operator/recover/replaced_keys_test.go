@@ -106,6 +106,7 @@ func TestLedgerNodeThatDoesNotPruneStartsAfterALostSegment(t *testing.T) {
 }
 
 func TestInstallationOmitsOnlyTheLostSegment(t *testing.T) {
+	t.Parallel()
 	c, id := startCluster(t), node.Ledger(0)
 	c.runUntilBatch(170)
 	c.removeObjects(func(name string) bool {

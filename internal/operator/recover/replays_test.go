@@ -76,6 +76,7 @@ func TestPlanCertifiesNoResultOfAlteredInputs(t *testing.T) {
 
 // Matchers of release 0.4.0 archive no certificates.
 func TestSnapshotsAuthenticateInputsWithoutCertificates(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(118)
 	c.removeObjects(func(name string) bool {
@@ -132,6 +133,7 @@ func TestEnvelopeKeysOfADirectoryNeedEvidence(t *testing.T) {
 }
 
 func TestPlanReadsTheSpools(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(25)
 	for _, store := range c.stores {
@@ -142,6 +144,7 @@ func TestPlanReadsTheSpools(t *testing.T) {
 }
 
 func TestRestartedProgressHidesNoSegment(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(70)
 	progress, err := c.stores[0].Get("results/0001/progress")

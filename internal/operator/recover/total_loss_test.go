@@ -181,6 +181,7 @@ func (c *testCluster) copyObjects(source *testCluster, isSelected func(name stri
 }
 
 func TestRecoveryRefusesAnArchiveOfTwoChains(t *testing.T) {
+	t.Parallel()
 	c, second := startCluster(t), startCluster(t)
 	second.StopNode(node.Gateway(1))
 	c.runUntilBatch(70)
@@ -199,6 +200,7 @@ func TestRecoveryRefusesAnArchiveOfTwoChains(t *testing.T) {
 }
 
 func TestSecondChainExtendsNoArchivedResults(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(70)
 	second := matchertest.NewCluster(t, func(environment *nodetest.Environment, config matcher.Config) node.Core {

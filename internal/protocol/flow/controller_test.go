@@ -30,6 +30,7 @@ func requireNoRefusal(t *testing.T, groups ...*senderGroup) {
 }
 
 func TestNothingIsRefusedBelowCapacity(t *testing.T) {
+	t.Parallel()
 	for _, scale := range []float64{1, 4} {
 		m := newReferenceModel()
 		m.capacity *= scale
@@ -71,6 +72,7 @@ func TestTwiceTheCapacityRefusesOnlyTheHeaviestSenders(t *testing.T) {
 }
 
 func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("slow under the race detector")
 	}
@@ -143,6 +145,7 @@ func TestFloodTakesNothingFromOtherLargeTraders(t *testing.T) {
 }
 
 func TestFloodsLeaveSmallTradersTheirOrdersAndAShortQueue(t *testing.T) {
+	t.Parallel()
 	for _, flooderCount := range []int{1, 64} {
 		for name, step := range map[string]func(flooder *senderGroup, second int){
 			"sudden":      func(flooder *senderGroup, _ int) { flooder.unitsPerMS, flooder.costFactor = 800, 3 },
@@ -196,6 +199,7 @@ func TestOneFloodDoesNotDisplaceSmallTraders(t *testing.T) {
 }
 
 func TestHotTraderKeepsItsRateAtAFailoverThatAddsDelay(t *testing.T) {
+	t.Parallel()
 	m := newReferenceModel()
 	m.capacity, m.groups[0].isRemote = 6*m.capacity, true
 	m.run(3*time.Second, 4)

@@ -28,6 +28,7 @@ func sumRefusals(groups []*senderGroup) (refusedCount int) {
 }
 
 func TestFloodAddsLittleDelay(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("slow under the race detector")
 	}
