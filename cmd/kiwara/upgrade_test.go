@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,11 +34,11 @@ type releaseFixture struct {
 	t *testing.T
 }
 
-// KIWARA_PREVIOUS_RELEASE may name the binary of an earlier release, which then trades during the first amendment.
+// KIWARA_PREVIOUS_RELEASE may name the binary of the previous release, which then trades during the first amendment.
 func TestNetworkOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
-	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"} {
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			f := releaseFixture{clustertest.NewShell(t, executable), t}
@@ -169,14 +170,25 @@ func (f releaseFixture) readText(path string) string {
 	return strings.TrimSpace(string(content))
 }
 
-// startNodes runs every node until the test ends.
-func (f releaseFixture) startNodes() {
+// lockPorts waits until no other test on this machine uses the ports that the fixture's genesis fixes.
+// The lock is a listener on the port after the last one, which is the gateway's.
+func (f releaseFixture) lockPorts() {
 	network, err := config.ReadNetwork(filepath.Join(f.Directory, "network.json"))
 	require.NoError(f.t, err)
-	// A genesis fixes its nodes' ports, so fixtures with the same ones take turns.
-	_, firstPort, err := net.SplitHostPort(network.Matchers[0].Address)
+	address, err := net.ResolveTCPAddr("tcp", network.Gateways[0].ClientAddress)
 	require.NoError(f.t, err)
-	clustertest.Lock(f.t, "port-"+firstPort)
+	address.Port++
+	var lock net.Listener
+	require.Eventually(f.t, func() bool {
+		lock, _ = net.Listen("tcp", address.String())
+		return lock != nil
+	}, 10*time.Minute, 100*time.Millisecond, "%s is in use", address)
+	f.t.Cleanup(func() { lock.Close() })
+}
+
+// startNodes runs every node until the test ends.
+func (f releaseFixture) startNodes() {
+	f.lockPorts()
 	clustertest.ReserveCPU(f.t)
 	for _, path := range f.listPaths("*/config.json") {
 		role := strings.TrimRight(filepath.Dir(path), "0123456789")

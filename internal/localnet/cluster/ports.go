@@ -10,9 +10,10 @@ import (
 type portRange struct{ firstPort, portsPerBlock, blockCount int }
 
 // Ephemeral ranges start at 16000 or above, so no outgoing connection takes the port of a node that is down.
+// The ports from 15872 on are left to scripts/record-release-fixture.
 var (
 	clusterPorts = portRange{firstPort: 10240, portsPerBlock: 32, blockCount: 160}
-	singlePorts  = portRange{firstPort: 15360, portsPerBlock: 2, blockCount: 320}
+	singlePorts  = portRange{firstPort: 15360, portsPerBlock: 2, blockCount: 256}
 )
 
 // portAllocator assigns free loopback ports from blocks. It listens on the first port of each block

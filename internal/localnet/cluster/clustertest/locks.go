@@ -45,7 +45,9 @@ func ReserveCPU(t testing.TB) {
 	}
 	cpuQueue.Lock()
 	defer cpuQueue.Unlock()
-	Lock(t, names...)
+	unlock, err := lockAnyFile(t.Context(), names...)
+	require.NoError(t, err)
+	t.Cleanup(unlock)
 	cpuOwners.Store(t.Name(), true)
 	t.Cleanup(func() { cpuOwners.Delete(t.Name()) })
 }
@@ -67,14 +69,7 @@ func RunConcurrently(t *testing.T, subtests map[string]func(*testing.T)) {
 	group.Wait()
 }
 
-// Lock waits for any one of the named locks, which all of this user's test processes share, and holds it until t ends.
-func Lock(t testing.TB, names ...string) {
-	t.Helper()
-	unlock, err := lockAnyFile(t.Context(), names...)
-	require.NoError(t, err)
-	t.Cleanup(unlock)
-}
-
+// lockAnyFile waits for any one of the named locks, which all of this user's test processes share.
 func lockAnyFile(ctx context.Context, names ...string) (unlock func(), err error) {
 	directory := filepath.Join(os.TempDir(), fmt.Sprint("kiwara-test-locks-", os.Getuid()))
 	if err := os.MkdirAll(directory, 0o700); err != nil {
