@@ -145,7 +145,7 @@ func (m *market) encodeUpdate(instrument protocol.InstrumentID) ([]byte, error) 
 			case protocol.RecordBandChanged:
 				update.Band = ConvertBand(&record.Band)
 			case protocol.RecordSettingsChanged:
-				update.SettingsChanged = true
+				update.SettingsChanged, update.Delisted = true, new(record.Settings.Delisted)
 			default:
 			}
 		})

@@ -140,7 +140,7 @@ func checkTrade(t *testing.T, buyer, seller *shell) {
 	buyer.expectOutput("order cancel 7", `7 ok \d+$`)
 	buyer.expectOutput("order status 7", `7 cancelled \d+ - AAA-USD 4 5 \d+$`)
 	seller.expectOutput("order cancel-all --symbol BBB-USD", `cancel_all ok`)
-	buyer.expectOutput("market watch AAA-USD --count 1", `ASK \d+ 101.50 0 0 - 105.00$`)
+	buyer.expectOutput("market watch AAA-USD --count 1", `REOPENS \d+ 101.50 0 0 - 105.00 open -$`)
 	seller.expectOutput("order dead-man-switch 1ms", `set_dead_man_switch ok`)
 	seller.expectFailure("order cancel 1", "unknown_order")
 	seller.expectOutput("order list --json", `^as of batch \d+ \[\]$`)
@@ -154,18 +154,18 @@ func checkMarketWatch(t *testing.T, buyer, seller *shell) {
 		require.True(t, lines.Scan(), "the output ended before %s", pattern)
 		require.Regexp(t, pattern, strings.Join(strings.Fields(lines.Text()), " "))
 	}
-	expectLine(tableLines, `^BATCH PRICE VOLUME IMBALANCE BID ASK$`)
-	expectLine(tableLines, `^\d+ - 0 0 - -$`)
-	expectLine(jsonLines, `^{"ask":null,"batch":\d+,"bid":null,"imbalance":"0","price":null,"volume":"0"}$`)
+	expectLine(tableLines, `^BATCH PRICE VOLUME IMBALANCE BID ASK STATE REOPENS$`)
+	expectLine(tableLines, `^\d+ - 0 0 - - open -$`)
+	expectLine(jsonLines, `^{"ask":null,"batch":\d+,"bid":null,"imbalance":"0","price":null,"reopens":null,"state":"open","volume":"0"}$`)
 
 	buyer.expectOutput("order buy AAA-USD 1 1", `open`) // A change of another market prints no line.
 	buyer.expectOutput("order buy BBB-USD 30 2", `open`)
-	expectLine(tableLines, `^\d+ - 0 0 2.000 -$`)
-	expectLine(jsonLines, `"bid":"2.000","imbalance":"0","price":null,"volume":"0"}$`)
+	expectLine(tableLines, `^\d+ - 0 0 2.000 - open -$`)
+	expectLine(jsonLines, `"bid":"2.000","imbalance":"0","price":null,"reopens":null,"state":"open","volume":"0"}$`)
 
 	seller.expectOutput("order sell BBB-USD 10 2", `filled`)
-	expectLine(tableLines, `^\d+ 2.000 10 20 2.000 -$`)
-	expectLine(jsonLines, `"bid":"2.000","imbalance":"20","price":"2.000","volume":"10"}$`)
+	expectLine(tableLines, `^\d+ 2.000 10 20 2.000 - open -$`)
+	expectLine(jsonLines, `"bid":"2.000","imbalance":"20","price":"2.000","reopens":null,"state":"open","volume":"10"}$`)
 
 	require.False(t, jsonLines.Scan(), "a line after --count")
 	require.NoError(t, jsonCommand.Wait())

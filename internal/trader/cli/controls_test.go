@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -81,9 +82,27 @@ func checkBand(administrator, buyer, seller *shell) {
 	buyer.expectOutput("order buy NEW 1005 100", `filled`)
 	buyer.expectOutput("market show NEW", `open 0 0 0.01 - 100000 100.00 5s -$`)
 
+	watch, lines := buyer.StartCommand("market watch NEW")
+	expectLine := func(pattern string) {
+		buyer.t.Helper()
+		require.True(buyer.t, lines.Scan(), "the output ended before %s", pattern)
+		require.Regexp(buyer.t, pattern, strings.Join(strings.Fields(lines.Text()), " "))
+	}
+	expectLine(`STATE REOPENS$`)
+	expectLine(` 100.00 0 0 - - open -$`)
+
 	seller.expectOutput("order sell NEW 800 200", `open`)
+	expectLine(` - 200.00 open -$`)
 	buyer.expectOutput("order buy NEW 800 200 --id 9", `9 open \d+ 0 `)
 	buyer.waitForOutput("order status 9", "filled")
+	expectLine(` paused \d{4}-`)
+	expectLine(` 200.00 800 0 - - open -$`)
+	for _, step := range [][2]string{{"halt NEW", "halted"}, {"delist NEW", "delisted"}, {"relist NEW", "halted"}, {"resume NEW", "open"}, {"halt-all", "halted"}, {"resume-all", "open"}} {
+		administrator.expectOutput("market "+step[0], `ok`)
+		expectLine(` 200.00 0 0 - - ` + step[1] + ` -$`)
+	}
+	require.NoError(buyer.t, watch.Process.Signal(os.Interrupt))
+	require.NoError(buyer.t, watch.Wait())
 	buyer.expectOutput("market show NEW", `open .* 100.00 5s -$`)
 	seller.expectOutput("order sell NEW 1 201", `open`)
 	buyer.expectOutput("order buy NEW 1 201", `filled`)

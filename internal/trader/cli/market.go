@@ -2,15 +2,12 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // MarketCommand is `kiwara market`.
@@ -71,57 +68,6 @@ func (c *tradesCommand) Run(ctx context.Context) error {
 		}
 		return printList(&c.outputFlags, list, err)
 	})
-}
-
-type watchCommand struct {
-	Count uint `placeholder:"N" help:"Stop after this many lines. Default: run until Ctrl-C."`
-	marketFlags
-}
-
-func (c *watchCommand) Run(ctx context.Context) error {
-	return c.runSession(ctx, func(queryContext context.Context, s *session) error {
-		instrument, err := s.FindInstrument(queryContext, c.Symbol)
-		if err != nil {
-			return err
-		}
-		book, err := s.GetBook(queryContext, instrument)
-		if err != nil {
-			return err
-		}
-		if !c.JSON {
-			fmt.Fprintln(&c.outputFlags, alignCells(convertRows(&c.outputFlags, book.MarketUpdate).formatHeadings()))
-		}
-		var lineCount uint
-		var printErr error
-		printLine := func(update trading.BookUpdate) (needsMore bool) {
-			lineCount++
-			printErr = c.printUpdate(update.MarketUpdate)
-			return printErr == nil && lineCount != c.Count
-		}
-		if printLine(book) {
-			err = s.WatchBook(ctx, instrument, book.Batch, printLine)
-		}
-		if ctx.Err() != nil {
-			return nil
-		}
-		return errors.Join(err, printErr)
-	})
-}
-
-func (c *watchCommand) printUpdate(update trading.MarketUpdate) error {
-	if c.JSON {
-		return printObject(&c.outputFlags, update)
-	}
-	_, err := fmt.Fprintln(&c.outputFlags, alignCells(formatCells(convertRows(&c.outputFlags, update).rows[0], "-")))
-	return err
-}
-
-// alignCells uses a fixed width, because a stream's later rows are not known.
-func alignCells(cells []string) string {
-	for i, cell := range cells {
-		cells[i] = fmt.Sprintf("%11s", cell)
-	}
-	return strings.Join(cells, " ")
 }
 
 type createMarketCommand struct {

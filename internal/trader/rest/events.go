@@ -79,10 +79,12 @@ func (c *call) readCursor(ctx context.Context, fields *cursorFields) (*uint64, e
 type event struct {
 	batch   uint64
 	objects []any
+	// status, if set, precedes the objects as an event of its own, without an ID. A client that disconnects between the two gets both again.
+	status *trading.MarketStatus
 }
 
 // sendFunc passes an event to the client. It returns false once the stream has ended.
-type sendFunc func(batch uint64, objects []any) bool
+type sendFunc func(event) bool
 
 // streamTraderEvents reads the ledger's history, so a slow stream buffers nothing.
 func streamTraderEvents(ctx context.Context, c *call, fields *cursorFields) error {
@@ -95,11 +97,12 @@ func streamTraderEvents(ctx context.Context, c *call, fields *cursorFields) erro
 		for {
 			settled := *c.settlements.next.Load()
 			if lastBatch := c.service.Client.SettledBatch(); lastBatch > afterBatch {
-				if err := c.service.VisitEvents(ctx, afterBatch+1, lastBatch, send); err != nil {
+				sendObjects := func(batch uint64, objects []any) bool { return send(event{batch: batch, objects: objects}) }
+				if err := c.service.VisitEvents(ctx, afterBatch+1, lastBatch, sendObjects); err != nil {
 					return err
 				}
 				afterBatch = lastBatch
-				send(lastBatch, nil)
+				send(event{batch: lastBatch})
 			}
 			select {
 			case <-settled:
@@ -124,15 +127,28 @@ func streamMarketEvents(ctx context.Context, c *call, fields *marketCursorFields
 		return err
 	}
 	var first event
+	var status trading.MarketStatus
 	if cursor != nil {
-		first.batch = *cursor
-	} else if book, err := c.service.GetBook(ctx, instrument); err != nil {
-		return err
+		first.batch, status.Batch = *cursor, *cursor
 	} else {
-		first = event{book.Batch, []any{book}}
+		var book trading.BookUpdate
+		book, status, err = c.service.GetMarketSnapshot(ctx, instrument)
+		if err != nil {
+			return err
+		}
+		first = event{batch: book.Batch, objects: []any{book}}
+		if status.GetState() != trading.StateOpen {
+			first.status = &status
+		}
 	}
 	c.writeStream(first, func(ctx context.Context, send sendFunc) error {
-		return c.service.WatchBook(ctx, instrument, first.batch, func(update trading.BookUpdate) bool { return send(update.Batch, []any{update}) })
+		return c.service.WatchMarket(ctx, instrument, status, func(change trading.MarketEvent) bool {
+			next := event{batch: change.Batch, status: change.Status}
+			if change.Book != nil {
+				next.objects = []any{change.Book}
+			}
+			return send(next)
+		})
 	})
 	return nil
 }
@@ -144,9 +160,9 @@ func (c *call) writeStream(first event, produce func(context.Context, sendFunc) 
 	defer context.AfterFunc(c.lifetime, cancel)()
 	events, failure := make(chan event), make(chan error, 1)
 	go func() {
-		failure <- produce(ctx, func(batch uint64, objects []any) bool {
+		failure <- produce(ctx, func(next event) bool {
 			select {
-			case events <- event{batch, objects}:
+			case events <- next:
 				return true
 			case <-ctx.Done():
 				return false
@@ -157,13 +173,18 @@ func (c *call) writeStream(first event, produce func(context.Context, sendFunc) 
 	heartbeat := time.NewTimer(heartbeatInterval)
 	writeBatch := func(e event) error {
 		heartbeat.Reset(heartbeatInterval)
+		if e.status != nil {
+			if err := writeEvent(c.response, "event: status", []any{e.status}); err != nil {
+				return err
+			}
+		}
 		return writeEvent(c.response, fmt.Sprint("id: ", e.batch), append([]any{}, e.objects...))
 	}
 	latest, err := first, writeBatch(first)
 	for err == nil && ctx.Err() == nil {
 		select {
 		case latest = <-events:
-			if len(latest.objects) > 0 {
+			if len(latest.objects) > 0 || latest.status != nil {
 				err = writeBatch(latest)
 			}
 		case <-heartbeat.C:

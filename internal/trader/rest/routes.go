@@ -113,7 +113,7 @@ var routes = []*route{
 	newListRoute("/v1/markets/{symbol}/trades", "List a market's latest auctions", func(ctx context.Context, s *trading.Service, f *tradesFields) (trading.List[trading.Trade], error) {
 		return s.ListTrades(ctx, f.Symbol, f.getLimit(), f.LastBatch)
 	}),
-	newRoute("GET", "/v1/markets/{symbol}/events", "Stream a market's auctions and best levels", formatEvents, streamMarketEvents, trading.BookUpdate{}),
+	newRoute("GET", "/v1/markets/{symbol}/events", "Stream a market's auctions, best levels, halts and pauses", formatEvents, streamMarketEvents, trading.BookUpdate{}, trading.MarketStatus{}),
 }
 
 // newRoute takes one value of each type of the reply's objects.

@@ -109,20 +109,12 @@ func (s *Service) GetMarketSettings(ctx context.Context, symbol string) (MarketS
 	if err != nil {
 		return MarketSettings{}, err
 	}
-	state, reopeningTimeMS := "open", market.Band.GetReopeningTimeMs()
-	switch {
-	case instrument.Delisted:
-		state = "delisted"
-	case instrument.Halted:
-		state = "halted"
-	case reopeningTimeMS != 0:
-		state = "paused"
-	}
+	status := newMarketStatus(instrument, market)
 	return MarketSettings{
-		State: state, FeePPM: instrument.FeeRatePPM, FeeFromBatch: instrument.FeeFirstBatch, TickSize: instrument.FormatPrice(instrument.PriceStep),
+		State: status.GetState(), FeePPM: instrument.FeeRatePPM, FeeFromBatch: instrument.FeeFirstBatch, TickSize: instrument.FormatPrice(instrument.PriceStep),
 		MaxOrderValue: formatUnlessZero(instrument.MaxOrderValue, catalog.Assets[instrument.Quote].FormatAmount),
 		BandPPM:       instrument.BandPPM, BandReference: formatUnlessZero(market.Band.GetReference(), instrument.FormatPrice),
-		Pause: instrument.Pause.String(), Reopens: formatUnlessZero(reopeningTimeMS, batchrange.FormatTime), Batch: market.Batch,
+		Pause: instrument.Pause.String(), Reopens: status.Reopens, Batch: market.Batch,
 	}, nil
 }
 
@@ -212,57 +204,6 @@ func (s *Service) ListTrades(ctx context.Context, symbol string, limit int, last
 func checkLimit(limit, maxLimit int) error {
 	if limit < 1 || limit > maxLimit {
 		return newFieldError("limit", "is %d, expected 1 to %d", limit, maxLimit)
-	}
-	return nil
-}
-
-// MarketUpdate is a market after one batch. Price is that of the last auction that traded, and Volume that of Batch.
-type MarketUpdate struct {
-	Batch     uint64  `json:"batch"`
-	Price     *string `json:"price"`
-	Volume    string  `json:"volume"`
-	Imbalance string  `json:"imbalance"`
-	Bid       *string `json:"bid"`
-	Ask       *string `json:"ask"`
-}
-
-// BookUpdate adds the best ten levels of each side.
-type BookUpdate struct {
-	MarketUpdate
-	Bids []Level `json:"bids"`
-	Asks []Level `json:"asks"`
-}
-
-func newBookUpdate(instrument *client.Instrument, batch uint64, data *kiwarav1.MarketData) BookUpdate {
-	update := BookUpdate{Bids: formatLevels(instrument, data.Bids), Asks: formatLevels(instrument, data.Asks), MarketUpdate: MarketUpdate{
-		Batch: batch, Price: formatUnlessZero(data.Price, instrument.FormatPrice),
-		Volume: instrument.FormatQuantity(data.Volume), Imbalance: instrument.FormatQuantity(data.Imbalance),
-	}}
-	if len(update.Bids) > 0 {
-		update.Bid = &update.Bids[0].Price
-	}
-	if len(update.Asks) > 0 {
-		update.Ask = &update.Asks[0].Price
-	}
-	return update
-}
-
-// GetBook returns the current state of instrument. It has no volume, which may belong to an earlier batch.
-func (s *Service) GetBook(ctx context.Context, instrument *client.Instrument) (BookUpdate, error) {
-	market, err := s.Client.GetMarket(ctx, instrument.ID)
-	data := market.GetData()
-	return newBookUpdate(instrument, market.GetBatch(), &kiwarav1.MarketData{Price: data.GetPrice(), Bids: data.GetBids(), Asks: data.GetAsks()}), err
-}
-
-// WatchBook calls visit for each batch after afterBatch that changes instrument, until it returns false or ctx ends.
-func (s *Service) WatchBook(ctx context.Context, instrument *client.Instrument, afterBatch uint64, visit func(BookUpdate) bool) error {
-	for batch, err := range s.Client.WatchMarkets(ctx, client.MarketQuery{Instruments: []client.InstrumentID{instrument.ID}, AfterBatch: &afterBatch}) {
-		if err != nil {
-			return err
-		}
-		if len(batch.Markets) > 0 && batch.Markets[0].Data != nil && !visit(newBookUpdate(instrument, batch.Batch, batch.Markets[0].Data)) {
-			break
-		}
 	}
 	return nil
 }
