@@ -2,9 +2,9 @@ package cli_test
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
-	"os"
 	"strings"
 	"testing"
 	"time"
