@@ -178,8 +178,11 @@ func (g *Gateway) scheduleTick() {
 func (g *Gateway) handleTick() {
 	g.scheduleTick()
 	g.announceAmendments()
-	if reason := g.getUnavailableReason(); reason != "" {
+	reason := g.getUnavailableReason()
+	if reason != "" || g.countConnectedMatchers() == 0 {
 		g.ingest.RecordDisruption()
+	}
+	if reason != "" {
 		g.sessions.FailSessions(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", reason))
 	} else {
 		g.markStarted()

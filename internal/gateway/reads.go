@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/query"
 	"kiwara.example/kiwara/internal/gateway/stream"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -21,7 +22,15 @@ type ledgerState struct {
 	isProvenCurrent, isCatchingUp bool
 	// unreachableShard is -1 if a majority of every shard's replicas responds.
 	unreachableShard int
+	// isAdvancing is false once the watermark has stayed the same for stoppedIntervals.
+	isAdvancing bool
 }
+
+// Settlement counts as stopped after stoppedIntervals batch intervals, and at least minStoppedTime, without a batch.
+const (
+	stoppedIntervals = 5
+	minStoppedTime   = time.Second
+)
 
 // readPath wires the components of the read loop.
 type readPath struct {
@@ -33,10 +42,13 @@ type readPath struct {
 	recent        recentBatches
 	onSettlement  func(batch uint64)
 	state         atomic.Pointer[ledgerState]
+	network       *protocol.Network
+	// advancedAt is when the watermark last rose.
+	advancedAt time.Duration
 }
 
 func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1.NetworkStatus, onSettlement func(batch uint64)) *readPath {
-	r, scheduler := &readPath{loop: loop, onSettlement: onSettlement}, budget.NewScheduler(loop)
+	r, scheduler := &readPath{loop: loop, network: config.Network, onSettlement: onSettlement}, budget.NewScheduler(loop)
 	r.ledger = ledgerclient.New(loop, config.Network, config.Index, func() {
 		r.updateState()
 		r.publisher.PublishBatches()
@@ -65,7 +77,15 @@ func (r *readPath) start() {
 func (r *readPath) getState() *ledgerState { return r.state.Load() }
 
 func (r *readPath) updateState() {
-	state := &ledgerState{r.ledger.Watermark(), r.ledger.TakenBatch(), r.ledger.IsReady(), r.ledger.IsProvenCurrent(), r.ledger.IsCatchingUp(), r.ledger.FindUnreachableShard()}
+	now, watermark := r.loop.Now(), r.ledger.Watermark()
+	if watermark > r.getState().watermark {
+		r.advancedAt = now
+	}
+	state := &ledgerState{
+		watermark: watermark, publishedBatch: r.ledger.TakenBatch(), hasWatermark: r.ledger.IsReady(), isProvenCurrent: r.ledger.IsProvenCurrent(),
+		isCatchingUp: r.ledger.IsCatchingUp(), unreachableShard: r.ledger.FindUnreachableShard(),
+		isAdvancing: now-r.advancedAt < max(minStoppedTime, stoppedIntervals*r.network.ParametersAt(watermark+1).BatchInterval()),
+	}
 	if previous := r.state.Swap(state); state.publishedBatch > previous.publishedBatch {
 		r.onSettlement(state.publishedBatch)
 	}

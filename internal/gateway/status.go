@@ -39,8 +39,10 @@ func (g *Gateway) Status() node.Status {
 func (g *Gateway) getUnavailableReason() string {
 	ledger, cut, matcherCount := g.reads.getState(), g.ingest.GetLatestCut(), g.countConnectedMatchers()
 	switch {
-	case matcherCount == 0:
+	case matcherCount == 0 && cut.StartBatch == 0:
 		return "no matcher is connected"
+	case matcherCount == 0 && ledger.isAdvancing && ledger.watermark > cut.Batch:
+		return fmt.Sprintf("no matcher is connected, and batch %d has settled without this gateway", ledger.watermark)
 	case !ledger.hasWatermark:
 		return "waiting for the watermark"
 	case cut.StartBatch == 0:

@@ -126,3 +126,39 @@ func TestNetworkStatusListsSuspendedMatchers(t *testing.T) {
 	cluster.GetEnvironment(node.Gateway(0)).SuspendPeer(node.Matcher(2), nil)
 	require.Equal(t, []uint32{2}, client.callGateway(&kiwarav1.GetNetworkStatus{}).GetNetworkStatus().SuspendedMatchers)
 }
+
+func TestGatewayServesItsLastBatchWhileEveryMatcherIsStopped(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	settledBatch := client.settleOperations(1, newOrder(1, 1, protocol.SideBuy))
+	for index := range cluster.Network.Matchers {
+		cluster.StopNode(node.Matcher(index))
+	}
+	cluster.RunFor(time.Minute)
+	require.False(t, cluster.Gateways[0].Status().Ready)
+	for _, reader := range []*testClient{client, connectClient(t, cluster, 0, 1)} {
+		orders := reader.callGateway(&kiwarav1.GetOpenOrders{Trader: 1}).GetOpenOrders()
+		require.GreaterOrEqual(t, orders.GetBatch(), settledBatch)
+		require.Len(t, orders.GetOrders(), 1)
+	}
+}
+
+func TestGatewayWithoutMatchersClosesSessionsOnlyWhileBatchesSettle(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.From.Role != node.RoleMatcher || packet.To != node.Gateway(0)
+	}
+	for index := range cluster.Network.Matchers {
+		cluster.Gateways[0].HandleConnection(node.Matcher(index), false)
+	}
+	cluster.RunFor(2 * cluster.Network.Parameters.BatchInterval())
+	require.True(t, client.closed)
+
+	for index := range cluster.Network.Matchers {
+		cluster.StopNode(node.Matcher(index))
+	}
+	cluster.RunFor(3 * time.Second)
+	progress := connectClient(t, cluster, 0, 1).callGateway(&kiwarav1.GetProgress{}).GetProgress()
+	require.Equal(t, getDetails(cluster, 1).Watermark, progress.GetSettledBatch())
+}
