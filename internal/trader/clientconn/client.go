@@ -8,6 +8,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -34,10 +36,11 @@ type Client struct {
 	endLifetime context.CancelCauseFunc
 
 	// mutex guards the remaining fields. It is held during every call to and from core.
-	mutex             sync.Mutex
-	core              *clientcore.Core
-	signals           map[*clientcore.Envelope]*Signals
-	lastConnectionErr error
+	mutex   sync.Mutex
+	core    *clientcore.Core
+	signals map[*clientcore.Envelope]*Signals
+	// connectionErrs holds the last failure of each gateway.
+	connectionErrs map[int]error
 	// applied holds the envelopes of one trader and batch that await signalApplied. It is empty while mutex is free.
 	applied []*clientcore.Envelope
 	// isBacklogged is set while resumeAfterBacklog waits.
@@ -52,7 +55,7 @@ func Dial(ctx context.Context, config clientcore.Config) (*Client, error) {
 	c := &Client{
 		querySlots: make(chan struct{}, querySlotCount), lowPriority: lowPriorityLimiter{slots: semaphore.NewWeighted(lowPrioritySlotCount)},
 		connected: make(chan struct{}),
-		signals:   map[*clientcore.Envelope]*Signals{},
+		signals:   map[*clientcore.Envelope]*Signals{}, connectionErrs: map[int]error{},
 	}
 	c.callbacks.changed.L = &c.callbacks.mutex
 	core, err := clientcore.New(&environment{client: c, interceptor: getInterceptor(ctx)}, c.routeCallbacks(config), &sharedProofs)
@@ -67,9 +70,19 @@ func Dial(ctx context.Context, config clientcore.Config) (*Client, error) {
 		return c, nil
 	case <-c.Done():
 	case <-ctx.Done():
-		c.runLocked(func() { core.Stop(fmt.Errorf("no gateway is ready: %w", errors.Join(c.lastConnectionErr, ctx.Err()))) })
+		c.runLocked(func() {
+			core.Stop(fmt.Errorf("no gateway is ready: %w", errors.Join(c.joinConnectionErrors(), ctx.Err())))
+		})
 	}
 	return nil, c.Err()
+}
+
+func (c *Client) joinConnectionErrors() error {
+	var errs []error
+	for _, gateway := range slices.Sorted(maps.Keys(c.connectionErrs)) {
+		errs = append(errs, c.connectionErrs[gateway])
+	}
+	return errors.Join(errs...)
 }
 
 // Drain waits until no operation is pending. Call it before Close, so that every admitted envelope
@@ -169,7 +182,7 @@ func (c *Client) routeCallbacks(user clientcore.Config) clientcore.Config {
 		if err == nil {
 			markConnected()
 		} else {
-			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.core.ListGatewayAddresses(gateway)[0], err)
+			c.connectionErrs[gateway] = fmt.Errorf("gateway %d at %s: %w", gateway, c.core.ListGatewayAddresses(gateway)[0], err)
 		}
 		if user.OnConnection != nil {
 			c.callbacks.push(func() { user.OnConnection(gateway, err) })

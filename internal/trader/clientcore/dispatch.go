@@ -291,7 +291,6 @@ func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) (isDelivered boo
 		return false, err
 	}
 	c.expiries.advanceChecks()
-	c.failover.failureCount = 0
 	if len(message.Traders) == 0 && c.outbox.mayLackOutcome(message.Batch) {
 		return false, nil
 	}

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	minReconnectDelay       = 25 * time.Millisecond
-	maxReconnectShift       = 4
 	minStandbyProbeInterval = 15 * time.Second
 	maxStandbyProbeInterval = 45 * time.Second
 	// A standby connects after a random delay. A command that sends one order has ended by then, and
@@ -79,8 +77,9 @@ type failover struct {
 	// as between distant sites. Only the first step of the latter extends the timeout of a probe.
 	backoff, answerBackoff timeoutBackoff
 	returnAt               time.Time
-	// failureCount counts the links that failed as or instead of the primary since the last settled batch.
-	failureCount int
+	pacer                  dialPacer
+	// isDialDeferred is set while a dial waits for pacer.
+	isDialDeferred bool
 }
 
 func (f *failover) canSend() bool { return f.primary.canSend() }
@@ -168,7 +167,7 @@ func (f *failover) tryHomeSite() {
 	case f.gateways.isAtHome(f.primary.gateway):
 	case f.gateways.isAtHome(f.standby.gateway):
 		f.standby.sendProbe()
-	case len(f.dialing) == 0:
+	case len(f.dialing) == 0 && f.pacer.getDelay(now) == 0:
 		f.dialGateway(f.gateways.selectHomeGateway(now))
 	}
 }
@@ -224,8 +223,13 @@ func (f *failover) endStall() {
 	f.handler.reportConnection(f.primary.gateway, nil)
 }
 
+// needsAnotherLink reports whether there is no primary, or a reason for a second link.
+func (f *failover) needsAnotherLink() bool {
+	return f.primary == nil || f.primary.isStalled || f.primary.isSuspected || f.needsStandby() || f.needsSecondLink || f.isLagSuspected
+}
+
 func (f *failover) closeUnneededStandby() {
-	if f.primary != nil && !f.primary.isStalled && !f.primary.isSuspected && !f.needsStandby() && !f.needsSecondLink && !f.isLagSuspected {
+	if !f.needsAnotherLink() {
 		f.standby.close()
 		f.standby = nil
 		f.cancelDials()
@@ -246,6 +250,7 @@ func (f *failover) requireSecondLink(isRequired bool) {
 func (f *failover) dialGateway(gateway int) {
 	now := f.clock.Now()
 	dialed := &link{owner: f, gateway: gateway, phase: phaseConnecting, openedAt: now, queryIDs: map[uint64]bool{}}
+	f.pacer.recordDial(f.clock, len(f.gateways.configured))
 	dialed.connection = f.clock.Connect(gateway, dialed)
 	f.dialing = append(f.dialing, dialed)
 	if f.primary == nil {
@@ -259,6 +264,10 @@ func (f *failover) dialNextGateway() {
 	if count := len(f.dialing); count >= maxDialCount || count > 0 && now.Sub(f.dialing[count-1].openedAt) < hedgeDelay {
 		return
 	}
+	if delay := f.pacer.getDelay(now); delay > 0 {
+		f.deferDial(delay)
+		return
+	}
 	var linkedGateways []int
 	for _, open := range append([]*link{f.primary}, f.dialing...) {
 		if open != nil {
@@ -270,6 +279,20 @@ func (f *failover) dialNextGateway() {
 	} else if len(f.dialing) == 0 {
 		f.dialGateway(f.primary.gateway) // The only gateway may answer on a new connection.
 	}
+}
+
+// deferDial merges all requests for a dial into one, which takes place if it is still needed after delay.
+func (f *failover) deferDial(delay time.Duration) {
+	if f.isDialDeferred {
+		return
+	}
+	f.isDialDeferred = true
+	f.clock.schedule(delay, func() {
+		f.isDialDeferred = false
+		if f.standby == nil && f.needsAnotherLink() {
+			f.dialNextGateway()
+		}
+	})
 }
 
 func (f *failover) dialPrimary() {
@@ -350,8 +373,7 @@ func (f *failover) replaceStandby(cause error) {
 	f.scheduleStandby()
 }
 
-// replaceLink takes a link that has failed. Without a standby, the next gateway is tried at once
-// until each has failed, and then with a randomized exponential backoff.
+// replaceLink takes a link that has failed.
 func (f *failover) replaceLink(failed *link, err error) {
 	f.gateways.recordFailure(failed.gateway, f.clock.Now())
 	f.dialing = slices.DeleteFunc(f.dialing, func(dialed *link) bool { return dialed == failed })
@@ -365,17 +387,13 @@ func (f *failover) replaceLink(failed *link, err error) {
 		f.handler.reportConnection(failed.gateway, err)
 	}
 	f.primary, f.standby = f.standby, nil
-	f.failureCount++
-	switch roundCount := f.failureCount / len(f.gateways.configured); {
+	switch {
 	case f.primary != nil:
 		f.resumeOnPrimary()
 	case len(f.dialing) > 0 && f.clock.Now().Sub(f.dialing[len(f.dialing)-1].openedAt) < hedgeDelay:
 		f.clock.schedule(hedgeDelay, f.dialPrimary)
-	case roundCount == 0:
-		f.dialPrimary()
 	default:
-		delay := minReconnectDelay << min(roundCount-1, maxReconnectShift)
-		f.clock.schedule(f.clock.drawDuration(delay/2, delay*3/2), f.dialPrimary)
+		f.dialPrimary()
 	}
 }
 

@@ -106,8 +106,10 @@ export class Client {
     const client = new Client(options);
     const session = client.#session;
     const timer = setTimeout(() => {
-      const cause = session.lastFailure;
-      session.stop(new Error(`no gateway is ready: ${cause?.message ?? "connectTimeoutMs has elapsed"}`, { cause }));
+      const failures = [...session.failover.failures.values()];
+      const reasons = failures.map(({ message }) => message).join("; ") || "connectTimeoutMs has elapsed";
+      const cause = failures.length > 1 ? new AggregateError(failures) : failures[0];
+      session.stop(new Error(`no gateway is ready: ${reasons}`, { cause }));
     }, options.connectTimeoutMs ?? DEFAULT_CONNECT_TIMEOUT_MS);
     try {
       await Promise.all([client.#settlements.opened, client.refreshCatalog()]);

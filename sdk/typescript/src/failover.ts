@@ -1,4 +1,5 @@
 import { TimeoutBackoff } from "./backoff.js";
+import { DialPacer } from "./dial-pacer.js";
 import type { Endpoint } from "./endpoints.js";
 import { GatewayError } from "./errors.js";
 import { type GatewayOrder, MAX_DIAL_COUNT } from "./gateway-order.js";
@@ -6,8 +7,6 @@ import type { ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import { Link } from "./link.js";
 import { drawBetween, Timers } from "./timers.js";
 
-const MIN_RECONNECT_MS = 25;
-const MAX_RECONNECT_MS = 400;
 /** Exceeds the three round trips of a handshake across a continent. */
 const HEDGE_DELAY_MS = 400;
 /** A standby connects after a random delay, which spreads the handshakes that follow the loss of a gateway. */
@@ -44,8 +43,11 @@ export class Failover {
   standby?: Link;
   readonly backoff = new TimeoutBackoff();
   readonly timers = new Timers();
-  /** The links that failed as or instead of the primary since the last settled batch. */
-  failureCount = 0;
+  /** The last failure of each gateway as or instead of the primary. */
+  readonly failures = new Map<Endpoint, Error>();
+  readonly #pacer = new DialPacer();
+  /** Set while a dial waits for `#pacer`. */
+  #isDialDeferred = false;
   /** The links that await their hello, oldest first. */
   #dialing: Link[] = [];
   #hadStandby = false;
@@ -157,9 +159,16 @@ export class Failover {
     };
   }
 
-  closeUnneededStandby(): void {
+  /** Whether there is no primary, or a reason for a second link. */
+  get #needsAnotherLink(): boolean {
     const { primary } = this;
-    if (primary && !primary.stallError && !primary.isSuspected && !this.needsStandby && !this.#secondLinkUserCount) {
+    return Boolean(
+      !primary || primary.stallError || primary.isSuspected || this.needsStandby || this.#secondLinkUserCount,
+    );
+  }
+
+  closeUnneededStandby(): void {
+    if (!this.#needsAnotherLink) {
       this.standby?.close();
       this.standby = undefined;
       this.#cancelDials();
@@ -182,7 +191,7 @@ export class Failover {
       const home = gateways.selectHomeEndpoint([standby.endpoint]);
       if (!home) {
         standby.sendProbe();
-      } else if (this.#dialing.length === 0) {
+      } else if (this.#dialing.length === 0 && this.#pacer.delayMs === 0) {
         this.#dialEndpoint(home);
       }
     });
@@ -190,6 +199,7 @@ export class Failover {
 
   /** Also schedules a hedge, so that a client without a primary never waits for a connection timeout. */
   #dialEndpoint(endpoint: Endpoint): void {
+    this.#pacer.recordDial(this.gateways.endpoints.length);
     try {
       const link: Link = new Link(endpoint, this.gateways.selectUrl(endpoint), this.backoff, {
         handleMessage: (message) => this.handler.handleMessage(link, message),
@@ -217,6 +227,10 @@ export class Failover {
     if (this.#dialing.length >= MAX_DIAL_COUNT || this.#hasRecentDial) {
       return;
     }
+    if (this.#pacer.delayMs > 0) {
+      this.#deferDial();
+      return;
+    }
     const linked = [this.primary, ...this.#dialing].flatMap((link) => link?.endpoint ?? []);
     // The only gateway may answer on a new connection.
     const endpoint =
@@ -224,6 +238,20 @@ export class Failover {
     if (endpoint) {
       this.#dialEndpoint(endpoint);
     }
+  }
+
+  /** Merges all requests for a dial into one, which takes place if it is still needed when the pacer allows it. */
+  #deferDial(): void {
+    if (this.#isDialDeferred) {
+      return;
+    }
+    this.#isDialDeferred = true;
+    this.timers.schedule(this.#pacer.delayMs, () => {
+      this.#isDialDeferred = false;
+      if (!this.standby && this.#needsAnotherLink) {
+        this.#dialNextEndpoint();
+      }
+    });
   }
 
   #findPrimary(): void {
@@ -258,7 +286,6 @@ export class Failover {
     this.standby?.sendProbe();
   }
 
-  /** Tries the next gateway: at once until each has failed, and then with a randomized exponential backoff. */
   #replaceLink(failed: Link, error: Error): void {
     this.gateways.recordFailure(failed.endpoint);
     this.#dialing = this.#dialing.filter((dialed) => dialed !== failed);
@@ -267,13 +294,9 @@ export class Failover {
       return;
     }
     this.primary = undefined;
-    this.failureCount++;
-    const roundCount = this.standby ? 0 : Math.floor(this.failureCount / this.gateways.endpoints.length);
-    const delayMs = Math.min(MIN_RECONNECT_MS * (2 ** roundCount - 1), MAX_RECONNECT_MS);
+    this.failures.set(failed.endpoint, error);
     const waitsForDial = !this.standby && this.#hasRecentDial;
-    this.timers.schedule(waitsForDial ? HEDGE_DELAY_MS : drawBetween(delayMs / 2, 1.5 * delayMs), () =>
-      this.#findPrimary(),
-    );
+    this.timers.schedule(waitsForDial ? HEDGE_DELAY_MS : 0, () => this.#findPrimary());
     this.handler.reportConnection(error);
   }
 

@@ -50,8 +50,6 @@ export class Session implements FailoverHandler {
   readonly view: ChainView;
   readonly failover: Failover;
   readonly overdueMonitor: OverdueMonitor;
-  /** The error of the latest primary that failed. */
-  lastFailure?: Error;
 
   readonly #options: SessionOptions;
   /** The gateways whose hello has failed with an OutdatedFileError since the last accepted one. */
@@ -114,7 +112,6 @@ export class Session implements FailoverHandler {
   reportConnection(error?: Error): void {
     const { primary } = this;
     if (error) {
-      this.lastFailure = error;
       this.#isReadyReported = false;
     } else if (primary && !this.#isReadyReported) {
       primary.isReady = this.#isReadyReported = true;

@@ -119,7 +119,6 @@ export class Subscription implements Channel {
       const { batch } = this.#uncertified[0];
       this.#uncertified.shift();
       view.advanceSettled(batch.batch);
-      this.session.failover.failureCount = 0;
       if (this.handler.deliverBatch(batch)) {
         this.#request.afterBatch = batch.batch;
       }

@@ -1,9 +1,14 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { WebSocketServer } from "ws";
 import { Deferred } from "../src/deferred.js";
 import type { Endpoint } from "../src/endpoints.js";
 import { GatewayOrder } from "../src/gateway-order.js";
-import { Client, type ClientOptions } from "../src/index.js";
+import { ServerFrameSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
+import { Client, type ClientOptions, ErrorCode } from "../src/index.js";
 import { createFixtureNetwork, fixtureTrader, type Script, startScriptedGateway } from "./scripted-gateway.js";
 
 /** Gateway i is at site i mod 3. */
@@ -131,4 +136,33 @@ test("alternating transfers and cancels are resent at once after a failover", as
   };
   primary.delayMs = Infinity;
   await resent.promise;
+});
+
+/** Starts a server that ends each connection at once, after `reason` if there is one. */
+async function startClosingGateway(context: TestContext, index: number, onConnection: () => void, reason?: string) {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  context.after(() => server.close());
+  server.on("connection", (socket) => {
+    onConnection();
+    if (reason) {
+      const body = { case: "error", value: { code: ErrorCode.UNAVAILABLE, message: reason } } as const;
+      socket.send(toBinary(ServerFrameSchema, create(ServerFrameSchema, { messages: [{ body }] })));
+    }
+    socket.close();
+  });
+  await once(server, "listening");
+  return { url: `ws://127.0.0.1:${(server.address() as AddressInfo).port}`, index };
+}
+
+test("dials back off while every gateway fails, and the error has each gateway's reason", async (context) => {
+  let dialCount = 0;
+  const countDial = () => dialCount++;
+  const gateways = [
+    await startClosingGateway(context, 0, countDial, "waiting for the watermark"),
+    await startClosingGateway(context, 1, countDial),
+  ];
+  const connecting = Client.connect({ network: createFixtureNetwork(), gateways, connectTimeoutMs: 4000 });
+  await assert.rejects(connecting, /no gateway is ready: .*waiting for the watermark; .*the connection closed/);
+  // Two at once, four after 100 to 800 ms, and then at most one a second.
+  assert.ok(dialCount <= 8, `${dialCount} dials`);
 });

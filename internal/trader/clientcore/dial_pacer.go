@@ -1,0 +1,34 @@
+package clientcore
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/platform/backoff"
+)
+
+var dialBackoff = backoff.Policy{Initial: 100 * time.Millisecond, Max: time.Second}
+
+// dialBackoffMemory is the time without a dial after which the backoff starts again. It exceeds the longest delay.
+const dialBackoffMemory = 3 * time.Second
+
+// dialPacer spaces all dials of a client, whatever their cause. One for each gateway may follow at once, and then they back
+// off to less than one a second. Success does not reset that, because a gateway can accept a connection and then fail it.
+type dialPacer struct {
+	dialCount            int
+	dialedAt, nextDialAt time.Time
+}
+
+// getDelay returns the time until the next dial may start.
+func (p *dialPacer) getDelay(now time.Time) time.Duration { return max(p.nextDialAt.Sub(now), 0) }
+
+func (p *dialPacer) recordDial(clock *clock, gatewayCount int) {
+	now := clock.Now()
+	if now.Sub(p.dialedAt) > dialBackoffMemory {
+		p.dialCount = 0
+	}
+	p.dialCount++
+	p.dialedAt = now
+	if p.dialCount >= gatewayCount {
+		p.nextDialAt = now.Add(dialBackoff.DrawDelay(p.dialCount-gatewayCount, clock))
+	}
+}
