@@ -51,6 +51,7 @@ func (h *harness) settleUntilMoved(minCopyCount int) {
 }
 
 func TestShardsMoveWithoutAGapOrFewerCopies(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(150, promptTimeout)
 	request := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{2, 5}, LastBatch: 150}
@@ -77,6 +78,7 @@ func TestShardsMoveWithoutAGapOrFewerCopies(t *testing.T) {
 }
 
 func TestOldHostKeepsItsShardsWhileANewOneIsDown(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(10, promptTimeout)
 	h.changePlacement(1, []int{4, 1, 2}, []int{1, 2, 3}, []int{2, 3, 4}, []int{3, 4, 1})
@@ -90,6 +92,7 @@ func TestOldHostKeepsItsShardsWhileANewOneIsDown(t *testing.T) {
 }
 
 func TestDeadNodeIsReplacedAndAWipedOneFollowsThePlacement(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t)
 	h.settleBatches(120, promptTimeout)
 	h.StopNode(node.Ledger(0))
