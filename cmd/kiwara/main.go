@@ -51,16 +51,17 @@ type commandLine struct {
 	Gateway nodeCommand `cmd:"" group:"nodes" help:"Run a gateway, which serves traders."`
 
 	// Operations.
-	Key        keyCommand        `cmd:"" group:"operations" help:"Generate or show a key."`
-	Init       initCommand       `cmd:"" group:"operations" help:"Create a node's key, public descriptor and configuration."`
-	Genesis    genesisCommand    `cmd:"" group:"operations" help:"Assemble or verify a network's genesis."`
-	Amendment  amendmentCommand  `cmd:"" group:"operations" help:"Change a network's rules, parameters or nodes with a quorum of operators."`
-	Status     statusCommand     `cmd:"" group:"operations" help:"Show the state of running nodes. Fails unless all are ready."`
-	CanStop    canStopCommand    `cmd:"" group:"operations" help:"Check that a node can safely be stopped or wiped now. Fails otherwise."`
-	Archive    archiveCommand    `cmd:"" group:"operations" help:"Create a directory store for the archive."`
-	AcceptLoss acceptLossCommand `cmd:"" group:"operations" help:"Let the matchers count a stopped ledger node whose data was lost, although settled batches may be lost with it."`
-	Recover    recoverCommand    `cmd:"" group:"operations" help:"Restart a network that has lost every matcher disk, every ledger disk, or both."`
-	Audit      auditCommand      `cmd:"" group:"operations" help:"Recompute or export archived batches, or verify nodes' data directories."`
+	Key          keyCommand          `cmd:"" group:"operations" help:"Generate or show a key."`
+	Init         initCommand         `cmd:"" group:"operations" help:"Create a node's key, public descriptor and configuration."`
+	Genesis      genesisCommand      `cmd:"" group:"operations" help:"Assemble or verify a network's genesis."`
+	Amendment    amendmentCommand    `cmd:"" group:"operations" help:"Change a network's rules, parameters or nodes with a quorum of operators."`
+	Status       statusCommand       `cmd:"" group:"operations" help:"Show the state of running nodes. Fails unless all are ready."`
+	CanStop      canStopCommand      `cmd:"" group:"operations" help:"Check that a node can safely be stopped or wiped now. Fails otherwise."`
+	Archive      archiveCommand      `cmd:"" group:"operations" help:"Create a directory store for the archive."`
+	CheckUpgrade checkUpgradeCommand `cmd:"" group:"operations" help:"Check that data directories of release 0.5.0 or earlier need no step before the upgrade. Changes nothing."`
+	AcceptLoss   acceptLossCommand   `cmd:"" group:"operations" help:"Let the matchers count a stopped ledger node whose data was lost, although settled batches may be lost with it."`
+	Recover      recoverCommand      `cmd:"" group:"operations" help:"Restart a network that has lost every matcher disk, every ledger disk, or both."`
+	Audit        auditCommand        `cmd:"" group:"operations" help:"Recompute or export archived batches, or verify nodes' data directories."`
 }
 
 func main() {

@@ -71,15 +71,12 @@ func fetchStatusReports(ctx context.Context, targets []string, timeout time.Dura
 }
 
 func resolveStatusTarget(target string) ([]*statusReport, error) {
-	info, err := os.Stat(target)
-	if err != nil && strings.Contains(target, ":") {
+	if _, err := os.Stat(target); err != nil && strings.Contains(target, ":") {
 		return []*statusReport{{Target: target, Address: target}}, nil
 	}
-	paths := []string{target}
-	if err == nil && info.IsDir() {
-		if paths = findConfigFiles(target); len(paths) == 0 {
-			return nil, fmt.Errorf("directory %s and its subdirectories hold no %s", target, setup.ConfigFileName)
-		}
+	paths, err := resolveConfigFiles(target)
+	if err != nil {
+		return nil, err
 	}
 	var reports []*statusReport
 	for _, path := range paths {
@@ -93,6 +90,18 @@ func resolveStatusTarget(target string) ([]*statusReport, error) {
 		reports = append(reports, &statusReport{Target: path, Address: configuration.AdminListen})
 	}
 	return reports, nil
+}
+
+// resolveConfigFiles returns target, or the configuration files in it and its subdirectories.
+func resolveConfigFiles(target string) ([]string, error) {
+	if info, err := os.Stat(target); err != nil || !info.IsDir() {
+		return []string{target}, err
+	}
+	paths := findConfigFiles(target)
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("directory %s and its subdirectories hold no %s", target, setup.ConfigFileName)
+	}
+	return paths, nil
 }
 
 func findConfigFiles(directory string) (paths []string) {

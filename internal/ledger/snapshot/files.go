@@ -102,6 +102,16 @@ func (f Files) list() (files []fileInfo, err error) {
 	return files, err
 }
 
+// ReadLatestShards returns the shards of the newest snapshot, and false if there is none.
+func (f Files) ReadLatestShards() (shards []int, isFound bool, err error) {
+	files, err := f.list()
+	if len(files) == 0 {
+		return nil, false, err
+	}
+	latest, err := f.read(formatName(files[len(files)-1].batch, snapshotSuffix), nil)
+	return latest.Shards, true, err
+}
+
 func listBatches(names []string, suffix string) (batches []uint64) {
 	for _, name := range names {
 		if batch, _ := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64); name == formatName(batch, suffix) {
