@@ -72,6 +72,9 @@ type group struct {
 	openedAt     time.Duration
 	// isAnnounced is set once the group has caught up with what its node announces.
 	isAnnounced bool
+	// minConfiguration is the first whose batches the group may announce. For earlier ones, the node voted with a log of these shards
+	// that it has released, so it would pass for a witness with less than it has announced.
+	minConfiguration uint32
 	// releaseBatches holds, for each shard for which the group no longer votes, the end of its log when it learned that.
 	releaseBatches map[int]uint64
 	// joining is nil unless the file joiningName applies.
@@ -144,6 +147,12 @@ func (g *group) createComponents() (err error) {
 func (g *group) getShards() []int { return g.recovery.Shards() }
 
 func (g *group) hostsShard(shard int) bool { return slices.Contains(g.getShards(), shard) }
+
+// canAnnounce reports whether the group knows the voters of its durable batch, and could not be mistaken for a witness of later ones.
+func (g *group) canAnnounce() bool {
+	durable := g.pipeline.DurableRecord()
+	return !durable.IsUnreadable && durable.GetVoters(g.network).Current >= g.minConfiguration && !g.mayLackEarlierHostsBatches()
+}
 
 func (g *group) handleEntry(from node.ID, entry *ledgerrpc.Entry) error {
 	defer g.advancePipeline()

@@ -83,7 +83,7 @@ func New(environment node.Environment, config Config) *Node {
 		id = config.Network.IdentifyKey(id, config.Key.PublicKey())
 	}
 	n.peers = peers.NewSet(environment, config.Network, id)
-	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, root: config.FS, openGroup: n.openGroup}
+	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, root: config.FS, openGroup: n.openGroup, endConfigurations: map[int]uint32{}}
 	n.witness = witnessState{environment: environment, root: config.FS}
 	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, getProgress: n.getProgress, witness: &n.witness}
 	return n

@@ -42,17 +42,22 @@ func readHandedOver(directory storage.FS) ledgerrpc.BatchRanges {
 	return local
 }
 
-// hasEnded reports whether a configuration up to number has taken shard from this group, or replaced its key.
-// If the shard returns to the node, it is in another group.
-func (g *group) hasEnded(shard int, number uint32) bool {
-	id := g.peers.ID()
-	for candidate := g.assignment.Configuration; candidate <= min(number, g.network.LatestConfiguration().Number); candidate++ {
-		configuration := g.network.GetConfiguration(candidate)
+// findEndConfiguration returns the number of the first configuration that takes shard from assignment, or replaces the key of id.
+// It returns 0 if there is none. If the shard returns to the node, it is in another assignment.
+func findEndConfiguration(network *protocol.Network, id node.ID, assignment ledgerrpc.Assignment, shard int) uint32 {
+	for number := assignment.Configuration; number <= network.LatestConfiguration().Number; number++ {
+		configuration := network.GetConfiguration(number)
 		if configuration != nil && (configuration.IsReplaced(id) || !configuration.HasReplica(shard, configuration.GetReplica(id.Index))) {
-			return true
+			return number
 		}
 	}
-	return false
+	return 0
+}
+
+// hasEnded reports whether the group no longer votes for shard in the configuration with number.
+func (g *group) hasEnded(shard int, number uint32) bool {
+	end := findEndConfiguration(g.network, g.peers.ID(), g.assignment, shard)
+	return end != 0 && end <= number
 }
 
 // isHeldByVoters reports whether each replica of shard in voting has seen this group's last batch as a voter,

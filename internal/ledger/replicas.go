@@ -26,6 +26,8 @@ type replicaSet struct {
 	groups []*group
 	// released describes the directories of the groups that have released every shard.
 	released ledgerrpc.Holdings
+	// endConfigurations holds, by shard, the configuration for which a directory was released before the start.
+	endConfigurations map[int]uint32
 	// openedCount is the number of assignments that have been opened. It is complete for configuration.
 	openedCount   int
 	configuration *protocol.Configuration
@@ -60,6 +62,9 @@ func (r *replicaSet) openAssignment(assignment ledgerrpc.Assignment) error {
 	}
 	if IsHandedOver(directory) {
 		r.released = append(r.released, ledgerrpc.Holding{Shards: assignment.Shards, Stored: readHandedOver(directory)})
+		for _, shard := range assignment.Shards {
+			r.endConfigurations[shard] = findEndConfiguration(r.network, r.peers.ID(), assignment, shard)
+		}
 		return nil
 	}
 	opened, err := r.openGroup(assignment, directory)
@@ -67,6 +72,9 @@ func (r *replicaSet) openAssignment(assignment ledgerrpc.Assignment) error {
 		return err
 	}
 	r.groups = append(r.groups, opened)
+	for _, shard := range assignment.Shards {
+		opened.minConfiguration = max(opened.minConfiguration, r.endConfigurations[shard])
+	}
 	if r.configuration != nil {
 		return nil
 	}
@@ -111,7 +119,7 @@ func (r *replicaSet) updateAnnouncedGroups() []int {
 	var lowest *commit.Record
 	shards := r.collectShards(func(g *group) []int {
 		durable := g.pipeline.DurableRecord()
-		g.isAnnounced = durable.Batch >= minBatch && !durable.IsUnreadable && !g.mayLackEarlierHostsBatches()
+		g.isAnnounced = durable.Batch >= minBatch && g.canAnnounce()
 		if !g.isAnnounced {
 			return nil
 		}

@@ -222,3 +222,24 @@ func TestHostsThatHaveReleasedTheirShardsAreNoFirstStart(t *testing.T) {
 	h.restartLedgers(0, 1)
 	require.False(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
 }
+
+// The first log of node 0 has announced later batches than its second one has, for the same shards.
+func TestHostIsNoWitnessOfEarlierVotersWhileItCopiesShardsThatReturn(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 3)
+	h.stopLedgers(1)
+	h.settleBatches(int(h.Network.Parameters.MaxUnsettledBatches), recoveryTimeout)
+	h.moveShards(3, 4, 5)
+	h.settleUntilPromoted()
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return IsHandedOver(h.disks[0].Root()) }))
+	h.stopMatchers()
+	h.stopLedgers(0, 2, 3, 4, 5)
+	h.RunFor(batchInterval)
+	h.moveShards(0, 4, 5)
+	h.restartLedgers(0, 1)
+	require.False(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+
+	h.restartLedgers(3, 4, 5)
+	h.startMatchers()
+	h.settleUntilPromoted()
+}

@@ -49,7 +49,7 @@ func ListSteps(network *protocol.Network, directories []Directory) (steps []stri
 		if step := describeAbsentVoter(network.ConfigurationAt(batch), directory, directories); step != "" {
 			steps = append(steps, step)
 		}
-		moveSteps, err := listUnfinishedMoves(network, directory)
+		moveSteps, err := listUnfinishedMoves(network, directory, batch)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", directory.ID.Describe(), err)
 		}
@@ -85,7 +85,8 @@ func describeAbsentVoter(inForce *protocol.Configuration, directory Directory, d
 	return ""
 }
 
-func listUnfinishedMoves(network *protocol.Network, directory Directory) (steps []string, err error) {
+// listUnfinishedMoves takes the highest batch of any directory. A removed host that stopped before the move has settled nothing after it.
+func listUnfinishedMoves(network *protocol.Network, directory Directory, highestBatch uint64) (steps []string, err error) {
 	if directory.FS == nil {
 		return nil, nil
 	}
@@ -95,16 +96,16 @@ func listUnfinishedMoves(network *protocol.Network, directory Directory) (steps 
 	}
 	placements := network.ListPlacements()
 	// A disaster recovery ends every earlier move.
-	isUnderway := func(placementIndex int) bool {
+	isUnderway := func(placementIndex int, batch uint64) bool {
 		firstBatch := placements[placementIndex].FirstBatch
-		return firstBatch <= directory.Batch && !slices.ContainsFunc(network.ListRecoveries(), func(recovery protocol.Recovery) bool { return recovery.ResumeBatch >= firstBatch })
+		return firstBatch <= batch && !slices.ContainsFunc(network.ListRecoveries(), func(recovery protocol.Recovery) bool { return recovery.ResumeBatch >= firstBatch })
 	}
 	for _, assignment := range ledgerrpc.ListAssignments(network, directory.ID.Index) {
 		files, err := ledger.OpenGroupDirectory(directory.FS, assignment)
 		if err != nil {
 			return nil, err
 		}
-		if assignment.PlacementIndex > 0 && isUnderway(assignment.PlacementIndex) && ledger.IsJoining(files) {
+		if assignment.PlacementIndex > 0 && isUnderway(assignment.PlacementIndex, highestBatch) && ledger.IsJoining(files) {
 			steps = append(steps, fmt.Sprintf("%s has yet to take over the shards %v: let the move finish, or start a majority of their previous hosts and of their new ones after the upgrade",
 				directory.ID.Describe(), assignment.Shards))
 		}
@@ -115,7 +116,7 @@ func listUnfinishedMoves(network *protocol.Network, directory Directory) (steps 
 		shards = slices.DeleteFunc(shards, func(shard int) bool {
 			offset := slices.IndexFunc(placements[assignment.PlacementIndex:], func(p *protocol.Placement) bool { return !slices.Contains(p.Hosts[shard], directory.ID.Index) })
 			removalIndex := assignment.PlacementIndex + offset
-			return offset < 0 || !isUnderway(removalIndex) || shard < len(fences) && fences[shard] >= removalIndex
+			return offset < 0 || !isUnderway(removalIndex, directory.Batch) || shard < len(fences) && fences[shard] >= removalIndex
 		})
 		if len(shards) > 0 {
 			steps = append(steps, fmt.Sprintf("%s still settles the shards %v, which have moved, and will not after the upgrade: start a majority of their new hosts, and let them catch up",
