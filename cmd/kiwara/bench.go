@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 
 	"kiwara.example/kiwara/internal/lab/bench"
+	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/platform/affinity"
@@ -42,9 +44,22 @@ type benchCommand struct {
 	Generators int    `group:"Generators:" placeholder:"N" help:"Generator processes. The default follows the rate and the connections."`
 	Listen     string `group:"Generators:" placeholder:"ADDRESS" help:"Wait for generators on other machines, without authentication."`
 	Join       string `group:"Generators:" required:"" xor:"mode" placeholder:"ADDRESS" help:"Run one generator for the coordinator that listens there."`
+
+	EvidenceDirectory string             `group:"Violations:" type:"existingdir" placeholder:"DIRECTORY" help:"Where to save the history around a violation. Default: the temporary directory."`
+	PrintHistory      string             `group:"Violations:" required:"" xor:"mode" placeholder:"FILE" help:"Print a saved history, and exit."`
+	Trader            *protocol.TraderID `group:"Violations:" placeholder:"N" help:"Print only this trader's envelopes and records."`
+	Connection        *uint32            `group:"Violations:" placeholder:"N" help:"Print only what this connection sent and saw."`
+	Batch             *uint64            `group:"Violations:" placeholder:"N" help:"Print only this batch."`
 }
 
 func (c *benchCommand) Run(ctx context.Context) error {
+	filter := history.Filter{Trader: c.Trader, Connection: c.Connection, Batch: c.Batch}
+	if c.PrintHistory != "" {
+		return printHistory(c.PrintHistory, filter)
+	}
+	if filter != (history.Filter{}) {
+		return errors.New("--trader, --connection and --batch require --print-history")
+	}
 	memory.EnableHugePages()
 	if c.Join != "" {
 		return bench.RunGenerator(ctx, c.Join)
@@ -58,7 +73,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	memory.ReserveHeap(bench.ComputeCoordinatorHeapBytes(load))
 	report, err := bench.Run(ctx, bench.Options{
-		Workload: load, Logger: slog.Default(), ProfileDirectory: c.Profiles, OwnsProcess: true, GeneratorCPUs: c.GeneratorCPUs,
+		Workload: load, Logger: slog.Default(), ProfileDirectory: c.Profiles, EvidenceDirectory: c.EvidenceDirectory, OwnsProcess: true, GeneratorCPUs: c.GeneratorCPUs,
 		Cluster:     cluster.Options{Directory: c.Directory, GatewayCount: c.Gateways, LedgerCount: c.Ledgers, CPUs: c.NodeCPUs, Archive: c.buildArchiveConfig()},
 		GenesisPath: c.Genesis, AdminAddresses: c.Admin, GeneratorCount: c.Generators, ListenAddress: c.Listen,
 	})
@@ -69,6 +84,18 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		return errors.Join(printJSON(report), report.Err())
 	}
 	return errors.Join(report.WriteText(os.Stdout), report.Err())
+}
+
+func printHistory(path string, filter history.Filter) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := history.VisitFile(file, func(segment *history.Segment) error { return segment.Print(os.Stdout, filter) }); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 func (c *benchCommand) readWorkload() (*workload.Workload, error) {

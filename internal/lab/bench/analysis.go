@@ -20,6 +20,7 @@ type analysis struct {
 	statistics *statistics
 	// findings has the checker's counts after each step that added a violation.
 	findings []checker.Report
+	evidence evidence
 	// checkedBatch is the only field that may be read while consumeHistories runs.
 	checkedBatch atomic.Uint64
 }
@@ -29,7 +30,7 @@ func (a *analysis) consumeHistories(ctx context.Context, streams []*historyStrea
 	stages, ctx := errgroup.WithContext(ctx)
 	var sources []*segmentSource
 	for _, stream := range streams {
-		source := &segmentSource{segments: make(chan *history.Segment, 1)}
+		source := &segmentSource{segments: make(chan decodedPart, 1)}
 		sources = append(sources, source)
 		go func() {
 			source.err = decodeSegments(ctx, stream, source.segments)
@@ -37,7 +38,7 @@ func (a *analysis) consumeHistories(ctx context.Context, streams []*historyStrea
 		}()
 	}
 	// The checker works in bursts of one batch, for which each generator sends a few segments.
-	merged := make(chan *history.Segment, 2*len(streams))
+	merged := make(chan decodedPart, 2*len(streams))
 	stages.Go(func() error {
 		defer close(merged)
 		return a.mergeSegments(ctx, sources, merged)
@@ -51,15 +52,21 @@ func (a *analysis) consumeHistories(ctx context.Context, streams []*historyStrea
 	return stages.Wait()
 }
 
+// decodedPart is a segment and the bytes that it aliases.
+type decodedPart struct {
+	*history.Segment
+	data []byte
+}
+
 // segmentSource is the decoded history of one generator.
 type segmentSource struct {
-	segments chan *history.Segment
+	segments chan decodedPart
 	// err is valid once segments is closed.
 	err             error
 	completeThrough uint64
 }
 
-func decodeSegments(ctx context.Context, stream *historyStream, segments chan<- *history.Segment) error {
+func decodeSegments(ctx context.Context, stream *historyStream, segments chan<- decodedPart) error {
 	for {
 		part, isFound := stream.takePart()
 		if !isFound {
@@ -73,7 +80,7 @@ func decodeSegments(ctx context.Context, stream *historyStream, segments chan<- 
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case segments <- segment:
+		case segments <- decodedPart{segment, part.data}:
 		}
 	}
 }
@@ -84,7 +91,7 @@ func compareSources(a, b *segmentSource) int {
 
 // mergeSegments always reads the source that is furthest behind, so that the checker holds only a few batches.
 // It sets each segment's CompleteThrough to the batch through which all sources are complete.
-func (a *analysis) mergeSegments(ctx context.Context, sources []*segmentSource, merged chan<- *history.Segment) error {
+func (a *analysis) mergeSegments(ctx context.Context, sources []*segmentSource, merged chan<- decodedPart) error {
 	for open := slices.Clone(sources); len(open) > 0 && ctx.Err() == nil; {
 		source := slices.MinFunc(open, compareSources)
 		segment, isOpen := <-source.segments
@@ -95,7 +102,7 @@ func (a *analysis) mergeSegments(ctx context.Context, sources []*segmentSource, 
 			open = slices.DeleteFunc(open, func(other *segmentSource) bool { return other == source })
 			continue
 		}
-		if err := a.statistics.addSegment(segment); err != nil {
+		if err := a.statistics.addSegment(segment.Segment); err != nil {
 			return err
 		}
 		source.completeThrough = segment.CompleteThrough
@@ -105,19 +112,28 @@ func (a *analysis) mergeSegments(ctx context.Context, sources []*segmentSource, 
 	return context.Cause(ctx)
 }
 
-func (a *analysis) checkSegment(segment *history.Segment) {
-	previousCount := a.checker.Report().ViolationCount
-	a.checker.Add(segment)
+func (a *analysis) checkSegment(segment decodedPart) {
+	previous := a.checker.Report()
+	a.evidence.addPart(segment.data, segment.Segment, previous.CheckedBatches)
+	a.checker.Add(segment.Segment)
 	a.checker.CheckThrough(segment.CompleteThrough)
 	findings := a.checker.Report()
-	if findings.ViolationCount > previousCount {
+	if findings.ViolationCount > previous.ViolationCount {
 		a.findings = append(a.findings, findings)
+	}
+	// Only the violations that the report lists are saved, which bounds the file.
+	if len(findings.Violations) > len(previous.Violations) {
+		a.evidence.saveParts()
 	}
 	a.checkedBatch.Store(findings.CheckedBatches)
 }
 
 func (a *analysis) buildReport(stoppedAt time.Duration) *Report {
+	previousCount := a.checker.Report().ViolationCount
 	findings := a.checker.Finish()
+	if findings.ViolationCount > previousCount {
+		a.evidence.saveParts()
+	}
 	for _, step := range append(a.findings, findings) {
 		a.statistics.updateViolationCount(step.ViolationCount, step.CheckedBatches)
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	ListenAddress string
 	// ProfileDirectory, if set, receives one CPU profile per role.
 	ProfileDirectory string
+	// EvidenceDirectory is where a run with a violation creates a directory for its history. The default is os.TempDir.
+	EvidenceDirectory string
 	// GeneratorCPUs confines the local generators. If only it or Cluster.CPUs is set, the other gets the remaining CPUs.
 	GeneratorCPUs affinity.CPUs
 	// OwnsProcess lets Run lower this process's scheduling priority permanently, and confine it to

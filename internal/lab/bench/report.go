@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"kiwara.example/kiwara/internal/lab/checker"
 	"kiwara.example/kiwara/internal/protocol"
@@ -20,6 +21,8 @@ type Report struct {
 	Summary
 	ViolationDetails []checker.Violation `json:"violation_details"`
 	Checked          Checked             `json:"checked"`
+	// EvidenceDirectory has the history around the violations.
+	EvidenceDirectory string `json:"evidence_directory,omitempty"`
 	// UncheckedBatches counts the batches under load that some connection never saw.
 	UncheckedBatches uint64 `json:"unchecked_batches"`
 
@@ -109,6 +112,9 @@ type Second struct {
 func (r *Report) Err() (err error) {
 	if r.Violations > 0 {
 		err = fmt.Errorf("the history has %d violations", r.Violations)
+	}
+	if r.EvidenceDirectory != "" {
+		err = fmt.Errorf("%w; trace them with: kiwara bench --print-history %s --batch N", err, filepath.Join(r.EvidenceDirectory, historyFileName))
 	}
 	if r.HonestWithholdingFees > 0 {
 		err = errors.Join(err, fmt.Errorf("traders that withheld nothing were charged %d units of withholding fees, expected 0", r.HonestWithholdingFees))

@@ -60,6 +60,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	r := &run{Options: options}
+	r.analysis.evidence = evidence{parentDirectory: options.EvidenceDirectory, limitBytes: retainedHistoryBytes}
 	if err := r.assignCPUs(); err != nil {
 		return nil, err
 	}
@@ -267,6 +268,7 @@ func (r *run) buildReport(samples []resourceSample, faults []FaultReport, stoppe
 	if err := r.getCrashes(); err != nil {
 		report.Crashes = err.Error()
 	}
+	r.completeEvidence(report)
 	return report
 }
 

@@ -3,12 +3,14 @@ package bench
 import (
 	"encoding/json"
 	"log/slog"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
@@ -21,7 +23,7 @@ func newSmallOptions(t *testing.T, executable string, durationSeconds float64) O
 	load.Connections, load.ReadsPerSecond, load.HotAccountFillShare = 8, 20, 0.5
 	load.WithheldShare, load.LateRevealShare, load.DuplicateShare = 0.05, 0.05, 0.05
 	return Options{
-		Workload: load, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), GeneratorCount: 2,
+		Workload: load, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), GeneratorCount: 2, EvidenceDirectory: t.TempDir(),
 		Cluster: cluster.Options{Executable: executable, LedgerCount: 3},
 	}
 }
@@ -101,6 +103,9 @@ func TestRun(t *testing.T) {
 		require.NoError(t, err)
 		require.ErrorContains(t, second.Err(), "violations")
 		require.Equal(t, second.Violations, second.Phases[0].Violations)
+		require.Empty(t, first.EvidenceDirectory)
+		require.FileExists(t, filepath.Join(second.EvidenceDirectory, reportFileName))
+		require.NotEmpty(t, printSavedHistory(t, second.EvidenceDirectory, history.Filter{Batch: &second.ViolationDetails[0].Batch}))
 
 		options.Workload.Accounts++
 		_, err = Run(t.Context(), options)

@@ -11,8 +11,8 @@ import (
 )
 
 // An encoded segment is any concatenation of the records that the Append
-// functions write, each of which starts with one of these tags. The encoding
-// only passes between processes of one build and is never stored.
+// functions write, each of which starts with one of these tags. Only the build
+// that wrote a segment needs to read it; change FileHeader with the encoding.
 const (
 	tagEnvelope = iota + 1
 	tagSettlement
