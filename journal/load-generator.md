@@ -37,3 +37,18 @@ instrument that trades) instead of feedback between processes, which keeps the s
 - A fee counted as honest only if its trader had never withheld. With 5% withheld that is soon nobody, so the figure was always 0.
   It is now judged per batch.
 - Settlements from before the start had the time 0. That showed as a batch interval of 107 ms, and after a first fix as a gap of 1 s.
+
+## Subscribers and cold traders
+
+A subscriber's update is about 200 bytes per instrument. Recording all of it for 10,000 subscribers at 20 batches a second would take an estimated 400 MB/s, so a subscriber records
+a 64-bit checksum, and the checker computes the expected one once per instrument and batch. The generator's own stream keeps the full data, for the message of a violation.
+
+The SDK cannot add a trader to an open connection. Making whole connections cold was simpler, but each has 20 traders in `peak`, so all would have connected in the first
+moments of the run. A cold trader therefore has its own connection. It holds the history back only from its dial on, and skips the batches that the generator had
+already declared complete, which a lagging gateway may still send.
+
+## The preset `low-latency`
+
+It multiplies by four the parameters that count batches: expiry, backlog, snapshots and the withholding window. The reveal window and the view timeout are already times, and they depend on the round
+trip and on stalls, not on the interval, so they are unchanged. Limits per batch are unchanged too, since a trader's largest submission should not depend on the preset.
+Constants that count batches in the nodes and SDKs are not parameters, and last a quarter as long. One is the SDKs' default expiry, the backlog bound plus 15 batches: 2.75 s instead of 5 s.

@@ -89,7 +89,7 @@ func (s *statistics) addMarketBatch(message *history.MarketBatch) {
 
 // countColdStart measures the first operation of a cold trader's first recorded envelope.
 func (s *statistics) countColdStart(envelope *history.Envelope) {
-	if s.workload.ColdTraderShare == 0 || !s.workload.IsCold(envelope.Trader) || s.isStarted[envelope.Trader] {
+	if s.workload.ColdTraderShare == 0 || !s.workload.IsCold(envelope.Trader) || s.isStarted[envelope.Trader] || len(envelope.IntendedAt) == 0 {
 		return
 	}
 	s.isStarted[envelope.Trader] = true

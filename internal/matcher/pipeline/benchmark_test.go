@@ -15,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/crypto/escrow/escrowtest"
+	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
 	"kiwara.example/kiwara/internal/matcher/peers"
@@ -65,6 +66,13 @@ func BenchmarkMatcher(b *testing.B) {
 	}
 }
 
+func TestBenchmarkMatcherRuns(t *testing.T) {
+	t.Parallel()
+	var total measurement
+	newBenchmarkMatcher(t, recordWorkload(t, workload.New("small", workload.Phase{DurationSeconds: 10, Rate: 200})), &total).clearBatches()
+	require.Positive(t, total.operationCount)
+}
+
 // measurement sums the batches after the warm-up.
 type measurement struct {
 	operationCount   int
@@ -75,7 +83,7 @@ type measurement struct {
 // benchmarkMatcher is matcher 0. It stands in for the pipeline's chunk source, key log, metrics and peers.
 type benchmarkMatcher struct {
 	*eventloop.Loop
-	b        *testing.B
+	b        testing.TB
 	recorded *recording
 	total    *measurement
 	stage    *escrow.Stage
@@ -89,7 +97,7 @@ type benchmarkMatcher struct {
 	measuredFrom, cpuTimeBefore     time.Duration
 }
 
-func newBenchmarkMatcher(b *testing.B, recorded *recording, total *measurement) *benchmarkMatcher {
+func newBenchmarkMatcher(b testing.TB, recorded *recording, total *measurement) *benchmarkMatcher {
 	m := &benchmarkMatcher{
 		b: b, recorded: recorded, total: total,
 		handles: map[protocol.Hash]*chunks.Handle{}, uncheckedCounts: map[uint64]int{}, sentShareBytes: map[uint64]int{},

@@ -59,6 +59,11 @@ func getRecording(b *testing.B) *recording {
 	load, err := workload.Read("../../../workloads/peak.json")
 	require.NoError(b, err)
 	load.Phases = []workload.Phase{{DurationSeconds: 60, Rate: *benchmarkRate}}
+	sharedRecording = recordWorkload(b, load)
+	return sharedRecording
+}
+
+func recordWorkload(b testing.TB, load *workload.Workload) *recording {
 	run := ledgertest.NewWorkloadRun(b, load)
 	r := newRecording(run.Genesis)
 	r.addBatch(b, &protocol.BatchInput{})
@@ -69,7 +74,6 @@ func getRecording(b *testing.B) *recording {
 			break
 		}
 	}
-	sharedRecording = r
 	return r
 }
 
@@ -91,7 +95,7 @@ func newRecording(original *protocol.Genesis) *recording {
 	return r
 }
 
-func (r *recording) addBatch(b *testing.B, input *protocol.BatchInput) {
+func (r *recording) addBatch(b testing.TB, input *protocol.BatchInput) {
 	number, envelopes := r.state.CutBatch+1, make([]protocol.Envelope, len(input.Envelopes))
 	parallel.ForEach(len(envelopes), func(i int) {
 		source := &input.Envelopes[i]
