@@ -16,12 +16,13 @@ import (
 
 	"kiwara.example/kiwara/internal/platform/buildinfo"
 	"kiwara.example/kiwara/internal/platform/logqueue"
+	"kiwara.example/kiwara/internal/platform/shutdown"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/cli"
 )
 
 // commandLine lists the commands. Each has the method Run() error or Run(context.Context) error;
-// the context is cancelled by the first SIGINT or SIGTERM.
+// the context is cancelled by the signals of package shutdown.
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
@@ -56,15 +57,13 @@ type commandLine struct {
 	Amendment amendmentCommand `cmd:"" group:"operations" help:"Change a network's rules, parameters or nodes with a quorum of operators."`
 	Status    statusCommand    `cmd:"" group:"operations" help:"Show the state of running nodes. Fails unless all are ready."`
 	CanStop   canStopCommand   `cmd:"" group:"operations" help:"Check that a node can safely be stopped or wiped now. Fails otherwise."`
+	Archive   archiveCommand   `cmd:"" group:"operations" help:"Create a directory store for the archive."`
 	Recover   recoverCommand   `cmd:"" group:"operations" help:"Restart a network that has lost every matcher disk, every ledger disk, or both."`
 	Audit     auditCommand     `cmd:"" group:"operations" help:"Recompute or export archived batches, or verify nodes' data directories."`
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// Restoring the default handlers lets a second signal end a shutdown that hangs.
-	context.AfterFunc(ctx, stop)
-
+	ctx := shutdown.NotifyContext()
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
@@ -79,6 +78,7 @@ func main() {
 	command.FatalIfErrorf(cmp.Or(rejectEmptyArguments(os.Args), rejectRepeatedFlags(command)))
 	command.FatalIfErrorf(command.Run())
 	command.FatalIfErrorf(stdout.err)
+	os.Exit(shutdown.GetExitStatus(ctx))
 }
 
 // surviveClosedLog makes a write to a closed stdout or stderr fail, where it would end the process with SIGPIPE.

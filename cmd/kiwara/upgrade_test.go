@@ -26,9 +26,6 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// A genesis fixes its nodes' ports, so only the test that listens on fixtureLockAddress may run a fixture.
-const fixtureLockAddress = "127.0.0.1:16320"
-
 const proposeCommand = "amendment propose rules.json --network network.json --check-with gateway0"
 
 // releaseFixture is an extracted archive of scripts/record-release-fixture.
@@ -37,11 +34,13 @@ type releaseFixture struct {
 	t *testing.T
 }
 
-// KIWARA_PREVIOUS_RELEASE may name the binary of an earlier release, which then trades during the first amendment.
+// KIWARA_PREVIOUS_RELEASE may name the binary of the previous release, which then trades during the first amendment.
 func TestNetworkOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
-	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"} {
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} {
 		t.Run(release, func(t *testing.T) {
+			t.Parallel()
 			f := releaseFixture{clustertest.NewShell(t, executable), t}
 			f.extractArchive("testdata/release-" + release + ".tar.bz2")
 			checkUpgrade(t, f)
@@ -171,14 +170,26 @@ func (f releaseFixture) readText(path string) string {
 	return strings.TrimSpace(string(content))
 }
 
-// startNodes runs every node until the test ends.
-func (f releaseFixture) startNodes() {
+// lockPorts waits until no other test on this machine uses the ports that the fixture's genesis fixes.
+// The lock is a listener on the port after the last one, which is the gateway's.
+func (f releaseFixture) lockPorts() {
+	network, err := config.ReadNetwork(filepath.Join(f.Directory, "network.json"))
+	require.NoError(f.t, err)
+	address, err := net.ResolveTCPAddr("tcp", network.Gateways[0].ClientAddress)
+	require.NoError(f.t, err)
+	address.Port++
 	var lock net.Listener
 	require.Eventually(f.t, func() bool {
-		lock, _ = net.Listen("tcp", fixtureLockAddress)
+		lock, _ = net.Listen("tcp", address.String())
 		return lock != nil
-	}, 2*time.Minute, 100*time.Millisecond, "%s is in use", fixtureLockAddress)
+	}, 10*time.Minute, 100*time.Millisecond, "%s is in use", address)
 	f.t.Cleanup(func() { lock.Close() })
+}
+
+// startNodes runs every node until the test ends.
+func (f releaseFixture) startNodes() {
+	f.lockPorts()
+	clustertest.ReserveCPU(f.t)
 	for _, path := range f.listPaths("*/config.json") {
 		role := strings.TrimRight(filepath.Dir(path), "0123456789")
 		command, _ := f.StartCommand("%s --config %s", role, path)

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -46,7 +45,6 @@ type daemon struct {
 	logger        *slog.Logger
 	metrics       *metrics.Registry
 	fileSystem    storage.FS
-	isFirstStart  bool
 	readMonitor   storage.ReadMonitor
 	transport     *transport.Transport
 	limiter       *limits.Limiter
@@ -137,8 +135,6 @@ func SelectInitialKey(genesis *protocol.Genesis, id node.ID, ownKey protocol.Pub
 }
 
 func (d *daemon) openStorage() error {
-	_, _, err := datadir.Find(d.configuration.DataDirectory, d.network.ID)
-	d.isFirstStart = errors.Is(err, datadir.ErrEmpty) || errors.Is(err, fs.ErrNotExist)
 	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id, SelectInitialKey(d.genesis, d.id, d.member.Key))
 	if err != nil {
 		return err
@@ -192,11 +188,15 @@ func (d *daemon) runServices(ctx context.Context) error {
 	for _, service := range append(d.services, d.runCore, d.runTransport, d.monitorStatus, d.monitorFailedReads, d.recordProgress) {
 		group.Go(func() error { return service(ctx) })
 	}
-	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+	switch err := group.Wait(); {
+	case errors.Is(err, node.ErrRetired):
+		d.logger.Info("node retired", "reason", err)
+	case err != nil && !errors.Is(err, context.Canceled):
 		d.logger.Error("node failed", "error", err)
 		return err
+	default:
+		d.logger.Info("node stopped")
 	}
-	d.logger.Info("node stopped")
 	return nil
 }
 

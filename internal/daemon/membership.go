@@ -258,7 +258,7 @@ func (m *membership) checkOwnKey(status node.Status) error {
 		return nil
 	}
 	// A partition looks the same as siblings that have closed their links.
-	return fmt.Errorf("an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready, and start this one again if that waits for history or the matchers wait for this node", m.id, knownBatch)
+	return fmt.Errorf("%w: an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready, and start this one again if that waits for history or the matchers wait for this node", node.ErrRetired, m.id, knownBatch)
 }
 
 func (m *membership) hasSibling() bool {
@@ -315,7 +315,7 @@ func (m *membership) findAvailableBatch(ledger int) uint64 {
 
 // listSiteLosses counts a shard's earlier hosts while more of them serve it than of its assigned ones.
 // A ledger node receives no announcements, so it returns nil while it can see that a move may be unfinished.
-func (m *membership) listSiteLosses(status node.Status) []protocol.SiteLoss {
+func (m *membership) listSiteLosses(status node.Status, downNodes []node.ID) []protocol.SiteLoss {
 	batch := max(m.highestBatch, status.Batch)
 	placement := m.network.PlacementAt(batch)
 	if details, isLedger := status.Details.(ledger.Details); isLedger && m.mayBeMoving(details.Shards, placement) {
@@ -333,7 +333,7 @@ func (m *membership) listSiteLosses(status node.Status) []protocol.SiteLoss {
 			}
 		}
 	}
-	return m.network.ListSiteLossesAt(batch, hosts)
+	return m.network.ListSiteLossesAt(batch, hosts, downNodes)
 }
 
 func countMatches(hosts []int, isMatch func(host int) bool) (count int) {

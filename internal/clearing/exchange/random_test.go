@@ -79,13 +79,16 @@ func digestUpgradedBatches(t *testing.T, lastRules protocol.RulesVersion) string
 	return digests.String()
 }
 
-// Release 0.3.0 wrote the first fixture, and release 0.4.0 the second.
+// Release 0.3.0 wrote the first fixture, release 0.4.0 the second, and release 0.5.0 the third.
 func TestUpgradedRandomBatchesFixture(t *testing.T) {
+	t.Parallel()
 	fixture.CheckText(t, "upgraded_random_batches.txt", digestUpgradedBatches(t, protocol.Rules2))
 	fixture.CheckText(t, "rules3_random_batches.txt", digestUpgradedBatches(t, protocol.Rules3))
+	fixture.CheckText(t, "rules4_random_batches.txt", digestUpgradedBatches(t, protocol.Rules4))
 }
 
 func TestRules4AgreeAcrossTheAmendment(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		random, h := rand.New(rand.NewPCG(seed, 7)), newScarceHarness(t, seed)
 		h.upgradeRulesAt(2)
@@ -108,6 +111,7 @@ func TestRules4AgreeAcrossTheAmendment(t *testing.T) {
 
 // Release 0.1.0 wrote the fixture. A state digest covers every earlier result.
 func TestRandomBatchesFixture(t *testing.T) {
+	t.Parallel()
 	var digests strings.Builder
 	for seed := range uint64(24) {
 		random, h := rand.New(rand.NewPCG(seed, 1)), newScarceHarness(t, seed)
@@ -155,6 +159,7 @@ func TestLaterBatchesChangeNoPendingSnapshot(t *testing.T) {
 
 // Run it with -race.
 func TestSnapshotIsReadWhileBatchesRun(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		random, h := rand.New(rand.NewPCG(seed, 6)), newScarceHarness(t, seed)
 		h.upgradeRulesAt(2)

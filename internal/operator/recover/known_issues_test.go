@@ -7,14 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
-	"kiwara.example/kiwara/internal/matcher"
-	"kiwara.example/kiwara/internal/matcher/matchertest"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
 func TestInstallationDoesNotGrowWithTheSkippedBatches(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(25)
 	// The plans are built before either changes a ledger node's directory.
@@ -44,6 +42,7 @@ func TestInstallationDoesNotGrowWithTheSkippedBatches(t *testing.T) {
 
 // The plan and the key are restored from copies that precede the first installation.
 func TestInstallWithoutAnArchiveOrAReceiptRefusesAPlanThatTheNetworkHasRunPast(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.runUntilBatch(25)
 	plan := buildSignedPlan(t, c.newRequest(LostEverything))
@@ -53,15 +52,4 @@ func TestInstallWithoutAnArchiveOrAReceiptRefusesAPlanThatTheNetworkHasRunPast(t
 	installation.Stores, installation.ReceiptDirectories = nil, nil
 	err := installation.Install(t.Context())
 	knownissue.ExpectFailure(t, 114, func(t testing.TB) { require.Error(t, err) })
-}
-
-// Only the ledger nodes have the stores.
-func TestEmptyLedgerNodesDoNotRestartAnArchivedNetwork(t *testing.T) {
-	c := startCluster(t)
-	c.runUntilBatch(65)
-	restarted := matchertest.NewCluster(t, func(environment *nodetest.Environment, config matcher.Config) node.Core {
-		return matcher.New(config, environment)
-	}, c.listStores()...)
-	hasSettled := restarted.RunUntil(5*time.Second, func() bool { return restarted.Gateways[0].Status().Batch > 0 })
-	knownissue.ExpectFailure(t, 922, func(t testing.TB) { require.False(t, hasSettled) })
 }

@@ -106,8 +106,10 @@ export class Client {
     const client = new Client(options);
     const session = client.#session;
     const timer = setTimeout(() => {
-      const cause = session.lastFailure;
-      session.stop(new Error(`no gateway is ready: ${cause?.message ?? "connectTimeoutMs has elapsed"}`, { cause }));
+      const failures = [...session.failover.failures.values()];
+      const reasons = failures.map(({ message }) => message).join("; ") || "connectTimeoutMs has elapsed";
+      const cause = failures.length > 1 ? new AggregateError(failures) : failures[0];
+      session.stop(new Error(`no gateway is ready: ${reasons}`, { cause }));
     }, options.connectTimeoutMs ?? DEFAULT_CONNECT_TIMEOUT_MS);
     try {
       await Promise.all([client.#settlements.opened, client.refreshCatalog()]);
@@ -306,16 +308,22 @@ export class Client {
     return { ...lastPage, orders: pages.flatMap((page) => page.orders) };
   }
 
-  /** Finds the latest order with `clientOrderId` in the whole settled history. */
+  /** Finds the latest order with `clientOrderId` in the settled history up to the result's `batch`. */
   async getOrderStatus(clientOrderId: bigint, ...extraArguments: never[]): Promise<OrderStatus> {
     checkNoExtraArguments("getOrderStatus", extraArguments);
     checkUint("clientOrderId", clientOrderId, 64);
     const { trader } = this.#getTrading();
     let status: OrderStatus | undefined;
     let rejectedReplacement: OrderStatus | undefined;
+    let searchedBatch: bigint | undefined;
     do {
       const value = { trader, clientOrderId, lastBatch: status?.nextBatch };
       status = await runQuery(this.#session, { case: "getOrderStatus", value }, "orderStatus");
+      if (status.state !== OrderState.OPEN) {
+        // A continued search reads only older batches, whichever batch its reply names.
+        searchedBatch ??= status.batch;
+        status.batch = searchedBatch;
+      }
       if (status.state !== OrderState.UNKNOWN) {
         return status;
       }
