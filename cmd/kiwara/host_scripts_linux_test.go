@@ -55,6 +55,7 @@ func TestHostScriptsRunAWorkloadAcrossARestart(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "workload.json"), []byte(workload), 0o600))
 	const formArguments = "network --workload workload.json --matchers %[1]s,%[1]s --ledgers %[1]s --ledgers-per-host 2 --gateways %[1]s " +
 		"--generators %[1]s --coordinator 127.0.0.1 --listen-host 127.0.0.1 --first-port %[2]d -- --preset %[3]s"
+	clustertest.ReserveCPU(t)
 	firstPort := reservePortBlock(t)
 	form.RequireFailure(`preset is "fast"`, formArguments, strings.Join(hosts, ","), firstPort, "fast")
 	form.RequireSuccess(formArguments, strings.Join(hosts, ","), firstPort, "low-latency")
