@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/matchertest"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -37,7 +38,11 @@ func startCluster(t *testing.T) *testCluster {
 	genesis.Parameters.RulesVersion, genesis.Parameters.SnapshotIntervalBatches = protocol.Rules1, 20
 	c := &testCluster{nodetest.NewCluster(t), t, genesis, protocoltest.NewNetwork(genesis), map[node.ID]*Relay{}, map[node.ID]error{}, map[node.ID]*signature.PrivateKey{}}
 	for _, id := range c.listNodes() {
-		c.startNode(id, memoryfs.New().Root())
+		files := memoryfs.New().Root()
+		if id.Role == node.RoleMatcher {
+			matchertest.CreateVoteLog(t, files)
+		}
+		c.startNode(id, files)
 	}
 	c.waitForBatch(2)
 	return c
