@@ -8,4 +8,17 @@
 
 **Fix.** The halt stays, because the matcher cannot tell that the plan was abandoned. The status names the object, its store and the remedy, and docs/recovery.md describes the case.
 
-**Test.** `TestEmptyMatchersDoNotRestartAnArchivedNetwork` requires the object's name. `TestSnapshotOfAnAbandonedPlanStopsNoMatcher` is expected to fail.
+**Test.** `TestEmptyMatchersDoNotRestartAnArchivedNetwork` requires the object's name.
+
+## The installation uploads nothing
+
+**Cause.** A snapshot in a store means "the network has reached this batch", and `install` wrote one before that was true.
+
+**Fix.** `install` writes no snapshot to the stores. A matcher with stores uploads it at its first maintenance after a batch has settled under the plan, whatever the stride. That path existed for matchers whose object had been removed.
+
+**Rejected.** Keeping the upload, and making the search skip a recovery's snapshot. That cures only the halt: an abandoned plan would still fail audits and new plans until somebody removed the object.
+
+**Cost.** Between the first settled batch and that upload, the stores do not show the recovery. If every disk is lost again in that time, the next plan needs the first one's `amendment.json` as `--amendment`, which the manual already requires its signers to check.
+Two different plans no longer collide in the stores before the start. A quorum still needs five matchers with one plan, and a node with the other is ignored.
+
+**Tests.** `TestSnapshotOfAnAbandonedPlanStopsNoMatcher` and `TestAbandonedPlanLeavesNothingInTheStores` fail without the fix. The tests of a snapshot that an earlier release has uploaded now write it themselves.

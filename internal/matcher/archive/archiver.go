@@ -143,22 +143,29 @@ func (a *Archiver) Advance(settledBatch, snapshotBatch uint64) {
 		a.addSegment(a.collector.complete[0])
 		a.collector.complete = slices.Delete(a.collector.complete, 0, 1)
 	}
-	// A recovery under which no batch has settled may be an abandoned plan, whose snapshot the operators have removed from the stores.
-	if a.config.Network.FindRecovery(snapshotBatch) != nil && settledBatch <= snapshotBatch {
-		snapshotBatch = a.snapshotBatch
-	}
-	// A skipped snapshot is replaced by the next one. After a restart a.snapshotBatch is 0, so the stable snapshot
-	// is archived whatever its batch: it may be such a replacement, whose upload no other matcher would finish.
-	period := a.config.SnapshotStride * a.config.Network.Parameters.SnapshotIntervalBatches
-	if snapshotBatch/period > a.snapshotBatch/period {
-		a.addSnapshot(snapshotBatch)
-	}
-	a.snapshotBatch = snapshotBatch
+	a.advanceSnapshot(snapshotBatch)
 	a.startUploads()
 	a.spool.evictForDiskSpace(func() error { return errors.Join(a.config.Logs.Err(), a.getSpoolError()) })
 	a.spoolOverdue()
 	a.config.Environment.Metrics().SetGauge("archive_spool_bytes", float64(a.spool.byteCount))
 	a.config.Environment.Metrics().SetGauge("archive_lag_batches", float64(settledBatch-a.Status().ArchivedBatch))
+}
+
+// advanceSnapshot takes the batch of the stable snapshot.
+func (a *Archiver) advanceSnapshot(batch uint64) {
+	// No replay can cross the skipped batches, so later audits and recoveries need the snapshot of a recovery.
+	// Until a batch has settled after it, its plan may still be abandoned, and must leave nothing in the stores.
+	isRecovery := a.config.Network.FindRecovery(batch) != nil
+	if batch == a.snapshotBatch || isRecovery && a.settledBatch <= batch {
+		return
+	}
+	// A skipped snapshot is replaced by the next one. After a restart a.snapshotBatch is 0, so the stable snapshot
+	// is archived whatever its batch: it may be such a replacement, whose upload no other matcher would finish.
+	period := a.config.SnapshotStride * a.config.Network.Parameters.SnapshotIntervalBatches
+	if isRecovery || batch/period > a.snapshotBatch/period {
+		a.addSnapshot(batch)
+	}
+	a.snapshotBatch = batch
 }
 
 func (a *Archiver) addSegment(segment blockSegment) {

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"kiwara.example/kiwara/internal/matcher/snapshot"
@@ -81,15 +80,4 @@ func checkSnapshotCertificate(network *protocol.Network, store objectstore.Store
 		return err
 	}
 	return protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch)
-}
-
-// UploadSnapshot copies the stable snapshot of batch to every one of stores. It blocks.
-func UploadSnapshot(network *protocol.Network, files *store.Snapshots, batch uint64, stores []objectstore.Store) error {
-	frames, err := buildSnapshot(network, files, batch)
-	for i := 0; i < len(stores) && err == nil; i++ {
-		if err = stores[i].Put(formatName(snapshotDirectory, batch), frames); err != nil {
-			err = fmt.Errorf("upload the snapshot to %s: %w", stores[i], err)
-		}
-	}
-	return err
 }

@@ -135,7 +135,7 @@ func TestPlanFindsARecoveryAfterAKeyChange(t *testing.T) {
 	request := c.newRequest(LostEverything)
 	first := buildSignedPlan(t, request)
 	require.NoError(t, first.Plan.Sign(request.Network, newKey))
-	require.NoError(t, c.installPlan(first, node.Matcher(0), memoryfs.New().Root()))
+	uploadPlanSnapshot(t, request.Network, first, c.listStores())
 	require.Len(t, buildSignedPlan(t, c.newRequest(LostEverything)).Plan.Amendments, 3, "the key and both recoveries")
 }
 

@@ -13,12 +13,12 @@ import (
 	"kiwara.example/kiwara/internal/ledger/history"
 	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
-	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
-	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/operator/audit"
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -33,12 +33,39 @@ func (c *testCluster) planWithoutLastBatches() signedPlan {
 	return plan
 }
 
+// uploadPlanSnapshot does what the installation on a matcher did up to release 0.5.0.
+func uploadPlanSnapshot(t *testing.T, network *protocol.Network, plan signedPlan, stores []objectstore.Store) {
+	encoded := plan.Plan.Snapshot.encodeCertificate()
+	certificate, err := snapshot.VerifyCertificate(network, encoded)
+	require.NoError(t, err)
+	content, err := storage.ReadFile(plan.files, snapshotName)
+	require.NoError(t, err)
+	frames := objectstore.AppendFrame(nil, encoded)
+	for offset, length := range certificate.ListParts() {
+		frames = objectstore.AppendFrame(frames, content[offset:offset+length])
+	}
+	for _, store := range stores {
+		require.NoError(t, store.Put(fmt.Sprintf("snapshots/%012d", certificate.Batch()), frames))
+	}
+}
+
+func TestAbandonedPlanLeavesNothingInTheStores(t *testing.T) {
+	t.Parallel()
+	c, id := startCluster(t), node.Ledger(0)
+	abandoned := c.planWithoutLastBatches()
+	c.StopNode(id)
+	expected := c.stores[0].ListAll()
+	require.NoError(t, c.installPlan(abandoned, node.Matcher(0), memoryfs.New().Root()))
+	require.Equal(t, expected, c.stores[0].ListAll())
+	require.InDelta(t, 75, buildSignedPlan(t, c.newRequest(LostEverything, id)).Plan.LastBatch, 1)
+}
+
 func TestAbandonedPlanVoidsNoSettledBatch(t *testing.T) {
 	t.Parallel()
 	c, id := startCluster(t), node.Ledger(0)
 	abandoned := c.planWithoutLastBatches()
 	c.StopNode(id)
-	require.NoError(t, c.installPlan(abandoned, node.Matcher(0), memoryfs.New().Root()))
+	uploadPlanSnapshot(t, c.Network, abandoned, c.listStores())
 	c.requireRefusal(abandoned, id, c.Directories[id], "the log has the settled batches 41 to")
 	c.requireRefusal(buildSignedPlan(t, c.newRequest(LostEverything)), id, c.Directories[id], "the log has the settled batches 41 to")
 
@@ -61,9 +88,7 @@ func TestAbandonedPlanVoidsNoBatchOfAnOmittedStore(t *testing.T) {
 	}
 	request := c.newRequest(LostEverything)
 	request.Stores = request.Stores[:1]
-	installation := c.newInstallation(buildSignedPlan(t, request), node.Matcher(0), memoryfs.New().Root())
-	installation.Stores = request.Stores
-	require.NoError(t, installation.Install(t.Context()))
+	uploadPlanSnapshot(t, c.Network, buildSignedPlan(t, request), request.Stores)
 	require.ErrorContains(t, tryBuildPlan(t, new(c.newRequest(LostEverything))), "the archive has the settled batch 41, which an earlier plan voids")
 }
 
@@ -165,22 +190,16 @@ func TestReplacedPlanVoidsNoArchivedInputsOfItsReplacement(t *testing.T) {
 	request := c.newRequest(LostEverything)
 	request.StoppedAt = request.StoppedAt.Add(10 * time.Minute)
 	abandoned, resumeBatch := buildSignedPlan(t, request), replacement.Plan.GetResumeBatch()
-	installation := c.newInstallation(abandoned, node.Matcher(1), memoryfs.New().Root())
-	installation.Stores = nil
-	require.NoError(t, installation.Install(t.Context()))
 	c.restartFromPlan(replacement)
 	c.runUntilBatch(resumeBatch + 25)
 	require.Equal(t, resumeBatch+19, buildSignedPlan(t, c.newRequest(LostEverything)).Plan.LastBatch)
 
-	// A matcher of release 0.4.0 does this when it starts.
-	files, err := store.OpenSnapshots(installation.Target.FS)
-	require.NoError(t, err)
-	require.NoError(t, inputarchive.UploadSnapshot(request.Network, files, abandoned.Plan.GetResumeBatch()-1, c.listStores()))
+	uploadPlanSnapshot(t, request.Network, abandoned, c.listStores())
 	expected := fmt.Sprintf("another recovery's settled batch %d", resumeBatch)
 	next := c.newRequest(LostEverything)
 	require.ErrorContains(t, tryBuildPlan(t, &next), expected)
 	archive := audit.Archive{Genesis: c.Genesis, Network: protocoltest.NewNetwork(c.Genesis), Stores: newStoreGroup(c.listStores())}
-	_, err = archive.SelectRange(audit.Bound{}, audit.Bound{})
+	_, err := archive.SelectRange(audit.Bound{}, audit.Bound{})
 	require.ErrorContains(t, err, expected)
 }
 
@@ -193,7 +212,6 @@ func TestMatcherUploadsThePlansSnapshotOnlyOnceABatchHasSettled(t *testing.T) {
 	for _, id := range listMatchers(1, 6) {
 		c.StopNode(id)
 	}
-	c.removeObjects(func(other string) bool { return other == name })
 	c.RunFor(10 * time.Second)
 	require.NotContains(t, c.stores[0].ListAll(), name, "the plan may have been abandoned")
 	for _, id := range listMatchers(1, 6) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
-	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
@@ -129,10 +128,6 @@ func (i *Installation) installMatcher() error {
 	}
 	if err == nil {
 		err = files.WriteCertificate(batch, i.Plan.Snapshot.encodeCertificate())
-	}
-	if err == nil {
-		// No replay can cross the skipped batches, so later audits and recoveries start from this snapshot.
-		err = inputarchive.UploadSnapshot(i.Network, files, batch, i.Stores)
 	}
 	if err != nil {
 		return err

@@ -93,7 +93,7 @@ func TestInstallRefusesAPlanThatAStoreOrLogContradicts(t *testing.T) {
 	request = c.newRequest(LostEverything)
 	request.StoppedAt = request.StoppedAt.Add(time.Minute)
 	second := buildSignedPlan(t, request)
-	require.NoError(t, c.installPlan(first, node.Matcher(0), memoryfs.New().Root()))
+	uploadPlanSnapshot(t, c.Network, first, c.listStores())
 	c.requireRefusal(second, node.Ledger(0), memoryfs.New().Root(), "unlike the plan's")
 
 	c.removeObjects(func(string) bool { return true })

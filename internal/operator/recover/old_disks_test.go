@@ -145,6 +145,5 @@ func TestSnapshotOfAnAbandonedPlanStopsNoMatcher(t *testing.T) {
 	c.runUntilBatch(25)
 	plan := buildSignedPlan(t, c.newRequest(LostEverything))
 	require.NoError(t, c.installPlan(plan, node.Matcher(0), memoryfs.New().Root()))
-	isReady := c.hasReadyMatcherWithin(5*time.Second, c.restartAfterOutage(time.Second))
-	knownissue.ExpectFailure(t, 988, func(t testing.TB) { require.True(t, isReady) })
+	require.True(t, c.hasReadyMatcherWithin(5*time.Second, c.restartAfterOutage(time.Second)))
 }
