@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 type archiveCommand struct {
@@ -13,7 +15,8 @@ type archiveCommand struct {
 
 type archiveInitCommand struct {
 	Directories []string `arg:"" name:"directory" type:"existingdir" help:"An existing directory of archive.stores. A bucket needs no initialization."`
-	Network     string   `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file."`
+	Network     string   `env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file."`
+	Genesis     string   `placeholder:"FILE" help:"The network's genesis, in place of --network."`
 	Marker      string   `placeholder:"NAME" help:"The marker that 'kiwara status' names, if the directory replaces a store at the same path."`
 }
 
@@ -21,7 +24,7 @@ func (c *archiveInitCommand) Run() error {
 	if c.Marker != "" && len(c.Directories) > 1 {
 		return fmt.Errorf("--marker identifies one store, but %d directories are given", len(c.Directories))
 	}
-	network, err := config.ReadNetwork(c.Network)
+	network, err := c.readNetwork()
 	if err != nil {
 		return err
 	}
@@ -33,4 +36,15 @@ func (c *archiveInitCommand) Run() error {
 		fmt.Fprintf(&stdout, "%s is a store of network %q, with the marker %s.\n", directory, network.Name, marker)
 	}
 	return nil
+}
+
+func (c *archiveInitCommand) readNetwork() (*protocol.Network, error) {
+	switch {
+	case c.Genesis != "":
+		_, network, err := config.ReadGenesis(c.Genesis)
+		return network, err
+	case c.Network == "":
+		return nil, errors.New("--network or --genesis is required")
+	}
+	return config.ReadNetwork(c.Network)
 }

@@ -65,7 +65,7 @@ func TestNewNetworkWaitsUntilAnOperatorCreatesItsStore(t *testing.T) {
 	command := "archive init --network " + running.NetworkPath()
 	s.RequireFailure("no such file or directory", "%s %s/absent", command, store)
 	s.RequireFailure("--marker identifies one store", "%s %s %[2]s --marker A", command, store)
-	require.Equal(t, s.RequireSuccess("%s %s", command, store), s.RequireSuccess("%s %s", command, store))
+	require.Equal(t, s.RequireSuccess("%s %s", command, store), s.RequireSuccess("archive init --genesis %s %s", running.GenesisPath(), store))
 	waitForArchive(func(status *archiving.Status) bool { return status.ArchivedBatch > 0 })
 }
 
