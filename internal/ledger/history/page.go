@@ -51,6 +51,9 @@ type pageScan struct {
 // ScanHistory answers a query for which IsHistory holds, over synced batches. It scans at least
 // one batch unless the range is empty. A page is either all pruned or all local.
 func (s *Store) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
+	if skippedCount := s.countSkippedBatches(query); skippedCount > 0 {
+		return ledgerrpc.Reply{ScannedCount: min(skippedCount, maxPageBatches), Cost: pageCost}, nil
+	}
 	scan, scanBatches := pageScan{store: s, query: query, reply: ledgerrpc.Reply{Cost: pageCost}}, (*pageScan).scanLog
 	scan.shards = append([]int{query.Shard}, query.ExtraShards...)
 	if query.BatchCount() > 0 && s.IsPruned(query.GetScanBatch(0)) {
@@ -60,6 +63,22 @@ func (s *Store) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
 		return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable, Cost: scan.reply.Cost}, err
 	}
 	return scan.reply, nil
+}
+
+// countSkippedBatches returns how many of the first batches of query a disaster recovery has skipped. They have no records.
+func (s *Store) countSkippedBatches(query *ledgerrpc.Query) uint64 {
+	if s.options.FindRecovery == nil || query.BatchCount() == 0 || query.Kind == ledgerrpc.QueryBatchTime {
+		return 0
+	}
+	batch := query.GetScanBatch(0)
+	switch recovery := s.options.FindRecovery(batch); {
+	case recovery == nil:
+		return 0
+	case query.NewestFirst:
+		return min(batch-recovery.LastBatch, query.BatchCount())
+	default:
+		return min(recovery.ResumeBatch-batch, query.BatchCount())
+	}
 }
 
 func (p *pageScan) scanLog(maxBatchCount uint64) error {

@@ -32,6 +32,7 @@ import (
 	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -61,6 +62,8 @@ type Options struct {
 	SegmentBytes int64
 	// FindPlaceholder, if not nil, is ledgerrpc.FindPlaceholder. Reads then return no void result.
 	FindPlaceholder func(batch uint64) *ledgerrpc.Entry
+	// FindRecovery, if not nil, is protocol.Network.FindRecovery. ScanHistory then reads no skipped batch.
+	FindRecovery func(batch uint64) *protocol.Recovery
 }
 
 // Store is the stored history of one ledger node.
@@ -193,6 +196,15 @@ func (s *Store) IndexEntry(input *IndexInput) {
 func (s *Store) NeedsIndexUpdate(lastBatch uint64) bool {
 	return slices.ContainsFunc(s.getVolumes(), func(volume *volume) bool {
 		return volume.index.getIndexedBatch() < min(lastBatch, volume.syncedBatch.Load()) || volume.index.hasCompleteBlock()
+	})
+}
+
+// HasLongIndexBacklog reports whether the index lacks more batches up to lastBatch than Open leaves for a quick start,
+// as after the installation of a recovery plan. No later batch is indexed before them.
+func (s *Store) HasLongIndexBacklog(lastBatch uint64) bool {
+	const maxStartBacklog = 2 * blockBatches
+	return slices.ContainsFunc(s.getVolumes(), func(volume *volume) bool {
+		return volume.index.getIndexedBatch()+maxStartBacklog < min(lastBatch, volume.syncedBatch.Load())
 	})
 }
 

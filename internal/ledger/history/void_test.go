@@ -33,3 +33,25 @@ func TestVoidRecordIsReadAsItsPlaceholder(t *testing.T) {
 		require.Equal(t, expected.SelectShards(shards), entry)
 	}
 }
+
+func TestScanPassesSkippedBatchesInOnePage(t *testing.T) {
+	const resumeBatch = 4 * maxPageReads
+	generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 1)
+	store, err := Open(memoryfs.New().Root(), Options{FillRandom: func([]byte) {}, FindRecovery: generator.Network.FindRecovery})
+	require.NoError(t, err)
+	store.Append(generator.GenerateBatch())
+	protocoltest.Amend(generator.Network, resumeBatch, protocol.Recovery{LastBatch: 1}.Change())
+	for batch := uint64(2); batch < resumeBatch; batch++ {
+		store.Append(ledgerrpc.FindPlaceholder(generator.Network, batch))
+	}
+	require.NoError(t, store.Sync())
+	for _, query := range []ledgerrpc.Query{
+		{Kind: ledgerrpc.QueryHistory, Traders: []protocol.TraderID{1}, FirstBatch: 2, Batch: resumeBatch - 1},
+		{Kind: ledgerrpc.QueryHistory, AllInstruments: true, FirstBatch: 1, Batch: resumeBatch - 1, NewestFirst: true},
+	} {
+		reply, err := store.ScanHistory(&query)
+		require.NoError(t, err)
+		require.EqualValues(t, resumeBatch-2, reply.ScannedCount)
+		require.Empty(t, reply.Entries)
+	}
+}

@@ -136,7 +136,7 @@ func (r *Repairer) storeRepair(entry *ledgerrpc.Entry) {
 	})
 }
 
-// AdvanceIndex extends the index towards appliedBatch. It must be called once per batch interval.
+// AdvanceIndex extends the index towards appliedBatch, by one step unless the backlog is long. It must be called once per batch interval.
 func (r *Repairer) AdvanceIndex(appliedBatch uint64) {
 	if r.isUpdatingIndex || !r.history.NeedsIndexUpdate(appliedBatch) {
 		return
@@ -147,6 +147,8 @@ func (r *Repairer) AdvanceIndex(appliedBatch uint64) {
 		// A full disk is reported by the commit path.
 		if r.isUpdatingIndex = false; err != nil && !errors.Is(err, syscall.ENOSPC) {
 			r.HandleReadError(err, 0)
+		} else if err == nil && r.history.HasLongIndexBacklog(appliedBatch) {
+			r.AdvanceIndex(appliedBatch)
 		}
 	})
 }

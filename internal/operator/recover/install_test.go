@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/ledger/history"
 	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/matcher/store"
@@ -279,4 +280,19 @@ func TestReplacedKeyDoesNotUseUpTheInstallation(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, !isReplaced, hasVoteLog)
 	}
+}
+
+func TestInstalledBatchesAreIndexedWithoutAPause(t *testing.T) {
+	t.Parallel()
+	c, id := startCluster(t), node.Ledger(0)
+	c.runUntilBatch(25)
+	request := c.newRequest(LostEverything)
+	request.StoppedAt = request.StoppedAt.Add(10 * time.Minute)
+	plan := buildSignedPlan(t, request)
+	c.restartFromPlan(plan)
+	c.runUntilSettled(plan.Plan.GetResumeBatch() + 5)
+	names, err := c.Directories[id].List()
+	require.NoError(t, err)
+	indexNames := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".index") })
+	require.GreaterOrEqual(t, uint64(len(indexNames))+2, plan.Plan.GetResumeBatch()/history.MaxIndexOffsets)
 }
