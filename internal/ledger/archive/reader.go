@@ -106,18 +106,24 @@ func (r *Reader) ReadBatch(batch uint64) (*ledgerrpc.Entry, error) {
 	return r.ReadEntry(batch, shards)
 }
 
-// ReadHeader returns the verified header of batch, from any shard that has it.
-func (r *Reader) ReadHeader(batch uint64) (header protocol.ResultHeader, firstErr error) {
+// ReadHeader returns the header of ReadCertificate.
+func (r *Reader) ReadHeader(batch uint64) (protocol.ResultHeader, error) {
+	certificate, err := r.ReadCertificate(batch)
+	return certificate.Header, err
+}
+
+// ReadCertificate returns the verified certificate of batch, from any shard that has it.
+func (r *Reader) ReadCertificate(batch uint64) (certificate protocol.ResultCertificate, firstErr error) {
 	for shard := range r.shards {
 		entry, err := r.readSlice(batch, shard, selectNone)
 		if err == nil {
-			return entry.Certificate.Header, nil
+			return entry.Certificate, nil
 		} else if storage.IsUnavailable(err) {
-			return header, err
+			return certificate, err
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	return header, firstErr
+	return certificate, firstErr
 }
 
 // mergeParts joins entries of one batch.

@@ -79,6 +79,8 @@ type Archiver struct {
 	collector *collector
 	// unproven holds the complete segments that await a finalization, each with the blocks from its last one on.
 	unproven []blockSegment
+	// certificates holds, by batch, those from the last settled segment on.
+	certificates map[uint64]protocol.ResultCertificate
 	// workers is indexed by store.
 	workers []*archiving.Worker
 	// pending holds the uploads that read from the logs, oldest first.
@@ -92,7 +94,7 @@ type Archiver struct {
 // Open returns an Archiver that continues after the stable snapshot at base. It blocks while it lists the spool.
 func Open(config Config, base ordering.Position) (*Archiver, error) {
 	config.SnapshotStride, config.MaxSpoolBytes = cmp.Or(config.SnapshotStride, DefaultSnapshotStride), cmp.Or(config.MaxSpoolBytes, DefaultMaxSpoolBytes)
-	a := &Archiver{config: config, collector: newCollector(config.Network, base)}
+	a := &Archiver{config: config, collector: newCollector(config.Network, base), certificates: map[uint64]protocol.ResultCertificate{}}
 	if len(config.Stores) == 0 {
 		return a, nil
 	}
@@ -169,6 +171,7 @@ func (a *Archiver) advanceSnapshot(batch uint64) {
 }
 
 func (a *Archiver) addSegment(segment blockSegment) {
+	a.finishCertificates(segment.Range)
 	source := locateSegment(a.config.Logs, segment)
 	object := &objectstore.Object{Name: formatName(inputDirectory, segment.FirstBatch), Build: source.buildSegment, Verify: source.verifySegment}
 	a.addUpload(&upload{object: object, inputs: segment.Range, pinnedBatch: segment.FirstBatch})
@@ -192,7 +195,7 @@ func (a *Archiver) addUpload(added *upload) {
 	}
 	added.object.CheckUpload = newChainCheck(a.config.Network, added.object.Name)
 	added.object.OnCorrupt = func(err error) {
-		if !errors.Is(err, errUnreadableLog) {
+		if !errors.Is(err, errUnreadableLog) && !errors.Is(err, errFewerCertificates) {
 			archiving.NewFaultReporter(a.config.Environment)(err)
 		}
 	}
@@ -230,6 +233,10 @@ func (a *Archiver) startUpload(started *upload, store int) {
 }
 
 func (a *Archiver) spoolOverdue() {
+	// A late certificate gives its segment a second upload, and the spool has one file per name.
+	for len(a.pending) > 0 && a.spool.hasObject(a.pending[0].object.Name) {
+		a.pending = slices.Delete(a.pending, 0, 1)
+	}
 	if len(a.pending) == 0 || a.spool.isWriting || a.config.Environment.Now() < a.pending[0].createdAt+a.getSpoolDelay() {
 		return
 	}

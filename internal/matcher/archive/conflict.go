@@ -68,13 +68,13 @@ func readLastBlockID(frames []byte) (consensus.BlockID, error) {
 	return blocks[len(blocks)-1].BlockID, nil
 }
 
-// verifyCertified checks a copy of a certificate or a snapshot, whose signatures make it as good as any other. It rejects every other object.
-func verifyCertified(network *protocol.Network, name string, content []byte) error {
+// verifyCertified checks a copy of certificates or of a snapshot, whose signatures can make it as good as own. It rejects every other object.
+func verifyCertified(network *protocol.Network, name string, content, own []byte) error {
 	base, isCertificate := strings.CutSuffix(path.Base(name), certificateSuffix)
 	batch, err := strconv.ParseUint(base, 10, 64)
 	switch {
 	case err == nil && isCertificate:
-		_, err = verifyCertificate(network, FindSegment(network, batch).LastBatch, content)
+		err = checkCertificateCopy(network, FindSegment(network, batch), content, own)
 	case err == nil && path.Dir(name) == snapshotDirectory:
 		_, err = verifySnapshot(network, batch, content, nil)
 	default:

@@ -1,8 +1,7 @@
 package archive
 
 import (
-	"math"
-
+	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 )
@@ -30,7 +29,7 @@ func (a *Archiver) collectFinalizations(block *ordering.Block, completed []block
 		return
 	}
 	for _, segment := range a.unproven {
-		a.addUpload(&upload{pinnedBatch: math.MaxUint64, object: &objectstore.Object{
+		a.addUpload(&upload{pinnedBatch: segment.FirstBatch, object: &objectstore.Object{
 			Name:  formatFinalizationName(segment.Range),
 			Build: func() ([]byte, error) { return ordering.EncodeFinalizationProof(segment.blocks), nil },
 			Verify: func(proof []byte) error {
@@ -47,4 +46,20 @@ func (r Reader) VerifyFinalization(segment Range, lastBlock *ordering.Block) err
 		return struct{}{}, ordering.VerifyFinalizationProof(r.Network, lastBlock, proof)
 	})
 	return err
+}
+
+// CheckFinalization is VerifyFinalization for the last block of the stored segment, of which it reads only the blocks.
+func (r Reader) CheckFinalization(segment Range) error {
+	name := formatName(inputDirectory, segment.FirstBatch)
+	lastBlockID, err := objectstore.ReadFirst(r.Stores, name, objectstore.RangeHedgeDelay, func(store int) (consensus.BlockID, error) {
+		frame, err := objectstore.ReadFirstFrame(r.Stores.Stores[store], name)
+		if err != nil {
+			return consensus.BlockID{}, err
+		}
+		return readLastBlockID(frame)
+	})
+	if err != nil {
+		return err
+	}
+	return r.VerifyFinalization(segment, &ordering.Block{Position: ordering.Position{BlockID: lastBlockID}})
 }

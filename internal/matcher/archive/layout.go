@@ -2,7 +2,7 @@
 // again. docs/archive.md specifies it. The objects are:
 //
 //	inputs/FIRST               the finalized blocks, chunks and envelope keys of up to 10 batches from FIRST
-//	inputs/FIRST.certificate   the result certificate of the last of those batches, which authenticates their replay
+//	inputs/FIRST.certificate   the result certificates of those batches, the last of which authenticates their replay
 //	inputs/FIRST.finalization  the proof that the last of those blocks is finalized, which authenticates their live amendments
 //	snapshots/BATCH            a certified snapshot
 //	gaps/FIRST.matcher-N       a range of inputs that matcher N had to drop, as JSON

@@ -96,7 +96,7 @@ func (s *spool) newObject(name string, content []byte) *objectstore.Object {
 	network := s.config.Network
 	return &objectstore.Object{Name: name, Build: read, CheckUpload: newChainCheck(network, name), OnCorrupt: func(error) {}, Verify: func(stored []byte) error {
 		expected, err := read()
-		if err == nil && !bytes.Equal(stored, expected) && verifyCertified(network, name, stored) != nil {
+		if err == nil && !bytes.Equal(stored, expected) && verifyCertified(network, name, stored, expected) != nil {
 			return errors.New("the copy differs from the spooled file")
 		}
 		return err

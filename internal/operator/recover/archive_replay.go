@@ -115,7 +115,8 @@ func (a *archiveReplay) adoptFinalizedAmendments(base ordering.Position) (*proto
 // findCertifiedDigest is a digestFinder for the certificates and snapshots that accompany the inputs.
 func (a *archiveReplay) findCertifiedDigest(batch uint64) (protocol.Hash, error) {
 	network := a.archive.Network
-	header, err := a.archive.ReadCertifiedHeader(inputarchive.FindSegment(network, batch))
+	certificate, err := a.archive.ReadCertificate(batch)
+	header := certificate.Header
 	if err != nil && !storage.IsUnavailable(err) && slices.Contains(a.snapshotBatches, batch) {
 		var state *snapshot.State
 		if state, err = replay.RestoreArchived(a.genesis, a.archive, batch); err == nil {

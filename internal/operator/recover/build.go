@@ -237,7 +237,7 @@ func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch ui
 				return err
 			}
 			// An empty ledger node that prunes starts with the segment of baseBatch.
-			if lastBatch < baseBatch && len(listReplacedMatchers(b.Network, batch)) > 0 {
+			if lastBatch < baseBatch && !entry.HasSignatures() && len(listReplacedMatchers(b.Network, batch)) > 0 {
 				b.Plan.LastOptionalBatch = batch
 			}
 		}
@@ -245,7 +245,11 @@ func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch ui
 	return ctx.Err()
 }
 
+// writeRecomputed may add signatures to entry.
 func (b *planBuilder) writeRecomputed(entry *ledgerrpc.Entry) error {
+	if err := b.restoreResultSignatures(entry); err != nil {
+		return err
+	}
 	b.Plan.Results = append(b.Plan.Results, entry.Certificate)
 	return storage.WriteFile(b.output, formatResultName(entry.Batch()), entry.EncodeParts()...)
 }

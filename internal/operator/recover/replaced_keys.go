@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Nodes and clients verify an amendment or a result with the matcher keys of its own batch, which may have been replaced and deleted.
@@ -32,6 +33,27 @@ func (b *planBuilder) restoreSignatures() error {
 			return err
 		} else if err == nil {
 			*amendment = *confirmed
+		}
+	}
+	return nil
+}
+
+// restoreResultSignatures gives a recomputed entry its original signatures, if a key of its batch has been replaced and a source has them.
+func (b *planBuilder) restoreResultSignatures(entry *ledgerrpc.Entry) error {
+	if entry.HasSignatures() || len(listReplacedMatchers(b.Network, entry.Batch())) == 0 {
+		return nil
+	}
+	finders := []func(uint64) (protocol.ResultCertificate, error){b.results.findLoggedCertificate, b.results.inputs.archive.ReadCertificate}
+	if b.results.archive != nil {
+		finders = append(finders, b.results.archive.ReadCertificate)
+	}
+	for _, findCertificate := range finders {
+		certificate, err := findCertificate(entry.Batch())
+		if storage.IsUnavailable(err) {
+			return err
+		} else if err == nil && certificate.Header == entry.Certificate.Header {
+			entry.Certificate = certificate
+			break
 		}
 	}
 	return nil

@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/ledger"
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -45,7 +45,8 @@ func TestLostSegmentNeedsNoReplacedKey(t *testing.T) {
 	c := startCluster(t)
 	c.runUntilBatch(120)
 	c.removeObjects(func(name string) bool {
-		return name == "results/0001/000000000001.segment" || strings.HasPrefix(name, "inputs/") && name >= "inputs/000000000041"
+		isSigned := strings.HasSuffix(name, "/000000000001.segment") || strings.HasSuffix(name, ".certificate")
+		return isSigned || strings.HasPrefix(name, "inputs/") && name >= "inputs/000000000041"
 	})
 	plan := planAfterKeyReplacements(t, c.newRequest(LostEverything), nil, 100)
 	require.Zero(t, plan.Plan.CountMissingSignatures(c.Network))
@@ -70,8 +71,33 @@ func TestRecentResultNeedsNoReplacedKey(t *testing.T) {
 	c := startCluster(t)
 	c.runUntilBatch(18)
 	plan := planAfterKeyReplacements(t, c.newRequest(LostEverything), nil, 100)
-	require.Contains(t, plan.Plan.DescribeReplacedKeys(c.Network)[0], "matchers [4 5 6] need the keys that they had in batch 1")
-	knownissue.ExpectFailure(t, 745, func(t testing.TB) { require.Zero(t, plan.Plan.CountMissingSignatures(c.Network)) })
+	require.Len(t, plan.Plan.Results, 10)
+	require.Empty(t, plan.Plan.DescribeReplacedKeys(c.Network))
+	require.Zero(t, plan.Plan.CountMissingSignatures(c.Network))
+	require.NoError(t, c.installPlan(plan, node.Ledger(0), memoryfs.New().Root()))
+}
+
+func TestLostSegmentIsRestoredWithItsOriginalSignatures(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t)
+	source.runUntilBatch(110)
+	for name, isLost := range map[string]func(name string) bool{
+		"from another shard": func(name string) bool {
+			return name == "results/0001/000000000001.segment" || strings.HasSuffix(name, ".certificate")
+		},
+		"from the inputs": func(name string) bool { return strings.HasSuffix(name, "/000000000001.segment") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &testCluster{Cluster: source.Cluster, t: t, stores: []*memorystore.Store{{}, {}}}
+			c.copyObjects(source, func(name string) bool { return !isLost(name) })
+			plan := planAfterKeyReplacements(t, c.newRequest(LostEverything), nil, 100)
+			require.Zero(t, plan.Plan.LastOptionalBatch)
+			plan.Plan.Results = plan.Plan.Results[:40]
+			for _, certificate := range plan.Plan.Results {
+				require.NoError(t, certificate.Verify(c.Network))
+			}
+		})
+	}
 }
 
 func TestArchivedRecoveryNeedsNoReplacedKey(t *testing.T) {

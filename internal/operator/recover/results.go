@@ -101,18 +101,27 @@ func (r *resultReader) searchDigest(batch uint64, storeFinders ...digestFinder) 
 }
 
 func (r *resultReader) findLoggedDigest(batch uint64) (protocol.Hash, error) {
+	certificate, err := r.findLoggedCertificate(batch)
+	if err != nil || certificate.Header.Batch == 0 {
+		return protocol.Hash{}, err
+	}
+	return certificate.Header.Digest(r.network), nil
+}
+
+// findLoggedCertificate returns the zero certificate if no log has batch.
+func (r *resultReader) findLoggedCertificate(batch uint64) (protocol.ResultCertificate, error) {
 	var readErr error
 	for _, log := range r.logs {
 		entry, err := log.Read(batch)
 		if storage.IsUnavailable(err) {
-			return protocol.Hash{}, err
+			return protocol.ResultCertificate{}, err
 		} else if storage.IsUnreadable(err) {
 			readErr = cmp.Or(readErr, log.guard.getError())
 		} else if err == nil && entry.Certificate.Verify(r.network) == nil {
-			return entry.Certificate.Header.Digest(r.network), nil
+			return entry.Certificate, nil
 		}
 	}
-	return protocol.Hash{}, readErr
+	return protocol.ResultCertificate{}, readErr
 }
 
 func (r *resultReader) findArchivedDigest(batch uint64) (protocol.Hash, error) {

@@ -69,3 +69,12 @@ func ReadFrame(frames *[]byte, buffer []byte) ([]byte, error) {
 	*frames = (*frames)[length:]
 	return content, nil
 }
+
+// ReadFirstFrame returns the prefix of the object name that ReadFrame consumes first.
+func ReadFirstFrame(store Store, name string) ([]byte, error) {
+	prefix, err := store.GetRange(name, 0, frameLengthBytes)
+	if err != nil {
+		return nil, err
+	}
+	return store.GetRange(name, 0, MeasureFrame(prefix))
+}
