@@ -4,5 +4,5 @@
 - **Symptom.** With one of two stores down, the audit of a healthy archive ended as incomplete.
 - **Cause.** Release 0.4.0 archived no certificates of inputs, and an object counts as missing only once every store has answered.
 - **Wrong guess.** Ignoring that error would still wait for a hung store at each segment.
-- **Fix.** Only an audit of one store, which is how a store is checked, reads those objects.
-- **Test.** `TestAuditWithoutInputCertificatesToleratesASilentStore` fails without the fix.
+- **Fix.** Only an audit of one store, which is how a store is checked, reads the objects that may be missing.
+- **Test.** `TestProofsOfEarlierReleasesMayBeMissing` fails without the fix.

@@ -31,8 +31,21 @@ type Cluster struct {
 
 // NewCluster starts every node, and the matchers through newMatcher. The ledger nodes archive to stores.
 func NewCluster(t testing.TB, newMatcher func(*nodetest.Environment, matcher.Config) node.Core, stores ...objectstore.Store) *Cluster {
+	return NewClusterWithGenesis(t, NewGenesis(), newMatcher, stores...)
+}
+
+// NewGenesis returns the genesis of NewCluster. Each of options changes the parameters.
+func NewGenesis(options ...func(*protocol.Parameters)) *protocol.Genesis {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.SnapshotIntervalBatches = 20
+	for _, option := range options {
+		option(&genesis.Parameters)
+	}
+	return genesis
+}
+
+// NewClusterWithGenesis is NewCluster for a result of NewGenesis.
+func NewClusterWithGenesis(t testing.TB, genesis *protocol.Genesis, newMatcher func(*nodetest.Environment, matcher.Config) node.Core, stores ...objectstore.Store) *Cluster {
 	network := protocoltest.NewNetwork(genesis)
 	c := &Cluster{Cluster: nodetest.NewCluster(t), Genesis: genesis, Network: network, Directories: map[node.ID]storage.FS{}}
 	for index := range network.Matchers {

@@ -115,7 +115,9 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 		return nil, context.Cause(ctx)
 	}
 	report := &RangeReport{Range: batches, Findings: []string{}, SkippedCount: batches.LastBatch - batches.FirstBatch + 1}
+	var recomputed []Range
 	for index, part := range parts {
+		recomputed = append(recomputed, Range{FirstBatch: spans[index].FirstBatch, LastBatch: spans[index].FirstBatch + part[1].RecomputedCount - 1})
 		report.SkippedCount -= spans[index].LastBatch - spans[index].FirstBatch + 1
 		report.VerifiedCount += part[0].VerifiedCount
 		report.RecomputedCount, report.OperationCount = report.RecomputedCount+part[1].RecomputedCount, report.OperationCount+part[1].OperationCount
@@ -131,7 +133,7 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 				"%s: %v", missingAmendmentAdvice, err))
 		}
 	}
-	if err := a.checkConfirmedAmendments(report); err != nil {
+	if err := a.checkProofs(report, recomputed); err != nil {
 		return nil, fmt.Errorf(incompleteAuditFormat, err)
 	}
 	if len(spans) == 0 {
@@ -243,7 +245,7 @@ func (a *Archive) recomputeResults(ctx context.Context, batches span) (report Ra
 		}
 		report.RecomputedCount, report.OperationCount = report.RecomputedCount+1, report.OperationCount+uint64(result.OperationCount)
 		a.reportBatch()
-		return a.checkInputCertificate(result.Header.Batch, &report)
+		return nil
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(err, a.describeGaps(Range{FirstBatch: batches.snapshotBatch + 1, LastBatch: batches.FirstBatch + report.RecomputedCount}))

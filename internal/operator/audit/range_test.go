@@ -36,10 +36,10 @@ type archivingCluster struct {
 	matcher       *matcher.Matcher
 }
 
-func startArchivingCluster(t *testing.T, maxSpoolBytes int64) *archivingCluster {
+func startArchivingCluster(t *testing.T, maxSpoolBytes int64, options ...func(*protocol.Parameters)) *archivingCluster {
 	c := &archivingCluster{t: t, store: &memorystore.Store{}}
 	stores := []objectstore.Store{c.store}
-	c.Cluster = matchertest.NewCluster(t, func(environment *nodetest.Environment, config matcher.Config) node.Core {
+	c.Cluster = matchertest.NewClusterWithGenesis(t, matchertest.NewGenesis(options...), func(environment *nodetest.Environment, config matcher.Config) node.Core {
 		if config.Index > 0 {
 			return matcher.New(config, environment)
 		}
