@@ -129,7 +129,7 @@ func printRecoveryReport(request disaster.Request, report *disaster.Report) {
 		if report.HasPendingBatch {
 			fmt.Fprintf(&stdout, "Batch %d and later ones may have settled, and are not in the plan. The matchers settle them again with the same results, "+
 				"so start them with their data directories.\n", plan.LastBatch+1)
-		} else if report.MissingBatch == 0 {
+		} else if report.MissingBatch == 0 && len(plan.LostRecords) == 0 {
 			fmt.Fprintln(&stdout, "No settled batch is missing, unless the directories are backups.")
 		}
 		if report.MissingVoterCount > 0 {
@@ -152,6 +152,10 @@ func printRecoveryReport(request disaster.Request, report *disaster.Report) {
 
 func printPlan(network *protocol.Network, plan *disaster.Plan) {
 	fmt.Fprintf(&stdout, "The plan restores batch %d, and certifies %d recomputed results.\n", plan.LastBatch, len(plan.Results))
+	for _, lost := range plan.LostRecords {
+		fmt.Fprintf(&stdout, "MISSING: the records of batches %d to %d, which no source has. The certified snapshot of batch %[2]d has their effects, "+
+			"and no hash chain links it to the earlier batches. Add each source that may have them.\n", lost.FirstBatch, lost.LastBatch)
+	}
 	if plan.Snapshot != nil {
 		fmt.Fprintf(&stdout, "It skips batches %d to %d and closes every open order.\n", plan.LastBatch+1, plan.GetResumeBatch()-1)
 	}

@@ -130,7 +130,7 @@ func (c *groupConfig) openHistory() (*history.Store, error) {
 
 func (g *group) createComponents() (err error) {
 	g.archiver = archive.New(archive.Config{
-		Policy: g.archivePolicy, Environment: g.environment, Network: g.network, Index: g.peers.Index(), Key: g.key, History: g.history, FileQueue: g.fileQueue,
+		Policy: g.archivePolicy, Environment: g.environment, Network: g.network, Index: g.peers.Index(), Key: g.key, History: g.history, Directory: g.directory, FileQueue: g.fileQueue,
 	})
 	files := snapshot.Files{Directory: g.directory, Network: g.network}
 	if g.state, err = files.Restore(g.stateConfig, g.history.LastBatch(), g.environment.Logger()); err != nil {

@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	Index   int
 	Key     *signature.PrivateKey
 	History *history.Store
+	// Directory, if not nil, is that of History.
+	Directory storage.FS
 	// FileQueue is where History may be pruned.
 	FileQueue node.Queue
 }

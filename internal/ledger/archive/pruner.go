@@ -67,7 +67,13 @@ func (p *pruner) readBackRange(firstBatch, lastBatch uint64, readBack func(batch
 	return firstBatch, nil
 }
 
+// readBack passes a segment in whose middle the history starts. Only a plan that has lost its first batches
+// causes that, so it can never be archived, and history.Store.GetUnverifiedBatch covers it.
 func (p *pruner) readBack(shards []int, batch uint64) error {
+	id := findSegment(p.Network, 0, batch)
+	if id.firstBatch < batch && p.hasLostBatch(id) {
+		return nil
+	}
 	return p.verifyCopies(shards, batch, fmt.Sprintf("probes/ledger-%d-%d", p.Index, shards[0]))
 }
 

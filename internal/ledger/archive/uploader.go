@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"errors"
 	"slices"
 
 	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 // uploader extends each shard's segments in one store. The store's progress objects are its only durable state.
@@ -75,7 +77,10 @@ func (u *uploader) uploadSegment(id segmentID, object *objectstore.Object) error
 	if err := u.checkPredecessor(u.store, id); err != nil {
 		return err
 	}
-	if err := object.Replicate(u.store); err != nil {
+	err := object.Replicate(u.store)
+	if errors.Is(err, objectstore.ErrNoSource) && !storage.IsUnavailable(err) && u.hasLostBatch(id) {
+		return u.store.Put(formatProgressName(id.shard), encodeProgress(id.getLastBatch()))
+	} else if err != nil {
 		return err
 	}
 	if id.getSummaryOffset() == summarySegmentCount-1 {

@@ -105,6 +105,9 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 	if err := b.checkLoss(); err != nil {
 		return err
 	}
+	if err := b.writeBaseSnapshot(); err != nil {
+		return err
+	}
 	b.Plan.DiscardedLogs = b.listDiscardedLogs()
 	if b.Loss != LostLedger {
 		if err := b.planRestart(); err != nil {
@@ -188,17 +191,25 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 	if err := b.recomputeMissingSegments(ctx, base.Exchange.Header().Batch); err != nil {
 		return err
 	}
-	for b.LastHeader, b.rebuilder = base.Exchange.Header(), exchange.NewRebuilder(base.Exchange); ctx.Err() == nil; b.OnBatch(b.LastHeader.Batch) {
-		entry, err := b.results.readResult(b.LastHeader.Batch+1, b.getLastDigest())
-		if storage.IsUnavailable(err) {
+	b.LastHeader, b.rebuilder = base.Exchange.Header(), exchange.NewRebuilder(base.Exchange)
+	for ctx.Err() == nil {
+		entry, readErr := b.results.readResult(b.LastHeader.Batch+1, b.getLastDigest())
+		hasAdvanced := true
+		switch {
+		case readErr == nil:
+			err = b.addResult(entry)
+		case storage.IsUnavailable(readErr):
+			err = readErr
+		default:
+			hasAdvanced, err = b.continueFromLaterSnapshot()
+		}
+		if err != nil {
 			return err
-		} else if err != nil {
-			b.Plan.LastBatch, b.EndReason, b.HighestSeenBatch = b.LastHeader.Batch, err, b.findHighestSeenBatch()
+		} else if !hasAdvanced {
+			b.Plan.LastBatch, b.EndReason, b.HighestSeenBatch = b.LastHeader.Batch, readErr, b.findHighestSeenBatch()
 			break
 		}
-		if err := b.addResult(entry); err != nil {
-			return err
-		}
+		b.OnBatch(b.LastHeader.Batch)
 	}
 	return ctx.Err()
 }
@@ -311,10 +322,14 @@ func (b *planBuilder) findHighestSeenBatch() uint64 {
 // accept that, or although a log with read errors may hold it.
 func (b *planBuilder) checkLoss() error {
 	err := b.checkSourcesComplete()
-	if readErr := b.results.findReadError(); readErr != nil && err != nil {
+	readErr, missingBatch := b.results.findReadError(), b.MissingBatch
+	if len(b.Plan.LostRecords) > 0 {
+		missingBatch = b.Plan.LostRecords[0].FirstBatch
+	}
+	if readErr != nil && err != nil {
 		return fmt.Errorf("the sources end at batch %d, but %w, and %s. %s", b.Plan.LastBatch, err, readErr.Error(), unreadableSourceAdvice)
-	} else if readErr != nil && b.MissingBatch != 0 {
-		return fmt.Errorf("no source has batch %d, but %s. %s", b.MissingBatch, readErr.Error(), unreadableSourceAdvice)
+	} else if readErr != nil && missingBatch != 0 {
+		return fmt.Errorf("no source has batch %d, but %s. %s", missingBatch, readErr.Error(), unreadableSourceAdvice)
 	}
 	if err == nil || b.Loss == LostEverything {
 		return nil

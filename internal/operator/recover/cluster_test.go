@@ -18,6 +18,7 @@ import (
 	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -26,11 +27,13 @@ type testCluster struct {
 	*matchertest.Cluster
 	t      *testing.T
 	stores []*memorystore.Store
+	// retainedBatches applies to the ledger nodes that are installed or started later.
+	retainedBatches uint64
 }
 
-func startCluster(t *testing.T) *testCluster {
+func startCluster(t *testing.T, options ...func(*protocol.Parameters)) *testCluster {
 	c := &testCluster{t: t, stores: []*memorystore.Store{{}, {}}}
-	c.Cluster = matchertest.NewCluster(t, c.newMatcher, c.listStores()...)
+	c.Cluster = matchertest.NewClusterWithGenesis(t, matchertest.NewGenesis(options...), c.newMatcher, c.listStores()...)
 	return c
 }
 
@@ -80,7 +83,7 @@ func (c *testCluster) newInstallation(plan signedPlan, id node.ID, directory sto
 	return &Installation{
 		Genesis: c.Genesis, Network: protocoltest.NewNetwork(c.Genesis), Plan: plan.Plan, Files: plan.files, Stores: c.listStores(),
 		Target: Source{id, directory}, Key: protocoltest.DeriveKey(id.Role.String(), id.Index), OnBatch: func(uint64) {},
-		ReceiptDirectories: []ReceiptDirectory{{"plan", plan.files}},
+		IsPruning: c.retainedBatches > 0, ReceiptDirectories: []ReceiptDirectory{{"plan", plan.files}},
 	}
 }
 
@@ -116,7 +119,7 @@ func (c *testCluster) newCore(environment *nodetest.Environment, id node.ID) nod
 		return c.newMatcher(environment, matcher.Config{Genesis: c.Genesis, Network: c.Network, Index: id.Index, Key: protocoltest.DeriveKey("matcher", id.Index), FS: c.Directories[id]})
 	}
 	config := ledger.Config{Genesis: c.Genesis, Network: c.Network, Index: id.Index, FS: c.Directories[id], Key: protocoltest.DeriveKey("ledger", id.Index)}
-	config.Archive.Stores = c.listStores()
+	config.Archive.Stores, config.Archive.RetainedBatches = c.listStores(), c.retainedBatches
 	c.Ledgers[id.Index] = ledger.New(environment, config)
 	return c.Ledgers[id.Index]
 }

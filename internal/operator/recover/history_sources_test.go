@@ -1,12 +1,10 @@
 package recover
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -105,19 +103,4 @@ func TestPlanHoldsADamagedSegmentThatASurvivorRetains(t *testing.T) {
 	firstBatches, err := archive.ListMissingSegments(40, true)
 	require.NoError(t, err)
 	require.Empty(t, firstBatches)
-}
-
-func TestPlanStartsFromASnapshotBeyondTheArchivedResults(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	c.runUntilBatch(110)
-	c.removeObjects(func(name string) bool {
-		return strings.HasPrefix(name, "results/") && !strings.HasSuffix(name, "/000000000001.segment") || name == "inputs/000000000041"
-	})
-	request := c.newRequest(LostEverything)
-	snapshots, err := listArchivedSnapshots(c.Genesis, request.Network, request.Stores)
-	require.NoError(t, err)
-	require.Contains(t, snapshots.snapshotBatches, uint64(80))
-	plan := buildSignedPlan(t, request)
-	knownissue.ExpectFailure(t, 1044, func(t testing.TB) { require.GreaterOrEqual(t, plan.Plan.LastBatch, uint64(80)) })
 }

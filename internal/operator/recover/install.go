@@ -102,7 +102,7 @@ func (i *Installation) installMatcher() error {
 	if isUsed, err := store.HasVoteLog(i.Target.FS); err != nil || isUsed {
 		return errors.Join(err, errors.New("the data directory has a vote log; unless this plan is already installed in it, move it away and repeat this command"))
 	}
-	content, err := i.readSnapshot()
+	content, err := i.readCertifiedSnapshot(snapshotName, i.Plan.Snapshot.encodeCertificate(), i.Plan.GetResumeBatch()-1)
 	if err != nil {
 		return fmt.Errorf("%s: %w", snapshotName, err)
 	}
@@ -139,14 +139,15 @@ func (i *Installation) installMatcher() error {
 	return i.writeReceipts("complete")
 }
 
-func (i *Installation) readSnapshot() ([]byte, error) {
-	certificate, err := snapshot.VerifyCertificate(i.Network, i.Plan.Snapshot.encodeCertificate())
+// readCertifiedSnapshot returns the content of the plan's file name, which must be the snapshot of batch that encodedCertificate describes.
+func (i *Installation) readCertifiedSnapshot(name string, encodedCertificate []byte, batch uint64) ([]byte, error) {
+	certificate, err := snapshot.VerifyCertificate(i.Network, encodedCertificate)
 	if err != nil {
 		return nil, err
 	}
-	content, err := storage.ReadFile(i.Files, snapshotName)
+	content, err := storage.ReadFile(i.Files, name)
 	if err != nil {
 		return nil, err
 	}
-	return content, certificate.CheckContent(content)
+	return content, errors.Join(protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch), certificate.CheckContent(content))
 }

@@ -174,6 +174,9 @@ func (i *ledgerInstaller) fillLog(ctx context.Context, log *ledgerLog) error {
 			return err
 		}
 	}
+	if err := i.passLostRecords(log); err != nil {
+		return err
+	}
 	if err := i.skipArchivedBatches(log); err != nil {
 		return err
 	}
@@ -192,14 +195,14 @@ func (i *ledgerInstaller) fillLog(ctx context.Context, log *ledgerLog) error {
 	return i.extendLog(ctx, log)
 }
 
-// restoreSegments uploads the segments of recomputed batches that the stores count as archived. No
+// restoreSegments uploads the segments of recomputed batches that the stores count as archived, or that precede lost records. No
 // running node would, and a log that is pruned past them stores them nowhere else.
 func (i *ledgerInstaller) restoreSegments(ctx context.Context, log *ledgerLog) error {
 	config := resultarchive.Config{Policy: resultarchive.Policy{Stores: i.Stores}, Network: i.Network, Index: log.node.Index, Key: i.Key}
 	segmentBatches, restoredBatch := resultarchive.CountSegmentBatches(i.Network), uint64(0)
 	for _, result := range i.Plan.Results {
 		batch := result.Header.Batch
-		if batch <= restoredBatch || batch > i.archivedBatch || ctx.Err() != nil {
+		if batch <= restoredBatch || batch > max(i.archivedBatch, i.Plan.getBaseBatch()) || ctx.Err() != nil {
 			continue
 		}
 		restoredBatch = (batch + segmentBatches - 1) / segmentBatches * segmentBatches

@@ -57,33 +57,28 @@ func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
 	if err != nil || imported.Batch() == 0 {
 		return err
 	}
-	if err := (ledgersnapshot.Files{Directory: log.directory, Network: i.Network}).Write(imported.TakeSnapshot(nil)); err != nil {
-		return err
-	}
-	firstBatch := imported.Batch() - (imported.Batch()-1)%resultarchive.CountSegmentBatches(i.Network)
-	if i.IsPruning {
-		return log.Skip(firstBatch)
-	}
-	return log.StartVolume(firstBatch)
+	return i.startLog(log, imported, imported.Batch()-(imported.Batch()-1)%resultarchive.CountSegmentBatches(i.Network))
 }
 
-// copyArchivedBatches fills the gaps of a log that is not pruned with every batch that the stores or the plan have.
+// copyArchivedBatches fills the gaps of a log with every batch that the stores or the plan have, unless it prunes and no record is lost.
 // A running node fills them only from its siblings, which may have the same gaps.
 func (i *ledgerInstaller) copyArchivedBatches(ctx context.Context, log *ledgerLog) error {
-	if i.IsPruning {
+	if i.IsPruning && i.Plan.getBaseBatch() == 0 {
 		return nil
 	}
 	for _, gap := range log.ListGaps() {
 		var consecutive []*ledgerrpc.Entry
-		lastBatch := min(gap.FirstBatch+gap.Count-1, i.archivedBatch, i.Plan.LastBatch)
+		lastBatch := min(gap.FirstBatch+gap.Count-1, max(i.archivedBatch, i.Plan.getBaseBatch()), i.Plan.LastBatch)
 		for batch := gap.FirstBatch; batch <= lastBatch && ctx.Err() == nil; batch++ {
 			entry, readErr := i.readEntry(batch, log.shards)
 			if storage.IsUnavailable(readErr) {
 				return readErr
-			} else if readErr == nil {
+			}
+			isFound := readErr == nil && entry != nil
+			if isFound {
 				consecutive = append(consecutive, entry)
 			}
-			if readErr != nil || batch == lastBatch || len(consecutive) == syncIntervalBatches {
+			if !isFound || batch == lastBatch || len(consecutive) == syncIntervalBatches {
 				if err := log.Backfill(consecutive); err != nil {
 					return err
 				}

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -49,6 +50,8 @@ type Plan struct {
 	// LastOptionalBatch is the last of Results that only restores a lost segment of the archive and that some replaced matcher key
 	// would have to sign. Install omits the results up to it that lack signatures, so that no recovery depends on such keys.
 	LastOptionalBatch uint64 `json:"last_optional_batch,omitempty"`
+	// LostRecords holds, in increasing order, the batches that no source has. Each range ends with an archived snapshot, which has their effects.
+	LostRecords []inputarchive.Range `json:"lost_records,omitempty"`
 	// Snapshot is nil if the matchers keep their disks.
 	Snapshot *SignedManifest `json:"snapshot,omitempty"`
 	// MayLoseSettled is set for LostEverything. DiscardedLogs holds the last batch of each ledger node that the planner has read
@@ -141,7 +144,7 @@ func (p *Plan) Validate(network *protocol.Network) error {
 	if recovery := amended.FindRecovery(p.LastBatch + 1); p.Snapshot != nil && (recovery == nil || recovery.LastBatch != p.LastBatch || recovery.ResumeBatch != p.GetResumeBatch()) {
 		return fmt.Errorf("the last amendment of kind recovery is missing or is not a recovery of last_batch %d", p.LastBatch)
 	}
-	return protocol.CheckRange("version", p.Version, 1, planVersion)
+	return errors.Join(protocol.CheckRange("version", p.Version, 1, planVersion), p.validateLostRecords())
 }
 
 // ComputeDigest identifies all that an operator signs.
@@ -149,6 +152,9 @@ func (p *Plan) ComputeDigest(network *protocol.Network) protocol.Hash {
 	encoded := fmt.Append(nil, p.NetworkID, p.LastBatch)
 	if p.LastOptionalBatch > 0 {
 		encoded = fmt.Appendf(encoded, " optional %d", p.LastOptionalBatch)
+	}
+	for _, lost := range p.LostRecords {
+		encoded = fmt.Appendf(encoded, " lost %d %d", lost.FirstBatch, lost.LastBatch)
 	}
 	for _, statement := range p.listStatements(network) {
 		encoded = append(encoded, statement.digest[:]...)
