@@ -124,6 +124,21 @@ func (c *client) recordEnvelope(envelope *clientcore.Envelope) {
 	s.logger.Debug("finished an envelope", "trader", record.Trader, "nonce", record.Nonce, "id", record.ID, "epoch", envelope.Epoch,
 		"behavior", record.Behavior, "status", envelope.Status, "batch", envelope.Batch, "error", envelope.Err)
 	s.counters["envelopes_"+envelope.Status.String()]++
+	s.countRequestResults(envelope)
+}
+
+// countRequestResults shows that the load reaches the outcomes that the state of rules 5 decides.
+func (s *simulation) countRequestResults(envelope *clientcore.Envelope) {
+	if envelope.Status != clientcore.StatusApplied {
+		return
+	}
+	for index, operation := range envelope.AppendOperations(nil) {
+		code := envelope.Results[index]
+		isDecidedByState := code == protocol.ResultOK || code == protocol.ResultAlreadyApplied || code == protocol.ResultNotAuthorized
+		if operation.Kind >= protocol.OperationAmendOrder && isDecidedByState {
+			s.counters[operation.Kind.String()+"_"+code.String()]++
+		}
+	}
 }
 
 func (c *client) recordSettlement(settlement *clientcore.Settlement) {
@@ -172,6 +187,9 @@ func (c *client) generateLoad() {
 		if operations[index] = source.DrawOperation(trader, c.Now().UnixMilli()); hasRules2 && s.drawChance(0.2) {
 			operations[index] = source.DrawRules2Operation(trader)
 		}
+	}
+	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && s.drawChance(0.3) {
+		operations = source.DrawRules5Operations(trader, c.core.GetCertifiedCut().Batch, c.Now().UnixMilli())
 	}
 	c.submit(trader, operations...)
 }

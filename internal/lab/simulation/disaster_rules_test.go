@@ -25,6 +25,8 @@ func TestRecoveryAcrossAChangeOfRules(t *testing.T) {
 		"skipped 1 to 2":  {protocol.Rules1, protocol.Rules2, disaster.LostMatchers},
 		"skipped 1 to 3":  {protocol.Rules1, protocol.Rules3, disaster.LostMatchers},
 		"skipped 3 to 4":  {protocol.Rules3, protocol.Rules4, disaster.LostMatchers},
+		"skipped 4 to 5":  {protocol.Rules4, protocol.Rules5, disaster.LostMatchers},
+		"archived 4 to 5": {protocol.Rules4, protocol.Rules5, disaster.LostEverything},
 		"skipped 2 to 3":  {protocol.Rules2, protocol.Rules3, disaster.LostMatchers},
 		"archived 1 to 2": {protocol.Rules1, protocol.Rules2, disaster.LostEverything},
 	} {
