@@ -32,3 +32,7 @@ A prototype with `ProveSections` built that proof for trader 5, on a shard with 
 
 A fix is possible, but needs new certified data, and serves only batches under the rules that add it. One design discloses nothing: a trader's row in the shard state and each of its sections name the previous batch
 with a section of that trader, and the client follows this chain back from the first snapshot after the expiry. It changes the state, the slices, the proofs, the gateway's API and both SDKs, and was not built.
+
+## A stated limit
+
+docs/sdk.md now lists this as a limit, and it gets no further heuristic. Under rules 5, a unique order or a session makes a retry safe without a definite expiry.

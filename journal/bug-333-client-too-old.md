@@ -32,3 +32,5 @@ Ledger nodes of 0.4.0 do not set the flag. `TestQuotaThatWasJustResetIsNotUsedYe
 
 Release 0.3.0 cannot be changed. Two processes of one trader can send to different gateways in the same interval, and only the cut sees both, so neither can know the other's slots in time.
 Any fixed share would refuse a single process its quota. `TestTwoClientsTogetherStayWithinTheirTradersQuota` is expected to fail.
+
+docs/sdk.md states the shared quota as a limit, and docs/compatibility.md the old clients.

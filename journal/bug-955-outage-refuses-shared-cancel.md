@@ -16,5 +16,15 @@ The outage's refusal now covers the whole queue. It stopped at the first cancel 
 
 **Tests.** `clientcore/split_test.go`, `testCancelBesideRefusedOrder` in `client` on real processes, and the tests of the refusals in `credit.test.ts`.
 
-**Still open.** The 5 s delivery timeout counts from an envelope's first operation and refuses all of it, so a cancel that joined later is refused early, also in TypeScript. No fix was tried.
-`TestDeliveryTimeoutOfAnOrderSparesALaterCancelInItsEnvelope` is the expected failure.
+## The delivery timeout
+
+**Symptom.** The 5 s counted from an envelope's first operation and refused all of it, so a cancel that joined later was refused early, in both SDKs.
+
+**Rejected.** Splitting the envelope at the timeout, and restarting from its first cancel. A second cancel that joined 4.9 s after the first would still be refused after 0.1 s, and so would a late order, which `HoldsDuringOverload` promises to hold.
+
+**Fix.** An envelope that waits accepts operations only until it is 250 ms old, and its timeout counts from the last one. So each submission waits 5 to 5.25 s. The clock is read only while the queue has an obstacle.
+An operation that joins before the first flush still counts from the envelope's first, which is earlier by at most the flush delay.
+
+**Cost.** At most four more envelopes a second for a trader whose queue waits.
+
+**Tests.** `TestEachSubmissionWaitsForItsOwnDeliveryTimeout`, and "each submission waits for its own delivery timeout" in `credit.test.ts`.

@@ -1,4 +1,5 @@
-// Package knownissue runs the tests of open bugs, which are expected to fail. The README lists those bugs.
+// Package knownissue runs the tests of open bugs, which are expected to fail. The README lists those bugs. The manual
+// states those that are inherent limits, and docs/compatibility.md those of earlier rules and clients.
 package knownissue
 
 import (
@@ -8,7 +9,7 @@ import (
 )
 
 // ExpectFailure runs check, which asserts the correct behaviour against the testing.TB that it is given.
-// It fails t unless check fails, so that a fix also removes the bug from the README's known issues.
+// It fails t unless check fails, so that a fix also removes the bug from its list.
 // The setup belongs outside check, or on t, where a failure is a real one.
 func ExpectFailure(t testing.TB, bug int, check func(t testing.TB)) {
 	t.Helper()
@@ -19,7 +20,7 @@ func ExpectFailure(t testing.TB, bug int, check func(t testing.TB)) {
 	}()
 	<-done
 	if recorder.failures == nil {
-		t.Errorf("the test of bug %d passes, expected a failure: make it an ordinary test, and remove the bug from the README's known issues", bug)
+		t.Errorf("the test of bug %d passes, expected a failure: make it an ordinary test, and remove the bug from the README or the manual", bug)
 	}
 	for _, failure := range recorder.failures {
 		t.Logf("known bug %d: %s", bug, failure)

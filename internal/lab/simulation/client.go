@@ -43,6 +43,8 @@ type client struct {
 	pending []*clientcore.Envelope
 	// settledBatch is the last batch that the settlement stream delivered.
 	settledBatch uint64
+	// generations has, for each trader, the last generation that drawRequests tried to open.
+	generations [tradersPerClient]uint64
 }
 
 func (s *simulation) addClient() {
@@ -189,9 +191,24 @@ func (c *client) generateLoad() {
 		}
 	}
 	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && s.drawChance(0.3) {
-		operations = source.DrawRules5Operations(trader, c.core.GetCertifiedCut().Batch, c.Now().UnixMilli())
+		operations = c.drawRequests(source, trader)
 	}
 	c.submit(trader, operations...)
+}
+
+// drawRequests gives most session requests the trader's latest generation, because a run has too few openings to guess one.
+func (c *client) drawRequests(source protocoltest.OperationSource, trader protocol.TraderID) []protocol.Operation {
+	cutBatch, generation := c.core.GetCertifiedCut().Batch, &c.generations[trader%tradersPerClient]
+	operations := source.DrawRules5Operations(trader, cutBatch, c.Now().UnixMilli())
+	if operations[0].Kind != protocol.OperationSessionRequest || c.simulation.drawChance(0.2) {
+		return operations
+	}
+	if *generation != 0 && c.simulation.drawChance(0.7) {
+		operations[0].Generation = *generation
+		return operations
+	}
+	*generation, operations[0].Generation = cutBatch, cutBatch
+	return slices.Insert(operations, 0, protocol.Operation{Kind: protocol.OperationOpenSession, Generation: cutBatch})
 }
 
 // submit returns nil if the SDK rejects the operations, as it does some random ones.
