@@ -37,8 +37,9 @@ These were assessed on paper, and not built.
 
 ## What the first design got wrong
 
-- **Packed tags.** It gave `amend_order` the tag 0x61 and 37 bytes. But an escrowed body with an unknown tag has no valid opening, and a body with an unknown kind is `malformed`. Unpacking does not know the rules version,
-  so a new tag would have changed the result of rules 3 and 4 for such an envelope. The new operations use literal entries, padded by kind: 40 bytes for `amend_order`, which is two slots either way.
+- **Packed tags.** It gave `amend_order` the tag 0x61 and 37 bytes. But unpacking does not know the rules version, and a body with that tag is `malformed` under rules 3 and 4.
+  Usually it would stay so, because its kind is new. A literal entry need not hold a whole operation, however: after the lone byte of `revoke_key`, the unpacked bytes of an amend could be its key, and the envelope would be applied.
+  That would change a frozen result. The new operations use literal entries, padded by kind: 40 bytes for `amend_order`, which is two slots either way.
 - **128 bits for every decimal.** They suffice for exact multiples. A tick of 1/300 has no finite form, and the SDKs accept its rounded multiples, whose check needs larger products. Only instruments with such a tick use `big.Int`.
 - **"Ledger state is unchanged."** A trader's row has exactly seven limits, and is under the state root. The eighth follows in a flagged list, so a row without it keeps its bytes, and later limits need no new format.
 - **A reference of 84 bytes** fits one slot only if the generation is short, so a generation is below 2^40, like an envelope's expiry.
