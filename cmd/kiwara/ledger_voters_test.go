@@ -36,6 +36,15 @@ type ledgerProcess struct {
 	command   *exec.Cmd
 }
 
+// computeEffectiveBatch returns a batch by which amendmentCount amendments can be submitted, from the time that one command takes on this machine.
+func (c *amendedCluster) computeEffectiveBatch(amendmentCount int) uint64 {
+	const commandsPerAmendment = 8
+	firstBatch := c.connected.SettledBatch()
+	c.RequireSuccess("order cancel-all")
+	lastBatch := c.connected.SettledBatch()
+	return c.Network().GetMinEffectiveBatch(lastBatch) + amendmentLeadBatches/2 + uint64(amendmentCount)*commandsPerAmendment*(lastBatch-firstBatch)
+}
+
 // initializeLedger creates a ledger node in the directory name.
 func (c *amendedCluster) initializeLedger(name string) *ledgerProcess {
 	c.RequireSuccess("init ledger %s --name %[1]s --address %s --admin-listen %s", name, clustertest.FindFreeAddress(c.t), clustertest.FindFreeAddress(c.t))
@@ -116,7 +125,7 @@ func TestThreeLedgerKeysRotateWhileTheHistoryStaysReadable(t *testing.T) {
 		previous = append(previous, c.adoptLedger(index))
 		previous[index].waitUntilReady()
 	}
-	effectiveBatch := c.connected.SettledBatch() + amendmentLeadBatches
+	effectiveBatch := c.computeEffectiveBatch(len(previous))
 	for index := range 3 {
 		successors = append(successors, c.scheduleLedgerKey(index, effectiveBatch+uint64(index)))
 	}
@@ -148,7 +157,7 @@ func TestThreeLedgerKeysRotateWhileTheHistoryStaysReadable(t *testing.T) {
 func TestMatchersRestartAtALedgerKeyWithADeadSiblingAndAnEmptySuccessor(t *testing.T) {
 	t.Parallel()
 	c := startAmendedCluster(t)
-	effectiveBatch := c.connected.SettledBatch() + amendmentLeadBatches
+	effectiveBatch := c.computeEffectiveBatch(1)
 	successor := c.scheduleLedgerKey(1, effectiveBatch)
 	require.NoError(t, c.Kill(node.Ledger(2)))
 	require.NoError(t, c.WaitForBatch(t.Context(), effectiveBatch-5, node.Gateway(0)))
@@ -169,7 +178,7 @@ func TestRestoredMatchersDoNotForkPastTheSuccessorOfALedgerKey(t *testing.T) {
 	require.NoError(t, c.Kill(node.Ledger(0)))
 	c.placeOrder()
 	c.applyToMatchers(c.SaveDisk)
-	successor := c.scheduleLedgerKey(0, c.connected.SettledBatch()+amendmentLeadBatches)
+	successor := c.scheduleLedgerKey(0, c.computeEffectiveBatch(1))
 	successor.start()
 	c.waitForVoters(1)
 	c.placeOrder()
@@ -190,7 +199,7 @@ func TestRestoredMatchersDoNotForkPastRevokedHostsThatStillVote(t *testing.T) {
 	t.Parallel()
 	c := startAmendedCluster(t)
 	added := []*ledgerProcess{c.initializeLedger("first"), c.initializeLedger("second")}
-	effectiveBatch := c.connected.SettledBatch() + amendmentLeadBatches
+	effectiveBatch := c.computeEffectiveBatch(2)
 	c.submitAmendment("rebalance", "--add first/descriptor.json --add second/descriptor.json --remove ledger:0 --remove ledger:1", effectiveBatch)
 	c.submitAmendment("rebalance", "--revoke ledger:0 --revoke ledger:1", effectiveBatch+1)
 	require.NoError(t, c.WaitForBatch(t.Context(), effectiveBatch+2*c.Network().Parameters.MaxUnsettledBatches, node.Gateway(0)))

@@ -117,21 +117,6 @@ func (n *Network) ListConfigurations() (configurations []*Configuration) {
 	return slices.Compact(configurations)
 }
 
-// ListShardReplicas returns, for each shard, its replicas in every configuration, those of the latest first.
-func (n *Network) ListShardReplicas() [][]node.ID {
-	replicas := make([][]node.ID, n.Parameters.ShardCount)
-	for _, configuration := range slices.Backward(n.ListConfigurations()) {
-		for shard := range replicas {
-			for _, replica := range configuration.Replicas[shard] {
-				if !slices.Contains(replicas[shard], replica) {
-					replicas[shard] = append(replicas[shard], replica)
-				}
-			}
-		}
-	}
-	return replicas
-}
-
 // ListGenerations returns id with each generation, pending ones included, oldest first.
 func (n *Network) ListGenerations(id node.ID) (ids []node.ID) {
 	if id.Role != node.RoleLedger {

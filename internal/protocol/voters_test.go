@@ -38,7 +38,7 @@ func TestOnlyPlacementsAndLedgerKeysDefineConfigurations(t *testing.T) {
 	}
 	require.Nil(t, network.GetConfiguration(2))
 	require.Nil(t, network.GetConfiguration(5))
-	require.Equal(t, []node.ID{node.Ledger(3), successor, node.Ledger(2), node.Ledger(1), node.Ledger(0)}, network.ListShardReplicas()[0])
+	require.Equal(t, []node.ID{node.Ledger(3), successor, node.Ledger(2)}, network.LatestConfiguration().Replicas[0])
 	require.Equal(t, successor, network.IdentifyKey(node.Ledger(1), protocoltest.NewLedgerMember(9).Key))
 	require.Equal(t, node.Ledger(1), network.IdentifyKey(successor, network.Ledgers[1].Key))
 
