@@ -79,6 +79,8 @@ type Archiver struct {
 	collector *collector
 	// unproven holds the complete segments that await a finalization, each with the blocks from its last one on.
 	unproven []blockSegment
+	// certificates holds, by batch, those from the last settled segment on.
+	certificates map[uint64]protocol.ResultCertificate
 	// workers is indexed by store.
 	workers []*archiving.Worker
 	// pending holds the uploads that read from the logs, oldest first.
@@ -92,7 +94,7 @@ type Archiver struct {
 // Open returns an Archiver that continues after the stable snapshot at base. It blocks while it lists the spool.
 func Open(config Config, base ordering.Position) (*Archiver, error) {
 	config.SnapshotStride, config.MaxSpoolBytes = cmp.Or(config.SnapshotStride, DefaultSnapshotStride), cmp.Or(config.MaxSpoolBytes, DefaultMaxSpoolBytes)
-	a := &Archiver{config: config, collector: newCollector(config.Network, base)}
+	a := &Archiver{config: config, collector: newCollector(config.Network, base), certificates: map[uint64]protocol.ResultCertificate{}}
 	if len(config.Stores) == 0 {
 		return a, nil
 	}
@@ -143,17 +145,7 @@ func (a *Archiver) Advance(settledBatch, snapshotBatch uint64) {
 		a.addSegment(a.collector.complete[0])
 		a.collector.complete = slices.Delete(a.collector.complete, 0, 1)
 	}
-	// A recovery under which no batch has settled may be an abandoned plan, whose snapshot the operators have removed from the stores.
-	if a.config.Network.FindRecovery(snapshotBatch) != nil && settledBatch <= snapshotBatch {
-		snapshotBatch = a.snapshotBatch
-	}
-	// A skipped snapshot is replaced by the next one. After a restart a.snapshotBatch is 0, so the stable snapshot
-	// is archived whatever its batch: it may be such a replacement, whose upload no other matcher would finish.
-	period := a.config.SnapshotStride * a.config.Network.Parameters.SnapshotIntervalBatches
-	if snapshotBatch/period > a.snapshotBatch/period {
-		a.addSnapshot(snapshotBatch)
-	}
-	a.snapshotBatch = snapshotBatch
+	a.advanceSnapshot(snapshotBatch)
 	a.startUploads()
 	a.spool.evictForDiskSpace(func() error { return errors.Join(a.config.Logs.Err(), a.getSpoolError()) })
 	a.spoolOverdue()
@@ -161,7 +153,25 @@ func (a *Archiver) Advance(settledBatch, snapshotBatch uint64) {
 	a.config.Environment.Metrics().SetGauge("archive_lag_batches", float64(settledBatch-a.Status().ArchivedBatch))
 }
 
+// advanceSnapshot takes the batch of the stable snapshot.
+func (a *Archiver) advanceSnapshot(batch uint64) {
+	// No replay can cross the skipped batches, so later audits and recoveries need the snapshot of a recovery.
+	// Until a batch has settled after it, its plan may still be abandoned, and must leave nothing in the stores.
+	isRecovery := a.config.Network.FindRecovery(batch) != nil
+	if batch == a.snapshotBatch || isRecovery && a.settledBatch <= batch {
+		return
+	}
+	// A skipped snapshot is replaced by the next one. After a restart a.snapshotBatch is 0, so the stable snapshot
+	// is archived whatever its batch: it may be such a replacement, whose upload no other matcher would finish.
+	period := a.config.SnapshotStride * a.config.Network.Parameters.SnapshotIntervalBatches
+	if isRecovery || batch/period > a.snapshotBatch/period {
+		a.addSnapshot(batch)
+	}
+	a.snapshotBatch = batch
+}
+
 func (a *Archiver) addSegment(segment blockSegment) {
+	a.finishCertificates(segment.Range)
 	source := locateSegment(a.config.Logs, segment)
 	object := &objectstore.Object{Name: formatName(inputDirectory, segment.FirstBatch), Build: source.buildSegment, Verify: source.verifySegment}
 	a.addUpload(&upload{object: object, inputs: segment.Range, pinnedBatch: segment.FirstBatch})
@@ -185,7 +195,7 @@ func (a *Archiver) addUpload(added *upload) {
 	}
 	added.object.CheckUpload = newChainCheck(a.config.Network, added.object.Name)
 	added.object.OnCorrupt = func(err error) {
-		if !errors.Is(err, errUnreadableLog) {
+		if !errors.Is(err, errUnreadableLog) && !errors.Is(err, errFewerCertificates) {
 			archiving.NewFaultReporter(a.config.Environment)(err)
 		}
 	}
@@ -223,6 +233,10 @@ func (a *Archiver) startUpload(started *upload, store int) {
 }
 
 func (a *Archiver) spoolOverdue() {
+	// A late certificate gives its segment a second upload, and the spool has one file per name.
+	for len(a.pending) > 0 && a.spool.hasObject(a.pending[0].object.Name) {
+		a.pending = slices.Delete(a.pending, 0, 1)
+	}
 	if len(a.pending) == 0 || a.spool.isWriting || a.config.Environment.Now() < a.pending[0].createdAt+a.getSpoolDelay() {
 		return
 	}
