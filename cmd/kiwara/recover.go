@@ -146,6 +146,7 @@ func printRecoveryReport(request disaster.Request, report *disaster.Report) {
 			fmt.Fprintf(&stdout, "The sources show that the network reached at least batch %d.\n", report.HighestSeenBatch)
 		}
 	}
+	fmt.Fprintf(&stdout, "The ledger resumes with %s.\n", disaster.DescribeReplicas(report.ResumingReplicas))
 	printPlan(request.Network, plan)
 	fmt.Fprintf(&stdout, "The same sources and --stopped-at %s give the same digest.\n", stoppedAt)
 }

@@ -31,6 +31,11 @@ type witnessState struct {
 
 // loadFiles must follow the opening of the logs, and precede the first append. key may be nil.
 func (w *witnessState) loadFiles(key *signature.PrivateKey, hasBatch, hasReadErrors bool) error {
+	if key != nil {
+		if err := witnessfile.RecordKey(w.root, key.PublicKey()); err != nil {
+			return err
+		}
+	}
 	w.isEndUnknown = hasReadErrors
 	switch {
 	case witnessfile.IsUnconfirmed(w.root):

@@ -19,6 +19,8 @@ const (
 	UnusedKeyName = "unused-key"
 	// UnconfirmedName is an empty file. It exists from any other start with empty logs until they hold a confirmed batch.
 	UnconfirmedName = "unconfirmed"
+	// keyName holds the public key that has last run on the directory. Release 0.5.0 wrote none.
+	keyName = "key"
 )
 
 // RecordUnusedKey records that key has never announced a batch. Only the creation of key, or an operator, can establish that.
@@ -34,6 +36,29 @@ func HasUnusedKey(root storage.FS, key protocol.PublicKey) bool {
 	}
 	content, err := storage.ReadFile(directory, UnusedKeyName)
 	return err == nil && bytes.Equal(content, key[:])
+}
+
+// RecordKey must precede the first announcement of key. A recovery plan counts the logs only as those of that key.
+func RecordKey(root storage.FS, key protocol.PublicKey) error {
+	if recorded, _ := ReadKey(root); recorded != nil && *recorded == key {
+		return nil
+	}
+	return writeFile(root, keyName, key[:])
+}
+
+// ReadKey returns the argument of the last RecordKey, or nil if the record is missing or damaged.
+func ReadKey(root storage.FS) (*protocol.PublicKey, error) {
+	directory, err := root.OpenSub(DirectoryName)
+	var content []byte
+	if err == nil {
+		content, err = storage.ReadFile(directory, keyName)
+	}
+	if storage.IsUnavailable(err) {
+		return nil, err
+	} else if err != nil || len(content) != len(protocol.PublicKey{}) {
+		return nil, nil //nolint:nilerr // Without the record, the logs count for no replica that has had several keys.
+	}
+	return new(protocol.PublicKey(content)), nil
 }
 
 // RecordUnconfirmed must precede the first append to logs that may have been lost.

@@ -41,11 +41,17 @@ func TestPlanAdoptsNoAmendmentThatAStoreHasAdded(t *testing.T) {
 func TestPlanKeepsAPendingAmendmentOrEndsBeforeIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.runUntilBatch(62)
-	pending := protocoltest.SignLiveAmendment(c.Network, 1000, protocol.SetParameters("reveal_window_ms", "180"))
-	for index := range c.Network.Matchers {
-		c.SendMessage(node.Gateway(0), node.Matcher(index), node.Message{Kind: node.KindAmendmentProposal, Payload: pending.Append(nil)})
+	submitAmendment := func(batch, effectiveBatch uint64, windowMS string) *protocol.LiveAmendment {
+		c.runUntilBatch(batch)
+		amendment := protocoltest.SignLiveAmendment(c.Network, effectiveBatch, protocol.SetParameters("reveal_window_ms", windowMS))
+		for index := range c.Network.Matchers {
+			c.SendMessage(node.Gateway(0), node.Matcher(index), node.Message{Kind: node.KindAmendmentProposal, Payload: amendment.Append(nil)})
+		}
+		return amendment
 	}
+	// Only a network's first amendment shows in the results, which state their voters from then on.
+	submitAmendment(2, 30, "170")
+	pending := submitAmendment(62, 1000, "180")
 	c.runUntilBatch(78)
 	intact, err := c.stores[0].Get(lastSegmentName)
 	require.NoError(t, err)
@@ -54,7 +60,7 @@ func TestPlanKeepsAPendingAmendmentOrEndsBeforeIt(t *testing.T) {
 	}
 	removeAmendment(c.stores[0])
 	plan := buildSignedPlan(t, c.newRequest(LostEverything))
-	require.True(t, plan.Plan.Amendments[0].HasSameContent(pending))
+	require.True(t, plan.Plan.Amendments[1].HasSameContent(pending))
 	require.EqualValues(t, 70, plan.Plan.LastBatch)
 
 	removeAmendment(c.stores[1])
@@ -68,5 +74,5 @@ func TestPlanKeepsAPendingAmendmentOrEndsBeforeIt(t *testing.T) {
 	request := c.newRequest(LostEverything)
 	require.ErrorContains(t, tryBuildPlan(t, &request), "--accept-amendment "+pending.Digest(c.Network).String())
 	request.AcceptedAmendments = []protocol.Hash{pending.Digest(c.Network)}
-	require.True(t, buildSignedPlan(t, request).Plan.Amendments[0].HasSameContent(pending))
+	require.True(t, buildSignedPlan(t, request).Plan.Amendments[1].HasSameContent(pending))
 }

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -58,6 +59,8 @@ type Report struct {
 	MissingBatch uint64
 	// FinalizedBatch is the last batch through which the archive shows every live amendment.
 	FinalizedBatch uint64
+	// ResumingReplicas holds the ledger nodes that vote after the plan, with repetitions.
+	ResumingReplicas []node.ID
 	// HasPendingBatch is set for LostLedger if the batch after Plan.LastBatch may have settled. The matchers then settle it again.
 	HasPendingBatch bool
 	// MissingVoterCount is the number of matchers that a quorum needs besides those with a current and complete vote log, for LostLedger.
@@ -118,6 +121,7 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 		b.HasPendingBatch = witnessCount <= b.Network.MaxFaulty()
 		b.MissingVoterCount = max(0, b.Network.Quorum()-currentCount)
 	}
+	b.ResumingReplicas = b.listResumingReplicas()
 	b.Plan.Amendments = slices.Clone(b.Network.LiveAmendments())
 	return b.restoreSignatures()
 }
@@ -147,7 +151,7 @@ func (r *Request) openSources(results *resultReader, unguarded []Source) (err er
 		case node.RoleMatcher:
 			results.directories.addDirectory(r.Genesis, source)
 		case node.RoleLedger:
-			err = results.addLogs(unguarded[i])
+			err = results.addLogs(unguarded[i], r.Loss)
 		default:
 		}
 	}
@@ -169,6 +173,8 @@ type planBuilder struct {
 	results   *resultReader
 	output    storage.FS
 	rebuilder *exchange.Rebuilder
+	// statedVoters is what the slices of LastHeader state, or nil.
+	statedVoters *protocol.Voters
 	// archivedAmendments are those of the newest archived snapshot.
 	archivedAmendments []protocol.LiveAmendment
 }
@@ -178,6 +184,12 @@ func (b *planBuilder) getLastDigest() protocol.Hash {
 		return b.Network.ID
 	}
 	return b.LastHeader.Digest(b.Network)
+}
+
+// setBase makes b continue after base.
+func (b *planBuilder) setBase(base *snapshot.State) {
+	b.LastHeader, b.rebuilder = base.Exchange.Header(), exchange.NewRebuilder(base.Exchange)
+	b.statedVoters = base.Position.State.Voters.GetStated()
 }
 
 func (b *planBuilder) collectResults(ctx context.Context) error {
@@ -191,7 +203,7 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 	if err := b.recomputeMissingSegments(ctx, base.Exchange.Header().Batch); err != nil {
 		return err
 	}
-	b.LastHeader, b.rebuilder = base.Exchange.Header(), exchange.NewRebuilder(base.Exchange)
+	b.setBase(base)
 	for ctx.Err() == nil {
 		entry, readErr := b.results.readResult(b.LastHeader.Batch+1, b.getLastDigest())
 		hasAdvanced := true
@@ -289,7 +301,10 @@ func (b *planBuilder) addResult(entry *ledgerrpc.Entry) error {
 	for _, slice := range entry.Slices {
 		shardSlices[slice.Shard] = slice.Data
 	}
-	b.LastHeader = header
+	b.LastHeader, b.statedVoters = header, nil
+	if voters, isStated := protocol.FindVoters(entry.Slices[0].Data); isStated {
+		b.statedVoters = &voters
+	}
 	return b.rebuilder.ApplyResult(header, shardSlices)
 }
 
@@ -346,5 +361,5 @@ func (b *planBuilder) checkSourcesComplete() error {
 	case b.Loss == LostLedger:
 		return b.results.directories.checkDirectoriesEndAt(b.Plan.LastBatch)
 	}
-	return b.results.checkLogsEndAt(b.Plan.LastBatch)
+	return b.results.checkLogsEndAt(b.Plan.LastBatch, b.statedVoters)
 }

@@ -30,13 +30,9 @@ type ledgerLog struct {
 	node      node.ID
 	directory storage.FS
 	shards    []int
-	// placementIndex is that of the ledgerrpc.Assignment of shards.
-	placementIndex int
-	// isUnconfirmed is witnessfile.IsUnconfirmed of the data directory.
-	isUnconfirmed bool
 	// guard is shared by the logs of one data directory. Only the planner sets it.
 	guard *readGuard
-	// retainedShards is shards without those that the node has handed over. Only the planner sets it.
+	// retainedShards is the result of selectRetainedShards. Only the planner sets it.
 	retainedShards []int
 }
 
@@ -47,7 +43,7 @@ func openLogs(network *protocol.Network, source Source, archive *resultarchive.R
 		options.Archive = archive
 	}
 	for _, assignment := range ledgerrpc.ListAssignments(network, source.Node.Index) {
-		log := &ledgerLog{node: source.Node, shards: assignment.Shards, placementIndex: assignment.PlacementIndex, isUnconfirmed: witnessfile.IsUnconfirmed(source.FS)}
+		log := &ledgerLog{node: source.Node, shards: assignment.Shards}
 		if log.directory, err = ledger.OpenGroupDirectory(source.FS, assignment); err == nil {
 			log.Store, err = history.Open(log.directory, options)
 		}
@@ -92,6 +88,9 @@ func (i *Installation) installLedger(ctx context.Context) (err error) {
 		return err
 	}
 	logs, err := openLogs(i.Network, i.Target, installer.archive)
+	if err == nil && i.Key != nil {
+		err = witnessfile.RecordKey(i.Target.FS, i.Key.PublicKey())
+	}
 	if err == nil && i.needsConfirmation(logs) {
 		err = witnessfile.RecordUnconfirmed(i.Target.FS)
 	}

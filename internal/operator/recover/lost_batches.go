@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"kiwara.example/kiwara/internal/clearing/exchange"
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
@@ -60,7 +59,7 @@ func (b *planBuilder) continueFromLaterSnapshot() (bool, error) {
 			continue
 		}
 		b.Plan.LostRecords = append(b.Plan.LostRecords, inputarchive.Range{FirstBatch: b.LastHeader.Batch + 1, LastBatch: batch})
-		b.LastHeader, b.rebuilder = base.Exchange.Header(), exchange.NewRebuilder(base.Exchange)
+		b.setBase(base)
 		return true, nil
 	}
 	return false, nil

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"kiwara.example/kiwara/internal/ledger"
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -18,7 +16,9 @@ import (
 // resultReader finds each batch's result in the first source that has it.
 type resultReader struct {
 	network *protocol.Network
-	logs    []*ledgerLog
+	// logs holds those of every one of ledgerDirectories.
+	logs              []*ledgerLog
+	ledgerDirectories []*ledgerDirectory
 	// archive is nil if there are no stores.
 	archive       *resultarchive.Reader
 	archivedBatch uint64
@@ -27,16 +27,23 @@ type resultReader struct {
 }
 
 // addLogs opens the logs of source. Their read errors fail a plan only if the other sources do not make up for them.
-func (r *resultReader) addLogs(source Source) error {
+func (r *resultReader) addLogs(source Source, loss Loss) error {
 	guard := &readGuard{node: source.Node, passesEIO: true}
-	logs, err := openLogs(r.network, Source{source.Node, guard.wrapFS(source.FS)}, r.archive)
-	for _, log := range logs {
-		log.guard, r.logs = guard, append(r.logs, log)
-		if !ledger.IsHandedOver(log.directory) {
-			log.retainedShards = log.SelectStoredShards(log.shards)
-		}
+	source.FS = guard.wrapFS(source.FS)
+	logs, err := openLogs(r.network, source, r.archive)
+	r.logs = append(r.logs, logs...)
+	if err != nil {
+		return err
 	}
-	return err
+	directory, err := newLedgerDirectory(r.network, source, logs)
+	if err != nil {
+		return err
+	}
+	for _, log := range logs {
+		log.guard, log.retainedShards = guard, directory.selectRetainedShards(r.network, log, loss)
+	}
+	r.ledgerDirectories = append(r.ledgerDirectories, directory)
+	return nil
 }
 
 // findReadError returns nil unless a log may hold a batch that could not be read.
@@ -161,12 +168,11 @@ func (r *resultReader) isInstallable(batch uint64) (bool, error) {
 		}
 		return err == nil, nil
 	}
-	hasHandover := slices.ContainsFunc(r.logs, func(log *ledgerLog) bool { return len(log.retainedShards) < len(log.shards) })
-	return !hasHandover || r.isRetainedInLogs(batch), nil
+	hasFormerVoter := slices.ContainsFunc(r.logs, func(log *ledgerLog) bool { return len(log.retainedShards) < len(log.shards) })
+	return !hasFormerVoter || r.isRetainedInLogs(batch), nil
 }
 
-// isRetainedInLogs reports whether the nodes that still host each shard have batch, so that an empty node can fetch it. A node does
-// not open a log that it has handed over, and gets no later batch of a shard that it has handed over.
+// isRetainedInLogs reports whether the replicas that resume have every shard of batch, so that an empty node can fetch it.
 func (r *resultReader) isRetainedInLogs(batch uint64) bool {
 	entry, _ := r.mergeLogs(batch, func(log *ledgerLog) []int { return log.retainedShards })
 	return entry != nil
@@ -218,107 +224,11 @@ func (r *resultReader) mergeRecord(merged *ledgerrpc.Entry, log *ledgerLog, batc
 }
 
 // checkLogsEndAt returns an error unless the logs show that no batch after lastBatch has settled.
-func (r *resultReader) checkLogsEndAt(lastBatch uint64) error {
+func (r *resultReader) checkLogsEndAt(lastBatch uint64, statedVoters *protocol.Voters) error {
 	for _, log := range r.logs {
 		if settledBatch := r.network.ComputeProvenSettledBatch(log.LastBatch()); settledBatch > lastBatch {
 			return fmt.Errorf("%s shows that batch %d has settled", log.node, settledBatch)
 		}
 	}
-	var possibleHolders []node.ID
-	for shard := range r.network.Parameters.ShardCount {
-		if possibleHolders = r.listPossibleSettlers(shard, lastBatch); possibleHolders == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("batch %d may have settled; expected the current directories of %v", lastBatch+1, possibleHolders)
-}
-
-// listPossibleSettlers returns the hosts that may have settled a batch of shard after lastBatch, or nil if they form no majority.
-func (r *resultReader) listPossibleSettlers(shard int, lastBatch uint64) []node.ID {
-	revocations, quorum := r.network.PlacementAt(lastBatch), r.network.ReplicaQuorum()
-	joinedIndex, fencedIndex := r.findTakeovers(shard, lastBatch)
-	var settlers, unrevokedHolders []int
-	for index, placement := range r.network.ListPlacements() {
-		// A placement settles nothing before its first batch is cut, which needs the earlier placements to have settled nearly as far.
-		if index < fencedIndex || r.network.ComputeProvenSettledBatch(placement.FirstBatch) > lastBatch {
-			continue
-		}
-		var holders []int
-		for _, host := range placement.Hosts[shard] {
-			// A revoked host keeps settling until a later placement has taken over.
-			isRevoked := revocations.IsRevoked(node.Ledger(host))
-			if isRevoked && index < joinedIndex || r.isReplicaEndingAt(node.Ledger(host), shard, lastBatch) {
-				continue
-			}
-			if holders = append(holders, host); !isRevoked && !slices.Contains(unrevokedHolders, host) {
-				unrevokedHolders = append(unrevokedHolders, host)
-			}
-		}
-		if len(holders) >= quorum {
-			settlers = append(settlers, holders...)
-		}
-	}
-	// Release 0.4.0, which cannot run under rules 4, accepts a majority of the unrevoked hosts of different placements.
-	if r.network.RulesAt(lastBatch) < protocol.Rules4 && len(unrevokedHolders) >= quorum {
-		settlers = append(settlers, unrevokedHolders...)
-	}
-	slices.Sort(settlers)
-	var ids []node.ID
-	for _, host := range slices.Compact(settlers) {
-		ids = append(ids, node.Ledger(host))
-	}
-	return ids
-}
-
-// findTakeovers returns the index of the last placement in which an added host of shard has stopped joining by lastBatch, and
-// that of the last one in which it did so after the earlier placements were fenced. Each is 0 if no log shows that.
-func (r *resultReader) findTakeovers(shard int, lastBatch uint64) (joinedIndex, fencedIndex int) {
-	placements := r.network.ListPlacements()
-	for _, log := range r.logs {
-		firstBatch := placements[log.placementIndex].FirstBatch
-		// The earlier placements have settled nothing beyond the end of such a log.
-		if !slices.Contains(log.shards, shard) || log.LastBatch() < firstBatch || !r.isReplicaEndingAt(log.node, shard, lastBatch) {
-			continue
-		}
-		isJoining := ledger.IsJoining(log.directory)
-		isFenced := !isJoining
-		// A recovery ends the joining, and leaves its file.
-		if !isJoining || slices.ContainsFunc(r.network.ListRecoveries(), func(recovery protocol.Recovery) bool {
-			return firstBatch <= recovery.ResumeBatch && recovery.ResumeBatch <= lastBatch+1
-		}) {
-			joinedIndex = max(joinedIndex, log.placementIndex)
-		}
-		if isFenced {
-			fencedIndex = max(fencedIndex, log.placementIndex)
-		}
-	}
-	return joinedIndex, fencedIndex
-}
-
-// isReplicaEndingAt reports whether the logs show that host has stored no batch of shard after lastBatch.
-func (r *resultReader) isReplicaEndingAt(host node.ID, shard int, lastBatch uint64) (isEnding bool) {
-	// A later log of one directory has replaced an earlier one. The host has several directories while a replacement of its key is pending.
-	currentLogs := map[*readGuard]*ledgerLog{}
-	for _, log := range r.logs {
-		if log.node != host || !slices.Contains(log.shards, shard) {
-			continue
-		}
-		if log.LastBatch() > lastBatch {
-			if next, err := log.Read(lastBatch + 1); err != nil || len(next.SelectShards([]int{shard}).Slices) > 0 {
-				return false
-			}
-		}
-		currentLogs[log.guard] = log
-	}
-	for _, log := range currentLogs {
-		// A log with read errors may end later than it seems. One that ends much earlier is stale, so what it lacks proves nothing.
-		if log.NeedsRescan() {
-			return false
-		}
-		if log.isUnconfirmed {
-			continue // It may be a copy of a lagging sibling's log.
-		}
-		isEnding = isEnding || log.LastBatch() >= r.network.ComputeProvenSettledBatch(lastBatch) || ledger.IsHandedOver(log.directory)
-	}
-	return isEnding
+	return r.checkReadQuorum(lastBatch, statedVoters)
 }

@@ -25,13 +25,18 @@ func newRequest() *Request {
 
 // addLedgerSource adds a directory that holds the batches up to lastBatch, and returns its disk.
 func addLedgerSource(t *testing.T, request *Request, index int, lastBatch uint64) *memoryfs.Disk {
+	return addVotingSource(t, request, index, lastBatch, nil)
+}
+
+// addVotingSource is addLedgerSource for batches that state voters, unless that is nil.
+func addVotingSource(t *testing.T, request *Request, index int, lastBatch uint64, voters *protocol.Voters) *memoryfs.Disk {
 	disk := memoryfs.New()
 	source, network := Source{node.Ledger(index), disk.Root()}, request.Network
 	logs, err := openLogs(network, source, nil)
 	require.NoError(t, err)
 	cleared := exchange.New(request.Genesis, network, 1)
 	for batch := range lastBatch {
-		result, err := cleared.ApplyBatch(&protocol.BatchInput{Batch: batch + 1, TimeMS: 1000})
+		result, err := cleared.ApplyBatch(&protocol.BatchInput{Batch: batch + 1, TimeMS: 1000, Voters: voters})
 		require.NoError(t, err)
 		entry := ledgerrpc.NewEntry(result.Header, result.Slices, result.SliceTree)
 		for signer := range network.Quorum() {
@@ -91,24 +96,6 @@ func TestPendingHostsCanSettleABatchOnlyOnceTheirFirstBatchMayBeCut(t *testing.T
 	}
 	require.ErrorContains(t, tryWithPendingHosts(0), "batch 101 may have settled")
 	require.NoError(t, tryWithPendingHosts(1))
-}
-
-func TestRemovedHostCanSettleABatchUntilItIsRevoked(t *testing.T) {
-	request := newRequest()
-	network, hosts := request.Network, slices.Repeat([][]int{{1, 2, 3}}, request.Network.Parameters.ShardCount)
-	added := protocol.Member{Name: "new", Address: "127.0.0.1:1", Key: protocoltest.DeriveKey("ledger", 99).PublicKey()}
-	protocoltest.Amend(network, 90, network.NewPlacementChange(hosts, []protocol.Member{added}, nil))
-	addLedgerSource(t, request, 2, 100)
-	addLedgerSource(t, request, 3, 100)
-	require.ErrorContains(t, tryBuildPlan(t, request), "batch 101 may have settled")
-
-	revoked := *request
-	revoked.Network = network.Clone()
-	protocoltest.Amend(revoked.Network, 95, network.NewPlacementChange(hosts, nil, []int{0}))
-	require.NoError(t, tryBuildPlan(t, &revoked))
-
-	addLedgerSource(t, request, 0, 100)
-	require.NoError(t, tryBuildPlan(t, request))
 }
 
 func TestPlanNeedsAnAnswerFromEveryStore(t *testing.T) {

@@ -34,7 +34,7 @@ func TestDigestOfAnUnreadableRecordComesFromAnotherSource(t *testing.T) {
 	batch := inputarchive.FindSegment(request.Network, 1).LastBatch
 	disk := addLedgerSource(t, request, 0, batch)
 	reader := &resultReader{network: request.Network}
-	require.NoError(t, reader.addLogs(request.Sources[0]))
+	require.NoError(t, reader.addLogs(request.Sources[0], request.Loss))
 	disk.UnreadablePrefix = "000000000001.log"
 	for _, expected := range []protocol.Hash{{1}, {}} {
 		digest, err := reader.searchDigest(batch, func(uint64) (protocol.Hash, error) { return expected, nil })
