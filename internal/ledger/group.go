@@ -105,6 +105,7 @@ func openGroup(config groupConfig) (*group, error) {
 func (c *groupConfig) openHistory() (*history.Store, error) {
 	options := history.Options{FillRandom: c.environment.FillRandom, SegmentBytes: c.archivePolicy.LogSegmentBytes}
 	options.FindPlaceholder = func(batch uint64) *ledgerrpc.Entry { return ledgerrpc.FindPlaceholder(c.network, batch) }
+	options.FindRecovery = c.network.FindRecovery
 	if len(c.archivePolicy.Stores) > 0 {
 		options.Archive = archive.NewReader(c.network, c.archivePolicy.NewStoreGroup(c.environment))
 	}
@@ -113,7 +114,7 @@ func (c *groupConfig) openHistory() (*history.Store, error) {
 
 func (g *group) createComponents() (err error) {
 	g.archiver = archive.New(archive.Config{
-		Policy: g.archivePolicy, Environment: g.environment, Network: g.network, Index: g.peers.Index(), Key: g.key, History: g.history, FileQueue: g.fileQueue,
+		Policy: g.archivePolicy, Environment: g.environment, Network: g.network, Index: g.peers.Index(), Key: g.key, History: g.history, Directory: g.directory, FileQueue: g.fileQueue,
 	})
 	files := snapshot.Files{Directory: g.directory, Network: g.network}
 	if g.state, err = files.Restore(g.stateConfig, g.history.LastBatch(), g.environment.Logger()); err != nil {

@@ -43,6 +43,8 @@ type client struct {
 	pending []*clientcore.Envelope
 	// settledBatch is the last batch that the settlement stream delivered.
 	settledBatch uint64
+	// generations has, for each trader, the last generation that drawRequests tried to open.
+	generations [tradersPerClient]uint64
 }
 
 func (s *simulation) addClient() {
@@ -124,6 +126,21 @@ func (c *client) recordEnvelope(envelope *clientcore.Envelope) {
 	s.logger.Debug("finished an envelope", "trader", record.Trader, "nonce", record.Nonce, "id", record.ID, "epoch", envelope.Epoch,
 		"behavior", record.Behavior, "status", envelope.Status, "batch", envelope.Batch, "error", envelope.Err)
 	s.counters["envelopes_"+envelope.Status.String()]++
+	s.countRequestResults(envelope)
+}
+
+// countRequestResults shows that the load reaches the outcomes that the state of rules 5 decides.
+func (s *simulation) countRequestResults(envelope *clientcore.Envelope) {
+	if envelope.Status != clientcore.StatusApplied {
+		return
+	}
+	for index, operation := range envelope.AppendOperations(nil) {
+		code := envelope.Results[index]
+		isDecidedByState := code == protocol.ResultOK || code == protocol.ResultAlreadyApplied || code == protocol.ResultNotAuthorized
+		if operation.Kind >= protocol.OperationAmendOrder && isDecidedByState {
+			s.counters[operation.Kind.String()+"_"+code.String()]++
+		}
+	}
 }
 
 func (c *client) recordSettlement(settlement *clientcore.Settlement) {
@@ -173,7 +190,25 @@ func (c *client) generateLoad() {
 			operations[index] = source.DrawRules2Operation(trader)
 		}
 	}
+	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && s.drawChance(0.3) {
+		operations = c.drawRequests(source, trader)
+	}
 	c.submit(trader, operations...)
+}
+
+// drawRequests gives most session requests the trader's latest generation, because a run has too few openings to guess one.
+func (c *client) drawRequests(source protocoltest.OperationSource, trader protocol.TraderID) []protocol.Operation {
+	cutBatch, generation := c.core.GetCertifiedCut().Batch, &c.generations[trader%tradersPerClient]
+	operations := source.DrawRules5Operations(trader, cutBatch, c.Now().UnixMilli())
+	if operations[0].Kind != protocol.OperationSessionRequest || c.simulation.drawChance(0.2) {
+		return operations
+	}
+	if *generation != 0 && c.simulation.drawChance(0.7) {
+		operations[0].Generation = *generation
+		return operations
+	}
+	*generation, operations[0].Generation = cutBatch, cutBatch
+	return slices.Insert(operations, 0, protocol.Operation{Kind: protocol.OperationOpenSession, Generation: cutBatch})
 }
 
 // submit returns nil if the SDK rejects the operations, as it does some random ones.

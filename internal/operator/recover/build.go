@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -58,6 +59,8 @@ type Report struct {
 	MissingBatch uint64
 	// FinalizedBatch is the last batch through which the archive shows every live amendment.
 	FinalizedBatch uint64
+	// ResumingReplicas holds the ledger nodes that vote after the plan, with repetitions.
+	ResumingReplicas []node.ID
 	// HasPendingBatch is set for LostLedger if the batch after Plan.LastBatch may have settled. The matchers then settle it again.
 	HasPendingBatch bool
 	// MissingVoterCount is the number of matchers that a quorum needs besides those with a current and complete vote log, for LostLedger.
@@ -105,6 +108,9 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 	if err := b.checkLoss(); err != nil {
 		return err
 	}
+	if err := b.writeBaseSnapshot(); err != nil {
+		return err
+	}
 	b.Plan.DiscardedLogs = b.listDiscardedLogs()
 	if b.Loss != LostLedger {
 		if err := b.planRestart(); err != nil {
@@ -115,6 +121,7 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 		b.HasPendingBatch = witnessCount <= b.Network.MaxFaulty()
 		b.MissingVoterCount = max(0, b.Network.Quorum()-currentCount)
 	}
+	b.ResumingReplicas = b.listResumingReplicas()
 	b.Plan.Amendments = slices.Clone(b.Network.LiveAmendments())
 	return b.restoreSignatures()
 }
@@ -144,7 +151,7 @@ func (r *Request) openSources(results *resultReader, unguarded []Source) (err er
 		case node.RoleMatcher:
 			results.directories.addDirectory(r.Genesis, source)
 		case node.RoleLedger:
-			err = results.addLogs(unguarded[i])
+			err = results.addLogs(unguarded[i], r.Loss)
 		default:
 		}
 	}
@@ -166,6 +173,8 @@ type planBuilder struct {
 	results   *resultReader
 	output    storage.FS
 	rebuilder *exchange.Rebuilder
+	// statedVoters is what the slices of LastHeader state, or nil.
+	statedVoters *protocol.Voters
 	// archivedAmendments are those of the newest archived snapshot.
 	archivedAmendments []protocol.LiveAmendment
 }
@@ -175,6 +184,12 @@ func (b *planBuilder) getLastDigest() protocol.Hash {
 		return b.Network.ID
 	}
 	return b.LastHeader.Digest(b.Network)
+}
+
+// setBase makes b continue after base.
+func (b *planBuilder) setBase(base *snapshot.State) {
+	b.LastHeader, b.rebuilder = base.Exchange.Header(), exchange.NewRebuilder(base.Exchange)
+	b.statedVoters = base.Position.State.Voters.GetStated()
 }
 
 func (b *planBuilder) collectResults(ctx context.Context) error {
@@ -188,17 +203,25 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 	if err := b.recomputeMissingSegments(ctx, base.Exchange.Header().Batch); err != nil {
 		return err
 	}
-	for b.LastHeader, b.rebuilder = base.Exchange.Header(), exchange.NewRebuilder(base.Exchange); ctx.Err() == nil; b.OnBatch(b.LastHeader.Batch) {
-		entry, err := b.results.readResult(b.LastHeader.Batch+1, b.getLastDigest())
-		if storage.IsUnavailable(err) {
+	b.setBase(base)
+	for ctx.Err() == nil {
+		entry, readErr := b.results.readResult(b.LastHeader.Batch+1, b.getLastDigest())
+		hasAdvanced := true
+		switch {
+		case readErr == nil:
+			err = b.addResult(entry)
+		case storage.IsUnavailable(readErr):
+			err = readErr
+		default:
+			hasAdvanced, err = b.continueFromLaterSnapshot()
+		}
+		if err != nil {
 			return err
-		} else if err != nil {
-			b.Plan.LastBatch, b.EndReason, b.HighestSeenBatch = b.LastHeader.Batch, err, b.findHighestSeenBatch()
+		} else if !hasAdvanced {
+			b.Plan.LastBatch, b.EndReason, b.HighestSeenBatch = b.LastHeader.Batch, readErr, b.findHighestSeenBatch()
 			break
 		}
-		if err := b.addResult(entry); err != nil {
-			return err
-		}
+		b.OnBatch(b.LastHeader.Batch)
 	}
 	return ctx.Err()
 }
@@ -237,7 +260,7 @@ func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch ui
 				return err
 			}
 			// An empty ledger node that prunes starts with the segment of baseBatch.
-			if lastBatch < baseBatch && len(listReplacedMatchers(b.Network, batch)) > 0 {
+			if lastBatch < baseBatch && !entry.HasSignatures() && len(listReplacedMatchers(b.Network, batch)) > 0 {
 				b.Plan.LastOptionalBatch = batch
 			}
 		}
@@ -245,7 +268,11 @@ func (b *planBuilder) recomputeMissingSegments(ctx context.Context, baseBatch ui
 	return ctx.Err()
 }
 
+// writeRecomputed may add signatures to entry.
 func (b *planBuilder) writeRecomputed(entry *ledgerrpc.Entry) error {
+	if err := b.restoreResultSignatures(entry); err != nil {
+		return err
+	}
 	b.Plan.Results = append(b.Plan.Results, entry.Certificate)
 	return storage.WriteFile(b.output, formatResultName(entry.Batch()), entry.EncodeParts()...)
 }
@@ -274,7 +301,10 @@ func (b *planBuilder) addResult(entry *ledgerrpc.Entry) error {
 	for _, slice := range entry.Slices {
 		shardSlices[slice.Shard] = slice.Data
 	}
-	b.LastHeader = header
+	b.LastHeader, b.statedVoters = header, nil
+	if voters, isStated := protocol.FindVoters(entry.Slices[0].Data); isStated {
+		b.statedVoters = &voters
+	}
 	return b.rebuilder.ApplyResult(header, shardSlices)
 }
 
@@ -307,10 +337,14 @@ func (b *planBuilder) findHighestSeenBatch() uint64 {
 // accept that, or although a log with read errors may hold it.
 func (b *planBuilder) checkLoss() error {
 	err := b.checkSourcesComplete()
-	if readErr := b.results.findReadError(); readErr != nil && err != nil {
+	readErr, missingBatch := b.results.findReadError(), b.MissingBatch
+	if len(b.Plan.LostRecords) > 0 {
+		missingBatch = b.Plan.LostRecords[0].FirstBatch
+	}
+	if readErr != nil && err != nil {
 		return fmt.Errorf("the sources end at batch %d, but %w, and %s. %s", b.Plan.LastBatch, err, readErr.Error(), unreadableSourceAdvice)
-	} else if readErr != nil && b.MissingBatch != 0 {
-		return fmt.Errorf("no source has batch %d, but %s. %s", b.MissingBatch, readErr.Error(), unreadableSourceAdvice)
+	} else if readErr != nil && missingBatch != 0 {
+		return fmt.Errorf("no source has batch %d, but %s. %s", missingBatch, readErr.Error(), unreadableSourceAdvice)
 	}
 	if err == nil || b.Loss == LostEverything {
 		return nil
@@ -327,5 +361,5 @@ func (b *planBuilder) checkSourcesComplete() error {
 	case b.Loss == LostLedger:
 		return b.results.directories.checkDirectoriesEndAt(b.Plan.LastBatch)
 	}
-	return b.results.checkLogsEndAt(b.Plan.LastBatch)
+	return b.results.checkLogsEndAt(b.Plan.LastBatch, b.statedVoters)
 }
