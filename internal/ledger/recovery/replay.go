@@ -50,7 +50,7 @@ func (m *Machine) replayNext() error {
 	if header := &entry.Certificate.Header; header.Batch == 1 && header.Previous != m.config.Network.ID {
 		return fmt.Errorf("log is of network %s, expected %s", header.Previous, m.config.Network.ID)
 	}
-	// An entry lacks the shards that the node had handed over when it stored it.
+	// An entry lacks the shards that the node had released when it stored it.
 	var shards []int
 	for _, slice := range entry.Slices {
 		shards = append(shards, slice.Shard)

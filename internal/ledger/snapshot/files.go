@@ -188,7 +188,7 @@ func (f Files) removeNames(names []string) error {
 }
 
 // Restore returns the state of the newest intact snapshot up to storedBatch, or else that of the genesis.
-// It lacks the shards that the node had handed over by then.
+// It lacks the shards that the node had released by then.
 func (f Files) Restore(config state.Config, storedBatch uint64, logger *slog.Logger) (*state.State, error) {
 	names, err := f.Directory.List()
 	if err != nil {

@@ -148,7 +148,7 @@ func (c check) checkCopies(shard int, voting []*protocol.Configuration) error {
 	})
 	switch {
 	case err != nil && silentTargets != nil:
-		return fmt.Errorf("%w\n%v may hold every batch, because no status lists them", err, silentTargets)
+		return fmt.Errorf("%w\n%v may hold every batch, because no status lists them; --generation limits the check to one key", err, silentTargets)
 	case err == nil && silentTargets != nil && !c.isHighestBatchConfirmed():
 		return fmt.Errorf("%v reports no batches of shard %d, and too few matchers confirm that none follows batch %d: "+
 			"start the matchers, and list them among the targets", silentTargets, shard, c.highest.batch)
