@@ -10,4 +10,7 @@ The extra wait for unheard keys applied only if a majority had answered with dat
 **Fix.** The survey needs a [read quorum](ledger-voters.md) and has no other way to end. Without one the status names the emptied nodes and `kiwara accept-loss`.
 No rule can do without the operator: the matchers get the same answers whether or not a successor exists that they cannot know.
 
+**Twin,** found by reading. Empty disks count at a network's first start, which the survey inferred from the ledger's answers alone. Restored matchers with two emptied replicas and a silent third one therefore signed after 2 s,
+in any network without a live amendment. A matcher whose own log proves a settled batch now knows that the start is not the first (`TestEmptyDisksAreNoFirstStartForAMatcherWithSettledBatches`).
+
 **Tests.** `TestAnswersOfEveryKnownNodeAreNoReadQuorum`, and `TestRestoredMatchersDoNotForkPastTheSuccessorOfALedgerKey` on processes.

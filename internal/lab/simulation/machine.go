@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
@@ -62,7 +63,11 @@ func (s *simulation) addMachine(id node.ID) *machine {
 		simulation: s, id: id, key: protocoltest.DeriveKey(id.Role.String(), id.Index), disk: memoryfs.New(),
 		clockPercent: time.Duration(98 + s.random.IntN(5)), maxWorkDuration: normalWorkDuration,
 	}
-	if id.Role == node.RoleMatcher {
+	// These are the files of kiwara init.
+	switch id.Role {
+	case node.RoleLedger:
+		s.requireNoError(witnessfile.RecordUnusedKey(m.disk.Root(), m.key.PublicKey()))
+	case node.RoleMatcher:
 		s.requireNoError(store.CreateVoteLog(m.disk.Root(), func(salt []byte) { copy(salt, s.network.ID[:]) }))
 	}
 	s.machines, s.machinesByID[id] = append(s.machines, m), append(s.machinesByID[id], m)

@@ -159,7 +159,7 @@ func (s *Survey) DescribeWait() string {
 	}
 	if len(unconfirmed) > 0 {
 		reasons = append(reasons, fmt.Sprintf("the data of %s was lost, and may have held settled batches after batch %d. Start every other ledger process, also those with later keys. "+
-			"If too few remain, accept that loss: stop one of those nodes, run 'kiwara accept-loss' on it and start it", strings.Join(unconfirmed, ", "), highestBatch))
+			"If one has a shard's last batches, accept the loss of later ones: stop an emptied node, run 'kiwara accept-loss' on it and start it. Otherwise use 'kiwara recover'", strings.Join(unconfirmed, ", "), highestBatch))
 	}
 	return cmp.Or(strings.Join(reasons, "; "), "waiting for the ledger nodes to announce their shards")
 }

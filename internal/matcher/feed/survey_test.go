@@ -117,6 +117,15 @@ func TestAnswersOfEveryKnownNodeAreNoReadQuorum(t *testing.T) {
 	require.True(t, f.isSurveyComplete(), "an operator has accepted the loss")
 }
 
+// The silent replica may hold batches that the restored matcher lacks.
+func TestEmptyDisksAreNoFirstStartForAMatcherWithSettledBatches(t *testing.T) {
+	f := startFeed(t, nil)
+	f.RecordCut(20)
+	f.answerSurvey(node.Ledger(0), 0, protocol.Voters{})
+	f.answerSurvey(node.Ledger(1), 0, protocol.Voters{})
+	require.False(t, f.isSurveyComplete())
+}
+
 func TestSurveyForgetsAWitnessWhoseLinkHasClosed(t *testing.T) {
 	f := startFeed(t, nil)
 	f.answerSurvey(node.Ledger(0), 20, protocol.Voters{})
