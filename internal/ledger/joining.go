@@ -64,19 +64,30 @@ func (g *group) advanceJoining() {
 		g.fileQueue.Run(func() { _ = g.directory.Remove(joiningName) }, nil) // The file no longer has an effect.
 	case g.joining.requiredBatch == 0 && g.mayLackEarlierHostsBatches():
 		batch, isConfirmed := g.peers.FindLatestBatch(g.getShards())
-		if isConfirmed || !slices.ContainsFunc(g.getShards(), func(shard int) bool { return !g.hasPreviousWitnesses(shard) }) {
+		if !isConfirmed {
+			batch, isConfirmed = g.findPreviousHostsBatch()
+		}
+		if isConfirmed {
 			g.joining.requiredBatch = max(batch, 1)
 		}
 	}
 }
 
-// hasPreviousWitnesses reports whether a majority of the hosts that shard had before the move are witnesses, under their keys in force.
-func (g *group) hasPreviousWitnesses(shard int) bool {
-	keys, witnessCount := g.network.ConfigurationAt(g.peers.CertifiedBatch()), 0
-	for _, host := range g.network.ListPlacements()[g.assignment.PlacementIndex-1].Hosts[shard] {
-		if g.peers.IsWitness(keys.GetReplica(host), shard) {
-			witnessCount++
+// findPreviousHostsBatch returns the highest batch of the hosts that the shards had before the move, and whether a majority
+// of each shard's are witnesses. It counts them under their keys in force, also if those are revoked.
+func (g *group) findPreviousHostsBatch() (batch uint64, isConfirmed bool) {
+	keys, previous := g.network.ConfigurationAt(g.peers.CertifiedBatch()), g.network.ListPlacements()[g.assignment.PlacementIndex-1]
+	for _, shard := range g.getShards() {
+		witnessCount := 0
+		for _, host := range previous.Hosts[shard] {
+			if inventory := g.peers.GetInventory(keys.GetReplica(host)); inventory.IsWitnessOf(shard) {
+				batch = max(batch, inventory.DurableBatch)
+				witnessCount++
+			}
+		}
+		if witnessCount < g.network.ReplicaQuorum() {
+			return 0, false
 		}
 	}
-	return witnessCount >= g.network.ReplicaQuorum()
+	return batch, true
 }

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func isAddedHost(id node.ID) bool { return id.Role == node.RoleLedger && id.Index > 2 }
@@ -21,7 +22,8 @@ func isEntryAbove(packet *nodetest.Packet, lastBatch uint64) bool {
 	return entry.Batch() > lastBatch
 }
 
-// stopDuringAMoveOfRelease050 leaves disks on which the old hosts have settled batch 12, after the effective batch 5, while the new ones end at batch 8.
+// stopDuringAMoveOfRelease050 leaves disks on which the old hosts, of which one is revoked, have settled batch 12 after the effective batch 5.
+// The new hosts end at batch 8.
 func stopDuringAMoveOfRelease050(t *testing.T) *harness {
 	h := newThreeNodeHarness(t, 3)
 	h.schedule.isUnstated = true
@@ -30,6 +32,7 @@ func stopDuringAMoveOfRelease050(t *testing.T) *harness {
 		return !isEntryAbove(packet, 8) && packet.Kind != ledgerrpc.KindInventory
 	}
 	h.moveShards(3, 4, 5)
+	protocoltest.Amend(h.Network, 7, h.Network.NewPlacementChange(nil, nil, []int{0}))
 	h.publishBatches(9)
 	h.stopMatchers()
 	h.stopLedgers(0, 1, 2, 3, 4, 5)

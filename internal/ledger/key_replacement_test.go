@@ -219,7 +219,7 @@ func TestRetiredKeyGetsNoBatchOrSnapshotAndConfirmsNothing(t *testing.T) {
 	}
 	h.RunFor(batchInterval)
 	require.Equal(t, map[node.Kind]bool{ledgerrpc.KindInventory: true}, kinds)
-	require.LessOrEqual(t, h.nodes[1].peers.FindHighestWitness().DurableBatch, uint64(len(h.Entries)))
+	require.EqualValues(t, 1, h.nodes[1].peers.FindVotingConfiguration().Number)
 }
 
 // An operator may delete the previous process's data once the new one is ready.

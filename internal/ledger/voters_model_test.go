@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -44,7 +45,7 @@ type votersModel struct {
 //
 //   - Release: a replica drops a shard, or exits, only while a majority of its other replicas store each settled batch that it has.
 //   - Safety: the replicas that lack the last settled batch cannot end the survey of a restored matcher, however often they restart.
-//   - Liveness: without a lost disk, settlement resumes after a restart of every node, with one dead replica per shard and voting configuration.
+//   - Liveness: settlement resumes after a restart of every node, with no more than a read quorum of witnesses.
 //   - Progress: once every process runs, the latest configuration votes, every other replica is released, and the history is whole.
 func TestVotersModel(t *testing.T) {
 	t.Parallel()
@@ -276,14 +277,27 @@ func (m *votersModel) checkSafety() {
 	intercept := m.Intercept
 	defer func() { m.Intercept = intercept }()
 	m.Intercept = nil
-	if survey := m.startSurvey(); m.RunUntil(modelProbeDuration, survey.IsComplete) {
-		require.GreaterOrEqual(m.t, survey.CertifiedBatch(), m.settledBatch, "safety: %v have ended the survey", stale)
+	if survey := m.startSurvey(); m.RunUntil(modelProbeDuration, survey.IsComplete) && survey.CertifiedBatch() < m.settledBatch {
+		m.logStatuses(stale)
+		require.FailNow(m.t, "safety", "the survey has ended at batch %d, expected %d", survey.CertifiedBatch(), m.settledBatch)
 	}
 }
 
-// hasMajorities reports whether each configuration that the unsettled batches name has a majority of every shard without dead.
+func (m *votersModel) logStatuses(ids []node.ID) {
+	for _, id := range ids {
+		m.t.Logf("%s: %+v", id.Describe(), m.replicas[id].Status())
+	}
+}
+
+// isWitnessAfterStart is false for a lost disk, and for one that lacks the files of 'kiwara init', until that is confirmed.
+func (m *votersModel) isWitnessAfterStart(id node.ID) bool {
+	root := m.replicaDisks[id].Root()
+	return !witnessfile.IsUnconfirmed(root) && (m.replicas[id] != nil || witnessfile.HasUnusedKey(root, deriveReplicaKey(id).PublicKey()))
+}
+
+// hasMajorities reports whether each configuration that the unsettled batches name has a majority of witnesses for every shard, without dead.
 func (m *votersModel) hasMajorities(dead []node.ID) bool {
-	isAlive := func(id node.ID) bool { return !slices.Contains(dead, id) }
+	isAlive := func(id node.ID) bool { return !slices.Contains(dead, id) && m.isWitnessAfterStart(id) }
 	for batch := m.settledBatch; batch <= uint64(len(m.Entries)); batch++ {
 		for shard := range m.Network.Parameters.ShardCount {
 			if !m.Network.HasReadQuorum(shard, batch, m.getVoters(batch), isAlive) {
@@ -295,7 +309,7 @@ func (m *votersModel) hasMajorities(dead []node.ID) bool {
 }
 
 func (m *votersModel) checkLiveness() {
-	if m.hasLostDisk {
+	if !m.hasMajorities(nil) {
 		return
 	}
 	var dead []node.ID
@@ -317,6 +331,11 @@ func (m *votersModel) checkLiveness() {
 
 func (m *votersModel) checkProgress() {
 	m.stopAllNodes()
+	if !m.hasMajorities(nil) {
+		for _, id := range m.listReplicas(func(id node.ID) bool { return !m.isWitnessAfterStart(id) }) {
+			require.NoError(m.t, AcceptLoss(m.replicaDisks[id].Root(), nil, deriveReplicaKey(id).PublicKey()))
+		}
+	}
 	m.restartReplicas(m.listReplicas(nil)...)
 	m.startMatchers()
 	m.launchReader()
@@ -330,9 +349,7 @@ func (m *votersModel) checkProgress() {
 	}
 	for batchCount := 0; m.schedule.Current < latest.Number || len(m.listReplicas(isPending)) > 0; batchCount++ {
 		if batchCount == modelMaxHealBatches {
-			for _, id := range m.listReplicas(isPending) {
-				m.t.Logf("%s: %+v", id.Describe(), m.replicas[id].Status())
-			}
+			m.logStatuses(m.listReplicas(isPending))
 			require.FailNow(m.t, "no progress", "the voters are %+v, expected %d; %s", m.schedule.Voters, latest.Number, m.feeds[0].Survey().DescribeWait())
 		}
 		m.runBatches(1)

@@ -243,3 +243,24 @@ func TestHostIsNoWitnessOfEarlierVotersWhileItCopiesShardsThatReturn(t *testing.
 	h.startMatchers()
 	h.settleUntilPromoted()
 }
+
+// The previous key and the lagging node are a majority of the earlier voters, but the previous key has seen the later ones.
+func TestRetiredKeyDoesNotConfirmARebuiltNode(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 3)
+	h.stopLedgers(2)
+	h.settleBatches(int(h.Network.Parameters.MaxUnsettledBatches), recoveryTimeout)
+	id := h.startSuccessor(1, 2)
+	h.settleUntilPromoted()
+	h.stopLedgers(1)
+	h.settleBatches(3, recoveryTimeout)
+	h.stopMatchers()
+	h.stopLedgers(0)
+	h.RunFor(batchInterval)
+	h.restartLedgers(1)
+	rebuilt := h.startReplica(id, memoryfs.New())
+	h.RunFor(recoveryTimeout)
+	h.restartLedgers(2)
+	require.False(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+	require.False(t, rebuilt.witness.isWitness)
+}

@@ -53,13 +53,19 @@ func (s *Set) getKnownConfiguration(number uint32) *protocol.Configuration {
 	return s.network.GetConfiguration(number)
 }
 
-// findHighestInventory returns the inventory with the highest batch among those that satisfy isCounted, or an empty one.
-// It ignores retired siblings, whose keys may be stolen.
+// getTrustedInventory is GetInventory, but returns nil for a retired sibling, whose key may be stolen.
+func (s *Set) getTrustedInventory(replica node.ID) *ledgerrpc.Inventory {
+	if replica != s.id && s.IsRetired(replica) {
+		return nil
+	}
+	return s.GetInventory(replica)
+}
+
+// findHighestInventory returns the trusted inventory with the highest batch among those that satisfy isCounted, or an empty one.
 func (s *Set) findHighestInventory(isCounted func(*ledgerrpc.Inventory) bool) *ledgerrpc.Inventory {
 	highest := &ledgerrpc.Inventory{Voters: s.network.GetImpliedVoters(0)}
 	for _, replica := range slices.SortedFunc(maps.Keys(s.inventories), node.ID.Compare) {
-		inventory := s.GetInventory(replica)
-		if inventory != nil && inventory.DurableBatch > highest.DurableBatch && isCounted(inventory) && (replica == s.id || !s.IsRetired(replica)) {
+		if inventory := s.getTrustedInventory(replica); inventory != nil && inventory.DurableBatch > highest.DurableBatch && isCounted(inventory) {
 			highest = inventory
 		}
 	}
@@ -72,26 +78,16 @@ func (s *Set) FindVotingConfiguration() *protocol.Configuration {
 	return s.getKnownConfiguration(s.findHighestInventory(func(*ledgerrpc.Inventory) bool { return true }).Voters.Current)
 }
 
-// IsWitness reports whether the inventory of replica shows that it holds every batch of shard that it has announced.
-func (s *Set) IsWitness(replica node.ID, shard int) bool {
-	inventory := s.GetInventory(replica)
-	return inventory != nil && inventory.IsWitness && slices.Contains(inventory.Shards, shard)
-}
-
-// FindHighestWitness returns the inventory of the witness with the highest batch.
-func (s *Set) FindHighestWitness() *ledgerrpc.Inventory {
-	return s.findHighestInventory(func(inventory *ledgerrpc.Inventory) bool { return inventory.IsWitness })
-}
-
 // FindLatestBatch returns a batch above which none of shards had settled one when this node started. That takes the
 // certificates of f + 1 matchers, or a read quorum of each shard. This node is part of that only if it is a witness.
 func (s *Set) FindLatestBatch(shards []int) (batch uint64, isConfirmed bool) {
 	if s.IsConfirmedByMatchers() {
 		return s.CertifiedBatch(), true
 	}
-	highest := s.FindHighestWitness()
+	// Every witness that counts must end at or below this batch.
+	highest := s.findHighestInventory(func(inventory *ledgerrpc.Inventory) bool { return inventory.IsWitness })
 	lacksQuorum := func(shard int) bool {
-		return !s.network.HasReadQuorum(shard, highest.DurableBatch, highest.Voters, func(replica node.ID) bool { return s.IsWitness(replica, shard) })
+		return !s.network.HasReadQuorum(shard, highest.DurableBatch, highest.Voters, func(replica node.ID) bool { return s.getTrustedInventory(replica).IsWitnessOf(shard) })
 	}
 	return highest.DurableBatch, len(shards) > 0 && !slices.ContainsFunc(shards, lacksQuorum)
 }

@@ -61,6 +61,11 @@ type Inventory struct {
 	Holdings     Holdings
 }
 
+// IsWitnessOf reports whether the sender holds every batch of shard that it has announced. It is false if i is nil.
+func (i *Inventory) IsWitnessOf(shard int) bool {
+	return i != nil && i.IsWitness && slices.Contains(i.Shards, shard)
+}
+
 // Message returns i as a message.
 func (i Inventory) Message() node.Message {
 	payload := appendUvarints(codec.AppendBool([]byte{FormatVersion}, i.IsRequest), i.DurableBatch)
