@@ -11,3 +11,8 @@ A plan with a snapshot is unchanged, because its amendment names the last settle
 **Cost.** As after an empty disk, starting matchers do not count such a node until its siblings or running matchers confirm the latest batch.
 
 **Test.** `TestPartialInstallationOnAnEmptyNodeIsUnconfirmed`.
+
+## With certified voters
+
+Two empty replicas no longer confirm each other, so after a recovery from one surviving replica the matchers waited for `kiwara accept-loss`, although the plan had established the last settled batch.
+`install` now writes that batch into `witness/unconfirmed`, and the node is a witness once it has fetched it. `TestNetworkResumesFromOneSurvivingReplica` fails without that.

@@ -38,6 +38,8 @@ func (w *witnessState) loadFiles(key *signature.PrivateKey, hasBatch, hasReadErr
 	}
 	w.isEndUnknown = hasReadErrors
 	switch {
+	case !hasReadErrors && witnessfile.ReadConfirmedBatch(w.root) > 0:
+		w.requiredBatch = witnessfile.ReadConfirmedBatch(w.root)
 	case witnessfile.IsUnconfirmed(w.root):
 		w.environment.Logger().Warn("the logs were empty at an earlier start: starting matchers do not count this node until running ones or its siblings confirm the latest batch",
 			"file", witnessfile.DirectoryName+"/"+witnessfile.UnconfirmedName)

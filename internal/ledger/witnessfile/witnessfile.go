@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strconv"
 
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -17,7 +18,7 @@ const (
 	DirectoryName = "witness"
 	// UnusedKeyName holds a public key that has announced no batch beyond the logs, unless UnconfirmedName exists. It is removed once they have one.
 	UnusedKeyName = "unused-key"
-	// UnconfirmedName is an empty file. It exists from any other start with empty logs until they hold a confirmed batch.
+	// UnconfirmedName exists from any other start with empty logs until they hold a confirmed batch. It is empty, or names that batch.
 	UnconfirmedName = "unconfirmed"
 	// keyName holds the public key that has last run on the directory. Release 0.5.0 wrote none.
 	keyName = "key"
@@ -30,11 +31,7 @@ func RecordUnusedKey(root storage.FS, key protocol.PublicKey) error {
 
 // HasUnusedKey reports whether root has a readable record of key.
 func HasUnusedKey(root storage.FS, key protocol.PublicKey) bool {
-	directory, err := root.OpenSub(DirectoryName)
-	if err != nil {
-		return false
-	}
-	content, err := storage.ReadFile(directory, UnusedKeyName)
+	content, err := readFile(root, UnusedKeyName)
 	return err == nil && bytes.Equal(content, key[:])
 }
 
@@ -48,11 +45,7 @@ func RecordKey(root storage.FS, key protocol.PublicKey) error {
 
 // ReadKey returns the argument of the last RecordKey, or nil if the record is missing or damaged.
 func ReadKey(root storage.FS) (*protocol.PublicKey, error) {
-	directory, err := root.OpenSub(DirectoryName)
-	var content []byte
-	if err == nil {
-		content, err = storage.ReadFile(directory, keyName)
-	}
+	content, err := readFile(root, keyName)
 	if storage.IsUnavailable(err) {
 		return nil, err
 	} else if err != nil || len(content) != len(protocol.PublicKey{}) {
@@ -63,6 +56,18 @@ func ReadKey(root storage.FS) (*protocol.PublicKey, error) {
 
 // RecordUnconfirmed must precede the first append to logs that may have been lost.
 func RecordUnconfirmed(root storage.FS) error { return writeFile(root, UnconfirmedName, nil) }
+
+// RecordConfirmedBatch is RecordUnconfirmed for a recovery plan, which confirms that no batch after batch has settled.
+func RecordConfirmedBatch(root storage.FS, batch uint64) error {
+	return writeFile(root, UnconfirmedName, strconv.AppendUint(nil, batch, 10))
+}
+
+// ReadConfirmedBatch returns the argument of RecordConfirmedBatch, or 0 if there is no readable one.
+func ReadConfirmedBatch(root storage.FS) uint64 {
+	content, _ := readFile(root, UnconfirmedName)
+	batch, _ := strconv.ParseUint(string(content), 10, 64)
+	return batch
+}
 
 // IsUnconfirmed reports whether the logs in root may lack batches that their node has helped to settle. It is true after a read error.
 func IsUnconfirmed(root storage.FS) bool {
@@ -96,6 +101,14 @@ func RemoveFiles(root storage.FS) error {
 		err = errors.Join(err, directory.Remove(name))
 	}
 	return errors.Join(err, directory.Sync())
+}
+
+func readFile(root storage.FS, name string) ([]byte, error) {
+	directory, err := root.OpenSub(DirectoryName)
+	if err != nil {
+		return nil, err
+	}
+	return storage.ReadFile(directory, name)
 }
 
 func writeFile(root storage.FS, name string, content []byte) error {

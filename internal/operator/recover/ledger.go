@@ -92,7 +92,7 @@ func (i *Installation) installLedger(ctx context.Context) (err error) {
 		err = witnessfile.RecordKey(i.Target.FS, i.Key.PublicKey())
 	}
 	if err == nil && i.needsConfirmation(logs) {
-		err = witnessfile.RecordUnconfirmed(i.Target.FS)
+		err = witnessfile.RecordConfirmedBatch(i.Target.FS, i.Plan.GetResumeBatch()-1)
 	}
 	for index := 0; index < len(logs) && err == nil; index++ {
 		err = installer.fillLog(ctx, logs[index])
@@ -104,10 +104,11 @@ func (i *Installation) installLedger(ctx context.Context) (err error) {
 }
 
 // needsConfirmation reports whether logs may have been lost, which a start cannot see once they are partly filled.
-// It is false for a plan with a snapshot, whose recovery amendment names the last batch that has settled.
+// The node is then a witness once it has fetched the plan's last batch, for which it needs no majority of its siblings.
 func (i *Installation) needsConfirmation(logs []*ledgerLog) bool {
 	hasUnusedKey := i.Key != nil && witnessfile.HasUnusedKey(i.Target.FS, i.Key.PublicKey())
-	return i.Plan.Snapshot == nil && !hasUnusedKey && !slices.ContainsFunc(logs, func(log *ledgerLog) bool { return log.LastBatch() > 0 })
+	hasBatch := slices.ContainsFunc(logs, func(log *ledgerLog) bool { return log.LastBatch() > 0 })
+	return !hasUnusedKey && !hasBatch || witnessfile.IsUnconfirmed(i.Target.FS)
 }
 
 // checkLogs changes no record or snapshot. It returns, for each log, the snapshot without which it could not start, or nil.

@@ -9,6 +9,8 @@ import (
 	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/governance"
+	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -56,5 +58,38 @@ func TestPartialInstallationOnAnEmptyNodeIsUnconfirmed(t *testing.T) {
 		require.NoError(t, installation.Install(t.Context()))
 		require.Greater(t, installation.MissingBatch, uint64(1))
 		require.True(t, witnessfile.IsUnconfirmed(installation.Target.FS))
+	}
+}
+
+// Without stores, the two empty nodes get their batches from the survivor, which is no majority.
+func TestNetworkResumesFromOneSurvivingReplica(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []Loss{LostLedger, LostEverything} {
+		t.Run(string(loss), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			c.runUntilBatch(15)
+			ids := slices.DeleteFunc(c.Network.ListNodes(), func(id node.ID) bool { return id.Role == node.RoleGateway })
+			var sources []node.ID
+			for _, id := range ids {
+				c.StopNode(id)
+				if id == node.Ledger(0) || id.Role == node.RoleMatcher && loss == LostLedger {
+					sources = append(sources, id)
+				} else {
+					c.Directories[id] = memoryfs.New().Root()
+				}
+			}
+			c.removeObjects(func(string) bool { return true })
+			plan := buildSignedPlan(t, c.newRequest(loss, sources...))
+			for _, id := range ids {
+				require.NoError(t, c.installPlan(plan, id, c.Directories[id]))
+			}
+			require.True(t, witnessfile.IsUnconfirmed(c.Directories[node.Ledger(1)]))
+			require.NoError(t, governance.AdoptStored(c.Network, c.Directories[ids[0]]))
+			for _, id := range ids {
+				c.StartNode(id, func(environment *nodetest.Environment) node.Core { return c.newCore(environment, id) })
+			}
+			c.runUntilSettled(plan.Plan.GetResumeBatch() + 5)
+		})
 	}
 }
