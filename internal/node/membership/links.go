@@ -12,7 +12,7 @@ import (
 type Link struct {
 	// Peer has the generation of a ledger node's key.
 	Peer node.ID
-	// IsDialer is set at one end, or briefly at both or neither while they have different amendments.
+	// IsDialer is set at one end, or at both or neither while they have different amendments or one reaches no matchers.
 	IsDialer bool
 	// Identities lists the members as which Peer may connect, the one in force first. It is empty for a retired key.
 	Identities []protocol.Member
@@ -33,7 +33,7 @@ func (m *Core) ListLinks() (links []Link) {
 		if peer.Role == node.RoleLedger {
 			isExpected = isExpected && m.voters.GetReplica(peer.Index) == peer
 		}
-		links = append(links, Link{peer, isDialer(m.id, peer, latest), m.listIdentities(peer), isExpected})
+		links = append(links, Link{peer, m.isDialer(peer, latest), m.listIdentities(peer), isExpected})
 	}
 	return links
 }
@@ -49,9 +49,14 @@ func (m *Core) hasLink(peer node.ID, shardHosts [][]int) bool {
 	return peer != m.id && (peer.Role == node.RoleMatcher || peer.Role == node.RoleLedger && slices.ContainsFunc(shardHosts, hasBoth))
 }
 
-// isDialer reports whether self dials peer. Gateways dial every peer, so they need no peer listener.
+// isDialer reports whether this node dials peer. Gateways dial every peer, so they need no peer listener.
 // A ledger key that will be retired dials its siblings, so that they do not dial its address for ever.
-func isDialer(self, peer node.ID, latest *protocol.Configuration) bool {
+// So does one that the matchers may be refusing, because only a sibling can then send it the amendment that retires it.
+func (m *Core) isDialer(peer node.ID, latest *protocol.Configuration) bool {
+	self := m.id
+	if self.Role == node.RoleLedger && peer.Role == node.RoleLedger && m.getTime()-m.matchersReachedAt >= matcherTimeout {
+		return true
+	}
 	if self.Role == peer.Role && latest.IsRetired(self) != latest.IsRetired(peer) {
 		return latest.IsRetired(self)
 	}

@@ -30,6 +30,9 @@ const (
 	stallIntervals   = 3
 	// siblingTimeout is how long a matcher with a replaced key keeps running without a link to another matcher.
 	siblingTimeout = 2 * time.Second
+	// matcherTimeout is how long a ledger node lacks the links to f + 1 matchers before it dials every sibling.
+	// Two nodes that dial each other at once may both have to retry, so a normal start must end earlier.
+	matcherTimeout = 5 * time.Second
 )
 
 // Progress is what a node stores of a Core, and restores after a restart. Neither field decreases.
@@ -74,6 +77,8 @@ type Core struct {
 	isCurrent bool
 	// siblingLostAt is the time of the start, or of the last disconnection of a node of this role.
 	siblingLostAt time.Duration
+	// matchersReachedAt is the time of the start, or of the last Observe with links to f + 1 matchers.
+	matchersReachedAt time.Duration
 }
 
 // New wraps core.
@@ -92,7 +97,7 @@ func (m *Core) GetProgress() Progress { return m.progress }
 // Start implements node.Core.
 func (m *Core) Start() {
 	m.Core.Start()
-	m.lastBatchAt, m.siblingLostAt = m.getTime(), m.getTime()
+	m.lastBatchAt, m.siblingLostAt, m.matchersReachedAt = m.getTime(), m.getTime(), m.getTime()
 }
 
 // HandleConnection implements node.Core.
@@ -169,7 +174,19 @@ func (m *Core) Observe(status node.Status) error {
 	} else {
 		m.followWatermark()
 	}
+	if m.countLinks(node.RoleMatcher) > m.network.MaxFaulty() {
+		m.matchersReachedAt = m.getTime()
+	}
 	return m.checkOwnKey(status)
+}
+
+func (m *Core) countLinks(role node.Role) (count int) {
+	for peer := range m.announcements {
+		if peer.Role == role {
+			count++
+		}
+	}
+	return count
 }
 
 func (m *Core) followWatermark() {

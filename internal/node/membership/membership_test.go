@@ -217,6 +217,9 @@ func TestLedgerKeysKeepTheirLinksToEachOtherAndNoTimeoutEndsTheirProcesses(t *te
 		startMembership(network, node.Ledger(0), previous.Key), startMembership(network, node.Ledger(0), next.Key), startMembership(network, node.Ledger(1), network.Ledgers[1].Key),
 	}
 	for _, m := range processes {
+		for index := range network.Matchers {
+			m.HandleConnection(node.Matcher(index), true)
+		}
 		m.now += time.Hour
 		require.NoError(t, m.observeBatch(100*testEffectiveBatch, ledger.Details{Voters: protocol.Voters{Current: 1, Next: 1}}))
 	}
@@ -295,4 +298,24 @@ func TestNodeStopsWhenAnAmendmentFileReplacesItsKey(t *testing.T) {
 		require.NoError(t, m.observeBatch(99, nil))
 		require.ErrorContains(t, m.observeBatch(100, nil), fmt.Sprintf("replaced the key of %s as of batch 100", id))
 	}
+}
+
+// Its siblings wait for a retired key to dial, and the matchers refuse it.
+func TestLedgerNodeThatTheMatchersRefuseDialsEverySibling(t *testing.T) {
+	network := newAmendableNetwork()
+	m := startMembership(network, node.Ledger(0), network.GetMember(node.Ledger(0)).Key)
+	observeFor := func(duration time.Duration) {
+		m.now += duration
+		require.NoError(t, m.Observe(m.Status()))
+	}
+	for index := range network.MaxFaulty() {
+		m.HandleConnection(node.Matcher(index), true)
+	}
+	observeFor(matcherTimeout - time.Millisecond)
+	require.False(t, m.findLink(node.Ledger(1)).IsDialer)
+	observeFor(time.Millisecond)
+	require.True(t, m.findLink(node.Ledger(1)).IsDialer)
+	m.HandleConnection(node.Matcher(network.MaxFaulty()), true)
+	observeFor(ObserveInterval)
+	require.False(t, m.findLink(node.Ledger(1)).IsDialer)
 }

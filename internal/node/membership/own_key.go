@@ -43,18 +43,9 @@ func (m *Core) checkOwnKey(status node.Status) error {
 	// After a restart, an unsettled batch needs a quorum of its own keys again.
 	isNeeded := m.id.Role == node.RoleMatcher && (!m.isKeyReplaced(m.network.GetVoterBatch(m.id.Index, batch, protocol.KeyHandoverBatches)) ||
 		details.Watermark > 0 && !m.isKeyReplaced(details.Watermark+1))
-	if isNeeded && (m.hasSibling() || m.getTime()-m.siblingLostAt < siblingTimeout) {
+	if isNeeded && (m.countLinks(m.id.Role) > 0 || m.getTime()-m.siblingLostAt < siblingTimeout) {
 		return nil
 	}
 	// A partition looks the same as siblings that have closed their links.
 	return fmt.Errorf("%w: an amendment has replaced the key of %s as of batch %d; keep this data directory until the new process is ready", node.ErrRetired, m.id, knownBatch)
-}
-
-func (m *Core) hasSibling() bool {
-	for peer := range m.announcements {
-		if peer.Role == m.id.Role {
-			return true
-		}
-	}
-	return false
 }
