@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/matcher/opening/reveal"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/archiving"
@@ -49,6 +50,9 @@ func (m *Matcher) Status() node.Status {
 	reason := m.findUnreadyReason()
 	return node.Status{Ready: reason == "", Reason: reason, Batch: m.pipeline.ClearedBatch(), Details: m.collectDetails()}
 }
+
+// GetSurvey returns what the ledger nodes have told this process about the latest certified batch.
+func (m *Matcher) GetSurvey() *feed.Survey { return m.feed.Survey() }
 
 func (m *Matcher) findUnreadyReason() string {
 	switch status := m.orderer.Status(); {

@@ -14,7 +14,11 @@ const amendmentRetryInterval = 150 * time.Millisecond
 // amendNetwork makes the operators propose each of changes in turn, until a finalized block carries it.
 func (s *simulation) amendNetwork(changes ...protocol.Change) {
 	wasIdle := len(s.changes) == len(s.network.LiveAmendments())
-	if s.changes = append(s.changes, changes...); wasIdle {
+	for _, change := range changes {
+		s.changes = append(s.changes, change)
+		s.monitor.voters.addChange(change)
+	}
+	if wasIdle {
 		s.submitNextChange()
 	}
 }

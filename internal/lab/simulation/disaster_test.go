@@ -153,6 +153,7 @@ func (s *simulation) recoverFromLoss(loss disaster.Loss) {
 	}
 	s.monitor.watermark = max(settledBatch, resumeBatch-1)
 	clear(s.monitor.durableBatches)
+	clear(s.monitor.promisedBatches)
 	misled := slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return loss == disaster.LostLedger || c.core.SettledBatch() <= plan.LastBatch })
 	s.heal()
 	s.waitForNextSettlement()

@@ -43,7 +43,8 @@ func (s *simulation) finishRun() {
 	s.waitUntil("every envelope has a final status", recoveryTimeout, func() bool {
 		return !slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.pending) > 0 })
 	})
-	s.waitUntil("every moved shard is handed over", recoveryTimeout, s.areShardsHandedOver)
+	s.waitUntil("the latest configuration votes", recoveryTimeout, s.monitor.isLatestConfigurationCurrent)
+	s.waitUntil("every former voter has released its shards", recoveryTimeout, s.areShardsReleased)
 	s.waitUntil("every node that does not lie is ready", recoveryTimeout, s.areNodesReady)
 	s.waitForTrading()
 	s.checkHistory()
@@ -57,7 +58,7 @@ func (s *simulation) waitForNextSettlement() {
 
 func (s *simulation) areNodesReady() bool {
 	return !slices.ContainsFunc(s.machines, func(m *machine) bool {
-		if m.behavior != byzantine.Honest || len(s.machinesByID[m.id]) > 1 {
+		if m.behavior != byzantine.Honest || len(s.machinesByID[m.id]) > 1 || s.monitor.voters.getLatest().isRetired(m.id) {
 			return false
 		}
 		status := m.getStatus()

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -15,8 +16,10 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/node/limits/limitstest"
+	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -36,6 +39,14 @@ type machine struct {
 	process *process
 	// poweredOff means that the node is down and that no peer has noticed.
 	poweredOff bool
+	// start does nothing while the node is not provisioned or has been removed (isHeldDown), or is out of order (isDead).
+	isHeldDown, isDead bool
+	// hasSupervisor restarts the process after it has exited by itself. hasExited is set once it has.
+	hasSupervisor, hasExited bool
+	// amendments are those of the node's amendment_files.
+	amendments []protocol.LiveAmendment
+	// storedProgress stands for the files progress and retirement.
+	storedProgress membership.Progress
 
 	// faulty marks a matcher that counts against the fault limit, or a ledger
 	// node that may lose synced data.
@@ -54,13 +65,15 @@ type machine struct {
 	sendDelay       time.Duration
 	// signatureDuration gives a matcher a finite capacity.
 	signatureDuration time.Duration
+	// Siblings' answers with one of withheldBatches do not reach this ledger node.
+	withheldBatches ledgerrpc.BatchRanges
 	// side is the machine's side of the partition.
 	side int
 }
 
 func (s *simulation) addMachine(id node.ID) *machine {
 	m := &machine{
-		simulation: s, id: id, key: protocoltest.DeriveKey(id.Role.String(), id.Index), disk: memoryfs.New(),
+		simulation: s, id: id, key: deriveNodeKey(id), disk: memoryfs.New(),
 		clockPercent: time.Duration(98 + s.random.IntN(5)), maxWorkDuration: normalWorkDuration,
 	}
 	// These are the files of kiwara init.
@@ -74,23 +87,38 @@ func (s *simulation) addMachine(id node.ID) *machine {
 	return m
 }
 
+func deriveNodeKey(id node.ID) *signature.PrivateKey {
+	if id.Generation > 0 {
+		return protocoltest.DeriveKey(fmt.Sprint("ledger-generation-", id.Generation), id.Index)
+	}
+	return protocoltest.DeriveKey(id.Role.String(), id.Index)
+}
+
 // start starts the node unless it is running.
 func (m *machine) start() {
-	if m.process != nil {
+	if m.process != nil || m.isHeldDown || m.isDead {
 		return
 	}
 	s := m.simulation
 	m.poweredOff = false
 	s.updateConnections()
-	p := &process{simulation: s, machine: m, startedAt: s.now, logger: s.logger.With("node", m.id), connected: map[node.ID]bool{}}
+	p := &process{simulation: s, machine: m, startedAt: s.now, logger: s.logger.With("node", m.id.Describe()), connected: map[node.ID]bool{}}
+	p.disconnectionCounts = map[node.ID]int{}
 	p.limiter = limitstest.NewReceiver(p, m.id.Role, s.network)
 	m.process = p
 	network := s.genesisNetwork.Clone()
+	for index := range m.amendments {
+		s.requireNoError(network.Adopt(&m.amendments[index]))
+	}
 	p.core = m.newCore(p, network)
-	p.relay = governance.NewRelay(p, governance.Config{Network: network, ID: m.id, Key: m.key, FS: m.disk.Root()}, p.core)
+	p.membership = membership.New(membership.Config{Network: network, ID: m.id, Key: m.key.PublicKey(), Progress: m.storedProgress, GetTime: p.Now}, p.core)
+	p.relay = governance.NewRelay(p, governance.Config{Network: network, ID: m.id, Key: m.key, FS: m.disk.Root()}, p.membership)
+	s.monitor.observeStart(p)
 	p.relay.Start()
 	m.setBehavior(m.behavior)
-	s.updateConnections()
+	if p.isRunning() {
+		p.followMembership()
+	}
 }
 
 func (m *machine) newCore(p *process, network *protocol.Network) node.Core {
@@ -124,6 +152,13 @@ func (m *machine) setBehavior(behavior string) {
 func (m *machine) kill() {
 	m.process = nil
 	m.simulation.updateConnections()
+}
+
+// wipe ends the process and empties the disk.
+func (m *machine) wipe() {
+	m.kill()
+	m.disk, m.storedProgress = memoryfs.New(), membership.Progress{}
+	m.simulation.monitor.recordDiskLoss(m)
 }
 
 // cutPower ends the process silently, and keeps a random part of its unsynced writes.
@@ -165,5 +200,5 @@ func (m *machine) getStatus() node.Status {
 	if m.process == nil {
 		return node.Status{Reason: "not running"}
 	}
-	return m.process.core.Status()
+	return m.process.membership.Status()
 }

@@ -39,8 +39,11 @@ type monitor struct {
 	// released is indexed by batch.
 	released map[uint64]releasedVector
 
-	// durableBatches holds the highest batch that each ledger node has announced.
-	durableBatches map[replicaKey]uint64
+	// durableBatches holds the highest batch that each replica has announced, and promisedBatches the highest since its last wipe.
+	durableBatches, promisedBatches map[replicaKey]uint64
+	voters                          voterMonitor
+	// disks is nil unless the run checks the ledger's disks.
+	disks *diskMonitor
 	// watermark is the true last settled batch, since settledAt.
 	watermark uint64
 	settledAt time.Duration
@@ -57,7 +60,8 @@ type headerKey struct {
 func newMonitor(s *simulation) *monitor {
 	return &monitor{
 		simulation: s, limits: limits.NewTable(&s.network.Parameters), chain: newChainMonitor(s), headers: map[headerKey][]byte{}, released: map[uint64]releasedVector{},
-		verdicts: map[protocol.Hash][]protocol.Verdict{}, durableBatches: map[replicaKey]uint64{},
+		verdicts: map[protocol.Hash][]protocol.Verdict{}, durableBatches: map[replicaKey]uint64{}, promisedBatches: map[replicaKey]uint64{},
+		voters: newVoterMonitor(s),
 	}
 }
 
@@ -123,6 +127,10 @@ func (m *monitor) observeProgress(from *machine, payload []byte) {
 	if m.headers[headerKey{certify.SubjectResult, progress.DurableBatch}] == nil && s.network.FindRecovery(progress.DurableBatch) == nil {
 		s.reportViolation("%v stored batch %d, which no correct matcher has signed", from.id, progress.DurableBatch)
 	}
+	if m.disks != nil {
+		m.disks.checkAnnouncement(from, progress)
+	}
+	m.voters.recordBatch(progress.DurableBatch, progress.Voters)
 	for m.isSettled(m.watermark + 1) {
 		if gap := s.now - m.settledAt; gap > m.maxSettlementGap {
 			m.maxSettlementGap, m.slowestBatch = gap, m.watermark+1
@@ -142,22 +150,6 @@ func (m *monitor) recordSettlement() {
 	s.history.Settlements = append(s.history.Settlements, history.Settlement{
 		Connection: math.MaxUint32, Batch: m.watermark, TimeMS: header.TimeMS, ReceivedAt: s.now,
 	})
-}
-
-func (m *monitor) isSettled(batch uint64) bool {
-	network := m.simulation.network
-	for shard := range network.Parameters.ShardCount {
-		holderCount := 0
-		for _, id := range m.simulation.nodeIDs {
-			if m.durableBatches[replicaKey{id, shard}] >= batch {
-				holderCount++
-			}
-		}
-		if holderCount < replicaQuorum {
-			return false
-		}
-	}
-	return true
 }
 
 func (m *monitor) observePublishedBatch(batch uint64) {

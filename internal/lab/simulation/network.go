@@ -61,10 +61,16 @@ func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message
 	}
 	for _, destination := range s.machinesByID[to] {
 		receiver := destination.process
-		if receiver == nil || s.conditions.isBlocked(from, destination) || s.drawChance(s.conditions.lossRate) {
+		if receiver == nil || destination.isWithheld(message) || s.conditions.isBlocked(from, destination) || s.drawChance(s.conditions.lossRate) {
 			continue
 		}
-		deliver := func() { receiver.relay.HandleMessage(from.id, message) }
+		disconnectionCount := receiver.disconnectionCounts[from.id]
+		deliver := func() {
+			if !s.dropsMessagesOfClosedLinks || receiver.disconnectionCounts[from.id] == disconnectionCount {
+				receiver.relay.HandleMessage(from.id, message)
+				s.monitor.observeDelivery(receiver, message)
+			}
+		}
 		delay := from.sendDelay + s.drawDelay()
 		if s.getDistance != nil {
 			delay += s.getDistance(from.id, to)
@@ -101,6 +107,9 @@ func (s *simulation) updateConnections() {
 		for _, peer := range s.nodeIDs {
 			if connected := s.isLinkUp(m, peer); connected != p.connected[peer] {
 				p.connected[peer] = connected
+				if !connected {
+					p.disconnectionCounts[peer]++
+				}
 				p.post(0, func() { p.relay.HandleConnection(peer, connected) })
 			}
 		}
@@ -115,11 +124,14 @@ func (s *simulation) updateConnections() {
 }
 
 func (s *simulation) isLinkUp(m *machine, peer node.ID) bool {
-	if peer == m.id || peer.Role == node.RoleGateway && m.id.Role == node.RoleGateway {
-		return false
-	}
 	return slices.ContainsFunc(s.machinesByID[peer], func(other *machine) bool {
-		appearsRunning := other.process != nil || other.poweredOff && m.process.connected[peer]
-		return appearsRunning && (!s.conditions.reported || other.side == m.side)
+		if s.conditions.reported && other.side != m.side || !m.process.acceptsPeer(other) {
+			return false
+		}
+		if other.process == nil {
+			return other.poweredOff && m.process.connected[peer]
+		}
+		// An open link stays open while neither end would dial it.
+		return other.process.acceptsPeer(m) && (m.process.connected[peer] || m.process.links[peer].IsDialer || other.process.links[m.id].IsDialer)
 	})
 }

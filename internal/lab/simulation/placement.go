@@ -2,60 +2,93 @@ package simulation
 
 import (
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/operator/rebalance"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-type replicaKey struct {
-	host  node.ID
-	shard int
+// getPlannedNetwork returns the network as it will be once every change of amendNetwork is finalized.
+func (s *simulation) getPlannedNetwork() *protocol.Network {
+	planned := s.genesisNetwork.Clone()
+	for index, change := range s.changes {
+		protocoltest.Amend(planned, uint64(index+1), change)
+	}
+	return planned
 }
 
-// recordDurableBatch reports whether progress is new for one of its shards.
-func (m *monitor) recordDurableBatch(from *machine, progress ledgerrpc.Progress) (isNew bool) {
-	for _, shard := range progress.Shards {
-		key := replicaKey{from.id, shard}
-		if announced := m.durableBatches[key]; progress.DurableBatch > announced {
-			m.durableBatches[key], isNew = progress.DurableBatch, true
-		} else if progress.DurableBatch < announced && !from.faulty {
-			m.simulation.reportViolation("%v holds batch %d after it had announced batch %d as durable", from.id, progress.DurableBatch, announced)
+// addLedgerMachine adds the machine of a key that the last change of amendNetwork introduces.
+// The operators start it startDelay after that amendment is confirmed.
+func (s *simulation) addLedgerMachine(id node.ID, startDelay time.Duration) *machine {
+	s.nodeIDs = append(s.nodeIDs, id)
+	m := s.addMachine(id)
+	m.isHeldDown = true
+	s.provisionMachine(m, len(s.changes), startDelay)
+	return m
+}
+
+func (s *simulation) provisionMachine(m *machine, amendmentCount int, startDelay time.Duration) {
+	confirmed := s.listConfirmedAmendments()
+	if len(confirmed) < amendmentCount {
+		s.schedule(amendmentRetryInterval, func() { s.provisionMachine(m, amendmentCount, startDelay) })
+		return
+	}
+	m.amendments = confirmed
+	s.schedule(startDelay, func() {
+		m.isHeldDown = false
+		m.start()
+	})
+}
+
+// listConfirmedAmendments returns the longest list that a running node has.
+func (s *simulation) listConfirmedAmendments() (longest []protocol.LiveAmendment) {
+	for _, m := range s.machines {
+		if m.process == nil {
+			continue
+		}
+		if confirmed := m.process.relay.ListConfirmed(); len(confirmed) > len(longest) {
+			longest = confirmed
 		}
 	}
-	return isNew
+	return longest
 }
 
-// planPlacements starts a new ledger node, and returns the changes that add it and then remove the one at removedIndex.
-func (s *simulation) planPlacements(removedIndex int) (changes []protocol.Change) {
-	planned, index := s.genesisNetwork.Clone(), len(s.genesisNetwork.Ledgers)
-	s.nodeIDs = append(s.nodeIDs, node.Ledger(index))
-	s.addMachine(node.Ledger(index)).start()
-	ledgers, added := make([]int, index+1), []protocol.Member{protocoltest.NewLedgerMember(index)}
-	for i := range ledgers {
-		ledgers[i] = i
+// replaceLedgerNode makes the operators add a ledger node, and then remove the one at removedIndex.
+func (s *simulation) replaceLedgerNode(removedIndex int) {
+	addedIndex := len(s.genesisNetwork.Ledgers)
+	sites := map[int]string{}
+	for index := range addedIndex + 1 {
+		sites[index] = ""
 	}
-	for _, remaining := range [][]int{ledgers, slices.Delete(slices.Clone(ledgers), removedIndex, removedIndex+1)} {
-		sites := map[int]string{}
-		for _, ledger := range remaining {
-			sites[ledger] = ""
+	s.rebalanceShards(sites, protocoltest.NewLedgerMember(addedIndex))
+	s.addLedgerMachine(node.Ledger(addedIndex), 0)
+	delete(sites, removedIndex)
+	s.rebalanceShards(sites)
+}
+
+func (s *simulation) rebalanceShards(sites map[int]string, added ...protocol.Member) {
+	planned := s.getPlannedNetwork()
+	hosts, err := rebalance.Plan(planned.LatestPlacement().Hosts, sites)
+	s.requireNoError(err)
+	s.amendNetwork(planned.NewPlacementChange(hosts, added, nil))
+}
+
+func (s *simulation) listLedgerMachines() []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.id.Role != node.RoleLedger })
+}
+
+// areShardsReleased reports whether every ledger process hosts just its shards of the latest configuration, or has exited if its key is replaced.
+func (s *simulation) areShardsReleased() bool {
+	latest := s.monitor.voters.getLatest()
+	return !slices.ContainsFunc(s.listLedgerMachines(), func(m *machine) bool {
+		if latest.isReplaced(m.id) {
+			return !m.hasExited || m.process != nil
 		}
-		hosts, err := rebalance.Plan(planned.LatestPlacement().Hosts, sites)
-		s.requireNoError(err)
-		changes, added = append(changes, planned.NewPlacementChange(hosts, added, nil)), nil
-		protocoltest.Amend(planned, uint64(len(changes)), changes[len(changes)-1])
-	}
-	return changes
-}
-
-// areShardsHandedOver reports whether every ledger node hosts just the shards of the latest placement.
-func (s *simulation) areShardsHandedOver() bool {
-	return !slices.ContainsFunc(s.machines, func(m *machine) bool {
 		details, _ := m.getStatus().Details.(ledger.Details)
-		return m.id.Role == node.RoleLedger && !slices.Equal(details.Shards, ledgerrpc.ListHostedShards(s.network, m.id.Index))
+		return !slices.Equal(details.Shards, latest.listShards(m.id))
 	})
 }
 

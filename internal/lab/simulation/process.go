@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/node/limits/limitstest"
+	"kiwara.example/kiwara/internal/node/membership"
 )
 
 // backlogDuration bounds the time in which a process answers the messages that waited during its pause.
@@ -19,13 +20,18 @@ type process struct {
 	simulation *simulation
 	machine    *machine
 	core       node.Core
-	// relay wraps core, as in a daemon.
-	relay     *governance.Relay
-	limiter   limitstest.Receiver
-	logger    *slog.Logger
-	startedAt time.Duration
+	// relay wraps membership, which wraps core, as in a daemon.
+	membership *membership.Core
+	relay      *governance.Relay
+	limiter    limitstest.Receiver
+	logger     *slog.Logger
+	startedAt  time.Duration
 	// connected holds what the core has been told about each peer.
 	connected map[node.ID]bool
+	// links is the last result of membership.ListLinks, by peer.
+	links map[node.ID]membership.Link
+	// disconnectionCounts identifies the current connection to each peer.
+	disconnectionCounts map[node.ID]int
 	// While paused is set, the process's events collect in deferred.
 	paused   bool
 	deferred []*event
@@ -89,9 +95,13 @@ func (p *process) NewQueue() node.Queue { return &queue{process: p} }
 
 func (p *process) FillRandom(buffer []byte) { p.simulation.FillRandom(buffer) }
 
-// Fail is a violation, except that a node may refuse to start on a full disk.
+// Fail is a violation, except that a node may refuse to start on a full disk, and exits once its key is replaced.
 func (p *process) Fail(err error) {
 	if !p.isRunning() {
+		return
+	}
+	if errors.Is(err, node.ErrRetired) {
+		p.exitAsRetired()
 		return
 	}
 	if p.simulation.now != p.startedAt || !errors.Is(err, syscall.ENOSPC) {
@@ -101,7 +111,7 @@ func (p *process) Fail(err error) {
 }
 
 func (p *process) Logger() *slog.Logger {
-	return slog.New(dropRecorder{p.logger.Handler(), &p.simulation.archive, p.machine})
+	return slog.New(releaseRecorder{dropRecorder{p.logger.Handler(), &p.simulation.archive, p.machine}, p})
 }
 
 func (p *process) Metrics() node.Metrics { return p }

@@ -77,7 +77,7 @@ func (v variant) runRandomFaults(s *simulation) {
 	if v.isAmended {
 		s.amendNetwork(drawChanges(s)...)
 		if s.drawChance(0.5) {
-			s.amendNetwork(s.planPlacements(s.random.IntN(len(s.network.Ledgers)))...)
+			s.replaceLedgerNode(s.random.IntN(len(s.network.Ledgers)))
 		}
 	}
 	if s.archive.stores != nil {

@@ -126,6 +126,6 @@ func TestMatcherWaitsForAMajorityOfEveryShard(t *testing.T) {
 		s.runFor(resumeTimeout)
 		require.Len(t, s.monitor.chain.votes, voteCount)
 		require.Equal(t, lastCut, s.monitor.chain.finalizedCut)
-		require.Contains(t, s.machines[0].getStatus().Reason, "ledger nodes [0 1]")
+		require.Contains(t, s.machines[0].getStatus().Reason, "ledger:0, ledger:1")
 	})
 }

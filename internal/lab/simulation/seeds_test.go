@@ -27,6 +27,7 @@ var (
 	regressionSeeds        = []uint64{2183, 30000007, 30000510, 30000581, 52016579, 52043915}
 	rules1RegressionSeeds  = []uint64{6280087}
 	archiveRegressionSeeds = []uint64{21001777, 302, 41240192, 41250155, 52046036}
+	voterRegressionSeeds   = []uint64{1159, 1257, 1318}
 	ioRegressionSeeds      = []uint64{18, 81}
 )
 
@@ -46,6 +47,8 @@ func getTraceWriter() io.Writer {
 func TestSeeds(t *testing.T) { runSeeds(t, Run) }
 
 func TestSeedsWithArchive(t *testing.T) { runSeeds(t, RunWithArchive) }
+
+func TestSeedsWithVoterChanges(t *testing.T) { runSeeds(t, RunWithVoterChanges) }
 
 func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) Result) {
 	var mutex sync.Mutex
@@ -88,6 +91,7 @@ func TestRegressionSeeds(t *testing.T) {
 	runEach(traderRegressionSeeds, func(seed uint64) Result { return runScenario(seed, getTraceWriter(), traderVariant.runRandomFaults) })
 	runEach(rules1RegressionSeeds, func(seed uint64) Result { return runScenario(seed, getTraceWriter(), rules1Variant.runRandomFaults) })
 	runEach(regressionSeeds, func(seed uint64) Result { return Run(seed, getTraceWriter()) })
+	runEach(voterRegressionSeeds, func(seed uint64) Result { return RunWithVoterChanges(seed, getTraceWriter()) })
 	runEach(archiveRegressionSeeds, func(seed uint64) Result { return RunWithArchive(seed, getTraceWriter()) })
 }
 

@@ -59,6 +59,10 @@ type simulation struct {
 	machines     []*machine
 	machinesByID map[node.ID][]*machine
 	conditions   conditions
+	// dropsMessagesOfClosedLinks matches the transport. Without it, a message may outlive its connection.
+	dropsMessagesOfClosedLinks bool
+	// storesProgress makes every node store its membership.Progress at once. Otherwise none does within a run.
+	storesProgress bool
 	// getDistance, if not nil, returns the constant part of the delay between two nodes.
 	getDistance     func(from, to node.ID) time.Duration
 	sampledMessages []sampledMessage
@@ -183,7 +187,7 @@ func (s *simulation) waitUntil(description string, timeout time.Duration, condit
 		}
 		var statuses []byte
 		for _, m := range s.machines {
-			statuses = fmt.Appendf(statuses, "\n%v %s %.400s", m.id, m.behavior, fmt.Sprintf("%+v", m.getStatus()))
+			statuses = fmt.Appendf(statuses, "\n%v %s %.700s", m.id.Describe(), m.behavior, fmt.Sprintf("%+v", m.getStatus()))
 		}
 		s.reportViolation("timeout after %v waiting until %s%s", timeout, description, statuses)
 	}

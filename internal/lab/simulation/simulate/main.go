@@ -11,11 +11,15 @@ import (
 	"os/exec"
 	"regexp"
 	"runtime"
+	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/internal/platform/parallel"
 )
+
+const voterRunFlag = "-run=^TestSeedsWithVoterChanges$"
 
 type commandLine struct {
 	Seeds seedsCommand `cmd:"" help:"Run a range of seeds, with a hash in place of Ed25519."`
@@ -32,7 +36,8 @@ type seedsCommand struct {
 	Count       int      `default:"1" help:"Number of seeds."`
 	Trace       bool     `help:"Print the faults, the decisions and the nodes' logs."`
 	SmallLimits bool     `default:"true" negatable:"" help:"Shrink segment, page and cache sizes, so that short runs exceed them."`
-	Archive     bool     `help:"Archive to two faulty stores, prune the ledger, and audit the archive."`
+	Archive     bool     `help:"Archive to two faulty stores, prune the ledger, and audit the archive." xor:"run"`
+	Voters      bool     `help:"Move shards, replace ledger keys, revoke hosts, wipe disks and roll back every matcher, and check the ledger's disks." xor:"run"`
 	TestFlags   []string `arg:"" optional:"" help:"Further flags for go test, after --."`
 }
 
@@ -40,6 +45,9 @@ func (c *seedsCommand) Run() error {
 	flags := []string{"-v", fmt.Sprint("-first-seed=", c.First), fmt.Sprint("-seeds=", c.Count), fmt.Sprint("-log=", c.Trace)}
 	if c.Archive {
 		flags = append([]string{"-run=^TestSeedsWithArchive$"}, flags...)
+	}
+	if c.Voters {
+		flags = append([]string{voterRunFlag}, flags...)
 	}
 	var patches []patch
 	if c.SmallLimits {
@@ -52,12 +60,17 @@ func (c *seedsCommand) Run() error {
 }
 
 type bugsCommand struct {
-	MaxCount int `default:"500" help:"Number of seeds after which a bug counts as missed."`
+	MaxCount int    `default:"500" help:"Number of seeds after which a bug counts as missed."`
+	Name     string `help:"Inject only the bugs whose name contains this text."`
 }
 
 func (c *bugsCommand) Run() error {
-	failures := make([]error, len(bugs))
-	parallel.Run(len(bugs), (runtime.GOMAXPROCS(0)+3)/4, func(index int) { failures[index] = c.findBug(bugs[index]) })
+	selected := slices.DeleteFunc(slices.Concat(bugs, voterBugs), func(b bug) bool { return !strings.Contains(b.name, c.Name) })
+	if len(selected) == 0 {
+		return fmt.Errorf("--name is %q, but no bug's name contains it", c.Name)
+	}
+	failures := make([]error, len(selected))
+	parallel.Run(len(selected), (runtime.GOMAXPROCS(0)+3)/4, func(index int) { failures[index] = c.findBug(selected[index]) })
 	return errors.Join(failures...)
 }
 
@@ -67,7 +80,12 @@ func (c *bugsCommand) findBug(b bug) error {
 	var output []byte
 	for first := 1; first <= c.MaxCount; first += seedsPerAttempt {
 		flags := []string{fmt.Sprint("-first-seed=", first), fmt.Sprint("-seeds=", seedsPerAttempt)}
-		err := runSimulator(b.patches, flags, func(command *exec.Cmd) error {
+		patches := b.patches
+		if slices.ContainsFunc(voterBugs, func(other bug) bool { return other.name == b.name }) {
+			// With small limits, new replicas install snapshots and have gaps.
+			patches, flags = slices.Concat(patches, smallLimitPatches), append(flags, voterRunFlag)
+		}
+		err := runSimulator(patches, flags, func(command *exec.Cmd) error {
 			output, _ = command.CombinedOutput() // The test is expected to fail.
 			if bytes.Contains(output, []byte("[build failed]")) {
 				return fmt.Errorf("bug %q does not compile:\n%s", b.name, output)

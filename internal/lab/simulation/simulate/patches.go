@@ -127,3 +127,28 @@ var bugs = []bug{
 		{"internal/matcher/opening/escrow", "return source.Verdict == protocol.VerdictAdmitted", "return source.Verdict != 0"},
 	}},
 }
+
+// voterBugs weaken the rules for ledger voters. The runs with voter changes must find them.
+var voterBugs = []bug{
+	{"a transition that is one batch shorter", "expected . batches that name it as Next", []patch{
+		{"internal/matcher/sequencer", "batch >= v.transitionBatch+", "batch+1 >= v.transitionBatch+"},
+	}},
+	{"settling with a majority of Next", "(but a majority of the voters has synced only|above the watermark)", []patch{
+		{"internal/protocol", "return n.hasMajority(shard, voters.Current, hasBatch)", "return n.hasMajority(shard, voters.Current, hasBatch) || n.hasMajority(shard, voters.Next, hasBatch)"},
+	}},
+	{"a read quorum without Current", "the survey of .* ended at batch", []patch{
+		{"internal/protocol", "n.hasMajority(shard, voters.Current, isWitness) && ", ""},
+	}},
+	{"a read quorum without Next", "the survey of .* ended at batch", []patch{
+		{"internal/protocol", " && n.hasMajority(shard, voters.Next, isWitness)", ""},
+	}},
+	{"a wiped host that stays a witness", "the survey of .* ended at batch", []patch{
+		{"internal/ledger", "case hasBatch || key != nil &&", "case true || hasBatch || key != nil &&"},
+	}},
+	{"releasing a shard before the voters have its history", "the (release|exit) of .* leaves . copies", []patch{
+		{"internal/ledger", "return required.Subtract(inventory.Holdings.ListVerified(shard)) != nil", "return required != nil && false"},
+	}},
+	{"approving a wipe before the others have the history", "the approved wipe of .* leaves . copies", []patch{
+		{"internal/operator/maintenance", "if lacking == nil {", "if lacking == nil || true {"},
+	}},
+}

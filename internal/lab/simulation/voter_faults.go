@@ -1,0 +1,217 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/membership"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	// maxTransitionWait bounds the time for which a fault awaits a transition of the voters.
+	maxTransitionWait = 4 * time.Second
+	// surveyDuration exceeds the time for which a starting matcher awaits silent voters.
+	surveyDuration   = 2500 * time.Millisecond
+	maxBackfillDelay = 15 * time.Second
+	// wipeAttemptCount calls of can-stop cover a batch interval, in part of which some replica is behind.
+	wipeAttemptCount    = 8
+	wipeAttemptInterval = 30 * time.Millisecond
+)
+
+// voterFault is a fault that needs an operator's records.
+type voterFault struct {
+	name   string
+	inject func(*operator)
+}
+
+var voterFaults = []voterFault{
+	{"approved_wipe", (*operator).attemptWipe},
+	{"ledger_wipe", func(o *operator) { o.loseLedgerDisk(drawElement(o.simulation, o.listLedgerMachines())) }},
+	{"ledger_restart", (*operator).restartLedgerNodes},
+	{"split_voters", (*operator).splitVoters},
+	{"matcher_rollback", (*operator).rollBackMatchers},
+}
+
+func (o *operator) injectVoterFault(f voterFault) {
+	o.logger.Info("injecting", "fault", f.name)
+	o.counters["injected_"+f.name]++
+	f.inject(o)
+}
+
+// attemptWipe wipes up to two ledger processes in a row, each as soon as can-stop approves.
+func (o *operator) attemptWipe() {
+	for range 2 {
+		m := drawElement(o.simulation, o.listLedgerMachines())
+		for attempt := 0; attempt < wipeAttemptCount && !o.wipeIfApproved(m); attempt++ {
+			o.runFor(wipeAttemptInterval)
+		}
+		o.schedule(o.drawDuration(maxFaultGap), m.start)
+	}
+}
+
+// loseLedgerDisk restarts m with an empty disk, unless one of its shards already has a failed replica.
+func (o *operator) loseLedgerDisk(m *machine) {
+	if o.isToleratedFailure(m) {
+		o.logger.Info("wiping a disk", "node", m.id.Describe())
+		o.counters["unapproved_wipes"]++
+		o.wipeLedger(m)
+		m.start()
+	}
+}
+
+func (o *operator) restartLedgerNodes() {
+	for _, m := range drawSubset(o.simulation, o.listLedgerMachines()) {
+		m.cutPower()
+		o.schedule(o.drawDuration(2*maxFaultGap), m.start)
+	}
+}
+
+// delayBackfill may keep a range of old batches from m for a while, so that replicas lack different parts of the history.
+func (o *operator) delayBackfill(m *machine) {
+	lastBatch := o.network.ComputeProvenSettledBatch(o.monitor.watermark)
+	if lastBatch == 0 || !o.drawChance(o.delayedBackfillShare) {
+		return
+	}
+	firstBatch := 1 + o.random.Uint64N(lastBatch)
+	m.withheldBatches = ledgerrpc.NewBatchRanges(ledgerrpc.BatchRange{First: firstBatch, Last: firstBatch + o.random.Uint64N(lastBatch-firstBatch+1)})
+	o.logger.Info("withholding batches", "node", m.id.Describe(), "batches", m.withheldBatches)
+	o.counters["injected_delayed_backfill"]++
+	o.schedule(o.drawDuration(maxBackfillDelay), func() { m.withheldBatches = nil })
+}
+
+func (m *machine) isWithheld(message node.Message) bool {
+	if m.withheldBatches == nil || message.Kind != ledgerrpc.KindEntry {
+		return false
+	}
+	entry, err := ledgerrpc.DecodeEntry(message.Payload)
+	return err == nil && m.withheldBatches.Intersect(ledgerrpc.BatchRanges{{First: entry.Batch(), Last: entry.Batch()}}) != nil
+}
+
+// splitVoters cuts some replicas, two matchers and perhaps a gateway off during a transition, if one begins.
+// Later it restarts those matchers, or rolls back all, so that surveys hear only replicas that are behind.
+func (o *operator) splitVoters() {
+	o.heal()
+	voters := &o.monitor.voters
+	isTransition := func() bool { return voters.getLastVoters().Current != voters.getLastVoters().Next }
+	for deadline := o.now + maxTransitionWait; o.now < deadline && !isTransition() && !o.monitor.isLatestConfigurationCurrent(); {
+		o.runFor(pollInterval)
+	}
+	if o.drawChance(0.5) {
+		o.runFor(o.drawDuration(time.Duration(o.network.Parameters.MaxUnsettledBatches) * o.network.Parameters.BatchInterval()))
+	}
+	isolated := o.drawIsolatedReplicas()
+	matchers := slices.Clone(o.faultyMatchers)
+	if o.drawChance(0.5) {
+		isolated = append(isolated, o.getMachine(node.Gateway(o.random.IntN(len(o.network.Gateways)))))
+	}
+	for _, m := range slices.Concat(isolated, matchers) {
+		o.logger.Info("isolating", "node", m.id.Describe())
+		m.side = 1
+	}
+	o.conditions.reported = o.drawChance(0.5)
+	o.updateConnections()
+	o.runFor(o.drawDuration(4 * maxFaultGap))
+	if m := drawElement(o.simulation, o.listLedgerMachines()); o.drawChance(0.5) {
+		m.side = 1
+		o.loseLedgerDisk(m)
+		o.updateConnections()
+	}
+	if o.drawChance(0.3) {
+		o.rollBackMatchers()
+		return
+	}
+	for _, m := range matchers {
+		m.kill()
+		m.start()
+	}
+	o.runFor(surveyDuration)
+}
+
+// drawIsolatedReplicas returns the replicas that the last batch's Next lacks, those that its Current lacks, or random ones.
+func (o *operator) drawIsolatedReplicas() []*machine {
+	voters, replicas := o.monitor.voters.getLastVoters(), o.listLedgerMachines()
+	kept := o.monitor.voters.configurations[drawElement(o.simulation, []uint32{voters.Current, voters.Next})]
+	others := slices.DeleteFunc(slices.Clone(replicas), func(m *machine) bool { return kept.listShards(m.id) != nil })
+	if o.drawChance(0.5) {
+		return append(others, drawElement(o.simulation, replicas))
+	}
+	if len(others) == 0 {
+		return drawSubset(o.simulation, replicas)
+	}
+	return others
+}
+
+// matcherBackup is the state of every matcher's disk at one time.
+type matcherBackup struct {
+	disks    map[*machine]*memoryfs.Disk
+	progress map[*machine]membership.Progress
+	// maxCutBatch bounds the batches that the disks know.
+	maxCutBatch uint64
+}
+
+// captureMatchers returns the result of copyDisk for the disk of each matcher.
+func (o *operator) captureMatchers(copyDisk func(*memoryfs.Disk) *memoryfs.Disk) matcherBackup {
+	backup := matcherBackup{map[*machine]*memoryfs.Disk{}, map[*machine]membership.Progress{}, o.monitor.watermark + o.network.Parameters.MaxUnsettledBatches}
+	for _, m := range o.machines {
+		if m.id.Role == node.RoleMatcher {
+			backup.disks[m], backup.progress[m] = copyDisk(m.disk), m.storedProgress
+		}
+	}
+	return backup
+}
+
+func (o *operator) backUpMatchers() {
+	if len(o.matcherBackups) == 0 || o.drawChance(0.3) {
+		o.matcherBackups = append(o.matcherBackups, o.captureMatchers((*memoryfs.Disk).Clone))
+	}
+}
+
+func (o *operator) restoreMatchers(backup matcherBackup) {
+	for _, m := range o.machines {
+		if backup.disks[m] != nil {
+			m.kill()
+			m.disk, m.storedProgress = backup.disks[m], backup.progress[m]
+		}
+	}
+	for _, m := range o.machines {
+		if backup.disks[m] != nil {
+			m.start()
+		}
+	}
+}
+
+// rollBackMatchers starts every matcher from a backup that lacks a settled batch, so none may vote or sign anything new.
+// The operators then find the current disks again.
+func (o *operator) rollBackMatchers() {
+	index := slices.IndexFunc(o.matcherBackups, func(backup matcherBackup) bool { return backup.maxCutBatch >= o.monitor.disks.publishedBatch })
+	if index < 0 {
+		index = len(o.matcherBackups)
+	}
+	if index == 0 {
+		return
+	}
+	index = o.random.IntN(index)
+	backup := o.matcherBackups[index]
+	o.matcherBackups = slices.Delete(o.matcherBackups, index, index+1)
+	o.logger.Info("rolling back every matcher", "max_cut_batch", backup.maxCutBatch)
+	o.counters["matcher_rollbacks"]++
+	// The restored matchers reach only the ledger nodes on one side of a partition.
+	side, previousSides := o.random.IntN(2), map[*machine]int{}
+	if !slices.ContainsFunc(o.listLedgerMachines(), func(m *machine) bool { return m.side == side }) {
+		side = 0
+	}
+	for m := range backup.disks {
+		previousSides[m], m.side = m.side, side
+	}
+	current := o.captureMatchers(func(disk *memoryfs.Disk) *memoryfs.Disk { return disk })
+	o.restoreMatchers(backup)
+	o.runFor(surveyDuration + o.drawDuration(maxFaultGap))
+	for m, previousSide := range previousSides {
+		m.side = previousSide
+	}
+	o.logger.Info("restoring the current disks of the matchers")
+	o.restoreMatchers(current)
+}
