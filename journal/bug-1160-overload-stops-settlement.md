@@ -1,8 +1,36 @@
 # Bug 1160: an overload stops settlement
 
-- **Found by** the independent promise check, in its scenarios `overload` and `overload-control`. It is open, and no fix was attempted.
-- **Symptom.** With all seven matchers on one core at 3,000 operations per second, settlement stopped, with or without a flood. It had not resumed when the check gave up, 45 s after it began to wait. That happened in all 7 runs of this release, in both reveal modes, and in one of commit 1d919dfc.
-  Release 0.4.0 kept settling in its one run, with the same seed, and only refused small traders. So one of the fixes since then probably caused it.
+- **Found by** the independent promise check. With all seven matchers on one core, or throttled, settlement stopped for as long as that lasted. Release 0.4.0 kept settling.
 - **Wrong guess.** Such failures were first put down to other load on the machine.
-- **Cause.** Not traced.
-- **Test.** None.
+- **Cause.** Lateness created work. A gateway kept sending a small chunk every 12 ms, up to 480 of them, and resent all. Matchers decoded and verified each copy, and listed the whole backlog in every report.
+  Matchers also repeated votes, reports and requests on timers that ignored how slow their peers were.
+
+## Changes
+
+| Name | Change |
+|---|---|
+| Spacing | From 24 pending chunks on, the next waits for 1/16 of the time that they span, so their number grows with the logarithm of the delay |
+| Resend | One timer per chain resends its first 32 excluded chunks, up to 4 MiB, after 2 to 12 intervals |
+| Copies | A matcher recognizes a gateway's chunk by its signature, and drops it undecoded if it is queued or stored |
+| Report | At most 64 commit chunks per gateway beyond the full ones of a batch |
+| Cap | The view timeout doubles up to 30 s instead of 2 s. The part that follows the latency stays below 2 s, because a sample can span an outage |
+| Adaptive | Votes, reports, signatures and requests are repeated no sooner than the view timeout has grown by, up to 1.6 s for votes and eight `view_timeout_ms` for the rest. After more than f expiries the next latency sample replaces the median |
+
+## Measured
+
+With each matcher running for 8 ms in every 100, at 3,000 operations per second, the longest gap in 30 s fell from 23 s to 2.4 s.
+
+## Options that lost
+
+- **Only full chunks from 24 pending on** was not built. Between distant sites 24 to 40 are pending in normal operation, by an estimate from the flush schedule, and the rule would make envelopes miss cuts there.
+- **Resending only eight chunks, also on reconnection,** was not built. A matcher misses every chunk that is sent while it is disconnected, so 100 of them would take 12 rounds of three intervals after an outage. A reconnection sends all, and the copies cost no decoding.
+- **Keeping the doubled timeout** after a finalization, decaying by an eighth per payload, settled 35 batches in the simulator where replacing the median settled 70. It also halved the rate of `TestStandbyLeadersTakeOverWhenNoOtherProposes`, because it compounded.
+- **Jitter on the matchers' retries** made `TestRetriesAfterAStallDoNotSaturateSlowMatchers` take 6.4 s instead of 2.6 s. A quorum waits for its slowest member, and seven senders are no crowd. They back off without it.
+
+## Limit
+
+Retries have a constant bound, so a CPU that cannot carry that constant still stalls. In the simulator, 500 µs per event gave a gap of 5.2 s, 700 µs one of 15 s, and at 1 ms nothing settled in 20 s.
+
+## Tests
+
+`TestMatchersOnOneSlowCPUKeepSettling` in the simulator, `TestChunksAndResendsStayBoundedThroughAStall` and `TestCutReportListsAFullBatchButNoBacklogOfSmallChunks`.

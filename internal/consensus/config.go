@@ -56,7 +56,7 @@ type Timing struct {
 func DefaultTiming() Timing {
 	return Timing{
 		MinTimeout:         120 * time.Millisecond,
-		MaxTimeout:         2 * time.Second,
+		MaxTimeout:         30 * time.Second,
 		RetransmitInterval: 100 * time.Millisecond,
 		ForwardDelay:       15 * time.Millisecond,
 		RecoveryWait:       500 * time.Millisecond,

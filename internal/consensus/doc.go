@@ -32,7 +32,8 @@
 // The timeout runs only while a block is due: the application has a payload, or
 // a notarized payload is not finalized, in which case the leader proposes an
 // empty block. It follows the median measured vote latency, doubles from the
-// f-th expiry on, and resets when a payload is finalized.
+// f-th expiry on, and resets when a payload is finalized. After more than f
+// expiries the older latencies are forgotten. Retransmissions slow down with it.
 //
 // A voter votes nullify without waiting when f + 1 voters have voted nullify
 // or for another block, or when the leader has voted nullify instead of proposing, is

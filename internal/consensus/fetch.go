@@ -123,7 +123,7 @@ func (m *Machine) needsSnapshot() bool {
 // requestCertificates asks every peer for the unfinalized views up to lastView.
 func (m *Machine) requestCertificates(lastView uint64) {
 	if m.hasReached(m.fetcher.nextCertificateRequestAt) {
-		m.fetcher.nextCertificateRequestAt = m.now + m.config.Timing.RetransmitInterval
+		m.fetcher.nextCertificateRequestAt = m.now + m.timer.getRetransmitDelay(1)
 		m.sendMessage(Broadcast, &certificateRequest{finalizedView: m.finalized.View, aboveView: m.finalized.View, lastView: lastView})
 	}
 }

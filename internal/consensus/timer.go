@@ -11,10 +11,14 @@ const (
 	latencySampleCount = 15
 	// latencyMultiple is the number of measured latencies added to MinTimeout.
 	latencyMultiple = 3
+	// maxLatencyAllowance bounds that addition, because a sample can span an outage.
+	maxLatencyAllowance = 2 * time.Second
 	// maxDoublings keeps the shift in timeout from overflowing.
 	maxDoublings = 16
 	// maxRetransmitIntervals bounds the backoff of retransmissions, which keeps them from saturating slow peers.
 	maxRetransmitIntervals = 4
+	// maxSlowRetransmitIntervals bounds how far retransmissions follow a long view timeout.
+	maxSlowRetransmitIntervals = 16
 	// maxRepeatedPayloadBytes bounds the retransmissions of a proposal in one view. Faulty voters can enlarge a correct
 	// leader's payload, and its copies would delay the leader's votes. Without them, a lost proposal costs the view.
 	maxRepeatedPayloadBytes = 64 << 10
@@ -52,15 +56,22 @@ type viewTimer struct {
 }
 
 func (t *viewTimer) timeout() time.Duration {
-	base := min(t.timing.MinTimeout+latencyMultiple*t.medianLatency, t.timing.MaxTimeout)
+	base := t.timing.MinTimeout + min(latencyMultiple*t.medianLatency, maxLatencyAllowance)
 	doublings := min(max(t.recentExpiries+1-max(t.faultLimit, 1), 0), maxDoublings)
 	return min(base<<doublings, t.timing.MaxTimeout)
+}
+
+// getRetransmitDelay returns intervalCount retransmit intervals, or what the timeout has grown by if that
+// is longer. An answer takes that long on slow voters, and a copy would only delay it.
+func (t *viewTimer) getRetransmitDelay(intervalCount int) time.Duration {
+	interval := t.timing.RetransmitInterval
+	return max(time.Duration(intervalCount)*interval, min(t.timeout()-t.timing.MinTimeout, maxSlowRetransmitIntervals*interval))
 }
 
 func (t *viewTimer) enterView(view uint64, now time.Duration) {
 	t.view, t.enteredAt = view, now
 	t.running, t.proposalSeen, t.retransmitCount, t.repeatedPayloadBytes = false, false, 0, 0
-	t.retransmitAt = now + t.timing.RetransmitInterval
+	t.retransmitAt = now + t.getRetransmitDelay(1)
 }
 
 func (t *viewTimer) setRunning(running bool, now time.Duration) {
@@ -71,7 +82,7 @@ func (t *viewTimer) setRunning(running bool, now time.Duration) {
 }
 
 func (t *viewTimer) recordRetransmission(now time.Duration) {
-	t.retransmitAt = now + time.Duration(min(1+t.retransmitCount, maxRetransmitIntervals))*t.timing.RetransmitInterval
+	t.retransmitAt = now + t.getRetransmitDelay(min(1+t.retransmitCount, maxRetransmitIntervals))
 	if t.running {
 		t.retransmitCount++
 	}
@@ -89,10 +100,16 @@ func (t *viewTimer) tryRepeatProposal(proposal *Block) bool {
 func (t *viewTimer) recordExpiry() {
 	t.expiryCount++
 	t.recentExpiries++
+	if t.sampledView == t.view {
+		t.sampledView = 0 // This voter now votes nullify, so a later view is more likely to be finalized.
+	}
+	if t.recentExpiries > t.faultLimit {
+		t.samples = t.samples[:0] // Faulty leaders do not explain these expiries, so the next sample replaces the median.
+	}
 }
 
 func (t *viewTimer) observeNotarizeVote(view uint64, now time.Duration) {
-	t.retransmitAt = now + t.timing.RetransmitInterval
+	t.retransmitAt = now + t.getRetransmitDelay(1)
 	if t.sampledView == 0 {
 		t.sampledView, t.sampledVoteAt = view, now
 	}

@@ -6,15 +6,22 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
 	// maxPendingChunks is the number of unacknowledged chunks at which every envelope is refused.
 	maxPendingChunks = 480
-	// A chunk is resent after a delay that doubles between these numbers of batch intervals.
+	// From minSpacedChunks pending chunks on, the next one waits for 1/spacingDivisor of the time that they span.
+	minSpacedChunks = 24
+	spacingDivisor  = 16
+	// The delay between two resends doubles between these numbers of batch intervals.
 	minResendIntervals = 2
 	maxResendIntervals = 8
+	// maxResentChunks and maxResentBytes bound one resend.
+	maxResentChunks = 32
+	maxResentBytes  = 4 * protocol.MaxChunkBytes
 	// maxNoticeRequests bounds the requests for the lost notice of an included chunk.
 	maxNoticeRequests = 14
 	// maxExcludedCuts is the number of cuts in a row after which a chunk that none included counts as
@@ -36,9 +43,11 @@ type chain struct {
 	next protocol.ChunkHeader
 	// includedSequence is the sequence number below which every chunk is known to be included.
 	includedSequence uint64
-	// advancedAt is when includedSequence last rose. Until that stops, a late chunk is only queued, and a copy would delay the others.
-	advancedAt time.Duration
-	// excludedCutCount counts the cuts since then that left a chunk out.
+	// resendAt is the earliest time of the next resend. Each rise of includedSequence postpones it,
+	// because a late chunk is then only queued, and a copy would delay the others.
+	resendAt time.Duration
+	// resendCount counts the resends since includedSequence last rose, and excludedCutCount the cuts that left a chunk out.
+	resendCount      int
 	excludedCutCount uint64
 	// chunks holds the unacknowledged chunks by increasing sequence number.
 	chunks []*pendingChunk
@@ -62,8 +71,7 @@ type pendingChunk struct {
 	// firstBatch is the lowest batch that can include the chunk.
 	firstBatch uint64
 
-	resentAt                        time.Duration
-	resendCount, noticeRequestCount int
+	noticeRequestCount int
 	// isInVerification is set while a notice that includes the chunk is being verified.
 	isInVerification bool
 }
@@ -82,10 +90,20 @@ func (c *chain) flushBuffer() {
 	}
 }
 
+// getEarliestFlush returns the time before which no further chunk may be sent. Each chunk costs the matchers the same
+// however small it is, so slow matchers get larger ones: their number grows with the logarithm of the delay.
+func (c *chain) getEarliestFlush() time.Duration {
+	if len(c.chunks) < minSpacedChunks {
+		return 0
+	}
+	firstSentAt, lastSentAt := c.chunks[0].sentAt, c.chunks[len(c.chunks)-1].sentAt
+	return lastSentAt + (lastSentAt-firstSentAt)/spacingDivisor
+}
+
 // sendChunk moves the buffer, even an empty one, to a new chunk.
 func (c *chain) sendChunk() {
 	now := c.environment.Now()
-	pending := &pendingChunk{sequence: c.next.Sequence, submissions: slices.Clone(c.buffer), sentAt: now, resentAt: now, firstBatch: c.cutBatch + 1}
+	pending := &pendingChunk{sequence: c.next.Sequence, submissions: slices.Clone(c.buffer), sentAt: now, firstBatch: c.cutBatch + 1}
 	for _, accepted := range c.buffer {
 		c.envelopes, pending.units = append(c.envelopes, accepted.envelope), pending.units+accepted.envelope.CreditUnits()
 		c.envelopeIDs = append(c.envelopeIDs, accepted.id)
@@ -158,7 +176,8 @@ func (c *chain) adoptHead(batch uint64, head protocol.ChainHead) (isOwn bool) {
 		c.startIncarnation(head.Incarnation)
 	}
 	if isOwn = head.Incarnation == c.next.Incarnation; isOwn && head.NextSequence > c.includedSequence {
-		c.includedSequence, c.advancedAt, c.excludedCutCount = head.NextSequence, c.environment.Now(), 0
+		c.includedSequence, c.resendCount, c.excludedCutCount = head.NextSequence, 0, 0
+		c.resendAt = c.environment.Now() + c.getResendPolicy().Initial
 	}
 	if c.findExcludedChunk() == nil {
 		c.excludedCutCount = 0
@@ -182,22 +201,48 @@ func (c *chain) startIncarnation(previous uint64) {
 	c.environment.FillRandom(suffix[:])
 	incarnation := (previous>>32+1)<<32 | uint64(binary.BigEndian.Uint32(suffix[:]))
 	c.next = protocol.ChunkHeader{Gateway: uint16(c.config.Index), Incarnation: incarnation}
-	c.chunks, c.includedSequence, c.excludedCutCount = nil, 0, 0
+	c.chunks, c.includedSequence, c.resendCount, c.excludedCutCount = nil, 0, 0, 0
+}
+
+func (c *chain) getResendPolicy() backoff.Policy {
+	interval := c.config.Network.ParametersAt(c.cutBatch + 1).BatchInterval()
+	return backoff.Policy{Initial: minResendIntervals * interval, Max: maxResendIntervals * interval}
+}
+
+// resendOverdueChunks resends only the first excluded chunks, because no later one can be included before them.
+func (c *chain) resendOverdueChunks() (hasResent bool) {
+	now, policy := c.environment.Now(), c.getResendPolicy()
+	if now < c.resendAt {
+		return false
+	}
+	chunkCount, byteCount := 0, 0
+	for _, chunk := range c.chunks {
+		if chunk.sequence < c.includedSequence {
+			continue
+		}
+		byteCount += len(chunk.encoded)
+		if chunkCount == maxResentChunks || byteCount > maxResentBytes || now < chunk.sentAt+policy.Initial {
+			break
+		}
+		chunkCount++
+		c.matchers.broadcastChunk(chunk.encoded)
+	}
+	if chunkCount == 0 {
+		return false
+	}
+	c.environment.Metrics().AddCounter("resent_chunks", uint64(chunkCount))
+	c.resendAt = now + policy.DrawDelay(c.resendCount, c.environment)
+	c.resendCount++
+	return true
 }
 
 // retryChunks resends the overdue chunks, and reports whether a notice may have been lost.
-func (c *chain) retryChunks(batchInterval time.Duration) (needsNotice bool) {
-	now := c.environment.Now()
+func (c *chain) retryChunks() (needsNotice bool) {
+	needsNotice = c.resendOverdueChunks()
 	for _, chunk := range c.chunks {
-		switch {
-		case chunk.sequence < c.includedSequence:
+		if chunk.sequence < c.includedSequence {
 			chunk.noticeRequestCount++
 			needsNotice = true
-		case now >= max(chunk.resentAt, c.advancedAt)+min(minResendIntervals*batchInterval<<min(chunk.resendCount, 8), maxResendIntervals*batchInterval):
-			chunk.resendCount++
-			chunk.resentAt, needsNotice = now, true
-			c.environment.Metrics().AddCounter("resent_chunks", 1)
-			c.matchers.broadcastChunk(chunk.encoded)
 		}
 	}
 	for len(c.chunks) > 0 && c.chunks[0].noticeRequestCount > maxNoticeRequests && !c.chunks[0].isInVerification {

@@ -28,13 +28,15 @@ type commitTimer struct {
 	dueAt  time.Duration
 }
 
-// schedule arranges one call of flush, which must call recordFlush.
-func (t *commitTimer) schedule(environment node.Environment, isLarge bool, flush func()) {
-	dueAt := t.smallAt
+func (t *commitTimer) isScheduled() bool { return t.cancel != nil }
+
+// schedule arranges one call of flush, which must call recordFlush, no sooner than earliest.
+func (t *commitTimer) schedule(environment node.Environment, isLarge bool, earliest time.Duration, flush func()) {
+	dueAt := max(t.smallAt, earliest)
 	if isLarge {
-		dueAt = t.largeAt
+		dueAt = max(t.largeAt, earliest)
 	}
-	if t.cancel != nil {
+	if t.isScheduled() {
 		if t.dueAt <= dueAt {
 			return
 		}
@@ -56,11 +58,6 @@ func (t *commitTimer) recordFlush(now, deadline, interval time.Duration, isDeadl
 	if isDeadlineReliable {
 		t.smallAt = max(t.largeAt, now+min(waitAfterDeadline*sinceDeadline, time.Duration(waitBeforeDeadline*float64(untilDeadline))))
 	}
-}
-
-// delayFlush follows recordFlush, and lets no flush run before earliest.
-func (t *commitTimer) delayFlush(earliest time.Duration) {
-	t.largeAt, t.smallAt = max(t.largeAt, earliest), max(t.smallAt, earliest)
 }
 
 // GetMaxInputDelay returns how long an envelope may stay unread without missing its cut. A reveal may not wait.

@@ -196,7 +196,7 @@ func (i *Ingest) RequestOwnCut() { i.needsOwnCut.Store(true) }
 // handleTick runs twice per batch interval.
 func (i *Ingest) handleTick() {
 	interval := i.getParameters().BatchInterval()
-	if needsNotice := i.chain.retryChunks(interval); needsNotice || i.GetLatestCut().Batch == 0 {
+	if needsNotice := i.chain.retryChunks(); needsNotice || i.GetLatestCut().Batch == 0 {
 		i.notices.requestNoticesInRotation()
 	}
 	if i.needsOwnCut.Swap(false) && i.GetLatestCut().Batch != 0 && len(i.chain.chunks) == 0 && !i.IsDraining() {
@@ -252,6 +252,9 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	gap, interval := receivedAt-i.disruptions.lastCutAt, i.getParameters().BatchInterval()
 	if isIrregular := isLatest && (gap >= 2*interval || gap <= interval/4); (wasLimited || isIrregular) && i.control.IsOpenWithoutBacklog() {
 		i.schedule.leads = nil // Those of a queue would make the clients miss cuts for another maxScheduleSamples batches.
+	}
+	if i.intake.commitTimer.isScheduled() {
+		i.scheduleCommits() // The chain is shorter, so the flush may be due sooner.
 	}
 	i.deferAcknowledgments(cut)
 	i.sendAcknowledgments(cut, receivedAt)

@@ -204,7 +204,7 @@ func (i *Ingest) refuseEnvelopes(client *session.Session, envelopeIDs []byte, fa
 }
 
 func (i *Ingest) scheduleCommits() {
-	i.intake.commitTimer.schedule(i.loop, i.intake.waitingUnits.Load() >= largeChunkUnits, i.flushCommits)
+	i.intake.commitTimer.schedule(i.loop, i.intake.waitingUnits.Load() >= largeChunkUnits, i.chain.getEarliestFlush(), i.flushCommits)
 }
 
 func (i *Ingest) flushCommits() {
@@ -222,10 +222,6 @@ func (i *Ingest) flushCommits() {
 	i.limitBurst()
 	now := i.loop.Now()
 	i.intake.commitTimer.recordFlush(now, i.GetLatestCut().nextDeadline, i.getParameters().BatchInterval(), i.DescribeNextCut(now) != nil)
-	if len(i.chain.chunks) >= maxPendingChunks/2 {
-		// Cuts have stopped for a while. Small chunks must not reach maxPendingChunks before the backlog reaches its bound.
-		i.intake.commitTimer.delayFlush(now + i.getParameters().BatchInterval()/2)
-	}
 }
 
 func (i *Ingest) appendScreened(screened *Submission, isValid bool) {

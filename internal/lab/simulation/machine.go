@@ -53,6 +53,8 @@ type machine struct {
 	sendDelay       time.Duration
 	// signatureDuration gives a matcher a finite capacity.
 	signatureDuration time.Duration
+	// cpu is nil if events take no time.
+	cpu *sharedCPU
 	// side is the machine's side of the partition.
 	side int
 }
@@ -147,6 +149,7 @@ func (m *machine) pause() {
 // repair ends every fault of the machine but its lying and its clock offset.
 func (m *machine) repair() {
 	m.maxWorkDuration, m.sendDelay, m.side = normalWorkDuration, 0, 0
+	m.cpu = nil
 	m.disk.SetHook(nil)
 	m.disk.SetCapacity(math.MaxInt)
 	if m.process != nil {

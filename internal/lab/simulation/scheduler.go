@@ -19,6 +19,20 @@ type event struct {
 	owner *process
 	// action is nil once the event is cancelled.
 	action func()
+	// hasWaitedForCPU is set once the event has passed the queue of its owner's sharedCPU.
+	hasWaitedForCPU bool
+}
+
+// sharedCPU runs the events of several processes one at a time, in order, and takes eventDuration for each.
+type sharedCPU struct {
+	eventDuration, idleAt time.Duration
+}
+
+func (c *sharedCPU) enqueueEvent(queued *event) {
+	s := queued.owner.simulation
+	c.idleAt = max(c.idleAt, s.now) + c.eventDuration
+	queued.at, queued.hasWaitedForCPU = c.idleAt, true
+	heap.Push(&s.events, queued)
 }
 
 func (s *scheduler) schedule(delay time.Duration, action func()) *event {
@@ -45,6 +59,8 @@ func (e *event) run() {
 	case e.action == nil || e.owner != nil && !e.owner.isRunning():
 	case e.owner != nil && e.owner.paused:
 		e.owner.deferred = append(e.owner.deferred, e)
+	case e.owner != nil && e.owner.machine.cpu != nil && !e.hasWaitedForCPU:
+		e.owner.machine.cpu.enqueueEvent(e)
 	default:
 		e.action()
 	}

@@ -84,7 +84,7 @@ func (c *Certifier) SignHeader(header []byte, onCertified func(certificate *Atte
 		return
 	}
 	round.own, round.signedAt, round.onCertified = signed, c.environment.Now(), onCertified
-	round.retryAt, round.retryCount = round.signedAt+peers.ComputeRetryDelay(c.network, 0), 0
+	round.retryAt, round.retryCount = round.signedAt+c.peers.ComputeRetryDelay(c.network, 0), 0
 	if c.maySign(signed.Batch()) {
 		c.sendSignature(round)
 	} else {
@@ -217,7 +217,7 @@ func (c *Certifier) RetransmitSignatures() {
 		}
 		if c.isAwaitingQuorum(round) && c.maySign(batch) && c.environment.Now() >= round.retryAt {
 			round.retryCount++
-			round.retryAt = c.environment.Now() + peers.ComputeRetryDelay(c.network, round.retryCount)
+			round.retryAt = c.environment.Now() + c.peers.ComputeRetryDelay(c.network, round.retryCount)
 			c.peers.Broadcast(peers.KindAttestationRetry, round.own.Append(nil))
 		}
 	}

@@ -39,6 +39,8 @@ func NewHandle(chunk *verdict.CheckedChunk) *Handle { return &Handle{isLoaded: t
 type intake struct {
 	queue       node.Queue
 	queuedBytes int
+	// arrivals is used only for a gateway. A matcher's chunk answers a request, which must be recorded.
+	arrivals arrivalSet
 }
 
 // Cache accepts chunks from the network into the store and the pool, and
@@ -87,11 +89,20 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 		c.intakes[from] = &intake{queue: c.environment.NewQueue()}
 	}
 	intake, byteCount := c.intakes[from], max(len(payload), minIntakeChunkBytes)
+	arrived := &arrival{}
+	if from.Role == node.RoleGateway {
+		arrived = intake.arrivals.ensureArrival(payload)
+	}
+	if arrived.isQueued || c.store.Contains(arrived.reference) {
+		c.environment.Metrics().AddCounter("duplicate_chunks", 1)
+		return
+	}
 	if intake.queuedBytes+byteCount > maxIntakeBytes {
 		c.environment.Metrics().AddCounter("dropped_chunks", 1)
 		return
 	}
 	intake.queuedBytes += byteCount
+	arrived.isQueued = true
 	var decoded *verdict.CheckedChunk
 	var err error
 	prepare := c.callbacks.NewPreparer()
@@ -104,6 +115,7 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 		}
 	}, func() {
 		intake.queuedBytes -= byteCount
+		arrived.isQueued = false
 		switch {
 		case err != nil && from.Role == node.RoleMatcher:
 			node.DropMessage(c.environment, from, err)
@@ -113,6 +125,7 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 			c.callbacks.OnSupplied(sequencer.NewReference(decoded.Chunk), from.Index)
 			c.acceptChunk(decoded, from.Index)
 		case from.Index == int(decoded.Gateway):
+			arrived.reference = sequencer.NewReference(decoded.Chunk)
 			c.acceptChunk(decoded, sequencer.FromGateway)
 		default:
 			node.RejectMessage(c.environment, from, fmt.Errorf("chunk gateway is %d, expected the sender %d", decoded.Gateway, from.Index))

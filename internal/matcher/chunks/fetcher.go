@@ -26,8 +26,6 @@ const (
 	unresponsiveBudgetBytes = 64 << 10
 	// timeoutMemory is the time for which a peer that missed a request is not the first choice.
 	timeoutMemory = 10 * time.Second
-	// maxFetchBackoff bounds the retry delay, in retry intervals.
-	maxFetchBackoff = 4
 )
 
 // Fetcher requests missing chunks from other matchers. Each scan derives the requests afresh,
@@ -304,8 +302,8 @@ func (f *Fetcher) startAttempt(request *chunkRequest) {
 	})
 	targets := slices.Concat(preferred, others)
 	request.lastTargets = targets[:min(len(targets), targetCount)]
+	request.sendAt = f.environment.Now() + f.peers.ComputeRetryDelay(f.network, request.attemptCount)
 	request.attemptCount++
-	request.sendAt = f.environment.Now() + time.Duration(min(request.attemptCount, maxFetchBackoff))*f.network.Parameters.ViewTimeout()
 	if !request.isRequired {
 		for _, target := range request.lastTargets {
 			f.sources[target].addOutstanding(request.reference, request.sendAt)

@@ -53,8 +53,9 @@ type Manager struct {
 	// setup is nil unless this matcher takes part in the setup of an undefined epoch.
 	setup    *setup
 	keyrings map[uint32]*escrow.Keyring
-	// isRetryScheduled is set while a call of retransmit is pending.
+	// isRetryScheduled is set while a call of retransmit is pending, and retryCount counts the consecutive calls.
 	isRetryScheduled bool
+	retryCount       int
 }
 
 // Open reads the key store in the data directory root.
@@ -117,12 +118,13 @@ func (m *Manager) listIncompleteEpochs() (epochs []escrow.Epoch) {
 func (m *Manager) scheduleRetry() {
 	if !m.isRetryScheduled && (m.setup != nil || len(m.listIncompleteEpochs()) > 0) {
 		m.isRetryScheduled = true
-		m.config.Environment.After(m.config.Network.Parameters.ViewTimeout(), m.retransmit)
+		m.config.Environment.After(m.config.Peers.ComputeRetryDelay(m.config.Network, m.retryCount), m.retransmit)
 	}
 }
 
 func (m *Manager) retransmit() {
 	m.isRetryScheduled = false
+	m.retryCount++
 	if m.setup != nil {
 		m.setup.sendDealing()
 	}
@@ -130,6 +132,9 @@ func (m *Manager) retransmit() {
 		m.fetcher.requestFromHolders(epoch.Keys)
 	}
 	m.scheduleRetry()
+	if !m.isRetryScheduled {
+		m.retryCount = 0
+	}
 }
 
 // HandleMessage takes a peer's message of a kind from peers.KindDealing to peers.KindMasterKeys.

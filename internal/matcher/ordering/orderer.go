@@ -188,6 +188,7 @@ func (o *Orderer) Step() {
 			o.peers.Send(message.To, peers.KindConsensus, message.Data)
 		}
 	}
+	o.peers.SetViewTimeout(o.machine.Status().Timeout)
 	o.store.Votes.Append(output.Records)
 	if syncID := output.SyncID; syncID != 0 {
 		o.store.Votes.Sync(func() { o.machine.ConfirmSync(syncID) })

@@ -127,7 +127,7 @@ func (r *Reporter) SendDueReports(progress Progress) (hasSigned bool) {
 		}
 		if r.environment.Now() >= report.sendAt {
 			r.sendReport(report.id)
-			report.sendAt, hasSigned = r.environment.Now()+peers.ComputeRetryDelay(r.network, report.sendCount), true
+			report.sendAt, hasSigned = r.environment.Now()+r.peers.ComputeRetryDelay(r.network, report.sendCount), true
 			report.sendCount++
 		}
 		r.timer.Schedule(r.environment, report.sendAt)

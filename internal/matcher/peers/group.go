@@ -1,7 +1,11 @@
 // Package peers defines the messages between matchers and sends them.
 package peers
 
-import "kiwara.example/kiwara/internal/node"
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+)
 
 // Group is one matcher's view of its links to the others.
 type Group struct {
@@ -9,11 +13,12 @@ type Group struct {
 	index       int
 	// isConnected is indexed by matcher.
 	isConnected []bool
+	viewTimeout time.Duration
 }
 
 // NewGroup returns the Group of the matcher at index, with every peer disconnected.
 func NewGroup(environment node.Environment, index, matcherCount int) *Group {
-	return &Group{environment, index, make([]bool, matcherCount)}
+	return &Group{environment: environment, index: index, isConnected: make([]bool, matcherCount)}
 }
 
 // Index returns this matcher's index.

@@ -19,6 +19,9 @@ const (
 	// It exceeds what a correct gateway keeps pending, because the gateway may
 	// learn of a cut before this matcher does.
 	maxQuotaBatches = 4
+	// maxListedSmallChunks is the number of one gateway's commit chunks that a report lists beyond the full ones of a batch.
+	// It exceeds what a correct gateway sends in an interval, and keeps a backlog from lengthening every report.
+	maxListedSmallChunks = 64
 )
 
 // quotaKey separates suppliers, so that a faulty gateway cannot fill the pool
@@ -123,8 +126,9 @@ func (p *Pool) List(id MarkerID) []Reference {
 		return chunks
 	}
 	var listed []Reference
+	maxCount := min(getMaxListedChunks(p.network), maxListedSmallChunks+p.network.Parameters.GatewayBatchEnvelopes/protocol.MaxChunkEnvelopes)
 	for chain := range groupByGateway(p.finalized.selectChains(chunks, maxQuotaBatches*p.network.Parameters.GatewayBatchEnvelopes)) {
-		listed = append(listed, chain[:min(len(chain), getMaxListedChunks(p.network))]...)
+		listed = append(listed, chain[:min(len(chain), maxCount)]...)
 	}
 	return listed
 }

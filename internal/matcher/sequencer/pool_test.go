@@ -102,3 +102,9 @@ func TestVerifyMarkersRejectsAForgedReport(t *testing.T) {
 	marker[4] = NewReport(testNetwork, protocoltest.DeriveKey("matcher", 0), 4, CutOf(1), 1000, nil)
 	require.ErrorContains(t, reports.VerifyMarkers([]Marker{marker}), "signature of matcher 4 is invalid")
 }
+
+func TestCutReportListsAFullBatchButNoBacklogOfSmallChunks(t *testing.T) {
+	fullChunkCount := testNetwork.Parameters.GatewayBatchEnvelopes / protocol.MaxChunkEnvelopes
+	chain := newChain(0, 1, slices.Repeat([]int{1}, maxQuotaChunks)...)
+	require.Equal(t, chain[:fullChunkCount+64], newFilledPool(testNetwork, chain).List(CutOf(1)))
+}

@@ -35,6 +35,7 @@ var helpByName = map[string]string{
 	"discarded_messages":           "Messages that were discarded undecoded: unknown, unrequested or oversized.",
 	"disk_used_ratio":              "The part of the data directory's file system that is not available.",
 	"dropped_chunks":               "Chunks that were dropped at a queue's limit.",
+	"duplicate_chunks":             "Resent chunks that were dropped before decoding.",
 	"dropped_peer_requests":        "Requests that were dropped because their peer's request queue was full.",
 	"dropped_reveals":              "Reveals that the gateway did not forward.",
 	"escrow_epoch":                 "The current escrow epoch, or 0 before the first.",

@@ -225,7 +225,7 @@ func (b *batchOpener) requestOverdue() {
 	for matcher := range b.config.Network.Matchers {
 		b.requestVectors(matcher)
 	}
-	b.requestAt = b.environment.Now() + peers.ComputeRetryDelay(b.config.Network, b.requestCount)
+	b.requestAt = b.environment.Now() + b.config.Peers.ComputeRetryDelay(b.config.Network, b.requestCount)
 	b.requestCount++
 }
 

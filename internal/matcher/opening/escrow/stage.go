@@ -169,7 +169,7 @@ func (s *Stage) releaseBatch(batch *batchOpener) {
 	var requestDelay time.Duration
 	if batch.number == s.finalized.CutBatch {
 		// The peers are about to broadcast their shares of the newest cut.
-		requestDelay = s.config.Network.Parameters.ViewTimeout()
+		requestDelay = s.config.Peers.ComputeRetryDelay(s.config.Network, 0)
 	}
 	batch.release(requestDelay)
 	for _, part := range s.early.takeParts(batch.number) {
