@@ -12,7 +12,7 @@ var dialBackoff = backoff.Policy{Initial: 100 * time.Millisecond, Max: time.Seco
 const dialBackoffMemory = 3 * time.Second
 
 // dialPacer spaces all dials of a client, whatever their cause. One for each gateway may follow at once, and then they back
-// off to less than one a second. Success does not reset that, because a gateway can accept a connection and then fail it.
+// off to less than one a second. A Hello does not reset that, because a gateway can accept a connection and then fail it.
 type dialPacer struct {
 	dialCount            int
 	dialedAt, nextDialAt time.Time

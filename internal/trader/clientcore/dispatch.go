@@ -282,6 +282,7 @@ func (c *Core) handleSubkeyResponses(message *kiwarav1.SubkeyResponses) error {
 
 // handleSettlement does not deliver an empty batch that may hide an outcome, so that the next gateway repeats it.
 func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) (isDelivered bool, err error) {
+	primary := c.failover.primary
 	settlement, err := c.outbox.applySettlement(message)
 	if err != nil {
 		return false, err
@@ -293,6 +294,9 @@ func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) (isDelivered boo
 	c.expiries.advanceChecks()
 	if len(message.Traders) == 0 && c.outbox.mayLackOutcome(message.Batch) {
 		return false, nil
+	}
+	if len(message.Traders) > 0 {
+		primary.hasDeliveredRecords = true
 	}
 	if c.config.OnSettlement != nil {
 		c.config.OnSettlement(settlement)

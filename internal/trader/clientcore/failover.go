@@ -386,6 +386,9 @@ func (f *failover) replaceLink(failed *link, err error) {
 	if !failed.isStalled {
 		f.handler.reportConnection(failed.gateway, err)
 	}
+	if failed.hasDeliveredRecords {
+		f.pacer = dialPacer{} // The client is trading, and a reveal cannot wait. Each batch allows this once.
+	}
 	f.primary, f.standby = f.standby, nil
 	switch {
 	case f.primary != nil:

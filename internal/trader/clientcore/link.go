@@ -60,6 +60,8 @@ type link struct {
 	queryIDs map[uint64]bool
 	// readOnlyTraders holds the traders whose envelopes the gateway would refuse.
 	readOnlyTraders map[*traderState]bool
+	// hasDeliveredRecords is set once the settlement stream has advanced here by a batch with a trader's records.
+	hasDeliveredRecords bool
 	// hasRejectedKey is set once the gateway has rejected a credential for good.
 	hasRejectedKey bool
 }

@@ -6,7 +6,7 @@ const MEMORY_MS = 3000;
 
 /**
  * Spaces all dials of a client, whatever their cause. One for each gateway may follow at once, and then they back off
- * to less than one a second. Success does not reset that, because a gateway can accept a connection and then fail it.
+ * to less than one a second. A hello does not reset that, because a gateway can accept a connection and then fail it.
  */
 export class DialPacer {
   #dialCount = 0;

@@ -45,7 +45,7 @@ export class Failover {
   readonly timers = new Timers();
   /** The last failure of each gateway as or instead of the primary. */
   readonly failures = new Map<Endpoint, Error>();
-  readonly #pacer = new DialPacer();
+  #pacer = new DialPacer();
   /** Set while a dial waits for `#pacer`. */
   #isDialDeferred = false;
   /** The links that await their hello, oldest first. */
@@ -295,6 +295,9 @@ export class Failover {
     }
     this.primary = undefined;
     this.failures.set(failed.endpoint, error);
+    if (failed.hasDeliveredRecords) {
+      this.#pacer = new DialPacer(); // The client is trading, and a reveal cannot wait. Each batch allows this once.
+    }
     const waitsForDial = !this.standby && this.#hasRecentDial;
     this.timers.schedule(waitsForDial ? HEDGE_DELAY_MS : 0, () => this.#findPrimary());
     this.handler.reportConnection(error);

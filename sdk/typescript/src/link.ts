@@ -55,6 +55,8 @@ export class Link {
   hasHello = false;
   isStandby = false;
   isKeyReadOnly = false;
+  /** Set once a stream has advanced here by a batch with a trader's records. */
+  hasDeliveredRecords = false;
   readonly openedAtMs = performance.now();
   frameCount = 0;
   /** The `performance.now()` of the last frame. */

@@ -119,8 +119,12 @@ export class Subscription implements Channel {
       const { batch } = this.#uncertified[0];
       this.#uncertified.shift();
       view.advanceSettled(batch.batch);
+      const { primary } = this.session;
       if (this.handler.deliverBatch(batch)) {
         this.#request.afterBatch = batch.batch;
+        if (primary && batch.traders.length > 0) {
+          primary.hasDeliveredRecords = true;
+        }
       }
     }
     return this.#uncertified[0]?.receivedAtMs;
