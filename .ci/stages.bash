@@ -31,7 +31,7 @@ start_stage() {
     free_cpus=("${free_cpus[@]:cpu_count}")
     command=(taskset --cpu-list "$(IFS=,; echo "${cpus[*]}")" "${command[@]}")
   fi
-  echo "=== start $name at $SECONDS s: ${command[*]}"
+  echo "#### start $name at $SECONDS s: ${command[*]}"
   mkdir -p "$(dirname "$log_directory/$name")"
   (
     TIMEFORMAT='%0R %0U %0S'
@@ -48,7 +48,7 @@ wait_for_one_stage() {
   read -r wall_seconds user_seconds system_seconds < <(tail -n 1 "$log_directory/$name.time")
   read -ra cpus <<<"${stage_cpus[$process_id]}"
   free_cpus+=("${cpus[@]}")
-  echo "=== $result $name after $wall_seconds s"
+  echo "#### $result $name after $wall_seconds s"
   cat "$log_directory/$name.log"
   summary_rows+=("$result $name ${stage_start_seconds[$process_id]} $wall_seconds $((user_seconds + system_seconds)) ${#cpus[@]}")
   [[ $result == ok ]] || failed_stages+=("$name")
@@ -66,7 +66,7 @@ report_stages() {
   wait_for_stages
   local name row
   for name in "${failed_stages[@]}"; do
-    echo "=== end of $log_directory/$name.log"
+    echo "#### end of $log_directory/$name.log"
     tail -n $failure_excerpt_lines "$log_directory/$name.log"
   done
   for row in "RESULT STAGE START_S WALL_S CPU_S RESERVED_CPUS" "${summary_rows[@]}"; do

@@ -20,9 +20,10 @@ export interface Demo {
 /** Builds and starts `kiwara demo` with `flags`. It runs until the calling file's tests have ended. */
 export async function startDemo(...flags: string[]): Promise<Demo> {
   const temporaryDirectory = await mkdtemp(join(tmpdir(), "kiwara-test-"));
-  const executable = join(temporaryDirectory, "kiwara");
   const directory = join(temporaryDirectory, "cluster");
-  await runCommand("go", ["build", "-o", executable, "./cmd/kiwara"], { cwd: new URL("../../..", import.meta.url) });
+  // With -n, Go builds the binary in its cache and prints the path.
+  const build = await runCommand("go", ["tool", "-n", "kiwara"], { cwd: new URL("../../..", import.meta.url) });
+  const executable = build.stdout.trim();
   // The duration ends the demo even if the test process is killed.
   const demo = spawn(executable, ["demo", "--directory", directory, "--duration", "30m", ...flags], {
     stdio: ["ignore", "pipe", "inherit"],

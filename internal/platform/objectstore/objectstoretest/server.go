@@ -38,7 +38,7 @@ func StartVirtualHostedServer(t *testing.T) string {
 func startServer(t *testing.T, bucket string, environment ...string) *Server {
 	executable := os.Getenv("KIWARA_MINIO")
 	if executable == "" {
-		t.Skip("KIWARA_MINIO is not set; .ci/test-s3 installs the server and runs this test")
+		t.Skip("KIWARA_MINIO is not set; `.ci/run s3/` installs the server and runs this test")
 	}
 	const user = "kiwara"
 	address, password, directory := clustertest.FindFreeAddress(t), rand.Text(), t.TempDir()
