@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -109,7 +110,8 @@ func testVerifiedParts(t *testing.T, c *testCluster) {
 	require.Empty(t, (<-settlements).Traders, "an idle stream reports certified progress")
 }
 
-// testForgedSettlements lets gateway 0 change every batch that has records.
+// testForgedSettlements lets one gateway change every batch that has records. It is the first that
+// sends such a batch, because a slow handshake makes the client use its second choice.
 func testForgedSettlements(t *testing.T, c *testCluster) {
 	for name, forge := range map[string]func(*kiwarav1.SettledBatch, *kiwarav1.TraderRecords){
 		"record": func(_ *kiwarav1.SettledBatch, records *kiwarav1.TraderRecords) {
@@ -127,11 +129,16 @@ func testForgedSettlements(t *testing.T, c *testCluster) {
 		"signature": func(batch *kiwarav1.SettledBatch, _ *kiwarav1.TraderRecords) { batch.Certificate[200] ^= 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
+			var lyingGateway atomic.Pointer[int]
+			isLying := func(gateway int) bool {
+				lyingGateway.CompareAndSwap(nil, &gateway)
+				return *lyingGateway.Load() == gateway
+			}
 			ctx := clientconn.WithInterceptor(c.ctx, func(gateway int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
 				return send, func(encoded []byte) {
-					if frame := new(kiwarav1.ServerFrame); gateway == 0 && frame.UnmarshalVT(encoded) == nil {
+					if frame := new(kiwarav1.ServerFrame); frame.UnmarshalVT(encoded) == nil {
 						for _, message := range frame.Messages {
-							if batch := message.GetSettledBatch(); len(batch.GetTraders()) > 0 {
+							if batch := message.GetSettledBatch(); len(batch.GetTraders()) > 0 && isLying(gateway) {
 								forge(batch, batch.Traders[0])
 							}
 						}
