@@ -76,7 +76,7 @@ type Cluster struct {
 // Start creates a cluster's files, starts its processes and waits until every node is ready.
 // ctx bounds only the start; the caller must call Stop.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	c := &Cluster{options: options, genesis: *options.Genesis, ports: portAllocator{portRange: clusterPorts}, nodes: map[node.ID]*localNode{}}
+	c := &Cluster{options: options, genesis: *options.Genesis, nodes: map[node.ID]*localNode{}}
 	if err := c.applyDefaults(); err != nil {
 		return nil, err
 	}

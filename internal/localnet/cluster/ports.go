@@ -4,31 +4,50 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 )
 
-// portRange is blockCount consecutive blocks of ports.
-type portRange struct{ firstPort, portsPerBlock, blockCount int }
-
-// Ephemeral ranges start at 16000 or above, so no outgoing connection takes the port of a node that is down.
-// The ports from 15872 on are left to scripts/record-release-fixture.
-var (
-	clusterPorts = portRange{firstPort: 10240, portsPerBlock: 32, blockCount: 160}
-	singlePorts  = portRange{firstPort: 15360, portsPerBlock: 2, blockCount: 256}
+// Ephemeral ranges start at 16000 or above, so no outgoing connection takes the port of a
+// node that is down. The ports after the last block are left to scripts/record-release-fixture.
+const (
+	firstPort      = 10240
+	portsPerBlock  = 32
+	portBlockCount = 176
 )
 
 // portAllocator assigns free loopback ports from blocks. It listens on the first port of each block
 // that it uses, which keeps other clusters on this machine out of the block.
 type portAllocator struct {
-	portRange
 	blockLocks        []net.Listener
 	nextPort, endPort int
 }
 
+// singlePorts lets the addresses of ReserveAddress share their blocks, until the last one is released.
+var singlePorts struct {
+	sync.Mutex
+	allocator    portAllocator
+	addressCount int
+}
+
 // ReserveAddress returns a free loopback address that no cluster or outgoing connection takes before release is called.
 func ReserveAddress() (address string, release func(), err error) {
-	ports := portAllocator{portRange: singlePorts}
-	err = ports.assignAddresses([]*string{&address})
-	return address, ports.release, err
+	singlePorts.Lock()
+	defer singlePorts.Unlock()
+	if err := singlePorts.allocator.assignAddresses([]*string{&address}); err != nil {
+		return "", nil, err
+	}
+	singlePorts.addressCount++
+	return address, sync.OnceFunc(releaseSinglePort), nil
+}
+
+func releaseSinglePort() {
+	singlePorts.Lock()
+	defer singlePorts.Unlock()
+	singlePorts.addressCount--
+	if singlePorts.addressCount == 0 {
+		singlePorts.allocator.release()
+		singlePorts.allocator = portAllocator{}
+	}
 }
 
 func (a *portAllocator) assignAddresses(addresses []*string) error {
@@ -48,11 +67,11 @@ func (a *portAllocator) assignAddresses(addresses []*string) error {
 }
 
 func (a *portAllocator) lockBlock() (err error) {
-	for _, block := range rand.Perm(a.blockCount) {
-		port := a.firstPort + block*a.portsPerBlock
+	for _, block := range rand.Perm(portBlockCount) {
+		port := firstPort + block*portsPerBlock
 		var lock net.Listener
 		if lock, err = listenOnLoopback(port); err == nil {
-			a.blockLocks, a.nextPort, a.endPort = append(a.blockLocks, lock), port+1, port+a.portsPerBlock
+			a.blockLocks, a.nextPort, a.endPort = append(a.blockLocks, lock), port+1, port+portsPerBlock
 			return nil
 		}
 	}
