@@ -18,27 +18,25 @@ import (
 
 // startReplacement returns a shell of trader, once the amendment that replaces old.key with new.key is in force.
 func startReplacement(t *testing.T, trader int, delayMS int64) *clustertest.Shell {
+	const leadBatches = 50
 	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealMode, genesis.Parameters.KeyReplacementDelayMS = 100, protocol.RevealEscrow, delayMS
 	running, s := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3}), clustertest.NewShell(t, executable)
 	s.Environment = []string{"KIWARA_NETWORK=" + running.NetworkPath(), "KIWARA_KEY=old.key", fmt.Sprint("KIWARA_TRADER=", trader)}
 	require.NoError(t, keyfile.Write(filepath.Join(s.Directory, "old.key"), protocoltest.DeriveKey("trader", trader)))
 	newKey, flags, gateway := strings.TrimSpace(s.RequireSuccess("key generate new.key")), "a.json --network "+running.NetworkPath(), node.Gateway(0)
-	getBatch := func() uint64 {
-		s.RequireSuccess("order cancel-all")
-		status, err := running.Admin(gateway).GetStatus(t.Context())
-		require.NoError(t, err)
-		return status.Batch
-	}
-	// The difference shows how many batches a command takes on this machine. Seven more follow.
-	firstBatch := getBatch()
-	effectiveBatch := firstBatch + 30 + 8*(getBatch()-firstBatch)
+	s.RequireSuccess("order cancel-all")
+	resumeBatches := clustertest.PauseBatches(t, running)
+	status, err := running.Admin(gateway).GetStatus(t.Context())
+	require.NoError(t, err)
+	effectiveBatch := status.Batch + leadBatches
 	propose := fmt.Sprintf("amendment propose %s --check-with %s --effective-batch %d --trader-key %d=", flags, running.ConfigPath(gateway), effectiveBatch, trader)
 	s.RequireFailure("expected 64 hexadecimal digits", "%s12", propose)
 	s.RequireSuccess("%s%s", propose, newKey)
 	for signer := range 5 {
 		s.RequireSuccess("amendment sign %s --key %s/node.key", flags, filepath.Dir(running.ConfigPath(node.Matcher(signer))))
 	}
+	resumeBatches()
 	s.RequireSuccess("amendment submit a.json %s", running.ConfigPath(gateway))
 	require.NoError(t, running.WaitForBatch(t.Context(), effectiveBatch+5))
 	return s

@@ -66,10 +66,12 @@ func (c *amendedCluster) submitChange(changeFlags string) (effectiveBatch uint64
 func (c *amendedCluster) submitAmendment(verb, changeFlags string, effectiveBatch uint64) {
 	path, target := filepath.Join(c.Shell.Directory, fmt.Sprint(len(c.amendmentPaths)+1, ".json")), c.ConfigPath(node.Matcher(2))
 	flags := fmt.Sprintf("%s --network %s --check-with %s", path, c.NetworkPath(), target)
+	resumeBatches := clustertest.PauseBatches(c.t, c.Cluster)
 	c.RequireSuccess("amendment %s %s --effective-batch %d %s", verb, flags, effectiveBatch, changeFlags)
 	for _, directory := range c.signerDirectories {
 		c.RequireSuccess("amendment sign %s --key %s/node.key", flags, directory)
 	}
+	resumeBatches()
 	c.RequireSuccess("amendment submit %s %s", path, target)
 	c.amendmentPaths = append(c.amendmentPaths, path)
 }

@@ -33,14 +33,15 @@ func TestLedgerNodesAreAddedAndRemovedWithoutARestart(t *testing.T) {
 		return status.Batch
 	}
 	amend := func(file, flags string) {
-		firstBatch := getBatch()
+		const leadBatches = 50
 		s.RequireSuccess("order buy %s 1 50 %s --trader 1 --key 1.key", genesis.Instruments[0].Symbol, network)
-		// The order shows how many batches a command takes on this machine. Seven more follow.
-		effectiveBatch := firstBatch + 30 + 8*(getBatch()-firstBatch)
+		resumeBatches := clustertest.PauseBatches(t, running)
+		effectiveBatch := getBatch() + leadBatches
 		s.RequireSuccess("amendment rebalance %s %s --check-with %s --effective-batch %d %s", file, network, gateway, effectiveBatch, flags)
 		for signer := range 5 {
 			s.RequireSuccess("amendment sign %s %s --key %s/node.key", file, network, filepath.Dir(running.ConfigPath(node.Matcher(signer))))
 		}
+		resumeBatches()
 		s.RequireSuccess("amendment submit %s %s", file, gateway)
 	}
 	s.RequireFailure("2 ledger nodes would remain", "amendment rebalance 1.json %s --check-with %s --effective-batch 999 --remove ledger:0", network, gateway)

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,6 +33,8 @@ const proposeCommand = "amendment propose rules.json --network network.json --ch
 type releaseFixture struct {
 	*clustertest.Shell
 	t *testing.T
+	// processes maps the directory of each running node.
+	processes map[string]*os.Process
 }
 
 // KIWARA_PREVIOUS_RELEASE may name the binary of the previous release, which then trades during the first amendment.
@@ -41,7 +44,7 @@ func TestNetworkOfAnEarlierRelease(t *testing.T) {
 	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			f := releaseFixture{clustertest.NewShell(t, executable), t}
+			f := releaseFixture{clustertest.NewShell(t, executable), t, map[string]*os.Process{}}
 			f.extractArchive("testdata/release-" + release + ".tar.bz2")
 			checkUpgrade(t, f)
 		})
@@ -96,12 +99,15 @@ func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client, rules protoco
 		return state
 	}
 	require.NoError(f.t, os.RemoveAll(filepath.Join(f.Directory, "rules.json")))
+	// No batch is cut while the amendment is prepared, however long its commands take.
+	f.signalThreeMatchers(syscall.SIGSTOP)
 	effectiveBatch = getState().Batch + uint64(4*marginBatches*max(1, 200/getState().Parameters.BatchIntervalMS)) // 8 s at either interval
 	f.RequireSuccess("%s --effective-batch %d --set rules_version=%d --set batch_interval_ms=100", proposeCommand, effectiveBatch, rules)
 	f.RequireFailure("signature count is 0", "amendment submit rules.json gateway0")
 	for signer := range 5 {
 		f.RequireSuccess("amendment sign rules.json --network network.json --key matcher%d/node.key", signer)
 	}
+	f.signalThreeMatchers(syscall.SIGCONT)
 	require.Contains(f.t, f.RequireSuccess("amendment submit rules.json gateway0"), "Confirmed by")
 
 	trader := *f.Shell
@@ -117,6 +123,12 @@ func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client, rules protoco
 	require.Contains(f.t, f.RequireSuccess("amendment list gateway0"), fmt.Sprint("has rules_version ", rules))
 	require.Contains(f.t, f.RequireSuccess("amendment submit rules.json gateway0"), "Confirmed by", "a repeated submission succeeds")
 	return effectiveBatch
+}
+
+func (f releaseFixture) signalThreeMatchers(signal os.Signal) {
+	for _, directory := range []string{"matcher4", "matcher5", "matcher6"} {
+		require.NoError(f.t, f.processes[directory].Signal(signal))
+	}
 }
 
 func (f releaseFixture) enableAdminListener(directory string) (address string) {
@@ -193,6 +205,7 @@ func (f releaseFixture) startNodes() {
 	for _, path := range f.listPaths("*/config.json") {
 		role := strings.TrimRight(filepath.Dir(path), "0123456789")
 		command, _ := f.StartCommand("%s --config %s", role, path)
+		f.processes[filepath.Dir(path)] = command.Process
 		f.t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -36,6 +37,21 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 		assert.NoError(t, started.Stop())
 	})
 	return started
+}
+
+// PauseBatches pauses the last f + 1 matchers, so that the network cuts no batch until resume is called.
+// A test can then prepare an amendment for a near batch, however long its commands take.
+func PauseBatches(t testing.TB, running *cluster.Cluster) (resume func()) {
+	t.Helper()
+	paused := running.NodeIDs(node.RoleMatcher)[running.Network().Quorum()-1:]
+	for _, id := range paused {
+		require.NoError(t, running.Pause(id))
+	}
+	return func() {
+		for _, id := range paused {
+			require.NoError(t, running.Resume(id))
+		}
+	}
 }
 
 // FindFreeAddress returns a loopback address that is reserved for t.
