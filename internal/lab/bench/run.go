@@ -25,6 +25,7 @@ import (
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/affinity"
+	"kiwara.example/kiwara/internal/platform/priority"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -158,7 +159,7 @@ func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(countCheckerThreads(r.Workload)))
 	// A node that a fault restarts would inherit the priority, and fault proxies run in this process.
 	if r.OwnsProcess && len(r.Workload.ListNodeFaults()) == 0 {
-		lowerPriority()
+		priority.Lower()
 	}
 	if err := r.moveChecker(r.GeneratorCPUs); err != nil {
 		return nil, err

@@ -1,0 +1,2 @@
+// Package priority lets work without a deadline yield the CPUs to other processes.
+package priority
