@@ -13,3 +13,9 @@ A request that the bridge rejected before it reached a batch, for example in an 
 It executes if it is at most 2 minutes old, or gets the status of an older order with its ClOrdID (bug 990). The test above and `TestResendOfAReusedClOrdIDWithoutARecordDoesNotGetAnOlderOrdersStatus` have the expected failures.
 
 Refusing every resend from before a start would close both. It would also refuse each order that an engine sends while the bridge restarts, which 0.4.0 executes, so it was not tried.
+
+## A stated limit
+
+With [sessions](fix-exchange-sessions.md), a start recognizes an old copy by any recorded request or generation that it lacks, and other clients' orders no longer count. What remains is a copy from the last process whose later requests all reached no batch.
+The directory and the exchange are then exactly as after an ordinary crash at the time of the copy, in which the engine's later messages never arrived and must execute. No rule can treat the two differently.
+`TestResendExecutesIfAnOldCopyLacksOnlyRequestsWithoutARecord` replaces the expected failures of this bug and of 990.

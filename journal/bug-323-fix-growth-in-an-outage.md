@@ -28,3 +28,5 @@ An error in one fails the journal before anything that depends on it is stored o
 Until a reset, the initiator may request any report again, and must get a rejection for any ClOrdID that it repeats. It chooses those IDs, so they are stored nowhere else and cannot be summarized in bounded space.
 Only the initiator can reset the sequence without losing messages.
 `TestSessionWithoutAResetHasABoundedJournal` is expected to fail.
+
+That is now a stated limit in the manual. The exchange's records cannot replace the journal, because sequence numbers, sent messages and the bridge's own rejections never reach a batch. `TestOnlyASequenceResetDropsAConfirmedMessage` replaces the expected failure.

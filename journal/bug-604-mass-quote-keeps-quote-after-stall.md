@@ -42,3 +42,16 @@ These are the cancels of `--cancel-on-disconnect`, which need no journal entry. 
 Any unacknowledged envelope can be lost, so to close the remaining gap a MassQuote must either cancel every unacknowledged quote or wait for the acknowledgments.
 The first was the first fix above. It doubled the use of the quota, so that a fast quoter's quotes and cancels were seconds late without any fault, and it was withdrawn.
 The second was not tried: it would delay each quote, and every request behind it, by up to a batch. Nor was an operation that cancels a session's quotes and no other order, or an envelope that depends on another. Both need new rules.
+
+## Fixed by reusing the order ID
+
+Every attempt above gave each quote its own client order ID, so that a MassQuote had to name each predecessor. A quote now takes the ID of the one that it supersedes, after a cancel of that ID in the same envelope. One cancel closes whichever predecessor is open, at the cost of one cancel per quote. It needs no new rule. The overdue cancels and the notes of superseded quotes are deleted.
+
+A shared ID makes two other requests ambiguous, and both get CxlRejReason 3:
+
+- A cancel or replace of a quote whose ID a later one has taken would reach the later one. The design foresaw that.
+- A replace of a pending quote changes its predecessor if the quote is lost and the quantities are equal. The design missed that, and the model test found it in at least 3 of 100 seeds: the bridge kept the predecessor open. Quantities in the model now have two values instead of twenty.
+
+A cancel of a pending quote is still sent. If that quote is lost, it closes the predecessor, which the MassQuote had asked for.
+
+**Tests.** `TestMassQuoteClosesItsPredecessorInItsOwnEnvelope`, `TestPendingQuoteWithAReusedIDIsNotReplaced`. The model tests check that no quote is open beside its successor.

@@ -28,3 +28,7 @@ Take an order A that was cancelled by B, and a later order that reuses A. Either
 With PossResend, renewed times and no OrderID, the bridge receives the same bytes after the same history in both cases, so even a bridge that forgets nothing cannot tell them apart.
 It refuses while a receipt shows that B had another target. Receipts must be bounded, and without one it would have to refuse every such cancel, which leaves orders open that can trade. Closing an order risks no trade.
 A cancel with OrderID (37) never closes another order.
+
+## A stated limit
+
+Recording ClOrdIDs at the exchange does not help, because the two histories above are equal whatever is stored. The manual states the limit, and no further rule is added. `TestResentCancelWithRenewedTimesNeedsAnOrderIDOnceItsReceiptIsPruned` replaces the expected failure: it pins the behaviour and the precaution.

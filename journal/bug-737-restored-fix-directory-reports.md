@@ -36,3 +36,9 @@ The bridge therefore rejects a cancel that has no OrderID, and the Text of that 
 **Rejected by calculation, not tried.** A range of order IDs for each directory would let future copies include such orders in mass cancels and `--cancel-on-disconnect`, still without a ClOrdID or requotes.
 The IDs that are exact in JavaScript and above those of the SDK have 51 bits. With 11 for the directory, one pair of a trader's directories in 2,048 would cancel each other's orders,
 and a start from a copy that lacks 100,000 requests would reuse their IDs about once in 10,000 times. Existing copies have no such range.
+
+## Fixed by sessions
+
+The argument above assumed that the exchange stores no ClOrdID. From rules 5 it [records each request](fix-exchange-sessions.md), and a start rebuilds the lacking orders from those records. Adoption and claims remain only to replay stored entries.
+
+**Tests.** `TestOldCopyRebuildsTheOrdersThatItLacks`, `TestOldCopyCancelsTheOrdersThatItLacksOnDisconnect`, `TestModelRestoresEveryPrefixOfAJournal`.

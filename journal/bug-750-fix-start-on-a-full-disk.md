@@ -30,3 +30,11 @@ The damaged entry was first taken for the only evidence of its order. But the jo
 
 If no report of the order was stored or is intact, nothing shows that it belongs to the session, and a cancel-all would close the orders of the trader's other clients.
 An order whose request and opening are both damaged is left too, although a report may name it. That takes damage to two entries, and was not attempted.
+
+## Fixed by sessions
+
+From rules 5 the [records name the session](fix-exchange-sessions.md) that opened each order, and the session's ID is a file's name. A bridge whose journal is unusable fences the session, lists the trader's open orders, reads the batch that opened each, and cancels its own. The scan of a damaged journal is deleted.
+
+**Cost.** One read of the history for each distinct opening batch, also of other clients' orders, in each round. A damaged directory of 0.5.0 has no session, so nothing is cancelled, and the error says so.
+
+**Test.** `TestStartWithAnUnusableJournalCancelsExactlyTheSessionsOrders`, with every entry damaged or the log deleted.

@@ -26,3 +26,7 @@ The same messages arrive when the cancel follows that request and is meant for i
 The margin of 2 minutes was set to 0. A resent cancel from 30 s before the rejected replace was then refused, as it should be. So was that replace's own cancel, with a TransactTime 3 s before the replace's arrival, and its order stayed open.
 TransactTime may come from another clock than the session's, or be copied from the order, so no margin separates the two. OrigSendingTime would be comparable, but does not help:
 a session resends in sequence order, so a cancel with PossDupFlag arrives before every later request. Only a resend by the application, with its TransactTime, can arrive after one.
+
+## A stated limit
+
+Both histories give the bridge the same bytes in the same order, so no record at the exchange separates them. The manual states the limit, and no further rule is added. `TestPrunedCancelNeedsAnOrderIDOnceARejectedResendHasReusedItsTarget` replaces the expected failure.

@@ -20,3 +20,9 @@ That refusal came after a wait of 20 s, which could not change it, and which hel
 
 A start cannot tell its directory from an old copy, whose successor may have sent the order in an envelope that stays valid for 35 batches. Until they have settled, nothing shows whether it exists, and placing the order could trade it twice.
 After them the order is stale or within 20 s of that, and a stale order is refused too.
+
+## Fixed by sessions
+
+A start now [fences the earlier envelopes](fix-exchange-sessions.md) instead of waiting for their expiry, so it knows every earlier request after about two batches. No resend waits, and the session's deferral is deleted.
+
+**Test.** `TestResendAfterAnOrdinaryRestartExecutesAtASlowInterval`, at an interval of 5 s.

@@ -18,3 +18,5 @@
 - **Tests.** `TestResendThatTheDirectoryMayLackDoesNotGetAnOlderOrdersStatus`. `TestAdoptionKeepsTheReceiptOfItsOrder` asserted the old answer. It now expects the rejection, and the old answer once the directory is taken as complete.
 
 Since the fix of bug 1020, "Not covered" applies only to a lacking request that never reached a batch. That entry names the expected failure.
+
+What remains is a stated limit, by the [argument of bug 1020](bug-1020-restore-executes-a-rejected-order.md#a-stated-limit).

@@ -18,8 +18,6 @@ type application struct {
 	*bridge
 	// stagedBundles are the requests that the next Flush submits.
 	stagedBundles []bundle
-	// resendDeadline ends every deferral of ShouldDeferRequest. It is zero before the first.
-	resendDeadline time.Time
 }
 
 // PeekReports builds the messages in parallel and without the journal's lock, because a queued report never changes.
@@ -41,15 +39,12 @@ func (a *application) PeekReports(maxCount int) []fixsession.Message {
 
 func (a *application) HandleRequest(message fixsession.Message, arrivalTime time.Time) (rejection quickfix.MessageRejectError, err error) {
 	a.refreshCatalogIfNeeded(message)
-	if err := a.refuseUnverifiedResend(message, arrivalTime); err != nil {
-		return nil, err
-	}
-	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, arrivalMS: arrivalTime.UnixMilli(), nextID: a.client.NewOrderID()}
+	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, arrivalMS: arrivalTime.UnixMilli()}
 	if message.GetType() == enum.MsgType_MASS_QUOTE {
-		t.cutBatch, t.cutTimeMS = a.client.GetCertifiedCut()
+		_, t.cutTimeMS = a.client.GetCertifiedCut()
 	}
 	err = a.journal.stageEntry(func(s *state) *entry {
-		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
+		t.state, t.nextID = s, s.LastID+1
 		t.entry = entry{TimeMS: time.Now().UnixMilli()}
 		rejection = t.translate()
 		if rejection == nil {
@@ -79,9 +74,6 @@ func (a *application) PrepareFlush() func() error {
 	return func() error {
 		if err := flush(); err != nil {
 			return err
-		}
-		if len(bundles) > 0 {
-			a.lastSubmittedID.Store(slices.Max(bundles[len(bundles)-1]))
 		}
 		a.submitBundles(bundles)
 		return nil

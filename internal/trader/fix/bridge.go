@@ -7,9 +7,9 @@
 //   - advancing the settled batch, and queuing the reports of that batch;
 //   - dequeuing a report, and storing it under an outgoing sequence number.
 //
-// A request reaches a batch at most once, after it is durable. After a restart the settlement stream resumes
-// at the journal's batch, and resolves the requests that were in flight. So each request gets one outcome and each
-// report one sequence number, and FIX's resend requests cover the connection.
+// A request reaches a batch at most once, after it is durable. The exchange records its ID and ClOrdID, and fences the
+// directory's earlier processes. So the orders are a function of any copy of the journal and the later records, each
+// request gets one outcome and each report one sequence number, and FIX's resend requests cover the connection.
 package fix
 
 import (
@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -61,33 +62,49 @@ type Options struct {
 	Logger                         *slog.Logger
 }
 
-func (o *Options) sessionID() quickfix.SessionID {
+func (o *Options) fixSessionID() quickfix.SessionID {
 	return quickfix.SessionID{BeginString: quickfix.BeginStringFIX44, SenderCompID: o.SenderCompID, TargetCompID: o.TargetCompID}
 }
 
+func (o *Options) buildIdentity() identity {
+	return identity{journalVersion, o.Network.ID, o.Trader.ID, o.fixSessionID().String()}
+}
+
+var (
+	errFenced  = errors.New("another bridge has started from a copy of this directory, and has taken over its orders; run only one of them")
+	errEvicted = errors.New("the exchange has evicted the session, because the trader has opened too many others; restart the bridge")
+)
+
 type bridge struct {
 	Options
-	journal        *journal
-	client         *client.Client
-	isDialed       atomic.Bool
-	defaultAccount client.AccountID
-	catalog        atomic.Pointer[client.Catalog]
-	// appliedCancelIDs and lastAppliedID await the next settlement. Only the client's callbacks use them.
-	appliedCancelIDs []uint64
-	lastAppliedID    uint64
-	// bundles maps the tag of each submitted bundle with several requests to that bundle.
-	bundles sync.Map
-	// lastSubmittedID is the last request that this process has passed to the client. A later one has not left it.
-	lastSubmittedID atomic.Uint64
-	abandoned       abandonedOrders
-	superseded      supersededQuotes
-	// startMS is when Run was called. isCurrent is set once the state includes every envelope that was sent before.
-	startMS   int64
-	isCurrent atomic.Bool
-	// expectedCurrentTime is when isCurrent is set if batches settle at their interval.
-	expectedCurrentTime time.Time
+	journal  *journal
+	watchdog diskWatchdog
+	// exchangeSessionID is 0 until the directory has a session. It is readable while the journal is blocked.
+	exchangeSessionID atomic.Uint64
+	client            exchange
+	defaultAccount    client.AccountID
+	catalog           atomic.Pointer[client.Catalog]
+	// isUpgrade is set if the journal has requests from before the first generation of its session.
+	isUpgrade bool
+	// connected is closed once the client's callbacks may run. They apply settlements only while isFollowing is set.
+	connected   chan struct{}
+	isFollowing bool
+	// opened is closed once the session has opened, and the state includes every request of the earlier processes.
+	opened      chan struct{}
+	stopServing context.CancelCauseFunc
+	// unguardedIDs and unauthorizedIDs await the next settlement. Only the client's callbacks use them.
+	unguardedIDs, unauthorizedIDs []uint64
+	abandoned                     abandonedOrders
 	// outboxChanged wakes the FIX session.
 	outboxChanged chan struct{}
+}
+
+// environment is what tests replace.
+type environment struct {
+	openDirectory func() (storage.FS, error)
+	dial          func(context.Context, client.Config) (exchange, error)
+	// serve passes FIX messages to an application until ctx ends.
+	serve func(ctx context.Context, a *application) error
 }
 
 // Run serves the session until ctx ends, which is not an error, or until the journal or the key fails.
@@ -105,149 +122,147 @@ func Run(ctx context.Context, options Options) error {
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return errors.Join(fmt.Errorf("cannot lock the state directory %s; another bridge may be using it", options.Directory), err)
 	}
-	opened, err := options.loadJournal()
+	sessionID, err := readSessionID(storage.OpenReadOnlyDirectory(options.Directory))
 	if err != nil {
-		return fmt.Errorf("state directory %s: %w", options.Directory, err)
+		return err
 	}
-	b := &bridge{Options: options, journal: opened, startMS: time.Now().UnixMilli(), outboxChanged: make(chan struct{}, 1)}
+	return newBridge(options, sessionID).run(ctx, environment{
+		openDirectory: func() (storage.FS, error) { return storage.OpenDirectory(options.Directory) },
+		dial:          func(ctx context.Context, config client.Config) (exchange, error) { return client.Dial(ctx, config) },
+		serve:         func(ctx context.Context, a *application) error { return a.acceptConnections(ctx, endpoint) },
+	})
+}
+
+func newBridge(options Options, sessionID uint64) *bridge {
+	b := &bridge{Options: options, connected: make(chan struct{}), opened: make(chan struct{}), outboxChanged: make(chan struct{}, 1)}
+	b.exchangeSessionID.Store(sessionID)
 	if options.CancelOnDisconnect {
-		b.abandoned.lastID.Store(readState(opened, func(s *state) uint64 { return s.LastID }))
+		b.watchdog.timeout = diskTimeout
+		b.abandoned.lastID = math.MaxUint64 // No order is accepted before finishStart lowers it.
 	}
-	err = b.connectAndServe(ctx, endpoint)
-	if client.IsBatchLost(err) {
-		err = fmt.Errorf("%w; reconcile the session's orders and fills with kiwara statement, and use a new directory", err)
-	}
-	return errors.Join(err, b.checkOrdersClosed(), opened.close())
+	return b
 }
 
-// loadJournal returns a failed journal under CancelOnDisconnect if the directory can only be read.
-func (o *Options) loadJournal() (opened *journal, err error) {
-	id, watchdog := identity{journalVersion, o.Network.ID, o.Trader.ID, o.sessionID().String()}, &diskWatchdog{}
-	if o.CancelOnDisconnect {
-		watchdog.timeout = diskTimeout
+func (b *bridge) run(ctx context.Context, env environment) error {
+	ctx, b.stopServing = context.WithCancelCause(ctx)
+	err := b.watchdog.run(func() error { return b.openAndServe(ctx, env) })
+	b.stopServing(nil)
+	_, isJournalError := errors.AsType[journalError](err)
+	switch cause := context.Cause(ctx); {
+	case errors.Is(cause, errFenced):
+		return cause
+	case isJournalError && b.CancelOnDisconnect && !errors.Is(err, errForeignJournal):
+		return errors.Join(err, b.cancelWithoutJournal(env))
+	case client.IsBatchLost(err):
+		return fmt.Errorf("%w; reconcile the session's orders and fills with kiwara statement, and use a new directory", err)
+	case errors.Is(cause, errEvicted):
+		return errors.Join(cause, err)
 	}
-	directory, err := runWithTimeout(watchdog, func() (storage.FS, error) { return storage.OpenDirectory(o.Directory) })
+	return err
+}
+
+func (b *bridge) openAndServe(ctx context.Context, env environment) error {
+	directory, err := env.openDirectory()
 	if err == nil {
-		opened, err = openJournal(directory, id, watchdog)
+		b.journal, err = openJournal(directory, b.buildIdentity(), &b.watchdog)
 	}
-	if err != nil && o.CancelOnDisconnect {
-		if scanned := scanJournal(storage.OpenReadOnlyDirectory(o.Directory), id, err); scanned != nil {
-			return scanned, nil
-		}
+	if err != nil {
+		return journalError{fmt.Errorf("state directory %s: %w", b.Directory, err)}
 	}
-	return opened, err
+	reportContext, stopReports := context.WithCancel(context.Background())
+	defer stopReports()
+	go b.journal.reportProgress(reportContext)
+	return errors.Join(b.connectAndServe(ctx, env), b.checkOrdersClosed(), b.journal.close())
 }
 
-func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoint) (err error) {
+func (b *bridge) connectAndServe(ctx context.Context, env environment) (err error) {
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	if b.client, err = client.Dial(connectContext, client.Config{
+	b.client, err = env.dial(connectContext, client.Config{
 		Network: b.Network, Traders: []client.Trader{b.Trader}, OnSettlement: b.handleSettlement, OnEnvelope: b.handleEnvelope,
-		AfterBatch: readState(b.journal, func(s *state) *uint64 { return s.Batch }),
-	}); err != nil {
+		AfterBatch: readState(b.journal, func(s *state) *uint64 { return s.Batch }), HoldsDuringOverload: true,
+	})
+	if err != nil {
 		return err
 	}
 	defer b.client.Close()
-	b.isDialed.Store(true)
-	trader, err := b.client.GetTrader(connectContext, b.Trader.ID)
-	if err = errors.Join(err, b.refreshCatalog(connectContext)); err != nil {
-		return err
+	settledBatch, err := b.loadTrader(connectContext)
+	isStarted := err == nil && b.recordStart(settledBatch)
+	b.isFollowing = isStarted
+	close(b.connected)
+	if !isStarted {
+		return err // The journal reports its own failure.
 	}
-	if trading.IsReadOnly(trader, b.Trader.Key.PublicKey()) {
-		return errors.New("the key is read-only, expected one that can trade")
-	}
-	if len(trader.Accounts) > 0 {
-		b.defaultAccount = client.AccountID(trader.Accounts[0].First)
-	}
+
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stopBackground()
-	if b.CancelOnDisconnect {
-		workers.Go(func() { b.retryCancels(background) })
-	}
-	isRestart := readState(b.journal, func(s *state) bool { return s.LastID != 0 })
-	b.isCurrent.Store(!isRestart)
-	err = b.recordStart(trader.Batch)
-	if earlier := readState(b.journal, listEarlierRequests); len(earlier.ids) > 0 {
-		workers.Go(func() { b.retryUntilResolved(background, earlier) })
-	}
-	if err == nil {
-		if isRestart {
-			b.cancelSupersededQuotes(0)
-			b.expectedCurrentTime = b.estimateCurrentTime()
-			workers.Go(func() { b.applyEarlierEnvelopes(background) })
+	workers.Go(func() { b.finishStart(background) })
+	workers.Go(func() { b.retryCancels(background) })
+	workers.Go(func() {
+		select {
+		case <-background.Done():
+		case <-b.journal.failed:
+		case <-b.client.Done():
 		}
-		err = b.serve(ctx, endpoint, trader.Batch)
+		b.stopServing(nil)
+	})
+	if b.waitUntilListening(ctx) == nil {
+		err = env.serve(ctx, &application{bridge: b})
 	}
 	b.finishRequests(background)
 	return cmp.Or(err, b.client.Err())
 }
 
-// recordStart stores a new barrier and, on the first start, the batch after which a restart must resume.
-// A bridge with another directory may have received any request up to that start.
-func (b *bridge) recordStart(settledBatch uint64) error {
-	id := b.client.NewOrderID()
-	err := b.journal.stageEntry(func(s *state) *entry {
-		e := &entry{BarrierID: max(id, chooseBarrierID(s.LastID))}
-		if s.Batch == nil {
-			e.Batch = &settledBatch
-		}
-		if s.LastID == 0 { // The stream may have set Batch already.
-			e.PrunedUntilMS = time.Now().UnixMilli()
-		}
-		return e
-	})
-	return cmp.Or(err, b.journal.flush())
+// loadTrader also loads the catalog, and returns the batch of the reply.
+func (b *bridge) loadTrader(ctx context.Context) (settledBatch uint64, err error) {
+	trader, err := b.client.GetTrader(ctx, b.Trader.ID)
+	if err != nil {
+		return 0, err
+	}
+	if trading.IsReadOnly(trader, b.Trader.Key.PublicKey()) {
+		return 0, errors.New("the key is read-only, expected one that can trade")
+	}
+	if len(trader.Accounts) > 0 {
+		b.defaultAccount = client.AccountID(trader.Accounts[0].First)
+	}
+	return trader.Batch, cmp.Or(checkRules(b.client.Network(), trader.Batch), b.refreshCatalog(ctx))
 }
 
-// serve accepts connections, once the state includes settledBatch and the batches before the start, until ctx ends or the journal or the client fails.
-func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint, settledBatch uint64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-ctx.Done():
-		case <-b.journal.failed:
-		case <-b.client.Done():
-		}
-		cancel()
-	}()
-	b.waitUntilCurrent(ctx, max(settledBatch, b.findStartBatch(ctx)))
-	if ctx.Err() != nil {
-		return nil //nolint:nilerr // The caller reports a failure of the journal or the client.
-	}
-	// If the directory is an old copy, its successor may have sent the reports so far.
-	if err := b.journal.stageEntry(func(*state) *entry { return &entry{MayRepeatOutbox: true} }); err != nil {
-		return nil //nolint:nilerr // The caller reports a failure of the journal.
-	}
+func (a *application) acceptConnections(ctx context.Context, endpoint *listener.Endpoint) error {
 	socket, err := endpoint.Listen()
 	if err != nil {
 		return err
 	}
-	b.Logger.Info("accepting FIX connections", "address", b.ListenAddress, "session", b.sessionID().String())
+	a.Logger.Info("accepting FIX connections", "address", a.ListenAddress, "session", a.fixSessionID().String())
 	fixsession.Serve(ctx, socket, fixsession.Config{
-		SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,
-		Application: &application{bridge: b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
-		CancelsOnDisconnect: b.CancelOnDisconnect,
+		SenderCompID: a.SenderCompID, TargetCompID: a.TargetCompID, Password: a.Password, Logger: a.Logger,
+		Application: a, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: a.outboxChanged,
 	})
 	return nil
 }
 
 // finishRequests closes the abandoned orders, and then waits for what is still in flight.
 func (b *bridge) finishRequests(ctx context.Context) {
+	if b.CancelOnDisconnect && b.isRunning() {
+		select {
+		case <-b.opened:
+		case <-time.After(drainTimeout):
+			b.Logger.Warn("the session has not opened at the exchange, so orders that an old copy of the directory lacks are not cancelled")
+		}
+	}
 	b.waitForCancels()
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	for ctx.Err() == nil && b.hasPendingRequests() {
+	for ctx.Err() == nil && b.isRunning() && readState(b.journal, func(s *state) bool { return len(s.Requests) > 0 }) {
 		time.Sleep(retryInterval)
 	}
 	_ = b.client.Drain(ctx) // A repeated cancel is no request, and needs its reveal too.
 }
 
-func (b *bridge) hasPendingRequests() bool {
-	return readState(b.journal, func(s *state) bool { return len(s.Requests) > 0 })
-}
+// isRunning reports whether the state can still follow the exchange.
+func (b *bridge) isRunning() bool { return b.client.Err() == nil && !b.journal.hasFailed() }
 
 func (b *bridge) refreshCatalog(ctx context.Context) error {
 	catalog, err := b.client.GetCatalog(ctx)
@@ -258,27 +273,43 @@ func (b *bridge) refreshCatalog(ctx context.Context) error {
 }
 
 func (b *bridge) handleSettlement(settlement *client.Settlement) {
-	e := &entry{Batch: &settlement.Batch, TimeMS: settlement.TimeMS, AppliedCancelIDs: b.appliedCancelIDs}
-	b.appliedCancelIDs = nil
+	<-b.connected
+	e := &entry{Batch: &settlement.Batch, TimeMS: settlement.TimeMS}
 	if len(settlement.Traders) > 0 {
 		e.Records = settlement.Traders[0].Encoded
 	}
-	// The directory may be an old copy, whose successor received the request for such an order.
-	if !b.isCurrent.Load() && readState(b.journal, func(s *state) bool { return s.hasUnrequestedOrder(e.Records) }) {
-		e.PrunedUntilMS, e.MayLackOrdersBeforeMS = b.startMS, b.startMS
+	if b.isFollowing && readState(b.journal, func(s *state) bool { return s.Session.isStarting() }) {
+		var err error
+		e.Symbols, err = b.listOpenedSymbols(e.Records)
+		b.isFollowing = err == nil // The client has stopped otherwise, and the next start repeats the batch.
 	}
-	b.commitReports(e)
-	b.cancelSupersededQuotes(b.lastAppliedID)
+	if !b.isFollowing {
+		return
+	}
+	b.commitOutcome(func(s *state) *entry {
+		if settlement.Batch <= *s.Batch { // The stream of a first start may begin before its journal.
+			return nil
+		}
+		if b.isUpgrade && s.Session.Generation == 0 && s.hasUnrequestedOrder(e.Records) {
+			e.PrunedUntilMS, e.MayLackOrdersBeforeMS = s.Session.StartMS, s.Session.StartMS
+		}
+		return e
+	})
+	b.failUnrecordedRequests()
 }
 
 func (b *bridge) failRequests(cause error, ids ...uint64) {
-	b.commitReports(&entry{FailedIDs: ids, Reason: cause.Error(), TimeMS: time.Now().UnixMilli()})
-	b.cancelSupersededQuotes(0)
+	b.commitOutcome(func(*state) *entry {
+		return &entry{FailedIDs: ids, Reason: cause.Error(), TimeMS: time.Now().UnixMilli()}
+	})
 }
 
-// commitReports commits an entry that may queue reports. A failure ends serve through journal.failed.
-func (b *bridge) commitReports(e *entry) {
-	b.journal.stageOutcome(e)
+// commitOutcome commits an entry that may queue reports. A failure ends serving through journal.failed.
+func (b *bridge) commitOutcome(build func(*state) *entry) {
+	_ = b.journal.stageEntry(build)
+	if readState(b.journal, func(s *state) bool { return s.Session.isFenced() }) {
+		b.stopServing(errFenced)
+	}
 	select { // The session numbers the reports during the sync, and writes them after it.
 	case b.outboxChanged <- struct{}{}:
 	default:

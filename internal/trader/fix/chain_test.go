@@ -52,11 +52,6 @@ func (m *chainModel) fillLots(lots int64) protocol.Record {
 	return record
 }
 
-type testEnvelope struct {
-	id         uint64
-	operations []client.Operation
-}
-
 // chainSimulation sends requests for one chain without waiting for their answers.
 type chainSimulation struct {
 	t        *testing.T
@@ -64,7 +59,7 @@ type chainSimulation struct {
 	catalog  *client.Catalog
 	state    *state
 	model    chainModel
-	inFlight []testEnvelope
+	inFlight []bundle
 	// isReordering lets envelopes settle in any order.
 	isReordering bool
 	// versions lists the ClOrdIDs of the order and its replacements, and answerCounts has an entry for each request.
@@ -92,10 +87,8 @@ func (s *chainSimulation) sendRequest(messageType string) {
 		require.LessOrEqual(s.t, len(t.entry.Requests), 1)
 		s.answerCounts[clOrdID] -= len(t.entry.Requests)
 	}
+	s.inFlight = append(s.inFlight, t.listBundles()...)
 	s.applyEntry(&t.entry)
-	for _, id := range t.listRequestIDs() {
-		s.inFlight = append(s.inFlight, testEnvelope{id, s.state.buildOperations(id)})
-	}
 }
 
 func (s *chainSimulation) settleEnvelope() {
@@ -105,27 +98,27 @@ func (s *chainSimulation) settleEnvelope() {
 	}
 	envelope := s.inFlight[index]
 	s.inFlight = slices.Delete(s.inFlight, index, index+1)
+	guard, operations := envelope.operations[0], envelope.operations[1:]
 	if s.random.IntN(8) == 0 {
-		if envelope.operations[0].Kind == protocol.OperationPlaceOrder {
+		if operations[0].Kind == protocol.OperationPlaceOrder {
 			s.model.status = enum.OrdStatus_REJECTED
 		}
-		s.applyEntry(&entry{FailedIDs: []uint64{envelope.id}, Reason: "expired"})
+		s.applyEntry(&entry{FailedIDs: []uint64{envelope.firstID}, Reason: "expired"})
 		return
 	}
-	for _, operation := range envelope.operations {
-		s.settleRecords(envelope.id, s.model.applyOperation(operation, s.random.IntN(4) > 0)...)
+	request := protocol.SessionRequest{RequestCount: s.state.Session.RequestCount + 1, OperationCount: guard.GuardedCount, Reference: guard.Reference}
+	records := []protocol.Record{{Kind: client.RecordSessionRequest, Request: request}}
+	for _, operation := range operations {
+		records = append(records, s.model.applyOperation(operation, s.random.IntN(4) > 0)...)
 	}
-	if envelope.operations[0].Kind == protocol.OperationCancelOrder && !s.isReordering {
-		require.Zero(s.t, s.model.openID, "the chain is open after cancel %d", envelope.id)
+	s.settleRecords(records...)
+	if operations[0].Kind == protocol.OperationCancelOrder && !s.isReordering {
+		require.Zero(s.t, s.model.openID, "the chain is open after cancel %d", envelope.firstID)
 	}
 }
 
-func (s *chainSimulation) settleRecords(requestID uint64, records ...protocol.Record) {
-	e := &entry{Batch: new(uint64(1)), AppliedCancelIDs: []uint64{requestID}}
-	for _, record := range records {
-		e.Records = record.Append(e.Records)
-	}
-	s.applyEntry(e)
+func (s *chainSimulation) settleRecords(records ...protocol.Record) {
+	s.applyEntry(&entry{Batch: new(uint64(1)), Records: encodeRecords(records...)})
 }
 
 // applyEntry compares each report that e causes with the model.
@@ -163,7 +156,7 @@ func (s *chainSimulation) runStep() {
 	case choice < 16 && len(s.inFlight) > 0:
 		s.settleEnvelope()
 	case choice < 19 && s.model.openID != 0:
-		s.settleRecords(0, s.model.fillLots(1+s.random.Int64N(min(4, s.model.openLots))))
+		s.settleRecords(s.model.fillLots(1 + s.random.Int64N(min(4, s.model.openLots))))
 	case choice == 19:
 		s.resetAndRestore()
 	}
@@ -178,6 +171,7 @@ func TestPipelinedChainsReportTheirTrueStatus(t *testing.T) {
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog, state: newState(testIdentity),
 				model: chainModel{status: enum.OrdStatus_PENDING_NEW}, isReordering: seed%2 == 1, answerCounts: map[string]int{},
 			}
+			s.state.Session.Generation, s.state.Session.OwnGeneration = 1, 1
 			s.sendRequest("D")
 			for range 30 {
 				s.runStep()
@@ -193,19 +187,6 @@ func TestPipelinedChainsReportTheirTrueStatus(t *testing.T) {
 	}
 }
 
-func TestOverloadRetryEndsAtTheTimeoutOrACancel(t *testing.T) {
-	h := newHarness(t)
-	h.resetSessionAt(testTime)
-	h.receiveMessage(newOrderA)
-	require.True(t, h.journal.state.canRetry(1, testTime.Add(overloadRetryTimeout)))
-	require.False(t, h.journal.state.canRetry(1, testTime.Add(overloadRetryTimeout+1)))
-	h.receiveMessage("35=F 11=B 41=A")
-	require.False(t, h.journal.state.canRetry(1, testTime))
-	require.True(t, h.journal.state.canRetry(2, testTime))
-	h.settleRecords(newRejection(1, protocol.OperationCancelOrder, client.ResultUnknownOrder))
-	require.False(t, h.journal.state.canRetry(1, testTime), "the cancel has overtaken the order")
-}
-
 func TestAnotherClientReplacesTheOrderDuringAReplace(t *testing.T) {
 	replaced := newClosure(1, protocol.CloseReplaced)
 	startReplaces := func() *harness {
@@ -213,7 +194,7 @@ func TestAnotherClientReplacesTheOrderDuringAReplace(t *testing.T) {
 		h.receiveMessage(newOrderA)
 		h.settleRecords(newOpening(1))
 		h.receiveMessage(newOrderA + "35=G 11=B 41=A 38=8")
-		h.settleRecords(replaced, newOpening(1), newFill(1, 20, 10))
+		h.settleExactly(replaced, newOpening(1), newFill(1, 20, 10))
 		return h
 	}
 	h := startReplaces()

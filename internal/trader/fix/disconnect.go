@@ -3,8 +3,12 @@ package fix
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
+
+	"github.com/quickfixgo/enum"
+
+	"kiwara.example/kiwara/client"
 )
 
 const (
@@ -13,60 +17,112 @@ const (
 	cancelRepeatBatches = 25
 	// shutdownCancelTimeout ends the cancels of a shutdown if no order has closed for this long.
 	shutdownCancelTimeout = 30 * time.Second
+	maxNamedOrders        = 20
 )
 
-// abandonedOrders are those of the connections that have ended under CancelOnDisconnect.
+// abandonedOrders are those of the connections and processes that have ended under CancelOnDisconnect. Their cancels are
+// not requests: they have no answer, need no journal entry and no generation, and are repeated until the order closes.
 type abandonedOrders struct {
-	// lastID is at least the ID of each request that placed or claimed one, and below that of any later request.
-	lastID atomic.Uint64
-	cancelRepeater
+	// lastID is at least the OrderID of each, and below that of any later order. The journal's mutex guards it.
+	lastID uint64
+	// mutex is also held while a request is enqueued, so that no cancel follows the quote that takes its ID.
+	mutex sync.Mutex
+	// cancels has, by OrderID, the last cancel that is not known to have failed.
+	cancels map[uint64]sentCancel
 }
 
-// hasCancelInFlight reports whether this process has requested a cancel of o that may still take effect.
-func (s *state) hasCancelInFlight(o *order) bool {
-	for _, id := range o.PendingCancels {
-		if id > s.BarrierID && (s.Batch == nil || *s.Batch < s.Requests[id].AfterBatch+cancelRepeatBatches) {
-			return true
-		}
-	}
-	return false
+type sentCancel struct {
+	// afterBatch had settled when it was sent.
+	afterBatch uint64
+	// targetID was its first target, and isPendingNew the chain's status.
+	targetID     uint64
+	isPendingNew bool
 }
 
-// listOrders returns the current versions of the abandoned chains that are open or pending.
+// listOrders returns the current versions of the abandoned chains that are open or pending. Those of a fenced process
+// belong to its successor.
 func (a *abandonedOrders) listOrders(s *state) (orders []*order) {
-	lastID := a.lastID.Load()
+	if s.Session.isFenced() {
+		return nil
+	}
 	for _, orderID := range s.activeIDs {
-		if orderID > lastID {
+		if orderID > a.lastID && len(s.SupersededIDs) == 0 {
 			break
 		}
-		if _, isClaimed := s.ClaimIDs[orderID]; !isClaimed && !s.isChainClosed(orderID) {
-			orders = append(orders, s.getUnarchivedChain(orderID))
-		}
-	}
-	for orderID, claimID := range s.ClaimIDs {
-		if claimID <= lastID && !s.isChainClosed(orderID) {
-			orders = append(orders, s.getUnarchivedChain(orderID))
+		if (orderID <= a.lastID || s.SupersededIDs[orderID]) && !s.isChainClosed(orderID) {
+			orders = append(orders, s.getResidentChain(orderID))
 		}
 	}
 	return orders
 }
 
-// sendCancels is sendDueCancels for the abandoned orders that are open or pending.
-func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue enqueueFunc) int {
-	return a.sendDueCancels(j, a.listOrders, settledBatch, enqueue)
+// sendCancels passes enqueue the cancels that are due, until it fails. A tag is the negated OrderID. It returns the
+// number of abandoned orders that are open or pending.
+func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue func(tag int64, operations []client.Operation) error) int {
+	type dueCancel struct {
+		orderID    uint64
+		sent       sentCancel
+		operations []client.Operation
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var due []dueCancel
+	orderCount := readState(j, func(s *state) int {
+		orders := a.listOrders(s)
+		for _, o := range orders {
+			cancel := s.newCancel(o)
+			if cancel == nil {
+				continue
+			}
+			// A cancel may have overtaken the version that has opened since.
+			last, next := a.cancels[o.OrderID], sentCancel{settledBatch, cancel.TargetID, o.Status == enum.OrdStatus_PENDING_NEW}
+			if last.targetID != next.targetID || last.isPendingNew != next.isPendingNew || settledBatch >= last.afterBatch+cancelRepeatBatches {
+				due = append(due, dueCancel{o.OrderID, next, s.buildOperations(cancel)})
+			}
+		}
+		return len(orders)
+	})
+	if orderCount == 0 || a.cancels == nil {
+		a.cancels = map[uint64]sentCancel{}
+	}
+	for _, cancel := range due {
+		if enqueue(-int64(cancel.orderID), cancel.operations) != nil {
+			break
+		}
+		a.cancels[cancel.orderID] = cancel.sent
+	}
+	return orderCount
+}
+
+// handleEnvelope makes the cancels of an envelope that was not applied due again.
+func (a *abandonedOrders) handleEnvelope(envelope *client.Envelope) {
+	if envelope.Status == client.StatusApplied {
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, operationTag := range envelope.Tags {
+		if operationTag < 0 {
+			delete(a.cancels, uint64(-operationTag))
+		}
+	}
 }
 
 // HandleDisconnect abandons the orders so far, if Options.CancelOnDisconnect is set.
 func (a *application) HandleDisconnect() {
 	if a.CancelOnDisconnect {
-		a.abandoned.lastID.Store(max(a.abandoned.lastID.Load(), a.lastSubmittedID.Load()))
+		a.journal.mutex.Lock()
+		a.abandoned.lastID = max(a.abandoned.lastID, a.journal.state.LastID)
+		a.journal.mutex.Unlock()
 		a.cancelAbandonedOrders()
 	}
 }
 
 // cancelAbandonedOrders returns the number of abandoned orders that are open or pending.
 func (b *bridge) cancelAbandonedOrders() int {
-	return b.abandoned.sendCancels(b.journal, b.client.SettledBatch(), b.enqueueOperations)
+	return b.abandoned.sendCancels(b.journal, b.client.SettledBatch(), func(tag int64, operations []client.Operation) error {
+		return b.client.Enqueue(b.Trader.ID, tag, operations...)
+	})
 }
 
 // retryCancels runs until ctx ends.
@@ -80,10 +136,10 @@ func (b *bridge) retryCancels(ctx context.Context) {
 	}
 }
 
-// waitForCancels returns once no abandoned order is left, the client has stopped, or shutdownCancelTimeout has passed.
+// waitForCancels returns once no abandoned order is left, the client or the journal has failed, or shutdownCancelTimeout has passed.
 func (b *bridge) waitForCancels() {
 	lastCount, deadline := 0, time.Time{}
-	for orderCount := b.cancelAbandonedOrders(); orderCount > 0 && b.client.Err() == nil; orderCount = b.cancelAbandonedOrders() {
+	for orderCount := b.cancelAbandonedOrders(); orderCount > 0 && b.isRunning(); orderCount = b.cancelAbandonedOrders() {
 		if orderCount != lastCount {
 			lastCount, deadline = orderCount, time.Now().Add(shutdownCancelTimeout)
 		} else if time.Now().After(deadline) {
@@ -93,9 +149,11 @@ func (b *bridge) waitForCancels() {
 	}
 }
 
-// checkOrdersClosed fails if an abandoned order may be open, and logs each.
+// checkOrdersClosed fails if an abandoned order may be open, and logs each. The state of a failed journal does not show that.
 func (b *bridge) checkOrdersClosed() error {
-	const maxNamedOrders = 20
+	if b.journal.hasFailed() {
+		return nil
+	}
 	ids := readState(b.journal, func(s *state) (ids []uint64) {
 		for _, o := range b.abandoned.listOrders(s) {
 			b.Logger.Error("an order may still be open", "cl_ord_id", o.ClOrdID, "order", o.ClientOrderID)

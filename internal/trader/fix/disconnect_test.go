@@ -2,14 +2,11 @@ package fix
 
 import (
 	"log/slog"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 // newAbandoningBridge has the open order 1, whose cancel a restart has lost, and the pending order 2.
@@ -23,7 +20,7 @@ func newAbandoningBridge(t *testing.T) (h *harness, b *bridge, sendCancels func(
 	h.receiveMessage(newOrderA + "11=later")
 	h.takeReports()
 	b = &bridge{Options: Options{Logger: slog.New(slog.DiscardHandler)}, journal: h.journal}
-	b.abandoned.lastID.Store(4)
+	b.abandoned.lastID = 4
 	return h, b, func(settledBatch uint64) (summaries []string) {
 		b.abandoned.sendCancels(b.journal, settledBatch, func(_ int64, operations []client.Operation) error {
 			summaries = append(summaries, summarizeOperations(operations)...)
@@ -34,7 +31,7 @@ func newAbandoningBridge(t *testing.T) (h *harness, b *bridge, sendCancels func(
 }
 
 func TestAbandonedOrdersAreCancelledUntilTheyClose(t *testing.T) {
-	_, b, sendCancels := newAbandoningBridge(t)
+	h, b, sendCancels := newAbandoningBridge(t)
 	require.Equal(t, []string{"cancel 1", "cancel 2"}, sendCancels(1))
 	require.Empty(t, sendCancels(cancelRepeatBatches))
 	require.Equal(t, []string{"cancel 1", "cancel 2"}, sendCancels(1+cancelRepeatBatches), "no outcome has arrived")
@@ -43,20 +40,7 @@ func TestAbandonedOrdersAreCancelledUntilTheyClose(t *testing.T) {
 	require.Equal(t, []string{"cancel 1"}, sendCancels(1+cancelRepeatBatches))
 	require.Zero(t, b.journal.stagedCount, "a failed cancel adds no entry and no report")
 
-	b.commitReports(&entry{Batch: new(uint64(2)), Records: new(newOpening(2)).Append(nil)})
+	opening := encodeRecords(h.newRequestRecord(h.unsettled[0].operations[0]), newOpening(2))
+	b.commitOutcome(func(*state) *entry { return &entry{Batch: new(uint64(2)), Records: opening} })
 	require.Equal(t, []string{"cancel 2"}, sendCancels(1+cancelRepeatBatches), "the cancel has overtaken the order")
-}
-
-func TestAbandonedOrdersAreCancelledAndNamedWithAFullDisk(t *testing.T) {
-	h, b, sendCancels := newAbandoningBridge(t)
-	h.disk.SetHook(func(memoryfs.Operation, string) error { return syscall.ENOSPC })
-	require.Error(t, b.journal.commit(&entry{NextTargetSequence: 9}))
-	require.Equal(t, []string{"cancel 1", "cancel 2"}, sendCancels(1))
-	require.ErrorContains(t, b.checkOrdersClosed(), "[1 2]")
-
-	b.commitReports(&entry{Batch: new(uint64(2)), Records: new(newClosure(1, protocol.CloseCancelled)).Append(nil)})
-	require.ErrorContains(t, b.checkOrdersClosed(), "[2]")
-	b.failRequests(client.ErrClosed, 2)
-	require.NoError(t, b.checkOrdersClosed())
-	require.Error(t, b.journal.flush(), "no report may leave the process")
 }

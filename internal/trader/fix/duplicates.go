@@ -15,7 +15,6 @@ import (
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -32,8 +31,8 @@ const (
 	massQuoteKeyPrefix  = "\x01\x01"
 )
 
-// amendmentTerms is the receipt.Terms of a cancel or a replace.
-const amendmentTerms = 1
+// cancelOrReplaceTerms is the receipt.Terms of a cancel or a replace.
+const cancelOrReplaceTerms = 1
 
 var (
 	errDuplicateClOrdID = errors.New("ClOrdID (11) is already in use")
@@ -46,7 +45,7 @@ type receipt struct {
 	TimeMS int64
 	// OrderID is 0 for a mass cancel or a mass quote.
 	OrderID uint64 `json:",omitempty"`
-	// Terms is hashTerms of a NewOrderSingle, or amendmentTerms. It is 0 in a journal of 0.4.0 or earlier.
+	// Terms is hashTerms of a NewOrderSingle, or cancelOrReplaceTerms. It is 0 in a journal of 0.4.0 or earlier.
 	Terms uint64 `json:",omitempty"`
 	// SentMS is when a request that links its ClOrdID to a chain was first sent, and 0 if that is unknown.
 	SentMS int64 `json:",omitempty"`
@@ -65,12 +64,12 @@ func hashTerms(o *client.Order) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-// findReceipt reads Receipts and its continuation in the archive.
+// findReceipt reads Receipts and its continuation in state.closed.
 func (s *state) findReceipt(key string) (r receipt, isReceived bool) {
 	if r, isReceived = s.Receipts[key]; isReceived {
 		return r, true
 	}
-	return s.archive.excessReceipts.findReceipt(key)
+	return s.closed.excessReceipts.findReceipt(key)
 }
 
 func (s *state) addReceipts(receipts map[string]receipt) {
@@ -78,7 +77,7 @@ func (s *state) addReceipts(receipts map[string]receipt) {
 		if _, isReceived := s.Receipts[key]; isReceived || len(s.Receipts) < maxSessionReceipts {
 			s.Receipts[key] = receipts[key]
 		} else {
-			s.archive.excessReceipts.addReceipt(key, receipts[key])
+			s.closed.excessReceipts.addReceipt(key, receipts[key])
 		}
 	}
 }
@@ -89,8 +88,8 @@ func (s *state) getReceipt(o *order) receipt {
 	case !o.isNew:
 		earlier, _ := s.findReceipt(o.ClOrdID)
 		return earlier
-	case o.ClientOrderID != o.OrderID:
-		return receipt{TimeMS: o.receivedMS, OrderID: o.OrderID, Terms: amendmentTerms}
+	case o.getID() != o.OrderID:
+		return receipt{TimeMS: o.receivedMS, OrderID: o.OrderID, Terms: cancelOrReplaceTerms}
 	}
 	return receipt{TimeMS: o.receivedMS, OrderID: o.OrderID, Terms: hashTerms(&o.Order)}
 }
@@ -144,11 +143,11 @@ func (t *translator) checkResentCancel() error {
 		return nil
 	}
 	earlier, isReceived := t.state.findReceipt(t.getField(tag.ClOrdID))
-	isAmendment, originalMS := earlier.Terms == amendmentTerms || earlier.Terms == 0, t.getOriginalTimeMS()
+	isCancelOrReplace, originalMS := earlier.Terms == cancelOrReplaceTerms || earlier.Terms == 0, t.getOriginalTimeMS()
 	// This alone does not show another order: after a crash both are resent, and the order arrives after the cancel's time.
 	precedesTarget := t.isSentBefore(t.state.findTargetReceipt(origClOrdID, target))
 	switch {
-	case isReceived && isAmendment && t.isResendOf(earlier) && target.OrderID != earlier.OrderID:
+	case isReceived && isCancelOrReplace && t.isResendOf(earlier) && target.OrderID != earlier.OrderID:
 		return fmt.Errorf("%w by a cancel or replace of another order, so the resent cancel needs a new one", errDuplicateClOrdID)
 	case isReceived && precedesTarget && t.isSentBefore(earlier):
 		return fmt.Errorf("%w by a request from after the resent cancel's time, %s, so the cancel needs a new one", errDuplicateClOrdID, formatTime(originalMS))
@@ -176,8 +175,8 @@ func (s *state) findLatestReceipt(clOrdID string) receipt {
 	if id, isKnown := s.ClOrdIDs[clOrdID]; isKnown {
 		return s.getReceipt(s.Orders[id])
 	}
-	latest, isArchived := s.archive.receipts.findReceipt(clOrdID)
-	if !isArchived {
+	latest, isSpilled := s.closed.receipts.findReceipt(clOrdID)
+	if !isSpilled {
 		latest, _ = s.findReceipt(clOrdID)
 	}
 	return latest
@@ -204,7 +203,7 @@ func (t *translator) compareTerms(earlier receipt) termsComparison {
 	}
 	// A receipt of 0.4.0 or earlier has no terms, and only the chain's current version is stored.
 	if terms == 0 && chain != nil {
-		isReplaced, isCurrentVersion := chain.ClientOrderID != chain.OrderID, chain.ClOrdID == t.getField(tag.ClOrdID)
+		isReplaced, isCurrentVersion := chain.getID() != chain.OrderID, chain.ClOrdID == t.getField(tag.ClOrdID)
 		switch {
 		case !isReplaced && isCurrentVersion:
 			terms = hashTerms(&chain.Order)
@@ -228,7 +227,7 @@ func (t *translator) linkReceipt(clOrdID string, current *order) {
 	case current.OrderID == linked.OrderID:
 		linked.IsSuperseded = false
 	default:
-		linked = receipt{TimeMS: t.entry.TimeMS, OrderID: current.OrderID, Terms: amendmentTerms, SentMS: t.getFirstSentMS()}
+		linked = receipt{TimeMS: t.entry.TimeMS, OrderID: current.OrderID, Terms: cancelOrReplaceTerms, SentMS: t.getFirstSentMS()}
 	}
 	if t.entry.Receipts == nil {
 		t.entry.Receipts = map[string]receipt{}
@@ -238,17 +237,17 @@ func (t *translator) linkReceipt(clOrdID string, current *order) {
 
 // collectReceipts adds those since the last sequence reset to Receipts, or prunes them.
 func (s *state) collectReceipts() {
-	s.collectArchivedReceipts(&s.archive.excessReceipts)
-	s.collectArchivedReceipts(&s.archive.receipts)
+	s.collectSpilledReceipts(&s.closed.excessReceipts)
+	s.collectSpilledReceipts(&s.closed.receipts)
 	for clOrdID, id := range s.ClOrdIDs {
 		s.Receipts[clOrdID] = s.getReceipt(s.Orders[id])
 	}
 }
 
-func (s *state) collectArchivedReceipts(archived *receiptMap) {
-	excessCount := archived.recordCount - maxReceipts
-	for clOrdID, r := range archived.listReceipts() {
-		if current := s.getUnarchivedChain(r.OrderID); excessCount > 0 && (current == nil || !current.isActive()) {
+func (s *state) collectSpilledReceipts(spilled *receiptMap) {
+	excessCount := spilled.recordCount - maxReceipts
+	for clOrdID, r := range spilled.listReceipts() {
+		if current := s.getResidentChain(r.OrderID); excessCount > 0 && (current == nil || !current.isActive()) {
 			delete(s.Receipts, clOrdID)
 			s.PrunedUntilMS = max(s.PrunedUntilMS, r.TimeMS)
 		} else {
@@ -269,19 +268,6 @@ func (s *state) pruneReceipts(now time.Time) {
 			s.PrunedUntilMS = max(s.PrunedUntilMS, r.TimeMS)
 		}
 	}
-}
-
-// hasUnrequestedOrder reports whether the next batch's records open or reject an order that no pending request places.
-func (s *state) hasUnrequestedOrder(records []byte) bool {
-	for record := range (client.TraderRecords{Encoded: records}).All() {
-		if record.Kind == client.RecordOrderOpened && s.Requests[record.Order.ClientOrderID] == nil {
-			return true
-		}
-		if record.Kind == client.RecordOrderRejected && record.Rejection.Operation != protocol.OperationCancelOrder && s.Requests[record.Rejection.ClientOrderID] == nil {
-			return true
-		}
-	}
-	return false
 }
 
 func (t *translator) isResent() bool {
@@ -363,7 +349,8 @@ func (t *translator) checkLackingRequest(earlier receipt) error {
 	if chain := t.state.getChain(earlier.OrderID); chain != nil && chain.isActive() && chain.wasOpened() && chain.AdoptedDepth == 0 && chain.ClOrdID == t.getField(tag.ClOrdID) {
 		return nil
 	}
-	return t.rejectPossibleDuplicate(t.state.describeMissingOrders())
+	return t.rejectPossibleDuplicate("the bridge started from an old copy of its directory, so it lacks the requests from before " +
+		formatTime(t.state.MayLackOrdersBeforeMS) + " that reached no batch")
 }
 
 // mayLackRequestAfter reports whether the resend may repeat a request that replaced the receipt earlier after the directory was copied.

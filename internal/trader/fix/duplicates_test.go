@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
@@ -74,18 +73,6 @@ func TestResendIsDatedOnTheBridgesClock(t *testing.T) {
 	require.Len(t, h.receiveMessage(newOrderA+"43=Y 52=20300102-12:01:01 122=20300102-12:01:01"), 1)
 }
 
-func TestFirstStartIsRecordedAfterAnEarlySettlement(t *testing.T) {
-	h := newHarness(t)
-	h.settleRecords()
-	b := &bridge{journal: h.journal, client: &client.Client{}}
-	require.NoError(t, b.recordStart(1))
-	require.NotZero(t, h.journal.state.PrunedUntilMS)
-
-	h.journal.state.PrunedUntilMS = 1
-	require.NoError(t, b.recordStart(1))
-	require.EqualValues(t, 1, h.journal.state.PrunedUntilMS, "a restart loses no request")
-}
-
 func TestPossResendIsRefusedWhileReceiptsAreIncomplete(t *testing.T) {
 	for _, request := range []string{newOrderA, "35=q 11=A 530=7 ", formatMassQuote("Q", twoSides)} {
 		// The second has a clock that is 2 s ahead, and a delay that hides it.
@@ -96,25 +83,6 @@ func TestPossResendIsRefusedWhileReceiptsAreIncomplete(t *testing.T) {
 			require.Empty(t, h.receiveMessage(request+"97=Y "+times))
 			require.ErrorContains(t, h.rejection, "may lack requests from before 2030-01-02T12:00:00Z")
 		}
-	}
-}
-
-func TestOldCopyOfTheDirectoryRefusesResends(t *testing.T) {
-	for name, test := range map[string]struct {
-		openedID             uint64
-		isCurrent, isRefused bool
-	}{"unknown order": {7, false, true}, "pending order": {1, false, false}, "another client after the start": {7, true, false}} {
-		h := newHarness(t)
-		h.receiveMessage(newOrderA)
-		b := &bridge{journal: h.journal, startMS: time.Now().UnixMilli()}
-		b.isCurrent.Store(test.isCurrent)
-		sentTime := time.Now().Add(-time.Second)
-		b.handleSettlement(&client.Settlement{Batch: 1, Traders: []client.TraderRecords{{Encoded: new(newOpening(test.openedID)).Append(nil)}}})
-		h.crashAndRecover()
-		h.timeMS = sentTime.Add(2 * time.Second).UnixMilli()
-		operations := h.receiveMessage(newOrderA + "11=B 43=Y 122=" + fixsession.FormatTime(sentTime))
-		require.Equal(t, test.isRefused, len(operations) == 0, name)
-		require.Equal(t, test.isRefused, h.rejection != nil, name)
 	}
 }
 
@@ -283,8 +251,38 @@ func TestResentCancelIsRefusedAfterItsReceiptIsPruned(t *testing.T) {
 	}
 }
 
-// The message equals the first arrival of a cancel of the later order.
-func TestResentCancelWithRenewedTimesIsRefusedAfterItsReceiptIsPruned(t *testing.T) {
-	operations := newHarnessWithReusedClOrdID(t, true).receiveMessage("35=F 11=B 41=A 97=Y 60=" + fixsession.FormatTime(testTime.Add(time.Hour)))
-	knownissue.ExpectFailure(t, 734, func(t testing.TB) { require.Empty(t, operations) })
+func TestResentCancelMayNameARefusedResentReplace(t *testing.T) {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(newOrderA)
+	h.settleRecords(newOpening(1))
+	h.commit(&entry{PrunedUntilMS: testTime.Add(10 * time.Second).UnixMilli()})
+	h.timeMS = testTime.Add(20 * time.Second).UnixMilli()
+	flags := "43=Y 122=" + fixsession.FormatTime(testTime.Add(5*time.Second))
+	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=B 41=A "+flags))
+	require.Equal(t, []client.Operation{client.NewCancelOrder(1)}, h.receiveMessage("35=F 11=C 41=B "+flags))
+}
+
+func TestPrunedCancelDoesNotCloseTheTargetOfALaterRejectedRequest(t *testing.T) {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(newOrderA)
+	h.settleRecords(newOpening(1))
+	// The order B and its cancel C are from an hour later, and their receipts are pruned.
+	cancelTime := testTime.Add(time.Hour)
+	h.commit(&entry{PrunedUntilMS: cancelTime.UnixMilli()})
+	h.resetSessionAt(cancelTime.Add(time.Hour))
+	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=B 41=A 38=-1"))
+	require.Empty(t, h.receiveMessage("35=F 11=C 41=B 43=Y 122="+fixsession.FormatTime(cancelTime)))
+	require.Len(t, h.receiveMessage("35=F 11=D 41=B 43=Y 122="+fixsession.FormatTime(cancelTime.Add(time.Hour))), 1)
+}
+
+func TestResendIsDatedByItsArrival(t *testing.T) {
+	const clockOffset = 3 * time.Second
+	h, start := newHarness(t), time.Now().Add(-10*time.Second)
+	h.commit(&entry{PrunedUntilMS: start.UnixMilli()})
+	resend := newOrderA + "43=Y 52=" + fixsession.FormatTime(start.Add(clockOffset)) + " 122=" + fixsession.FormatTime(start.Add(clockOffset-time.Second))
+	rejection, err := newApplication(h).HandleRequest(parseRequest(resend), start)
+	require.NoError(t, err)
+	require.ErrorContains(t, rejection, "may be a duplicate")
 }

@@ -27,15 +27,15 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// stallEnvelopes drops every frame that submits an envelope, and sends the first envelope to stalled.
-func stallEnvelopes(stalled chan<- protocol.Envelope) clientconn.Interceptor {
+// stallEnvelopes drops every frame that submits an envelope once isStalling is set, and sends the first envelope to stalled.
+func stallEnvelopes(isStalling *atomic.Bool, stalled chan<- protocol.Envelope) clientconn.Interceptor {
 	var once sync.Once
 	return func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
 		return func(encoded []byte) {
 			var frame kiwarav1.ClientFrame
 			_ = frame.UnmarshalVT(encoded) // The SDK encoded it.
 			for _, message := range frame.Messages {
-				if submit := message.GetSubmit(); submit != nil {
+				if submit := message.GetSubmit(); submit != nil && isStalling.Load() {
 					once.Do(func() { stalled <- protocol.ReadEnvelope(codec.NewDecoder(submit.Envelopes)) })
 					return
 				}
@@ -80,7 +80,8 @@ func runBridge(ctx context.Context, t *testing.T, options fix.Options) (stop fun
 	return stop
 }
 
-func TestEscrowedOrderThatArrivesAfterARestartIsReportedOnce(t *testing.T) {
+// The envelope opens its order if it arrives before the next start, and is fenced if it arrives after that.
+func TestEscrowedOrderThatOutlivesItsProcessIsReportedOnce(t *testing.T) {
 	t.Parallel()
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
@@ -93,21 +94,53 @@ func TestEscrowedOrderThatArrivesAfterARestartIsReportedOnce(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(forwarder.Close)
 
-	stalled := make(chan protocol.Envelope, 1)
-	stop := runBridge(clientconn.WithInterceptor(t.Context(), stallEnvelopes(stalled)), t, options)
-	initiator := bridge.Connect()
-	expectReplies(t, initiator, "35=D 11=late 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
-	envelope := <-stalled
-	stop()
+	var initiator *fixtest.Initiator
+	// stallOrder runs a bridge that stops with the order in flight.
+	stallOrder := func(clOrdID string, expected ...string) protocol.Envelope {
+		var isStalling atomic.Bool
+		stalled := make(chan protocol.Envelope, 1)
+		stop := runBridge(clientconn.WithInterceptor(t.Context(), stallEnvelopes(&isStalling, stalled)), t, options)
+		defer stop()
+		if initiator == nil {
+			initiator = bridge.Connect()
+		}
+		expectReplies(t, initiator, "", expected...)
+		isStalling.Store(true)
+		expectReplies(t, initiator, "35=D 11="+clOrdID+" 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
+		return <-stalled
+	}
+	// forwardEnvelope returns once a batch has had the time to admit envelope.
+	forwardEnvelope := func(envelope protocol.Envelope) {
+		const waitBatches = 20
+		forwarder.Forward(&envelope)
+		status, err := started.Admin(node.Gateway(0)).GetStatus(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, started.WaitForBatch(t.Context(), status.Batch+waitBatches))
+	}
+	early := stallOrder("early")
+	forwardEnvelope(early)
+	late := stallOrder("late", "11=early 150=0")
 	runBridge(t.Context(), t, options)
-	status, err := started.Admin(node.Gateway(0)).GetStatus(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, started.WaitForBatch(t.Context(), status.Batch+20))
+	expectReplies(t, initiator, "", "11=late 150=8")
+	forwardEnvelope(late)
+	forwardEnvelope(early)
+	expectReplies(t, initiator, "35=F 11=cancel 41=early 55=BBB-USD 54=1", "11=cancel 150=4")
 
-	forwarder.Forward(&envelope)
-	expectReplies(t, initiator, "", "11=late 150=0")
-	forwarder.Forward(&envelope)
-	expectReplies(t, initiator, "35=F 11=cancel 41=late 55=BBB-USD 54=1", "11=cancel 150=4")
+	sdk, err := client.Dial(t.Context(), client.Config{Network: started.Network(), Traders: []client.Trader{options.Trader}})
+	require.NoError(t, err)
+	t.Cleanup(sdk.Close)
+	require.NoError(t, sdk.CatchUp(t.Context()))
+	open, err := sdk.GetOpenOrders(t.Context(), trader.ID)
+	require.NoError(t, err)
+	require.Empty(t, open.Orders)
+	var results [][]client.ResultCode
+	for settlement, err := range sdk.ReadHistory(t.Context(), client.HistoryQuery{Trader: trader.ID, Kinds: []client.RecordKind{client.RecordOutcome}}) {
+		require.NoError(t, err)
+		for record := range settlement.Traders[0].All() {
+			results = append(results, slices.Clone(record.Outcome.Results))
+		}
+	}
+	require.Contains(t, results, []client.ResultCode{client.ResultNotAuthorized, client.ResultNotAuthorized}, "a batch admitted the late envelope")
 }
 
 func TestDroppedRequestsAreRejectedWithOneGateway(t *testing.T) {
@@ -215,13 +248,13 @@ func TestOneGatewayCannotCauseAFalseRejection(t *testing.T) {
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
 	bridge := fixtest.NewBridge(t, 7)
 	options := newBridgeOptions(t, started, bridge)
-	var dropsEnvelopes, isSecondGatewayReachable atomic.Bool
+	var dropsEnvelopes, isSecondGatewayReachable, isOmitting atomic.Bool
 	var omittedBatch atomic.Uint64
 	hasOmittedRecords := make(chan struct{})
 	ctx := witnesstest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), &isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
 		witnesstest.RemoveHistory(message)
 		batch := message.GetSettledBatch()
-		if len(batch.GetTraders()) > 0 && omittedBatch.CompareAndSwap(0, batch.Batch) {
+		if isOmitting.Load() && len(batch.GetTraders()) > 0 && omittedBatch.CompareAndSwap(0, batch.Batch) {
 			close(hasOmittedRecords)
 		}
 		if batch != nil && batch.Batch == omittedBatch.Load() {
@@ -230,6 +263,7 @@ func TestOneGatewayCannotCauseAFalseRejection(t *testing.T) {
 	})
 	stop := runBridge(ctx, t, options)
 	initiator := bridge.Connect()
+	isOmitting.Store(true)
 	expectReplies(t, initiator, "35=D 11=omitted 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
 	<-hasOmittedRecords
 	dropsEnvelopes.Store(true)
@@ -241,6 +275,6 @@ func TestOneGatewayCannotCauseAFalseRejection(t *testing.T) {
 	runBridge(ctx, t, options)
 	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
 	isSecondGatewayReachable.Store(true)
-	expectReplies(t, initiator, "", "11=dropped 150=8")
+	expectReplies(t, initiator, "35=D 11=later 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", "11=later 150=0")
 	expectReplies(t, initiator, "35=H 11=omitted 55=BBB-USD 54=1", "11=omitted 39=A")
 }

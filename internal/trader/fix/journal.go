@@ -16,11 +16,19 @@ import (
 )
 
 const (
-	journalVersion      = 1
+	// journalVersion is 2 from the first start with a session at the exchange. Version 1 stays readable.
+	journalVersion      = 2
 	journalSegmentBytes = 16 << 20
 	// positionBytes is the length of an encoded storage.Position.
 	positionBytes = 16
 )
+
+var errForeignJournal = errors.New("the directory is another session's")
+
+// journalError is a failure to open or to write the journal.
+type journalError struct{ error }
+
+func (e journalError) Unwrap() error { return e.error }
 
 // journal makes the state durable. It is safe for concurrent use.
 type journal struct {
@@ -28,20 +36,19 @@ type journal struct {
 	failed chan struct{}
 
 	// logMutex guards log and messagePositions. It is taken before mutex, and held during a sync.
-	logMutex sync.Mutex
-	// log is nil in a result of scanJournal.
-	log *storage.Log
-	// hasGap is set once scanJournal has reached a damaged entry, or has found no checkpoint.
-	hasGap bool
-	// watchdog limits every disk access of log and of the scratch files.
-	watchdog *diskWatchdog
+	logMutex  sync.Mutex
+	log       *storage.Log
+	directory storage.FS
+	// sessionFileID is the ID that the session file had when the journal was opened, or 0.
+	sessionFileID uint64
+	watchdog      *diskWatchdog
 	// messagePositions locates the entries of the messages since the last reset, from sequence number 1.
 	messagePositions scratchLog
 
 	mutex sync.Mutex
 	state *state
-	// archiveSpace is that of state.archive.
-	archiveSpace *scratchSpace
+	// closedSpace is that of state.closed.
+	closedSpace *scratchSpace
 	// staged holds the entries that are applied to state and not yet in log.
 	staged []*entry
 	// stagedCount and durableCount count the entries since the journal was opened.
@@ -51,28 +58,31 @@ type journal struct {
 
 func newJournal(directory storage.FS, watchdog *diskWatchdog) *journal {
 	return &journal{
-		failed: make(chan struct{}), watchdog: watchdog, archiveSpace: &scratchSpace{directory: directory, fileName: "archive.tmp"},
+		failed: make(chan struct{}), directory: directory, watchdog: watchdog, closedSpace: &scratchSpace{directory: directory, fileName: "closed-orders.tmp"},
 		messagePositions: scratchLog{space: &scratchSpace{directory: directory, fileName: "positions.tmp"}},
 	}
 }
 
 // openJournal recovers the state in directory, or starts an empty one. A damaged journal is refused at every start.
 func openJournal(directory storage.FS, id identity, watchdog *diskWatchdog) (j *journal, err error) {
-	directory = timeoutFS{directory, watchdog}
 	j = newJournal(directory, watchdog)
+	j.sessionFileID, err = readSessionID(directory)
+	if err != nil {
+		return nil, err
+	}
 	options := storage.LogOptions{SegmentBytes: journalSegmentBytes, FillRandom: func(salt []byte) { rand.Read(salt) }, RefuseDamage: true}
 	var firstSegment uint64
 	j.log, err = storage.OpenLog(directory, options, func(position storage.Position, record []byte) error {
+		watchdog.hasProgress.Store(true)
 		firstSegment = cmp.Or(firstSegment, position.Segment)
 		err := j.replayRecord(position, record, id)
-		return cmp.Or(err, j.archiveSpace.err, j.messagePositions.space.err)
+		return cmp.Or(err, j.closedSpace.err, j.messagePositions.space.err)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if j.state == nil && firstSegment != 0 {
-		return nil, errors.Join(fmt.Errorf("the journal starts in segment %d and has no checkpoint, so an earlier *.log file is missing; "+
-			"restore it, or reconcile the session's orders and fills with kiwara statement and use a new directory", firstSegment), j.log.Close())
+	if err := j.checkCompleteness(firstSegment); err != nil {
+		return nil, errors.Join(err, j.log.Close())
 	}
 	if j.state == nil {
 		j.setState(newState(id))
@@ -83,39 +93,28 @@ func openJournal(directory storage.FS, id identity, watchdog *diskWatchdog) (j *
 	return j, nil
 }
 
-// scanJournal recovers the state in directory without a write or a sync, so that its orders can be cancelled.
-// The result has failed with cause, the error of openJournal. Of a damaged journal it has the orders of the intact entries.
-// It is nil if the journal is unreadable, foreign or empty.
-func scanJournal(directory storage.FS, id identity, cause error) *journal {
-	j := newJournal(directory, &diskWatchdog{})
-	j.archiveSpace.err, j.messagePositions.space.err = cause, cause
-	var lastApplied storage.Position
-	visit := func(position storage.Position, record []byte) error {
-		if !lastApplied.IsBefore(position) {
-			return nil
-		}
-		if j.hasGap && j.state == nil {
-			j.setState(newState(id))
-		}
-		err := j.replayRecord(position, record, id)
-		if j.state != nil {
-			lastApplied = position
-		}
+// checkCompleteness takes the segment of the first record, or 0.
+func (j *journal) checkCompleteness(firstSegment uint64) error {
+	const advice = "restore it, or reconcile the session's orders and fills with kiwara statement and use a new directory"
+	switch {
+	case j.state == nil && firstSegment != 0:
+		return fmt.Errorf("the journal starts in segment %d and has no checkpoint, so an earlier *.log file is missing; %s", firstSegment, advice)
+	case j.state == nil && j.sessionFileID != 0:
+		return fmt.Errorf("the journal of session %016x is missing; %s", j.sessionFileID, advice)
+	case j.sessionFileID != 0 && j.state.Session.ID != 0 && j.state.Session.ID != j.sessionFileID:
+		return fmt.Errorf("%w: the journal has session %016x, and the session file %016x", errForeignJournal, j.state.Session.ID, j.sessionFileID)
+	}
+	return nil
+}
+
+// flushWithSessionFile creates the session file once its ID is durable in the journal.
+func (j *journal) flushWithSessionFile() error {
+	if err := j.flush(); err != nil || j.sessionFileID != 0 {
 		return err
 	}
-	// SkipDamage does not report where a gap is, so the first scan finds that.
-	log, err := storage.ScanLog(directory, storage.LogOptions{}, visit)
-	if j.hasGap = err == nil && (log.Corruption() != nil || j.state == nil); j.hasGap {
-		_, err = storage.ScanLog(directory, storage.LogOptions{SkipDamage: true}, visit)
-	}
-	if err != nil || j.state == nil {
-		return nil
-	}
-	if j.hasGap {
-		cause = fmt.Errorf("%w; the orders of the damaged entries are unknown and may be open, so use kiwara order cancel", cause)
-	}
-	_ = j.recordError(cause)
-	return j
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.recordError(writeSessionID(j.directory, j.state.Session.ID))
 }
 
 func (j *journal) replayRecord(position storage.Position, record []byte, id identity) error {
@@ -123,16 +122,16 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 	if err := json.Unmarshal(record, &e); err != nil {
 		return err
 	}
+	if e.Checkpoint != nil && e.Checkpoint.Identity.Version == 1 {
+		id.Version = 1
+	}
 	switch {
 	case e.Checkpoint != nil && e.Checkpoint.Identity != id:
-		return fmt.Errorf("the journal belongs to %+v, expected %+v", e.Checkpoint.Identity, id)
+		return fmt.Errorf("%w: the journal belongs to %+v, expected %+v", errForeignJournal, e.Checkpoint.Identity, id)
 	case e.Checkpoint != nil:
 		j.setState(e.Checkpoint)
 		j.state.restoreIndexes()
 		j.clearMessagePositions()
-	case j.state != nil && j.hasGap:
-		j.state.apply(e.extractOrders())
-		j.state.claimReportedOrder(e.Message)
 	case j.state != nil: // Pruning may leave entries before the first checkpoint.
 		j.state.apply(&e)
 		j.indexMessage(&e, position)
@@ -140,21 +139,9 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 	return nil
 }
 
-// extractOrders returns the orders and outcomes of e, without a reference to an entry that may be lost. Each version starts its own chain.
-func (e *entry) extractOrders() *entry {
-	extracted := &entry{Claimed: e.Claimed, FailedIDs: e.FailedIDs, Batch: e.Batch, Records: e.Records, MayLackOrdersBeforeMS: e.MayLackOrdersBeforeMS, followsGap: true}
-	for _, r := range e.Requests {
-		if r.Order != nil {
-			r.Order.OrderID, r.TargetID = r.ID, 0
-			extracted.Requests = append(extracted.Requests, r)
-		}
-	}
-	return extracted
-}
-
 func (j *journal) setState(s *state) {
-	j.archiveSpace.closeFiles()
-	j.state, s.archive = s, newArchive(j.archiveSpace)
+	j.closedSpace.closeFiles()
+	j.state, s.closed = s, newClosedOrders(j.closedSpace)
 }
 
 func (j *journal) clearMessagePositions() {
@@ -167,6 +154,8 @@ func (j *journal) indexMessage(e *entry, position storage.Position) {
 		j.messagePositions.appendBytes(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, position.Segment), uint64(position.Offset)))
 	}
 }
+
+func (j *journal) hasFailed() bool { return readState(j, func(*state) bool { return j.err != nil }) }
 
 // readState returns the result of read, which must not retain or modify the state.
 func readState[T any](j *journal, read func(*state) T) T {
@@ -184,25 +173,13 @@ func (j *journal) stageEntry(build func(*state) *entry) error {
 		return j.err
 	}
 	e := build(j.state)
-	if err := j.recordError(j.archiveSpace.err); err != nil || e == nil {
+	if err := j.recordError(j.closedSpace.err); err != nil || e == nil {
 		return err
 	}
 	j.state.apply(e)
 	j.staged = append(j.staged, e)
 	j.stagedCount++
-	return j.recordError(j.archiveSpace.err)
-}
-
-// stageOutcome is stageEntry for what the exchange has decided. A failed journal still applies e in memory, so that the
-// bridge can follow its last cancels. No report leaves the process then, because every flush fails.
-func (j *journal) stageOutcome(e *entry) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	j.state.apply(e)
-	if j.recordError(j.archiveSpace.err) == nil {
-		j.staged = append(j.staged, e)
-		j.stagedCount++
-	}
+	return j.recordError(j.closedSpace.err)
 }
 
 // flush makes the staged entries durable. Further entries can be staged meanwhile.
@@ -238,11 +215,6 @@ func (j *journal) writeStaged() {
 	}
 }
 
-// commit applies e and makes it durable.
-func (j *journal) commit(e *entry) error {
-	return cmp.Or(j.stageEntry(func(*state) *entry { return e }), j.flush())
-}
-
 // writeEntries requires logMutex.
 func (j *journal) writeEntries(entries []*entry) error {
 	records, errs := make([][]byte, len(entries)), make([]error, len(entries))
@@ -259,7 +231,7 @@ func (j *journal) writeEntries(entries []*entry) error {
 // recordError requires mutex. It returns the error that has failed the journal, if any.
 func (j *journal) recordError(err error) error {
 	if j.err == nil && err != nil {
-		j.err = fmt.Errorf("write the FIX journal: %w", err)
+		j.err = journalError{fmt.Errorf("write the FIX journal: %w", err)}
 		close(j.failed)
 	}
 	return j.err
@@ -296,7 +268,7 @@ func (j *journal) resetSession() error {
 		return j.err
 	}
 	j.state.resetSession(time.Now())
-	if err := j.recordError(j.archiveSpace.err); err != nil {
+	if err := j.recordError(j.closedSpace.err); err != nil {
 		return err
 	}
 	j.staged = nil
@@ -305,11 +277,7 @@ func (j *journal) resetSession() error {
 	if err := j.recordError(j.writeEntries([]*entry{{Checkpoint: j.state}})); err != nil {
 		return err
 	}
-	err := j.log.Prune(start)
-	if j.watchdog.hasExpired.Load() {
-		return j.recordError(err)
-	}
-	return err
+	return j.log.Prune(start)
 }
 
 // close returns the error that failed the journal, if any.
@@ -319,9 +287,6 @@ func (j *journal) close() error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	failure := j.err
-	j.err = fs.ErrClosed // A retry's timer may still commit.
-	if j.log == nil || j.watchdog.hasExpired.Load() {
-		return failure
-	}
+	j.err = fs.ErrClosed // The resolution of an envelope may still commit.
 	return errors.Join(failure, j.log.Close())
 }

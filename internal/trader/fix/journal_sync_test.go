@@ -5,7 +5,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,25 +35,6 @@ func TestRequestIsNotSubmittedUnlessItIsDurable(t *testing.T) {
 	require.NoError(t, h.journal.stageEntry(func(*state) *entry { return &request.entry }))
 	h.disk.SetHook(func(memoryfs.Operation, string) error { return syscall.ENOSPC })
 	require.ErrorIs(t, (&application{bridge: &bridge{journal: h.journal}, stagedBundles: request.listBundles()}).PrepareFlush()(), syscall.ENOSPC)
-}
-
-func TestBlockedSyncFailsTheJournal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h, b, sendCancels := newAbandoningBridge(t)
-		release := make(chan struct{})
-		defer close(release)
-		h.disk.SetHook(func(operation memoryfs.Operation, _ string) error {
-			if operation == memoryfs.SyncFile {
-				<-release
-			}
-			return nil
-		})
-		b.journal.watchdog.timeout = diskTimeout
-		require.ErrorContains(t, b.journal.commit(&entry{NextTargetSequence: 9}), "has not responded")
-		<-b.journal.failed
-		require.Equal(t, []string{"cancel 1", "cancel 2"}, sendCancels(1))
-		require.ErrorContains(t, b.journal.close(), "has not responded")
-	})
 }
 
 func TestJournalWithoutItsFirstSegmentIsRefused(t *testing.T) {

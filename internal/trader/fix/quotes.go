@@ -17,26 +17,18 @@ import (
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
-// overdueCancelBatches is above the number of cuts from the settled batch before a request until its outcome, which is
-// usually 2 to 4. A refused envelope may stay pending until it expires, which takes longer.
-const overdueCancelBatches = 6
-
-// quoteKey selects the orders that a MassQuote entry replaces.
-type quoteKey struct {
-	account    client.AccountID
-	instrument client.InstrumentID
-}
+// maxBundleOperations leaves room for the session request.
+const maxBundleOperations = protocol.MaxBodyOperations - 1
 
 var quoteSides = []struct {
-	side              client.Side
 	name              string
 	priceTag, sizeTag quickfix.Tag
-}{{client.Buy, "bid", tag.BidPx, tag.BidSize}, {client.Sell, "offer", tag.OfferPx, tag.OfferSize}}
+}{client.Buy: {"bid", tag.BidPx, tag.BidSize}, client.Sell: {"offer", tag.OfferPx, tag.OfferSize}}
 
 // addMassQuote requests, for each entry, the cancel of the earlier quotes and then an order for each side.
 func (t *translator) addMassQuote() error {
 	if err := t.addQuoteEntries(); err != nil {
-		t.entry.Requests, t.entry.SupersededIDs = nil, nil
+		t.entry.Requests = nil
 		return err
 	}
 	t.entry.Receipts = map[string]receipt{massQuoteKeyPrefix + t.getField(tag.QuoteID): {TimeMS: t.entry.TimeMS}}
@@ -78,56 +70,32 @@ func (t *translator) addQuoteEntries() error {
 			orderCount++
 		}
 	}
+	if orderCount > 0 && t.state.Session.isStarting() {
+		return errStarting
+	}
 	return protocol.CheckRange("the number of orders", orderCount, 0, protocol.MaxBodyOperations)
 }
 
-// listQuoteBundles returns one bundle if the requests fit an envelope. Otherwise the repeated cancels precede the other
-// requests in their own bundles, so that they never divide those.
-func (t *translator) listQuoteBundles() []bundle {
-	if bundles := t.bundleBySymbol(t.entry.Requests); len(bundles) <= 1 {
-		return bundles
-	}
-	var repeated, others []*request
-	for _, r := range t.entry.Requests {
-		if r.Order == nil && len(t.state.Orders[r.TargetID].PendingCancels) > 0 {
-			repeated = append(repeated, r)
-		} else {
-			others = append(others, r)
-		}
-	}
-	return append(t.bundleBySymbol(repeated), t.bundleBySymbol(others)...)
-}
-
-// bundleBySymbol divides requests between entries, so that a symbol's cancels and orders share a batch, unless they
-// alone exceed an envelope.
-func (t *translator) bundleBySymbol(requests []*request) (bundles []bundle) {
+// groupQuoteRequests divides the requests between entries, so that a symbol's cancels and orders share an envelope,
+// unless they alone exceed one.
+func (t *translator) groupQuoteRequests() (groups [][]*request) {
+	requests := t.entry.Requests
 	getInstrument := func(r *request) client.InstrumentID { return cmp.Or(r.Order, t.state.Orders[r.TargetID]).Instrument }
-	countOperations := func(requests []*request) (count int) {
-		for _, r := range requests {
-			count += 1 + len(r.ReplacementIDs)
+	first, entryStart := 0, 0
+	for index, r := range requests {
+		if getInstrument(r) != getInstrument(requests[entryStart]) {
+			entryStart = index
 		}
-		return count
-	}
-	freeCount := 0
-	for remaining := requests; len(remaining) > 0; {
-		end := slices.IndexFunc(remaining, func(r *request) bool { return getInstrument(r) != getInstrument(remaining[0]) })
-		if end < 0 {
-			end = len(remaining)
-		}
-		if countOperations(remaining[:end]) > freeCount {
-			freeCount = 0
-		}
-		for index, r := range remaining[:end] {
-			operationCount := countOperations(remaining[index : index+1])
-			if operationCount > freeCount {
-				bundles, freeCount = append(bundles, nil), protocol.MaxBodyOperations
+		for _, end := range []int{entryStart, index} {
+			if end > first && r.getLastOperationID()-requests[first].ID >= maxBundleOperations {
+				groups, first = append(groups, requests[first:end]), end
 			}
-			bundles[len(bundles)-1] = append(bundles[len(bundles)-1], r.ID)
-			freeCount -= operationCount
 		}
-		remaining = remaining[end:]
 	}
-	return bundles
+	if first < len(requests) {
+		groups = append(groups, requests[first:])
+	}
+	return groups
 }
 
 func countFields(messages []fixsession.Message) (fieldCount int) {
@@ -154,9 +122,10 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 		}
 		expiryMS = expiry.UnixMilli()
 	}
-	t.addRequoteCancels(quoteKey{account, instrument.ID}, entry)
+	earlierQuotes := t.state.listQuotes(quoteKey{account, instrument.ID})
+	t.addCancels(earlierQuotes...)
 	var bidTicks int64
-	for _, side := range quoteSides {
+	for index, side := range quoteSides {
 		price, size := entry.GetValue(side.priceTag), entry.GetValue(side.sizeTag)
 		if isZeroSize(size) {
 			continue
@@ -164,7 +133,7 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 		if expiryMS < t.cutTimeMS && entry.GetValue(tag.ValidUntilTime) != "" {
 			return fmt.Errorf("ValidUntilTime (62) is %s, expected a time after the last cut at %s", entry.GetValue(tag.ValidUntilTime), formatTime(t.cutTimeMS))
 		}
-		parsed, err := instrument.ParseOrder(account, side.side, size, price)
+		parsed, err := instrument.ParseOrder(account, client.Side(index), size, price)
 		if err != nil {
 			return fmt.Errorf("%s: %w", side.name, err)
 		}
@@ -172,7 +141,8 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 			return fmt.Errorf("OfferPx (133) is %s, expected more than BidPx (132)", price)
 		}
 		bidTicks, parsed.TimeInForce, parsed.ExpiryMS = parsed.Price, client.GoodTillTime, expiryMS
-		o := t.newOrder(t.formatQuoteClOrdID(instrument.Symbol, side.name), parsed)
+		o := t.newOrder(formatQuoteClOrdID(t.getField(tag.QuoteID), instrument.Symbol, parsed.Side), parsed)
+		o.reuseClientOrderID(earlierQuotes)
 		if t.state.isClOrdIDUsed(o.ClOrdID) {
 			return errDuplicateClOrdID
 		}
@@ -185,41 +155,8 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 // isZeroSize reports whether size is absent or a decimal zero.
 var isZeroSize = regexp.MustCompile(`^(0+\.?0*|\.0+)?$`).MatchString
 
-// addRequoteCancels cancels the earlier quotes. A repeated cancel uses the trader's quota, and fails unless the first
-// is lost. So only an overdue one is repeated, and for a pending quote only as far as the operations of entry offset that.
-func (t *translator) addRequoteCancels(key quoteKey, entry fixsession.Message) {
-	const operationsPerQuote = 2 // Its order and its cancel.
-	repeatCount := 0
-	for _, side := range quoteSides {
-		if !isZeroSize(entry.GetValue(side.sizeTag)) {
-			repeatCount += operationsPerQuote
-		}
-	}
-	quotes, lastOpenedID := t.state.listQuotes(key), uint64(0)
-	for _, earlier := range quotes {
-		if earlier.Status != enum.OrdStatus_PENDING_NEW {
-			lastOpenedID = earlier.OrderID
-		}
-	}
-	for index, earlier := range quotes {
-		isRepeatable := index < repeatCount || earlier.Status != enum.OrdStatus_PENDING_NEW
-		if !t.state.hasCancelInFlight(earlier) || isRepeatable && t.isCancelOverdue(earlier, lastOpenedID) {
-			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
-		} else if !t.state.SupersededIDs[earlier.OrderID] {
-			t.entry.SupersededIDs = append(t.entry.SupersededIDs, earlier.OrderID)
-		}
-	}
-}
-
-// isCancelOverdue reports whether the last pending cancel of o is older than overdueCancelBatches, or than the order
-// with openedID. The age counts from the batch that had settled, so a cancel that is sent in a stall is overdue at once.
-func (t *translator) isCancelOverdue(o *order, openedID uint64) bool {
-	cancel := t.state.Requests[o.PendingCancels[len(o.PendingCancels)-1]]
-	return cancel.ID < openedID || t.cutBatch >= cancel.AfterBatch+overdueCancelBatches
-}
-
-func (t *translator) formatQuoteClOrdID(symbol, sideName string) string {
-	return strings.Join([]string{t.getField(tag.QuoteID), symbol, sideName}, ":")
+func formatQuoteClOrdID(quoteID, symbol string, side client.Side) string {
+	return strings.Join([]string{quoteID, symbol, quoteSides[side].name}, ":")
 }
 
 // listQuoteClOrdIDs returns the ClOrdIDs that the orders of a MassQuote can have. The message may be invalid.
@@ -232,8 +169,8 @@ func (t *translator) listQuoteClOrdIDs() (clOrdIDs []string) {
 		if instrument, err := t.catalog.FindInstrument(symbol); err == nil {
 			symbol = instrument.Symbol
 		}
-		for _, side := range quoteSides {
-			clOrdIDs = append(clOrdIDs, t.formatQuoteClOrdID(symbol, side.name))
+		for side := range quoteSides {
+			clOrdIDs = append(clOrdIDs, formatQuoteClOrdID(t.getField(tag.QuoteID), symbol, client.Side(side)))
 		}
 	}
 	return clOrdIDs

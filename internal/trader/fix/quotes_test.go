@@ -3,12 +3,10 @@ package fix
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -44,26 +42,80 @@ func TestMassQuoteReplacesTheEarlierQuotes(t *testing.T) {
 	h.resetSessionAt(testTime)
 	expectOperations(formatMassQuote("Q1", twoSides) + " 97=Y")
 	expectOperations(formatMassQuote("Q2 301=1", twoSides), "cancel 1", "cancel 2", "buy 10 at 99", "sell 20 at 101")
-	expectOperations(formatMassQuote("Q3 301=0", "55=AAA-USD 132=0.98 134=0"), "cancel 6", "cancel 7")
+	expectOperations(formatMassQuote("Q3 301=0", "55=AAA-USD 132=0.98 134=0"), "cancel 1", "cancel 2")
 	h.settleRecords(newFill(1, 10, 0))
-	h.settleRecords(newRejection(1, protocol.OperationCancelOrder, client.ResultUnknownOrder), newClosure(2, protocol.CloseCancelled), newOpening(6), newOpening(7))
+	h.settleRecords(newRejection(1, protocol.OperationCancelOrder, client.ResultUnknownOrder), newClosure(2, protocol.CloseCancelled), newOpening(1), newOpening(2))
 	h.commit(&entry{FailedIDs: []uint64{8, 9}, Reason: "expired"})
 	h.expectReports("35=b 297=5 300=6", "150=F 39=2", "150=4 11=Q2 41=Q1:AAA-USD:offer", "11=Q2:AAA-USD:bid", "11=Q2:AAA-USD:offer", "35=9 11=Q3 39=0", "35=9 11=Q3 39=0")
-	expectOperations(formatMassQuote("Q4", "55=AAA-USD"), "cancel 6", "cancel 7")
+	expectOperations(formatMassQuote("Q4", "55=AAA-USD"), "cancel 1", "cancel 2")
 }
 
-// Q3 does not repeat the pending cancels of Q2, so these must be retried although Q3 has superseded the orders of Q2.
-func TestOverloadedMassQuoteStillCancelsTheEarlierQuotes(t *testing.T) {
+// However many quotes are pending, and whichever of them are lost, one cancel for each side closes the open one.
+func TestMassQuoteClosesItsPredecessorInItsOwnEnvelope(t *testing.T) {
 	h := newHarness(t)
-	h.receiveMessage(formatMassQuote("Q1 301=0", twoSides))
-	h.settleRecords(newOpening(1), newOpening(2))
-	h.takeReports()
-	h.receiveMessage(formatMassQuote("Q2 301=0", twoSides+"299=F 55=LOT3 132=1 134=3"))
-	require.Equal(t, []string{"cancel 5", "cancel 6"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q3 301=0", "55=AAA-USD"))))
-	overload := &client.EnvelopeError{Status: client.StatusRefused, Cause: &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED}}
-	retried := (&bridge{journal: h.journal}).failUnlessRetriable(overload, []bundle{{3, 4, 5, 6, 7}}, time.UnixMilli(h.timeMS))
-	require.Equal(t, []bundle{{3, 4, 7}}, retried)
-	h.expectReports("11=Q2:AAA-USD:bid 150=8", "11=Q2:AAA-USD:offer 150=8")
+	sendBid := func(quoteID string) []client.Operation {
+		return h.receiveMessage(formatMassQuote(quoteID+" 301=0", "55=AAA-USD 132=1 134=1"))
+	}
+	sendBid("open")
+	h.settleRecords(newOpening(1))
+	for _, quoteID := range []string{"lost1", "lost2", "lost3", "last"} {
+		operations := sendBid(quoteID)
+		require.Equal(t, []string{"cancel 1", "buy 1 at 100"}, summarizeOperations(operations))
+		require.EqualValues(t, 1, operations[1].Order.ClientOrderID)
+	}
+	h.unsettled = h.unsettled[3:]
+	h.settleRecords(newClosure(1, client.CloseCancelled), newOpening(1), newFill(1, 1, 0))
+	h.commit(&entry{FailedIDs: []uint64{2, 3, 4, 5, 6, 7}, Reason: "expired"})
+	reports := h.takeReports()
+	require.Subset(t, reports[1], []string{"150=4", "11=last", "41=open:AAA-USD:bid", "37=1"})
+	require.Subset(t, reports[2], []string{"150=0", "11=last:AAA-USD:bid", "37=9", "198=1"})
+	require.Subset(t, reports[3], []string{"150=F", "11=last:AAA-USD:bid", "39=2"})
+	require.Empty(t, h.journal.state.listActiveOrders(orderScope{}))
+}
+
+func TestQuoteWhoseIDIsTakenIsNeitherCancelledNorReplaced(t *testing.T) {
+	const cancel, replace = "35=F 11=C 41=Q1:AAA-USD:bid", newOrderA + "35=G 11=R 41=Q1:AAA-USD:bid"
+	h := newHarness(t)
+	h.receiveMessage(formatMassQuote("Q1 301=0", "55=AAA-USD 132=1 134=1"))
+	h.settleRecords(newOpening(1))
+	h.receiveMessage(formatMassQuote("Q2 301=0", "55=AAA-USD 132=1 134=1"))
+	require.Empty(t, h.receiveMessage(cancel))
+	require.Empty(t, h.receiveMessage(replace))
+	h.expectReports("150=0", "35=9 11=C 102=3 39=0", "35=9 11=R 102=3 39=0")
+
+	h.commit(&entry{FailedIDs: []uint64{2, 3}, Reason: "expired"})
+	h.expectReports("35=9 11=Q2 41=Q1:AAA-USD:bid 39=0", "11=Q2:AAA-USD:bid 150=8")
+	require.Equal(t, []string{"cancel 1"}, summarizeOperations(h.receiveMessage(cancel)))
+}
+
+func TestPendingQuoteWithAReusedIDIsNotReplaced(t *testing.T) {
+	const replace = newOrderA + "35=G 41=Q2:AAA-USD:bid 11="
+	h := newHarness(t)
+	h.receiveMessage(formatMassQuote("Q1 301=0", "55=AAA-USD 132=1 134=1"))
+	h.settleRecords(newOpening(1))
+	h.receiveMessage(formatMassQuote("Q2 301=0", "55=AAA-USD 132=1 134=1"))
+	require.Empty(t, h.receiveMessage(replace+"early"))
+	h.expectReports("150=0", "35=9 11=early 102=3 39=A")
+	h.settleRecords(newClosure(1, client.CloseCancelled), newOpening(1))
+	require.Len(t, h.receiveMessage(replace+"later"), 1)
+}
+
+func TestMassQuoteCancelsThePendingReplacementOfAQuoteWhoseIDIsTaken(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(formatMassQuote("Q1", "55=AAA-USD 132=1 134=1"))
+	h.receiveMessage(newOrderA + "35=G 11=R 41=Q1:AAA-USD:bid")
+	require.Equal(t, []string{"cancel 1", "cancel 2", "buy 1 at 100"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q2", "55=AAA-USD 132=1 134=1"))))
+	require.Equal(t, []string{"cancel 2", "cancel 1"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q3", "55=AAA-USD"))))
+}
+
+func TestFailedMassQuoteNamesTheOpenQuoteAfterItsTargetHasFailed(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(formatMassQuote("Q1 301=0", "55=AAA-USD 132=1 134=1"))
+	h.settleRecords(newOpening(1))
+	h.receiveMessage(formatMassQuote("Q2 301=0", "55=AAA-USD 132=1 134=1"))
+	h.receiveMessage(formatMassQuote("Q3 301=0", "55=AAA-USD"))
+	h.commit(&entry{FailedIDs: []uint64{2, 3, 4}, Reason: "expired"})
+	h.expectReports("150=0", "35=9 11=Q2", "150=8", "35=9 11=Q3 41=Q1:AAA-USD:bid 39=0")
 }
 
 func TestInvalidMassQuoteHasNoEffect(t *testing.T) {
@@ -89,79 +141,6 @@ func TestInvalidMassQuoteHasNoEffect(t *testing.T) {
 		require.Contains(t, rejection, "297=5")
 		require.Contains(t, fmt.Sprint(rejection), expected)
 	}
-}
-
-func TestMassQuoteRepeatsACancelThatMayBeLost(t *testing.T) {
-	for name, e := range map[string]*entry{"restart": {BarrierID: 4}, "expiry": {Batch: new(uint64(1 + cancelRepeatBatches))}} {
-		h := newHarness(t)
-		h.receiveMessage(formatMassQuote("Q1", "55=AAA-USD 132=1 134=1"))
-		h.settleRecords()
-		h.receiveMessage(formatMassQuote("Q2", "55=AAA-USD"))
-		require.Empty(t, h.receiveMessage(formatMassQuote("Q3", "55=AAA-USD")), name)
-		h.commit(e)
-		require.Equal(t, []string{"cancel 1"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q4", "55=AAA-USD"))), name)
-	}
-}
-
-// expectRequoteCancelsAll sends quoteCount MassQuotes, of which the first openCount open, and checks that the next one
-// relies on none of their envelopes.
-func expectRequoteCancelsAll(t testing.TB, h *harness, quoteCount, openCount int) {
-	var expected []string
-	var openings []protocol.Record
-	for index := range quoteCount {
-		operations := h.receiveMessage(formatMassQuote(fmt.Sprint(index), "55=AAA-USD 132=1 134=1"))
-		id := operations[len(operations)-1].Order.ClientOrderID
-		expected, openings = append(expected, fmt.Sprint("cancel ", id)), append(openings, newOpening(id))
-	}
-	h.settleRecords(openings[:openCount]...)
-	require.Equal(t, append(expected, "buy 1 at 90"), summarizeOperations(h.receiveMessage(formatMassQuote("last", "55=AAA-USD 132=0.9 134=1"))))
-}
-
-func TestMassQuoteCancelsEarlierQuotesInItsOwnEnvelope(t *testing.T) {
-	expectRequoteCancelsAll(t, newStalledHarness(t), 2, 1)
-	expectRequoteCancelsAll(t, newStalledHarness(t), 6, 5)
-	expectRequoteCancelsAll(t, newStalledHarness(t), 3, 0)
-}
-
-func newStalledHarness(t *testing.T) *harness {
-	h := newHarness(t)
-	h.unsettledBatchCount = overdueCancelBatches
-	return h
-}
-
-func TestFastQuotingRepeatsOnlyOverdueCancels(t *testing.T) {
-	h := newHarness(t)
-	sendBid := func(quoteID string) []string {
-		return summarizeOperations(h.receiveMessage(formatMassQuote(quoteID, "55=AAA-USD 132=1 134=1")))
-	}
-	sendBid("Q1")
-	h.settleRecords(newOpening(1))
-	h.unsettledBatchCount = overdueCancelBatches - 1
-	require.Equal(t, []string{"cancel 1", "buy 1 at 100"}, sendBid("Q2"))
-	require.Equal(t, []string{"cancel 3", "buy 1 at 100"}, sendBid("Q3"))
-	require.Equal(t, []string{"cancel 5", "buy 1 at 100"}, sendBid("Q4"))
-	h.settleRecords()
-	require.Equal(t, []string{"cancel 1", "cancel 3", "cancel 7", "buy 1 at 100"}, sendBid("Q5"))
-	require.Equal(t, []string{"cancel 11", "buy 1 at 100"}, sendBid("Q6"), "the repetitions are not overdue")
-}
-
-func TestMassQuoteRepeatsAnOvertakenCancel(t *testing.T) {
-	h := newHarness(t)
-	for index := range 3 {
-		h.receiveMessage(formatMassQuote(fmt.Sprint(index), "55=AAA-USD 132=1 134=1"))
-	}
-	h.settleRecords(newOpening(1), newOpening(5))
-	require.Equal(t, []string{"cancel 1", "cancel 5"}, summarizeOperations(h.receiveMessage(formatMassQuote("last", "55=AAA-USD"))))
-}
-
-func TestMassQuoteDoesNotRelyOnARecentCancel(t *testing.T) {
-	h := newHarness(t)
-	knownissue.ExpectFailure(t, 604, func(t testing.TB) { expectRequoteCancelsAll(t, h, 2, 1) })
-}
-
-func TestMassQuoteCancelsManyPendingQuotesInItsOwnEnvelope(t *testing.T) {
-	h := newStalledHarness(t)
-	knownissue.ExpectFailure(t, 604, func(t testing.TB) { expectRequoteCancelsAll(t, h, 4, 0) })
 }
 
 // newHarnessWithSymbols lists the symbols from S0 on, of which only S1 is quoted in AAA.
@@ -190,29 +169,9 @@ func TestMassQuoteBeyondOneEnvelopeIsDividedBetweenEntries(t *testing.T) {
 		entries += fmt.Sprintf(" 299=E 55=S%d 132=1 133=2 134=1 135=1", index)
 	}
 	h.receiveMessage(formatMassQuote("Q1", entries))
-	update := translator{state: h.journal.state, catalog: h.catalog, message: parseRequest(formatMassQuote("Q2", entries)), nextID: h.journal.state.LastID + 1}
-	require.Nil(t, update.translate())
-	bundles := update.listBundles()
-	require.Len(t, bundles, 2)
-	require.Equal(t, []int{1022, 4}, []int{len(bundles[0]), len(bundles[1])})
-}
-
-func TestRepeatedCancelsDoNotDivideAMassQuote(t *testing.T) {
-	const symbolCount = 200
-	h, entries := newHarnessWithSymbols(t, symbolCount), "55=S0 132=1 133=2 134=1 135=1"
-	for index := 1; index < symbolCount; index++ {
-		entries += fmt.Sprintf(" 299=E 55=S%d 132=1 133=2 134=1 135=1", index)
-	}
-	h.receiveMessage(formatMassQuote("Q1", entries))
 	h.receiveMessage(formatMassQuote("Q2", entries))
-	update := translator{
-		state: h.journal.state, catalog: h.catalog, message: parseRequest(formatMassQuote("Q3", entries)),
-		nextID: h.journal.state.LastID + 1, cutBatch: overdueCancelBatches,
-	}
-	require.Nil(t, update.translate())
-	bundles := update.listBundles()
-	require.Len(t, bundles, 2)
-	require.Equal(t, []int{2 * symbolCount, 4 * symbolCount}, []int{len(bundles[0]), len(bundles[1])})
+	require.Len(t, h.bundles, 2)
+	require.Equal(t, []int{1022, 4}, []int{h.bundles[0].operations[0].GuardedCount, h.bundles[1].operations[0].GuardedCount})
 }
 
 func TestExpiredMassQuoteLeavesTheEarlierQuotes(t *testing.T) {

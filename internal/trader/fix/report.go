@@ -47,7 +47,7 @@ type report struct {
 	Securities []fields `json:",omitempty"`
 	// Route holds the sub IDs of the header.
 	Route []fixsession.Field `json:",omitempty"`
-	// IsResend is set if the report was already sent before a sequence reset.
+	// IsResend is set if the report may have been sent before, by an earlier process or before a sequence reset.
 	IsResend bool `json:",omitempty"`
 }
 
@@ -155,7 +155,21 @@ func (r *report) addFillFields(message *fixsession.Message, catalog *client.Cata
 	message.AddField(tag.MiscFeeType, string(enum.MiscFeeType_EXCHANGE_FEES))
 }
 
+// newUnknownOrderFields returns the fields that an ExecutionReport requires, for a rejected order with unknown terms.
+func newUnknownOrderFields(clOrdID string) fields {
+	return fields{
+		tag.OrderID: noOrderID, tag.ClOrdID: clOrdID, tag.OrdStatus: string(enum.OrdStatus_REJECTED),
+		tag.Symbol: "[N/A]", tag.Side: string(enum.Side_UNDISCLOSED), tag.LeavesQty: "0", tag.CumQty: "0", tag.AvgPx: "0",
+	}
+}
+
 func addOrderFields(message *fixsession.Message, o *order, catalog *client.Catalog) {
+	if o.LacksTerms {
+		described := newUnknownOrderFields(o.ClOrdID)
+		described[tag.OrderID] = strconv.FormatUint(o.OrderID, 10)
+		described.overrideFields(message)
+		return
+	}
 	instrument := catalog.Instruments[o.Instrument]
 	var leavesLots int64
 	if o.isActive() {

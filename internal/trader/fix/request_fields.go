@@ -16,6 +16,8 @@ import (
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
+const dayMS = 24 * 60 * 60 * 1000
+
 var fixSides = []enum.Side{client.Buy: enum.Side_BUY, client.Sell: enum.Side_SELL}
 
 // getField returns "" if the field is absent.
@@ -34,7 +36,7 @@ type orderScope struct {
 }
 
 func (s orderScope) matchesOrder(o *order) bool {
-	return (s.account == nil || *s.account == o.Account) && (s.instrument == nil || s.instrument.ID == o.Instrument) &&
+	return o.LacksTerms || (s.account == nil || *s.account == o.Account) && (s.instrument == nil || s.instrument.ID == o.Instrument) &&
 		(s.side == nil || *s.side == o.Side)
 }
 
@@ -133,7 +135,6 @@ func (t *translator) parseTimeInForce() (timeInForce client.TimeInForce, expiryM
 
 // getDayEndMS returns the midnight UTC after the request's arrival, or after its first transmission if it is resent.
 func (t *translator) getDayEndMS() int64 {
-	const dayMS = 24 * 60 * 60 * 1000
 	timeMS := cmp.Or(t.arrivalMS, t.entry.TimeMS)
 	first, hasFirst := t.message.GetTime(tag.OrigSendingTime)
 	// With PossResend, either time may have been renewed, so the earlier one counts.

@@ -20,7 +20,13 @@ import (
 // maxPendingReplacements bounds the versions of one chain that a cancel must name in one envelope.
 const maxPendingReplacements = 256
 
-var zeroValue = new(big.Int)
+var (
+	zeroValue = new(big.Int)
+
+	errStarting     = errors.New("the bridge has not opened its session at the exchange since it started")
+	errQuotePending = errors.New("the quote has not superseded the earlier one yet")
+	errQuoteIDTaken = errors.New("a later MassQuote cancels the quote")
+)
 
 // translator converts one FIX message to a journal entry, without changing the state.
 type translator struct {
@@ -32,8 +38,7 @@ type translator struct {
 	arrivalMS int64
 	// nextID is above every earlier request ID.
 	nextID uint64
-	// cutBatch is the latest certified cut, and cutTimeMS its time. Only a MassQuote needs them.
-	cutBatch  uint64
+	// cutTimeMS is the time of the latest certified cut. Only a MassQuote needs it.
 	cutTimeMS int64
 
 	entry entry
@@ -66,7 +71,7 @@ func (t *translator) addRequestsOrRejection() quickfix.MessageRejectError {
 			return rejection
 		}
 		// An OrderCancelReject repeats only the required fields, and links the ClOrdID to its chain.
-		t.entry.Reports = append(t.entry.Reports, t.rejectAmendment(true, fmt.Errorf("tag %d: %w", *rejection.RefTagID(), rejection)))
+		t.entry.Reports = append(t.entry.Reports, t.rejectCancelOrReplace(true, fmt.Errorf("tag %d: %w", *rejection.RefTagID(), rejection)))
 		return nil
 	}
 	err := t.addRequests(messageType)
@@ -81,21 +86,6 @@ func (t *translator) addRequestsOrRejection() quickfix.MessageRejectError {
 		t.entry.Reports = append(t.entry.Reports, t.rejectRequest(messageType, err))
 	}
 	return nil
-}
-
-func (t *translator) listRequestIDs() (ids []uint64) {
-	for _, r := range t.entry.Requests {
-		ids = append(ids, r.ID)
-	}
-	return ids
-}
-
-// listBundles gives each request its own bundle, except in a MassQuote. It reads the state.
-func (t *translator) listBundles() []bundle {
-	if t.message.GetType() == enum.MsgType_MASS_QUOTE {
-		return t.listQuoteBundles()
-	}
-	return slices.Collect(slices.Chunk(bundle(t.listRequestIDs()), 1))
 }
 
 // addRequests adds nothing to the entry if it fails.
@@ -114,7 +104,7 @@ func (t *translator) addRequests(messageType enum.MsgType) error {
 	case enum.MsgType_MASS_QUOTE:
 		return t.addMassQuote()
 	case enum.MsgType_ORDER_CANCEL_REQUEST, enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST:
-		return t.addAmendment(messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST)
+		return t.addCancelOrReplace(messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST)
 	default:
 		return t.answerQuery(messageType)
 	}
@@ -125,6 +115,8 @@ func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 	switch {
 	case slices.Contains(idempotentTypes, messageType):
 		return t.checkResentCancel()
+	case t.isResent() && t.state.Session.isStarting():
+		return t.rejectPossibleDuplicate(errStarting.Error())
 	case messageType == enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
 		return t.checkResend(massCancelKeyPrefix + clOrdID)
 	case messageType == enum.MsgType_MASS_QUOTE:
@@ -137,19 +129,27 @@ func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 }
 
 func (t *translator) addRequest(clOrdID string, r *request) {
-	r.ID, r.ClOrdID, r.TimeMS = t.nextID, clOrdID, t.entry.TimeMS
-	if t.state.Batch != nil {
-		r.AfterBatch = *t.state.Batch
-	}
+	r.ID, r.ClOrdID = t.nextID, clOrdID
 	t.entry.Requests = append(t.entry.Requests, r)
-	t.nextID++
+	t.nextID = r.getLastOperationID() + 1
 }
 
-// addCancel requests the cancel of the chain whose current version is o.
-func (t *translator) addCancel(clOrdID string, o *order) *request {
-	r := &request{TargetID: o.ClientOrderID, ReplacementIDs: slices.Clone(t.state.replacementIDs[o.OrderID])}
-	t.addRequest(clOrdID, r)
-	return r
+// addCancels requests the cancel of each chain with a current version in orders, unless that of a later quote covers it.
+func (t *translator) addCancels(orders ...*order) {
+	for _, o := range orders {
+		if r := t.state.newCancel(o); r != nil {
+			r.IsRequote = t.message.GetType() == enum.MsgType_MASS_QUOTE
+			t.addRequest(t.getRequestID(), r)
+		}
+	}
+}
+
+// describeMissingOrders returns "" unless the state may lack orders of the session.
+func (s *state) describeMissingOrders() string {
+	if !s.Session.isStarting() {
+		return ""
+	}
+	return errStarting.Error() + ", so an old copy of its directory may still lack orders"
 }
 
 // newOrder returns the first version of the order that the next request places. It does not retain the message.
@@ -168,34 +168,30 @@ func (t *translator) addOrder(target *order) error {
 	if err != nil {
 		return err
 	}
+	if t.state.Session.isStarting() {
+		return errStarting
+	}
 	o := t.newOrder(t.getField(tag.ClOrdID), parsed)
 	o.IsDayOrder = parsed.TimeInForce == client.GoodTillTime && t.getField(tag.ExpireTime) == ""
 	if target == nil {
 		t.addRequest(o.ClOrdID, &request{Order: o})
 		return nil
 	}
-	o.OrderID, o.FilledLots, o.FilledValue, o.QuoteEntryID = target.OrderID, target.FilledLots, target.FilledValue, target.QuoteEntryID
-	if target.AdoptedDepth > 0 {
-		o.AdoptedDepth = target.AdoptedDepth + 1
-	}
-	if o.Quantity -= target.FilledLots; o.Quantity <= 0 {
+	o.continueChain(target)
+	o.Quantity -= target.FilledLots
+	if o.Quantity <= 0 {
 		return fmt.Errorf("OrderQty (38) is %s, expected more than the filled quantity", t.getField(tag.OrderQty))
 	}
-	t.addRequest(o.ClOrdID, &request{Order: o, TargetID: target.ClientOrderID})
+	t.addRequest(o.ClOrdID, &request{Order: o, TargetID: target.getID()})
 	return nil
 }
 
-// addAmendment requests the cancel of a whole chain, or the replacement of the version that OrigClOrdID names.
-func (t *translator) addAmendment(isReplace bool) error {
+// addCancelOrReplace requests the cancel of a whole chain, or the replacement of the version that OrigClOrdID names.
+func (t *translator) addCancelOrReplace(isReplace bool) error {
 	origClOrdID := t.getField(tag.OrigClOrdID)
 	current := t.findNamedChain(origClOrdID)
-	var claimed *order
-	if current == nil && !isReplace {
-		claimed = t.findClaimable(origClOrdID)
-		current = claimed
-	}
-	if missing := t.state.describeMissingOrders(); current == nil && missing != "" {
-		return fmt.Errorf("OrigClOrdID (41) %.64q is unknown, and only a cancel can name an open order by OrderID (37) instead; %s", origClOrdID, missing)
+	if current == nil && t.state.Session.isStarting() {
+		return fmt.Errorf("OrigClOrdID (41) %.64q is unknown; %s", origClOrdID, t.state.describeMissingOrders())
 	}
 	if current == nil || !current.isActive() {
 		return fmt.Errorf("OrigClOrdID (41) %.64q is not an open order", origClOrdID)
@@ -205,11 +201,14 @@ func (t *translator) addAmendment(isReplace bool) error {
 	}
 	replacementIDs := t.state.replacementIDs[current.OrderID]
 	switch target := t.state.Orders[t.state.ClOrdIDs[origClOrdID]]; {
+	case t.state.isIDTaken(current):
+		return errQuoteIDTaken
 	case !isReplace:
-		t.entry.Claimed = claimed
-		t.addCancel(t.getField(tag.ClOrdID), current)
+		t.addCancels(current)
 		t.linkClOrdID(current)
 		return nil
+	case current.RequestID != 0 && !current.wasOpened(): // The replace would change its predecessor if the quote is lost.
+		return errQuotePending
 	case target == nil || !target.isActive():
 		return fmt.Errorf("OrigClOrdID (41) %.64q was replaced or rejected, expected %.64q", origClOrdID, current.ClOrdID)
 	case len(replacementIDs) >= maxPendingReplacements:
@@ -242,9 +241,7 @@ func (t *translator) addMassCancel() error {
 	if err != nil {
 		return err
 	}
-	for _, o := range t.state.listActiveOrders(scope) {
-		t.addCancel(t.getField(tag.ClOrdID), o)
-	}
+	t.addCancels(t.state.listActiveOrders(scope)...)
 	t.entry.Receipts = map[string]receipt{massCancelKeyPrefix + t.getField(tag.ClOrdID): {TimeMS: t.entry.TimeMS}}
 	t.entry.Reports = append(t.entry.Reports, t.buildMassCancelReport(fields{
 		tag.MassCancelResponse: t.getField(tag.MassCancelRequestType), tag.TotalAffectedOrders: fmt.Sprint(len(t.entry.Requests)),
@@ -285,16 +282,19 @@ func (t *translator) rejectRequest(messageType enum.MsgType, cause error) *repor
 			tag.MassCancelRejectReason: string(enum.MassCancelRejectReason_MASS_CANCEL_NOT_SUPPORTED), tag.Text: cause.Error(),
 		})
 	default:
-		return t.rejectAmendment(messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST, cause)
+		return t.rejectCancelOrReplace(messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST, cause)
 	}
 }
 
-func (t *translator) rejectAmendment(isReplace bool, cause error) *report {
+func (t *translator) rejectCancelOrReplace(isReplace bool, cause error) *report {
 	clOrdID, origClOrdID := t.getField(tag.ClOrdID), t.getField(tag.OrigClOrdID)
 	current := t.findNamedChain(origClOrdID)
 	r := newCancelRejection(clOrdID, origClOrdID, current, isReplace, cause.Error(), t.entry.TimeMS)
 	if errors.Is(cause, errDuplicateClOrdID) {
 		r.Fields[tag.CxlRejReason] = string(enum.CxlRejReason_DUPLICATE_CLORDID)
+	}
+	if errors.Is(cause, errQuoteIDTaken) || errors.Is(cause, errQuotePending) {
+		r.Fields[tag.CxlRejReason] = string(enum.CxlRejReason_ORDER_ALREADY_IN_PENDING_CANCEL_OR_PENDING_REPLACE_STATUS)
 	}
 	t.linkClOrdID(current)
 	return r
@@ -326,9 +326,7 @@ func (t *translator) buildOrderRejection(cause error) *report {
 
 // describeUnknownOrder returns the fields that an ExecutionReport requires, for a request that matches no order.
 func (t *translator) describeUnknownOrder() fields {
-	return fields{
-		tag.OrderID: noOrderID, tag.ClOrdID: t.getField(tag.ClOrdID), tag.OrdStatus: string(enum.OrdStatus_REJECTED),
-		tag.Symbol: cmp.Or(t.getField(tag.Symbol), "[N/A]"), tag.Side: cmp.Or(t.getField(tag.Side), string(enum.Side_UNDISCLOSED)),
-		tag.LeavesQty: "0", tag.CumQty: "0", tag.AvgPx: "0",
-	}
+	described := newUnknownOrderFields(t.getField(tag.ClOrdID))
+	described[tag.Symbol], described[tag.Side] = cmp.Or(t.getField(tag.Symbol), described[tag.Symbol]), cmp.Or(t.getField(tag.Side), described[tag.Side])
+	return described
 }

@@ -170,7 +170,7 @@ func TestFillWithoutAFiniteDecimalPrice(t *testing.T) {
 }
 
 func TestJournalsOfEarlierReleasesOpen(t *testing.T) {
-	for _, release := range []string{"0.2.0", "0.3.0", "0.4.0"} {
+	for _, release := range []string{"0.2.0", "0.3.0", "0.4.0", "0.5.0"} {
 		t.Run(release, func(t *testing.T) { checkJournalOpens(t, "testdata/journal-"+release+".jsonl") })
 	}
 }
@@ -178,7 +178,7 @@ func TestJournalsOfEarlierReleasesOpen(t *testing.T) {
 func checkJournalOpens(t *testing.T, path string) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	h, records := newHarness(t), bytes.Split(bytes.TrimSpace(content), []byte("\n"))
+	h, records := newHarnessWithoutSession(t), bytes.Split(bytes.TrimSpace(content), []byte("\n"))
 	replayRecords := func(records [][]byte) {
 		for _, record := range records {
 			h.journal.log.Append(record)
@@ -247,8 +247,8 @@ func TestDayOrderEndsWithTheDayOfItsFirstTransmission(t *testing.T) {
 		h.timeMS = midnight.Add(10 * time.Second).UnixMilli()
 		require.Equal(t, expected.UnixMilli(), h.receiveMessage(newOrderA + fields)[0].Order.ExpiryMS, fields)
 	}
-	deferred := translator{arrivalMS: midnight.UnixMilli() - 1, entry: entry{TimeMS: midnight.UnixMilli() + 1}}
-	require.Equal(t, midnight.UnixMilli(), deferred.getDayEndMS())
+	delayed := translator{arrivalMS: midnight.UnixMilli() - 1, entry: entry{TimeMS: midnight.UnixMilli() + 1}}
+	require.Equal(t, midnight.UnixMilli(), delayed.getDayEndMS())
 }
 
 func TestPossResendIsDatedByItsEarlierTime(t *testing.T) {

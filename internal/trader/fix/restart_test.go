@@ -34,7 +34,7 @@ func withEditedReplies(ctx context.Context, newEditor func() (edit func(*kiwarav
 	})
 }
 
-// newLaggingEditor hides the gateway's batches until the client has asked for a cut from after its query.
+// newLaggingEditor hides the gateway's batches until it has acknowledged an envelope of the client.
 func newLaggingEditor() func(*kiwarav1.ServerFrame) {
 	var held []*kiwarav1.ServerMessage
 	isReleased := false
@@ -43,7 +43,7 @@ func newLaggingEditor() func(*kiwarav1.ServerFrame) {
 			if trader := message.GetTrader(); trader != nil {
 				trader.Batch = 0
 			}
-			isReleased = isReleased || message.GetProgress().GetOwnCut() != nil
+			isReleased = isReleased || message.GetAcknowledgments() != nil
 			if message.GetSettledBatch() != nil {
 				held = append(held, message)
 			}

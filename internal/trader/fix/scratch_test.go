@@ -54,12 +54,12 @@ func TestScratchMapReturnsTheLastValueAcrossTables(t *testing.T) {
 	require.NoError(t, space.err)
 }
 
-func TestArchiveReadErrorFailsTheJournal(t *testing.T) {
+func TestScratchReadErrorFailsTheJournal(t *testing.T) {
 	j := newHarness(t).journal
-	j.state.archive.receipts.scratchMap = *newFullScratchMap(j.archiveSpace)
-	j.state.archive.receipts.addReceipt("A", receipt{OrderID: 1})
+	j.state.closed.receipts.scratchMap = *newFullScratchMap(j.closedSpace)
+	j.state.closed.receipts.addReceipt("A", receipt{OrderID: 1})
 	unreadable := newScratchSpace(t).createFile(0)
-	j.state.archive.receipts.tables[0].file = unreadable
+	j.state.closed.receipts.tables[0].file = unreadable
 	require.Error(t, j.stageEntry(func(s *state) *entry {
 		require.False(t, s.isClOrdIDUsed("A"))
 		return &entry{BarrierID: 7}

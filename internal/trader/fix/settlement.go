@@ -2,7 +2,6 @@ package fix
 
 import (
 	"fmt"
-	"maps"
 	"math/big"
 	"slices"
 	"strconv"
@@ -11,7 +10,6 @@ import (
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
@@ -21,37 +19,40 @@ const reasonOvertaken = "a later request replaced the order before the cancel re
 func (s *state) applySettlement(e *entry) {
 	s.Batch = new(*e.Batch)
 	execIDPrefix := fmt.Sprint(*e.Batch, "-")
-	index, hasBarrier, appliedCancelIDs := 0, false, slices.Sorted(slices.Values(e.AppliedCancelIDs))
-	replacements := e.listAdoptableReplacements()
+	event := orderEvent{state: s, timeMS: e.TimeMS, appliedCancelIDs: slices.Sorted(slices.Values(e.AppliedCancelIDs)), symbols: e.Symbols}
+	index, hasBarrier, replacements := 0, false, e.listAdoptableReplacements()
+	var message *recordedMessage
 	// An ExecID counts every encoded record, including the copies that client.TraderRecords omits.
 	for record := range (clientcore.TraderRecords{Encoded: e.Records}).All() {
 		index++
-		event := orderEvent{s, execIDPrefix + strconv.Itoa(index), e.TimeMS, appliedCancelIDs}
-		s.trackUnclaimed(record, replacements[index], e.MayLackOrdersBeforeMS != 0 || e.followsGap)
-		switch record.Kind {
-		case client.RecordOrderOpened:
-			event.applyOpening(record.Order.ClientOrderID)
-		case client.RecordFill:
+		event.execID = execIDPrefix + strconv.Itoa(index)
+		switch {
+		case message.hasOperation():
+			event.applyOperation(message, record)
+		case record.Kind == client.RecordSessionRequest:
+			message = s.startMessage(record.Request)
+		case record.Kind == client.RecordSessionOpened && record.Session.ID == s.Session.ID:
+			s.applySessionRecord(client.Session(record.Session))
+		case record.Kind == client.RecordFill:
 			event.applyFill(client.Fill(record.Fill))
-		case client.RecordOrderClosed:
-			if replacement, isListed := replacements[index]; isListed && s.canAdopt(record.Closure.ClientOrderID, replacement.ClientOrderID) {
+		case record.Kind == client.RecordOrderClosed:
+			o := s.findOpenVersion(record.Closure.ClientOrderID)
+			if replacement, isListed := replacements[index]; isListed && s.canAdopt(o, replacement.ClientOrderID) {
 				event.execID = execIDPrefix + strconv.Itoa(index+1) // That of the opening, which an earlier report may have had.
-				event.adoptReplacement(s.Orders[record.Closure.ClientOrderID], replacement)
-			} else {
-				event.applyClosure(client.OrderClosure(record.Closure))
+				event.adoptReplacement(o, replacement)
+			} else if o != nil {
+				event.applyClosure(o, record.Closure.Reason)
 			}
-		case client.RecordOrderRejected:
-			event.applyRejection(client.OrderRejection(record.Rejection))
+		case s.Session.Generation != 0: // Any other opening or rejection answers no request.
+		case record.Kind == client.RecordOrderOpened:
+			event.applyOpening(record.Order.ClientOrderID)
+		case record.Kind == client.RecordOrderRejected:
+			event.applyUnattributedRejection(client.OrderRejection(record.Rejection))
 			hasBarrier = hasBarrier || record.Rejection.ClientOrderID == s.BarrierID
 		}
 	}
-	if !hasBarrier {
-		return
-	}
-	for _, id := range slices.Sorted(maps.Keys(s.Requests)) {
-		if id < s.BarrierID {
-			s.failRequest(id, reasonRestarted, e.TimeMS)
-		}
+	if hasBarrier {
+		s.failRequestsBeforeBarrier(e.TimeMS)
 	}
 }
 
@@ -60,8 +61,9 @@ type orderEvent struct {
 	*state
 	execID string
 	timeMS int64
-	// appliedCancelIDs is sorted.
+	// appliedCancelIDs is sorted. It and symbols are those of the entry.
 	appliedCancelIDs []uint64
+	symbols          map[client.InstrumentID]string
 }
 
 // addReport queues an execution report of o as it is now, and returns it for additions.
@@ -80,7 +82,8 @@ func (e orderEvent) applyOpening(id uint64) {
 	if r.TargetID != 0 {
 		e.advanceChain(e.Orders[r.TargetID], o)
 	}
-	if o.Status = enum.OrdStatus_NEW; o.FilledLots > 0 {
+	o.Status = enum.OrdStatus_NEW
+	if o.FilledLots > 0 {
 		o.Status = enum.OrdStatus_PARTIALLY_FILLED
 	}
 	if r.TargetID == 0 {
@@ -98,49 +101,50 @@ func (e orderEvent) advanceChain(target, replacement *order) {
 	e.laterVersions[replacement.OrderID] = replacement
 }
 
-func (o *order) addFill(fill client.Fill) {
-	o.FilledLots += fill.Quantity
-	o.FilledValue = new(big.Int).Add(o.FilledValue, big.NewInt(fill.Quantity*fill.Price))
-	if o.Status = enum.OrdStatus_PARTIALLY_FILLED; fill.Remaining == 0 {
-		o.Status = enum.OrdStatus_FILLED
-	}
-}
-
 func (e orderEvent) applyFill(fill client.Fill) {
-	o := e.Orders[fill.ClientOrderID]
-	if o == nil || !o.isActive() || o.IsReplaced {
+	o := e.findOpenVersion(fill.ClientOrderID)
+	if o == nil || o.IsReplaced {
 		return
 	}
-	o.addFill(fill)
+	o.FilledLots += fill.Quantity
+	o.FilledValue = new(big.Int).Add(o.FilledValue, big.NewInt(fill.Quantity*fill.Price))
+	o.Status = enum.OrdStatus_PARTIALLY_FILLED
+	if fill.Remaining == 0 {
+		o.Status = enum.OrdStatus_FILLED
+	}
 	r := e.addReport(o, enum.ExecType_TRADE)
 	r.Fill, r.FillID = &fill, fill.FormatID(*e.Batch, e.Identity.Trader)
 }
 
-func (e orderEvent) applyClosure(closure client.OrderClosure) {
-	o := e.Orders[closure.ClientOrderID]
-	if o == nil || !o.isActive() {
-		return
-	}
-	if closure.Reason == protocol.CloseReplaced && e.hasPendingReplacement(o) {
+// applyClosure takes a closure that no recorded request has caused. It also answers a pending cancel.
+func (e orderEvent) applyClosure(o *order, reason client.CloseReason) {
+	switch {
+	case reason == client.CloseReplaced && e.hasPendingReplacement(o):
 		o.IsReplaced = true
-		return
+	case reason == client.CloseCancelled && len(o.PendingCancels) > 0:
+		e.closeOrder(o, reason, e.takeRequest(e.findAppliedCancel(o)))
+	default:
+		e.closeOrder(o, reason, nil)
 	}
-	switch o.Status = enum.OrdStatus_CANCELED; {
-	case closure.Reason == protocol.CloseExpired && o.TimeInForce == client.GoodTillTime:
+}
+
+// closeOrder reports the closure as the answer to cancel, unless that is nil.
+func (e orderEvent) closeOrder(o *order, reason client.CloseReason, cancel *request) {
+	o.Status, o.IsReplaced = enum.OrdStatus_CANCELED, false
+	switch {
+	case reason == client.CloseExpired && o.TimeInForce == client.GoodTillTime:
 		o.Status = enum.OrdStatus_EXPIRED
 		e.addReport(o, enum.ExecType_EXPIRED)
-	case closure.Reason == protocol.CloseCancelled && len(o.PendingCancels) > 0:
-		r := e.takeRequest(e.findAppliedCancel(o))
+	case cancel != nil:
 		answer := e.addReport(o, enum.ExecType_CANCELED)
-		answer.Fields, answer.Route = fields{tag.ClOrdID: r.ClOrdID, tag.OrigClOrdID: o.ClOrdID}, r.Route
+		answer.Fields, answer.Route = fields{tag.ClOrdID: cancel.ClOrdID, tag.OrigClOrdID: o.ClOrdID}, cancel.Route
 	default:
-		e.addReport(o, enum.ExecType_CANCELED).Fields = fields{tag.Text: closure.Reason.String()}
+		e.addReport(o, enum.ExecType_CANCELED).Fields = fields{tag.Text: reason.String()}
 	}
 	e.failPendingCancels(o, client.ResultUnknownOrder.String())
 }
 
-// findAppliedCancel returns the pending cancel of o that caused the record, which does not name it. After a restart
-// that is unknown, and it returns the oldest.
+// findAppliedCancel returns the pending cancel of o that the entry names as applied, or else the oldest.
 func (e orderEvent) findAppliedCancel(o *order) uint64 {
 	return o.PendingCancels[max(0, slices.IndexFunc(o.PendingCancels, func(id uint64) bool {
 		_, isApplied := slices.BinarySearch(e.appliedCancelIDs, id)
@@ -165,17 +169,5 @@ func (e orderEvent) failCancel(o *order, id uint64, reason string) {
 }
 
 func (s *state) hasPendingReplacement(o *order) bool {
-	return slices.ContainsFunc(s.replacementIDs[o.OrderID], func(id uint64) bool { return s.Requests[id].TargetID == o.ClientOrderID })
-}
-
-func (e orderEvent) applyRejection(rejection client.OrderRejection) {
-	switch o := e.Orders[rejection.ClientOrderID]; {
-	case o == nil:
-	case rejection.Operation != protocol.OperationCancelOrder:
-		e.failRequest(o.ClientOrderID, rejection.Code.String(), e.timeMS)
-	case !o.isActive():
-		e.failPendingCancels(o, client.ResultUnknownOrder.String())
-	case len(o.PendingCancels) > 0:
-		e.failCancel(o, e.findAppliedCancel(o), rejection.Code.String())
-	}
+	return slices.ContainsFunc(s.replacementIDs[o.OrderID], func(id uint64) bool { return s.Requests[id].TargetID == o.getID() })
 }

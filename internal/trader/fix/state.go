@@ -19,7 +19,9 @@ import (
 type order struct {
 	client.Order
 	ClOrdID string
-	// OrderID is the client order ID of the first version.
+	// RequestID is set if the version's ID is not ClientOrderID, because it is a quote that reuses that of an earlier one.
+	RequestID uint64 `json:",omitempty"`
+	// OrderID is the ID of the first version.
 	OrderID               uint64
 	TotalLots, FilledLots int64
 	// FilledValue is the sum of ticks times lots over the fills. It is replaced, never modified, so copies share it.
@@ -30,17 +32,40 @@ type order struct {
 	// IsReplaced is set if the exchange replaced this version while a replace request was pending. Another client may
 	// have done that, so the chain continues only if such a request succeeds.
 	IsReplaced bool `json:",omitempty"`
-	// AdoptedDepth counts the versions from the chain's first adopted one to this one, whose IDs need not increase.
+	// AdoptedDepth counts the versions from the chain's first that release 0.5.0 adopted to this one, whose IDs need not increase.
 	AdoptedDepth int `json:",omitempty"`
 	// IsDayOrder tells TimeInForce 0 from 6.
 	IsDayOrder bool `json:",omitempty"`
-	// QuoteEntryID is set for one side of a MassQuote entry.
-	QuoteEntryID string `json:",omitempty"`
+	// QuoteEntryID is set for one side of a MassQuote entry, or IsRebuiltQuote if that was rebuilt from the records.
+	QuoteEntryID   string `json:",omitempty"`
+	IsRebuiltQuote bool   `json:",omitempty"`
+	// LacksTerms is set if the order was rebuilt from the record of its rejection.
+	LacksTerms bool `json:",omitempty"`
 	// Route addresses the order's reports.
 	Route []fixsession.Field `json:",omitempty"`
 	// isNew is set, with receivedMS, if the order arrived after the last checkpoint, whose Receipts therefore lack it.
 	isNew      bool
 	receivedMS int64
+}
+
+// getID returns the ID of the request that placed the version.
+func (o *order) getID() uint64 { return cmp.Or(o.RequestID, o.ClientOrderID) }
+
+func (o *order) setRequestID(id uint64) {
+	if id != o.ClientOrderID {
+		o.RequestID = id
+	}
+}
+
+func (o *order) isQuote() bool { return o.QuoteEntryID != "" || o.IsRebuiltQuote }
+
+// continueChain gives o what a replacement inherits from target.
+func (o *order) continueChain(target *order) {
+	o.OrderID, o.FilledLots, o.FilledValue = target.OrderID, target.FilledLots, target.FilledValue
+	o.QuoteEntryID, o.IsRebuiltQuote, o.Route = target.QuoteEntryID, target.IsRebuiltQuote, target.Route
+	if target.AdoptedDepth > 0 {
+		o.AdoptedDepth = target.AdoptedDepth + 1
+	}
 }
 
 func (o *order) isActive() bool {
@@ -55,31 +80,27 @@ func (o *order) removePendingCancel(id uint64) {
 	o.PendingCancels = slices.DeleteFunc(slices.Clone(o.PendingCancels), func(other uint64) bool { return other == id })
 }
 
-// request is an operation that was sent to the exchange and has no outcome yet.
+// request is an order, a replace or a cancel that was sent to the exchange and has no outcome yet.
 type request struct {
-	// ID increases with each request. It is the client order ID of Order.
+	// ID is that of Order, and of the first operation. Each operation of the session has a higher ID than the last.
 	ID      uint64
 	ClOrdID string
 	// Order is nil for a cancel.
 	Order *order `json:",omitempty"`
-	// TargetID is the client order ID of the order to cancel or replace, and 0 for a new order.
+	// TargetID is the ID of the version to cancel or replace, and 0 for a new order.
 	TargetID uint64 `json:",omitempty"`
 	// ReplacementIDs are the further targets of a cancel: the chain's pending replacements. At most one version is open
 	// at a time, so the cancel closes the chain whichever of them succeed.
 	ReplacementIDs []uint64 `json:",omitempty"`
-	// TimeMS is when the request arrived.
-	TimeMS int64 `json:",omitempty"`
-	// AfterBatch is state.Batch at that time. It is 0 in a journal of 0.3.0 or earlier.
-	AfterBatch uint64 `json:",omitempty"`
 	// Route addresses the answer to a cancel.
 	Route []fixsession.Field `json:",omitempty"`
 	// IsRequote marks the cancel that a MassQuote implies. It has no answer if the quote has closed otherwise.
 	IsRequote bool `json:",omitempty"`
-	// isCancelTarget is set once a cancel has named Order.
-	isCancelTarget bool
 }
 
 func (r *request) isReplacement() bool { return r.Order != nil && r.TargetID != 0 }
+
+func (r *request) getLastOperationID() uint64 { return r.ID + uint64(len(r.ReplacementIDs)) }
 
 func (r *request) listTargetIDs() []uint64 {
 	if r.TargetID == 0 {
@@ -99,18 +120,18 @@ type identity struct {
 // state is a deterministic function of the journal's entries.
 type state struct {
 	Identity identity
+	Session  exchangeSession `json:",omitzero"`
 	// Batch is the last settled batch that is applied, and nil before the first connection.
 	Batch  *uint64
 	LastID uint64
-	// BarrierID is above the IDs of the requests from before the last start. In a journal of 0.3.0 or earlier, the
-	// rejection of a cancel of this ID fails those requests.
+	// BarrierID is above the IDs of the requests from before the last start.
 	BarrierID uint64
-	// archive takes the closed orders from Orders and ClOrdIDs. unarchivedIDs has every key of Orders, in the order of examination.
-	archive       archive
-	unarchivedIDs []uint64
-	// targetedVersions and targetedChains count the pending requests that target a client order ID and an OrderID.
+	// closed takes the closed orders from Orders and ClOrdIDs. residentIDs has every key of Orders, in the order of examination.
+	closed      closedOrders
+	residentIDs []uint64
+	// targetedVersions and targetedChains count the pending requests that target a version and a chain.
 	targetedVersions, targetedChains referenceCounts
-	// Orders is keyed by client order ID.
+	// Orders is keyed by the ID of the version.
 	Orders   map[uint64]*order
 	Requests map[uint64]*request
 	// laterVersions maps an OrderID to the chain's current version, unless that is the first.
@@ -121,23 +142,18 @@ type state struct {
 	replacementIDs map[uint64][]uint64
 	// quoteIDs has the OrderID of every open or pending quote, and of some closed ones.
 	quoteIDs map[quoteKey][]uint64
+	// reusingIDs maps a client order ID to the IDs of the versions in Orders that reuse it, oldest first.
+	reusingIDs map[uint64][]uint64
 	// instrumentCount is above the instrument of every order and report.
 	instrumentCount int
-	// ClOrdIDs maps each ClOrdID that is in use, and not archived, to its client order ID.
+	// ClOrdIDs maps each ClOrdID that is in use, and not spilled, to the ID of its version.
 	ClOrdIDs map[string]uint64
-	// Receipts is keyed by ClOrdID. With ClOrdIDs and archive, it is complete for the requests that arrived after PrunedUntilMS.
+	// Receipts is keyed by ClOrdID. With ClOrdIDs and closed, it is complete for the requests that arrived after PrunedUntilMS.
 	Receipts      map[string]receipt
 	PrunedUntilMS int64
-	// MayLackOrdersBeforeMS is the last start at which the exchange had opened or rejected orders that no request of the state placed,
-	// or at which a resend arrived before that could be ruled out. It is 0 if there was none.
+	// MayLackOrdersBeforeMS is the last start that found the directory to be an old copy, or 0.
 	MayLackOrdersBeforeMS int64 `json:",omitempty"`
-	// UnclaimedOrders holds open orders by client order ID.
-	UnclaimedOrders map[uint64]*order `json:",omitempty"`
-	// unclaimedChains indexes UnclaimedOrders by OrderID.
-	unclaimedChains map[uint64]*order
-	// ClaimIDs maps the OrderID of each open claimed chain, and of some closed ones, to LastID after its claim.
-	ClaimIDs map[uint64]uint64 `json:",omitempty"`
-	// SupersededIDs has the OrderID of each quote on whose pending cancel a MassQuote has relied, and of some closed ones.
+	// SupersededIDs has the OrderID of each quote that a MassQuote of release 0.5.0 left to an earlier cancel. They are abandoned.
 	SupersededIDs map[uint64]bool `json:",omitempty"`
 	// Outbox holds the reports that have no FIX sequence number yet.
 	Outbox []*report
@@ -152,7 +168,7 @@ func newState(id identity) *state {
 	return &state{
 		Identity: id, Orders: map[uint64]*order{}, Requests: map[uint64]*request{}, laterVersions: map[uint64]*order{},
 		replacementIDs: map[uint64][]uint64{}, quoteIDs: map[quoteKey][]uint64{}, ClOrdIDs: map[string]uint64{}, Receipts: map[string]receipt{},
-		targetedVersions: referenceCounts{}, targetedChains: referenceCounts{}, unclaimedChains: map[uint64]*order{},
+		targetedVersions: referenceCounts{}, targetedChains: referenceCounts{}, reusingIDs: map[uint64][]uint64{},
 	}
 }
 
@@ -170,15 +186,11 @@ func (s *state) restoreIndexes() {
 	for _, o := range s.Orders {
 		s.countInstrument(o)
 	}
-	s.unclaimedChains = map[uint64]*order{}
-	for _, id := range slices.Sorted(maps.Keys(s.UnclaimedOrders)) {
-		s.addUnclaimed(s.UnclaimedOrders[id])
-	}
 	for _, r := range s.Outbox {
 		s.countInstrument(r.Order)
 	}
 	for _, o := range s.listActiveOrders(orderScope{}) {
-		if o.QuoteEntryID != "" {
+		if o.isQuote() {
 			s.indexQuote(o)
 		}
 	}
@@ -208,16 +220,10 @@ type entry struct {
 
 	TimeMS   int64      `json:",omitempty"`
 	Requests []*request `json:",omitempty"`
-	// Claimed is the unclaimed order that a cancel in Requests targets.
-	Claimed *order `json:",omitempty"`
 	// Receipts are those that Requests does not imply: of a cancel, of a mass cancel, or of a request that the bridge rejected.
 	Receipts map[string]receipt `json:",omitempty"`
 	// PrunedUntilMS raises that of the state.
 	PrunedUntilMS int64 `json:",omitempty"`
-	// MayLackOrdersBeforeMS raises that of the state, and lets the chains adopt the unrequested replacements in Records.
-	MayLackOrdersBeforeMS int64 `json:",omitempty"`
-	// SupersededIDs extends that of the state.
-	SupersededIDs []uint64 `json:",omitempty"`
 	// Reports answer a FIX message without the exchange.
 	Reports []*report `json:",omitempty"`
 	// FailedIDs are requests that had no effect, because of Reason.
@@ -227,8 +233,13 @@ type entry struct {
 	Batch     *uint64 `json:",omitempty"`
 	Records   []byte  `json:",omitempty"`
 	BarrierID uint64  `json:",omitempty"`
-	// AppliedCancelIDs are the cancel requests of the running process that Batch included.
-	AppliedCancelIDs []uint64 `json:",omitempty"`
+	// Symbols has the instruments of the openings in Records, if the bridge is starting.
+	Symbols map[client.InstrumentID]string `json:",omitempty"`
+
+	// A process starts with StartedSessionID, tries to open SentGeneration, and has applied the batch of OpenedSession.
+	StartedSessionID uint64          `json:",omitempty"`
+	SentGeneration   uint64          `json:",omitempty"`
+	OpenedSession    *client.Session `json:",omitempty"`
 
 	// MayRepeatOutbox gives the queued reports PossResend.
 	MayRepeatOutbox bool `json:",omitempty"`
@@ -241,8 +252,16 @@ type entry struct {
 	NeedsConfirmation bool `json:",omitempty"`
 	ConfirmedSequence int  `json:",omitempty"`
 
-	// followsGap is set after a damaged entry, which may have held the request for an order that Records opens.
-	followsGap bool
+	// The following fields describe requests without a session, which releases up to 0.5.0 sent.
+
+	// Claimed is an order that the state lacked, and that a cancel in Requests targets.
+	Claimed *order `json:",omitempty"`
+	// MayLackOrdersBeforeMS raises that of the state, and lets the chains adopt the unrequested replacements in Records.
+	MayLackOrdersBeforeMS int64 `json:",omitempty"`
+	// SupersededIDs extends that of the state.
+	SupersededIDs []uint64 `json:",omitempty"`
+	// AppliedCancelIDs are the cancel requests that Batch included.
+	AppliedCancelIDs []uint64 `json:",omitempty"`
 }
 
 func (s *state) apply(e *entry) {
@@ -251,24 +270,30 @@ func (s *state) apply(e *entry) {
 	}
 	for _, r := range e.Requests {
 		s.addRequest(r, e.TimeMS)
-	}
-	if e.Claimed != nil {
-		s.recordClaim(e.Claimed.OrderID)
+		if s.Session.OwnGeneration != 0 {
+			s.Session.LastID = r.getLastOperationID()
+		}
 	}
 	s.addReceipts(e.Receipts)
-	s.addSupersededQuotes(e.SupersededIDs)
 	s.PrunedUntilMS = max(s.PrunedUntilMS, e.PrunedUntilMS)
 	s.MayLackOrdersBeforeMS = max(s.MayLackOrdersBeforeMS, e.MayLackOrdersBeforeMS)
 	s.Outbox = append(s.Outbox, e.Reports...)
 	for _, id := range e.FailedIDs {
 		s.failRequest(id, e.Reason, e.TimeMS)
 	}
+	reportCount, isStarting := len(s.Outbox), s.Session.isStarting()
 	if e.Batch != nil {
 		s.applySettlement(e)
-		s.dropClosedSupersededQuotes()
-		s.archiveOrders(archiveStepsPerSettlement)
+		s.spillOrders(spillStepsPerSettlement)
 	}
-	s.archiveOrders(archiveStepsPerRequest * len(e.Requests))
+	s.applySessionChanges(e)
+	for _, r := range s.Outbox[reportCount:] { // The process that continued an old copy may have sent them.
+		r.IsResend = isStarting
+	}
+	if e.Batch != nil || e.SupersededIDs != nil {
+		s.updateSupersededQuotes(e.SupersededIDs)
+	}
+	s.spillOrders(spillStepsPerRequest * len(e.Requests))
 	if e.BarrierID != 0 {
 		s.BarrierID, s.LastID = e.BarrierID, e.BarrierID
 	}
@@ -286,27 +311,25 @@ func (s *state) resetSession(now time.Time) {
 }
 
 func (s *state) addRequest(r *request, timeMS int64) {
-	s.Requests[r.ID], s.LastID = r, r.ID
+	s.Requests[r.ID], s.LastID = r, max(s.LastID, r.getLastOperationID())
 	s.countTargets(r, 1)
 	s.countInstrument(r.Order)
 	if r.Order == nil {
 		for _, id := range r.listTargetIDs() {
 			s.Orders[id].PendingCancels = append(s.Orders[id].PendingCancels, r.ID)
-			if target := s.Requests[id]; target != nil {
-				target.isCancelTarget = true
-			}
 		}
 		return
 	}
 	s.Orders[r.ID], s.ClOrdIDs[r.ClOrdID] = new(*r.Order), r.ID
 	s.Orders[r.ID].isNew, s.Orders[r.ID].receivedMS = true, timeMS
-	s.unarchivedIDs = append(s.unarchivedIDs, r.ID)
+	s.residentIDs = append(s.residentIDs, r.ID)
 	if r.isReplacement() {
 		s.replacementIDs[r.Order.OrderID] = append(s.replacementIDs[r.Order.OrderID], r.ID)
 		return
 	}
 	s.addActiveID(r.ID)
-	if r.Order.QuoteEntryID != "" {
+	s.indexReusedID(r.Order)
+	if r.Order.isQuote() {
 		s.indexQuote(r.Order)
 	}
 }
@@ -348,11 +371,13 @@ func (s *state) failRequest(id uint64, reason string, timeMS int64) {
 		return
 	}
 	target := s.getCurrentVersion(s.Orders[r.TargetID])
-	if target.IsReplaced {
-		closure := client.OrderClosure{ClientOrderID: target.ClientOrderID, Reason: client.CloseReplaced}
-		orderEvent{state: s, execID: fmt.Sprint("C", id), timeMS: timeMS}.applyClosure(closure)
+	if target.IsReplaced && target.isActive() {
+		orderEvent{state: s, execID: fmt.Sprint("C", id), timeMS: timeMS}.applyClosure(target, client.CloseReplaced)
 	}
 	if r.IsRequote && !target.isActive() {
+		target = s.findEarlierQuote(target)
+	}
+	if target == nil {
 		return
 	}
 	rejection := newCancelRejection(r.ClOrdID, target.ClOrdID, target, r.Order != nil, reason, timeMS)

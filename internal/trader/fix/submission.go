@@ -5,165 +5,183 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
+
+	"github.com/quickfixgo/enum"
 
 	"kiwara.example/kiwara/client"
 )
 
-// overloadRetryTimeout is how long after its arrival a request that a gateway refused as overloaded is submitted
-// again. It equals the time for which the SDK holds a request while no gateway is reachable.
-const overloadRetryTimeout = 5 * time.Second
+// The bridge submits each request once, in the order of arrival. Only the SDK holds and retries it.
 
-// buildOperations returns the operations of a request, which must share an envelope, or nil if it is not pending.
-func (s *state) buildOperations(id uint64) (operations []client.Operation) {
-	switch r := s.Requests[id]; {
-	case r == nil:
+// bundle is consecutive requests of one message that share an envelope, and so a batch.
+type bundle struct {
+	// The operations of the requests have the IDs from firstID to lastID.
+	firstID, lastID uint64
+	// isGuarded is set if a session request precedes them. Only the cancels of a starting bridge have none.
+	isGuarded  bool
+	operations []client.Operation
+}
+
+// guardedTagFlag is added to the tag of a guarded bundle. It is above every ID.
+const guardedTagFlag = 1 << 62
+
+func (b *bundle) getTag() int64 {
+	if b.isGuarded {
+		return int64(b.firstID | guardedTagFlag)
+	}
+	return int64(b.firstID)
+}
+
+// buildOperations returns the operations of r, whose targets are in the state.
+func (s *state) buildOperations(r *request) (operations []client.Operation) {
+	switch {
 	case r.Order == nil:
 		for _, targetID := range r.listTargetIDs() {
-			operations = append(operations, client.NewCancelOrder(targetID))
+			operations = append(operations, client.NewCancelOrder(s.Orders[targetID].ClientOrderID))
 		}
 	case r.TargetID == 0:
 		operations = append(operations, client.NewPlaceOrder(r.Order.Order))
 	default:
-		operations = append(operations, client.NewReplaceOrder(r.TargetID, r.Order.Order))
+		target := s.Orders[r.TargetID]
+		operations = append(operations, client.NewReplaceOrder(target.ClientOrderID, r.Order.Order))
 		// A fill that the request does not include then fails the replace, instead of letting the order exceed OrderQty.
-		operations[0].TargetQuantity = s.Orders[r.TargetID].TotalLots - r.Order.FilledLots
+		operations[0].TargetQuantity = target.TotalLots - r.Order.FilledLots
 	}
 	return operations
 }
 
-// bundle holds the IDs of requests that share an envelope, and so a batch. Its first ID tags its operations.
-type bundle []uint64
+// listBundles gives each request of the entry its own bundle, except in a MassQuote.
+func (t *translator) listBundles() (bundles []bundle) {
+	if t.message.GetType() == enum.MsgType_MASS_QUOTE {
+		for _, requests := range t.groupQuoteRequests() {
+			bundles = append(bundles, t.buildBundle(requests))
+		}
+		return bundles
+	}
+	for requests := range slices.Chunk(t.entry.Requests, 1) {
+		bundles = append(bundles, t.buildBundle(requests))
+	}
+	return bundles
+}
 
-// submitBundles sends requests that are durable. Those that follow Client.Close are left to the next start.
+func (t *translator) buildBundle(requests []*request) bundle {
+	generation := t.state.Session.OwnGeneration
+	built := bundle{firstID: requests[0].ID, lastID: requests[len(requests)-1].getLastOperationID(), isGuarded: generation != 0}
+	described := reference{messageType: t.message.GetType(), firstID: built.firstID, clOrdID: t.getRequestID()}
+	for _, r := range requests {
+		built.operations = append(built.operations, t.state.buildOperations(r)...)
+		if r.Order != nil {
+			described.orderID, described.hasDayOrder = r.Order.OrderID, described.hasDayOrder || r.Order.IsDayOrder
+		}
+	}
+	if built.isGuarded {
+		built.operations = slices.Insert(built.operations, 0, client.NewSessionRequest(generation, len(built.operations), described.encode()))
+	}
+	return built
+}
+
+// submitBundles sends requests that are durable. Those that follow the end of the client are left to the next start.
 func (b *bridge) submitBundles(bundles []bundle) {
-	for _, ids := range bundles {
-		operations := readState(b.journal, func(s *state) (operations []client.Operation) {
-			for _, id := range ids {
-				operations = append(operations, s.buildOperations(id)...)
-			}
-			return operations
-		})
-		if operations == nil {
-			continue
+	var refusal error
+	var refusedIDs []uint64
+	b.abandoned.mutex.Lock()
+	for _, submitted := range bundles {
+		err := b.client.Enqueue(b.Trader.ID, submitted.getTag(), submitted.operations...)
+		if err != nil && b.client.Err() == nil {
+			refusal, refusedIDs = err, submitted.appendIDs(refusedIDs)
 		}
-		if len(ids) > 1 {
-			b.bundles.Store(ids[0], ids)
-		}
-		if err := b.client.Enqueue(b.Trader.ID, int64(ids[0]), operations...); err != nil && !errors.Is(err, client.ErrClosed) {
-			b.handleFailure(err, []bundle{b.takeBundle(ids[0])})
-		}
+	}
+	b.abandoned.mutex.Unlock()
+	if refusal != nil {
+		b.failRequests(refusal, refusedIDs...)
 	}
 }
 
-// takeBundle returns the submitted bundle with firstID.
-func (b *bridge) takeBundle(firstID uint64) bundle {
-	if ids, isStored := b.bundles.LoadAndDelete(firstID); isStored {
-		return ids.(bundle)
+// appendIDs appends the IDs of the operations, which include those of the requests.
+func (b *bundle) appendIDs(ids []uint64) []uint64 {
+	for id := b.firstID; id <= b.lastID; id++ {
+		ids = append(ids, id)
 	}
-	return bundle{firstID}
+	return ids
 }
 
-// handleEnvelope retries or fails the requests of an envelope that was not applied.
+// decodeBundle returns the bundle with the first of tags, without its operations, and the number of its tags.
+func decodeBundle(tags []int64) (decoded bundle, tagCount int) {
+	for tagCount < len(tags) && tags[tagCount] == tags[0] {
+		tagCount++
+	}
+	decoded = bundle{firstID: uint64(tags[0] &^ guardedTagFlag), isGuarded: tags[0]&guardedTagFlag != 0}
+	decoded.lastID = decoded.firstID + uint64(tagCount) - 1
+	if decoded.isGuarded {
+		decoded.lastID--
+	}
+	return decoded, tagCount
+}
+
+// handleEnvelope fails the requests of an envelope that was not applied, and notes those that may have no record.
 func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 	b.abandoned.handleEnvelope(envelope)
-	b.superseded.handleEnvelope(envelope)
-	var bundles []bundle
-	for _, operationTag := range slices.Compact(slices.Clone(envelope.Tags)) {
-		if operationTag > 0 {
-			bundles = append(bundles, b.takeBundle(uint64(operationTag)))
+	isAuthorized := func(code client.ResultCode) bool { return code != client.ResultNotAuthorized }
+	var failedIDs []uint64
+	for index := 0; index < len(envelope.Tags); {
+		decoded, tagCount := decodeBundle(envelope.Tags[index:])
+		switch {
+		case envelope.Tags[index] <= 0:
+		case envelope.Status != client.StatusApplied:
+			failedIDs = decoded.appendIDs(failedIDs)
+		case !decoded.isGuarded:
+			b.unguardedIDs = decoded.appendIDs(b.unguardedIDs)
+		case !slices.ContainsFunc(envelope.Results[index:index+tagCount], isAuthorized):
+			b.unauthorizedIDs = decoded.appendIDs(b.unauthorizedIDs)
 		}
+		index += tagCount
 	}
-	if bundles == nil {
-		return
-	}
-	switch envelope.Status {
-	case client.StatusUnknown:
-		if b.client.Err() == nil && !errors.Is(envelope.Err, client.ErrClosed) { // Otherwise the next start resolves it.
-			b.handleUnknownStatus(envelope, bundles)
-		}
-	case client.StatusApplied:
-		b.appliedCancelIDs = append(b.appliedCancelIDs, b.listPendingCancels(bundles)...)
-		b.lastAppliedID = max(b.lastAppliedID, slices.Max(slices.Concat(bundles...)))
-	default:
-		b.handleFailure(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, bundles)
+	switch {
+	case failedIDs == nil:
+	case envelope.Status != client.StatusUnknown:
+		b.failRequests(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, failedIDs...)
+	case b.client.Err() == nil && !errors.Is(envelope.Err, client.ErrClosed): // Otherwise the next start resolves it.
+		b.handleUnknownStatus(envelope, failedIDs)
 	}
 }
 
-func (b *bridge) listPendingCancels(bundles []bundle) []uint64 {
+// failUnrecordedRequests follows a settlement, which has resolved the requests of its envelopes that have a record.
+func (b *bridge) failUnrecordedRequests() {
+	isPending := func(*request) bool { return true }
+	if ids := b.filterRequests(b.unguardedIDs, isPending); len(ids) > 0 {
+		b.failRequests(errors.New(client.ResultUnknownOrder.String()), ids...)
+	}
+	if ids := b.filterRequests(b.unauthorizedIDs, isPending); len(ids) > 0 {
+		b.failRequests(errors.New("the exchange has ended this bridge's session"), ids...)
+		b.stopServing(errEvicted)
+	}
+	b.unguardedIDs, b.unauthorizedIDs = nil, nil
+}
+
+// filterRequests returns the elements of ids whose requests are pending and satisfy isSelected.
+func (b *bridge) filterRequests(ids []uint64, isSelected func(*request) bool) []uint64 {
 	return readState(b.journal, func(s *state) []uint64 {
-		return slices.DeleteFunc(slices.Concat(bundles...), func(id uint64) bool { return s.Requests[id] == nil || s.Requests[id].Order != nil })
+		return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return s.Requests[id] == nil || !isSelected(s.Requests[id]) })
 	})
 }
 
-// handleUnknownStatus takes an envelope that can no longer take effect, but may have. Its orders await resolveEnvelope.
-// Its cancels fail, because a pending one suppresses those of a MassQuote, and a repetition is safe.
-func (b *bridge) handleUnknownStatus(envelope *client.Envelope, bundles []bundle) {
+// handleUnknownStatus takes an envelope that can no longer take effect, but may have. Its cancels fail, because a
+// repetition is safe. Its orders are rejected once the gateways show that it had no effect, or else by the next start.
+func (b *bridge) handleUnknownStatus(envelope *client.Envelope, ids []uint64) {
 	b.Logger.Warn("requests have an unknown status; check it with kiwara resolve", "handle", envelope.Handle, "error", envelope.Err)
-	b.failRequests(&client.EnvelopeError{Status: envelope.Status, Cause: envelope.Err}, b.listPendingCancels(bundles)...)
-	go b.resolveEnvelope(envelope.Handle, slices.Concat(bundles...))
-}
-
-// resolveEnvelope rejects the requests with ids once the gateways show that their envelope had no effect.
-// If the client stops first, they are left to the next start.
-func (b *bridge) resolveEnvelope(handle client.Handle, ids []uint64) {
-	for b.client.Err() == nil {
-		resolution, err := b.client.Resolve(context.Background(), handle)
+	b.failRequests(&client.EnvelopeError{Status: envelope.Status, Cause: envelope.Err}, b.filterRequests(ids, func(r *request) bool { return r.Order == nil })...)
+	go b.retryOperation(context.Background(), b.client, "resolve an envelope", func(ctx context.Context) error { //nolint:errcheck // It fails once the client stops.
+		resolution, err := b.client.Resolve(ctx, envelope.Handle)
 		switch {
 		case err != nil:
-			time.Sleep(historyRetryInterval)
-			continue
 		case resolution.State == client.ResolvedApplied:
-			b.Logger.Error("a gateway omitted the outcome of requests, whose orders stay Pending New; reconcile them with kiwara statement", "handle", handle, "batch", resolution.Batch)
+			b.Logger.Error("a gateway omitted the outcome of requests, whose orders stay Pending New; reconcile them with kiwara statement",
+				"handle", envelope.Handle, "batch", resolution.Batch)
 		case resolution.Status == client.StatusApplied:
 			b.failRequests(fmt.Errorf("batch %d rejected the envelope's operations with %v", resolution.Batch, slices.Compact(resolution.Codes)), ids...)
 		default:
 			b.failRequests(&client.EnvelopeError{Status: resolution.Status, Batch: resolution.Batch}, ids...)
 		}
-		return
-	}
-}
-
-// handleFailure may submit a request a second time, because a refused envelope is final and had no effect.
-func (b *bridge) handleFailure(err error, bundles []bundle) {
-	refusal, _ := errors.AsType[*client.Error](err)
-	retryTime := time.Now().Add(max(retryInterval, time.Duration(refusal.GetRetryAfterMs())*time.Millisecond))
-	if retried := b.failUnlessRetriable(err, bundles, retryTime); retried != nil {
-		// A cancel may arrive during the delay.
-		time.AfterFunc(time.Until(retryTime), func() { b.submitBundles(b.failUnlessRetriable(err, retried, retryTime)) })
-	}
-}
-
-// failUnlessRetriable returns the requests that it has not failed. It divides a MassQuote, because a later one
-// supersedes its orders and relies on its cancels.
-func (b *bridge) failUnlessRetriable(err error, bundles []bundle, retryTime time.Time) (retried []bundle) {
-	var failedIDs []uint64
-	for _, ids := range bundles {
-		var retriedIDs bundle
-		for _, id := range ids {
-			if client.IsOverloaded(err) && readState(b.journal, func(s *state) bool { return s.canRetry(id, retryTime) && !b.isAbandonedOrder(s, id) }) {
-				retriedIDs = append(retriedIDs, id)
-			} else {
-				failedIDs = append(failedIDs, id)
-			}
-		}
-		if retriedIDs != nil {
-			retried = append(retried, retriedIDs)
-		}
-	}
-	if failedIDs != nil {
-		b.failRequests(err, failedIDs...)
-	}
-	return retried
-}
-
-func (b *bridge) isAbandonedOrder(s *state, id uint64) bool {
-	o := s.Requests[id].Order
-	return o != nil && o.OrderID <= b.abandoned.lastID.Load()
-}
-
-// canRetry is false for an order that a cancel has named, because the cancel would overtake it.
-func (s *state) canRetry(id uint64, retryTime time.Time) bool {
-	r := s.Requests[id]
-	return r != nil && retryTime.Sub(time.UnixMilli(r.TimeMS)) <= overloadRetryTimeout && !r.isCancelTarget
+		return err
+	})
 }

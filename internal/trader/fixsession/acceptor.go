@@ -54,9 +54,6 @@ type Application interface {
 	ResetSequences() error
 	// PeekReports returns the first queued reports, at most maxCount.
 	PeekReports(maxCount int) []Message
-	// ShouldDeferRequest reports whether request, and the messages behind it, should wait. The session asks again
-	// periodically. It calls HandleRequest regardless if the connection is ending or too many messages wait.
-	ShouldDeferRequest(request Message, arrivalTime time.Time) bool
 	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
 	HandleRequest(request Message, arrivalTime time.Time) (quickfix.MessageRejectError, error)
 	// HandleInvalidMessage reports a message that the session rejects instead of passing it to HandleRequest.
@@ -80,8 +77,6 @@ type Config struct {
 	// ReportQueued signals that PeekReports may have a new result.
 	ReportQueued <-chan struct{}
 	Logger       *slog.Logger
-	// CancelsOnDisconnect is set if Application.HandleDisconnect cancels every order.
-	CancelsOnDisconnect bool
 }
 
 type acceptor struct {
@@ -175,7 +170,6 @@ func runSession(ctx context.Context, s *session, c *connection) {
 	ticker := time.NewTicker(timerResolution)
 	defer ticker.Stop()
 	defer s.flushMessages()
-	defer s.finishBacklog(c)
 	for shutdown := ctx.Done(); s.err == nil; {
 		for round := 0; round < maxReportRounds && c.hasReportCapacity(); round++ {
 			sentCount := s.sendReports()
@@ -196,7 +190,6 @@ func runSession(ctx context.Context, s *session, c *connection) {
 				s.handleReadError(cmp.Or(c.readErr, io.EOF))
 			}
 		case <-ticker.C:
-			s.resumeDeferred(c)
 			s.checkTimers()
 		case <-shutdown:
 			shutdown = nil
@@ -211,11 +204,7 @@ func runSession(ctx context.Context, s *session, c *connection) {
 func handleBurst(s *session, c *connection, m Message) {
 	for count := 1; ; count++ {
 		s.idleSince, s.isProbing = time.Now(), false
-		if received := (receivedMessage{Message: m, arrivalTime: s.idleSince}); s.isDeferring {
-			s.appendBacklog(c, received)
-		} else {
-			s.dispatchMessage(c, received)
-		}
+		s.dispatchMessage(c, receivedMessage{m, s.idleSince})
 		if count == maxRequestsPerRound || len(c.incoming) == 0 || len(s.ReportQueued) > 0 || s.err != nil {
 			return
 		}

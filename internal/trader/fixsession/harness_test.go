@@ -75,11 +75,6 @@ func (a *echoApplication) HandleRequest(request Message, arrivalTime time.Time) 
 	return nil, nil
 }
 
-// ShouldDeferRequest defers the ClOrdID "deferred" for testDeferralDuration.
-func (a *echoApplication) ShouldDeferRequest(request Message, arrivalTime time.Time) bool {
-	return request.GetValue(tag.ClOrdID) == "deferred" && time.Since(arrivalTime) < testDeferralDuration
-}
-
 func (a *echoApplication) HandleInvalidMessage(message Message) error {
 	a.invalidIDs = append(a.invalidIDs, message.GetValue(tag.ClOrdID))
 	return nil

@@ -29,6 +29,11 @@ const (
 
 var errLoggedOut = errors.New("logged out")
 
+type receivedMessage struct {
+	Message
+	arrivalTime time.Time
+}
+
 // session is the protocol state of one authenticated connection.
 type session struct {
 	sender
@@ -56,8 +61,6 @@ type session struct {
 	// deferredLogoutSequence is that of an incoming Logout behind a gap, or 0. It is answered once the gap is filled,
 	// or at logoutDeadline.
 	deferredLogoutSequence int
-
-	deferral
 }
 
 func newSession(config *Config, rounds chan<- round) *session {
@@ -204,10 +207,8 @@ func (s *session) processQueued() {
 		if !isQueued {
 			return
 		}
-		if s.isDeferring = s.shouldDefer(m); s.isDeferring {
-			return
-		}
-		if delete(s.queued, sequence); m.Message != nil {
+		delete(s.queued, sequence)
+		if m.Message != nil {
 			s.processMessage(m)
 		}
 		s.consumeSequence(sequence)
@@ -223,9 +224,6 @@ func (s *session) consumeSequence(sequence int) {
 }
 
 func (s *session) processMessage(received receivedMessage) {
-	if received.isAnswered {
-		return
-	}
 	m := received.Message
 	if cause := s.validateFields(m); cause != nil {
 		s.rejectInvalidMessage(m, cause)

@@ -14,19 +14,19 @@ import (
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
-// archive holds the closed orders since the last sequence reset, which only duplicate checks and rejections read.
+// closedOrders holds the closed orders since the last sequence reset, which only duplicate checks and rejections read.
 // Its memory is bounded. A replay of the journal rebuilds it.
-type archive struct {
+type closedOrders struct {
 	space *scratchSpace
-	// receipts has the ClOrdID of each archived version, and excessReceipts those for which state.Receipts has no room.
+	// receipts has the ClOrdID of each spilled version, and excessReceipts those for which state.Receipts has no room.
 	receipts, excessReceipts receiptMap
 	// chains has, by OrderID, the last version of each closed chain.
 	chains scratchMap
 }
 
-func newArchive(space *scratchSpace) archive {
+func newClosedOrders(space *scratchSpace) closedOrders {
 	empty := scratchMap{records: scratchLog{space: space}}
-	return archive{space: space, receipts: receiptMap{empty}, excessReceipts: receiptMap{empty}, chains: empty}
+	return closedOrders{space: space, receipts: receiptMap{empty}, excessReceipts: receiptMap{empty}, chains: empty}
 }
 
 // receiptMap is keyed by ClOrdID.
@@ -42,7 +42,7 @@ func decodeReceipt(encoded []byte) receipt {
 	return receipt{TimeMS: decoder.Varint(), OrderID: decoder.Uvarint(), Terms: decoder.Uvarint(), SentMS: decoder.Varint(), IsSuperseded: decoder.Bool()}
 }
 
-func (m *receiptMap) findReceipt(clOrdID string) (r receipt, isArchived bool) {
+func (m *receiptMap) findReceipt(clOrdID string) (r receipt, isSpilled bool) {
 	encoded := m.findValue(clOrdID)
 	if encoded == nil {
 		return receipt{}, false
@@ -65,13 +65,13 @@ func formatChainKey(orderID uint64) string {
 	return string(binary.BigEndian.AppendUint64(nil, orderID))
 }
 
-func (a *archive) addChain(o *order) {
-	a.chains.setValue(formatChainKey(o.OrderID), o.appendClosed(nil))
+func (c *closedOrders) addChain(o *order) {
+	c.chains.setValue(formatChainKey(o.OrderID), o.appendClosed(nil))
 }
 
 // findChain returns a copy of the chain's last version, or nil.
-func (a *archive) findChain(orderID uint64) *order {
-	encoded := a.chains.findValue(formatChainKey(orderID))
+func (c *closedOrders) findChain(orderID uint64) *order {
+	encoded := c.chains.findValue(formatChainKey(orderID))
 	if encoded == nil {
 		return nil
 	}
@@ -83,7 +83,7 @@ func readText(decoder *codec.Decoder) string { return string(decoder.Bytes(math.
 func (o *order) appendClosed(encoded []byte) []byte {
 	for _, value := range []uint64{
 		o.ClientOrderID, uint64(o.Account), uint64(o.Instrument), uint64(o.Side), uint64(o.TimeInForce), uint64(o.Price), uint64(o.Quantity),
-		uint64(o.ExpiryMS), uint64(o.TotalLots), uint64(o.FilledLots), uint64(len(o.Route)),
+		uint64(o.ExpiryMS), uint64(o.TotalLots), uint64(o.FilledLots), o.RequestID, uint64(len(o.Route)),
 	} {
 		encoded = binary.AppendUvarint(encoded, value)
 	}
@@ -93,7 +93,7 @@ func (o *order) appendClosed(encoded []byte) []byte {
 	for _, text := range []string{o.ClOrdID, o.QuoteEntryID, string(o.Status), string(o.FilledValue.Bytes())} {
 		encoded = codec.AppendBytes(encoded, text)
 	}
-	return codec.AppendBool(encoded, o.IsDayOrder)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, o.IsDayOrder), o.IsRebuiltQuote), o.LacksTerms)
 }
 
 func readClosedOrder(decoder *codec.Decoder, orderID uint64) *order {
@@ -103,12 +103,13 @@ func readClosedOrder(decoder *codec.Decoder, orderID uint64) *order {
 			ClientOrderID: read(), Account: client.AccountID(read()), Instrument: client.InstrumentID(read()), Side: client.Side(read()),
 			TimeInForce: client.TimeInForce(read()), Price: int64(read()), Quantity: int64(read()), ExpiryMS: int64(read()),
 		},
-		OrderID: orderID, TotalLots: int64(read()), FilledLots: int64(read()),
+		OrderID: orderID, TotalLots: int64(read()), FilledLots: int64(read()), RequestID: read(),
 	}
 	for range read() {
 		o.Route = append(o.Route, fixsession.Field{Tag: quickfix.Tag(read()), Value: readText(decoder)})
 	}
 	o.ClOrdID, o.QuoteEntryID, o.Status = readText(decoder), readText(decoder), enum.OrdStatus(readText(decoder))
 	o.FilledValue, o.IsDayOrder = new(big.Int).SetBytes([]byte(readText(decoder))), decoder.Bool()
+	o.IsRebuiltQuote, o.LacksTerms = decoder.Bool(), decoder.Bool()
 	return o
 }

@@ -13,18 +13,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-func TestArchiveKeepsEveryFieldOfAClosedOrder(t *testing.T) {
-	var a archive
+func TestSpillKeepsEveryFieldOfAClosedOrder(t *testing.T) {
+	var a closedOrders
 	var orders []*order
 	for id := range uint64(1000) {
 		orders = append(orders, &order{
 			Order:   client.Order{ClientOrderID: math.MaxUint64 - id, Account: 2, Instrument: 3, Side: client.Sell, TimeInForce: client.GoodTillTime, Price: 4, Quantity: 5, ExpiryMS: -6},
 			ClOrdID: strings.Repeat("x", int(id)), OrderID: id, TotalLots: 7, FilledLots: 8, FilledValue: new(big.Int).Lsh(big.NewInt(9), uint(id%100)),
-			Status: enum.OrdStatus_EXPIRED, IsDayOrder: id%2 == 0, QuoteEntryID: "E", Route: parseRequest("57=desk 50=venue"),
+			Status: enum.OrdStatus_EXPIRED, IsDayOrder: id%2 == 0, QuoteEntryID: "E", IsRebuiltQuote: id%3 == 0, LacksTerms: id%5 == 0, RequestID: id + 1,
+			Route: parseRequest("57=desk 50=venue"),
 		})
 		a.addChain(orders[id])
 	}
@@ -33,7 +33,7 @@ func TestArchiveKeepsEveryFieldOfAClosedOrder(t *testing.T) {
 	}
 }
 
-func TestArchivedChainAnswersAsBefore(t *testing.T) {
+func TestSpilledChainAnswersAsBefore(t *testing.T) {
 	h := newHarness(t)
 	h.resetSessionAt(testTime)
 	h.receiveMessage(newOrderA)
@@ -52,16 +52,16 @@ func TestArchivedChainAnswersAsBefore(t *testing.T) {
 	}
 }
 
-func TestChainKeepsItsStatusIfItsLastVersionIsArchivedFirst(t *testing.T) {
+func TestChainKeepsItsStatusIfItsLastVersionIsSpilledFirst(t *testing.T) {
 	s := newState(identity{})
 	for id, status := range map[uint64]enum.OrdStatus{1: enum.OrdStatus_CANCELED, 2: enum.OrdStatus_CANCELED, 3: enum.OrdStatus_FILLED} {
 		s.Orders[id] = &order{Order: client.Order{ClientOrderID: id}, ClOrdID: fmt.Sprint(id), OrderID: 1, Status: status, FilledValue: zeroValue, isNew: true}
 		s.ClOrdIDs[fmt.Sprint(id)] = id
 	}
 	s.restoreIndexes()
-	slices.Reverse(s.unarchivedIDs)
-	for len(s.unarchivedIDs) > 0 {
-		s.archiveOrders(1)
+	slices.Reverse(s.residentIDs)
+	for len(s.residentIDs) > 0 {
+		s.spillOrders(1)
 		for _, clOrdID := range []string{"1", "2", "3"} {
 			require.Equal(t, enum.OrdStatus_FILLED, s.findChain(clOrdID).Status)
 		}
@@ -69,7 +69,7 @@ func TestChainKeepsItsStatusIfItsLastVersionIsArchivedFirst(t *testing.T) {
 	require.Zero(t, len(s.Orders)+len(s.ClOrdIDs)+len(s.laterVersions)+len(s.activeIDs))
 }
 
-func TestSequenceResetBoundsTheArchivedReceipts(t *testing.T) {
+func TestSequenceResetBoundsTheSpilledReceipts(t *testing.T) {
 	const orderCount = 2 * maxReceipts
 	h := newHarness(t)
 	s := h.journal.state
@@ -77,7 +77,7 @@ func TestSequenceResetBoundsTheArchivedReceipts(t *testing.T) {
 		s.addRequest(&request{ID: id, ClOrdID: fmt.Sprint(id), Order: &order{Order: client.Order{ClientOrderID: id}, ClOrdID: fmt.Sprint(id), OrderID: id, FilledValue: zeroValue}},
 			testTime.UnixMilli()+int64(id))
 		s.takeRequest(id)
-		s.archiveOrders(1)
+		s.spillOrders(1)
 	}
 	h.resetSessionAt(testTime.Add(time.Hour))
 	require.Len(t, h.journal.state.Orders, maxReceipts)
@@ -87,18 +87,18 @@ func TestSequenceResetBoundsTheArchivedReceipts(t *testing.T) {
 func TestSessionWithoutAResetHasBoundedMemory(t *testing.T) {
 	const orderCount = maxMemoryKeys + 100
 	s := newState(identity{})
-	s.archive = newArchive(newScratchSpace(t))
+	s.closed = newClosedOrders(newScratchSpace(t))
 	for index := range maxSessionReceipts {
 		s.Receipts[fmt.Sprint("earlier", index)] = receipt{}
 	}
 	for id := uint64(1); id <= orderCount; id++ {
 		o := &order{Order: client.Order{ClientOrderID: id}, ClOrdID: fmt.Sprint(id), OrderID: id, FilledValue: zeroValue, Status: enum.OrdStatus_PENDING_NEW}
-		cancelReceipts := map[string]receipt{"C" + o.ClOrdID: {TimeMS: testTime.UnixMilli() + int64(id), OrderID: id, Terms: amendmentTerms}}
+		cancelReceipts := map[string]receipt{"C" + o.ClOrdID: {TimeMS: testTime.UnixMilli() + int64(id), OrderID: id, Terms: cancelOrReplaceTerms}}
 		s.apply(&entry{Requests: []*request{{ID: id, ClOrdID: o.ClOrdID, Order: o}}, Receipts: cancelReceipts, FailedIDs: []uint64{id}})
 		s.Outbox = nil
 	}
 	require.Len(t, s.Receipts, maxSessionReceipts)
-	for _, m := range []*scratchMap{&s.archive.receipts.scratchMap, &s.archive.excessReceipts.scratchMap, &s.archive.chains} {
+	for _, m := range []*scratchMap{&s.closed.receipts.scratchMap, &s.closed.excessReceipts.scratchMap, &s.closed.chains} {
 		require.Len(t, m.memoryOffsets, maxMemoryKeys)
 		require.Less(t, len(m.records.buffer), maxBufferedBytes)
 	}
@@ -112,14 +112,5 @@ func TestSessionWithoutAResetHasBoundedMemory(t *testing.T) {
 	s.collectReceipts()
 	require.Contains(t, s.Receipts, fmt.Sprint("C", orderCount))
 	require.Equal(t, testTime.UnixMilli()+orderCount-maxReceipts, s.PrunedUntilMS)
-	require.NoError(t, s.archive.space.err)
-}
-
-// Only a sequence reset lets the journal drop a message, even one that the initiator has confirmed.
-func TestSessionWithoutAResetHasABoundedJournal(t *testing.T) {
-	j, message := newHarness(t).journal, []byte("report")
-	require.NoError(t, j.commit(&entry{Message: message, MessageSequence: 1}))
-	require.NoError(t, j.commit(&entry{ConfirmedSequence: 1}))
-	stored, _ := j.readMessage(1)
-	knownissue.ExpectFailure(t, 323, func(t testing.TB) { require.Zero(t, len(stored)) })
+	require.NoError(t, s.closed.space.err)
 }
