@@ -57,3 +57,15 @@ These were assessed on paper, and not built.
 | `testRequests` in `client`, and `requests.test.ts` | Both SDKs on real processes |
 
 The simulator's first load guessed generations, and only 38 of 2,062 requests in 200 seeds succeeded; the others were fenced. Its clients now mostly use the generation that they opened.
+
+## Cost
+
+These ran on four cores of an AMD EPYC that other work overloaded, without the profile, so only the ratios and the bytes are dependable.
+
+| Measurement | 0.5.0 | Rules 5 |
+|---|---|---|
+| `BenchmarkApplyBatch/peak` on one core, CPU seconds in `ComputeResult` for 100 batches, five alternating runs | 6.5, 4.1, 5.3, 4.6, 5.0 | 6.3, 4.8, 4.7, 5.1, 4.9 |
+| The share of step 1 in that | 35.6 to 37.1% | 36.2 to 38.7% |
+| `BenchmarkUniqueOrders` at 2^21 IDs, bytes per ID | | 61 on the heap, 11.5 in a snapshot |
+
+The totals differ by less than their noise. The share suggests that plain operations cost about 2% more. A decoded `Operation` grew from 200 to 232 bytes, and is cleared for each one; that was not isolated.

@@ -295,7 +295,7 @@ func TestAcknowledgmentThatStartsARevealWindowIsNotPaced(t *testing.T) {
 
 func TestLiveAmendmentsAreRepeatedOnceAfterANewHistoryConfirmation(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
-	protocoltest.Amend(cluster.Network, 1000, protocol.SetParameters("rules_version", "4"))
+	protocoltest.Amend(cluster.Network, 1000, protocol.SetParameters("withholding_fee_per_slot", "2"))
 	cluster.RunFor(time.Second)
 	open := connectClient(t, cluster, 0)
 	confirmation, err := cluster.Network.ConfirmHistory(protocoltest.DeriveKey("matcher", 0), 1)
