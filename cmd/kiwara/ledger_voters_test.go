@@ -36,13 +36,10 @@ type ledgerProcess struct {
 	command   *exec.Cmd
 }
 
-// computeEffectiveBatch returns a batch by which amendmentCount amendments can be submitted, from the time that one command takes on this machine.
+// computeEffectiveBatch returns a batch by which amendmentCount amendments can be submitted.
 func (c *amendedCluster) computeEffectiveBatch(amendmentCount int) uint64 {
-	const commandsPerAmendment = 8
-	firstBatch := c.connected.SettledBatch()
-	c.RequireSuccess("order cancel-all")
-	lastBatch := c.connected.SettledBatch()
-	return c.Network().GetMinEffectiveBatch(lastBatch) + amendmentLeadBatches/2 + uint64(amendmentCount)*commandsPerAmendment*(lastBatch-firstBatch)
+	const batchesPerSubmission = 20
+	return c.connected.SettledBatch() + amendmentLeadBatches + uint64(amendmentCount-1)*batchesPerSubmission
 }
 
 // initializeLedger creates a ledger node in the directory name.

@@ -23,11 +23,11 @@ const fixtureStatementCommand = "statement --network network.json --trader 1 --k
 // moveFixture is an extracted archive of scripts/record-move-fixtures.
 type moveFixture struct {
 	releaseFixture
-	processes map[string]*exec.Cmd
+	commands map[string]*exec.Cmd
 }
 
 func extractMoveFixture(t *testing.T, state string) moveFixture {
-	f := moveFixture{releaseFixture{clustertest.NewShell(t, clustertest.BuildExecutable(t)), t}, map[string]*exec.Cmd{}}
+	f := moveFixture{releaseFixture{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t)), t: t}, map[string]*exec.Cmd{}}
 	f.extractArchive("testdata/0.5.0-" + state + ".tar.bz2")
 	return f
 }
@@ -36,7 +36,7 @@ func extractMoveFixture(t *testing.T, state string) moveFixture {
 func (f moveFixture) startProcesses(pattern string) {
 	for _, directory := range f.listPaths(pattern) {
 		command, _ := f.StartCommand("%s --config %s/config.json", directory[:strings.IndexAny(directory, "0123456789")], directory)
-		f.processes[directory] = command
+		f.commands[directory] = command
 		f.t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
 	}
 }
@@ -122,11 +122,11 @@ func TestMoveOfAnEarlierRelease(t *testing.T) {
 			f.requireHistoryAndSettlement()
 
 			if test.previousProcess != "" {
-				require.NoError(t, f.processes[test.previousProcess].Wait())
+				require.NoError(t, f.commands[test.previousProcess].Wait())
 			}
 			for _, index := range test.removedHosts {
 				f.RequireSuccess("can-stop ledger:%s . --network network.json --wipe --wait 1m", index)
-				require.NoError(t, f.processes["ledger"+index].Process.Kill())
+				require.NoError(t, f.commands["ledger"+index].Process.Kill())
 			}
 			f.requireHistoryAndSettlement()
 		})

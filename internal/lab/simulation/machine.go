@@ -67,6 +67,8 @@ type machine struct {
 	signatureDuration time.Duration
 	// Siblings' answers with one of withheldBatches do not reach this ledger node.
 	withheldBatches ledgerrpc.BatchRanges
+	// cpu is nil if events take no time.
+	cpu *sharedCPU
 	// side is the machine's side of the partition.
 	side int
 }
@@ -187,6 +189,7 @@ func (m *machine) pause() {
 // repair ends every fault of the machine but its lying and its clock offset.
 func (m *machine) repair() {
 	m.maxWorkDuration, m.sendDelay, m.side = normalWorkDuration, 0, 0
+	m.cpu = nil
 	m.disk.SetHook(nil)
 	m.disk.SetCapacity(math.MaxInt)
 	if m.process != nil {
