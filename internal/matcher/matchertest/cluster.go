@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
@@ -58,6 +59,7 @@ func NewClusterWithGenesis(t testing.TB, genesis *protocol.Genesis, newMatcher f
 	for index := range network.Ledgers {
 		config := ledger.Config{Genesis: genesis, Network: network, Index: index, FS: c.addDirectory(node.Ledger(index)), Key: protocoltest.DeriveKey("ledger", index)}
 		config.Archive.Stores = stores
+		require.NoError(t, witnessfile.RecordUnusedKey(config.FS, config.Key.PublicKey()))
 		c.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
 			c.Ledgers = append(c.Ledgers, ledger.New(environment, config))
 			return c.Ledgers[index]
