@@ -27,4 +27,3 @@ func TestEachRestartForReadErrorsDoublesTheTimeToBecomeReady(t *testing.T) {
 	require.False(t, detector.observeStatus(node.Status{Ready: true, Batch: 1}, 20*time.Second, interval))
 	require.True(t, detector.observeStatus(node.Status{Ready: true, Batch: 1}, 22*time.Second, interval), "service resets the delay")
 }
-
