@@ -57,6 +57,7 @@ func (s *simulation) runVoterChanges() {
 			o.inject(drawElement(s, generalFaults))
 		}
 		s.runFor(s.drawDuration(maxFaultGap))
+		s.monitor.disks.checkPlanFromLaggingDisks()
 		o.repairRandomly()
 	}
 	o.checkLivenessWithDeadReplicas()
@@ -66,6 +67,7 @@ func (s *simulation) runVoterChanges() {
 	s.finishRun()
 	o.waitForCompleteHistories()
 	o.removeFormerVoters()
+	s.requireNoError(s.monitor.disks.checkPlan(s.listLedgerMachines()))
 }
 
 // drawSubset returns at least one of elements.

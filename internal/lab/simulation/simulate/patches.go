@@ -145,6 +145,12 @@ var voterBugs = []bug{
 	{"a wiped host that stays a witness", "the survey of .* ended at batch", []patch{
 		{"internal/ledger", "case hasBatch || key != nil &&", "case true || hasBatch || key != nil &&"},
 	}},
+	{"a plan without a read quorum of Next", "the plan from .* ends at batch", []patch{
+		{"internal/operator/recover", "return []protocol.Voters{*stated}", "return []protocol.Voters{{Current: stated.Current, Next: stated.Current}}"},
+	}},
+	{"a retired key that nobody dials", "until (every former voter has released|can-stop approves)", []patch{
+		{"internal/node/membership", "m.matchersReachedAt >= matcherTimeout", "m.matchersReachedAt >= matcherTimeout && false"},
+	}},
 	{"releasing a shard before the voters have its history", "the (release|exit) of .* leaves . copies", []patch{
 		{"internal/ledger", "return required.Subtract(inventory.Holdings.ListVerified(shard)) != nil", "return required != nil && false"},
 	}},
