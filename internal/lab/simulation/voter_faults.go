@@ -152,12 +152,11 @@ type matcherBackup struct {
 	maxCutBatch uint64
 }
 
-// captureMatchers returns the result of copyDisk for the disk of each matcher.
-func (o *operator) captureMatchers(copyDisk func(*memoryfs.Disk) *memoryfs.Disk) matcherBackup {
+func (o *operator) captureMatchers() matcherBackup {
 	backup := matcherBackup{map[*machine]*memoryfs.Disk{}, map[*machine]membership.Progress{}, o.monitor.watermark + o.network.Parameters.MaxUnsettledBatches}
 	for _, m := range o.machines {
 		if m.id.Role == node.RoleMatcher {
-			backup.disks[m], backup.progress[m] = copyDisk(m.disk), m.storedProgress
+			backup.disks[m], backup.progress[m] = m.disk.Clone(), m.storedProgress
 		}
 	}
 	return backup
@@ -165,7 +164,7 @@ func (o *operator) captureMatchers(copyDisk func(*memoryfs.Disk) *memoryfs.Disk)
 
 func (o *operator) backUpMatchers() {
 	if len(o.matcherBackups) == 0 || o.drawChance(0.3) {
-		o.matcherBackups = append(o.matcherBackups, o.captureMatchers((*memoryfs.Disk).Clone))
+		o.matcherBackups = append(o.matcherBackups, o.captureMatchers())
 	}
 }
 
@@ -173,7 +172,7 @@ func (o *operator) restoreMatchers(backup matcherBackup) {
 	for _, m := range o.machines {
 		if backup.disks[m] != nil {
 			m.kill()
-			m.disk, m.storedProgress = backup.disks[m], backup.progress[m]
+			m.disk, m.storedProgress = backup.disks[m].Clone(), backup.progress[m]
 		}
 	}
 	for _, m := range o.machines {
@@ -193,9 +192,7 @@ func (o *operator) rollBackMatchers() {
 	if index == 0 {
 		return
 	}
-	index = o.random.IntN(index)
-	backup := o.matcherBackups[index]
-	o.matcherBackups = slices.Delete(o.matcherBackups, index, index+1)
+	backup := o.matcherBackups[o.random.IntN(index)]
 	o.logger.Info("rolling back every matcher", "max_cut_batch", backup.maxCutBatch)
 	o.counters["matcher_rollbacks"]++
 	// The restored matchers reach only the ledger nodes on one side of a partition.
@@ -206,7 +203,7 @@ func (o *operator) rollBackMatchers() {
 	for m := range backup.disks {
 		previousSides[m], m.side = m.side, side
 	}
-	current := o.captureMatchers(func(disk *memoryfs.Disk) *memoryfs.Disk { return disk })
+	current := o.captureMatchers()
 	o.restoreMatchers(backup)
 	o.runFor(surveyDuration + o.drawDuration(maxFaultGap))
 	for m, previousSide := range previousSides {
@@ -214,4 +211,26 @@ func (o *operator) rollBackMatchers() {
 	}
 	o.logger.Info("restoring the current disks of the matchers")
 	o.restoreMatchers(current)
+}
+
+// exceedFaultLimit wipes any number of ledger disks at once, starts former processes again, and rolls back every matcher.
+// The network may never resume, but no survey or plan may miss a settled batch.
+func (o *operator) exceedFaultLimit() {
+	o.counters["injected_excessive_loss"]++
+	if o.drawChance(0.5) {
+		o.heal()
+		o.runFor(o.drawDuration(maxTransitionWait))
+	}
+	for _, m := range o.listLedgerMachines() {
+		if o.drawChance(0.4) {
+			o.logger.Info("wiping a disk", "node", m.id.Describe())
+			m.wipe()
+		}
+		m.isHeldDown = m.isHeldDown && !m.hasExited
+	}
+	o.monitor.disks.checkPlanFromLaggingDisks()
+	for _, m := range o.listLedgerMachines() {
+		o.schedule(0, m.start)
+	}
+	o.rollBackMatchers()
 }

@@ -16,6 +16,8 @@ const (
 	operationShare = 0.25
 	// voterFaultShare is the share of the faults that come from voterFaults.
 	voterFaultShare = 0.5
+	// excessiveLossShare is the share of runs that end with exceedFaultLimit instead of a recovery.
+	excessiveLossShare = 0.25
 	// escrowShare is low because the ledger does not depend on the reveal mode, and escrow runs are slower.
 	escrowShare = 0.1
 	// voterLoadInterval gives each batch a few envelopes.
@@ -60,9 +62,16 @@ func (s *simulation) runVoterChanges() {
 		s.monitor.disks.checkPlanFromLaggingDisks()
 		o.repairRandomly()
 	}
+	if s.drawChance(excessiveLossShare) {
+		o.exceedFaultLimit()
+		return
+	}
 	o.checkLivenessWithDeadReplicas()
 	o.startDeadMachines()
 	s.waitUntil("the latest configuration votes", recoveryTimeout, s.monitor.isLatestConfigurationCurrent)
+	s.waitUntil("every late host has started", recoveryTimeout, func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.isHeldDown && !m.hasExited })
+	})
 	o.informUnreachableNodes()
 	s.finishRun()
 	o.waitForCompleteHistories()
