@@ -198,6 +198,21 @@ func TestProcessThatMissedItsRetirementExitsOnTheSiblingsWord(t *testing.T) {
 	require.False(t, IsHandedOver(h.disks[0].Root()), "a restart must serve the history again")
 }
 
+// It shares no shard, so no sibling has a link to it.
+func TestProcessWithoutShardsExitsOnceItsKeyIsReplaced(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 3)
+	h.changePlacement(1, h.Network.LatestPlacement().Hosts...)
+	spare := node.Ledger(3)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.From.Role != packet.To.Role || packet.From != spare && packet.To != spare
+	}
+	h.settleUntilPromoted()
+	require.Empty(t, h.retired)
+	h.startSuccessor(3, 2)
+	h.waitUntilRetired(spare)
+}
+
 func TestRetiredKeyGetsNoBatchOrSnapshotAndConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	h := newThreeNodeHarness(t, 30)

@@ -97,7 +97,9 @@ func (r *replicaSet) releaseShards() error {
 		}
 	}
 	r.groups = slices.DeleteFunc(slices.Clone(r.groups), func(g *group) bool { return len(g.getShards()) == 0 })
-	if isReplaced && !isNeeded {
+	// A node without shards may have no sibling that tells it the voters. It is in no configuration that can still vote.
+	isIdle := len(r.groups) == 0 && r.configuration.IsReplaced(r.peers.ID())
+	if isIdle || isReplaced && !isNeeded {
 		return fmt.Errorf("%w: its key is replaced, and the voters hold every batch in its data directory", node.ErrRetired)
 	}
 	return nil
