@@ -193,11 +193,12 @@ func (m *monitor) isLatestConfigurationCurrent() bool {
 	return m.voters.getLastVoters().Current == m.voters.getLatest().number
 }
 
-// checkExit requires that only a replaced key's process exits, and that it leaves enough copies.
+// checkExit requires that a process exits only if its key is replaced and can never vote again, and that it leaves enough copies.
 func (m *monitor) checkExit(exiting *machine) {
 	current := m.voters.getLastVoters().Current
-	if !m.voters.configurations[current].isReplaced(exiting.id) {
-		m.simulation.reportViolation("%s exited, but its key is not replaced in configuration %d, which votes", exiting.id.Describe(), current)
+	mayVote := slices.ContainsFunc(m.voters.configurations[current:], func(c configuration) bool { return c.listShards(exiting.id) != nil })
+	if mayVote || !m.voters.configurations[len(m.simulation.network.LiveAmendments())].isReplaced(exiting.id) {
+		m.simulation.reportViolation("%s exited, but its key is not replaced, or has a shard in configuration %d, which votes, or in a later one", exiting.id.Describe(), current)
 	}
 	if m.disks != nil {
 		m.disks.checkRemoval(exiting, "exit", func(copyKey) bool { return true })

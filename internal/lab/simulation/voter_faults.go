@@ -71,11 +71,11 @@ func (o *operator) restartLedgerNodes() {
 
 // delayBackfill may keep a range of old batches from m for a while, so that replicas lack different parts of the history.
 func (o *operator) delayBackfill(m *machine) {
-	lastBatch := o.network.ComputeProvenSettledBatch(o.monitor.watermark)
-	if lastBatch == 0 || !o.drawChance(o.delayedBackfillShare) {
+	if !o.drawChance(o.delayedBackfillShare) {
 		return
 	}
-	firstBatch := 1 + o.random.Uint64N(lastBatch)
+	lastBatch := max(1, o.network.ComputeProvenSettledBatch(o.monitor.watermark))
+	firstBatch := drawElement(o.simulation, []uint64{1, 1 + o.random.Uint64N(lastBatch)})
 	m.withheldBatches = ledgerrpc.NewBatchRanges(ledgerrpc.BatchRange{First: firstBatch, Last: firstBatch + o.random.Uint64N(lastBatch-firstBatch+1)})
 	o.logger.Info("withholding batches", "node", m.id.Describe(), "batches", m.withheldBatches)
 	o.counters["injected_delayed_backfill"]++
