@@ -79,11 +79,11 @@ func (g *group) listCompleteShards() []int {
 	})
 }
 
-// listAwaitedBatches returns the missing batches that are obtainable for every shard, as a record needs.
+// listAwaitedBatches returns the missing batches that are obtainable for every shard, as a record needs. Unlike a promotion, it waits for a silent voter.
 func (g *group) listAwaitedBatches() ledgerrpc.BatchRanges {
-	awaited := g.repairer.ListMissing()
+	awaited, voting := g.repairer.ListMissing(), g.peers.FindVotingConfiguration()
 	for _, shard := range g.getShards() {
-		awaited = g.listObtainable(shard, awaited, g.peers.ListSiblings(shard))
+		awaited = g.listObtainable(shard, awaited, append(g.peers.ListSiblings(shard), voting.Replicas[shard]...))
 	}
 	return awaited
 }

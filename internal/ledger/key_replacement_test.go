@@ -122,6 +122,7 @@ func TestLateSuccessorFillsItsGapWhilePreviousProcessesAreRestarted(t *testing.T
 	h.startSuccessor(1, 3)
 	h.settleUntilPromoted()
 	h.isolateRetiredKeys()
+	h.stopLedgers(2)
 	h.settleBatches(120, recoveryTimeout)
 	h.startLedger(0, memoryfs.New())
 	id := h.startSuccessor(2, 2)
@@ -135,6 +136,7 @@ func TestLateSuccessorFillsItsGapWhilePreviousProcessesAreRestarted(t *testing.T
 	}
 	require.True(t, h.replicas[id].Status().Ready, h.replicas[id].Status().Reason)
 	require.Empty(t, h.replicas[id].replicas.groups[0].history.ListGaps())
+	h.restartLedgers(2)
 	for index := range 3 {
 		h.waitUntilRetired(node.Ledger(index))
 	}
@@ -142,7 +144,7 @@ func TestLateSuccessorFillsItsGapWhilePreviousProcessesAreRestarted(t *testing.T
 
 func TestRetiredProcessRepairsDamageThatIsFoundAfterItsExit(t *testing.T) {
 	t.Parallel()
-	h := newThreeNodeHarness(t, 30)
+	h := newThreeNodeHarness(t, 120)
 	id := h.startSuccessor(0, 2)
 	h.settleUntilPromoted()
 	h.waitUntilRetired(node.Ledger(0))
@@ -155,9 +157,9 @@ func TestRetiredProcessRepairsDamageThatIsFoundAfterItsExit(t *testing.T) {
 	require.NoError(t, err)
 	h.restartLedgers(1)
 	successor := h.startReplica(id, memoryfs.New())
-	h.RunFor(recoveryTimeout)
+	h.RunFor(3 * recoveryTimeout)
 	require.Positive(t, h.nodes[1].replicas.groups[0].repairer.DamagedCount())
-	require.False(t, successor.Status().Ready)
+	require.Contains(t, successor.Status().Reason, "waiting for the history", "the silent voter may have the batch")
 
 	h.restartLedgers(0)
 	h.waitUntilCurrent(1)
