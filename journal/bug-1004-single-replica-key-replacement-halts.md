@@ -13,3 +13,9 @@
 **Limit.** An amendment that release 0.4.0 has already accepted still halts an upgraded network at its batch.
 
 **Test.** `TestKeyReplacementOfASingleReplicaIsRefusedButValidInABlock`. On real processes, the amendment is refused. After the move and a stop of the old host, settlement continues and the history is readable.
+
+## Fixed by certified voters
+
+The two keys are [replicas with their own links](ledger-voters.md), so the new process copies from the previous one, which votes until then. The refusal is deleted, and so is its test.
+
+`TestKeyOfASingleReplicaIsReplaced` fails if a node's other generations are no siblings. On processes, release 0.5.0 refused the amendment. With the fix the previous process exited with status 0, and a statement had the transfers from before and after.

@@ -5,3 +5,8 @@
 - **Cause,** by reading: an unready node gave a sibling's link to the previous key, as in bug 1001.
 - **Fix and test.** Those of bug 1001. The reproduction passed one run with that fix, and has no test of its own.
 - **Open in part.** In a later test with another seed, the ledger again did not resume while an emptied previous process ran (one run; its control passed). It looks like this bug, but its cause was not traced. See [bug 1141](bug-1141-aged-rotation-never-completes.md).
+
+## Fixed by certified voters
+
+A previous process [no longer shares a link](ledger-voters.md) with its successor, and a recovery makes the configuration in force the voters at once. So an emptied previous process takes part in no quorum, and hides no source.
+`TestLateSuccessorFillsItsGapWhilePreviousProcessesAreRestarted` restarts an emptied previous process and an intact one after each exit, and fails if a node can fetch only from previous processes.

@@ -6,3 +6,8 @@
 - **First attempt.** Logs reported what they had, and a reported copy overrode the record. That passed this reproduction and one run of that of [bug 1140](bug-1140-previous-processes-declare-batches-lost.md). It still missed a backup whose key was retired, and no independent test had tried it, so it was undone with the rest.
 - **Fix.** No batch counts as lost, so bug 961 is open again.
 - **Test.** None of its own. `TestBackfillPassesBatchesThatNoSiblingSupplies` requires that `held_batch` stays before a gap.
+
+## With inventories
+
+[Inventories](ledger-inventories.md) fixed bug 961 without a record of lost batches. `TestRestoredLastCopyIsNotReleasedUntilTheVotersHaveIt` starts a retired key's backup that has a batch which every voter lacks.
+The process stays until the voters have copied it.

@@ -6,3 +6,10 @@
 - **Fix, in part.** A node that knows of a damaged record retires no key.
 - **Attempt that failed.** That does not pass the reproduction, in which, by reading, the damage is found only after the retirement. Accepting a retired key again was not tried, because that key may be compromised.
 - **Tests.** `TestLedgerNodeWithADamagedRecordRetiresNoKey` fails without the fix, and expects the other failure. `TestStatusShowsDamageUntilItIsRepaired` covers the status.
+
+## Fixed by certified voters
+
+A ledger node [never closes a retired sibling's link](ledger-inventories.md). It takes only certified batches and inventories from it, which is harmless with a stolen key. A replaced process keeps no `handed-over` file, so a restart serves its history again.
+
+`TestRetiredProcessRepairsDamageThatIsFoundAfterItsExit` replaces the expected failure, and fails if a retired key's batches are dropped. `TestRetiredKeyGetsNoBatchOrSnapshotAndConfirmsNothing` covers the restriction.
+On processes, the successor of release 0.5.0 was still not ready 45 s after the previous process had been started again. With the fix it became ready.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -93,7 +94,7 @@ func TestMoveOfAnEarlierRelease(t *testing.T) {
 	for _, test := range []struct {
 		state         string
 		expectedSteps []string
-		// previousProcess, if set, has a replaced key. removedHosts are the directories and indexes of the hosts that the move removes.
+		// previousProcess, if set, has a replaced key. removedHosts are the indexes of the hosts that the move removes.
 		previousProcess string
 		removedHosts    []string
 	}{
@@ -131,6 +132,34 @@ func TestMoveOfAnEarlierRelease(t *testing.T) {
 			f.requireHistoryAndSettlement()
 		})
 	}
+}
+
+func TestDisasterAfterAMoveOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	f := extractMoveFixture(t, "moved")
+	rows := strings.Split(f.readText("statement.txt"), "\n")
+	lastTime, err := time.Parse(time.RFC3339, strings.Split(rows[len(rows)-1], ",")[0])
+	require.NoError(t, err)
+	sources := "--genesis genesis.json ledger2/data ledger3/data ledger4/data gateway0/data --stopped-at " + lastTime.Add(10*time.Second).Format(time.RFC3339)
+	f.RequireFailure("only its planner reads which hosts", "recover plan plan --lost matchers %s", sources)
+	digest := regexp.MustCompile(`Plan digest: (\w+)`).FindStringSubmatch(f.RequireSuccess("recover plan plan --lost everything %s", sources))[1]
+	for signer := range 5 {
+		f.RequireSuccess("recover sign plan --network network.json --key matcher%d/node.key --digest %s", signer, digest)
+	}
+	for _, path := range f.listPaths("matcher*/data") {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.Directory, path)))
+	}
+	patterns := []string{"[gm]*[0-9]", "ledger[2-4]"}
+	for _, directory := range append(f.listPaths(patterns[0]), f.listPaths(patterns[1])...) {
+		f.RequireSuccess("recover install plan --config %s/config.json", directory)
+	}
+	f.lockPorts()
+	clustertest.ReserveCPU(t)
+	for _, pattern := range patterns {
+		f.startProcesses(pattern)
+	}
+	f.waitForStatus("gateway0", "")
+	f.requireHistoryAndSettlement()
 }
 
 func TestUpgradeCheckOfOneDirectory(t *testing.T) {
