@@ -56,6 +56,13 @@ That is 7 minutes of 32 CPUs. With the reserved but idle time, the estimate is 1
 
 The TypeScript SDK's test files stay serial. Side by side, four tests with limits of 150 to 500 ms failed.
 
+## Two cores
+
+`go test ./...` took 22 minutes and 2,175 CPU seconds on two shared cores, with a warm build cache. No test failed for its timing. Three failed because of unrelated changes, and one of them ended package `gateway` early, which saved about 40 CPU seconds.
+The longest packages were `lab/simulation` with 392 s and `cmd/kiwara` with 384 s. `go test` ends a package after 600 s, so split one that comes near that.
+
+A fault run with the population of the peak passed on two cores in 222 s, and its processes' resident memory summed to 19.4 GiB. On four starved CPUs two such runs failed, so they keep their eight.
+
 ## Flaky tests
 
 | Test | Cause | Fix |
