@@ -10,7 +10,8 @@ The extra wait for unheard keys applied only if a majority had answered with dat
 **Fix.** The survey needs a [read quorum](ledger-voters.md) and has no other way to end. Without one the status names the emptied nodes and `kiwara accept-loss`.
 No rule can do without the operator: the matchers get the same answers whether or not a successor exists that they cannot know.
 
-**Twin,** found by reading. Empty disks count at a network's first start, which the survey inferred from the ledger's answers alone. Restored matchers with two emptied replicas and a silent third one therefore signed after 2 s,
-in any network without a live amendment. A matcher whose own log proves a settled batch now knows that the start is not the first (`TestEmptyDisksAreNoFirstStartForAMatcherWithSettledBatches`).
+**Twin (bug 1462).** Empty disks counted at a network's first start, which the survey inferred from the ledger's answers alone. Restored matchers with two emptied replicas and a silent third one therefore signed after 2 s.
+The first fix also asked the matcher's own log for a settled batch. The simulator broke that with matchers that were restored to their first batches (seed 26 of `simulate seeds --voters`).
+No inference can tell that state from a new network, so the exception is gone: `kiwara init` creates the first witnesses. An empty disk counts only with `trust_vote_log`, the operator's statement that a network restarts from its genesis.
 
 **Tests.** `TestAnswersOfEveryKnownNodeAreNoReadQuorum`, and `TestRestoredMatchersDoNotForkPastTheSuccessorOfALedgerKey` on processes.

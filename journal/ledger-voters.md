@@ -48,10 +48,10 @@ An upgrade could initialize the voters from the reports instead of the configura
 
 ## Wrong guesses
 
-- The start bound first counted no empty disk, even at a network's first start. Gateways then became ready one batch later, which two tests of exact batch numbers showed. The survey's exception moved into `Watermark`, which both use.
+- Empty disks first counted at a network's first start, as in release 0.5.0. That [still forked](bug-1201-every-answer-is-no-read-quorum.md), so a new network now needs the records of `kiwara init`.
 - The first cut was to initialize the voters through `GetFollowingVoters`. That reads the last recovery, which an audit knows before it replays earlier blocks, so the replay would have differed. It reads only the configuration in force.
 - Two of the first 200 simulator seeds halted after a restart of every node at batch 1. Its ledger nodes started without the record that `kiwara init` writes, and had stored the batch before the matchers confirmed them as witnesses.
-  The simulator now writes that record. Counting empty disks for the first U batches would have ended the halt too, but can fork. A network that starts from empty ledger directories keeps that window of one batch, and then needs `kiwara accept-loss`.
+  The simulator now writes that record. Counting empty disks for the first U batches would have ended the halt too, but can fork. A restart from the genesis with `trust_vote_log` keeps that window of one batch, and then needs `kiwara accept-loss`.
 
 ## Costs
 

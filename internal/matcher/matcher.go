@@ -128,7 +128,7 @@ func (m *Matcher) advance() {
 func (m *Matcher) advanceOrdering() {
 	m.orderer.Step()
 	progress := ordering.Progress{Finalized: m.orderer.Finalized(), ProposedCut: m.orderer.ProposedCut(), Ledger: m.feed}
-	m.feed.RecordCut(progress.Finalized.CutBatch)
+	m.feed.Survey().MayRestartFromGenesis = m.config.TrustVoteLog && m.getProvenSettledBatch() == 0
 	progress.Definition = m.epochs.GetDefinition()
 	m.guard.RecordProgress(progress.Finalized.ClosedBatch, m.pipeline.ClearedBatch())
 	for _, certifier := range m.certifiers {

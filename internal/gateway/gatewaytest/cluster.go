@@ -45,8 +45,10 @@ func StartCluster(t testing.TB, options ...func(*protocol.Parameters)) *Cluster 
 		})
 	}
 	for index := range network.Ledgers {
+		directory, key := memoryfs.New().Root(), protocoltest.DeriveKey("ledger", index)
+		matchertest.InitializeLedger(t, directory, key)
 		c.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
-			return ledger.New(environment, ledger.Config{Genesis: genesis, Network: network, Index: index, FS: memoryfs.New().Root()})
+			return ledger.New(environment, ledger.Config{Genesis: genesis, Network: network, Index: index, Key: key, FS: directory})
 		})
 	}
 	for index := range network.Gateways {

@@ -189,13 +189,6 @@ func (f *Feed) handleProgress(replica node.ID, progress ledgerrpc.Progress) {
 	f.survey.handleProgress(replica, progress)
 }
 
-// RecordCut takes the last finalized cut, which can show that empty ledger nodes have lost their disks.
-func (f *Feed) RecordCut(batch uint64) {
-	if f.network.ComputeProvenSettledBatch(batch) > 0 {
-		f.watermark.RecordHistory()
-	}
-}
-
 // HandleDisconnection forgets what replica has announced.
 func (f *Feed) HandleDisconnection(replica node.ID) { f.watermark.Remove(replica) }
 

@@ -22,6 +22,10 @@ const surveyTimeout = 2 * time.Second
 // It needs a read quorum of every shard. The answers of all replicas are no substitute,
 // because a restored matcher may not know the amendments that have added others.
 type Survey struct {
+	// MayRestartFromGenesis is set while an operator trusts this matcher's log, and that shows no settled batch.
+	// Only then can an empty disk count as a witness. A new network does not need it, because kiwara init creates witnesses.
+	MayRestartFromGenesis bool
+
 	environment node.Environment
 	network     *protocol.Network
 	watermark   *ledgerrpc.Watermark
@@ -96,7 +100,11 @@ func (s *Survey) hasAnswered(replica node.ID) bool {
 }
 
 func (s *Survey) isWitness(replica node.ID, shard int) bool {
-	return s.hasAnswered(replica) && s.watermark.IsWitness(replica, shard)
+	return s.hasAnswered(replica) && (s.watermark.IsWitness(replica, shard) || s.isRestartFromGenesis() && s.watermark.HasBatch(replica, shard, 0))
+}
+
+func (s *Survey) isRestartFromGenesis() bool {
+	return s.MayRestartFromGenesis && s.CertifiedBatch() == 0 && len(s.network.LiveAmendments()) == 0
 }
 
 func (s *Survey) checkCompletion() {
@@ -147,7 +155,7 @@ func (s *Survey) DescribeWait() string {
 	var silent, unconfirmed []string
 	for _, replica := range s.listVoters(s.listShardsWithoutQuorum()) {
 		switch progress := s.watermark.GetAnnouncement(replica); {
-		case progress != nil && !progress.IsWitness && !s.watermark.IsFirstStart():
+		case progress != nil && !progress.IsWitness && !s.isRestartFromGenesis():
 			unconfirmed = append(unconfirmed, replica.Describe())
 		case !s.hasAnswered(replica):
 			silent = append(silent, replica.Describe())

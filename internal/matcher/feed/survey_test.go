@@ -75,7 +75,7 @@ func TestSurveyWaitsForAWitnessOfEverySettledBatch(t *testing.T) {
 		isComplete bool
 	}{
 		"one dead replica":                     {nil, protocol.Voters{}, map[int]uint64{0: 20, 1: 20}, true},
-		"one dead replica at the first start":  {nil, protocol.Voters{}, map[int]uint64{0: 0, 1: 0}, true},
+		"only empty replicas":                  {nil, protocol.Voters{}, map[int]uint64{0: 0, 1: 0, 2: 0}, false},
 		"one empty replica":                    {nil, protocol.Voters{}, map[int]uint64{0: 20, 1: 0, 2: 20}, true},
 		"one empty and one silent replica":     {nil, protocol.Voters{}, map[int]uint64{0: 20, 1: 0}, false},
 		"two empty replicas":                   {nil, protocol.Voters{}, map[int]uint64{0: 20, 1: 0, 2: 0}, false},
@@ -117,13 +117,23 @@ func TestAnswersOfEveryKnownNodeAreNoReadQuorum(t *testing.T) {
 	require.True(t, f.isSurveyComplete(), "an operator has accepted the loss")
 }
 
-// The silent replica may hold batches that the restored matcher lacks.
-func TestEmptyDisksAreNoFirstStartForAMatcherWithSettledBatches(t *testing.T) {
+func TestNewNetworkStartsWithOneDeadReplica(t *testing.T) {
 	f := startFeed(t, nil)
-	f.RecordCut(20)
-	f.answerSurvey(node.Ledger(0), 0, protocol.Voters{})
-	f.answerSurvey(node.Ledger(1), 0, protocol.Voters{})
-	require.False(t, f.isSurveyComplete())
+	for ledger := range 2 {
+		f.HandleMessage(node.Ledger(ledger), ledgerrpc.Progress{IsWitness: true, Shards: f.shards}.Message())
+	}
+	require.True(t, f.isSurveyComplete())
+}
+
+func TestEmptyDisksCountInARestartFromTheGenesisOnlyWhileNoNodeKnowsABatch(t *testing.T) {
+	for batch, isComplete := range map[uint64]bool{0: true, 20: false} {
+		f := startFeed(t, nil)
+		f.Survey().MayRestartFromGenesis = true
+		f.answerSurvey(node.Ledger(0), 0, protocol.Voters{})
+		f.answerSurvey(node.Ledger(1), 0, protocol.Voters{})
+		f.answerSurvey(node.Ledger(2), batch, protocol.Voters{})
+		require.Equal(t, isComplete, f.isSurveyComplete())
+	}
 }
 
 func TestSurveyForgetsAWitnessWhoseLinkHasClosed(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/matcher"
@@ -59,7 +60,7 @@ func NewClusterWithGenesis(t testing.TB, genesis *protocol.Genesis, newMatcher f
 	for index := range network.Ledgers {
 		config := ledger.Config{Genesis: genesis, Network: network, Index: index, FS: c.addDirectory(node.Ledger(index)), Key: protocoltest.DeriveKey("ledger", index)}
 		config.Archive.Stores = stores
-		require.NoError(t, witnessfile.RecordUnusedKey(config.FS, config.Key.PublicKey()))
+		InitializeLedger(t, config.FS, config.Key)
 		c.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
 			c.Ledgers = append(c.Ledgers, ledger.New(environment, config))
 			return c.Ledgers[index]
@@ -82,4 +83,9 @@ func CreateVoteLog(t testing.TB, directory storage.FS) {
 func (c *Cluster) addDirectory(id node.ID) storage.FS {
 	c.Directories[id] = memoryfs.New().Root()
 	return c.Directories[id]
+}
+
+// InitializeLedger writes what kiwara init does for a ledger node.
+func InitializeLedger(t testing.TB, directory storage.FS, key *signature.PrivateKey) {
+	require.NoError(t, witnessfile.RecordUnusedKey(directory, key.PublicKey()))
 }

@@ -41,6 +41,8 @@ func startCluster(t *testing.T) *testCluster {
 		files := memoryfs.New().Root()
 		if id.Role == node.RoleMatcher {
 			matchertest.CreateVoteLog(t, files)
+		} else {
+			matchertest.InitializeLedger(t, files, protocoltest.DeriveKey("ledger", id.Index))
 		}
 		c.startNode(id, files)
 	}
@@ -60,7 +62,7 @@ func (c *testCluster) startNode(id node.ID, files storage.FS) {
 		if id.Role == node.RoleMatcher {
 			core = matcher.New(matcher.Config{Genesis: c.genesis, Network: network, Index: id.Index, Key: key, FS: files}, environment)
 		} else {
-			core = ledger.New(environment, ledger.Config{Genesis: c.genesis, Network: network, Index: id.Index, FS: files})
+			core = ledger.New(environment, ledger.Config{Genesis: c.genesis, Network: network, Index: id.Index, Key: key, FS: files})
 		}
 		c.relays[id] = NewRelay(environment, Config{Network: network, ID: id, Key: key, FS: files}, core)
 		return c.relays[id]

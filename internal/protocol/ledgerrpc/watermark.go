@@ -23,8 +23,6 @@ type Watermark struct {
 	voters protocol.Voters
 	// certifiedBatch is the highest batch that any announcement has named.
 	certifiedBatch uint64
-	// hasHistory is set by RecordHistory.
-	hasHistory bool
 
 	// replicas is the sorted keys of hostedShards.
 	replicas     []node.ID
@@ -197,15 +195,7 @@ func (w *Watermark) HasBatch(replica node.ID, shard int, batch uint64) bool {
 
 // IsWitness reports whether replica announces shard as a witness.
 func (w *Watermark) IsWitness(replica node.ID, shard int) bool {
-	return w.HasBatch(replica, shard, 0) && (w.announcements[replica].IsWitness || w.IsFirstStart())
-}
-
-// RecordHistory records that this node knows, from another source, that a batch has settled.
-func (w *Watermark) RecordHistory() { w.hasHistory = true }
-
-// IsFirstStart reports whether no node knows of a batch or a live amendment. Only then does an empty disk count as a witness.
-func (w *Watermark) IsFirstStart() bool {
-	return w.certifiedBatch == 0 && !w.hasHistory && len(w.network.LiveAmendments()) == 0
+	return w.HasBatch(replica, shard, 0) && w.announcements[replica].IsWitness
 }
 
 // CertifiedBatch returns the highest batch whose certificate a ledger node has verified. It never decreases.
