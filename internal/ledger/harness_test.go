@@ -82,7 +82,7 @@ func newHarnessWithGenesis(t *testing.T, genesis *protocol.Genesis) *harness {
 	h.startMatchers()
 	h.nodes, h.disks = make([]*Node, len(genesis.Ledgers)), make([]*memoryfs.Disk, len(genesis.Ledgers))
 	for index := range h.nodes {
-		h.startLedger(index, memoryfs.New())
+		h.startLedger(index, newInitializedDisk(t, node.Ledger(index)))
 	}
 	h.startReader()
 	return h
