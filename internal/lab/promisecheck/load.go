@@ -70,6 +70,9 @@ func BuildGenesis(options Options) *protocol.Genesis {
 			AssetCount: assetCount, Amount: getInitialUnits(first),
 		})
 	}
+	if options.FIX {
+		addFIXMarket(genesis)
+	}
 	return genesis
 }
 

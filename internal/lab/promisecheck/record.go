@@ -34,6 +34,8 @@ type Record struct {
 	onlyTolerableFaults bool
 	// leakPaths lists the nodes' files that contain the plaintext of a withheld body.
 	leakPaths []string
+	// fix is nil unless a FIX client traded.
+	fix *fixRecord
 }
 
 // sessionRecord is the record of one client. Each trader belongs to one session.
@@ -85,6 +87,9 @@ type Report struct {
 	ReadCount             int    `json:"read_count"`
 	EscrowedEnvelopeCount int    `json:"escrowed_envelope_count"`
 	CompactEnvelopeCount  int    `json:"compact_envelope_count"`
+	FIXRequestCount       int    `json:"fix_request_count,omitempty"`
+	FIXFillCount          int    `json:"fix_fill_count,omitempty"`
+	FIXRestoreCount       int    `json:"fix_restore_count,omitempty"`
 	// OperationCounts has the operations of honest traders by envelope status and refusal code.
 	OperationCounts map[string]int `json:"operation_counts"`
 	// HonestMisses and WithheldMisses count the unrevealed envelopes of honest and of withholding traders.
@@ -124,6 +129,9 @@ func Check(record *Record, withTimeLimits bool) *Report {
 	checkTraderReveals(record, report)
 	checkEscrow(record, report)
 	checkCompactEnvelopes(record, report)
+	if record.fix != nil {
+		checkFIX(record.fix, report)
+	}
 	if withTimeLimits {
 		checkTimeLimits(record, report)
 		checkExcusedShare(report)

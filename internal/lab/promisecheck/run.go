@@ -29,6 +29,7 @@ type Options struct {
 	RevealMode  protocol.RevealMode `default:"trader" help:"Who opens a commitment: trader or escrow."`
 	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch, back to trader reveals, and rules 4."`
 	Archive     bool                `help:"Archive to two directories. The final reads follow the pruning of the ledger, and the audit covers every batch."`
+	FIX         bool                `name:"fix" help:"Also trade through a FIX bridge, which is killed every 2 s, and restored from old copies of its directory."`
 	Seed        uint64              `default:"1" help:"Determines the operations and the faulty nodes."`
 	Rate        int                 `default:"2000" help:"Operations per second."`
 	Duration    time.Duration       `default:"20s" help:"The minimum duration of the load. Each fault of the scenario occurs at least once."`
@@ -52,6 +53,9 @@ func (o Options) Validate() error {
 	if o.Scenario == recoveryScenario && (o.Amend || !o.Archive) {
 		return errors.New("--scenario recovery requires --archive, and excludes --amend")
 	}
+	if o.FIX && (o.RevealMode != protocol.RevealEscrow || o.NetworkPath != "" || o.Scenario == recoveryScenario) {
+		return errors.New("--fix requires --reveal-mode escrow, and excludes --network and --scenario recovery")
+	}
 	if o.Archive && o.NetworkPath != "" {
 		return errors.New("--archive requires a local cluster, so it excludes --network")
 	}
@@ -69,7 +73,9 @@ type runner struct {
 	// local is nil for an existing network.
 	local    *cluster.Cluster
 	sessions []*session
-	record   Record
+	// fix is nil without Options.FIX.
+	fix    *fixClient
+	record Record
 	// recoveryCount is the number of recovery plans so far.
 	recoveryCount int
 	// archivedBatch is the highest batch that a matcher reported as archived before a loss.
@@ -106,6 +112,14 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 	r.record.parameters, r.record.traderCount, r.record.usesEscrow = network.Parameters, options.TraderCount, options.usesEscrow()
 	for index := range sessionCount {
 		defer r.addSession(network, index).closeClients()
+	}
+	if options.FIX {
+		var releaseAddress func()
+		r.fix, releaseAddress, err = r.newFIXClient()
+		if err != nil {
+			return nil, err
+		}
+		defer releaseAddress()
 	}
 	for _, step := range []struct {
 		name string
@@ -159,6 +173,9 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 			}
 		})
 	}
+	if r.fix != nil {
+		group.Go(func() { cancel(r.fix.tradeThroughKills(ctx)) })
+	}
 	if r.local != nil && len(scenarios[r.options.Scenario]) > 0 {
 		r.record.faults, err = r.injectFaults(ctx)
 	} else {
@@ -171,6 +188,9 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 func (r *runner) drainSessions(ctx context.Context) error {
 	if err := runConcurrently(r.sessions, func(s *session) error { return s.sender.Drain(ctx) }); err != nil {
 		return fmt.Errorf("wait for the outcome of every envelope: %w", err)
+	}
+	if r.fix != nil {
+		return r.fix.finishSession(ctx)
 	}
 	return nil
 }
