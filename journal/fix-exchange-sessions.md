@@ -22,7 +22,7 @@ A directory has a random session ID. A start opens a generation of it with `open
 | Cancels on disconnect | No `session_request` | A guard doubles their quota, and fails after an eviction, when they are needed. A fenced process sends none once it has seen the fence. One that was paused can send them first, which can close a quote of its successor and causes no trade |
 | The gateway denies the proof of the opening | The session opens as after a gap | Retrying, the first version. One lying gateway then stopped the bridge for good, which `TestOneGatewayCannotCauseAFalseRejection` showed |
 | Fenced or evicted? | A later generation in the stream means fenced. Requests with `not_authorized` and no record mean evicted | The result code alone, which a recorded request also has if that is its first operation's |
-| A journal that fails while running | The same path as a damaged one: fence, list, cancel, with a second client | Following the cancels in memory, as 0.5.0 did. That needed a timeout around every file operation. It also left a quote open whose ID an unsent MassQuote had taken |
+| A journal that fails while running | The same path as a damaged one: fence, list, cancel, with a second client | Following the cancels in memory, as 0.5.0 did. That needed a timeout around every file operation |
 | A rejected request that the copy lacks | Rejected with Symbol `[N/A]`. A quote's is not reported | The terms in the reference, which every order would pay for in its quota |
 | ClOrdIDs of rebuilt quotes | The entry of a batch stores the symbols during a start | The catalog in the state machine would make a replay depend on the network |
 
@@ -31,12 +31,15 @@ A directory has a random session ID. A start opens a generation of it with `open
 - After a gap, every order that was pending stays Pending New. 0.5.0 rejected those that two gateways denied.
 - A bridge whose disk blocks fences the session, also if a successor has just started from a copy.
 - A start needs a settled batch before it accepts an order, also a first start.
-- The code did not shrink as estimated. A replay re-executes transitions, so adoption, claims and the barrier of 0.3.0 remain in `earlier_releases.go`.
+- The bridge uses about a tenth more CPU. `BenchmarkTraderRate/fix` at 5,000 orders/s for 15 s, alternating, with the cluster on the same 4 CPUs of an overloaded machine and without PGO, gave 0.51, 0.54 and 0.52 cores for 0.5.0, and 0.52, 0.58 and 0.62 now. The p99 was 538, 440 and 1,036 ms against 594, 467 and 437 ms, which is noise.
+- The code did not shrink as estimated: `fix` grew by about 220 lines, and `fixsession` lost 140. A replay re-executes transitions, so adoption, claims and the barrier of 0.3.0 remain in `earlier_releases.go`.
 
 ## Tests
 
 `modelexchange` replaces the SDK and runs the real clearing code in virtual time. `TestModelRestoresEveryPrefixOfAJournal` starts a whole bridge from each prefix, in random order, while the envelopes of the previous one are in flight.
 After each step it compares the bridge's orders with the exchange's at the same batch, and at the end it checks that no recorded request ran twice. It found one bug, [in the design of quotes](bug-604-mass-quote-keeps-quote-after-stall.md#fixed-by-reusing-the-order-id).
 The seed fixes the messages and faults. Goroutine scheduling and request IDs vary between runs.
+
+`promisecheck --fix` checks the same contract on real processes. It finds each order in the history by its own expiry, so it does not depend on the references.
 
 The fixtures `directory-0.5.0-*.json.gz` were recorded with the code of 0.5.0, from random sessions against the clearing code, with starts from old copies. Their stored messages are the expected reports.

@@ -44,8 +44,12 @@ func (b *bridge) cancelWithoutJournal(env environment) (err error) {
 		}
 		_ = sdk.Drain(ctx) // The next call fails too.
 		openIDs, err := listSessionOrders(ctx, sdk, b.Trader.ID, sessionID)
-		if err != nil || len(openIDs) == 0 {
+		if err != nil {
 			return err
+		}
+		if len(openIDs) == 0 {
+			b.Logger.Info("the journal is unusable, and every order of the session is closed")
+			return nil
 		}
 		if len(openIDs) != len(ids) {
 			timeout.Reset(shutdownCancelTimeout)

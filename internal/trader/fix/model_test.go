@@ -289,6 +289,9 @@ func listPrefixes(t *testing.T, disk *memoryfs.Disk) (prefixes []*memoryfs.Disk)
 func runSeeds(t *testing.T, run func(*testing.T, *randomSession)) {
 	t.Parallel()
 	for seed := range *modelSeedCount {
+		if seed > 0 && testing.Short() {
+			return
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			runModel(t, protocoltest.NewGenesis(), seed, func(t *testing.T, m *model) {
 				m.exchange.SetFaults(modelFaults)

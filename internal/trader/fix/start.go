@@ -136,6 +136,10 @@ func (o *Options) openSession(ctx context.Context, sdk exchange, sessionID uint6
 // waitUntilListening returns once the session has opened. If that is overdue, as in a stopped network, it waits only for
 // the batches that have settled, so that the initiator can cancel orders and ask for their status.
 func (b *bridge) waitUntilListening(ctx context.Context) error {
+	// The stream delivers the opening only after the batches of a long downtime, so their time does not count.
+	if err := b.waitUntilCurrent(ctx, b.client.SettledBatch()); err != nil {
+		return err
+	}
 	batchCount := uint64(openTimeoutBatches)
 	if b.isUpgrade {
 		batchCount += b.Network.Parameters.MaxUnsettledBatches + clientcore.GetDefaultExpiryBatches(b.Network)
@@ -159,6 +163,8 @@ func (b *bridge) waitUntilCurrent(ctx context.Context, lastBatch uint64) error {
 		if query.FirstBatch > lastBatch {
 			return nil
 		}
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
 		for settlement, err := range b.client.ReadHistory(ctx, query) {
 			if err == nil {
 				lastBatch = settlement.Batch
