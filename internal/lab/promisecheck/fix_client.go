@@ -154,9 +154,10 @@ func (c *fixClient) runProcess(ctx context.Context, trade func()) (err error) {
 	}
 	processContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	exited := make(chan error, 1)
+	exited := make(chan struct{})
 	go func() {
-		exited <- bridge.Wait()
+		_ = bridge.Wait() // ProcessState describes the exit.
+		close(exited)
 		cancel()
 	}()
 	var reader sync.WaitGroup
@@ -171,8 +172,8 @@ func (c *fixClient) runProcess(ctx context.Context, trade func()) (err error) {
 		trade()
 	}
 	select {
-	case exitErr := <-exited:
-		err = fmt.Errorf("the FIX bridge exited with %v; see %s", exitErr, log.Name())
+	case <-exited:
+		err = fmt.Errorf("the FIX bridge ended with %s; see %s", bridge.ProcessState, log.Name())
 	default:
 		_ = bridge.Process.Kill() // It may just have exited, which the next process would show.
 		<-exited

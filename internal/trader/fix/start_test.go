@@ -200,7 +200,7 @@ func TestBridgesWithTheirOwnDirectoriesAreIndependent(t *testing.T) {
 	runDefaultModel(t, func(_ *testing.T, m *model) {
 		processes := []*process{m.startProcess(memoryfs.New()), m.startProcess(memoryfs.New())}
 		for _, p := range processes {
-			<-p.bridge.opened
+			<-p.listening
 			p.expectReports(modelOrder+"A", "150=0")
 		}
 		for _, p := range processes {
