@@ -106,7 +106,7 @@ func (r *replicaSet) releaseShards() error {
 }
 
 func (r *replicaSet) releaseShard(g *group, shard int) {
-	r.environment.Logger().Info("released a shard", "shard", shard, "placement", g.assignment.PlacementIndex, "batch", g.releaseBatches[shard])
+	r.environment.Logger().Info("handed over a shard", "shard", shard, "placement", g.assignment.PlacementIndex, "batch", g.releaseBatches[shard])
 	delete(g.releaseBatches, shard)
 	g.recovery.RemoveShard(shard)
 	if len(g.getShards()) > 0 {

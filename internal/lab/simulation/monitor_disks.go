@@ -234,7 +234,7 @@ func (r releaseRecorder) Enabled(ctx context.Context, level slog.Level) bool {
 
 func (r releaseRecorder) Handle(ctx context.Context, record slog.Record) error {
 	s := r.process.simulation
-	if record.Message == "released a shard" && s.monitor.disks != nil && r.process.isRunning() {
+	if record.Message == "handed over a shard" && s.monitor.disks != nil && r.process.isRunning() {
 		values := map[string]slog.Value{}
 		for attribute := range record.Attrs {
 			values[attribute.Key] = attribute.Value
