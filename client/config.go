@@ -22,6 +22,8 @@ type Config struct {
 	Gateways []int
 	// AfterBatch resumes OnSettlement after this batch. The default is the latest settled batch.
 	AfterBatch *uint64
+	// SeenCut is the GetSeenCut of an earlier client. This one stops with BATCH_LOST if the network's chain contradicts it.
+	SeenCut SeenCut
 
 	// OnEnvelope is called exactly once for each envelope, when its Status is final. If only the orders of an
 	// unsent envelope are refused, they count as an envelope of their own.
@@ -61,7 +63,7 @@ type Config struct {
 
 func (c *Config) convert() clientcore.Config {
 	converted := clientcore.Config{
-		Network: c.Network, Gateways: c.Gateways, AfterBatch: c.AfterBatch, OnConnection: c.OnConnection,
+		Network: c.Network, Gateways: c.Gateways, AfterBatch: c.AfterBatch, SeenCut: c.SeenCut, OnConnection: c.OnConnection,
 		Traders:        mapSlice(c.Traders, func(trader Trader) clientcore.Trader { return clientcore.Trader(trader) }),
 		BundleInterval: c.BundleInterval, MaxOperationsPerEnvelope: c.MaxOperationsPerEnvelope, MaxPendingOperations: c.MaxPendingOperations,
 		ExpiryBatches: c.ExpiryBatches, StallTimeout: c.StallTimeout, DisableStandby: c.DisableStandby, VerifySettlements: c.VerifySettlements,

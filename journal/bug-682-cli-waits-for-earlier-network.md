@@ -8,4 +8,4 @@ of batches, which the next command waits out. This machine's clock is no substit
 
 Cost: at most one query and one certificate check per second in a long-running command.
 
-Test: `TestCertifiedCutFollowsTheSettledBatch`, which covers the refresh loop with a fake client.
+The SDK's [seen cut](seen-cut.md) has since replaced that loop and its test. It follows every result certificate, and the gateway compares it, so no gap remains.

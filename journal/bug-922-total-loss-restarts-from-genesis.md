@@ -54,3 +54,5 @@ The second replaces `TestEmptyLedgerNodesDoNotRestartAnArchivedNetwork`, whose h
 Take run A, in which every node stops at time t and starts again at t', and run B, in which the nodes run on after t, and are restored at t' from copies taken at t. From t' on, each node has the same disk, clock and messages in both runs,
 unless a store or a client tells it otherwise. A must resume, so B does too, and settles its batch numbers again. The same holds for t = 0, with copies of the directories that `kiwara init` created.
 A store that answers with a later certificate separates the runs, which is all that the search above can add. Its rule of one minute therefore stays: it chooses between waiting for a silent store and trading, and no longer decides anything about empty disks.
+
+A client that has seen a later batch can tell the runs apart, and [stops](seen-cut.md).

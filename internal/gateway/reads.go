@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/auth"
 	"kiwara.example/kiwara/internal/gateway/budget"
+	"kiwara.example/kiwara/internal/gateway/continuity"
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/gateway/query"
 	"kiwara.example/kiwara/internal/gateway/stream"
@@ -39,6 +40,7 @@ type readPath struct {
 	authenticator *auth.Authenticator
 	publisher     *stream.Publisher
 	queries       *query.Service
+	continuity    *continuity.Checker
 	recent        recentBatches
 	onSettlement  func(batch uint64)
 	state         atomic.Pointer[ledgerState]
@@ -54,6 +56,7 @@ func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1
 		r.publisher.PublishBatches()
 	})
 	r.authenticator = auth.New(loop, config.Network, config.Key.PublicKey(), r.ledger, scheduler)
+	r.continuity = continuity.New(loop, config.Network, r.ledger, scheduler)
 	r.publisher = stream.NewPublisher(loop, r.ledger, scheduler, r.handlePublication)
 	r.queries = query.NewService(loop, r.ledger, scheduler, func() *kiwarav1.NetworkStatus {
 		status := describeNetwork()
@@ -70,7 +73,10 @@ func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1
 func (r *readPath) start() {
 	const tickInterval = 100 * time.Millisecond
 	r.ledger.Start()
-	node.RunPeriodically(r.loop, tickInterval, r.updateState)
+	node.RunPeriodically(r.loop, tickInterval, func() {
+		r.continuity.RemoveClosedSessions()
+		r.updateState()
+	})
 }
 
 // getState is safe for concurrent use.
@@ -93,6 +99,9 @@ func (r *readPath) updateState() {
 }
 
 func (r *readPath) handlePublication(batch *ledgerclient.Batch) {
+	if err := r.continuity.HandlePublication(&batch.Certificate); err != nil {
+		r.loop.Fail(err)
+	}
 	if recent := r.recent.findBatch(batch.Number()); recent != nil {
 		recent.recordSettlement(batch, r.loop.Now())
 		node.ObserveSince(r.loop, "acknowledgment_to_publication", recent.cutAt)

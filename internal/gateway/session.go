@@ -43,7 +43,7 @@ type Session struct {
 	loop    node.Loop
 
 	// frames holds the input that waits while the session is suspended, either for
-	// an authentication in progress or for its owner's time.
+	// an authentication or a check of its seen cut in progress, or for its owner's time.
 	frames []queuedFrame
 	// inlineFrames backs frames at first, which saves a cache miss.
 	inlineFrames [1]queuedFrame
@@ -52,6 +52,8 @@ type Session struct {
 	unpaidTime   time.Duration
 	// knowsEscrow is set once the client has asked for a certified epoch or for subkeys.
 	knowsEscrow bool
+	// hasSeenCut is set once the client has sent GetProgress.seen_cut.
+	hasSeenCut bool
 }
 
 type queuedFrame struct {
@@ -219,6 +221,7 @@ func (s *Session) handleRequest(request *request) {
 			progress.OwnCut = s.describeOwnCut()
 		}
 		s.SendMessage(message.RequestId, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Progress{Progress: progress}})
+		s.checkSeenCut(body.GetProgress.GetSeenCut())
 	case *kiwarav1.ClientMessage_RequestSubkeys:
 		s.knowsEscrow = true
 		g.loops.Main.Post(func() { g.subkeys.ForwardRequests(s.Session, message.RequestId, body.RequestSubkeys.GetRequests()) })
@@ -226,6 +229,17 @@ func (s *Session) handleRequest(request *request) {
 		s.isSuspended = message.GetAuthenticate() != nil
 		g.loops.Read.Post(func() { s.handleReadRequest(message) })
 	}
+}
+
+// checkSeenCut suspends s for its first seen cut. seen may be nil.
+func (s *Session) checkSeenCut(seen *kiwarav1.SeenCut) {
+	if seen == nil || s.hasSeenCut {
+		return
+	}
+	s.hasSeenCut, s.isSuspended = true, true
+	s.gateway.loops.Read.Post(func() {
+		s.gateway.reads.continuity.CheckSession(s.Session, seen, func() { s.loop.Post(s.resumeInput) })
+	})
 }
 
 func (s *Session) submitEnvelopes(submissions []ingest.Submission, previousGateway *uint32) {

@@ -150,6 +150,12 @@ func (c *Client) SettledBatch() uint64 {
 	return batch
 }
 
+// GetSeenCut returns the result of GetCertifiedCut. No batch of an Exchange is ever lost.
+func (c *Client) GetSeenCut() (seen client.SeenCut) {
+	seen.Batch, seen.TimeMS = c.GetCertifiedCut()
+	return seen
+}
+
 // GetCertifiedCut returns SettledBatch and its time, because a batch settles at its cut.
 func (c *Client) GetCertifiedCut() (batch uint64, timeMS int64) {
 	c.exchange.mutex.Lock()

@@ -141,7 +141,7 @@ func (p *pageScan) addEntry(entry *ledgerrpc.Entry) {
 	p.readCount, p.readBytes = p.readCount+1, p.readBytes+entry.DataBytes()
 	p.reply.Cost += recordCost + time.Duration(entry.DataBytes())*byteCost
 	if p.query.Kind == ledgerrpc.QueryBatchTime {
-		p.reply.TimeMS = entry.Certificate.Header.TimeMS
+		p.reply.TimeMS, p.reply.Proof = entry.Certificate.Header.TimeMS, entry.Certificate.Append(nil)
 	}
 	selected := ledgerrpc.Entry{Certificate: entry.Certificate}
 	for _, slice := range entry.SelectShards(p.shards).Slices {

@@ -59,7 +59,7 @@ const (
 	QueryOrderEvents
 	// QueryProvenHistory is QueryHistory whose slices are those of proof.ProveSections.
 	QueryProvenHistory
-	// QueryBatchTime returns the TimeMS of Batch.
+	// QueryBatchTime returns the TimeMS of Batch, and its result certificate as the Proof.
 	QueryBatchTime
 	// QueryBalanceProof returns the Proof of Accounts[0], which Trader must own, at a certified
 	// snapshot from FirstBatch to Batch. It is empty if there is none.

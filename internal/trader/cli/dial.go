@@ -11,15 +11,12 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
 	// catchUpTimeout is how long a gateway may be behind the previous command before the next gateway is tried.
 	catchUpTimeout      = time.Second
 	catchUpPollInterval = 10 * time.Millisecond
-	// cutRefreshInterval bounds the age of the stored cut, which the SDK alone refreshes only after 30 s on a busy stream.
-	cutRefreshInterval = time.Second
 )
 
 // dialGateway returns a client whose reads are not older than those of the user's earlier commands. Each write
@@ -45,11 +42,10 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 	if sdk, err = dialFromBatch(ctx, config, store, seenBatch); err != nil {
 		return nil, nil, err
 	}
-	go refreshCertifiedCut(sdk)
 	var storedBatch uint64
 	storeBatch := func() {
 		if batch := sdk.SettledBatch(); storeErr == nil && batch > storedBatch {
-			storedBatch, storeErr = batch, store.writeBatch(batch, getCertifiedCut(sdk))
+			storedBatch, storeErr = batch, store.writeBatch(batch, sdk.GetSeenCut())
 		}
 	}
 	f.beforeWrite = storeBatch
@@ -62,38 +58,23 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 	}, nil
 }
 
-// progressSource is the part of client.Client that refreshCertifiedCut uses.
-type progressSource interface {
-	Done() <-chan struct{}
-	SettledBatch() uint64
-	GetCertifiedCut() (batch uint64, timeMS int64)
-	GetProgress(context.Context) (*kiwarav1.Progress, error)
-}
-
-// refreshCertifiedCut keeps the certified cut close to the settled batch until sdk stops. discardEarlierRun cannot
-// detect a new run of the network whose cut lies between the two.
-func refreshCertifiedCut(sdk progressSource) {
-	for {
-		select {
-		case <-time.After(cutRefreshInterval):
-		case <-sdk.Done():
-			return
-		}
-		if cutBatch, _ := sdk.GetCertifiedCut(); cutBatch < sdk.SettledBatch() {
-			_, _ = sdk.GetProgress(context.Background()) // It returns when sdk stops. The next iteration retries a failure.
-		}
-	}
-}
-
 // dialFromBatch tries the gateways in turn until one has settled minBatch.
 func dialFromBatch(ctx context.Context, config client.Config, store seenBatchStore, minBatch uint64) (*client.Client, error) {
+	config.SeenCut = store.readCut(minBatch)
 	for {
 		sdk, err := client.Dial(ctx, config)
-		if err != nil {
+		isContradicted := client.IsBatchLost(err) && config.SeenCut.Batch != 0
+		switch {
+		case isContradicted && config.Network.Parameters.TestNetwork:
+			// A test network may be created again with the same ID.
+			reportProgress("warning: the test network has changed since the previous command: %v", err)
+			store.removeBatchesBelow(minBatch + 1)
+			config.SeenCut, minBatch = client.SeenCut{}, 0
+			continue
+		case isContradicted:
+			return nil, fmt.Errorf("%w. Check what earlier commands showed, and then remove %s to continue", err, store.directory)
+		case err != nil:
 			return nil, err
-		}
-		if minBatch != 0 && store.discardEarlierRun(minBatch, getCertifiedCut(sdk)) {
-			minBatch = 0
 		}
 		if err := sdk.Network().CheckNotLost(minBatch); err != nil {
 			reportProgress("warning: discard what earlier commands showed after the restored batch, because %v", err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -17,19 +18,12 @@ func TestSeenBatchOutlivesARewriteOfTheNetworkFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	store, err := openSeenBatchStore(path, network)
 	require.NoError(t, err)
-	require.NoError(t, store.writeBatch(100, certifiedCut{101, 5000}))
+	require.NoError(t, store.writeBatch(100, client.SeenCut{Batch: 101, TimeMS: 5000}))
 	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
 	store, err = openSeenBatchStore(path, network)
 	require.NoError(t, err)
 	batch, err := store.readBatch()
 	require.NoError(t, err)
 	require.EqualValues(t, 100, batch)
-
-	for _, sameRun := range []certifiedCut{{7, 1000}, {101, 5000}, {102, 5200}} {
-		require.False(t, store.discardEarlierRun(batch, sameRun))
-	}
-	require.True(t, store.discardEarlierRun(batch, certifiedCut{7, 9000}))
-	batch, err = store.readBatch()
-	require.NoError(t, err)
-	require.Zero(t, batch)
+	require.Equal(t, client.SeenCut{Batch: 101, TimeMS: 5000}, store.readCut(batch))
 }

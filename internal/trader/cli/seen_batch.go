@@ -15,20 +15,9 @@ import (
 
 // seenBatchStore holds the highest settled batch that the user's commands have seen with one network file.
 //
-// Each batch is the name of a file, which holds the command's certifiedCut. A command creates its file before it removes
+// Each batch is the name of a file, which holds the command's client.SeenCut. A command creates its file before it removes
 // the lower ones, so concurrent commands need no lock.
 type seenBatchStore struct{ directory string }
-
-// certifiedCut tells apart the runs of a test network that is created again with the same ID.
-type certifiedCut struct {
-	batch  uint64
-	timeMS int64
-}
-
-func getCertifiedCut(sdk *client.Client) (cut certifiedCut) {
-	cut.batch, cut.timeMS = sdk.GetCertifiedCut()
-	return cut
-}
 
 // openSeenBatchStore keys the store by the file's path too, because two test networks can have the same ID.
 func openSeenBatchStore(networkPath string, network *client.Network) (seenBatchStore, error) {
@@ -61,16 +50,13 @@ func (s seenBatchStore) readBatch() (uint64, error) {
 	return slices.Max(append(batches, 0)), err
 }
 
-// discardEarlierRun reports whether batch belongs to an earlier run of the network, and then removes it. Within one
-// run, a cut with a later time has a higher batch, however far behind a gateway is.
-func (s seenBatchStore) discardEarlierRun(batch uint64, current certifiedCut) bool {
-	var stored certifiedCut
-	content, _ := os.ReadFile(s.getPath(batch)) // A missing or incomplete file proves nothing.
-	if _, err := fmt.Sscanln(string(content), &stored.batch, &stored.timeMS); err != nil || current.batch > stored.batch || current.timeMS <= stored.timeMS {
-		return false
+// readCut returns the cut that is stored with batch, or the zero value if that file is missing or incomplete.
+func (s seenBatchStore) readCut(batch uint64) (cut client.SeenCut) {
+	content, _ := os.ReadFile(s.getPath(batch))
+	if _, err := fmt.Sscanln(string(content), &cut.Batch, &cut.TimeMS); err != nil {
+		return client.SeenCut{}
 	}
-	s.removeBatchesBelow(batch + 1)
-	return true
+	return cut
 }
 
 func (s seenBatchStore) removeBatchesBelow(endBatch uint64) {
@@ -82,14 +68,14 @@ func (s seenBatchStore) removeBatchesBelow(endBatch uint64) {
 	}
 }
 
-func (s seenBatchStore) writeBatch(batch uint64, cut certifiedCut) error {
+func (s seenBatchStore) writeBatch(batch uint64, cut client.SeenCut) error {
 	file, err := os.OpenFile(s.getPath(batch), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(file, cut.batch, cut.timeMS)
+	_, err = fmt.Fprintln(file, cut.Batch, cut.TimeMS)
 	s.removeBatchesBelow(batch)
 	return errors.Join(err, file.Close())
 }

@@ -142,6 +142,12 @@ func (c *Client) GetCertifiedCut() (header protocol.CutHeader) {
 	return header
 }
 
+// GetSeenCut is clientcore.Core.GetSeenCut.
+func (c *Client) GetSeenCut() (seen clientcore.SeenCut) {
+	c.runLocked(func() { seen = c.core.GetSeenCut() })
+	return seen
+}
+
 // ExpiryBatches returns Config.ExpiryBatches or its default.
 func (c *Client) ExpiryBatches() uint64 { return c.core.ExpiryBatches() }
 

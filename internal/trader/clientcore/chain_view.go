@@ -55,6 +55,8 @@ type chainView struct {
 	// header is the latest certified cut header, and previousHeader the latest of the epoch before it.
 	// An epoch of 0 means that traders reveal.
 	header, previousHeader protocol.CutHeader
+	// latestCut is that of the highest verified certificate. seenCut follows it, but only on a chain that has the previous seenCut.
+	latestCut, seenCut SeenCut
 	// headerCutAt is the time of header, or that of its arrival if this machine's clock is behind.
 	headerCutAt time.Time
 	// progressAt is when a gateway last described its progress.
@@ -85,6 +87,7 @@ func (v *chainView) checkSettledClaim(batch uint64, now time.Time) error {
 }
 
 func (v *chainView) advanceSettled(batch uint64) {
+	v.advanceSeenCut(batch)
 	v.settledBatch = max(v.settledBatch, batch)
 	v.cutBatch = max(v.cutBatch, batch)
 }
@@ -104,6 +107,7 @@ func (v *chainView) observeResultCertificate(batch *kiwarav1.SettledBatch) error
 		return err
 	}
 	v.advanceCertified(header.Batch)
+	v.observeCertifiedTime(header.Batch, header.TimeMS)
 	return protocol.CheckRange("batch", batch.Batch, header.Batch, header.Batch)
 }
 
@@ -136,6 +140,7 @@ func (v *chainView) observeHeader(header *protocol.CutHeader, now time.Time) {
 	}
 	v.header = *header
 	v.advanceCertified(header.Batch)
+	v.observeCertifiedTime(header.Batch, header.TimeMS)
 	v.headerCutAt = time.UnixMilli(min(header.TimeMS, now.UnixMilli()))
 }
 
@@ -148,6 +153,9 @@ func (v *chainView) observeProgress(progress *kiwarav1.Progress, isPrimary, need
 	encoded := progress.GetCutCertificate()
 	if len(encoded) == 0 {
 		return nil
+	}
+	if err := v.checkCutCertificate(encoded); err != nil {
+		return err
 	}
 	claimed := protocol.ReadCutHeader(codec.NewDecoder(encoded))
 	isAhead := claimed.Batch > min(v.cutBatch+maxStandbyLeadBatches, v.estimateLastCut(now))

@@ -35,6 +35,8 @@ type Config struct {
 	Gateways []int
 	// AfterBatch resumes OnSettlement after this batch. The default is the latest settled batch.
 	AfterBatch *uint64
+	// SeenCut is the GetSeenCut of an earlier client. This one stops with BATCH_LOST if the network's chain contradicts it.
+	SeenCut SeenCut
 
 	// OnEnvelope is called exactly once for each envelope, when its Status is final.
 	OnEnvelope func(*Envelope)

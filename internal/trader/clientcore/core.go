@@ -91,7 +91,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	c.settlements = c.requests.addStream(subscription, c.handleSettlement, c.Stop)
 	c.settlements.onOpen = c.markReady
 	c.lag = lagMonitor{view: &c.view, failover: &c.failover, stream: c.settlements}
-	c.view.settledBatch = c.settlements.request.GetAfterBatch()
+	c.view.settledBatch, c.view.seenCut = c.settlements.request.GetAfterBatch(), config.SeenCut
 	c.wireOrderPath()
 	return c, nil
 }

@@ -15,6 +15,10 @@ import (
 // delivers the answers to the envelopes that it carried.
 func (c *Core) handleMessage(source *link, message *kiwarav1.ServerMessage) error {
 	if err := c.dispatchMessage(source, message); err != nil {
+		if contradiction, isContradiction := errors.AsType[contradictionError](err); isContradiction {
+			c.Stop(contradiction.failure)
+			return c.err
+		}
 		// An amendment that this release cannot apply may change what a valid message is.
 		if unsupported := c.view.network.CheckSupported(math.MaxUint64); unsupported != nil {
 			return fmt.Errorf("%w; this client is too old: %w", err, unsupported)
@@ -74,7 +78,7 @@ func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) er
 	case *kiwarav1.ServerMessage_Progress:
 		return c.view.observeProgress(body.Progress, source == c.failover.primary, false, c.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
-		return body.Error
+		return c.view.classifyFailure(source, body.Error)
 	}
 	return nil
 }
@@ -135,7 +139,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	c.failover.assignRole(source)
 	c.observeCredit(source, hello.Progress.GetCredit())
 	source.phase, source.cutBatch = phaseAuthenticating, hello.Progress.GetCutBatch()
-	source.sendProbe()
+	source.sendFirstProbe(c.view.seenCut)
 	c.roster.authenticate(source, &c.view, protocol.Challenge(hello.Challenge))
 	if isPrimary {
 		c.resumeOnPrimary()

@@ -15,8 +15,13 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
+// newHeader returns a cut of the current time, unless the client has seen a later batch: batch times never decrease.
 func (h *harness) newHeader(batch uint64, epoch uint32) protocol.CutHeader {
-	return protocol.CutHeader{Batch: batch, TimeMS: h.now.UnixMilli(), Epoch: epoch}
+	header := protocol.CutHeader{Batch: batch, TimeMS: h.now.UnixMilli(), Epoch: epoch}
+	if seen := h.core.GetSeenCut(); batch < seen.Batch {
+		header.TimeMS = min(header.TimeMS, seen.TimeMS)
+	}
+	return header
 }
 
 func (h *harness) deliverCertificate(certificate protocol.CutCertificate) {

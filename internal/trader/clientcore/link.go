@@ -64,6 +64,8 @@ type link struct {
 	hasDeliveredRecords bool
 	// hasRejectedKey is set once the gateway has rejected a credential for good.
 	hasRejectedKey bool
+	// seenCut is what the first probe has asked the gateway to compare.
+	seenCut SeenCut
 }
 
 func (l *link) canSend() bool { return l != nil && l.phase >= phaseAuthenticating }
@@ -140,13 +142,25 @@ func (l *link) HandleDisconnect(err error) {
 
 // sendProbe asks for the gateway's progress, unless a probe is unanswered.
 func (l *link) sendProbe() {
-	if !l.canSend() || !l.probedAt.IsZero() {
-		return
+	if l.canSend() && l.probedAt.IsZero() {
+		l.sendProgressRequest(&kiwarav1.GetProgress{Certificate: true})
 	}
+}
+
+// sendFirstProbe must precede every other message, which the gateway handles only after it has compared seen.
+func (l *link) sendFirstProbe(seen SeenCut) {
+	request := &kiwarav1.GetProgress{Certificate: true}
+	if seen.Batch != 0 {
+		l.seenCut, request.SeenCut = seen, &kiwarav1.SeenCut{Batch: seen.Batch, TimeMs: seen.TimeMS}
+	}
+	l.sendProgressRequest(request)
+}
+
+func (l *link) sendProgressRequest(request *kiwarav1.GetProgress) {
 	l.probedAt = l.owner.clock.Now()
 	l.sendMessage(&kiwarav1.ClientMessage{
 		RequestId: probeIDFlag | uint64(l.probedAt.Sub(l.openedAt).Microseconds()),
-		Body:      &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{Certificate: true}},
+		Body:      &kiwarav1.ClientMessage_GetProgress{GetProgress: request},
 	})
 }
 

@@ -91,6 +91,7 @@ func (s *stream) verifyBatch(batch *kiwarav1.SettledBatch, view *chainView) erro
 		return err
 	}
 	view.advanceCertified(batch.Batch)
+	view.observeCertifiedTime(batch.Batch, batch.TimeMs)
 	return nil
 }
 

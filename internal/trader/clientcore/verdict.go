@@ -40,6 +40,9 @@ func (v *chainView) verifyAcknowledgments(message *kiwarav1.Acknowledgments, now
 		proof.verdicts[i] = protocol.Verdict{Code: protocol.VerdictCode(message.Verdicts[i]), Batch: message.VerdictBatches[i]}
 		proof.leaves[i] = merkle.Leaf{Index: int(message.LeafIndexes[i]), Hash: protocol.CutLeaf(v.network, id, proof.verdicts[i])}
 	}
+	if err := v.seenCut.checkCut(&proof.gateway.Certificate.Header); err != nil {
+		return nil, err
+	}
 	v.observeHeader(&proof.gateway.Certificate.Header, now)
 	return proof, merkle.Verify(proof.gateway.Cut.Root, int(proof.gateway.Cut.EnvelopeCount), proof.leaves, proof.multiproof)
 }

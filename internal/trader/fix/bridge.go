@@ -181,6 +181,7 @@ func (b *bridge) connectAndServe(ctx context.Context, env environment) (err erro
 	b.client, err = env.dial(connectContext, client.Config{
 		Network: b.Network, Traders: []client.Trader{b.Trader}, OnSettlement: b.handleSettlement, OnEnvelope: b.handleEnvelope,
 		AfterBatch: readState(b.journal, func(s *state) *uint64 { return s.Batch }), HoldsDuringOverload: true,
+		SeenCut: readState(b.journal, func(s *state) client.SeenCut { return s.SeenCut }),
 	})
 	if err != nil {
 		return err
@@ -274,7 +275,7 @@ func (b *bridge) refreshCatalog(ctx context.Context) error {
 
 func (b *bridge) handleSettlement(settlement *client.Settlement) {
 	<-b.connected
-	e := &entry{Batch: &settlement.Batch, TimeMS: settlement.TimeMS}
+	e := &entry{Batch: &settlement.Batch, TimeMS: settlement.TimeMS, SeenCut: b.client.GetSeenCut()}
 	if len(settlement.Traders) > 0 {
 		e.Records = settlement.Traders[0].Encoded
 	}

@@ -27,6 +27,7 @@ type exchange interface {
 
 	Network() *client.Network
 	GetCertifiedCut() (batch uint64, timeMS int64)
+	GetSeenCut() client.SeenCut
 	SettledBatch() uint64
 	Done() <-chan struct{}
 	Err() error

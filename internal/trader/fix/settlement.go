@@ -17,7 +17,7 @@ const reasonOvertaken = "a later request replaced the order before the cancel re
 
 // applySettlement turns the trader's records of one batch into reports. It ignores orders that others placed.
 func (s *state) applySettlement(e *entry) {
-	s.Batch = new(*e.Batch)
+	s.Batch, s.SeenCut = new(*e.Batch), e.SeenCut
 	execIDPrefix := fmt.Sprint(*e.Batch, "-")
 	event := orderEvent{state: s, timeMS: e.TimeMS, appliedCancelIDs: slices.Sorted(slices.Values(e.AppliedCancelIDs)), symbols: e.Symbols}
 	index, hasBarrier, replacements := 0, false, e.listAdoptableReplacements()

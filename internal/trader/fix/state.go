@@ -122,8 +122,10 @@ type state struct {
 	Identity identity
 	Session  exchangeSession `json:",omitzero"`
 	// Batch is the last settled batch that is applied, and nil before the first connection.
-	Batch  *uint64
-	LastID uint64
+	Batch *uint64
+	// SeenCut is that of the last entry with a Batch.
+	SeenCut client.SeenCut `json:",omitzero"`
+	LastID  uint64
 	// BarrierID is above the IDs of the requests from before the last start.
 	BarrierID uint64
 	// closed takes the closed orders from Orders and ClOrdIDs. residentIDs has every key of Orders, in the order of examination.
@@ -233,6 +235,8 @@ type entry struct {
 	Batch     *uint64 `json:",omitempty"`
 	Records   []byte  `json:",omitempty"`
 	BarrierID uint64  `json:",omitempty"`
+	// SeenCut shows a later start whether the network still has Batch.
+	SeenCut client.SeenCut `json:",omitzero"`
 	// Symbols has the instruments of the openings in Records, if the bridge is starting.
 	Symbols map[client.InstrumentID]string `json:",omitempty"`
 

@@ -14,11 +14,12 @@
 package kiwarav1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -186,7 +187,10 @@ type GetProgress struct {
 	// Asks for Progress.cut_certificate.
 	Certificate bool `protobuf:"varint,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Asks for Progress.own_cut, and for a new chunk if the gateway has none pending.
-	OwnCut        bool `protobuf:"varint,2,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
+	OwnCut bool `protobuf:"varint,2,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
+	// Counts only the first time on a connection. The gateway compares it with its own batch of that number,
+	// before it serves that or a later batch. If they differ, it closes with BATCH_LOST and Error.certificate.
+	SeenCut       *SeenCut `protobuf:"bytes,3,opt,name=seen_cut,json=seenCut,proto3" json:"seen_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +239,67 @@ func (x *GetProgress) GetOwnCut() bool {
 	return false
 }
 
+func (x *GetProgress) GetSeenCut() *SeenCut {
+	if x != nil {
+		return x.SeenCut
+	}
+	return nil
+}
+
+// The batch and the time of the latest cut or result certificate that a client has verified.
+type SeenCut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Unix milliseconds.
+	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenCut) Reset() {
+	*x = SeenCut{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenCut) ProtoMessage() {}
+
+func (x *SeenCut) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenCut.ProtoReflect.Descriptor instead.
+func (*SeenCut) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SeenCut) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *SeenCut) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // The latest cut that included a chunk of this gateway. It was made after the
 // chunk was sent, which shows without any wall clock how recent it is.
 type OwnCut struct {
@@ -249,7 +314,7 @@ type OwnCut struct {
 
 func (x *OwnCut) Reset() {
 	*x = OwnCut{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[1]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +326,7 @@ func (x *OwnCut) String() string {
 func (*OwnCut) ProtoMessage() {}
 
 func (x *OwnCut) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[1]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +339,7 @@ func (x *OwnCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnCut.ProtoReflect.Descriptor instead.
 func (*OwnCut) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{1}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OwnCut) GetBatch() uint64 {
@@ -310,7 +375,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[2]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +387,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[2]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +400,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{2}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Progress) GetCutBatch() uint64 {
@@ -413,7 +478,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +490,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +503,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{3}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Credit) GetOrderUnits() uint32 {
@@ -493,7 +558,7 @@ type TraderCredit struct {
 
 func (x *TraderCredit) Reset() {
 	*x = TraderCredit{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +570,7 @@ func (x *TraderCredit) String() string {
 func (*TraderCredit) ProtoMessage() {}
 
 func (x *TraderCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +583,7 @@ func (x *TraderCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderCredit.ProtoReflect.Descriptor instead.
 func (*TraderCredit) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{4}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TraderCredit) GetTrader() uint32 {
@@ -549,7 +614,7 @@ type NextCut struct {
 
 func (x *NextCut) Reset() {
 	*x = NextCut{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +626,7 @@ func (x *NextCut) String() string {
 func (*NextCut) ProtoMessage() {}
 
 func (x *NextCut) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +639,7 @@ func (x *NextCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextCut.ProtoReflect.Descriptor instead.
 func (*NextCut) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{5}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NextCut) GetBatch() uint64 {
@@ -612,7 +677,7 @@ type GetCatalog struct {
 
 func (x *GetCatalog) Reset() {
 	*x = GetCatalog{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +689,7 @@ func (x *GetCatalog) String() string {
 func (*GetCatalog) ProtoMessage() {}
 
 func (x *GetCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +702,7 @@ func (x *GetCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalog.ProtoReflect.Descriptor instead.
 func (*GetCatalog) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{6}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetCatalog) GetLimit() uint32 {
@@ -675,7 +740,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +752,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +765,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{7}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Catalog) GetBatch() uint64 {
@@ -741,7 +806,7 @@ type GetMarket struct {
 
 func (x *GetMarket) Reset() {
 	*x = GetMarket{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +818,7 @@ func (x *GetMarket) String() string {
 func (*GetMarket) ProtoMessage() {}
 
 func (x *GetMarket) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +831,7 @@ func (x *GetMarket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarket.ProtoReflect.Descriptor instead.
 func (*GetMarket) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{8}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetMarket) GetInstrument() uint32 {
@@ -792,7 +857,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +869,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +882,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{9}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Market) GetBatch() uint64 {
@@ -876,7 +941,7 @@ type GetTrader struct {
 
 func (x *GetTrader) Reset() {
 	*x = GetTrader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +953,7 @@ func (x *GetTrader) String() string {
 func (*GetTrader) ProtoMessage() {}
 
 func (x *GetTrader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +966,7 @@ func (x *GetTrader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrader.ProtoReflect.Descriptor instead.
 func (*GetTrader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetTrader) GetTrader() uint32 {
@@ -948,7 +1013,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1025,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1038,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trader) GetBatch() uint64 {
@@ -1029,7 +1094,7 @@ type ListTraders struct {
 
 func (x *ListTraders) Reset() {
 	*x = ListTraders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1106,7 @@ func (x *ListTraders) String() string {
 func (*ListTraders) ProtoMessage() {}
 
 func (x *ListTraders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1119,7 @@ func (x *ListTraders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTraders.ProtoReflect.Descriptor instead.
 func (*ListTraders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListTraders) GetFirstId() uint32 {
@@ -1083,7 +1148,7 @@ type TraderList struct {
 
 func (x *TraderList) Reset() {
 	*x = TraderList{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1160,7 @@ func (x *TraderList) String() string {
 func (*TraderList) ProtoMessage() {}
 
 func (x *TraderList) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1173,7 @@ func (x *TraderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderList.ProtoReflect.Descriptor instead.
 func (*TraderList) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TraderList) GetBatch() uint64 {
@@ -1145,7 +1210,7 @@ type TraderSummary struct {
 
 func (x *TraderSummary) Reset() {
 	*x = TraderSummary{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1222,7 @@ func (x *TraderSummary) String() string {
 func (*TraderSummary) ProtoMessage() {}
 
 func (x *TraderSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1235,7 @@ func (x *TraderSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderSummary.ProtoReflect.Descriptor instead.
 func (*TraderSummary) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TraderSummary) GetId() uint32 {
@@ -1218,7 +1283,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1295,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1308,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1276,7 +1341,7 @@ type GetBalances struct {
 
 func (x *GetBalances) Reset() {
 	*x = GetBalances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1353,7 @@ func (x *GetBalances) String() string {
 func (*GetBalances) ProtoMessage() {}
 
 func (x *GetBalances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1366,7 @@ func (x *GetBalances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalances.ProtoReflect.Descriptor instead.
 func (*GetBalances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBalances) GetTrader() uint32 {
@@ -1349,7 +1414,7 @@ type BalanceKey struct {
 
 func (x *BalanceKey) Reset() {
 	*x = BalanceKey{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1426,7 @@ func (x *BalanceKey) String() string {
 func (*BalanceKey) ProtoMessage() {}
 
 func (x *BalanceKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1439,7 @@ func (x *BalanceKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceKey.ProtoReflect.Descriptor instead.
 func (*BalanceKey) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BalanceKey) GetAccount() uint64 {
@@ -1404,7 +1469,7 @@ type Balances struct {
 
 func (x *Balances) Reset() {
 	*x = Balances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1481,7 @@ func (x *Balances) String() string {
 func (*Balances) ProtoMessage() {}
 
 func (x *Balances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1494,7 @@ func (x *Balances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balances.ProtoReflect.Descriptor instead.
 func (*Balances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Balances) GetBatch() uint64 {
@@ -1469,7 +1534,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1546,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1559,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Balance) GetAccount() uint64 {
@@ -1547,7 +1612,7 @@ type GetOpenOrders struct {
 
 func (x *GetOpenOrders) Reset() {
 	*x = GetOpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1624,7 @@ func (x *GetOpenOrders) String() string {
 func (*GetOpenOrders) ProtoMessage() {}
 
 func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1637,7 @@ func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrders.ProtoReflect.Descriptor instead.
 func (*GetOpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetOpenOrders) GetTrader() uint32 {
@@ -1616,7 +1681,7 @@ type OpenOrders struct {
 
 func (x *OpenOrders) Reset() {
 	*x = OpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1693,7 @@ func (x *OpenOrders) String() string {
 func (*OpenOrders) ProtoMessage() {}
 
 func (x *OpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1706,7 @@ func (x *OpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrders.ProtoReflect.Descriptor instead.
 func (*OpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenOrders) GetBatch() uint64 {
@@ -1676,7 +1741,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1753,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1766,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenOrder) GetOrder() *Order {
@@ -1738,7 +1803,7 @@ type GetOrderStatus struct {
 
 func (x *GetOrderStatus) Reset() {
 	*x = GetOrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1815,7 @@ func (x *GetOrderStatus) String() string {
 func (*GetOrderStatus) ProtoMessage() {}
 
 func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1828,7 @@ func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderStatus.ProtoReflect.Descriptor instead.
 func (*GetOrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetOrderStatus) GetTrader() uint32 {
@@ -1808,7 +1873,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1885,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1898,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OrderStatus) GetBatch() uint64 {
@@ -1923,7 +1988,7 @@ type GetHistory struct {
 
 func (x *GetHistory) Reset() {
 	*x = GetHistory{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2000,7 @@ func (x *GetHistory) String() string {
 func (*GetHistory) ProtoMessage() {}
 
 func (x *GetHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2013,7 @@ func (x *GetHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistory.ProtoReflect.Descriptor instead.
 func (*GetHistory) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHistory) GetTrader() uint32 {
@@ -2050,7 +2115,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2127,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2140,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *History) GetBatch() uint64 {
@@ -2115,7 +2180,7 @@ type GetNetworkStatus struct {
 
 func (x *GetNetworkStatus) Reset() {
 	*x = GetNetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2192,7 @@ func (x *GetNetworkStatus) String() string {
 func (*GetNetworkStatus) ProtoMessage() {}
 
 func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2205,7 @@ func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatus.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
 }
 
 type NetworkStatus struct {
@@ -2169,7 +2234,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2246,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2259,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NetworkStatus) GetProgress() *Progress {
@@ -2279,7 +2344,7 @@ type BatchStatus struct {
 
 func (x *BatchStatus) Reset() {
 	*x = BatchStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2356,7 @@ func (x *BatchStatus) String() string {
 func (*BatchStatus) ProtoMessage() {}
 
 func (x *BatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2369,7 @@ func (x *BatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchStatus.ProtoReflect.Descriptor instead.
 func (*BatchStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BatchStatus) GetBatch() uint64 {
@@ -2371,7 +2436,7 @@ type GetDepth struct {
 
 func (x *GetDepth) Reset() {
 	*x = GetDepth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2448,7 @@ func (x *GetDepth) String() string {
 func (*GetDepth) ProtoMessage() {}
 
 func (x *GetDepth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2461,7 @@ func (x *GetDepth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepth.ProtoReflect.Descriptor instead.
 func (*GetDepth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetDepth) GetInstrument() uint32 {
@@ -2441,7 +2506,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2518,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2531,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Depth) GetBatch() uint64 {
@@ -2511,7 +2576,7 @@ type GetTrades struct {
 
 func (x *GetTrades) Reset() {
 	*x = GetTrades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2588,7 @@ func (x *GetTrades) String() string {
 func (*GetTrades) ProtoMessage() {}
 
 func (x *GetTrades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2601,7 @@ func (x *GetTrades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrades.ProtoReflect.Descriptor instead.
 func (*GetTrades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetTrades) GetInstrument() uint32 {
@@ -2573,7 +2638,7 @@ type Trades struct {
 
 func (x *Trades) Reset() {
 	*x = Trades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2650,7 @@ func (x *Trades) String() string {
 func (*Trades) ProtoMessage() {}
 
 func (x *Trades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2663,7 @@ func (x *Trades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trades.ProtoReflect.Descriptor instead.
 func (*Trades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Trades) GetBatch() uint64 {
@@ -2635,7 +2700,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2712,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2725,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Trade) GetBatch() uint64 {
@@ -2702,7 +2767,7 @@ type FindBatch struct {
 
 func (x *FindBatch) Reset() {
 	*x = FindBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2779,7 @@ func (x *FindBatch) String() string {
 func (*FindBatch) ProtoMessage() {}
 
 func (x *FindBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2792,7 @@ func (x *FindBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatch.ProtoReflect.Descriptor instead.
 func (*FindBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindBatch) GetTimeMs() uint64 {
@@ -2748,7 +2813,7 @@ type FoundBatch struct {
 
 func (x *FoundBatch) Reset() {
 	*x = FoundBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2825,7 @@ func (x *FoundBatch) String() string {
 func (*FoundBatch) ProtoMessage() {}
 
 func (x *FoundBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2838,7 @@ func (x *FoundBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundBatch.ProtoReflect.Descriptor instead.
 func (*FoundBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FoundBatch) GetBatch() uint64 {
@@ -2803,7 +2868,7 @@ type GetBalanceProof struct {
 
 func (x *GetBalanceProof) Reset() {
 	*x = GetBalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2880,7 @@ func (x *GetBalanceProof) String() string {
 func (*GetBalanceProof) ProtoMessage() {}
 
 func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2893,7 @@ func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceProof.ProtoReflect.Descriptor instead.
 func (*GetBalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBalanceProof) GetTrader() uint32 {
@@ -2862,7 +2927,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2939,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2952,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BalanceProof) GetProof() []byte {
@@ -2901,10 +2966,14 @@ var File_kiwara_v1_queries_proto protoreflect.FileDescriptor
 
 const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x17kiwara/v1/queries.proto\x12\tkiwara.v1\x1a\x17kiwara/v1/records.proto\"H\n" +
+	"\x17kiwara/v1/queries.proto\x12\tkiwara.v1\x1a\x17kiwara/v1/records.proto\"w\n" +
 	"\vGetProgress\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\bR\vcertificate\x12\x17\n" +
-	"\aown_cut\x18\x02 \x01(\bR\x06ownCut\"@\n" +
+	"\aown_cut\x18\x02 \x01(\bR\x06ownCut\x12-\n" +
+	"\bseen_cut\x18\x03 \x01(\v2\x12.kiwara.v1.SeenCutR\aseenCut\"8\n" +
+	"\aSeenCut\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"@\n" +
 	"\x06OwnCut\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12 \n" +
 	"\fchunk_age_us\x18\x02 \x01(\x04R\n" +
@@ -3191,100 +3260,102 @@ func file_kiwara_v1_queries_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_queries_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_kiwara_v1_queries_proto_goTypes = []any{
 	(OrderState)(0),          // 0: kiwara.v1.OrderState
 	(RecordKind)(0),          // 1: kiwara.v1.RecordKind
 	(*GetProgress)(nil),      // 2: kiwara.v1.GetProgress
-	(*OwnCut)(nil),           // 3: kiwara.v1.OwnCut
-	(*Progress)(nil),         // 4: kiwara.v1.Progress
-	(*Credit)(nil),           // 5: kiwara.v1.Credit
-	(*TraderCredit)(nil),     // 6: kiwara.v1.TraderCredit
-	(*NextCut)(nil),          // 7: kiwara.v1.NextCut
-	(*GetCatalog)(nil),       // 8: kiwara.v1.GetCatalog
-	(*Catalog)(nil),          // 9: kiwara.v1.Catalog
-	(*GetMarket)(nil),        // 10: kiwara.v1.GetMarket
-	(*Market)(nil),           // 11: kiwara.v1.Market
-	(*GetTrader)(nil),        // 12: kiwara.v1.GetTrader
-	(*Trader)(nil),           // 13: kiwara.v1.Trader
-	(*ListTraders)(nil),      // 14: kiwara.v1.ListTraders
-	(*TraderList)(nil),       // 15: kiwara.v1.TraderList
-	(*TraderSummary)(nil),    // 16: kiwara.v1.TraderSummary
-	(*AccountRange)(nil),     // 17: kiwara.v1.AccountRange
-	(*GetBalances)(nil),      // 18: kiwara.v1.GetBalances
-	(*BalanceKey)(nil),       // 19: kiwara.v1.BalanceKey
-	(*Balances)(nil),         // 20: kiwara.v1.Balances
-	(*Balance)(nil),          // 21: kiwara.v1.Balance
-	(*GetOpenOrders)(nil),    // 22: kiwara.v1.GetOpenOrders
-	(*OpenOrders)(nil),       // 23: kiwara.v1.OpenOrders
-	(*OpenOrder)(nil),        // 24: kiwara.v1.OpenOrder
-	(*GetOrderStatus)(nil),   // 25: kiwara.v1.GetOrderStatus
-	(*OrderStatus)(nil),      // 26: kiwara.v1.OrderStatus
-	(*GetHistory)(nil),       // 27: kiwara.v1.GetHistory
-	(*History)(nil),          // 28: kiwara.v1.History
-	(*GetNetworkStatus)(nil), // 29: kiwara.v1.GetNetworkStatus
-	(*NetworkStatus)(nil),    // 30: kiwara.v1.NetworkStatus
-	(*BatchStatus)(nil),      // 31: kiwara.v1.BatchStatus
-	(*GetDepth)(nil),         // 32: kiwara.v1.GetDepth
-	(*Depth)(nil),            // 33: kiwara.v1.Depth
-	(*GetTrades)(nil),        // 34: kiwara.v1.GetTrades
-	(*Trades)(nil),           // 35: kiwara.v1.Trades
-	(*Trade)(nil),            // 36: kiwara.v1.Trade
-	(*FindBatch)(nil),        // 37: kiwara.v1.FindBatch
-	(*FoundBatch)(nil),       // 38: kiwara.v1.FoundBatch
-	(*GetBalanceProof)(nil),  // 39: kiwara.v1.GetBalanceProof
-	(*BalanceProof)(nil),     // 40: kiwara.v1.BalanceProof
-	(*Asset)(nil),            // 41: kiwara.v1.Asset
-	(*Instrument)(nil),       // 42: kiwara.v1.Instrument
-	(*MarketData)(nil),       // 43: kiwara.v1.MarketData
-	(*Band)(nil),             // 44: kiwara.v1.Band
-	(*TraderKey)(nil),        // 45: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),     // 46: kiwara.v1.TraderStatus
-	(*Limit)(nil),            // 47: kiwara.v1.Limit
-	(*Order)(nil),            // 48: kiwara.v1.Order
-	(CloseReason)(0),         // 49: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 50: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 51: kiwara.v1.SettledBatch
-	(*Level)(nil),            // 52: kiwara.v1.Level
+	(*SeenCut)(nil),          // 3: kiwara.v1.SeenCut
+	(*OwnCut)(nil),           // 4: kiwara.v1.OwnCut
+	(*Progress)(nil),         // 5: kiwara.v1.Progress
+	(*Credit)(nil),           // 6: kiwara.v1.Credit
+	(*TraderCredit)(nil),     // 7: kiwara.v1.TraderCredit
+	(*NextCut)(nil),          // 8: kiwara.v1.NextCut
+	(*GetCatalog)(nil),       // 9: kiwara.v1.GetCatalog
+	(*Catalog)(nil),          // 10: kiwara.v1.Catalog
+	(*GetMarket)(nil),        // 11: kiwara.v1.GetMarket
+	(*Market)(nil),           // 12: kiwara.v1.Market
+	(*GetTrader)(nil),        // 13: kiwara.v1.GetTrader
+	(*Trader)(nil),           // 14: kiwara.v1.Trader
+	(*ListTraders)(nil),      // 15: kiwara.v1.ListTraders
+	(*TraderList)(nil),       // 16: kiwara.v1.TraderList
+	(*TraderSummary)(nil),    // 17: kiwara.v1.TraderSummary
+	(*AccountRange)(nil),     // 18: kiwara.v1.AccountRange
+	(*GetBalances)(nil),      // 19: kiwara.v1.GetBalances
+	(*BalanceKey)(nil),       // 20: kiwara.v1.BalanceKey
+	(*Balances)(nil),         // 21: kiwara.v1.Balances
+	(*Balance)(nil),          // 22: kiwara.v1.Balance
+	(*GetOpenOrders)(nil),    // 23: kiwara.v1.GetOpenOrders
+	(*OpenOrders)(nil),       // 24: kiwara.v1.OpenOrders
+	(*OpenOrder)(nil),        // 25: kiwara.v1.OpenOrder
+	(*GetOrderStatus)(nil),   // 26: kiwara.v1.GetOrderStatus
+	(*OrderStatus)(nil),      // 27: kiwara.v1.OrderStatus
+	(*GetHistory)(nil),       // 28: kiwara.v1.GetHistory
+	(*History)(nil),          // 29: kiwara.v1.History
+	(*GetNetworkStatus)(nil), // 30: kiwara.v1.GetNetworkStatus
+	(*NetworkStatus)(nil),    // 31: kiwara.v1.NetworkStatus
+	(*BatchStatus)(nil),      // 32: kiwara.v1.BatchStatus
+	(*GetDepth)(nil),         // 33: kiwara.v1.GetDepth
+	(*Depth)(nil),            // 34: kiwara.v1.Depth
+	(*GetTrades)(nil),        // 35: kiwara.v1.GetTrades
+	(*Trades)(nil),           // 36: kiwara.v1.Trades
+	(*Trade)(nil),            // 37: kiwara.v1.Trade
+	(*FindBatch)(nil),        // 38: kiwara.v1.FindBatch
+	(*FoundBatch)(nil),       // 39: kiwara.v1.FoundBatch
+	(*GetBalanceProof)(nil),  // 40: kiwara.v1.GetBalanceProof
+	(*BalanceProof)(nil),     // 41: kiwara.v1.BalanceProof
+	(*Asset)(nil),            // 42: kiwara.v1.Asset
+	(*Instrument)(nil),       // 43: kiwara.v1.Instrument
+	(*MarketData)(nil),       // 44: kiwara.v1.MarketData
+	(*Band)(nil),             // 45: kiwara.v1.Band
+	(*TraderKey)(nil),        // 46: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),     // 47: kiwara.v1.TraderStatus
+	(*Limit)(nil),            // 48: kiwara.v1.Limit
+	(*Order)(nil),            // 49: kiwara.v1.Order
+	(CloseReason)(0),         // 50: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 51: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 52: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 53: kiwara.v1.Level
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
-	5,  // 0: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
-	7,  // 1: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
-	3,  // 2: kiwara.v1.Progress.own_cut:type_name -> kiwara.v1.OwnCut
-	6,  // 3: kiwara.v1.Credit.trader_credits:type_name -> kiwara.v1.TraderCredit
-	41, // 4: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
-	42, // 5: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
-	43, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	43, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
-	44, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
-	45, // 9: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	17, // 10: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	46, // 11: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
-	47, // 12: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
-	16, // 13: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	45, // 14: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	46, // 15: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	19, // 16: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	21, // 17: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	19, // 18: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	24, // 19: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	48, // 20: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 21: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	48, // 22: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	49, // 23: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	50, // 24: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 25: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	51, // 26: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	4,  // 27: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	31, // 28: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	52, // 29: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	52, // 30: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	36, // 31: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	3,  // 0: kiwara.v1.GetProgress.seen_cut:type_name -> kiwara.v1.SeenCut
+	6,  // 1: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
+	8,  // 2: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
+	4,  // 3: kiwara.v1.Progress.own_cut:type_name -> kiwara.v1.OwnCut
+	7,  // 4: kiwara.v1.Credit.trader_credits:type_name -> kiwara.v1.TraderCredit
+	42, // 5: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
+	43, // 6: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
+	44, // 7: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
+	44, // 8: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	45, // 9: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
+	46, // 10: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	18, // 11: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	47, // 12: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	48, // 13: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
+	17, // 14: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	46, // 15: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	47, // 16: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	20, // 17: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	22, // 18: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	20, // 19: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	25, // 20: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	49, // 21: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 22: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	49, // 23: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	50, // 24: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	51, // 25: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 26: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	52, // 27: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	5,  // 28: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	32, // 29: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	53, // 30: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	53, // 31: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	37, // 32: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }
@@ -3293,27 +3364,27 @@ func file_kiwara_v1_queries_proto_init() {
 		return
 	}
 	file_kiwara_v1_records_proto_init()
-	file_kiwara_v1_queries_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[7].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[10].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[8].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[11].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[12].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[13].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[16].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[17].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[21].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[25].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[28].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[22].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[26].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[29].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[30].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[31].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_queries_proto_rawDesc), len(file_kiwara_v1_queries_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ import type { Progress } from "./generated/kiwara/v1/queries_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import type { Network, NetworkParameters } from "./network.js";
 import { verifyResultCertificate } from "./proof.js";
+import { ContradictionError, isContradicted, type SeenCut } from "./seen-cut.js";
 import { readElapsedMs } from "./timers.js";
 
 /** Bounds how long a gateway can keep a client sealing for an epoch that has ended. */
@@ -32,6 +33,10 @@ export function minBatch(first: bigint, second: bigint): bigint {
   return first < second ? first : second;
 }
 
+function convertHeader({ batch, time_ms }: CutHeader): SeenCut {
+  return { batch: BigInt(batch), timeMs: BigInt(time_ms) };
+}
+
 /** What a client knows of the network's progress. */
 export class ChainView {
   /** A lower bound on the network's last cut, unless the primary lies. */
@@ -47,6 +52,10 @@ export class ChainView {
   /** The latest certified cut header, and the latest of the epoch before it. */
   header?: CutHeader;
   previousHeader?: CutHeader;
+  /** Follows `#latestCut`, but only on a chain that has its previous value. */
+  seenCut?: SeenCut;
+  /** That of the highest verified certificate. */
+  #latestCut?: SeenCut;
   /** When a gateway last described its progress. */
   progressAtMs = 0;
   /** The time of `header`, or that of its arrival if this machine's clock is behind. */
@@ -106,13 +115,25 @@ export class ChainView {
     return this.#isHeaderAging && Date.now() - this.progressAtMs > HEADER_RETRY_MS;
   }
 
-  /** Takes a verified header. */
+  /** Takes a verified header. Throws a ContradictionError if it contradicts `seenCut`. */
   observeHeader(header: CutHeader): void {
+    const cut = convertHeader(header);
+    if (isContradicted(this.seenCut, cut)) {
+      throw new ContradictionError(this.seenCut, cut);
+    }
+    this.observeCertifiedTime(cut);
     if (header.batch > (this.header?.batch ?? 0)) {
       this.previousHeader = header.epoch === this.header?.epoch ? this.previousHeader : this.header;
       this.header = header;
       this.#headerCutAtMs = Math.min(header.time_ms, Date.now());
       this.advanceCertified(BigInt(header.batch));
+    }
+  }
+
+  /** Takes each verified cut or result. */
+  observeCertifiedTime({ batch, timeMs }: SeenCut): void {
+    if (batch > (this.#latestCut?.batch ?? 0n) && !this.network.findRecovery(batch)) {
+      this.#latestCut = { batch, timeMs };
     }
   }
 
@@ -127,6 +148,11 @@ export class ChainView {
   }
 
   advanceSettled(batch: bigint): void {
+    // A gateway serves no batch from `seenCut` on before it has compared that cut.
+    const seenBatch = this.seenCut?.batch ?? 0n;
+    if (batch >= seenBatch && this.#latestCut && this.#latestCut.batch > seenBatch) {
+      this.seenCut = this.#latestCut;
+    }
     this.settledBatch = maxBatch(this.settledBatch, batch);
     this.advanceCut(batch);
   }
@@ -179,7 +205,9 @@ export class ChainView {
     const { batch, epoch } = certificate.header;
     const isAhead =
       !this.header || batch > this.cutBatch + MAX_STANDBY_LEAD_BATCHES || batch > this.#estimateLastCut(this.header);
-    const isNeeded = needsCertificate && batch > (this.header?.batch ?? 0);
+    const isNeeded =
+      (needsCertificate && batch > (this.header?.batch ?? 0)) ||
+      isContradicted(this.seenCut, convertHeader(certificate.header));
     if (epoch !== this.header?.epoch || isNeeded || isAhead || this.#isHeaderAging) {
       await verifyCutCertificate(this.network, certificate);
       this.observeHeader(certificate.header);
@@ -191,6 +219,7 @@ export class ChainView {
     const { batch, certificate } = settled;
     if (batch > this.certifiedBatch && certificate.length > 0 && !this.network.findRecovery(batch)) {
       await verifyResultCertificate(this.network, settled);
+      this.observeCertifiedTime(settled);
       this.advanceCertified(batch);
     }
   }

@@ -39,6 +39,7 @@ import {
 import { Outbox } from "./outbox.js";
 import { extractProof, type Proof, verifyProof, verifySettlement } from "./proof.js";
 import { joinFragment, PAGE_LIMIT, RECORD_FEATURES, readPages, runQuery } from "./requests.js";
+import type { SeenCut } from "./seen-cut.js";
 import { Session } from "./session.js";
 import { type Stream, Subscription } from "./stream.js";
 import type { OrderResult, Result, Submission } from "./submission.js";
@@ -77,6 +78,10 @@ export class Client {
     this.#network = network;
     this.#session = new Session(options, options.verifySettlements);
     this.#session.view.settledBatch = afterBatch ?? 0n;
+    this.#session.view.seenCut = options.seenCut && {
+      batch: BigInt(options.seenCut.batch),
+      timeMs: BigInt(options.seenCut.timeMs),
+    };
     const selection = { afterBatch, traders: trader ? [trader.id] : [] };
     const subscription = new Subscription(this.#session, selection, {
       deliverBatch: (batch) => {
@@ -130,6 +135,14 @@ export class Client {
   /** The highest settled batch that the client has seen. */
   get settledBatch(): bigint {
     return this.#session.view.settledBatch;
+  }
+
+  /**
+   * What to store beside a cursor, and to pass as `seenCut` after a restart. Nodes that are all restored from backups
+   * settle the same batch numbers again, which a cursor alone does not show.
+   */
+  get seenCut(): SeenCut | undefined {
+    return this.#session.view.seenCut;
   }
 
   /** Disconnects. Pending submissions reject with the status "unknown" or "refused". Open orders stay open. */
@@ -487,7 +500,7 @@ export class Client {
     const { view } = this.#session;
     const request = { case: "getProgress", value: { certificate: true, ownCut } } as const;
     const progress = await runQuery(this.#session, request, "progress");
-    await view.observeProgress(progress, false, true);
+    await this.#session.stopOnContradiction(view.observeProgress(progress, false, true));
     const settledBatch = minBatch(progress.settledBatch, view.certifiedBatch);
     view.advanceSettled(settledBatch);
     return { ...progress, settledBatch };

@@ -51,6 +51,7 @@ export { PrivateKey } from "./key.js";
 export { Network, type NetworkFile, type Recovery } from "./network.js";
 export type { LimitOrder, Operation } from "./operations.js";
 export type { ClientOptions, HistoryQuery, MarketQuery, OrderRequest } from "./options.js";
+export type { SeenCut } from "./seen-cut.js";
 export { type Proof, verifyProof } from "./proof.js";
 export type { Stream } from "./stream.js";
 export type { OrderResult, Result, Submission } from "./submission.js";

@@ -9,6 +9,7 @@ import {
   ServerFrameSchema,
   type ServerMessage,
 } from "./generated/kiwara/v1/gateway_pb.js";
+import type { SeenCut } from "./seen-cut.js";
 import { openSocket } from "./socket.js";
 
 const MAX_FRAME_BYTES = 1 << 20;
@@ -77,6 +78,8 @@ export class Link {
   needsCertificate = false;
   /** When the last probe that has been answered was sent. */
   answeredProbeAtMs = 0;
+  /** What the first probe has asked the gateway to compare. */
+  seenCut?: SeenCut;
   /** Takes the replies of `runQuery`, by request ID. */
   readonly #queries = new Map<bigint, (reply?: ServerMessage["body"]) => void>();
   #lastQueryId = LINK_QUERY_ID_FLAG;
@@ -151,12 +154,13 @@ export class Link {
     );
   }
 
-  /** Asks for the gateway's progress, unless a probe is unanswered. */
-  sendProbe(): void {
+  /** Asks for the gateway's progress, unless a probe is unanswered. Only the first probe has `seenCut`. */
+  sendProbe(seenCut?: SeenCut): void {
     if (this.hasHello && this.#probedAtMs === undefined) {
+      this.seenCut ??= seenCut;
       this.#probedAtMs = performance.now();
       const requestId = PROBE_ID_FLAG | BigInt(Math.floor(this.#probedAtMs * 1000));
-      this.sendFrame(encodeFrame({ requestId, body: { case: "getProgress", value: { certificate: true } } }));
+      this.sendFrame(encodeFrame({ requestId, body: { case: "getProgress", value: { certificate: true, seenCut } } }));
     }
   }
 

@@ -5,12 +5,18 @@ import { checkUint, type Integer } from "./bytes.js";
 import type { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 import type { SettledBatch, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 import type { SessionOptions } from "./session.js";
+import type { SeenCut } from "./seen-cut.js";
+
+/** A Date holds any time of this many bits. */
+const MAX_TIME_BITS = 52;
 
 export interface ClientOptions extends SessionOptions {
   /** Receives the trader's records in strictly increasing batch order. Batches without any may be skipped. */
   onSettlement?(batch: SettledBatch): void;
   /** Resumes `onSettlement` after this batch. The default is the latest settled batch. */
   afterBatch?: bigint;
+  /** The `seenCut` of an earlier client. This one stops with BATCH_LOST if the network's chain contradicts it. */
+  seenCut?: SeenCut;
   /** Bounds how many batches after the last known cut a sent operation can take effect. The default is 25. */
   expiryBatches?: number;
   /** How long `Client.connect` keeps trying the gateways. The default is 10 s. */
@@ -65,6 +71,7 @@ export function checkClientOptions(options: ClientOptions): void {
     onConnection: true,
     onSettlement: true,
     afterBatch: true,
+    seenCut: true,
     connectTimeoutMs: true,
     expiryBatches: true,
     disableStandby: true,
@@ -73,6 +80,11 @@ export function checkClientOptions(options: ClientOptions): void {
   checkBoolean("verifySettlements", options.verifySettlements ?? false);
   checkBoolean("disableStandby", options.disableStandby ?? false);
   checkUint("afterBatch", options.afterBatch ?? 0, 64);
+  if (options.seenCut) {
+    checkProperties("seenCut", options.seenCut, { batch: true, timeMs: true });
+    checkUint("seenCut.batch", options.seenCut.batch, 64);
+    checkUint("seenCut.timeMs", options.seenCut.timeMs, MAX_TIME_BITS);
+  }
   checkUint("connectTimeoutMs", options.connectTimeoutMs ?? 0, 31);
   if (options.trader) {
     checkProperties("trader", options.trader, { id: true, key: true });

@@ -109,10 +109,18 @@ export async function extractProof(
 
 /** Checks the number and the time of `settled` against its certificate, and returns the root of its slices. */
 export async function verifyResultCertificate(network: Network, settled: SettledBatch): Promise<string> {
-  const { batch, timeMs, root } = await verifyCertificate(network, "result", new Reader(settled.certificate));
+  const { batch, timeMs, root } = await readVerifiedResult(network, settled.certificate);
   checkRange("batch", settled.batch, batch, batch);
   checkRange("time_ms", settled.timeMs, timeMs, timeMs);
   return root;
+}
+
+/** Returns the batch, the time and the slice root of a canonical result certificate. */
+export function readVerifiedResult(
+  network: Network,
+  certificate: Uint8Array,
+): Promise<{ batch: bigint; timeMs: bigint; root: string }> {
+  return verifyCertificate(network, "result", new Reader(certificate));
 }
 
 async function listSections(network: Network, trader: number | undefined, settled: SettledBatch): Promise<Section[]> {

@@ -12,6 +12,7 @@ import { applyLiveAmendments } from "./live-amendments.js";
 import { type Network, OutdatedFileError } from "./network.js";
 import { OverdueMonitor } from "./overdue-monitor.js";
 import { readElapsedMs } from "./timers.js";
+import { classifyFailure, ContradictionError } from "./seen-cut.js";
 
 const OUTBOX_MESSAGE_KINDS = ["acknowledgments", "refusal", "revealRetry", "subkeyResponses"];
 
@@ -86,6 +87,18 @@ export class Session implements FailoverHandler {
     this.channels.clear();
   }
 
+  /** Awaits `work`, and stops the session if it rejects with a ContradictionError. */
+  async stopOnContradiction(work: Promise<void>): Promise<void> {
+    try {
+      await work;
+    } catch (error) {
+      if (error instanceof ContradictionError) {
+        this.stop(error);
+      }
+      throw error;
+    }
+  }
+
   throwIfStopped(): void {
     if (this.#stopReason) {
       throw this.#stopReason;
@@ -137,7 +150,7 @@ export class Session implements FailoverHandler {
   }
 
   async handleMessage(link: Link, message: ServerMessage): Promise<void> {
-    await this.#dispatchMessage(link, message);
+    await this.stopOnContradiction(this.#dispatchMessage(link, message));
     const { primary } = this;
     try {
       if (primary) {
@@ -165,7 +178,7 @@ export class Session implements FailoverHandler {
 
   async #dispatchMessage(link: Link, { requestId, body }: ServerMessage): Promise<void> {
     if (body.case === "error" && (requestId === 0n || !link.hasHello)) {
-      throw new GatewayError(body.value);
+      throw await classifyFailure(this.view.network, link.seenCut, body.value);
     } else if ((body.case === "hello") === link.hasHello) {
       throw new Error(`gateway sent ${body.case} ${link.hasHello ? "again" : "before its hello"}`);
     } else if (body.case === "hello") {
@@ -275,7 +288,7 @@ export class Session implements FailoverHandler {
     // A stream that starts in the future would skip the outcomes of new envelopes.
     checkRange("afterBatch", this.view.settledBatch, 0, maxBatch(this.view.cutBatch, link.cutBatch));
     link.hasHello = true;
-    link.sendProbe();
+    link.sendProbe(this.view.seenCut);
     if (trader) {
       const { id, key } = trader;
       const signature = key.signDigest(

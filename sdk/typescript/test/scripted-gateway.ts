@@ -11,6 +11,7 @@ import { Writer } from "../src/bytes.js";
 import {
   ClientFrameSchema,
   type ClientMessage,
+  ErrorCode,
   ServerFrameSchema,
   type ServerMessageSchema,
 } from "../src/generated/kiwara/v1/gateway_pb.js";
@@ -43,12 +44,23 @@ export function signQuorum(network: Network, digest: Uint8Array): MatcherSignatu
 
 export function certifyCut(network: Network, batch: number, timeMs = Date.now(), epoch?: number): Uint8Array {
   const header = encodeCutHeader({ batch, time_ms: timeMs, root: "00".repeat(32), epoch });
-  const signatures = signQuorum(network, network.computeDigest("cut", header));
+  return appendSignatures(network, "cut", header);
+}
+
+function appendSignatures(network: Network, domain: "cut" | "result", header: Writer): Uint8Array {
+  const signatures = signQuorum(network, network.computeDigest(domain, header));
   header.writeUint("count", network.quorum, 1);
   for (const { signer, signature } of signatures) {
     header.writeUint("signer", signer, 1).writeRaw(Buffer.from(signature, "hex"));
   }
   return header.toBytes();
+}
+
+export function certifyResult(network: Network, batch: number, timeMs: number): Uint8Array {
+  const hashBytes = 4 * 32;
+  const header = new Writer().writeUint("version", 1, 1).writeUint("batch", batch, 8).writeUint("time_ms", timeMs, 8);
+  header.writeRaw(new Uint8Array(hashBytes).fill(1));
+  return appendSignatures(network, "result", header);
 }
 
 export interface Script {
@@ -60,6 +72,8 @@ export interface Script {
   liveAmendments?: Uint8Array[];
   catalog?: Pick<MessageInitShape<typeof CatalogSchema>, "assets" | "instruments">;
   orderStatus?: Pick<MessageInitShape<typeof OrderStatusSchema>, "state" | "nextBatch">;
+  /** Closes with this certificate once the client names the cut that it has seen. */
+  contradiction?: Uint8Array;
   /** Delays every message to the client. Infinity makes the gateway silent. */
   delayMs?: number;
   onMessage?(message: ClientMessage): void;
@@ -106,7 +120,11 @@ export async function startScriptedGateway(
     socket.on("message", (frame: Buffer) => {
       for (const message of fromBinary(ClientFrameSchema, frame).messages) {
         script.onMessage?.(message);
-        sendReply(message.requestId, buildReply(message.body.case));
+        const { body } = message;
+        if (script.contradiction && body.case === "getProgress" && body.value.seenCut) {
+          sendReply(0n, { case: "error", value: { code: ErrorCode.BATCH_LOST, certificate: script.contradiction } });
+        }
+        sendReply(message.requestId, buildReply(body.case));
       }
     });
   });

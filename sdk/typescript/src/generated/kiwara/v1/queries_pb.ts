@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/queries.proto.
  */
 export const file_kiwara_v1_queries: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIjMKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCKiAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEi8KDnRyYWRlcl9jcmVkaXRzGAYgAygLMhcua2l3YXJhLnYxLlRyYWRlckNyZWRpdCIzCgxUcmFkZXJDcmVkaXQSDgoGdHJhZGVyGAEgASgNEhMKC29yZGVyX3VuaXRzGAIgASgNIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0iuAEKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kIl8KCUdldFRyYWRlchIOCgZ0cmFkZXIYASABKA0SDQoFbGltaXQYAiABKA0SFQoNZmlyc3RfYWNjb3VudBgDIAEoBBISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCLdAQoGVHJhZGVyEg0KBWJhdGNoGAEgASgEEiIKBGtleXMYAiADKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5EikKCGFjY291bnRzGAMgAygLMhcua2l3YXJhLnYxLkFjY291bnRSYW5nZRIZCgxuZXh0X2FjY291bnQYBCABKARIAIgBARInCgZzdGF0dXMYBSABKAsyFy5raXdhcmEudjEuVHJhZGVyU3RhdHVzEiAKBmxpbWl0cxgGIAMoCzIQLmtpd2FyYS52MS5MaW1pdEIPCg1fbmV4dF9hY2NvdW50Ij0KC0xpc3RUcmFkZXJzEhAKCGZpcnN0X2lkGAEgASgNEhIKBWJhdGNoGAIgASgESACIAQFCCAoGX2JhdGNoImgKClRyYWRlckxpc3QSDQoFYmF0Y2gYASABKAQSKQoHdHJhZGVycxgCIAMoCzIYLmtpd2FyYS52MS5UcmFkZXJTdW1tYXJ5EhQKB25leHRfaWQYAyABKA1IAIgBAUIKCghfbmV4dF9pZCKWAQoNVHJhZGVyU3VtbWFyeRIKCgJpZBgBIAEoDRIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhUKDWFjY291bnRfY291bnQYBCABKAQSJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cyIsCgxBY2NvdW50UmFuZ2USDQoFZmlyc3QYASABKAQSDQoFY291bnQYAiABKAQiggEKC0dldEJhbGFuY2VzEg4KBnRyYWRlchgBIAEoDRIQCghhY2NvdW50cxgCIAMoBBINCgVsaW1pdBgDIAEoDRIkCgVmaXJzdBgEIAEoCzIVLmtpd2FyYS52MS5CYWxhbmNlS2V5EhIKBWJhdGNoGAUgASgESACIAQFCCAoGX2JhdGNoIiwKCkJhbGFuY2VLZXkSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDSJkCghCYWxhbmNlcxINCgViYXRjaBgBIAEoBBIkCghiYWxhbmNlcxgCIAMoCzISLmtpd2FyYS52MS5CYWxhbmNlEiMKBG5leHQYAyABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleSJeCgdCYWxhbmNlEg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0SDgoGYW1vdW50GAMgASgSEhAKCHJlc2VydmVkGAQgASgSEhEKCWF2YWlsYWJsZRgFIAEoEiJkCg1HZXRPcGVuT3JkZXJzEg4KBnRyYWRlchgBIAEoDRIWCg5maXJzdF9vcmRlcl9pZBgCIAEoBBINCgVsaW1pdBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCJvCgpPcGVuT3JkZXJzEg0KBWJhdGNoGAEgASgEEiQKBm9yZGVycxgCIAMoCzIULmtpd2FyYS52MS5PcGVuT3JkZXISGgoNbmV4dF9vcmRlcl9pZBgDIAEoBEgAiAEBQhAKDl9uZXh0X29yZGVyX2lkIlUKCU9wZW5PcmRlchIfCgVvcmRlchgBIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYAiABKAMSFAoMb3BlbmVkX2JhdGNoGAMgASgEIk0KDkdldE9yZGVyU3RhdHVzEg4KBnRyYWRlchgBIAEoDRIXCg9jbGllbnRfb3JkZXJfaWQYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBCL5AQoLT3JkZXJTdGF0dXMSDQoFYmF0Y2gYASABKAQSJAoFc3RhdGUYAiABKA4yFS5raXdhcmEudjEuT3JkZXJTdGF0ZRITCgtzdGF0ZV9iYXRjaBgDIAEoBBIfCgVvcmRlchgEIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYBSABKAMSLAoMY2xvc2VfcmVhc29uGAYgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEioKC3JlamVjdF9jb2RlGAcgASgOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSEgoKbmV4dF9iYXRjaBgIIAEoBCK1AgoKR2V0SGlzdG9yeRIOCgZ0cmFkZXIYASABKA0SEwoLZmlyc3RfYmF0Y2gYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBBIUCgxuZXdlc3RfZmlyc3QYBCABKAgSJAoFa2luZHMYBSADKA4yFS5raXdhcmEudjEuUmVjb3JkS2luZBIRCgljYW5vbmljYWwYBiABKAgSEQoJZnJhZ21lbnRzGAcgASgIEg4KBm9mZnNldBgIIAEoBBIcCg9jbGllbnRfb3JkZXJfaWQYCSABKARIAIgBARIYChBsYXN0X3JlY29yZF9raW5kGAogASgNEhQKB2FjY291bnQYDCABKARIAYgBARIOCgZwcm9vZnMYDSABKAhCEgoQX2NsaWVudF9vcmRlcl9pZEIKCghfYWNjb3VudCJrCgdIaXN0b3J5Eg0KBWJhdGNoGAEgASgEEigKB2JhdGNoZXMYAiADKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoEhIKCm5leHRfYmF0Y2gYAyABKAQSEwoLbmV4dF9vZmZzZXQYBCABKAQiEgoQR2V0TmV0d29ya1N0YXR1cyK3AgoNTmV0d29ya1N0YXR1cxIlCghwcm9ncmVzcxgBIAEoCzITLmtpd2FyYS52MS5Qcm9ncmVzcxInCgdiYXRjaGVzGAIgAygLMhYua2l3YXJhLnYxLkJhdGNoU3RhdHVzEhUKDXNoYXJkX2JhdGNoZXMYAyADKAQSGgoSbWF0Y2hlcnNfY29ubmVjdGVkGAQgAygIEhkKEXBlbmRpbmdfZW52ZWxvcGVzGAUgASgNEhgKEGNvbm5lY3Rpb25fY291bnQYBiABKA0SHgoRdW5yZWFjaGFibGVfc2hhcmQYByABKA1IAIgBARIcChRkaXNhZ3JlZWluZ19tYXRjaGVycxgIIAMoDRIaChJzdXNwZW5kZWRfbWF0Y2hlcnMYCSADKA1CFAoSX3VucmVhY2hhYmxlX3NoYXJkIscBCgtCYXRjaFN0YXR1cxINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEhMKC2N1dF9zaWduZXJzGAMgAygNEhYKDnJlc3VsdF9zaWduZXJzGAQgAygNEhEKCXNldHRsZV9tcxgFIAEoDRIcCg9vcGVyYXRpb25fY291bnQYBiABKA1IAIgBARIXCgpmaWxsX2NvdW50GAcgASgNSAGIAQFCEgoQX29wZXJhdGlvbl9jb3VudEINCgtfZmlsbF9jb3VudCJbCghHZXREZXB0aBISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEg4KBm9mZnNldBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCKAAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQFCDgoMX25leHRfb2Zmc2V0IkIKCUdldFRyYWRlcxISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEhIKCmxhc3RfYmF0Y2gYAyABKAQiTQoGVHJhZGVzEg0KBWJhdGNoGAEgASgEEiAKBnRyYWRlcxgCIAMoCzIQLmtpd2FyYS52MS5UcmFkZRISCgpuZXh0X2JhdGNoGAMgASgEIkYKBVRyYWRlEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDQoFcHJpY2UYAyABKAMSDgoGdm9sdW1lGAQgASgDIhwKCUZpbmRCYXRjaBIPCgd0aW1lX21zGAEgASgEIjAKCkZvdW5kQmF0Y2gSDQoFYmF0Y2gYASABKAQSEwoLZmlyc3RfYmF0Y2gYAiABKAQiRwoPR2V0QmFsYW5jZVByb29mEg4KBnRyYWRlchgBIAEoDRIPCgdhY2NvdW50GAIgASgEEhMKC2ZpcnN0X2JhdGNoGAMgASgEIh0KDEJhbGFuY2VQcm9vZhINCgVwcm9vZhgBIAEoDCqFAQoKT3JkZXJTdGF0ZRIXChNPUkRFUl9TVEFURV9VTktOT1dOEAASFAoQT1JERVJfU1RBVEVfT1BFThABEhYKEk9SREVSX1NUQVRFX0ZJTExFRBACEhYKEk9SREVSX1NUQVRFX0NMT1NFRBADEhgKFE9SREVSX1NUQVRFX1JFSkVDVEVEEAQqoQQKClJlY29yZEtpbmQSGwoXUkVDT1JEX0tJTkRfVU5TUEVDSUZJRUQQABIXChNSRUNPUkRfS0lORF9PVVRDT01FEAESHAoYUkVDT1JEX0tJTkRfT1JERVJfT1BFTkVEEAISHgoaUkVDT1JEX0tJTkRfT1JERVJfUkVKRUNURUQQAxIcChhSRUNPUkRfS0lORF9PUkRFUl9DTE9TRUQQBBIUChBSRUNPUkRfS0lORF9GSUxMEAUSIgoeUkVDT1JEX0tJTkRfV0lUSEhPTERJTkdfQ0hBUkdFEAYSGQoVUkVDT1JEX0tJTkRfS0VZX0FEREVEEAcSGwoXUkVDT1JEX0tJTkRfS0VZX1JFVk9LRUQQCBIfChtSRUNPUkRfS0lORF9BQ0NPVU5UX0NSRUFURUQQCRIXChNSRUNPUkRfS0lORF9QT1NUSU5HEAoSGAoUUkVDT1JEX0tJTkRfTU9WRU1FTlQQDxIdChlSRUNPUkRfS0lORF9MSU1JVF9DSEFOR0VEEBASHAoYUkVDT1JEX0tJTkRfRVhDVVNFRF9NSVNTEBESHgoaUkVDT1JEX0tJTkRfU1RBVFVTX0NIQU5HRUQQFBIdChlSRUNPUkRfS0lORF9PUkRFUl9JRF9VU0VEEBgSHgoaUkVDT1JEX0tJTkRfU0VTU0lPTl9PUEVORUQQGRIfChtSRUNPUkRfS0lORF9TRVNTSU9OX1JFUVVFU1QQGkIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIlkKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgSJAoIc2Vlbl9jdXQYAyABKAsyEi5raXdhcmEudjEuU2VlbkN1dCIpCgdTZWVuQ3V0Eg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCKiAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEi8KDnRyYWRlcl9jcmVkaXRzGAYgAygLMhcua2l3YXJhLnYxLlRyYWRlckNyZWRpdCIzCgxUcmFkZXJDcmVkaXQSDgoGdHJhZGVyGAEgASgNEhMKC29yZGVyX3VuaXRzGAIgASgNIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0iuAEKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kIl8KCUdldFRyYWRlchIOCgZ0cmFkZXIYASABKA0SDQoFbGltaXQYAiABKA0SFQoNZmlyc3RfYWNjb3VudBgDIAEoBBISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCLdAQoGVHJhZGVyEg0KBWJhdGNoGAEgASgEEiIKBGtleXMYAiADKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5EikKCGFjY291bnRzGAMgAygLMhcua2l3YXJhLnYxLkFjY291bnRSYW5nZRIZCgxuZXh0X2FjY291bnQYBCABKARIAIgBARInCgZzdGF0dXMYBSABKAsyFy5raXdhcmEudjEuVHJhZGVyU3RhdHVzEiAKBmxpbWl0cxgGIAMoCzIQLmtpd2FyYS52MS5MaW1pdEIPCg1fbmV4dF9hY2NvdW50Ij0KC0xpc3RUcmFkZXJzEhAKCGZpcnN0X2lkGAEgASgNEhIKBWJhdGNoGAIgASgESACIAQFCCAoGX2JhdGNoImgKClRyYWRlckxpc3QSDQoFYmF0Y2gYASABKAQSKQoHdHJhZGVycxgCIAMoCzIYLmtpd2FyYS52MS5UcmFkZXJTdW1tYXJ5EhQKB25leHRfaWQYAyABKA1IAIgBAUIKCghfbmV4dF9pZCKWAQoNVHJhZGVyU3VtbWFyeRIKCgJpZBgBIAEoDRIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhUKDWFjY291bnRfY291bnQYBCABKAQSJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cyIsCgxBY2NvdW50UmFuZ2USDQoFZmlyc3QYASABKAQSDQoFY291bnQYAiABKAQiggEKC0dldEJhbGFuY2VzEg4KBnRyYWRlchgBIAEoDRIQCghhY2NvdW50cxgCIAMoBBINCgVsaW1pdBgDIAEoDRIkCgVmaXJzdBgEIAEoCzIVLmtpd2FyYS52MS5CYWxhbmNlS2V5EhIKBWJhdGNoGAUgASgESACIAQFCCAoGX2JhdGNoIiwKCkJhbGFuY2VLZXkSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDSJkCghCYWxhbmNlcxINCgViYXRjaBgBIAEoBBIkCghiYWxhbmNlcxgCIAMoCzISLmtpd2FyYS52MS5CYWxhbmNlEiMKBG5leHQYAyABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleSJeCgdCYWxhbmNlEg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0SDgoGYW1vdW50GAMgASgSEhAKCHJlc2VydmVkGAQgASgSEhEKCWF2YWlsYWJsZRgFIAEoEiJkCg1HZXRPcGVuT3JkZXJzEg4KBnRyYWRlchgBIAEoDRIWCg5maXJzdF9vcmRlcl9pZBgCIAEoBBINCgVsaW1pdBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCJvCgpPcGVuT3JkZXJzEg0KBWJhdGNoGAEgASgEEiQKBm9yZGVycxgCIAMoCzIULmtpd2FyYS52MS5PcGVuT3JkZXISGgoNbmV4dF9vcmRlcl9pZBgDIAEoBEgAiAEBQhAKDl9uZXh0X29yZGVyX2lkIlUKCU9wZW5PcmRlchIfCgVvcmRlchgBIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYAiABKAMSFAoMb3BlbmVkX2JhdGNoGAMgASgEIk0KDkdldE9yZGVyU3RhdHVzEg4KBnRyYWRlchgBIAEoDRIXCg9jbGllbnRfb3JkZXJfaWQYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBCL5AQoLT3JkZXJTdGF0dXMSDQoFYmF0Y2gYASABKAQSJAoFc3RhdGUYAiABKA4yFS5raXdhcmEudjEuT3JkZXJTdGF0ZRITCgtzdGF0ZV9iYXRjaBgDIAEoBBIfCgVvcmRlchgEIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYBSABKAMSLAoMY2xvc2VfcmVhc29uGAYgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEioKC3JlamVjdF9jb2RlGAcgASgOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSEgoKbmV4dF9iYXRjaBgIIAEoBCK1AgoKR2V0SGlzdG9yeRIOCgZ0cmFkZXIYASABKA0SEwoLZmlyc3RfYmF0Y2gYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBBIUCgxuZXdlc3RfZmlyc3QYBCABKAgSJAoFa2luZHMYBSADKA4yFS5raXdhcmEudjEuUmVjb3JkS2luZBIRCgljYW5vbmljYWwYBiABKAgSEQoJZnJhZ21lbnRzGAcgASgIEg4KBm9mZnNldBgIIAEoBBIcCg9jbGllbnRfb3JkZXJfaWQYCSABKARIAIgBARIYChBsYXN0X3JlY29yZF9raW5kGAogASgNEhQKB2FjY291bnQYDCABKARIAYgBARIOCgZwcm9vZnMYDSABKAhCEgoQX2NsaWVudF9vcmRlcl9pZEIKCghfYWNjb3VudCJrCgdIaXN0b3J5Eg0KBWJhdGNoGAEgASgEEigKB2JhdGNoZXMYAiADKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoEhIKCm5leHRfYmF0Y2gYAyABKAQSEwoLbmV4dF9vZmZzZXQYBCABKAQiEgoQR2V0TmV0d29ya1N0YXR1cyK3AgoNTmV0d29ya1N0YXR1cxIlCghwcm9ncmVzcxgBIAEoCzITLmtpd2FyYS52MS5Qcm9ncmVzcxInCgdiYXRjaGVzGAIgAygLMhYua2l3YXJhLnYxLkJhdGNoU3RhdHVzEhUKDXNoYXJkX2JhdGNoZXMYAyADKAQSGgoSbWF0Y2hlcnNfY29ubmVjdGVkGAQgAygIEhkKEXBlbmRpbmdfZW52ZWxvcGVzGAUgASgNEhgKEGNvbm5lY3Rpb25fY291bnQYBiABKA0SHgoRdW5yZWFjaGFibGVfc2hhcmQYByABKA1IAIgBARIcChRkaXNhZ3JlZWluZ19tYXRjaGVycxgIIAMoDRIaChJzdXNwZW5kZWRfbWF0Y2hlcnMYCSADKA1CFAoSX3VucmVhY2hhYmxlX3NoYXJkIscBCgtCYXRjaFN0YXR1cxINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEhMKC2N1dF9zaWduZXJzGAMgAygNEhYKDnJlc3VsdF9zaWduZXJzGAQgAygNEhEKCXNldHRsZV9tcxgFIAEoDRIcCg9vcGVyYXRpb25fY291bnQYBiABKA1IAIgBARIXCgpmaWxsX2NvdW50GAcgASgNSAGIAQFCEgoQX29wZXJhdGlvbl9jb3VudEINCgtfZmlsbF9jb3VudCJbCghHZXREZXB0aBISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEg4KBm9mZnNldBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCKAAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQFCDgoMX25leHRfb2Zmc2V0IkIKCUdldFRyYWRlcxISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEhIKCmxhc3RfYmF0Y2gYAyABKAQiTQoGVHJhZGVzEg0KBWJhdGNoGAEgASgEEiAKBnRyYWRlcxgCIAMoCzIQLmtpd2FyYS52MS5UcmFkZRISCgpuZXh0X2JhdGNoGAMgASgEIkYKBVRyYWRlEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDQoFcHJpY2UYAyABKAMSDgoGdm9sdW1lGAQgASgDIhwKCUZpbmRCYXRjaBIPCgd0aW1lX21zGAEgASgEIjAKCkZvdW5kQmF0Y2gSDQoFYmF0Y2gYASABKAQSEwoLZmlyc3RfYmF0Y2gYAiABKAQiRwoPR2V0QmFsYW5jZVByb29mEg4KBnRyYWRlchgBIAEoDRIPCgdhY2NvdW50GAIgASgEEhMKC2ZpcnN0X2JhdGNoGAMgASgEIh0KDEJhbGFuY2VQcm9vZhINCgVwcm9vZhgBIAEoDCqFAQoKT3JkZXJTdGF0ZRIXChNPUkRFUl9TVEFURV9VTktOT1dOEAASFAoQT1JERVJfU1RBVEVfT1BFThABEhYKEk9SREVSX1NUQVRFX0ZJTExFRBACEhYKEk9SREVSX1NUQVRFX0NMT1NFRBADEhgKFE9SREVSX1NUQVRFX1JFSkVDVEVEEAQqoQQKClJlY29yZEtpbmQSGwoXUkVDT1JEX0tJTkRfVU5TUEVDSUZJRUQQABIXChNSRUNPUkRfS0lORF9PVVRDT01FEAESHAoYUkVDT1JEX0tJTkRfT1JERVJfT1BFTkVEEAISHgoaUkVDT1JEX0tJTkRfT1JERVJfUkVKRUNURUQQAxIcChhSRUNPUkRfS0lORF9PUkRFUl9DTE9TRUQQBBIUChBSRUNPUkRfS0lORF9GSUxMEAUSIgoeUkVDT1JEX0tJTkRfV0lUSEhPTERJTkdfQ0hBUkdFEAYSGQoVUkVDT1JEX0tJTkRfS0VZX0FEREVEEAcSGwoXUkVDT1JEX0tJTkRfS0VZX1JFVk9LRUQQCBIfChtSRUNPUkRfS0lORF9BQ0NPVU5UX0NSRUFURUQQCRIXChNSRUNPUkRfS0lORF9QT1NUSU5HEAoSGAoUUkVDT1JEX0tJTkRfTU9WRU1FTlQQDxIdChlSRUNPUkRfS0lORF9MSU1JVF9DSEFOR0VEEBASHAoYUkVDT1JEX0tJTkRfRVhDVVNFRF9NSVNTEBESHgoaUkVDT1JEX0tJTkRfU1RBVFVTX0NIQU5HRUQQFBIdChlSRUNPUkRfS0lORF9PUkRFUl9JRF9VU0VEEBgSHgoaUkVDT1JEX0tJTkRfU0VTU0lPTl9PUEVORUQQGRIfChtSRUNPUkRfS0lORF9TRVNTSU9OX1JFUVVFU1QQGkIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
 
 /**
  * Answered at once, so it also serves as a heartbeat.
@@ -40,6 +40,14 @@ export type GetProgress = Message<"kiwara.v1.GetProgress"> & {
    * @generated from field: bool own_cut = 2;
    */
   ownCut: boolean;
+
+  /**
+   * Counts only the first time on a connection. The gateway compares it with its own batch of that number,
+   * before it serves that or a later batch. If they differ, it closes with BATCH_LOST and Error.certificate.
+   *
+   * @generated from field: kiwara.v1.SeenCut seen_cut = 3;
+   */
+  seenCut?: SeenCut | undefined;
 };
 
 /**
@@ -48,6 +56,32 @@ export type GetProgress = Message<"kiwara.v1.GetProgress"> & {
  */
 export const GetProgressSchema: GenMessage<GetProgress> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 0);
+
+/**
+ * The batch and the time of the latest cut or result certificate that a client has verified.
+ *
+ * @generated from message kiwara.v1.SeenCut
+ */
+export type SeenCut = Message<"kiwara.v1.SeenCut"> & {
+  /**
+   * @generated from field: uint64 batch = 1;
+   */
+  batch: bigint;
+
+  /**
+   * Unix milliseconds.
+   *
+   * @generated from field: int64 time_ms = 2;
+   */
+  timeMs: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.SeenCut.
+ * Use `create(SeenCutSchema)` to create a new message.
+ */
+export const SeenCutSchema: GenMessage<SeenCut> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 1);
 
 /**
  * The latest cut that included a chunk of this gateway. It was made after the
@@ -76,7 +110,7 @@ export type OwnCut = Message<"kiwara.v1.OwnCut"> & {
  * Use `create(OwnCutSchema)` to create a new message.
  */
 export const OwnCutSchema: GenMessage<OwnCut> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 1);
+  messageDesc(file_kiwara_v1_queries, 2);
 
 /**
  * @generated from message kiwara.v1.Progress
@@ -131,7 +165,7 @@ export type Progress = Message<"kiwara.v1.Progress"> & {
  * Use `create(ProgressSchema)` to create a new message.
  */
 export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 2);
+  messageDesc(file_kiwara_v1_queries, 3);
 
 /**
  * What each trader may submit through this gateway. If Progress, Acknowledgments or Refusal
@@ -192,7 +226,7 @@ export type Credit = Message<"kiwara.v1.Credit"> & {
  * Use `create(CreditSchema)` to create a new message.
  */
 export const CreditSchema: GenMessage<Credit> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 3);
+  messageDesc(file_kiwara_v1_queries, 4);
 
 /**
  * @generated from message kiwara.v1.TraderCredit
@@ -214,7 +248,7 @@ export type TraderCredit = Message<"kiwara.v1.TraderCredit"> & {
  * Use `create(TraderCreditSchema)` to create a new message.
  */
 export const TraderCreditSchema: GenMessage<TraderCredit> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 4);
+  messageDesc(file_kiwara_v1_queries, 5);
 
 /**
  * The gateway's estimate of the next cut. It is absent while cuts are overdue.
@@ -247,7 +281,7 @@ export type NextCut = Message<"kiwara.v1.NextCut"> & {
  * Use `create(NextCutSchema)` to create a new message.
  */
 export const NextCutSchema: GenMessage<NextCut> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 5);
+  messageDesc(file_kiwara_v1_queries, 6);
 
 /**
  * Needs no authentication.
@@ -280,7 +314,7 @@ export type GetCatalog = Message<"kiwara.v1.GetCatalog"> & {
  * Use `create(GetCatalogSchema)` to create a new message.
  */
 export const GetCatalogSchema: GenMessage<GetCatalog> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 6);
+  messageDesc(file_kiwara_v1_queries, 7);
 
 /**
  * @generated from message kiwara.v1.Catalog
@@ -316,7 +350,7 @@ export type Catalog = Message<"kiwara.v1.Catalog"> & {
  * Use `create(CatalogSchema)` to create a new message.
  */
 export const CatalogSchema: GenMessage<Catalog> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 7);
+  messageDesc(file_kiwara_v1_queries, 8);
 
 /**
  * Needs no authentication.
@@ -335,7 +369,7 @@ export type GetMarket = Message<"kiwara.v1.GetMarket"> & {
  * Use `create(GetMarketSchema)` to create a new message.
  */
 export const GetMarketSchema: GenMessage<GetMarket> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 8);
+  messageDesc(file_kiwara_v1_queries, 9);
 
 /**
  * @generated from message kiwara.v1.Market
@@ -381,7 +415,7 @@ export type Market = Message<"kiwara.v1.Market"> & {
  * Use `create(MarketSchema)` to create a new message.
  */
 export const MarketSchema: GenMessage<Market> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 9);
+  messageDesc(file_kiwara_v1_queries, 10);
 
 /**
  * @generated from message kiwara.v1.GetTrader
@@ -417,7 +451,7 @@ export type GetTrader = Message<"kiwara.v1.GetTrader"> & {
  * Use `create(GetTraderSchema)` to create a new message.
  */
 export const GetTraderSchema: GenMessage<GetTrader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 10);
+  messageDesc(file_kiwara_v1_queries, 11);
 
 /**
  * @generated from message kiwara.v1.Trader
@@ -463,7 +497,7 @@ export type Trader = Message<"kiwara.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 11);
+  messageDesc(file_kiwara_v1_queries, 12);
 
 /**
  * Only a connection on which the administrator has authenticated may send this.
@@ -487,7 +521,7 @@ export type ListTraders = Message<"kiwara.v1.ListTraders"> & {
  * Use `create(ListTradersSchema)` to create a new message.
  */
 export const ListTradersSchema: GenMessage<ListTraders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 12);
+  messageDesc(file_kiwara_v1_queries, 13);
 
 /**
  * @generated from message kiwara.v1.TraderList
@@ -516,7 +550,7 @@ export type TraderList = Message<"kiwara.v1.TraderList"> & {
  * Use `create(TraderListSchema)` to create a new message.
  */
 export const TraderListSchema: GenMessage<TraderList> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 13);
+  messageDesc(file_kiwara_v1_queries, 14);
 
 /**
  * @generated from message kiwara.v1.TraderSummary
@@ -553,7 +587,7 @@ export type TraderSummary = Message<"kiwara.v1.TraderSummary"> & {
  * Use `create(TraderSummarySchema)` to create a new message.
  */
 export const TraderSummarySchema: GenMessage<TraderSummary> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 14);
+  messageDesc(file_kiwara_v1_queries, 15);
 
 /**
  * @generated from message kiwara.v1.AccountRange
@@ -575,7 +609,7 @@ export type AccountRange = Message<"kiwara.v1.AccountRange"> & {
  * Use `create(AccountRangeSchema)` to create a new message.
  */
 export const AccountRangeSchema: GenMessage<AccountRange> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 15);
+  messageDesc(file_kiwara_v1_queries, 16);
 
 /**
  * @generated from message kiwara.v1.GetBalances
@@ -618,7 +652,7 @@ export type GetBalances = Message<"kiwara.v1.GetBalances"> & {
  * Use `create(GetBalancesSchema)` to create a new message.
  */
 export const GetBalancesSchema: GenMessage<GetBalances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 16);
+  messageDesc(file_kiwara_v1_queries, 17);
 
 /**
  * @generated from message kiwara.v1.BalanceKey
@@ -640,7 +674,7 @@ export type BalanceKey = Message<"kiwara.v1.BalanceKey"> & {
  * Use `create(BalanceKeySchema)` to create a new message.
  */
 export const BalanceKeySchema: GenMessage<BalanceKey> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 17);
+  messageDesc(file_kiwara_v1_queries, 18);
 
 /**
  * @generated from message kiwara.v1.Balances
@@ -671,7 +705,7 @@ export type Balances = Message<"kiwara.v1.Balances"> & {
  * Use `create(BalancesSchema)` to create a new message.
  */
 export const BalancesSchema: GenMessage<Balances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 18);
+  messageDesc(file_kiwara_v1_queries, 19);
 
 /**
  * @generated from message kiwara.v1.Balance
@@ -714,7 +748,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
  * Use `create(BalanceSchema)` to create a new message.
  */
 export const BalanceSchema: GenMessage<Balance> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 19);
+  messageDesc(file_kiwara_v1_queries, 20);
 
 /**
  * @generated from message kiwara.v1.GetOpenOrders
@@ -752,7 +786,7 @@ export type GetOpenOrders = Message<"kiwara.v1.GetOpenOrders"> & {
  * Use `create(GetOpenOrdersSchema)` to create a new message.
  */
 export const GetOpenOrdersSchema: GenMessage<GetOpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 20);
+  messageDesc(file_kiwara_v1_queries, 21);
 
 /**
  * @generated from message kiwara.v1.OpenOrders
@@ -783,7 +817,7 @@ export type OpenOrders = Message<"kiwara.v1.OpenOrders"> & {
  * Use `create(OpenOrdersSchema)` to create a new message.
  */
 export const OpenOrdersSchema: GenMessage<OpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 21);
+  messageDesc(file_kiwara_v1_queries, 22);
 
 /**
  * @generated from message kiwara.v1.OpenOrder
@@ -810,7 +844,7 @@ export type OpenOrder = Message<"kiwara.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 22);
+  messageDesc(file_kiwara_v1_queries, 23);
 
 /**
  * Finds the latest order with a client order ID. A replacement of an unknown order counts only if no order has had the ID.
@@ -841,7 +875,7 @@ export type GetOrderStatus = Message<"kiwara.v1.GetOrderStatus"> & {
  * Use `create(GetOrderStatusSchema)` to create a new message.
  */
 export const GetOrderStatusSchema: GenMessage<GetOrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 23);
+  messageDesc(file_kiwara_v1_queries, 24);
 
 /**
  * @generated from message kiwara.v1.OrderStatus
@@ -902,7 +936,7 @@ export type OrderStatus = Message<"kiwara.v1.OrderStatus"> & {
  * Use `create(OrderStatusSchema)` to create a new message.
  */
 export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 24);
+  messageDesc(file_kiwara_v1_queries, 25);
 
 /**
  * Reads a page of a trader's fills, balance changes, outcomes or other records.
@@ -995,7 +1029,7 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
  * Use `create(GetHistorySchema)` to create a new message.
  */
 export const GetHistorySchema: GenMessage<GetHistory> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 25);
+  messageDesc(file_kiwara_v1_queries, 26);
 
 /**
  * @generated from message kiwara.v1.History
@@ -1033,7 +1067,7 @@ export type History = Message<"kiwara.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 26);
+  messageDesc(file_kiwara_v1_queries, 27);
 
 /**
  * Describes the pipeline as this gateway sees it. Needs no authentication.
@@ -1048,7 +1082,7 @@ export type GetNetworkStatus = Message<"kiwara.v1.GetNetworkStatus"> & {
  * Use `create(GetNetworkStatusSchema)` to create a new message.
  */
 export const GetNetworkStatusSchema: GenMessage<GetNetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 27);
+  messageDesc(file_kiwara_v1_queries, 28);
 
 /**
  * @generated from message kiwara.v1.NetworkStatus
@@ -1121,7 +1155,7 @@ export type NetworkStatus = Message<"kiwara.v1.NetworkStatus"> & {
  * Use `create(NetworkStatusSchema)` to create a new message.
  */
 export const NetworkStatusSchema: GenMessage<NetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 28);
+  messageDesc(file_kiwara_v1_queries, 29);
 
 /**
  * @generated from message kiwara.v1.BatchStatus
@@ -1175,7 +1209,7 @@ export type BatchStatus = Message<"kiwara.v1.BatchStatus"> & {
  * Use `create(BatchStatusSchema)` to create a new message.
  */
 export const BatchStatusSchema: GenMessage<BatchStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 29);
+  messageDesc(file_kiwara_v1_queries, 30);
 
 /**
  * Reads every price level of a book. Needs no authentication. It costs far more than GetMarket.
@@ -1213,7 +1247,7 @@ export type GetDepth = Message<"kiwara.v1.GetDepth"> & {
  * Use `create(GetDepthSchema)` to create a new message.
  */
 export const GetDepthSchema: GenMessage<GetDepth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 30);
+  messageDesc(file_kiwara_v1_queries, 31);
 
 /**
  * @generated from message kiwara.v1.Depth
@@ -1249,7 +1283,7 @@ export type Depth = Message<"kiwara.v1.Depth"> & {
  * Use `create(DepthSchema)` to create a new message.
  */
 export const DepthSchema: GenMessage<Depth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 31);
+  messageDesc(file_kiwara_v1_queries, 32);
 
 /**
  * Reads the auctions of an instrument that traded, newest first. Needs no authentication.
@@ -1282,7 +1316,7 @@ export type GetTrades = Message<"kiwara.v1.GetTrades"> & {
  * Use `create(GetTradesSchema)` to create a new message.
  */
 export const GetTradesSchema: GenMessage<GetTrades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 32);
+  messageDesc(file_kiwara_v1_queries, 33);
 
 /**
  * @generated from message kiwara.v1.Trades
@@ -1313,7 +1347,7 @@ export type Trades = Message<"kiwara.v1.Trades"> & {
  * Use `create(TradesSchema)` to create a new message.
  */
 export const TradesSchema: GenMessage<Trades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 33);
+  messageDesc(file_kiwara_v1_queries, 34);
 
 /**
  * All fills of one instrument in one batch.
@@ -1347,7 +1381,7 @@ export type Trade = Message<"kiwara.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 34);
+  messageDesc(file_kiwara_v1_queries, 35);
 
 /**
  * Converts a time to a batch number. Needs no authentication.
@@ -1368,7 +1402,7 @@ export type FindBatch = Message<"kiwara.v1.FindBatch"> & {
  * Use `create(FindBatchSchema)` to create a new message.
  */
 export const FindBatchSchema: GenMessage<FindBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 35);
+  messageDesc(file_kiwara_v1_queries, 36);
 
 /**
  * @generated from message kiwara.v1.FoundBatch
@@ -1392,7 +1426,7 @@ export type FoundBatch = Message<"kiwara.v1.FoundBatch"> & {
  * Use `create(FoundBatchSchema)` to create a new message.
  */
 export const FoundBatchSchema: GenMessage<FoundBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 36);
+  messageDesc(file_kiwara_v1_queries, 37);
 
 /**
  * Proves the balances of an account after the latest settled snapshot batch that is certified.
@@ -1423,7 +1457,7 @@ export type GetBalanceProof = Message<"kiwara.v1.GetBalanceProof"> & {
  * Use `create(GetBalanceProofSchema)` to create a new message.
  */
 export const GetBalanceProofSchema: GenMessage<GetBalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 37);
+  messageDesc(file_kiwara_v1_queries, 38);
 
 /**
  * @generated from message kiwara.v1.BalanceProof
@@ -1442,7 +1476,7 @@ export type BalanceProof = Message<"kiwara.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 38);
+  messageDesc(file_kiwara_v1_queries, 39);
 
 /**
  * @generated from enum kiwara.v1.OrderState
