@@ -10,7 +10,7 @@
 
 **Test.** `TestEmptyMatchersDoNotRestartAnArchivedNetwork` requires the object's name.
 
-## The installation uploads nothing
+## The installation uploads no snapshot
 
 **Cause.** A snapshot in a store means "the network has reached this batch", and `install` wrote one before that was true.
 
@@ -19,6 +19,7 @@
 **Rejected.** Keeping the upload, and making the search skip a recovery's snapshot. That cures only the halt: an abandoned plan would still fail audits and new plans until somebody removed the object.
 
 **Cost.** Between the first settled batch and that upload, the stores do not show the recovery. If every disk is lost again in that time, the next plan needs the first one's `amendment.json` as `--amendment`, which the manual already requires its signers to check.
-Two different plans no longer collide in the stores before the start. A quorum still needs five matchers with one plan, and a node with the other is ignored.
 
-**Tests.** `TestSnapshotOfAnAbandonedPlanStopsNoMatcher` and `TestAbandonedPlanLeavesNothingInTheStores` fail without the fix. The tests of a snapshot that an earlier release has uploaded now write it themselves.
+**Two plans.** The snapshot also kept a node from getting a second plan by mistake (bug 113). A marker that only `kiwara recover` reads now does that. A plan lists the markers that existed when it was built, and `install` refuses it for any other. So a plan that replaces an abandoned one needs no cleanup, and the abandoned one is refused from then on.
+
+**Tests.** `TestSnapshotOfAnAbandonedPlanStopsNoMatcher` and `TestAbandonedPlanLeavesOnlyItsMarkerInTheStores` fail without the fix. The tests of a snapshot that an earlier release has uploaded now write it themselves.

@@ -156,6 +156,10 @@ func printPlan(network *protocol.Network, plan *disaster.Plan) {
 		fmt.Fprintf(&stdout, "MISSING: the records of batches %d to %d, which no source has. The certified snapshot of batch %[2]d has their effects, "+
 			"and no hash chain links it to the earlier batches. Add each source that may have them.\n", lost.FirstBatch, lost.LastBatch)
 	}
+	for _, marker := range plan.ReplacedMarkers {
+		fmt.Fprintf(&stdout, "WARNING: snapshots/%s shows that a matcher has installed another plan. "+
+			"Use this one only if no matcher has ever started with that one, and move away each directory that holds it.\n", marker)
+	}
 	if plan.Snapshot != nil {
 		fmt.Fprintf(&stdout, "It skips batches %d to %d and closes every open order.\n", plan.LastBatch+1, plan.GetResumeBatch()-1)
 	}

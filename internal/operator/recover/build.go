@@ -119,6 +119,10 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 		b.MissingVoterCount = max(0, b.Network.Quorum()-currentCount)
 	}
 	b.Plan.Amendments = slices.Clone(b.Network.LiveAmendments())
+	var err error
+	if b.Plan.ReplacedMarkers, err = b.Plan.listOtherMarkers(b.Network, b.Stores); err != nil {
+		return err
+	}
 	return b.restoreSignatures()
 }
 

@@ -46,8 +46,10 @@ func (i *Installation) checkStores() error {
 	err := checkVoidArchive(i.Network, i.Stores, findLastResultBatch(i.Network, i.Plan.LastBatch))
 	if err != nil && !storage.IsUnavailable(err) {
 		return fmt.Errorf("%w, which the plan voids; build the plan again with every store", err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return i.checkPlanMarkers()
 }
 
 // checkArchivedAmendments reads the snapshots after the plan's last batch, up to the first that follows the skipped ones.

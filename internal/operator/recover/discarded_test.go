@@ -49,15 +49,21 @@ func uploadPlanSnapshot(t *testing.T, network *protocol.Network, plan signedPlan
 	}
 }
 
-func TestAbandonedPlanLeavesNothingInTheStores(t *testing.T) {
+func TestAbandonedPlanLeavesOnlyItsMarkerInTheStores(t *testing.T) {
 	t.Parallel()
 	c, id := startCluster(t), node.Ledger(0)
 	abandoned := c.planWithoutLastBatches()
 	c.StopNode(id)
 	expected := c.stores[0].ListAll()
 	require.NoError(t, c.installPlan(abandoned, node.Matcher(0), memoryfs.New().Root()))
-	require.Equal(t, expected, c.stores[0].ListAll())
-	require.InDelta(t, 75, buildSignedPlan(t, c.newRequest(LostEverything, id)).Plan.LastBatch, 1)
+	marker := formatPlanMarker(c.Network, abandoned.Plan.GetRecovery())
+	require.ElementsMatch(t, append(expected, "snapshots/"+marker), c.stores[0].ListAll())
+
+	plan := buildSignedPlan(t, c.newRequest(LostEverything, id))
+	require.InDelta(t, 75, plan.Plan.LastBatch, 1)
+	require.Equal(t, []string{marker}, plan.Plan.ReplacedMarkers)
+	require.NoError(t, c.installPlan(plan, node.Matcher(0), memoryfs.New().Root()))
+	c.requireRefusal(abandoned, node.Matcher(1), memoryfs.New().Root(), "a matcher holds another plan")
 }
 
 func TestAbandonedPlanVoidsNoSettledBatch(t *testing.T) {

@@ -118,6 +118,9 @@ func (i *Installation) installMatcher() error {
 	if err := i.writeReceipts(""); err != nil {
 		return err
 	}
+	if err := i.writePlanMarker(); err != nil {
+		return err
+	}
 	if err := i.storeAmendments(); err != nil {
 		return err
 	}

@@ -94,6 +94,10 @@ func TestInstallRefusesAPlanThatAStoreOrLogContradicts(t *testing.T) {
 	request = c.newRequest(LostEverything)
 	request.StoppedAt = request.StoppedAt.Add(time.Minute)
 	second := buildSignedPlan(t, request)
+	require.NoError(t, c.installPlan(first, node.Matcher(0), memoryfs.New().Root()))
+	for _, id := range []node.ID{node.Matcher(1), node.Ledger(0)} {
+		c.requireRefusal(second, id, memoryfs.New().Root(), "a matcher holds another plan")
+	}
 	uploadPlanSnapshot(t, c.Network, first, c.listStores())
 	c.requireRefusal(second, node.Ledger(0), memoryfs.New().Root(), "unlike the plan's")
 

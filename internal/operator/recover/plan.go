@@ -58,6 +58,8 @@ type Plan struct {
 	// and that is ahead of the last result. Neither is signed: they only tell Install which logs the operators have not considered.
 	MayLoseSettled bool               `json:"may_lose_settled,omitempty"`
 	DiscardedLogs  map[node.ID]uint64 `json:"discarded_logs,omitempty"`
+	// ReplacedMarkers names the markers of the other plans that were installed when this one was built. It is not signed either.
+	ReplacedMarkers []string `json:"replaced_markers,omitempty"`
 }
 
 // SignedManifest describes the snapshot from which the matchers resume.
