@@ -50,7 +50,12 @@ func startRecoveryDrill(t *testing.T, executable string, mode protocol.RevealMod
 	d.runAs(0, "asset issue NEW 10 --to 2")
 	d.controlNodes(d.cluster.SaveDisk, node.RoleLedger)
 	if hasArchive {
-		d.waitForLedgers(func(details ledger.Details) bool { return details.PrunedBatch > 0 })
+		// The archive then shows that the saved disks are old.
+		status, err := d.cluster.Admin(node.Matcher(0)).GetStatus(t.Context())
+		require.NoError(t, err)
+		d.waitForLedgers(func(details ledger.Details) bool {
+			return details.PrunedBatch > status.Batch+genesis.Parameters.MaxUnsettledBatches
+		})
 	}
 	d.runAs(1, "order sell NEW-USD 2.5 7.30 --id 8")
 	d.runAs(2, "order buy NEW-USD 1.5 7.30 --id 9")
@@ -179,8 +184,8 @@ func TestRecoverTheLedgerFromTheMatchersAndTheArchive(t *testing.T) {
 			return err == nil && strings.Contains(status.Reason, "kiwara recover")
 		}, time.Minute, 100*time.Millisecond)
 		d.controlNodes(d.cluster.Terminate)
-		d.RequireFailure("has settled", "recover plan backups --lost matchers --genesis %s %s %s %s", d.cluster.GenesisPath(),
-			d.cluster.DataDirectory(node.Ledger(0)), d.cluster.DataDirectory(node.Ledger(1)), d.cluster.DataDirectory(node.Gateway(0)))
+		d.RequireFailure("accept the loss", "recover plan backups --lost matchers %s %s %s", d.formatSources(),
+			d.cluster.DataDirectory(node.Ledger(0)), d.cluster.DataDirectory(node.Ledger(1)))
 		require.NoError(d.t, errors.Join(d.cluster.Wipe(node.Ledger(1)), d.cluster.Wipe(node.Ledger(2))))
 		d.RequireFailure("expected the directory of a matcher", "recover plan ledger --lost ledger %s", d.formatSources())
 		report, _ := d.recoverNetwork(disaster.LostLedger, d.formatSources(node.RoleMatcher))
