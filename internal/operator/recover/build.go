@@ -123,6 +123,10 @@ func (b *planBuilder) buildPlan(ctx context.Context, unguarded []Source) error {
 	}
 	b.ResumingReplicas = b.listResumingReplicas()
 	b.Plan.Amendments = slices.Clone(b.Network.LiveAmendments())
+	var err error
+	if b.Plan.ReplacedMarkers, err = b.Plan.listOtherMarkers(b.Network, b.Stores); err != nil {
+		return err
+	}
 	return b.restoreSignatures()
 }
 
