@@ -67,7 +67,7 @@ func (c *Client) PlaceOrder(ctx context.Context, trader TraderID, order Order) (
 	if err := ctx.Err(); err != nil {
 		return placed, err
 	}
-	submission, err := c.sendOperations(trader, nil, NewPlaceOrder(order))
+	submission, err := c.sendOperations(trader, NewPlaceOrder(order))
 	if err != nil {
 		return placed, err
 	}
@@ -109,19 +109,7 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	var submission *Submission
-	submit := func() (done <-chan struct{}, err error) {
-		if submission, err = c.submitExclusive(trader, clientconn.GetExclusion(ctx), operations); err != nil {
-			return nil, err
-		}
-		return submission.signals.Done, nil
-	}
-	var err error
-	if guard := clientconn.GetSubmitGuard(ctx); guard != nil {
-		err = guard(ctx, appendConverted(nil, operations), submit)
-	} else {
-		_, err = submit()
-	}
+	submission, err := c.Submit(trader, operations...)
 	if err != nil {
 		return nil, err
 	}
@@ -132,12 +120,7 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 // batch. Each succeeds or fails by itself. Submit does not block; after an error nothing was sent.
 // Under overload, that error is an *EnvelopeError with StatusRefused.
 func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, error) {
-	return c.submitExclusive(trader, nil, operations)
-}
-
-// submitExclusive accepts a nil exclusion.
-func (c *Client) submitExclusive(trader TraderID, exclusion *clientcore.Exclusion, operations []Operation) (*Submission, error) {
-	submission, err := c.sendOperations(trader, exclusion, operations...)
+	submission, err := c.sendOperations(trader, operations...)
 	if err != nil {
 		return nil, err
 	}
@@ -148,8 +131,8 @@ func (c *Client) submitExclusive(trader TraderID, exclusion *clientcore.Exclusio
 }
 
 // sendOperations returns a Submission without its submitted operations.
-func (c *Client) sendOperations(trader TraderID, exclusion *clientcore.Exclusion, operations ...Operation) (Submission, error) {
-	sent, err := c.connection.SubmitExclusive(trader, exclusion, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
+func (c *Client) sendOperations(trader TraderID, operations ...Operation) (Submission, error) {
+	sent, err := c.connection.Submit(trader, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
 	if err != nil {
 		return Submission{}, wrapOverload(err)
 	}

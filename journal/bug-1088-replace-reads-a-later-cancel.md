@@ -7,4 +7,6 @@
 - **Cost.** A replace of an order that really is closed gets 503 instead of its status if an unrelated cancel-all passes it.
 - **Test.** `TestReplaceIsRefusedIfItsReadMayIncludeALaterCancel`. On real processes, 8 of 8 replaces got `unknown_order` before the fix, and none after it.
 
-**Open in part.** Counting every later cancel-all caused [bug 1130](bug-1130-rest-cancel-all-refuses-unrelated-bundles.md), so one with a filter no longer counts. `TestFilteredCancelAllRefusesNoReplaceOfAClosedOrder` expects that failure.
+**Open in part in 0.5.0.** Counting every later cancel-all caused [bug 1130](bug-1130-rest-cancel-all-refuses-unrelated-bundles.md), so one with a filter no longer counts. `TestFilteredCancelAllRefusesNoReplaceOfAClosedOrder` expects that failure.
+
+**Fixed** by [the redesign](rest-without-a-sequencer.md): a replace reads nothing, so no cancel can pass it. `TestReplacePrecedesALaterFilteredCancelAll` and `TestFaultyGateways` replace both tests.

@@ -73,3 +73,5 @@ A cancel-all, which otherwise leaves at once, waited 2.2 s for an order with 10 
 So an ordinary overload would stop cancels, to guard against a faulty gateway, and the change was dropped. `TestCancelIsNotSentWhileARefusedExclusiveOrderCanBeAdmitted` is expected to fail.
 
 **Not built.** An envelope of only cancels with the order's nonce would pass an overload and exclude the order, at the cost of one batch. Other bridges take `nonce_reused` as a sign that the key's order was sent, so that needs a change of the idempotency protocol.
+
+**Keyed REST orders** are fixed by [the redesign](rest-without-a-sequencer.md). They are in ordinary envelopes, so the matchers keep their order. `TestFaultyGateways` forwards a refused one after a confirmed cancel-all.

@@ -184,11 +184,3 @@ func (o *Operation) GetOpenedOrderID() uint64 {
 
 // GetTraderKey returns the key that an OperationAddKey registers.
 func (o *Operation) GetTraderKey() TraderKey { return TraderKey{o.Key, o.TradeOnly, o.ReadOnly} }
-
-// CancelsOrder reports whether o is a cancel or a cancel-all that selects order, which belongs to the same trader.
-func (o *Operation) CancelsOrder(order *Order) bool {
-	if o.Kind == OperationCancelAll {
-		return (!o.FilterByAccount || o.Account == order.Account) && (!o.FilterByInstrument || o.Instrument == order.Instrument)
-	}
-	return o.Kind == OperationCancelOrder && o.TargetOrderID == order.ClientOrderID
-}

@@ -165,3 +165,6 @@ func (c *Client) GetCertifiedCut() (batch uint64, timeMS int64) {
 	}
 	return c.settledBatch, c.exchange.history[c.settledBatch-1].TimeMS
 }
+
+// CheckNotLost asks the network of the genesis, which has no recoveries.
+func (c *Client) CheckNotLost(batch uint64) error { return c.exchange.network.CheckNotLost(batch) }

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,8 +46,9 @@ type Faults struct {
 
 // Exchange is a network. It is safe for concurrent use.
 type Exchange struct {
-	genesis *protocol.Genesis
-	network *protocol.Network
+	genesis      *protocol.Genesis
+	network      *protocol.Network
+	orderIDCount atomic.Uint64
 
 	// mutex guards the following fields, and those of each Client and envelope.
 	mutex    sync.Mutex

@@ -83,7 +83,7 @@ func (c *Client) GetOpenOrders(ctx context.Context, trader client.TraderID) (*ki
 	})
 }
 
-// ReadHistory yields every record of the batches that query selects. It ignores Kinds, ClientOrderID and Account.
+// ReadHistory yields the records that query selects. It ignores Account.
 func (c *Client) ReadHistory(ctx context.Context, query client.HistoryQuery) iter.Seq2[*client.Settlement, error] {
 	return func(yield func(*client.Settlement, error) bool) {
 		settlements, err := runQuery(ctx, c, func() []*client.Settlement {
@@ -96,10 +96,40 @@ func (c *Client) ReadHistory(ctx context.Context, query client.HistoryQuery) ite
 			slices.Reverse(settlements)
 		}
 		for _, settlement := range settlements {
-			if !yield(settlement, nil) {
+			settlement = filterRecords(settlement, &query)
+			if settlement != nil && !yield(settlement, nil) {
 				return
 			}
 		}
+	}
+}
+
+// filterRecords takes the records of one trader, and returns nil if query selects none.
+func filterRecords(settlement *client.Settlement, query *client.HistoryQuery) *client.Settlement {
+	selected := client.TraderRecords{Trader: query.Trader}
+	var reader protocol.RecordReader
+	for reader.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: settlement.Traders[0].Encoded}); reader.Next(); {
+		record := &reader.Record
+		if (len(query.Kinds) == 0 || slices.Contains(query.Kinds, record.Kind)) && (query.ClientOrderID == nil || concernsOrder(record, *query.ClientOrderID)) {
+			selected.Encoded = record.Append(selected.Encoded)
+		}
+	}
+	if selected.Encoded == nil {
+		return nil
+	}
+	return &client.Settlement{Batch: settlement.Batch, TimeMS: settlement.TimeMS, Traders: []client.TraderRecords{selected}}
+}
+
+func concernsOrder(record *protocol.Record, id uint64) bool {
+	switch record.Kind {
+	case protocol.RecordOrderOpened:
+		return record.Order.ClientOrderID == id
+	case protocol.RecordOrderRejected:
+		return record.Rejection.ClientOrderID == id
+	case protocol.RecordOrderClosed:
+		return record.Closure.ClientOrderID == id
+	default:
+		return record.Kind == protocol.RecordFill && record.Fill.ClientOrderID == id
 	}
 }
 

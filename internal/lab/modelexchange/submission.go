@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"kiwara.example/kiwara/client"
@@ -13,7 +14,7 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// bundlingPercent of the calls of Enqueue add to the previous envelope, if that is from the same instant.
+// bundlingPercent of the calls of Enqueue and Submit add to the previous envelope, if that is from the same instant.
 const bundlingPercent = 50
 
 var errOverloaded = &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "the gateway has no credit"}
@@ -26,7 +27,7 @@ type envelope struct {
 	dueBatch uint64
 	// refusalTime is zero unless the envelope is refused.
 	refusalTime time.Time
-	// isUnknown hides an expiry from the client. isShared lets Enqueue add operations.
+	// isUnknown hides an expiry from the client. isShared lets Enqueue and Submit add operations.
 	isUnknown, isShared bool
 }
 
@@ -99,7 +100,7 @@ func (c *Client) openEnvelope(trader client.TraderID) *envelope {
 	return opened
 }
 
-// findSharedEnvelope returns the envelope to which Enqueue adds operationCount operations, or nil.
+// findSharedEnvelope returns the envelope to which a call adds operationCount operations, or nil.
 func (c *Client) findSharedEnvelope(trader client.TraderID, operationCount int) *envelope {
 	if len(c.pending) == 0 {
 		return nil
@@ -112,7 +113,7 @@ func (c *Client) findSharedEnvelope(trader client.TraderID, operationCount int) 
 	return last
 }
 
-func (c *Client) submitOperations(trader client.TraderID, tag int64, isShared bool, operations []client.Operation) (sent *envelope, err error) {
+func (c *Client) submitOperations(trader client.TraderID, tag int64, isShared bool, operations []client.Operation) (submitted *Submission, err error) {
 	var encoded []byte
 	for _, operation := range operations {
 		encoded = convertOperation(operation).Append(encoded)
@@ -125,16 +126,18 @@ func (c *Client) submitOperations(trader client.TraderID, tag int64, isShared bo
 		if err != nil {
 			return
 		}
+		var sent *envelope
 		if isShared {
 			sent = c.findSharedEnvelope(trader, len(operations))
 		}
 		if sent == nil {
 			sent = c.openEnvelope(trader)
 		}
+		submitted = &Submission{exchange: c.exchange, envelope: sent, firstIndex: len(sent.Tags), operations: operations}
 		sent.isShared, sent.Body = isShared, append(sent.Body, encoded...)
 		sent.Tags = append(sent.Tags, slices.Repeat([]int64{tag}, len(operations))...)
 	})
-	return sent, err
+	return submitted, err
 }
 
 // convertOperation supports trading, sessions and movements.
@@ -153,25 +156,18 @@ func (c *Client) Enqueue(trader client.TraderID, tag int64, operations ...client
 	return err
 }
 
-// Execute sends operations in an envelope of their own, and waits for its final status. The result has Batch, Codes and Creations.
+// Submit sends operations in one envelope, which other calls may share.
+func (c *Client) Submit(trader client.TraderID, operations ...client.Operation) (*Submission, error) {
+	return c.submitOperations(trader, 0, true, operations)
+}
+
+// Execute sends operations in an envelope of their own, and waits for its final status.
 func (c *Client) Execute(ctx context.Context, trader client.TraderID, operations ...client.Operation) (*client.Result, error) {
-	sent, err := c.submitOperations(trader, 0, false, operations)
+	submitted, err := c.submitOperations(trader, 0, false, operations)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.exchange.waitUntil(ctx, func() bool { return sent.final != nil }); err != nil {
-		return nil, &client.EnvelopeError{Status: client.StatusUnknown, Cause: err, Handle: sent.formatHandle()}
-	}
-	final := sent.final
-	if final.Status != client.StatusApplied {
-		return nil, &client.EnvelopeError{Status: final.Status, Batch: final.Batch, Cause: final.Err, Handle: final.Handle}
-	}
-	result := &client.Result{Batch: final.Batch, Codes: final.Results, Creations: final.Creations}
-	index := slices.IndexFunc(result.Codes, func(code client.ResultCode) bool { return !isSuccess(code) })
-	if index >= 0 {
-		return result, &client.OperationError{Index: index, Kind: operations[index].Kind, Code: result.Codes[index], Batch: result.Batch}
-	}
-	return result, nil
+	return submitted.WaitSettled(ctx)
 }
 
 func isSuccess(code client.ResultCode) bool {
@@ -180,15 +176,21 @@ func isSuccess(code client.ResultCode) bool {
 
 // Resolve waits until the envelope that handle names has an outcome or has expired.
 func (c *Client) Resolve(ctx context.Context, handle client.Handle) (resolution *client.Resolution, err error) {
-	nonce, err := strconv.Atoi(string(handle))
+	nonceText, rangeText, hasRange := strings.Cut(string(handle), ":")
+	nonce, err := strconv.Atoi(nonceText)
+	firstIndex, endIndex := 0, protocol.MaxBodyOperations
+	if err == nil && hasRange {
+		_, err = fmt.Sscanf(rangeText, "%d-%d", &firstIndex, &endIndex)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("handle is %q, expected a nonce", handle)
+		return nil, fmt.Errorf("handle is %q, expected a nonce and an optional range of operations", handle)
 	}
 	err = c.waitAndRead(ctx, func() bool {
 		switch sent := c.exchange.envelopes[nonce]; {
 		case sent.Batch != 0:
-			resolution = &client.Resolution{State: client.ResolvedRejected, Status: sent.Status, Batch: sent.Batch, Codes: sent.Results, Creations: sent.Creations}
-			if slices.ContainsFunc(sent.Results, isSuccess) {
+			resolution = &client.Resolution{State: client.ResolvedRejected, Status: sent.Status, Batch: sent.Batch}
+			resolution.Codes, resolution.Creations = sent.selectResults(firstIndex, min(endIndex, len(sent.Results)))
+			if slices.ContainsFunc(resolution.Codes, isSuccess) {
 				resolution.State = client.ResolvedApplied
 			}
 		case sent.ExpiryBatch <= c.settledBatch:
@@ -207,4 +209,19 @@ func (c *Client) WaitForEarlierEnvelopes(ctx context.Context) error {
 	}
 	lastBatch := progress.CutBatch + c.exchange.network.Parameters.MaxUnsettledBatches + c.exchange.getExpiryBatches()
 	return c.waitAndRead(ctx, func() bool { return c.settledBatch >= lastBatch })
+}
+
+// WaitForEarlierBatches waits for a cut from after the call.
+func (c *Client) WaitForEarlierBatches(ctx context.Context) error {
+	progress, err := c.GetProgress(ctx)
+	if err != nil {
+		return err
+	}
+	return c.waitAndRead(ctx, func() bool { return c.settledBatch > progress.CutBatch })
+}
+
+// NewOrderID returns an ID that no client of the exchange has had from it.
+func (c *Client) NewOrderID() uint64 {
+	const minOrderID = 1 << 52
+	return minOrderID + c.exchange.orderIDCount.Add(1)
 }

@@ -21,6 +21,8 @@ import (
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
@@ -28,6 +30,7 @@ import (
 const (
 	restToken       = "0123456789abcdef"
 	ordersPerBundle = 100
+	keyedOrderRate  = 5000
 	maxConnections  = 8192
 	fixQueueLength  = 8192
 )
@@ -65,7 +68,8 @@ func runBridge(b *testing.B, start func() *exec.Cmd) {
 }
 
 // startRESTBridge returns a function that posts a body, and checks that orderCount orders in the reply have a state.
-func startRESTBridge(b *testing.B, started testbed, path string, orderCount int) func(body []byte) error {
+// An empty idempotencyKey is not sent.
+func startRESTBridge(b *testing.B, started testbed, path string, orderCount int) func(body []byte, idempotencyKey string) error {
 	address := clustertest.FindFreeAddress(b)
 	runBridge(b, func() *exec.Cmd {
 		bridge := exec.Command(started.executable, "rest", "--network", started.NetworkPath(), "--trader", "1", "--key", writeTraderKey(b),
@@ -79,12 +83,15 @@ func startRESTBridge(b *testing.B, started testbed, path string, orderCount int)
 		response, err := httpClient.Get("http://" + address)
 		return err == nil && response.Body.Close() == nil
 	}, time.Minute, 10*time.Millisecond)
-	return func(body []byte) error {
+	return func(body []byte, idempotencyKey string) error {
 		request, err := http.NewRequest(http.MethodPost, "http://"+address+path, bytes.NewReader(body))
 		if err != nil {
 			return err
 		}
 		request.Header.Set("Authorization", "Bearer "+restToken)
+		if idempotencyKey != "" {
+			request.Header.Set("Idempotency-Key", idempotencyKey)
+		}
 		response, err := httpClient.Do(request)
 		if err != nil {
 			return err
@@ -104,7 +111,53 @@ func appendRESTOrder(body []byte, orderID uint64) []byte {
 
 func startRESTPlacer(b *testing.B, started testbed) orderPlacer {
 	postBody := startRESTBridge(b, started, "/v1/orders", 1)
-	return func(orderID uint64) error { return postBody(appendRESTOrder([]byte("{"), orderID)) }
+	return func(orderID uint64) error { return postBody(appendRESTOrder([]byte("{"), orderID), "") }
+}
+
+// startKeyedRESTPlacer gives each order a new Idempotency-Key.
+func startKeyedRESTPlacer(b *testing.B, started testbed) orderPlacer {
+	provisionUniqueOrderIDs(b, started)
+	postBody := startRESTBridge(b, started, "/v1/orders", 1)
+	reportLedgerLoad(b, started)
+	return func(orderID uint64) error {
+		body := fmt.Appendf(nil, `{"symbol":"AAA-USD",%s,"quantity":"1","price":"0.50","one_batch":true}`, restSides[orderID%2])
+		return postBody(body, strconv.FormatUint(orderID, 10))
+	}
+}
+
+// provisionUniqueOrderIDs lets the trader sustain keyedOrderRate beyond the hour for which an ID is remembered.
+func provisionUniqueOrderIDs(b *testing.B, started testbed) {
+	const administrator, provisionedSeconds = 0, 2 * 3600
+	sdk, err := client.Dial(b.Context(), client.Config{
+		Network: started.Network(), Traders: []client.Trader{{ID: administrator, Key: protocoltest.DeriveKey("trader", administrator)}}, HoldsDuringOverload: true,
+	})
+	require.NoError(b, err)
+	defer sdk.Close()
+	limit := client.Limit{Kind: protocol.LimitUniqueOrderIDs, Value: keyedOrderRate * provisionedSeconds}
+	_, err = sdk.Execute(b.Context(), administrator, client.NewSetLimit(benchmarkTrader, limit))
+	require.NoError(b, err)
+}
+
+// reportLedgerLoad reports the cores that all ledger nodes use in each fifth of the row, which shows any growth.
+func reportLedgerLoad(b *testing.B, started testbed) {
+	const periodCount = 5
+	measureCPUSeconds := func() (total float64) {
+		for _, id := range started.NodeIDs(node.RoleLedger) {
+			total += started.GetNodeUsage(id).CPUSeconds
+		}
+		return total
+	}
+	var sampler sync.WaitGroup
+	b.Cleanup(sampler.Wait)
+	sampler.Go(func() {
+		time.Sleep(warmUpDuration)
+		period := *rateDuration / periodCount
+		for index := range periodCount {
+			previous := measureCPUSeconds()
+			time.Sleep(period)
+			b.ReportMetric((measureCPUSeconds()-previous)/period.Seconds(), fmt.Sprintf("ledger-cores-%d", index+1))
+		}
+	})
 }
 
 func startRESTBundlePlacer(b *testing.B, started testbed) orderPlacer {
@@ -114,7 +167,7 @@ func startRESTBundlePlacer(b *testing.B, started testbed) orderPlacer {
 		for index := range uint64(ordersPerBundle) {
 			body = append(appendRESTOrder(append(body, `{"operation":"place_order",`...), firstOrderID+index), ',')
 		}
-		return postBody(append(body[:len(body)-1], "]}"...))
+		return postBody(append(body[:len(body)-1], "]}"...), "")
 	}
 }
 

@@ -54,6 +54,7 @@ func BenchmarkTraderRate(b *testing.B) {
 		{"go", startGoPlacer, 100_000, 1},
 		{"typescript", startTypeScriptPlacer, 25_000, 1},
 		{"rest", startRESTPlacer, 10_000, 1},
+		{"rest-keyed", startKeyedRESTPlacer, keyedOrderRate, 1},
 		{"rest-operations", startRESTBundlePlacer, 100_000, ordersPerBundle},
 		{"fix", startFIXPlacer, 25_000, 1},
 	}

@@ -57,7 +57,7 @@ func (c *transferCommand) Run(ctx context.Context) error {
 type redeemCommand struct{ debitFlags }
 
 func (c *redeemCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
+	return c.runOperation(ctx, func(ctx context.Context, s *trading.Service) (client.Operation, error) {
 		source, err := s.ResolveAccount(ctx, c.From)
 		if err != nil {
 			return client.Operation{}, err
@@ -72,7 +72,7 @@ type issueCommand struct {
 }
 
 func (c *issueCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
+	return c.runOperation(ctx, func(ctx context.Context, s *trading.Service) (client.Operation, error) {
 		return c.getMovement().CompleteOperation(ctx, s, client.Operation{Kind: protocol.OperationIssue, Destination: c.To})
 	})
 }

@@ -202,7 +202,7 @@ func checkInvalidInput(s *shell) {
 		"order buy AAA-USD 1 1 --account 2":                                      "unknown_account",
 		"order buy AAA-USD 1 1 --expires-in 0s":                                  "--expires-in is 0s",
 		"market watch ZZZ":                                                       `instrument "ZZZ" is not listed`,
-		"order replace 5 1 1":                                                    "order 5 is unknown",
+		"order replace 6 1 1":                                                    "unknown_order",
 		"asset transfer USD 1 --to 0xC8":                                         `--to: got "0xC8", expected a non-negative decimal integer`,
 		"asset transfer USD 1 --to 2 --to 4":                                     "--to is repeated",
 		"order cancel 1_0":                                                       `got "1_0"`,

@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // MarketCommand is `kiwara market`.
@@ -81,7 +82,7 @@ type createMarketCommand struct {
 }
 
 func (c *createMarketCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
+	return c.runOperation(ctx, func(ctx context.Context, s *trading.Service) (client.Operation, error) {
 		base, lotUnits, err := s.ParseAmount(ctx, c.Base, c.LotSize)
 		if err != nil {
 			return client.Operation{}, fmt.Errorf("--base or --lot-size: %w", err)
@@ -101,7 +102,7 @@ type marketStateCommand struct {
 }
 
 func (c *marketStateCommand) Run(ctx context.Context, parsed *kong.Context) error {
-	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
+	return c.runOperation(ctx, func(ctx context.Context, s *trading.Service) (client.Operation, error) {
 		instrument, err := s.FindInstrument(ctx, c.Symbol)
 		if err != nil {
 			return client.Operation{}, err

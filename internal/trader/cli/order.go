@@ -53,15 +53,16 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 // runOrder places or replaces an order, and prints its state after its first auction.
 func (f *submitFlags) runOrder(ctx context.Context, request trading.Request) error {
 	return f.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		operation, err := request.BuildOperation(ctx, s)
+		operation, err := request.BuildOperation(ctx, s.Service)
 		if err != nil {
 			return err
 		}
+		id := trading.GetOrderID(&operation)
 		result, err := f.executeOperations(ctx, s, operation)
 		if err != nil {
-			return fmt.Errorf("order %d: %w", operation.Order.ClientOrderID, err)
+			return fmt.Errorf("order %d: %w", id, err)
 		}
-		row, err := s.DescribeOrder(ctx, operation.Order, result)
+		row, err := s.DescribeOrder(ctx, id, result)
 		if err != nil {
 			return err
 		}

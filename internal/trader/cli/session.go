@@ -41,7 +41,10 @@ type submitFlags struct {
 }
 
 // session is one command's connection.
-type session = trading.Service
+type session struct {
+	*trading.Service
+	Client *client.Client
+}
 
 // sessionFunc is the body of a command. ctx ends at --timeout; a command that streams uses its own context instead.
 type sessionFunc func(ctx context.Context, s *session) error
@@ -66,7 +69,7 @@ func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader,
 	if len(traders) > 0 {
 		trader = traders[0].ID
 	}
-	return run(ctx, trading.NewService(sdk, trader))
+	return run(ctx, &session{trading.NewService(sdk, trader), sdk})
 }
 
 // explainError names the flag or the command that err calls for.
@@ -100,7 +103,7 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 		}
 		defer release()
 	}
-	submission, err := submitWithRetries(ctx, s, operations)
+	submission, err := s.Client.Submit(s.Trader, operations...)
 	if err != nil {
 		return nil, err
 	}
@@ -126,23 +129,10 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 	return result, nil
 }
 
-// submitWithRetries returns the last submission, which has been acknowledged or has failed.
-func submitWithRetries(ctx context.Context, s *session, operations []client.Operation) (submission *client.Submission, err error) {
-	_ = trading.RetryOverloaded(ctx, func() error { // The submission repeats its error.
-		submission, err = s.Client.Submit(s.Trader, operations...)
-		if err != nil {
-			return err
-		}
-		_, failure := submission.WaitAcknowledged(ctx)
-		return failure
-	})
-	return submission, err
-}
-
 // runOperation executes the operation that build returns, and prints its batch and the IDs that it assigned.
-func (f *submitFlags) runOperation(ctx context.Context, build func(context.Context, *session) (client.Operation, error)) error {
+func (f *submitFlags) runOperation(ctx context.Context, build func(context.Context, *trading.Service) (client.Operation, error)) error {
 	return f.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		operation, err := build(ctx, s)
+		operation, err := build(ctx, s.Service)
 		if err != nil {
 			return err
 		}
@@ -156,5 +146,5 @@ func (f *submitFlags) runOperation(ctx context.Context, build func(context.Conte
 
 // runFixedOperation is runOperation for an operation that needs no query.
 func (f *submitFlags) runFixedOperation(ctx context.Context, operation client.Operation) error {
-	return f.runOperation(ctx, func(context.Context, *session) (client.Operation, error) { return operation, nil })
+	return f.runOperation(ctx, func(context.Context, *trading.Service) (client.Operation, error) { return operation, nil })
 }

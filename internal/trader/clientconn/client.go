@@ -12,8 +12,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 )
@@ -26,9 +24,8 @@ var sharedProofs clientcore.ProofCache
 
 // Client is a connection to one gateway at a time, on behalf of any number of traders.
 type Client struct {
-	callbacks   callbackQueue
-	querySlots  chan struct{}
-	lowPriority lowPriorityLimiter
+	callbacks  callbackQueue
+	querySlots chan struct{}
 	// connected is closed when the first connection is ready.
 	connected chan struct{}
 	// lifetime is cancelled, with the cause, when the core stops.
@@ -53,9 +50,9 @@ type Client struct {
 // one is ready, a key is rejected or ctx ends. ctx does not bound the client's lifetime.
 func Dial(ctx context.Context, config clientcore.Config) (*Client, error) {
 	c := &Client{
-		querySlots: make(chan struct{}, querySlotCount), lowPriority: lowPriorityLimiter{slots: semaphore.NewWeighted(lowPrioritySlotCount)},
-		connected: make(chan struct{}),
-		signals:   map[*clientcore.Envelope]*Signals{}, connectionErrs: map[int]error{},
+		querySlots: make(chan struct{}, querySlotCount),
+		connected:  make(chan struct{}),
+		signals:    map[*clientcore.Envelope]*Signals{}, connectionErrs: map[int]error{},
 	}
 	c.callbacks.changed.L = &c.callbacks.mutex
 	core, err := clientcore.New(&environment{client: c, interceptor: getInterceptor(ctx)}, c.routeCallbacks(config), &sharedProofs)

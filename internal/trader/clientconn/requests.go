@@ -15,7 +15,7 @@ const querySlotCount = kiwarav1.MaxConnectionQueries - clientcore.MaxInternalQue
 
 // RunQuery sends request and returns the part of the reply that getBody selects.
 func RunQuery[Reply any](ctx context.Context, c *Client, request *kiwarav1.ClientMessage, getBody func(*kiwarav1.ServerMessage) *Reply) (*Reply, error) {
-	reply, err := c.sendQueryByPriority(ctx, request)
+	reply, err := c.sendQuery(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -23,19 +23,6 @@ func RunQuery[Reply any](ctx context.Context, c *Client, request *kiwarav1.Clien
 		return body, nil
 	}
 	return nil, fmt.Errorf("gateway answered %T with %T", request.Body, reply.Body)
-}
-
-func (c *Client) sendQueryByPriority(ctx context.Context, request *kiwarav1.ClientMessage) (*kiwarav1.ServerMessage, error) {
-	if ctx.Value(lowPriorityKey{}) == nil {
-		return c.sendQuery(ctx, request)
-	}
-	release, err := c.lowPriority.acquireSlots(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	reply, err := c.sendQuery(ctx, request)
-	release(reply)
-	return reply, err
 }
 
 func (c *Client) sendQuery(ctx context.Context, request *kiwarav1.ClientMessage) (*kiwarav1.ServerMessage, error) {

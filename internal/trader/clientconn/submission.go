@@ -61,49 +61,14 @@ type Submission struct {
 	*Signals
 }
 
-type exclusionKey struct{}
-
-// WithExclusion returns a context with which client.Client.Execute sends its operations under exclusion.
-func WithExclusion(ctx context.Context, exclusion clientcore.Exclusion) context.Context {
-	return context.WithValue(ctx, exclusionKey{}, &exclusion)
-}
-
-// GetExclusion returns the argument of WithExclusion, or nil.
-func GetExclusion(ctx context.Context) *clientcore.Exclusion {
-	exclusion, _ := ctx.Value(exclusionKey{}).(*clientcore.Exclusion)
-	return exclusion
-}
-
-// SubmitGuard calls submit at most once and returns its error, or refuses operations without calling it.
-// submit returns the Signals.Done of their envelope.
-type SubmitGuard func(ctx context.Context, operations []protocol.Operation, submit func() (<-chan struct{}, error)) error
-
-type submitGuardKey struct{}
-
-// WithSubmitGuard returns a context with which client.Client.Execute submits through guard.
-func WithSubmitGuard(ctx context.Context, guard SubmitGuard) context.Context {
-	return context.WithValue(ctx, submitGuardKey{}, guard)
-}
-
-// GetSubmitGuard returns the argument of WithSubmitGuard, or nil.
-func GetSubmitGuard(ctx context.Context) SubmitGuard {
-	guard, _ := ctx.Value(submitGuardKey{}).(SubmitGuard)
-	return guard
-}
-
 // Submit appends operations to one envelope of trader.
 func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operation) (Submission, error) {
-	return c.SubmitExclusive(trader, nil, operations...)
-}
-
-// SubmitExclusive is Submit under exclusion, which may be nil.
-func (c *Client) SubmitExclusive(trader protocol.TraderID, exclusion *clientcore.Exclusion, operations ...protocol.Operation) (Submission, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.checkBacklog(); err != nil {
 		return Submission{}, err
 	}
-	envelope, firstIndex, err := c.core.SubmitExclusive(trader, 0, exclusion, operations)
+	envelope, firstIndex, err := c.core.Submit(trader, 0, operations...)
 	if err != nil {
 		return Submission{}, err
 	}

@@ -114,7 +114,6 @@ func (c *Core) wireOrderPath() {
 	c.signer = signer{view: &c.view, getGateway: c.failover.getPrimaryGateway, offload: config.Offload, emit: c.sendSigned}
 	c.outbox = outbox{
 		clock: &c.clock, view: &c.view, sender: &c.failover, signer: &c.signer, finisher: &c.finisher, quotas: &c.queue.quotas,
-		exclusive: map[uint64]*Envelope{},
 	}
 }
 
@@ -166,11 +165,6 @@ func (c *Core) CountPendingOperations() int { return c.finisher.pendingOperation
 // Submit appends operations, each tagged with tag, to one envelope of traderID. It returns that
 // envelope and the index of operations[0] in it, for Envelope.LocateOperations. It calls no callback.
 func (c *Core) Submit(traderID protocol.TraderID, tag int64, operations ...protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
-	return c.SubmitExclusive(traderID, tag, nil, operations)
-}
-
-// SubmitExclusive is Submit for an envelope that holds no other operations, unless exclusion is nil.
-func (c *Core) SubmitExclusive(traderID protocol.TraderID, tag int64, exclusion *Exclusion, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
 	trader := c.roster.findTrader(traderID)
 	if trader == nil {
 		return nil, 0, newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "this client is not configured to submit for trader %d", traderID)
@@ -178,7 +172,7 @@ func (c *Core) SubmitExclusive(traderID protocol.TraderID, tag int64, exclusion 
 	if err := c.checkSubmission(trader, operations); err != nil {
 		return nil, 0, err
 	}
-	envelope, firstIndex, err = c.queue.addOperations(trader, tag, exclusion, operations)
+	envelope, firstIndex, err = c.queue.addOperations(trader, tag, operations)
 	if err == nil {
 		c.finisher.pendingOperationCount += len(operations)
 		c.updateStreamPause()

@@ -83,9 +83,6 @@ type Envelope struct {
 
 	sender *traderState
 	salt   protocol.Salt
-	// sequence orders the client's sealed envelopes. It equals Nonce, unless exclusion is set.
-	sequence  uint64
-	exclusion *Exclusion
 	// signedGateway is the gateway for which Signature is valid, if the envelope is bound to one.
 	signedGateway uint16
 	// otherVersions are the envelope's other seals, for other reveal modes or epochs.
@@ -115,8 +112,6 @@ type Envelope struct {
 	unansweredCopyCount int
 	// isSkipped is set if the last copy was refused or rejected, so that later envelopes can be admitted without it.
 	isSkipped bool
-	// isCancelled is set if the envelope has an Exclusion, and a cancel of its order has been sealed.
-	isCancelled bool
 	// sentAt is the time of the last copy, and zero once that has been answered.
 	sentAt time.Time
 	// retryAt is when to send another copy, and zero if none is due.

@@ -40,8 +40,6 @@ type outbox struct {
 	reveals revealHealth
 	// resealed maps the ID of each of Envelope.otherVersions to its pending envelope.
 	resealed map[protocol.Hash]*Envelope
-	// exclusive has, by nonce, the pending envelopes with an Exclusion.
-	exclusive map[uint64]*Envelope
 	// hasWrongEpoch is set while an envelope may need to be sealed again.
 	hasWrongEpoch bool
 }
@@ -49,9 +47,6 @@ type outbox struct {
 func (o *outbox) addEnvelopes(envelopes []*Envelope) {
 	for _, envelope := range envelopes {
 		o.pending.addEnvelope(envelope)
-		if envelope.exclusion != nil {
-			o.exclusive[envelope.Nonce] = envelope
-		}
 	}
 	o.sendEnvelopes(envelopes)
 }
@@ -162,17 +157,17 @@ func (o *outbox) resealEnvelopes(reseal func(*Envelope) bool) {
 	rejectedNonces := map[uint32]uint64{}
 	for _, entry := range slices.Backward(o.pending) {
 		if envelope := entry.envelope; envelope.Verdict.Code == protocol.VerdictWrongEpoch && envelope.Epoch != o.view.header.Epoch {
-			rejectedNonces[envelope.Epoch] = envelope.sequence
+			rejectedNonces[envelope.Epoch] = envelope.Nonce
 		}
 	}
 	unansweredNonces := o.findUnansweredNonces(func(envelope *Envelope) bool { return rejectedNonces[envelope.Epoch] == 0 })
 	for i, entry := range o.pending {
 		envelope, id := entry.envelope, entry.envelope.ID
 		rejectedNonce := rejectedNonces[envelope.Epoch]
-		if rejectedNonce == 0 || envelope.sequence < rejectedNonce || !envelope.canReseal() || !o.needsVerdict(envelope) {
+		if rejectedNonce == 0 || envelope.Nonce < rejectedNonce || !envelope.canReseal() || !o.needsVerdict(envelope) {
 			continue
 		}
-		if envelope.sequence < unansweredNonces[envelope.sender] || !reseal(envelope) {
+		if envelope.Nonce < unansweredNonces[envelope.sender] || !reseal(envelope) {
 			o.hasWrongEpoch = true
 			continue
 		}

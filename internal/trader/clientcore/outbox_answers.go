@@ -122,9 +122,6 @@ func (o *outbox) applySettlement(message *kiwarav1.SettledBatch) (settlement *Se
 		}
 		// Another client may have used the nonce too.
 		outcome, envelope := &record.Outcome, finder.findByNonce(record.Outcome.Nonce)
-		if exclusive := o.exclusive[outcome.Nonce]; exclusive != nil && !exclusive.isFinal() {
-			envelope = exclusive
-		}
 		if envelope == nil || envelope.Trader != records.Trader || !isDecisive(outcome, 1+len(envelope.otherVersions)) || !envelope.selectVersion(outcome.IDPrefix) {
 			return
 		}
@@ -173,7 +170,6 @@ func (o *outbox) expireEnvelopes(settledBatch, deliveredBatch uint64, checkExpir
 		}
 	})
 	maps.DeleteFunc(o.resealed, func(_ protocol.Hash, envelope *Envelope) bool { return envelope.isFinal() })
-	maps.DeleteFunc(o.exclusive, func(_ uint64, envelope *Envelope) bool { return envelope.isFinal() })
 	return omissionErr
 }
 

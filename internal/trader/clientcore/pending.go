@@ -16,7 +16,7 @@ const (
 	maxScanCount = 8
 )
 
-// pendingList holds the signed envelopes in the order of Envelope.sequence. Final ones are removed lazily.
+// pendingList holds the signed envelopes in nonce order. Final ones are removed lazily.
 // Verdicts and outcomes mostly arrive in that order too, so it needs no hash table.
 type pendingList []pendingEntry
 
@@ -29,7 +29,7 @@ type pendingEntry struct {
 func getIDWord(id *protocol.Hash) uint64 { return binary.LittleEndian.Uint64(id[:]) }
 
 func (l *pendingList) addEnvelope(envelope *Envelope) {
-	*l = append(*l, pendingEntry{envelope.sequence, getIDWord(&envelope.ID), envelope})
+	*l = append(*l, pendingEntry{envelope.Nonce, getIDWord(&envelope.ID), envelope})
 }
 
 // visitEnvelopes calls visit with each envelope that is not final, and removes those that are final afterwards.
@@ -83,7 +83,7 @@ func (f *pendingFinder) scanForID(id *protocol.Hash) *Envelope {
 	return nil
 }
 
-// findByNonce returns the envelope with nonce, or nil if there is none, or it is final or has an Exclusion.
+// findByNonce returns the envelope with nonce, or nil if there is none or it is final.
 func (f *pendingFinder) findByNonce(nonce uint64) *Envelope {
 	index, isFound := f.nextIndex, true
 	if index == len(f.list) || f.list[index].nonce != nonce {

@@ -15,7 +15,7 @@ func TestPendingEnvelopesAreFoundInAnyOrder(t *testing.T) {
 	ids, expected := make([]protocol.Hash, envelopeCount), make([]*Envelope, envelopeCount)
 	for i := range envelopeCount {
 		ids[i] = protocol.Hash{0: byte(i / 4), 31: byte(i)} // Neighbors share their first word.
-		envelope := &Envelope{Envelope: protocol.Envelope{Nonce: uint64(i)}, sequence: uint64(i), ID: ids[i]}
+		envelope := &Envelope{Envelope: protocol.Envelope{Nonce: uint64(i)}, ID: ids[i]}
 		switch i % 5 {
 		case 0:
 			continue

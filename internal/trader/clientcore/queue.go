@@ -57,10 +57,10 @@ type queue struct {
 }
 
 // addOperations returns an index that counts the withdrawn operations.
-func (q *queue) addOperations(trader *traderState, tag int64, exclusion *Exclusion, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
+func (q *queue) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
 	isCancelOnly, hasLongKind := classifyOperations(operations)
 	envelope = trader.getOpenEnvelope()
-	if envelope != nil && envelope.exclusion == nil && exclusion == nil && q.canAppend(envelope, len(operations), hasLongKind) {
+	if envelope != nil && q.canAppend(envelope, len(operations), hasLongKind) {
 		firstIndex = len(envelope.Tags)
 	}
 	addedUnits := computeCreditUnits(firstIndex+len(operations)) - computeCreditUnits(firstIndex)
@@ -72,7 +72,6 @@ func (q *queue) addOperations(trader *traderState, tag int64, exclusion *Exclusi
 	}
 	if firstIndex == 0 {
 		envelope = q.openEnvelope(trader)
-		envelope.exclusion = exclusion
 	} else if q.hasObstacle {
 		envelope.joinedAt = q.clock.Now()
 	}
@@ -202,8 +201,6 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 			isOverdue := now.Sub(envelope.joinedAt) >= deliveryTimeout
 			if q.failover.primary.isKeyReadOnly(trader) {
 				q.finisher.refuseLater(envelope, errReadOnlyKey)
-			} else if err := envelope.exclusion.checkSeal(q.view.cutBatch); err != nil {
-				q.finisher.refuseLater(envelope, err)
 			} else if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
 				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, trader.lastObstacle, errNoGateway))
 			} else if obstacle != nil {
@@ -230,7 +227,6 @@ func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 	q.seal(envelope, now)
 	envelope.sender.lastOperationCount = len(envelope.Tags)
 	envelope.sender.order.lastSealed = envelope
-	envelope.sender.order.exclusiveOrders.observeSeal(envelope, q.view.cutBatch)
 	envelope.sender.credit.balance -= float64(envelope.CreditUnits())
 	envelope.reserveQuota()
 }
@@ -248,9 +244,6 @@ func (q *queue) findObstacle(envelope *Envelope, now time.Time) error {
 		return err
 	}
 	if err := envelope.sender.order.checkNewEnvelope(q.view); err != nil {
-		return err
-	}
-	if err := envelope.sender.order.exclusiveOrders.checkCancels(envelope, q.view.cutBatch); err != nil {
 		return err
 	}
 	if err := q.credit.checkBalance(envelope.sender, envelope.sender.credit.balance, envelope.CancelOnly, now); err != nil {

@@ -27,10 +27,6 @@ func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
 	s.lastNonceUS = max(s.lastNonceUS+1, uint64(max(now.UnixMicro(), 0)))
 	envelope.Nonce = s.lastNonceUS<<nonceSuffixBits | s.nonceSuffix
 	envelope.firstBatch, envelope.ExpiryBatch = s.view.getConfirmedBatch()+1, s.view.cutBatch+s.view.expiryBatches
-	envelope.sequence = envelope.Nonce
-	if envelope.exclusion != nil {
-		envelope.Nonce, envelope.ExpiryBatch = envelope.exclusion.Nonce, envelope.exclusion.ExpiryBatch
-	}
 	envelope.Key, envelope.SealedAt = envelope.sender.Key.PublicKey(), now
 	s.commitToBody(envelope)
 }
@@ -39,8 +35,7 @@ func (s *sealer) commitToBody(envelope *Envelope) {
 	s.clock.FillRandom(envelope.salt[:])
 	envelope.SizeClass = protocol.SizeClassFor(len(envelope.Tags))
 	envelope.IsGatewayBound = s.view.network.RulesAt(s.view.header.Batch) >= protocol.Rules4
-	// The nonce of an Exclusion does not tell the envelope's position in the client's order.
-	if envelope.IsGatewayBound && envelope.exclusion == nil {
+	if envelope.IsGatewayBound {
 		if s.clientID == 0 {
 			s.clientID = deriveClientID(envelope.salt)
 		}

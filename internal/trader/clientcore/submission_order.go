@@ -18,12 +18,9 @@ import (
 //
 // A failover resends envelopes whose answers are unknown, so no rule of the client can keep their order. From rules 4
 // the matchers do, by Envelope.ClientID: they admit no envelope after a later one of its client.
-//
-// An envelope with an Exclusion has no ClientID. It follows the other rules under the nonce that it would otherwise have, Envelope.sequence,
-// and the cancels of its orders wait for it; see exclusiveOrders.
 
 var (
-	errOvertaken       = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "a later envelope of the trader was admitted first or cancels its order, so this one was not sent again")
+	errOvertaken       = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "a later envelope of the trader was admitted first, so this one was not sent again")
 	errEarlierEnvelope = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the matchers did not admit the key or the epoch of the trader's earlier envelope for %s", deliveryTimeout)
 )
 
@@ -33,15 +30,14 @@ type submissionOrder struct {
 	admittedNonce uint64
 	// lastSealed and lastRejected are nil or pending. The latter had the verdict unknown_key or wrong_epoch, and no refusal since.
 	lastSealed, lastRejected *Envelope
-	exclusiveOrders          exclusiveOrders
 }
 
 func (s *submissionOrder) observeAdmission(envelope *Envelope) {
-	s.admittedNonce = max(s.admittedNonce, envelope.sequence)
+	s.admittedNonce = max(s.admittedNonce, envelope.Nonce)
 }
 
 func (s *submissionOrder) observeRejection(envelope *Envelope) {
-	if s.lastRejected == nil || s.lastRejected.sequence < envelope.sequence {
+	if s.lastRejected == nil || s.lastRejected.Nonce < envelope.Nonce {
 		s.lastRejected = envelope
 	}
 }
@@ -80,7 +76,7 @@ func (s *submissionOrder) checkNewEnvelope(view *chainView) error {
 }
 
 func (e *Envelope) isOvertaken() bool {
-	return !e.isAcknowledged() && (e.isCancelled || e.sequence < e.sender.order.admittedNonce)
+	return !e.isAcknowledged() && e.Nonce < e.sender.order.admittedNonce
 }
 
 // needsVerdict reports whether another copy of e can be admitted after cutBatch, and in order.
@@ -93,7 +89,7 @@ func (o *outbox) findUnansweredNonces(isSelected func(*Envelope) bool) map[*trad
 	nonces := map[*traderState]uint64{}
 	for _, entry := range o.pending {
 		if envelope := entry.envelope; !envelope.isFinal() && envelope.unansweredCopyCount > 0 && isSelected(envelope) {
-			nonces[envelope.sender] = envelope.sequence
+			nonces[envelope.sender] = envelope.Nonce
 		}
 	}
 	return nonces
@@ -106,7 +102,7 @@ func (o *outbox) keepOrder(envelopes []*Envelope) []*Envelope {
 	}
 	unansweredNonces := o.findUnansweredNonces(func(*Envelope) bool { return true })
 	return slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
-		return envelope.isSkipped && envelope.sequence < unansweredNonces[envelope.sender]
+		return envelope.isSkipped && envelope.Nonce < unansweredNonces[envelope.sender]
 	})
 }
 

@@ -140,15 +140,6 @@ func TestCancelIsNotForwardedWithoutItsResentOrder(t *testing.T) {
 	knownissue.ExpectFailure(t, 304, func(t testing.TB) { require.Zero(t, h.countCopies(cancel)) })
 }
 
-func TestExclusiveEnvelopeHasNoClientID(t *testing.T) {
-	h := newRules4Harness(t, startBatch)
-	envelope, _, err := h.core.SubmitExclusive(1, 0, &Exclusion{Nonce: 1, ExpiryBatch: startBatch + 5}, []protocol.Operation{newPlaceOrder(1)})
-	require.NoError(t, err)
-	h.advanceTime(maxHeartbeatInterval)
-	require.True(t, envelope.IsGatewayBound)
-	require.Zero(t, envelope.ClientID)
-}
-
 // The previous gateway may have forwarded the envelopes, so their reveal windows do not allow a round trip for each.
 func TestEnvelopesAreSentAtOnceAfterAFailover(t *testing.T) {
 	for _, h := range []*harness{newEscrowHarness(t), newHarness(t, Config{BundleInterval: -1, StallTimeout: time.Hour})} {

@@ -20,10 +20,10 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/clientconn"
+	"kiwara.example/kiwara/internal/trader/clientconn/clientconntest"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 	"kiwara.example/kiwara/internal/trader/fix"
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
-	"kiwara.example/kiwara/internal/trader/witness/witnesstest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -183,7 +183,7 @@ func TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry(t *testing.T) {
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
 	var dropsEnvelopes, isSecondGatewayReachable atomic.Bool
 	var settledBatch atomic.Uint64
-	ctx := witnesstest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), &isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
+	ctx := clientconntest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), &isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
 		if batch := message.GetSettledBatch(); batch != nil {
 			settledBatch.Store(batch.Batch)
 		}
@@ -251,8 +251,8 @@ func TestOneGatewayCannotCauseAFalseRejection(t *testing.T) {
 	var dropsEnvelopes, isSecondGatewayReachable, isOmitting atomic.Bool
 	var omittedBatch atomic.Uint64
 	hasOmittedRecords := make(chan struct{})
-	ctx := witnesstest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), &isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
-		witnesstest.RemoveHistory(message)
+	ctx := clientconntest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), &isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
+		clientconntest.RemoveHistory(message)
 		batch := message.GetSettledBatch()
 		if isOmitting.Load() && len(batch.GetTraders()) > 0 && omittedBatch.CompareAndSwap(0, batch.Batch) {
 			close(hasOmittedRecords)

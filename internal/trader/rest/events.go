@@ -7,24 +7,26 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/trader/trading"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
 	heartbeatInterval = 15 * time.Second
 	eventWriteTimeout = 30 * time.Second
+	// maxMarketStreams leaves one of the connection's streams to the SDK.
+	maxMarketStreams = kiwarav1.MaxConnectionStreams - 1
 )
 
 // settlementSignal wakes the streams when a batch with records of the trader has settled.
 type settlementSignal struct {
 	// next is closed and replaced at each such batch.
 	next atomic.Pointer[chan struct{}]
-	// lastTimeMS is the time of the stream's last batch, and 0 before the first.
-	lastTimeMS atomic.Int64
 }
 
 func newSettlementSignal() *settlementSignal {
@@ -34,7 +36,6 @@ func newSettlementSignal() *settlementSignal {
 }
 
 func (s *settlementSignal) handleSettlement(settlement *client.Settlement) {
-	s.lastTimeMS.Store(settlement.TimeMS)
 	if len(settlement.Traders) > 0 {
 		close(*s.next.Swap(new(make(chan struct{}))))
 	}
@@ -60,19 +61,19 @@ func (c *call) readCursor(ctx context.Context, fields *cursorFields) (*uint64, e
 		cursor = &batch
 	}
 	// A stream that resumes cannot go back, and an EventSource does not reconnect after a 503.
-	if cursor == nil || *cursor > c.service.Client.SettledBatch() {
+	if cursor == nil || *cursor > c.exchange.SettledBatch() {
 		if err := c.waitUntilCaughtUp(ctx); err != nil || cursor == nil {
 			return nil, err
 		}
 	}
-	progress, err := c.service.Client.GetProgress(ctx)
+	progress, err := c.exchange.GetProgress(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if *cursor > progress.CutBatch+c.service.Client.Network().Parameters.MaxUnsettledBatches {
+	if *cursor > progress.CutBatch+c.exchange.Network().Parameters.MaxUnsettledBatches {
 		return nil, fmt.Errorf("after_batch or Last-Event-ID is %d, expected at most the settled batch %d", *cursor, progress.SettledBatch)
 	}
-	return cursor, c.service.Client.CheckNotLost(*cursor)
+	return cursor, c.exchange.CheckNotLost(*cursor)
 }
 
 // event holds the objects of one batch. Without any, it only advances the ID of the heartbeats.
@@ -92,11 +93,11 @@ func streamTraderEvents(ctx context.Context, c *call, fields *cursorFields) erro
 	if err != nil {
 		return err
 	}
-	afterBatch := *cmp.Or(cursor, new(c.service.Client.SettledBatch()))
+	afterBatch := *cmp.Or(cursor, new(c.exchange.SettledBatch()))
 	c.writeStream(event{batch: afterBatch}, func(ctx context.Context, send sendFunc) error {
 		for {
 			settled := *c.settlements.next.Load()
-			if lastBatch := c.service.Client.SettledBatch(); lastBatch > afterBatch {
+			if lastBatch := c.exchange.SettledBatch(); lastBatch > afterBatch {
 				sendObjects := func(batch uint64, objects []any) bool { return send(event{batch: batch, objects: objects}) }
 				if err := c.service.VisitEvents(ctx, afterBatch+1, lastBatch, sendObjects); err != nil {
 					return err
@@ -107,8 +108,8 @@ func streamTraderEvents(ctx context.Context, c *call, fields *cursorFields) erro
 			select {
 			case <-settled:
 			case <-time.After(heartbeatInterval):
-			case <-c.service.Client.Done():
-				return c.service.Client.Err()
+			case <-c.exchange.Done():
+				return c.exchange.Err()
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -125,6 +126,12 @@ func streamMarketEvents(ctx context.Context, c *call, fields *marketCursorFields
 	instrument, err := c.service.FindInstrument(ctx, fields.Symbol)
 	if err != nil {
 		return err
+	}
+	select {
+	case c.marketStreams <- struct{}{}:
+		defer func() { <-c.marketStreams }()
+	default:
+		return unavailable.withMessage(fmt.Sprintf("%d streams of markets are open, which is the limit of one bridge", maxMarketStreams))
 	}
 	var first event
 	var status trading.MarketStatus
@@ -155,11 +162,18 @@ func streamMarketEvents(ctx context.Context, c *call, fields *marketCursorFields
 
 // writeStream writes first, the events that produce sends and heartbeats, until produce fails or the client leaves.
 func (c *call) writeStream(first event, produce func(context.Context, sendFunc) error) {
+	c.response.Header().Set("Content-Type", string(formatEvents))
+	disableProxyBuffering(c.response)
+	if c.request.Method == http.MethodHead {
+		return
+	}
+	var producer sync.WaitGroup
+	defer producer.Wait() // The caller's slot is free only once the SDK's stream has closed.
 	ctx, cancel := context.WithCancel(c.request.Context())
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	events, failure := make(chan event), make(chan error, 1)
-	go func() {
+	producer.Go(func() {
 		failure <- produce(ctx, func(next event) bool {
 			select {
 			case events <- next:
@@ -168,8 +182,7 @@ func (c *call) writeStream(first event, produce func(context.Context, sendFunc) 
 				return false
 			}
 		})
-	}()
-	c.response.Header().Set("Content-Type", string(formatEvents))
+	})
 	heartbeat := time.NewTimer(heartbeatInterval)
 	writeBatch := func(e event) error {
 		heartbeat.Reset(heartbeatInterval)

@@ -1,44 +1,44 @@
 package rest
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
-	"net/http"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/trader/trading"
 )
 
-// maxBufferedBytes is the output after which a statement starts, so that an error can no longer change its status.
-const maxBufferedBytes = 64 << 10
-
 func executeOrder[Request trading.Request](ctx context.Context, c *call, request Request) (trading.OrderResult, error) {
-	operation, err := request.BuildOperation(ctx, c.service)
+	operation, result, err := c.executeRequest(ctx, request)
+	if operation == nil {
+		return trading.OrderResult{}, err
+	}
+	id := trading.GetOrderID(operation)
+	if err != nil {
+		return trading.OrderResult{}, fmt.Errorf("order %d: %w", id, err)
+	}
+	if result.Codes[0] == client.ResultAlreadyApplied {
+		result, err = c.readFirstResult(ctx, operation.Order, result.FirstBatches[id])
+	}
 	if err != nil {
 		return trading.OrderResult{}, err
 	}
-	return c.sendOrder(ctx, operation)
-}
-
-func (s *server) sendOrder(ctx context.Context, operation client.Operation) (trading.OrderResult, error) {
-	result, err := s.service.ExecuteOperations(ctx, operation)
-	if err != nil {
-		return trading.OrderResult{}, fmt.Errorf("order %d: %w", operation.Order.ClientOrderID, err)
-	}
-	return s.service.DescribeOrder(ctx, operation.Order, result)
+	return c.service.DescribeOrder(ctx, id, result)
 }
 
 func placeOrder(ctx context.Context, c *call, request *trading.PlaceRequest) (trading.OrderResult, error) {
-	if id := c.getIdempotentID(); id != nil {
-		return c.placeOrderOnce(ctx, request, *id)
+	hasKey, err := c.applyIdempotencyKey(&request.ID)
+	if err != nil {
+		return trading.OrderResult{}, err
+	}
+	if hasKey {
+		return executeOrder(ctx, c, uniqueOrderRequest{request})
 	}
 	return executeOrder(ctx, c, request)
 }
 
 func cancelOrder(ctx context.Context, c *call, request *trading.CancelRequest) ([]trading.CancelResult, error) {
-	result, err := c.service.ExecuteOperations(ctx, client.NewCancelOrder(request.ID))
+	_, result, err := c.executeRequest(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -46,11 +46,7 @@ func cancelOrder(ctx context.Context, c *call, request *trading.CancelRequest) (
 }
 
 func executeOperation[Request trading.Request](ctx context.Context, c *call, request Request) (trading.OperationResult, error) {
-	operation, err := request.BuildOperation(ctx, c.service)
-	if err != nil {
-		return trading.OperationResult{}, err
-	}
-	result, err := c.service.ExecuteOperations(ctx, operation)
+	operation, result, err := c.executeRequest(ctx, request)
 	if err != nil {
 		return trading.OperationResult{}, err
 	}
@@ -58,18 +54,22 @@ func executeOperation[Request trading.Request](ctx context.Context, c *call, req
 }
 
 func transferAmount(ctx context.Context, c *call, request *trading.TransferRequest) (trading.OperationResult, error) {
-	if id := c.getIdempotentID(); id != nil {
-		if request.ID != nil {
-			return trading.OperationResult{}, errIDWithKey
-		}
-		request.ID = id
-		return c.transferOnce(ctx, request)
+	_, err := c.applyIdempotencyKey(&request.ID)
+	if err != nil {
+		return trading.OperationResult{}, err
 	}
 	return executeOperation(ctx, c, request)
 }
 
+// executeBundle sends one envelope, so that the operations apply in order in one batch. Each succeeds or fails by itself.
 func executeBundle(ctx context.Context, c *call, request *bundleRequest) ([]trading.BundleResult, error) {
-	return c.service.ExecuteBundle(ctx, request.Operations)
+	operations, result, err := c.executeOperations(ctx, func(ctx context.Context, service *trading.Service) ([]client.Operation, error) {
+		return service.BuildBundle(ctx, request.Operations)
+	})
+	if result == nil {
+		return nil, err
+	}
+	return c.service.DescribeBundle(ctx, operations, result)
 }
 
 func listBalances(ctx context.Context, s *trading.Service, fields *balanceFields) (trading.List[trading.Balance], error) {
@@ -85,30 +85,4 @@ func showMarket(ctx context.Context, c *call, fields *marketFields) (trading.Mar
 		c.setBatchHeaders(settings.Batch, 0)
 	}
 	return settings, err
-}
-
-// writeStatement applies the timeout to the selection of the range, and then to each page.
-func writeStatement(ctx context.Context, c *call, request *trading.StatementRequest) error {
-	statement, err := c.service.SelectStatement(ctx, request)
-	if err != nil {
-		return err
-	}
-	c.setBatchHeaders(statement.LastBatch, statement.GetNextBatch())
-	c.response.Header().Set("Content-Type", string(formatLines))
-	var buffer bytes.Buffer
-	encoder, hasStarted := json.NewEncoder(&buffer), false
-	err = c.service.VisitStatement(c.request.Context(), statement, c.timeout, func(row trading.StatementRow) error {
-		if err := encoder.Encode(row); err != nil || buffer.Len() <= maxBufferedBytes {
-			return err
-		}
-		hasStarted = true
-		_, err := buffer.WriteTo(c.response)
-		return err
-	})
-	if err == nil {
-		_, _ = buffer.WriteTo(c.response) // The caller may have left.
-	} else if hasStarted {
-		panic(http.ErrAbortHandler) // The reply must not look complete.
-	}
-	return err
 }

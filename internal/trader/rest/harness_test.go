@@ -57,9 +57,14 @@ func (b *bridge) restartProcess(keyPath string) {
 		require.NoError(b.t, b.process.Process.Kill())
 		require.Error(b.t, b.process.Wait())
 	}
-	address := clustertest.FindFreeAddress(b.t)
-	b.url = "http://" + address
-	b.process, _ = b.shell.StartCommand("rest --trader 1 --key %s --network %s --token %s --listen %s", keyPath, b.cluster.NetworkPath(), testToken, address)
+	if b.url == "" {
+		b.url = "http://" + clustertest.FindFreeAddress(b.t)
+	}
+	b.process, _ = b.shell.StartCommand("rest --trader 1 --key %s --network %s --token %s --listen %s", keyPath, b.cluster.NetworkPath(), testToken, strings.TrimPrefix(b.url, "http://"))
+	b.waitUntilListening()
+}
+
+func (b *bridge) waitUntilListening() {
 	require.Eventually(b.t, func() bool {
 		response, err := http.Get(b.url + "/v1/orders")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusUnauthorized
@@ -84,16 +89,20 @@ func (b *bridge) pauseNodes(ids []node.ID, action func()) {
 	}
 }
 
-// sendRequest takes the method, the path and any body, separated by spaces.
-func (b *bridge) sendRequest(line string) *http.Response {
+// newRequest takes the method, the path and any body, separated by spaces. An empty idempotencyKey is not sent.
+func newRequest(t *testing.T, url, line, idempotencyKey string) *http.Request {
 	parts := append(strings.SplitN(line, " ", 3), "")
-	request, err := http.NewRequestWithContext(b.t.Context(), parts[0], b.url+parts[1], strings.NewReader(parts[2]))
-	require.NoError(b.t, err)
+	request, err := http.NewRequestWithContext(t.Context(), parts[0], url+parts[1], strings.NewReader(parts[2]))
+	require.NoError(t, err)
 	request.Header.Set("Authorization", "bearer "+testToken)
-	if b.idempotencyKey != "" {
-		request.Header.Set(idempotencyHeader, b.idempotencyKey)
+	if idempotencyKey != "" {
+		request.Header.Set(idempotencyHeader, idempotencyKey)
 	}
-	response, err := http.DefaultClient.Do(request)
+	return request
+}
+
+func (b *bridge) sendRequest(line string) *http.Response {
+	response, err := http.DefaultClient.Do(newRequest(b.t, b.url, line, b.idempotencyKey))
 	require.NoError(b.t, err)
 	return response
 }

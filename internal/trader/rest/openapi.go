@@ -34,7 +34,8 @@ func buildOpenAPI() object {
 }
 
 func (r *route) describeOperation() object {
-	operation := object{"summary": r.summary, "responses": object{"200": r.describeReply(), "default": object{"$ref": "#/components/responses/Error"}}}
+	responses := object{"200": r.describeReply(), "default": object{"$ref": "#/components/responses/Error"}}
+	operation := object{"operationId": r.name, "summary": r.summary, "responses": responses}
 	fields := trading.ListFields(r.requestType)
 	if r.format != formatEvents {
 		fields = slices.Concat(fields, trading.ListFields(reflect.TypeFor[commonFields]()))

@@ -34,6 +34,11 @@ func writeJSON(response http.ResponseWriter, status int, body any) {
 	_ = json.NewEncoder(response).Encode(body) // The caller may have left.
 }
 
+// disableProxyBuffering makes nginx forward each write at once.
+func disableProxyBuffering(response http.ResponseWriter) {
+	response.Header().Set("X-Accel-Buffering", "no")
+}
+
 // setBatchHeaders omits a nextBatch of 0.
 func (c *call) setBatchHeaders(batch, nextBatch uint64) {
 	c.response.Header().Set(batchHeader, strconv.FormatUint(batch, 10))
@@ -81,8 +86,8 @@ func describeError(err error) *errorReply {
 	if rejection, isRejection := errors.AsType[*client.OperationError](err); isRejection {
 		return &errorReply{http.StatusUnprocessableEntity, rejection.Code.String(), err.Error(), ""}
 	}
-	if _, isClosed := errors.AsType[*trading.ClosedOrderError](err); isClosed {
-		return &errorReply{http.StatusUnprocessableEntity, client.ResultUnknownOrder.String(), err.Error(), ""}
+	if _, isIncomplete := errors.AsType[*trading.IncompleteResultError](err); isIncomplete {
+		return &errorReply{http.StatusGatewayTimeout, "unknown", err.Error(), ""}
 	}
 	refusal, _ := errors.AsType[*client.Error](err)
 	reply, isGatewayError := gatewayErrors[refusal.GetCode()]

@@ -52,7 +52,7 @@ func (r *route) readValues(request *http.Request, body []byte) (values []value, 
 	if name := r.getPathParameter(); name != "" {
 		values = append(values, value{name: name, text: request.PathValue(name)})
 	}
-	if request.ContentLength == 0 {
+	if len(body) == 0 {
 		return values, nil
 	}
 	body, err = validateBody(body, r.maxBodyBytes)

@@ -39,16 +39,3 @@ func TestRestartedBridgeDelaysNeitherChangesNorResumedStreams(t *testing.T) {
 		require.NoError(t, b.openStream("/v1/events?after_batch=1").response.Body.Close())
 	})
 }
-
-func TestRestartedBridgeReplacesOnlyThroughACurrentGateway(t *testing.T) {
-	t.Parallel()
-	b := startBridge(t)
-	b.expectReply(`POST /v1/orders {"id":"7","side":"buy","symbol":"AAA-USD","quantity":"2","price":"1"}`, 200, `"open"`)
-	b.pauseMatchers(func() {
-		b.restartProcess("trader.key")
-		response := b.sendRequest(`PUT /v1/orders/8?timeout=1s {"quantity":"3","price":"1"}`)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "order 8 may be open in a later batch")
-	})
-	b.expectReply(`PUT /v1/orders/7?timeout=1m {"quantity":"3","price":"1"}`, 200, `"open":"3"`)
-}

@@ -14,8 +14,9 @@ const defaultListLimit = 20
 
 // route maps an HTTP request to a function of package trading. Its types also generate the OpenAPI description.
 type route struct {
-	method, path, summary string
-	requestType           reflect.Type
+	// name is the operationId of the OpenAPI description, which generated clients use as a method name.
+	name, method, path, summary string
+	requestType                 reflect.Type
 	// rowTypes are the types of the reply's objects.
 	rowTypes     []reflect.Type
 	format       replyFormat
@@ -31,8 +32,8 @@ type call struct {
 	response http.ResponseWriter
 	request  *http.Request
 	timeout  time.Duration
-	// sequence is sequencedRequest.sequence, and 0 for a GET request.
-	sequence uint64
+	// ticket is nil for a read.
+	ticket *ticket
 }
 
 type (
@@ -69,57 +70,57 @@ func (f *limitFields) getLimit() int {
 }
 
 var routes = []*route{
-	newObjectRoute("POST", "/v1/orders", "Place a limit order", placeOrder).withIdempotency(idempotentByKey),
-	newObjectRoute("PUT", "/v1/orders/{id}", "Replace an open order", executeOrder[*trading.ReplaceRequest]).withIdempotency(notIdempotent),
-	newObjectRoute("DELETE", "/v1/orders/{id}", "Cancel an open order", cancelOrder),
-	newObjectRoute("POST", "/v1/cancel-all", "Cancel all open orders, or those of one account or market", executeOperation[*trading.CancelAllRequest]),
-	newObjectRoute("PUT", "/v1/dead-man-switch", "Cancel all open orders after a delay, such as 30s", executeOperation[*trading.DeadManSwitchRequest]),
-	newObjectRoute("POST", "/v1/transfers", "Move an amount to any account", transferAmount).withIdempotency(idempotentByKey),
-	newObjectRoute("POST", "/v1/operations", "Apply several operations in order in one batch", executeBundle).withIdempotency(notIdempotent).withBodyLimit(maxBundleBodyBytes),
-	newObjectRoute("DELETE", "/v1/key-replacement", "Object to the pending replacement of the trader's keys", executeOperation[*trading.CancelKeyReplacementRequest]),
+	newObjectRoute("placeOrder", "POST", "/v1/orders", "Place a limit order", placeOrder).withIdempotency(idempotentByKey),
+	newObjectRoute("replaceOrder", "PUT", "/v1/orders/{id}", "Replace an open order", executeOrder[*trading.ReplaceRequest]).withIdempotency(notIdempotent),
+	newObjectRoute("cancelOrder", "DELETE", "/v1/orders/{id}", "Cancel an open order", cancelOrder),
+	newObjectRoute("cancelAllOrders", "POST", "/v1/cancel-all", "Cancel all open orders, or those of one account or market", executeOperation[*trading.CancelAllRequest]),
+	newObjectRoute("setDeadManSwitch", "PUT", "/v1/dead-man-switch", "Cancel all open orders after a delay, such as 30s", executeOperation[*trading.DeadManSwitchRequest]),
+	newObjectRoute("transferAmount", "POST", "/v1/transfers", "Move an amount to any account", transferAmount).withIdempotency(idempotentByKey),
+	newObjectRoute("executeOperations", "POST", "/v1/operations", "Apply several operations in order in one batch", executeBundle).withIdempotency(notIdempotent).withBodyLimit(maxBundleBodyBytes),
+	newObjectRoute("cancelKeyReplacement", "DELETE", "/v1/key-replacement", "Object to the pending replacement of the trader's keys", executeOperation[*trading.CancelKeyReplacementRequest]),
 
-	newListRoute("/v1/orders", "List the open orders", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.OpenOrder], error) {
+	newListRoute("listOrders", "/v1/orders", "List the open orders", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.OpenOrder], error) {
 		return s.ListOrders(ctx)
 	}),
-	newObjectRoute("GET", "/v1/orders/{id}", "Show what became of an order", func(ctx context.Context, c *call, f *orderFields) (trading.OrderStatus, error) {
+	newObjectRoute("getOrderStatus", "GET", "/v1/orders/{id}", "Show what became of an order", func(ctx context.Context, c *call, f *orderFields) (trading.OrderStatus, error) {
 		return c.service.GetOrderStatus(ctx, f.ID)
 	}),
-	newObjectRoute("GET", "/v1/status", "Show a suspension or a pending key replacement", func(ctx context.Context, c *call, _ *noFields) (trading.TraderStatus, error) {
+	newObjectRoute("getTraderStatus", "GET", "/v1/status", "Show a suspension or a pending key replacement", func(ctx context.Context, c *call, _ *noFields) (trading.TraderStatus, error) {
 		return c.service.GetTraderStatus(ctx)
 	}),
-	newListRoute("/v1/accounts", "List the accounts", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Account], error) {
+	newListRoute("listAccounts", "/v1/accounts", "List the accounts", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Account], error) {
 		return s.ListAccounts(ctx)
 	}),
-	newListRoute("/v1/balances", "List the non-zero balances", listBalances),
-	newListRoute("/v1/fills", "List the latest fills", func(ctx context.Context, s *trading.Service, f *limitFields) (trading.List[trading.Fill], error) {
+	newListRoute("listBalances", "/v1/balances", "List the non-zero balances", listBalances),
+	newListRoute("listFills", "/v1/fills", "List the latest fills", func(ctx context.Context, s *trading.Service, f *limitFields) (trading.List[trading.Fill], error) {
 		return s.ListFills(ctx, f.getLimit())
 	}),
-	newRoute("GET", "/v1/statement", "Export fills, movements and balance changes", formatLines, writeStatement, trading.StatementRow{}),
-	newObjectRoute("GET", "/v1/resolutions/{handle}", "Resolve a request whose outcome was unknown", func(ctx context.Context, c *call, f *handleFields) (trading.Resolution, error) {
-		return c.resolveHandle(ctx, f.Handle)
+	newRoute("getStatement", "GET", "/v1/statement", "Export fills, movements and balance changes", formatLines, writeStatement, trading.StatementRow{}),
+	newObjectRoute("resolveHandle", "GET", "/v1/resolutions/{handle}", "Resolve a request whose outcome was unknown", func(ctx context.Context, c *call, f *handleFields) (trading.Resolution, error) {
+		return c.service.Resolve(ctx, f.Handle)
 	}),
-	newRoute("GET", "/v1/events", "Stream the trader's events, as one array per batch", formatEvents, streamTraderEvents, trading.EventTypes...),
+	newRoute("streamTraderEvents", "GET", "/v1/events", "Stream the trader's events, as one array per batch", formatEvents, streamTraderEvents, trading.EventTypes...),
 
-	newListRoute("/v1/assets", "List the assets", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Asset], error) {
+	newListRoute("listAssets", "/v1/assets", "List the assets", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Asset], error) {
 		return s.ListAssets(ctx)
 	}),
-	newListRoute("/v1/markets", "List the markets", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Market], error) {
+	newListRoute("listMarkets", "/v1/markets", "List the markets", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Market], error) {
 		return s.ListMarkets(ctx)
 	}),
-	newObjectRoute("GET", "/v1/markets/{symbol}", "Show a market's state, fee, limits and price band", showMarket),
-	newListRoute("/v1/markets/{symbol}/depth", "List a market's price levels", func(ctx context.Context, s *trading.Service, f *depthFields) (trading.List[trading.DepthLevel], error) {
+	newObjectRoute("getMarket", "GET", "/v1/markets/{symbol}", "Show a market's state, fee, limits and price band", showMarket),
+	newListRoute("listDepth", "/v1/markets/{symbol}/depth", "List a market's price levels", func(ctx context.Context, s *trading.Service, f *depthFields) (trading.List[trading.DepthLevel], error) {
 		return s.ListDepth(ctx, f.Symbol, f.Full)
 	}),
-	newListRoute("/v1/markets/{symbol}/trades", "List a market's latest auctions", func(ctx context.Context, s *trading.Service, f *tradesFields) (trading.List[trading.Trade], error) {
+	newListRoute("listTrades", "/v1/markets/{symbol}/trades", "List a market's latest auctions", func(ctx context.Context, s *trading.Service, f *tradesFields) (trading.List[trading.Trade], error) {
 		return s.ListTrades(ctx, f.Symbol, f.getLimit(), f.LastBatch)
 	}),
-	newRoute("GET", "/v1/markets/{symbol}/events", "Stream a market's auctions, best levels, halts and pauses", formatEvents, streamMarketEvents, trading.BookUpdate{}, trading.MarketStatus{}),
+	newRoute("streamMarketEvents", "GET", "/v1/markets/{symbol}/events", "Stream a market's auctions, best levels, halts and pauses", formatEvents, streamMarketEvents, trading.BookUpdate{}, trading.MarketStatus{}),
 }
 
 // newRoute takes one value of each type of the reply's objects.
-func newRoute[Request any](method, path, summary string, format replyFormat, serve func(context.Context, *call, *Request) error, rows ...any) *route {
+func newRoute[Request any](name, method, path, summary string, format replyFormat, serve func(context.Context, *call, *Request) error, rows ...any) *route {
 	r := &route{
-		method: method, path: path, summary: summary, requestType: reflect.TypeFor[Request](), format: format, maxBodyBytes: maxBodyBytes,
+		name: name, method: method, path: path, summary: summary, requestType: reflect.TypeFor[Request](), format: format, maxBodyBytes: maxBodyBytes,
 		serve: func(ctx context.Context, c *call, request any) error { return serve(ctx, c, request.(*Request)) },
 	}
 	for _, row := range rows {
@@ -128,8 +129,8 @@ func newRoute[Request any](method, path, summary string, format replyFormat, ser
 	return r
 }
 
-func newObjectRoute[Request, Reply any](method, path, summary string, handle func(context.Context, *call, *Request) (Reply, error)) *route {
-	return newRoute(method, path, summary, formatJSON, func(ctx context.Context, c *call, request *Request) error {
+func newObjectRoute[Request, Reply any](name, method, path, summary string, handle func(context.Context, *call, *Request) (Reply, error)) *route {
+	return newRoute(name, method, path, summary, formatJSON, func(ctx context.Context, c *call, request *Request) error {
 		reply, err := handle(ctx, c, request)
 		if err == nil {
 			writeJSON(c.response, http.StatusOK, reply)
@@ -138,8 +139,8 @@ func newObjectRoute[Request, Reply any](method, path, summary string, handle fun
 	}, *new(Reply))
 }
 
-func newListRoute[Request, Row any](path, summary string, read func(context.Context, *trading.Service, *Request) (trading.List[Row], error)) *route {
-	return newObjectRoute("GET", path, summary, func(ctx context.Context, c *call, request *Request) ([]Row, error) {
+func newListRoute[Request, Row any](name, path, summary string, read func(context.Context, *trading.Service, *Request) (trading.List[Row], error)) *route {
+	return newObjectRoute(name, "GET", path, summary, func(ctx context.Context, c *call, request *Request) ([]Row, error) {
 		list, err := read(ctx, c.service, request)
 		if err != nil {
 			return nil, err

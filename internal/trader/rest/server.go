@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"reflect"
 	"strings"
@@ -16,10 +17,8 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/trader/clientconn"
 	"kiwara.example/kiwara/internal/trader/listener"
 	"kiwara.example/kiwara/internal/trader/trading"
-	"kiwara.example/kiwara/internal/trader/witness"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -29,6 +28,10 @@ const (
 	connectTimeout        = 30 * time.Second
 	readTimeout           = 10 * time.Second
 	shutdownTimeout       = 5 * time.Second
+	catchUpRetryInterval  = time.Second
+	maxHeaderBytes        = 16 << 10
+	// idleTimeout exceeds that of usual proxies, so that the bridge does not close a connection as one reuses it.
+	idleTimeout = 11 * time.Minute
 )
 
 // Options configures a server.
@@ -43,15 +46,40 @@ type Options struct {
 
 // server is what the requests share.
 type server struct {
-	lifetime    context.Context
-	service     *trading.Service
-	settlements *settlementSignal
-	keyedOrders keyedOrders
-	sequencer   sequencer
+	lifetime context.Context
+	exchange exchange
+	// cachedService is service without queries.
+	service, cachedService *trading.Service
+	settlements            *settlementSignal
+	tickets                *ticketQueue
+	// marketStreams has one element for each open stream of a market.
+	marketStreams chan struct{}
 	// caughtUp is closed once the reads include every batch that an earlier process can have seen.
 	caughtUp chan struct{}
 	// isReadOnly describes the key, whose restrictions never change.
 	isReadOnly bool
+}
+
+// newServer loads what requests need for their operations. The settlement stream of exchange must go to settlements.
+func newServer(lifetime context.Context, exchange exchange, trader client.Trader, settlements *settlementSignal) (*server, error) {
+	s := &server{
+		lifetime: lifetime, exchange: exchange, service: trading.NewService(exchange, trader.ID), settlements: settlements,
+		tickets: newTicketQueue(), marketStreams: make(chan struct{}, maxMarketStreams), caughtUp: make(chan struct{}),
+	}
+	s.cachedService = s.service.WithoutQueries()
+	ctx, cancel := context.WithTimeout(lifetime, connectTimeout)
+	defer cancel()
+	_, err := s.service.LoadCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.service.LoadTrader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.isReadOnly = trading.IsReadOnly(state, trader.Key.PublicKey())
+	go s.catchUp()
+	return s, nil
 }
 
 // Run serves until ctx ends, which is not an error, or until the listener or the key fails.
@@ -59,36 +87,30 @@ func Run(ctx context.Context, options Options) error {
 	if len(options.Token) < minTokenBytes {
 		return fmt.Errorf("the token has %d bytes, expected at least %d", len(options.Token), minTokenBytes)
 	}
-	s := &server{lifetime: ctx, settlements: newSettlementSignal(), caughtUp: make(chan struct{})}
-	s.keyedOrders = keyedOrders{
-		earlierExpired: make(chan struct{}), unknownIDs: make(chan uint64, maxConcurrentRequests),
-		witnesses: witness.NewPool(ctx, options.Network, options.Trader),
-	}
-	defer s.keyedOrders.witnesses.Close()
+	settlements := newSettlementSignal()
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	sdk, err := client.Dial(connecting, client.Config{Network: options.Network, Traders: []client.Trader{options.Trader}, OnSettlement: s.settlements.handleSettlement})
+	sdk, err := client.Dial(connecting, client.Config{
+		Network: options.Network, Traders: []client.Trader{options.Trader}, OnSettlement: settlements.handleSettlement, HoldsDuringOverload: true,
+	})
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
-	s.service = trading.NewService(sdk, options.Trader.ID)
-	if _, err := s.service.LoadCatalog(connecting); err != nil {
-		return err
-	}
-	trader, err := sdk.GetTrader(connecting, options.Trader.ID)
+	s, err := newServer(ctx, sdkExchange{sdk}, options.Trader, settlements)
 	if err != nil {
 		return err
 	}
-	s.isReadOnly = trading.IsReadOnly(trader, options.Trader.Key.PublicKey())
-	go s.releaseExpiredIDs()
-	go s.catchUp()
+	rules := sdk.Network().RulesAt(sdk.SettledBatch() + 1)
+	if rules < protocol.Rules5 {
+		options.Logger.Warn("replaces and orders with an idempotency key fail until the network is amended", "rules_version", rules, "required_rules_version", protocol.Rules5)
+	}
 	socket, err := options.Endpoint.Listen()
 	if err != nil {
 		return err
 	}
 	options.Logger.Info("serving HTTP", "address", socket.Addr().String())
-	httpServer := &http.Server{Handler: guardHandler(options.Token, s.newRouter()), ReadTimeout: readTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
+	httpServer := s.newHTTPServer(options.Token)
 	failure := make(chan error, 1)
 	go func() { failure <- httpServer.Serve(socket) }()
 	select {
@@ -104,19 +126,27 @@ func Run(ctx context.Context, options Options) error {
 	return cmp.Or(err, httpServer.Shutdown(stopping))
 }
 
+func (s *server) newHTTPServer(token string) *http.Server {
+	return &http.Server{
+		Handler: guardHandler(token, s.newRouter()), ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
+	}
+}
+
 func (s *server) catchUp() {
-	for s.service.Client.WaitForEarlierBatches(s.lifetime) != nil {
+	for s.exchange.WaitForEarlierBatches(s.lifetime) != nil {
 		select {
-		case <-time.After(expiryRetryInterval):
+		case <-time.After(catchUpRetryInterval):
 		case <-s.lifetime.Done():
 			return
 		}
 	}
-	s.service.MarkCaughtUp()
 	close(s.caughtUp)
 }
 
-// waitUntilCaughtUp precedes reads only. A change that waited here would bypass the order and the timeout of the SDK's queue.
+// waitUntilCaughtUp precedes reads only. A change reads nothing that a lagging gateway could get wrong.
 func (s *server) waitUntilCaughtUp(ctx context.Context) error {
 	select {
 	case <-s.caughtUp:
@@ -131,13 +161,14 @@ func (s *server) waitUntilCaughtUp(ctx context.Context) error {
 	}
 	return &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: fmt.Sprintf(
 		"the gateway is at batch %d, and has settled no batch that was cut after the bridge's start by this machine's clock; nothing was sent, so retry",
-		s.service.Client.SettledBatch())}
+		s.exchange.SettledBatch())}
 }
 
 // guardHandler passes at most maxConcurrentRequests authenticated requests to handler.
 func guardHandler(token string, handler http.Handler) http.HandlerFunc {
 	slots := make(chan struct{}, maxConcurrentRequests)
 	return func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Cache-Control", "no-store")
 		scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(credential), []byte(token)) != 1 {
 			response.Header().Set("WWW-Authenticate", "Bearer")
@@ -176,21 +207,13 @@ func (r *route) serveCall(c *call) error {
 	if c.isReadOnly && r.method != http.MethodGet {
 		return permissionDenied.withMessage("the bridge's key is read-only")
 	}
-	var sequenced *sequencedRequest
-	if r.method == http.MethodGet {
-		// Later orders wait for the queries of a change, so those must not queue behind reads.
-		c.request = c.request.WithContext(clientconn.WithLowPriority(c.request.Context()))
-	} else {
-		sequenced = c.sequencer.startRequest(r.requestType == reflect.TypeFor[trading.PlaceRequest]() && c.getIdempotentID() != nil)
-		defer sequenced.finishRequest()
-		c.response = finishingWriter{c.response, sequenced}
-	}
 	body, err := io.ReadAll(io.LimitReader(c.request.Body, r.maxBodyBytes+1))
 	if err != nil {
 		return fmt.Errorf("request body: %w", err)
 	}
-	if sequenced != nil {
-		sequenced.enterQueue()
+	if r.method != http.MethodGet {
+		c.ticket = c.tickets.takeTicket()
+		defer c.ticket.release() // This precedes the error's reply, which blocks while the client does not read.
 	}
 	values, err := r.readValues(c.request, body)
 	if err := cmp.Or(err, r.checkIdempotencyKey(c.request)); err != nil {
@@ -214,14 +237,6 @@ func (r *route) serveCall(c *call) error {
 		if err := c.waitUntilCaughtUp(ctx); err != nil {
 			return err
 		}
-	}
-	if sequenced != nil {
-		c.sequence = sequenced.sequence
-		guard := func(ctx context.Context, operations []protocol.Operation, submit func() (<-chan struct{}, error)) error {
-			c.keyedOrders.observeCancels(operations, c.sequence)
-			return sequenced.submitInOrder(ctx, operations, submit)
-		}
-		ctx = trading.WithTargetGuard(clientconn.WithSubmitGuard(ctx, guard), sequenced)
 	}
 	return r.serve(ctx, c, request)
 }

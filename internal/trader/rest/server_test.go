@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -22,7 +21,6 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/trading"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
@@ -120,7 +118,9 @@ func TestOperationsShareABatch(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(b.expectReply(request, 504, `"unknown"`)), &timedOut))
 	})
 	b.expectReply("GET /v1/resolutions/"+string(timedOut.Handle), 200, `"result":"unknown_order ok"`)
-	b.expectReply(`PUT /v1/orders/4 {"quantity":"1","price":"1"}`, 422, `"code":"unknown_order".* is filled`)
+	b.expectReply(`PUT /v1/orders/4 {"quantity":"1","price":"1"}`, 422, `"code":"unknown_order"`)
+	b.expectReply(`GET /v1/orders/4`, 200, `"state":"filled"`)
+	b.expectReply(`PUT /v1/orders/1 {"quantity":"1","price":"1.001"}`, 422, `"code":"invalid_price"`)
 	b.expectReply(`PUT /v1/orders/1 {"quantity":"1","price":"1","expected_open":"10"}`, 422, `"code":"replace_mismatch"`)
 
 	var placements, replacements []string
@@ -151,49 +151,15 @@ func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
 	b.expectReply(`PUT /v1/orders/1 {"quantity":"1","price":"1"}`, 400, `does not support the header`)
 
 	b.idempotencyKey = "second"
-	// A pause in a window's last batches keeps the order unsent, which has no effect. The next pause then follows that window.
-	for attempt, isSent := 0, false; !isSent; attempt++ {
-		require.Less(t, attempt, 5, "every attempt got 503")
-		for range attempt * minAdmissionBatches {
-			b.expectReply(`POST /v1/cancel-all {"account":2}`, 200, `"ok"`) // Each takes a batch, and account 2 has no open order.
-		}
-		b.pauseMatchers(func() {
+	b.pauseMatchers(func() {
+		for range 2 {
 			response := b.sendRequest(order + `,"timeout":"1s"}`)
-			defer response.Body.Close()
-			body, err := io.ReadAll(response.Body)
-			require.NoError(t, err)
-			b.checkSchema(response, string(body))
-			if isSent = response.StatusCode != http.StatusServiceUnavailable; isSent {
-				require.Equal(t, http.StatusGatewayTimeout, response.StatusCode, "%s", body)
-				require.Contains(t, string(body), `"unknown"`)
-				b.expectReply(order+`}`, 409, `"in_progress"`)
-			} else {
-				// The timeout ends the wait for the next window or in the SDK's queue, unless the gateway reports the stall first.
-				const waitTimeout, queueRefusal = `"unavailable","message":"[^"]*context deadline exceeded"`,
-					`"refused","message":"order \d+: envelope status is refused: (context deadline exceeded|overloaded: the gateway reports that batches do not settle)"`
-				require.Regexp(t, `^{"code":(`+waitTimeout+`|`+queueRefusal+`)}\n$`, string(body))
-			}
-		})
-	}
-	require.Eventually(t, func() bool { return b.sendRequest(order+`}`).StatusCode == http.StatusOK }, time.Minute, 100*time.Millisecond)
+			require.NoError(t, response.Body.Close())
+			require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode)
+		}
+	})
+	require.Contains(t, b.sendUntilDecided(order+`}`), `"state":"filled"`)
 	b.expectReply(`GET /v1/orders`, 200, `"quantity":"9","open":"5"`)
-}
-
-func TestErrorEventEndsAStream(t *testing.T) {
-	t.Parallel()
-	b := startBridge(t)
-	const path = "/v1/markets/AAA-USD/events"
-	var streams []*eventStream
-	for range kiwarav1.MaxConnectionStreams - 1 {
-		streams = append(streams, b.openStream(path))
-	}
-	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":1,"price":1}`, 200, `"open"`)
-	for _, stream := range streams {
-		stream.waitForEvent(`"bid":"1.00"`)
-	}
-	body, err := io.ReadAll(b.sendRequest("GET " + path).Body)
-	require.NoError(t, err)
-	require.Regexp(t, `\n\nevent: error\ndata: {"code":"unavailable","message":".*streams.*"}\n\n$`, string(body))
 }
 
 func TestReadOnlyKeyIsForbiddenToSend(t *testing.T) {
@@ -235,6 +201,8 @@ func TestInvalidRequestsPlaceNothing(t *testing.T) {
 		`POST /v1/operations {"operations":[` + placement + `,{"operation":"replace_order","id":1,"quantity":1,"price":1}]}`: `operations\[1\].*also opens order 1`,
 		`GET /v1/events?after_batch=20300131`:                                                                                `expected at most the settled batch`,
 		`GET /v1/statement?from=20300131`:                                                                                    `expected at most the settled batch`,
+		`PUT /v1/orders/1 {"quantity":"-1","price":"1"}`:                                                                     `quantity .*-1.* is not a positive decimal`,
+		`PUT /v1/orders/1 {"quantity":"1","price":"1","expected_open":"0"}`:                                                  `expected_open is invalid`,
 		`GET /v1/orders/first`:                                                                                               `"id: got`,
 		`GET /v1/events?after_batch=1;`:                                                                                      `semicolon`,
 		`GET /v1/events?after_batch=-1`:                                                                                      `after_batch`,

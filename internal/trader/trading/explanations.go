@@ -13,6 +13,7 @@ var explanations = map[client.ResultCode]string{
 	client.ResultUnknownAccount:     "an account does not exist, or the debited or trading account is not yours",
 	client.ResultUnknownOrder:       "no open order has that ID; it may have filled or closed",
 	client.ResultInvalidPrice:       "the price is not a multiple of the market's current tick size",
+	client.ResultInvalidQuantity:    "the quantity is not a multiple of the market's lot size, or is outside its limits",
 	client.ResultNotionalTooLarge:   "quantity times price exceeds the market's maximum order value",
 	client.ResultInvalidTime:        "the order expired before its batch; choose a later expiry, and check your clock",
 	client.ResultInvalidDefinition:  "check that the issuer account or the assets exist",

@@ -12,7 +12,7 @@ import (
 
 // Request describes one operation.
 type Request interface {
-	// BuildOperation may read the catalog and the trader's state.
+	// BuildOperation may read the catalog and the trader's accounts, but no order.
 	BuildOperation(ctx context.Context, s *Service) (client.Operation, error)
 }
 
@@ -79,53 +79,32 @@ type ReplaceRequest struct {
 	ExpectedOpen string `json:"expected_open,omitempty"`
 }
 
-// ClosedOrderError reports a replacement that was not sent, because its target was not open in Batch.
-type ClosedOrderError struct {
-	ID, Batch uint64
-	State     string
+// BuildOperation implements Request. The exchange checks the values against the order's market.
+func (r *ReplaceRequest) BuildOperation(context.Context, *Service) (client.Operation, error) {
+	quantity, err := client.ParseDecimal(r.Quantity)
+	if err != nil {
+		return client.Operation{}, fmt.Errorf("quantity %w", err)
+	}
+	price, err := client.ParseDecimal(r.Price)
+	if err != nil {
+		return client.Operation{}, fmt.Errorf("price %w", err)
+	}
+	revision := client.OrderRevision{Quantity: quantity, Price: price}
+	if r.ExpectedOpen != "" {
+		revision.OpenQuantity, err = client.ParseDecimal(r.ExpectedOpen)
+	}
+	if err != nil {
+		return client.Operation{}, newFieldError("expected_open", "is invalid: %v", err)
+	}
+	return client.NewAmendOrder(r.ID, revision), nil
 }
 
-func (e *ClosedOrderError) Error() string {
-	return fmt.Sprintf("%s: order %d is %s as of batch %d, expected an open order", client.ResultUnknownOrder, e.ID, e.State, e.Batch)
-}
-
-// BuildOperation implements Request. Its error may be a *ClosedOrderError.
-func (r *ReplaceRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
-	targets, err := s.findTargets(ctx, []uint64{r.ID})
-	if err != nil {
-		return client.Operation{}, err
+// GetOrderID returns the client order ID that operation places, replaces or cancels.
+func GetOrderID(operation *client.Operation) uint64 {
+	if operation.Kind == protocol.OperationAmendOrder || operation.Kind == protocol.OperationCancelOrder {
+		return operation.TargetOrderID
 	}
-	if target, isOpen := targets.Terms[r.ID]; isOpen {
-		return r.buildReplacement(ctx, s, target)
-	}
-	if guard := getTargetGuard(ctx); guard != nil {
-		guard.AbandonSubmission()
-	}
-	status, err := s.Client.GetOrderStatus(ctx, s.Trader, r.ID)
-	if err != nil {
-		return client.Operation{}, err
-	} else if status.Order != nil { // A later request has opened the ID.
-		return client.Operation{}, &ClosedOrderError{r.ID, targets.Batch, "not open"}
-	}
-	return client.Operation{}, &ClosedOrderError{r.ID, status.Batch, describeState(status)}
-}
-
-func (r *ReplaceRequest) buildReplacement(ctx context.Context, s *Service, target TargetTerms) (client.Operation, error) {
-	instrument, err := s.getListing(ctx, target.Instrument)
-	if err != nil {
-		return client.Operation{}, err
-	}
-	order, err := instrument.ParseOrder(target.Account, target.Side, r.Quantity, r.Price)
-	order.ClientOrderID, order.TimeInForce, order.ExpiryMS = r.ID, target.TimeInForce, target.ExpiryMS
-	operation := client.NewReplaceOrder(r.ID, order)
-	if err != nil || r.ExpectedOpen == "" {
-		return operation, err
-	}
-	operation.TargetQuantity, err = instrument.ParseQuantity(r.ExpectedOpen)
-	if err != nil {
-		return operation, newFieldError("expected_open", "is invalid: %v", err)
-	}
-	return operation, nil
+	return operation.Order.ClientOrderID
 }
 
 // CancelRequest cancels one order.

@@ -92,33 +92,36 @@ func (s *Service) GetOrderStatus(ctx context.Context, id uint64) (OrderStatus, e
 
 var orderEventKinds = []client.RecordKind{client.RecordOrderOpened, client.RecordOrderClosed, client.RecordFill}
 
-// FindFirstAuction returns the first order with id that was opened from firstBatch on, and its result in that batch.
-// The result is nil if there is no such order.
-func (s *Service) FindFirstAuction(ctx context.Context, id, firstBatch uint64) (order client.Order, result *client.Result, err error) {
-	query := client.HistoryQuery{Trader: s.Trader, FirstBatch: firstBatch, NewestFirst: true, ClientOrderID: &id, Kinds: orderEventKinds}
+// ReadFirstAuction returns the result of the first order with id that batch opened. Its error is an *IncompleteResultError.
+func (s *Service) ReadFirstAuction(ctx context.Context, id, batch uint64) (*client.Result, error) {
+	if batch == 0 {
+		return nil, &IncompleteResultError{id, batch, errOmittedOpening}
+	}
+	// NewestFirst lets the range start directly after the batches that a recovery skipped.
+	query := client.HistoryQuery{Trader: s.Trader, FirstBatch: batch, LastBatch: batch, NewestFirst: true, ClientOrderID: &id, Kinds: orderEventKinds}
+	var records []client.Record
 	for settlement, err := range s.Client.ReadHistory(ctx, query) {
 		if err != nil {
-			return order, nil, err
+			return nil, &IncompleteResultError{id, batch, err}
 		}
-		records := listRecords(settlement)
-		index := slices.IndexFunc(records, func(record client.Record) bool { return record.Kind == client.RecordOrderOpened })
-		if index < 0 {
-			continue
-		}
-		order, result = records[index].Order, &client.Result{Batch: settlement.Batch}
-		for _, record := range records[index+1:] {
-			if record.Kind == client.RecordOrderOpened {
-				break // The remaining records belong to a later order with that ID.
-			}
-			switch record.Kind {
-			case client.RecordFill:
-				result.Fills = []client.Fill{record.Fill}
-			case client.RecordOrderClosed:
-				result.Closures = map[uint64]client.OrderClosure{id: record.Closure}
-			}
+		records = listRecords(settlement)
+	}
+	index := slices.IndexFunc(records, func(record client.Record) bool { return record.Kind == client.RecordOrderOpened })
+	if index < 0 {
+		return nil, &IncompleteResultError{id, batch, errOmittedOpening}
+	}
+	result := &client.Result{Batch: batch, Orders: map[uint64]client.Order{id: records[index].Order}}
+	for _, record := range records[index+1:] {
+		switch record.Kind {
+		case client.RecordOrderOpened: // The remaining records belong to a later order with that ID.
+			return result, nil
+		case client.RecordFill:
+			result.Fills = []client.Fill{record.Fill}
+		case client.RecordOrderClosed:
+			result.Closures = map[uint64]client.OrderClosure{id: record.Closure}
 		}
 	}
-	return order, result, nil
+	return result, nil
 }
 
 func listRecords(settlement *client.Settlement) (listed []client.Record) {

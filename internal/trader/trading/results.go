@@ -5,34 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"kiwara.example/kiwara/client"
 )
 
-// RetryOverloaded repeats submit for up to 5 s while it is refused as overloaded, and returns its last error.
-func RetryOverloaded(ctx context.Context, submit func() error) error {
-	const retryTimeout, retryInterval = 5 * time.Second, 100 * time.Millisecond
-	for deadline := time.Now().Add(retryTimeout); ; {
-		err := submit()
-		if !client.IsOverloaded(err) || time.Now().After(deadline) {
-			return err
-		}
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
-			return err
-		}
-	}
+var errOmittedOpening = errors.New("the gateway omitted its opening")
+
+// IncompleteResultError reports a request that took effect in Batch, but whose reply needs a read that failed.
+// It hides the type of Cause, which would say that nothing took effect.
+type IncompleteResultError struct {
+	OrderID, Batch uint64
+	Cause          error
 }
 
-// ExecuteOperations is client.Client.Execute with RetryOverloaded and ExplainRejection.
-func (s *Service) ExecuteOperations(ctx context.Context, operations ...client.Operation) (result *client.Result, err error) {
-	err = RetryOverloaded(ctx, func() error {
-		result, err = s.Client.Execute(ctx, s.Trader, operations...)
-		return err
-	})
-	return result, ExplainRejection(err)
+func (e *IncompleteResultError) Error() string {
+	return fmt.Sprintf("order %d opened in batch %d, but its details could not be read: %v", e.OrderID, e.Batch, e.Cause)
 }
 
 // OrderResult is an order after its first auction.
@@ -46,20 +33,24 @@ type OrderResult struct {
 	Open   string  `json:"open"`
 }
 
-// DescribeOrder describes the only order that result opened.
-func (s *Service) DescribeOrder(ctx context.Context, order client.Order, result *client.Result) (OrderResult, error) {
+// DescribeOrder describes the order with id, which is the only one that result opened. Its error is an *IncompleteResultError.
+func (s *Service) DescribeOrder(ctx context.Context, id uint64, result *client.Result) (OrderResult, error) {
 	var fill client.Fill
 	if len(result.Fills) > 0 {
 		fill = result.Fills[0]
 	}
-	return s.describeFilledOrder(ctx, order, fill, result)
+	return s.describeFilledOrder(ctx, id, fill, result)
 }
 
 // describeFilledOrder takes the zero fill for an order that did not trade.
-func (s *Service) describeFilledOrder(ctx context.Context, order client.Order, fill client.Fill, result *client.Result) (OrderResult, error) {
+func (s *Service) describeFilledOrder(ctx context.Context, id uint64, fill client.Fill, result *client.Result) (OrderResult, error) {
+	order := result.Orders[id]
+	if order.Quantity == 0 {
+		return OrderResult{}, &IncompleteResultError{id, result.Batch, errOmittedOpening}
+	}
 	instrument, err := s.getListing(ctx, order.Instrument)
 	if err != nil {
-		return OrderResult{}, err
+		return OrderResult{}, &IncompleteResultError{id, result.Batch, err}
 	}
 	state, openLots := "open", order.Quantity-fill.Quantity
 	if openLots == 0 {

@@ -7,47 +7,46 @@ package trading
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"kiwara.example/kiwara/client"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
+
+// ErrNotCached is the error of a service from WithoutQueries that needs a query.
+var ErrNotCached = errors.New("the request names a symbol or needs an account that is not cached")
 
 // Service is safe for concurrent use.
 type Service struct {
-	Client *client.Client
+	Client Exchange
 	// Trader is unused by the reads of public data.
 	Trader client.TraderID
 
+	*cache
+	usesOnlyCache bool
+}
+
+// cache holds what never changes once it exists.
+type cache struct {
 	// catalog may be old or empty. Symbols, decimals, lots and ticks never change, so it is loaded again only for an
 	// entry that it lacks, or to show settings.
 	catalog atomic.Pointer[client.Catalog]
-	// firstAccount is nil until a request has needed it. It never changes.
+	// firstAccount is nil until a request has needed it.
 	firstAccount atomic.Pointer[client.AccountID]
-	// isCaughtUp is set once the reads include every batch that an earlier process can have seen.
-	isCaughtUp atomic.Bool
-}
-
-// MarkCaughtUp records that client.Client.WaitForEarlierBatches has succeeded.
-func (s *Service) MarkCaughtUp() { s.isCaughtUp.Store(true) }
-
-// catchUp precedes a read whose result becomes part of an operation, because the first gateway may lag.
-func (s *Service) catchUp(ctx context.Context) error {
-	if s.isCaughtUp.Load() {
-		return nil
-	}
-	if err := s.Client.CatchUp(ctx); err != nil {
-		return err
-	}
-	s.MarkCaughtUp()
-	return nil
 }
 
 // NewService makes no request.
-func NewService(sdk *client.Client, trader client.TraderID) *Service {
-	s := &Service{Client: sdk, Trader: trader}
+func NewService(exchange Exchange, trader client.TraderID) *Service {
+	s := &Service{Client: exchange, Trader: trader, cache: &cache{}}
 	s.catalog.Store(&client.Catalog{})
 	return s
+}
+
+// WithoutQueries returns a service that shares the cache of s, and with which Request.BuildOperation never blocks.
+func (s *Service) WithoutQueries() *Service {
+	return &Service{Client: s.Client, Trader: s.Trader, cache: s.cache, usesOnlyCache: true}
 }
 
 // FieldError reports an invalid field of a request.
@@ -73,6 +72,9 @@ type List[Row any] struct {
 
 // LoadCatalog reads the current catalog, and keeps it for later requests.
 func (s *Service) LoadCatalog(ctx context.Context) (*client.Catalog, error) {
+	if s.usesOnlyCache {
+		return nil, ErrNotCached
+	}
 	catalog, err := s.Client.GetCatalog(ctx)
 	if err == nil {
 		s.catalog.Store(catalog)
@@ -140,16 +142,26 @@ func (s *Service) ResolveAccount(ctx context.Context, account *client.AccountID)
 	if first := s.firstAccount.Load(); first != nil {
 		return *first, nil
 	}
-	trader, err := s.Client.GetTrader(ctx, s.Trader)
+	if s.usesOnlyCache {
+		return 0, ErrNotCached
+	}
+	trader, err := s.LoadTrader(ctx)
 	if err != nil {
 		return 0, err
 	}
 	if len(trader.Accounts) == 0 {
 		return 0, fmt.Errorf("trader %d has no account as of batch %d", s.Trader, trader.Batch)
 	}
-	first := client.AccountID(trader.Accounts[0].First)
-	s.firstAccount.Store(&first)
-	return first, nil
+	return *s.firstAccount.Load(), nil
+}
+
+// LoadTrader reads the trader, and keeps its first account for later requests.
+func (s *Service) LoadTrader(ctx context.Context) (*kiwarav1.Trader, error) {
+	trader, err := s.Client.GetTrader(ctx, s.Trader)
+	if err == nil && len(trader.Accounts) > 0 {
+		s.firstAccount.Store(new(client.AccountID(trader.Accounts[0].First)))
+	}
+	return trader, err
 }
 
 // formatUnlessZero returns nil for 0.

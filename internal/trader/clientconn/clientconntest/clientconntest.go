@@ -1,5 +1,5 @@
-// Package witnesstest simulates a gateway that omits records.
-package witnesstest
+// Package clientconntest simulates a gateway that omits records.
+package clientconntest
 
 import (
 	"context"
