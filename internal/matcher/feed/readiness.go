@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // FindReadyConfiguration returns the number of the highest configuration that is in force in batch and
@@ -55,10 +56,10 @@ func (f *Feed) isShardReady(shard int, candidate *protocol.Configuration, curren
 
 func (f *Feed) isReady(replica node.ID, shard int) bool {
 	progress := f.watermark.GetAnnouncement(replica)
-	return progress != nil && slices.Contains(progress.ReadyShards, shard)
+	return progress != nil && ledgerrpc.ContainsShard(progress.ReadyShards, shard)
 }
 
 func (f *Feed) isComplete(replica node.ID, shard int) bool {
 	progress := f.watermark.GetAnnouncement(replica)
-	return progress != nil && slices.Contains(progress.CompleteShards, shard)
+	return progress != nil && ledgerrpc.ContainsShard(progress.CompleteShards, shard)
 }

@@ -94,7 +94,7 @@ func (t *Transport) serveDialed(ctx context.Context, peerLink *link, c *connecti
 	return earlier
 }
 
-// dialEarlierKey returns nil once ctx ends. It outlasts a period in which no identity precedes key, because SetIdentities can restore one.
+// dialEarlierKey returns nil once ctx ends. It outlasts a period in which no identity precedes key, because SetPeer can restore one.
 func (t *Transport) dialEarlierKey(ctx context.Context, peerLink *link, key protocol.PublicKey) *connection {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		if identities := peerLink.listEarlier(key); len(identities) > 0 {

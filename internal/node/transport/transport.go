@@ -162,7 +162,8 @@ func (t *Transport) Flush() {
 
 func (t *Transport) getLinks() map[node.ID]*link { return *t.links.Load() }
 
-// SetPeer adds peer, or updates the Identities and Dial of its link. Calls must not overlap each other.
+// SetPeer adds peer, or updates the Identities and Dial of its link, which closes its connections under any other key.
+// Calls must not overlap each other.
 func (t *Transport) SetPeer(peer Peer) {
 	peerLink := t.getLinks()[peer.ID]
 	if peerLink == nil {
@@ -177,12 +178,6 @@ func (t *Transport) SetPeer(peer Peer) {
 		peerLink.hasDialers = true
 		t.undialed <- peerLink
 	}
-}
-
-// SetIdentities replaces a peer's identities, and closes its connections under any other key.
-// A peer without identities is revoked for good.
-func (t *Transport) SetIdentities(peer node.ID, identities []protocol.Member) {
-	t.getLinks()[peer].setIdentities(identities)
 }
 
 // CloseConnections drops every connection with its unread messages, as a restart would.

@@ -324,14 +324,14 @@ func TestKeyReplacement(t *testing.T) {
 	startEndpoint(t, newDialer(t, acceptor, unknownKey, acceptorKey))
 	require.True(t, <-acceptor.connections, "the dialer tries each identity")
 
-	acceptor.SetIdentities(dialerID, []protocol.Member{{Key: unknownKey.PublicKey()}})
+	acceptor.getLinks()[dialerID].setIdentities([]protocol.Member{{Key: unknownKey.PublicKey()}})
 	require.False(t, <-acceptor.connections)
 	require.ErrorIs(t, acceptor.ListDisconnected()[dialerID], errKeyRetired)
 }
 
 func TestMessageNamesTheEpochOfItsSendersKey(t *testing.T) {
 	acceptor := startAcceptor(t)
-	acceptor.SetIdentities(dialerID, []protocol.Member{{Key: dialerKey.PublicKey(), Epoch: 1}, {Key: unknownKey.PublicKey(), Epoch: 2}})
+	acceptor.getLinks()[dialerID].setIdentities([]protocol.Member{{Key: dialerKey.PublicKey(), Epoch: 1}, {Key: unknownKey.PublicKey(), Epoch: 2}})
 	dialer := startEndpoint(t, newDialer(t, acceptor, acceptorKey))
 	require.True(t, <-dialer.connections)
 	dialer.Send(acceptorID, node.Message{Kind: 1, KeyEpoch: 2})
@@ -399,7 +399,7 @@ func TestEarlierKeyTakesAndKeepsTheLink(t *testing.T) {
 		if test.isAfterProbe {
 			// The earlier key is accepted only after the later one has the link.
 			time.Sleep(maxRedialDelay / 5)
-			own.SetIdentities(dialerID, bothKeys)
+			own.getLinks()[dialerID].setIdentities(bothKeys)
 		}
 
 		earlier := startProcess(dialerKey)

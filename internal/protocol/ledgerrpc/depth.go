@@ -44,9 +44,6 @@ func readDepth(decoder *codec.Decoder) (depth Depth) {
 			return RankedLevel{rank, int64(decoder.Uvarint())}
 		})
 	}
-	if depth.CountLevels() == 0 {
-		decoder.Failf("the reply ends with no level, expected at least one")
-	}
 	return depth
 }
 

@@ -16,9 +16,6 @@ import (
 // queryVersion is the first byte of a Query and of a Reply.
 const queryVersion = 2
 
-// levelReplyVersion replaces it in a Reply that ends with Levels.
-const levelReplyVersion = 3
-
 // Limits on queries.
 const (
 	// MaxQueryIDs bounds each list of identifiers in a message.
@@ -165,9 +162,7 @@ func (q *Query) Message() node.Message {
 	payload = appendUvarints(payload, q.FirstOrderID, uint64(q.Limit), q.FirstBatch)
 	payload = appendIDs(codec.AppendBool(payload, q.NewestFirst), q.ExtraShards)
 	payload = appendUvarints(codec.AppendBool(codec.AppendBool(payload, q.AllInstruments), q.AllTraders), uint64(q.Client), uint64(q.FirstAsset), uint64(q.MaxBytes))
-	if q.Kind == QueryLevels {
-		payload = binary.AppendVarint(binary.AppendVarint(payload, q.FirstRanks[0]), q.FirstRanks[1])
-	}
+	payload = binary.AppendVarint(binary.AppendVarint(payload, q.FirstRanks[0]), q.FirstRanks[1])
 	return node.Message{Kind: KindQuery, Payload: payload}
 }
 
@@ -194,9 +189,7 @@ func DecodeQuery(payload []byte) (*Query, error) {
 		Client:         ClientID(decoder.Uvarint()),
 		FirstAsset:     protocol.AssetID(decoder.Uvarint32()),
 		MaxBytes:       decoder.Int(math.MaxInt32),
-	}
-	if query.Kind == QueryLevels {
-		query.FirstRanks = [2]int64{decoder.Varint(), decoder.Varint()}
+		FirstRanks:     [2]int64{decoder.Varint(), decoder.Varint()},
 	}
 	return query, decoder.Finish()
 }
@@ -256,8 +249,7 @@ type Reply struct {
 	NextOrderID uint64
 	TimeMS      int64
 	Proof       []byte
-	// Levels is encoded only if it is not empty.
-	Levels Depth
+	Levels      Depth
 }
 
 // Message returns r as a message.
@@ -273,22 +265,14 @@ func (r *Reply) Message() node.Message {
 	payload = appendUvarints(codec.AppendBool(payload, r.HasMore), uint64(r.NextBalance.Account), uint64(r.NextBalance.Asset))
 	payload = appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost), r.NextOrderID, uint64(r.TimeMS))
 	payload = codec.AppendBytes(payload, r.Proof)
-	if r.Levels.CountLevels() > 0 {
-		payload[0] = levelReplyVersion
-		payload = r.Levels.appendLevels(payload)
-	}
+	payload = r.Levels.appendLevels(payload)
 	return node.Message{Kind: KindReply, Payload: payload}
 }
 
 // DecodeReply decodes the payload of a KindReply message.
 func DecodeReply(payload []byte) (*Reply, error) {
 	decoder := codec.NewDecoder(payload)
-	hasLevels := len(payload) > 0 && payload[0] == levelReplyVersion
-	if hasLevels {
-		decoder.Version(levelReplyVersion)
-	} else {
-		decoder.Version(queryVersion)
-	}
+	decoder.Version(queryVersion)
 	reply := &Reply{
 		ID:           decoder.Uint64(),
 		Status:       Status(decoder.Int(len(statusErrors) - 1)),
@@ -306,9 +290,7 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		NextOrderID:  decoder.Uvarint(),
 		TimeMS:       int64(decoder.Uvarint()),
 		Proof:        append([]byte(nil), decoder.Bytes(math.MaxInt)...),
-	}
-	if hasLevels {
-		reply.Levels = readDepth(decoder)
+		Levels:       readDepth(decoder),
 	}
 	return reply, decoder.Finish()
 }

@@ -190,7 +190,7 @@ func (w *Watermark) GetAnnouncement(replica node.ID) *Progress { return w.announ
 // HasBatch reports whether replica announces batch, or a later one, for shard.
 func (w *Watermark) HasBatch(replica node.ID, shard int, batch uint64) bool {
 	progress := w.announcements[replica]
-	return progress != nil && progress.DurableBatch >= batch && slices.Contains(progress.Shards, shard)
+	return progress != nil && progress.DurableBatch >= batch && ContainsShard(progress.Shards, shard)
 }
 
 // IsWitness reports whether replica announces shard as a witness.

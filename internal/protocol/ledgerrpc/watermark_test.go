@@ -1,6 +1,7 @@
 package ledgerrpc
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -149,4 +150,24 @@ func TestWipedFormerVotersGiveNoUpperBound(t *testing.T) {
 		watermark.Update(node.Ledger(ledger), Progress{Shards: watermark.network.GenesisPlacement().ListShards(ledger)})
 	}
 	require.EqualValues(t, uint64(math.MaxUint64), watermark.GetUpperBound())
+}
+
+func BenchmarkWatermarkOfOneBatch(b *testing.B) {
+	for _, shardCount := range []int{32, 1024} {
+		b.Run(fmt.Sprint(shardCount, " shards on 3 nodes"), func(b *testing.B) {
+			genesis := protocoltest.NewGenesis()
+			genesis.Parameters.ShardCount = shardCount
+			network := protocoltest.NewNetwork(genesis)
+			watermark, shards := NewWatermark(network), network.GenesisPlacement().ListShards(0)
+			progress := Progress{Shards: shards, ReadyShards: shards, CompleteShards: shards}
+			for b.Loop() {
+				progress.DurableBatch++
+				for ledger := range network.Ledgers {
+					decoded, _ := DecodeProgress(progress.Message().Payload)
+					watermark.Update(node.Ledger(ledger), decoded)
+				}
+			}
+			require.Equal(b, progress.DurableBatch, watermark.Batch())
+		})
+	}
 }

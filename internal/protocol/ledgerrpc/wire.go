@@ -18,6 +18,7 @@ package ledgerrpc
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -97,6 +98,12 @@ func DecodeProgress(payload []byte) (Progress, error) {
 		Shards: readShards(decoder), ReadyShards: readShards(decoder), CompleteShards: readShards(decoder),
 	}
 	return progress, decoder.Finish()
+}
+
+// ContainsShard searches one of the increasing lists of a Progress.
+func ContainsShard(shards []int, shard int) bool {
+	_, isFound := slices.BinarySearch(shards, shard)
+	return isFound
 }
 
 func readShards(decoder *codec.Decoder) []int { return readIDs[int](decoder, math.MaxUint16) }
