@@ -18,7 +18,25 @@
 
 ## Measured
 
-With each matcher running for 8 ms in every 100, at 3,000 operations per second, the longest gap in 30 s fell from 23 s to 2.4 s.
+The longest gap in seconds, and the batches that settled. Each row but the first and last has only that change. The single-change rows keep one resend timer per chain, which alone gave 4.6 s and 13 batches in the simulator.
+
+- **Simulator:** all matchers share a CPU that takes 300 µs per event, for 20 s, under 200 cancels a second. One seed.
+- **Throttled:** real processes for 30 s at 3,000 operations a second. Signals let each matcher run for 8 ms in every 100, on one core.
+- **One core:** the same without signals, at 10,000 operations a second.
+
+| Build | Simulator | Throttled | One core |
+|---|---|---|---|
+| 0.5.0 | 6.5; 11 | 22.9, 24.5 and 18.1; 4, 4 and 5 | 8.7, 18.5 and 0.9; 14, 15 and 137 |
+| Spacing | 2.9; 23 | 3.3; 40 | 2.2; 56 |
+| Resend | 3.4; 19 | 12.8; 14 | 4.4; 88 |
+| Copies | 5.5; 15 | 3.0; 43 | 0.8; 145 |
+| Report | 4.6; 13 | 5.5; 27 | 0.7; 144 |
+| Cap | 4.6; 13 | 6.8; 24 | 3.9; 72 |
+| Adaptive | 2.7; 43 | 7.2; 10 | 4.2; 30 |
+| All | 2.2; 58 | 2.4, 2.1 and 1.3; 59, 66 and 104 | 1.4, 1.9 and 1.3; 121, 123 and 126 |
+
+The host was shared, and its load varied: even 0.5.0 kept up on one core in a quiet minute. So the single runs on real processes show only that no change suffices alone when throttled.
+The simulator shows a gain of their own for spacing, resend and adaptive. Copies, report and cap have none there. They stay as bounds: on what a reconnection costs, on what a faulty gateway can add to every report, and because no view finishes once it needs more than the cap.
 
 ## Options that lost
 

@@ -57,7 +57,7 @@ func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1
 	})
 	r.authenticator = auth.New(loop, config.Network, config.Key.PublicKey(), r.ledger, scheduler)
 	r.continuity = continuity.New(loop, config.Network, r.ledger, scheduler)
-	r.publisher = stream.NewPublisher(loop, r.ledger, scheduler, r.handlePublication)
+	r.publisher = stream.NewPublisher(loop, config.Network, r.ledger, scheduler, r.handlePublication)
 	r.queries = query.NewService(loop, r.ledger, scheduler, func() *kiwarav1.NetworkStatus {
 		status := describeNetwork()
 		if shard := r.getState().unreachableShard; shard >= 0 {

@@ -20,7 +20,7 @@ const (
 
 // Config says when a Cache is used, and what it holds.
 type Config struct {
-	// The last BatchCount batches are cached, for BatchCount batches after one with MinReadCount reads.
+	// The last BatchCount batches are cached, for BatchCount batches after one in which MinReadCount reads have started or still run.
 	BatchCount   uint64
 	MinReadCount int
 	ReadHistory  func(ledgerclient.HistoryQuery, func(ledgerclient.HistoryPage, error))
@@ -34,15 +34,16 @@ type Cache struct {
 	config      Config
 
 	publishedBatch, activeUntilBatch uint64
-	// clientReadCount counts the calls of CountRead since publishedBatch.
-	clientReadCount      int
-	entries              map[uint64]*cachedBatch
-	byteCount, readCount int
-	waiting              []*cacheRequest
+	// clientReadCount counts the calls of CountRead since publishedBatch, and missCount the reads between StartMiss and its result's call.
+	clientReadCount, missCount int
+	entries                    map[uint64]*cachedBatch
+	byteCount, readCount       int
+	waiting                    []*cacheRequest
 }
 
 type cachedBatch struct {
-	isLoaded bool
+	// hasFailed makes the clients read the batch for themselves, and handle the error, until the next batch is published.
+	isLoaded, hasFailed bool
 	// view is nil if the batch has no section.
 	view      *records.View
 	byteCount int
@@ -62,7 +63,7 @@ func New(environment node.Environment, config Config) *Cache {
 func (c *Cache) AdvanceTo(batch uint64) {
 	c.publishedBatch, c.clientReadCount = batch, 0
 	maps.DeleteFunc(c.entries, func(number uint64, entry *cachedBatch) bool {
-		isDropped := entry.isLoaded && !c.coversBatch(number)
+		isDropped := entry.hasFailed || entry.isLoaded && !c.coversBatch(number)
 		if isDropped {
 			c.byteCount -= entry.byteCount
 		}
@@ -72,9 +73,31 @@ func (c *Cache) AdvanceTo(batch uint64) {
 
 // CountRead takes each read that the cache could serve.
 func (c *Cache) CountRead() {
-	if c.clientReadCount++; c.clientReadCount >= c.config.MinReadCount {
+	c.clientReadCount++
+	if c.clientReadCount+c.missCount >= c.config.MinReadCount {
 		c.activeUntilBatch = c.publishedBatch + c.config.BatchCount
 	}
+}
+
+// StartMiss takes a read that goes to the ledger instead, and returns the function to call at its end.
+// A slow ledger lets few reads start, so their rate alone would not show that the cache is needed.
+func (c *Cache) StartMiss() (finish func()) {
+	c.missCount++
+	return func() { c.missCount-- }
+}
+
+// makeRoom reports whether another batch fits, after it has dropped those before firstBatch as needed, oldest first.
+func (c *Cache) makeRoom(firstBatch uint64) bool {
+	if c.byteCount < maxCachedBytes {
+		return true
+	}
+	for _, number := range slices.Sorted(maps.Keys(c.entries)) {
+		if entry := c.entries[number]; entry.isLoaded && number < firstBatch && c.byteCount >= maxCachedBytes {
+			c.byteCount -= entry.byteCount
+			delete(c.entries, number)
+		}
+	}
+	return c.byteCount < maxCachedBytes
 }
 
 func (c *Cache) coversBatch(batch uint64) bool {
@@ -95,7 +118,7 @@ func (c *Cache) tryFinish(request *cacheRequest) bool {
 	isComplete := true
 	for batch := request.firstBatch; batch <= request.lastBatch; batch++ {
 		switch entry := c.entries[batch]; {
-		case !c.coversBatch(batch) || entry == nil && c.byteCount >= maxCachedBytes:
+		case !c.coversBatch(batch) || entry == nil && !c.makeRoom(request.firstBatch) || entry != nil && entry.hasFailed:
 			request.done(nil, false)
 			return true
 		case entry == nil && c.readCount < maxCacheReads:
@@ -128,11 +151,11 @@ func (c *Cache) readBatch(batch uint64) {
 				view, err = records.NewView(page.Batches[0])
 			}
 		}, func() {
-			if c.readCount--; err != nil || !page.Complete {
-				delete(c.entries, batch)
-				c.activeUntilBatch, c.clientReadCount = 0, 0 // The clients read for themselves, and handle the error.
+			c.readCount--
+			if err != nil || !page.Complete {
+				entry.hasFailed = true
 			} else {
-				*entry = cachedBatch{true, view, records.CountSliceBytes(page.Batches...)}
+				*entry = cachedBatch{isLoaded: true, view: view, byteCount: records.CountSliceBytes(page.Batches...)}
 				c.byteCount += entry.byteCount
 			}
 			waiting := c.waiting

@@ -22,8 +22,8 @@ const (
 	maxRunningCost      = 250 * time.Millisecond
 	// An owner's parties together may run as much as maxOwnerRunningParties of them.
 	maxOwnerRunningParties = 4
-	// outputPollInterval is the period at which a session that does not read is checked.
-	outputPollInterval = 50 * time.Millisecond
+	// OutputPollInterval is the period at which a session that does not read is checked.
+	OutputPollInterval = 50 * time.Millisecond
 )
 
 // Job does some work for a session, and calls finish once with its cost, possibly before returning.
@@ -55,12 +55,26 @@ func (s *Scheduler) SubmitUrgentJob(client *session.Session, estimate time.Durat
 	s.addJob(client, waitingJob{start: job, estimate: estimate, isUrgent: true})
 }
 
+// HasTime reports whether client's owner has time left, for work that is no job.
+func (s *Scheduler) HasTime(client *session.Session) bool {
+	return s.ensureOwner(client.GetOwner()).time.GetDelay(s.environment.Now()) <= 0
+}
+
+// ChargeCost charges client's owner for work that was no job.
+func (s *Scheduler) ChargeCost(client *session.Session, cost time.Duration) {
+	s.ensureOwner(client.GetOwner()).time.Charge(s.environment.Now(), int(cost))
+}
+
+func (s *Scheduler) ensureOwner(key *session.Owner) *owner {
+	if s.owners[key] == nil {
+		s.owners[key] = newOwner()
+	}
+	return s.owners[key]
+}
+
 func (s *Scheduler) addJob(client *session.Session, job waitingJob) {
 	key := client.GetParty()
-	if s.owners[key.Owner] == nil {
-		s.owners[key.Owner] = newOwner()
-	}
-	charged := s.owners[key.Owner]
+	charged := s.ensureOwner(key.Owner)
 	sender := charged.getParty(s.environment.Now(), key)
 	if waiting := sender.flows[client]; waiting != nil {
 		waiting.jobs = append(waiting.jobs, job)
@@ -115,7 +129,7 @@ func (s *Scheduler) serveOwner(served *owner) {
 		s.startJob(served, sender, sender.takeJob(next), predictedCost)
 	} else {
 		served.updateParty(sender)
-		s.environment.After(outputPollInterval, func() { s.addReadyFlow(served, sender, next) })
+		s.environment.After(OutputPollInterval, func() { s.addReadyFlow(served, sender, next) })
 	}
 	s.queueOwner(served)
 }

@@ -60,6 +60,11 @@ func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 		q.service.outcomes.CountRead()
 		q.service.outcomes.FindViews(max(history.FirstBatch, 1), history.LastBatch, func(views []*records.View, isFound bool) {
 			if !isFound {
+				finishMiss, finishJob := q.service.outcomes.StartMiss(), q.finishJob
+				q.finishJob = func(cost time.Duration) {
+					finishMiss()
+					finishJob(cost)
+				}
 				q.readHistory(history, &selected, request)
 				return
 			}

@@ -11,10 +11,10 @@ import (
 
 const (
 	// About eight queries cost as much as one read of a whole batch. minCachedOutcomeQueries is higher, because
-	// one batch interval with that many makes the gateway read the next cachedOutcomeBatches.
+	// one batch interval with that many makes the gateway read whole batches for the next cachedOutcomeBatches.
 	minCachedOutcomeQueries = 32
-	// cachedOutcomeBatches is several times the lifetime of an SDK's envelope.
-	cachedOutcomeBatches = 100
+	// cachedOutcomeBatches outlasts the backlog of confirmations that a long overload leaves.
+	cachedOutcomeBatches = 1500
 )
 
 // newOutcomeCache returns the cache for queries of only outcomes. SDKs confirm each expiry with one, so

@@ -57,7 +57,7 @@ type Publisher struct {
 }
 
 // NewPublisher returns a Publisher that calls onPublish after it has sent a batch to its traders.
-func NewPublisher(environment node.Environment, ledger Ledger, scheduler *budget.Scheduler, onPublish func(*ledgerclient.Batch)) *Publisher {
+func NewPublisher(environment node.Environment, network *protocol.Network, ledger Ledger, scheduler *budget.Scheduler, onPublish func(*ledgerclient.Batch)) *Publisher {
 	p := &Publisher{
 		environment: environment, ledger: ledger, onPublish: onPublish,
 		registry:    registry{sessionStreams: map[*session.Session][]*stream{}, partyWeights: map[session.Party]int{}, freeCopyCounts: map[*session.Trader]int{}},
@@ -65,6 +65,8 @@ func NewPublisher(environment node.Environment, ledger Ledger, scheduler *budget
 		markets:     lane{environment: environment, queue: environment.NewQueue(), workerCount: 1},
 	}
 	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream}
+	p.replayer.getInterval = func(batch uint64) time.Duration { return network.ParametersAt(batch).BatchInterval() }
+	p.replayer.scan = scan{replayer: p.replayer, executor: environment.NewQueue()}
 	p.replayer.cache = batchcache.New(environment, batchcache.Config{BatchCount: cachedBatchCount, MinReadCount: minCachedReplays, ReadHistory: ledger.ReadHistory})
 	p.replayer.recent.executor, p.replayer.old.executor = environment.NewQueue(), environment.NewQueue()
 	return p

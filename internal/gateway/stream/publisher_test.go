@@ -14,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -53,7 +54,7 @@ type harness struct {
 
 func newHarness(t *testing.T) *harness {
 	h := &harness{Harness: sessiontest.NewHarness(t, 1000), t: t}
-	h.publisher = NewPublisher(h.Environment, &h.ledger, budget.NewScheduler(h.Environment), func(*ledgerclient.Batch) {})
+	h.publisher = NewPublisher(h.Environment, protocoltest.NewFixtureNetwork(), &h.ledger, budget.NewScheduler(h.Environment), func(*ledgerclient.Batch) {})
 	return h
 }
 

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/records"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -23,8 +24,6 @@ const (
 	maxReplayGroupDistance = progressIntervalBatches
 	// A stream whose last page took more than maxSharedReplayCost to encode reads alone.
 	maxSharedReplayCost = 2 * time.Millisecond
-	// replayRetryDelay follows a failed read.
-	replayRetryDelay = 20 * time.Millisecond
 	// A stream's part of a page ends after the fragment that exceeds maxStreamPageCost or
 	// maxStreamPageBytes, and the page ends for all at maxPageBytes.
 	maxStreamPageCost  = 20 * time.Millisecond
@@ -39,16 +38,28 @@ const (
 	cachedBatchCount = 32
 )
 
-// replayer gives each stream that is behind one page of history at a time, as a budget.Job.
+// readBackoff follows a failed read.
+var readBackoff = backoff.Policy{Initial: 20 * time.Millisecond, Max: 500 * time.Millisecond}
+
+// replayer gives each stream that is behind one page of history at a time, within its owner's budget.
 type replayer struct {
 	environment node.Environment
 	ledger      Ledger
 	scheduler   *budget.Scheduler
+	getInterval func(batch uint64) time.Duration
 	// onPage follows each page of a stream. An error ends the stream.
 	onPage func(*stream, error)
 	// recent has the cheap streams that are a few batches behind, such as those of a failed gateway.
 	recent, old replayQueue
+	scan        scan
 	cache       *batchcache.Cache
+}
+
+// page holds the batches up to lastBatch that have a selected section, and the cost of having read them.
+type page struct {
+	views     []*records.View
+	lastBatch uint64
+	cost      time.Duration
 }
 
 // replayQueue lets streams at nearby positions share a read.
@@ -57,6 +68,8 @@ type replayQueue struct {
 	executor     node.Queue
 	waiting      []*replay
 	runningCount int
+	// failureCount counts the consecutive reads that have failed.
+	failureCount int
 }
 
 // replay is one stream's part of a page. It belongs to a worker while that encodes the page.
@@ -76,11 +89,35 @@ type replay struct {
 	err         error
 }
 
+func newReplay(current *stream, finishJob func(cost time.Duration)) *replay {
+	return &replay{stream: current, finishJob: finishJob, position: current.position, offset: current.offset}
+}
+
+// startIfBehind lets a trader's own settlements bypass the jobs, whose queue an overload fills with slow queries.
+// They are bounded all the same: each trader has few such streams, and each stream one page at a time.
 func (r *replayer) startIfBehind(current *stream) {
-	if current.isReplaying || current.position >= current.lane.publishedBatch || !current.isOpen() {
+	if current.isReplaying {
+		return
+	}
+	if current.position >= current.lane.publishedBatch || !current.isOpen() {
+		current.isInScan = false
 		return
 	}
 	current.isReplaying = true
+	switch {
+	case len(current.freeTraders) == 0 || !r.scheduler.HasTime(current.session):
+		r.submitJob(current)
+	case current.session.IsWritable():
+		r.queueReplay(newReplay(current, func(cost time.Duration) { r.scheduler.ChargeCost(current.session, cost) }))
+	default:
+		r.environment.After(budget.OutputPollInterval, func() {
+			current.isReplaying = false
+			r.startIfBehind(current)
+		})
+	}
+}
+
+func (r *replayer) submitJob(current *stream) {
 	submit := r.scheduler.SubmitJob
 	if current.isTrading {
 		submit = r.scheduler.SubmitUrgentJob
@@ -91,18 +128,33 @@ func (r *replayer) startIfBehind(current *stream) {
 			finishJob(0)
 			return
 		}
-		queue := &r.old
-		if current.lane.publishedBatch-current.position <= ledgerrpc.RecentHistoryBatches && current.sharesPages() {
-			if queue = &r.recent; !current.selection.Proofs {
-				r.cache.CountRead()
-			}
-		}
-		queue.waiting = append(queue.waiting, &replay{stream: current, finishJob: finishJob, position: current.position, offset: current.offset})
-		if len(queue.waiting) == 1 {
-			// The streams that start in this event share the read.
-			r.environment.After(0, func() { r.startReads(queue) })
-		}
+		current.isInScan = false
+		r.queuePrivateReplay(newReplay(current, finishJob))
 	})
+}
+
+func (r *replayer) queueReplay(added *replay) {
+	added.stream.isInScan = r.scan.isEligible(added.stream)
+	if added.stream.isInScan {
+		r.scan.addReplay(added)
+	} else {
+		r.queuePrivateReplay(added)
+	}
+}
+
+func (r *replayer) queuePrivateReplay(added *replay) {
+	current, queue := added.stream, &r.old
+	if current.lane.publishedBatch-current.position <= ledgerrpc.RecentHistoryBatches && current.sharesPages() {
+		queue = &r.recent
+		if !current.selection.Proofs {
+			r.cache.CountRead()
+		}
+	}
+	queue.waiting = append(queue.waiting, added)
+	if len(queue.waiting) == 1 {
+		// The streams that start in this event share the read.
+		r.environment.After(0, func() { r.startReads(queue) })
+	}
 }
 
 // estimateReplayCost assumes that a stream of many instruments is expensive from its first page.
@@ -130,7 +182,7 @@ func (r *replayer) startReads(queue *replayQueue) {
 	for queue.runningCount < maxConcurrentReplays && len(queue.waiting) > 0 {
 		group := queue.takeGroup()
 		queue.runningCount++
-		r.readPage(queue.executor, group, func() {
+		r.replayGroup(queue, group, func() {
 			queue.runningCount--
 			for _, finished := range group {
 				r.finishReplay(finished)
@@ -156,8 +208,27 @@ func (q *replayQueue) takeGroup() (group []*replay) {
 	return group
 }
 
-// readPage encodes the next page of history for group, if it can be read, and calls done after returning.
-func (r *replayer) readPage(executor node.Queue, group []*replay, done func()) {
+// replayGroup encodes the next page of history for group, if it can be read, and calls done after returning.
+func (r *replayer) replayGroup(queue *replayQueue, group []*replay, done func()) {
+	query := buildQuery(group)
+	r.readPage(queue.executor, query, func(read page, err error) {
+		if err == nil {
+			queue.failureCount = 0
+			queue.executor.Run(func() { encodePage(read, group) }, done)
+			return
+		}
+		for _, current := range group {
+			if errors.Is(err, ledgerrpc.ErrUnprovable) && current.position+1 == query.FirstBatch {
+				current.err = err
+			}
+		}
+		r.environment.After(readBackoff.DrawDelay(queue.failureCount, r.environment), done)
+		queue.failureCount++
+	})
+}
+
+// buildQuery covers every published batch that a stream of group lacks, and sets each replay's lastBatch.
+func buildQuery(group []*replay) ledgerclient.HistoryQuery {
 	query := ledgerclient.HistoryQuery{FirstBatch: math.MaxUint64, Proofs: group[0].stream.selection.Proofs}
 	for _, current := range group {
 		selected := &current.stream.selection
@@ -172,36 +243,37 @@ func (r *replayer) readPage(executor node.Queue, group []*replay, done func()) {
 	if slices.ContainsFunc(group, func(other *replay) bool { return other.stream.party.Owner != group[0].stream.party.Owner }) {
 		query.Client = ledgerrpc.GatewayClient
 	}
+	return query
+}
+
+// readPage calls done, possibly before returning, with a prefix of the batches of query.
+func (r *replayer) readPage(executor node.Queue, query ledgerclient.HistoryQuery, done func(page, error)) {
 	if query.Proofs {
-		r.readFromLedger(executor, query, group, done)
+		r.readFromLedger(executor, query, done)
 		return
 	}
 	r.cache.FindViews(query.FirstBatch, query.LastBatch, func(views []*records.View, isFound bool) {
 		if !isFound {
-			r.readFromLedger(executor, query, group, done)
+			r.readFromLedger(executor, query, done)
 			return
 		}
-		executor.Run(func() { encodeViews(views, query.LastBatch, 0, group) }, done)
+		done(page{views: views, lastBatch: query.LastBatch}, nil)
 	})
 }
 
-func (r *replayer) readFromLedger(executor node.Queue, query ledgerclient.HistoryQuery, group []*replay, done func()) {
-	r.ledger.ReadHistory(query, func(page ledgerclient.HistoryPage, err error) {
+func (r *replayer) readFromLedger(executor node.Queue, query ledgerclient.HistoryQuery, done func(page, error)) {
+	r.ledger.ReadHistory(query, func(history ledgerclient.HistoryPage, err error) {
 		if err != nil {
-			for _, current := range group {
-				if errors.Is(err, ledgerrpc.ErrUnprovable) && current.position+1 == query.FirstBatch {
-					current.err = err
-				}
-			}
-			r.environment.After(replayRetryDelay, done)
+			done(page{}, err)
 			return
 		}
-		executor.Run(func() { err = encodePage(&page, group) }, func() {
+		var views []*records.View
+		executor.Run(func() { views, err = records.NewViews(history.Batches) }, func() {
 			if err != nil {
 				r.environment.Fail(err)
 				return
 			}
-			done()
+			done(page{views: views, lastBatch: history.LastBatch, cost: records.GetPageCost(&history)}, nil)
 		})
 	})
 }
@@ -218,29 +290,22 @@ func (r *replayer) finishReplay(finished *replay) {
 	r.onPage(current, finished.err)
 }
 
-// encodePage runs off the event loop, which does not change a replaying stream meanwhile.
-func encodePage(page *ledgerclient.HistoryPage, group []*replay) error {
-	views, err := records.NewViews(page.Batches)
-	if err != nil {
-		return err
-	}
-	encodeViews(views, page.LastBatch, records.GetPageCost(page), group)
-	return nil
-}
-
-// encodeViews takes the views that have a section, of the batches up to lastBatch.
-func encodeViews(views []*records.View, lastBatch uint64, readCost time.Duration, group []*replay) {
+// encodePage encodes read for as many of group as fit in maxPageBytes, and returns their number.
+// It runs off the event loop, which does not change a replaying stream meanwhile.
+func encodePage(read page, group []*replay) (encodedCount int) {
 	var encoder records.Encoder
 	pageBytes, encodingCost := 0, time.Duration(1)
-	for i := 0; i < len(group) && pageBytes < maxPageBytes; i++ {
-		group[i].encodeBatches(&encoder, views, lastBatch)
-		pageBytes, encodingCost = pageBytes+group[i].frameBytes, encodingCost+group[i].cost
+	for ; encodedCount < len(group) && pageBytes < maxPageBytes; encodedCount++ {
+		current := group[encodedCount]
+		current.encodeBatches(&encoder, read.views, read.lastBatch)
+		pageBytes, encodingCost = pageBytes+current.frameBytes, encodingCost+current.cost
 	}
 	// The read is charged in proportion to what each stream got from it.
-	readShare := float64(readCost) / float64(encodingCost+minReplayCost*time.Duration(len(group)))
+	readShare := float64(read.cost) / float64(encodingCost+minReplayCost*time.Duration(len(group)))
 	for _, current := range group {
 		current.readCost = time.Duration(readShare * float64(current.cost+minReplayCost))
 	}
+	return encodedCount
 }
 
 // isPageFull leaves out credits as far as maxPageBytes allows, because a page that ends early makes the next one read its batches again.

@@ -3,7 +3,7 @@
 // A stream is live while it has every published batch: its next frame is then encoded together
 // with all others. A stream whose frame would exceed its owner's allowance, or whose client does
 // not read, gets none and so falls behind. It holds no memory, and catches up by replaying the
-// ledger's history within its owner's budget. A batch that is too large to be sent live takes
+// ledger's history within its owner's budget, in one scan with the others that lag. A batch that is too large to be sent live takes
 // the same path.
 package stream
 
@@ -67,6 +67,8 @@ type stream struct {
 	// The last batch was charged liveCost, and the last page replayCost for its encoding plus readCost.
 	liveCost, replayCost, readCost time.Duration
 	isReplaying, isClosed          bool
+	// isInScan is set while the stream follows the scan, which it then does until it is live.
+	isInScan bool
 }
 
 func (s *stream) isOpen() bool { return !s.isClosed && !s.session.IsClosed() }

@@ -135,7 +135,8 @@ func (c *Checker) checkUnanswered(envelope *history.Envelope) {
 		decidingBatch = envelope.Verdict.Batch
 	}
 	if envelope.ID != (protocol.Hash{}) && decidingBatch <= c.report.CheckedBatches {
-		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "has no outcome although batch %d has settled", decidingBatch)
+		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "has no outcome although batch %d has settled; admitted: %t",
+			decidingBatch, envelope.Verdict.Code == protocol.VerdictAdmitted)
 	}
 }
 

@@ -34,6 +34,7 @@ var helpByName = map[string]string{
 	"deferred_stream_batches":      "Batches whose delivery to a stream was deferred.",
 	"discarded_messages":           "Messages that were discarded undecoded: unknown, unrequested or oversized.",
 	"disk_used_ratio":              "The part of the data directory's file system that is not available.",
+	"scanned_pages":                "Pages of history that the shared scan of lagging streams has requested.",
 	"dropped_chunks":               "Chunks that were dropped at a queue's limit.",
 	"duplicate_chunks":             "Resent chunks that were dropped before decoding.",
 	"dropped_peer_requests":        "Requests that were dropped because their peer's request queue was full.",
