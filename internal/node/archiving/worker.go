@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/platform/storage"
 )
 
@@ -17,16 +18,19 @@ const slowTaskDuration = 30 * time.Second
 type Worker struct {
 	environment node.Environment
 	queue       node.Queue
-	retryDelay  time.Duration
+	retryPolicy backoff.Policy
 
 	isBusy             bool
 	startedAt, retryAt time.Duration
 	err                error
+	// failureCount counts the consecutive tasks that have failed.
+	failureCount int
 }
 
-// NewWorker returns an idle Worker.
+// NewWorker returns an idle Worker. Its pauses rise to retryDelay.
 func NewWorker(environment node.Environment, retryDelay time.Duration) *Worker {
-	return &Worker{environment: environment, queue: environment.NewQueue(), retryDelay: retryDelay}
+	const initialDivisor = 4
+	return &Worker{environment: environment, queue: environment.NewQueue(), retryPolicy: backoff.Policy{Initial: retryDelay / initialDivisor, Max: retryDelay}}
 }
 
 // IsAvailable reports whether Run may be called.
@@ -56,8 +60,11 @@ func (w *Worker) Run(task func() error, done func(error)) {
 
 // RecordResult treats err as the result of a task. It logs only the first of consecutive failures.
 func (w *Worker) RecordResult(err error) {
-	if err != nil {
-		w.retryAt = w.environment.Now() + w.retryDelay
+	if err == nil {
+		w.failureCount = 0
+	} else {
+		w.retryAt = w.environment.Now() + w.retryPolicy.DrawDelay(w.failureCount, w.environment)
+		w.failureCount++
 		if w.err == nil {
 			w.environment.Logger().Warn("archiving failed; retrying", "error", err)
 		}

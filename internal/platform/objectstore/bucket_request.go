@@ -6,25 +6,25 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 
+	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 const (
 	maxRequestAttempts = 5
-	// firstRetryDelay doubles with each attempt.
-	firstRetryDelay = 50 * time.Millisecond
 	// transferTimeout bounds all attempts for a whole object or a list, and rangeTimeout those for a range.
 	transferTimeout = 10 * time.Minute
 	rangeTimeout    = 30 * time.Second
 	// stallTimeout ends an attempt that receives nothing.
 	stallTimeout = 10 * time.Second
 )
+
+var requestBackoff = backoff.Policy{Initial: 50 * time.Millisecond, Max: time.Second}
 
 // sendWithRetries repeats send after a transient error. The library's own retries would not cover a response's body.
 // The error is fs.ErrNotExist, for errNoSuchKey, or wraps storage.ErrUnavailable alone, so a missing credentials file is no missing object.
@@ -44,8 +44,7 @@ func sendWithRetries(timeout time.Duration, send func(context.Context) error) er
 		case attempt == maxRequestAttempts || ctx.Err() != nil || !isTransient(err):
 			return fmt.Errorf("%w: %s", storage.ErrUnavailable, err.Error())
 		}
-		delay := firstRetryDelay << (attempt - 1)
-		time.Sleep(delay + rand.N(delay))
+		time.Sleep(requestBackoff.DrawDelay(attempt-1, backoff.SystemRandom{}))
 	}
 }
 

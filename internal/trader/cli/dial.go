@@ -11,12 +11,16 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/backoff"
 )
 
-const (
-	// catchUpTimeout is how long a gateway may be behind the previous command before the next gateway is tried.
-	catchUpTimeout      = time.Second
-	catchUpPollInterval = 10 * time.Millisecond
+// catchUpTimeout is how long a gateway may be behind the previous command before the next gateway is tried.
+const catchUpTimeout = time.Second
+
+var (
+	// catchUpBackoff spaces the polls of a gateway that is behind, and redialBackoff the clients that find one.
+	catchUpBackoff = backoff.Policy{Initial: 10 * time.Millisecond, Max: 160 * time.Millisecond}
+	redialBackoff  = backoff.Policy{Initial: 25 * time.Millisecond, Max: time.Second}
 )
 
 // dialGateway returns a client whose reads are not older than those of the user's earlier commands. Each write
@@ -61,7 +65,7 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 // dialFromBatch tries the gateways in turn until one has settled minBatch.
 func dialFromBatch(ctx context.Context, config client.Config, store seenBatchStore, minBatch uint64) (*client.Client, error) {
 	config.SeenCut = store.readCut(minBatch)
-	for {
+	for retryCount := 0; ; retryCount++ {
 		sdk, err := client.Dial(ctx, config)
 		isContradicted := client.IsBatchLost(err) && config.SeenCut.Batch != 0
 		switch {
@@ -84,7 +88,7 @@ func dialFromBatch(ctx context.Context, config client.Config, store seenBatchSto
 			return sdk, nil
 		}
 		sdk.Close()
-		if ctx.Err() != nil {
+		if redialBackoff.Wait(ctx, retryCount) != nil {
 			return nil, fmt.Errorf("an earlier command saw batch %d, and no gateway has reached it: %w", minBatch, ctx.Err())
 		}
 		if config.Gateways == nil {
@@ -98,9 +102,9 @@ func dialFromBatch(ctx context.Context, config client.Config, store seenBatchSto
 func waitForBatch(ctx context.Context, sdk *client.Client, batch uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	for delay := time.Duration(0); sdk.SettledBatch() < batch; delay = catchUpPollInterval {
-		time.Sleep(delay)
-		if _, err := sdk.GetProgress(ctx); err != nil {
+	for retryCount := 0; sdk.SettledBatch() < batch; retryCount++ {
+		_, err := sdk.GetProgress(ctx)
+		if err != nil || sdk.SettledBatch() < batch && catchUpBackoff.Wait(ctx, retryCount) != nil {
 			return false
 		}
 	}

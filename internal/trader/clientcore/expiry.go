@@ -2,9 +2,11 @@ package clientcore
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -17,6 +19,9 @@ const (
 	// partition, so that only a client whose other gateways are gone gets StatusUnknown.
 	expiryConfirmationTimeout = 5 * time.Minute
 )
+
+// expiryBackoff follows a query that has failed, as many do in the overload that made their envelopes expire.
+var expiryBackoff = backoff.Policy{Initial: 200 * time.Millisecond, Max: 2 * time.Second}
 
 var errUnconfirmedExpiry = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no second gateway has confirmed that the envelope expired, or the only one has not answered")
 
@@ -37,9 +42,10 @@ type expiryCheck struct {
 	firstWitness int
 	// done is nil once it has been called.
 	done func(ExpiryResult)
-	// query is nil unless one is outstanding. A failed one is repeated at retryAt.
-	query   *expiryQuery
-	retryAt time.Time
+	// query is nil unless one is outstanding. After failureCount have failed, the next starts at retryAt.
+	query        *expiryQuery
+	failureCount int
+	retryAt      time.Time
 }
 
 // expiryQuery reads one trader's outcomes at one gateway.
@@ -88,7 +94,7 @@ func (c *expiryChecker) advanceChecks() {
 	now := c.clock.Now()
 	for _, query := range slices.Clone(c.queries) {
 		if !query.target.canSend() || !query.hasOpenCheck() {
-			c.endQuery(query, now)
+			c.endQuery(query)
 		} else if query.target == c.failover.standby && query.target.silence >= maxHeartbeatInterval {
 			query.target.sendProbe() // A standby's own probe may be maxStandbyProbeInterval away.
 		}
@@ -172,10 +178,11 @@ func (c *expiryChecker) handleReply(source *link, reply *kiwarav1.ServerMessage)
 	}
 	switch now := c.clock.Now(); {
 	case page.GetBatch() < query.request.LastBatch: // The query failed, or the gateway is behind.
-		c.endQuery(query, now.Add(maxHeartbeatInterval/2))
+		c.endQuery(query)
+		query.postponeChecks(c.clock)
 	case page.NextBatch == 0:
 		c.addDenials(query, query.request.LastBatch, now)
-		c.endQuery(query, now)
+		c.endQuery(query)
 	case page.NextBatch > query.request.FirstBatch && page.NextBatch <= query.request.LastBatch:
 		c.addDenials(query, page.NextBatch-1, now)
 		query.request.FirstBatch = page.NextBatch
@@ -220,6 +227,16 @@ func (c *expiryChecker) addDenials(query *expiryQuery, lastBatch uint64, now tim
 	}
 }
 
+// postponeChecks follows the failure of q. Its checks get one time, so that they share the next query too.
+func (q *expiryQuery) postponeChecks(clock *clock) {
+	checks := slices.Concat(slices.Collect(maps.Values(q.checks))...)
+	failureCount := slices.MaxFunc(checks, func(a, b *expiryCheck) int { return a.failureCount - b.failureCount }).failureCount
+	retryAt := clock.Now().Add(expiryBackoff.DrawDelay(failureCount, clock))
+	for _, check := range checks {
+		check.failureCount, check.retryAt = failureCount+1, retryAt
+	}
+}
+
 func (q *expiryQuery) hasOpenCheck() bool {
 	for _, checks := range q.checks {
 		if slices.ContainsFunc(checks, func(check *expiryCheck) bool { return check.done != nil }) {
@@ -229,11 +246,11 @@ func (q *expiryQuery) hasOpenCheck() bool {
 	return false
 }
 
-func (c *expiryChecker) endQuery(query *expiryQuery, retryAt time.Time) {
+func (c *expiryChecker) endQuery(query *expiryQuery) {
 	c.queries = slices.DeleteFunc(c.queries, func(other *expiryQuery) bool { return other == query })
 	for _, checks := range query.checks {
 		for _, check := range checks {
-			check.query, check.retryAt = nil, retryAt
+			check.query = nil
 		}
 	}
 }

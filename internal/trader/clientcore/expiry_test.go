@@ -227,3 +227,21 @@ func TestRefusedEnvelopeThatWasRevealedIsNotReportedAsRefused(t *testing.T) {
 	h.core.Stop(io.EOF)
 	require.Equal(t, StatusUnknown, envelope.Status)
 }
+
+func TestFailingExpiryQueriesBackOff(t *testing.T) {
+	const failingSeconds = 20
+	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
+	envelope := h.passExpiry()
+	h.acceptConnection()
+	queryCount := 0
+	for end := h.now.Add(failingSeconds * time.Second); h.now.Before(end); h.advanceTime(10 * time.Millisecond) {
+		if len(collectSent(h, (*kiwarav1.ClientMessage).GetGetHistory)) > queryCount {
+			h.answerHistoryPage(&kiwarav1.History{})
+			queryCount++
+		}
+	}
+	require.LessOrEqual(t, queryCount, failingSeconds)
+	h.advanceTime(4 * time.Second)
+	h.answerHistory(newSettledBatch(envelope.ExpiryBatch))
+	require.Equal(t, StatusExpired, envelope.Status)
+}

@@ -6,18 +6,18 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/platform/backoff"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
 	// maxPrefetchCount bounds the pending requests of traders that have no envelope waiting.
 	maxPrefetchCount = 64
-	// A request is repeated after a random delay whose range doubles up to maxSubkeyRetryShift times.
-	minSubkeyRetryDelay = 500 * time.Millisecond
-	maxSubkeyRetryShift = 2
 	// maxRenewalDelay spreads the requests that follow a change of epoch, while the previous one is still admitted.
 	maxRenewalDelay = 10 * time.Second
 )
+
+var subkeyBackoff = backoff.Policy{Initial: 500 * time.Millisecond, Max: 2 * time.Second}
 
 // errReadOnlyKey is the gateway's refusal. The client anticipates it, because such a key gets no subkeys to seal with.
 var errReadOnlyKey = newError(kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the trader has authenticated with a read-only key")
@@ -106,8 +106,9 @@ func (f *subkeyFetcher) sendRequests(now time.Time) {
 	var encoded []byte
 	for _, fetch := range f.fetches {
 		if !now.Before(fetch.retryAt) {
-			delay := minSubkeyRetryDelay << min(fetch.sendCount/2, maxSubkeyRetryShift)
-			fetch.sendCount, fetch.retryAt = fetch.sendCount+1, now.Add(f.clock.drawDuration(delay, delay*3/2))
+			const sendsPerDoubling = 2 // More attempts then fit in deliveryTimeout.
+			fetch.retryAt = now.Add(subkeyBackoff.DrawDelay(fetch.sendCount/sendsPerDoubling, f.clock))
+			fetch.sendCount++
 			encoded = fetch.collector.Request.Append(encoded)
 		}
 	}

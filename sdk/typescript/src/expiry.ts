@@ -4,6 +4,7 @@
  * as for any read, unless the client verifies settlements.
  */
 
+import { type BackoffPolicy, drawRetryDelayMs } from "./backoff.js";
 import { maxBatch, minBatch } from "./chain-view.js";
 import { createUnavailableError } from "./errors.js";
 import { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
@@ -16,7 +17,8 @@ import type { Session } from "./session.js";
 /** Outlasts a restart or a partition, so that only a client whose other gateways are gone gets the status "unknown". */
 const CONFIRMATION_TIMEOUT_MS = 300_000;
 const PAGE_TIMEOUT_MS = 10_000;
-const RETRY_INTERVAL_MS = 200;
+/** Queries fail most in the overload that made their envelopes expire. */
+const RETRY_BACKOFF: BackoffPolicy = { initialMs: 200, maxMs: 2000 };
 
 export type FoundOutcomes<Location> = Map<Location, { batch: bigint; outcome: Outcome }>;
 
@@ -35,6 +37,7 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
   const { hasSecondGateway } = failover.gateways;
   const witnessCount = hasSecondGateway || session.verifiesSettlements ? 2 : 1;
   let deadlineMs = performance.now() + (hasSecondGateway || witnessCount === 1 ? CONFIRMATION_TIMEOUT_MS : 0);
+  let retryCount = 0;
   const releaseSecondLink = failover.retainSecondLink();
   try {
     while (witnesses.size < witnessCount && found.size < locations.length) {
@@ -54,7 +57,8 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
         witnesses.add(link.endpoint.index ?? 0);
         deadlineMs = performance.now() + CONFIRMATION_TIMEOUT_MS;
       } else {
-        await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+        await new Promise((resolve) => setTimeout(resolve, drawRetryDelayMs(RETRY_BACKOFF, retryCount)));
+        retryCount++;
       }
     }
     return { found };

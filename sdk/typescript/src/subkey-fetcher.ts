@@ -1,3 +1,4 @@
+import { type BackoffPolicy, drawRetryDelayMs } from "./backoff.js";
 import type { CutHeader } from "./acknowledgment.js";
 import { MAX_HEADER_AGE_MS } from "./chain-view.js";
 import type { Signer } from "./envelope.js";
@@ -6,7 +7,9 @@ import { decodeSubkeyResponses, SubkeyCollector, type Subkeys } from "./escrow.j
 import type { Network } from "./network.js";
 import type { Session } from "./session.js";
 
-const RETRY_INTERVAL_MS = 500;
+const RETRY_BACKOFF: BackoffPolicy = { initialMs: 500, maxMs: 2000 };
+/** More attempts then fit in the time for which an operation waits. */
+const SENDS_PER_DOUBLING = 2;
 /** Half of the time for which the matchers still admit the previous epoch. */
 const PREVIOUS_EPOCH_BATCHES = 150;
 
@@ -15,6 +18,7 @@ export class SubkeyFetcher {
   #subkeys?: Subkeys;
   #collector?: SubkeyCollector;
   #retryAtMs = 0;
+  #sendCount = 0;
   #lastFailure?: Error;
 
   constructor(
@@ -61,10 +65,12 @@ export class SubkeyFetcher {
     }
     if (this.#collector?.epoch !== epoch) {
       this.#collector = new SubkeyCollector(this.network, this.trader, epoch);
+      this.#sendCount = 0;
       this.expireRequest();
     }
     if (Date.now() >= this.#retryAtMs) {
-      this.#retryAtMs = Date.now() + RETRY_INTERVAL_MS * (1 + Math.random());
+      this.#retryAtMs = Date.now() + drawRetryDelayMs(RETRY_BACKOFF, Math.floor(this.#sendCount / SENDS_PER_DOUBLING));
+      this.#sendCount++;
       this.session.sendMessage({ body: { case: "requestSubkeys", value: { requests: this.#collector.request } } });
     }
   }
