@@ -23,7 +23,7 @@ const (
 	ResolvedApplied ResolvedState = "applied"
 	// ResolvedRejected: the matchers rejected the envelope, or clearing rejected all of its operations.
 	ResolvedRejected ResolvedState = "rejected"
-	// ResolvedExpired: no batch admitted the envelope, and none can, according to two gateways or the client's only one.
+	// ResolvedExpired: no batch admitted the envelope, and none can, according to two gateways, one and the ledger nodes, or the client's only one.
 	ResolvedExpired ResolvedState = "expired"
 )
 

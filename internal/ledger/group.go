@@ -133,6 +133,7 @@ func (g *group) createComponents() (err error) {
 	})
 	g.queries = query.NewServer(g.environment, query.Config{
 		History: g.history, State: g.state, StateQueue: g.stateQueue, ProveBalances: files.NewBalanceProver(), OnReadError: g.handleReadError,
+		Key: g.key, Network: g.network,
 	})
 	g.backfiller = recovery.NewBackfiller(g.environment, g.history, g.fileQueue, g.assembler.FetchOld, g.assembler.CancelFetchOld)
 	g.repairer = recovery.NewRepairer(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)

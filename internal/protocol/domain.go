@@ -35,6 +35,7 @@ const (
 	DomainShardState
 	DomainArchiveSegment
 	DomainGatewayBinding
+	DomainOutcomeList
 	domainCount
 )
 
@@ -63,6 +64,7 @@ var domainNames = [domainCount]string{
 	DomainEscrowResponse: "escrow-response",
 	DomainLiveAmendment:  "live-amendment",
 	DomainGatewayBinding: "gateway-binding",
+	DomainOutcomeList:    "outcome-list",
 }
 
 func (d Domain) String() string { return domainNames[d] }

@@ -39,6 +39,8 @@ type HistoryQuery struct {
 	OrderID *uint64
 	// Proofs replaces the records of each section with its proof.Section.Proven.
 	Proofs bool
+	// OutcomeLists replaces the batches of one trader with a signed protocol.OutcomeList for each group of shards.
+	OutcomeLists bool
 }
 
 // HistoryPage answers a HistoryQuery for the batches FirstBatch to LastBatch: a
@@ -51,6 +53,8 @@ type HistoryPage struct {
 	FirstBatch, LastBatch uint64
 	// Complete is set if the page covers the whole requested range.
 	Complete bool
+	// OutcomeLists holds encoded lists that together cover every shard.
+	OutcomeLists [][]byte
 	// Cost estimates the time that the ledger nodes spent.
 	Cost time.Duration
 }
@@ -78,6 +82,9 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 	switch {
 	case query.BatchCount() == 0:
 		done(merge(nil), nil)
+	case history.OutcomeLists:
+		query.Kind, query.Trader = ledgerrpc.QueryOutcomeList, query.Traders[0]
+		gatherReplies(r, r.splitQuery(query, r.listHistoryShards(&history)), done, merge)
 	case len(query.Traders) == 1 && history.OutcomesOnly && query.Kind == ledgerrpc.QueryHistory:
 		r.readOutcomes(query, done, merge)
 	case len(query.Traders) == 1 && (history.EventsOnly || history.OutcomesOnly || history.EndedOrderID != nil || history.OrderID != nil):
@@ -164,6 +171,9 @@ func (r *Reader) mergeHistory(query *ledgerrpc.Query, replies []*ledgerrpc.Reply
 	}
 	batches := map[uint64]*Batch{}
 	for _, reply := range replies {
+		if query.Kind == ledgerrpc.QueryOutcomeList {
+			page.OutcomeLists = append(page.OutcomeLists, reply.Proof)
+		}
 		for _, entry := range reply.Entries {
 			if number := entry.Batch(); number >= page.FirstBatch && number <= page.LastBatch {
 				if batches[number] == nil {

@@ -53,6 +53,10 @@ func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 			NewestFirst: request.NewestFirst, EventsOnly: excludedKinds>>protocol.RecordPosting&1 == 1, OrderID: request.ClientOrderId, Proofs: request.Proofs,
 			OutcomesOnly: selected.HasOnlyOutcomes(),
 		}
+		if request.SignedOutcomes {
+			q.readOutcomeLists(history)
+			return
+		}
 		if !history.OutcomesOnly || history.OrderID != nil {
 			q.readHistory(history, &selected, request)
 			return

@@ -14,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/records"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/tokenbucket"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -52,14 +53,15 @@ type Service struct {
 	Administrator protocol.TraderID
 	Network       *protocol.Network
 
-	environment  node.Environment
-	ledger       *ledgerclient.Reader
-	scheduler    *budget.Scheduler
-	getStatus    func() *kiwarav1.NetworkStatus
-	catalog      catalogCache
-	depthCursors depthCursors
-	outcomes     *batchcache.Cache
-	scans        scanLimiter
+	environment     node.Environment
+	ledger          *ledgerclient.Reader
+	scheduler       *budget.Scheduler
+	getStatus       func() *kiwarav1.NetworkStatus
+	catalog         catalogCache
+	depthCursors    depthCursors
+	outcomes        *batchcache.Cache
+	scans           scanLimiter
+	outcomeListTime tokenbucket.Bucket
 
 	// publishedBatch is the last batch whose revocations have been applied.
 	publishedBatch uint64
@@ -96,6 +98,7 @@ func NewService(environment node.Environment, ledger *ledgerclient.Reader, sched
 	return &Service{
 		environment: environment, ledger: ledger, scheduler: scheduler, getStatus: getStatus, outcomes: newOutcomeCache(environment, ledger),
 		sessionCounts: map[*session.Session]int{}, ownerCounts: map[*session.Owner]int{}, partyCounts: map[session.Party]int{},
+		outcomeListTime: newOutcomeListBudget(),
 	}
 }
 

@@ -155,7 +155,11 @@ func (p *pageScan) addEntry(entry *ledgerrpc.Entry) {
 }
 
 // UsesIndex is false if query reads every batch. Instruments are not indexed, because an active one has a section in most batches.
+// An outcome list must not rely on it, because only reading a batch shows that this node has its slice of each shard.
 func UsesIndex(query *ledgerrpc.Query) bool {
+	if query.Kind == ledgerrpc.QueryOutcomeList {
+		return false
+	}
 	isScanCheaper := uint64(len(query.Traders)/lookupsPerRecord) >= query.BatchCount()
 	return len(query.Instruments) == 0 && !query.AllInstruments && query.Kind != ledgerrpc.QueryBatchTime && !isScanCheaper
 }
@@ -184,7 +188,7 @@ func (p *pageScan) selectRecords(slice *ledgerrpc.Slice) []byte {
 	switch {
 	case sectionCount == 0:
 		return nil
-	case p.query.Kind == ledgerrpc.QueryHistory:
+	case p.query.Kind == ledgerrpc.QueryHistory, p.query.Kind == ledgerrpc.QueryOutcomeList:
 		return selected
 	case p.query.Kind == ledgerrpc.QueryProvenHistory:
 		proven, err := proof.ProveSections(slice, p.query.SelectsSection)

@@ -6,9 +6,11 @@ import (
 	"reflect"
 	"time"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -31,6 +33,9 @@ type Config struct {
 	StateQueue node.Queue
 	// ProveBalances answers a ledgerrpc.QueryBalanceProof. It may block.
 	ProveBalances func(*ledgerrpc.Query) ledgerrpc.Reply
+	// Key signs outcome lists for Network.
+	Key     *signature.PrivateKey
+	Network *protocol.Network
 	// OnReadError receives the errors of History.
 	OnReadError func(error)
 }
@@ -117,7 +122,7 @@ func (s *Server) selectQueue(query *ledgerrpc.Query) *fairQueue {
 		return s.stateReads
 	case s.config.History.IsPruned(query.GetScanBatch(0)):
 		return s.archivedReads
-	case query.BatchCount() <= ledgerrpc.RecentHistoryBatches:
+	case query.BatchCount() <= ledgerrpc.RecentHistoryBatches && query.Kind != ledgerrpc.QueryOutcomeList:
 		return s.recentReads
 	default:
 		return s.historyReads
@@ -128,6 +133,9 @@ func (s *Server) selectQueue(query *ledgerrpc.Query) *fairQueue {
 func (s *Server) answerQuery(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
 	if query.Kind == ledgerrpc.QueryBalanceProof {
 		return s.config.ProveBalances(query), nil
+	}
+	if query.Kind == ledgerrpc.QueryOutcomeList {
+		return s.listOutcomes(query)
 	}
 	if query.Kind.IsHistory() {
 		return s.config.History.ScanHistory(query)

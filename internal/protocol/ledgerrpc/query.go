@@ -66,11 +66,13 @@ const (
 	QueryAccountOrders
 	// QueryLevels returns the Levels of Instruments[0] on Shard and ExtraShards: up to Limit of each side, from FirstRanks.
 	QueryLevels
+	// QueryOutcomeList scans like QueryHistory for Trader, and returns a signed protocol.OutcomeList as the Proof.
+	QueryOutcomeList
 )
 
 // IsHistory reports whether k reads the history rather than the state.
 func (k QueryKind) IsHistory() bool {
-	return k == QueryHistory || k == QueryOrderEnd || k == QueryOrderEvents || k == QueryProvenHistory || k == QueryBatchTime
+	return k == QueryHistory || k == QueryOrderEnd || k == QueryOrderEvents || k == QueryProvenHistory || k == QueryBatchTime || k == QueryOutcomeList
 }
 
 // ReadableBatches is the least number of batches below the watermark whose state a replica can read.

@@ -15,8 +15,10 @@ const (
 	maxExpiryQueries = 7
 	// MaxInternalQueries is the part of a connection's queries that confirms expiries and reads quotas.
 	MaxInternalQueries = maxExpiryQueries + 1
-	// expiryConfirmationTimeout bounds the wait for a second gateway's next page. It outlasts a restart or a
-	// partition, so that only a client whose other gateways are gone gets StatusUnknown.
+	// ledgerWitnessDelay is the wait for a second gateway, after which the ledger nodes replace it. Gateways cache
+	// outcomes, so they are the cheaper witness for the many expiries of an overload.
+	ledgerWitnessDelay = 2 * time.Second
+	// expiryConfirmationTimeout bounds the wait for a witness's next page. It outlasts a restart or a partition.
 	expiryConfirmationTimeout = 5 * time.Minute
 )
 
@@ -40,6 +42,9 @@ type expiryCheck struct {
 	deadline time.Time
 	// firstWitness is the gateway that has denied an outcome, or noGateway.
 	firstWitness int
+	// The ledger nodes may be the second witness from ledgerWitnessAt, unless they have listed the nonce.
+	ledgerWitnessAt time.Time
+	isNonceListed   bool
 	// done is nil once it has been called.
 	done func(ExpiryResult)
 	// query is nil unless one is outstanding. After failureCount have failed, the next starts at retryAt.
@@ -58,8 +63,8 @@ type expiryQuery struct {
 }
 
 // expiryChecker confirms that envelopes have expired. No certificate shows that an outcome is absent, and one
-// gateway can forward an escrowed envelope and hide its outcome. So two gateways must deny it. A client's only gateway
-// is trusted for this as for any read, unless the client verifies settlements.
+// gateway can forward an escrowed envelope and hide its outcome. So two gateways must deny it, or one and the ledger nodes, whose
+// signed lists that gateway relays. A client's only gateway is trusted for this as for any read, unless the client verifies settlements.
 type expiryChecker struct {
 	clock    *clock
 	failover *failover
@@ -83,7 +88,7 @@ func (c *expiryChecker) addCheck(handle *Handle, firstWitness int, done func(Exp
 	if c.hasSecondWitness() || !c.verifiesSettlements {
 		deadline = deadline.Add(expiryConfirmationTimeout)
 	}
-	c.checks = append(c.checks, &expiryCheck{handle: handle, deadline: deadline, firstWitness: firstWitness, done: done})
+	c.checks = append(c.checks, &expiryCheck{handle: handle, deadline: deadline, firstWitness: firstWitness, ledgerWitnessAt: c.clock.Now().Add(ledgerWitnessDelay), done: done})
 }
 
 // advanceChecks ends the checks that have timed out, and sends the queries that are due.
@@ -93,7 +98,9 @@ func (c *expiryChecker) advanceChecks() {
 	}
 	now := c.clock.Now()
 	for _, query := range slices.Clone(c.queries) {
-		if !query.target.canSend() || !query.hasOpenCheck() {
+		// The first witness must not keep the client from a second gateway by withholding the ledger's lists.
+		isSuperseded := query.request.SignedOutcomes && c.findLinkBeside(query.target.gateway) != nil
+		if !query.target.canSend() || !query.hasOpenCheck() || isSuperseded {
 			c.endQuery(query)
 		} else if query.target == c.failover.standby && query.target.silence >= maxHeartbeatInterval {
 			query.target.sendProbe() // A standby's own probe may be maxStandbyProbeInterval away.
@@ -121,15 +128,26 @@ func (c *expiryChecker) advanceChecks() {
 	}
 }
 
-// selectWitness returns the link to ask, or nil if check is not due.
+// findLinkBeside returns a link to another gateway that can send, or nil.
+func (c *expiryChecker) findLinkBeside(gateway int) *link {
+	for _, candidate := range []*link{c.failover.standby, c.failover.primary} {
+		if candidate.canSend() && candidate.gateway != gateway {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// selectWitness returns the link to ask, or nil if check is not due. A link to the first witness is asked for the ledger's lists.
 func (c *expiryChecker) selectWitness(check *expiryCheck, now time.Time) *link {
 	if check.query != nil || now.Before(check.retryAt) {
 		return nil
 	}
-	for _, candidate := range []*link{c.failover.standby, c.failover.primary} {
-		if candidate.canSend() && candidate.gateway != check.firstWitness {
-			return candidate
-		}
+	if witness := c.findLinkBeside(check.firstWitness); witness != nil {
+		return witness
+	}
+	if c.failover.canSend() && !check.isNonceListed && !now.Before(check.ledgerWitnessAt) {
+		return c.failover.primary
 	}
 	return nil
 }
@@ -140,12 +158,14 @@ func (c *expiryChecker) startQuery(target *link, candidates []*expiryCheck, now 
 	request := &kiwarav1.GetHistory{
 		Trader: uint32(first.Trader), FirstBatch: first.FirstBatch, LastBatch: first.ExpiryBatch, Canonical: true,
 		Kinds: []kiwarav1.RecordKind{kiwarav1.RecordKind_RECORD_KIND_OUTCOME}, LastRecordKind: uint32(protocol.GetLastRecordKind()),
+		SignedOutcomes: candidates[0].firstWitness == target.gateway,
 	}
 	query := &expiryQuery{id: c.requests.allocateID(), target: target, request: request, checks: map[uint64][]*expiryCheck{}}
 	for _, check := range candidates {
 		handle := check.handle
 		isNear := handle.FirstBatch <= request.LastBatch && request.FirstBatch <= handle.ExpiryBatch
-		if check == candidates[0] || handle.Trader == first.Trader && isNear && c.selectWitness(check, now) == target {
+		isSameKind := request.SignedOutcomes == (check.firstWitness == target.gateway)
+		if check == candidates[0] || handle.Trader == first.Trader && isNear && isSameKind && c.selectWitness(check, now) == target {
 			request.FirstBatch = min(request.FirstBatch, handle.FirstBatch)
 			request.LastBatch = max(request.LastBatch, handle.ExpiryBatch)
 			query.checks[handle.Nonce] = append(query.checks[handle.Nonce], check)
@@ -177,6 +197,8 @@ func (c *expiryChecker) handleReply(source *link, reply *kiwarav1.ServerMessage)
 		}
 	}
 	switch now := c.clock.Now(); {
+	case query.request.SignedOutcomes:
+		c.applyOutcomeLists(query, page.GetOutcomeLists())
 	case page.GetBatch() < query.request.LastBatch: // The query failed, or the gateway is behind.
 		c.endQuery(query)
 		query.postponeChecks(c.clock)
@@ -208,6 +230,33 @@ func (q *expiryQuery) matchOutcomes(batch *kiwarav1.SettledBatch) error {
 		}
 	})
 	return err
+}
+
+// applyOutcomeLists treats invalid lists as a failed query, because the gateway may have got them from a node whose key has just been replaced.
+func (c *expiryChecker) applyOutcomeLists(query *expiryQuery, lists [][]byte) {
+	view, request := c.requests.view, query.request
+	nonces, lastBatch, err := protocol.VerifyOutcomeLists(view.network, view.certifiedBatch, protocol.TraderID(request.Trader), max(request.FirstBatch, 1), lists)
+	if err != nil {
+		c.endQuery(query)
+		query.postponeChecks(c.clock)
+		return
+	}
+	for _, nonce := range nonces {
+		for _, check := range query.checks[nonce] {
+			check.isNonceListed = true
+		}
+	}
+	for _, check := range c.checks {
+		if check.query == query && !check.isNonceListed && check.handle.ExpiryBatch <= lastBatch {
+			check.finish(ExpiryResult{})
+		}
+	}
+	if lastBatch >= request.LastBatch {
+		c.endQuery(query)
+		return
+	}
+	request.FirstBatch = lastBatch + 1
+	c.sendRequest(query)
 }
 
 // addDenials follows a page that ends at lastBatch. It also restarts the timeout of the checks that need the same gateway.

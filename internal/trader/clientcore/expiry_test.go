@@ -10,6 +10,7 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -244,4 +245,37 @@ func TestFailingExpiryQueriesBackOff(t *testing.T) {
 	h.advanceTime(4 * time.Second)
 	h.answerHistory(newSettledBatch(envelope.ExpiryBatch))
 	require.Equal(t, StatusExpired, envelope.Status)
+}
+
+// answerOutcomeList answers the latest history query with one list for every shard.
+func (h *harness) answerOutcomeList(signerRole string, firstBatch, lastBatch uint64, nonces ...uint64) {
+	list := protocol.OutcomeList{Trader: 1, FirstBatch: firstBatch, LastBatch: lastBatch, Nonces: nonces}
+	for shard := range uint16(testNetwork.Parameters.ShardCount) {
+		list.Shards = append(list.Shards, shard)
+	}
+	list.Sign(testNetwork, protocoltest.DeriveKey(signerRole, 0))
+	h.answerHistoryPage(&kiwarav1.History{Batch: lastBatch, OutcomeLists: [][]byte{list.Encode()}})
+}
+
+func TestLedgerNodesReplaceADeadSecondGatewayAsWitness(t *testing.T) {
+	for _, isHidden := range []bool{false, true} {
+		h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
+		envelope := h.passExpiry()
+		middleBatch := envelope.firstBatch + 5
+		h.advanceTime(ledgerWitnessDelay + maxHeartbeatInterval)
+		h.selectConnection(0).answerOutcomeList("gateway", envelope.firstBatch, envelope.ExpiryBatch)
+		h.advanceTime(time.Second)
+		h.selectConnection(0).answerOutcomeList("ledger", middleBatch, envelope.ExpiryBatch)
+		require.Equal(t, StatusPending, envelope.Status, "a forged list, or one that omits the first batches")
+
+		h.advanceTime(time.Second)
+		nonces, expected := []uint64{envelope.Nonce + 1}, StatusExpired
+		if isHidden {
+			nonces, expected = []uint64{envelope.Nonce}, StatusPending
+		}
+		h.selectConnection(0).answerOutcomeList("ledger", envelope.firstBatch, middleBatch, nonces...)
+		require.Equal(t, StatusPending, envelope.Status)
+		h.answerOutcomeList("ledger", middleBatch+1, envelope.ExpiryBatch)
+		require.Equal(t, expected, envelope.Status)
+	}
 }

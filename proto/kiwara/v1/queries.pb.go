@@ -14,12 +14,11 @@
 package kiwarav1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1981,9 +1980,11 @@ type GetHistory struct {
 	// Selects only the records that name this account: openings, fills, movements and postings.
 	Account *uint64 `protobuf:"varint,12,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// Selects TraderRecords.proven_sections. It excludes kinds, client_order_id and account.
-	Proofs        bool `protobuf:"varint,13,opt,name=proofs,proto3" json:"proofs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proofs bool `protobuf:"varint,13,opt,name=proofs,proto3" json:"proofs,omitempty"`
+	// Selects History.outcome_lists instead of batches. Only trader, first_batch and last_batch then apply.
+	SignedOutcomes bool `protobuf:"varint,14,opt,name=signed_outcomes,json=signedOutcomes,proto3" json:"signed_outcomes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetHistory) Reset() {
@@ -2100,6 +2101,13 @@ func (x *GetHistory) GetProofs() bool {
 	return false
 }
 
+func (x *GetHistory) GetSignedOutcomes() bool {
+	if x != nil {
+		return x.SignedOutcomes
+	}
+	return false
+}
+
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -2108,7 +2116,9 @@ type History struct {
 	// The next page's first_batch (last_batch if newest_first), or 0 at the end of the range.
 	NextBatch uint64 `protobuf:"varint,3,opt,name=next_batch,json=nextBatch,proto3" json:"next_batch,omitempty"`
 	// Not 0 if the last of `batches` has has_more. next_batch is then that batch.
-	NextOffset    uint64 `protobuf:"varint,4,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	NextOffset uint64 `protobuf:"varint,4,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	// Ledger nodes' signed lists of the trader's outcomes, which together cover every shard. See docs/formats.md.
+	OutcomeLists  [][]byte `protobuf:"bytes,5,rep,name=outcome_lists,json=outcomeLists,proto3" json:"outcome_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2169,6 +2179,13 @@ func (x *History) GetNextOffset() uint64 {
 		return x.NextOffset
 	}
 	return 0
+}
+
+func (x *History) GetOutcomeLists() [][]byte {
+	if x != nil {
+		return x.OutcomeLists
+	}
+	return nil
 }
 
 // Describes the pipeline as this gateway sees it. Needs no authentication.
@@ -3120,7 +3137,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\vreject_code\x18\a \x01(\x0e2\x15.kiwara.v1.ResultCodeR\n" +
 	"rejectCode\x12\x1d\n" +
 	"\n" +
-	"next_batch\x18\b \x01(\x04R\tnextBatch\"\xb6\x03\n" +
+	"next_batch\x18\b \x01(\x04R\tnextBatch\"\xdf\x03\n" +
 	"\n" +
 	"GetHistory\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x1f\n" +
@@ -3137,17 +3154,19 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x10last_record_kind\x18\n" +
 	" \x01(\rR\x0elastRecordKind\x12\x1d\n" +
 	"\aaccount\x18\f \x01(\x04H\x01R\aaccount\x88\x01\x01\x12\x16\n" +
-	"\x06proofs\x18\r \x01(\bR\x06proofsB\x12\n" +
+	"\x06proofs\x18\r \x01(\bR\x06proofs\x12'\n" +
+	"\x0fsigned_outcomes\x18\x0e \x01(\bR\x0esignedOutcomesB\x12\n" +
 	"\x10_client_order_idB\n" +
 	"\n" +
-	"\b_account\"\x92\x01\n" +
+	"\b_account\"\xb7\x01\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x121\n" +
 	"\abatches\x18\x02 \x03(\v2\x17.kiwara.v1.SettledBatchR\abatches\x12\x1d\n" +
 	"\n" +
 	"next_batch\x18\x03 \x01(\x04R\tnextBatch\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
-	"nextOffset\"\x12\n" +
+	"nextOffset\x12#\n" +
+	"\routcome_lists\x18\x05 \x03(\fR\foutcomeLists\"\x12\n" +
 	"\x10GetNetworkStatus\"\xc8\x03\n" +
 	"\rNetworkStatus\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.kiwara.v1.ProgressR\bprogress\x120\n" +

@@ -6,10 +6,9 @@ package kiwarav1
 
 import (
 	fmt "fmt"
-	io "io"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
 )
 
 const (
@@ -1559,6 +1558,16 @@ func (m *GetHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SignedOutcomes {
+		i--
+		if m.SignedOutcomes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Proofs {
 		i--
 		if m.Proofs {
@@ -1687,6 +1696,15 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OutcomeLists) > 0 {
+		for iNdEx := len(m.OutcomeLists) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OutcomeLists[iNdEx])
+			copy(dAtA[i:], m.OutcomeLists[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutcomeLists[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.NextOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextOffset))
@@ -3082,6 +3100,9 @@ func (m *GetHistory) SizeVT() (n int) {
 	if m.Proofs {
 		n += 2
 	}
+	if m.SignedOutcomes {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3106,6 +3127,12 @@ func (m *History) SizeVT() (n int) {
 	}
 	if m.NextOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextOffset))
+	}
+	if len(m.OutcomeLists) > 0 {
+		for _, b := range m.OutcomeLists {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7331,6 +7358,26 @@ func (m *GetHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Proofs = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SignedOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7473,6 +7520,38 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeLists", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutcomeLists = append(m.OutcomeLists, make([]byte, postIndex-iNdEx))
+			copy(m.OutcomeLists[len(m.OutcomeLists)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,8 @@
 /**
  * Confirms that envelopes have expired. No certificate shows that an outcome is absent, and one gateway can forward
- * an escrowed envelope and hide its outcome. So two gateways must deny it. A client's only gateway is trusted for this
- * as for any read, unless the client verifies settlements.
+ * an escrowed envelope and hide its outcome. So two gateways must deny it, or one and the ledger nodes, whose signed
+ * lists that gateway relays. A client's only gateway is trusted for this as for any read, unless the client verifies
+ * settlements.
  */
 
 import { type BackoffPolicy, drawRetryDelayMs } from "./backoff.js";
@@ -11,10 +12,13 @@ import { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 import type { Outcome } from "./generated/kiwara/v1/records_pb.js";
 import { type EnvelopeLocation, matchesOutcome } from "./handle.js";
 import type { Link } from "./link.js";
+import { verifyOutcomeLists } from "./outcome-list.js";
 import { RECORD_FEATURES } from "./requests.js";
 import type { Session } from "./session.js";
 
-/** Outlasts a restart or a partition, so that only a client whose other gateways are gone gets the status "unknown". */
+/** The wait for a second gateway, after which the ledger nodes replace it. Gateways cache outcomes, so they are cheaper. */
+const LEDGER_WITNESS_DELAY_MS = 2000;
+/** Outlasts a restart or a partition. */
 const CONFIRMATION_TIMEOUT_MS = 300_000;
 const PAGE_TIMEOUT_MS = 10_000;
 /** Queries fail most in the overload that made their envelopes expire. */
@@ -37,6 +41,7 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
   const { hasSecondGateway } = failover.gateways;
   const witnessCount = hasSecondGateway || session.verifiesSettlements ? 2 : 1;
   let deadlineMs = performance.now() + (hasSecondGateway || witnessCount === 1 ? CONFIRMATION_TIMEOUT_MS : 0);
+  const ledgerWitnessAtMs = performance.now() + LEDGER_WITNESS_DELAY_MS;
   let retryCount = 0;
   const releaseSecondLink = failover.retainSecondLink();
   try {
@@ -53,6 +58,10 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
       const link = [failover.standby, failover.primary].find(
         (link) => link && !witnesses.has(link.endpoint.index ?? 0),
       );
+      const missing = locations.filter((location) => !found.has(location));
+      if (!link && performance.now() >= ledgerWitnessAtMs && (await isDeniedByLedger(session, missing))) {
+        break;
+      }
       if (link && (await searchOutcomes(link, locations, found))) {
         witnesses.add(link.endpoint.index ?? 0);
         deadlineMs = performance.now() + CONFIRMATION_TIMEOUT_MS;
@@ -103,4 +112,26 @@ async function searchOutcomes<Location extends EnvelopeLocation>(
     }
     value.firstBatch = reply.value.nextBatch;
   }
+}
+
+/** Returns whether the ledger nodes' lists, read through the primary, have none of the nonces of `locations`. */
+async function isDeniedByLedger({ primary, view }: Session, locations: EnvelopeLocation[]): Promise<boolean> {
+  const nonces = new Set(locations.map(({ nonce }) => nonce));
+  const value = {
+    trader: locations[0]?.trader ?? 0,
+    firstBatch: maxBatch(locations.map(({ firstBatch }) => firstBatch).reduce(minBatch), 1n),
+    lastBatch: locations.map(({ expiryBatch }) => expiryBatch).reduce(maxBatch),
+    signedOutcomes: true,
+  };
+  while (value.firstBatch <= value.lastBatch) {
+    const reply = await primary?.runQuery({ case: "getHistory", value }, PAGE_TIMEOUT_MS);
+    const lists = reply?.case === "history" ? reply.value.outcomeLists : [];
+    // An invalid list may be from a node whose key has just been replaced, so it counts as a failed query.
+    const page = await verifyOutcomeLists(view.network, view.certifiedBatch, value, lists).catch(() => undefined);
+    if (!page || page.nonces.some((nonce) => nonces.has(nonce))) {
+      return false;
+    }
+    value.firstBatch = page.lastBatch + 1n;
+  }
+  return true;
 }

@@ -57,6 +57,7 @@ export type Domain =
   | "slice"
   | "shard-state"
   | "authentication"
+  | "outcome-list"
   | "amendment"
   | "live-amendment"
   | "escrow-request"
@@ -193,6 +194,26 @@ export class Network {
     const members = this.#periods.findLast(({ firstBatch }) => firstBatch <= batch)?.members;
     return this.gateways.filter((_, index) => index < this.file.gateways.length || members?.has(`gateway:${index}`))
       .length;
+  }
+
+  /** Returns the key of each ledger node that has been added by `batch` and is not revoked in it. */
+  listLedgerKeys(batch: bigint): string[] {
+    const keys = new Map((this.file.ledgers ?? []).map(({ key }, index) => [`ledger:${index}`, key]));
+    for (const { amendment } of this.#periods.filter(({ firstBatch }) => firstBatch <= batch)) {
+      const { kind, arguments: values = {} } = amendment.change;
+      if (kind === "member" && values.node && values.key && keys.has(values.node)) {
+        keys.set(values.node, values.key);
+      }
+      for (const [name, value] of Object.entries(kind === "placement" ? values : {})) {
+        const [action, index] = name.split("-");
+        if (action === "add") {
+          keys.set(`ledger:${index}`, value.slice(0, 2 * KEY_BYTES).toLowerCase());
+        } else if (action === "revoke") {
+          keys.delete(`ledger:${index}`);
+        }
+      }
+    }
+    return [...keys.values()];
   }
 
   computeDigest(domain: Domain, preimage: Writer): Uint8Array {

@@ -291,6 +291,22 @@ test("the only gateway's denial of an outcome is definite", async (context) => {
   assert.equal((await alone.resolve(await abandonTransfer(context, {}, 5))).state, "expired");
 });
 
+test("the ledger nodes confirm an expiry while the second gateway is dead, but no hidden outcome", async (context) => {
+  // This is gateway 0, so every hello fails as that of the wrong gateway.
+  const dead = { url: demo.consoleUrl, index: 1 };
+  const dropping = await startProxyGateway(context, { trigger: "submit", keepsForwarding: true });
+  const client = await connectClient(context, { gateways: [dropping, dead], expiryBatches: 10 });
+  await assert.rejects(client.execute(transfer), { status: "expired" });
+
+  const hiding = await startHidingGateway(context, 0n, true);
+  const deceived = await connectClient(context, { gateways: [hiding, dead], expiryBatches: 10 });
+  const execution = deceived.execute(transfer).catch((reason: unknown) => reason);
+  await sleep(8000);
+  deceived.close();
+  const error = await execution;
+  assert(error instanceof EnvelopeError && error.status === "unknown");
+});
+
 test("an envelope that never arrives resolves to expired", async (context) => {
   const handle = await abandonTransfer(context, {}, 5);
   const client = await connectClient(context);
