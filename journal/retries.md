@@ -25,11 +25,12 @@ Delays are without jitter, for the default parameters. A star marks what changed
 | Gateway: subscriptions | 2 s | One per ledger node |
 | Gateway: page of a replay or the scan* | 20 to 500 ms, jitter; was 20 ms | 9 pages at a time |
 | Gateway: key lookup before `min_batch` | 100 ms | Until the attempt's deadline |
+| Gateway: time of a client's seen cut | 100 ms to 1 min, jitter | One per session |
 | Consensus: votes, proposals and certificate requests* | 100 to 400 ms, or the timeout's growth up to 1.6 s | The votes of 5 views |
 | Consensus: block and recovery requests | 100 ms | One block request; one recovery request per peer |
 | Matcher: reports, signatures, share requests, chunk requests*, dealings and master keys* | 100 to 800 ms, or from the timeout's growth* | One per unsettled batch and peer; chunk requests within their byte budgets |
 | Matcher: snapshot parts and offers | 1 s; 500 ms | One per peer |
-| Matcher: survey of the ledger | 2 s | One per ledger node |
+| Matcher: survey of the ledger | At each of a node's announcements | One per interval and ledger node |
 | Matcher: failed read, sync or key write | 100 ms | Local |
 | Ledger: missing slices | 15 or 250 ms, to 500 ms | One request per peer and assembling batch |
 | Ledger: announcements and certificate polls | Once per interval | One per peer |

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/budget"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -22,12 +23,11 @@ const (
 	cachedBatchCount = 1024
 	// maxWait bounds how long a session waits for the ledger, which may need a store that does not answer. The check then continues beside it.
 	maxWait = time.Second
-	// firstRetryDelay doubles with each failed read, up to maxRetryDelay.
-	firstRetryDelay = 100 * time.Millisecond
-	maxRetryDelay   = time.Minute
 	// readEstimate is the nominal CPU time of a read, at the gateway and the ledger.
 	readEstimate = 200 * time.Microsecond
 )
+
+var readBackoff = backoff.Policy{Initial: 100 * time.Millisecond, Max: time.Minute}
 
 // Ledger is the part of ledgerclient.Reader that a Checker uses.
 type Ledger interface {
@@ -86,7 +86,7 @@ func (c *Checker) CheckSession(client *session.Session, seen *kiwarav1.SeenCut, 
 		}
 	}
 	c.environment.After(maxWait, resumeOnce)
-	c.readBatch(checked, firstRetryDelay, resumeOnce)
+	c.readBatch(checked, 0, resumeOnce)
 }
 
 // isSatisfied reports whether checked needs no read. Clients learn of a batch that a recovery has skipped from its amendment.
@@ -95,7 +95,7 @@ func (c *Checker) isSatisfied(checked claim) bool {
 }
 
 // readBatch calls done once checked is decided.
-func (c *Checker) readBatch(checked claim, retryDelay time.Duration, done func()) {
+func (c *Checker) readBatch(checked claim, retryCount int, done func()) {
 	c.scheduler.SubmitJob(checked.session, readEstimate, func(finishJob func(time.Duration)) {
 		if c.isSatisfied(checked) {
 			finishJob(0)
@@ -105,7 +105,7 @@ func (c *Checker) readBatch(checked claim, retryDelay time.Duration, done func()
 		c.ledger.ReadBatchTime(checked.batch, ledgerrpc.AnonymousClient, func(reply *ledgerrpc.Reply, err error) {
 			if err != nil {
 				finishJob(readEstimate)
-				c.environment.After(retryDelay, func() { c.readBatch(checked, min(2*retryDelay, maxRetryDelay), done) })
+				c.environment.After(readBackoff.DrawDelay(retryCount, c.environment), func() { c.readBatch(checked, retryCount+1, done) })
 				return
 			}
 			finishJob(readEstimate + reply.Cost)
@@ -136,7 +136,7 @@ func (c *Checker) HandlePublication(certificate *protocol.ResultCertificate) err
 		case checked.batch > header.Batch:
 			return false
 		case checked.batch < header.Batch:
-			c.readBatch(checked, firstRetryDelay, func() {})
+			c.readBatch(checked, 0, func() {})
 		case checked.timeMS != header.TimeMS:
 			c.failIfContradicted(checked, header.TimeMS, certificate.Append(nil))
 		}

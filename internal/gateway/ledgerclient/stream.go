@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -16,9 +17,9 @@ const (
 	fetchWindowBatches = 16
 	// pushWindowBatches bounds how far above the taken batch slices are kept.
 	pushWindowBatches = 32
-	minFetchTimeout   = 25 * time.Millisecond
-	maxFetchTimeout   = 400 * time.Millisecond
 )
+
+var fetchBackoff = backoff.Policy{Initial: 25 * time.Millisecond, Max: 400 * time.Millisecond}
 
 // Batch is the requested part of a certified batch. It is immutable.
 type Batch struct {
@@ -145,14 +146,14 @@ func (r *Reader) getPending(batch uint64) *pendingBatch {
 func (r *Reader) startFetches() {
 	for batch := r.takenBatch + 1; batch <= min(r.watermark.Batch(), r.takenBatch+fetchWindowBatches); batch++ {
 		if pending := r.getPending(batch); pending.cancelFetch == nil {
-			r.fetchMissing(batch, 0, minFetchTimeout)
+			r.fetchMissing(batch, 0)
 		}
 	}
 }
 
 // fetchMissing asks for batch's missing slices, from other replicas at each
 // attempt, until the batch is complete.
-func (r *Reader) fetchMissing(batch uint64, attempt int, timeout time.Duration) {
+func (r *Reader) fetchMissing(batch uint64, attempt int) {
 	pending := r.pending[batch]
 	if pending.isComplete() {
 		return
@@ -171,5 +172,5 @@ func (r *Reader) fetchMissing(batch uint64, attempt int, timeout time.Duration) 
 		r.sendSubscription(host, batch, shardsByHost[host])
 		r.environment.Metrics().AddCounter("ledger_fetches", 1)
 	}
-	pending.cancelFetch = r.environment.After(timeout, func() { r.fetchMissing(batch, attempt+1, min(2*timeout, maxFetchTimeout)) })
+	pending.cancelFetch = r.environment.After(fetchBackoff.ComputeMinDelay(attempt), func() { r.fetchMissing(batch, attempt+1) })
 }

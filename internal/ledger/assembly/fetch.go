@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -17,7 +18,6 @@ const (
 	MatcherFetchTimeout = 15 * time.Millisecond
 	siblingFetchTimeout = 250 * time.Millisecond
 	maxFetchTimeout     = 500 * time.Millisecond
-	maxFetchDoublings   = 6
 	// fetchTimePerByte extends a timeout by the time that a slow link needs for the
 	// previous batch. A second copy would only delay the one that is in transit.
 	fetchTimePerByte = 30 * time.Nanosecond
@@ -46,7 +46,8 @@ func (f *fetcher) startFetch(batch uint64, assembly *assembly) {
 }
 
 func (f *fetcher) getTimeout(firstTimeout time.Duration, attempt int) time.Duration {
-	return min(firstTimeout<<min(attempt, maxFetchDoublings)+time.Duration(f.expectedBytes)*fetchTimePerByte, maxFetchTimeout)
+	timeout := backoff.Policy{Initial: firstTimeout, Max: maxFetchTimeout}.ComputeMinDelay(attempt)
+	return min(timeout+time.Duration(f.expectedBytes)*fetchTimePerByte, maxFetchTimeout)
 }
 
 // fetchMissing asks for the missing parts of assembly, from other peers at each

@@ -35,6 +35,7 @@ var helpByName = map[string]string{
 	"discarded_messages":           "Messages that were discarded undecoded: unknown, unrequested or oversized.",
 	"disk_used_ratio":              "The part of the data directory's file system that is not available.",
 	"scanned_pages":                "Pages of history that the shared scan of lagging streams has requested.",
+	"contradicted_sessions":        "Sessions that were closed because the cut that their client has seen contradicts the settled batch.",
 	"dropped_chunks":               "Chunks that were dropped at a queue's limit.",
 	"duplicate_chunks":             "Resent chunks that were dropped before decoding.",
 	"dropped_peer_requests":        "Requests that were dropped because their peer's request queue was full.",

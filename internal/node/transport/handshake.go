@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -15,7 +16,6 @@ import (
 const (
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
-	minRedialDelay   = 10 * time.Millisecond
 	maxRedialDelay   = 250 * time.Millisecond
 	// maxPendingHandshakes bounds the memory that unauthenticated connections can hold.
 	maxPendingHandshakes = 256
@@ -25,9 +25,11 @@ const (
 	handshakeLogInterval = 5 * time.Second
 )
 
+var redialBackoff = backoff.Policy{Initial: 10 * time.Millisecond, Max: maxRedialDelay}
+
 // redialLane keeps one lane of a link connected until ctx ends.
 func (t *Transport) redialLane(ctx context.Context, peerLink *link, selected lane) {
-	delay := minRedialDelay
+	retryCount := 0
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		for !peerLink.mayDial(selected) && ctx.Err() == nil {
 			waitForDelay(ctx, maxRedialDelay)
@@ -37,10 +39,10 @@ func (t *Transport) redialLane(ctx context.Context, peerLink *link, selected lan
 			peerLink.recordError(err)
 		}
 		if time.Since(startTime) > maxRedialDelay {
-			delay = minRedialDelay
+			retryCount = 0
 		}
-		waitForDelay(ctx, delay)
-		delay = min(2*delay, maxRedialDelay)
+		waitForDelay(ctx, redialBackoff.DrawDelay(retryCount, backoff.SystemRandom{}))
+		retryCount++
 	}
 }
 
