@@ -45,6 +45,7 @@ type groupConfig struct {
 	// listSubscriptions is commit.Config.ListSubscriptions.
 	listSubscriptions                    func(batch uint64) map[int]*ledgerrpc.Subscription
 	onDurable, onApplied, onPushDeclined func()
+	isWitness                            func() bool
 }
 
 // group connects the components of replicas that share one log and advance together.
@@ -218,7 +219,7 @@ func (g *group) runMaintenance() {
 // cancelRescanIfComplete lets a log with a permanent read error be pruned and opened quickly again,
 // once the history has every certified batch, so that the unreadable records cannot add one.
 func (g *group) cancelRescanIfComplete() {
-	if !g.history.NeedsRescan() || !g.peers.IsConfirmedByMatchers() || g.history.LastBatch() < g.peers.CertifiedBatch() || len(g.history.ListGaps()) > 0 {
+	if !g.history.NeedsRescan() || !g.isWitness() || !g.peers.IsConfirmedByMatchers() || g.history.LastBatch() < g.peers.CertifiedBatch() || len(g.history.ListGaps()) > 0 {
 		return
 	}
 	// The next call retries after an error.

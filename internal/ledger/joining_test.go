@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -37,6 +38,10 @@ func stopDuringAMoveOfRelease050(t *testing.T) *harness {
 	h.stopMatchers()
 	h.stopLedgers(0, 1, 2, 3, 4, 5)
 	h.RunFor(batchInterval)
+	// Release 0.5.0 took the matchers' certificates for a confirmation.
+	for _, disk := range h.disks[3:] {
+		require.NoError(t, witnessfile.RemoveFiles(disk.Root()))
+	}
 	h.Intercept, h.schedule.isUnstated = nil, false
 	return h
 }

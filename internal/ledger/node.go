@@ -116,6 +116,7 @@ func (n *Node) openGroup(assignment ledgerrpc.Assignment, directory storage.FS) 
 		stateConfig: state.Config{Genesis: n.config.Genesis, Shards: assignment.Shards, HashSeed: ledgerrpc.NewRandomID(n.environment)},
 		key:         n.config.Key, archivePolicy: n.config.Archive,
 		listSubscriptions: n.listSubscriptions, meter: n.meter, onDurable: n.handleDurable, onApplied: n.runTickIfDue,
+		isWitness:      func() bool { return n.witness.isWitness },
 		onPushDeclined: func() { n.announcer.sendProgress(n.peers.PushMatcher()) },
 	})
 }
@@ -132,7 +133,7 @@ func (n *Node) getProgress() ledgerrpc.Progress {
 
 func (n *Node) advanceWitness() {
 	if !n.witness.isDurable {
-		n.witness.advance(n.getProgress().DurableBatch, func() (uint64, bool) { return n.peers.FindLatestBatch(n.replicas.collectShards((*group).getShards)) })
+		n.witness.advance(n.getProgress().DurableBatch, n.peers, n.replicas.collectShards((*group).getShards))
 	}
 }
 
@@ -186,7 +187,8 @@ func (n *Node) runTick(timeout time.Duration) {
 		n.announcer.announceToAll()
 	}
 	// Batches can keep arriving from too few matchers to prove that they are the latest.
-	if isIdle || (n.peers.NeedsPoll() && n.tickedAt >= firstPollIntervals*interval) {
+	needsPoll := n.peers.NeedsPoll() || n.witness.requiredBatch == 0
+	if isIdle || (needsPoll && n.tickedAt >= firstPollIntervals*interval) {
 		n.peers.PollCertificates(details.Shards)
 	}
 	n.openErr = n.replicas.openNewGroups()

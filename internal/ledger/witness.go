@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -22,11 +23,13 @@ type witnessState struct {
 	isWitness bool
 	// isDurable is set once isWitness needs no file of package witnessfile, and none denies it.
 	isDurable bool
-	// isEndUnknown is set from a start with read errors until isWitness. A peer must not take the readable end of
+	// isEndUnknown is set from a start with read errors until the node holds confirmedBatch. A peer must not take the readable end of
 	// the log for this node's progress, so it announces nothing, as if it were down.
 	isEndUnknown bool
 	// requiredBatch, if not 0, is at least every batch that had settled before the start.
 	requiredBatch uint64
+	// confirmedBatch, if not 0, is the first result of peers.Set.FindLatestBatch.
+	confirmedBatch uint64
 }
 
 // loadFiles must follow the opening of the logs, and precede the first append. key may be nil.
@@ -52,14 +55,21 @@ func (w *witnessState) loadFiles(key *signature.PrivateKey, hasBatch, hasReadErr
 	return nil
 }
 
-// advance takes the announced batch. findLatestBatch is peers.Set.FindLatestBatch for every shard of the node.
-func (w *witnessState) advance(announcedBatch uint64, findLatestBatch func() (uint64, bool)) {
-	if w.requiredBatch == 0 {
-		if batch, isConfirmed := findLatestBatch(); isConfirmed {
-			w.requiredBatch = max(batch, 1)
-		}
+// advance takes the announced batch and every shard of the node. It must not be called once isDurable is set.
+func (w *witnessState) advance(announcedBatch uint64, peerSet *peers.Set, shards []int) {
+	bound, isProven := peerSet.FindSettlementBound(shards)
+	if isProven && (w.requiredBatch == 0 || bound < w.requiredBatch) {
+		w.requiredBatch = max(bound, 1)
 	}
-	if w.isDurable || w.requiredBatch == 0 || announcedBatch < w.requiredBatch {
+	// The batches through requiredBatch may need this node's announcements in order to be cut.
+	latestBatch, isConfirmed := peerSet.FindLatestBatch(shards)
+	if isConfirmed && w.confirmedBatch == 0 {
+		w.confirmedBatch = max(latestBatch, 1)
+	}
+	if w.confirmedBatch > 0 && announcedBatch >= w.confirmedBatch {
+		w.isEndUnknown = false
+	}
+	if w.requiredBatch == 0 || announcedBatch < w.requiredBatch {
 		return
 	}
 	w.isWitness, w.isEndUnknown = true, false

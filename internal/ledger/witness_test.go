@@ -44,6 +44,77 @@ func TestNodesOfARunningNetworkAreWitnessesAfterAnOutage(t *testing.T) {
 	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
 }
 
+// Node 1 helps to settle batches that node 0 and some matchers miss, and then loses its disk on their side of a partition.
+func TestLaggingMatchersDoNotConfirmARebuiltNode(t *testing.T) {
+	for name, test := range map[string]struct{ matcherCount, missedBatchCount int }{
+		"two liars and a matcher that is cut off": {3, 30},
+		"a quorum without the last certificate":   {5, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newThreeNodeHarness(t, 3)
+			h.StopNode(node.Ledger(0))
+			h.Intercept = func(packet *nodetest.Packet) bool {
+				return packet.To.Role != node.RoleMatcher || packet.To.Index >= test.matcherCount
+			}
+			for range test.missedBatchCount {
+				entry := h.GenerateBatch()
+				for matcher := test.matcherCount; matcher < len(h.feeds); matcher++ {
+					h.addResult(matcher, entry)
+					h.feeds[matcher].AddCertificate(entry.Certificate)
+				}
+				require.True(t, h.RunUntil(recoveryTimeout, h.isSettled))
+			}
+			for matcher := test.matcherCount; matcher < len(h.feeds); matcher++ {
+				h.StopNode(node.Matcher(matcher))
+			}
+			h.stopLedgers(1, 2)
+			h.RunFor(batchInterval)
+			h.Intercept = nil
+			h.startLedger(1, memoryfs.New())
+			h.startLedger(0, h.disks[0])
+			h.RunFor(recoveryTimeout)
+			require.EqualValues(t, 3, h.getAppliedBatch(1))
+			require.False(t, h.nodes[1].witness.isWitness)
+		})
+	}
+}
+
+func TestRebuiltNodeWithADeadSiblingIsAWitnessAfterMaxUnsettledBatches(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 3)
+	h.StopNode(node.Ledger(2))
+	h.startLedger(1, memoryfs.New())
+	h.RunFor(recoveryTimeout)
+	h.settleBatches(int(h.Network.Parameters.MaxUnsettledBatches)-1, promptTimeout)
+	require.False(t, h.nodes[1].witness.isWitness)
+	h.settleBatches(1, promptTimeout)
+	require.True(t, h.nodes[1].witness.isWitness)
+}
+
+// A restored matcher replays certificates that are older than the one that its survey has found.
+func TestRestoredMatchersDoNotConfirmARebuiltNode(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 3)
+	unsettledCount := int(h.Network.Parameters.MaxUnsettledBatches)
+	h.settleBatches(unsettledCount, promptTimeout)
+	h.StopNode(node.Ledger(0))
+	h.settleBatches(2*unsettledCount, recoveryTimeout)
+	for index := range h.feeds {
+		h.startFeed(index)
+	}
+	h.RunFor(recoveryTimeout)
+	require.True(t, h.feeds[0].Survey().IsComplete())
+	h.stopLedgers(1, 2)
+	h.publishBatch(h.Entries[0])
+	h.startLedger(1, memoryfs.New())
+	h.RunFor(recoveryTimeout)
+	h.startLedger(0, h.disks[0])
+	h.RunFor(recoveryTimeout)
+	require.EqualValues(t, 3+unsettledCount, h.getAppliedBatch(1))
+	require.False(t, h.nodes[1].witness.isWitness)
+}
+
 func TestSurveyingMatchersDoNotConfirmARebuiltNode(t *testing.T) {
 	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
 	h.settleBatches(3, recoveryTimeout)

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -78,12 +79,28 @@ func (s *Set) FindVotingConfiguration() *protocol.Configuration {
 	return s.getKnownConfiguration(s.findHighestInventory(func(*ledgerrpc.Inventory) bool { return true }).Voters.Current)
 }
 
-// FindLatestBatch returns a batch above which none of shards had settled one when this node started. That takes the
-// certificates of f + 1 matchers, or a read quorum of each shard. This node is part of that only if it is a witness.
+// FindSettlementBound returns a batch above which none of shards had settled one when this node started.
+//
+// That takes a read quorum of each shard, or certificates from a quorum of matchers. Such a quorum includes a correct signer of each
+// settled batch, whose certificate is at most MaxUnsettledBatches older. Fewer matchers may be f liars and one that is cut off.
+func (s *Set) FindSettlementBound(shards []int) (batch uint64, isProven bool) {
+	batch, isProven = s.findWitnessedBatch(shards)
+	if isProven {
+		return batch, true
+	}
+	return s.CertifiedBatch() + s.network.Parameters.MaxUnsettledBatches, s.countMatcherContacts(math.MaxInt64) >= s.network.Quorum()
+}
+
+// FindLatestBatch returns the latest batch of shards according to the recent certificates of f + 1 matchers, or to a read quorum of each shard.
 func (s *Set) FindLatestBatch(shards []int) (batch uint64, isConfirmed bool) {
 	if s.IsConfirmedByMatchers() {
 		return s.CertifiedBatch(), true
 	}
+	return s.findWitnessedBatch(shards)
+}
+
+// findWitnessedBatch returns the highest batch of a read quorum of each shard. This node is part of that only if it is a witness.
+func (s *Set) findWitnessedBatch(shards []int) (batch uint64, hasQuorum bool) {
 	// Every witness that counts must end at or below this batch.
 	highest := s.findHighestInventory(func(inventory *ledgerrpc.Inventory) bool { return inventory.IsWitness })
 	lacksQuorum := func(shard int) bool {

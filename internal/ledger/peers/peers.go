@@ -174,13 +174,16 @@ func (s *Set) hasContact(peer node.ID, timeout time.Duration) bool {
 }
 
 func (s *Set) hasCorrectMatcherContact(timeout time.Duration) bool {
-	matcherCount := 0
+	return s.countMatcherContacts(timeout) > s.network.MaxFaulty()
+}
+
+func (s *Set) countMatcherContacts(timeout time.Duration) (matcherCount int) {
 	for index := range s.network.Matchers {
 		if s.hasContact(node.Matcher(index), timeout) {
 			matcherCount++
 		}
 	}
-	return matcherCount > s.network.MaxFaulty()
+	return matcherCount
 }
 
 // IsConfirmedByMatchers reports whether f + 1 matchers have recently sent a certificate.

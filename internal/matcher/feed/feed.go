@@ -37,6 +37,8 @@ type Feed struct {
 	certificates map[uint64]*ledgerrpc.Entry
 	// certifiedBatch is the highest key of certificates.
 	certifiedBatch uint64
+	// resultBatch is the highest key of results.
+	resultBatch uint64
 	// stateCertificate is the latest shardstate.Certificate, if there is one.
 	stateCertificate node.Message
 }
@@ -64,6 +66,7 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 func (f *Feed) AddResult(header protocol.ResultHeader, shardSlices [][]byte, tree *merkle.Tree) {
 	result := ledgerrpc.NewEntry(header, shardSlices, tree)
 	f.retainEntry(f.results, result)
+	f.resultBatch = max(f.resultBatch, header.Batch)
 	f.sendCertificates(header.Batch)
 	f.pushResult(result)
 }
@@ -105,7 +108,7 @@ func (f *Feed) AddCertificate(certificate protocol.ResultCertificate) {
 }
 
 func (f *Feed) sendCertificates(batch uint64) {
-	if f.results[batch] == nil || f.certificates[batch] == nil || !f.survey.IsComplete() {
+	if f.results[batch] == nil || f.certificates[batch] == nil || !f.isRecent(batch) {
 		return
 	}
 	for _, replica := range f.watermark.ListReplicas() {
@@ -195,8 +198,12 @@ func (f *Feed) HandleDisconnection(replica node.ID) { f.watermark.Remove(replica
 // Survey returns what the ledger nodes have told this matcher about certified results.
 func (f *Feed) Survey() *Survey { return f.survey }
 
-// serveFetch sends only requested slices during the survey. A ledger node takes any other
-// certificate for the network's latest, which this matcher does not know yet.
+// isRecent reports whether batch is within MaxUnsettledBatches of every batch that this matcher may have signed, also before a rollback.
+// A ledger node takes that for granted of each certificate that comes without requested slices.
+func (f *Feed) isRecent(batch uint64) bool {
+	return f.survey.IsComplete() && batch >= f.network.ComputeProvenSettledBatch(max(f.resultBatch, f.survey.CertifiedBatch()))
+}
+
 func (f *Feed) serveFetch(replica node.ID, fetch ledgerrpc.Fetch) {
 	if len(fetch.Shards) == 0 {
 		fetch.Batch = max(fetch.Batch, f.certifiedBatch)
@@ -204,7 +211,7 @@ func (f *Feed) serveFetch(replica node.ID, fetch ledgerrpc.Fetch) {
 	if f.certificates[fetch.Batch] == nil {
 		return
 	}
-	if entry := f.selectCertified(fetch.Batch, fetch.Shards); len(entry.Slices) > 0 || f.survey.IsComplete() {
+	if entry := f.selectCertified(fetch.Batch, fetch.Shards); len(entry.Slices) > 0 || f.isRecent(fetch.Batch) {
 		f.sendEntry(replica, entry)
 	}
 }
