@@ -26,7 +26,7 @@ func (s *simulation) amendNetwork(changes ...protocol.Change) {
 // submitNextChange signs a new amendment every time, so that several compete for one sequence number.
 func (s *simulation) submitNextChange() {
 	index := len(s.network.LiveAmendments())
-	if index == len(s.changes) {
+	if index >= len(s.changes) {
 		return
 	}
 	s.schedule(amendmentRetryInterval, s.submitNextChange)

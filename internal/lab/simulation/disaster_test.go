@@ -67,6 +67,10 @@ func (s *simulation) tradeUntilDisaster() {
 	}
 	s.startLoad(50 * time.Millisecond)
 	s.runFor(4*time.Second + s.drawDuration(8*time.Second))
+	s.cutPowerOfEveryNode()
+}
+
+func (s *simulation) cutPowerOfEveryNode() {
 	firstRole := drawElement(s, []node.Role{node.RoleMatcher, node.RoleLedger})
 	for _, m := range s.machines {
 		delay := s.drawDuration(drawElement(s, []time.Duration{20 * time.Millisecond, time.Second}))
@@ -85,9 +89,9 @@ func (s *simulation) destroyDisks(loss disaster.Loss) (sources []disaster.Source
 	lostRoles := map[disaster.Loss]node.Role{disaster.LostMatchers: node.RoleMatcher, disaster.LostLedger: node.RoleLedger}
 	for _, m := range s.machines {
 		if m.id.Role == lostRoles[loss] || (loss == disaster.LostEverything && m.id.Role != node.RoleGateway) {
-			m.disk = memoryfs.New()
+			m.wipe()
 		} else {
-			sources = append(sources, disaster.Source{Node: m.id, FS: m.disk.Root()})
+			sources = append(sources, disaster.Source{Node: m.id.WithGeneration(0), FS: m.disk.Root()})
 		}
 	}
 	return sources
@@ -114,7 +118,7 @@ func (s *simulation) installPlan(loss disaster.Loss) *disaster.Plan {
 		}
 		installation := disaster.Installation{
 			Genesis: s.genesis, Network: s.network, Plan: report.Plan, Files: files, Stores: stores, IsPruning: len(stores) > 0 && s.drawChance(0.7),
-			Target: disaster.Source{Node: m.id, FS: m.disk.Root()}, Key: m.key, OnBatch: ignoreBatch,
+			Target: disaster.Source{Node: m.id.WithGeneration(0), FS: m.disk.Root()}, Key: m.key, OnBatch: ignoreBatch,
 		}
 		s.requireNoError(installation.Install(context.Background()))
 		m.cutPower()
@@ -154,6 +158,7 @@ func (s *simulation) recoverFromLoss(loss disaster.Loss) {
 	s.monitor.watermark = max(settledBatch, resumeBatch-1)
 	clear(s.monitor.durableBatches)
 	clear(s.monitor.promisedBatches)
+	clear(s.monitor.voters.batches)
 	misled := slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return loss == disaster.LostLedger || c.core.SettledBatch() <= plan.LastBatch })
 	s.heal()
 	s.waitForNextSettlement()
@@ -206,7 +211,7 @@ func (s *simulation) checkRecoveredNetwork(resumeBatch uint64) {
 	s.waitUntil("every ledger node's state has matched the matchers'", recoveryTimeout, func() bool {
 		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
 			details, isLedger := m.getStatus().Details.(ledger.Details)
-			return isLedger && details.VerifiedBatch < resumeBatch
+			return isLedger && len(details.Shards) > 0 && !s.monitor.voters.getLatest().isRetired(m.id) && details.VerifiedBatch < resumeBatch
 		})
 	})
 	s.waitUntil("every node is ready", recoveryTimeout, s.areNodesReady)

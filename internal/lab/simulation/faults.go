@@ -10,6 +10,8 @@ import (
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
+const maxClockJump = time.Hour
+
 // fault is one kind of failure. inject may ignore its random target.
 type fault struct {
 	name string
@@ -29,7 +31,7 @@ var faults = []fault{
 		m.disk.SetCapacity(m.disk.UsedBytes() + i.random.IntN(2000))
 		m.hadFullDisk = true
 	}},
-	{"clock_jump", true, func(i *injector, m *machine) { m.clockOffset = i.drawDuration(2*time.Hour) - time.Hour }},
+	{"clock_jump", true, func(i *injector, m *machine) { m.clockOffset = i.drawDuration(2*maxClockJump) - maxClockJump }},
 	{"lie", true, (*injector).startLying},
 	{"forged_results", true, (*injector).sendForgeries},
 	{"replayed_messages", true, (*injector).replayMessages},

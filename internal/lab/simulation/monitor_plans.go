@@ -14,7 +14,7 @@ import (
 func (d *diskMonitor) checkPlan(survivors []*machine) error {
 	s := d.simulation
 	request := disaster.Request{
-		Loss: disaster.LostMatchers, Genesis: s.genesis, Network: s.genesisNetwork.Clone(), StoppedAt: startTime.Add(s.now), OnBatch: func(uint64) {},
+		Loss: disaster.LostMatchers, Genesis: s.genesis, Network: s.genesisNetwork.Clone(), StoppedAt: startTime.Add(s.now + maxClockJump), OnBatch: func(uint64) {},
 	}
 	var replicas []node.ID
 	for _, m := range survivors {

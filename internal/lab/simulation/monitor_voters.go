@@ -121,6 +121,9 @@ func (v *voterMonitor) recordBatch(batch uint64, voters protocol.Voters) {
 		return
 	}
 	v.batches[batch], v.lastBatch = voters, max(v.lastBatch, batch)
+	if s.network.FindRecovery(batch) != nil {
+		return // A recovery needs no transition.
+	}
 	for earlierBatch := batch - min(batch, s.network.Parameters.MaxUnsettledBatches); earlierBatch < batch; earlierBatch++ {
 		earlier, isKnown := v.batches[earlierBatch]
 		if isKnown && (voters.Current != earlier.Current && voters.Current != earlier.Next || voters.Current < earlier.Current) {
@@ -197,7 +200,8 @@ func (m *monitor) isLatestConfigurationCurrent() bool {
 func (m *monitor) checkExit(exiting *machine) {
 	current := m.voters.getLastVoters().Current
 	mayVote := slices.ContainsFunc(m.voters.configurations[current:], func(c configuration) bool { return c.listShards(exiting.id) != nil })
-	if mayVote || !m.voters.configurations[len(m.simulation.network.LiveAmendments())].isReplaced(exiting.id) {
+	finalized := m.voters.configurations[min(len(m.simulation.network.LiveAmendments()), len(m.simulation.changes))]
+	if mayVote || !finalized.isReplaced(exiting.id) {
 		m.simulation.reportViolation("%s exited, but its key is not replaced, or has a shard in configuration %d, which votes, or in a later one", exiting.id.Describe(), current)
 	}
 	if m.disks != nil {

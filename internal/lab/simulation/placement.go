@@ -13,9 +13,9 @@ import (
 
 // getPlannedNetwork returns the network as it will be once every change of amendNetwork is finalized.
 func (s *simulation) getPlannedNetwork() *protocol.Network {
-	planned := s.genesisNetwork.Clone()
-	for index, change := range s.changes {
-		protocoltest.Amend(planned, uint64(index+1), change)
+	planned := s.network.Clone()
+	for index, change := range s.changes[len(s.network.LiveAmendments()):] {
+		protocoltest.Amend(planned, s.getLastEffectiveBatch()+uint64(index+1), change)
 	}
 	return planned
 }

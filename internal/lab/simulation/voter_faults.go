@@ -90,11 +90,14 @@ func (m *machine) isWithheld(message node.Message) bool {
 	return err == nil && m.withheldBatches.Intersect(ledgerrpc.BatchRanges{{First: entry.Batch(), Last: entry.Batch()}}) != nil
 }
 
-// splitVoters cuts some replicas, two matchers and perhaps a gateway off during a transition, if one begins.
+// splitVoters cuts some replicas, some matchers and perhaps a gateway off during a transition, if one begins.
 // Later it restarts those matchers, or rolls back all, so that surveys hear only replicas that are behind.
 func (o *operator) splitVoters() {
 	o.heal()
 	voters := &o.monitor.voters
+	if o.drawChance(0.4) {
+		o.separateFormerVoters()
+	}
 	isTransition := func() bool { return voters.getLastVoters().Current != voters.getLastVoters().Next }
 	for deadline := o.now + maxTransitionWait; o.now < deadline && !isTransition() && !o.monitor.isLatestConfigurationCurrent(); {
 		o.runFor(pollInterval)
@@ -103,7 +106,7 @@ func (o *operator) splitVoters() {
 		o.runFor(o.drawDuration(time.Duration(o.network.Parameters.MaxUnsettledBatches) * o.network.Parameters.BatchInterval()))
 	}
 	isolated := o.drawIsolatedReplicas()
-	matchers := slices.Clone(o.faultyMatchers)
+	matchers := o.drawIsolatedMatchers()
 	if o.drawChance(0.5) {
 		isolated = append(isolated, o.getMachine(node.Gateway(o.random.IntN(len(o.network.Gateways)))))
 	}
@@ -118,6 +121,7 @@ func (o *operator) splitVoters() {
 		m.side = 1
 		o.loseLedgerDisk(m)
 		o.updateConnections()
+		o.runFor(o.drawDuration(2 * maxFaultGap))
 	}
 	if o.drawChance(0.3) {
 		o.rollBackMatchers()
@@ -128,6 +132,30 @@ func (o *operator) splitVoters() {
 		m.start()
 	}
 	o.runFor(surveyDuration)
+}
+
+// drawIsolatedMatchers returns the faulty matchers, or f + 1 others. Where twins make that possible, a quorum remains.
+func (o *operator) drawIsolatedMatchers() []*machine {
+	if o.drawChance(0.6) {
+		return o.faultyMatchers
+	}
+	isolated := slices.Clone(o.machines[:len(o.network.Matchers)])
+	o.random.Shuffle(len(isolated), func(i, j int) { isolated[i], isolated[j] = isolated[j], isolated[i] })
+	slices.SortStableFunc(isolated, func(a, b *machine) int { return len(o.machinesByID[b.id]) - len(o.machinesByID[a.id]) })
+	return isolated[:faultyMatcherCount+1]
+}
+
+// separateFormerVoters loses the messages of the replicas that will join with one gateway and with the replicas that will leave.
+// The matchers reach all of them.
+func (o *operator) separateFormerVoters() {
+	voters, gateway := &o.monitor.voters, node.Gateway(o.random.IntN(len(o.network.Gateways)))
+	current, latest := voters.configurations[voters.getLastVoters().Current], voters.getLatest()
+	isSeparated := func(joining, other node.ID) bool {
+		isJoining := joining.Role == node.RoleLedger && current.listShards(joining) == nil
+		return isJoining && (other == gateway || other.Role == node.RoleLedger && current.listShards(other) != nil && latest.listShards(other) == nil)
+	}
+	o.logger.Info("separating the former voters", "gateway", gateway)
+	o.conditions.shouldDrop = func(from, to node.ID, _ node.Message) bool { return isSeparated(from, to) || isSeparated(to, from) }
 }
 
 // drawIsolatedReplicas returns the replicas that the last batch's Next lacks, those that its Current lacks, or random ones.
