@@ -10,3 +10,5 @@
 
 A previous process [no longer shares a link](ledger-voters.md) with its successor, and a recovery makes the configuration in force the voters at once. So an emptied previous process takes part in no quorum, and hides no source.
 `TestLateSuccessorFillsItsGapWhilePreviousProcessesAreRestarted` restarts an emptied previous process and an intact one after each exit, and fails if a node can fetch only from previous processes.
+On processes, two keys were replaced, their four directories emptied, a plan with `--lost ledger` installed, and the previous processes started first. In one run the network resumed, both successors became ready, and both previous processes exited.
+Release 0.5.0 also resumed in its one run, but a previous process had not exited after 45 s. So the halt itself was not reproduced.
