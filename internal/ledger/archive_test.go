@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,28 @@ func TestPlaceholdersAreNotArchivedBeforeACertifiedBatchFollowsThem(t *testing.T
 	names, err := store.List("results/0000")
 	require.NoError(t, err)
 	require.Equal(t, []string{"000000000001.segment", "progress"}, names)
+}
+
+func TestPrunedSegmentThatEveryStoreHasLostBlocksNoMove(t *testing.T) {
+	t.Parallel()
+	h, stores := newThreeNodeHarness(t, 0), []*memorystore.Store{{}, {}}
+	h.archivePolicy = archive.Policy{Stores: []objectstore.Store{stores[0], stores[1]}, RetainedBatches: 10, IsSequential: true}
+	h.restartLedgers(0, 1, 2)
+	h.settleBatches(180, recoveryTimeout)
+	h.RunFor(recoveryTimeout)
+	for _, store := range stores {
+		for shard := range h.Network.Parameters.ShardCount {
+			store.Remove(fmt.Sprintf("results/%04d/%012d.segment", shard, 41))
+		}
+	}
+	h.restartLedgers(0, 1, 2)
+	for _, oldHost := range h.nodes {
+		require.GreaterOrEqual(t, oldHost.collectDetails().PrunedBatch, uint64(80))
+	}
+
+	h.moveShards(3, 4, 5)
+	h.settleUntilPromoted()
+	h.RunFor(recoveryTimeout)
+	require.Equal(t, []history.Gap{{FirstBatch: 41, Count: 40}}, h.nodes[3].replicas.groups[0].history.ListGaps())
+	require.Empty(t, h.nodes[0].collectDetails().Shards)
 }
