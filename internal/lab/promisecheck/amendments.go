@@ -18,6 +18,7 @@ var amendments = []protocol.Change{
 	{Kind: protocol.ChangeEscrowEpoch},
 	protocol.SetParameters("reveal_mode", "trader"),
 	protocol.SetParameters("rules_version", "4"),
+	protocol.SetParameters("rules_version", "5"),
 }
 
 // submitAmendment submits the amendment that precedes the fault at faultIndex, if there is one.

@@ -20,12 +20,12 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster"
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 const (
-	fixSymbol       = "FIX-CASH"
+	fixAsset        = "FIX"
+	fixSymbol       = fixAsset + privateQuoteSuffix
 	fixPassword     = "promise-check-password"
 	fixSendInterval = 10 * time.Millisecond
 	// fixProcessDuration is how long each process of the bridge trades before it is killed.
@@ -33,20 +33,6 @@ const (
 	// fixRecentCount is the number of latest messages that a request may target, and that each logon repeats.
 	fixRecentCount = 20
 )
-
-// addFIXMarket adds a trader with a market and assets of its own, which the model of the other traders never sees. Its
-// accounts are the issuer's, the buyer's and the seller's.
-func addFIXMarket(genesis *protocol.Genesis) {
-	const accountCount, initialUnits = 3, 1 << 40
-	trader := len(genesis.Traders)
-	genesis.Traders = append(genesis.Traders, protocol.GenesisTrader{Key: deriveKey("trader", trader).PublicKey(), AccountCount: accountCount})
-	issuer := client.AccountID(trader)
-	genesis.Assets = append(genesis.Assets, protocol.Asset{Symbol: "CASH", IssuerAccount: issuer}, protocol.Asset{Symbol: "FIX", IssuerAccount: issuer})
-	genesis.Instruments = append(genesis.Instruments, protocol.Instrument{Symbol: fixSymbol, Quote: assetCount, Base: assetCount + 1, LotUnits: 1, TickUnits: 1})
-	genesis.Allocations = append(genesis.Allocations, protocol.Allocation{
-		FirstAccount: issuer + 1, AccountCount: accountCount - 1, AccountStride: 1, FirstAsset: assetCount, AssetCount: 2, Amount: initialUnits,
-	})
-}
 
 // fixClient is an initiator that trades through `kiwara fix`, kills it, and restores old copies of its directory.
 type fixClient struct {
@@ -95,33 +81,13 @@ func (c *fixClient) tradeThroughKills(ctx context.Context) (err error) {
 }
 
 // finishSession waits until no order is pending, and then records the bridge's orders and the exchange's history.
-func (c *fixClient) finishSession(ctx context.Context) error {
+func (c *fixClient) finishSession(ctx context.Context) (err error) {
 	var statusErr error
 	if err := c.runProcess(ctx, func() { statusErr = retryCall(ctx, c.pollStatus) }); err != nil || statusErr != nil || ctx.Err() != nil {
 		return errors.Join(err, statusErr, ctx.Err())
 	}
-	network, err := client.ReadNetwork(c.networkPath)
-	if err != nil {
-		return err
-	}
-	reader, err := client.Dial(ctx, client.Config{Network: network, Traders: []client.Trader{c.trader}})
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	return retryCall(ctx, func() error {
-		c.history = nil
-		if err := reader.WaitForEarlierEnvelopes(ctx); err != nil {
-			return err
-		}
-		for settlement, err := range reader.ReadHistory(ctx, client.HistoryQuery{Trader: c.trader.ID}) {
-			if err != nil {
-				return err
-			}
-			c.history = append(c.history, settlement)
-		}
-		return nil
-	})
+	c.history, err = readFinalHistory(ctx, c.networkPath, c.trader)
+	return err
 }
 
 // pollStatus succeeds once the last mass status request has a complete answer without a pending order, and repeats it otherwise.
@@ -140,45 +106,24 @@ func (c *fixClient) pollStatus() error {
 }
 
 // runProcess starts the bridge, logs on, repeats the unanswered and the latest requests, calls trade, and kills the bridge.
-func (c *fixClient) runProcess(ctx context.Context, trade func()) (err error) {
-	log, err := os.OpenFile(filepath.Join(c.directory, "bridge.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
+func (c *fixClient) runProcess(ctx context.Context, trade func()) error {
 	bridge := exec.Command(c.executable, "fix", "--network", c.networkPath, "--trader", fmt.Sprint(c.trader.ID), "--key", filepath.Join(c.directory, "trader.key"),
 		"--directory", filepath.Join(c.directory, "state"), "--listen", c.address, "--password", fixPassword)
-	bridge.Stderr = log
-	if err := bridge.Start(); err != nil {
-		return err
-	}
-	processContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	exited := make(chan struct{})
-	go func() {
-		_ = bridge.Wait() // ProcessState describes the exit.
-		close(exited)
-		cancel()
-	}()
 	var reader sync.WaitGroup
-	connect := func() (err error) {
-		c.connection, err = net.Dial("tcp", c.address)
-		return err
-	}
-	if retryCall(processContext, connect) == nil {
-		defer c.connection.Close()
-		c.logOn()
-		reader.Go(c.readReports)
-		trade()
-	}
-	select {
-	case <-exited:
-		err = fmt.Errorf("the FIX bridge ended with %s; see %s", bridge.ProcessState, log.Name())
-	default:
-		_ = bridge.Process.Kill() // It may just have exited, which the next process would show.
-		<-exited
-	}
+	var connection net.Conn
+	err := runUntilKilled(ctx, bridge, filepath.Join(c.directory, "bridge.log"), func(ctx context.Context) {
+		connection = waitForConnection(ctx, c.address)
+		if connection != nil {
+			c.connection = connection
+			c.logOn()
+			reader.Go(c.readReports)
+			trade()
+		}
+	})
 	reader.Wait()
+	if connection != nil {
+		_ = connection.Close() // The bridge has ended.
+	}
 	return err
 }
 

@@ -71,7 +71,10 @@ func BuildGenesis(options Options) *protocol.Genesis {
 		})
 	}
 	if options.FIX {
-		addFIXMarket(genesis)
+		addPrivateMarket(genesis, fixAsset)
+	}
+	if options.REST {
+		addPrivateMarket(genesis, restAsset)
 	}
 	return genesis
 }

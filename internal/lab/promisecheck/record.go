@@ -36,6 +36,8 @@ type Record struct {
 	leakPaths []string
 	// fix is nil unless a FIX client traded.
 	fix *fixRecord
+	// rest is nil unless a REST client traded.
+	rest *restRecord
 }
 
 // sessionRecord is the record of one client. Each trader belongs to one session.
@@ -90,6 +92,8 @@ type Report struct {
 	FIXRequestCount       int    `json:"fix_request_count,omitempty"`
 	FIXFillCount          int    `json:"fix_fill_count,omitempty"`
 	FIXRestoreCount       int    `json:"fix_restore_count,omitempty"`
+	// RESTReplyCounts is keyed by server and HTTP status, which is 0 without a reply.
+	RESTReplyCounts map[string]int `json:"rest_reply_counts,omitempty"`
 	// OperationCounts has the operations of honest traders by envelope status and refusal code.
 	OperationCounts map[string]int `json:"operation_counts"`
 	// HonestMisses and WithheldMisses count the unrevealed envelopes of honest and of withholding traders.
@@ -131,6 +135,9 @@ func Check(record *Record, withTimeLimits bool) *Report {
 	checkCompactEnvelopes(record, report)
 	if record.fix != nil {
 		checkFIX(record.fix, report)
+	}
+	if record.rest != nil {
+		checkREST(record.rest, report)
 	}
 	if withTimeLimits {
 		checkTimeLimits(record, report)

@@ -27,9 +27,11 @@ const (
 type Options struct {
 	Scenario    string              `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum, mixed, changes or recovery."`
 	RevealMode  protocol.RevealMode `default:"trader" help:"Who opens a commitment: trader or escrow."`
-	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch, back to trader reveals, and rules 4."`
+	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, escrow, rules 3, a new epoch, back to trader reveals, rules 4 and rules 5."`
 	Archive     bool                `help:"Archive to two directories. The final reads follow the pruning of the ledger, and the audit covers every batch."`
 	FIX         bool                `name:"fix" help:"Also trade through a FIX bridge, which is killed every 2 s, and restored from old copies of its directory."`
+	REST        bool                `name:"rest" help:"Also trade through two REST bridges, which are killed in turn and get the same idempotency keys."`
+	TypeScript  string              `name:"typescript" placeholder:"FILE" help:"With --rest, also send those requests through the TypeScript SDK. FILE is sdk/typescript/test/promise-driver.mjs."`
 	Seed        uint64              `default:"1" help:"Determines the operations and the faulty nodes."`
 	Rate        int                 `default:"2000" help:"Operations per second."`
 	Duration    time.Duration       `default:"20s" help:"The minimum duration of the load. Each fault of the scenario occurs at least once."`
@@ -53,8 +55,11 @@ func (o Options) Validate() error {
 	if o.Scenario == recoveryScenario && (o.Amend || !o.Archive) {
 		return errors.New("--scenario recovery requires --archive, and excludes --amend")
 	}
-	if o.FIX && (o.RevealMode != protocol.RevealEscrow || o.NetworkPath != "" || o.Scenario == recoveryScenario) {
-		return errors.New("--fix requires --reveal-mode escrow, and excludes --network and --scenario recovery")
+	if o.TypeScript != "" && !o.REST {
+		return errors.New("--typescript requires --rest")
+	}
+	if (o.FIX || o.REST) && (o.RevealMode != protocol.RevealEscrow || o.NetworkPath != "" || o.Scenario == recoveryScenario) {
+		return errors.New("--fix and --rest require --reveal-mode escrow, and exclude --network and --scenario recovery")
 	}
 	if o.Archive && o.NetworkPath != "" {
 		return errors.New("--archive requires a local cluster, so it excludes --network")
@@ -74,7 +79,9 @@ type runner struct {
 	local    *cluster.Cluster
 	sessions []*session
 	// fix is nil without Options.FIX.
-	fix    *fixClient
+	fix *fixClient
+	// rest is nil without Options.REST.
+	rest   *restClient
 	record Record
 	// recoveryCount is the number of recovery plans so far.
 	recoveryCount int
@@ -120,6 +127,13 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 			return nil, err
 		}
 		defer releaseAddress()
+	}
+	if options.REST {
+		r.rest, err = r.newRESTClient()
+		if err != nil {
+			return nil, err
+		}
+		defer r.rest.releaseAddresses()
 	}
 	for _, step := range []struct {
 		name string
@@ -176,6 +190,9 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 	if r.fix != nil {
 		group.Go(func() { cancel(r.fix.tradeThroughKills(ctx)) })
 	}
+	if r.rest != nil {
+		group.Go(func() { cancel(r.rest.tradeThroughKills(ctx)) })
+	}
 	if r.local != nil && len(scenarios[r.options.Scenario]) > 0 {
 		r.record.faults, err = r.injectFaults(ctx)
 	} else {
@@ -188,6 +205,13 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 func (r *runner) drainSessions(ctx context.Context) error {
 	if err := runConcurrently(r.sessions, func(s *session) error { return s.sender.Drain(ctx) }); err != nil {
 		return fmt.Errorf("wait for the outcome of every envelope: %w", err)
+	}
+	if r.rest != nil {
+		var err error
+		r.rest.history, err = readFinalHistory(ctx, r.local.NetworkPath(), r.rest.trader)
+		if err != nil {
+			return err
+		}
 	}
 	if r.fix != nil {
 		return r.fix.finishSession(ctx)
