@@ -28,7 +28,7 @@ A directory has a random session ID. A start opens a generation of it with `open
 
 ## Costs
 
-- After a gap, every order that was pending stays Pending New. 0.5.0 rejected those that two gateways denied.
+- After a gap, a start still [asks two gateways](bug-1520-fix-orders-stay-pending-after-a-gap.md) before it rejects a pending order.
 - A bridge whose disk blocks fences the session, also if a successor has just started from a copy.
 - A start needs a settled batch before it accepts an order, also a first start.
 - The bridge uses about a tenth more CPU. `BenchmarkTraderRate/fix` at 5,000 orders/s for 15 s, alternating, with the cluster on the same 4 CPUs of an overloaded machine and without PGO, gave 0.51, 0.54 and 0.52 cores for 0.5.0, and 0.52, 0.58 and 0.62 now. The p99 was 538, 440 and 1,036 ms against 594, 467 and 437 ms, which is noise.

@@ -144,6 +144,9 @@ func (c *Client) Err() error {
 // Network returns the network of the genesis.
 func (c *Client) Network() *client.Network { return c.exchange.network }
 
+// CountServingGateways returns the number of the genesis's gateways, which all give the same answers.
+func (c *Client) CountServingGateways() int { return c.exchange.network.CountGateways() }
+
 // SettledBatch returns the highest batch that the client has seen.
 func (c *Client) SettledBatch() uint64 {
 	batch, _ := c.GetCertifiedCut()

@@ -199,7 +199,7 @@ func (b *bridge) connectAndServe(ctx context.Context, env environment) (err erro
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stopBackground()
-	workers.Go(func() { b.finishStart(background) })
+	workers.Go(func() { b.finishStart(background, env) })
 	workers.Go(func() { b.retryCancels(background) })
 	workers.Go(func() {
 		select {

@@ -275,6 +275,7 @@ func TestOneGatewayCannotCauseAFalseRejection(t *testing.T) {
 	runBridge(ctx, t, options)
 	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
 	isSecondGatewayReachable.Store(true)
+	expectReplies(t, initiator, "", "11=dropped 150=8")
 	expectReplies(t, initiator, "35=D 11=later 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", "11=later 150=0")
 	expectReplies(t, initiator, "35=H 11=omitted 55=BBB-USD 54=1", "11=omitted 39=A")
 }

@@ -45,7 +45,7 @@ type harness struct {
 // newHarness has opened the generation 1.
 func newHarness(t *testing.T) *harness {
 	h := newHarnessWithoutSession(t)
-	h.commit(&entry{StartedSessionID: testSessionID, TimeMS: 1})
+	h.commit(&entry{StartedSessionID: testSessionID, TimeMS: 1, Batch: new(uint64(0))})
 	h.commit(&entry{SentGeneration: 1})
 	h.commit(&entry{OpenedSession: &client.Session{ID: testSessionID, Generation: 1}})
 	return h

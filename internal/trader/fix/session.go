@@ -30,6 +30,11 @@ type exchangeSession struct {
 	AfterID, LastID uint64
 	// GapID is at least the ID of each request whose record a gateway may have omitted.
 	GapID uint64 `json:",omitempty"`
+	// Two gateways have been searched for the requests up to SearchedID, so each that is still pending has a record.
+	SearchedID uint64 `json:",omitempty"`
+	// CountedBatch is that of the last record with a request count. The omitted records that no search has covered are
+	// in GapBatch or later.
+	CountedBatch, GapBatch uint64 `json:",omitempty"`
 }
 
 // isStarting reports whether the state may still lack requests of earlier processes.
@@ -48,13 +53,15 @@ func (s *state) applySessionChanges(e *entry) {
 	if e.SentGeneration != 0 && !slices.Contains(s.Session.SentGenerations, e.SentGeneration) {
 		s.Session.SentGenerations = append(s.Session.SentGenerations, e.SentGeneration)
 	}
+	s.Session.SearchedID = max(s.Session.SearchedID, e.SearchedID)
 	if e.OpenedSession == nil {
 		return
 	}
 	if e.OpenedSession.Generation >= s.Session.Generation {
 		s.applySessionRecord(*e.OpenedSession)
 	}
-	// An earlier request without a record can no longer take effect. After a gap only a cancel fails, since repeating it is safe.
+	// An earlier request without a record can no longer take effect. After a gap only a cancel fails here,
+	// since repeating it is safe, and searchGap decides the rest.
 	for _, id := range slices.Sorted(maps.Keys(s.Requests)) {
 		if r := s.Requests[id]; r != nil && id < s.BarrierID && (r.Order == nil || id > s.Session.GapID) {
 			s.failRequest(id, reasonRestarted, e.TimeMS)
@@ -79,9 +86,13 @@ func (s *state) applySessionRecord(opened client.Session) {
 // checkRequestCount takes the number of requests that the exchange has recorded before the current record.
 func (s *state) checkRequestCount(expected uint64) {
 	if s.Session.RequestCount != expected {
+		if s.Session.SearchedID >= s.Session.GapID {
+			s.Session.GapBatch = s.Session.CountedBatch
+		}
 		s.Session.GapID = s.LastID
 		s.markOldCopy()
 	}
+	s.Session.CountedBatch = *s.Batch
 }
 
 // markOldCopy records that another process has continued the directory. The requests that it received and that

@@ -61,8 +61,8 @@ func (b *bridge) recordStart(settledBatch uint64) bool {
 	return b.journal.flushWithSessionFile() == nil
 }
 
-// finishStart closes b.opened, unless ctx ends or the client stops first.
-func (b *bridge) finishStart(ctx context.Context) {
+// finishStart closes b.opened, unless ctx ends or the client stops first, and then searches a gap in the records.
+func (b *bridge) finishStart(ctx context.Context, env environment) {
 	// No generation fences the envelopes of release 0.5.0.
 	if b.isUpgrade && b.retryOperation(ctx, b.client, "wait for the envelopes of the earlier release", b.client.WaitForEarlierEnvelopes) != nil {
 		return
@@ -73,12 +73,15 @@ func (b *bridge) finishStart(ctx context.Context) {
 	if err != nil || b.waitUntilCurrent(ctx, batch) != nil {
 		return
 	}
+	var fencedID uint64
 	b.commitOutcome(func(s *state) *entry {
 		e := &entry{TimeMS: time.Now().UnixMilli(), OpenedSession: &opened, BarrierID: s.chooseBarrierID()}
+		fencedID = e.BarrierID
 		b.abandoned.lastID = min(b.abandoned.lastID, e.BarrierID)
 		return e
 	})
 	close(b.opened)
+	b.searchGap(ctx, env, fencedID, batch)
 }
 
 // retryOperation calls operation until it succeeds, ctx ends or sdk stops.
@@ -116,7 +119,7 @@ func (o *Options) openSession(ctx context.Context, sdk exchange, sessionID uint6
 		}
 		proof, err := sdk.ProveRecords(ctx, o.Trader.ID, result.Batch, isOpening)
 		if refusal, _ := errors.AsType[*client.Error](err); refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND {
-			o.Logger.Warn("the gateway denies the session's record, so pending orders stay Pending New; reconcile them with kiwara statement", "error", err)
+			o.Logger.Warn("the gateway denies the session's record, so pending orders stay Pending New until two gateways have been searched for them", "error", err)
 			opened, batch = client.Session{ID: sessionID, Generation: generation, RequestCount: unprovenRequestCount}, result.Batch
 			return nil
 		}

@@ -163,6 +163,44 @@ func TestOmittedRecordCausesNoFalseRejection(t *testing.T) {
 	})
 }
 
+// Each round has a new gap, and the search of a later one must spare the omitted orders of the earlier ones.
+func TestLostOrderIsRejectedDespiteAGapInTheRecords(t *testing.T) {
+	runDefaultModel(t, func(_ *testing.T, m *model) {
+		p := m.startListening(memoryfs.New())
+		for _, round := range []string{"1", "2"} {
+			p.expectReports(modelOrder+"open"+round, "150=0")
+			p.sdk.Load().OmitRecords()
+			p.expectReports(modelOrder + "omitted" + round)
+			m.exchange.SetFaults(modelexchange.Faults{LossPercent: 100})
+			p.expectReports(modelOrder + "lost" + round)
+			m.exchange.SetFaults(modelexchange.Faults{})
+			p = m.startListening(p.kill())
+			p.expectReports("", "11=lost"+round+" 150=8")
+			p.expectReports("35=H 11=omitted1", "39=A")
+		}
+	})
+}
+
+func TestLostOrderIsRejectedAfterItsSessionIsEvicted(t *testing.T) {
+	runDefaultModel(t, func(_ *testing.T, m *model) {
+		p := m.startListening(memoryfs.New())
+		p.expectReports(modelOrder+"open", "150=0")
+		m.exchange.SetFaults(modelexchange.Faults{LossPercent: 100})
+		p.expectReports(modelOrder + "lost")
+		m.exchange.SetFaults(modelexchange.Faults{})
+		disk := p.kill()
+		m.evictSessions()
+		m.startListening(disk).expectReports("", "11=lost 150=8")
+	})
+}
+
+func (m *model) evictSessions() {
+	for id := range uint64(protocol.MaxSessionsPerTrader) {
+		_, _, err := m.options.openSession(m.t.Context(), m.other, id, func(uint64) {})
+		require.NoError(m.t, err)
+	}
+}
+
 func TestStartInAStoppedNetworkAcceptsOnlyCancelsAndQueries(t *testing.T) {
 	runDefaultModel(t, func(t *testing.T, m *model) {
 		p := m.startListening(memoryfs.New())
@@ -213,10 +251,7 @@ func TestEvictedSessionStopsTheBridgeAndOpensAgain(t *testing.T) {
 	runDefaultModel(t, func(t *testing.T, m *model) {
 		p := m.startListening(memoryfs.New())
 		p.expectReports(modelOrder+"A", "150=0")
-		for id := range uint64(protocol.MaxSessionsPerTrader) {
-			_, _, err := m.options.openSession(t.Context(), m.other, id, func(uint64) {})
-			require.NoError(t, err)
-		}
+		m.evictSessions()
 		require.Nil(t, p.send(modelOrder+"B"))
 		require.ErrorIs(t, p.waitForExit(), errEvicted)
 		p = m.startListening(p.disk)

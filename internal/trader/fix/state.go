@@ -244,6 +244,8 @@ type entry struct {
 	StartedSessionID uint64          `json:",omitempty"`
 	SentGeneration   uint64          `json:",omitempty"`
 	OpenedSession    *client.Session `json:",omitempty"`
+	// SearchedID raises that of the session.
+	SearchedID uint64 `json:",omitempty"`
 
 	// MayRepeatOutbox gives the queued reports PossResend.
 	MayRepeatOutbox bool `json:",omitempty"`
