@@ -78,4 +78,6 @@ The fixtures up to 0.4.0 still take turns, for about a minute in all, because th
 
 Nodes of different releases no longer serve each other, so the rolling upgrades from 0.3.0 and 0.4.0 are gone, with their flood during the mixed period and their limit of 1% failed operations during the upgrade.
 `TestUpgradeUnderLoad` stops or kills the nodes of a loaded 0.5.0 network. The whole history must be correct, and the limit of 1% applies after the upgrade.
+A second reading restored what still applies: the flood, now after the upgrade, the mixed period in both reveal modes, and a limit on the failures of the first phase, by the outage's duration.
+The networks take turns again. Four flooded ones on four contended CPUs left 2 and 14% of the operations unrevealed under trader reveals, and one alone none.
 The data of every release is still opened from its fixture, but only the client of 0.5.0 trades on the current nodes.

@@ -13,8 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/operator/audit"
 	"kiwara.example/kiwara/internal/platform/keyfile"
@@ -28,6 +30,8 @@ const (
 	upgradeWorkload = `{"name": "upgrade", "seed": 1, "traders": 40, "market_makers": 2, "accounts": 1000, "instruments": 10,
 		"phases": [{"duration_s": %d, "rate": 500}, {"duration_s": 10, "rate": 500}]}`
 	upgradeAdministrator = 40
+	flooderName          = "matcher6"
+	suspensionMessage    = "suspended a peer"
 	upgradeWaitTimeout   = time.Minute
 	upgradePollInterval  = 50 * time.Millisecond
 )
@@ -56,10 +60,11 @@ func TestUpgradeUnderLoad(t *testing.T) {
 		replaceNodes func(*upgradedNetwork)
 	}{
 		"escrow, all nodes stop at once":   {protocol.RevealEscrow, (*upgradedNetwork).replaceAllNodesAtOnce},
+		"escrow, nodes are killed in turn": {protocol.RevealEscrow, (*upgradedNetwork).replaceKilledNodesInTurn},
 		"trader, nodes are killed in turn": {protocol.RevealTrader, (*upgradedNetwork).replaceKilledNodesInTurn},
 	} {
+		// The networks take turns, because a flooder uses every idle CPU.
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			clustertest.ReserveCPU(t)
 			previous := clustertest.NewShell(t, previousExecutable)
 			current := *previous
@@ -69,7 +74,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 			n.formNetwork(test.mode)
 			n.upgradeUnderLoad(test.replaceNodes)
 			n.amendRules()
-			require.NotContains(t, n.readLog(), "suspended a peer")
+			n.requireOnlyFlooderSuspended()
 		})
 	}
 }
@@ -151,18 +156,24 @@ func (n *upgradedNetwork) waitForLoad() {
 	}, upgradeWaitTimeout, upgradePollInterval, "gateway0 does not forward %d envelopes", warmUpEnvelopeCount)
 }
 
-// upgradeUnderLoad lets operations fail only while the nodes are replaced. The checker covers the whole history.
+// upgradeUnderLoad lets operations fail only while the nodes are replaced, and then lets one matcher flood the others.
+// The checker covers the whole history.
 func (n *upgradedNetwork) upgradeUnderLoad(replaceNodes func(*upgradedNetwork)) {
-	const maxFailedShare = 0.01
+	// Operations may also fail for resumeTimeout, within which settlement must resume after any fault.
+	const maxFailedShare, resumeTimeout = 0.01, 5 * time.Second
 	earliestPhaseEnd := time.Now().Add(upgradePhaseSeconds * time.Second)
 	bench, output := n.previous.StartCommand("bench --workload workload.json --genesis genesis.json --json")
 	n.waitForLoad()
+	outageStart := time.Now()
 	replaceNodes(n)
 	batch := n.waitForBatch("gateway0", 0)
 	for _, name := range upgradeOrder {
 		n.waitForBatch(name, batch+1)
 	}
 	require.Positive(n.t, time.Until(earliestPhaseEnd), "the upgrade must end in the load's first phase")
+	outageShare := (time.Since(outageStart) + resumeTimeout).Seconds() / upgradePhaseSeconds
+	require.NotContains(n.t, n.readLog(), suspensionMessage)
+	require.NoError(n.t, n.getAdmin(flooderName).SetFaults(n.t.Context(), admin.Faults{Behavior: byzantine.Flood}))
 
 	var text string
 	for output.Scan() {
@@ -181,6 +192,7 @@ func (n *upgradedNetwork) upgradeUnderLoad(replaceNodes func(*upgradedNetwork)) 
 	n.t.Logf("%+v", report)
 	require.Zero(n.t, report.Violations)
 	require.Len(n.t, report.Phases, 2)
+	require.LessOrEqual(n.t, report.Phases[0].FailedShare, outageShare)
 	require.Positive(n.t, report.Phases[1].SettledPerSecond)
 	require.LessOrEqual(n.t, report.Phases[1].FailedShare, maxFailedShare)
 }
@@ -233,4 +245,20 @@ func (n *upgradedNetwork) printLogIfFailed() {
 	if n.t.Failed() {
 		n.t.Log(n.readLog())
 	}
+}
+
+func (n *upgradedNetwork) requireOnlyFlooderSuspended() {
+	suspended := map[node.ID]bool{}
+	for line := range strings.Lines(n.readLog()) {
+		var entry struct {
+			Message string  `json:"msg"`
+			Peer    node.ID `json:"peer"`
+		}
+		if json.Unmarshal([]byte(line), &entry) == nil && strings.HasPrefix(entry.Message, suspensionMessage) {
+			suspended[entry.Peer] = true
+		}
+	}
+	flooder, err := n.getAdmin(flooderName).GetStatus(n.t.Context())
+	require.NoError(n.t, err)
+	require.Equal(n.t, map[node.ID]bool{flooder.Node: true}, suspended)
 }
