@@ -17,4 +17,4 @@ Spooling it for a Content-Length needs a disk, and is silent for longest.
 
 nginx repeats a `PUT` after an upstream error if it has another server or a reused connection. The bridge cannot recognize that, so the manual says to turn it off.
 
-**Tests.** `TestHTTPVariants` runs directly. `TestBehindNginx` repeats it through Debian's nginx with HTTP/1.0 and 1.1, and adds an idle stream and a failing statement. `TestStatementSendsHeartbeatsWithinItsLines` uses virtual time.
+**Tests.** `TestHTTPVariants` runs directly. `TestBehindNginx` repeats it through Debian's nginx with HTTP/1.0 and 1.1, and adds an idle stream, a failing statement and one whose bridge is killed. Without the reset, both looked complete over HTTP/1.0. `TestStatementSendsHeartbeatsWithinItsLines` uses virtual time.

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -38,6 +39,19 @@ func (b *bridge) runIntercepted(ctx context.Context, t *testing.T) *bridge {
 	intercepted := &bridge{t: t, url: "http://" + address, cluster: b.cluster, openAPI: b.openAPI}
 	intercepted.waitUntilListening()
 	return intercepted
+}
+
+// startRequest returns a channel that gets the reply's status, or 0 without a reply.
+func (b *bridge) startRequest(line, idempotencyKey string) <-chan int {
+	request, status := newRequest(b.t, b.url, line, idempotencyKey), make(chan int, 1)
+	go func() {
+		defer close(status)
+		response, err := http.DefaultClient.Do(request)
+		if err == nil && response.Body.Close() == nil {
+			status <- response.StatusCode
+		}
+	}()
+	return status
 }
 
 // withFilteredRequests drops each message to a gateway for which isDropped, which may also answer or forward it later, returns true.
@@ -84,14 +98,7 @@ func TestFaultyGateways(t *testing.T) {
 			forwardOrder.CompareAndSwap(nil, &forward)
 			return true
 		}), t)
-		orderStatus := make(chan int, 1)
-		go func() {
-			defer close(orderStatus)
-			response, err := http.DefaultClient.Do(newRequest(t, faulty.url, testOrder, "refused"))
-			if err == nil && response.Body.Close() == nil {
-				orderStatus <- response.StatusCode
-			}
-		}()
+		orderStatus := faulty.startRequest(testOrder, "refused")
 		require.Eventually(t, func() bool { return forwardOrder.Load() != nil }, time.Minute, time.Millisecond)
 		require.Contains(t, faulty.sendUntilDecided("POST /v1/cancel-all"), `"ok"`)
 		(*forwardOrder.Load())()
@@ -112,6 +119,31 @@ func TestFaultyGateways(t *testing.T) {
 		})
 		faulty.idempotencyKey = "new"
 		faulty.expectReply(testOrder, 200, `"open"`)
+	})
+
+	t.Run("an order waits for credit", func(t *testing.T) {
+		var hasCredit atomic.Bool
+		faulty := b.runIntercepted(clientconntest.WithEditedMessages(t.Context(), &atomic.Bool{}, func(message *kiwarav1.ServerMessage) {
+			credit := &kiwarav1.Credit{CancelUnits: 100, ValidMs: 60_000}
+			if hasCredit.Load() {
+				credit.OrderUnits = 100
+			}
+			if progress := cmp.Or(message.GetProgress(), message.GetHello().GetProgress()); progress != nil {
+				progress.Credit = credit
+			}
+			if verdicts := message.GetAcknowledgments(); verdicts != nil {
+				verdicts.Credit = credit
+			}
+		}), t)
+		faulty.expectReply("POST /v1/cancel-all", 200, `"ok"`)
+		orderStatus := faulty.startRequest(testOrder, "")
+		select {
+		case status := <-orderStatus:
+			require.Fail(t, "the order did not wait", "its status is %d", status)
+		case <-time.After(time.Second):
+		}
+		hasCredit.Store(true)
+		require.Equal(t, http.StatusOK, <-orderStatus)
 	})
 
 	t.Run("an omitted history opens no second order", func(t *testing.T) {

@@ -144,6 +144,24 @@ func TestBehindNginx(t *testing.T) {
 			require.Error(t, err, "a statement that failed must not look complete")
 		})
 	}
+
+	// These fills make a statement of 20 MB, which exceeds the buffers of both connections.
+	const pair = `,{"operation":"place_order","symbol":"AAA-USD","side":"buy","quantity":1,"price":"0.01","one_batch":true}` +
+		`,{"operation":"place_order","symbol":"AAA-USD","side":"sell","quantity":1,"price":"0.01","one_batch":true,"account":3}`
+	for range 64 {
+		require.Equal(t, http.StatusOK, <-b.startRequest(`POST /v1/operations {"operations":[`+strings.Repeat(pair, protocol.MaxBodyOperations/2)[1:]+`]}`, ""))
+	}
+	proxied := b.startNginx(t, http10)
+	for _, isKilled := range []bool{false, true} {
+		response := proxied.sendRequest("GET /v1/statement")
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		if isKilled {
+			require.NoError(t, b.process.Process.Kill())
+		}
+		byteCount, err := io.Copy(io.Discard, response.Body)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, isKilled, err != nil, "a statement ended after %d bytes with the error %v", byteCount, err)
+	}
 }
 
 // withEndlessHistory makes the first page of a history name a next one, whose query gets no answer.

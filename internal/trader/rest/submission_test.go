@@ -89,6 +89,18 @@ func TestKeyedIDsNeverChange(t *testing.T) {
 	require.EqualValues(t, uint64(0xac70e12b7a0646f9), computeKeyedID("key"))
 }
 
+func TestRequestWaitsUntilEveryEarlierOneIsParsed(t *testing.T) {
+	runModel(t, func(t *testing.T, exchange *modelexchange.Exchange, b *modelBridge) {
+		parsing := b.server.tickets.takeTicket()
+		invalid, order := b.startRequest(`POST /v1/orders {"side":"up"}`, ""), b.startRequest(testOrder, "")
+		time.Sleep(time.Second)
+		require.Empty(t, exchange.ListOpenOrders(modelTrader))
+		parsing.release()
+		invalid.expectReply(400, `side is`)
+		order.expectReply(200, `"open"`)
+	})
+}
+
 func TestUploadDelaysNoOtherRequest(t *testing.T) {
 	runModel(t, func(t *testing.T, _ *modelexchange.Exchange, b *modelBridge) {
 		body, sender := io.Pipe()
