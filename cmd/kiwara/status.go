@@ -146,8 +146,23 @@ func (c *statusCommand) printReports(reports []*statusReport) error {
 		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.Node, report.Name, report.Network, report.Batch,
 			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, describeState(report.Status))
 	}
-	fmt.Fprint(table, describeCurrentSiteLosses(reports))
+	fmt.Fprint(table, describeCurrentSiteLosses(reports), describeOutdatedRules(reports))
 	return table.Flush()
+}
+
+// describeOutdatedRules returns a paragraph if the rules at the highest reported batch are not the newest, and otherwise "".
+func describeOutdatedRules(reports []*statusReport) string {
+	var newest admin.Status
+	for _, report := range reports {
+		if report.Status != nil && report.Batch >= newest.Batch {
+			newest = *report.Status
+		}
+	}
+	if newest.RulesVersion >= newest.LatestRulesVersion {
+		return ""
+	}
+	return fmt.Sprintf("\nThe network runs rules %d, and lacks the fixes and operations of rules %d until an amendment sets rules_version=%[2]d.\n",
+		newest.RulesVersion, newest.LatestRulesVersion)
 }
 
 func describeState(status *admin.Status) string {

@@ -64,6 +64,7 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 		Node: d.id, Name: d.member.Name, Network: d.network.ID, AmendmentCount: len(d.network.Amendments),
 		Version: buildinfo.FormatVersion(protocol.Release), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: transport.ProtocolVersion,
 		Site: d.network.GetSiteAt(d.id, state.Batch), SiteLosses: state.siteLosses,
+		RulesVersion: d.network.RulesAt(state.Batch), LatestRulesVersion: protocol.LatestRules,
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
 		PeerCount: len(*d.expectedPeers.Load()), Faults: state.faults, PreviousFailure: d.previousFailure,
 		DisconnectedPeers: formatErrors(disconnectedPeers), SuspendedPeers: formatErrors(d.limiter.ListSuspended()),

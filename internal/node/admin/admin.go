@@ -30,6 +30,9 @@ type Status struct {
 	UptimeSeconds  float64       `json:"uptime_seconds"`
 	// ProtocolVersion is the version of the protocol between nodes, which must be the same on all of them.
 	ProtocolVersion uint8 `json:"protocol_version"`
+	// RulesVersion is the version in force at Batch, and LatestRulesVersion the newest that this release implements.
+	RulesVersion       protocol.RulesVersion `json:"rules_version"`
+	LatestRulesVersion protocol.RulesVersion `json:"latest_rules_version"`
 	// UpgradeRequired, if set, names the batch before which this release will stop, and why.
 	UpgradeRequired string `json:"upgrade_required,omitempty"`
 	// PreviousFailure is the error with which an earlier run exited, until the next clean shutdown.
