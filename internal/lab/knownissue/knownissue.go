@@ -1,4 +1,4 @@
-// Package knownissue runs the tests of open bugs, which are expected to fail. The README lists those bugs. The manual
+// Package knownissue runs the tests of open bugs, which are expected to fail. docs/known-issues.md lists those bugs. The manual
 // states those that are inherent limits, and docs/compatibility.md those of earlier rules and clients.
 package knownissue
 

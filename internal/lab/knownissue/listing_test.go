@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadmeListsEveryExpectedFailure(t *testing.T) {
+func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
 	repository := os.DirFS("../../..")
-	readme, err := fs.ReadFile(repository, "README.md")
+	page, err := fs.ReadFile(repository, "docs/known-issues.md")
 	require.NoError(t, err)
 	var listedBugs []string
-	for _, row := range regexp.MustCompile(`(?m)^\| (\d{3,4}(?:, \d{3,4})*) \|`).FindAllSubmatch(readme, -1) {
+	for _, row := range regexp.MustCompile(`(?m)^\| (\d{3,4}(?:, \d{3,4})*) \|`).FindAllSubmatch(page, -1) {
 		listedBugs = append(listedBugs, strings.Split(string(row[1]), ", ")...)
 	}
 
@@ -31,7 +31,7 @@ func TestReadmeListsEveryExpectedFailure(t *testing.T) {
 		}
 		source, err := fs.ReadFile(repository, path)
 		for _, match := range marker.FindAllSubmatch(source, -1) {
-			require.Contains(t, listedBugs, string(match[1]), "the README's known issues omit a bug of %s", path)
+			require.Contains(t, listedBugs, string(match[1]), "docs/known-issues.md omits a bug of %s", path)
 			markerCount++
 		}
 		return err
