@@ -53,6 +53,14 @@ An upgrade could initialize the voters from the reports instead of the configura
 - Two of the first 200 simulator seeds halted after a restart of every node at batch 1. Its ledger nodes started without the record that `kiwara init` writes, and had stored the batch before the matchers confirmed them as witnesses.
   The simulator now writes that record. Counting empty disks for the first U batches would have ended the halt too, but can fork. A restart from the genesis with `trust_vote_log` keeps that window of one batch, and then needs `kiwara accept-loss`.
 
+## Measurements
+
+On a shared 32-core machine under other load:
+
+- `BenchmarkWatermarkOfOneBatch`, which encodes, decodes and counts three announcements: 42 µs per batch with 32 shards, and 1.4 ms with 1,024. The first version searched each list of shards linearly, which was quadratic; that was found by reading.
+- The peak workload was not compared with release 0.5.0. A network without a live amendment gains 2 bytes per cut report and three lists of shards per announcement, and no message, signature or sync.
+- The design expected 1,200 fewer lines of source. The nodes' packages stayed about as large: fences, takeovers, link timers and older protocols went, and configurations, promotion and inventories came. The operators' tools grew.
+
 ## Costs
 
 - A change needs a running majority of the previous voters until it completes, U batches or more after its effective batch. In release 0.5.0 the new hosts could settle alone.

@@ -63,8 +63,7 @@ type Receiver interface {
 type Config struct {
 	NetworkID protocol.Hash
 	Key       *signature.PrivateKey
-	Peers     []Peer
-	// Listener may be nil if this node dials all of Peers. Run closes it.
+	// Listener may be nil if this node dials all of its peers. Run closes it.
 	Listener net.Listener
 	Dial     func(ctx context.Context, network, address string) (net.Conn, error)
 	Logger   *slog.Logger
@@ -103,9 +102,6 @@ func New(config Config) (*Transport, error) {
 		return err
 	}
 	handshake.LimitRate(serverTLS, handshakesPerSecond, handshakeBurst)
-	for _, peer := range config.Peers {
-		t.SetPeer(peer)
-	}
 	return t, nil
 }
 

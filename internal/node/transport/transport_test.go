@@ -77,10 +77,11 @@ func (e *endpoint) DeliverMessage(ctx context.Context, _ node.ID, message node.M
 func newTestTransport(t testing.TB, key *signature.PrivateKey, peer Peer, listener net.Listener) *Transport {
 	peer.VoteKinds = []node.Kind{voteKind}
 	created, err := New(Config{
-		NetworkID: testNetworkID, Key: key, Peers: []Peer{peer}, Listener: listener,
+		NetworkID: testNetworkID, Key: key, Listener: listener,
 		Dial: rawsocket.Dial, Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
 	})
 	require.NoError(t, err)
+	created.SetPeer(peer)
 	return created
 }
 
