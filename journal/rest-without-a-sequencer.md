@@ -47,3 +47,18 @@ An order in a market that was listed after the start needs the catalog. These we
 | `submission_test.go` | The scenarios of 1088 and 1089, the catalog reload, and the lifetime of a key |
 | `TestFaultyGateways` | On real nodes: a refused keyed order that a gateway forwards after its cancel, and changes whose gateway answers no query |
 | `TestTwoBridgesOpenEachKeyOnceThroughKills` | The same keys at two processes, through eight kills of a bridge and one of a gateway |
+| `promisecheck --rest --typescript` | The same contract under the faults of real nodes, with a TypeScript client that shares the keys |
+
+Against the previous bridge, `TestFaultyGateways` got 200 for the refused order after its cancel-all, and 503 after 30 s for the replace and the keyed order. The model test passed 1,000 seeds.
+At first no test failed without the wait for earlier tickets, or without `HoldsDuringOverload`; each now has one.
+
+## Measured
+
+These ran with all nodes on four cores of an AMD EPYC that other work overloaded, so only the CPU figures are dependable. No call failed.
+
+| Row of `ratebench`, at 5,000 orders a second | Previous bridge | Now |
+|---|---|---|
+| `rest`, three alternating runs of 10 s: the bridge's cores | 0.85, 0.89, 0.86 | 0.77, 0.78, 0.79 |
+| The same: p99 in ms | 828, 1,287, 1,291 | 1,192, 1,797, 1,294 |
+| `rest-keyed`, 30 s: the ledger nodes' cores in each fifth | Collapsed at 400 a second (bug 1024) | 0.098, 0.097, 0.098, 0.092, 0.100 |
+| The same: p50 and p99 in ms | | 198 and 550 |
