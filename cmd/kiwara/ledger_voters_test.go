@@ -151,6 +151,22 @@ func TestThreeLedgerKeysRotateWhileTheHistoryStaysReadable(t *testing.T) {
 	c.placeOrder()
 }
 
+func TestStatusesNameTheKeyGenerationOfALedgerProcess(t *testing.T) {
+	t.Parallel()
+	c := startAmendedCluster(t)
+	effectiveBatch := c.computeEffectiveBatch(1)
+	successor := c.scheduleLedgerKey(1, effectiveBatch)
+	require.NoError(t, c.WaitForBatch(t.Context(), effectiveBatch, node.Matcher(0)))
+	status, err := c.Admin(node.Matcher(0)).GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, string(status.Details), `"ledger:1 (key generation 1)"`)
+
+	require.NoError(t, c.Kill(node.Ledger(1)))
+	successor.start()
+	successor.waitUntilReady()
+	require.Contains(t, c.RequireSuccess("status %s", successor.directory), "ledger:1 (key generation 1)")
+}
+
 func TestMatchersRestartAtALedgerKeyWithADeadSiblingAndAnEmptySuccessor(t *testing.T) {
 	t.Parallel()
 	c := startAmendedCluster(t)

@@ -124,12 +124,21 @@ func (r *statusReport) fetchStatus(ctx context.Context) {
 
 func (r *statusReport) isReady() bool { return r.Status != nil && r.Ready }
 
-// compareStatusReports orders by role and index, with unreachable nodes last.
+// getProcessID returns Node with the key generation that a ledger node reports.
+func (r *statusReport) getProcessID() node.ID {
+	var details struct {
+		Generation uint32 `json:"generation"`
+	}
+	_ = json.Unmarshal(r.Details, &details) // A node without details has generation 0.
+	return r.Node.WithGeneration(details.Generation)
+}
+
+// compareStatusReports orders by role, index and key generation, with unreachable nodes last.
 func compareStatusReports(left, right *statusReport) int {
 	if left.Status == nil || right.Status == nil {
 		return cmp.Compare(left.Error, right.Error)
 	}
-	return left.Node.Compare(right.Node)
+	return left.getProcessID().Compare(right.getProcessID())
 }
 
 func (c *statusCommand) printReports(reports []*statusReport) error {
@@ -143,7 +152,7 @@ func (c *statusCommand) printReports(reports []*statusReport) error {
 			fmt.Fprintf(table, "-\t-\t-\t-\t-\t-\t%s is unreachable: %s\n", report.Target, report.Error)
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.Node, report.Name, report.Network, report.Batch,
+		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.getProcessID().Describe(), report.Name, report.Network, report.Batch,
 			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, describeState(report.Status))
 	}
 	fmt.Fprint(table, describeCurrentSiteLosses(reports), describeOutdatedRules(reports))

@@ -31,7 +31,8 @@ type Details struct {
 	// Voters are those of CutBatch.
 	Voters protocol.Voters `json:"voters"`
 	// UnreadyReplicas keep the ledger configuration that is in force from taking over: each is down, behind, or still copies history.
-	UnreadyReplicas []node.ID `json:"unready_replicas,omitempty"`
+	// They are in the form of node.ID.Describe, because the text of a node.ID omits its generation.
+	UnreadyReplicas []string `json:"unready_replicas,omitempty"`
 	// EscrowEpoch is the epoch of CutBatch. While MissingEscrowKeyCount is positive, wiping other
 	// matchers can destroy the last copy of a master key.
 	EscrowEpoch           uint32 `json:"escrow_epoch,omitempty"`
@@ -86,13 +87,17 @@ func (m *Matcher) collectDetails() Details {
 	if !finalized.Voters.IsSet {
 		voters = m.config.Network.GetImpliedVoters(finalized.CutBatch)
 	}
+	var unreadyReplicas []string
+	for _, replica := range m.feed.ListUnreadyReplicas(finalized.CutBatch, voters.Next) {
+		unreadyReplicas = append(unreadyReplicas, replica.Describe())
+	}
 	return Details{
 		View: status.View, Leader: status.Leader, StandbyLeaders: m.orderer.ListStandbyLeaders(), FinalizedHeight: status.Tip.Height, ViewTimeoutCount: status.TimeoutCount,
 		CutBatch: finalized.CutBatch, ClosedBatch: finalized.ClosedBatch,
 		ClearedBatch: m.pipeline.ClearedBatch(), Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.StablePosition().State.CutBatch,
 		EscrowEpoch: finalized.Epochs.GetCurrent(), MissingEscrowKeyCount: m.epochs.CountMissingKeys(),
 		PendingChunkCount: m.pool.Len(), Evidence: m.evidence.List(), ExcusedMisses: m.reveals.CountExcused(),
-		Archive: m.archiver.Status(), Voters: voters, UnreadyReplicas: m.feed.ListUnreadyReplicas(finalized.CutBatch, voters.Next),
+		Archive: m.archiver.Status(), Voters: voters, UnreadyReplicas: unreadyReplicas,
 	}
 }
 
