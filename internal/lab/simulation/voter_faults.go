@@ -146,16 +146,26 @@ func (o *operator) drawIsolatedMatchers() []*machine {
 }
 
 // separateFormerVoters loses the messages of the replicas that will join with one gateway and with the replicas that will leave.
-// The matchers reach all of them.
+// The matchers reach all of them, but some kinds of their messages miss those that will leave.
 func (o *operator) separateFormerVoters() {
 	voters, gateway := &o.monitor.voters, node.Gateway(o.random.IntN(len(o.network.Gateways)))
 	current, latest := voters.configurations[voters.getLastVoters().Current], voters.getLatest()
+	isLeaving := func(id node.ID) bool { return current.listShards(id) != nil && latest.listShards(id) == nil }
 	isSeparated := func(joining, other node.ID) bool {
 		isJoining := joining.Role == node.RoleLedger && current.listShards(joining) == nil
-		return isJoining && (other == gateway || other.Role == node.RoleLedger && current.listShards(other) != nil && latest.listShards(other) == nil)
+		return isJoining && (other == gateway || isLeaving(other))
 	}
 	o.logger.Info("separating the former voters", "gateway", gateway)
-	o.conditions.shouldDrop = func(from, to node.ID, _ node.Message) bool { return isSeparated(from, to) || isSeparated(to, from) }
+	isKindLost := map[node.Kind]bool{}
+	o.conditions.shouldDrop = func(from, to node.ID, message node.Message) bool {
+		if from.Role != node.RoleMatcher || !isLeaving(to) {
+			return isSeparated(from, to) || isSeparated(to, from)
+		}
+		if _, isDrawn := isKindLost[message.Kind]; !isDrawn {
+			isKindLost[message.Kind] = o.drawChance(0.3)
+		}
+		return isKindLost[message.Kind]
+	}
 }
 
 // drawIsolatedReplicas returns the replicas that the last batch's Next lacks, those that its Current lacks, or random ones.

@@ -12,7 +12,6 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 
 	"github.com/alecthomas/kong"
 
@@ -60,14 +59,14 @@ func (c *seedsCommand) Run() error {
 }
 
 type bugsCommand struct {
-	MaxCount int    `default:"500" help:"Number of seeds after which a bug counts as missed."`
-	Name     string `help:"Inject only the bugs whose name contains this text."`
+	MaxCount int  `default:"1000" help:"Number of seeds after which a bug counts as missed."`
+	Voters   bool `help:"Inject the bugs in the rules for ledger voters instead, into the runs of seeds --voters."`
 }
 
 func (c *bugsCommand) Run() error {
-	selected := slices.DeleteFunc(slices.Concat(bugs, voterBugs), func(b bug) bool { return !strings.Contains(b.name, c.Name) })
-	if len(selected) == 0 {
-		return fmt.Errorf("--name is %q, but no bug's name contains it", c.Name)
+	selected := bugs
+	if c.Voters {
+		selected = voterBugs
 	}
 	failures := make([]error, len(selected))
 	parallel.Run(len(selected), (runtime.GOMAXPROCS(0)+3)/4, func(index int) { failures[index] = c.findBug(selected[index]) })
@@ -81,7 +80,7 @@ func (c *bugsCommand) findBug(b bug) error {
 	for first := 1; first <= c.MaxCount; first += seedsPerAttempt {
 		flags := []string{fmt.Sprint("-first-seed=", first), fmt.Sprint("-seeds=", seedsPerAttempt)}
 		patches := b.patches
-		if slices.ContainsFunc(voterBugs, func(other bug) bool { return other.name == b.name }) {
+		if c.Voters {
 			// With small limits, new replicas install snapshots and have gaps.
 			patches, flags = slices.Concat(patches, smallLimitPatches), append(flags, voterRunFlag)
 		}

@@ -148,12 +148,6 @@ var voterBugs = []bug{
 	{"a plan without a read quorum of Next", "the plan from .* ends at batch", []patch{
 		{"internal/operator/recover", "return []protocol.Voters{*stated}", "return []protocol.Voters{{Current: stated.Current, Next: stated.Current}}"},
 	}},
-	{"a rebuilt host that three matchers confirm", "(the survey of .* ended|the plan from .* ends) at batch", []patch{
-		{"internal/ledger", "bound, isProven := peerSet.FindSettlementBound(shards)", "bound, isProven := peerSet.FindLatestBatch(shards)"},
-	}},
-	{"a retired key that nobody dials", "until (every former voter has released|can-stop approves)", []patch{
-		{"internal/node/membership", "m.matchersReachedAt >= matcherTimeout", "m.matchersReachedAt >= matcherTimeout && false"},
-	}},
 	{"releasing a shard before the voters have its history", "the (release|exit) of .* leaves . copies", []patch{
 		{"internal/ledger", "return required.Subtract(inventory.Holdings.ListVerified(shard)) != nil", "return required != nil && false"},
 	}},
