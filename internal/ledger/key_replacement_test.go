@@ -200,6 +200,31 @@ func TestProcessThatMissedItsRetirementExitsOnTheSiblingsWord(t *testing.T) {
 	require.False(t, IsHandedOver(h.disks[0].Root()), "a restart must serve the history again")
 }
 
+// Former keys can be most of a node's siblings, and each request to one costs a timeout.
+func TestCatchUpAsksNoSiblingThatLacksTheBatch(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 3)
+	h.stopLedgers(0)
+	h.settleBatches(30, recoveryTimeout)
+	h.stopMatchers()
+	h.stopLedgers(1, 2)
+	h.restartLedgers(0)
+	h.startLedger(1, memoryfs.New())
+	h.RunFor(promptTimeout)
+	uselessCount := 0
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		fetch, err := ledgerrpc.DecodeFetch(packet.Payload)
+		if packet.Kind == ledgerrpc.KindFetch && err == nil && packet.To == node.Ledger(0) && len(fetch.Shards) > 0 && fetch.Batch > 3 {
+			uselessCount++
+		}
+		return packet.From != node.Ledger(2) || packet.To != node.Ledger(0)
+	}
+	h.restartLedgers(2)
+	h.RunFor(recoveryTimeout)
+	require.EqualValues(t, 33, h.getAppliedBatch(1))
+	require.Zero(t, uselessCount)
+}
+
 // It shares no shard, so no sibling has a link to it.
 func TestProcessWithoutShardsExitsOnceItsKeyIsReplaced(t *testing.T) {
 	t.Parallel()

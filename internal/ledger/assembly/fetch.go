@@ -90,14 +90,30 @@ func (f *fetcher) chooseMatcher(assembly *assembly, attempt int) node.ID {
 	return signers[(first+attempt)%len(signers)]
 }
 
-// fetchFromSiblings cycles through each shard's siblings, and starts with the
-// one that last served it, so that a stalled sibling delays a catch-up only once.
+// listSources returns the siblings of shard in the order in which they are asked for batch. Those whose inventory lists it
+// precede the others, of which former keys can be many. Each group starts with the sibling that last served shard,
+// so that a stalled one delays a catch-up only once.
+func (f *fetcher) listSources(batch uint64, shard int) []node.ID {
+	siblings := f.peers.ListSiblings(shard)
+	first := max(slices.Index(siblings, f.lastSiblings[shard]), 0)
+	var holders, others []node.ID
+	for _, sibling := range slices.Concat(siblings[first:], siblings[:first]) {
+		inventory := f.peers.GetInventory(sibling)
+		if inventory != nil && inventory.Holdings.ListStored(shard).Intersect(ledgerrpc.BatchRanges{{First: batch, Last: batch}}) != nil {
+			holders = append(holders, sibling)
+		} else {
+			others = append(others, sibling)
+		}
+	}
+	return append(holders, others...)
+}
+
+// fetchFromSiblings cycles through each shard's sources.
 func (f *fetcher) fetchFromSiblings(batch uint64, shards []int, attempt int) {
 	shardsBySibling := map[node.ID][]int{}
 	for _, shard := range shards {
-		if siblings := f.peers.ListSiblings(shard); len(siblings) > 0 {
-			first := max(slices.Index(siblings, f.lastSiblings[shard]), 0)
-			sibling := siblings[(first+attempt)%len(siblings)]
+		if sources := f.listSources(batch, shard); len(sources) > 0 {
+			sibling := sources[attempt%len(sources)]
 			shardsBySibling[sibling] = append(shardsBySibling[sibling], shard)
 		}
 	}
