@@ -60,17 +60,17 @@ func (g *group) hasEnded(shard int, number uint32) bool {
 	return end != 0 && end <= number
 }
 
-// isHeldByVoters reports whether each replica of shard in voting has seen this group's last batch as a voter,
-// and has verified every batch that the group has through that one.
+// isHeldByVoters reports whether each replica of shard in voting is a witness that has reached a batch of voting, and has verified
+// every batch that the group has through that one. A later batch has then settled only if a majority of them holds it.
 func (g *group) isHeldByVoters(shard int, voting *protocol.Configuration) bool {
 	releaseBatch, hasEnded := g.releaseBatches[shard]
-	if !hasEnded {
+	if !hasEnded || !g.hasEnded(shard, voting.Number) {
 		return false
 	}
 	local := ledgerrpc.Holdings{g.describeLog([]int{shard})}.ListLocal(shard)
 	return !slices.ContainsFunc(voting.Replicas[shard], func(voter node.ID) bool {
 		inventory := g.peers.GetInventory(voter)
-		if inventory == nil || !slices.Contains(inventory.Shards, shard) || !g.hasEnded(shard, inventory.Voters.Current) {
+		if !inventory.IsWitnessOf(shard) || inventory.Voters.Current < voting.Number {
 			return true
 		}
 		required := local.Intersect(ledgerrpc.NewBatchPrefix(max(releaseBatch, inventory.DurableBatch)))

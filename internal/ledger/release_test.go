@@ -59,6 +59,46 @@ func TestOldHostsKeepShardsUntilEveryNewOneHasVerifiedTheirBatches(t *testing.T)
 	h.settleUntilMoved(3)
 }
 
+// The old hosts may have settled batches that such a voter has lost, or that other voters have settled.
+func TestOldHostsKeepShardsWhileAVoterIsNoWitnessOfTheLatestVoters(t *testing.T) {
+	isNoInventory := func(packet *nodetest.Packet) bool {
+		return packet.Kind != ledgerrpc.KindInventory || isNewHost(packet.To)
+	}
+	for name, weakenVoters := range map[string]func(*harness){
+		"two voters are wiped": func(h *harness) {
+			h.stopMatchers()
+			h.startLedger(5, memoryfs.New())
+			h.startLedger(6, memoryfs.New())
+			h.RunFor(promptTimeout)
+			h.Intercept = nil
+		},
+		"a voter has missed the next promotion": func(h *harness) {
+			h.RunFor(promptTimeout)
+			lastBatch := uint64(len(h.Entries))
+			isNoLaterEntry := func(packet *nodetest.Packet) bool {
+				return packet.To != node.Ledger(6) || !isEntryAbove(packet, lastBatch)
+			}
+			h.Intercept = func(packet *nodetest.Packet) bool { return isNoInventory(packet) && isNoLaterEntry(packet) }
+			h.changePlacement(0, slices.Repeat([][]int{{6, 5, 4}}, 4)...)
+			h.settleUntilPromoted()
+			h.Intercept = isNoLaterEntry
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHarness(t)
+			h.settleBatches(10, promptTimeout)
+			h.Intercept = isNoInventory
+			h.moveEveryShard()
+			h.settleUntilPromoted()
+			h.settleBatches(3, promptTimeout)
+			weakenVoters(h)
+			h.RunFor(recoveryTimeout)
+			require.Equal(t, 12, h.countOldReplicas())
+		})
+	}
+}
+
 func TestPendingRevocationDoesNotPostponeARelease(t *testing.T) {
 	h := newHarness(t)
 	h.settleBatches(10, promptTimeout)

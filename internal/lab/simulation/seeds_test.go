@@ -27,7 +27,7 @@ var (
 	regressionSeeds        = []uint64{2183, 30000007, 30000510, 30000581, 52016579, 52043915}
 	rules1RegressionSeeds  = []uint64{6280087}
 	archiveRegressionSeeds = []uint64{21001777, 302, 41240192, 41250155, 52046036}
-	voterRegressionSeeds   = []uint64{1159, 1257, 1318, 10430, 10964, 26, 30243, 30267, 30447, 1000132}
+	voterRegressionSeeds   = []uint64{1159, 1257, 1318, 10430, 10964, 26, 30243, 30267, 30447, 1000132, 3000498, 3001044, 5000347}
 	ioRegressionSeeds      = []uint64{18, 81}
 )
 
