@@ -12,7 +12,7 @@
 - **Wide books.** The reference price was twice `price_levels` at least, so the 2,000 levels of `deep_books` spanned 20% of it, and the band covers 10% from the first trade.
   It is now 11 times `price_levels` at least. Workloads with up to 909 levels keep their prices. The factor follows the default band and not `band_ppm`, so that
   runs with and without a band send the same orders, and a narrow band can still provoke refusals and pauses.
-- **The sweep.** Its buy was priced at over twice the market, which a band refuses. Its asks now repeat the 790 prices that lie above the quotes and within any band. With `band_ppm` 0 they are distinct, as before.
+- **The sweep.** Its buy was priced at over twice the market, which a band refuses. Its asks now repeat the 790 prices that lie above the quotes and within any band. With `band_ppm` 0 they are distinct, as before, so `peak_sweep` sets that: 790 levels would be a weaker fault than a million.
 - **Drift.** The traders ignore the band. Fills of 114,155 operations at 3,000/s on 100 instruments, with the exchange alone:
 
 | Drift, basis points/s | 20 | 50 | 100 | 300 | -100 | -300 |
