@@ -255,7 +255,7 @@ func (s *randomSession) finish(p *process) {
 			if record.Kind != client.RecordSessionRequest || recorded.messageType == enum.MsgType_ORDER_CANCEL_REQUEST { // A cancel may be repeated.
 				continue
 			}
-			// A mass cancel has a record for each order.
+			// A mass cancel has a record for each bundle.
 			isSameMassCancel := recorded.messageType == enum.MsgType_ORDER_MASS_CANCEL_REQUEST && generations[recorded.clOrdID] == generation
 			require.True(s.t, !isCounted[recorded.clOrdID] || isSameMassCancel, "%s executed twice", recorded.clOrdID)
 			generations[recorded.clOrdID], isCounted[recorded.clOrdID] = generation, true

@@ -17,9 +17,6 @@ import (
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
-// maxBundleOperations leaves room for the session request.
-const maxBundleOperations = protocol.MaxBodyOperations - 1
-
 var quoteSides = []struct {
 	name              string
 	priceTag, sizeTag quickfix.Tag
@@ -74,28 +71,6 @@ func (t *translator) addQuoteEntries() error {
 		return errStarting
 	}
 	return protocol.CheckRange("the number of orders", orderCount, 0, protocol.MaxBodyOperations)
-}
-
-// groupQuoteRequests divides the requests between entries, so that a symbol's cancels and orders share an envelope,
-// unless they alone exceed one.
-func (t *translator) groupQuoteRequests() (groups [][]*request) {
-	requests := t.entry.Requests
-	getInstrument := func(r *request) client.InstrumentID { return cmp.Or(r.Order, t.state.Orders[r.TargetID]).Instrument }
-	first, entryStart := 0, 0
-	for index, r := range requests {
-		if getInstrument(r) != getInstrument(requests[entryStart]) {
-			entryStart = index
-		}
-		for _, end := range []int{entryStart, index} {
-			if end > first && r.getLastOperationID()-requests[first].ID >= maxBundleOperations {
-				groups, first = append(groups, requests[first:end]), end
-			}
-		}
-	}
-	if first < len(requests) {
-		groups = append(groups, requests[first:])
-	}
-	return groups
 }
 
 func countFields(messages []fixsession.Message) (fieldCount int) {

@@ -2,6 +2,7 @@ package fix
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +47,25 @@ func TestOldCopyRebuildsTheOrdersThatItLacks(t *testing.T) {
 		p.expectReports("35=F 11=C 41=B", "150=4 11=C 41=B 14=4")
 		p.expectReports("35=q 11=D 530=7", "35=r 533=1", "150=4 41=Q2:AAA-USD:bid")
 		require.Equal(t, []int64{otherBidTicks}, m.listOpenPrices())
+	})
+}
+
+// The SDK refuses what waits 5 s for the trader's quota, so the operations of a mass cancel bound the orders that it closes.
+func TestMassCancelSharesItsSessionRequests(t *testing.T) {
+	runDefaultModel(t, func(t *testing.T, m *model) {
+		const orderCount, expectedRequestCount = 100, 4
+		p := m.startListening(memoryfs.New())
+		for index := range orderCount {
+			require.Nil(t, p.send(fmt.Sprint(modelOrder, index)))
+		}
+		p.expectReports("", slices.Repeat([]string{"150=0"}, orderCount)...)
+		copied := p.disk.Clone()
+		answers := slices.Repeat([]string{"150=4 11=all"}, orderCount)
+		p.expectReports("35=q 11=all 530=7", append([]string{"35=r"}, answers...)...)
+		require.Empty(t, m.listOpenPrices())
+		require.EqualValues(t, orderCount+expectedRequestCount, readState(p.bridge.journal, func(s *state) uint64 { return s.Session.RequestCount }))
+		p.kill()
+		m.startListening(copied).expectReports("", answers...)
 	})
 }
 

@@ -1,6 +1,7 @@
 package fix
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +10,17 @@ import (
 	"github.com/quickfixgo/enum"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // The bridge submits each request once, in the order of arrival. Only the SDK holds and retries it.
+
+// These leave room for the session request in a power of two.
+const (
+	maxBundleOperations = protocol.MaxBodyOperations - 1
+	// A bundle of a mass cancel spends little of the quota on its session request, and fits a quota that is reduced.
+	maxMassCancelOperations = 32 - 1
+)
 
 // bundle is consecutive requests of one message that share an envelope, and so a batch.
 type bundle struct {
@@ -50,18 +59,37 @@ func (s *state) buildOperations(r *request) (operations []client.Operation) {
 	return operations
 }
 
-// listBundles gives each request of the entry its own bundle, except in a MassQuote.
 func (t *translator) listBundles() (bundles []bundle) {
-	if t.message.GetType() == enum.MsgType_MASS_QUOTE {
-		for _, requests := range t.groupQuoteRequests() {
-			bundles = append(bundles, t.buildBundle(requests))
-		}
-		return bundles
+	maxOperationCount := uint64(maxBundleOperations)
+	if t.message.GetType() == enum.MsgType_ORDER_MASS_CANCEL_REQUEST {
+		maxOperationCount = maxMassCancelOperations
 	}
-	for requests := range slices.Chunk(t.entry.Requests, 1) {
+	for _, requests := range t.groupRequests(maxOperationCount) {
 		bundles = append(bundles, t.buildBundle(requests))
 	}
 	return bundles
+}
+
+// groupRequests divides the requests between symbols, so that a symbol's cancels and quotes share an envelope,
+// unless they alone exceed maxOperationCount.
+func (t *translator) groupRequests(maxOperationCount uint64) (groups [][]*request) {
+	requests := t.entry.Requests
+	getInstrument := func(r *request) client.InstrumentID { return cmp.Or(r.Order, t.state.Orders[r.TargetID]).Instrument }
+	first, entryStart := 0, 0
+	for index, r := range requests {
+		if getInstrument(r) != getInstrument(requests[entryStart]) {
+			entryStart = index
+		}
+		for _, end := range []int{entryStart, index} {
+			if end > first && r.getLastOperationID()-requests[first].ID >= maxOperationCount {
+				groups, first = append(groups, requests[first:end]), end
+			}
+		}
+	}
+	if first < len(requests) {
+		groups = append(groups, requests[first:])
+	}
+	return groups
 }
 
 func (t *translator) buildBundle(requests []*request) bundle {
