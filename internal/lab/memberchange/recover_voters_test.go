@@ -1,4 +1,4 @@
-package main
+package memberchange
 
 import (
 	"path/filepath"
