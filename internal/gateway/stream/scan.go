@@ -1,8 +1,7 @@
 package stream
 
 import (
-	"cmp"
-	"slices"
+	"math"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
@@ -24,16 +23,17 @@ const (
 // scan replays history once for all the streams of traders' own settlements that lag, as after an overload. The ledger reads a whole
 // batch whatever part is asked for, so separate replays would divide its speed by their number.
 //
-// A pass starts at the oldest stream and ends when no stream is ahead of it. A stream joins as the pass reaches
-// its position, or else in the next pass. The scan waits for no stream: one that cannot take a page leaves it.
+// A pass starts at the oldest stream, and ends at the latest with the last batch that was published at its start.
+// A stream joins as the pass reaches its position, or else in the next pass.
+// The scan waits for no stream: one that cannot take a page leaves it.
 type scan struct {
 	replayer *replayer
 	executor node.Queue
 	// waiting holds the replays that are not part of the current page.
 	waiting []*replay
-	// position is the last batch that the pass has covered.
-	position  uint64
-	isRunning bool
+	// The pass has covered the batches up to position, and ends with lastBatch. On a slow host it would otherwise follow new batches for ever.
+	position, lastBatch uint64
+	isRunning           bool
 	// failureCount counts the consecutive reads that have failed.
 	failureCount int
 }
@@ -44,7 +44,7 @@ func (s *scan) isEligible(current *stream) bool {
 	}
 	publishedBatch := current.lane.publishedBatch
 	lagBatches := publishedBatch - current.position
-	return current.isInScan || lagBatches > minScanLagBatches && lagBatches <= uint64(maxScanLag/s.replayer.getInterval(publishedBatch))
+	return lagBatches > minScanLagBatches && (current.isInScan || lagBatches <= uint64(maxScanLag/s.replayer.getInterval(publishedBatch)))
 }
 
 func (s *scan) canTakePage(current *stream) bool {
@@ -59,18 +59,30 @@ func (s *scan) addReplay(added *replay) {
 	}
 }
 
-// findNextPosition returns the lowest position of a waiting replay that the pass has not left behind, or else the lowest of all.
-func (s *scan) findNextPosition() uint64 {
-	// The distance of a position behind the pass wraps around to the highest values.
-	return slices.MinFunc(s.waiting, func(a, b *replay) int { return cmp.Compare(a.position-s.position, b.position-s.position) }).position
+// advancePass returns the lowest position of a waiting replay that the pass has yet to reach, and starts the next pass if there is none.
+func (s *scan) advancePass() uint64 {
+	oldest, next := s.waiting[0], uint64(math.MaxUint64)
+	for _, candidate := range s.waiting {
+		if candidate.position < oldest.position {
+			oldest = candidate
+		}
+		if candidate.position >= s.position {
+			next = min(next, candidate.position)
+		}
+	}
+	if next < s.lastBatch {
+		return next
+	}
+	s.lastBatch = oldest.stream.lane.publishedBatch
+	return oldest.position
 }
 
 func (s *scan) readNextPage() {
 	if len(s.waiting) == 0 {
-		s.isRunning, s.position = false, 0
+		s.isRunning, s.lastBatch = false, 0
 		return
 	}
-	firstPosition := s.findNextPosition()
+	firstPosition := s.advancePass()
 	var group []*replay
 	group, s.waiting = partitionReplays(s.waiting, func(candidate *replay) bool {
 		return candidate.position >= firstPosition && candidate.position < firstPosition+maxScanPageBatches

@@ -32,6 +32,8 @@ type slowLedger struct {
 	harness    *sessiontest.Harness
 	idleAt     time.Duration
 	readCounts map[uint64]int
+	// latency is added to each page.
+	latency time.Duration
 	// unreadableBatch fails every page that has it.
 	unreadableBatch uint64
 }
@@ -56,7 +58,7 @@ func (l *slowLedger) ReadHistory(query ledgerclient.HistoryQuery, done func(ledg
 		l.readCounts[number]++
 		l.idleAt = max(l.idleAt, l.harness.Now()) + slowBatchDuration
 	}
-	l.harness.Environment.After(l.idleAt-l.harness.Now(), func() { done(page, err) })
+	l.harness.Environment.After(l.idleAt+l.latency-l.harness.Now(), func() { done(page, err) })
 }
 
 type laggingStream struct {
@@ -188,4 +190,16 @@ func TestOwnSettlementsDoNotWaitForOtherTradersQueries(t *testing.T) {
 	blocked.IsBlocked = false
 	h.RunFor(200 * time.Millisecond)
 	h.requireCurrent(h.streams...)
+}
+
+// A page takes longer than a batch interval, so the stream at the head of the first pass never catches up.
+func TestPassEndsAlthoughAStreamKeepsFollowingNewBatches(t *testing.T) {
+	t.Parallel()
+	h := newScanHarness(t)
+	h.slow.latency = 250 * time.Millisecond
+	h.openStream(h.ledger.Watermark() - 30)
+	h.settleBatches(1, 200*time.Millisecond)
+	older := h.openStream(h.ledger.Watermark() - 100)
+	h.settleBatches(25, 200*time.Millisecond)
+	require.NotEmpty(t, older.Frame)
 }

@@ -67,7 +67,7 @@ type stream struct {
 	// The last batch was charged liveCost, and the last page replayCost for its encoding plus readCost.
 	liveCost, replayCost, readCost time.Duration
 	isReplaying, isClosed          bool
-	// isInScan is set while the stream follows the scan, which it then does until it is live.
+	// isInScan is set while the stream follows the scan, which it then does however old its position becomes.
 	isInScan bool
 }
 
