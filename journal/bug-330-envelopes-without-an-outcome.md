@@ -21,5 +21,5 @@ The settlements of its own batch are missing if more than 256 MiB followed them.
 
 ## A likely cause
 
-[Bug 1221](bug-1221-lagging-streams.md) reproduced the same report, 9,558 and 14,358 times. Every such envelope was never admitted, and awaited the confirmation of its expiry when `bench` stopped.
+[Bug 1221](bug-1221-lagging-streams.md) reproduced the same report, in three runs. Every such envelope was never admitted, and awaited the confirmation of its expiry when `bench` stopped.
 The earlier runs were not kept, so that this explains them is an inference. The violation now says whether the envelope was admitted.

@@ -55,6 +55,7 @@ Delays are without jitter, for the default parameters. A star marks what changed
 | SDKs: pending work after a failover | The dial's | `MaxPendingOperations` |
 | SDKs: subkeys | 500 ms to 2 s, jitter; TypeScript had no backoff* | One request per trader |
 | SDKs: confirmation of an expiry* | 200 ms to 2 s, jitter; was 200 ms | Go: 7 queries at a time |
+| SDKs: the ledger's outcome lists* | 200 ms to 30 s, jitter | Among those queries |
 | SDKs: quota; polls of progress and of proofs | One batch; one interval; 500 ms | One per client, or per call |
 | CLI: client for a gateway that is behind* | 25 ms to 1 s, jitter; had no delay if a poll failed | One a second |
 | CLI: poll of that gateway* | 10 to 160 ms, jitter; was 10 ms | For 1 s |

@@ -25,6 +25,9 @@ const (
 // expiryBackoff follows a query that has failed, as many do in the overload that made their envelopes expire.
 var expiryBackoff = backoff.Policy{Initial: 200 * time.Millisecond, Max: 2 * time.Second}
 
+// outcomeListBackoff rises further, because a gateway has little time for the lists of all its clients.
+var outcomeListBackoff = backoff.Policy{Initial: expiryBackoff.Initial, Max: 30 * time.Second}
+
 var errUnconfirmedExpiry = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no second gateway has confirmed that the envelope expired, or the only one has not answered")
 
 // ExpiryResult is the answer of ConfirmExpiry. The zero value confirms the expiry.
@@ -280,9 +283,14 @@ func (c *expiryChecker) addDenials(query *expiryQuery, lastBatch uint64, now tim
 func (q *expiryQuery) postponeChecks(clock *clock) {
 	checks := slices.Concat(slices.Collect(maps.Values(q.checks))...)
 	failureCount := slices.MaxFunc(checks, func(a, b *expiryCheck) int { return a.failureCount - b.failureCount }).failureCount
-	retryAt := clock.Now().Add(expiryBackoff.DrawDelay(failureCount, clock))
+	retryAt, ledgerWitnessAt := clock.Now().Add(expiryBackoff.DrawDelay(failureCount, clock)), clock.Now().Add(outcomeListBackoff.DrawDelay(failureCount, clock))
 	for _, check := range checks {
-		check.failureCount, check.retryAt = failureCount+1, retryAt
+		check.failureCount = failureCount + 1
+		if q.request.SignedOutcomes {
+			check.ledgerWitnessAt = ledgerWitnessAt
+		} else {
+			check.retryAt = retryAt
+		}
 	}
 }
 

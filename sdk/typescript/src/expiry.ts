@@ -23,6 +23,8 @@ const CONFIRMATION_TIMEOUT_MS = 300_000;
 const PAGE_TIMEOUT_MS = 10_000;
 /** Queries fail most in the overload that made their envelopes expire. */
 const RETRY_BACKOFF: BackoffPolicy = { initialMs: 200, maxMs: 2000 };
+/** A gateway has little time for the outcome lists of all its clients. */
+const OUTCOME_LIST_BACKOFF: BackoffPolicy = { initialMs: 200, maxMs: 30_000 };
 
 export type FoundOutcomes<Location> = Map<Location, { batch: bigint; outcome: Outcome }>;
 
@@ -41,8 +43,9 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
   const { hasSecondGateway } = failover.gateways;
   const witnessCount = hasSecondGateway || session.verifiesSettlements ? 2 : 1;
   let deadlineMs = performance.now() + (hasSecondGateway || witnessCount === 1 ? CONFIRMATION_TIMEOUT_MS : 0);
-  const ledgerWitnessAtMs = performance.now() + LEDGER_WITNESS_DELAY_MS;
+  let ledgerWitnessAtMs = performance.now() + LEDGER_WITNESS_DELAY_MS;
   let retryCount = 0;
+  let ledgerRetryCount = 0;
   const releaseSecondLink = failover.retainSecondLink();
   try {
     while (witnesses.size < witnessCount && found.size < locations.length) {
@@ -59,8 +62,12 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
         (link) => link && !witnesses.has(link.endpoint.index ?? 0),
       );
       const missing = locations.filter((location) => !found.has(location));
-      if (!link && performance.now() >= ledgerWitnessAtMs && (await isDeniedByLedger(session, missing))) {
-        break;
+      if (!link && performance.now() >= ledgerWitnessAtMs) {
+        if (await isDeniedByLedger(session, missing)) {
+          break;
+        }
+        ledgerWitnessAtMs = performance.now() + drawRetryDelayMs(OUTCOME_LIST_BACKOFF, ledgerRetryCount);
+        ledgerRetryCount++;
       }
       if (link && (await searchOutcomes(link, locations, found))) {
         witnesses.add(link.endpoint.index ?? 0);
