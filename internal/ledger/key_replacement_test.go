@@ -6,9 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -267,13 +270,17 @@ func TestRetiredKeyGetsNoBatchOrSnapshotAndConfirmsNothing(t *testing.T) {
 // An operator may delete the previous process's data once the new one is ready.
 func TestProcessWithAReplacementKeyIsReadyOnlyWithItsHistory(t *testing.T) {
 	t.Parallel()
-	for _, hasRecovery := range []bool{false, true} {
+	for _, test := range []struct{ hasRecovery, hasArchive bool }{{false, false}, {true, false}, {true, true}} {
 		h := newHarness(t)
+		if test.hasArchive {
+			h.archivePolicy = archive.Policy{Stores: []objectstore.Store{&memorystore.Store{}}, IsSequential: true}
+			h.restartLedgers(0)
+		}
 		h.settleBatches(120, promptTimeout)
 		h.dropFetches(func(batch uint64) bool { return batch == 10 })
 		id := h.startSuccessor(0, 2)
 		h.settleUntilPromoted()
-		if hasRecovery {
+		if test.hasRecovery {
 			header := h.Entries[len(h.Entries)-1].Certificate.Header
 			protocoltest.Amend(h.Network, header.Batch+1, protocol.Recovery{LastBatch: header.Batch, ResultDigest: header.Digest(h.Network), TimeMS: header.TimeMS}.Change())
 		}

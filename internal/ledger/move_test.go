@@ -30,7 +30,7 @@ func (h *harness) countCopies(shard int) (count int) {
 
 // settleUntilMoved requires prompt settlement, correct reads and minCopyCount copies throughout the move.
 func (h *harness) settleUntilMoved(minCopyCount int) {
-	for range 50 {
+	for range 40 {
 		h.settleBatches(1, 2*promptTimeout)
 		batch := uint64(len(h.Entries))
 		for shard := range h.Network.Parameters.ShardCount {
@@ -182,12 +182,12 @@ func TestRestartAfterAMoveNeedsOnlyAMajorityOfTheNewHosts(t *testing.T) {
 
 func TestSurveyAwaitsRevokedHostsThatStillVote(t *testing.T) {
 	t.Parallel()
-	for _, lateHosts := range [][]int{{3, 4}, {2, 3, 4}} {
+	for _, lateHosts := range [][]int{{3, 4}, {2, 4}, {2, 3, 4}} {
 		h := newMovingHarness(t, 2, 3, 4)
 		h.stopLedgers(lateHosts...)
 		protocoltest.Amend(h.Network, 8, h.Network.NewPlacementChange(nil, nil, []int{0, 1}))
 		h.settleBatches(25, recoveryTimeout)
-		h.stopLedgers(2)
+		h.stopLedgers(2, 3)
 		h.settleBatches(3, recoveryTimeout)
 
 		h.stopMatchers()

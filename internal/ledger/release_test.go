@@ -135,13 +135,6 @@ func TestStaleNewHostsDoNotConfirmEachOther(t *testing.T) {
 	require.True(t, h.nodes[4].Status().Ready)
 
 	h.Intercept = func(packet *nodetest.Packet) bool { return isNewHost(packet.To) == isNewHost(packet.From) }
-	h.RunFor(promptTimeout)
-	// Unlike a closed link, this partition leaves the announcements with the matchers.
-	for _, matcherFeed := range h.feeds {
-		for index := oldHostCount; index < len(h.nodes); index++ {
-			matcherFeed.HandleDisconnection(node.Ledger(index))
-		}
-	}
 	h.settleBatches(40, batchInterval)
 	for _, isRestarted := range []bool{false, true} {
 		for index := oldHostCount; index < len(h.nodes) && isRestarted; index++ {

@@ -20,6 +20,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
+// maxPromotionBatches bounds the time from an amendment, or from the start of its hosts, to their first batch as voters.
+const maxPromotionBatches = 60
+
 // voterSchedule stands in for the matchers' sequencer.
 type voterSchedule struct {
 	protocol.Voters
@@ -136,8 +139,7 @@ func (h *harness) moveShards(hosts ...int) {
 // settleUntilPromoted settles batches until the latest configuration has settled one.
 func (h *harness) settleUntilPromoted() {
 	h.t.Helper()
-	const maxBatchCount = 200
-	for range maxBatchCount {
+	for range maxPromotionBatches {
 		h.settleBatches(1, recoveryTimeout)
 		if h.schedule.Current == h.Network.LatestConfiguration().Number {
 			return

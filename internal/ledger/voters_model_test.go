@@ -39,6 +39,8 @@ type votersModel struct {
 	hasLostDisk                bool
 	// servedShards holds the shards of each replica when checkReleases last saw it.
 	servedShards map[node.ID][]int
+	// intactReplicas holds those whose disk comes from 'kiwara init', or that have been durable witnesses since they lost one.
+	intactReplicas map[node.ID]bool
 }
 
 // TestVotersModel moves shards, replaces keys, revokes hosts, stops nodes and loses one disk. It checks:
@@ -46,6 +48,7 @@ type votersModel struct {
 //   - Release: a replica drops a shard, or exits, only while a majority of its other replicas store each settled batch that it has.
 //   - Safety: the replicas that lack the last settled batch cannot end the survey of a restored matcher, however often they restart.
 //   - Liveness: settlement resumes after a restart of every node, with no more than a read quorum of witnesses.
+//     Only a lost disk can leave fewer.
 //   - Progress: once every process runs, the latest configuration votes, every other replica is released, and the history is whole.
 func TestVotersModel(t *testing.T) {
 	t.Parallel()
@@ -68,8 +71,10 @@ func newVotersModel(t *testing.T, seed uint64) *votersModel {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.ShardCount, genesis.Parameters.MaxUnsettledBatches, genesis.Parameters.SnapshotIntervalBatches = 2, 4, 4
 	m := &votersModel{harness: newHarnessWithGenesis(t, genesis), random: rand.New(rand.NewPCG(seed, 0)), servedShards: map[node.ID][]int{}}
+	m.intactReplicas = map[node.ID]bool{}
 	for _, id := range m.listReplicas(nil) {
 		m.startReplica(id, newInitializedDisk(t, id))
+		m.intactReplicas[id] = true
 	}
 	m.Intercept = func(packet *nodetest.Packet) bool {
 		if packet.From.Role == packet.To.Role || m.settledBatch == 0 {
@@ -98,7 +103,7 @@ func (m *votersModel) listReplicas(isMatch func(node.ID) bool) []node.ID {
 func (m *votersModel) addReplica(id node.ID) {
 	m.replicaDisks[id] = memoryfs.New()
 	if m.random.IntN(2) == 0 {
-		m.replicaDisks[id] = newInitializedDisk(m.t, id)
+		m.replicaDisks[id], m.intactReplicas[id] = newInitializedDisk(m.t, id), true
 	}
 	if m.random.IntN(3) > 0 {
 		m.restartReplicas(id)
@@ -119,6 +124,7 @@ func (m *votersModel) wipeReplica(id node.ID) {
 	m.replicaDisks[id] = memoryfs.New()
 	delete(m.replicas, id)
 	delete(m.servedShards, id)
+	delete(m.intactReplicas, id)
 }
 
 func (m *votersModel) stopAllNodes() {
@@ -162,6 +168,7 @@ func (m *votersModel) checkReleases() bool {
 			}
 		}
 		m.servedShards[id] = served
+		m.intactReplicas[id] = m.intactReplicas[id] || replica.witness.isDurable
 	}
 	return false
 }
@@ -253,10 +260,14 @@ func (m *votersModel) runRandomStep() {
 func (m *votersModel) cloneDisks() (restore func()) {
 	replicas, disks, retired, servedShards := m.replicas, m.replicaDisks, m.retired, m.servedShards
 	m.replicas, m.replicaDisks, m.retired, m.servedShards = maps.Clone(replicas), maps.Clone(disks), maps.Clone(retired), maps.Clone(servedShards)
+	intactReplicas := maps.Clone(m.intactReplicas)
 	for id, disk := range disks {
 		m.replicaDisks[id] = disk.Clone()
 	}
-	return func() { m.replicas, m.replicaDisks, m.retired, m.servedShards = replicas, disks, retired, servedShards }
+	return func() {
+		m.replicas, m.replicaDisks, m.retired, m.servedShards = replicas, disks, retired, servedShards
+		m.intactReplicas = intactReplicas
+	}
 }
 
 func (m *votersModel) checkSafety() {
@@ -309,7 +320,12 @@ func (m *votersModel) hasMajorities(dead []node.ID) bool {
 }
 
 func (m *votersModel) checkLiveness() {
+	// The nodes' own files decide which replicas count below, so they must not be able to exempt a history.
+	for _, id := range m.listReplicas(func(id node.ID) bool { return m.intactReplicas[id] }) {
+		require.True(m.t, m.isWitnessAfterStart(id), "liveness: %s is no witness, although its disk is intact", id.Describe())
+	}
 	if !m.hasMajorities(nil) {
+		require.True(m.t, m.hasLostDisk, "liveness: the witnesses are no read quorum, although no disk is lost")
 		return
 	}
 	var dead []node.ID

@@ -214,8 +214,8 @@ func TestPendingKeyNeitherAnswersForItsNodeNorConfirmsARebuiltOne(t *testing.T) 
 	require.False(t, h.nodes[1].witness.isWitness)
 }
 
-// The previous process and a sibling have stopped in the batch that stoppedAfter selects. The successor has then settled later ones.
-func TestPreviousProcessThatMissedItsReplacementIsNoWitnessOfLaterBatches(t *testing.T) {
+// A sibling stops after stoppedAfter batches, and the previous process at the promotion. The successor has then settled later batches.
+func TestPreviousProcessIsNoWitnessOfItsSuccessorsBatches(t *testing.T) {
 	t.Parallel()
 	for _, isSiblingWiped := range []bool{false, true} {
 		for _, stoppedAfter := range []int{3, 8, 11, 12, 14} {
