@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,6 +99,9 @@ type modelCall struct {
 	*httptest.ResponseRecorder
 }
 
+// SetWriteDeadline lets a handler stream to the recorder, whose writes never block.
+func (*modelCall) SetWriteDeadline(time.Time) error { return nil }
+
 // startRequest takes the arguments of newRequest. It returns once the request waits or has ended.
 func (b *modelBridge) startRequest(line, idempotencyKey string) *modelCall {
 	return b.serveRequest(line, newRequest(b.t, "", line, idempotencyKey))
@@ -107,7 +111,7 @@ func (b *modelBridge) serveRequest(line string, request *http.Request) *modelCal
 	call := &modelCall{b.t, line, make(chan struct{}), httptest.NewRecorder()}
 	go func() {
 		defer close(call.done)
-		b.handler.ServeHTTP(call.ResponseRecorder, request)
+		b.handler.ServeHTTP(call, request)
 	}()
 	synctest.Wait()
 	return call

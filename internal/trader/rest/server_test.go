@@ -2,9 +2,10 @@ package rest
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
-	"net/http"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -154,8 +155,10 @@ func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
 	b.pauseMatchers(func() {
 		for range 2 {
 			response := b.sendRequest(order + `,"timeout":"1s"}`)
-			require.NoError(t, response.Body.Close())
-			require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			b.checkSchema(response, string(body))
+			require.Regexp(t, `^(504 {"code":"unknown"|503 {"code":"(unavailable|refused)")`, fmt.Sprintf("%d %s", response.StatusCode, body))
 		}
 	})
 	require.Contains(t, b.sendUntilDecided(order+`}`), `"state":"filled"`)
