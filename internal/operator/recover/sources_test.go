@@ -75,6 +75,21 @@ func TestPlanRefusesAnUnreadableLogThatMayHoldSettledBatches(t *testing.T) {
 	}
 }
 
+// Old backups of a shard's replicas pass for a read quorum, so only another source can show that they are stale.
+func TestPlanRefusesBackupsThatEndBeforeAProvenSettledBatch(t *testing.T) {
+	t.Parallel()
+	const backupBatch = 3
+	request := newRequest()
+	addLedgerSource(t, request, 0, backupBatch)
+	addLedgerSource(t, request, 1, backupBatch)
+	request.ReachedBatch = backupBatch + request.Network.Parameters.MaxUnsettledBatches
+	require.NoError(t, tryBuildPlan(t, request))
+	request.ReachedBatch++
+	require.ErrorContains(t, tryBuildPlan(t, request), "they show that batch 4 has settled")
+	request.Loss = LostEverything
+	require.NoError(t, tryBuildPlan(t, request))
+}
+
 func TestTwoCopiesOfOneDirectoryAreOneReplica(t *testing.T) {
 	request := newRequest()
 	addLedgerSource(t, request, 0, 1)
