@@ -20,7 +20,7 @@ func ExpectFailure(t testing.TB, bug int, check func(t testing.TB)) {
 	}()
 	<-done
 	if recorder.failures == nil {
-		t.Errorf("the test of bug %d passes, expected a failure: make it an ordinary test, and remove the bug from the README or the manual", bug)
+		t.Errorf("the test of bug %d passes, expected a failure: make it an ordinary test, and remove the bug from docs/known-issues.md or the manual", bug)
 	}
 	for _, failure := range recorder.failures {
 		t.Logf("known bug %d: %s", bug, failure)

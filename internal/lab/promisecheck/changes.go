@@ -61,7 +61,8 @@ func (r *runner) waitForChange(ctx context.Context, effectiveBatch uint64) error
 		return err
 	}
 	isComplete := func(status storageStatus) bool {
-		return len(status.Shards) == 0 || status.Voters.Current >= network.ConfigurationAt(effectiveBatch).Number && status.MissingCount == 0
+		hasNewVoters := status.Voters.Current >= network.ConfigurationAt(effectiveBatch).Number
+		return status.MissingCount == 0 && (len(status.Shards) == 0 || hasNewVoters)
 	}
 	return r.waitForStatus(ctx, isComplete, node.RoleLedger)
 }
