@@ -131,6 +131,28 @@ func TestClOrdIDBeyondTheReferenceIsReplacedByTheOrderID(t *testing.T) {
 	})
 }
 
+// Only the order with the long ClOrdID can be named by its OrderID alone, after the restore.
+func TestWrongOrderIDDoesNotOverrideAKnownClOrdID(t *testing.T) {
+	runDefaultModel(t, func(t *testing.T, m *model) {
+		p := m.startListening(memoryfs.New())
+		copied := p.disk.Clone()
+		p.expectReports(modelOrder+strings.Repeat("x", maxReferencedIDBytes+1), "150=0")
+		p.expectReports(modelOrder+"open", "150=0")
+		p.expectReports(modelOrder+"closed 59=3", "150=0", "150=4")
+		m.placeOtherOrder(1)
+		p.kill()
+		p = m.startListening(copied)
+		reports := p.takeReports()
+		unnamedID, openID, closedID := reports[0].GetValue(tag.OrderID), reports[1].GetValue(tag.OrderID), reports[2].GetValue(tag.OrderID)
+		for index, orderID := range []string{unnamedID, openID, "1", "77"} {
+			p.expectReports(fmt.Sprintf("35=F 11=C%d 41=closed 37=%s", index, orderID), "35=9 37="+closedID)
+		}
+		p.expectReports("35=F 11=D 41=open 37="+unnamedID, "35=9 37="+openID)
+		p.expectReports("35=F 11=E 41=unknown 37="+openID, "35=9 37=NONE")
+		require.Len(t, m.listOpenPrices(), 3)
+	})
+}
+
 func TestResendAfterAnOrdinaryRestartExecutesAtASlowInterval(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS = 5000
