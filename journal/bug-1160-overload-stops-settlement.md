@@ -10,7 +10,7 @@
 | Name | Change |
 |---|---|
 | Spacing | From 24 pending chunks on, the next waits for 1/16 of the time that they span, so their number grows with the logarithm of the delay |
-| Resend | One timer per chain resends its first 32 excluded chunks, up to 4 MiB, after 2 to 12 intervals |
+| Resend | One timer per chain resends its first 32 excluded chunks, up to 4 MiB, after 2 to 8 intervals |
 | Copies | A matcher recognizes a gateway's chunk by its signature, and drops it undecoded if it is queued or stored |
 | Report | At most 64 commit chunks per gateway beyond the full ones of a batch |
 | Cap | The view timeout doubles up to 30 s instead of 2 s. The part that follows the latency stays below 2 s, because a sample can span an outage |
@@ -43,6 +43,7 @@ The simulator shows a gain of their own for spacing, resend and adaptive. Copies
 - **Only full chunks from 24 pending on** was not built. Between distant sites 24 to 40 are pending in normal operation, by an estimate from the flush schedule, and the rule would make envelopes miss cuts there.
 - **Resending only eight chunks, also on reconnection,** was not built. A matcher misses every chunk that is sent while it is disconnected, so 100 of them would take 12 rounds of three intervals after an outage. A reconnection sends all, and the copies cost no decoding.
 - **Keeping the doubled timeout** after a finalization, decaying by an eighth per payload, settled 35 batches in the simulator where replacing the median settled 70. It also halved the rate of `TestStandbyLeadersTakeOverWhenNoOtherProposes`, because it compounded.
+- **Jitter on the resends,** with a first delay that was used twice, moved them from 2, 6, 14 and 22 intervals to as late as 29, after the default expiry of 25. `TestEscrowedEnvelopeThatArrivesTwentyBatchesLateIsAppliedOnce` failed, and the schedule of 0.5.0 is back. The table above was measured with the jitter.
 - **Jitter on the matchers' retries** made `TestRetriesAfterAStallDoNotSaturateSlowMatchers` take 6.4 s instead of 2.6 s. A quorum waits for its slowest member, and seven senders are no crowd. They back off without it.
 
 ## Limit

@@ -17,7 +17,7 @@ Delays are without jitter, for the default parameters. A star marks what changed
 | Transport: accept after an error; dial of an earlier key | 250 ms | 4 a second |
 | Amendments that a peer lacks | 100 ms tick | 8 amendments a tick per peer |
 | Probe of a new link; history confirmations; amendment file | 1 s; 5 s; 5 s | One per peer, or one |
-| Gateway: commit chunks* | 400 ms to 1.6 s, jitter | 32 chunks and 4 MiB each time |
+| Gateway: commit chunks* | 400 ms to 1.6 s | 32 chunks and 4 MiB each time |
 | Gateway: chunks on a reconnection | The dial's | Those pending, which flow control bounds |
 | Gateway: lost cut notices | 100 ms tick | One request to one matcher |
 | Gateway: query to a ledger node | 50 ms, doubling | 6 attempts per query, 65,536 queries |

@@ -231,8 +231,9 @@ func (c *chain) resendOverdueChunks() (hasResent bool) {
 		return false
 	}
 	c.environment.Metrics().AddCounter("resent_chunks", uint64(chunkCount))
-	c.resendAt = now + policy.DrawDelay(c.resendCount, c.environment)
 	c.resendCount++
+	// Jitter would let envelopes expire between two resends. The times of their chunks already set the gateways apart.
+	c.resendAt = now + policy.ComputeMinDelay(c.resendCount)
 	return true
 }
 
