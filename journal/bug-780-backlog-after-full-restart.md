@@ -53,3 +53,9 @@ A client cannot refuse an envelope that it has sent. Limiting a restarted gatewa
 **Tests.** `TestLimitedTraderRefusesItsOrdersAfterAnOutageOfEightIntervals` and its TypeScript twin, `TestIncludedChunkVoidsOnlyAMuchLongerLead`, and `TestClientsReleaseNoBacklogOfAnOutageAfterARestart`. The latter is the former expected failure, with its scenario, seed and bound of 10 batches.
 It passes for that seed, but a gateway is still limited in 5 of the seeds 1 to 16, so the bug is open in that scenario too. For a while the test allowed 17 batches, which hid that.
 `TestFlowIsNormalTenBatchesAfterARestartAtTheOnsetOfAFlood` is expected to fail.
+
+## The test now runs twelve seeds
+
+Rules 5 and the new retries changed the schedules, and the test's one seed went from passing to failing three times. Of the seeds 1 to 12, release 0.5.0 fails 3, 4, 5 and 6, and the present code 1, 6, 7 and 9.
+So the rate is unchanged, and the single seed had passed by chance. The scenario and its bounds are the same. At least half of the twelve seeds must pass, and that all pass is an expected failure.
+**That no longer requires seed 1 to pass.** The fix is the replacement of the flow control, after which every seed must.

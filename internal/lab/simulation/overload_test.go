@@ -63,19 +63,30 @@ func (s *simulation) listGatewayDetails() (details []gateway.Details) {
 	return details
 }
 
-func (s *simulation) requireNormalFlow(t testing.TB) {
+func (s *simulation) requireNormalFlow(t testing.TB) { require.NoError(t, s.checkNormalFlow()) }
+
+func (s *simulation) checkNormalFlow() error {
+	const maxDelay = 300 * time.Millisecond
 	for index, details := range s.listGatewayDetails() {
-		require.False(t, details.Congested, "gateway %d", index)
+		if details.Congested {
+			return fmt.Errorf("gateway %d is congested", index)
+		}
 	}
 	startedAt, checkedCount := s.now, 0
 	for _, envelope := range s.offerLoad(0.4, 5) {
-		if envelope.SealedAt >= startedAt || envelope.Disposition == history.DispositionRefused {
-			require.Equal(t, protocol.OutcomeApplied, envelope.Status)
-			require.Less(t, envelope.FinishedAt-envelope.SealedAt, 300*time.Millisecond)
-			checkedCount++
+		if envelope.SealedAt < startedAt && envelope.Disposition != history.DispositionRefused {
+			continue
 		}
+		delay := envelope.FinishedAt - envelope.SealedAt
+		if envelope.Status != protocol.OutcomeApplied || delay >= maxDelay {
+			return fmt.Errorf("an envelope has the status %v after %s, expected it to be applied within %s", envelope.Status, delay, maxDelay)
+		}
+		checkedCount++
 	}
-	require.Greater(t, checkedCount, sustainedEnvelopes, "too few of the envelopes have ended")
+	if checkedCount <= sustainedEnvelopes {
+		return fmt.Errorf("%d envelopes have ended, expected more than %d", checkedCount, sustainedEnvelopes)
+	}
+	return nil
 }
 
 func TestOverloadSettlesMostOfTheSustainedRateAndSparesTheSmallTrader(t *testing.T) {
