@@ -29,6 +29,7 @@ The first 200 seeds passed, and said little. Four of the five weakened rules wer
 | Still, with random ranges | Two replicas rarely lacked the same batch | Half of the ranges start at batch 1 |
 
 The first seeds that found the eight bugs were then 1, 4, 44, 49, 34, 49, 8 and 117, in the order of [EXECUTIONS.md](../internal/lab/EXECUTIONS.md#injected-bugs).
+The reversals of the fixes of 1460 and 1463 are not among them: each takes about 150 seeds, and unit tests cover both.
 
 ## Bugs in the new mechanism
 
@@ -43,8 +44,9 @@ The first seeds that found the eight bugs were then 1, 4, 44, 49, 34, 49, 8 and 
 
 Bug 1463 was suspected from reading, after thousands of seeds had passed: no partition had cut off more than f matchers together with a wiped node. A fault that is never drawn is the likeliest gap that remains.
 
-`TestDisasterSeedsWithVoterChanges` found no loss. With a `max_unsettled_batches` of 2 to 7, the planner refused 3 of about 500 seeds although every disk of the surviving role was given.
-The nodes had stopped up to a second apart, and a directory that is further behind than that limit may be a backup. That refusal is safe, so the test uses the default limit.
+`TestDisasterSeedsWithVoterChanges` found no loss, but the planner refused 4 of about 600 seeds although it had every disk of the surviving role.
+In seed 573, with a `max_unsettled_batches` of 2, the new voters had stopped before the old ones, and a directory that is further behind than that limit may be a backup. The test now uses the default limit.
+The same cause was first assumed for the refusals with `--lost ledger`. Seed 1051 disproved that, and is the open [bug 1466](bug-1466-deleted-snapshot-returns.md).
 
 ## The old mechanism
 
