@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -32,14 +33,13 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 		return err
 	}
 	reports, err := fetchStatusReports(ctx, c.Targets, c.Timeout)
-	if err = cmp.Or(err, adoptLiveAmendments(ctx, network, reports)); err != nil {
+	if err != nil {
 		return err
 	}
-	if network.GetMember(c.Node) == (protocol.Member{}) {
-		return fmt.Errorf("node is %s, which %s does not list", c.Node, c.Network)
-	}
-	if keyCount := len(network.ListGenerations(c.Node)); c.Generation != nil && (c.Node.Role != node.RoleLedger || int(*c.Generation) >= keyCount) {
-		return fmt.Errorf("--generation is %d, expected a ledger node and a value below %d, the number of keys that %s has had", *c.Generation, keyCount, c.Node)
+	// A target can exit after its status, as a retired process does. Each check below repeats the adoption.
+	adoptionErr := adoptLiveAmendments(ctx, network, reports)
+	if err := c.checkArguments(network); err != nil {
+		return errors.Join(err, adoptionErr)
 	}
 	action, verb := maintenance.Action{Node: c.Node, Wipe: c.Wipe, Generation: c.Generation}, "stopped"
 	if c.Wipe {
@@ -61,6 +61,16 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("%s must not be %s: %w", c.Node, verb, err)
 		}
 	}
+}
+
+func (c *canStopCommand) checkArguments(network *protocol.Network) error {
+	if network.GetMember(c.Node) == (protocol.Member{}) {
+		return fmt.Errorf("node is %s, which %s does not list", c.Node, c.Network)
+	}
+	if keyCount := len(network.ListGenerations(c.Node)); c.Generation != nil && (c.Node.Role != node.RoleLedger || int(*c.Generation) >= keyCount) {
+		return fmt.Errorf("--generation is %d, expected a ledger node and a value below %d, the number of keys that %s has had", *c.Generation, keyCount, c.Node)
+	}
+	return nil
 }
 
 // fetchCurrentReports asks the responsive targets again if another has failed, because their statuses have aged by up to Timeout meanwhile.

@@ -112,3 +112,28 @@ func TestCanStopNoticesAFailureWhileItAwaitsAnotherTarget(t *testing.T) {
 	}
 	require.ErrorContains(t, command.Run(t.Context()), "ledger:1 is unreachable")
 }
+
+func TestCanStopRepeatsTheCheckAfterATargetExitsBetweenItsFirstTwoResponses(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	command := canStopCommand{Node: node.Ledger(0), Network: filepath.Join(t.TempDir(), "network.json"), Timeout: time.Minute, Wait: time.Minute}
+	content, err := json.Marshal(network.NetworkFile)
+	require.NoError(t, errors.Join(err, os.WriteFile(command.Network, content, 0o600)))
+	for index := range 3 {
+		var requestCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			var answer any = admin.Status{Node: node.Ledger(index), Network: network.ID, Ready: true, Batch: 100, Details: []byte(`{"shards": [0, 1, 2, 3], "witnessed_shards": [0, 1, 2, 3], "voters": {"current": 0, "next": 0}}`)}
+			if index == 0 && requestCount.Add(1) > 1 {
+				panic(http.ErrAbortHandler)
+			} else if request.URL.Path == "/amendments" {
+				answer = admin.Governance{Node: node.Ledger(index)}
+			}
+			assert.NoError(t, json.NewEncoder(writer).Encode(answer))
+		}))
+		t.Cleanup(server.Close)
+		command.Targets = append(command.Targets, server.Listener.Addr().String())
+	}
+	require.NoError(t, command.Run(t.Context()))
+
+	command.Node = node.Ledger(9)
+	require.ErrorContains(t, command.Run(t.Context()), "node is ledger:9, which")
+}
