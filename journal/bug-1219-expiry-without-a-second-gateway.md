@@ -12,6 +12,7 @@
   A nonce that is listed, but whose outcome the gateway does not show, also waits for a second gateway.
 - **Not done.** A client with one gateway that verifies settlements could use the lists too, which would fix bug 310.
 - **Tests.** `TestEnvelopeExpiresWhileOneOfTwoGatewaysIsDead` in the simulator, `TestLedgerNodesReplaceADeadSecondGatewayAsWitness`, `TestOutcomeListsMustCoverEveryShardWithCurrentLedgerKeys`, and "the ledger nodes confirm an expiry" in the TypeScript SDK.
+  In the FIX bridge, `TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry` and `TestOrderIsPendingUntilTheLedgerNodesConfirmItsExpiry` withhold both second witnesses, and then release one.
 
 ## The hidden reason
 

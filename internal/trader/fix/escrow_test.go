@@ -177,15 +177,36 @@ func TestOrderQueuedBeforeTheFirstStartIsRefused(t *testing.T) {
 
 func TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry(t *testing.T) {
 	t.Parallel()
-	const waitBatches = 50 // That is twice the SDK's default expiry.
+	var isSecondGatewayReachable, relaysOutcomeLists atomic.Bool
+	initiator := startPendingExpiredOrder(t, &isSecondGatewayReachable, &relaysOutcomeLists)
+	isSecondGatewayReachable.Store(true)
+	expectReplies(t, initiator, "", "11=dropped 150=8")
+}
+
+func TestOrderIsPendingUntilTheLedgerNodesConfirmItsExpiry(t *testing.T) {
+	t.Parallel()
+	var isSecondGatewayReachable, relaysOutcomeLists atomic.Bool
+	initiator := startPendingExpiredOrder(t, &isSecondGatewayReachable, &relaysOutcomeLists)
+	relaysOutcomeLists.Store(true)
+	expectReplies(t, initiator, "", "11=dropped 150=8")
+}
+
+// startPendingExpiredOrder drops the envelope of the order "dropped", and requires that the order is still pending
+// after its expiry, which only gateway 0 has reported. Both flags must be false at the call.
+func startPendingExpiredOrder(t *testing.T, isSecondGatewayReachable, relaysOutcomeLists *atomic.Bool) *fixtest.Initiator {
+	const waitBatches = 25 // They follow the expiry and the first query for outcome lists.
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
-	var dropsEnvelopes, isSecondGatewayReachable atomic.Bool
+	var dropsEnvelopes, hasRemovedOutcomeLists atomic.Bool
 	var settledBatch atomic.Uint64
-	ctx := clientconntest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), &isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
+	ctx := clientconntest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
 		if batch := message.GetSettledBatch(); batch != nil {
 			settledBatch.Store(batch.Batch)
+		}
+		if history := message.GetHistory(); len(history.GetOutcomeLists()) > 0 && !relaysOutcomeLists.Load() {
+			history.OutcomeLists = nil
+			hasRemovedOutcomeLists.Store(true)
 		}
 	})
 	bridge := fixtest.NewBridge(t, 7)
@@ -196,11 +217,11 @@ func TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry(t *testing.T) {
 	dropsEnvelopes.Store(true)
 	expectReplies(t, initiator, "35=D 11=dropped 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
 	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
+	require.Eventually(t, hasRemovedOutcomeLists.Load, 2*time.Minute, 10*time.Millisecond)
 	lastBatch := settledBatch.Load() + waitBatches
 	require.Eventually(t, func() bool { return settledBatch.Load() >= lastBatch }, 2*time.Minute, 10*time.Millisecond)
 	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
-	isSecondGatewayReachable.Store(true)
-	expectReplies(t, initiator, "", "11=dropped 150=8")
+	return initiator
 }
 
 // The reveals are lost, and the stream omits the outcomes. The history has them.
@@ -253,6 +274,9 @@ func TestOneGatewayCannotCauseAFalseRejection(t *testing.T) {
 	hasOmittedRecords := make(chan struct{})
 	ctx := clientconntest.WithEditedMessages(withDroppedEnvelopes(t.Context(), &dropsEnvelopes), &isSecondGatewayReachable, func(message *kiwarav1.ServerMessage) {
 		clientconntest.RemoveHistory(message)
+		if history := message.GetHistory(); history != nil {
+			history.OutcomeLists = nil // The ledger nodes would confirm the expiry of the dropped envelope.
+		}
 		batch := message.GetSettledBatch()
 		if isOmitting.Load() && len(batch.GetTraders()) > 0 && omittedBatch.CompareAndSwap(0, batch.Batch) {
 			close(hasOmittedRecords)
