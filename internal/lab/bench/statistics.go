@@ -76,13 +76,15 @@ func (s *statistics) addSegment(segment *history.Segment) error {
 	return nil
 }
 
-// addMarketBatch counts a subscriber's updates in the phase in which they arrived.
+// addMarketBatch counts a subscriber's updates in the phase in which they arrived. Their delay counts in the phase
+// of their batch's time, or in the last one if that is later, so that the end of the load omits no slow update.
 func (s *statistics) addMarketBatch(message *history.MarketBatch) {
 	phase := s.phases[s.findPhase(message.ReceivedAt)]
+	batchPhase := s.phases[min(s.findPhase(message.ReceivedAt-message.Delay), len(s.phaseEnds)-1)]
 	for i := range message.Markets {
 		if message.IsMeasured && !message.Markets[i].IsEmpty() {
 			phase.counts[counterMarketUpdates]++
-			phase.marketData.addSample(message.Delay)
+			batchPhase.marketData.addSample(message.Delay)
 		}
 	}
 }

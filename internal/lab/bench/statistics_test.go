@@ -173,3 +173,18 @@ func TestAcknowledgedLostCountsWithheldOperationsOnlyWithEscrow(t *testing.T) {
 		require.Equal(t, 1/float64(lostCount+2), report.RefusedShare)
 	}
 }
+
+func TestMarketDataDelayIncludesUpdatesThatArriveAfterTheLoad(t *testing.T) {
+	newMarketBatch := func(receivedAt, delay time.Duration) history.MarketBatch {
+		return history.MarketBatch{ReceivedAt: receivedAt, Delay: delay, IsMeasured: true, Markets: []history.MarketUpdate{{DataDigest: 1}}}
+	}
+	report := summarizeSegment(t, history.Segment{MarketBatches: []history.MarketBatch{
+		newMarketBatch(500*millisecond, 100*millisecond),
+		newMarketBatch(2500*millisecond, 2000*millisecond),
+		newMarketBatch(2900*millisecond, 700*millisecond),
+	}})
+	require.InEpsilon(t, 2000, report.Phases[0].MarketDataMS.Max, 0.05)
+	require.InEpsilon(t, 700, report.Phases[1].MarketDataMS.Max, 0.05)
+	require.InEpsilon(t, 700, report.MarketDataMS.P50, 0.05)
+	require.InEpsilon(t, 0.5, report.MarketUpdatesPerSecond, 0.001)
+}
