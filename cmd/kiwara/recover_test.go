@@ -36,6 +36,8 @@ type recoveryDrill struct {
 func startRecoveryDrill(t *testing.T, executable string, mode protocol.RevealMode, hasArchive bool) *recoveryDrill {
 	genesis, d := protocoltest.NewGenesis(), &recoveryDrill{Shell: clustertest.NewShell(t, executable), t: t}
 	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.RevealMode = 8, mode
+	// With the default window, a command ends unrevealed if the machine stalls for 150 ms.
+	genesis.Parameters.RevealWindowMS = 2000
 	options := cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3}
 	if hasArchive {
 		d.stores = []string{t.TempDir(), t.TempDir()}
