@@ -46,6 +46,12 @@ func TestDemoSettlesItsPrintedOrderWithTwoFaultyMatchers(t *testing.T) {
 	clustertest.ReserveCPU(t)
 	s.RequireFailure("reveal_window_ms is 1,", "demo --reveal-window 1ms")
 	command, lines := s.StartCommand("demo --directory cluster")
+	// After a failure, the demo must stop its nodes before the shell kills it and removes their directories.
+	defer func() {
+		if command.Process.Signal(os.Interrupt) == nil {
+			t.Log("the demo exited with the error", command.Wait())
+		}
+	}()
 	matchersURL := readAfterPrefix(t, lines, "Console: ") + "demo/matchers/"
 	orderArguments, statusArguments := readAfterPrefix(t, lines, "  "+s.Executable), readAfterPrefix(t, lines, "  "+s.Executable)
 	require.Contains(t, s.RequireSuccess("%s", statusArguments), "matcher:6")

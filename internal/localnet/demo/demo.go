@@ -22,6 +22,7 @@ import (
 
 const (
 	failureCheckInterval = 200 * time.Millisecond
+	firstBatchTimeout    = time.Minute
 	httpHeaderTimeout    = 10 * time.Second
 )
 
@@ -47,7 +48,7 @@ type Demo struct {
 	fillCount    atomic.Uint64
 }
 
-// Start starts the cluster and waits until it is ready. The caller must call Stop.
+// Start starts the cluster and waits until it is ready and has settled a batch. The caller must call Stop.
 func Start(ctx context.Context, options Options) (_ *Demo, err error) {
 	parameters, err := options.Preset.BuildParameters()
 	if err != nil {
@@ -66,6 +67,7 @@ func Start(ctx context.Context, options Options) (_ *Demo, err error) {
 		return nil, errors.Join(err, d.listener.Close())
 	}
 	err = errors.Join(
+		d.waitForFirstBatch(ctx),
 		keyfile.Write(d.UserKeyPath(), d.traders[UserID].Key),
 		keyfile.Write(d.AdministratorKeyPath(), d.traders[AdministratorID].Key),
 	)
@@ -73,6 +75,13 @@ func Start(ctx context.Context, options Options) (_ *Demo, err error) {
 		return nil, errors.Join(err, d.Stop())
 	}
 	return d, nil
+}
+
+// waitForFirstBatch exists because nodes are ready before batch 1. If that batch is slow, the gateways refuse orders until it settles.
+func (d *Demo) waitForFirstBatch(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, firstBatchTimeout)
+	defer cancel()
+	return d.Cluster.WaitForBatch(ctx, 1)
 }
 
 // Run serves the console and simulates trading until ctx ends. It fails if a node crashes.
