@@ -28,7 +28,7 @@ Delays are without jitter, for the default parameters. A star marks what changed
 | Gateway: time of a client's seen cut | 100 ms to 1 min, jitter | One per session |
 | Consensus: votes, proposals and certificate requests* | 100 to 400 ms, or the timeout's growth up to 1.6 s | The votes of 5 views |
 | Consensus: block and recovery requests | 100 ms | One block request; one recovery request per peer |
-| Matcher: reports, signatures, share requests, chunk requests*, dealings and master keys* | 100 to 800 ms, or from the timeout's growth* | One per unsettled batch and peer; chunk requests within their byte budgets |
+| Matcher: reports, signatures, share requests, chunk requests*, dealings and master keys* | 100 to 800 ms, or from the timeout's growth* | One per unsettled batch and peer, but reports of only the first ten closes*; chunk requests within their byte budgets |
 | Matcher: snapshot parts and offers | 1 s; 500 ms | One per peer |
 | Matcher: survey of the ledger | At each of a node's announcements | One per interval and ledger node |
 | Matcher: failed read, sync or key write | 100 ms | Local |

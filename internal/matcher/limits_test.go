@@ -16,6 +16,7 @@ import (
 	"kiwara.example/kiwara/internal/node/limits/limitstest"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // limitedEnvironment passes a matcher's expectations and requests to the real limits.
@@ -172,4 +173,25 @@ func TestFalseSizeInAProposalMakesNoResponseUnexpected(t *testing.T) {
 			require.Equal(t, isStored, limited.receivedBytes[node.KindChunk] == 0)
 		})
 	}
+}
+
+func TestRepeatedReportsOfALongBacklogAreReadAtOnce(t *testing.T) {
+	t.Parallel()
+	const backlogBatches = 60
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.MaxUnsettledBatches, genesis.Parameters.MaxExpiryBatches = 100, 1000
+	c := startClusterWithOwnParameters(t, genesis)
+	limited := c.restartWithLimits(0)
+	clear(limited.limitedCounts)
+	blockedBatch, isBlocked := c.settledBatch+3, true
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		report, err := sequencer.DecodeReport(c.network, packet.Payload)
+		return isBlocked && packet.Kind == peers.KindReport && err == nil && report.MarkerID == sequencer.CloseOf(blockedBatch)
+	})
+	c.RunFor(backlogBatches * genesis.Parameters.BatchInterval())
+	require.Equal(t, blockedBatch-1, c.settledBatch)
+	require.Zero(t, limited.limitedCounts[peers.KindReport])
+
+	isBlocked = false
+	c.settleBatches(backlogBatches)
 }

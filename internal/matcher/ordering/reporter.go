@@ -18,6 +18,10 @@ import (
 // the cut schedule that is attributed to delay and not corrected.
 const phaseToleranceDivisor = 4
 
+// maxRepeatedCloses is the number of closes after the finalized one whose reports are repeated. Closes are finalized in order, so
+// later ones can wait. Repeating a long backlog would exceed the peers' limit on reports, and delay the votes on the same connection.
+const maxRepeatedCloses = 10
+
 // Reporter decides when this matcher reports each cut and close.
 //
 // Cuts follow a fixed-rate schedule. The schedules of correct matchers stay in
@@ -129,7 +133,7 @@ func (r *Reporter) SendDueReports(progress Progress) (hasSigned bool) {
 	r.pending = slices.DeleteFunc(r.pending, r.isSettled)
 	for i := range r.pending {
 		report := &r.pending[i]
-		if !r.isWithinBacklogLimit(report.id) || !r.signer.MaySign(report.id.Batch) {
+		if !r.isWithinBacklogLimit(report.id) || r.isRepetitionDeferred(report) || !r.signer.MaySign(report.id.Batch) {
 			continue
 		}
 		if r.environment.Now() >= report.sendAt {
@@ -164,6 +168,10 @@ func (r *Reporter) isSettled(report pendingReport) bool {
 // isWithinBacklogLimit is the backpressure rule. It never holds back a close.
 func (r *Reporter) isWithinBacklogLimit(id sequencer.MarkerID) bool {
 	return id.Phase == sequencer.PhaseClose || id.Batch <= r.progress.Ledger.Watermark()+r.network.Parameters.MaxUnsettledBatches
+}
+
+func (r *Reporter) isRepetitionDeferred(report *pendingReport) bool {
+	return report.sendCount > 0 && report.id.Phase == sequencer.PhaseClose && report.id.Batch > r.progress.Finalized.ClosedBatch+maxRepeatedCloses
 }
 
 func (r *Reporter) sendReport(id sequencer.MarkerID) {
