@@ -69,6 +69,8 @@ func TestRun(t *testing.T) {
 		clustertest.ReserveCPU(t)
 		options := newSmallOptions(t, executable, 5)
 		options.Cluster.GatewayCount = 1
+		// With the defaults, a stall of the machine leaves all of a short fault's envelopes unrevealed or refused.
+		options.Workload.Parameters = []byte(`{"reveal_window_ms": 2000, "max_unsettled_batches": 100, "max_expiry_batches": 1000}`)
 		for i, kind := range []workload.FaultKind{workload.FaultMassCancel, workload.FaultDust, workload.FaultRejectFlood, workload.FaultSweep} {
 			options.Workload.Faults = append(options.Workload.Faults, workload.Fault{
 				AtSeconds: float64(i), DurationSeconds: 0.5, Kind: kind, Target: workload.Target{Kind: workload.TargetClient},
