@@ -13,7 +13,7 @@ Only `surges` with `low-latency` failed operations: 7% were refused as overload.
 
 ## Figures on one machine
 
-Each is a run on a fresh 32-vCPU AMD EPYC VM, with escrow and a random seed. The two presets alternated. *Wait* is the time that the VM's vCPUs waited for their host, summed over the run of 100 to 150 s. Runs with a high wait show the host as much as the release.
+Each is a run on a fresh 32-vCPU AMD EPYC VM, with escrow and a random seed. The two presets alternated. *Wait* is the time that the VM's vCPUs waited for their host, summed over the run of 100 to 175 s. Runs with a high wait show the host as much as the release.
 
 ### `surges`
 
@@ -28,5 +28,35 @@ The nodes had CPUs 0 to 19, and the generators 20 to 31. Each cell has the thous
 | `low-latency`; 579 | 18, 75%, 47,775 | 52, 97%, 45,613 | 0, 100% | 0, 100% | 26 |
 | `low-latency`; 227 | 272, 24%, 688 | 8, 100%, 6,357 | 0, 100% | 0, 100% | 77 |
 
-With `low-latency`, settlement stopped in every run, as in [bug 1160](bug-1160-starved-matchers-livelock.md), and `bench` exited with an error because its last 2 to 12 batches reached no client.
+With `low-latency`, settlement stopped in every run, probably by [bug 1160](bug-1160-overload-stops-settlement.md), and `bench` exited with an error because its last 2 to 12 batches reached no client.
 With the default preset, 56 to 79% of the cancels failed under 2,000,000/s or more, in five of those six phases.
+
+### `nearby_site_faults`
+
+No CPUs were reserved. Each of the four phases offered 400,000/s. Each cell has the share that failed and the p99 in ms. No run had a violation, and each exited with 0.
+
+| Preset; wait, s | No fault | A site's partition and return | Two lying matchers | No fault again | Slowest operation, ms | Longest gap, ms |
+|---|---|---|---|---|---|---|
+| Default; 125 | 0%, 404 | 0%, 981 | 0%, 582 | 0%, 425 | 1,407 | 562 |
+| Default; 100 | 0%, 345 | 0%, 844 | 0%, 513 | 0%, 409 | 1,378 | 572 |
+| Default; 49 | 0%, 364 | 0%, 795 | 0%, 537 | 0%, 318 | 1,253 | 532 |
+| `low-latency`; 81 | 2.7%, 364 | 29.7%, 1,292 | 12.2%, 395 | 6.3%, 415 | 2,266 | 484 |
+| `low-latency`; 246 | 25.1%, 442 | 28.2%, 997 | 17.2%, 466 | 26.5%, 447 | 1,410 | 231 |
+| `low-latency`; 6 | 0.14%, 294 | 18.4%, 809 | 1.8%, 310 | 0%, 242 | 1,371 | 410 |
+
+### `deep_books`
+
+No CPUs were reserved, and the VM was Zen 3 or 4 (CPU family 25). Each cell has the thousands of operations settled per second, the share that failed, and the p99 in ms. No run had a violation, and each exited with 0.
+
+| Preset; wait, s; seed | 50,000/s for 8 s | 400,000/s for 15 s | The next 30 s | The last 35 s | Longest gap, ms | Matchers' cores at 400,000/s, first and last phase |
+|---|---|---|---|---|---|---|
+| Default; 28; 15517 | 50, 0%, 242 | 399, 0%, 439 | 399, 0%, 630 | 397, 0.3%, 763 | 589 | 11.0, 14.7 |
+| Default; 24; 26604 | 50, 0%, 241 | 399, 0%, 303 | 397, 0%, 491 | 400, 0%, 588 | 416 | 10.3, 13.4 |
+| Default; 6; 22188 | 50, 0%, 238 | 398, 0%, 286 | 394, 0%, 490 | 400, 0%, 698 | 457 | 9.5, 13.2 |
+| `low-latency`; 14; 23710 | 50, 0%, 82 | 381, 3.6%, 405 | 361, 9.0%, 458 | 320, 19.9%, 3,641 | 2,278 | 14.0, 15.1 |
+| `low-latency`; 2; 9414 | 50, 0%, 78 | 387, 2.6%, 352 | 361, 9.4%, 384 | 338, 15.3%, 662 | 442 | 13.8, 15.6 |
+| `low-latency`; 5; 32492 | 50, 0%, 78 | 390, 1.4%, 485 | 346, 12.9%, 444 | 296, 26.1%, 490 | 167 | 13.8, 14.7 |
+
+With the default preset, the matchers' CPU time at a constant rate grows by 31 to 39% as the books deepen, and the p99 by a factor of 1.7 to 2.4.
+With `low-latency`, the failures of the last phase were refusals as overload, except 2,037 operations that expired in the first run. The nodes and the generators used about 26 of the 32 vCPUs.
+The peak RSS of the matcher role was 4,153 to 4,951 MB. The checker reported 50 to 68 s after the load.
