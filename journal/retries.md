@@ -20,7 +20,7 @@ Delays are without jitter, for the default parameters. A star marks what changed
 | Gateway: commit chunks* | 400 ms to 1.6 s | 32 chunks and 4 MiB each time |
 | Gateway: chunks on a reconnection | The dial's | Those pending, which flow control bounds |
 | Gateway: lost cut notices | 100 ms tick | One request to one matcher |
-| Gateway: query to a ledger node | 50 ms, doubling | 6 attempts per query, 65,536 queries |
+| Gateway: query to a ledger node | 50 ms, doubling; then 800 ms for a replay* | 6 attempts per query, or 46 for a replay; 65,536 queries |
 | Gateway: missing excerpts | 25 to 400 ms | One request per host and pending batch |
 | Gateway: subscriptions | 2 s | One per ledger node |
 | Gateway: page of a replay or the scan* | 20 to 500 ms, jitter; was 20 ms | 9 pages at a time |

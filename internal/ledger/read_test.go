@@ -294,3 +294,23 @@ func TestOpenOrdersBeyondOnePageAreJoined(t *testing.T) {
 		require.Equal(t, expected[:min(limit, orderCount)], orders)
 	}
 }
+
+func TestBackgroundReadOutlastsSlowReplicas(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(5, promptTimeout)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Message.Kind == ledgerrpc.KindReply {
+			packet.Delay = 5 * time.Second
+		}
+		return true
+	}
+	query := ledgerclient.HistoryQuery{AllTraders: true, AllInstruments: true, FirstBatch: 1, LastBatch: 5}
+	readPage := func(done func(ledgerclient.HistoryPage, error)) { h.reader.ReadHistory(query, done) }
+	_, err := awaitRead(h, readPage)
+	require.ErrorIs(t, err, ledgerclient.ErrUnavailable)
+
+	query.IsBackground = true
+	page, err := awaitRead(h, readPage)
+	require.NoError(t, err)
+	require.True(t, page.Complete)
+}

@@ -41,6 +41,9 @@ type HistoryQuery struct {
 	Proofs bool
 	// OutcomeLists replaces the batches of one trader with a signed protocol.OutcomeList for each group of shards.
 	OutcomeLists bool
+	// IsBackground is for a caller that would repeat the read until it succeeds. The read then waits longer for a slow
+	// replica, where a new query would queue behind the abandoned one. EventsOnly and its variants ignore it.
+	IsBackground bool
 }
 
 // HistoryPage answers a HistoryQuery for the batches FirstBatch to LastBatch: a
@@ -90,7 +93,7 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 	case len(query.Traders) == 1 && (history.EventsOnly || history.OutcomesOnly || history.EndedOrderID != nil || history.OrderID != nil):
 		r.readEvents(query, done, merge)
 	default:
-		gatherReplies(r, r.splitHistoryQuery(query, r.listHistoryShards(&history)), done, merge)
+		gatherRequests(r, r.splitHistoryQuery(query, r.listHistoryShards(&history)), history.IsBackground, done, merge)
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	oldHistoryBatches    = 256
 	minOldHistoryTimeout = 800 * time.Millisecond
 	maxRequestAttempts   = 6
+	// A background request is repeated every minOldHistoryTimeout for maxBackgroundAttempts more, while a replica is reachable and none has refused it.
+	maxBackgroundAttempts = 40
 	// Replies above maxInlineReplyBytes are decoded, and those above maxInlineMergeCost are merged, off the event loop.
 	maxInlineReplyBytes = 16 << 10
 	maxInlineMergeCost  = 500 * time.Microsecond
@@ -35,12 +37,17 @@ type request struct {
 	maxAttempts, refusalCount int
 	// expiredHosts lists the ledger nodes that refused a state which they need not keep.
 	expiredHosts []node.ID
+	isBackground bool
 	cancelTimer  func()
 	done         func(*ledgerrpc.Reply, error)
 }
 
 // sendQuery sends query to the replicas of its shard until one answers.
 func (r *Reader) sendQuery(query ledgerrpc.Query, done func(*ledgerrpc.Reply, error)) {
+	r.startRequest(query, false, done)
+}
+
+func (r *Reader) startRequest(query ledgerrpc.Query, isBackground bool, done func(*ledgerrpc.Reply, error)) {
 	switch idCount := max(len(query.Traders), len(query.Accounts), len(query.Instruments)); {
 	case !r.ready || query.Batch > r.watermark.Batch():
 		done(nil, fmt.Errorf("batch %d is not known to be settled, the watermark is %d: %w", query.Batch, r.watermark.Batch(), ErrUnavailable))
@@ -52,22 +59,28 @@ func (r *Reader) sendQuery(query ledgerrpc.Query, done func(*ledgerrpc.Reply, er
 		r.renewLease(&query)
 		query.ID = r.nextRequestID
 		r.nextRequestID++
-		r.requests[query.ID] = &request{query: query, maxAttempts: maxRequestAttempts, nextReplica: r.queryReplicas[query.Shard], done: done}
+		r.requests[query.ID] = &request{query: query, maxAttempts: maxRequestAttempts, nextReplica: r.queryReplicas[query.Shard], isBackground: isBackground, done: done}
 		r.attemptRequest(r.requests[query.ID])
 	}
 }
 
 func (r *Reader) attemptRequest(request *request) {
 	query := &request.query
-	if request.attemptCount >= request.maxAttempts {
+	index, replica := r.findReplica(query.Shard, request.nextReplica, query.Batch)
+	isExtended := request.attemptCount >= request.maxAttempts
+	canExtend := request.isBackground && index >= 0 && request.refusalCount == 0 && request.attemptCount < request.maxAttempts+maxBackgroundAttempts
+	if isExtended && !canExtend {
 		r.finishRequest(request, &ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable})
 		return
 	}
-	if index, replica := r.findReplica(query.Shard, request.nextReplica, query.Batch); index >= 0 {
+	if index >= 0 {
 		r.environment.Send(replica, query.Message())
 		request.nextReplica = index + 1
 	}
-	timeout := firstRequestTimeout << request.attemptCount
+	timeout := minOldHistoryTimeout
+	if !isExtended {
+		timeout = firstRequestTimeout << request.attemptCount
+	}
 	if query.Kind == ledgerrpc.QueryBalanceProof || query.Kind.IsHistory() && query.GetScanBatch(0)+oldHistoryBatches < r.watermark.Batch() {
 		timeout = max(timeout, minOldHistoryTimeout)
 	}
@@ -158,12 +171,16 @@ func (r *Reader) finishRequest(request *request, reply *ledgerrpc.Reply) {
 // gatherReplies sends queries concurrently. It passes done the first error, or
 // the result of merge on the replies, which are in the order of queries.
 func gatherReplies[T any](r *Reader, queries []ledgerrpc.Query, done func(T, error), merge func([]*ledgerrpc.Reply) T) {
+	gatherRequests(r, queries, false, done, merge)
+}
+
+func gatherRequests[T any](r *Reader, queries []ledgerrpc.Query, isBackground bool, done func(T, error), merge func([]*ledgerrpc.Reply) T) {
 	replies, remaining, failed := make([]*ledgerrpc.Reply, len(queries)), len(queries), false
 	if remaining == 0 {
 		done(merge(nil), nil)
 	}
 	for i := 0; i < len(queries) && !failed; i++ {
-		r.sendQuery(queries[i], func(reply *ledgerrpc.Reply, err error) {
+		r.startRequest(queries[i], isBackground, func(reply *ledgerrpc.Reply, err error) {
 			if failed {
 				return
 			}

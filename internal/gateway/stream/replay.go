@@ -262,6 +262,7 @@ func (r *replayer) readPage(executor node.Queue, query ledgerclient.HistoryQuery
 }
 
 func (r *replayer) readFromLedger(executor node.Queue, query ledgerclient.HistoryQuery, done func(page, error)) {
+	query.IsBackground = true
 	r.ledger.ReadHistory(query, func(history ledgerclient.HistoryPage, err error) {
 		if err != nil {
 			done(page{}, err)
