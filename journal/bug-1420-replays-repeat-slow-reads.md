@@ -8,5 +8,7 @@
 
 ## Left
 
-The scenario still fails. The three streams request proofs, which the shared scan does not serve, and received pages 25 s or more apart. Why their reads stay that slow after the load is not established.
-Every replica does each slow read, and none drops a query that its gateway has abandoned.
+The scenario still fails: in each of three runs with the change, the drain timed out for some client. Most of the streams that lagged request proofs, which the shared scan does not serve.
+The checker's readers keep the ledger's queues full after the load. Reads waited 10 s on average there, so the ledger mostly answers queries that their gateways have abandoned, and every replica answers each.
+
+One of those runs also dropped each queued query that its gateway had not repeated for 3.5 s. Three streams still lagged, at a load average of 300, and `overload-control` then passed. That shows no gain, so the change is not in the code.
