@@ -114,12 +114,22 @@ func RestoreOldest(genesis *protocol.Genesis, network *protocol.Network, files *
 	if len(batches) == 0 {
 		return NewGenesisState(genesis, network, hashSeed), nil
 	}
-	snapshot, content, err := readStableSnapshot(network, files, slices.Min(batches))
+	content, _, err := ReadCertified(network, files, slices.Min(batches))
 	if err != nil {
 		return nil, err
 	}
-	if err := (Certificate{snapshot.manifest}).CheckContent(content); err != nil {
-		return nil, err
-	}
 	return Restore(genesis, network, content, hashSeed)
+}
+
+// ReadCertified returns the stable snapshot of batch, verified against its certificate.
+func ReadCertified(network *protocol.Network, files *store.Snapshots, batch uint64) (content, certificate []byte, err error) {
+	snapshot, content, err := readStableSnapshot(network, files, batch)
+	if err == nil {
+		err = (Certificate{snapshot.manifest}).CheckContent(content)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	certificate, err = files.ReadCertificate(batch)
+	return content, certificate, err
 }

@@ -177,6 +177,8 @@ type planBuilder struct {
 	results   *resultReader
 	output    storage.FS
 	rebuilder *exchange.Rebuilder
+	// baseSnapshot is that of Plan.getBaseBatch.
+	baseSnapshot certifiedSnapshot
 	// statedVoters is what the slices of LastHeader state, or nil.
 	statedVoters *protocol.Voters
 	// archivedAmendments are those of the newest archived snapshot.

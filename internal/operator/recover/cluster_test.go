@@ -44,8 +44,11 @@ func (c *testCluster) newMatcher(environment *nodetest.Environment, config match
 	return matcher.New(config, environment)
 }
 
-func (c *testCluster) listStores() []objectstore.Store {
-	return []objectstore.Store{c.stores[0], c.stores[1]}
+func (c *testCluster) listStores() (stores []objectstore.Store) {
+	for _, store := range c.stores {
+		stores = append(stores, store)
+	}
+	return stores
 }
 
 func (c *testCluster) runUntilBatch(batch uint64) {

@@ -1,22 +1,25 @@
 package recover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"math/rand/v2"
+	"slices"
 
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
-	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 // A certified snapshot holds the effects of every earlier batch. So where no source has a batch, a plan continues
-// from the next archived snapshot, and loses only the records between them. The files of the last such snapshot accompany the plan.
+// from the next snapshot of any source, and loses only the records between them. The files of the last such snapshot accompany the plan.
 const (
 	baseContentName     = "base-snapshot"
 	baseCertificateName = "base-snapshot.certificate"
@@ -45,27 +48,68 @@ func (p *Plan) validateLostRecords() error {
 	return nil
 }
 
+// certifiedSnapshot is one copy of a matcher's snapshot.
+type certifiedSnapshot struct {
+	batch uint64
+	// read verifies the content against the certificate.
+	read func() (content, certificate []byte, err error)
+}
+
+// listCertifiedSnapshots returns those of the stores, the spools and the matchers' directories, in increasing batch order.
+func (b *planBuilder) listCertifiedSnapshots() (snapshots []certifiedSnapshot, err error) {
+	inputs := &b.results.inputs
+	for _, batch := range inputs.snapshotBatches {
+		snapshots = append(snapshots, certifiedSnapshot{batch, func() ([]byte, []byte, error) { return inputs.archive.ReadSnapshot(batch) }})
+	}
+	for _, source := range b.Sources {
+		if source.Node.Role != node.RoleMatcher {
+			continue
+		}
+		files, err := store.OpenSnapshots(source.FS)
+		var batches []uint64
+		if err == nil {
+			batches, err = files.ListStable()
+		}
+		if storage.IsUnavailable(err) {
+			return nil, err
+		}
+		for _, batch := range batches {
+			snapshots = append(snapshots, certifiedSnapshot{batch, func() ([]byte, []byte, error) { return snapshot.ReadCertified(b.Network, files, batch) }})
+		}
+	}
+	slices.SortStableFunc(snapshots, func(a, b certifiedSnapshot) int { return cmp.Compare(a.batch, b.batch) })
+	return snapshots, nil
+}
+
 // continueFromLaterSnapshot moves b to the first intact snapshot after its last result, and reports whether there is one.
 func (b *planBuilder) continueFromLaterSnapshot() (bool, error) {
-	inputs := &b.results.inputs
-	for _, batch := range inputs.listSnapshotsUpTo(math.MaxUint64) {
-		if batch <= b.LastHeader.Batch {
+	candidates, err := b.listCertifiedSnapshots()
+	if err != nil {
+		return false, err
+	}
+	for _, candidate := range candidates {
+		if candidate.batch <= b.LastHeader.Batch || b.Network.CheckNotLost(candidate.batch) != nil {
 			continue
 		}
-		base, err := replay.RestoreArchived(b.Genesis, inputs.archive, batch)
+		content, _, err := candidate.read()
+		var base *snapshot.State
+		if err == nil {
+			base, err = snapshot.Restore(b.Genesis, b.Network, content, rand.Uint64())
+		}
 		if storage.IsUnavailable(err) {
 			return false, err
-		} else if err != nil {
+		} else if err != nil || base.Exchange.Header().Batch != candidate.batch {
 			continue
 		}
-		b.Plan.LostRecords = append(b.Plan.LostRecords, inputarchive.Range{FirstBatch: b.LastHeader.Batch + 1, LastBatch: batch})
+		b.Plan.LostRecords = append(b.Plan.LostRecords, inputarchive.Range{FirstBatch: b.LastHeader.Batch + 1, LastBatch: candidate.batch})
+		b.baseSnapshot = candidate
 		b.setBase(base)
 		return true, nil
 	}
 	return false, nil
 }
 
-// writeBaseSnapshot copies the snapshot of Plan.getBaseBatch, which may be only in a matcher's spool.
+// writeBaseSnapshot copies the snapshot of Plan.getBaseBatch, which may be only in a matcher's directory.
 func (b *planBuilder) writeBaseSnapshot() error {
 	batch := b.Plan.getBaseBatch()
 	if batch == 0 {
@@ -75,7 +119,7 @@ func (b *planBuilder) writeBaseSnapshot() error {
 	if b.Loss == LostLedger && batch == b.Plan.LastBatch {
 		return fmt.Errorf("the sources end with the snapshot of batch %d, and have no result of it or of a later batch. Add sources, or use --lost everything", batch)
 	}
-	content, certificate, err := b.results.inputs.archive.ReadSnapshot(batch)
+	content, certificate, err := b.baseSnapshot.read()
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ type Plan struct {
 	// LastOptionalBatch is the last of Results that only restores a lost segment of the archive and that some replaced matcher key
 	// would have to sign. Install omits the results up to it that lack signatures, so that no recovery depends on such keys.
 	LastOptionalBatch uint64 `json:"last_optional_batch,omitempty"`
-	// LostRecords holds, in increasing order, the batches that no source has. Each range ends with an archived snapshot, which has their effects.
+	// LostRecords holds, in increasing order, the batches that no source has. Each range ends with a certified snapshot, which has their effects.
 	LostRecords []inputarchive.Range `json:"lost_records,omitempty"`
 	// Snapshot is nil if the matchers keep their disks.
 	Snapshot *SignedManifest `json:"snapshot,omitempty"`
