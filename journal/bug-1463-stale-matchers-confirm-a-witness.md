@@ -21,6 +21,20 @@ It became a witness at batch 12. A starting matcher's survey then ended there, a
 
 **Cost.** With a dead sibling, a rebuilt node becomes a witness `max_unsettled_batches` later. If every matcher restarts in between, they wait for that sibling or for `kiwara accept-loss`. With both siblings running, nothing changes.
 
-**Not changed.** Readiness, the check of `can-stop` for a silent node, and the migration of a move that 0.5.0 left unfinished still take the word of f + 1 matchers.
+**The same rule elsewhere.** `settlementBound` holds the lowest proven bound, and has three users.
+
+| User | Before | Now |
+|---|---|---|
+| A witness | See above | A read quorum of the siblings, or the matchers' bound |
+| A new host of a move that 0.5.0 left unfinished | It announced batch 8 on the word of three stale matchers, although batch 12 had settled | The same, or a majority of the previous hosts |
+| `can-stop --wipe` for a silent node | Three ready matchers, or one sibling in contact with three | Every replica of the read quorum has reached the matchers' bound since its start |
+
+`can-stop` cannot use the siblings' half of the rule: it requires a read quorum anyway, and this check exists for siblings that were restored from backups. One confirmed sibling is not enough, because the other may have been restored later.
+After a sibling's start, such a wipe thus waits for `max_unsettled_batches`. Matchers' statuses no longer confirm anything.
+
+A node normally hears from at most four matchers, so it polls for the bound. A poll at each tick failed `TestNormalPathNeedsNoFetch` on a new network, whose matchers have no certificate when the links open. So did one every 5 s, because that test lasts 6 s. It now polls every 10 s until it has the bound, which is once or twice on a healthy new network.
+
+**Not changed.** Readiness still takes the word of f + 1 matchers. A read quorum counts only witnesses.
 
 **Tests.** `TestLaggingMatchersDoNotConfirmARebuiltNode`, `TestRestoredMatchersDoNotConfirmARebuiltNode` and `TestRebuiltNodeWithADeadSiblingIsAWitnessAfterMaxUnsettledBatches`.
+For the other users: `TestLaggingMatchersDoNotConfirmANewHostOfRelease050`, `TestStatusIsConfirmedOnlyBeyondTheBoundOfAQuorumOfMatchers` and `TestWipeNeedsTheHighestBatchThatAnyNodeKnows`.

@@ -96,11 +96,13 @@ func (n *Node) buildInventory() ledgerrpc.Inventory {
 }
 
 // exchangeInventories must be called once per batch interval. It sends nothing while the matchers confirm the latest
-// batch, the history has no gap, and the node votes for all of its shards.
+// batch, the history has no gap, no group is joining, and the node votes for all of its shards.
 func (n *Node) exchangeInventories() {
 	own := n.buildInventory()
 	n.peers.RecordInventory(n.peers.ID(), own)
-	needsAnswers := func(g *group) bool { return len(g.releaseBatches) > 0 || g.repairer.ListMissing() != nil }
+	needsAnswers := func(g *group) bool {
+		return len(g.releaseBatches) > 0 || g.repairer.ListMissing() != nil || g.mayLackEarlierHostsBatches()
+	}
 	if n.peers.NeedsPoll() || slices.ContainsFunc(n.replicas.groups, needsAnswers) {
 		own.IsRequest = true
 		n.peers.SendToSiblings(own.Message())

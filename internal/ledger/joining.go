@@ -9,7 +9,7 @@ import (
 
 // Through release 0.5.0, the previous hosts of a shard could settle batches after the effective batch of a move. Those batches
 // state no voters, so they imply the new hosts. A new host that holds some of them may lack later ones that have settled.
-// It is therefore joining: it announces none of them until it holds a batch that others have confirmed as the latest.
+// It is therefore joining: it announces none of them until it has reached a settlementBound.
 
 // joiningName is a file in the directory of a group that a move has added, until the log has a batch that states its
 // voters. Release 0.5.0 removed it earlier, once the previous hosts could settle nothing more.
@@ -25,8 +25,8 @@ func IsJoining(directory storage.FS) bool {
 type joiningState struct {
 	// firstBatch is the effective batch of the move.
 	firstBatch uint64
-	// requiredBatch, if not 0, is at least every batch that the previous hosts have settled.
-	requiredBatch uint64
+	// requiredBatch covers every batch that the previous hosts have settled.
+	requiredBatch settlementBound
 }
 
 // loadJoiningState must precede the first append to the log.
@@ -52,7 +52,7 @@ func (g *group) mayLackEarlierHostsBatches() bool {
 	}
 	// A disaster recovery names the last batch that has settled.
 	isRecovered := slices.ContainsFunc(g.network.ListRecoveries(), func(recovery protocol.Recovery) bool { return recovery.ResumeBatch >= g.joining.firstBatch })
-	return !isRecovered && (g.joining.requiredBatch == 0 || durable.Batch < g.joining.requiredBatch)
+	return !isRecovered && !g.joining.requiredBatch.isReachedBy(durable.Batch)
 }
 
 // advanceJoining must be called once per batch interval.
@@ -62,14 +62,9 @@ func (g *group) advanceJoining() {
 	case g.pipeline.DurableRecord().StatesVoters:
 		g.joining = nil
 		g.fileQueue.Run(func() { _ = g.directory.Remove(joiningName) }, nil) // The file no longer has an effect.
-	case g.joining.requiredBatch == 0 && g.mayLackEarlierHostsBatches():
-		batch, isConfirmed := g.peers.FindLatestBatch(g.getShards())
-		if !isConfirmed {
-			batch, isConfirmed = g.findPreviousHostsBatch()
-		}
-		if isConfirmed {
-			g.joining.requiredBatch = max(batch, 1)
-		}
+	case g.mayLackEarlierHostsBatches():
+		g.joining.requiredBatch.addBound(g.peers.FindSettlementBound(g.getShards()))
+		g.joining.requiredBatch.addBound(g.findPreviousHostsBatch())
 	}
 }
 

@@ -24,8 +24,8 @@ func isEntryAbove(packet *nodetest.Packet, lastBatch uint64) bool {
 }
 
 // stopDuringAMoveOfRelease050 leaves disks on which the old hosts, of which one is revoked, have settled batch 12 after the effective batch 5.
-// The new hosts end at batch 8.
-func stopDuringAMoveOfRelease050(t *testing.T) *harness {
+// The new hosts end at batch 8. So do the first laggingCount matchers, which keep running.
+func stopDuringAMoveOfRelease050(t *testing.T, laggingCount int) *harness {
 	h := newThreeNodeHarness(t, 3)
 	h.schedule.isUnstated = true
 	h.StopNode(node.Gateway(0))
@@ -34,8 +34,25 @@ func stopDuringAMoveOfRelease050(t *testing.T) *harness {
 	}
 	h.moveShards(3, 4, 5)
 	protocoltest.Amend(h.Network, 7, h.Network.NewPlacementChange(nil, nil, []int{0}))
-	h.publishBatches(9)
-	h.stopMatchers()
+	h.publishBatches(5)
+	isDelivered := h.Intercept
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		return isDelivered(packet) && (packet.To.Role != node.RoleMatcher || packet.To.Index >= laggingCount)
+	}
+	for range 4 {
+		entry := h.GenerateBatch()
+		for matcher := laggingCount; matcher < len(h.feeds); matcher++ {
+			h.addResult(matcher, entry)
+		}
+		for _, matcherFeed := range h.feeds[laggingCount:] {
+			matcherFeed.AddCertificate(entry.Certificate)
+		}
+		h.RunFor(batchInterval)
+	}
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return min(h.getAppliedBatch(1), h.getAppliedBatch(2)) == 12 }))
+	for matcher := laggingCount; matcher < len(h.feeds); matcher++ {
+		h.StopNode(node.Matcher(matcher))
+	}
 	h.stopLedgers(0, 1, 2, 3, 4, 5)
 	h.RunFor(batchInterval)
 	// Release 0.5.0 took the matchers' certificates for a confirmation.
@@ -48,7 +65,7 @@ func stopDuringAMoveOfRelease050(t *testing.T) *harness {
 
 func TestNewHostsOfAnUnfinishedMoveOfRelease050AwaitTheOldOnes(t *testing.T) {
 	t.Parallel()
-	h := stopDuringAMoveOfRelease050(t)
+	h := stopDuringAMoveOfRelease050(t, 0)
 	h.restartLedgers(3, 4, 5)
 	h.launchReader()
 	survey := h.startSurvey()
@@ -66,9 +83,26 @@ func TestNewHostsOfAnUnfinishedMoveOfRelease050AwaitTheOldOnes(t *testing.T) {
 	require.False(t, IsJoining(h.nodes[3].replicas.groups[0].directory))
 }
 
+func TestLaggingMatchersDoNotConfirmANewHostOfRelease050(t *testing.T) {
+	t.Parallel()
+	for _, laggingCount := range []int{3, 5} {
+		h := stopDuringAMoveOfRelease050(t, laggingCount)
+		h.restartLedgers(3, 4, 5)
+		h.RunFor(recoveryTimeout)
+		require.EqualValues(t, 8, h.getAppliedBatch(3))
+		require.True(t, h.nodes[3].peers.IsConfirmedByMatchers())
+		require.False(t, h.nodes[3].replicas.groups[0].canAnnounce())
+		require.Contains(t, h.nodes[3].Status().Reason, "start a majority of the previous hosts")
+
+		h.restartLedgers(0, 1)
+		require.True(t, h.RunUntil(recoveryTimeout, h.nodes[3].replicas.groups[0].canAnnounce))
+		require.EqualValues(t, 12, h.nodes[3].getProgress().DurableBatch)
+	}
+}
+
 func TestOldHostsOfRelease050KeepBatchesThatTheNewOnesLack(t *testing.T) {
 	t.Parallel()
-	h := stopDuringAMoveOfRelease050(t)
+	h := stopDuringAMoveOfRelease050(t, 0)
 	for _, index := range []int{3, 4, 5} {
 		// Release 0.4.0 did not write the file.
 		require.NoError(t, h.nodes[index].replicas.groups[0].directory.Remove(joiningName))

@@ -40,6 +40,9 @@ import (
 // firstPollIntervals is the number of batch intervals after the start in which the answers to HandleConnection's requests are awaited.
 const firstPollIntervals = 5
 
+// boundPollInterval paces the polls that only Node.matchersBound needs, for which settlement does not wait.
+const boundPollInterval = 10 * time.Second
+
 // Config identifies a ledger node and its disk.
 type Config struct {
 	Genesis *protocol.Genesis
@@ -64,6 +67,10 @@ type Node struct {
 	isOpen  bool
 	openErr error
 	witness witnessState
+	// matchersBound rests on the matchers alone, so it also holds if this node and its siblings were restored from backups.
+	matchersBound settlementBound
+	// polledAt is the time of the last poll for certificates.
+	polledAt time.Duration
 	// recoveryCount is the number of recoveries that the groups are known to agree with. voidErr is set once another voids their results.
 	recoveryCount int
 	voidErr       error
@@ -181,14 +188,16 @@ func (n *Node) runTick(timeout time.Duration) {
 	interval, details := n.peers.BatchInterval(), n.collectDetails()
 	n.tickedAt = n.environment.Now()
 	n.advanceWitness()
+	n.matchersBound.addBound(n.peers.FindMatchersBound())
 	n.exchangeInventories()
 	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2
 	if isIdle {
 		n.announcer.announceToAll()
 	}
 	// Batches can keep arriving from too few matchers to prove that they are the latest.
-	needsPoll := n.peers.NeedsPoll() || n.witness.requiredBatch == 0
+	needsPoll := n.peers.NeedsPoll() || n.witness.requiredBatch == 0 || n.matchersBound == 0 && n.tickedAt-n.polledAt >= boundPollInterval
 	if isIdle || (needsPoll && n.tickedAt >= firstPollIntervals*interval) {
+		n.polledAt = n.tickedAt
 		n.peers.PollCertificates(details.Shards)
 	}
 	n.openErr = n.replicas.openNewGroups()

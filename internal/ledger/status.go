@@ -33,7 +33,7 @@ type Details struct {
 	VerifiedBatch uint64 `json:"verified_batch"`
 	// HeldBatch is the batch through which the node holds a verified copy of every batch of Shards.
 	HeldBatch uint64 `json:"held_batch"`
-	// IsConfirmedByMatchers is set if f + 1 matchers have recently confirmed CertifiedBatch.
+	// IsConfirmedByMatchers is set if the certificates of a quorum of matchers show that the log has reached every batch that had settled before the start.
 	IsConfirmedByMatchers bool `json:"confirmed_by_matchers"`
 	// RepairedCount is the number of damaged batches replaced since the start.
 	RepairedCount uint64 `json:"repaired_count"`
@@ -55,6 +55,7 @@ func (n *Node) Status() node.Status {
 	}
 	progress, details := n.getProgress(), n.collectDetails()
 	details.Generation, details.Voters = n.peers.ID().Generation, progress.Voters
+	details.IsConfirmedByMatchers = n.matchersBound.isReachedBy(progress.DurableBatch)
 	details.ReadyShards, details.CompleteShards = progress.ReadyShards, progress.CompleteShards
 	details.Holdings = append(append(ledgerrpc.Holdings{}, n.replicas.listHoldings()...), n.replicas.listReleasedHoldings()...)
 	if progress.IsWitness {
@@ -103,7 +104,7 @@ func (n *Node) describeUnfinishedReplacement(voters protocol.Voters) string {
 // collectDetails returns the fields that summarize the groups. It gives each batch number of the one that is furthest behind.
 func (n *Node) collectDetails() Details {
 	details := Details{Shards: []int{}, CertifiedBatch: n.peers.CertifiedBatch(), Phase: recovery.Following}
-	details.HeldBatch, details.IsConfirmedByMatchers = details.CertifiedBatch, n.peers.IsConfirmedByMatchers()
+	details.HeldBatch = details.CertifiedBatch
 	for i, g := range n.replicas.groups {
 		details.HeldBatch = min(details.HeldBatch, g.listVerified().GetPrefixEnd())
 		if snapshotBatch, verifiedBatch := g.snapshots.LatestBatches(); i == 0 || verifiedBatch < details.VerifiedBatch {

@@ -12,6 +12,21 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
+// settlementBound, if not 0, is at least every batch that had settled before the node's start.
+type settlementBound uint64
+
+// addBound keeps the lowest proven bound.
+func (b *settlementBound) addBound(batch uint64, isProven bool) {
+	if isProven && (*b == 0 || batch < uint64(*b)) {
+		*b = settlementBound(max(batch, 1))
+	}
+}
+
+// isReachedBy reports whether a log that ends at lastBatch has every batch that had settled before the start.
+func (b *settlementBound) isReachedBy(lastBatch uint64) bool {
+	return *b != 0 && lastBatch >= uint64(*b)
+}
+
 // witnessState tells whether the logs hold every batch that this key has announced. Only then does the node count in a read quorum.
 //
 // A start casts doubt on that if the logs are empty or have read errors. The node is a witness again once it holds
@@ -25,9 +40,8 @@ type witnessState struct {
 	isDurable bool
 	// isEndUnknown is set from a start with read errors until the node holds confirmedBatch. A peer must not take the readable end of
 	// the log for this node's progress, so it announces nothing, as if it were down.
-	isEndUnknown bool
-	// requiredBatch, if not 0, is at least every batch that had settled before the start.
-	requiredBatch uint64
+	isEndUnknown  bool
+	requiredBatch settlementBound
 	// confirmedBatch, if not 0, is the first result of peers.Set.FindLatestBatch.
 	confirmedBatch uint64
 }
@@ -42,7 +56,7 @@ func (w *witnessState) loadFiles(key *signature.PrivateKey, hasBatch, hasReadErr
 	w.isEndUnknown = hasReadErrors
 	switch {
 	case !hasReadErrors && witnessfile.ReadConfirmedBatch(w.root) > 0:
-		w.requiredBatch = witnessfile.ReadConfirmedBatch(w.root)
+		w.requiredBatch = settlementBound(witnessfile.ReadConfirmedBatch(w.root))
 	case witnessfile.IsUnconfirmed(w.root):
 		w.environment.Logger().Warn("the logs were empty at an earlier start: starting matchers do not count this node until running ones or its siblings confirm the latest batch",
 			"file", witnessfile.DirectoryName+"/"+witnessfile.UnconfirmedName)
@@ -57,10 +71,7 @@ func (w *witnessState) loadFiles(key *signature.PrivateKey, hasBatch, hasReadErr
 
 // advance takes the announced batch and every shard of the node. It must not be called once isDurable is set.
 func (w *witnessState) advance(announcedBatch uint64, peerSet *peers.Set, shards []int) {
-	bound, isProven := peerSet.FindSettlementBound(shards)
-	if isProven && (w.requiredBatch == 0 || bound < w.requiredBatch) {
-		w.requiredBatch = max(bound, 1)
-	}
+	w.requiredBatch.addBound(peerSet.FindSettlementBound(shards))
 	// The batches through requiredBatch may need this node's announcements in order to be cut.
 	latestBatch, isConfirmed := peerSet.FindLatestBatch(shards)
 	if isConfirmed && w.confirmedBatch == 0 {
@@ -69,7 +80,7 @@ func (w *witnessState) advance(announcedBatch uint64, peerSet *peers.Set, shards
 	if w.confirmedBatch > 0 && announcedBatch >= w.confirmedBatch {
 		w.isEndUnknown = false
 	}
-	if w.requiredBatch == 0 || announcedBatch < w.requiredBatch {
+	if !w.requiredBatch.isReachedBy(announcedBatch) {
 		return
 	}
 	w.isWitness, w.isEndUnknown = true, false

@@ -335,3 +335,28 @@ func TestRetiredKeyDoesNotConfirmARebuiltNode(t *testing.T) {
 	require.False(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
 	require.False(t, rebuilt.witness.isWitness)
 }
+
+func TestStatusIsConfirmedOnlyBeyondTheBoundOfAQuorumOfMatchers(t *testing.T) {
+	t.Parallel()
+	for _, matcherCount := range []int{3, 5} {
+		h := newThreeNodeHarness(t, 3)
+		for matcher := matcherCount; matcher < len(h.feeds); matcher++ {
+			h.StopNode(node.Matcher(matcher))
+		}
+		h.stopLedgers(0)
+		h.restartLedgers(0)
+		h.RunFor(recoveryTimeout)
+		isConfirmed := func() bool { return h.nodes[0].Status().Details.(Details).IsConfirmedByMatchers }
+		h.publishBatches(int(h.Network.Parameters.MaxUnsettledBatches) - 1)
+		require.False(t, isConfirmed())
+		h.publishBatches(1)
+		require.Equal(t, matcherCount >= h.Network.Quorum(), h.RunUntil(recoveryTimeout, isConfirmed))
+	}
+}
+
+func TestStatusOfANewNetworkIsConfirmedWithoutAnIdleInterval(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.publishBatches(int(2*boundPollInterval/batchInterval) + int(h.Network.Parameters.MaxUnsettledBatches) + 2)
+	require.True(t, h.nodes[0].Status().Details.(Details).IsConfirmedByMatchers)
+}

@@ -80,14 +80,18 @@ func (s *Set) FindVotingConfiguration() *protocol.Configuration {
 }
 
 // FindSettlementBound returns a batch above which none of shards had settled one when this node started.
-//
-// That takes a read quorum of each shard, or certificates from a quorum of matchers. Such a quorum includes a correct signer of each
-// settled batch, whose certificate is at most MaxUnsettledBatches older. Fewer matchers may be f liars and one that is cut off.
+// That takes a read quorum of each shard, or FindMatchersBound.
 func (s *Set) FindSettlementBound(shards []int) (batch uint64, isProven bool) {
 	batch, isProven = s.findWitnessedBatch(shards)
 	if isProven {
 		return batch, true
 	}
+	return s.FindMatchersBound()
+}
+
+// FindMatchersBound is FindSettlementBound without the siblings. It takes certificates from a quorum of matchers. Such a quorum includes a correct
+// signer of each settled batch, whose certificate is at most MaxUnsettledBatches older. Fewer matchers may be f liars and one that is cut off.
+func (s *Set) FindMatchersBound() (batch uint64, isProven bool) {
 	return s.CertifiedBatch() + s.network.Parameters.MaxUnsettledBatches, s.countMatcherContacts(math.MaxInt64) >= s.network.Quorum()
 }
 

@@ -46,20 +46,3 @@ func (h highestBatch) getVoters(network *protocol.Network) protocol.Voters {
 	}
 	return *h.voters
 }
-
-// isHighestBatchConfirmed reports whether c.highest includes the word of f + 1 matchers, directly or through a ledger
-// node. Otherwise stale replicas may agree on a batch that is below the last one on a silent node's disk.
-func (c check) isHighestBatchConfirmed() bool {
-	for _, replica := range c.replicas {
-		if replica.details.IsConfirmedByMatchers {
-			return true
-		}
-	}
-	matcherCount := 0
-	for id, status := range c.statuses {
-		if id.Role == node.RoleMatcher && status.Ready {
-			matcherCount++
-		}
-	}
-	return matcherCount > c.network.MaxFaulty()
-}

@@ -144,14 +144,16 @@ func (c check) checkCopies(shard int, voting []*protocol.Configuration) error {
 	}
 	required = required.Intersect(ledgerrpc.NewBatchPrefix(c.highest.batch))
 	err := c.requireReadQuorum(shard, voting, func(replica node.ID) error {
-		return cmp.Or(c.checkReplica(shard, replica), c.checkVerified(shard, replica, required))
+		err := cmp.Or(c.checkReplica(shard, replica), c.checkVerified(shard, replica, required))
+		// Replicas that were restored from backups may agree on a batch that is below the last one on a silent node's disk.
+		if err == nil && silentTargets != nil && !c.replicas[replica].details.IsConfirmedByMatchers {
+			return fmt.Errorf("may lack batches that settled before its start: too few matchers confirm its last batch. That takes the certificates of %d, and then %d more batches",
+				c.network.Quorum(), c.network.Parameters.MaxUnsettledBatches)
+		}
+		return err
 	})
-	switch {
-	case err != nil && silentTargets != nil:
+	if err != nil && silentTargets != nil {
 		return fmt.Errorf("%w\n%v may hold every batch, because no status lists them; --generation limits the check to one key", err, silentTargets)
-	case err == nil && silentTargets != nil && !c.isHighestBatchConfirmed():
-		return fmt.Errorf("%v reports no batches of shard %d, and too few matchers confirm that none follows batch %d: "+
-			"start the matchers, and list them among the targets", silentTargets, shard, c.highest.batch)
 	}
 	return err
 }
