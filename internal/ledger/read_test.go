@@ -299,7 +299,7 @@ func TestBackgroundReadOutlastsSlowReplicas(t *testing.T) {
 	h := newHarness(t)
 	h.settleBatches(5, promptTimeout)
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.Message.Kind == ledgerrpc.KindReply {
+		if packet.Kind == ledgerrpc.KindReply {
 			packet.Delay = 5 * time.Second
 		}
 		return true
