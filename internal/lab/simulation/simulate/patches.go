@@ -103,7 +103,7 @@ var bugs = []bug{
 	}},
 	{"announcing a batch before fsync", "after it had announced", []patch{
 		{"internal/ledger/commit", "p.uncommitted, p.isCommitting = nil, true", `p.uncommitted, p.isCommitting = nil, true
-			p.durableBatch = p.acceptedBatch
+			p.durable = DescribeRecord(entries[len(entries)-1])
 			p.config.OnDurable()`},
 	}},
 	{"releasing shares on notarization", "released shares .* before 5 matchers had voted", []patch{
