@@ -13,7 +13,7 @@ Only `surges` with `low-latency` failed operations: 7% were refused as overload.
 
 ## Figures on one machine
 
-Each is a run on a fresh 32-vCPU AMD EPYC VM, with escrow and a random seed. The two presets alternated. *Wait* is the time that the VM's vCPUs waited for their host, summed over the run of 100 to 175 s. Runs with a high wait show the host as much as the release.
+Each is a run on a fresh 32-vCPU AMD EPYC VM, with escrow and a random seed. The two presets alternated. *Wait* is the time that the VM's vCPUs waited for their host, summed over the run of 65 to 175 s. Runs with a high wait show the host as much as the release.
 
 ### `surges`
 
@@ -60,3 +60,37 @@ No CPUs were reserved, and the VM was Zen 3 or 4 (CPU family 25). Each cell has 
 With the default preset, the matchers' CPU time at a constant rate grows by 31 to 39% as the books deepen, and the p99 by a factor of 1.7 to 2.4.
 With `low-latency`, the failures of the last phase were refusals as overload, except 2,037 operations that expired in the first run. The nodes and the generators used about 26 of the 32 vCPUs.
 The peak RSS of the matcher role was 4,153 to 4,951 MB. The checker reported 50 to 68 s after the load.
+
+### `million_traders`
+
+Each run was bounded at 150 s by `timeout`, and **none finished connecting its traders within that bound**, so none sent load. A longer bound was not tried.
+The last progress line was always `connecting the traders generators=10 connections=50000 gateways=10 ledgers=32`. No CPUs were reserved. Memory is the used part of the VM's 128 GiB, sampled each second with `free`.
+
+| Preset; wait, s; seed | Connecting began after, s | Peak memory, GiB | TCP sockets after about 76 s | At most |
+|---|---|---|---|---|
+| Default; 68; 18795 | 55 | 93.7 | 116,214 | 203,478 |
+| Default; 8; 87 | 39 | 94.4 | 203,430 | 203,478 |
+| Default; 30; 12764 | 41 | 94.1 | 203,294 | 203,478 |
+| `low-latency`; 72; 26159 | 40 | 95.9 | 146,695 | 203,134 |
+| `low-latency`; 2; 18475 | 38 | 95.6 | 170,753 | 203,382 |
+| `low-latency`; 2; 15708 | 40 | 92.8 | 169,408 | 203,364 |
+
+With the default preset the socket count stopped growing 60 s or more before the bound, yet the generators did not all report that they were connected. What they waited for was not traced.
+Over a whole run the VM used 24 vCPUs on average with the default preset, and 26 with `low-latency`.
+
+### The cost of price bands
+
+`peak` ran with the default preset and `--time-scale 0.5`, alternately with its default band of 10% and with `"band_ppm": 0`. The figures are of the 30 s at 250,000/s.
+Every run settled that rate with 16,332 to 16,442 fills per batch, and none had a failed or rejected operation or a violation.
+
+| Band; wait, s; seed | p50, ms | p99, ms | Clearing at p50, ms | Cores: matchers | Gateways | Ledger | All nodes | Generators |
+|---|---|---|---|---|---|---|---|---|
+| 10%; 1; 23296 | 163 | 264 | 22.5 | 6.20 | 1.74 | 1.51 | 9.45 | 3.74 |
+| 10%; 5; 9135 | 165 | 266 | 22.9 | 6.31 | 1.81 | 1.46 | 9.58 | 3.84 |
+| 10%; 1; 17423 | 163 | 263 | 22.5 | 6.14 | 1.77 | 1.40 | 9.31 | 3.75 |
+| None; 3; 15796 | 163 | 264 | 21.8 | 6.05 | 1.76 | 1.39 | 9.20 | 3.70 |
+| None; 1; 27684 | 162 | 263 | 21.5 | 5.88 | 1.69 | 1.34 | 8.91 | 3.55 |
+| None; 1; 12370 | 161 | 261 | 21.3 | 5.89 | 1.71 | 1.35 | 8.95 | 3.59 |
+
+With bands, clearing takes 1 ms longer and the nodes use 0.5 cores (6%) more at the median; the ranges do not overlap. The p99 does not change beyond its range.
+The generators and the gateways also used 4% more, so part of the difference in CPU time may come from the load or the host rather than from the band check.
