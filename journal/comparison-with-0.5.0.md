@@ -23,3 +23,25 @@ kiwara bench --workload workloads/peak.json --json --seed $RANDOM
 
 73e77eaf is no slower: the median p99 is 266 ms against 267, and the nodes use 9.6 cores against 9.7. That is no gain either, since the baseline's runs waited longer for the host.
 One run of 73e77eaf had a gap of 266 ms, above the baseline's 218 to 225. Its cause was not traced.
+
+## One trader's rate through REST and FIX
+
+These runs measure only 6 s of each row, where the default is 60 s, so their p99 varies more. No call failed, and each row reached its rate. The wait was below 1 s in every run. `ratebench` takes no seed.
+
+```sh
+go test ./internal/lab/ratebench -run '^$' -bench 'TraderRate/^(rest|fix)$' -benchtime 1x -cpu 4 -duration 6s
+```
+
+| Commit; wait, s | REST at 10,000/s: p50, ms | p99, ms | Bridge's cores | FIX at 25,000/s: p50, ms | p99, ms | Bridge's cores |
+|---|---|---|---|---|---|---|
+| Baseline; 0.5 | 138 | 238 | 1.30 | 200 | 401 | 1.75 |
+| Baseline; 0.1 | 136 | 230 | 1.31 | 173 | 324 | 1.64 |
+| Baseline; 0.1 | 136 | 230 | 1.32 | 171 | 291 | 1.66 |
+| 548eef1f; 0.1 | 136 | 224 | 1.27 | 211 | 407 | 1.74 |
+| 548eef1f; 0.2 | 137 | 228 | 1.27 | 205 | 408 | 1.74 |
+| 548eef1f; 0.1 | 133 | 220 | 1.23 | 173 | 293 | 1.64 |
+
+REST is no slower. **FIX is not shown to be as fast:** its median p99 is 407 ms against 324, just above the baseline's range of 291 to 401, and its median p50 is 205 ms against 173.
+Both commits have runs near 290 and near 400 ms, and both became faster in later runs, so these short runs cannot tell a regression from noise. Repeat them at 60 s.
+
+The five-minute benchmark of keyed orders (`-bench 'TraderRate/rest-keyed' -duration 5m -timeout 20m`) has not run on an idle machine.
