@@ -81,3 +81,15 @@ Nodes of different releases no longer serve each other, so the rolling upgrades 
 A second reading restored what still applies: the flood, now after the upgrade, the mixed period in both reveal modes, and a limit on the failures of the first phase, by the outage's duration.
 The networks take turns again. Four flooded ones on four contended CPUs left 2 and 14% of the operations unrevealed under trader reveals, and one alone none.
 The data of every release is still opened from its fixture, but only the client of 0.5.0 trades on the current nodes.
+
+## On an idle machine
+
+| Run, on 32 cores in a fresh clone | Commit | Result |
+|---|---|---|
+| `.ci/run`, with some other load in its first minutes | 45bacd00 | 709 s. Three stages failed |
+| `go test ./...`, with its packages mostly compiled | 0fe426d3 | Passed in 135 s, of which `lab/simulation` took 128 |
+| `.ci/run`, with an empty build cache | 0fe426d3 | Passed in 637 s |
+
+The failures were a lint finding, an injected bug whose patch no longer compiled, and `TestEscrow/a_silent_gateway_costs_no_order`, whose gateway refused an order because batches were late.
+That test ran while its stage still compiled other packages on the same CPUs, so a build stage now compiles the tests first. That this was the cause is a guess.
+The longest stages are `go/race` and `go/test`, which are bound by their CPUs. The time on two cores was not measured again after the ledger's voters added tests.
