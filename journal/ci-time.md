@@ -89,6 +89,7 @@ The data of every release is still opened from its fixture, but only the client 
 | `.ci/run`, with some other load in its first minutes | 45bacd00 | 709 s. Three stages failed |
 | `go test ./...`, with its packages mostly compiled | 0fe426d3 | Passed in 135 s, of which `lab/simulation` took 128 |
 | `.ci/run`, with an empty build cache | 0fe426d3 | Passed in 637 s |
+| `.ci/run`, with most packages compiled | ea0b637e | Passed in 513 s |
 
 The failures were a lint finding, an injected bug whose patch no longer compiled, and `TestEscrow/a_silent_gateway_costs_no_order`, whose gateway refused an order because batches were late.
 That test ran while its stage still compiled other packages on the same CPUs, so a build stage now compiles the tests first. That this was the cause is a guess.

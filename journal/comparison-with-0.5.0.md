@@ -42,6 +42,16 @@ go test ./internal/lab/ratebench -run '^$' -bench 'TraderRate/^(rest|fix)$' -ben
 | 548eef1f; 0.1 | 133 | 220 | 1.23 | 173 | 293 | 1.64 |
 
 REST is no slower. **FIX is not shown to be as fast:** its median p99 is 407 ms against 324, just above the baseline's range of 291 to 401, and its median p50 is 205 ms against 173.
-Both commits have runs near 290 and near 400 ms, and both became faster in later runs, so these short runs cannot tell a regression from noise. Repeat them at 60 s.
+Both commits have runs near 290 and near 400 ms, and both became faster in later runs, so these short runs cannot tell a regression from noise.
+
+FIX alone at 25,000/s for 60 s, on another VM, with no failed call:
+
+| Commit | Wait, s | p50, ms | p99, ms | Bridge's cores |
+|---|---|---|---|---|
+| Baseline | 7.6, 5.5, 0.3 | 1,054, 232, 189 | 3,391, 508, 400 | 1.99, 1.90, 1.80 |
+| ea0b637e | 0.9, 0.7, 0.5 | 233, 791, 223 | 685, 2,799, 460 | 1.96, 2.00, 1.94 |
+
+Each commit fell behind in one run, and neither met the p99 of 350 ms. The new median is within the baseline's range, but it is higher again although its runs waited less for the host.
+So the new bridge is probably slightly slower, and near its limit at this rate. It has not been profiled.
 
 The five-minute benchmark of keyed orders (`-bench 'TraderRate/rest-keyed' -duration 5m -timeout 20m`) has not run on an idle machine.
