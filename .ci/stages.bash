@@ -65,14 +65,15 @@ wait_for_stages() {
 report_stages() {
   wait_for_stages
   local name row
-  for name in "${failed_stages[@]}"; do
-    echo "#### end of $log_directory/$name.log"
-    tail -n $failure_excerpt_lines "$log_directory/$name.log"
-  done
   for row in "RESULT STAGE START_S WALL_S CPU_S RESERVED_CPUS" "${summary_rows[@]}"; do
     # shellcheck disable=SC2086
     printf '%-7s %-36s %7s %7s %7s %14s\n' $row
   done
-  echo "${#failed_stages[@]} of ${#summary_rows[@]} stages failed, in $SECONDS s on $total_cpu_count CPUs"
+  # The failures come last, for readers who get only the end of the output.
+  for name in "${failed_stages[@]}"; do
+    echo "#### end of $log_directory/$name.log"
+    tail -n $failure_excerpt_lines "$log_directory/$name.log"
+  done
+  echo "${#failed_stages[@]} of ${#summary_rows[@]} stages failed, in $SECONDS s on $total_cpu_count CPUs${failed_stages:+: ${failed_stages[*]}}"
   ((${#failed_stages[@]} == 0 && ${#summary_rows[@]} > 0))
 }
