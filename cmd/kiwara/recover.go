@@ -46,6 +46,7 @@ type recoverPlanCommand struct {
 	StoppedAt   time.Time     `placeholder:"TIME" help:"A time since which no matcher has run, such as 2030-01-31T09:30:00Z. Default: now."`
 
 	AcceptedAmendments []protocol.Hash `name:"accept-amendment" sep:"none" placeholder:"HEX" help:"The digest of an archived live amendment that nothing authenticates, and that you know the network to have adopted."`
+	EarlierPlans       []string        `name:"earlier-plan" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"The plan of an earlier recovery that lost records. Needed if no given ledger directory was installed from it."`
 	TrustEnvelopeKeys  bool            `help:"Recompute batches from the envelope keys of fewer than three matchers. One of them and a trader could then change a result."`
 }
 
@@ -62,6 +63,14 @@ func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
 	}
 	if request.Stores, err = objectstore.Open(request.Network.ID.String(), c.Archive...); err != nil {
 		return err
+	}
+	for _, directory := range c.EarlierPlans {
+		plan, planErr := readPlan(directory, request.Network)
+		files, filesErr := storage.OpenDirectory(directory)
+		if err := errors.Join(planErr, filesErr); err != nil {
+			return err
+		}
+		request.EarlierPlans = append(request.EarlierPlans, disaster.EarlierPlan{Plan: plan, Files: files})
 	}
 	for _, directory := range c.Directories {
 		id, _, err := datadir.Find(directory, request.Network.ID)
@@ -156,6 +165,9 @@ func printPlan(network *protocol.Network, plan *disaster.Plan) {
 	for _, lost := range plan.LostRecords {
 		fmt.Fprintf(&stdout, "MISSING: the records of batches %d to %d, which no source has. The certified snapshot of batch %[2]d has their effects, "+
 			"and no hash chain links it to the earlier batches. Add each source that may have them.\n", lost.FirstBatch, lost.LastBatch)
+	}
+	if len(plan.LostRecords) > 0 {
+		fmt.Fprintln(&stdout, "Keep this plan's directory. Without an archive, a later recovery may need it as --earlier-plan.")
 	}
 	for _, marker := range plan.ReplacedMarkers {
 		fmt.Fprintf(&stdout, "WARNING: snapshots/%s shows that a matcher has installed another plan. "+

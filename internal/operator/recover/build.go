@@ -26,6 +26,12 @@ type Source struct {
 	FS   storage.FS
 }
 
+// EarlierPlan is the plan of an earlier recovery, with the output of its BuildPlan.
+type EarlierPlan struct {
+	Plan  *Plan
+	Files storage.FS
+}
+
 // Request is what remains of a network.
 type Request struct {
 	Loss    Loss
@@ -34,6 +40,8 @@ type Request struct {
 	Network *protocol.Network
 	Stores  []objectstore.Store
 	Sources []Source
+	// EarlierPlans supply the snapshots that follow their lost records.
+	EarlierPlans []EarlierPlan
 	// ReachedBatch is a batch that the network is known to have cleared.
 	ReachedBatch uint64
 	// StoppedAt is a time since which no matcher has run.
@@ -224,7 +232,7 @@ func (b *planBuilder) collectResults(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if !hasAdvanced {
-			b.Plan.LastBatch, b.EndReason, b.HighestSeenBatch = b.LastHeader.Batch, readErr, b.findHighestSeenBatch()
+			b.Plan.LastBatch, b.EndReason, b.HighestSeenBatch = b.LastHeader.Batch, b.adviseOnGap(readErr), b.findHighestSeenBatch()
 			break
 		}
 		b.OnBatch(b.LastHeader.Batch)

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
@@ -102,7 +101,7 @@ func (i *Installation) installMatcher() error {
 	if isUsed, err := store.HasVoteLog(i.Target.FS); err != nil || isUsed {
 		return errors.Join(err, errors.New("the data directory has a vote log; unless this plan is already installed in it, move it away and repeat this command"))
 	}
-	content, err := i.readCertifiedSnapshot(snapshotName, i.Plan.Snapshot.encodeCertificate(), i.Plan.GetResumeBatch()-1)
+	content, err := readCertifiedSnapshot(i.Network, i.Files, snapshotName, i.Plan.Snapshot.encodeCertificate(), i.Plan.GetResumeBatch()-1)
 	if err != nil {
 		return fmt.Errorf("%s: %w", snapshotName, err)
 	}
@@ -124,15 +123,7 @@ func (i *Installation) installMatcher() error {
 	if err := i.storeAmendments(); err != nil {
 		return err
 	}
-	batch := i.Plan.GetResumeBatch() - 1
-	files, err := store.OpenSnapshots(i.Target.FS)
-	if err == nil {
-		err = files.WriteContent(batch, slices.Values([][]byte{content}))
-	}
-	if err == nil {
-		err = files.WriteCertificate(batch, i.Plan.Snapshot.encodeCertificate())
-	}
-	if err != nil {
+	if err := writeStableSnapshot(i.Target.FS, i.Plan.GetResumeBatch()-1, content, i.Plan.Snapshot.encodeCertificate()); err != nil {
 		return err
 	}
 	// The key has voted in none of the new views.
@@ -143,12 +134,12 @@ func (i *Installation) installMatcher() error {
 }
 
 // readCertifiedSnapshot returns the content of the plan's file name, which must be the snapshot of batch that encodedCertificate describes.
-func (i *Installation) readCertifiedSnapshot(name string, encodedCertificate []byte, batch uint64) ([]byte, error) {
-	certificate, err := snapshot.VerifyCertificate(i.Network, encodedCertificate)
+func readCertifiedSnapshot(network *protocol.Network, files storage.FS, name string, encodedCertificate []byte, batch uint64) ([]byte, error) {
+	certificate, err := snapshot.VerifyCertificate(network, encodedCertificate)
 	if err != nil {
 		return nil, err
 	}
-	content, err := storage.ReadFile(i.Files, name)
+	content, err := storage.ReadFile(files, name)
 	if err != nil {
 		return nil, err
 	}

@@ -79,6 +79,9 @@ func (i *Installation) installLedger(ctx context.Context) (err error) {
 	}
 	bases, err := installer.checkLogs()
 	if err == nil {
+		err = i.retainBaseSnapshot()
+	}
+	if err == nil {
 		err = i.storeAmendments()
 	}
 	if err == nil {

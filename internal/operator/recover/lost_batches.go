@@ -1,19 +1,15 @@
 package recover
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	ledgersnapshot "kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
-	"kiwara.example/kiwara/internal/matcher/store"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -46,39 +42,6 @@ func (p *Plan) validateLostRecords() error {
 		nextBatch = lost.LastBatch + 1
 	}
 	return nil
-}
-
-// certifiedSnapshot is one copy of a matcher's snapshot.
-type certifiedSnapshot struct {
-	batch uint64
-	// read verifies the content against the certificate.
-	read func() (content, certificate []byte, err error)
-}
-
-// listCertifiedSnapshots returns those of the stores, the spools and the matchers' directories, in increasing batch order.
-func (b *planBuilder) listCertifiedSnapshots() (snapshots []certifiedSnapshot, err error) {
-	inputs := &b.results.inputs
-	for _, batch := range inputs.snapshotBatches {
-		snapshots = append(snapshots, certifiedSnapshot{batch, func() ([]byte, []byte, error) { return inputs.archive.ReadSnapshot(batch) }})
-	}
-	for _, source := range b.Sources {
-		if source.Node.Role != node.RoleMatcher {
-			continue
-		}
-		files, err := store.OpenSnapshots(source.FS)
-		var batches []uint64
-		if err == nil {
-			batches, err = files.ListStable()
-		}
-		if storage.IsUnavailable(err) {
-			return nil, err
-		}
-		for _, batch := range batches {
-			snapshots = append(snapshots, certifiedSnapshot{batch, func() ([]byte, []byte, error) { return snapshot.ReadCertified(b.Network, files, batch) }})
-		}
-	}
-	slices.SortStableFunc(snapshots, func(a, b certifiedSnapshot) int { return cmp.Compare(a.batch, b.batch) })
-	return snapshots, nil
 }
 
 // continueFromLaterSnapshot moves b to the first intact snapshot after its last result, and reports whether there is one.
@@ -128,11 +91,7 @@ func (b *planBuilder) writeBaseSnapshot() error {
 
 // importBaseState returns the state of the shards of log at Plan.getBaseBatch.
 func (i *ledgerInstaller) importBaseState(log *ledgerLog) (*state.State, error) {
-	encoded, err := storage.ReadFile(i.Files, baseCertificateName)
-	if err != nil {
-		return nil, err
-	}
-	content, err := i.readCertifiedSnapshot(baseContentName, encoded, i.Plan.getBaseBatch())
+	content, _, err := readBaseSnapshot(i.Network, i.Files, i.Plan.getBaseBatch())
 	if err != nil {
 		return nil, err
 	}

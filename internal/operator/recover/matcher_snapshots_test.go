@@ -48,6 +48,20 @@ func (c *testCluster) waitForReadyLedgers(batch uint64, lost inputarchive.Range)
 	}
 }
 
+// installAndStart keeps the directories of ids, except those of the matchers if plan restarts them.
+func (c *testCluster) installAndStart(plan signedPlan, ids []node.ID) {
+	for _, id := range ids {
+		if plan.Plan.Snapshot != nil && id.Role == node.RoleMatcher {
+			c.Directories[id] = memoryfs.New().Root()
+		}
+		require.NoError(c.t, c.installPlan(plan, id, c.Directories[id]))
+	}
+	require.NoError(c.t, governance.AdoptStored(c.Network, c.Directories[ids[0]]))
+	for _, id := range ids {
+		c.StartNode(id, func(environment *nodetest.Environment) node.Core { return c.newCore(environment, id) })
+	}
+}
+
 func TestPlanWithoutAnArchiveContinuesFromAMatchersSnapshot(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -61,16 +75,7 @@ func TestPlanWithoutAnArchiveContinuesFromAMatchersSnapshot(t *testing.T) {
 			require.GreaterOrEqual(t, plan.Plan.LastBatch, uint64(70))
 			lost := inputarchive.Range{FirstBatch: test.survivorBatch + 1, LastBatch: 40}
 			require.Equal(t, []inputarchive.Range{lost}, plan.Plan.LostRecords)
-			for _, id := range ids {
-				if test.loss == LostEverything && id.Role == node.RoleMatcher {
-					c.Directories[id] = memoryfs.New().Root()
-				}
-				require.NoError(t, c.installPlan(plan, id, c.Directories[id]))
-			}
-			require.NoError(t, governance.AdoptStored(c.Network, c.Directories[ids[0]]))
-			for _, id := range ids {
-				c.StartNode(id, func(environment *nodetest.Environment) node.Core { return c.newCore(environment, id) })
-			}
+			c.installAndStart(plan, ids)
 			c.waitForReadyLedgers(plan.Plan.GetResumeBatch(), lost)
 
 			// A wiped node passes the permanent gap too.
@@ -98,4 +103,43 @@ func TestPlanSkipsAnAlteredSnapshotOfAMatcher(t *testing.T) {
 	plan = buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 4), node.Ledger(0))...))
 	require.GreaterOrEqual(t, plan.Plan.LastBatch, uint64(70))
 	require.NoError(t, c.installPlan(plan, node.Ledger(1), memoryfs.New().Root()))
+}
+
+func TestLaterPlanPassesTheRecordsThatAnEarlierOneLost(t *testing.T) {
+	t.Parallel()
+	c, ids := stopClusterWithStaleSurvivor(t, 28)
+	lost := inputarchive.Range{FirstBatch: 29, LastBatch: 40}
+	firstPlan := buildSignedPlan(t, c.newRequest(LostLedger, append(listMatchers(1, 3), node.Ledger(0))...))
+	c.installAndStart(firstPlan, ids)
+	c.waitForReadyLedgers(firstPlan.Plan.GetResumeBatch(), lost)
+	// Ledger nodes 1 and 2 refill empty disks, so only node 0 has the snapshot of batch 40.
+	for _, wiped := range []node.ID{node.Ledger(1), node.Ledger(2)} {
+		c.StopNode(wiped)
+		c.Directories[wiped] = memoryfs.New().Root()
+		c.StartNode(wiped, func(environment *nodetest.Environment) node.Core { return c.newCore(environment, wiped) })
+		c.RunFor(5 * time.Second)
+		c.waitForReadyLedgers(firstPlan.Plan.GetResumeBatch(), lost)
+	}
+	c.runUntilBatch(130)
+	settledBatch := c.Gateways[0].Status().Batch
+	for _, id := range ids {
+		c.StopNode(id)
+	}
+	buildPlan := func(request Request) signedPlan {
+		plan := buildSignedPlan(t, request)
+		require.GreaterOrEqual(t, plan.Plan.LastBatch, settledBatch)
+		require.Equal(t, []inputarchive.Range{lost}, plan.Plan.LostRecords)
+		return plan
+	}
+	buildPlan(c.newRequest(LostEverything, node.Ledger(0)))
+	buildPlan(c.newRequest(LostLedger, append(listMatchers(1, 3), node.Ledger(0))...))
+	buildPlan(c.newRequest(LostMatchers, node.Ledger(0), node.Ledger(1)))
+
+	request := c.newRequest(LostMatchers, node.Ledger(1), node.Ledger(2))
+	_, err := BuildPlan(t.Context(), request, memoryfs.New().Root())
+	require.ErrorContains(t, err, "the log of ledger:1 continues at batch 41. If an earlier recovery lost the records before that, pass its plan's directory as --earlier-plan")
+	request.EarlierPlans = []EarlierPlan{{firstPlan.Plan, firstPlan.files}}
+	secondPlan := buildPlan(request)
+	c.installAndStart(secondPlan, ids)
+	c.waitForReadyLedgers(secondPlan.Plan.GetResumeBatch(), lost)
 }
