@@ -150,10 +150,18 @@ func checkFIX(r *fixRecord, report *Report) {
 		report.addViolation("FIX fills", "the %d reported fills differ from the exchange's %d", len(fills), len(history.fills))
 	}
 	if !maps.Equal(openLots, history.openLots) {
-		report.addViolation("FIX orders", "the bridge has the open lots %v, expected %v", openLots, history.openLots)
+		report.addViolation("FIX orders", "the bridge has the open lots %v by request, expected %v",
+			selectDifferences(openLots, history.openLots), selectDifferences(history.openLots, openLots))
 	}
 	report.FIXRequestCount, report.FIXFillCount, report.FIXRestoreCount = len(r.requests), len(fills), r.restoreCount
 	if len(fills) == 0 || r.restoreCount == 0 {
 		report.addViolation("coverage", "the FIX client has %d fills and %d restores, expected at least 1 of each", len(fills), r.restoreCount)
 	}
+}
+
+// selectDifferences returns the entries of lots that other does not have.
+func selectDifferences(lots, other map[int]string) map[int]string {
+	lots = maps.Clone(lots)
+	maps.DeleteFunc(lots, func(index int, value string) bool { return other[index] == value })
+	return lots
 }

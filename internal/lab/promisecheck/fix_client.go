@@ -32,6 +32,8 @@ const (
 	fixProcessDuration = 2 * time.Second
 	// fixRecentCount is the number of latest messages that a request may target, and that each logon repeats.
 	fixRecentCount = 20
+	// A choice below fixChoiceCount selects the type of a request, and fixOrderChoice a NewOrderSingle.
+	fixChoiceCount, fixOrderChoice = 10, 0
 )
 
 // fixClient is an initiator that trades through `kiwara fix`, kills it, and restores old copies of its directory.
@@ -44,6 +46,8 @@ type fixClient struct {
 	mutex        sync.Mutex
 	connection   net.Conn
 	nextSequence int
+	// barrierIndex is that of the last order that pollStatus sent, or 0.
+	barrierIndex int
 }
 
 func (r *runner) newFIXClient() (c *fixClient, release func(), err error) {
@@ -91,9 +95,19 @@ func (c *fixClient) finishSession(ctx context.Context) (err error) {
 }
 
 // pollStatus succeeds once the last mass status request has a complete answer without a pending order, and repeats it otherwise.
+// The status must describe the last batch that changes an order, and no report shows that a repeated cancel is in flight.
+// Requests take effect in order, so it first waits until a further order has opened.
 func (c *fixClient) pollStatus() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	barrier := c.indexAnswers()[c.barrierIndex]
+	if c.barrierIndex == 0 || barrier != nil && barrier.isRejected {
+		c.barrierIndex, barrier = len(c.requests), nil
+		c.writeRequest(fixOrderChoice)
+	}
+	if barrier == nil || !barrier.isOpened {
+		return errors.New("the last order has not opened")
+	}
 	if c.statusID != "" && !c.hasFinalStatus() {
 		return errors.New("the bridge has not answered the mass status request")
 	}
@@ -177,11 +191,15 @@ func (c *fixClient) readReports() {
 	}
 }
 
-// sendRequest gives each order its own expiry, by which the checks find it in the exchange's records.
 func (c *fixClient) sendRequest() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index, choice := len(c.requests), c.random.IntN(10)
+	c.writeRequest(c.random.IntN(fixChoiceCount))
+}
+
+// writeRequest gives each order its own expiry, by which the checks find it in the exchange's records.
+func (c *fixClient) writeRequest(choice int) {
+	index := len(c.requests)
 	request := fixRequest{messageType: "D", side: 1 + c.random.IntN(2), sentTime: time.Now()}
 	target := max(0, index-1-c.random.IntN(fixRecentCount))
 	expiry := fixsession.FormatTime(time.UnixMilli(c.firstExpiryMS + int64(index)))
