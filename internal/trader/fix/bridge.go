@@ -79,11 +79,11 @@ type bridge struct {
 	Options
 	journal  *journal
 	watchdog diskWatchdog
-	// exchangeSessionID is 0 until the directory has a session. It is readable while the journal is blocked.
-	exchangeSessionID atomic.Uint64
-	client            exchange
-	defaultAccount    client.AccountID
-	catalog           atomic.Pointer[client.Catalog]
+	// ownership is readable while the journal is blocked.
+	ownership      atomic.Pointer[ownership]
+	client         exchange
+	defaultAccount client.AccountID
+	catalog        atomic.Pointer[client.Catalog]
 	// isUpgrade is set if the journal has requests from before the first generation of its session.
 	isUpgrade bool
 	// connected is closed once the client's callbacks may run. They apply settlements only while isFollowing is set.
@@ -122,20 +122,20 @@ func Run(ctx context.Context, options Options) error {
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return errors.Join(fmt.Errorf("cannot lock the state directory %s; another bridge may be using it", options.Directory), err)
 	}
-	sessionID, err := readSessionID(storage.OpenReadOnlyDirectory(options.Directory))
+	owned, err := options.readOwnership(storage.OpenReadOnlyDirectory(options.Directory))
 	if err != nil {
 		return err
 	}
-	return newBridge(options, sessionID).run(ctx, environment{
+	return newBridge(options, owned).run(ctx, environment{
 		openDirectory: func() (storage.FS, error) { return storage.OpenDirectory(options.Directory) },
 		dial:          func(ctx context.Context, config client.Config) (exchange, error) { return client.Dial(ctx, config) },
 		serve:         func(ctx context.Context, a *application) error { return a.acceptConnections(ctx, endpoint) },
 	})
 }
 
-func newBridge(options Options, sessionID uint64) *bridge {
+func newBridge(options Options, owned ownership) *bridge {
 	b := &bridge{Options: options, connected: make(chan struct{}), opened: make(chan struct{}), outboxChanged: make(chan struct{}, 1)}
-	b.exchangeSessionID.Store(sessionID)
+	b.ownership.Store(&owned)
 	if options.CancelOnDisconnect {
 		b.watchdog.timeout = diskTimeout
 		b.abandoned.lastID = math.MaxUint64 // No order is accepted before finishStart lowers it.

@@ -62,7 +62,7 @@ func (b *bridge) findRecordedRequestsTwice(ctx context.Context, env environment,
 					return err
 				}
 				defer sdk.Close()
-				isRecorded, err := findRecordedRequests(ctx, sdk, query, b.exchangeSessionID.Load(), ids)
+				isRecorded, err := findRecordedRequests(ctx, sdk, query, b.ownership.Load().sessionID, ids)
 				if err == nil {
 					answers <- isRecorded
 				}

@@ -108,33 +108,42 @@ func (j *journal) checkCompleteness(firstSegment uint64) error {
 }
 
 // flushWithSessionFile creates the session file once its ID is durable in the journal.
-func (j *journal) flushWithSessionFile() error {
+func (j *journal) flushWithSessionFile(owned *ownership) error {
 	if err := j.flush(); err != nil || j.sessionFileID != 0 {
 		return err
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	return j.recordError(writeSessionID(j.directory, j.state.Session.ID))
+	return j.recordError(owned.writeFiles(j.directory))
+}
+
+// decodeEntry fails for a checkpoint that does not belong to id.
+func decodeEntry(record []byte, id identity) (*entry, error) {
+	e := &entry{}
+	if err := json.Unmarshal(record, e); err != nil || e.Checkpoint == nil {
+		return e, err
+	}
+	if e.Checkpoint.Identity.Version == 1 {
+		id.Version = 1
+	}
+	if e.Checkpoint.Identity != id {
+		return nil, fmt.Errorf("%w: the journal belongs to %+v, expected %+v", errForeignJournal, e.Checkpoint.Identity, id)
+	}
+	return e, nil
 }
 
 func (j *journal) replayRecord(position storage.Position, record []byte, id identity) error {
-	var e entry
-	if err := json.Unmarshal(record, &e); err != nil {
-		return err
-	}
-	if e.Checkpoint != nil && e.Checkpoint.Identity.Version == 1 {
-		id.Version = 1
-	}
+	e, err := decodeEntry(record, id)
 	switch {
-	case e.Checkpoint != nil && e.Checkpoint.Identity != id:
-		return fmt.Errorf("%w: the journal belongs to %+v, expected %+v", errForeignJournal, e.Checkpoint.Identity, id)
+	case err != nil:
+		return err
 	case e.Checkpoint != nil:
 		j.setState(e.Checkpoint)
 		j.state.restoreIndexes()
 		j.clearMessagePositions()
 	case j.state != nil: // Pruning may leave entries before the first checkpoint.
-		j.state.apply(&e)
-		j.indexMessage(&e, position)
+		j.state.apply(e)
+		j.indexMessage(e, position)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package fix
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +11,7 @@ import (
 	"kiwara.example/kiwara/client"
 )
 
-// cancelWithoutJournal fences the session and closes its orders, which it finds in the exchange's records alone. It uses
+// cancelWithoutJournal fences the session and closes its orders, which it finds through the ownership. It uses
 // a client of its own, because a blocked disk also blocks the bridge's. It gives up once no order has closed for shutdownCancelTimeout.
 func (b *bridge) cancelWithoutJournal(env environment) (err error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
@@ -24,9 +23,9 @@ func (b *bridge) cancelWithoutJournal(env environment) (err error) {
 				ids[:min(len(ids), maxNamedOrders)], cmp.Or(context.Cause(ctx), err))
 		}
 	}()
-	sessionID := b.exchangeSessionID.Load()
-	if sessionID == 0 {
-		return errors.New("the directory names no session")
+	owned := b.ownership.Load()
+	if owned.sessionID == 0 && len(owned.earlierIDs) == 0 {
+		return owned.earlierErr
 	}
 	timeout := time.AfterFunc(shutdownCancelTimeout, func() { cancel(fmt.Errorf("no order has closed for %s", shutdownCancelTimeout)) })
 	defer timeout.Stop()
@@ -35,32 +34,48 @@ func (b *bridge) cancelWithoutJournal(env environment) (err error) {
 		return err
 	}
 	defer sdk.Close()
-	if _, _, err := b.openSession(ctx, sdk, sessionID, func(uint64) {}); err != nil {
-		return err
+	if owned.sessionID != 0 {
+		if _, _, err := b.openSession(ctx, sdk, owned.sessionID, func(uint64) {}); err != nil {
+			return err
+		}
 	}
-	return b.retryOperation(ctx, sdk, "close every order of the session", func(ctx context.Context) error {
+	// No generation fences the envelopes of release 0.5.0.
+	mayHaveEarlierEnvelopes := len(owned.earlierIDs) > 0
+	err = b.retryOperation(ctx, sdk, "close every order of the session", func(ctx context.Context) error {
 		for _, id := range ids {
 			_ = sdk.Enqueue(b.Trader.ID, 0, client.NewCancelOrder(id)) // The next attempt repeats a failed cancel.
 		}
 		_ = sdk.Drain(ctx) // The next call fails too.
-		openIDs, err := listSessionOrders(ctx, sdk, b.Trader.ID, sessionID)
+		openIDs, err := owned.listOpenOrders(ctx, sdk, b.Trader.ID)
+		if err == nil && len(openIDs) == 0 && mayHaveEarlierEnvelopes {
+			timeout.Reset(shutdownCancelTimeout + computeOpenTimeout(sdk, countEarlierEnvelopeBatches(b.Network)))
+			if err := sdk.WaitForEarlierEnvelopes(ctx); err != nil {
+				return err
+			}
+			mayHaveEarlierEnvelopes = false
+			openIDs, err = owned.listOpenOrders(ctx, sdk, b.Trader.ID)
+		}
 		if err != nil {
 			return err
-		}
-		if len(openIDs) == 0 {
-			b.Logger.Info("the journal is unusable, and every order of the session is closed")
-			return nil
 		}
 		if len(openIDs) != len(ids) {
 			timeout.Reset(shutdownCancelTimeout)
 		}
 		ids = openIDs
-		return fmt.Errorf("%d are open", len(ids))
+		if len(ids) > 0 {
+			return fmt.Errorf("%d are open", len(ids))
+		}
+		return nil
 	})
+	err = cmp.Or(err, owned.earlierErr)
+	if err == nil {
+		b.Logger.Info("the journal is unusable, and every order of the session is closed")
+	}
+	return err
 }
 
-// listSessionOrders returns the client order IDs of the open orders that a request of the session opened.
-func listSessionOrders(ctx context.Context, sdk exchange, trader client.TraderID, sessionID uint64) (ids []uint64, err error) {
+// listOpenOrders returns the client order IDs of the directory's open orders.
+func (o *ownership) listOpenOrders(ctx context.Context, sdk exchange, trader client.TraderID) (ids []uint64, err error) {
 	open, err := sdk.GetOpenOrders(ctx, trader)
 	if err != nil {
 		return nil, err
@@ -74,24 +89,30 @@ func listSessionOrders(ctx context.Context, sdk exchange, trader client.TraderID
 			if err != nil {
 				return nil, err
 			}
-			isOwn := findSessionOpenings(settlement.Traders[0], sessionID)
+			isOwn := o.findOpenings(settlement.Traders[0])
 			ids = append(ids, slices.DeleteFunc(idsByBatch[batch], func(id uint64) bool { return !isOwn[id] })...)
 		}
 	}
 	return ids, nil
 }
 
-// findSessionOpenings tells, by client order ID, whether a request of the session caused the last opening in records.
-func findSessionOpenings(records client.TraderRecords, sessionID uint64) map[uint64]bool {
+// findOpenings tells, by client order ID, whether the directory's request caused the last opening in records.
+func (o *ownership) findOpenings(records client.TraderRecords) map[uint64]bool {
 	isOwn, operationCount := map[uint64]bool{}, 0
+	var replacedID uint64
 	for record := range records.All() {
 		if record.Kind == client.RecordOrderOpened {
-			isOwn[record.Order.ClientOrderID] = operationCount > 0
+			// Only another client's replace keeps the ID.
+			id := record.Order.ClientOrderID
+			isOwn[id] = operationCount > 0 || o.earlierIDs[id] && id != replacedID
 		}
+		replacedID = 0
 		switch {
-		case record.Kind == client.RecordSessionRequest && record.Request.SessionID == sessionID:
+		case record.Kind == client.RecordSessionRequest && record.Request.SessionID == o.sessionID:
 			operationCount = record.Request.OperationCount
-		case record.Kind != client.RecordOrderClosed || record.Closure.Reason != client.CloseReplaced:
+		case record.Kind == client.RecordOrderClosed && record.Closure.Reason == client.CloseReplaced:
+			replacedID = record.Closure.ClientOrderID
+		default:
 			operationCount--
 		}
 	}

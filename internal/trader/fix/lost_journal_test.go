@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/lab/modelexchange"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -77,6 +78,48 @@ func TestStartWithAnUnusableJournalCancelsExactlyTheSessionsOrders(t *testing.T)
 			})
 		})
 	}
+}
+
+// prepareEarlierDirectory returns a directory of release 0.5.0 with orders at 91 and 92 ticks, and the operation of a
+// pending one at 93. Another client has one order, and has replaced a further one of the directory at 85 ticks.
+func prepareEarlierDirectory(t *testing.T, m *model) (*memoryfs.Disk, client.Operation) {
+	disk := memoryfs.New()
+	_, operations := m.writeEarlierJournal(disk, modelOrder+"first 44=0.91", modelOrder+"second 44=0.92", modelOrder+"taken", modelOrder+"late 44=0.93")
+	m.placeOtherOrder(100)
+	taken := operations[2].Order
+	taken.Price = 85
+	_, err := m.other.Execute(t.Context(), modelTrader, append(operations[:3:3], client.NewReplaceOrder(taken.ClientOrderID, taken))...)
+	require.NoError(t, err)
+	return disk, operations[3]
+}
+
+func TestUnusableJournalCancelsTheOrdersOfAnEarlierRelease(t *testing.T) {
+	runDefaultModel(t, func(t *testing.T, m *model) {
+		disk, late := prepareEarlierDirectory(t, m)
+		disk = m.startProcess(disk).kill()
+		damageLog(t, disk, "{")
+		m.options.CancelOnDisconnect = true
+		p := m.startProcess(disk)
+		time.Sleep(3 * time.Second)
+		require.ElementsMatch(t, []int64{otherBidTicks, 85}, m.listOpenPrices())
+		require.NoError(t, m.other.Enqueue(modelTrader, 0, late))
+		require.NotContains(t, p.waitForExit().Error(), "may still be open")
+		require.ElementsMatch(t, []int64{otherBidTicks, 85}, m.listOpenPrices())
+
+		_, err := disk.Root().Create(earlierOrdersFileName)
+		require.NoError(t, err)
+		require.ErrorContains(t, m.startProcess(disk).waitForExit(), "may still be open")
+	})
+}
+
+func TestUnusableDirectoryOfAnEarlierReleaseCancelsTheOrdersOfItsIntactEntries(t *testing.T) {
+	runDefaultModel(t, func(t *testing.T, m *model) {
+		disk, _ := prepareEarlierDirectory(t, m)
+		damageLog(t, disk, "first")
+		m.options.CancelOnDisconnect = true
+		require.ErrorContains(t, m.startProcess(disk).waitForExit(), "may still be open")
+		require.ElementsMatch(t, []int64{otherBidTicks, 85, 91}, m.listOpenPrices())
+	})
 }
 
 func TestStartWithAnUnusableJournalNamesItsFailureToCancel(t *testing.T) {

@@ -94,10 +94,10 @@ type process struct {
 }
 
 func (m *model) startProcess(disk *memoryfs.Disk) *process {
-	sessionID, err := readSessionID(disk.Root())
+	owned, err := m.options.readOwnership(disk.Root())
 	require.NoError(m.t, err)
 	ctx, terminate := context.WithCancel(context.Background())
-	p := &process{model: m, disk: disk, bridge: newBridge(m.options, sessionID), listening: make(chan struct{}), terminate: terminate}
+	p := &process{model: m, disk: disk, bridge: newBridge(m.options, owned), listening: make(chan struct{}), terminate: terminate}
 	p.bridge.watchdog.timeout = min(p.bridge.watchdog.timeout, m.diskTimeout)
 	dial := func(_ context.Context, config client.Config) (exchange, error) {
 		sdk := m.exchange.Dial(config)

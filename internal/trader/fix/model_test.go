@@ -269,7 +269,7 @@ func listPrefixes(t *testing.T, disk *memoryfs.Disk) (prefixes []*memoryfs.Disk)
 	sessionID, err := readSessionID(disk.Root())
 	require.NoError(t, err)
 	copied, hasStarted := memoryfs.New(), false
-	require.NoError(t, writeSessionID(copied.Root(), sessionID))
+	require.NoError(t, (&ownership{sessionID: sessionID}).writeFiles(copied.Root()))
 	options := storage.LogOptions{SegmentBytes: journalSegmentBytes, FillRandom: func(salt []byte) { crand.Read(salt) }}
 	log, err := storage.OpenLog(copied.Root(), options, func(storage.Position, []byte) error { return nil })
 	require.NoError(t, err)

@@ -1,20 +1,13 @@
 package fix
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/platform/storage"
 )
 
-const (
-	// sessionFileFormat names an empty file, so that the session's ID survives any damage to the journal.
-	sessionFileFormat = "session-%016x"
-	reasonRestarted   = "the bridge restarted before the request reached a batch"
-)
+const reasonRestarted = "the bridge restarted before the request reached a batch"
 
 // exchangeSession is the directory's session at the exchange. Each process opens a generation of it, which fences the
 // earlier ones. It outlives the sequence resets of the FIX session.
@@ -100,24 +93,4 @@ func (s *state) checkRequestCount(expected uint64) {
 func (s *state) markOldCopy() {
 	s.PrunedUntilMS = max(s.PrunedUntilMS, s.Session.StartMS)
 	s.MayLackOrdersBeforeMS = max(s.MayLackOrdersBeforeMS, s.Session.StartMS)
-}
-
-// readSessionID returns 0 if directory has no session file.
-func readSessionID(directory storage.FS) (id uint64, err error) {
-	names, err := directory.List()
-	for _, name := range names {
-		_, scanErr := fmt.Sscanf(name, sessionFileFormat, &id)
-		if scanErr == nil {
-			return id, nil
-		}
-	}
-	return 0, err
-}
-
-func writeSessionID(directory storage.FS, id uint64) error {
-	file, err := directory.Create(fmt.Sprintf(sessionFileFormat, id))
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Close(), directory.Sync())
 }

@@ -49,7 +49,9 @@ func (b *bridge) recordStart(settledBatch uint64) bool {
 		b.isUpgrade = s.LastID != 0 && s.Session.Generation == 0
 		e := &entry{TimeMS: time.Now().UnixMilli(), BarrierID: s.chooseBarrierID(), MayRepeatOutbox: true}
 		e.StartedSessionID = cmp.Or(s.Session.ID, b.journal.sessionFileID, 1+rand.Uint64N(math.MaxUint64))
-		b.exchangeSessionID.Store(e.StartedSessionID)
+		if b.journal.sessionFileID == 0 {
+			b.ownership.Store(&ownership{sessionID: e.StartedSessionID, earlierIDs: s.listActiveIDs()})
+		}
 		if s.Batch == nil {
 			e.Batch = &settledBatch
 		}
@@ -58,7 +60,7 @@ func (b *bridge) recordStart(settledBatch uint64) bool {
 		}
 		return e
 	})
-	return b.journal.flushWithSessionFile() == nil
+	return b.journal.flushWithSessionFile(b.ownership.Load()) == nil
 }
 
 // finishStart closes b.opened, unless ctx ends or the client stops first, and then searches a gap in the records.
@@ -67,7 +69,7 @@ func (b *bridge) finishStart(ctx context.Context, env environment) {
 	if b.isUpgrade && b.retryOperation(ctx, b.client, "wait for the envelopes of the earlier release", b.client.WaitForEarlierEnvelopes) != nil {
 		return
 	}
-	opened, batch, err := b.openSession(ctx, b.client, b.exchangeSessionID.Load(), func(generation uint64) {
+	opened, batch, err := b.openSession(ctx, b.client, b.ownership.Load().sessionID, func(generation uint64) {
 		b.commitOutcome(func(*state) *entry { return &entry{SentGeneration: generation} })
 	})
 	if err != nil || b.waitUntilCurrent(ctx, batch) != nil {
@@ -98,6 +100,11 @@ func (o *Options) retryOperation(ctx context.Context, sdk exchange, description 
 
 func computeOpenTimeout(sdk exchange, batchCount uint64) time.Duration {
 	return openTimeout + time.Duration(batchCount)*sdk.Network().ParametersAt(sdk.SettledBatch()+1).BatchInterval()
+}
+
+// countEarlierEnvelopeBatches returns the duration of WaitForEarlierEnvelopes.
+func countEarlierEnvelopeBatches(network *client.Network) uint64 {
+	return network.Parameters.MaxUnsettledBatches + clientcore.GetDefaultExpiryBatches(network)
 }
 
 // openSession returns the proven record of a new generation, and its batch. It calls recordAttempt before it sends one.
@@ -145,7 +152,7 @@ func (b *bridge) waitUntilListening(ctx context.Context) error {
 	}
 	batchCount := uint64(openTimeoutBatches)
 	if b.isUpgrade {
-		batchCount += b.Network.Parameters.MaxUnsettledBatches + clientcore.GetDefaultExpiryBatches(b.Network)
+		batchCount += countEarlierEnvelopeBatches(b.Network)
 	}
 	select {
 	case <-b.opened:

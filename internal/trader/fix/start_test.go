@@ -309,25 +309,30 @@ func TestNetworkWithoutSessionsIsRefused(t *testing.T) {
 	})
 }
 
+// writeEarlierJournal records messages as release 0.5.0 did, and returns their operations, which it does not send.
+func (m *model) writeEarlierJournal(disk *memoryfs.Disk, messages ...string) (j *journal, operations []client.Operation) {
+	id := m.options.buildIdentity()
+	id.Version = 1
+	j, err := openJournal(disk.Root(), id, &diskWatchdog{})
+	require.NoError(m.t, err)
+	require.NoError(m.t, j.commit(&entry{Batch: new(uint64(0))}))
+	for _, text := range messages {
+		old := translator{state: j.state, catalog: newHarness(m.t).catalog, defaultAccount: modelAccount, message: parseRequest(text), nextID: j.state.LastID + 1}
+		old.entry.TimeMS = time.Now().UnixMilli()
+		require.Nil(m.t, old.translate())
+		operations = append(operations, old.listBundles()[0].operations...)
+		require.NoError(m.t, j.commit(&old.entry))
+	}
+	return j, operations
+}
+
 // The directory has a superseded quote, an order whose envelope arrives after the start, and one whose envelope is lost.
 func TestFirstStartAfterAnUpgradeWaitsForTheEarlierEnvelopes(t *testing.T) {
 	runDefaultModel(t, func(t *testing.T, m *model) {
 		disk := memoryfs.New()
-		id := m.options.buildIdentity()
-		id.Version = 1
-		j, err := openJournal(disk.Root(), id, &diskWatchdog{})
-		require.NoError(t, err)
-		require.NoError(t, j.commit(&entry{Batch: new(uint64(0))}))
-		var operations []client.Operation
-		for _, text := range []string{formatMassQuote("Q 301=0", "55=AAA-USD 132=0.91 134=1"), modelOrder + "late", modelOrder + "lost"} {
-			old := translator{state: j.state, catalog: newHarness(t).catalog, defaultAccount: modelAccount, message: parseRequest(text), nextID: j.state.LastID + 1}
-			old.entry.TimeMS = time.Now().UnixMilli()
-			require.Nil(t, old.translate())
-			operations = append(operations, old.listBundles()[0].operations...)
-			require.NoError(t, j.commit(&old.entry))
-		}
+		j, operations := m.writeEarlierJournal(disk, formatMassQuote("Q 301=0", "55=AAA-USD 132=0.91 134=1"), modelOrder+"late", modelOrder+"lost")
 		require.NoError(t, j.commit(&entry{SupersededIDs: []uint64{1}}))
-		_, err = m.other.Execute(t.Context(), modelTrader, operations[0])
+		_, err := m.other.Execute(t.Context(), modelTrader, operations[0])
 		require.NoError(t, err)
 
 		p := m.startProcess(disk)
