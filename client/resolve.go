@@ -40,8 +40,8 @@ type Resolution struct {
 }
 
 // Resolve waits until the envelope that handle names has an outcome or has expired. Any client of the
-// envelope's trader can call it, in any process and at any later time. If one gateway denies an outcome,
-// and the client has another that does not answer or sets VerifySettlements, the error is an *EnvelopeError with StatusUnknown.
+// envelope's trader can call it, in any process and at any later time. If a gateway's denial of an outcome needs a
+// confirmation, and neither a second gateway nor the ledger nodes give it, the error is an *EnvelopeError with StatusUnknown.
 func (c *Client) Resolve(ctx context.Context, handle Handle) (*Resolution, error) {
 	parsed, err := clientcore.ParseHandle(c.Network(), string(handle))
 	if err != nil {

@@ -10,7 +10,6 @@
   A gateway could leave the query unanswered to keep the client from a second gateway that has returned. The client drops it then.
 - **Cost and limit.** Whole batches are expensive to read, so each gateway gives these lists 0.4 of a core, and refuses the rest. After a large overload with a dead gateway, expiries still wait, and so they do if a few traders use up that budget.
   A nonce that is listed, but whose outcome the gateway does not show, also waits for a second gateway.
-- **Not done.** A client with one gateway that verifies settlements could use the lists too, which would fix bug 310.
 - **Tests.** `TestEnvelopeExpiresWhileOneOfTwoGatewaysIsDead` in the simulator, `TestLedgerNodesReplaceADeadSecondGatewayAsWitness`, `TestOutcomeListsMustCoverEveryShardWithCurrentLedgerKeys`, and "the ledger nodes confirm an expiry" in the TypeScript SDK.
   In the FIX bridge, `TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry` and `TestOrderIsPendingUntilTheLedgerNodesConfirmItsExpiry` withhold both second witnesses, and then release one.
 

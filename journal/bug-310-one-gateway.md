@@ -6,10 +6,9 @@
 - **Fix.** The fault model trusts a gateway for reads. So a client with one gateway in force, or whose caller named one, accepts its denial once the certified expiry batch has settled. With a second, two are still needed.
   The FIX bridge and the console resolve an `unknown` by themselves.
 - **Cost.** A client's only gateway can forward an escrowed envelope and have it reported as `expired`. Two tests of such a gateway expected `unknown`. They now set `VerifySettlements`, their gateway keeps the certificates, and they expect the same.
-- **Still open.** A client with one gateway and `VerifySettlements` has declined that trust, and still gets `unknown`. It would need a proof, for each batch up to the expiry, that the trader has no outcome.
+- **Open until the [outcome lists](#fixed-by-outcome-lists).** A client with one gateway and `VerifySettlements` has declined that trust, and still got `unknown`. It seemed to need a proof, for each batch up to the expiry, that the trader has no outcome.
   A section's proof shows only that it is present. Absence would take the neighbouring leaves, which are other traders' sections, are salted so that proofs disclose nothing of them, and hold their trader's ID under the same hash.
   That needs a new slice format. An empty envelope with the same nonce would get a certified verdict, but only before the expiry, so it serves neither a gateway that was unreachable until then nor `Resolve`.
-  `TestVerifyingClientWithOneGatewayGetsADefiniteOutcome` shows it, and is expected to fail.
 - **Tests.** `TestOnlyGatewayConfirmsAnExpiry`, `TestDroppedRequestsAreRejectedWithOneGateway`, `TestUnknownStatusResolvesWithoutARestart`, "the only gateway's denial of an outcome is definite" in the TypeScript SDK, and "an order that is sent during a stop gets its outcome without a reload" in the console.
 
 `TestOrderIsPendingUntilASecondGatewayConfirmsItsExpiry` checks that a FIX order stays Pending New while only one of several gateways shows its expiry.
@@ -33,6 +32,9 @@ A prototype with `ProveSections` built that proof for trader 5, on a shard with 
 A fix is possible, but needs new certified data, and serves only batches under the rules that add it. One design discloses nothing: a trader's row in the shard state and each of its sections name the previous batch
 with a section of that trader, and the client follows this chain back from the first snapshot after the expiry. It changes the state, the slices, the proofs, the gateway's API and both SDKs, and was not built.
 
-## A stated limit
+## Fixed by outcome lists
 
-docs/sdk.md now lists this as a limit, and it gets no further heuristic. Under rules 5, a unique order or a session makes a retry safe without a definite expiry.
+The bug was a stated limit for a while, on the wrong assumption that only the matchers could certify an absence. The fault model trusts ledger nodes, and [bug 1219](bug-1219-expiry-without-a-second-gateway.md) gave them signed lists of a trader's outcomes, which a gateway can relay and cannot forge.
+A verifying client with one gateway now asks for these lists at once. Lists that lack the nonce confirm the expiry. If they have it, the gateway hides an outcome and no other can be asked, so the status is `unknown` without a wait. A gateway that withholds the lists causes `unknown` after 5 minutes.
+
+`TestVerifyingClientWithOneGatewayGetsADefiniteOutcome` and "the ledger nodes confirm an expiry to a verifying client with one gateway" in the TypeScript SDK fail without the fix.

@@ -30,6 +30,8 @@ var outcomeListBackoff = backoff.Policy{Initial: expiryBackoff.Initial, Max: 30 
 
 var errUnconfirmedExpiry = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no second gateway has confirmed that the envelope expired, or the only one has not answered")
 
+var errHiddenOutcome = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the ledger nodes list an outcome with the envelope's nonce, and the only gateway does not return it")
+
 // ExpiryResult is the answer of ConfirmExpiry. The zero value confirms the expiry.
 type ExpiryResult struct {
 	// Outcome is set if a gateway has one, in Batch.
@@ -87,11 +89,12 @@ func (c *expiryChecker) hasSecondWitness() bool {
 
 // addCheck calls done once, from advanceChecks, handleReply or abortChecks.
 func (c *expiryChecker) addCheck(handle *Handle, firstWitness int, done func(ExpiryResult)) {
-	deadline := c.clock.Now()
-	if c.hasSecondWitness() || !c.verifiesSettlements {
-		deadline = deadline.Add(expiryConfirmationTimeout)
+	now := c.clock.Now()
+	check := &expiryCheck{handle: handle, deadline: now.Add(expiryConfirmationTimeout), firstWitness: firstWitness, ledgerWitnessAt: now, done: done}
+	if c.hasSecondWitness() {
+		check.ledgerWitnessAt = now.Add(ledgerWitnessDelay)
 	}
-	c.checks = append(c.checks, &expiryCheck{handle: handle, deadline: deadline, firstWitness: firstWitness, ledgerWitnessAt: c.clock.Now().Add(ledgerWitnessDelay), done: done})
+	c.checks = append(c.checks, check)
 }
 
 // advanceChecks ends the checks that have timed out, and sends the queries that are due.
@@ -109,16 +112,19 @@ func (c *expiryChecker) advanceChecks() {
 			query.target.sendProbe() // A standby's own probe may be maxStandbyProbeInterval away.
 		}
 	}
-	needsTwoDenials := c.verifiesSettlements || c.hasSecondWitness()
+	hasSecondWitness := c.hasSecondWitness()
 	for _, check := range c.checks {
-		if check.firstWitness != noGateway && !needsTwoDenials {
+		switch {
+		case !hasSecondWitness && !c.verifiesSettlements && check.firstWitness != noGateway:
 			check.finish(ExpiryResult{})
-		} else if !now.Before(check.deadline) {
+		case !hasSecondWitness && check.isNonceListed:
+			check.finish(ExpiryResult{Err: errHiddenOutcome})
+		case !now.Before(check.deadline):
 			check.finish(ExpiryResult{Err: errUnconfirmedExpiry})
 		}
 	}
 	c.checks = slices.DeleteFunc(c.checks, func(check *expiryCheck) bool { return check.done == nil })
-	c.failover.requireSecondLink(len(c.checks) > 0 && needsTwoDenials)
+	c.failover.requireSecondLink(len(c.checks) > 0 && hasSecondWitness)
 	for index, check := range c.checks {
 		if len(c.queries) == maxExpiryQueries {
 			break

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -123,15 +122,25 @@ func TestOnlyGatewayConfirmsAnExpiry(t *testing.T) {
 	}
 }
 
-// No proof shows that a batch has no record of a trader.
 func TestVerifyingClientWithOneGatewayGetsADefiniteOutcome(t *testing.T) {
-	envelope := newHarnessInEpoch(t, Config{Gateways: []int{0}, VerifySettlements: true}).passExpiry()
-	knownissue.ExpectFailure(t, 310, func(t testing.TB) { require.Equal(t, StatusExpired, envelope.Status) })
+	for _, expected := range []Status{StatusExpired, StatusUnknown} {
+		h := newHarnessInEpoch(t, Config{Gateways: []int{0}, VerifySettlements: true})
+		envelope := h.passExpiry()
+		h.answerOutcomeList("gateway", envelope.firstBatch, envelope.ExpiryBatch)
+		require.Equal(t, StatusPending, envelope.Status, "the gateway's denial and a forged list confirm nothing")
+
+		nonce := envelope.Nonce + 1
+		if expected == StatusUnknown {
+			nonce = envelope.Nonce
+		}
+		h.advanceTime(time.Second)
+		h.answerOutcomeList("ledger", envelope.firstBatch, envelope.ExpiryBatch, nonce)
+		require.Equal(t, expected, envelope.Status)
+		require.Len(t, h.dialed, 1)
+	}
 }
 
 func TestExpiryWithoutASecondGatewayIsUnknown(t *testing.T) {
-	require.Equal(t, StatusUnknown, newHarnessInEpoch(t, Config{Gateways: []int{0}, VerifySettlements: true}).passExpiry().Status)
-
 	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
 	envelope := h.passExpiry()
 	h.advanceTime(expiryConfirmationTimeout)

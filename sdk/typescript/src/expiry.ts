@@ -42,8 +42,8 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
   const { failover } = session;
   const { hasSecondGateway } = failover.gateways;
   const witnessCount = hasSecondGateway || session.verifiesSettlements ? 2 : 1;
-  let deadlineMs = performance.now() + (hasSecondGateway || witnessCount === 1 ? CONFIRMATION_TIMEOUT_MS : 0);
-  let ledgerWitnessAtMs = performance.now() + LEDGER_WITNESS_DELAY_MS;
+  let deadlineMs = performance.now() + CONFIRMATION_TIMEOUT_MS;
+  let ledgerWitnessAtMs = performance.now() + (hasSecondGateway ? LEDGER_WITNESS_DELAY_MS : 0);
   let retryCount = 0;
   let ledgerRetryCount = 0;
   const releaseSecondLink = failover.retainSecondLink();
@@ -63,8 +63,14 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
       );
       const missing = locations.filter((location) => !found.has(location));
       if (!link && performance.now() >= ledgerWitnessAtMs) {
-        if (await isDeniedByLedger(session, missing)) {
+        const answer = await searchOutcomeLists(session, missing);
+        if (answer === "absent") {
           break;
+        }
+        if (answer === "listed" && !hasSecondGateway) {
+          throw createUnavailableError(
+            "the ledger nodes list an outcome with the envelope's nonce, and the only gateway does not return it",
+          );
         }
         ledgerWitnessAtMs = performance.now() + drawRetryDelayMs(OUTCOME_LIST_BACKOFF, ledgerRetryCount);
         ledgerRetryCount++;
@@ -121,8 +127,11 @@ async function searchOutcomes<Location extends EnvelopeLocation>(
   }
 }
 
-/** Returns whether the ledger nodes' lists, read through the primary, have none of the nonces of `locations`. */
-async function isDeniedByLedger({ primary, view }: Session, locations: EnvelopeLocation[]): Promise<boolean> {
+/** Returns whether the ledger nodes' lists, read through the primary, have any of the nonces of `locations`. */
+async function searchOutcomeLists(
+  { primary, view }: Session,
+  locations: EnvelopeLocation[],
+): Promise<"absent" | "listed" | "failed"> {
   const nonces = new Set(locations.map(({ nonce }) => nonce));
   const value = {
     trader: locations[0]?.trader ?? 0,
@@ -135,10 +144,13 @@ async function isDeniedByLedger({ primary, view }: Session, locations: EnvelopeL
     const lists = reply?.case === "history" ? reply.value.outcomeLists : [];
     // An invalid list may be from a node whose key has just been replaced, so it counts as a failed query.
     const page = await verifyOutcomeLists(view.network, view.certifiedBatch, value, lists).catch(() => undefined);
-    if (!page || page.nonces.some((nonce) => nonces.has(nonce))) {
-      return false;
+    if (!page) {
+      return "failed";
+    }
+    if (page.nonces.some((nonce) => nonces.has(nonce))) {
+      return "listed";
     }
     value.firstBatch = page.lastBatch + 1n;
   }
-  return true;
+  return "absent";
 }

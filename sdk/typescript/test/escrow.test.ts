@@ -274,7 +274,7 @@ for (const batchLead of [0n, 8n]) {
   });
 }
 
-test("one gateway's denial of an outcome gives a verifying client the status unknown", async (context) => {
+test("an outcome that the only gateway hides gives a verifying client the status unknown", async (context) => {
   const gateway = await startHidingGateway(context, 0n, true);
   const alone = await connectClient(context, { gateways: [gateway], expiryBatches: 10, verifySettlements: true });
   const error: unknown = await alone.execute(transfer).catch((reason: unknown) => reason);
@@ -287,6 +287,13 @@ test("one gateway's denial of an outcome gives a verifying client the status unk
 test("the only gateway's denial of an outcome is definite", async (context) => {
   const gateways = [await startProxyGateway(context, { trigger: "submit", keepsForwarding: true })];
   const alone = await connectClient(context, { gateways, expiryBatches: 10 });
+  await assert.rejects(alone.execute(transfer), { status: "expired" });
+  assert.equal((await alone.resolve(await abandonTransfer(context, {}, 5))).state, "expired");
+});
+
+test("the ledger nodes confirm an expiry to a verifying client with one gateway", async (context) => {
+  const gateways = [await startProxyGateway(context, { trigger: "submit", keepsForwarding: true })];
+  const alone = await connectClient(context, { gateways, expiryBatches: 10, verifySettlements: true });
   await assert.rejects(alone.execute(transfer), { status: "expired" });
   assert.equal((await alone.resolve(await abandonTransfer(context, {}, 5))).state, "expired");
 });
