@@ -15,10 +15,17 @@
 **Without an archive.** A matcher's installation now leaves a receipt in the plan's directory and beside the key, the two things that a second installation needs, and refuses if either has one. That also covers the batches that an archive does not show yet.
 The cost: one of the two directories must be writable, and a matcher that loses its disk between the installation and the first start needs its receipts deleted, as the refusal says. `TestPlanIsInstalledOnAMatcherOnce` shows it.
 
-## Why no fix is possible
+## Why the rest is inherent
 
-If both directories come from copies that precede the installation, and there is no archive, every input of the second installation equals that of the first, except the clock.
-A ledger node that survives stops the matchers from signing, so this case has lost every disk, and only clients know that the network has run.
-A deadline in the plan would help only if the matchers also waited for it before their first vote. That fixes the length of the outage before the operators have signed, so it was rejected.
-A deadline for `install` alone would refuse a slow recovery, and still accept a second installation before it.
+Let execution A be: the plan is signed, the plan's and the keys' directories are copied at time t, the plan is installed, the network settles batch R, every disk is lost, and the copies are restored.
+Let execution B be: the plan is signed, and nothing happens from t on. Neither has an archive. A surviving ledger node or matcher would stop the new matchers from signing, so none survives in A.
+At any later time, every file and message that a node or an operator's command can read is the same in both, and so is the clock. `install` therefore decides the same in both. It must refuse in A.
+So it must refuse in B too, from the earliest time at which A can have settled R. Certified voters, witness files and operator-created vote logs do not change that, because all of them are on the lost disks.
+
+That leaves one family of fixes: a plan expires at a time D, and no matcher votes before D. It was rejected for two reasons.
+
+- It makes every recovery last until D, which is fixed before the operators have signed, and a recovery that misses D starts again. A deadline for `install` alone still accepts a second installation before it.
+- It does not remove the second result. Copies that are taken just after the installation need no `install`, and starting them is [bug 922](bug-922-total-loss-restarts-from-genesis.md): a restart from them cannot be told from a first start, at any time.
+
+Only a client has state outside those disks. One that has seen batch R stops with `BATCH_LOST` when R is cut again, because the cut's time differs.
 `TestInstallWithoutAnArchiveOrAReceiptRefusesAPlanThatTheNetworkHasRunPast` is expected to fail.

@@ -2,6 +2,7 @@ package matcher
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -37,4 +38,36 @@ func TestReplayRejectsAnAlteredSnapshot(t *testing.T) {
 	require.NoError(t, c.matchers[0].store.Snapshots.WriteContent(testSnapshotInterval, slices.Values([][]byte{[]byte("altered")})))
 	_, err := replay.OpenDirectory(c.genesis, c.network, c.disks[0].Root())
 	require.ErrorContains(t, err, "does not match its certificate")
+}
+
+// Each case has an older snapshot beside logs that lack one of its inputs, as a crash during the pruning can leave them.
+func TestReplaySkipsASnapshotThatTheLogsDoNotFollow(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	oldBatch := (c.settledBatch/testSnapshotInterval + 1) * testSnapshotInterval
+	newBatch := oldBatch + testSnapshotInterval
+	c.waitUntil("the first snapshot's batch", func() bool { return c.settledBatch >= oldBatch })
+	c.requireTrading()
+	require.LessOrEqual(t, c.settledBatch, newBatch)
+	c.waitUntilStable(newBatch)
+	for _, test := range []struct {
+		directory, name string
+		expectedBatch   uint64
+	}{
+		{"snapshots", "", oldBatch},
+		{"snapshots", fmt.Sprintf("%020d.snapshot", oldBatch), newBatch},
+		{"votes", "000000000001.log", newBatch},
+		{"chunks", "000000000001.log", newBatch},
+		{"keys", "000000000001.log", newBatch},
+	} {
+		root := c.disks[0].Clone().Root()
+		directory, err := root.OpenSub(test.directory)
+		require.NoError(t, err)
+		if test.name != "" {
+			require.NoError(t, directory.Remove(test.name))
+		}
+		opened, err := replay.OpenDirectory(c.genesis, c.network, root)
+		require.NoError(t, err, test)
+		require.Equal(t, c.results[test.expectedBatch], opened.Start, test)
+	}
 }

@@ -131,7 +131,7 @@ func (m *monitor) skipBatches(plan *disaster.Plan) {
 	s := m.simulation
 	files, err := store.OpenSnapshots(s.getMachine(node.Matcher(int(plan.Snapshot.Signatures[0].Signer))).disk.Root())
 	s.requireNoError(err)
-	state, err := snapshot.RestoreOldest(s.genesis, s.network, files, 0)
+	state, err := snapshot.RestoreCertified(s.genesis, s.network, files, plan.GetResumeBatch()-1, 0)
 	s.requireNoError(err)
 	batch := state.Position.State.CutBatch
 	m.chain.finalized, m.chain.state = []consensus.BlockID{state.Position.BlockID}, state.Position.State

@@ -8,10 +8,8 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
-	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/matcher/verdict"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -37,7 +35,7 @@ type Directory struct {
 	ReadKeys func(batch uint64) (*store.BatchKeys, error)
 }
 
-// OpenDirectory starts at the oldest stable snapshot in root, or else at the genesis.
+// OpenDirectory starts at the oldest stable snapshot in root from which the logs lead to the newest, or at the genesis without any.
 func OpenDirectory(genesis *protocol.Genesis, network *protocol.Network, root storage.FS) (*Directory, error) {
 	files, err := store.OpenReader(root, ordering.NewStoreVerifier(network))
 	if err != nil {
@@ -50,11 +48,10 @@ func OpenDirectory(genesis *protocol.Genesis, network *protocol.Network, root st
 	if directory.DivergedResult, err = readDivergedResult(files.Snapshots); err != nil {
 		return nil, err
 	}
-	state, err := snapshot.RestoreOldest(genesis, network, files.Snapshots, node.DrawUint64(&offlineEnvironment{}))
-	if err != nil {
+	state, log, err := selectStart(genesis, network, files)
+	if state == nil {
 		return nil, err
 	}
-	log, err := ordering.ReadVoteLog(network, state.Position, files.VoteRecords)
 	directory.VotedBatch, directory.HasAllVotes = log.VotedBatch, log.IsTrusted && !files.IsVoteLogDamaged
 	blocks := log.Finalized
 	if len(blocks) > 0 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync"
 
 	"kiwara.example/kiwara/internal/matcher/store"
@@ -105,16 +104,12 @@ func adoptApprovedAmendments(network *protocol.Network, content []byte) (hasAdop
 	return hasAdopted
 }
 
-// RestoreOldest returns the state of the oldest stable snapshot, verified against its certificate, or else the genesis.
-func RestoreOldest(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots, hashSeed uint64) (*State, error) {
-	batches, err := files.ListStable()
-	if err != nil {
-		return nil, err
-	}
-	if len(batches) == 0 {
+// RestoreCertified returns the state of the stable snapshot of batch, verified against its certificate. Batch 0 is the genesis.
+func RestoreCertified(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots, batch, hashSeed uint64) (*State, error) {
+	if batch == 0 {
 		return NewGenesisState(genesis, network, hashSeed), nil
 	}
-	content, _, err := ReadCertified(network, files, slices.Min(batches))
+	content, _, err := ReadCertified(network, files, batch)
 	if err != nil {
 		return nil, err
 	}

@@ -66,6 +66,15 @@ func (r *Reader) scanLog(root storage.FS, name string, acceptCorrection func([]b
 	return log, nil
 }
 
+// HasChunk reports whether the chunk with digest is stored.
+func (r *Reader) HasChunk(digest protocol.Hash) bool { return r.chunks.HasDigest(digest) }
+
+// HasKeys reports whether the envelope keys of batch are stored.
+func (r *Reader) HasKeys(batch uint64) bool {
+	_, exists := r.keyIndex[batch]
+	return exists
+}
+
 // ReadChunk returns an encoded chunk. The error wraps fs.ErrNotExist if the chunk
 // is not stored. It is safe for concurrent use.
 func (r *Reader) ReadChunk(digest protocol.Hash) ([]byte, error) {

@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"errors"
-	"io/fs"
 	"sync"
 	"sync/atomic"
 )
@@ -228,30 +227,6 @@ func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {
 	return file, header, nil
 }
 
-// Prune discards the segments that hold only records before position.
-func (l *Log) Prune(position Position) error {
-	for ; l.firstSegment < min(position.Segment, l.header.number); l.firstSegment++ {
-		if err := l.removeSummary(l.firstSegment); err != nil {
-			return err
-		}
-		if err := l.recycle(formatSegmentName(l.firstSegment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (l *Log) recycle(name string) error {
-	if len(l.spares) >= maxSpareSegments {
-		return l.directory.Remove(name)
-	}
-	if err := l.directory.Rename(name, name+spareSuffix); err != nil {
-		return err
-	}
-	l.spares, l.directoryDirty = append(l.spares, name+spareSuffix), true
-	return nil
-}
-
 // Truncate durably discards the synced record at position and every later
 // record. After an error the log must be reopened.
 func (l *Log) Truncate(position Position) error {
@@ -272,16 +247,6 @@ func (l *Log) Truncate(position Position) error {
 	err = errors.Join(err, file.Truncate(position.Offset), file.Sync())
 	l.selectWriter()
 	return err
-}
-
-// removeSegmentsFrom removes the highest segment first, so a crash leaves no gap.
-func (l *Log) removeSegmentsFrom(first uint64) error {
-	for number := l.header.number; number >= first; number-- {
-		if err := l.directory.Remove(formatSegmentName(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return l.directory.Sync()
 }
 
 // Close releases the open segment and discards records that are not synced.

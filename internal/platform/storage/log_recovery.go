@@ -37,6 +37,9 @@ func OpenLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
 	if log.corruption != nil && options.RefuseDamage {
 		return nil, log.corruption
 	}
+	if err := RemoveSegmentsBefore(directory, log.firstSegment); err != nil {
+		return nil, err
+	}
 	return log, log.prepareAppend(first, end)
 }
 
@@ -82,17 +85,23 @@ func (l *Log) prepareAppend(first uint64, end Position) error {
 // reported, so a node must treat even an intact log as possibly out of date, or use a SyncMarker.
 func (l *Log) Corruption() error { return l.corruption }
 
-// listSegments sets firstSegment, header.number and spares from the directory.
+// listSegments sets firstSegment, header.number and spares from the directory. It skips the segments that an interrupted Prune has left.
 func (l *Log) listSegments() error {
 	names, err := l.directory.List()
+	isAfterPrunedSegment := false
 	for _, name := range names {
-		if strings.HasSuffix(name, segmentSuffix+spareSuffix) {
+		segmentName, isSpare := strings.CutSuffix(name, spareSuffix)
+		number, isValid := parseSegmentName(segmentName)
+		switch {
+		case !isValid:
+		case isSpare:
 			l.spares = append(l.spares, name)
-		} else if number, valid := parseSegmentName(name); valid {
-			l.header.number = number
-			if l.firstSegment == 0 {
+			isAfterPrunedSegment = isAfterPrunedSegment || number != l.header.number
+		default:
+			if l.firstSegment == 0 || isAfterPrunedSegment {
 				l.firstSegment = number
 			}
+			l.header.number, isAfterPrunedSegment = number, false
 		}
 	}
 	return err

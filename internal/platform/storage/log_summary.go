@@ -3,8 +3,6 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"io/fs"
 	"slices"
 )
 
@@ -48,10 +46,7 @@ func (l *Log) removeSummary(number uint64) error {
 	if l.options.SummaryBytes == 0 {
 		return nil
 	}
-	if err := l.directory.Remove(formatSummaryName(number)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return ignoreNotExist(l.directory.Remove(formatSummaryName(number)))
 }
 
 // readSummary returns the entries and the length of a segment, or a length of 0 if the segment must be scanned.

@@ -14,23 +14,50 @@ type directory struct {
 	disk *Disk
 	// path is empty or ends with a slash.
 	path string
-	// versions holds the synced entries, then the entries after each later change.
-	versions []entries
+	// files is syncedFiles after unsyncedChanges. Each change is atomic, and has nil for a name that it removes.
+	files, syncedFiles entries
+	unsyncedChanges    []entries
 }
 
-func (d *directory) getEntries() entries { return d.versions[len(d.versions)-1] }
+func (e entries) applyChange(change entries) {
+	maps.Copy(e, change)
+	for name, inode := range change {
+		if inode == nil {
+			delete(e, name)
+		}
+	}
+}
 
-// addVersion returns a copy of the entries that becomes current, for the caller to change.
-func (d *directory) addVersion() entries {
-	d.versions = append(d.versions, maps.Clone(d.getEntries()))
-	return d.getEntries()
+func (d *directory) addChange(change entries) {
+	d.files.applyChange(change)
+	d.unsyncedChanges = append(d.unsyncedChanges, change)
+}
+
+// selectSurvivingFiles applies a prefix of the unsynced changes, and any later ones that share no name with a lost one.
+// choose is that of Disk.copy.
+func (d *directory) selectSurvivingFiles(choose func(count int) int) entries {
+	files, lostNames := maps.Clone(d.syncedFiles), entries{}
+	prefixLength := choose(len(d.unsyncedChanges) + 1)
+	for index, change := range d.unsyncedChanges {
+		isLost := index >= prefixLength && choose(2) == 0
+		for name := range change {
+			_, followsLostChange := lostNames[name]
+			isLost = isLost || followsLostChange
+		}
+		if isLost {
+			maps.Copy(lostNames, change)
+		} else {
+			files.applyChange(change)
+		}
+	}
+	return files
 }
 
 // withInode calls action, under the disk's mutex, with the inode of an existing file.
 func (d *directory) withInode(name string, action func(*inode)) error {
 	d.disk.mutex.Lock()
 	defer d.disk.mutex.Unlock()
-	inode := d.getEntries()[name]
+	inode := d.files[name]
 	if inode == nil {
 		return &fs.PathError{Op: "open", Path: d.path + name, Err: fs.ErrNotExist}
 	}
@@ -42,7 +69,7 @@ func (d *directory) Create(name string) (storage.File, error) {
 	d.disk.mutex.Lock()
 	defer d.disk.mutex.Unlock()
 	created := newInode(nil)
-	d.addVersion()[name] = created
+	d.addChange(entries{name: created})
 	return &file{d.disk, d.path + name, created}, nil
 }
 
@@ -55,21 +82,17 @@ func (d *directory) Open(name string) (opened storage.File, err error) {
 }
 
 func (d *directory) Remove(name string) error {
-	return d.withInode(name, func(*inode) { delete(d.addVersion(), name) })
+	return d.withInode(name, func(*inode) { d.addChange(entries{name: nil}) })
 }
 
 func (d *directory) Rename(oldName, newName string) error {
-	return d.withInode(oldName, func(inode *inode) {
-		files := d.addVersion()
-		delete(files, oldName)
-		files[newName] = inode
-	})
+	return d.withInode(oldName, func(inode *inode) { d.addChange(entries{oldName: nil, newName: inode}) })
 }
 
 func (d *directory) List() ([]string, error) {
 	d.disk.mutex.Lock()
 	defer d.disk.mutex.Unlock()
-	return slices.Sorted(maps.Keys(d.getEntries())), nil
+	return slices.Sorted(maps.Keys(d.files)), nil
 }
 
 func (d *directory) Sync() error {
@@ -78,7 +101,7 @@ func (d *directory) Sync() error {
 	}
 	d.disk.mutex.Lock()
 	defer d.disk.mutex.Unlock()
-	d.versions = []entries{d.getEntries()}
+	d.syncedFiles, d.unsyncedChanges = maps.Clone(d.files), nil
 	return nil
 }
 

@@ -52,7 +52,7 @@ func (d *Disk) openDirectory(path string) *directory {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.directories[path] == nil {
-		d.directories[path] = &directory{disk: d, path: path, versions: []entries{{}}}
+		d.directories[path] = &directory{disk: d, path: path, files: entries{}, syncedFiles: entries{}}
 	}
 	return d.directories[path]
 }
@@ -91,7 +91,7 @@ func (d *Disk) UsedBytes() int {
 
 func (d *Disk) sumLengths() (total int) {
 	for _, directory := range d.directories {
-		for _, inode := range directory.getEntries() {
+		for _, inode := range directory.files {
 			total += len(inode.content)
 		}
 	}
@@ -120,7 +120,7 @@ func (d *Disk) damageByte(random *rand.Rand, prefix string, damage func(n *inode
 	defer d.mutex.Unlock()
 	inodes, totalBytes := map[string]*inode{}, 0
 	for path, directory := range d.directories {
-		for name, inode := range directory.getEntries() {
+		for name, inode := range directory.files {
 			if strings.HasPrefix(path, prefix) {
 				inodes[path+name], totalBytes = inode, totalBytes+len(inode.content)
 			}
@@ -139,8 +139,8 @@ func (d *Disk) damageByte(random *rand.Rand, prefix string, damage func(n *inode
 }
 
 // Crash returns a new disk with what a power loss now would leave, and does not
-// change d. Each directory keeps a random prefix of its unsynced changes, and
-// each unsynced sector survives or not at random. With a nil random, exactly the
+// change d. The unsynced changes of a directory survive in any order, unless they share a name,
+// and each unsynced sector survives or not at random. With a nil random, exactly the
 // synced state survives.
 func (d *Disk) Crash(random *rand.Rand) *Disk {
 	if random == nil {
@@ -160,11 +160,11 @@ func (d *Disk) copy(choose func(count int) int) *Disk {
 	defer d.mutex.Unlock()
 	result := New()
 	for _, path := range slices.Sorted(maps.Keys(d.directories)) {
-		versions := d.directories[path].versions
-		source, target := versions[choose(len(versions))], result.openDirectory(path).getEntries()
+		source, target := d.directories[path].selectSurvivingFiles(choose), result.openDirectory(path)
 		for _, name := range slices.Sorted(maps.Keys(source)) {
-			target[name] = source[name].copy(choose)
+			target.files[name] = source[name].copy(choose)
 		}
+		target.syncedFiles = maps.Clone(target.files)
 	}
 	return result
 }
