@@ -48,6 +48,16 @@ Bug 1463 was suspected from reading, after thousands of seeds had passed: no par
 In seed 573, with a `max_unsettled_batches` of 2, the new voters had stopped before the old ones, and a directory that is further behind than that limit may be a backup. The test now uses the default limit.
 The same cause was first assumed for the refusals with `--lost ledger`. Seed 1051 disproved that, and is the open [bug 1466](bug-1466-deleted-snapshot-returns.md).
 
+## The audit after a disaster
+
+An audit at the end of that test first reported missing inputs in 6 of 60 seeds, and was removed without a trace of their cause. It is back, and both disaster tests now compute the findings that they expect.
+
+- **One kind of finding occurred,** in 32 of 255 seeds, all with `--lost matchers` and an archive: the inputs from some segment up to the recovery's last batch. Only matchers hold inputs, and they upload a segment once it is complete and settled.
+  Keeping more would make settlement wait for a store.
+- **The old check excused any such tail,** however long. The new one requires each segment that the ledger had announced 300 ms before the disaster, the exact batches of each finding, and a recomputed result for every other batch.
+- **Wrong guess: a segment is uploaded 300 ms after it settles.** Seed 13 of `TestDisasterSeeds` disproved it. Ledger nodes announce to the matchers only once per four batches by default.
+- **Wrong guess: the results can reach a store before their inputs,** so that the audit starts early, or `--lost everything` keeps a batch without inputs. No seed did, not even with a `max_unsettled_batches` of 2 to 7 or segments of two to five batches. The test waits for both anyway.
+
 ## The old mechanism
 
 The runs were ported to release 0.5.0 (db430be6), on a branch that is not part of the history. The port has these parts:

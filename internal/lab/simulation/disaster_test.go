@@ -7,7 +7,6 @@ import (
 	"io"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -18,9 +17,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/operator/audit"
 	disaster "kiwara.example/kiwara/internal/operator/recover"
-	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -49,16 +46,17 @@ func runDisasterSeed(seed uint64, log io.Writer) Result {
 			}
 		}
 		s.startNetwork()
+		var disasters []pastDisaster
 		for _, loss := range []disaster.Loss{losses[seed%3], drawElement(s, losses)} {
-			s.tradeUntilDisaster()
+			disasters = append(disasters, pastDisaster{loss, s.tradeUntilDisaster()})
 			s.recoverFromLoss(loss)
 		}
-		s.auditRecoveredArchive()
+		s.auditRecoveredArchive(disasters)
 	})
 }
 
-// tradeUntilDisaster leaves batches in every stage, and sometimes an amendment that is pending.
-func (s *simulation) tradeUntilDisaster() {
+// tradeUntilDisaster leaves batches in every stage, and sometimes an amendment that is pending. It returns pastDisaster.dueBatch.
+func (s *simulation) tradeUntilDisaster() (dueBatch uint64) {
 	if s.drawChance(0.3) {
 		change := protocol.SetParameters("withholding_fee_per_slot", fmt.Sprint(s.random.IntN(9)))
 		relay, count := s.getMachine(node.Matcher(0)).process.relay, len(s.network.LiveAmendments())
@@ -66,8 +64,9 @@ func (s *simulation) tradeUntilDisaster() {
 		s.waitUntil("the amendment is confirmed", recoveryTimeout, func() bool { return len(relay.ListConfirmed()) > count })
 	}
 	s.startLoad(50 * time.Millisecond)
-	s.runFor(4*time.Second + s.drawDuration(8*time.Second))
+	dueBatch = s.runBeforeDisaster(4*time.Second + s.drawDuration(8*time.Second))
 	s.cutPowerOfEveryNode()
+	return dueBatch
 }
 
 func (s *simulation) cutPowerOfEveryNode() {
@@ -230,33 +229,6 @@ func (s *simulation) checkInterruptedEnvelopes(envelopes []*clientcore.Envelope)
 		case isSkipped || envelope.Status == clientcore.StatusUnknown:
 			s.reportViolation("an envelope with verdict %v ended as %v: %v", envelope.Verdict, envelope.Status, envelope.Err)
 		}
-	}
-}
-
-func (s *simulation) auditRecoveredArchive() {
-	if len(s.archive.stores) == 0 {
-		return
-	}
-	lastBatch := s.monitor.watermark
-	auditor := audit.Archive{Genesis: s.genesis, Network: s.genesisNetwork.Clone(), Stores: &objectstore.Group{Stores: s.archive.ledgerPolicy.Stores}}
-	s.waitUntil("the run's batches are archived", pruningTimeout, func() bool {
-		batches, err := auditor.SelectRange(audit.Bound{}, audit.Bound{})
-		return err == nil && batches.LastBatch >= lastBatch
-	})
-	batches := audit.Range{FirstBatch: 1, LastBatch: lastBatch}
-	report, err := auditor.AuditRange(context.Background(), batches, 1)
-	s.requireNoError(err)
-	// Lost matchers take their last inputs with them.
-	findings := slices.DeleteFunc(slices.Clone(report.Findings), func(finding string) bool {
-		return s.counters["recovered_matchers"] > 0 && slices.ContainsFunc(s.network.ListRecoveries(), func(recovery protocol.Recovery) bool {
-			return strings.Contains(finding, fmt.Sprintf(" to %d were not recomputed: no store has inputs", recovery.LastBatch))
-		})
-	})
-	if len(findings) > 0 || report.VerifiedCount+report.SkippedCount != lastBatch {
-		s.reportViolation("the audit of the archive failed:\n%s", report)
-	}
-	if needsInputs := s.network.RulesAt(1) == protocol.Rules1; !needsInputs || len(report.Findings) == 0 {
-		s.requireNoError(auditor.Export(context.Background(), audit.Transfers, batches, io.Discard))
 	}
 }
 

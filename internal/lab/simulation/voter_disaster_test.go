@@ -33,10 +33,11 @@ func runVoterDisasterSeed(seed uint64, log io.Writer) Result {
 			o.changeMembers()
 		}
 		s.waitUntil("every amendment is confirmed", recoveryTimeout, func() bool { return len(s.listConfirmedAmendments()) == len(s.changes) })
-		s.runFor(2*amendmentRetryInterval + s.drawDuration(2*time.Second))
+		dueBatch := s.runBeforeDisaster(2*amendmentRetryInterval + s.drawDuration(2*time.Second))
 		o.stopNetwork()
 		s.recoverFromLoss(loss)
 		o.finishChanges()
+		s.auditRecoveredArchive([]pastDisaster{{loss, dueBatch}})
 	})
 }
 
