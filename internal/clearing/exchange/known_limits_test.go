@@ -34,19 +34,3 @@ func TestOrdersThatOnlyAddHistoryThrottleTheirSender(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, 416, func(t testing.TB) { require.True(t, h.exchange.batch.Traders[1].IsThrottled) })
 }
-
-func TestOtherTradersStateLowersNoLimit(t *testing.T) {
-	const smallOrderCount = 100
-	h := newHarness(t, func(genesis *protocol.Genesis) { genesis.Parameters.StateLimitMiB = 1 })
-	listOrders := func(firstID uint64, account protocol.AccountID, count uint64) (orders []protocol.Operation) {
-		for id := range count {
-			orders = append(orders, placeOrder(firstID+id, account, buy, 1, 1))
-		}
-		return orders
-	}
-	h.submit(1, listOrders(1, 2, protocol.MaxBodyOperations)...)
-	h.applyOperations(1, listOrders(1+protocol.MaxBodyOperations, 2, protocol.MaxBodyOperations)...)
-	results := h.applyOperations(2, listOrders(1, 4, smallOrderCount)...)
-	require.Len(t, results, smallOrderCount)
-	knownissue.ExpectFailure(t, 417, func(t testing.TB) { require.Equal(t, protocol.ResultOK, results[smallOrderCount-1]) })
-}

@@ -72,7 +72,7 @@ func TestFullOrderIDLogRefusesAndForgetsNothing(t *testing.T) {
 	h.skippedMS = protocol.UniqueOrderIDRetentionMS
 	h.clearBatch()
 	require.Nil(t, h.exchange.batch.Traders[1].IDLogs[portfolio.UniqueOrderIDs])
-	require.EqualValues(t, 3*512+2*80, bytesWithIDs-h.result.StateBytes)
+	require.EqualValues(t, 3*512, bytesWithIDs-h.result.StateBytes, "only the orders count, because the limit of the IDs is provisioned")
 }
 
 func TestAmendedOrderKeepsItsOtherFields(t *testing.T) {

@@ -77,12 +77,6 @@ func (s *TraderSettings) ReplaceLimitState() *LimitState {
 	return s.LimitState
 }
 
-// SetLimit must not be called in step 1.
-func (t *Trader) SetLimit(limit protocol.Limit) {
-	t.ReplaceLimitState().Limits[limit.Kind] = limit.Value
-	t.BalanceLimit = t.Limits[protocol.LimitBalances]
-}
-
 // NewTrader returns a trader without accounts, and retains keys.
 func NewTrader(keys []protocol.TraderKey, hashSeed uint32) Trader {
 	return Trader{

@@ -201,7 +201,7 @@ func (r *registry) setLimit(id protocol.TraderID, limit protocol.Limit) protocol
 	case limit.Value > protocol.MaxLimitValue:
 		return protocol.ResultInvalidAmount
 	}
-	r.GetWritableTrader(id).SetLimit(limit)
+	r.SetLimit(id, limit)
 	registrations := r.getRegistrations(id)
 	registrations.Records = limit.Append(append(registrations.Records, byte(protocol.RecordLimitChanged)))
 	r.publishLimit(id, limit)

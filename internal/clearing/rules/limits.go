@@ -57,10 +57,15 @@ func (b *Batch) resolveLimit(id protocol.TraderID, kind protocol.LimitKind, limi
 	switch {
 	case limit != 0:
 		return int(limit)
-	case kind >= protocol.LimitBalances && id == b.Administrator:
+	case b.isAdministratorLimit(id, kind):
 		return protocol.MaxLimitValue
 	}
 	return int(b.defaultLimits[kind])
+}
+
+// isAdministratorLimit reports whether the default of kind is protocol.MaxLimitValue for id.
+func (b *Batch) isAdministratorLimit(id protocol.TraderID, kind protocol.LimitKind) bool {
+	return kind >= protocol.LimitBalances && id == b.Administrator
 }
 
 // GetQuota returns the slots per batch that admission is to allow id.

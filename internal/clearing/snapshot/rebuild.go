@@ -129,7 +129,7 @@ func (r *Rebuilder) applyRegistryRecord(id uint32, record *protocol.Record) {
 	case protocol.RecordKeyRevoked:
 		current.Traders[id].Keys = slices.DeleteFunc(slices.Clone(current.Traders[id].Keys), func(key protocol.TraderKey) bool { return key.Key == record.Key.Key })
 	case protocol.RecordLimitChanged:
-		current.Traders[id].SetLimit(record.Limit)
+		current.SetLimit(protocol.TraderID(id), record.Limit)
 	default:
 	}
 }

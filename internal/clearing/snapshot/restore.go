@@ -125,10 +125,13 @@ func (r *restorer) readSettings() {
 
 func (r *restorer) readRules2State(id protocol.TraderID) {
 	decoder, trader := r.decoder, &r.Traders[id]
-	state := portfolio.LimitState{Limits: protocol.ReadLimits(decoder)}
-	if state.HistoryDebt, state.HistoryBatch, state.IsThrottled = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool(); state != portfolio.DefaultLimitState {
+	limits := protocol.ReadLimits(decoder)
+	state := portfolio.LimitState{HistoryDebt: decoder.Uvarint(), HistoryBatch: decoder.Uvarint(), IsThrottled: decoder.Bool()}
+	if state != portfolio.DefaultLimitState {
 		*trader.ReplaceLimitState() = state
-		trader.BalanceLimit = state.Limits[protocol.LimitBalances]
+	}
+	for _, limit := range limits.ListSet() {
+		r.SetLimit(id, limit)
 	}
 	trader.OrderBaseline, trader.BaselineBatch = decoder.Uvarint(), decoder.Uvarint()
 	if status := protocol.ReadTraderStatus(decoder); status != (protocol.TraderStatus{}) {

@@ -41,6 +41,8 @@ type State struct {
 	TradersByRegistrationKey map[protocol.PublicKey]protocol.TraderID
 	// KeyReplacementTimesMS has the traders with a pending key replacement.
 	KeyReplacementTimesMS map[protocol.TraderID]int64
+	// ProvisionedTraders has the administrator, and the traders with any limit other than the default.
+	ProvisionedTraders map[protocol.TraderID]struct{}
 	// ReservesFullFee is set if reservations ignore the orders' fee credits, as rules 2 require.
 	ReservesFullFee bool
 	// PendingCopies have not yet copied every trader.
@@ -62,8 +64,9 @@ func New(genesis *protocol.Genesis, network *protocol.Network, hashSeed uint64) 
 	s.Traders = make([]portfolio.Trader, 0, len(genesis.Traders))
 	for _, entry := range genesis.Traders {
 		id := s.AddTrader([]protocol.TraderKey{{Key: entry.Key}})
-		if limits := entry.GetLimits(); limits != (protocol.Limits{}) {
-			s.Traders[id].ReplaceLimitState().Limits = limits
+		limits := entry.GetLimits()
+		for _, limit := range limits.ListSet() {
+			s.SetLimit(id, limit)
 		}
 		for range entry.AccountCount {
 			s.AddAccount(id)
@@ -87,6 +90,7 @@ func NewEmpty(genesis *protocol.Genesis, network *protocol.Network, hashSeed uin
 
 		TradersByRegistrationKey: map[protocol.PublicKey]protocol.TraderID{},
 		KeyReplacementTimesMS:    map[protocol.TraderID]int64{},
+		ProvisionedTraders:       map[protocol.TraderID]struct{}{genesis.Administrator: {}},
 	}
 }
 
@@ -168,6 +172,18 @@ func (s *State) SetStatus(id protocol.TraderID, status protocol.TraderStatus) {
 	s.GetWritableTrader(id).ReplaceLimitState().Status = status
 	if delete(s.KeyReplacementTimesMS, id); status.ReplacementTimeMS != 0 {
 		s.KeyReplacementTimesMS[id] = status.ReplacementTimeMS
+	}
+}
+
+// SetLimit replaces a limit of id. It must not be called in step 1.
+func (s *State) SetLimit(id protocol.TraderID, limit protocol.Limit) {
+	trader := s.GetWritableTrader(id)
+	trader.ReplaceLimitState().Limits[limit.Kind] = limit.Value
+	trader.BalanceLimit = trader.Limits[protocol.LimitBalances]
+	if trader.Limits == (protocol.Limits{}) && id != s.Administrator {
+		delete(s.ProvisionedTraders, id)
+	} else {
+		s.ProvisionedTraders[id] = struct{}{}
 	}
 }
 

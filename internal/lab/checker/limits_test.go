@@ -224,9 +224,10 @@ func TestGenesisAndAmendmentsProvisionQuotas(t *testing.T) {
 	require.Empty(t, r.check().Violations)
 }
 
-func TestStateLimitRefusesOnlyTradersAboveTheirPart(t *testing.T) {
-	const ok, exceeded, guaranteedOrders = protocol.ResultOK, protocol.ResultLimitExceeded, 64
+func TestStateLimitRefusesOnlyTradersAboveTheirPartUnderRules4(t *testing.T) {
+	const ok, exceeded = protocol.ResultOK, protocol.ResultLimitExceeded
 	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RulesVersion = protocol.Rules4
 	genesis.Parameters.StateLimitMiB, genesis.Traders[3].OpenOrders = 1, 1000
 	r := newRecorder(t, genesis, 0)
 	placeOrders := func(trader protocol.TraderID, count int) []protocol.ResultCode {

@@ -85,7 +85,7 @@ var helpByName = map[string]string{
 	"served_subkey_requests":       "Traders' requests for escrow subkeys that were answered.",
 	"snapshot_batch":               "The batch of the newest stable snapshot.",
 	"snapshot_bytes":               "The size of the newest snapshot.",
-	"state_limit_ratio":            "The size of the exchange's state as a part of state_limit_mib.",
+	"state_limit_ratio":            "The state that counts against state_limit_mib, as a part of it.",
 	"suspended_peers":              "Peers that are read only once a second after an invalid message.",
 	"throttled_sessions":           "Times that a connection's input was delayed at its rate limit.",
 	"transport_disconnected_drops": "Messages that were dropped because their peer was disconnected.",

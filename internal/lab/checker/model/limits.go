@@ -25,12 +25,24 @@ type limits struct {
 func (m *Model) hasRules2() bool { return m.rules >= protocol.Rules2 }
 func (m *Model) hasRules3() bool { return m.rules >= protocol.Rules3 }
 func (m *Model) hasRules4() bool { return m.rules >= protocol.Rules4 }
+func (m *Model) hasRules5() bool { return m.rules >= protocol.Rules5 }
+
+// stateItemBytes is indexed by limit kind.
+var stateItemBytes = [...]int{0, 0, 512, 8, 64, 64, 128, 0, 80}
+
+func (m *Model) getStateLimitBytes() int64 {
+	return cmp.Or(m.network.ParametersAt(m.batch).StateLimitMiB, 4096) << 20
+}
 
 func (m *Model) getLimit(t *trader, kind protocol.LimitKind) int {
 	parameters := m.network.ParametersAt(m.batch)
 	defaults := [...]int{0, int(parameters.TraderQuotaSlots), parameters.MaxOpenOrdersPerTrader, 65_536, 1_048_576, 65_536, 262_144, 1024, 2_097_152}
-	if guaranteed := [...]int{0, 0, 64, 256, 256, 64, 64, 0, 256}[kind]; m.hasRules3() && m.freeStateSteps < 12 && guaranteed > 0 {
+	guaranteed := [...]int{0, 0, 64, 256, 256, 64, 64, 0, 256}[kind]
+	if guaranteed > 0 && m.hasRules3() && m.freeStateSteps < 12 {
 		defaults[kind] = min(defaults[kind], guaranteed<<m.freeStateSteps)
+	}
+	if guaranteed > 0 && m.hasRules5() {
+		defaults[kind] = min(defaults[kind], guaranteed+int(m.getStateLimitBytes())/(16*stateItemBytes[kind]))
 	}
 	if t.id == m.genesis.Administrator && kind > protocol.LimitAccounts {
 		defaults[kind] = 1 << 28
@@ -39,12 +51,21 @@ func (m *Model) getLimit(t *trader, kind protocol.LimitKind) int {
 }
 
 // measureState returns the bytes that count against the state limit at the start of the batch.
-func (m *Model) measureState() int64 {
-	size := int64(64*m.balanceCount + 8*len(m.owners))
+func (m *Model) measureState() (size int64) {
 	for _, t := range m.traders {
 		t.movementIDs.removeExpired(m.timeMS)
 		t.uniqueOrders.removeExpired(m.timeMS)
-		size += int64(512*(len(t.orders)-len(t.withdrawnOrders)) + 128*len(t.movementIDs.uses) + 80*len(t.uniqueOrders.uses))
+		l := &t.limits
+		counts := [...]int{
+			0, 0, len(t.orders) - len(t.withdrawnOrders), t.accountCount, t.balanceCount - l.sponsoredCount + l.exemptCount,
+			l.sponsoringCount, len(t.movementIDs.uses), 0, len(t.uniqueOrders.uses),
+		}
+		for kind, count := range counts {
+			isProvisioned := l.values[kind] != 0 || (t.id == m.genesis.Administrator && kind > int(protocol.LimitAccounts))
+			if !isProvisioned || !m.hasRules5() {
+				size += int64(count * stateItemBytes[kind])
+			}
+		}
 	}
 	return size
 }

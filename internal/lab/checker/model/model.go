@@ -4,7 +4,6 @@
 package model
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -217,7 +216,7 @@ func (m *Model) beginBatch(input *protocol.BatchInput) {
 	previousRules := m.rules
 	m.batch, m.timeMS, m.rules = input.Batch, input.TimeMS, m.network.RulesAt(input.Batch)
 	if m.hasRules3() {
-		limitBytes := cmp.Or(m.network.ParametersAt(m.batch).StateLimitMiB, 4096) << 20
+		limitBytes := m.getStateLimitBytes()
 		m.freeStateSteps = max(0, 24*(limitBytes-m.measureState())/limitBytes)
 	}
 	for _, t := range m.traders {
