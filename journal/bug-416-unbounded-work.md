@@ -1,12 +1,10 @@
-# Bug 416: work without a bound (partly open)
+# Bug 416: work without a bound
 
 **Found by** reading.
 
 **Symptom, as the test shows it.** Orders that are placed and cancelled are never throttled. Requests to ledger nodes, long history reads, console downloads and a depth query's offset have no test.
 
-A fix needs a new rules version, because it changes results.
-
-**Expected to fail:** `TestOrdersThatOnlyAddHistoryThrottleTheirSender`.
+The orders are [fixed in rules 5](#the-volume-debt).
 
 **Two of the reports are not real.** The queue of long history reads is first in, first out, but the scheduler admits only two scans of one owner at a time, so another's waits for no backlog (`TestLongScanDoesNotWaitForAnotherTradersBacklog`, which passed unchanged).
 By reading, a depth query's offset costs at most the book's levels, one page at a time, each of which is charged to the query's owner at the gateway and the ledger.
@@ -15,8 +13,6 @@ By reading, a depth query's offset costs at most the book's levels, one page at 
 
 A gateway serves 60 requests a second for the console's files, after a burst of 300. Sources take turns, as in TLS handshakes, and a request that has waited for 3 s gets HTTP 429.
 **Cost:** at most 20 page loads a second per gateway. **Test:** `TestDownloadsOfOneSourceAreBoundedAndDelayNoOther`.
-
-Orders were not changed. A cost for orders that are cancelled in their own batch is avoided by cancelling one batch later, and a cost for all unfilled orders throttles market makers. That needs a decision on a ratio of orders to trades.
 
 ## Requests to ledger nodes
 
@@ -38,3 +34,23 @@ Two changes of the history rule's cost under rules 4 made the expected failure p
 
 A credit of 2 per fill would spare that trader, which has 11,100 fills per batch. That is a ratio of orders to trades, and was not built: it would throttle a market maker whose quotes nobody takes,
 which clearing cannot tell from a trader that fills the disks. Nor does any throttle end the growth, since it lowers a default trader's 8,192 slots only to 1,024. `quota_slots` can do that already. Only a fee would make the history cost something.
+
+## The volume debt
+
+The failed attempt asked clearing to tell a market maker from a trader that fills the disks. It cannot, but the administrator already does: a market maker has a raised `quota_slots`.
+So under rules 5 every operation of any other trader counts, whatever its result, against the same `history_rate`. No mix of placing, cancelling, `one_batch` orders or failures avoids it.
+A default trader's lasting rate falls from 8,192 operations per batch to 1,024, which is 2% of the reference load, and the administrator can lower it to 1 without lowering that trader's bursts to the same.
+
+| Option | Decision |
+|---|---|
+| A credit for fills, as in a ratio of orders to trades | Two accounts of one trader can cross one lot for a fee of one unit, so the credit is nearly free, and each fill adds history too |
+| One debt with the present bound of 64 rates | A broker would be throttled after 10 batches at its default quota, which would make that quota meaningless |
+| One debt with the new bound | Simpler, but a flood of failures would last 128 times as long, and traders with a raised quota would have no throttle at all |
+| A fee per order | It needs a price that suits every venue, and an answer for a trader that cannot pay, which is this throttle again |
+
+**Cost.** A trader without a raised quota that averages over 1,024 operations per batch is throttled to that, at the earliest after 1,171 batches. No reference workload has one. A matcher snapshot of rules 5 has one more byte per trader.
+
+**Tests.** `TestOrdersThatOnlyAddHistoryThrottleTheirSender` was expected to fail before. It now also restores a snapshot before each batch. `TestVolumeThrottlesEveryTraderWithoutARaisedQuota` compares clearing with the checker's model.
+
+**What is inherent.** P1 and P5 require a lasting record of each admitted operation. A trader that quotes at prices which nobody takes, and one that only means to fill the disks, can send the same operations and get the same results.
+So a rule that lets the first send r operations per batch without a fee lets the second add r records per batch. Only r can be chosen.

@@ -22,7 +22,7 @@ const (
 	LimitSponsoredBalances
 	// LimitMovementIDs bounds the movement IDs that the trader used within MovementIDRetentionMS.
 	LimitMovementIDs
-	// LimitHistoryRate bounds the trader's failed and non-trading operations per batch, on average.
+	// LimitHistoryRate bounds the trader's operations per batch, on average. docs/market-rules.md says which count.
 	LimitHistoryRate
 	// LimitUniqueOrderIDs bounds the IDs of the trader's unique orders within UniqueOrderIDRetentionMS, from rules 5 on.
 	LimitUniqueOrderIDs

@@ -10,6 +10,16 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
+// firstCreatedAccount follows the accounts of the genesis.
+const firstCreatedAccount = 16
+
+// applyOperations clears a batch with one more envelope, and returns its results.
+func (h *harness) applyOperations(trader protocol.TraderID, operations ...protocol.Operation) []protocol.ResultCode {
+	envelope := h.submit(trader, operations...)
+	h.clearBatch()
+	return h.observer.outcomes[envelope.Nonce].Results
+}
+
 // The trader has the funds for one interval's orders. After an outage, a gateway puts those of eight intervals into one batch.
 func TestBacklogOfAnOutageThrottlesNoTrader(t *testing.T) {
 	const ordersPerInterval, backlogIntervals = 12, 8
@@ -34,4 +44,27 @@ func TestBacklogOfAnOutageThrottlesNoTrader(t *testing.T) {
 		h.applyOperations(1, listOrders(1)...)
 	}
 	require.Zero(t, h.exchange.batch.Traders[1].HistoryDebt, "successful orders repay the debt before another outage")
+}
+
+// The orders never fill, so they pay no fee, and each adds two records to the history.
+func TestOrdersThatOnlyAddHistoryThrottleTheirSender(t *testing.T) {
+	const quotaSlots, maxVolumeDebt = 64, 8192
+	h := newHarness(t)
+	h.expectResults("ok ok", 0, setLimit(1, protocol.LimitHistoryRate, 1), setLimit(1, protocol.LimitQuotaSlots, quotaSlots))
+	var operations []protocol.Operation
+	for id := range uint64(quotaSlots / 2) {
+		operations = append(operations, placeOrder(id+1, 2, buy, 1, 1), cancelOrder(id+1))
+	}
+	for batchIndex := range maxVolumeDebt/(quotaSlots-1) + 1 {
+		require.False(t, h.exchange.batch.Traders[1].IsThrottled, "after %d batches", batchIndex)
+		h.exchange = h.restoreReplica(1)
+		require.Equal(t, slices.Repeat([]protocol.ResultCode{protocol.ResultOK}, len(operations)), h.applyOperations(1, operations...))
+	}
+	h.expectQuotaUpdate(1, 1)
+
+	for range quotaSlots {
+		h.clearBatch()
+	}
+	h.expectResults("ok", 1, operations[0])
+	h.expectQuotaUpdate(1, quotaSlots)
 }

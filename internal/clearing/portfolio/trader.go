@@ -62,10 +62,10 @@ func (s *TraderSettings) FindKey(key protocol.PublicKey) int {
 type LimitState struct {
 	// Limits has 0 for a default.
 	Limits protocol.Limits
-	// HistoryDebt is the debt after HistoryBatch. Both are 0 if there is none.
-	HistoryDebt, HistoryBatch uint64
-	IsThrottled               bool
-	Status                    protocol.TraderStatus
+	// HistoryDebt and VolumeDebt are the debts after HistoryBatch, which is 0 if there is none.
+	HistoryDebt, VolumeDebt, HistoryBatch uint64
+	IsThrottled                           bool
+	Status                                protocol.TraderStatus
 }
 
 // DefaultLimitState is never modified.

@@ -15,6 +15,8 @@ const (
 	DebtRateMultiple  = 64
 	// From rules 4, that debt must also exceed debtQuotaMultiple times its quota_slots.
 	debtQuotaMultiple = 2
+	// From rules 5, a trader is also throttled while its volume debt exceeds volumeRateMultiple times its history rate.
+	volumeRateMultiple = 8192
 	// Padding gives an envelope at most paddedSlotsPerOperation slots for each operation. More count as failed operations.
 	paddedSlotsPerOperation = 2
 
@@ -78,14 +80,22 @@ func (b *Batch) GetQuota(id protocol.TraderID) uint32 {
 	return uint32(quota)
 }
 
-// GetMaxDebt returns the highest debt that does not throttle id. From rules 4 it covers the backlog of an outage, whose
+// IsVolumeLimited reports whether successful orders add to the debt of id. With a quota above the default, the
+// administrator has accepted that volume.
+func (b *Batch) IsVolumeLimited(id protocol.TraderID) bool {
+	return b.Version >= protocol.Rules5 && b.Traders[id].Limits[protocol.LimitQuotaSlots] <= b.Parameters.TraderQuotaSlots
+}
+
+// ExceedsMaxDebt reports whether a debt of id throttles it. From rules 4 the bound covers the backlog of an outage, whose
 // operations compete for the funds and the limits of one batch.
-func (b *Batch) GetMaxDebt(id protocol.TraderID) uint64 {
-	maxDebt := DebtRateMultiple * uint64(b.GetLimit(id, protocol.LimitHistoryRate))
+func (b *Batch) ExceedsMaxDebt(id protocol.TraderID) bool {
+	trader, rate := &b.Traders[id], uint64(b.GetLimit(id, protocol.LimitHistoryRate))
+	maxDebt := DebtRateMultiple * rate
 	if b.Version >= protocol.Rules4 {
-		return max(maxDebt, debtQuotaMultiple*uint64(b.GetLimit(id, protocol.LimitQuotaSlots)))
+		maxDebt = max(maxDebt, debtQuotaMultiple*uint64(b.GetLimit(id, protocol.LimitQuotaSlots)))
 	}
-	return maxDebt
+	isOverVolume := trader.VolumeDebt > max(maxDebt, volumeRateMultiple*rate) && b.IsVolumeLimited(id)
+	return trader.HistoryDebt > maxDebt || isOverVolume
 }
 
 // NewQuotaUpdate returns the update that sets the quota of id to GetQuota.

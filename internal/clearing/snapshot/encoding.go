@@ -152,7 +152,8 @@ func (t *traderSnapshot) appendRules5State(buffer []byte) []byte {
 		buffer = appendUvarints(buffer, used.ID, used.Value-previous.Value, uint64(used.TimeMS-previous.TimeMS))
 		previous = used
 	}
-	return codec.AppendList(buffer, t.settings.Sessions, (*protocol.Session).Append)
+	buffer = codec.AppendList(buffer, t.settings.Sessions, (*protocol.Session).Append)
+	return appendUvarints(buffer, t.settings.VolumeDebt)
 }
 
 // appendDeadline writes NoDeadlineMS as 0. A real deadline is after some batch time, so it is positive.

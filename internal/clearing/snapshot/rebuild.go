@@ -268,7 +268,7 @@ func (r *Rebuilder) Finish(header protocol.ResultHeader) (snapshot *Snapshot, ad
 		settings.DeadManDeadlineMS, settings.OrderBaseline, settings.BaselineBatch = max(1, header.TimeMS), 0, 0
 		settings.ReducedQuotaSlots, settings.IsIncidentCharged, settings.QuotaReducedBatch, settings.IncidentStarts = 0, false, 0, nil
 		limits := settings.ReplaceLimitState()
-		limits.HistoryDebt, limits.HistoryBatch, limits.IsThrottled = 0, 0, false
+		limits.HistoryDebt, limits.VolumeDebt, limits.HistoryBatch, limits.IsThrottled = 0, 0, 0, false
 		for _, key := range settings.Keys {
 			if !key.ReadOnly {
 				admissions = append(admissions, protocol.AdmissionUpdate{Kind: protocol.AdmissionAddKey, Trader: id, Key: key.Key})

@@ -159,6 +159,10 @@ func (r *restorer) readRules5State(trader *portfolio.Trader) {
 	for range decoder.Int(protocol.MaxSessionsPerTrader) {
 		trader.Sessions = append(trader.Sessions, protocol.ReadSession(decoder))
 	}
+	volumeDebt := decoder.Uvarint()
+	if volumeDebt != 0 {
+		trader.ReplaceLimitState().VolumeDebt = volumeDebt
+	}
 }
 
 func (r *restorer) readOwners() {

@@ -58,26 +58,37 @@ func (t *traderRun) admitNonOrderOperation(kind protocol.OperationKind, keyIndex
 // applyHistoryRule runs after the current trader's operations.
 func (t *traderRun) applyHistoryRule(envelopes []protocol.BatchEnvelope) {
 	step, previous := t.step, t.trader.LimitState
-	cost := len(t.results) - 2*t.usage.orderSuccessCount
+	volume := len(t.results)
 	for i := range t.outcomes {
-		cost += step.ComputeEnvelopeCost(&envelopes[i], &t.outcomes[i])
+		volume += step.ComputeEnvelopeCost(&envelopes[i], &t.outcomes[i])
 	}
-	rate := uint64(step.GetLimit(t.id, protocol.LimitHistoryRate))
-	if (previous.HistoryDebt == 0 && cost <= int(rate)) || step.Version == protocol.Rules1 {
+	// A successful order operation is part of volume, and counts as -1.
+	cost := volume - 2*t.usage.orderSuccessCount
+	if step.Version < protocol.Rules4 {
+		cost = max(0, cost)
+	}
+	if !step.IsVolumeLimited(t.id) {
+		volume = 0
+	}
+	rate := step.GetLimit(t.id, protocol.LimitHistoryRate)
+	if (previous.HistoryBatch == 0 && max(cost, volume) <= rate) || step.Version == protocol.Rules1 {
 		return
 	}
-	batch, debt := step.Header.Batch, previous.HistoryDebt
-	debt -= min(debt, rate*min(batch-previous.HistoryBatch-1, debt/rate+1))
-	debt += uint64(max(0, cost))
-	debt -= min(debt, rate)
-	if step.Version >= protocol.Rules4 {
-		debt -= min(debt, uint64(max(0, -cost)))
-	}
+	skippedCount := step.Header.Batch - previous.HistoryBatch - 1
 
 	effects := t.useEffects()
 	state := t.trader.ReplaceLimitState()
-	state.HistoryDebt, state.HistoryBatch, state.IsThrottled = debt, batch*min(debt, 1), debt > step.GetMaxDebt(t.id)
+	state.HistoryDebt = computeDebt(previous.HistoryDebt, skippedCount, uint64(rate), cost)
+	state.VolumeDebt = computeDebt(previous.VolumeDebt, skippedCount, uint64(rate), volume)
+	state.HistoryBatch = step.Header.Batch * min(state.HistoryDebt+state.VolumeDebt, 1)
+	state.IsThrottled = step.ExceedsMaxDebt(t.id)
 	if state.IsThrottled != previous.IsThrottled {
 		effects.QuotaUpdates = append(effects.QuotaUpdates, step.NewQuotaUpdate(t.id))
 	}
+}
+
+// computeDebt returns debt after skippedCount batches without an envelope, and then one batch with cost.
+func computeDebt(debt, skippedCount, rate uint64, cost int) uint64 {
+	debt -= min(debt, rate*min(skippedCount, debt/rate+1))
+	return uint64(max(0, int64(debt)+int64(cost)-int64(rate)))
 }

@@ -50,6 +50,35 @@ func TestDebtAboveTwoQuotasThrottlesUntilItIsRepaid(t *testing.T) {
 	require.Empty(t, r.check().Violations)
 }
 
+func TestVolumeThrottlesEveryTraderWithoutARaisedQuota(t *testing.T) {
+	const defaultQuotaSlots, batchCount = protocol.MaxBodyOperations, 9
+	for _, c := range []struct {
+		rules       protocol.RulesVersion
+		quotaSlots  uint32
+		isThrottled bool
+	}{{protocol.Rules5, 0, true}, {protocol.Rules5, defaultQuotaSlots, true}, {protocol.Rules5, defaultQuotaSlots + 1, false}, {protocol.Rules4, 0, false}} {
+		genesis := protocoltest.NewGenesis()
+		genesis.Parameters.TraderQuotaSlots, genesis.Parameters.RulesVersion, genesis.Traders[1].QuotaSlots = defaultQuotaSlots, c.rules, c.quotaSlots
+		r := newRecorder(t, genesis, 0)
+		r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: 1}})
+		for range batchCount {
+			require.Equal(t, defaultQuotaSlots, r.countAccepted(1, buildRestingOrder))
+		}
+		require.Equal(t, c.isThrottled, slices.Contains(r.updates[batchCount], protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: 1, QuotaSlots: 1}), "%+v", c)
+
+		// An envelope beyond the throttled quota shows whether the model agrees.
+		for range genesis.Parameters.MaxUnsettledBatches {
+			r.recordBatch(nil)
+		}
+		envelope := r.sealEnvelope(1, []protocol.Operation{{Kind: protocol.OperationCancelAll}, {Kind: protocol.OperationCancelAll}})
+		if c.isThrottled {
+			envelope.Status = protocol.OutcomeOverQuota
+		}
+		r.recordBatch([]history.Envelope{envelope})
+		require.Empty(t, r.check().Violations, "%+v", c)
+	}
+}
+
 func TestDebtAbove64RatesThrottlesATraderWithALowQuota(t *testing.T) {
 	const quotaSlots, rate = 16, 2
 	genesis := protocoltest.NewGenesis()

@@ -17,7 +17,7 @@ type limits struct {
 	// exemptCount counts its balances that have itself as their sponsor, which sponsoringCount omits.
 	exemptCount       int
 	orderBaseline     int
-	debt              int
+	debt, volumeDebt  int
 	lastEnvelopeBatch uint64
 	isThrottled       bool
 }
@@ -151,7 +151,13 @@ func (m *Model) applyHistoryRule(t *trader, orderSuccessCount int) {
 		cost = max(0, cost)
 	}
 	l.debt = max(0, max(0, l.debt-rate*int(m.batch-l.lastEnvelopeBatch-1))+cost-rate)
-	if l.lastEnvelopeBatch = m.batch; l.isThrottled != (l.debt > maxDebt) {
+	volume, isVolumeLimited := 0, m.hasRules5() && m.getLimit(t, protocol.LimitQuotaSlots) <= int(m.network.ParametersAt(m.batch).TraderQuotaSlots)
+	if isVolumeLimited {
+		volume = chargedCount + orderSuccessCount
+	}
+	l.volumeDebt = max(0, max(0, l.volumeDebt-rate*int(m.batch-l.lastEnvelopeBatch-1))+volume-rate)
+	l.lastEnvelopeBatch = m.batch
+	if l.isThrottled != (l.debt > maxDebt || (isVolumeLimited && l.volumeDebt > 8192*rate && l.volumeDebt > maxDebt)) {
 		l.isThrottled = !l.isThrottled
 		m.updateQuota(t)
 	}
