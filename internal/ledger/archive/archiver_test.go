@@ -276,6 +276,18 @@ func TestPruningChangesNoQueryResult(t *testing.T) {
 	require.Equal(t, 1, requestCount, "the summary rules out every segment")
 }
 
+func TestPageVerifiesEachCertificateOnceForAllShards(t *testing.T) {
+	h := newHarness(t, 30)
+	h.settleBatches(8 * testSegmentBatches)
+	query := ledgerrpc.Query{Kind: ledgerrpc.QueryHistory, ExtraShards: []int{1}, AllTraders: true, AllInstruments: true, FirstBatch: 1, Batch: testSegmentBatches}
+	require.True(t, h.history.IsPruned(query.Batch))
+	scanAllPages(t, h.history, query) // This fills the caches, so that verification remains as the cost.
+	reply, err := h.history.ScanHistory(&query)
+	require.NoError(t, err)
+	require.EqualValues(t, testSegmentBatches, reply.ScannedCount)
+	require.InEpsilon(t, testSegmentBatches*verificationCost, reply.Cost, 0.25)
+}
+
 // alterHeader rewrites the header of a segment, and keeps its checksum valid.
 func (h *harness) alterHeader(store *memorystore.Store, id segmentID, alter func(content []byte, header *segmentHeader) []byte) {
 	stored, err := store.Get(id.formatName())

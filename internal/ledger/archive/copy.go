@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// The estimated CPU times of a request to a store, of decoding one byte of a slice, and of verifying an entry and each of its bytes.
+// The estimated CPU times of a request to a store, of decoding one byte of a slice, and of verifying a certificate and each byte of a slice.
 const (
 	requestCost      = 300 * time.Microsecond
 	decodedByteCost  = 8 * time.Nanosecond
@@ -27,10 +28,23 @@ const (
 	expansionFactor = 5
 )
 
-// readCost sums the estimated CPU time of concurrent reads.
-type readCost struct{ total atomic.Int64 }
+// readCost sums the estimated CPU time of the concurrent reads of one page, and saves them from repeating a verification.
+type readCost struct {
+	total atomic.Int64
+	// verifications maps an encoded certificate to the func() error that verifies it once.
+	verifications sync.Map
+}
 
 func (c *readCost) addTime(cost time.Duration) { c.total.Add(int64(cost)) }
+
+// verifyCertificate verifies equal certificates once, because the segment of every shard has one of each batch.
+func (c *readCost) verifyCertificate(network *protocol.Network, certificate *protocol.ResultCertificate) error {
+	verify, _ := c.verifications.LoadOrStore(string(certificate.Append(nil)), sync.OnceValue(func() error {
+		c.addTime(verificationCost)
+		return certificate.Verify(network)
+	}))
+	return verify.(func() error)()
+}
 
 // copyID names a segment in one store. The copies of a segment may differ in their signatures, and so in their offsets.
 type copyID struct {
@@ -173,9 +187,10 @@ func (c *segmentCopy) verifyAssembled(entry *ledgerrpc.Entry, readCount, partiti
 	if readCount > 0 && readCount < partitionCount {
 		return nil
 	}
-	c.cost.addTime(verificationCost + time.Duration(entry.DataBytes())*verifiedByteCost)
+	c.cost.addTime(time.Duration(entry.DataBytes()) * verifiedByteCost)
+	err := c.cost.verifyCertificate(c.network, &entry.Certificate)
 	if readCount == partitionCount {
-		return verifyEntry(c.network, entry)
+		return errors.Join(err, entry.Slices[0].Verify(c.network, &entry.Certificate.Header))
 	}
-	return entry.Certificate.Verify(c.network)
+	return err
 }
