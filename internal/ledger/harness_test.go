@@ -45,6 +45,8 @@ type harness struct {
 	reader       *ledgerclient.Reader
 	// archivePolicy is that of the nodes that start later.
 	archivePolicy archive.Policy
+	// queueDelay, if not 0, is the time for which each item of work occupies its queue on a ledger node.
+	queueDelay time.Duration
 }
 
 type feedCore struct{ feed *feed.Feed }

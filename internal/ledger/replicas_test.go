@@ -83,7 +83,7 @@ func (h *harness) startReplica(id node.ID, disk *memoryfs.Disk) *Node {
 			h.retired[id] = true
 		}
 		config := Config{Genesis: h.Genesis, Network: h.Network, Index: id.Index, Key: deriveReplicaKey(id), FS: disk.Root(), Archive: h.archivePolicy}
-		h.replicas[id], h.replicaDisks[id] = New(environment, config), disk
+		h.replicas[id], h.replicaDisks[id] = New(slowQueueEnvironment{environment, &h.queueDelay}, config), disk
 		if id.Generation == 0 {
 			h.nodes[id.Index], h.disks[id.Index] = h.replicas[id], disk
 		}

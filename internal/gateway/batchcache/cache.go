@@ -140,7 +140,7 @@ func (c *Cache) readBatch(batch uint64) {
 	entry := &cachedBatch{}
 	c.entries[batch] = entry
 	c.readCount++
-	query := ledgerclient.HistoryQuery{FirstBatch: batch, LastBatch: batch, AllTraders: true, AllInstruments: true, Client: ledgerrpc.GatewayClient}
+	query := ledgerclient.HistoryQuery{FirstBatch: batch, LastBatch: batch, AllTraders: true, AllInstruments: true, Client: ledgerrpc.GatewayClient, IsSettlement: true}
 	c.config.ReadHistory(query, func(page ledgerclient.HistoryPage, err error) {
 		var view *records.View
 		c.environment.Run(func() {

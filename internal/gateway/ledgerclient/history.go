@@ -44,6 +44,8 @@ type HistoryQuery struct {
 	// IsBackground is for a caller that would repeat the read until it succeeds. The read then waits longer for a slow
 	// replica, where a new query would queue behind the abandoned one. EventsOnly and its variants ignore it.
 	IsBackground bool
+	// IsSettlement is ledgerrpc.Query.IsSettlement.
+	IsSettlement bool
 }
 
 // HistoryPage answers a HistoryQuery for the batches FirstBatch to LastBatch: a
@@ -67,7 +69,7 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 	query := ledgerrpc.Query{
 		Kind: ledgerrpc.QueryHistory, Traders: sortDistinct(history.Traders), Instruments: sortDistinct(history.Instruments),
 		FirstBatch: max(history.FirstBatch, 1), Batch: history.LastBatch, NewestFirst: history.NewestFirst,
-		AllInstruments: history.AllInstruments, AllTraders: history.AllTraders,
+		AllInstruments: history.AllInstruments, AllTraders: history.AllTraders, IsSettlement: history.IsSettlement,
 	}
 	if history.Proofs {
 		query.Kind = ledgerrpc.QueryProvenHistory

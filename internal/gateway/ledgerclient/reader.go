@@ -30,9 +30,9 @@ type Reader struct {
 	gateway     int
 	onProgress  func()
 	watermark   *ledgerrpc.Watermark
-	// connected and announcedAt are keyed by replica.
-	connected   map[node.ID]bool
-	announcedAt map[node.ID]time.Duration
+	// connected, announcedAt and repliedAt are keyed by replica.
+	connected              map[node.ID]bool
+	announcedAt, repliedAt map[node.ID]time.Duration
 	// settledBound is at least every batch that had settled when the Reader started.
 	settledBound uint64
 
@@ -65,6 +65,7 @@ func New(environment node.Environment, network *protocol.Network, gateway int, o
 		watermark:      ledgerrpc.NewWatermark(network),
 		connected:      map[node.ID]bool{},
 		announcedAt:    map[node.ID]time.Duration{},
+		repliedAt:      map[node.ID]time.Duration{},
 		settledBound:   math.MaxUint64,
 		pending:        map[uint64]*pendingBatch{},
 		renewedBatches: map[uint64]uint64{},

@@ -22,6 +22,8 @@ const (
 	maxRequestAttempts   = 6
 	// A background request is repeated every minOldHistoryTimeout for maxBackgroundAttempts more, while a replica is reachable and none has refused it.
 	maxBackgroundAttempts = 40
+	// A replica counts as responding for minReplicaSilence after its last reply to any query.
+	minReplicaSilence = 3 * firstRequestTimeout
 	// Replies above maxInlineReplyBytes are decoded, and those above maxInlineMergeCost are merged, off the event loop.
 	maxInlineReplyBytes = 16 << 10
 	maxInlineMergeCost  = 500 * time.Microsecond
@@ -33,6 +35,9 @@ type request struct {
 	// nextReplica is where the next attempt starts to look for a usable replica.
 	nextReplica  int
 	attemptCount int
+	// firstReplica got the first copy of query, if isSent is set.
+	firstReplica node.ID
+	isSent       bool
 	// maxAttempts falls to the number of replicas once a refusal means that the batch has expired there.
 	maxAttempts, refusalCount int
 	// expiredHosts lists the ledger nodes that refused a state which they need not keep.
@@ -74,21 +79,55 @@ func (r *Reader) attemptRequest(request *request) {
 		return
 	}
 	if index >= 0 {
+		if !request.isSent {
+			request.firstReplica, request.isSent = replica, true
+		}
+		query.StartTimeout = r.getStartTimeout(request)
+		query.IsHedge = replica != request.firstReplica && r.isQueuedAtFirstReplica(request)
 		r.environment.Send(replica, query.Message())
 		request.nextReplica = index + 1
 	}
-	timeout := minOldHistoryTimeout
-	if !isExtended {
-		timeout = firstRequestTimeout << request.attemptCount
-	}
-	if query.Kind == ledgerrpc.QueryBalanceProof || query.Kind.IsHistory() && query.GetScanBatch(0)+oldHistoryBatches < r.watermark.Batch() {
-		timeout = max(timeout, minOldHistoryTimeout)
-	}
-	request.cancelTimer = r.environment.After(timeout, func() { r.attemptRequest(request) })
+	request.cancelTimer = r.environment.After(r.getAttemptTimeout(request, request.attemptCount), func() { r.attemptRequest(request) })
 	request.attemptCount++
 }
 
+// getAttemptTimeout returns the time from the attempt at attemptIndex to the next one.
+func (r *Reader) getAttemptTimeout(request *request, attemptIndex int) time.Duration {
+	if attemptIndex >= request.maxAttempts {
+		return minOldHistoryTimeout
+	}
+	query, timeout := &request.query, firstRequestTimeout<<attemptIndex
+	if query.Kind == ledgerrpc.QueryBalanceProof || query.Kind.IsHistory() && query.GetScanBatch(0)+oldHistoryBatches < r.watermark.Batch() {
+		return max(timeout, minOldHistoryTimeout)
+	}
+	return timeout
+}
+
+// getStartTimeout returns the longest time from the current attempt until request fails, less a part for the read and its reply.
+// A long queue would otherwise start each read just before it fails.
+func (r *Reader) getStartTimeout(request *request) time.Duration {
+	const replyTimeDivisor = 8
+	var remaining time.Duration
+	attemptLimit := request.maxAttempts
+	if request.isBackground {
+		attemptLimit += maxBackgroundAttempts
+	}
+	for attemptIndex := request.attemptCount; attemptIndex < attemptLimit; attemptIndex++ {
+		remaining += r.getAttemptTimeout(request, attemptIndex)
+	}
+	return remaining - remaining/replyTimeDivisor
+}
+
+// isQueuedAtFirstReplica reports whether the first replica has answered other queries lately, and so is working towards request.
+// If every replica then read the query too, the ledger would lose most of its capacity exactly when it is saturated.
+func (r *Reader) isQueuedAtFirstReplica(request *request) bool {
+	repliedAt, hasReplied := r.repliedAt[request.firstReplica]
+	maxSilence := max(minReplicaSilence, r.getAttemptTimeout(request, request.attemptCount-1))
+	return request.refusalCount == 0 && r.connected[request.firstReplica] && hasReplied && r.environment.Now()-repliedAt < maxSilence
+}
+
 func (r *Reader) handleReply(ledger node.ID, payload []byte) error {
+	r.repliedAt[ledger] = r.environment.Now()
 	var reply *ledgerrpc.Reply
 	var err error
 	r.runWork(len(payload) <= maxInlineReplyBytes, func() { reply, err = ledgerrpc.DecodeReply(payload) }, func() {

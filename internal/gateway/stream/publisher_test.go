@@ -22,6 +22,7 @@ import (
 type fakeLedger struct {
 	batches    []*ledgerclient.Batch
 	takenBatch uint64
+	lastQuery  ledgerclient.HistoryQuery
 }
 
 func (l *fakeLedger) Watermark() uint64                                { return uint64(len(l.batches)) }
@@ -42,6 +43,7 @@ func (l *fakeLedger) TakeSettled() *ledgerclient.Batch {
 }
 
 func (l *fakeLedger) ReadHistory(query ledgerclient.HistoryQuery, done func(ledgerclient.HistoryPage, error)) {
+	l.lastQuery = query
 	done(ledgerclient.HistoryPage{Batches: l.batches[query.FirstBatch-1:][:1], FirstBatch: query.FirstBatch, LastBatch: query.FirstBatch}, nil)
 }
 
@@ -94,6 +96,19 @@ func (h *harness) listMessages(connection *sessiontest.Connection) []*kiwarav1.S
 	var frame kiwarav1.ServerFrame
 	require.NoError(h.t, frame.UnmarshalVT(connection.Frame))
 	return frame.Messages
+}
+
+func TestOnlyOwnSettlementsAreReadWithPriority(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatch(1, 1)
+	h.subscribe(1, &kiwarav1.Subscribe{Instruments: []uint32{0}, AfterBatch: new(uint64)})
+	h.RunFor(time.Second)
+	require.Equal(t, []protocol.InstrumentID{0}, h.ledger.lastQuery.Instruments)
+	require.False(t, h.ledger.lastQuery.IsSettlement)
+
+	h.subscribe(1, &kiwarav1.Subscribe{Traders: []uint32{0}, AfterBatch: new(uint64)}, session.NewTrader(0))
+	h.RunFor(time.Second)
+	require.True(t, h.ledger.lastQuery.IsSettlement)
 }
 
 func TestStreamsOnOneTraderBuildBoundedBytes(t *testing.T) {

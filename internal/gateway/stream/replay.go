@@ -236,6 +236,7 @@ func buildQuery(group []*replay) ledgerclient.HistoryQuery {
 		query.Traders, query.Instruments = append(query.Traders, selected.Traders...), append(query.Instruments, selected.Instruments...)
 		query.FirstBatch, query.LastBatch = min(query.FirstBatch, current.position+1), max(query.LastBatch, current.lastBatch)
 		query.AllInstruments = query.AllInstruments || current.stream.needsTickers()
+		query.IsSettlement = query.IsSettlement || len(current.stream.freeTraders) > 0
 	}
 	if trader := group[0].stream.session.GetFirstTrader(); trader != nil {
 		query.Client = ledgerrpc.GetTraderClient(trader.ID)

@@ -90,7 +90,7 @@ func (s *scan) readNextPage() {
 	query := buildQuery(group)
 	query.LastBatch = min(query.LastBatch, firstPosition+maxScanPageBatches)
 	if max(len(query.Traders), len(query.Instruments)) > ledgerrpc.MaxQueryIDs {
-		query = ledgerclient.HistoryQuery{FirstBatch: query.FirstBatch, LastBatch: query.LastBatch, AllTraders: true, AllInstruments: true, Client: query.Client}
+		query = ledgerclient.HistoryQuery{FirstBatch: query.FirstBatch, LastBatch: query.LastBatch, AllTraders: true, AllInstruments: true, Client: query.Client, IsSettlement: true}
 	}
 	s.replayer.environment.Metrics().AddCounter("scanned_pages", 1)
 	s.replayer.readPage(s.executor, query, func(read page, err error) {

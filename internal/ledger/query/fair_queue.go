@@ -16,10 +16,12 @@ const slotBytes = 64 << 10
 // minReadCost is the least that a peer is charged for a read, so that its virtual time always advances.
 const minReadCost = time.Microsecond
 
-// read is one queued read. Exactly one of done and refuse is called, on the event loop.
+// read is one queued read. Unless it is dropped, exactly one of done and refuse is called, on the event loop.
 type read struct {
 	work         func() (cost time.Duration)
 	done, refuse func()
+	// dropIfExpired, if set, is called when the read is next, and reports whether it must not run.
+	dropIfExpired func() bool
 	// requestBytes is the memory of the decoded request's lists.
 	requestBytes int
 }
@@ -93,7 +95,13 @@ func (q *fairQueue) runNext() {
 		if peer == nil {
 			return
 		}
-		if owner, next := peer.takeRead(); owner != nil {
+		owner, next := peer.takeRead()
+		switch {
+		case owner == nil:
+		case next.dropIfExpired != nil && next.dropIfExpired():
+			q.queuedCount -= next.countSlots()
+			peer.enqueueClient(owner)
+		default:
 			q.runRead(peer, owner, next)
 		}
 	}

@@ -38,7 +38,7 @@ func newQueueScript() *queueScript {
 
 func (s *queueScript) addReads(id ledgerrpc.ClientID, count int, cost time.Duration) {
 	for range count {
-		s.queue.add(s.gateway, id, read{func() time.Duration { return cost }, func() { s.usedTimes[id] += cost }, func() { s.refusalCounts[id]++ }, s.requestBytes})
+		s.queue.add(s.gateway, id, read{func() time.Duration { return cost }, func() { s.usedTimes[id] += cost }, func() { s.refusalCounts[id]++ }, nil, s.requestBytes})
 	}
 }
 

@@ -45,10 +45,26 @@ type Server struct {
 	environment *ledgerrpc.Fragmenter
 	config      Config
 	// Each kind of read has its own executor, so a lookup never waits for the disk.
-	stateReads, recentReads, historyReads, archivedReads, snapshotReads, fetches *fairQueue
-	// These keep the repetitions of a slow request from adding to the load.
-	queuedQueries map[requestKey]bool
+	stateReads, archivedReads, snapshotReads, fetches *fairQueue
+	// settlementReads has the queries with IsSettlement. Among all clients of historyReads, a stream would get less time than it needs to catch up.
+	historyReads, settlementReads historyQueues
+	// These keep the repetitions of a slow request from adding to the load. queuedQueries holds the time at which each query expires.
+	queuedQueries map[requestKey]time.Duration
 	queuedFetches map[requestKey]int
+}
+
+// historyQueues separates the reads of at most ledgerrpc.RecentHistoryBatches from longer scans.
+type historyQueues struct{ short, long *fairQueue }
+
+func newHistoryQueues(environment node.Environment) historyQueues {
+	return historyQueues{newFairQueue(environment.NewQueue()), newFairQueue(environment.NewQueue())}
+}
+
+func (q historyQueues) selectQueue(query *ledgerrpc.Query) *fairQueue {
+	if query.BatchCount() <= ledgerrpc.RecentHistoryBatches && query.Kind != ledgerrpc.QueryOutcomeList {
+		return q.short
+	}
+	return q.long
 }
 
 // requestKey holds the ID of a query or the batch of a fetch.
@@ -65,22 +81,27 @@ func NewServer(environment *ledgerrpc.Fragmenter, config Config) *Server {
 	}
 	return &Server{
 		environment: environment, config: config, stateReads: newFairQueue(config.StateQueue),
-		recentReads: newFairQueue(environment.NewQueue()), historyReads: newFairQueue(environment.NewQueue()), fetches: newFairQueue(environment.NewQueue()),
+		historyReads: newHistoryQueues(environment), settlementReads: newHistoryQueues(environment), fetches: newFairQueue(environment.NewQueue()),
 		archivedReads: newFairQueue(archiveExecutors...), snapshotReads: newFairQueue(environment.NewQueue()),
-		queuedQueries: map[requestKey]bool{}, queuedFetches: map[requestKey]int{},
+		queuedQueries: map[requestKey]time.Duration{}, queuedFetches: map[requestKey]int{},
 	}
 }
 
 // HandleQuery answers a query whose shards are hosted and whose batch is durable.
 func (s *Server) HandleQuery(from node.ID, query *ledgerrpc.Query) {
-	key := requestKey{from, query.ID}
-	if s.queuedQueries[key] {
+	query.FirstBatch = max(query.FirstBatch, 1)
+	key, queue, client := requestKey{from, query.ID}, s.selectQueue(query), query.Client
+	_, isQueued := s.queuedQueries[key]
+	if !isQueued && query.IsHedge && queue.queuedCount > 0 {
+		s.environment.Metrics().AddCounter("ledger_dropped_hedges", 1)
 		return
 	}
-	s.queuedQueries[key], query.FirstBatch = true, max(query.FirstBatch, 1)
+	s.queuedQueries[key] = s.environment.Now() + query.StartTimeout
+	if isQueued {
+		return
+	}
 	var message node.Message
 	var readErr error
-	queue, client := s.selectQueue(query), query.Client
 	if queue == s.archivedReads {
 		// A client has one read running at a time, but the parts of its page should wait for the store together.
 		client = client<<shardBits | ledgerrpc.ClientID(query.Shard)
@@ -104,6 +125,14 @@ func (s *Server) HandleQuery(from node.ID, query *ledgerrpc.Query) {
 			s.environment.Metrics().AddCounter("ledger_refused_queries", 1)
 			Refuse(s.environment, from, query)
 		},
+		dropIfExpired: func() bool {
+			if query.StartTimeout == 0 || s.environment.Now() < s.queuedQueries[key] {
+				return false
+			}
+			delete(s.queuedQueries, key)
+			s.environment.Metrics().AddCounter("ledger_expired_queries", 1)
+			return true
+		},
 	})
 }
 
@@ -122,10 +151,10 @@ func (s *Server) selectQueue(query *ledgerrpc.Query) *fairQueue {
 		return s.stateReads
 	case s.config.History.IsPruned(query.GetScanBatch(0)):
 		return s.archivedReads
-	case query.BatchCount() <= ledgerrpc.RecentHistoryBatches && query.Kind != ledgerrpc.QueryOutcomeList:
-		return s.recentReads
+	case query.IsSettlement:
+		return s.settlementReads.selectQueue(query)
 	default:
-		return s.historyReads
+		return s.historyReads.selectQueue(query)
 	}
 }
 

@@ -58,6 +58,8 @@ var helpByName = map[string]string{
 	"ledger_missing_batches":       "Certified batches that this node should hold and does not, and at least 1 while it has not verified them.",
 	"ledger_pruned_batch":          "The last batch that was pruned from the local disk.",
 	"ledger_prunings":              "Times that archived history was pruned.",
+	"ledger_dropped_hedges":        "Second copies of queries that were dropped because other reads waited.",
+	"ledger_expired_queries":       "Queries that were dropped because their gateway's timeout passed while they waited.",
 	"ledger_refused_queries":       "Queries that were refused at a queue's limit.",
 	"ledger_repaired_batches":      "Damaged batches that were replaced.",
 	"ledger_slice_bytes":           "Bytes of slices that were committed.",

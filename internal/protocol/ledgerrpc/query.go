@@ -14,7 +14,7 @@ import (
 )
 
 // queryVersion is the first byte of a Query and of a Reply.
-const queryVersion = 2
+const queryVersion = 3
 
 // Limits on queries.
 const (
@@ -27,6 +27,7 @@ const (
 	// RecentHistoryBatches is the longest range of history that is read in separate queues,
 	// so that the clients of a failed gateway do not wait behind long scans.
 	RecentHistoryBatches = 64
+	maxQueryTimeout      = time.Hour
 )
 
 // QueryKind selects the fields of a Query that are read and of a Reply that are set.
@@ -121,6 +122,12 @@ type Query struct {
 	MaxBytes int
 	// FirstRanks is indexed by side. Only a QueryLevels encodes it.
 	FirstRanks [2]int64
+	// StartTimeout, if not 0, is how long the query may wait in a queue. It is then dropped, because the gateway would not await its reply.
+	StartTimeout time.Duration
+	// IsHedge marks a copy of a query that a responding replica has queued. It is dropped unless no other read waits.
+	IsHedge bool
+	// IsSettlement marks a read for traders' own settlements, which does not wait behind other queries.
+	IsSettlement bool
 }
 
 // GetPageRows returns the number of rows that a Reply may hold.
@@ -165,6 +172,7 @@ func (q *Query) Message() node.Message {
 	payload = appendIDs(codec.AppendBool(payload, q.NewestFirst), q.ExtraShards)
 	payload = appendUvarints(codec.AppendBool(codec.AppendBool(payload, q.AllInstruments), q.AllTraders), uint64(q.Client), uint64(q.FirstAsset), uint64(q.MaxBytes))
 	payload = binary.AppendVarint(binary.AppendVarint(payload, q.FirstRanks[0]), q.FirstRanks[1])
+	payload = codec.AppendBool(codec.AppendBool(binary.AppendUvarint(payload, uint64(q.StartTimeout)), q.IsHedge), q.IsSettlement)
 	return node.Message{Kind: KindQuery, Payload: payload}
 }
 
@@ -192,6 +200,9 @@ func DecodeQuery(payload []byte) (*Query, error) {
 		FirstAsset:     protocol.AssetID(decoder.Uvarint32()),
 		MaxBytes:       decoder.Int(math.MaxInt32),
 		FirstRanks:     [2]int64{decoder.Varint(), decoder.Varint()},
+		StartTimeout:   time.Duration(decoder.Int(int(maxQueryTimeout))),
+		IsHedge:        decoder.Bool(),
+		IsSettlement:   decoder.Bool(),
 	}
 	return query, decoder.Finish()
 }
