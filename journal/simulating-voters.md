@@ -82,5 +82,7 @@ About 4% of the old seeds did not resume settlement or could not read the histor
 
 - Replacements of a matcher's key. The monitor and the operators' signatures assume one key for each index.
 - Damaged or restored ledger disks, and an archive, together with the checks of the disks.
-- A link that stays open after its peer has restarted behind a partition. A gateway could then count the announcement of a disk that has since been wiped.
-- Matchers that lie about ready configurations, and retired keys that lie.
+- Retired keys that lie.
+
+Two former entries of this list are now faults of the runs. A link that stays open after its peer was wiped found [bug 1700](bug-1700-wiped-replica-announced-more.md) in 5 of the first 100 seeds.
+Lies about ready configurations found nothing.

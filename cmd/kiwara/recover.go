@@ -47,6 +47,7 @@ type recoverPlanCommand struct {
 
 	AcceptedAmendments []protocol.Hash `name:"accept-amendment" sep:"none" placeholder:"HEX" help:"The digest of an archived live amendment that nothing authenticates, and that you know the network to have adopted."`
 	EarlierPlans       []string        `name:"earlier-plan" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"The plan of an earlier recovery that lost records. Needed if no given ledger directory was installed from it."`
+	LedgerChanges      []string        `name:"ledger-change" sep:"none" placeholder:"FILE" help:"A proposed amendment that moves shards or replaces a ledger key, to apply with the recovery. It needs no signature."`
 	TrustEnvelopeKeys  bool            `help:"Recompute batches from the envelope keys of fewer than three matchers. One of them and a trader could then change a result."`
 }
 
@@ -60,6 +61,13 @@ func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
 	}
 	if request.Genesis, request.Network, err = config.ReadGenesis(c.Genesis, c.Amendments...); err != nil {
 		return err
+	}
+	for _, path := range c.LedgerChanges {
+		proposal, err := readLiveAmendment(path)
+		if err != nil {
+			return err
+		}
+		request.LedgerChanges = append(request.LedgerChanges, proposal.Change)
 	}
 	if request.Stores, err = objectstore.Open(request.Network.ID.String(), c.Archive...); err != nil {
 		return err
@@ -236,16 +244,19 @@ func (c *recoverSignCommand) Run() error {
 		return err
 	}
 	if printPlan(network, plan); plan.Snapshot != nil && plan.CountMissingSignatures(network) == 0 {
-		err = writeAddedAmendments(c.Directory, plan)
+		err = writeAddedAmendments(c.Directory, network, plan)
 	}
 	return errors.Join(err, jsonfile.Write(filepath.Join(c.Directory, planFileName), plan))
 }
 
-// writeAddedAmendments writes the plan's recovery, and each amendment after it.
-func writeAddedAmendments(directory string, plan *disaster.Plan) error {
+// writeAddedAmendments writes the plan's recovery, and each other amendment that follows it or that network lacks.
+func writeAddedAmendments(directory string, network *protocol.Network, plan *disaster.Plan) error {
 	recovery := plan.GetRecovery()
 	err := jsonfile.Write(filepath.Join(directory, recoveryAmendmentName), recovery)
-	for _, amendment := range plan.Amendments[recovery.Sequence:] {
+	for _, amendment := range plan.Amendments[min(len(network.LiveAmendments()), int(recovery.Sequence)):] {
+		if amendment.Sequence == recovery.Sequence {
+			continue
+		}
 		err = errors.Join(err, jsonfile.Write(filepath.Join(directory, fmt.Sprintf("amendment-%d.json", amendment.Sequence)), &amendment))
 	}
 	return err

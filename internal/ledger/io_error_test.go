@@ -45,6 +45,7 @@ func TestLogWithAPermanentReadErrorNeedsNoRescanOnceTheHistoryIsComplete(t *test
 	h.startLedger(0, h.disks[0])
 	store := h.nodes[0].replicas.groups[0].history
 	require.True(t, store.NeedsRescan())
+	h.settlePastAnnouncementBound()
 	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return !store.NeedsRescan() }))
 	h.requireHistory(0)
 }

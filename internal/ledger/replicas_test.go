@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/ledger/witnessfile"
 	"kiwara.example/kiwara/internal/matcher/feed"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -25,10 +26,9 @@ const maxPromotionBatches = 60
 
 // voterSchedule stands in for the matchers' sequencer.
 type voterSchedule struct {
-	protocol.Voters
-	transitionBatch uint64
+	sequencer.VoterSchedule
 	// isUnstated makes the batches those of release 0.5.0.
-	isUnstated, isSet bool
+	isUnstated bool
 }
 
 // selectVoters promotes the configuration that f + 1 running feeds find ready.
@@ -37,22 +37,21 @@ func (h *harness) selectVoters(batch uint64) *protocol.Voters {
 	switch {
 	case schedule.isUnstated || len(h.Network.LiveAmendments()) == 0:
 		return nil
-	case !schedule.isSet:
+	case !schedule.IsSet:
 		number := h.Network.ConfigurationAt(batch).Number
-		schedule.Voters, schedule.isSet = protocol.Voters{Current: number, Next: number}, true
-	case schedule.Next == schedule.Current:
-		reportCounts := map[uint32]int{}
+		schedule.Voters, schedule.IsSet = protocol.Voters{Current: number, Next: number}, true
+	default:
+		reportCounts, previous := map[uint32]int{}, schedule.VoterSchedule
 		for index, matcherFeed := range h.feeds {
-			number := matcherFeed.FindReadyConfiguration(batch, schedule.Current)
+			number := matcherFeed.FindReadyConfiguration(batch, previous.Voters)
 			if h.GetEnvironment(node.Matcher(index)) != nil {
 				reportCounts[number]++
 			}
-			if reportCounts[number] > h.Network.MaxFaulty() && number > schedule.Next {
-				schedule.Next, schedule.transitionBatch = number, batch
+			if reportCounts[number] > h.Network.MaxFaulty() {
+				schedule.VoterSchedule = previous.ApplyReadyConfiguration(h.Network, batch, number)
+				break
 			}
 		}
-	case batch >= schedule.transitionBatch+h.Network.Parameters.MaxUnsettledBatches:
-		schedule.Current = schedule.Next
 	}
 	return new(schedule.Voters)
 }

@@ -24,8 +24,7 @@ func (h *harness) settleUntilTransition() {
 func (h *harness) settleUntilLastBatchOfVoters() {
 	h.t.Helper()
 	h.settleUntilTransition()
-	lastBatch := h.schedule.transitionBatch + h.Network.Parameters.MaxUnsettledBatches - 1
-	h.settleBatches(int(lastBatch)-len(h.Entries), recoveryTimeout)
+	h.settleBatches(int(h.Network.Parameters.MaxUnsettledBatches)-1, recoveryTimeout)
 	require.Less(h.t, h.schedule.Current, h.schedule.Next)
 }
 
@@ -129,6 +128,7 @@ func TestLateNewHostsBecomeWitnessesWithOneDeadOldHost(t *testing.T) {
 	h.startLedger(3, memoryfs.New())
 	h.startLedger(4, memoryfs.New())
 	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+	h.settlePastAnnouncementBound()
 	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[3].witness.isDurable && h.nodes[4].witness.isDurable }))
 }
 

@@ -30,7 +30,7 @@ func (b *settlementBound) isReachedBy(lastBatch uint64) bool {
 // witnessState tells whether the logs hold every batch that this key has announced. Only then does the node count in a read quorum.
 //
 // A start casts doubt on that if the logs are empty or have read errors. The node is a witness again once it holds
-// a batch that others have confirmed as the latest. Package witnessfile carries the doubt over a restart.
+// the batch of peers.Set.FindAnnouncementBound. Package witnessfile carries the doubt over a restart.
 type witnessState struct {
 	environment node.Environment
 	root        storage.FS
@@ -71,7 +71,7 @@ func (w *witnessState) loadFiles(key *signature.PrivateKey, hasBatch, hasReadErr
 
 // advance takes the announced batch and every shard of the node. It must not be called once isDurable is set.
 func (w *witnessState) advance(announcedBatch uint64, peerSet *peers.Set, shards []int) {
-	w.requiredBatch.addBound(peerSet.FindSettlementBound(shards))
+	w.requiredBatch.addBound(peerSet.FindAnnouncementBound(shards))
 	// The batches through requiredBatch may need this node's announcements in order to be cut.
 	latestBatch, isConfirmed := peerSet.FindLatestBatch(shards)
 	if isConfirmed && w.confirmedBatch == 0 {

@@ -175,6 +175,32 @@ func TestRebuiltOldHostDoesNotHideWhatAnUnfinishedMoveSettled(t *testing.T) {
 	}
 }
 
+// settlePastAnnouncementBound lets each node learn its peers.Set.FindAnnouncementBound, starts the stopped matchers, and settles the batches through that bound.
+func (h *harness) settlePastAnnouncementBound() {
+	h.t.Helper()
+	h.RunFor(recoveryTimeout)
+	for index := range h.feeds {
+		if h.GetEnvironment(node.Matcher(index)) == nil {
+			h.startFeed(index)
+		}
+	}
+	h.RunFor(recoveryTimeout)
+	h.settleBatches(int(h.Network.Parameters.MaxUnsettledBatches), recoveryTimeout)
+}
+
+// The gateway's link to the previous process may still be open, so it can count that announcement once a sibling stores the batch.
+func TestRebuiltNodeIsNoWitnessWhileItMayLackABatchThatItAnnounced(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 3)
+	h.stopMatchers()
+	h.startLedger(1, memoryfs.New())
+	h.RunFor(recoveryTimeout)
+	require.EqualValues(t, 3, h.getAppliedBatch(1))
+	require.False(t, h.nodes[1].witness.isWitness)
+	h.settlePastAnnouncementBound()
+	require.True(t, h.nodes[1].witness.isWitness)
+}
+
 func TestRestartDoesNotMakeARebuiltNodeAWitness(t *testing.T) {
 	h := newHarnessWithGenesis(t, protocoltest.NewGenesis())
 	h.settleBatches(3, recoveryTimeout)
@@ -191,8 +217,9 @@ func TestRestartDoesNotMakeARebuiltNodeAWitness(t *testing.T) {
 	require.True(t, witnessfile.IsUnconfirmed(h.disks[1].Root()))
 
 	h.restartLedgers(2)
-	h.RunFor(recoveryTimeout)
+	h.settlePastAnnouncementBound()
 	require.False(t, witnessfile.IsUnconfirmed(h.disks[1].Root()))
+	h.stopMatchers()
 	h.stopLedgers(2)
 	h.restartLedgers(1)
 	require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
@@ -264,6 +291,7 @@ func TestTwoEmptyReplicasDoNotConfirmEachOtherUntilTheLossIsAccepted(t *testing.
 		require.NoError(t, AcceptLoss(h.disks[1].Root(), ledgerrpc.ListAssignments(h.Network, 1), deriveReplicaKey(node.Ledger(1)).PublicKey()))
 		h.restartLedgers(0, 1)
 		require.True(t, h.RunUntil(recoveryTimeout, h.startSurvey().IsComplete))
+		h.settlePastAnnouncementBound()
 		require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[2].witness.isDurable }))
 	}
 }
@@ -278,7 +306,9 @@ func TestRebuiltNodeNeedsOnlyTheOtherVoters(t *testing.T) {
 		h.RunFor(recoveryTimeout)
 		h.startLedger(rebuiltHost, memoryfs.New())
 		rebuilt := h.nodes[rebuiltHost]
-		require.True(t, h.RunUntil(recoveryTimeout, func() bool { return rebuilt.witness.isWitness && rebuilt.Status().Ready }))
+		require.True(t, h.RunUntil(recoveryTimeout, func() bool { return rebuilt.witness.requiredBatch != 0 && rebuilt.Status().Ready }))
+		h.settlePastAnnouncementBound()
+		require.True(t, rebuilt.witness.isWitness)
 	}
 }
 

@@ -88,7 +88,7 @@ func (m *Matcher) collectDetails() Details {
 		voters = m.config.Network.GetImpliedVoters(finalized.CutBatch)
 	}
 	var unreadyReplicas []string
-	for _, replica := range m.feed.ListUnreadyReplicas(finalized.CutBatch, voters.Next) {
+	for _, replica := range m.feed.ListUnreadyReplicas(finalized.CutBatch, voters) {
 		unreadyReplicas = append(unreadyReplicas, replica.Describe())
 	}
 	return Details{

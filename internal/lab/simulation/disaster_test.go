@@ -97,9 +97,13 @@ func (s *simulation) destroyDisks(loss disaster.Loss) (sources []disaster.Source
 }
 
 func (s *simulation) installPlan(loss disaster.Loss) *disaster.Plan {
+	return s.installPlanFrom(loss, s.destroyDisks(loss), nil)
+}
+
+func (s *simulation) installPlanFrom(loss disaster.Loss, sources []disaster.Source, ledgerChanges []protocol.Change) *disaster.Plan {
 	files, stores, ignoreBatch := memoryfs.New().Root(), s.archive.ledgerPolicy.Stores, func(uint64) {}
 	report, err := disaster.BuildPlan(context.Background(), disaster.Request{
-		Loss: loss, Genesis: s.genesis, Network: s.genesisNetwork.Clone(), Stores: stores, Sources: s.destroyDisks(loss),
+		Loss: loss, Genesis: s.genesis, Network: s.genesisNetwork.Clone(), Stores: stores, Sources: sources, LedgerChanges: ledgerChanges,
 		StoppedAt: startTime.Add(s.now), OnBatch: ignoreBatch,
 	}, files)
 	s.requireNoError(err)
@@ -111,6 +115,12 @@ func (s *simulation) installPlan(loss disaster.Loss) *disaster.Plan {
 		s.monitor.recordHeader(headerKey{certify.SubjectResult, result.Header.Batch}, result.Header.Append(nil))
 	}
 	for _, m := range s.machines {
+		if m.isDead {
+			continue
+		}
+		if m.id.Role == node.RoleMatcher && loss != disaster.LostLedger {
+			m.wipe()
+		}
 		// A matcher whose operator is absent catches up from the others.
 		if m.id.Role == node.RoleMatcher && !slices.Contains(signers, m.id.Index) && s.drawChance(0.3) {
 			continue
@@ -137,13 +147,15 @@ func (m *monitor) skipBatches(plan *disaster.Plan) {
 	m.chain.finalizedCut, m.chain.finalizedClose = batch, batch
 }
 
-func (s *simulation) recoverFromLoss(loss disaster.Loss) {
+func (s *simulation) recoverFromLoss(loss disaster.Loss) { s.recoverWithPlan(loss, s.installPlan) }
+
+func (s *simulation) recoverWithPlan(loss disaster.Loss, installPlan func(disaster.Loss) *disaster.Plan) {
 	var pending []*clientcore.Envelope
 	for _, c := range s.clients {
 		pending = append(pending, c.pending...)
 	}
 	settledBatch, lastCut, lastEpoch := s.monitor.watermark, s.monitor.chain.finalizedCut, s.monitor.chain.state.Epochs.GetCurrent()
-	plan := s.installPlan(loss)
+	plan := installPlan(loss)
 	// Surviving matchers supply the batches whose finalization they had not synced.
 	if s.counters["recovered_"+string(loss)]++; loss == disaster.LostMatchers && plan.LastBatch < settledBatch {
 		s.reportViolation("the plan ends at batch %d, but batch %d has settled", plan.LastBatch, settledBatch)

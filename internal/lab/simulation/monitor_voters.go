@@ -67,11 +67,13 @@ type voterMonitor struct {
 	batches        map[uint64]protocol.Voters
 	// lastBatch is the highest key of batches.
 	lastBatch uint64
+	// wasReady holds each replica that has ever announced a shard as ready.
+	wasReady map[replicaKey]bool
 }
 
 func newVoterMonitor(s *simulation) voterMonitor {
 	genesis := configuration{hosts: s.network.GenesisPlacement().Hosts, generations: map[int]uint32{}}
-	return voterMonitor{simulation: s, configurations: []configuration{genesis}, batches: map[uint64]protocol.Voters{}}
+	return voterMonitor{simulation: s, configurations: []configuration{genesis}, batches: map[uint64]protocol.Voters{}, wasReady: map[replicaKey]bool{}}
 }
 
 func (v *voterMonitor) getLatest() configuration { return v.configurations[len(v.configurations)-1] }
@@ -134,6 +136,24 @@ func (v *voterMonitor) recordBatch(batch uint64, voters protocol.Voters) {
 	if previous, isKnown := v.batches[batch-1]; isKnown && previous != voters {
 		s.logger.Info("the voters changed", "batch", batch, "voters", fmt.Sprintf("%+v", voters))
 		s.counters["voter_changes"]++
+		if voters.Current == previous.Current && previous.Next != previous.Current {
+			s.counters["cancelled_transitions"]++
+		}
+	}
+	v.checkNextWasReady(batch, voters)
+}
+
+// checkNextWasReady requires that no lie starts a transition: a majority of each shard in Next must have announced that it is ready.
+func (v *voterMonitor) checkNextWasReady(batch uint64, voters protocol.Voters) {
+	if voters.Next == voters.Current {
+		return
+	}
+	for shard := range v.simulation.network.Parameters.ShardCount {
+		readyCount := v.configurations[voters.Next].countReplicas(shard, func(replica node.ID) bool { return v.wasReady[replicaKey{replica, shard}] })
+		if readyCount < replicaQuorum {
+			v.simulation.reportViolation("batch %d names configuration %d as Next, of which %d replicas of shard %d were ever ready, expected at least %d",
+				batch, voters.Next, readyCount, shard, replicaQuorum)
+		}
 	}
 }
 
@@ -151,6 +171,9 @@ func (v *voterMonitor) mayHaveVoted(replica replicaKey, firstBatch, lastBatch ui
 // recordDurableBatch reports whether progress is new for one of its shards. A node's batch may fall only
 // where it was no voter: a shard that returns to it starts in a new log, which may be behind the released one.
 func (m *monitor) recordDurableBatch(from *machine, progress ledgerrpc.Progress) (isNew bool) {
+	for _, shard := range progress.ReadyShards {
+		m.voters.wasReady[replicaKey{from.id, shard}] = true
+	}
 	for _, shard := range progress.Shards {
 		key := replicaKey{from.id, shard}
 		promisedBatch := m.promisedBatches[key]

@@ -35,6 +35,12 @@ type conditions struct {
 	oneWay, reported bool
 	// shouldDrop, if not nil, selects further messages to lose.
 	shouldDrop func(from, to node.ID, message node.Message) bool
+	// silentLink, if not nil, carries no message, and the first of its nodes notices no change of it, not even a restart of the second.
+	silentLink *[2]node.ID
+}
+
+func (c *conditions) isSilent(observer, peer node.ID) bool {
+	return c.silentLink != nil && *c.silentLink == [2]node.ID{observer, peer}
 }
 
 func (c *conditions) isBlocked(from, to *machine) bool {
@@ -59,9 +65,12 @@ func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message
 	if s.conditions.shouldDrop != nil && s.conditions.shouldDrop(from.id, to, message) {
 		return
 	}
+	if s.conditions.isSilent(from.id, to) || s.conditions.isSilent(to, from.id) {
+		return
+	}
 	for _, destination := range s.machinesByID[to] {
 		receiver := destination.process
-		if receiver == nil || destination.isWithheld(message) || s.conditions.isBlocked(from, destination) || s.drawChance(s.conditions.lossRate) {
+		if receiver == nil || isEntryOf(message, destination.withheldBatches) || s.conditions.isBlocked(from, destination) || s.drawChance(s.conditions.lossRate) {
 			continue
 		}
 		disconnectionCount := receiver.disconnectionCounts[from.id]
@@ -124,6 +133,9 @@ func (s *simulation) updateConnections() {
 }
 
 func (s *simulation) isLinkUp(m *machine, peer node.ID) bool {
+	if s.conditions.isSilent(m.id, peer) {
+		return m.process.connected[peer]
+	}
 	return slices.ContainsFunc(s.machinesByID[peer], func(other *machine) bool {
 		if s.conditions.reported && other.side != m.side || !m.process.acceptsPeer(other) {
 			return false

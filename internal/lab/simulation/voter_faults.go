@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -16,6 +17,8 @@ const (
 	// surveyDuration exceeds the time for which a starting matcher awaits silent voters.
 	surveyDuration   = 2500 * time.Millisecond
 	maxBackfillDelay = 15 * time.Second
+	// linkTimeout is the time after which the transport closes a silent link.
+	linkTimeout = 3 * time.Second
 	// wipeAttemptCount calls of can-stop cover a batch interval, in part of which some replica is behind.
 	wipeAttemptCount    = 8
 	wipeAttemptInterval = 30 * time.Millisecond
@@ -33,6 +36,9 @@ var voterFaults = []voterFault{
 	{"ledger_restart", (*operator).restartLedgerNodes},
 	{"split_voters", (*operator).splitVoters},
 	{"matcher_rollback", (*operator).rollBackMatchers},
+	{"wrong_readiness", (*operator).lieAboutReadiness},
+	{"next_voters_stop", (*operator).stopNextVoters},
+	{"unnoticed_wipe", (*operator).wipeUnnoticed},
 }
 
 func (o *operator) injectVoterFault(f voterFault) {
@@ -82,22 +88,25 @@ func (o *operator) delayBackfill(m *machine) {
 	o.schedule(o.drawDuration(maxBackfillDelay), func() { m.withheldBatches = nil })
 }
 
-func (m *machine) isWithheld(message node.Message) bool {
-	if m.withheldBatches == nil || message.Kind != ledgerrpc.KindEntry {
+func isEntryOf(message node.Message, batches ledgerrpc.BatchRanges) bool {
+	if batches == nil || message.Kind != ledgerrpc.KindEntry {
 		return false
 	}
 	entry, err := ledgerrpc.DecodeEntry(message.Payload)
-	return err == nil && m.withheldBatches.Intersect(ledgerrpc.BatchRanges{{First: entry.Batch(), Last: entry.Batch()}}) != nil
+	return err == nil && batches.Intersect(ledgerrpc.BatchRanges{{First: entry.Batch(), Last: entry.Batch()}}) != nil
 }
 
-// splitVoters cuts some replicas, some matchers and perhaps a gateway off during a transition, if one begins.
-// Later it restarts those matchers, or rolls back all, so that surveys hear only replicas that are behind.
-func (o *operator) splitVoters() {
-	o.heal()
-	voters := &o.monitor.voters
-	if o.drawChance(0.4) {
-		o.separateFormerVoters()
+// lieAboutReadiness lasts until the end of the run, or until another lie.
+func (o *operator) lieAboutReadiness() {
+	behavior := drawElement(o.simulation, byzantine.ReadinessBehaviors)
+	for _, m := range o.faultyMatchers {
+		m.setBehavior(behavior)
 	}
+}
+
+// waitForTransition returns at the start of a transition or at a random time within it, if one begins.
+func (o *operator) waitForTransition() {
+	voters := &o.monitor.voters
 	isTransition := func() bool { return voters.getLastVoters().Current != voters.getLastVoters().Next }
 	for deadline := o.now + maxTransitionWait; o.now < deadline && !isTransition() && !o.monitor.isLatestConfigurationCurrent(); {
 		o.runFor(pollInterval)
@@ -105,6 +114,56 @@ func (o *operator) splitVoters() {
 	if o.drawChance(0.5) {
 		o.runFor(o.drawDuration(time.Duration(o.network.Parameters.MaxUnsettledBatches) * o.network.Parameters.BatchInterval()))
 	}
+}
+
+// stopNextVoters kills the replicas that a transition would add, which may cancel it.
+func (o *operator) stopNextVoters() {
+	o.heal()
+	o.waitForTransition()
+	voters := &o.monitor.voters
+	current, next := voters.configurations[voters.getLastVoters().Current], voters.configurations[voters.getLastVoters().Next]
+	for _, m := range o.listLedgerMachines() {
+		if current.listShards(m.id) == nil && next.listShards(m.id) != nil {
+			m.kill()
+			o.schedule(o.drawDuration(maxTransitionWait), m.start)
+		}
+	}
+}
+
+// wipeUnnoticed lets one replica alone store the latest batches, and wipes it behind a partition from a gateway, which so keeps
+// its announcement. Then all other replicas but one get those batches, so that the gateway may count them as settled.
+func (o *operator) wipeUnnoticed() {
+	o.heal()
+	wiped, lagging := drawElement(o.simulation, o.listLedgerMachines()), drawElement(o.simulation, o.listLedgerMachines())
+	if wiped == lagging || wiped.process == nil || !o.isToleratedFailure(wiped) {
+		return
+	}
+	gateway, lastSharedBatch := node.Gateway(o.random.IntN(len(o.network.Gateways))), o.monitor.voters.lastBatch
+	laterBatches := ledgerrpc.AllBatches.Subtract(ledgerrpc.NewBatchPrefix(lastSharedBatch))
+	isLagging := func(replica node.ID) bool { return replica != wiped.id }
+	o.conditions.shouldDrop = func(_, to node.ID, message node.Message) bool {
+		return to.Role == node.RoleLedger && isLagging(to) && isEntryOf(message, laterBatches)
+	}
+	o.runFor(o.drawDuration(maxFaultGap))
+	isLagging = func(node.ID) bool { return true }
+	o.conditions.silentLink = &[2]node.ID{gateway, wiped.id}
+	o.loseLedgerDisk(wiped)
+	o.runFor(o.drawDuration(linkTimeout - maxFaultGap))
+	isLagging = func(replica node.ID) bool { return replica == wiped.id || replica == lagging.id }
+	o.runFor(maxFaultGap)
+	o.monitor.disks.checkPlanFromLaggingDisks()
+	o.conditions.silentLink = nil
+	o.updateConnections()
+}
+
+// splitVoters cuts some replicas, some matchers and perhaps a gateway off during a transition, if one begins.
+// Later it restarts those matchers, or rolls back all, so that surveys hear only replicas that are behind.
+func (o *operator) splitVoters() {
+	o.heal()
+	if o.drawChance(0.4) {
+		o.separateFormerVoters()
+	}
+	o.waitForTransition()
 	isolated := o.drawIsolatedReplicas()
 	matchers := o.drawIsolatedMatchers()
 	if o.drawChance(0.5) {

@@ -89,8 +89,18 @@ func (s *Set) FindSettlementBound(shards []int) (batch uint64, isProven bool) {
 	return s.FindMatchersBound()
 }
 
-// FindMatchersBound is FindSettlementBound without the siblings. It takes certificates from a quorum of matchers. Such a quorum includes a correct
-// signer of each settled batch, whose certificate is at most MaxUnsettledBatches older. Fewer matchers may be f liars and one that is cut off.
+// FindAnnouncementBound returns a batch above which this key had announced none of shards when this node started. That exceeds
+// FindSettlementBound: a peer whose link to the previous process is still open counts its announcement once a sibling gets that batch.
+func (s *Set) FindAnnouncementBound(shards []int) (batch uint64, isProven bool) {
+	batch, isProven = s.findWitnessedBatch(shards)
+	if isProven {
+		return batch + s.network.Parameters.MaxUnsettledBatches, true
+	}
+	return s.FindMatchersBound()
+}
+
+// FindMatchersBound is either bound without the siblings. It takes certificates from a quorum of matchers. Such a quorum includes a correct
+// signer of each certified batch, whose certificate is at most MaxUnsettledBatches older. Fewer matchers may be f liars and one that is cut off.
 func (s *Set) FindMatchersBound() (batch uint64, isProven bool) {
 	return s.CertifiedBatch() + s.network.Parameters.MaxUnsettledBatches, s.countMatcherContacts(math.MaxInt64) >= s.network.Quorum()
 }

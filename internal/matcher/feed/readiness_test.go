@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -33,10 +34,21 @@ func TestConfigurationIsReadyOnlyIfItLosesNoToleranceAndNoHistory(t *testing.T) 
 			}
 			f.HandleMessage(node.Ledger(ledger), progress.Message())
 		}
-		require.Equal(t, test.unready == nil, f.FindReadyConfiguration(moveBatch, 0) == 1, name)
-		require.Equal(t, test.unready, f.ListUnreadyReplicas(moveBatch, 0), name)
-		require.Zero(t, f.FindReadyConfiguration(moveBatch-1, 0), "%s: the configuration is pending", name)
+		require.Equal(t, test.unready == nil, f.FindReadyConfiguration(moveBatch, protocol.Voters{}) == 1, name)
+		require.Equal(t, test.unready, f.ListUnreadyReplicas(moveBatch, protocol.Voters{}), name)
+		require.Zero(t, f.FindReadyConfiguration(moveBatch-1, protocol.Voters{}), "%s: the configuration is pending", name)
 		f.HandleDisconnection(node.Ledger(3))
-		require.Zero(t, f.FindReadyConfiguration(moveBatch, 0), "%s: readiness ends with the link", name)
+		require.Zero(t, f.FindReadyConfiguration(moveBatch, protocol.Voters{}), "%s: readiness ends with the link", name)
 	}
+}
+
+func TestNextVotersStayReadyWhileTheyCouldSettle(t *testing.T) {
+	f, transition := startFeed(t, []int{3, 4, 5}), protocol.Voters{Next: 1}
+	for ledger := range 6 {
+		f.HandleMessage(node.Ledger(ledger), ledgerrpc.Progress{Shards: f.shards, ReadyShards: f.shards, CompleteShards: f.shards}.Message())
+	}
+	f.HandleDisconnection(node.Ledger(3))
+	require.EqualValues(t, 1, f.FindReadyConfiguration(moveBatch, transition))
+	f.HandleDisconnection(node.Ledger(4))
+	require.Zero(t, f.FindReadyConfiguration(moveBatch, transition))
 }

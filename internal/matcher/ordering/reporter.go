@@ -71,8 +71,8 @@ type Progress struct {
 // Ledger is what the ledger nodes have announced to this matcher.
 type Ledger interface {
 	Watermark() uint64
-	// FindReadyConfiguration returns the sequencer.Content.ReadyConfiguration of the cut of batch, given the voters that it would replace.
-	FindReadyConfiguration(batch uint64, current uint32) uint32
+	// FindReadyConfiguration returns the sequencer.Content.ReadyConfiguration of the cut of batch, given the voters of the last finalized one.
+	FindReadyConfiguration(batch uint64, voters protocol.Voters) uint32
 }
 
 // Signer holds a matcher's key, and says for which batches it may be used.
@@ -178,7 +178,7 @@ func (r *Reporter) sendReport(id sequencer.MarkerID) {
 	content := sequencer.Content{MarkerID: id, ClockMS: r.environment.WallClock().UnixMilli(), Chunks: r.pool.List(id)}
 	if id.Phase == sequencer.PhaseCut {
 		content.Definition = r.progress.Definition
-		content.ReadyConfiguration = r.progress.Ledger.FindReadyConfiguration(id.Batch, r.progress.Finalized.Voters.Next)
+		content.ReadyConfiguration = r.progress.Ledger.FindReadyConfiguration(id.Batch, r.progress.Finalized.Voters.Voters)
 	}
 	report := sequencer.SignReport(r.network, r.signer.Key(), r.peers.Index(), content)
 	r.peers.Broadcast(peers.KindReport, report.Encoded)

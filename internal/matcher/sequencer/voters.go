@@ -31,23 +31,33 @@ func (v VoterSchedule) GetStated() *protocol.Voters {
 func (v VoterSchedule) applyCut(network *protocol.Network, marker Marker, hasAmendments bool) VoterSchedule {
 	batch, threshold := marker.ID().Batch, network.MaxFaulty()+1
 	inForce := network.ConfigurationAt(batch).Number
-	switch {
-	case !v.IsSet:
+	if !v.IsSet {
 		if hasAmendments && marker.countReports(func(report *Report) bool { return report.version >= readinessReportVersion }) >= threshold {
 			return VoterSchedule{Voters: protocol.Voters{Current: inForce, Next: inForce}, IsSet: true}
 		}
-	case v.Next != v.Current:
-		if batch >= v.transitionBatch+network.Parameters.MaxUnsettledBatches {
-			v.Current, v.transitionBatch = v.Next, 0
+		return v
+	}
+	for number := int64(inForce); number >= int64(v.Current); number-- {
+		readyCount := marker.countReports(func(report *Report) bool { return report.ReadyConfiguration == uint32(number) })
+		if readyCount >= threshold && network.GetConfiguration(uint32(number)) != nil {
+			return v.ApplyReadyConfiguration(network, batch, uint32(number))
 		}
-	default:
-		for number := inForce; number > v.Current; number-- {
-			readyCount := marker.countReports(func(report *Report) bool { return report.ReadyConfiguration == number })
-			if readyCount >= threshold && network.GetConfiguration(number) != nil {
-				v.Next, v.transitionBatch = number, batch
-				break
-			}
-		}
+	}
+	return v
+}
+
+// ApplyReadyConfiguration returns the schedule as of the cut of batch, of whose reports f + 1 name the configuration number, at least Current.
+//
+// That starts, redirects, cancels or completes a transition. Only the last step changes Current, and only to a configuration
+// that the previous MaxUnsettledBatches batches have named as Next.
+func (v VoterSchedule) ApplyReadyConfiguration(network *protocol.Network, batch uint64, number uint32) VoterSchedule {
+	switch {
+	case number == v.Current:
+		v.Next, v.transitionBatch = number, 0
+	case number != v.Next:
+		v.Next, v.transitionBatch = number, batch
+	case batch >= v.transitionBatch+network.Parameters.MaxUnsettledBatches:
+		v.Current, v.transitionBatch = v.Next, 0
 	}
 	return v
 }

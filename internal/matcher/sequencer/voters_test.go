@@ -49,9 +49,25 @@ func TestThreeReportsPromoteAConfigurationThatIsInForce(t *testing.T) {
 	fixture.CheckBytes(t, "transition_state", State{CutBatch: state.CutBatch, Voters: state.Voters}.Append(nil))
 	for range network.Parameters.MaxUnsettledBatches {
 		require.Equal(t, &protocol.Voters{Next: 1}, state.Voters.GetStated())
-		state = applyReadiness(t, network, ReadState(codec.NewDecoder(state.Append(nil))))
+		state = applyReadiness(t, network, ReadState(codec.NewDecoder(state.Append(nil))), 1, 1, 1)
 	}
 	require.Equal(t, &protocol.Voters{Current: 1, Next: 1}, state.Voters.GetStated())
+}
+
+func TestThreeReportsCancelOrRedirectATransition(t *testing.T) {
+	network, state := newMovingState(2, 3)
+	state = applyReadiness(t, network, applyReadiness(t, network, applyReadiness(t, network, state)), 2, 2, 2)
+	for range 2 * network.Parameters.MaxUnsettledBatches {
+		state = applyReadiness(t, network, state, 2, 2, 1)
+		require.Equal(t, &protocol.Voters{Next: 2}, state.Voters.GetStated(), "no three reports agree")
+	}
+	require.Equal(t, &protocol.Voters{Current: 2, Next: 2}, applyReadiness(t, network, state, 2, 2, 2).Voters.GetStated())
+	require.Equal(t, &protocol.Voters{}, applyReadiness(t, network, state, 2, 2).Voters.GetStated())
+	for range network.Parameters.MaxUnsettledBatches {
+		state = applyReadiness(t, network, state, 1, 1, 1)
+		require.Equal(t, &protocol.Voters{Next: 1}, state.Voters.GetStated())
+	}
+	require.Equal(t, &protocol.Voters{Current: 1, Next: 1}, applyReadiness(t, network, state, 1, 1, 1).Voters.GetStated())
 }
 
 // The read quorum relies on this, whatever the matchers report.
@@ -60,11 +76,9 @@ func TestEachBatchNamesTheVotersOfEveryBatchThatMayBeCutBeforeItsSuccessorSettle
 		random := rand.New(rand.NewPCG(seed, 0))
 		network, state := newMovingState(2, 3, 20, 21)
 		var history []protocol.Voters
-		for range 200 {
-			reports := make([]uint32, network.Quorum())
-			for signer := range reports {
-				reports[signer] = random.Uint32N(6)
-			}
+		reports := make([]uint32, network.Quorum())
+		for range 1000 {
+			reports[random.IntN(len(reports))] = []uint32{reports[0], reports[0], random.Uint32N(6)}[random.IntN(3)]
 			state = applyReadiness(t, network, state, reports...)
 			require.LessOrEqual(t, state.Voters.Next, network.ConfigurationAt(state.CutBatch).Number)
 			for _, earlier := range history[max(0, len(history)-int(network.Parameters.MaxUnsettledBatches)):] {

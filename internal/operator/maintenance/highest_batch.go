@@ -33,8 +33,8 @@ func (h *highestBatch) addStatus(status admin.Status, wipedNode node.ID) {
 	if batch > h.batch {
 		h.batch, h.reporter = batch, status.Node
 	}
-	// A node without shards has a batch, and no voters.
-	if voters := details.Voters; voters != nil && (h.voters == nil || cmp.Or(cmp.Compare(voters.Next, h.voters.Next), cmp.Compare(voters.Current, h.voters.Current), cmp.Compare(status.Batch, h.votersBatch)) > 0) {
+	// A node without shards has a batch, and no voters. Current never falls, but Next does when a transition is cancelled.
+	if voters := details.Voters; voters != nil && (h.voters == nil || cmp.Or(cmp.Compare(voters.Current, h.voters.Current), cmp.Compare(status.Batch, h.votersBatch), cmp.Compare(voters.Next, h.voters.Next)) > 0) {
 		h.voters, h.votersBatch = voters, status.Batch
 	}
 }

@@ -2,6 +2,8 @@ package recover
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -42,6 +44,24 @@ func repeatKeyReplacements(network *protocol.Network, recovery protocol.Recovery
 		repeated := network.ProposeLiveAmendment(network.LiveAmendments(), recovery.ResumeBatch-1, amendment.Change, effectiveBatch)
 		if err := network.AdoptFinalized(repeated); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// adoptLedgerChanges must precede the amendment of recovery, which makes the resulting configuration vote at once.
+func adoptLedgerChanges(network *protocol.Network, changes []protocol.Change, recovery protocol.Recovery) error {
+	for _, change := range changes {
+		previous, effectiveBatch := network.LiveAmendments(), recovery.ResumeBatch
+		if len(previous) > 0 {
+			effectiveBatch = max(effectiveBatch, previous[len(previous)-1].EffectiveBatch+1)
+		}
+		amendment := network.ProposeLiveAmendment(previous, recovery.ResumeBatch-1, change, effectiveBatch)
+		if err := cmp.Or(network.AdoptFinalized(amendment), network.CheckSupported(effectiveBatch)); err != nil {
+			return err
+		}
+		if network.LatestConfiguration().Number != amendment.Sequence {
+			return fmt.Errorf("the change is %.200q, expected one that moves shards or replaces a ledger node's key", change)
 		}
 	}
 	return nil

@@ -48,6 +48,8 @@ type Request struct {
 	StoppedAt time.Time
 	// AcceptedAmendments holds the digests of archived live amendments that the operators know the network to have adopted.
 	AcceptedAmendments []protocol.Hash
+	// LedgerChanges moves shards or replaces ledger keys with the recovery. A halted network cannot finalize such an amendment.
+	LedgerChanges []protocol.Change
 	// TrustsEnvelopeKeys accepts the keys of fewer than f + 1 matchers, if they open every envelope and no matcher has others.
 	TrustsEnvelopeKeys bool
 	// OnBatch is called for each batch that was read.
@@ -77,6 +79,9 @@ type Report struct {
 
 // BuildPlan returns an unsigned plan, and writes the files that accompany it to output. Equal requests give equal plans.
 func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report, error) {
+	if request.Loss == LostLedger && request.LedgerChanges != nil {
+		return nil, fmt.Errorf("a change of the ledger's members needs --lost %s or --lost %s, because --lost %s keeps the voters", LostMatchers, LostEverything, LostLedger)
+	}
 	builder := planBuilder{Request: request, results: &resultReader{network: request.Network}, output: output}
 	defer func() { _ = closeLogs(builder.results.logs) }()
 	builder.Plan = &Plan{Version: planVersion, NetworkID: request.Network.ID, MayLoseSettled: request.Loss == LostEverything}

@@ -51,6 +51,9 @@ func (b *planBuilder) planRestart() error {
 	}
 	network := b.Network
 	recovery := protocol.Recovery{LastBatch: b.LastHeader.Batch, ResumeBatch: batch + 1, ResultDigest: b.getLastDigest(), TimeMS: b.LastHeader.TimeMS}
+	if err := adoptLedgerChanges(network, b.LedgerChanges, recovery); err != nil {
+		return err
+	}
 	amendment := network.ProposeLiveAmendment(network.LiveAmendments(), batch, recovery.Change(), recovery.ResumeBatch)
 	if err := network.AdoptFinalized(amendment); err != nil {
 		return err

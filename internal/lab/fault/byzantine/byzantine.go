@@ -48,6 +48,10 @@ const (
 	// WrongKeys equivocates its dealing, serves a peer wrong master keys, and omits dealings from its
 	// reports. It gives traders wrong subkeys, which are the same on every such matcher.
 	WrongKeys = "wrong-keys"
+	// ClaimReadiness reports that the configuration of the ledger that is in force can take over.
+	ClaimReadiness = "claim-readiness"
+	// DenyReadiness reports that no later configuration of the ledger can take over.
+	DenyReadiness = "deny-readiness"
 )
 
 // sendFunc sends a behavior's replacement for one message of the core.
@@ -63,16 +67,22 @@ var behaviors = map[string]sendFunc{
 	ValidFlood:  (*Matcher).sendAndObserve,
 	WrongShares: (*Matcher).sendWrongShares,
 	WrongKeys:   (*Matcher).sendWrongDealings,
+
+	ClaimReadiness: (*Matcher).sendWrongReadiness,
+	DenyReadiness:  (*Matcher).sendWrongReadiness,
 }
 
 // escrowBehaviors have no effect while traders reveal.
 var escrowBehaviors = []string{WrongShares, WrongKeys}
 
+// ReadinessBehaviors have an effect only while the ledger's voters change.
+var ReadinessBehaviors = []string{ClaimReadiness, DenyReadiness}
+
 // ListBehaviors returns the sorted names of the behaviors that have an effect in mode and in
-// virtual time, which excludes Honest and the floods.
+// virtual time, which excludes Honest, the floods and ReadinessBehaviors.
 func ListBehaviors(mode protocol.RevealMode) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(behaviors)), func(name string) bool {
-		return IsFlood(name) || mode != protocol.RevealEscrow && slices.Contains(escrowBehaviors, name)
+		return IsFlood(name) || slices.Contains(ReadinessBehaviors, name) || mode != protocol.RevealEscrow && slices.Contains(escrowBehaviors, name)
 	})
 }
 

@@ -145,6 +145,12 @@ var voterBugs = []bug{
 	{"a wiped host that stays a witness", "the survey of .* ended at batch", []patch{
 		{"internal/ledger", "case hasBatch || key != nil &&", "case true || hasBatch || key != nil &&"},
 	}},
+	{"a wiped host that is a witness once it has the settled batches", "the plan from .* ends at batch", []patch{
+		{"internal/ledger", "peerSet.FindAnnouncementBound(", "peerSet.FindSettlementBound("},
+	}},
+	{"promoting on the word of two matchers", "as Next, of which . replicas of shard . were ever ready", []patch{
+		{"internal/matcher/sequencer", "if readyCount >= threshold &&", "if readyCount >= threshold-1 &&"},
+	}},
 	{"a plan without a read quorum of Next", "the plan from .* ends at batch", []patch{
 		{"internal/operator/recover", "return []protocol.Voters{*stated}", "return []protocol.Voters{{Current: stated.Current, Next: stated.Current}}"},
 	}},
