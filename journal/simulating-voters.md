@@ -85,4 +85,4 @@ About 4% of the old seeds did not resume settlement or could not read the histor
 - Retired keys that lie.
 
 Two former entries of this list are now faults of the runs. A link that stays open after its peer was wiped found [bug 1700](bug-1700-wiped-replica-announced-more.md) in 5 of the first 100 seeds.
-Lies about ready configurations found nothing.
+Lies about ready configurations found nothing. Seed 309 showed that `can-stop --wipe` could wait 20 s for a node's [bound](bug-1463-stale-matchers-confirm-a-witness.md), because each poll asked only three matchers. It now asks all that have been silent.

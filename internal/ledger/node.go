@@ -69,8 +69,8 @@ type Node struct {
 	witness witnessState
 	// matchersBound rests on the matchers alone, so it also holds if this node and its siblings were restored from backups.
 	matchersBound settlementBound
-	// polledAt is the time of the last poll for certificates.
-	polledAt time.Duration
+	// boundPolledAt is the time of the last poll for matchersBound.
+	boundPolledAt time.Duration
 	// recoveryCount is the number of recoveries that the groups are known to agree with. voidErr is set once another voids their results.
 	recoveryCount int
 	voidErr       error
@@ -195,10 +195,13 @@ func (n *Node) runTick(timeout time.Duration) {
 		n.announcer.announceToAll()
 	}
 	// Batches can keep arriving from too few matchers to prove that they are the latest.
-	needsPoll := n.peers.NeedsPoll() || n.witness.requiredBatch == 0 || n.matchersBound == 0 && n.tickedAt-n.polledAt >= boundPollInterval
+	needsPoll := n.peers.NeedsPoll() || n.witness.requiredBatch == 0
 	if isIdle || (needsPoll && n.tickedAt >= firstPollIntervals*interval) {
-		n.polledAt = n.tickedAt
 		n.peers.PollCertificates(details.Shards)
+	}
+	if n.matchersBound == 0 && n.tickedAt-n.boundPolledAt >= boundPollInterval {
+		n.boundPolledAt = n.tickedAt
+		n.peers.PollSilentMatchers()
 	}
 	n.openErr = n.replicas.openNewGroups()
 	if err := n.replicas.releaseShards(); err != nil {

@@ -3,6 +3,7 @@ package peers
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -216,6 +217,15 @@ func (s *Set) RecordPollAnswer(peer node.ID) { s.contactedAt[peer] = s.environme
 func (s *Set) RequestSlices(matcher node.ID, batch uint64, shards []int) {
 	s.requestedBatches[matcher] = max(s.requestedBatches[matcher], batch)
 	s.environment.Send(matcher, ledgerrpc.Fetch{Batch: batch, Shards: shards}.Message())
+}
+
+// PollSilentMatchers asks each matcher that FindMatchersBound does not yet count for its latest certificate.
+func (s *Set) PollSilentMatchers() {
+	for index := range s.network.Matchers {
+		if !s.hasContact(node.Matcher(index), math.MaxInt64) {
+			s.RequestCertificate(node.Matcher(index))
+		}
+	}
 }
 
 // PollCertificates asks enough matchers to include a correct one, and the siblings of
