@@ -33,6 +33,8 @@ import (
 
 var (
 	benchmarkRate   = flag.Float64("rate", 1_000_000, "the operations per second that BenchmarkMatcher records, which sets the size of a batch")
+	benchmarkPreset = flag.String("preset", "", "the timing preset of the network that BenchmarkMatcher records")
+	chunksPerBatch  = flag.Int("chunks", 56, "the approximate number of chunks in each batch that BenchmarkMatcher records")
 	batchesInFlight = flag.Uint64("batches-in-flight", 4, "the batches that BenchmarkMatcher processes at once; 1 gives the latency of each stage")
 )
 

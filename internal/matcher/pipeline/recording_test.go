@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,10 +23,8 @@ import (
 
 const (
 	recordedEpoch = 1
-	// chunksPerBatch is about what four gateways send.
-	chunksPerBatch = 56
-	// lifetimeBatches is that of an SDK's envelopes.
-	lifetimeBatches = 45
+	// envelopeLifetime is that of an SDK's envelopes.
+	envelopeLifetime = 5 * time.Second
 )
 
 // recording holds what one matcher receives. Its first batch is empty, and defines the epoch.
@@ -58,7 +57,7 @@ func getRecording(b *testing.B) *recording {
 	}
 	load, err := workload.Read("../../../workloads/peak.json")
 	require.NoError(b, err)
-	load.Phases = []workload.Phase{{DurationSeconds: 60, Rate: *benchmarkRate}}
+	load.Preset, load.Phases = protocol.Preset(*benchmarkPreset), []workload.Phase{{DurationSeconds: 60, Rate: *benchmarkRate}}
 	sharedRecording = recordWorkload(b, load)
 	return sharedRecording
 }
@@ -97,11 +96,14 @@ func newRecording(original *protocol.Genesis) *recording {
 
 func (r *recording) addBatch(b testing.TB, input *protocol.BatchInput) {
 	number, envelopes := r.state.CutBatch+1, make([]protocol.Envelope, len(input.Envelopes))
+	expiryBatch := number + uint64(envelopeLifetime/r.network.Parameters.BatchInterval())
 	parallel.ForEach(len(envelopes), func(i int) {
 		source := &input.Envelopes[i]
-		envelopes[i] = protocol.Envelope{Trader: source.Trader, Nonce: source.Nonce, ExpiryBatch: number + lifetimeBatches, SizeClass: source.SizeClass}
+		envelopes[i] = protocol.Envelope{
+			Trader: source.Trader, Nonce: source.Nonce, ExpiryBatch: expiryBatch, SizeClass: source.SizeClass, IsGatewayBound: true, ClientID: protocol.MaxClientID,
+		}
 		r.subkeys[source.Trader].SealCompact(&envelopes[i], protocol.KeySalt(source.ID[:]), source.Body)
-		envelopes[i].Sign(r.network, r.traderKeys[source.Trader])
+		envelopes[i].SignForGateway(r.network, r.traderKeys[source.Trader], r.selectGateway(source.Trader))
 	})
 	batch := recordedBatch{shares: make([]crypto.Vector, len(r.network.Matchers)), shareDigests: make([]protocol.Hash, len(r.network.Matchers))}
 	parallel.Run(len(batch.shares), len(batch.shares), func(matcher int) {
@@ -111,9 +113,12 @@ func (r *recording) addBatch(b testing.TB, input *protocol.BatchInput) {
 	})
 	rand.New(rand.NewPCG(number, 0)).Shuffle(len(envelopes), func(i, j int) { envelopes[i], envelopes[j] = envelopes[j], envelopes[i] })
 	report := &sequencer.Report{Content: sequencer.Content{MarkerID: sequencer.CutOf(number), ClockMS: input.TimeMS}}
-	for part := range slices.Chunk(envelopes, min(len(envelopes)/chunksPerBatch+1, protocol.MaxChunkEnvelopes)) {
-		chunk := r.signChunk(len(batch.chunks)%len(r.nextHeaders), part)
-		batch.chunks, report.Chunks = append(batch.chunks, chunk.Encoded), append(report.Chunks, sequencer.NewReference(chunk))
+	for gateway := range r.nextHeaders {
+		bound := slices.DeleteFunc(slices.Clone(envelopes), func(e protocol.Envelope) bool { return int(r.selectGateway(e.Trader)) != gateway })
+		for part := range slices.Chunk(bound, min(len(envelopes) / *chunksPerBatch + 1, protocol.MaxChunkEnvelopes)) {
+			chunk := r.signChunk(gateway, part)
+			batch.chunks, report.Chunks = append(batch.chunks, chunk.Encoded), append(report.Chunks, sequencer.NewReference(chunk))
+		}
 	}
 	if number == 1 {
 		report.Definition = escrowtest.NewDefinition(r.network, number)
@@ -126,6 +131,10 @@ func (r *recording) addBatch(b testing.TB, input *protocol.BatchInput) {
 	batch.block = &ordering.Block{Position: ordering.Position{State: state}, Decisions: decisions}
 	batch.block.BlockID.Height = number
 	r.state, r.batches = state, append(r.batches, batch)
+}
+
+func (r *recording) selectGateway(trader protocol.TraderID) uint16 {
+	return uint16(int(trader) % len(r.nextHeaders))
 }
 
 func (r *recording) signChunk(gateway int, envelopes []protocol.Envelope) *protocol.Chunk {

@@ -14,18 +14,29 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-// The benchmark's batch has 50,000 envelopes, of which 70% are from 40 traders.
+// The benchmark's batch is that of 2,000,000 operations/s at 50 ms: 24,000 envelopes, of which 5% are from 40 traders.
 const (
 	benchmarkTraders, benchmarkMakers      = 40_000, 40
-	benchmarkChunks, benchmarkChunkEntries = 100, 500
+	benchmarkChunks, benchmarkChunkEntries = 48, 500
+	makerPercent                           = 5
+	// One envelope in highNonceInterval has a nonce far above its trader's others.
+	highNonceInterval  = 3000
+	benchmarkLifetime  = 100
+	checkpointInterval = 84
 )
 
-var benchmarkNetwork = protocoltest.NewFixtureNetwork()
+var benchmarkNetwork = func() *protocol.Network {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.MaxExpiryBatches, genesis.Parameters.SnapshotIntervalBatches = 2*benchmarkLifetime, checkpointInterval
+	return protocoltest.NewNetwork(genesis)
+}()
 
 type batchGenerator struct {
 	random *rand.Rand
 	key    protocol.PublicKey
 	nonces [benchmarkTraders]uint64
+	// hasHighNonces selects highNonceInterval.
+	hasHighNonces bool
 }
 
 func newBatchGenerator() (*batchGenerator, *verdict.State) {
@@ -38,14 +49,15 @@ func (g *batchGenerator) generateChunk(batch uint64) *verdict.CheckedChunk {
 	commits := &protocol.Chunk{ChunkHeader: protocol.ChunkHeader{Kind: protocol.ChunkCommit}}
 	for range benchmarkChunkEntries {
 		trader := protocol.TraderID(g.random.IntN(benchmarkTraders))
-		if g.random.IntN(10) < 7 {
+		if g.random.IntN(100) < makerPercent {
 			trader %= benchmarkMakers
 		}
 		g.nonces[trader]++
-		opening := protocol.Reveal{Trader: trader, Nonce: g.nonces[trader]}
-		commits.Envelopes = append(commits.Envelopes, protocol.Envelope{
-			Trader: trader, Key: g.key, Nonce: opening.Nonce, ExpiryBatch: batch + 25, Commitment: opening.Commitment(benchmarkNetwork),
-		})
+		envelope := protocol.Envelope{Trader: trader, Key: g.key, Nonce: g.nonces[trader], ExpiryBatch: batch + benchmarkLifetime, IsGatewayBound: true, ClientID: 1}
+		if g.hasHighNonces && g.random.IntN(highNonceInterval) == 0 {
+			envelope.Nonce, envelope.ClientID = envelope.Nonce|1<<62, 0
+		}
+		commits.Envelopes = append(commits.Envelopes, envelope)
 	}
 	checked := verdict.HashChunk(benchmarkNetwork, commits)
 	checked.AdoptSignatures(nil)
@@ -71,10 +83,12 @@ func TestParallelDecisionOrdersEveryEnvelopeOnce(t *testing.T) {
 	require.Empty(t, envelopes)
 }
 
+// BenchmarkBatch needs about 600 iterations, because the nonce table grows for the first 200.
 func BenchmarkBatch(b *testing.B) {
 	memory.EnableHugePages()
 	generator, state := newBatchGenerator()
-	totals := map[string]time.Duration{}
+	generator.hasHighNonces = true
+	totals, snapshotBytes := map[string]time.Duration{}, 0
 	measure := func(unit string, step func()) {
 		startedAt := time.Now()
 		step()
@@ -91,8 +105,11 @@ func BenchmarkBatch(b *testing.B) {
 		measure("admit-ms", func() { cut = state.Decide(verdict.Terms{}, gateways) })
 		measure("input-ms", cut.BuildInput)
 		measure("commit-ms", state.Commit)
-		state.RecordResult(batch, nil)
+		if snapshot := state.RecordResult(batch, nil); snapshot != nil {
+			measure("encode-ms", func() { snapshotBytes = len(snapshot.Append(nil)) })
+		}
 	}
+	b.ReportMetric(float64(snapshotBytes)/1e6, "snapshot-MB")
 	b.ReportMetric(0, "ns/op")
 	for unit, total := range totals {
 		b.ReportMetric(total.Seconds()*1000/float64(b.N), unit)
