@@ -19,7 +19,7 @@ and a snapshot shares them without copying.
 
 "Except retries" was wrong. After one nonce that was far too high, every later envelope of that trader searched every run, for ever: 14% of a matcher
 with one signature per operation. Continuing each search from the previous one left 6%. Remembering the gap to the next entry, and letting the
-highest nonce expire with its run, left about 1%.
+highest nonce expire with its run, left about 1%. With 50 ms batches it was 9% again, and the runs got [an index](nonce-index.md).
 
 ## Market data inside the slices
 

@@ -19,7 +19,7 @@ func newCheckpointingCluster(t *testing.T, minOperationCount int) *testCluster {
 	c := newTestCluster(t)
 	for index, disk := range c.disks {
 		c.startMatcher(index, disk, func(config *Config) {
-			config.Checkpoints = snapshot.CheckpointPolicy{IntervalBatches: uint64(len(c.disks)), MinOperationCount: minOperationCount}
+			config.Checkpoints = snapshot.CheckpointPolicy{Interval: time.Duration(len(c.disks)) * c.network.Parameters.BatchInterval(), MinOperationCount: minOperationCount}
 		})
 	}
 	return c
@@ -51,7 +51,7 @@ func TestRestartedMatchersServeTheBlocksBeforeTheirCheckpoints(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	for index, disk := range c.disks {
-		c.startMatcher(index, disk, func(config *Config) { config.Checkpoints.IntervalBatches = 1 })
+		c.startMatcher(index, disk, func(config *Config) { config.Checkpoints.Interval = 1 * c.network.Parameters.BatchInterval() })
 	}
 	c.stopMatchers(6)
 	c.settleBatches(2)
@@ -131,7 +131,7 @@ func TestDivergedMatcherDiscardsItsCheckpoint(t *testing.T) {
 func TestCheckpointIsAPatchOfAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	c.startMatcher(0, c.disks[0], func(config *Config) { config.Checkpoints.IntervalBatches = 1 })
+	c.startMatcher(0, c.disks[0], func(config *Config) { config.Checkpoints.Interval = 1 * c.network.Parameters.BatchInterval() })
 	c.settleBatches(testSnapshotInterval - 1 - c.settledBatch)
 	c.RunFor(50 * time.Millisecond)
 	files := c.matchers[0].store.Snapshots

@@ -132,7 +132,7 @@ func (m *machine) newCore(p *process, network *protocol.Network) node.Core {
 		return gateway.New(p, gateway.Config{Network: network, Index: m.id.Index, Key: m.key})
 	}
 	config := matcher.Config{Genesis: s.genesis, Network: network, Index: m.id.Index, Key: m.key, FS: m.disk.Root(), Archive: s.archive.newMatcherPolicy(m)}
-	config.Checkpoints = snapshot.CheckpointPolicy{IntervalBatches: checkpointIntervalBatches}
+	config.Checkpoints = snapshot.CheckpointPolicy{Interval: checkpointIntervalBatches * network.Parameters.BatchInterval()}
 	if m.faulty {
 		return byzantine.New(p, config)
 	}

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"cmp"
+	"time"
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/matcher/certify"
@@ -12,7 +13,8 @@ import (
 
 // CheckpointPolicy says when a matcher writes its checkpoint.
 type CheckpointPolicy struct {
-	IntervalBatches uint64
+	// Interval is rounded down to whole batches, and at least one.
+	Interval time.Duration
 	// MinOperationCount is the least replay work that a checkpoint must save for each checkpointAccountCount accounts.
 	MinOperationCount int
 }
@@ -22,7 +24,7 @@ const checkpointAccountCount, accountsPerOrder = 2_000_000, 4
 
 // defaultCheckpointPolicy bounds a restart's replay to about 4 s of traffic, or
 // at low rates to under a million operations (journal/matcher-recovery.md).
-var defaultCheckpointPolicy = CheckpointPolicy{IntervalBatches: 21, MinOperationCount: 750_000}
+var defaultCheckpointPolicy = CheckpointPolicy{Interval: 4200 * time.Millisecond, MinOperationCount: 750_000}
 
 // Checkpointer writes this matcher's state between the snapshots, to shorten the
 // replay after a restart. A checkpoint is neither signed nor served, so each matcher
@@ -84,7 +86,7 @@ func (c *Checkpointer) logRenameError(err error) {
 // IsScheduled reports whether batch is one of this matcher's checkpoint batches. It is
 // safe for concurrent use.
 func (c *Checkpointer) IsScheduled(batch uint64) bool {
-	interval := c.policy.IntervalBatches
+	interval := uint64(max(1, c.policy.Interval/c.network.ParametersAt(batch).BatchInterval()))
 	return batch%interval == interval*uint64(c.index)/uint64(len(c.network.Matchers))
 }
 

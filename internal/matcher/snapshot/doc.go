@@ -15,7 +15,7 @@
 //
 // # Checkpoints
 //
-// A matcher overwrites its checkpoint every 21 batches, or less often from 4 million accounts on, once that batch is
+// A matcher overwrites its checkpoint every 4.2 s, or less often from 4 million accounts on, once that batch is
 // certified and settled. Each matcher takes it at a different batch, so no quorum waits for one. It is skipped if it
 // would save the replay of fewer than 750,000 operations. Most are stored as a patch of the last whole checkpoint,
 // which a start uses if the patch is damaged.

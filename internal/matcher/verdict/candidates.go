@@ -3,8 +3,6 @@ package verdict
 import (
 	"cmp"
 	"slices"
-
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 // candidate is a copy of an envelope. It holds no pointer, so the collector skips a list of them.
@@ -12,11 +10,9 @@ type candidate struct {
 	// Source locates the copy. That of the first copy also covers the others. Its Verdict is 0 for a copy
 	// that has a defect and, once the candidates are decided, for a further copy or a retry.
 	Source
-	trader protocol.TraderID
-	nonce  uint64
-	// lifetime is the expiry batch minus the batch of the verdict.
-	lifetime uint16
 	clientID uint32
+	// nonceEntry has no code.
+	nonceEntry
 }
 
 // candidateSorter collects one batch's candidates and reuses its buffers.
@@ -61,26 +57,6 @@ func (s *candidateSorter) listSources() []Source {
 		}
 	}
 	return sources
-}
-
-// listNonceEntries is listSources for the nonce table. The last of a client's consecutive admitted entries gets its
-// clientID for maxLifetime batches, so that it outlasts every envelope that the client sealed before.
-func (s *candidateSorter) listNonceEntries(cut *Cut, maxLifetime uint16) []nonceEntry {
-	entries := make([]nonceEntry, 0, len(cut.Sources))
-	for i := range s.sorted {
-		decided := &s.sorted[i]
-		if decided.Verdict == 0 {
-			continue
-		}
-		entry := nonceEntry{trader: decided.trader, code: decided.Verdict, lifetime: decided.lifetime, nonce: decided.nonce, id: *cut.getID(decided.Source)}
-		isSuperseded := i+1 < len(s.sorted) && s.sorted[i+1].Verdict == protocol.VerdictAdmitted &&
-			s.sorted[i+1].trader == decided.trader && s.sorted[i+1].clientID == decided.clientID
-		if decided.clientID != 0 && decided.Verdict == protocol.VerdictAdmitted && !isSuperseded {
-			entry.clientID, entry.clientLifetime = decided.clientID, maxLifetime
-		}
-		entries = append(entries, entry)
-	}
-	return entries
 }
 
 // findTraderEnd returns the end of the candidates that have the trader at index.

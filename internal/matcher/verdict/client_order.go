@@ -1,45 +1,89 @@
 package verdict
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// clientRecord is the last admitted envelope of one client. While the record is unexpired no lower nonce
+// of that client is admitted, so its nonce is also the highest.
+type clientRecord struct {
+	clientKey
+	nonce uint64
+	// expiryBatch is the last batch that can admit an envelope that the client sealed before.
+	expiryBatch uint64
+}
+
+type clientKey struct {
+	trader   protocol.TraderID
+	clientID uint32
+}
+
 // clientOrder finds the candidates that would take effect after a later envelope of their client. That happens if
 // one gateway forwards the later envelope without the earlier one, and another gateway has a copy of the earlier one.
 type clientOrder struct {
-	table *nonceTable
-	batch uint64
-	// highestNonces is nil or has, by client ID, the highest admitted nonces of trader, as far as they exceed its first candidate's.
-	trader        protocol.TraderID
-	highestNonces map[uint32]uint64
+	// latest is indexed by trader, and has the record of its last admitted client. Most traders have no other.
+	latest []clientRecord
+	// others has the other records.
+	others map[clientKey]clientRecord
+	// sweepBatch is the next batch in which the expired records of others are deleted.
+	sweepBatch uint64
 }
 
-// isOvertaken takes candidates in increasing (trader, nonce) order. It reads a trader's entries at most once.
-func (o *clientOrder) isOvertaken(current *candidate) bool {
-	if current.clientID == 0 || int(current.trader) >= len(o.table.highestNonces) || current.nonce >= o.table.getHighestNonce(current.trader) {
+// isOvertaken reports whether a higher nonce of its client makes current expire in batch.
+func (o *clientOrder) isOvertaken(current *candidate, batch uint64) bool {
+	if current.clientID == 0 || int(current.trader) >= len(o.latest) {
 		return false
 	}
-	if o.highestNonces == nil || o.trader != current.trader {
-		o.trader, o.highestNonces = current.trader, o.collectHighestNonces(current.trader, current.nonce)
+	record := o.latest[current.trader]
+	if record.clientID != current.clientID {
+		record = o.others[clientKey{current.trader, current.clientID}]
 	}
-	return current.nonce < o.highestNonces[current.clientID]
+	return current.nonce < record.nonce && batch <= record.expiryBatch
 }
 
-// collectHighestNonces ignores the entries below minNonce.
-func (o *clientOrder) collectHighestNonces(trader protocol.TraderID, minNonce uint64) map[uint32]uint64 {
-	nonces := map[uint32]uint64{}
-	for _, run := range slices.Backward(o.table.runs) {
-		start := run.skipEntries(run.findGroupStart(trader), func(e *nonceEntry) bool { return e.compare(trader, minNonce) < 0 })
-		for i := start; i < len(run.entries) && run.entries[i].trader == trader; i++ {
-			if entry := &run.entries[i]; entry.clientID != 0 && run.batch+uint64(entry.clientLifetime) >= o.batch {
-				nonces[entry.clientID] = max(nonces[entry.clientID], entry.nonce)
+// addRecord takes the records of each client in the order of their admission. batch is the last decided one.
+func (o *clientOrder) addRecord(added clientRecord, batch uint64) {
+	if missingCount := int(added.trader) + 1 - len(o.latest); missingCount > 0 {
+		o.latest = append(o.latest, make([]clientRecord, missingCount)...)
+	}
+	latest := &o.latest[added.trader]
+	if latest.clientID != added.clientID {
+		delete(o.others, added.clientKey)
+		if latest.expiryBatch > batch {
+			if o.others == nil {
+				o.others = map[clientKey]clientRecord{}
 			}
-		}
-		if !run.mayBeEarlier(start, trader, minNonce) {
-			break
+			o.others[latest.clientKey] = *latest
 		}
 	}
-	return nonces
+	*latest = added
+}
+
+// removeExpired deletes the expired records of others, once per lifetime of a record.
+func (o *clientOrder) removeExpired(batch, lifetime uint64) {
+	if batch >= o.sweepBatch {
+		maps.DeleteFunc(o.others, func(_ clientKey, record clientRecord) bool { return record.expiryBatch <= batch })
+		o.sweepBatch = batch + lifetime
+	}
+}
+
+// copyRecords returns every record, and some expired ones, in no particular order.
+func (o *clientOrder) copyRecords() []clientRecord {
+	records := append(make([]clientRecord, 0, len(o.latest)+len(o.others)), o.latest...)
+	return slices.AppendSeq(records, maps.Values(o.others))
+}
+
+// sortUnexpiredRecords returns the records that have an effect after batch, in (trader, client ID) order.
+func sortUnexpiredRecords(records []clientRecord, batch uint64) []clientRecord {
+	records = slices.DeleteFunc(slices.Clone(records), func(record clientRecord) bool { return record.expiryBatch <= batch })
+	slices.SortFunc(records, func(a, b clientRecord) int { return a.compare(b.clientKey) })
+	return records
+}
+
+func (k clientKey) compare(other clientKey) int {
+	return cmp.Or(cmp.Compare(k.trader, other.trader), cmp.Compare(k.clientID, other.clientID))
 }

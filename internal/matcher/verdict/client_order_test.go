@@ -31,16 +31,21 @@ func TestOrderExpiresOnceItsCancelIsAdmitted(t *testing.T) {
 }
 
 func TestSnapshotKeepsAClientsOrder(t *testing.T) {
-	rules4Network := newNetworkWithRules(protocol.Rules4)
-	state := verdict.New(rules4Network, protocoltest.NewGenesis())
+	for name, rules := range map[string]protocol.RulesVersion{"snapshot_client_id": protocol.Rules4, "snapshot_v3": protocol.Rules5} {
+		encoded := buildClientSnapshot(rules)
+		fixture.CheckBytes(t, name, encoded)
+		restored, err := verdict.Restore(newNetworkWithRules(rules), encoded)
+		require.NoError(t, err)
+		require.Equal(t, newVerdicts(3, protocol.VerdictExpired), getVerdicts(restored, newClientEnvelope(1, 7, 10, 6)), "the later envelope has expired")
+	}
+}
+
+func buildClientSnapshot(rules protocol.RulesVersion) []byte {
+	state := verdict.New(newNetworkWithRules(rules), protocoltest.NewGenesis())
 	getVerdicts(state, newClientEnvelope(1, 7, 11, 1))
 	getVerdicts(state)
 	state.RecordResult(1, nil)
-	encoded := state.RecordResult(2, nil).Append(nil)
-	fixture.CheckBytes(t, "snapshot_client_id", encoded)
-	restored, err := verdict.Restore(rules4Network, encoded)
-	require.NoError(t, err)
-	require.Equal(t, newVerdicts(3, protocol.VerdictExpired), getVerdicts(restored, newClientEnvelope(1, 7, 10, 6)), "the later envelope has expired")
+	return state.RecordResult(2, nil).Append(nil)
 }
 
 // Copies are delayed and repeated at random. Each gets the verdict that its client's order requires, also after a restore.

@@ -45,12 +45,44 @@ func (s *State) Decide(terms Terms, gateways []GatewayChunks) *Cut {
 
 // Commit makes the verdicts of the last Decide final.
 func (s *State) Commit() {
-	s.nonces.add(s.batch, s.scratch.listNonceEntries(s.uncommitted, uint16(s.network.Parameters.MaxExpiryBatches)))
+	s.recordVerdicts(s.scratch.sorted)
 	s.uncommitted = nil
 	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 || s.isCheckpointBatch != nil && s.isCheckpointBatch(s.batch) {
-		snapshot := &Snapshot{rules: s.network.RulesAt(s.batch), batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
-		s.pendingSnapshots = append(s.pendingSnapshots, snapshot)
+		s.pendingSnapshots = append(s.pendingSnapshots, &Snapshot{
+			rules: s.network.RulesAt(s.batch), batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs), clients: s.clients.copyRecords(),
+		})
 	}
+}
+
+// recordVerdicts adds the decided candidates that got their first verdict to the nonce table. The last of a client's consecutive
+// admitted ones gives its record, which lasts MaxExpiryBatches, so that it outlasts every envelope that the client sealed before.
+func (s *State) recordVerdicts(candidates []candidate) {
+	cut, recordLifetime := s.uncommitted, s.network.Parameters.MaxExpiryBatches
+	run := nonceRun{batch: s.batch, entries: make([]nonceEntry, 0, len(cut.Sources))}
+	if s.network.RulesAt(s.batch) < protocol.Rules5 {
+		run.extensions = make([]entryExtension, 0, len(cut.Sources))
+	}
+	for i := range candidates {
+		decided := &candidates[i]
+		if decided.Verdict == 0 {
+			continue
+		}
+		decided.code = decided.Verdict
+		run.entries = append(run.entries, decided.nonceEntry)
+		var extension entryExtension
+		isSuperseded := i+1 < len(candidates) && candidates[i+1].Verdict == protocol.VerdictAdmitted &&
+			candidates[i+1].trader == decided.trader && candidates[i+1].clientID == decided.clientID
+		if decided.clientID != 0 && decided.Verdict == protocol.VerdictAdmitted && !isSuperseded {
+			s.clients.addRecord(clientRecord{clientKey{decided.trader, decided.clientID}, decided.nonce, s.batch + recordLifetime}, s.batch)
+			extension.clientID, extension.clientLifetime = decided.clientID, uint16(recordLifetime)
+		}
+		if run.extensions != nil {
+			copy(extension.idSuffix[:], cut.getID(decided.Source)[idPrefixBytes:])
+			run.extensions = append(run.extensions, extension)
+		}
+	}
+	s.nonces.addRun(run)
+	s.clients.removeExpired(s.batch, recordLifetime)
 }
 
 // authenticate sets the verdict and the candidate of each copy. Those without a
@@ -80,7 +112,9 @@ func (s *State) authenticateChunk(chunkIndex int, candidates []candidate) {
 			ChunkIndex: uint32(chunkIndex), EnvelopeIndex: uint16(i), QuotaSlots: uint16(envelope.QuotaSlots()), Verdict: protocol.VerdictAdmitted, Gateway: uint8(chunk.Gateway),
 		}
 		verdicts[i] = protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: s.batch}
-		candidates[i] = candidate{source, envelope.Trader, envelope.Nonce, uint16(envelope.ExpiryBatch - s.batch), envelope.ClientID}
+		candidates[i] = candidate{source, envelope.ClientID, nonceEntry{
+			nonce: envelope.Nonce, idPrefix: protocol.EnvelopeIDPrefix(chunk.Digests[i][:]), trader: envelope.Trader, lifetime: uint16(envelope.ExpiryBatch - s.batch),
+		}}
 	}
 }
 
@@ -91,6 +125,7 @@ func runTasks(tasks []func(), envelopeCount int) {
 
 func (s *State) prefetchKeys(envelopes []protocol.Envelope) {
 	for i := range envelopes {
+		memory.PrefetchValue(&envelopes[min(i+prefetchDistance, len(envelopes)-1)])
 		if trader := int(envelopes[i].Trader); trader < len(s.traders) {
 			memory.PrefetchSlice(s.traders[trader].keys)
 		}
@@ -126,15 +161,14 @@ func (s *State) decideCandidates(candidates []candidate) {
 }
 
 // decideTraders sorts and decides all candidates of some traders. It reads no
-// chunk for a candidate that is admitted with a new highest nonce.
+// chunk for a candidate that is admitted with a new nonce.
 func (s *State) decideTraders(candidates []candidate) {
 	cut := s.uncommitted
 	sortEachTrader(cut, candidates)
 	rules := s.network.RulesAt(s.batch)
-	search := s.nonces.newSearch(rules)
+	search := s.nonces.newSearch(s.batch, rules)
 	quota := traderQuota{cut: cut, hasKeyReserve: rules >= protocol.Rules4}
 	var traderStart int
-	order := clientOrder{table: &s.nonces, batch: s.batch}
 	// first is the first copy of the previous envelope, and claimant that of the last one that was not overtaken.
 	var first, claimant *candidate
 	for i := range candidates {
@@ -153,11 +187,11 @@ func (s *State) decideTraders(candidates []candidate) {
 			continue
 		}
 		first = current
-		earlier, nonceUsed := search.find(current.trader, current.nonce, cut.getID(current.Source), s.batch)
+		earlier, nonceUsed := search.findVerdict(current.trader, current.nonce, cut.getID(current.Source))
 		switch {
 		case earlier.Code != 0:
 			*cut.getVerdict(current.Source), current.Verdict = earlier, 0
-		case order.isOvertaken(current):
+		case s.clients.isOvertaken(current, s.batch):
 			cut.getVerdict(current.Source).Code, current.Verdict = protocol.VerdictExpired, 0
 			continue
 		case nonceUsed || claimant != nil && claimant.trader == current.trader && claimant.nonce == current.nonce:

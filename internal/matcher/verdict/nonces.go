@@ -3,37 +3,32 @@ package verdict
 import (
 	"bytes"
 	"cmp"
-	"math"
-	"math/bits"
 	"slices"
 	"sort"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+const idPrefixBytes = len(protocol.EnvelopeIDPrefix{})
+
 // nonceEntry is the first verdict of one envelope ID.
 type nonceEntry struct {
-	trader protocol.TraderID
-	code   protocol.VerdictCode
+	nonce uint64
+	// From rules 3, idPrefix distinguishes the IDs of one trader and nonce. Only the trader itself can sign two colliding envelopes.
+	idPrefix protocol.EnvelopeIDPrefix
+	trader   protocol.TraderID
 	// lifetime is the expiry batch minus the batch of the verdict.
 	lifetime uint16
-	nonce    uint64
-	id       protocol.Hash
-	// clientID is 0 unless the envelope was admitted, and makes that client's lower nonces expire for clientLifetime batches.
-	clientID       uint32
-	clientLifetime uint16
+	code     protocol.VerdictCode
 }
 
-// getRetention returns the count of batches after that of its verdict in which e has an effect.
-func (e *nonceEntry) getRetention() uint16 { return max(e.lifetime, e.clientLifetime) }
-
-// countIDBytes returns the length of the prefix that distinguishes the IDs of one trader and nonce. From rules 3 it is
-// that of an outcome, which halves the table in a snapshot. Only the trader itself can sign two colliding envelopes.
-func countIDBytes(rules protocol.RulesVersion) int {
-	if rules >= protocol.Rules3 {
-		return len(protocol.EnvelopeIDPrefix{})
-	}
-	return len(protocol.Hash{})
+// entryExtension is what a nonceEntry also has under the rules before 5, whose certified snapshots hold it.
+type entryExtension struct {
+	// idSuffix follows idPrefix. It has no effect from rules 3.
+	idSuffix [len(protocol.Hash{}) - idPrefixBytes]byte
+	// clientID is 0 unless the entry gave its client's record. The entry is then kept for clientLifetime batches.
+	clientID       uint32
+	clientLifetime uint16
 }
 
 func (e *nonceEntry) compare(trader protocol.TraderID, nonce uint64) int {
@@ -45,96 +40,37 @@ func (e *nonceEntry) compare(trader protocol.TraderID, nonce uint64) int {
 
 // nonceRun holds the first verdicts of one batch, in (trader, nonce, ID) order.
 // Entries with one trader and nonce share the longest of their lifetimes.
-// A run is immutable, so snapshots share it.
+// A run is immutable once it is in a nonceTable, so snapshots share it.
 type nonceRun struct {
-	batch       uint64
-	maxLifetime uint16
-	entries     []nonceEntry
-	// earlierHighestNonces has, for each of entries, at least every nonce of its trader in earlier runs.
-	earlierHighestNonces []uint64
-	// groupStarts has, for each value of trader >> groupShift up to the last entry's, the count of entries with a lower one.
-	groupStarts []uint32
-	groupShift  int
+	batch uint64
+	// maxRetention is the highest getRetention.
+	maxRetention uint16
+	entries      []nonceEntry
+	// extensions is indexed like entries, or is nil from rules 5.
+	extensions []entryExtension
 }
 
-// indexTraders sets groupStarts, which saves a search most of its cache misses. r must have an entry.
-func (r *nonceRun) indexTraders() {
-	const entriesPerGroup = 2
-	lastTrader := r.entries[len(r.entries)-1].trader
-	r.groupShift = bits.Len(uint(lastTrader) * entriesPerGroup / uint(len(r.entries)))
-	r.groupStarts = make([]uint32, 0, lastTrader>>r.groupShift+1)
-	for i := range r.entries {
-		for len(r.groupStarts) <= int(r.entries[i].trader>>r.groupShift) {
-			r.groupStarts = append(r.groupStarts, uint32(i))
-		}
+// getRetention returns the count of batches after r.batch for which the entry at index is kept.
+func (r *nonceRun) getRetention(index int) uint16 {
+	if r.extensions == nil {
+		return r.entries[index].lifetime
 	}
+	return max(r.entries[index].lifetime, r.extensions[index].clientLifetime)
 }
 
-// findGroupStart returns an index before which every entry has a lower trader.
-func (r *nonceRun) findGroupStart(trader protocol.TraderID) int {
-	if group := int(trader >> r.groupShift); group < len(r.groupStarts) {
-		return int(r.groupStarts[group])
-	}
-	return len(r.entries)
-}
-
-// nonceTable holds the runs that have an unexpired entry. Traders normally use
-// increasing nonces, which highestNonces shows to be new without a search.
-type nonceTable struct {
-	runs []nonceRun
-	// highestNonces has each trader's highest nonce in the older and the newer generation of runs.
-	// So one nonce that is too high makes the trader's others need a search only until it expires.
-	highestNonces [][2]uint64
-	// newerBatch is the first batch of the newer generation.
-	newerBatch uint64
-}
-
-// getHighestNonce returns at least every nonce of trader in t.runs.
-func (t *nonceTable) getHighestNonce(trader protocol.TraderID) uint64 {
-	return max(t.highestNonces[trader][0], t.highestNonces[trader][1])
-}
-
-// nonceSearch looks up nonces in increasing (trader, nonce) order. Each search of a run continues from the
-// previous one, so a trader that resends thousands of envelopes costs a scan and not a binary search for each.
-type nonceSearch struct {
-	table *nonceTable
-	// idBytes is the length of the prefix by which IDs are compared.
-	idBytes int
-	// offsets has, for each run, the count of entries that precede the last nonce searched in it.
-	offsets []int
-	// No run has a nonce of trader from the last one searched up to, but not including, nextNonce.
-	trader    protocol.TraderID
-	nextNonce uint64
-}
-
-func (t *nonceTable) newSearch(rules protocol.RulesVersion) nonceSearch {
-	return nonceSearch{table: t, idBytes: countIDBytes(rules), offsets: make([]int, len(t.runs))}
-}
-
-// find returns the earlier verdict of the envelope with id, whose Code is 0 if
-// there is none, and whether an unexpired envelope holds its nonce at batch.
-func (s *nonceSearch) find(trader protocol.TraderID, nonce uint64, id *protocol.Hash, batch uint64) (verdict protocol.Verdict, used bool) {
-	if int(trader) >= len(s.table.highestNonces) || nonce > s.table.getHighestNonce(trader) || trader == s.trader && nonce < s.nextNonce {
-		return verdict, false
-	}
-	s.trader, s.nextNonce = trader, math.MaxUint64
-	for index, mayBeEarlier := len(s.offsets)-1, true; index >= 0 && mayBeEarlier; index-- {
-		run := &s.table.runs[index]
-		start := run.skipEntries(max(s.offsets[index], run.findGroupStart(trader)), func(e *nonceEntry) bool { return e.compare(trader, nonce) < 0 })
-		s.offsets[index], mayBeEarlier = start, run.mayBeEarlier(start, trader, nonce)
-		if start < len(run.entries) && run.entries[start].trader == trader {
-			s.nextNonce = min(s.nextNonce, run.entries[start].nonce)
+// shareLifetimes sets maxRetention, and gives the entries of each trader and nonce one lifetime.
+func (r *nonceRun) shareLifetimes() {
+	for start := 0; start < len(r.entries); {
+		first, end := &r.entries[start], start+1
+		for ; end < len(r.entries) && r.entries[end].compare(first.trader, first.nonce) == 0; end++ {
+			first.lifetime = max(first.lifetime, r.entries[end].lifetime)
 		}
-		entries := run.entries[start:run.skipEntries(start, func(e *nonceEntry) bool { return e.compare(trader, nonce) == 0 })]
-		if len(entries) == 0 || run.batch+uint64(entries[0].lifetime) < batch {
-			continue
+		for i := start; i < end; i++ {
+			r.entries[i].lifetime = first.lifetime
+			r.maxRetention = max(r.maxRetention, r.getRetention(i))
 		}
-		used = true
-		if index, found := sort.Find(len(entries), func(i int) int { return bytes.Compare(id[:s.idBytes], entries[i].id[:s.idBytes]) }); found {
-			verdict = protocol.Verdict{Code: entries[index].code, Batch: run.batch}
-		}
+		start = end
 	}
-	return verdict, used
 }
 
 // skipEntries returns the end of the entries from start that satisfy isSkipped, by an exponential search.
@@ -146,47 +82,78 @@ func (r *nonceRun) skipEntries(start int, isSkipped func(*nonceEntry) bool) int 
 	return start + sort.Search(min(step-1, len(r.entries)-start), func(i int) bool { return !isSkipped(&r.entries[start+i]) })
 }
 
-// mayBeEarlier reports whether an earlier run may have the nonce, which sorts at index in r.
-func (r *nonceRun) mayBeEarlier(index int, trader protocol.TraderID, nonce uint64) bool {
-	for i := max(index-1, 0); i < min(index+1, len(r.entries)); i++ {
-		if r.entries[i].trader == trader {
-			return nonce <= r.earlierHighestNonces[i]
-		}
-	}
-	return true
+// nonceTable holds the runs that have an unexpired entry.
+type nonceTable struct {
+	// runs is in batch order.
+	runs  []nonceRun
+	index nonceIndex
 }
 
-// add takes ownership of the sorted entries of batch, and drops expired runs.
-func (t *nonceTable) add(batch uint64, entries []nonceEntry) {
-	t.runs = slices.DeleteFunc(t.runs, func(run nonceRun) bool { return run.batch+uint64(run.maxLifetime) < batch })
-	if len(entries) == 0 {
-		return
+// addRun takes ownership of the run of the next batch, and drops expired runs.
+func (t *nonceTable) addRun(added nonceRun) {
+	t.runs = slices.DeleteFunc(t.runs, func(run nonceRun) bool { return run.batch+uint64(run.maxRetention) < added.batch })
+	added.shareLifetimes()
+	t.index.addRun(&added)
+	if len(added.entries) > 0 {
+		t.runs = append(t.runs, added)
 	}
-	if missing := int(entries[len(entries)-1].trader) + 1 - len(t.highestNonces); missing > 0 {
-		t.highestNonces = append(t.highestNonces, make([][2]uint64, missing)...)
-	}
-	if len(t.runs) == 0 || t.runs[0].batch >= t.newerBatch {
-		for trader, highest := range t.highestNonces {
-			t.highestNonces[trader] = [2]uint64{highest[1]}
+}
+
+// nonceSearch looks up the candidates of one batch in increasing (trader, nonce) order. Each search of a run continues from the
+// previous one, so a trader that resends thousands of envelopes costs a scan and not a binary search for each.
+type nonceSearch struct {
+	table *nonceTable
+	batch uint64
+	// comparesWholeIDs is set before rules 3.
+	comparesWholeIDs bool
+	// offsets is nil, or has for each run the count of entries that precede the last nonce searched in it.
+	offsets []int
+	// batches is scratch space.
+	batches []uint64
+}
+
+func (t *nonceTable) newSearch(batch uint64, rules protocol.RulesVersion) nonceSearch {
+	return nonceSearch{table: t, batch: batch, comparesWholeIDs: rules < protocol.Rules3}
+}
+
+// findVerdict returns the earlier verdict of the envelope with id, whose Code is 0 if
+// there is none, and whether an unexpired envelope holds its nonce.
+func (s *nonceSearch) findVerdict(trader protocol.TraderID, nonce uint64, id *protocol.Hash) (verdict protocol.Verdict, isUsed bool) {
+	s.batches = s.table.index.appendBatches(s.batches[:0], trader, nonce)
+	for _, batch := range s.batches {
+		runIndex, exists := slices.BinarySearchFunc(s.table.runs, batch, func(run nonceRun, batch uint64) int { return cmp.Compare(run.batch, batch) })
+		if !exists {
+			continue
 		}
-		t.newerBatch = batch
-	}
-	run := nonceRun{batch: batch, entries: entries, earlierHighestNonces: make([]uint64, len(entries))}
-	for i := range entries {
-		run.earlierHighestNonces[i] = t.getHighestNonce(entries[i].trader)
-	}
-	for len(entries) > 0 {
-		first, count := &entries[0], 1
-		for ; count < len(entries) && entries[count].compare(first.trader, first.nonce) == 0; count++ {
-			first.lifetime = max(first.lifetime, entries[count].lifetime)
+		run := &s.table.runs[runIndex]
+		start, end := s.findEntries(runIndex, trader, nonce)
+		if start == end || batch+uint64(run.entries[start].lifetime) < s.batch {
+			continue
 		}
-		for i := range count {
-			entries[i].lifetime = first.lifetime
-			run.maxLifetime = max(run.maxLifetime, entries[i].getRetention())
+		isUsed = true
+		offset, isFound := sort.Find(end-start, func(i int) int { return s.compareID(id, run, start+i) })
+		if isFound && (verdict.Code == 0 || batch < verdict.Batch) {
+			verdict = protocol.Verdict{Code: run.entries[start+offset].code, Batch: batch}
 		}
-		t.highestNonces[first.trader][1] = max(t.highestNonces[first.trader][1], first.nonce)
-		entries = entries[count:]
 	}
-	run.indexTraders()
-	t.runs = append(t.runs, run)
+	return verdict, isUsed
+}
+
+// findEntries returns the range of the entries with trader and nonce in the run at runIndex.
+func (s *nonceSearch) findEntries(runIndex int, trader protocol.TraderID, nonce uint64) (start, end int) {
+	if s.offsets == nil {
+		s.offsets = make([]int, len(s.table.runs))
+	}
+	run := &s.table.runs[runIndex]
+	start = run.skipEntries(s.offsets[runIndex], func(e *nonceEntry) bool { return e.compare(trader, nonce) < 0 })
+	s.offsets[runIndex] = start
+	return start, run.skipEntries(start, func(e *nonceEntry) bool { return e.compare(trader, nonce) == 0 })
+}
+
+func (s *nonceSearch) compareID(id *protocol.Hash, run *nonceRun, index int) int {
+	order := bytes.Compare(id[:idPrefixBytes], run.entries[index].idPrefix[:])
+	if order != 0 || !s.comparesWholeIDs {
+		return order
+	}
+	return bytes.Compare(id[idPrefixBytes:], run.extensions[index].idSuffix[:])
 }

@@ -8,17 +8,21 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// Version 2, that of rules 3, has compact nonce entries.
+// Version 2, that of rules 3 and 4, has compact nonce entries. Version 3 has the clients' records after them, instead of in them.
 const (
-	fullIDSnapshotVersion = 1
-	snapshotVersion       = 2
+	fullIDSnapshotVersion  = 1
+	compactSnapshotVersion = 2
+	snapshotVersion        = 3
 )
 
 const keyBytes = len(protocol.PublicKey{})
 
 func getSnapshotVersion(rules protocol.RulesVersion) uint8 {
-	if rules >= protocol.Rules3 {
+	switch {
+	case rules >= protocol.Rules5:
 		return snapshotVersion
+	case rules >= protocol.Rules3:
+		return compactSnapshotVersion
 	}
 	return fullIDSnapshotVersion
 }
@@ -30,6 +34,7 @@ type Snapshot struct {
 	traders []trader
 	updates [][]protocol.AdmissionUpdate
 	runs    []nonceRun
+	clients []clientRecord
 }
 
 // Append appends the canonical bytes of s. It may run concurrently with the State.
@@ -49,34 +54,46 @@ func (s *Snapshot) Append(buffer []byte) []byte {
 			buffer = append(binary.BigEndian.AppendUint32(buffer, update.QuotaSlots), update.Key[:]...)
 		}
 	}
-	if s.rules >= protocol.Rules3 {
+	switch getSnapshotVersion(s.rules) {
+	case fullIDSnapshotVersion:
+		return appendFullRuns(buffer, s.runs)
+	case compactSnapshotVersion:
 		return appendCompactRuns(buffer, s.runs, s.batch)
 	}
-	return appendFullRuns(buffer, s.runs)
+	return appendClientRecords(appendCompactRuns(buffer, removeExtensions(s.runs), s.batch), s.clients, s.batch)
 }
 
 // Restore returns the State that Snapshot.Append wrote. It does not retain data.
 func Restore(network *protocol.Network, data []byte) (*State, error) {
 	decoder := codec.NewDecoder(data)
-	readEntry := readCompactEntry
-	if decoder.VersionUpTo(snapshotVersion) == fullIDSnapshotVersion {
-		readEntry = readFullEntry
-	}
-	batch := decoder.Uint64()
+	version, batch := decoder.VersionUpTo(snapshotVersion), decoder.Uint64()
 	state := &State{network: network, batch: batch, clearedBatch: batch, traders: readTraders(decoder)}
 	for range min(batch, network.Parameters.MaxUnsettledBatches) {
 		state.updates = append(state.updates, readUpdates(decoder))
 	}
 	for range decoder.Int(int(network.Parameters.MaxExpiryBatches) + 1) {
-		runBatch, entries := decoder.Uint64(), readEntries(decoder, len(state.traders), readEntry)
-		if decoder.Err() == nil {
-			state.nonces.add(runBatch, entries)
+		if run := readRun(decoder, version, len(state.traders)); decoder.Err() == nil {
+			state.restoreRun(run)
+		}
+	}
+	if version == snapshotVersion {
+		for _, record := range readClientRecords(decoder, batch, len(state.traders)) {
+			state.clients.addRecord(record, batch)
 		}
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode admission snapshot: %w", err)
 	}
 	return state, nil
+}
+
+func (s *State) restoreRun(run nonceRun) {
+	s.nonces.addRun(run)
+	for i, extension := range run.extensions {
+		if entry := &run.entries[i]; extension.clientID != 0 {
+			s.clients.addRecord(clientRecord{clientKey{entry.trader, extension.clientID}, entry.nonce, run.batch + uint64(extension.clientLifetime)}, s.batch)
+		}
+	}
 }
 
 func readTraders(decoder *codec.Decoder) []trader {

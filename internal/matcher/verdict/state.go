@@ -40,6 +40,7 @@ type State struct {
 	traderMutex sync.RWMutex
 	traders     []trader
 	nonces      nonceTable
+	clients     clientOrder
 	// updates holds the results of consecutive batches up to clearedBatch that
 	// are not yet applied to traders.
 	updates      [][]protocol.AdmissionUpdate

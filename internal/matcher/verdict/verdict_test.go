@@ -159,6 +159,7 @@ func TestRestoringAtEverySnapshotChangesNothing(t *testing.T) {
 func FuzzRestore(f *testing.F) {
 	f.Add(buildSnapshot(protocol.Rules1))
 	f.Add(buildSnapshot(protocol.Rules3))
+	f.Add(buildClientSnapshot(protocol.Rules5))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		state, err := verdict.Restore(network, data)
 		require.NotEqual(t, state == nil, err == nil)

@@ -1,0 +1,33 @@
+# The nonce table at 50 ms batches
+
+**Problem.** At 2,000,000 operations/s with 50 ms batches, the search of the nonce table took 9% of a matcher, and the table was 100 MB of a checkpoint that was due every second.
+
+- A nonce below its trader's highest was searched in each of up to 200 [sorted runs](admission.md#sorted-runs-instead-of-a-hash-table). One high nonce caused that for 10 to 20 s, and a second search ordered the client's envelopes.
+- Rules 4 keep an entry for `max_expiry_batches` if it is its client's last in a batch, which nearly every entry is.
+- The checkpoint's interval was 21 batches at any batch interval.
+
+## Changes
+
+`BenchmarkBatch` of `matcher/verdict` on one busy Zen 4 thread: 450 batches of 24,000 envelopes from 40,000 traders, which expire after 100 batches. One nonce in 3,000 is far too high.
+The three variants ran at the same time, three times. Times are per batch.
+
+| Variant | Verdicts, ms | Commit, ms | Table in a snapshot, MB |
+|---|---|---|---|
+| 0.5.0 | 59.2, 54.7, 51.6 | 2.3, 2.0, 1.7 | 105 |
+| A hash index of the runs, and one record per client | 15.5, 15.2, 13.6 | 1.9, 1.9, 1.7 | 50 |
+| Also each trader's highest nonce in each generation of the index, and prefetched envelopes | 9.9, 10.2, 9.0 | 2.0, 2.1, 1.8 | 50 |
+
+At 20 batches a second, that is 0.9 cores less per matcher. Checkpoints now come every 4.2 s, so with 50 ms batches the table costs 12 MB/s of disk writes instead of 100, by calculation.
+
+- **The index** maps a trader and a nonce to a batch, in 8 bytes per entry. A generation has a fixed capacity and is dropped whole, so nothing is rehashed or deleted.
+- **A client's record** is its last admitted nonce. No lower one is admitted while the record lasts, so the last is the highest. The records decide under rules 4 too, whose entries remain only for their certified snapshots.
+- `TestReleasedRulesKeepTheirVerdictsAndSnapshots` compares random histories under rules 1 to 4 with fixtures that the old table recorded.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| The index alone, with prefetching | The second row. I had estimated 30 ns per lookup, and measured 230: three or four probes each miss the cache and the branch predictor |
+| Linking each entry to its trader's previous run | Not built. At the target a trader is in 45% of the runs, so it would only halve the search |
+| 8 bytes of the ID instead of 16 | Not built. A trader could find a collision, and get an acknowledgment for an envelope that is never applied |
+| Writing each run once, beside the checkpoint | Not built. An entry lives for 5 s, so it is in 1.2 checkpoints on average |
