@@ -63,6 +63,8 @@ type machine struct {
 	clockPercent    time.Duration
 	maxWorkDuration time.Duration
 	sendDelay       time.Duration
+	// syncLatency is zero if a sync takes no more time than other work.
+	syncLatency logNormalLatency
 	// signatureDuration gives a matcher a finite capacity.
 	signatureDuration time.Duration
 	// Siblings' answers with one of withheldBatches do not reach this ledger node.

@@ -138,6 +138,8 @@ type queue struct {
 	items         []workItem
 	doneAt        time.Duration
 	extraDuration time.Duration
+	// idleAt is when the syncs of the last item end.
+	idleAt time.Duration
 }
 
 type workItem struct{ work, done func() }
@@ -149,14 +151,16 @@ func (q *queue) Run(work, done func()) {
 }
 
 func (q *queue) startItem() {
-	q.process.post(q.extraDuration+q.process.simulation.drawDuration(q.process.machine.maxWorkDuration), q.finishItem)
+	s := q.process.simulation
+	q.process.post(max(q.idleAt-s.now, 0)+q.extraDuration+s.drawDuration(q.process.machine.maxWorkDuration), q.finishItem)
 }
 
 func (q *queue) finishItem() {
 	s, item := q.process.simulation, q.items[0]
-	item.work()
+	syncDuration := q.process.machine.measureSyncs(item.work)
+	q.idleAt = s.now + syncDuration
 	if storeDelay := s.archive.takeDelay(); item.done != nil {
-		q.doneAt = max(q.doneAt, s.now+storeDelay+s.drawDuration(normalWorkDuration/4))
+		q.doneAt = max(q.doneAt, q.idleAt+storeDelay+s.drawDuration(normalWorkDuration/4))
 		q.process.post(q.doneAt-s.now, item.done)
 	}
 	if q.items = q.items[1:]; len(q.items) > 0 {

@@ -40,6 +40,7 @@ type Disk struct {
 	directories   map[string]*directory
 	capacityBytes int
 	hook          Hook
+	syncCount     int
 }
 
 // New returns an empty disk without a capacity limit.
@@ -67,11 +68,21 @@ func (d *Disk) SetHook(hook Hook) {
 func (d *Disk) runHook(operation Operation, path string) error {
 	d.mutex.Lock()
 	hook := d.hook
+	if operation != Write {
+		d.syncCount++
+	}
 	d.mutex.Unlock()
 	if hook == nil {
 		return nil
 	}
 	return hook(operation, path)
+}
+
+// CountSyncs returns the number of syncs of files and directories so far.
+func (d *Disk) CountSyncs() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.syncCount
 }
 
 // SetCapacity makes writes fail with ENOSPC if they would grow the files
