@@ -97,6 +97,9 @@ const (
 	Pending Validity = iota
 	Valid
 	Invalid
+	// Unsynced is Valid, except that something which the payload refers to is not durable yet. The vote
+	// is synced meanwhile, and is sent only if a later answer in the same view is Valid.
+	Unsynced
 )
 
 // Application is the replicated service. Only Machine.Step calls it, and its
@@ -118,8 +121,7 @@ type Application interface {
 	// ownership of the bytes.
 	BuildPayload(ancestors []*Block) []byte
 	// ValidatePayload decides whether to vote for block, whose payload is not
-	// empty. Valid means that everything the payload refers to is durable, or
-	// will be once the records of this Step are synced.
+	// empty. Valid means that everything the payload refers to is durable.
 	ValidatePayload(ancestors []*Block, block *Block) Validity
 	// ApplyFinalized receives each finalized block, empty ones included, in
 	// height order and without gaps. The application may retain block.
@@ -131,9 +133,9 @@ type Output struct {
 	// Messages may be sent at once and may be lost. A vote appears here only
 	// after ConfirmSync has covered its record.
 	Messages []Outgoing
-	// Records must be appended to the log in order.
+	// Records must be appended to every copy of the log in order.
 	Records [][]byte
-	// SyncID, if not zero, asks the host to sync the log after it has appended
+	// SyncID, if not zero, asks the host to sync every copy after it has appended
 	// Records and then to pass SyncID to ConfirmSync.
 	SyncID uint64
 	// Evidence holds newly detected conflicting votes.

@@ -23,7 +23,8 @@
 //
 // A voter never votes both finalize and nullify in a view. It syncs each vote,
 // with the blocks and certificates that justify it, before the vote is sent or
-// counted. It forwards each new certificate unless all n voters soon vote for
+// counted. A notarize vote also waits until the application has synced what the
+// payload refers to. It forwards each new certificate unless all n voters soon vote for
 // it, repeats its votes and small proposals while a view lasts, and fetches missing certificates and
 // blocks from its peers. Two conflicting votes by one voter are reported as Evidence.
 //
@@ -51,8 +52,11 @@
 // (or q - 1, after Timing.RecoveryWait) have answered, it has fetched every
 // finalized block, and Application.IsChainCurrent holds.
 //
-// The log is untrusted if a gap in it can have held a vote of an unfinalized
-// view, if a peer shows a vote that it lacks, or if it is empty. The voter then abstains.
+// Damage to the last sync of a log looks like a torn write, so the host keeps two copies
+// and syncs them side by side. A start replays their union, and logs the unfinalized views again.
+//
+// The log is untrusted if no copy is complete and a gap can have held a vote of an
+// unfinalized view, if a peer shows a vote that it lacks, or if it is empty. The voter then abstains.
 // It collects at least q answers, and lets w be the highest view that they prove. It
 // cannot have voted above w + 1, even if f of the peers lie: a vote in view v
 // follows a certificate for v - 1, and one correct signer of that certificate

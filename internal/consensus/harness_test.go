@@ -158,7 +158,7 @@ func (c *cluster) updateConnections() {
 func (h *host) start() {
 	config := newTestConfig(h.voter)
 	config.RecoveryNonce = h.cluster.random.Uint64()
-	machine, err := New(config, h, h.base, h.records, h.cluster.now)
+	machine, err := New(config, h, h.base, h.cluster.now, h.records)
 	require.NoError(h.cluster.t, err)
 	h.machine, h.height, h.deadline = machine, h.base.Height, 0
 	h.cluster.updateConnections()

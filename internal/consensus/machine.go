@@ -43,12 +43,10 @@ type Machine struct {
 	recovery recovery
 }
 
-// New restores a Machine from the records of earlier runs. base is the last
+// New restores a Machine from the copies of the log of earlier runs. base is the last
 // block that the application has applied, or the zero BlockID at genesis. The
 // first Step passes the finalized blocks above base to the application.
-//
-// A nil record marks a gap, where synced records may be missing. A torn tail is not a gap.
-func New(config Config, application Application, base BlockID, records [][]byte, now time.Duration) (*Machine, error) {
+func New(config Config, application Application, base BlockID, now time.Duration, copies ...LogCopy) (*Machine, error) {
 	if config.Timing == (Timing{}) {
 		config.Timing = DefaultTiming()
 	}
@@ -67,10 +65,11 @@ func New(config Config, application Application, base BlockID, records [][]byte,
 		timer:       viewTimer{timing: config.Timing, faultLimit: config.faultLimit()},
 		fetcher:     fetcher{peer: config.Self},
 	}
-	if err := m.restoreRecords(records); err != nil {
+	if err := m.restoreLog(copies); err != nil {
 		return nil, err
 	}
 	m.beginRecovery()
+	m.repairLog()
 	return m, nil
 }
 
@@ -130,6 +129,7 @@ func (m *Machine) Step(now time.Duration) Output {
 	m.output.Deadline = now + m.config.Timing.RetransmitInterval
 	m.applyFinalizedBlocks()
 	m.advanceRecovery()
+	m.releaseHeldVote()
 	if m.timer.view != m.view {
 		m.beginView()
 	}

@@ -36,8 +36,8 @@ func newScript(t *testing.T) *script {
 	return s
 }
 
-func (s *script) restart(records [][]byte) {
-	machine, err := New(newTestConfig(0), s, BlockID{}, records, s.now)
+func (s *script) restart(records LogCopy, otherCopies ...LogCopy) {
+	machine, err := New(newTestConfig(0), s, BlockID{}, s.now, append([]LogCopy{records}, otherCopies...)...)
 	require.NoError(s.t, err)
 	s.machine, s.records, s.sent, s.applied = machine, records, nil, nil
 	for peer := range testVoterCount {

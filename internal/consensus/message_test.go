@@ -52,7 +52,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		s := newScript(t)
 		_ = s.machine.HandleMessage(1, data)
 		s.machine.Step(s.now)
-		if restored, err := New(newTestConfig(0), s, BlockID{}, [][]byte{data}, 0); err == nil {
+		if restored, err := New(newTestConfig(0), s, BlockID{}, 0, LogCopy{data}); err == nil {
 			restored.Step(0)
 		}
 	})

@@ -2,9 +2,10 @@ package consensus
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"slices"
+
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // A log record is an encoded message: a block, one of this voter's votes, a
@@ -32,6 +33,17 @@ func IsAuthenticRecord(config Config, record []byte) bool {
 		return false
 	}
 	return err == nil
+}
+
+// ReadBlockHeight returns the height of the block that record holds, or 0 if it holds none.
+func ReadBlockHeight(record []byte) uint64 {
+	decoder := codec.NewDecoder(record)
+	decoder.Version(formatVersion)
+	if messageKind(decoder.Uint8()) != kindBlock {
+		return 0
+	}
+	readView(decoder)
+	return ReadBlockID(decoder).Height + 1
 }
 
 func (m *Machine) appendRecord(message Message) {
@@ -84,76 +96,4 @@ func (m *Machine) listLoggedBlocks() []*Block {
 		}
 	}
 	return blocks
-}
-
-// restoreRecords replays the log. The host's checksums protect the records, so
-// their signatures are not verified again.
-func (m *Machine) restoreRecords(records [][]byte) error {
-	for index, data := range records {
-		if data == nil {
-			m.recovery.lastGapView = unboundedView
-			continue
-		}
-		message, err := DecodeMessage(m.config.NetworkID, data)
-		if err == nil {
-			err = m.restoreRecord(message)
-		}
-		if err != nil {
-			return fmt.Errorf("log record %d: %w", index, err)
-		}
-		m.output, m.pendingForwards = Output{}, nil
-	}
-	// After a process crash the log may hold votes that were never synced.
-	for _, r := range m.listUnfinalizedRounds() {
-		for _, vote := range r.ownVotes {
-			if vote != nil {
-				m.sendAfterSync(vote)
-			}
-		}
-	}
-	return nil
-}
-
-func (m *Machine) restoreRecord(message Message) error {
-	switch record := message.(type) {
-	case *Block:
-		if record.View > m.blocks.tip.View {
-			m.blocks.add(record).logged = true
-		}
-	case *Vote:
-		return m.restoreVote(record)
-	case *Certificate:
-		if last := record.Signatures[len(record.Signatures)-1].Voter; last >= m.config.VoterCount {
-			return fmt.Errorf("consensus: signer %d is outside [0, %d)", last, m.config.VoterCount)
-		}
-		m.addCertificate(record)
-		if record.Kind == Finalize && record.Subject == m.finalized {
-			m.finalization = record
-		}
-	case *logStateRecord:
-		m.recovery.logState = record.state
-	default:
-		return fmt.Errorf("consensus: message kind %d is not valid in the log", message.kind())
-	}
-	return nil
-}
-
-func (m *Machine) restoreVote(vote *Vote) error {
-	if vote.Voter != m.config.Self {
-		return fmt.Errorf("consensus: the log belongs to voter %d, not voter %d", vote.Voter, m.config.Self)
-	}
-	// A voter votes in no view above its current one, and only finalize in a lower one.
-	if m.recovery.lastGapView == unboundedView && vote.Kind != Finalize {
-		m.recovery.lastGapView = vote.Subject.View
-	}
-	if vote.Subject.View <= m.finalized.View {
-		return nil
-	}
-	r := m.ensureRound(vote.Subject.View)
-	r.ownVotes[vote.Kind] = vote
-	if vote.Kind == Notarize {
-		r.proposal = m.blocks.find(vote.Subject)
-	}
-	m.recovery.observeOwnVote(vote)
-	return nil
 }

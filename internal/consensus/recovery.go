@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// logState says whether the log holds every vote that this voter has sent.
+// logState says whether the log holds every vote that this voter has sent. Of two copies' states, the higher applies.
 type logState uint8
 
 const (
@@ -39,6 +39,9 @@ type recovery struct {
 	// lastGapView is the highest view in which a gap in the log can have held a
 	// vote, or 0 if there is no gap.
 	lastGapView uint64
+	// lastConflictView is the highest view in which the log has conflicting votes, or 0. One of them was never
+	// sent: it reached only one copy, which a later start could not read.
+	lastConflictView uint64
 }
 
 func (r *recovery) mayVote() bool { return r.complete && r.logState == logTrusted }

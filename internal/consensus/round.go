@@ -26,6 +26,10 @@ type round struct {
 	certificates [voteKindCount]*Certificate
 	// ownVotes holds this voter's votes, synced or not.
 	ownVotes [voteKindCount]*Vote
+	// isProposalDurable is set once the application has answered Valid for the block of this voter's notarize vote.
+	// Until then, heldVote is that vote if it is synced.
+	isProposalDurable bool
+	heldVote          *Vote
 	// accused holds the voters against which evidence has been reported.
 	accused voterSet
 }
@@ -240,7 +244,30 @@ func (m *Machine) ConfirmSync(syncID uint64) {
 	for len(m.unsyncedVotes) > 0 && m.unsyncedVotes[0].syncID <= syncID {
 		vote := m.unsyncedVotes[0].vote
 		m.unsyncedVotes = m.unsyncedVotes[1:]
-		m.sendMessage(Broadcast, vote)
-		m.addVote(vote)
+		if r := m.ensureRound(vote.Subject.View); vote.Kind == Notarize && !r.isProposalDurable {
+			r.heldVote = vote
+		} else {
+			m.publishVote(vote)
+		}
 	}
+}
+
+// releaseHeldVote publishes the notarize vote of the current view once its payload is durable. It also applies
+// after a restart, when the log may hold a vote whose payload the power loss took.
+func (m *Machine) releaseHeldVote() {
+	r := m.rounds[m.view]
+	if r == nil || r.heldVote == nil || r.proposal == nil || r.proposal.BlockID != r.heldVote.Subject || !m.recovery.mayVote() {
+		return
+	}
+	if m.validateProposal(r.proposal) == Valid {
+		vote := r.heldVote
+		r.isProposalDurable, r.heldVote = true, nil
+		m.publishVote(vote)
+	}
+}
+
+// publishVote sends and counts a durable vote of this voter.
+func (m *Machine) publishVote(vote *Vote) {
+	m.sendMessage(Broadcast, vote)
+	m.addVote(vote)
 }

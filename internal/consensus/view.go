@@ -58,7 +58,8 @@ func (m *Machine) advanceView() {
 			validity = m.validateProposal(r.proposal)
 		}
 	}
-	if validity == Valid {
+	if validity == Valid || validity == Unsynced {
+		r.isProposalDurable = validity == Valid
 		m.logBlock(r.proposal)
 		m.castVote(Notarize, r.proposal.BlockID)
 		m.timer.observeNotarizeVote(m.view, m.now)

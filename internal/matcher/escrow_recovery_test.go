@@ -197,7 +197,7 @@ func TestReplayDecryptsWithTheLoggedKeysAndDetectsAChangedOne(t *testing.T) {
 
 	keys := c.readLoggedKeys(0, batch)
 	keys.Keys[0]++
-	c.matchers[0].store.Keys.Put(keys, nil)
+	c.matchers[0].store.Keys.Put(keys)
 	c.RunFor(10 * nodetest.WorkDuration)
 	require.NotEqual(t, c.results[batch], c.replayBatch(0, batch))
 }

@@ -88,6 +88,7 @@ type Matcher struct {
 	epochs       *epoch.Manager
 	subkeys      *epoch.SubkeyService
 	pipeline     *pipeline.Pipeline
+	gate         durabilityGate
 	guard        *certify.Guard
 	certifiers   [certify.SubjectCount]*certify.Certifier
 	evidence     *certify.EvidenceLog
@@ -104,6 +105,7 @@ type Matcher struct {
 // New returns a matcher that has not yet read its disk.
 func New(config Config, environment node.Environment) *Matcher {
 	m := &Matcher{config: config, peers: peers.NewGroup(environment, config.Index, len(config.Network.Matchers))}
+	m.gate.isDurable = m.isInputDurable
 	m.environment = &observedEnvironment{environment, m.advance}
 	m.meter = flow.NewMeter(m.environment, config.Network)
 	return m
@@ -116,7 +118,9 @@ func (m *Matcher) advance() {
 	}
 	m.epochs.Advance(m.orderer.Finalized().CutBatch, m.orderer.Finalized().Epochs)
 	m.verifier.VerifyOverdue(m.orderer.ProposedCut())
+	m.gate.releaseDurable()
 	m.pipeline.Advance(m.orderer.Proposal())
+	m.gate.releaseDurable()
 	if m.chunks.HasAwaitedChunks() && m.store.Err() == nil {
 		m.fetcher.ScheduleScan()
 	}
@@ -145,6 +149,18 @@ func (m *Matcher) advanceOrdering() {
 
 func (m *Matcher) getSettledBatch() uint64 { return max(m.feed.Watermark(), m.getProvenSettledBatch()) }
 
+// getDurableBatch returns the last cleared batch whose input is durable.
+func (m *Matcher) getDurableBatch() uint64 { return m.gate.limitBatch(m.pipeline.ClearedBatch()) }
+
+// isInputDurable requires the finalization, so that a recovery finds that of each settled batch on a quorum's disks.
+func (m *Matcher) isInputDurable(batch uint64) bool {
+	return m.orderer.IsCloseDurable(batch) && !m.store.Keys.IsSyncing(batch)
+}
+
+func (m *Matcher) isGateFull() bool {
+	return len(m.gate.held) >= int(m.config.Network.Parameters.MaxUnsettledBatches)
+}
+
 func (m *Matcher) getProvenSettledBatch() uint64 {
 	return m.config.Network.ComputeProvenSettledBatch(m.orderer.Finalized().CutBatch)
 }
@@ -168,7 +184,7 @@ func (m *Matcher) runMaintenance() {
 	m.certifiers[certify.SubjectResult].RetransmitSignatures()
 	m.downloader.HandleTimeouts()
 	m.chunks.ExpectReports()
-	m.archiver.Advance(min(m.getSettledBatch(), m.pipeline.ClearedBatch()), m.snapshots.StablePosition().State.CutBatch)
+	m.archiver.Advance(min(m.getSettledBatch(), m.getDurableBatch()), m.snapshots.StablePosition().State.CutBatch)
 	m.updateGauges()
 }
 
@@ -201,10 +217,11 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 	m.environment.Metrics().AddCounter("fills", uint64(result.FillCount))
 	m.environment.Metrics().SetGauge("state_limit_ratio", float64(result.StateBytes)/float64(m.config.Network.ParametersAt(header.Batch).GetStateLimitBytes()))
 	if header.Batch <= m.getProvenSettledBatch() {
+		m.gate.hold(header.Batch, func() {}) // It limits getDurableBatch.
 		return
 	}
-	// The sync puts the finalization of each settled batch on a quorum's disks, from which a recovery proves it.
-	m.store.Votes.Sync(func() { m.signResult(header) })
+	m.gate.hold(header.Batch, func() { m.signResult(header) })
+	// The slices need not wait, because a ledger node stores them only with a certificate.
 	m.feed.AddResult(header, result.Slices, result.SliceTree)
 	m.meter.FinishBatch(header.Batch)
 }
@@ -230,12 +247,14 @@ func (m *Matcher) handleDiverged(batch uint64, cause error) {
 }
 
 func (m *Matcher) handleCaptured(state *snapshot.Capture) {
-	if state.IsSnapshot {
-		m.snapshots.ScheduleSnapshot(state)
-	}
-	if state.IsCheckpoint {
-		m.checkpoints.ScheduleCheckpoint(state)
-	}
+	m.gate.hold(state.Position.State.CutBatch, func() {
+		if state.IsSnapshot {
+			m.snapshots.ScheduleSnapshot(state)
+		}
+		if state.IsCheckpoint {
+			m.checkpoints.ScheduleCheckpoint(state)
+		}
+	})
 }
 
 func (m *Matcher) handleRestored(state *snapshot.State) {

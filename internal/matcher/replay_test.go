@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,19 +52,20 @@ func TestReplaySkipsASnapshotThatTheLogsDoNotFollow(t *testing.T) {
 	require.LessOrEqual(t, c.settledBatch, newBatch)
 	c.waitUntilStable(newBatch)
 	for _, test := range []struct {
-		directory, name string
-		expectedBatch   uint64
+		directories, name string
+		expectedBatch     uint64
 	}{
-		{"snapshots", "", oldBatch},
+		{"", "", oldBatch},
 		{"snapshots", fmt.Sprintf("%020d.snapshot", oldBatch), newBatch},
-		{"votes", "000000000001.log", newBatch},
+		{"votes", "000000000001.log", oldBatch},
+		{"votes votes/mirror", "000000000001.log", newBatch},
 		{"chunks", "000000000001.log", newBatch},
 		{"keys", "000000000001.log", newBatch},
 	} {
 		root := c.disks[0].Clone().Root()
-		directory, err := root.OpenSub(test.directory)
-		require.NoError(t, err)
-		if test.name != "" {
+		for path := range strings.FieldsSeq(test.directories) {
+			directory, err := root.OpenSub(path)
+			require.NoError(t, err)
 			require.NoError(t, directory.Remove(test.name))
 		}
 		opened, err := replay.OpenDirectory(c.genesis, c.network, root)

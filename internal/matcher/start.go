@@ -178,7 +178,7 @@ func (m *Matcher) createPipeline(state *snapshot.State) {
 	m.escrow = escrow.NewStage(m.meter.WrapEnvironment(flow.StageOpen), escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: m.epochs.GetKeyring})
 	m.opening = opening.Switch{Trader: m.reveals, Escrow: m.escrow}
 	m.pipeline = pipeline.New(m.meter.WrapEnvironment(flow.StageClear), pipeline.Config{
-		Network: network, Chunks: m.chunks, Opening: m.opening, Checkpoints: m.checkpoints,
+		Network: network, Chunks: m.chunks, Opening: m.opening, Checkpoints: m.checkpoints, IsOutputFull: m.isGateFull,
 		OnAdmitted: m.handleAdmitted, OnCleared: m.handleCleared, OnCaptured: m.handleCaptured,
 	}, state)
 }

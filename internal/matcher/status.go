@@ -49,7 +49,7 @@ type Details struct {
 // Status implements node.Core.
 func (m *Matcher) Status() node.Status {
 	reason := m.findUnreadyReason()
-	return node.Status{Ready: reason == "", Reason: reason, Batch: m.pipeline.ClearedBatch(), Details: m.collectDetails()}
+	return node.Status{Ready: reason == "", Reason: reason, Batch: m.getDurableBatch(), Details: m.collectDetails()}
 }
 
 // GetSurvey returns what the ledger nodes have told this process about the latest certified batch.

@@ -59,6 +59,7 @@ func TestRecoveryAcrossAChangeOfRules(t *testing.T) {
 					}
 				}
 				s.loadInterval = 0
+				s.runFor(pollInterval) // The clients still receive the settlements in transit.
 				s.recoverFromLoss(test.loss)
 			}).Err)
 		})

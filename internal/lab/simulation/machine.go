@@ -65,6 +65,8 @@ type machine struct {
 	sendDelay       time.Duration
 	// syncLatency is zero if a sync takes no more time than other work.
 	syncLatency logNormalLatency
+	// workLatency, unless it is zero, replaces maxWorkDuration. Its tail makes the queues finish in every order.
+	workLatency logNormalLatency
 	// signatureDuration gives a matcher a finite capacity.
 	signatureDuration time.Duration
 	// Siblings' answers with one of withheldBatches do not reach this ledger node.

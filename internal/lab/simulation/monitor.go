@@ -107,6 +107,11 @@ func (m *monitor) observeAttestation(from *machine, payload []byte) {
 	if key.batch > finalizedBatch {
 		s.reportViolation("%v signed the %v of batch %d before %d matchers had voted to finalize it", from.id, key.subject, key.batch, matcherQuorum)
 	}
+	isOwnSignature := len(attestation.Signatures) == 1
+	// The inputs of a settled batch may have been pruned.
+	if isOwnSignature && key.subject != certify.SubjectCut && key.batch > m.watermark && m.chain.sampleSignature() {
+		m.chain.checkInputDurability(from, key)
+	}
 	m.recordHeader(key, attestation.Header)
 }
 

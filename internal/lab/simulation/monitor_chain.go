@@ -1,22 +1,15 @@
 package simulation
 
 import (
-	"bytes"
 	"errors"
-	"io"
 	"math"
 	"math/bits"
-	"slices"
 
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
-	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
-
-// durabilitySampleInterval is the number of votes per durability check, which copies a disk.
-const durabilitySampleInterval = 64
 
 // chainMonitor derives the finalized chain from the votes on the network, and
 // checks the voting rules of the correct matchers.
@@ -34,6 +27,11 @@ type chainMonitor struct {
 	// finalizedClose also counts an escrow batch, which has no close marker.
 	finalizedCut, finalizedClose uint64
 	state                        sequencer.State
+	// closingHeights holds the height of the block that closed each batch.
+	closingHeights map[uint64]uint64
+	// checksEverySignature replaces the sampling of the durability checks.
+	checksEverySignature bool
+	signatureCount       int
 }
 
 type voteKey struct {
@@ -46,6 +44,7 @@ func newChainMonitor(s *simulation) chainMonitor {
 	return chainMonitor{
 		simulation: s, blocks: map[consensus.BlockID]*consensus.Block{}, finalizers: map[consensus.BlockID]uint{},
 		votes: map[voteKey]consensus.BlockID{}, chunkSignatures: map[protocol.Hash][]byte{}, finalized: []consensus.BlockID{{}},
+		closingHeights: map[uint64]uint64{},
 	}
 }
 
@@ -77,64 +76,9 @@ func (c *chainMonitor) checkCorrectVote(from *machine, vote *consensus.Vote) {
 		c.simulation.reportViolation("%v sent conflicting votes in view %d", from.id, key.view)
 	}
 	// The records of a finalized view may have been pruned.
-	if !isRepeated && len(c.votes)%durabilitySampleInterval == 0 && key.view > c.finalized[len(c.finalized)-1].View {
-		c.checkDurability(from, vote)
+	if !isRepeated && c.sampleSignature() && key.view > c.finalized[len(c.finalized)-1].View {
+		c.checkVoteDurability(from, vote)
 	}
-}
-
-// checkDurability requires that the vote, and the reveal chunks that it selects,
-// would survive a power loss. It finds each by its signature.
-func (c *chainMonitor) checkDurability(from *machine, vote *consensus.Vote) {
-	s, synced := c.simulation, from.disk.Crash(nil).Root()
-	if !from.bitFlip.containsSignature(c.readDirectory(synced, "votes"), vote.Signature[:]) {
-		s.reportViolation("%v sent its %v vote in view %d before the vote was synced", from.id, vote.Kind, vote.Subject.View)
-	}
-	if vote.Kind != consensus.Notarize || c.blocks[vote.Subject] == nil {
-		return
-	}
-	chunkLog := c.readDirectory(synced, "chunks")
-	for _, report := range slices.Concat(c.decodeMarkers(vote.Subject)...) {
-		for _, chunk := range report.Chunks {
-			if report.Phase == sequencer.PhaseClose && !from.bitFlip.containsSignature(chunkLog, c.chunkSignatures[chunk.Digest]) {
-				s.reportViolation("%v voted for %v before chunk %v was synced", from.id, report.MarkerID, chunk.Digest)
-			}
-		}
-	}
-}
-
-// bitFlip holds a matcher's vote and chunk logs before and after an injected bit flip.
-type bitFlip struct{ before, after []byte }
-
-// containsSignature reports whether log contains signature, either intact or with exactly the
-// injected flip. A matcher corrects that bit on each read, and does not rewrite the file.
-func (f bitFlip) containsSignature(log, signature []byte) bool {
-	if bytes.Contains(log, signature) {
-		return true
-	}
-	offset := bytes.Index(f.before, signature)
-	return offset >= 0 && bytes.Contains(log, f.after[offset:offset+len(signature)])
-}
-
-// readLogs returns the concatenated vote and chunk logs of m, including unsynced writes.
-func (c *chainMonitor) readLogs(m *machine) []byte {
-	root := m.disk.Clone().Root() // readDirectory creates a missing directory.
-	return append(c.readDirectory(root, "votes"), c.readDirectory(root, "chunks")...)
-}
-
-// readDirectory returns the concatenated files of a subdirectory of root.
-func (c *chainMonitor) readDirectory(root storage.FS, name string) []byte {
-	directory, err := root.Sub(name)
-	c.simulation.requireNoError(err)
-	fileNames, err := directory.List()
-	c.simulation.requireNoError(err)
-	var content bytes.Buffer
-	for _, fileName := range fileNames {
-		file, err := directory.Open(fileName)
-		c.simulation.requireNoError(err)
-		_, err = content.ReadFrom(io.NewSectionReader(file, 0, math.MaxInt64))
-		c.simulation.requireNoError(err)
-	}
-	return content.Bytes()
 }
 
 func (c *chainMonitor) observeChunk(payload []byte) {
@@ -177,7 +121,11 @@ func (c *chainMonitor) finalizeBlock(id consensus.BlockID) {
 	}
 	c.finalizeBlock(c.blocks[id].Parent())
 	c.finalized = append(c.finalized, id)
+	firstBatch := c.finalizedClose + 1
 	c.applyBlock(id)
+	for batch := firstBatch; batch <= c.finalizedClose; batch++ {
+		c.closingHeights[batch] = id.Height
+	}
 }
 
 // applyBlock makes the simulation's own Network adopt the block's amendment, and follows its markers.

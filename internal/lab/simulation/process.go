@@ -152,7 +152,7 @@ func (q *queue) Run(work, done func()) {
 
 func (q *queue) startItem() {
 	s := q.process.simulation
-	q.process.post(max(q.idleAt-s.now, 0)+q.extraDuration+s.drawDuration(q.process.machine.maxWorkDuration), q.finishItem)
+	q.process.post(max(q.idleAt-s.now, 0)+q.extraDuration+q.process.machine.drawWorkDuration(), q.finishItem)
 }
 
 func (q *queue) finishItem() {

@@ -50,6 +50,8 @@ func TestSeedsWithArchive(t *testing.T) { runSeeds(t, RunWithArchive) }
 
 func TestSeedsWithVoterChanges(t *testing.T) { runSeeds(t, RunWithVoterChanges) }
 
+func TestSeedsWithPowerLoss(t *testing.T) { runSeeds(t, RunWithPowerLoss) }
+
 func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) Result) {
 	var mutex sync.Mutex
 	totals := map[string]uint64{}

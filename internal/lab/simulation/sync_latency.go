@@ -16,6 +16,13 @@ func (s *simulation) drawLatency(latency logNormalLatency) time.Duration {
 	return time.Duration(float64(latency.median) * math.Exp(sigma*s.random.NormFloat64()))
 }
 
+func (m *machine) drawWorkDuration() time.Duration {
+	if m.workLatency == (logNormalLatency{}) {
+		return m.simulation.drawDuration(m.maxWorkDuration)
+	}
+	return m.simulation.drawLatency(m.workLatency)
+}
+
 // measureSyncs runs work, and returns the time that its syncs take one after another.
 func (m *machine) measureSyncs(work func()) (duration time.Duration) {
 	disk := m.disk

@@ -43,6 +43,11 @@ func (c syncScenario) run(t testing.TB, seed uint64) (latencies []time.Duration,
 		s.startLoad(50 * time.Millisecond)
 		s.runFor(c.measuringDuration)
 		syncsPerBatch = float64(disk.CountSyncs()-earlierSyncCount) / float64(s.monitor.watermark-firstBatch)
+		s.loadInterval = 0
+		s.runFor(time.Second)
+		for _, m := range s.machines {
+			m.syncLatency = logNormalLatency{}
+		}
 		s.finishRun()
 		for _, envelope := range s.history.Envelopes {
 			latencies = append(latencies, envelope.FinishedAt-envelope.SealedAt)

@@ -51,9 +51,6 @@ type Stage interface {
 	// TakeInput returns what the next batch to clear is ready for, or nil. Whenever the
 	// answer changes, the stage causes an event.
 	TakeInput(batch uint64) *Input
-	// IsDurable reports whether the Final input of batch can be rebuilt after a power loss.
-	// The result of batch is not signed earlier. It holds for a batch of another stage.
-	IsDurable(batch uint64) bool
 	// SetCleared is called for each cleared batch, in order, and discards it.
 	SetCleared(clearedBatch uint64)
 	// Reset continues from a restored state. The acquired chunks have been

@@ -54,11 +54,6 @@ func (s Switch) TakeInput(batch uint64) *Input {
 	return cmp.Or(s.Trader.TakeInput(batch), s.Escrow.TakeInput(batch))
 }
 
-// IsDurable implements Stage.
-func (s Switch) IsDurable(batch uint64) bool {
-	return s.Trader.IsDurable(batch) && s.Escrow.IsDurable(batch)
-}
-
 // SetCleared implements Stage.
 func (s Switch) SetCleared(clearedBatch uint64) {
 	s.Trader.SetCleared(clearedBatch)

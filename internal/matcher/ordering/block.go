@@ -63,8 +63,8 @@ type VoteLog struct {
 }
 
 // ReadVoteLog reads the records that follow base. It verifies the finalization and every report of VoteLog.Finalized.
-func ReadVoteLog(network *protocol.Network, base Position, voteRecords [][]byte) (VoteLog, error) {
-	summary, err := consensus.SummarizeLog(newConsensusConfig(network, NewConsensusSigner(network, nil)), base.BlockID, voteRecords)
+func ReadVoteLog(network *protocol.Network, base Position, copies []consensus.LogCopy) (VoteLog, error) {
+	summary, err := consensus.SummarizeLog(newConsensusConfig(network, NewConsensusSigner(network, nil)), base.BlockID, copies...)
 	if err != nil {
 		return VoteLog{}, err
 	}

@@ -30,6 +30,8 @@ type Orderer struct {
 	machine   *consensus.Machine
 	timer     node.DeadlineTimer
 	finalized sequencer.State
+	// durableClosedBatch is the last batch whose close has a synced finalization. The sync of syncingClosedBatch has started.
+	durableClosedBatch, syncingClosedBatch uint64
 	// proposedCut is the highest cut seen with a verified quorum of reports.
 	proposedCut uint64
 	// evaluated caches proposal and the unfinalized ancestors.
@@ -78,7 +80,7 @@ func (o *Orderer) Start(key *signature.PrivateKey, base Position, trustLog bool)
 	}
 	o.key, o.evaluated = key.PublicKey(), map[consensus.BlockID]*Block{}
 	o.setFinalized(base)
-	o.machine, err = consensus.New(config, o, base.BlockID, o.store.Votes.TakeRecovered(), o.environment.Now())
+	o.machine, err = consensus.New(config, o, base.BlockID, o.environment.Now(), o.store.Votes.TakeRecovered()...)
 	return err
 }
 
@@ -155,7 +157,7 @@ func (o *Orderer) Install(base Position) {
 
 // Prune discards the blocks and votes that a restart from base does not need.
 func (o *Orderer) Prune(base Position) {
-	o.store.Votes.Replace(o.machine.CompactRecords(base.BlockID.Height))
+	o.store.Votes.Prune(base.BlockID.Height, o.machine.CompactRecords(o.machine.Status().Tip.Height))
 	o.machine.Prune(base.BlockID.Height)
 }
 
@@ -193,11 +195,30 @@ func (o *Orderer) Step() {
 	if syncID := output.SyncID; syncID != 0 {
 		o.store.Votes.Sync(func() { o.machine.ConfirmSync(syncID) })
 	}
+	o.syncFinalization()
 	for i := range output.Evidence {
 		o.callbacks.OnEvidence(&output.Evidence[i])
 	}
 	o.timer.Schedule(o.environment, output.Deadline)
 }
+
+// syncFinalization syncs the finalization of a new close while its batch is opened and cleared.
+// The next marker is then furthest away, so the logs also start their new segments.
+func (o *Orderer) syncFinalization() {
+	closedBatch := o.finalized.ClosedBatch
+	if closedBatch <= o.syncingClosedBatch {
+		return
+	}
+	o.syncingClosedBatch = closedBatch
+	o.store.Chunks.RollOver()
+	o.store.Votes.SyncFirstCopy(func() {
+		o.durableClosedBatch = closedBatch
+		o.store.Votes.RollOver()
+	})
+}
+
+// IsCloseDurable reports whether the vote log would show after a power loss that batch is closed.
+func (o *Orderer) IsCloseDurable(batch uint64) bool { return batch <= o.durableClosedBatch }
 
 // evaluateCertified evaluates a notarized or finalized block. Correct matchers
 // have validated it, so it is invalid only if more than f matchers are faulty.
@@ -246,7 +267,7 @@ func (o *Orderer) BuildPayload(ancestors []*consensus.Block) []byte {
 }
 
 // ValidatePayload implements consensus.Application. A well-formed block is
-// pending until every chunk that it selects is durable.
+// pending until every chunk that it selects is stored, and unsynced until each is durable.
 func (o *Orderer) ValidatePayload(ancestors []*consensus.Block, block *consensus.Block) consensus.Validity {
 	if o.proposal == nil || o.proposal.BlockID != block.BlockID {
 		o.evaluateProposal(ancestors, block)
@@ -254,15 +275,19 @@ func (o *Orderer) ValidatePayload(ancestors []*consensus.Block, block *consensus
 	if o.proposal.err != nil {
 		return consensus.Invalid
 	}
+	validity := consensus.Valid
 	for _, decision := range o.proposal.Decisions {
 		for _, chunk := range decision.Chunks {
-			if !o.store.Chunks.IsDurable(chunk) {
-				o.store.Chunks.Flush()
+			if !o.store.Chunks.Contains(chunk) {
 				return consensus.Pending
+			}
+			if !o.store.Chunks.IsDurable(chunk) {
+				o.store.Chunks.FlushChunk(chunk)
+				validity = consensus.Unsynced
 			}
 		}
 	}
-	return consensus.Valid
+	return validity
 }
 
 func (o *Orderer) evaluateProposal(ancestors []*consensus.Block, block *consensus.Block) {

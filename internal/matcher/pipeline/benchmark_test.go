@@ -253,7 +253,7 @@ type advancingQueue struct {
 func (q advancingQueue) Run(work, done func()) { q.Queue.Run(work, q.matcher.thenAdvance(done)) }
 
 func (*benchmarkMatcher) FindHandles([]sequencer.Reference) []*chunks.Handle { return nil }
-func (*benchmarkMatcher) Put(_ *store.BatchKeys, onDurable func())           { onDurable() }
+func (*benchmarkMatcher) Put(*store.BatchKeys)                               {}
 func (*benchmarkMatcher) Read(_ uint64, done func(*store.BatchKeys))         { done(nil) }
 func (*benchmarkMatcher) IsScheduled(uint64) bool                            { return false }
 func (*benchmarkMatcher) DecideCapture(*exchange.Result, bool) bool          { return false }

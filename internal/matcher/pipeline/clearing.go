@@ -52,10 +52,10 @@ func (p *Pipeline) runClearingStage(stage string, batch uint64, work func() erro
 	})
 }
 
-// publishResult hands over the computed result once its input is durable, and then completes the state.
+// publishResult hands over the computed result once the output has capacity, and then completes the state.
 func (p *Pipeline) publishResult() {
 	result := p.computed
-	if result == nil || !p.config.Opening.IsDurable(result.Header.Batch) {
+	if result == nil || p.config.IsOutputFull != nil && p.config.IsOutputFull() {
 		return
 	}
 	position := p.batches[0].position

@@ -37,9 +37,12 @@ type Config struct {
 	Chunks      ChunkSource
 	Opening     opening.Stage
 	Checkpoints CheckpointSchedule
-	OnAdmitted  func(cut *verdict.Cut)
-	OnCleared   func(result *exchange.Result)
-	OnCaptured  func(state *snapshot.Capture)
+	// IsOutputFull may be nil. While it is true, no result is passed to OnCleared.
+	IsOutputFull func() bool
+	OnAdmitted   func(cut *verdict.Cut)
+	// OnCleared and OnCaptured do not wait until the batch's input is durable.
+	OnCleared  func(result *exchange.Result)
+	OnCaptured func(state *snapshot.Capture)
 }
 
 // Pipeline runs verdicts and clearing on separate queues, so a batch is acknowledged
@@ -61,7 +64,7 @@ type Pipeline struct {
 	lastClearedAt               time.Duration
 	// decided is nil until the verdicts of the batch after admittedBatch are computed.
 	decided *decidedCut
-	// computed is the result of the batch after clearedBatch while its input is not durable, or nil.
+	// computed is the result of the batch after clearedBatch while the output is full, or nil.
 	computed *exchange.Result
 	// isDiscarded suppresses the outcome of the work that is still running.
 	isDiscarded bool

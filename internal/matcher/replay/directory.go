@@ -27,7 +27,7 @@ type Directory struct {
 	ClosedBatch uint64
 	// VotedBatch is ordering.VoteLog.VotedBatch.
 	VotedBatch uint64
-	// HasAllVotes is false if the vote log is damaged, or if the matcher abstains.
+	// HasAllVotes is false if every copy of the vote log is damaged, or if the matcher abstains.
 	HasAllVotes bool
 	// Damage is store.Reader.Damage.
 	Damage []error
@@ -52,7 +52,7 @@ func OpenDirectory(genesis *protocol.Genesis, network *protocol.Network, root st
 	if state == nil {
 		return nil, err
 	}
-	directory.VotedBatch, directory.HasAllVotes = log.VotedBatch, log.IsTrusted && !files.IsVoteLogDamaged
+	directory.VotedBatch, directory.HasAllVotes = log.VotedBatch, log.IsTrusted
 	blocks := log.Finalized
 	if len(blocks) > 0 {
 		directory.ClosedBatch = blocks[len(blocks)-1].State.ClosedBatch

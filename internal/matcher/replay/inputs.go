@@ -59,4 +59,4 @@ func (p *pipelineInputs) Read(batch uint64, done func(*store.BatchKeys)) {
 }
 
 // Put is called only for an empty batch, because a replay has no peers.
-func (*pipelineInputs) Put(_ *store.BatchKeys, onDurable func()) { onDurable() }
+func (*pipelineInputs) Put(*store.BatchKeys) {}

@@ -27,7 +27,7 @@ func selectStart(genesis *protocol.Genesis, network *protocol.Network, files *st
 	newestBatch := batches[0]
 	for _, batch := range slices.Backward(batches[1:]) {
 		state, log, err := readStart(genesis, network, files, batch)
-		isObsolete := errors.Is(err, fs.ErrNotExist) || err == nil && !hasInputsUpTo(network, files, log.Finalized, newestBatch)
+		isObsolete := errors.Is(err, fs.ErrNotExist) || err == nil && !hasInputsUpTo(files, log.Finalized, newestBatch)
 		if !isObsolete {
 			return state, log, err
 		}
@@ -40,16 +40,16 @@ func readStart(genesis *protocol.Genesis, network *protocol.Network, files *stor
 	if err != nil {
 		return nil, ordering.VoteLog{}, err
 	}
-	log, err := ordering.ReadVoteLog(network, state.Position, files.VoteRecords)
+	log, err := ordering.ReadVoteLog(network, state.Position, files.VoteCopies)
 	return state, log, err
 }
 
 // hasInputsUpTo reports whether blocks close lastBatch, and files has the chunks and keys of their batches up to it.
-func hasInputsUpTo(network *protocol.Network, files *store.Reader, blocks []*ordering.Block, lastBatch uint64) bool {
+func hasInputsUpTo(files *store.Reader, blocks []*ordering.Block, lastBatch uint64) bool {
 	lacksChunk := func(chunk sequencer.Reference) bool { return !files.HasChunk(chunk.Digest) }
 	for _, block := range blocks {
 		for _, decision := range block.Decisions {
-			needsKeys := network.ParametersAt(decision.Batch).RevealMode == protocol.RevealEscrow && len(decision.Chunks) > 0
+			needsKeys := block.State.Epochs.GetCurrentAt(decision.Batch) != 0 && len(decision.Chunks) > 0
 			if decision.Batch <= lastBatch && (slices.ContainsFunc(decision.Chunks, lacksChunk) || needsKeys && !files.HasKeys(decision.Batch)) {
 				return false
 			}

@@ -124,7 +124,7 @@ func (c *Checkpointer) WriteIfSettled(settledBatch uint64) {
 	}
 	c.unsettled, c.isWriting = nil, true
 	// A restart takes the blocks since the stable snapshot from the vote log.
-	c.store.Votes.Sync(func() { c.writeCheckpoint(state) })
+	c.store.Votes.SyncFirstCopy(func() { c.writeCheckpoint(state) })
 }
 
 func (c *Checkpointer) writeCheckpoint(state *Capture) {

@@ -42,6 +42,8 @@ type chunkEntry struct {
 	position storage.Position
 	// encoded is the chunk until it is durable.
 	encoded []byte
+	// syncNumber is the writer's startedSyncCount once the chunk's sync has started.
+	syncNumber uint64
 	// check is the argument of PutCheck, or nil.
 	check []byte
 }
@@ -150,7 +152,7 @@ func (c *Chunks) HasCapacity() bool { return c.writer.next.byteCount < maxBuffer
 
 // Put stores a new chunk. It becomes durable no later than after Flush.
 func (c *Chunks) Put(reference sequencer.Reference, encoded []byte) {
-	entry := &chunkEntry{reference: reference, encoded: encoded}
+	entry := &chunkEntry{reference: reference, encoded: encoded, syncNumber: c.writer.startedSyncCount + 1}
 	c.index[reference.Digest] = entry
 	c.writer.appendRecord(entry.markDurable, encodeChunkPrefix(reference), encoded)
 	if c.writer.next.byteCount >= flushBytes {
@@ -177,6 +179,16 @@ func (c *Chunks) GetCheck(digest protocol.Hash) []byte {
 
 // Flush starts to make the stored chunks durable.
 func (c *Chunks) Flush() { c.writer.flush(nil) }
+
+// FlushChunk is Flush, unless the sync of the stored chunk has started.
+func (c *Chunks) FlushChunk(reference sequencer.Reference) {
+	if c.index[reference.Digest].syncNumber > c.writer.startedSyncCount {
+		c.Flush()
+	}
+}
+
+// RollOver starts the log's next segment if it is due soon. That takes three syncs, which a vote would otherwise wait for.
+func (c *Chunks) RollOver() { c.writer.rollOver() }
 
 // Read passes the chunk with digest to process, off the event loop, and then
 // calls done. It skips process if the chunk is absent or unreadable; a

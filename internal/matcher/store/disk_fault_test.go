@@ -21,17 +21,17 @@ func (q *hungQueue) Run(work, done func()) {
 
 func TestHungSyncIsReportedAndBoundsTheVotes(t *testing.T) {
 	s := openTestStore(t, memoryfs.New())
-	queue := &hungQueue{Queue: s.Votes.writer.queue}
-	s.Votes.writer.queue = queue
+	queue := &hungQueue{Queue: s.Votes.copies[1].queue}
+	s.Votes.copies[1].queue = queue
 	s.Votes.Append([][]byte{{1}})
-	s.Votes.Sync(nil)
+	s.Votes.Sync(func() {})
 	require.NoError(t, s.CheckResponsive())
 	s.cluster.RunFor(hungSyncDuration)
 	require.ErrorContains(t, s.CheckResponsive(), "votes")
 	require.NoError(t, s.Err())
 
-	s.Votes.writer.queue = queue.Queue
-	s.Votes.writer.next.byteCount = maxBufferedBytes
+	s.Votes.copies[1].queue = queue.Queue
+	s.Votes.copies[1].next.byteCount = maxBufferedBytes
 	require.Error(t, s.Err())
 	s.Votes.Sync(func() {})
 	for _, run := range queue.held {

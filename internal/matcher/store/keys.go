@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -73,6 +74,8 @@ type Keys struct {
 	environment node.Environment
 	writer      *writer
 	index       keyIndex
+	// unsyncedBatches holds the batch of each Put that is not durable yet, in order.
+	unsyncedBatches []uint64
 }
 
 func openKeys(environment node.Environment, root storage.FS, policy CachePolicy) (keys *Keys, err error) {
@@ -83,10 +86,16 @@ func openKeys(environment node.Environment, root storage.FS, policy CachePolicy)
 }
 
 // Put retains and syncs keys.
-func (k *Keys) Put(keys *BatchKeys, onDurable func()) {
-	k.writer.appendRecord(func(position storage.Position) { k.index[keys.Batch] = position }, keys.encodePrefix(), keys.Keys)
-	k.writer.flush(onDurable)
+func (k *Keys) Put(keys *BatchKeys) {
+	k.unsyncedBatches = append(k.unsyncedBatches, keys.Batch)
+	k.writer.appendRecord(func(position storage.Position) {
+		k.index[keys.Batch], k.unsyncedBatches = position, k.unsyncedBatches[1:]
+	}, keys.encodePrefix(), keys.Keys)
+	k.writer.flush(k.writer.rollOver)
 }
+
+// IsSyncing reports whether keys of batch have been put and are not durable yet.
+func (k *Keys) IsSyncing(batch uint64) bool { return slices.Contains(k.unsyncedBatches, batch) }
 
 // Read calls done with the durable keys of batch, or with nil if they are absent or unreadable.
 func (k *Keys) Read(batch uint64, done func(keys *BatchKeys)) {

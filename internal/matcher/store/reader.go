@@ -6,20 +6,22 @@ import (
 	"fmt"
 	"io/fs"
 
+	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
+
+// ErrNoKeys says that a directory lacks the envelope keys of a batch. It wraps fs.ErrNotExist.
+var ErrNoKeys = fmt.Errorf("%w", fs.ErrNotExist)
 
 // Reader reads a data directory, which a running matcher may be using, without
 // modifying any file. Its methods block.
 type Reader struct {
 	Snapshots *Snapshots
-	// VoteRecords holds the consensus records, oldest first.
-	VoteRecords [][]byte
+	// VoteCopies holds the copies of the vote log. A damaged one ends with a gap.
+	VoteCopies []consensus.LogCopy
 	// Damage describes each log that has lost synced records.
 	Damage []error
-	// IsVoteLogDamaged is set if Damage includes the vote log.
-	IsVoteLogDamaged bool
 
 	chunkLog *storage.Log
 	// chunks has only its index.
@@ -35,13 +37,12 @@ func OpenReader(root storage.FS, verifier Verifier) (*Reader, error) {
 		return nil, err
 	}
 	reader := &Reader{Snapshots: snapshots, keyIndex: keyIndex{}, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
-	if _, err = reader.scanLog(root, voteDirectory, verifier.IsValidVoteRecord, func(_ storage.Position, record []byte) error {
-		reader.VoteRecords = append(reader.VoteRecords, record)
-		return nil
-	}); err != nil {
+	if err := reader.scanVoteCopy(root, voteDirectory, verifier); err != nil {
 		return nil, err
 	}
-	reader.IsVoteLogDamaged = len(reader.Damage) > 0
+	if err := reader.scanVoteCopy(root, voteMirrorDirectory, verifier); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	if reader.keyLog, err = reader.scanLog(root, keyDirectory, isValidKeyRecord, reader.keyIndex.addRecord); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -49,8 +50,22 @@ func OpenReader(root storage.FS, verifier Verifier) (*Reader, error) {
 	return reader, err
 }
 
+func (r *Reader) scanVoteCopy(root storage.FS, path string, verifier Verifier) error {
+	var records consensus.LogCopy
+	earlierDamageCount := len(r.Damage)
+	_, err := r.scanLog(root, path, verifier.IsValidVoteRecord, func(_ storage.Position, record []byte) error {
+		records = append(records, record)
+		return nil
+	})
+	if len(r.Damage) > earlierDamageCount {
+		records = append(records, nil)
+	}
+	r.VoteCopies = append(r.VoteCopies, records)
+	return err
+}
+
 func (r *Reader) scanLog(root storage.FS, name string, acceptCorrection func([]byte) bool, visit storage.Visitor) (*storage.Log, error) {
-	directory, err := root.OpenSub(name)
+	directory, err := openPath(root, name, storage.FS.OpenSub)
 	if err != nil {
 		return nil, err
 	}
@@ -85,11 +100,11 @@ func (r *Reader) ReadChunk(digest protocol.Hash) ([]byte, error) {
 	return readChunk(r.chunkLog, entry.position)
 }
 
-// ReadKeys returns the envelope keys of batch. The error wraps fs.ErrNotExist if they are not stored.
+// ReadKeys returns the envelope keys of batch. The error wraps ErrNoKeys if they are not stored.
 func (r *Reader) ReadKeys(batch uint64) (*BatchKeys, error) {
 	position, exists := r.keyIndex[batch]
 	if !exists {
-		return nil, fmt.Errorf("envelope keys of batch %d: %w", batch, fs.ErrNotExist)
+		return nil, fmt.Errorf("envelope keys of batch %d: %w", batch, ErrNoKeys)
 	}
 	return readKeys(r.keyLog, position)
 }

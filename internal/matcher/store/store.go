@@ -1,7 +1,7 @@
 // Package store is a matcher's data directory:
 //
 //	chunks/     a log of every accepted chunk, indexed in memory by digest
-//	votes/      a log of consensus records, and the position of its last synced one
+//	votes/      a log of consensus records, and its second copy in mirror/
 //	keys/       a log of the envelope keys of each opened escrow batch
 //	snapshots/  the newest certified snapshots, the checkpoint, evidence, and any diverged result
 //
@@ -15,6 +15,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
@@ -27,7 +28,19 @@ const (
 	keyDirectory      = "keys"
 	voteDirectory     = "votes"
 	snapshotDirectory = "snapshots"
+	// voteMirrorDirectory is inside voteDirectory, so that whatever deletes or restores the vote log does so to both copies.
+	voteMirrorDirectory = voteDirectory + "/mirror"
 )
+
+// openPath applies openSub to each element of the slash-separated path.
+func openPath(directory storage.FS, path string, openSub func(storage.FS, string) (storage.FS, error)) (_ storage.FS, err error) {
+	for name := range strings.SplitSeq(path, "/") {
+		if directory, err = openSub(directory, name); err != nil {
+			return nil, err
+		}
+	}
+	return directory, nil
+}
 
 // Store is an open data directory.
 type Store struct {
@@ -36,6 +49,7 @@ type Store struct {
 	Keys      *Keys
 	Snapshots *Snapshots
 
+	writers []*writer
 	// readErrorCount is that of the logs at the last PermitsPruning.
 	readErrorCount uint64
 	// retainedBatch is the last batch that unreadable records can belong to.
@@ -87,26 +101,36 @@ func openWithSegmentSize(environment node.Environment, root storage.FS, verifier
 	if err != nil {
 		return nil, err
 	}
+	writers := append(votes.listWriters(), chunks.writer, keys.writer)
 	// An earlier process may have renamed a snapshot without syncing its directory.
-	return &Store{Chunks: chunks, Votes: votes, Keys: keys, Snapshots: snapshots}, snapshots.directory.Sync()
+	return &Store{Chunks: chunks, Votes: votes, Keys: keys, Snapshots: snapshots, writers: writers}, snapshots.directory.Sync()
 }
 
 // Err returns the error, such as a full disk, that keeps a log from syncing.
 // The sync is retried until it succeeds, and Err then returns nil again.
 func (s *Store) Err() error {
-	return cmp.Or(s.Votes.writer.err, s.Chunks.writer.err, s.Keys.writer.err, s.Votes.checkBacklog())
+	for _, w := range s.writers {
+		if w.err != nil {
+			return w.err
+		}
+	}
+	return s.Votes.checkBacklog()
 }
 
 // CheckResponsive returns Err, or else an error if the sync of a log hangs.
 func (s *Store) CheckResponsive() error {
-	return cmp.Or(s.Err(), s.Votes.writer.checkResponsive(), s.Chunks.writer.checkResponsive(), s.Keys.writer.checkResponsive())
+	err := s.Err()
+	for _, w := range s.writers {
+		err = cmp.Or(err, w.checkResponsive())
+	}
+	return err
 }
 
 // PermitsPruning reports whether the logs may be pruned to the snapshot of baseBatch. Records that gave EIO are in no index,
 // but may be intact and the last copies, so they stay until a snapshot follows the batch that was finalized at the time.
 // A later error waits for the next call, so that a disk with errors in every interval is still pruned.
 func (s *Store) PermitsPruning(baseBatch, finalizedBatch uint64) bool {
-	count := s.Votes.writer.log.CountReadErrors() + s.Chunks.writer.log.CountReadErrors() + s.Keys.writer.log.CountReadErrors()
+	count := countReadErrors(s.writers)
 	if count > s.readErrorCount && s.retainedBatch == 0 {
 		s.readErrorCount, s.retainedBatch = count, finalizedBatch+1
 	}

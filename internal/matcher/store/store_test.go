@@ -111,7 +111,7 @@ func TestChunkAndKeysOutlastALackOfFileDescriptors(t *testing.T) {
 	reference, encoded := newRevealChunk(1)
 	s.flushChunk(reference, encoded)
 	s.flushChunk(newRevealChunk(2))
-	s.Keys.Put(&BatchKeys{Batch: 1, Keys: []byte{7}}, func() {})
+	s.Keys.Put(&BatchKeys{Batch: 1, Keys: []byte{7}})
 	s.completeWork()
 
 	disk.OpenError = syscall.EMFILE
@@ -170,12 +170,12 @@ func TestCompactedRecordsReplaceEarlierVotes(t *testing.T) {
 	s := openTestStore(t, disk)
 	s.Votes.Append([][]byte{make([]byte, voteSegmentBytes)})
 	s.completeWork()
-	s.Votes.Replace([][]byte{{1}, {2}})
+	s.Votes.Prune(0, [][]byte{{4}, {2}})
 	s.Votes.Append([][]byte{{3}})
-	s.Votes.Sync(nil)
+	s.Votes.Sync(func() {})
 	s.completeWork()
-	records := openTestStore(t, disk.Clone()).Votes.TakeRecovered()
-	require.Equal(t, [][]byte{{1}, {2}, {3}}, records)
+	expected := [][]byte{{4}, {2}, {3}}
+	require.Equal(t, [][][]byte{expected, expected}, openTestStore(t, disk.Clone()).Votes.TakeRecovered())
 }
 
 func FuzzDecodeChunkRecord(f *testing.F) {

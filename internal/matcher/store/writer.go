@@ -2,6 +2,8 @@ package store
 
 import (
 	"fmt"
+	"strings"
+	"sync"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -18,18 +20,20 @@ const (
 // sync share the next.
 type writer struct {
 	environment node.Environment
-	name        string
+	// name is the log's path, and stage the metric of its syncs.
+	name, stage string
 	// log is used only by work on queue, except for its Read method.
 	log   *storage.Log
 	queue node.Queue
-	// marker, if not nil, gets lastPosition after each sync, before the records count as durable. Both are used only on queue.
-	marker       *storage.SyncMarker
-	lastPosition storage.Position
 
 	// next collects the records of the next sync.
 	next           writeGroup
 	isSyncing      bool
 	isFlushPending bool
+	// startedSyncCount numbers the syncs, without their retries.
+	startedSyncCount uint64
+	// isRolloverDue is that of log after the last sync.
+	isRolloverDue bool
 	// flushedAt is the start of the running sync, with its retries.
 	flushedAt time.Duration
 	// err is the result of the last sync.
@@ -49,7 +53,7 @@ type record struct {
 }
 
 func openWriter(environment node.Environment, root storage.FS, name string, options storage.LogOptions, visit storage.Visitor) (*writer, error) {
-	directory, err := root.Sub(name)
+	directory, err := openPath(root, name, storage.FS.Sub)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +71,8 @@ func openWriter(environment node.Environment, root storage.FS, name string, opti
 	if err := log.Corruption(); err != nil {
 		environment.Logger().Warn("skipped corrupt log records; peers will supply them", "log", name, "error", err)
 	}
-	return &writer{environment: environment, name: name, log: log, queue: environment.NewQueue()}, nil
+	stage := "sync_" + strings.ReplaceAll(name, "/", "_")
+	return &writer{environment: environment, name: name, stage: stage, log: log, queue: environment.NewQueue()}, nil
 }
 
 // appendRecord buffers the concatenation of parts until the next flush.
@@ -91,39 +96,34 @@ func (w *writer) flush(onDurable func()) {
 	}
 	group, positions := w.next, make([]storage.Position, len(w.next.records))
 	w.next, w.isSyncing, w.flushedAt = writeGroup{}, true, w.environment.Now()
-	w.queue.Run(func() {
+	w.startedSyncCount++
+	appendGroup := sync.OnceFunc(func() {
 		for i, record := range group.records {
 			positions[i] = w.log.Append(record.parts...)
-			w.lastPosition = positions[i]
 		}
-	}, nil)
-	w.syncUntilDurable(func() { w.completeGroup(group, positions) })
+	})
+	w.syncUntilDurable(appendGroup, func() { w.completeGroup(group, positions) })
 }
 
-// syncLog runs on queue.
-func (w *writer) syncLog() error {
-	if err := w.log.Sync(); err != nil || w.marker == nil || w.lastPosition == (storage.Position{}) {
-		return err
-	}
-	if err := w.marker.Write(w.lastPosition); err != nil {
-		return err
-	}
-	w.lastPosition = storage.Position{}
-	return nil
-}
-
-func (w *writer) syncUntilDurable(onDurable func()) {
+// syncUntilDurable runs appendGroup on queue before each attempt.
+func (w *writer) syncUntilDurable(appendGroup, onDurable func()) {
 	var err error
+	var isRolloverDue bool
 	startedAt := w.environment.Now()
-	w.queue.Run(func() { err = w.syncLog() }, func() {
+	w.queue.Run(func() {
+		appendGroup()
+		err = w.log.Sync()
+		isRolloverDue = w.log.IsRolloverDue()
+	}, func() {
+		w.isRolloverDue = isRolloverDue
 		if err != nil && w.err == nil {
 			w.environment.Logger().Error("log sync failed; refusing work until a retry succeeds", "log", w.name, "error", err)
 		}
 		if w.err = err; err != nil {
-			w.environment.After(syncRetryDelay, func() { w.syncUntilDurable(onDurable) })
+			w.environment.After(syncRetryDelay, func() { w.syncUntilDurable(appendGroup, onDurable) })
 			return
 		}
-		w.environment.Metrics().ObserveStage("sync_"+w.name, w.environment.Now()-startedAt)
+		w.environment.Metrics().ObserveStage(w.stage, w.environment.Now()-startedAt)
 		onDurable()
 	})
 }
@@ -147,6 +147,22 @@ func (w *writer) completeGroup(group writeGroup, positions []storage.Position) {
 	for _, callback := range group.callbacks {
 		callback()
 	}
+}
+
+// rollOver starts a new segment if one is due soon. After a failure, a later call or sync retries.
+func (w *writer) rollOver() {
+	if !w.isRolloverDue {
+		return
+	}
+	w.isRolloverDue = false
+	w.queue.Run(func() { _ = w.log.RollOver() }, nil)
+}
+
+func countReadErrors(writers []*writer) (count uint64) {
+	for _, w := range writers {
+		count += w.log.CountReadErrors()
+	}
+	return count
 }
 
 // prune discards the segments before position. After a failure they stay until the next call.

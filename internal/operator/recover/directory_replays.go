@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -153,7 +154,9 @@ func (d *directoryReplays) checkDirectoriesEndAt(lastBatch uint64) error {
 		}
 	}
 	if !slices.ContainsFunc(d.cursors, func(cursor *directoryCursor) bool {
-		return errors.Is(cursor.err, io.EOF) && cursor.clearedBatch >= d.network.ComputeProvenSettledBatch(lastBatch)
+		// A matcher syncs a finalization before it has the keys of that batch.
+		isAtEnd := errors.Is(cursor.err, io.EOF) || errors.Is(cursor.err, store.ErrNoKeys)
+		return isAtEnd && cursor.clearedBatch >= d.network.ComputeProvenSettledBatch(lastBatch)
 	}) {
 		return errors.New("expected the directory of a matcher that was current")
 	}

@@ -16,6 +16,8 @@ const (
 	// syncs faster than growing a new file, which also commits metadata.
 	maxSpareSegments = 16
 	spareSuffix      = ".spare"
+	// rolloverPercent of LogOptions.SegmentBytes is the length from which RollOver starts a new segment.
+	rolloverPercent = 75
 )
 
 // Position locates a record. Segments are numbered from 1, so the zero value
@@ -111,11 +113,8 @@ func (l *Log) Sync() error {
 	if len(l.pending) == 0 {
 		return nil
 	}
-	if l.directoryDirty {
-		if err := l.directory.Sync(); err != nil {
-			return err
-		}
-		l.directoryDirty = false
+	if err := l.syncDirectory(); err != nil {
+		return err
 	}
 	if err := l.writePending(); err != nil {
 		return err
@@ -129,6 +128,32 @@ func (l *Log) Sync() error {
 		_ = l.finishSegment()
 	}
 	return nil
+}
+
+func (l *Log) syncDirectory() error {
+	if !l.directoryDirty {
+		return nil
+	}
+	err := l.directory.Sync()
+	l.directoryDirty = err != nil
+	return err
+}
+
+// IsRolloverDue reports whether RollOver would start a segment.
+func (l *Log) IsRolloverDue() bool {
+	return len(l.pending) == 0 && l.syncedLength >= l.options.SegmentBytes*rolloverPercent/100
+}
+
+// RollOver starts the next segment if the open one is nearly full. An owner calls it while no record
+// is urgent, because a Sync that fills a segment makes itself and the next one wait for two or three more syncs.
+func (l *Log) RollOver() error {
+	if !l.IsRolloverDue() {
+		return nil
+	}
+	if err := l.syncDirectory(); err != nil {
+		return err
+	}
+	return errors.Join(l.finishSegment(), l.syncDirectory())
 }
 
 // writePending repeats a failed direct write through the page cache, which has no alignment to violate.

@@ -82,7 +82,7 @@ func (l *Log) prepareAppend(first uint64, end Position) error {
 
 // Corruption returns nil unless OpenLog found that synced records were lost.
 // Damage to the records of the last Sync looks like a torn write and is not
-// reported, so a node must treat even an intact log as possibly out of date, or use a SyncMarker.
+// reported, so a node must treat even an intact log as possibly out of date, or keep a second copy.
 func (l *Log) Corruption() error { return l.corruption }
 
 // listSegments sets firstSegment, header.number and spares from the directory. It skips the segments that an interrupted Prune has left.

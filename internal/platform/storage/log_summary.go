@@ -39,7 +39,9 @@ func (l *Log) finishSegment() error {
 		return err
 	}
 	header := binary.BigEndian.AppendUint32(full.salt[:], uint32(length))
-	return OverwriteFile(l.directory, formatSummaryName(full.number), slices.Values([][]byte{header, entries}))
+	err := OverwriteFile(l.directory, formatSummaryName(full.number), slices.Values([][]byte{header, entries}))
+	l.directoryDirty = err != nil // OverwriteFile syncs the directory.
+	return err
 }
 
 func (l *Log) removeSummary(number uint64) error {

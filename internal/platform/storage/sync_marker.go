@@ -14,17 +14,10 @@ const (
 	syncMarkerBytes = len(syncMarkerMagic) + 1 + 8 + 8 + crc32.Size
 )
 
-// SyncMarker stores, beside a log, the position of its last synced record. Within the log only a later record proves that
-// earlier ones were durable, so damage to the last sync looks like a torn write. Calls must not overlap.
-type SyncMarker struct {
-	directory FS
-	// file is nil until its name is durable.
-	file File
-}
-
-// OpenSyncMarker returns the marker in directory and its position. That is zero if the file is absent or damaged, as after a torn write.
-func OpenSyncMarker(directory FS) (*SyncMarker, Position, error) {
-	marker, content := &SyncMarker{directory: directory}, make([]byte, syncMarkerBytes)
+// ReadSyncMarker returns the position of the last synced record of the log in directory, which release 0.5.0 stored
+// beside a vote log. It is zero if the file is absent or damaged, as after a torn write.
+func ReadSyncMarker(directory FS) (Position, error) {
+	content := make([]byte, syncMarkerBytes)
 	file, err := directory.Open(syncMarkerName)
 	if err == nil {
 		defer file.Close()
@@ -32,40 +25,12 @@ func OpenSyncMarker(directory FS) (*SyncMarker, Position, error) {
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(classifyReadError(err), ErrCorrupt), err == nil && !hasValidCRC(content):
-		return marker, Position{}, nil
+		return Position{}, nil
 	case err != nil:
-		return nil, Position{}, err
+		return Position{}, err
 	}
 	position := Position{binary.BigEndian.Uint64(content[4:]), int64(binary.BigEndian.Uint64(content[12:]))}
-	return marker, position, checkMagic(syncMarkerName, content, syncMarkerMagic)
-}
-
-// Write durably stores position, whose record must be durable already. It may be retried after an error.
-func (m *SyncMarker) Write(position Position) error {
-	if m.file == nil {
-		if err := m.openFile(); err != nil {
-			return err
-		}
-	}
-	content := binary.BigEndian.AppendUint64(append([]byte(syncMarkerMagic), formatVersion), position.Segment)
-	content = append(binary.BigEndian.AppendUint64(content, uint64(position.Offset)), make([]byte, crc32.Size)...)
-	putCRC(content)
-	return writeAndSync(m.file, content, 0)
-}
-
-func (m *SyncMarker) openFile() error {
-	file, err := m.directory.Open(syncMarkerName)
-	if errors.Is(err, fs.ErrNotExist) || IsUnreadable(err) {
-		file, err = m.directory.Create(syncMarkerName)
-	}
-	if err != nil {
-		return err
-	}
-	if err := m.directory.Sync(); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	m.file = file
-	return nil
+	return position, checkMagic(syncMarkerName, content, syncMarkerMagic)
 }
 
 // IsBefore reports whether p precedes other.

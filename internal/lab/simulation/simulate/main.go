@@ -18,7 +18,10 @@ import (
 	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
-const voterRunFlag = "-run=^TestSeedsWithVoterChanges$"
+const (
+	voterRunFlag     = "-run=^TestSeedsWithVoterChanges$"
+	powerLossRunFlag = "-run=^TestSeedsWithPowerLoss$"
+)
 
 type commandLine struct {
 	Seeds seedsCommand `cmd:"" help:"Run a range of seeds, with a hash in place of Ed25519."`
@@ -37,6 +40,7 @@ type seedsCommand struct {
 	SmallLimits bool     `default:"true" negatable:"" help:"Shrink segment, page and cache sizes, so that short runs exceed them."`
 	Archive     bool     `help:"Archive to two faulty stores, prune the ledger, and audit the archive." xor:"run"`
 	Voters      bool     `help:"Move shards, replace ledger keys, revoke hosts, wipe disks and roll back every matcher, and check the ledger's disks." xor:"run"`
+	PowerLoss   bool     `help:"Reorder the matchers' syncs, cut the power, damage one copy of every vote log, and check the disk at every signature." xor:"run"`
 	TestFlags   []string `arg:"" optional:"" help:"Further flags for go test, after --."`
 }
 
@@ -47,6 +51,9 @@ func (c *seedsCommand) Run() error {
 	}
 	if c.Voters {
 		flags = append([]string{voterRunFlag}, flags...)
+	}
+	if c.PowerLoss {
+		flags = append([]string{powerLossRunFlag}, flags...)
 	}
 	var patches []patch
 	if c.SmallLimits {
@@ -64,7 +71,7 @@ type bugsCommand struct {
 }
 
 func (c *bugsCommand) Run() error {
-	selected := bugs
+	selected := slices.Concat(bugs, syncOrderBugs)
 	if c.Voters {
 		selected = voterBugs
 	}
@@ -83,6 +90,9 @@ func (c *bugsCommand) findBug(b bug) error {
 		if c.Voters {
 			// With small limits, new replicas install snapshots and have gaps.
 			patches, flags = slices.Concat(patches, smallLimitPatches), append(flags, voterRunFlag)
+		}
+		if slices.ContainsFunc(syncOrderBugs, func(other bug) bool { return other.name == b.name }) {
+			flags = append(flags, powerLossRunFlag)
 		}
 		err := runSimulator(patches, flags, func(command *exec.Cmd) error {
 			output, _ = command.CombinedOutput() // The test is expected to fail.

@@ -10,7 +10,7 @@ import (
 const repositoryRoot = "../../../.."
 
 func TestPatchesMatchTheProductionCode(t *testing.T) {
-	for _, b := range slices.Concat(bugs, voterBugs) {
+	for _, b := range slices.Concat(bugs, syncOrderBugs, voterBugs) {
 		_, err := applyPatches(repositoryRoot, slices.Concat(b.patches, hashSignaturePatches, smallLimitPatches))
 		require.NoError(t, err, "update the patch for %q", b.name)
 	}

@@ -42,6 +42,7 @@ var smallLimitPatches = []patch{
 	overrideConstant("internal/protocol", "RetainedNoticeBatches", 12),
 	overrideConstant("internal/matcher/store", "voteSegmentBytes", 8192),
 	overrideConstant("internal/matcher/store", "chunkSegmentBytes", 2048),
+	overrideConstant("internal/matcher/store", "keySegmentBytes ", 512),
 	overrideConstant("internal/ledger/archive", "targetPartitionBytes", 256),
 	overrideConstant("internal/ledger/snapshot", "minPatchedBytes", 1),
 	overrideConstant("internal/ledger/history", "segmentBytes", 4096),
@@ -98,9 +99,6 @@ var bugs = []bug{
 	{"forgetting votes in a restart", "(conflicting votes|timeout after)", []patch{
 		{"internal/consensus", "return m.restoreVote(record)", "return nil"},
 	}},
-	{"voting before the chunks are synced", "before chunk .* was synced", []patch{
-		{"internal/matcher/ordering", "o.store.Chunks.IsDurable(chunk)", "o.store.Chunks.Contains(chunk)"},
-	}},
 	{"announcing a batch before fsync", "after it had announced", []patch{
 		{"internal/ledger/commit", "p.uncommitted, p.isCommitting = nil, true", `p.uncommitted, p.isCommitting = nil, true
 			p.durable = DescribeRecord(entries[len(entries)-1])
@@ -125,6 +123,28 @@ var bugs = []bug{
 	}},
 	{"opening a copy that was not admitted", "released .* shares of batch .*, which admitted", []patch{
 		{"internal/matcher/opening/escrow", "return source.Verdict == protocol.VerdictAdmitted", "return source.Verdict != 0"},
+	}},
+}
+
+// syncOrderBugs let a signature leave before what it depends on is durable, or misread a disk. The runs with power loss must find them.
+var syncOrderBugs = []bug{
+	{"voting before the chunks are synced", "before chunk .* was synced", []patch{
+		{"internal/consensus", "r.isProposalDurable = validity == Valid", "r.isProposalDurable = true"},
+	}},
+	{"sending a restored vote without its chunks", "before chunk .* was synced", []patch{
+		{"internal/consensus", "r.proposal = m.blocks.find(vote.Subject)", "r.proposal, r.isProposalDurable = m.blocks.find(vote.Subject), true"},
+	}},
+	{"voting once one copy of the vote log is synced", "before the vote was synced", []patch{
+		{"internal/matcher/store", "pendingCount := len(v.copies)", "pendingCount := 1"},
+	}},
+	{"restoring only the first copy of the vote log", "(conflicting votes|timeout after)", []patch{
+		{"internal/consensus", "m.restoreLog(copies)", "m.restoreLog(copies[:min(len(copies), 1)])"},
+	}},
+	{"signing a result before its keys are synced", "before its envelope keys were synced", []patch{
+		{"internal/matcher", " && !m.store.Keys.IsSyncing(batch)", ""},
+	}},
+	{"signing a result before its finalization is synced", "before its finalization was synced", []patch{
+		{"internal/matcher/ordering", "o.syncingClosedBatch = closedBatch", "o.syncingClosedBatch, o.durableClosedBatch = closedBatch, closedBatch"},
 	}},
 }
 

@@ -39,7 +39,6 @@ type batchOpener struct {
 	// admitted is nil in phaseListing.
 	admitted   *admittedEnvelopes
 	phase      phase
-	isDurable  bool
 	releasedAt time.Duration
 
 	shares, keys vectorSet
@@ -101,13 +100,12 @@ func (b *batchOpener) release(requestDelay time.Duration) {
 	if b.admitted.count == 0 {
 		// The empty record tells the archiver that no keys have been lost.
 		b.startDecryption(nil)
-		b.config.KeyLog.Put(&store.BatchKeys{Batch: b.number, Cut: b.cutDigest}, func() { b.isDurable = true })
+		b.config.KeyLog.Put(&store.BatchKeys{Batch: b.number, Cut: b.cutDigest})
 		return
 	}
 	b.phase = phaseReadingLog
 	b.config.KeyLog.Read(b.number, func(logged *store.BatchKeys) {
 		if b.phase = phaseCollecting; logged != nil && logged.Cut == b.cutDigest && len(logged.Keys) == b.keys.byteCount {
-			b.isDurable = true
 			b.startDecryption(logged.Keys)
 		}
 	})
@@ -191,7 +189,7 @@ func (b *batchOpener) startTrial() {
 		}
 		node.ObserveSince(b.environment, "accept_keys", b.releasedAt)
 		b.startDecryption(keys)
-		b.config.KeyLog.Put(&store.BatchKeys{Batch: b.number, Cut: b.cutDigest, Keys: keys}, func() { b.isDurable = true })
+		b.config.KeyLog.Put(&store.BatchKeys{Batch: b.number, Cut: b.cutDigest, Keys: keys})
 	})
 }
 

@@ -21,7 +21,8 @@ const wholeVectorBatches = 256
 
 // KeyLog stores the accepted keys of each batch.
 type KeyLog interface {
-	Put(keys *store.BatchKeys, onDurable func())
+	// Put must precede the opening of the batch, whose result is signed only once keys is durable.
+	Put(keys *store.BatchKeys)
 	// Read calls done with the durable keys of batch, or with nil. It may do so before it returns.
 	Read(batch uint64, done func(keys *store.BatchKeys))
 }
@@ -249,12 +250,6 @@ func (s *Stage) TakeInput(number uint64) *opening.Input {
 	}
 	input := &batch.cut.Input
 	return &opening.Input{Finality: opening.Final, Build: func() *protocol.BatchInput { return input }}
-}
-
-// IsDurable implements opening.Stage.
-func (s *Stage) IsDurable(number uint64) bool {
-	batch := s.findBatch(number)
-	return batch == nil || batch.isDurable
 }
 
 // SetCleared implements opening.Stage. A cleared batch keeps its chunks only while its shares may still be computed.

@@ -217,9 +217,6 @@ func (s *Stage) takeProvisionalInput(batch *openBatch) *opening.Input {
 	}}
 }
 
-// IsDurable implements opening.Stage. A quorum has synced the chunks of a finalized close.
-func (*Stage) IsDurable(uint64) bool { return true }
-
 // SetCleared implements opening.Stage.
 func (s *Stage) SetCleared(clearedBatch uint64) {
 	s.clearedBatch = clearedBatch
