@@ -11,15 +11,19 @@ const (
 	minFlushesPerBatch = 6
 	maxFlushesPerBatch = 64
 	// largeChunkUnits is the size from which a chunk's fixed cost is small, and its verification could delay a cut.
-	largeChunkUnits = 2048
-	// A small chunk waits for up to waitBeforeDeadline of the time until a deadline, and waitAfterDeadline times the time since one.
-	waitBeforeDeadline = 2.0 / 3
-	waitAfterDeadline  = 3
+	largeChunkUnits = 4096
+	// The SDKs send what they hold by a third of the interval before a deadline. It is flushed at bulkLeadPercent of the interval before.
+	bulkLeadPercent = 30
+	// The flushes around a deadline are a step apart, which is the interval over stepDivisor, and at most maxStep.
+	stepDivisor = 24
+	maxStep     = 3 * time.Millisecond
+	// hedgeLeadSteps is the lead of the flush that limits what an early cut excludes.
+	hedgeLeadSteps = 3
 )
 
 // commitTimer spaces the commit chunks, without delaying the first one after a pause. Each chunk costs every matcher a
 // wake-up, a signature check, a log record and a reference in its report. Waiting delays an envelope only if it makes
-// it miss a cut, so the spacing shrinks with the distance to the nearest deadline (journal/message-cost.md).
+// it miss a cut, so the spacing shrinks with the distance to the nearest deadline (journal/chunk-schedule.md).
 type commitTimer struct {
 	// The next flush may run from largeAt if largeChunkUnits wait, and otherwise from smallAt.
 	largeAt, smallAt time.Duration
@@ -56,8 +60,22 @@ func (t *commitTimer) recordFlush(now, deadline, interval time.Duration, isDeadl
 	t.largeAt = now + min(max(min(sinceDeadline, untilDeadline)/2, interval/maxFlushesPerBatch), interval/minFlushesPerBatch)
 	t.smallAt = t.largeAt
 	if isDeadlineReliable {
-		t.smallAt = max(t.largeAt, now+min(waitAfterDeadline*sinceDeadline, time.Duration(waitBeforeDeadline*float64(untilDeadline))))
+		t.smallAt = now + computeSmallChunkDelay(untilDeadline, interval)
+		t.largeAt = min(t.largeAt, t.smallAt)
 	}
+}
+
+// computeSmallChunkDelay returns the time until the next of five flushes per batch. Those at and after the deadline show cutSchedule whether it is early.
+func computeSmallChunkDelay(untilDeadline, interval time.Duration) time.Duration {
+	step := min(interval/stepDivisor, maxStep)
+	bulkLead := interval * bulkLeadPercent / 100
+	for _, lead := range [...]time.Duration{interval - step, bulkLead, hedgeLeadSteps * step, step, 0} {
+		// A deadline moves with each cut, which must not repeat a flush.
+		if delay := untilDeadline - lead; delay > step/2 {
+			return delay
+		}
+	}
+	return untilDeadline + step
 }
 
 // GetMaxInputDelay returns how long an envelope may stay unread without missing its cut. A reveal may not wait.

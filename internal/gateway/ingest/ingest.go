@@ -123,7 +123,7 @@ func (i *Ingest) DescribeNextCut(now time.Duration) *kiwarav1.NextCut {
 	if remaining < 0 {
 		batch, remaining = batch+1, remaining+interval
 	}
-	if latest.Batch == 0 || remaining < 0 || i.config.Network.Parameters.ViewTimeout() > interval {
+	if latest.Batch == 0 || remaining < 0 || !hasReliableDeadlines(i.config.Network.Parameters.ViewTimeout(), interval) {
 		return nil
 	}
 	return &kiwarav1.NextCut{Batch: batch, DeadlineUs: uint32(remaining.Microseconds()), IntervalUs: uint32(interval.Microseconds())}

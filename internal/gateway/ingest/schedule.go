@@ -10,7 +10,15 @@ const (
 	maxScheduleSamples = 16
 	// leadToleranceDivisor gives the part of the batch interval by which leads may vary between cuts.
 	leadToleranceDivisor = 4
+	// A view timeout of up to maxNearbyViewTimeout says that the nodes are nearby. Deadlines then need an interval of 1/nearbyIntervalDivisor of it.
+	maxNearbyViewTimeout  = 100 * time.Millisecond
+	nearbyIntervalDivisor = 2
 )
+
+// hasReliableDeadlines reports whether a network's delays, judged by its view timeout, vary by only a small part of interval.
+func hasReliableDeadlines(viewTimeout, interval time.Duration) bool {
+	return viewTimeout <= interval || viewTimeout <= min(maxNearbyViewTimeout, nearbyIntervalDivisor*interval)
+}
 
 // cutSchedule converts a batch's time to the last local time at which a chunk could have
 // been sent for it. It needs no synchronized clocks.
@@ -18,7 +26,7 @@ type cutSchedule struct {
 	// offsets holds the times of recent notices minus their batch times. The lowest is the
 	// clocks' difference plus the shortest time from a cut to its notice.
 	offsets []time.Duration
-	// leads holds by how much a chunk preceded that earliest notice, and still missed the cut.
+	// leads holds by how much a chunk preceded that earliest notice, and still missed the cut, or made it although it followed the deadline.
 	leads []time.Duration
 }
 
@@ -32,14 +40,22 @@ func (s *cutSchedule) recordCut(timeMS int64, noticeAt time.Duration, included [
 		maxLead := max(0, earliestNoticeAt-included[len(included)-1].sentAt) + batchInterval/leadToleranceDivisor
 		s.leads = slices.DeleteFunc(s.leads, func(lead time.Duration) bool { return lead > maxLead })
 	}
-	if excluded != nil && earliestNoticeAt-excluded.sentAt < 3*batchInterval {
+	switch {
+	case excluded != nil && earliestNoticeAt-excluded.sentAt < 3*batchInterval:
 		s.leads = appendSample(s.leads, max(0, earliestNoticeAt-excluded.sentAt))
+	case len(included) > 0 && earliestNoticeAt-included[len(included)-1].sentAt < s.estimateLead(batchInterval):
+		// Few chunks follow a deadline, so none might ever miss a cut and correct one that is early.
+		s.leads = appendSample(s.leads, max(0, earliestNoticeAt-included[len(included)-1].sentAt))
 	}
+	return earliestNoticeAt - s.estimateLead(batchInterval)
+}
+
+func (s *cutSchedule) estimateLead(batchInterval time.Duration) time.Duration {
 	if len(s.leads) == 0 {
-		return earliestNoticeAt - batchInterval/8
+		return batchInterval / 8
 	}
-	// Each lead is a lower bound, except that of a chunk that was lost.
-	return earliestNoticeAt - slices.Sorted(slices.Values(s.leads))[len(s.leads)*3/4]
+	// The lead of an excluded chunk is a lower bound, unless the chunk was lost.
+	return slices.Sorted(slices.Values(s.leads))[len(s.leads)*3/4]
 }
 
 func appendSample(samples []time.Duration, sample time.Duration) []time.Duration {

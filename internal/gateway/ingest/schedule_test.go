@@ -5,7 +5,18 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/protocol"
 )
+
+func TestPresetsOfNearbyNodesHaveDeadlines(t *testing.T) {
+	for preset, isExpected := range map[protocol.Preset]bool{protocol.PresetSingleSite: true, protocol.PresetLowLatency: true, protocol.PresetMultiSite: false} {
+		parameters, err := preset.BuildParameters()
+		require.NoError(t, err)
+		require.Equal(t, isExpected, hasReliableDeadlines(parameters.ViewTimeout(), parameters.BatchInterval()), preset)
+	}
+	require.False(t, hasReliableDeadlines(100*time.Millisecond, 20*time.Millisecond))
+}
 
 func TestIncludedChunkVoidsOnlyAMuchLongerLead(t *testing.T) {
 	const interval, queueLead = 200 * time.Millisecond, 150 * time.Millisecond
