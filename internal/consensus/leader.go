@@ -70,13 +70,13 @@ func (m *Machine) beginView() {
 }
 
 // rateProposalDelay penalizes a leader whose proposal took more than half of
-// the timeout, so that staying just under the timeout gains it little.
+// the proposal timeout, so that staying just under it gains it little.
 func (m *Machine) rateProposalDelay() {
 	if m.timer.proposalSeen {
 		return
 	}
 	m.timer.proposalSeen = true
-	if m.now-m.timer.startedAt > m.timer.timeout()/2 {
+	if m.now-m.timer.startedAt > m.timer.getProposalTimeout()/2 {
 		m.voters[m.leaderOf(m.view)].addPenalty(m.now)
 	}
 }

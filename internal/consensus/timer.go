@@ -11,6 +11,9 @@ const (
 	latencySampleCount = 15
 	// latencyMultiple is the number of measured latencies added to MinTimeout.
 	latencyMultiple = 3
+	// The proposal timeout is MinTimeout over proposalTimeoutDivisor, plus proposalLatencyMultiple measured latencies.
+	proposalTimeoutDivisor  = 5
+	proposalLatencyMultiple = 2
 	// maxLatencyAllowance bounds that addition, because a sample can span an outage.
 	maxLatencyAllowance = 2 * time.Second
 	// maxDoublings keeps the shift in timeout from overflowing.
@@ -59,6 +62,15 @@ func (t *viewTimer) timeout() time.Duration {
 	base := t.timing.MinTimeout + min(latencyMultiple*t.medianLatency, maxLatencyAllowance)
 	doublings := min(max(t.recentExpiries+1-max(t.faultLimit, 1), 0), maxDoublings)
 	return min(base<<doublings, t.timing.MaxTimeout)
+}
+
+// getProposalTimeout returns how long a leader may take to propose. A proposal needs no sync, and replacing
+// its leader takes about one latency, so the first faultLimit leaders get much less than the view timeout.
+func (t *viewTimer) getProposalTimeout() time.Duration {
+	if t.recentExpiries >= t.faultLimit || len(t.samples) == 0 {
+		return t.timeout()
+	}
+	return min(t.timing.MinTimeout/proposalTimeoutDivisor+proposalLatencyMultiple*t.medianLatency, t.timeout())
 }
 
 // getRetransmitDelay returns intervalCount retransmit intervals, or what the timeout has grown by if that

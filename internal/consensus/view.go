@@ -182,9 +182,9 @@ func (m *Machine) checkTimeout(r *round) bool {
 	if !m.timer.running {
 		return false
 	}
-	timeout := m.timer.timeout()
+	timeout := m.timer.getProposalTimeout()
 	if r.proposal != nil {
-		timeout *= 2
+		timeout = 2 * m.timer.timeout()
 	}
 	if !m.hasReached(m.timer.startedAt + timeout) {
 		return false
