@@ -133,6 +133,8 @@ type Output struct {
 	// Messages may be sent at once and may be lost. A vote appears here only
 	// after ConfirmSync has covered its record.
 	Messages []Outgoing
+	// FinalizeVotes holds the subjects of the new finalize votes in Messages.
+	FinalizeVotes []BlockID
 	// Records must be appended to every copy of the log in order.
 	Records [][]byte
 	// SyncID, if not zero, asks the host to sync every copy after it has appended

@@ -269,5 +269,8 @@ func (m *Machine) releaseHeldVote() {
 // publishVote sends and counts a durable vote of this voter.
 func (m *Machine) publishVote(vote *Vote) {
 	m.sendMessage(Broadcast, vote)
+	if vote.Kind == Finalize {
+		m.output.FinalizeVotes = append(m.output.FinalizeVotes, vote.Subject)
+	}
 	m.addVote(vote)
 }

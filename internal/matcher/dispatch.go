@@ -119,6 +119,8 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		return m.verifier.HandleCheck(from.Index, message.Payload)
 	case peers.KindShares, peers.KindShareDigest, peers.KindEnvelopeKeys:
 		return m.escrow.HandleVector(from.Index, message)
+	case peers.KindMasks:
+		return m.escrow.HandleMasks(from.Index, message.Payload)
 	case peers.KindVectorRequest:
 		return m.escrow.HandleRequest(from.Index, message.Payload)
 	case peers.KindDealing, peers.KindDealingSignature, peers.KindMasterKeyRequest, peers.KindMasterKeys:
@@ -138,8 +140,9 @@ func (m *Matcher) HandleConnection(peer node.ID, connected bool) {
 	switch {
 	case peer.Role == node.RoleMatcher:
 		m.peers.SetConnected(peer.Index, connected)
-		if m.orderer.SetConnected(peer.Index, connected); connected {
-			m.escrow.HandleConnected(peer.Index)
+		m.orderer.SetConnected(peer.Index, connected)
+		m.escrow.HandleConnection(peer.Index)
+		if connected {
 			m.reporter.HandleConnected()
 		}
 	case peer.Role == node.RoleLedger && !connected:

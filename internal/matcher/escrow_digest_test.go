@@ -35,9 +35,9 @@ func (g *stubGateway) commitFullChunk() *testOrder {
 	return g.orders[len(g.orders)-1]
 }
 
-func startLongVectorCluster(t *testing.T, rules protocol.RulesVersion) *testCluster {
+func startLongVectorCluster(t *testing.T) *testCluster {
 	genesis := escrowtest.NewGenesis(7)
-	genesis.Parameters.RulesVersion, genesis.Parameters.TraderQuotaSlots = rules, longVectorChunks*protocol.MaxChunkEnvelopes
+	genesis.Parameters.TraderQuotaSlots = longVectorChunks*protocol.MaxChunkEnvelopes
 	c := startCluster(t, genesis)
 	c.gateways[0].fetchSubkeys(1)
 	return c
@@ -56,62 +56,41 @@ func (c *testCluster) clearLongVector() (last *testOrder, delay time.Duration) {
 	return last, c.Now() - acknowledgedAt
 }
 
-func TestLongVectorsGoToThreePeersAndTheirDigestsToAll(t *testing.T) {
+func TestLongVectorsGoToFourPeersAndTwoFaultyOnesCauseNoRequest(t *testing.T) {
 	t.Parallel()
-	const partCount, matcherCount = 2, 7
+	const partCount, matcherCount, receiverCount = 2, 7, 4
 	flipLastBit := func(packet *nodetest.Packet) bool {
 		packet.Payload = slices.Clone(packet.Payload)
 		packet.Payload[len(packet.Payload)-1] ^= 1
 		return true
 	}
-	for name, test := range map[string]struct {
-		rules protocol.RulesVersion
-		// editFaulty gets the shares and digests of matchers 0 and 1.
-		editFaulty func(packet *nodetest.Packet) (isDelivered bool)
-		// expectedReceivers is that of each vector, or 0 if some vectors are requested.
-		expectedReceivers int
-		maxDelay          time.Duration
-	}{
-		"rules 2":                  {protocol.Rules2, nil, 6, 20 * nodetest.MessageDelay},
-		"correct":                  {protocol.Rules3, nil, 3, 20 * nodetest.MessageDelay},
-		"wrong shares and digests": {protocol.Rules3, flipLastBit, 0, 30 * nodetest.MessageDelay},
-		"wrong shares": {protocol.Rules3, func(packet *nodetest.Packet) bool {
-			return packet.Kind == peers.KindShareDigest || flipLastBit(packet)
-		}, 0, 30 * nodetest.MessageDelay},
-		"silent": {protocol.Rules3, func(*nodetest.Packet) bool { return false }, 0, 150 * nodetest.MessageDelay},
+	// Each gets the shares and digests of matchers 0 and 1, and reports whether they are delivered.
+	for name, editFaulty := range map[string]func(packet *nodetest.Packet) bool{
+		"correct":                  func(*nodetest.Packet) bool { return true },
+		"wrong shares and digests": flipLastBit,
+		"wrong shares":             func(packet *nodetest.Packet) bool { return packet.Kind == peers.KindShareDigest || flipLastBit(packet) },
+		"only digests":             func(packet *nodetest.Packet) bool { return packet.Kind == peers.KindShareDigest },
+		"silent":                   func(*nodetest.Packet) bool { return false },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startLongVectorCluster(t, test.rules)
+			c := startLongVectorCluster(t)
+			require.True(t, c.waitUntilSettled(c.gateways[0].placeOrder())) // Later vectors are encrypted.
 			counts := map[node.Kind]int{}
 			c.Intercept = func(packet *nodetest.Packet) bool {
 				counts[packet.Kind]++
 				isVector := packet.Kind == peers.KindShares || packet.Kind == peers.KindShareDigest
-				return !isVector || test.editFaulty == nil || !isMatcherIn(packet.From, 0, 1) || test.editFaulty(packet)
+				return !isVector || !isMatcherIn(packet.From, 0, 1) || editFaulty(packet)
 			}
 			last, delay := c.clearLongVector()
-			require.LessOrEqual(t, delay, test.maxDelay)
+			require.LessOrEqual(t, delay, 20*nodetest.MessageDelay)
 			require.True(t, c.waitUntilSettled(last))
-			require.Equal(t, test.rules >= protocol.Rules3, counts[peers.KindShareDigest] > 0)
-			require.Equal(t, test.expectedReceivers == 0, counts[peers.KindVectorRequest] > 0)
-			if test.expectedReceivers > 0 {
-				require.Equal(t, matcherCount*partCount*test.expectedReceivers, counts[peers.KindShares])
-			}
+			require.Zero(t, counts[peers.KindVectorRequest])
+			require.Equal(t, matcherCount*(matcherCount-1), counts[peers.KindShareDigest])
+			require.Equal(t, matcherCount*partCount*receiverCount, counts[peers.KindShares])
 			for index := range c.matchers {
 				require.Equal(t, c.readLoggedKeys(0, last.verdict.Batch), c.readLoggedKeys(index, last.verdict.Batch))
 			}
 		})
 	}
-}
-
-func TestTwoMatchersThatWithholdTheirSharesDelayOnlyOneBatch(t *testing.T) {
-	t.Parallel()
-	c := startLongVectorCluster(t, protocol.Rules3)
-	c.dropPackets(func(packet *nodetest.Packet) bool {
-		return packet.Kind == peers.KindShares && isMatcherIn(packet.From, 0, 1)
-	})
-	first, _ := c.clearLongVector()
-	require.True(t, c.waitUntilSettled(first))
-	_, delay := c.clearLongVector()
-	require.LessOrEqual(t, delay, 20*nodetest.MessageDelay)
 }

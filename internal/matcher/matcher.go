@@ -190,6 +190,7 @@ func (m *Matcher) runMaintenance() {
 
 func (m *Matcher) handleFinalized(block *ordering.Block) {
 	m.pipeline.AddBlock(block)
+	m.escrow.ReleaseMasks(block)
 	m.archiver.AddBlock(block)
 	m.chunks.EvictObsolete(block.State)
 }

@@ -38,6 +38,8 @@ type monitor struct {
 	verdicts map[protocol.Hash][]protocol.Verdict
 	// released is indexed by batch.
 	released map[uint64]releasedVector
+	// encrypted holds, by block digest, what correct matchers have sent in order to open a block with its finalize votes.
+	encrypted map[protocol.Hash]*encryptedBlock
 
 	// durableBatches holds the highest batch that each replica has announced, and promisedBatches the highest since its last wipe.
 	durableBatches, promisedBatches map[replicaKey]uint64
@@ -61,7 +63,7 @@ func newMonitor(s *simulation) *monitor {
 	return &monitor{
 		simulation: s, limits: limits.NewTable(&s.network.Parameters), chain: newChainMonitor(s), headers: map[headerKey][]byte{}, released: map[uint64]releasedVector{},
 		verdicts: map[protocol.Hash][]protocol.Verdict{}, durableBatches: map[replicaKey]uint64{}, promisedBatches: map[replicaKey]uint64{},
-		voters: newVoterMonitor(s),
+		voters: newVoterMonitor(s), encrypted: map[protocol.Hash]*encryptedBlock{},
 	}
 }
 
@@ -80,6 +82,8 @@ func (m *monitor) observeMessage(from *machine, message node.Message) {
 	case from.faulty:
 	case message.Kind == peers.KindShares, message.Kind == peers.KindShareDigest, message.Kind == peers.KindEnvelopeKeys:
 		m.observeRelease(from, message)
+	case message.Kind == peers.KindMasks:
+		m.observeMasks(from, message.Payload)
 	case message.Kind == peers.KindReport:
 		m.observeReport(from, message.Payload)
 	case message.Kind == peers.KindAttestation:

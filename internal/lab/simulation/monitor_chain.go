@@ -20,6 +20,8 @@ type chainMonitor struct {
 	finalizers map[consensus.BlockID]uint
 	// votes holds the subjects of the correct matchers' votes.
 	votes map[voteKey]consensus.BlockID
+	// finalizeVotes holds those of the correct matchers.
+	finalizeVotes map[finalizeVote]bool
 	// chunkSignatures holds the signature of each chunk that a gateway sent, by digest.
 	chunkSignatures map[protocol.Hash][]byte
 	// finalized holds consecutive heights, from the genesis or the last disaster recovery.
@@ -40,9 +42,14 @@ type voteKey struct {
 	kind  consensus.VoteKind
 }
 
+type finalizeVote struct {
+	voter int
+	block protocol.Hash
+}
+
 func newChainMonitor(s *simulation) chainMonitor {
 	return chainMonitor{
-		simulation: s, blocks: map[consensus.BlockID]*consensus.Block{}, finalizers: map[consensus.BlockID]uint{},
+		simulation: s, blocks: map[consensus.BlockID]*consensus.Block{}, finalizers: map[consensus.BlockID]uint{}, finalizeVotes: map[finalizeVote]bool{},
 		votes: map[voteKey]consensus.BlockID{}, chunkSignatures: map[protocol.Hash][]byte{}, finalized: []consensus.BlockID{{}},
 		closingHeights: map[uint64]uint64{},
 	}
@@ -70,6 +77,9 @@ func (c *chainMonitor) checkCorrectVote(from *machine, vote *consensus.Vote) {
 	key := voteKey{vote.Voter, vote.Subject.View, vote.Kind}
 	earlier, isRepeated := c.votes[key]
 	c.votes[key] = vote.Subject
+	if vote.Kind == consensus.Finalize {
+		c.finalizeVotes[finalizeVote{vote.Voter, vote.Subject.Digest}] = true
+	}
 	_, nullified := c.votes[voteKey{key.voter, key.view, consensus.Nullify}]
 	_, finalized := c.votes[voteKey{key.voter, key.view, consensus.Finalize}]
 	if isRepeated && earlier != vote.Subject || nullified && finalized {
@@ -126,6 +136,7 @@ func (c *chainMonitor) finalizeBlock(id consensus.BlockID) {
 	for batch := firstBatch; batch <= c.finalizedClose; batch++ {
 		c.closingHeights[batch] = id.Height
 	}
+	s.monitor.releaseEncrypted(id)
 }
 
 // applyBlock makes the simulation's own Network adopt the block's amendment, and follows its markers.

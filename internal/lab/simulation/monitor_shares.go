@@ -19,18 +19,27 @@ type releasedVector struct {
 }
 
 // observeRelease requires that a correct matcher sends a share, their digest or a key only once its cut and
-// every earlier close are finalized.
+// every earlier close are finalized, unless it is encrypted.
 func (m *monitor) observeRelease(from *machine, message node.Message) {
 	s := m.simulation
 	part, err := escrow.DecodeVectorPart(message.Payload)
 	s.requireNoError(err)
+	if part.Key != nil {
+		m.observeEncrypted(from, message.Kind, part)
+		return
+	}
+	m.recordRelease(from, message.Kind, part)
+}
+
+func (m *monitor) recordRelease(from *machine, kind node.Kind, part escrow.VectorPart) {
+	s := m.simulation
 	if part.Batch > m.chain.finalizedCut {
 		s.reportViolation("%v released shares of batch %d before %d matchers had voted to finalize its cut", from.id, part.Batch, matcherQuorum)
 	}
 	if part.Batch > m.chain.finalizedClose {
 		s.reportViolation("%v released shares of batch %d before close %d was finalized", from.id, part.Batch, m.chain.finalizedClose+1)
 	}
-	if message.Kind == peers.KindShareDigest {
+	if kind == peers.KindShareDigest {
 		s.counters["share_digests"]++
 		return
 	}

@@ -4,6 +4,7 @@
 package opening
 
 import (
+	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/protocol"
@@ -39,9 +40,9 @@ type Stage interface {
 	HandleChunk(chunk *verdict.CheckedChunk)
 	// HandleFinalized takes the decisions of each finalized block and the state after them.
 	HandleFinalized(state sequencer.State, decisions []sequencer.Decision)
-	// PrepareBatch takes a cut that may never be finalized, so nothing about it may be sent or
-	// stored. It replaces the last prepared cut.
-	PrepareBatch(cut *verdict.Cut)
+	// PrepareBatch takes a cut that may never be finalized, so nothing that opens it may be readable or
+	// stored. position is that of its block. It replaces the last prepared cut.
+	PrepareBatch(cut *verdict.Cut, position ordering.Position)
 	// OpenBatch takes each finalized cut, in batch order. It is the last prepared one.
 	OpenBatch(cut *verdict.Cut)
 	// HandleAcknowledged is called when the certificate of a cut has been sent to the gateways.

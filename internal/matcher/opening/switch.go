@@ -3,6 +3,7 @@ package opening
 import (
 	"cmp"
 
+	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/protocol"
@@ -32,7 +33,9 @@ func (s Switch) HandleFinalized(state sequencer.State, decisions []sequencer.Dec
 }
 
 // PrepareBatch implements Stage.
-func (s Switch) PrepareBatch(cut *verdict.Cut) { s.selectStage(&cut.Header).PrepareBatch(cut) }
+func (s Switch) PrepareBatch(cut *verdict.Cut, position ordering.Position) {
+	s.selectStage(&cut.Header).PrepareBatch(cut, position)
+}
 
 // OpenBatch implements Stage.
 func (s Switch) OpenBatch(cut *verdict.Cut) { s.selectStage(&cut.Header).OpenBatch(cut) }

@@ -53,7 +53,9 @@ func newConsensusConfig(network *protocol.Network, signer consensus.Signer) cons
 type Callbacks struct {
 	// OnFinalized receives each finalized block, in order.
 	OnFinalized func(block *Block)
-	OnEvidence  func(votes *consensus.Evidence)
+	// OnFinalizeVote receives an unfinalized block once this matcher has sent its finalize vote, unless it has not evaluated the block.
+	OnFinalizeVote func(block *Block)
+	OnEvidence     func(votes *consensus.Evidence)
 	// CoversLedger reports whether a chain whose last close is closedBatch holds every certified batch.
 	CoversLedger func(closedBatch uint64) bool
 }
@@ -188,6 +190,11 @@ func (o *Orderer) Step() {
 			o.peers.Broadcast(peers.KindConsensus, message.Data)
 		} else {
 			o.peers.Send(message.To, peers.KindConsensus, message.Data)
+		}
+	}
+	for _, id := range output.FinalizeVotes {
+		if block := o.evaluated[id]; block != nil {
+			o.callbacks.OnFinalizeVote(block)
 		}
 	}
 	o.peers.SetViewTimeout(o.machine.Status().Timeout)

@@ -31,12 +31,14 @@ const (
 
 // Kinds of the messages that open an escrowed batch.
 const (
-	// KindShares carries an escrow.VectorPart of the sender's shares of a finalized cut.
+	// KindShares carries an escrow.VectorPart of the sender's shares of a cut, encrypted unless that is finalized.
 	KindShares = node.FirstMatcherKind + 24 + iota
 	// KindEnvelopeKeys carries an escrow.VectorPart of the keys that the sender has accepted.
 	KindEnvelopeKeys
 	// KindVectorRequest asks for the receiver's shares or keys of one batch.
 	KindVectorRequest
-	// KindShareDigest carries, from rules 3, an escrow.VectorPart whose Data is the digest of the sender's shares.
+	// KindShareDigest carries an escrow.VectorPart whose Data is the digest of the sender's shares.
 	KindShareDigest
+	// KindMasks carries the sender's escrow.Masks of a block.
+	KindMasks
 )

@@ -62,7 +62,7 @@ func (p *Pipeline) startDecision(position ordering.Position, saltSecret protocol
 		node.ObserveSince(p.environment, "admit", startedAt)
 		p.isDeciding, p.decided = false, decided
 		prepare := func() {
-			p.config.Opening.PrepareBatch(decided.cut)
+			p.config.Opening.PrepareBatch(decided.cut, position)
 			decided.isPrepared = true
 			p.openIfReady(decided)
 		}

@@ -86,8 +86,8 @@ var (
 	connectionRate = Rate{Count: 1}
 )
 
-// voteKinds are the votes, reports and signatures between matchers, and the probes that time their path.
-var voteKinds = []node.Kind{peers.KindConsensus, peers.KindReport, peers.KindAttestation, peers.KindAttestationRetry, peers.KindProbe}
+// voteKinds are the votes, reports, signatures and masks between matchers, and the probes that time their path.
+var voteKinds = []node.Kind{peers.KindConsensus, peers.KindReport, peers.KindAttestation, peers.KindAttestationRetry, peers.KindMasks, peers.KindProbe}
 
 // ListVoteKinds returns the kinds between two roles that no excess of another kind may delay. The
 // transport must carry them on a connection of their own.
@@ -175,7 +175,8 @@ func listMatcherToMatcher() []Row {
 		newRow(peers.KindReport, miB/3, Rate{8, 8 * kiB}),
 		newRow(peers.KindSignatureCheck, 8*kiB, Rate{8, 8 * kiB}),
 		newRow(peers.KindShares, 257*kiB, Rate{8, 16 * kiB}),
-		newRow(peers.KindShareDigest, 128, Rate{4, kiB}),
+		newRow(peers.KindShareDigest, kiB/2, Rate{4, 2 * kiB}),
+		newRow(peers.KindMasks, kiB/4, Rate{8, 2 * kiB}),
 		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{4, 16 * kiB}).withResponseTo(peers.KindVectorRequest, nil),
 		newRequest(peers.KindVectorRequest, 64, 24, 16*kiB, peers.KindShares, peers.KindEnvelopeKeys).withChunkShare(0.5),
 		newRequest(peers.KindChunkRequest, 17*kiB, 24, 8*kiB, node.KindChunk).withChunkShare(1),

@@ -58,6 +58,9 @@ var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	peers.KindShareDigest: func(matcherTurn) []byte {
 		return escrow.VectorPart{Batch: futureBatch, Data: protocol.Hash{}.Append(nil)}.Encode()
 	},
+	peers.KindMasks: func(t matcherTurn) []byte {
+		return escrow.Masks{Batch: t.observed.cutBatch, ByMatcher: make([]crypto.Key, len(t.network.Matchers))}.Encode()
+	},
 	peers.KindEnvelopeKeys:         buildVectorPart,
 	peers.KindVectorRequest:        buildVectorRequest,
 	peers.KindChunkRequest:         buildChunkRequest,

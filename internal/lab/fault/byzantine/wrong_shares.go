@@ -76,10 +76,27 @@ func (m *Matcher) sendWrongShares(to node.ID, message node.Message) {
 			message.Payload = flipLastBit(message.Payload)
 		}
 		m.environment.Send(to, message)
+	case peers.KindMasks:
+		m.environment.Send(to, node.Message{Kind: message.Kind, Payload: m.forgeMasks(to, mustDecode(escrow.DecodeMasks(message.Payload))).Encode()})
 	case peers.KindEnvelopeKeys:
 		m.countLie("shares_wrong_keys")
 		m.environment.Send(to, node.Message{Kind: message.Kind, Payload: flipLastBit(message.Payload)})
 	default:
 		m.environment.Send(to, message)
 	}
+}
+
+// forgeMasks corrupts every mask for some receivers, and the seed for others.
+func (m *Matcher) forgeMasks(to node.ID, masks escrow.Masks) escrow.Masks {
+	switch (masks.Batch + uint64(to.Index)) % wrongDigestPeriod {
+	case 1:
+		m.countLie("shares_wrong_masks")
+		for index := range masks.ByMatcher {
+			masks.ByMatcher[index][0] ^= 1
+		}
+	case 2:
+		m.countLie("shares_wrong_seed")
+		masks.Seed[0] ^= 1
+	}
+	return masks
 }

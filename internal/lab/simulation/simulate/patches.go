@@ -105,12 +105,13 @@ var bugs = []bug{
 			p.config.OnDurable()`},
 	}},
 	{"releasing shares on notarization", "released shares .* before 5 matchers had voted", []patch{
-		{"internal/matcher/opening/escrow", "s.prepared.startOwnShares()", `s.prepared.startOwnShares()
-			if !s.prepared.hasSentEarly && s.prepared.ownShares != nil {
-				s.prepared.hasSentEarly = true
-				s.config.Peers.Broadcast(peers.KindShares, s.prepared.ownShares[0])
-			}`},
-		{"internal/matcher/opening/escrow", "type batchOpener struct {", "type batchOpener struct { hasSentEarly bool"},
+		{"internal/matcher/opening/escrow", "(isReleased || b.own.isEncrypted)", "true"},
+	}},
+	{"sending masks with the notarize vote", "sent the masks of batch .* before its finalize vote", []patch{
+		{"internal/consensus", "if vote.Kind == Finalize {\n\t\tm.output.FinalizeVotes", "if vote.Kind != Nullify {\n\t\tm.output.FinalizeVotes"},
+	}},
+	{"wrapping a key for four masks", "4 masks decrypt the shares", []patch{
+		{"internal/matcher/opening/escrow", "crypto.WrapKey(ownSeed, seeds, block, quorum)", "crypto.WrapKey(ownSeed, seeds, block, quorum-1)"},
 	}},
 	{"accepting three shares", "(different headers for the result|is malformed with results .*, expected applied)", []patch{
 		{"internal/matcher/opening/escrow", "hasUntriedSubset(2*maxFaulty+1)", "hasUntriedSubset(maxFaulty+1)"},

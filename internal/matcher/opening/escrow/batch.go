@@ -1,11 +1,12 @@
 package escrow
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/matcher/verdict"
@@ -33,30 +34,36 @@ type batchOpener struct {
 	// queue keeps the steps from waiting behind the signatures of the next batch.
 	queue     node.Queue
 	config    *Config
+	masks     *maskExchange
 	number    uint64
 	cutDigest protocol.Hash
 	cut       *verdict.Cut
+	// block is the digest of the block that holds the cut. isClosedByBlock is set if no later block is needed for an earlier close.
+	block           protocol.Hash
+	isClosedByBlock bool
 	// admitted is nil in phaseListing.
 	admitted   *admittedEnvelopes
 	phase      phase
 	releasedAt time.Duration
 
 	shares, keys vectorSet
-	// ownShares holds the encoded parts of this matcher's vector, once they are assembled.
-	ownShares [][]byte
-	// ownDigest is the encoded digest of that vector, or nil if every peer gets the vector.
-	ownDigest []byte
+	// encrypted holds the peers' parts whose key is not unwrapped yet.
+	encrypted []receivedPart
+	// own is nil until this matcher's vector is assembled.
+	own *ownVector
 	// needsOwnShares is cleared when the assembly starts.
-	needsOwnShares, hasSentShares bool
-	requestAt                     time.Duration
-	requestCount                  int
-	hasRequestedOmitted           bool
+	needsOwnShares bool
+	// hasSentShares covers the encrypted vector too. hasReleasedShares is set once a request gets the plain one.
+	hasSentShares, hasReleasedShares bool
+	requestAt                        time.Duration
+	requestCount                     int
 }
 
 // newBatchOpener starts to list the admitted envelopes of cut.
-func newBatchOpener(environment node.Environment, config *Config, cut *verdict.Cut) *batchOpener {
+func newBatchOpener(environment node.Environment, config *Config, masks *maskExchange, cut *verdict.Cut, position ordering.Position) *batchOpener {
 	b := &batchOpener{
-		environment: environment, queue: environment.NewQueue(), config: config,
+		environment: environment, queue: environment.NewQueue(), config: config, masks: masks,
+		block: position.BlockID.Digest, isClosedByBlock: position.State.ClosedBatch >= cut.Header.Batch,
 		number: cut.Header.Batch, cutDigest: cut.Header.Digest(config.Network), cut: cut, phase: phaseListing,
 	}
 	var admitted *admittedEnvelopes
@@ -66,32 +73,6 @@ func newBatchOpener(environment node.Environment, config *Config, cut *verdict.C
 	})
 	environment.Run(cut.AllocateInput, nil)
 	return b
-}
-
-// startOwnShares assembles this matcher's vector, if it holds the keys of every epoch in the cut.
-func (b *batchOpener) startOwnShares() {
-	if !b.needsOwnShares {
-		return
-	}
-	keyrings := b.config.listKeyrings(b.admitted.epochs)
-	if len(keyrings) < len(b.admitted.epochs) {
-		return
-	}
-	b.needsOwnShares = false
-	chunks, admitted := make([]*chunkShares, len(b.cut.Chunks)), b.admitted
-	for i, chunk := range b.cut.Chunks {
-		chunks[i] = ensureChunkShares(chunk)
-	}
-	var messages [][]byte
-	var digestMessage []byte
-	isDigested := admitted.count > partEnvelopes && b.config.Network.RulesAt(b.number) >= protocol.Rules3
-	b.queue.Run(func() {
-		shares := admitted.assembleShares(b.config.Network, keyrings, chunks)
-		messages = encodeVector(b.number, b.cutDigest, shares)
-		if isDigested {
-			digestMessage = VectorPart{Batch: b.number, Cut: b.cutDigest, Data: HashVector(shares).Append(nil)}.Encode()
-		}
-	}, func() { b.ownShares, b.ownDigest = messages, digestMessage })
 }
 
 // release ends phaseSealed. The first request for missing vectors follows after requestDelay.
@@ -111,57 +92,56 @@ func (b *batchOpener) release(requestDelay time.Duration) {
 	})
 }
 
-// sendOwnShares releases this matcher's vector, once. Nothing else sends a share before it has.
-func (b *batchOpener) sendOwnShares(wholeVectorEnds []uint64) {
-	if b.phase <= phaseSealed || b.ownShares == nil || b.hasSentShares {
-		return
-	}
-	b.hasSentShares = true
-	if b.ownDigest != nil {
-		b.config.Peers.Broadcast(peers.KindShareDigest, b.ownDigest)
-	}
-	receivers := b.listShareReceivers(wholeVectorEnds)
-	for _, message := range b.ownShares {
-		for _, matcher := range receivers {
-			b.config.Peers.Send(matcher, peers.KindShares, message)
-		}
-		part, err := DecodeVectorPart(message)
-		if err := errors.Join(err, b.addPart(receivedPart{part, b.config.Peers.Index(), peers.KindShares})); err != nil {
-			b.environment.Fail(fmt.Errorf("own shares: %w", err))
-		}
-	}
-}
-
-// listShareReceivers returns every peer, unless this matcher sends a digest. Then it returns
-// the next f + 1 connected matchers, and those whose element of wholeVectorEnds is above the batch.
-func (b *batchOpener) listShareReceivers(wholeVectorEnds []uint64) (receivers []int) {
-	matcherCount, successorCount := len(b.config.Network.Matchers), 0
-	for offset := 1; offset < matcherCount; offset++ {
-		matcher := (b.config.Peers.Index() + offset) % matcherCount
-		isSuccessor := b.config.Peers.IsConnected(matcher) && successorCount <= b.config.Network.MaxFaulty()
-		if isSuccessor {
-			successorCount++
-		}
-		if b.ownDigest == nil || isSuccessor || b.number < wholeVectorEnds[matcher] {
-			receivers = append(receivers, matcher)
-		}
-	}
-	return receivers
-}
-
 // addPart must be called after release.
 func (b *batchOpener) addPart(part receivedPart) error {
 	switch {
+	case part.Key != nil && part.Block != b.block:
+		return nil // Its sender has voted for an abandoned proposal.
 	case part.Cut != b.cutDigest:
 		return fmt.Errorf("vector of batch %d is for cut %s, expected %s", b.number, part.Cut, b.cutDigest)
 	case b.phase >= phaseDecrypting:
 		return nil
-	case part.kind == peers.KindShareDigest:
-		return b.shares.addDigest(part.sender, part.VectorPart)
-	case part.kind == peers.KindShares:
-		return b.shares.addPart(part.sender, part.VectorPart)
+	case part.Key == nil:
+		return b.addReadablePart(part)
 	}
-	return b.keys.addPart(part.sender, part.VectorPart)
+	part.unwrappedKey = b.masks.unwrapKey(&part, b.config.Network.Quorum())
+	if part.unwrappedKey != nil {
+		return b.addReadablePart(part)
+	}
+	isRepeated := func(other receivedPart) bool {
+		return other.sender == part.sender && other.kind == part.kind && other.Index == part.Index
+	}
+	if int(part.Index)*partBytes < b.shares.byteCount && !slices.ContainsFunc(b.encrypted, isRepeated) {
+		b.encrypted = append(b.encrypted, part)
+	}
+	return nil
+}
+
+func (b *batchOpener) addReadablePart(part receivedPart) error {
+	switch part.kind {
+	case peers.KindShareDigest:
+		return b.shares.addDigest(part)
+	case peers.KindShares:
+		return b.shares.addPart(part)
+	default:
+		return b.keys.addPart(part)
+	}
+}
+
+// addParts is addPart for parts whose handlers have returned.
+func (b *batchOpener) addParts(parts []receivedPart) {
+	for _, part := range parts {
+		if err := b.addPart(part); err != nil {
+			node.RejectMessage(b.environment, node.Matcher(part.sender), err)
+		}
+	}
+}
+
+// unwrapKeys must follow the arrival of masks.
+func (b *batchOpener) unwrapKeys() {
+	encrypted := b.encrypted
+	b.encrypted = nil
+	b.addParts(encrypted)
 }
 
 // startTrial tries the new subsets of vectors, if there are any.
@@ -184,7 +164,6 @@ func (b *batchOpener) startTrial() {
 		if keys == nil {
 			b.environment.Metrics().AddCounter("inconsistent_vectors", 1)
 			b.phase = phaseCollecting
-			b.requestOmittedShares()
 			return
 		}
 		node.ObserveSince(b.environment, "accept_keys", b.releasedAt)
@@ -194,25 +173,12 @@ func (b *batchOpener) startTrial() {
 }
 
 func (b *batchOpener) startDecryption(keys crypto.Vector) {
-	b.phase, b.shares, b.keys = phaseDecrypting, vectorSet{}, vectorSet{}
+	b.phase, b.shares, b.keys, b.encrypted = phaseDecrypting, vectorSet{}, vectorSet{}, nil
 	admitted, startedAt := b.admitted, b.environment.Now()
 	b.queue.Run(func() { admitted.decryptBodies(b.config.Network, keys) }, func() {
 		node.ObserveSince(b.environment, "decrypt", startedAt)
 		b.phase = phaseOpened
 	})
-}
-
-// requestOmittedShares asks, once, for the vectors that their senders may have replaced by a digest.
-func (b *batchOpener) requestOmittedShares() {
-	if b.hasRequestedOmitted || len(b.shares.digests) == 0 {
-		return
-	}
-	b.hasRequestedOmitted = true
-	for matcher := range b.config.Network.Matchers {
-		if b.shares.bySender[matcher] == nil && b.config.Peers.IsConnected(matcher) {
-			b.sendRequest(matcher, vectorRequest{batch: b.number, needsShares: true})
-		}
-	}
 }
 
 // requestOverdue asks every peer for its vectors if they are overdue. b must be in phaseCollecting.

@@ -38,12 +38,12 @@ func HashVector(shares crypto.Vector) protocol.Hash {
 }
 
 // addDigest keeps the first digest of each sender.
-func (s *vectorSet) addDigest(sender int, part VectorPart) error {
+func (s *vectorSet) addDigest(part receivedPart) error {
 	if part.Index != 0 || len(part.Data) != codec.HashBytes {
 		return fmt.Errorf("share digest has index %d and %d bytes, expected 0 and %d", part.Index, len(part.Data), codec.HashBytes)
 	}
-	if !slices.ContainsFunc(s.digests, func(known senderDigest) bool { return known.sender == sender }) {
-		s.digests = append(s.digests, senderDigest{sender, protocol.Hash(part.Data)})
+	if !slices.ContainsFunc(s.digests, func(known senderDigest) bool { return known.sender == part.sender }) {
+		s.digests = append(s.digests, senderDigest{part.sender, protocol.Hash(part.getPlaintext())})
 	}
 	return nil
 }
@@ -64,9 +64,9 @@ func listOtherDigests(digests []senderDigest, vectors []*vector) []senderDigest 
 }
 
 // combineWithDigests returns the keys of maxFaulty + 1 share vectors that predict the digests of maxFaulty
-// other matchers, or nil. To bound its cost it uses the first maxFaulty + 2 vectors, which is as many as are sent unrequested.
+// other matchers, or nil. To bound its cost it uses the first 2 * maxFaulty + 1 vectors, which include enough correct ones.
 func (t trial) combineWithDigests(maxFaulty int) crypto.Vector {
-	candidates := trial{vectors: t.vectors[:min(len(t.vectors), maxFaulty+2)]}
+	candidates := trial{vectors: t.vectors[:min(len(t.vectors), 2*maxFaulty+1)]}
 	for basis := range candidates.iterateSubsets(maxFaulty + 1) {
 		if t.predictsDigests(basis, maxFaulty) {
 			keys, interpolation := make(crypto.Vector, t.byteCount), crypto.NewKeyInterpolation(listSenders(basis))

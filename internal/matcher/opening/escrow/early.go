@@ -3,6 +3,7 @@ package escrow
 import (
 	"slices"
 
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/node"
 )
 
@@ -18,9 +19,19 @@ type receivedPart struct {
 	VectorPart
 	sender int
 	kind   node.Kind
+	// unwrappedKey is nil unless Key has been unwrapped.
+	unwrappedKey *crypto.Key
 }
 
-func (p *receivedPart) getCostBytes() int { return max(len(p.Data), minEarlyPartBytes) }
+// getPlaintext requires that p is not encrypted, or that its key is unwrapped.
+func (p receivedPart) getPlaintext() []byte {
+	if p.Key == nil {
+		return p.Data
+	}
+	return p.ApplyKey(*p.unwrappedKey, p.kind)
+}
+
+func (p receivedPart) getCostBytes() int { return max(len(p.Data), minEarlyPartBytes) }
 
 // earlyParts buffers the parts that arrive before their cut is finalized here.
 type earlyParts struct {

@@ -7,6 +7,7 @@ import (
 
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/opening"
+	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
@@ -15,9 +16,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// wholeVectorBatches is the number of batches for which a peer that has requested shares gets them unrequested.
-// So the matchers that withhold or corrupt theirs can delay only one batch in that many.
-const wholeVectorBatches = 256
+// maxMaskedBlocks bounds the blocks whose masks follow one event. A view without a finalization adds a block to the next.
+const maxMaskedBlocks = 3
 
 // KeyLog stores the accepted keys of each batch.
 type KeyLog interface {
@@ -61,8 +61,9 @@ type Stage struct {
 	requestTimer node.DeadlineTimer
 	// readCounts holds each matcher's requests that wait for the disk.
 	readCounts []uint64
-	// wholeVectorEnds holds, for each matcher, the first batch for which a digest suffices again.
-	wholeVectorEnds []uint64
+	masks      *maskExchange
+	// releasedBlocks holds the blocks whose masks are sent after the current event.
+	releasedBlocks []*ordering.Block
 }
 
 // NewStage returns a Stage before the first batch.
@@ -70,7 +71,7 @@ func NewStage(environment node.Environment, config Config) *Stage {
 	matcherCount := len(config.Network.Matchers)
 	return &Stage{
 		environment: environment, config: config, early: earlyParts{usedBytes: make([]int, matcherCount)},
-		readCounts: make([]uint64, matcherCount), wholeVectorEnds: make([]uint64, matcherCount),
+		readCounts: make([]uint64, matcherCount), masks: newMaskExchange(environment, config.Peers, matcherCount),
 	}
 }
 
@@ -126,8 +127,57 @@ func (s *Stage) HandleFinalized(state sequencer.State, decisions []sequencer.Dec
 }
 
 // PrepareBatch implements opening.Stage.
-func (s *Stage) PrepareBatch(cut *verdict.Cut) {
-	s.prepared = newBatchOpener(s.environment, &s.config, cut)
+func (s *Stage) PrepareBatch(cut *verdict.Cut, position ordering.Position) {
+	s.prepared = newBatchOpener(s.environment, &s.config, s.masks, cut, position)
+}
+
+// ReleaseMasks takes each block that is finalized, and each for which this matcher has sent a finalize vote.
+func (s *Stage) ReleaseMasks(block *ordering.Block) {
+	hasChunks := func(decision sequencer.Decision) bool {
+		return decision.Phase == sequencer.PhaseCut && len(decision.Chunks) > 0
+	}
+	if block.State.Epochs.GetCurrent() != 0 && slices.ContainsFunc(block.Decisions, hasChunks) {
+		s.releasedBlocks = append(s.releasedBlocks, block)
+	}
+}
+
+// sendMasks omits the older blocks of a matcher that catches up, whose peers have opened them.
+func (s *Stage) sendMasks() {
+	for _, block := range s.releasedBlocks[max(0, len(s.releasedBlocks)-maxMaskedBlocks):] {
+		if block.State.CutBatch > s.clearedBatch {
+			s.masks.sendMasks(block.State.CutBatch, block.BlockID.Digest)
+			s.unwrapKeys(block.State.CutBatch)
+		}
+	}
+	s.releasedBlocks = nil
+}
+
+// HandleMasks takes a peer's encoded Masks.
+func (s *Stage) HandleMasks(from int, payload []byte) error {
+	masks, err := DecodeMasks(payload)
+	if err != nil {
+		return err
+	}
+	if matcherCount := len(s.config.Network.Matchers); len(masks.ByMatcher) != matcherCount {
+		return fmt.Errorf("got %d masks, expected %d", len(masks.ByMatcher), matcherCount)
+	}
+	s.masks.peerSeeds[from] = &masks.Seed
+	if s.isBuffered(masks.Batch) {
+		s.masks.addMasks(from, masks)
+		s.unwrapKeys(masks.Batch)
+	}
+	return nil
+}
+
+func (s *Stage) unwrapKeys(number uint64) {
+	if batch := s.findBatch(number); batch != nil {
+		batch.unwrapKeys()
+	}
+}
+
+// isBuffered reports whether the messages of batch are kept until it is opened.
+func (s *Stage) isBuffered(batch uint64) bool {
+	return batch > s.clearedBatch && batch <= s.clearedBatch+2*s.config.Network.Parameters.MaxUnsettledBatches
 }
 
 // OpenBatch implements opening.Stage.
@@ -143,8 +193,10 @@ func (*Stage) HandleAcknowledged(*protocol.CutHeader) {}
 
 // Advance implements opening.Stage.
 func (s *Stage) Advance() {
+	s.sendMasks()
 	if s.prepared != nil && !s.isSettled(s.prepared.number) {
-		s.prepared.startOwnShares()
+		s.prepared.startOwnShares(s.prepared.number <= s.finalized.CutBatch)
+		s.prepared.sendOwnShares()
 	}
 	for _, batch := range s.batches {
 		s.advanceBatch(batch)
@@ -157,9 +209,9 @@ func (s *Stage) advanceBatch(batch *batchOpener) {
 	}
 	// The peers have the keys of a settled batch, unless every copy is damaged.
 	if !s.isSettled(batch.number) || batch.requestCount > 1 {
-		batch.startOwnShares()
+		batch.startOwnShares(true)
 	}
-	batch.sendOwnShares(s.wholeVectorEnds)
+	batch.sendOwnShares()
 	if batch.startTrial(); batch.phase == phaseCollecting {
 		batch.requestOverdue()
 		s.requestTimer.Schedule(s.environment, batch.requestAt)
@@ -173,11 +225,7 @@ func (s *Stage) releaseBatch(batch *batchOpener) {
 		requestDelay = s.config.Peers.ComputeRetryDelay(s.config.Network, 0)
 	}
 	batch.release(requestDelay)
-	for _, part := range s.early.takeParts(batch.number) {
-		if err := batch.addPart(part); err != nil {
-			node.RejectMessage(s.environment, node.Matcher(part.sender), err)
-		}
-	}
+	batch.addParts(s.early.takeParts(batch.number))
 }
 
 // HandleVector takes a message of kind peers.KindShares, peers.KindShareDigest or peers.KindEnvelopeKeys.
@@ -186,11 +234,11 @@ func (s *Stage) HandleVector(from int, message node.Message) error {
 	if err != nil {
 		return err
 	}
-	part := receivedPart{decoded, from, message.Kind}
+	part := receivedPart{VectorPart: decoded, sender: from, kind: message.Kind}
 	if batch := s.findBatch(part.Batch); batch != nil && batch.phase > phaseSealed {
 		return batch.addPart(part)
 	}
-	if part.Batch > s.clearedBatch && part.Batch <= s.clearedBatch+2*s.config.Network.Parameters.MaxUnsettledBatches {
+	if s.isBuffered(part.Batch) {
 		s.early.addPart(part)
 	}
 	return nil
@@ -202,31 +250,29 @@ func (s *Stage) HandleRequest(from int, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if request.needsShares {
-		s.wholeVectorEnds[from] = max(s.wholeVectorEnds[from], min(request.batch, s.finalized.CutBatch)+wholeVectorBatches)
-	}
-	if batch := s.findBatch(request.batch); request.needsShares && batch != nil && batch.hasSentShares {
-		s.sendParts(from, peers.KindShares, batch.ownShares)
+	if batch := s.findBatch(request.batch); request.needsShares && batch != nil && batch.hasReleasedShares {
+		s.sendParts(from, peers.KindShares, batch.own.parts)
 	}
 	if request.needsKeys && s.readCounts[from] < s.config.Network.Parameters.MaxUnsettledBatches {
 		s.readCounts[from]++
 		s.config.KeyLog.Read(request.batch, func(logged *store.BatchKeys) {
 			if s.readCounts[from]--; logged != nil {
-				s.sendParts(from, peers.KindEnvelopeKeys, encodeVector(logged.Batch, logged.Cut, logged.Keys))
+				s.sendParts(from, peers.KindEnvelopeKeys, splitVector(logged.Batch, logged.Cut, logged.Keys))
 			}
 		})
 	}
 	return nil
 }
 
-func (s *Stage) sendParts(matcher int, kind node.Kind, messages [][]byte) {
-	for _, message := range messages {
-		s.config.Peers.Send(matcher, kind, message)
+func (s *Stage) sendParts(matcher int, kind node.Kind, parts []VectorPart) {
+	for _, part := range parts {
+		s.config.Peers.Send(matcher, kind, part.Encode())
 	}
 }
 
-// HandleConnected asks a peer whose link came up for the vectors that it may have sent before.
-func (s *Stage) HandleConnected(matcher int) {
+// HandleConnection must follow each change of the link to matcher. It asks a connected one for the vectors that it may have sent before.
+func (s *Stage) HandleConnection(matcher int) {
+	s.masks.resetPeer(matcher)
 	for _, batch := range s.batches {
 		batch.requestVectors(matcher)
 	}
@@ -261,6 +307,7 @@ func (s *Stage) SetCleared(clearedBatch uint64) {
 	settledBatch := s.config.Network.ComputeProvenSettledBatch(clearedBatch)
 	s.batches = slices.DeleteFunc(s.batches, func(batch *batchOpener) bool { return batch.number <= settledBatch })
 	s.early.takeParts(clearedBatch)
+	s.masks.removeBatches(clearedBatch)
 }
 
 // Reset implements opening.Stage.

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
@@ -20,15 +21,22 @@ const (
 
 func countRanges(byteCount int) int { return (byteCount + rangeBytes - 1) / rangeBytes }
 
-// vector is what one matcher sent. It is immutable once no part is missing.
+// vector is what one matcher sent. Once no part is missing, only trials use it.
 type vector struct {
 	sender       int
-	parts        [][]byte
+	parts        []func() []byte
 	missingCount int
 }
 
+func (v *vector) listParts() (parts [][]byte) {
+	for _, getPart := range v.parts {
+		parts = append(parts, getPart())
+	}
+	return parts
+}
+
 func (v *vector) getRange(index int) []byte {
-	rest := v.parts[index*rangeBytes/partBytes][index*rangeBytes%partBytes:]
+	rest := v.parts[index*rangeBytes/partBytes]()[index*rangeBytes%partBytes:]
 	return rest[:min(len(rest), rangeBytes)]
 }
 
@@ -64,17 +72,18 @@ func newVectorSet(envelopeCount int) vectorSet {
 	return vectorSet{byteCount: envelopeCount * crypto.KeyBytes, bySender: map[int]*vector{}}
 }
 
-// addPart keeps the first version of each part.
-func (s *vectorSet) addPart(sender int, part VectorPart) error {
+// addPart keeps the first version of each part. A trial decrypts it when it first needs it.
+func (s *vectorSet) addPart(part receivedPart) error {
+	sender := part.sender
 	if expected := min(partBytes, s.byteCount-int(part.Index)*partBytes); expected <= 0 || len(part.Data) != expected {
 		return fmt.Errorf("part %d has %d bytes, which does not fit the %d-byte vector of batch %d", part.Index, len(part.Data), s.byteCount, part.Batch)
 	}
 	if s.bySender[sender] == nil {
 		partCount := (s.byteCount + partBytes - 1) / partBytes
-		s.bySender[sender] = &vector{sender, make([][]byte, partCount), partCount}
+		s.bySender[sender] = &vector{sender, make([]func() []byte, partCount), partCount}
 	}
 	if received := s.bySender[sender]; received.parts[part.Index] == nil {
-		received.parts[part.Index] = part.Data
+		received.parts[part.Index] = sync.OnceValue(part.getPlaintext)
 		if received.missingCount--; received.missingCount == 0 {
 			s.complete = append(s.complete, received)
 		}
@@ -126,9 +135,11 @@ func (t trial) iterateSubsets(size int) iter.Seq[[]*vector] {
 // findAgreedKeys returns a key vector that maxFaulty + 1 matchers sent, or nil.
 func (t trial) findAgreedKeys(maxFaulty int) crypto.Vector {
 	for subset := range t.iterateSubsets(maxFaulty + 1) {
-		differs := func(other *vector) bool { return !slices.EqualFunc(subset[0].parts, other.parts, bytes.Equal) }
+		differs := func(other *vector) bool {
+			return !slices.EqualFunc(subset[0].listParts(), other.listParts(), bytes.Equal)
+		}
 		if !slices.ContainsFunc(subset[1:], differs) {
-			return slices.Concat(subset[0].parts...)
+			return slices.Concat(subset[0].listParts()...)
 		}
 	}
 	return nil

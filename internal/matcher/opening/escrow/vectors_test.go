@@ -16,6 +16,10 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
+func newPlainPart(sender int, data []byte) receivedPart {
+	return receivedPart{VectorPart: VectorPart{Data: data}, sender: sender}
+}
+
 // The shares of a constant polynomial all equal its key.
 func TestLongVectorsGiveTheKeysDespiteErrorsInDifferentParts(t *testing.T) {
 	const envelopeCount = 200_001
@@ -28,10 +32,10 @@ func TestLongVectorsGiveTheKeysDespiteErrorsInDifferentParts(t *testing.T) {
 		if sender < 2 {
 			shares[(len(shares)-1)>>sender]++
 		}
-		for _, message := range slices.Backward(encodeVector(1, protocol.Hash{}, shares)) {
+		for _, part := range slices.Backward(splitVector(1, protocol.Hash{}, shares)) {
 			require.True(t, set.lacksVector(sender))
-			part, err := DecodeVectorPart(message)
-			require.NoError(t, errors.Join(err, set.addPart(sender, part), set.addPart(sender, part)))
+			received := receivedPart{VectorPart: part, sender: sender}
+			require.NoError(t, errors.Join(set.addPart(received), set.addPart(received)))
 		}
 	}
 	require.True(t, bytes.Equal(keys, set.takeTrial().combineShares(2)))
@@ -47,11 +51,11 @@ func TestDigestsConfirmOnlyFiveConsistentVectors(t *testing.T) {
 	crypto.NewShareInterpolation([]int{0, 2, 3}, 1).Evaluate([]crypto.Vector{forged[0], keys, keys}, forged[1])
 	set := newVectorSet(envelopeCount)
 	addDigest := func(sender int, shares crypto.Vector) {
-		require.NoError(t, set.addDigest(sender, VectorPart{Data: HashVector(shares).Append(nil)}))
+		require.NoError(t, set.addDigest(newPlainPart(sender, HashVector(shares).Append(nil))))
 	}
 	for sender, shares := range []crypto.Vector{0: forged[0], 2: keys, 3: keys} {
 		if shares != nil {
-			require.NoError(t, set.addPart(sender, VectorPart{Data: shares}))
+			require.NoError(t, set.addPart(newPlainPart(sender, shares)))
 			addDigest(sender, shares)
 		}
 	}
@@ -64,10 +68,10 @@ func TestDigestsConfirmOnlyFiveConsistentVectors(t *testing.T) {
 		require.Nil(t, set.takeTrial().combineWithDigests(maxFaulty))
 		require.False(t, set.hasUntriedDigests(maxFaulty))
 	}
-	require.NoError(t, set.addPart(6, VectorPart{Data: keys}))
+	require.NoError(t, set.addPart(newPlainPart(6, keys)))
 	require.True(t, set.hasUntriedDigests(maxFaulty))
 	require.Equal(t, keys, set.takeTrial().combineWithDigests(maxFaulty))
-	require.ErrorContains(t, set.addDigest(0, VectorPart{Data: keys}), "expected 0 and 32")
+	require.ErrorContains(t, set.addDigest(newPlainPart(0, keys)), "expected 0 and 32")
 }
 
 // The expected digest is that of sha256sum over the digests of 32 KiB of zeros and of 16 zeros.
@@ -91,7 +95,13 @@ func TestFloodOfFutureVectorsFillsOnlyItsSendersBudget(t *testing.T) {
 }
 
 func FuzzDecodeVectorPart(f *testing.F) {
-	fixture.FuzzCanonicalFormat(f, "vector_part", VectorPart{9, protocol.Hash{1}, 2, []byte("sixteen key bytes")[:crypto.KeyBytes]}, DecodeVectorPart, VectorPart.Encode)
+	key := crypto.WrappedKey{{Masked: crypto.Key{3}, MaskHash: crypto.Key{4}}}
+	part := VectorPart{9, protocol.Hash{1}, 2, key, protocol.Hash{5}, []byte("sixteen key bytes")[:crypto.KeyBytes]}
+	fixture.FuzzCanonicalFormat(f, "vector_part", part, DecodeVectorPart, VectorPart.Encode)
+}
+
+func FuzzDecodeMasks(f *testing.F) {
+	fixture.FuzzCanonicalFormat(f, "masks", Masks{9, protocol.Hash{1}, crypto.MaskSeed{2}, []crypto.Key{{3}, {4}}}, DecodeMasks, Masks.Encode)
 }
 
 func FuzzDecodeVectorRequest(f *testing.F) {

@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/opening"
+	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/node"
@@ -102,7 +103,7 @@ func (s *Stage) acquireChunks() {
 }
 
 // PrepareBatch implements opening.Stage.
-func (*Stage) PrepareBatch(*verdict.Cut) {}
+func (*Stage) PrepareBatch(*verdict.Cut, ordering.Position) {}
 
 // OpenBatch implements opening.Stage.
 func (s *Stage) OpenBatch(cut *verdict.Cut) {
