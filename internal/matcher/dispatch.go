@@ -96,6 +96,7 @@ func (m *Matcher) handleGatewayMessage(from node.ID, message node.Message) error
 }
 
 func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error {
+	m.peers.RecordMessage(from.Index)
 	switch message.Kind {
 	case node.KindChunk:
 		m.chunks.HandleChunk(from, message.Payload)
@@ -107,6 +108,9 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		return m.reporter.HandleReport(from.Index, message.Payload)
 	case peers.KindProbe:
 		return m.orderer.HandleProbe(from.Index, message.Payload)
+	case peers.KindBacklog:
+		m.peers.RecordBacklog(from.Index)
+		return nil
 	case peers.KindChunkRequest:
 		return m.chunkServer.HandleRequest(from.Index, message.Payload)
 	case peers.KindAttestation, peers.KindAttestationRetry:

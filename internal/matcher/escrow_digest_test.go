@@ -37,7 +37,7 @@ func (g *stubGateway) commitFullChunk() *testOrder {
 
 func startLongVectorCluster(t *testing.T) *testCluster {
 	genesis := escrowtest.NewGenesis(7)
-	genesis.Parameters.TraderQuotaSlots = longVectorChunks*protocol.MaxChunkEnvelopes
+	genesis.Parameters.TraderQuotaSlots = longVectorChunks * protocol.MaxChunkEnvelopes
 	c := startCluster(t, genesis)
 	c.gateways[0].fetchSubkeys(1)
 	return c

@@ -47,6 +47,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// backlogBatches is the number of settled batches that a matcher has yet to clear when it leaves the signature checks to its peers.
+const backlogBatches = 2
+
 // Config identifies a matcher and its data directory.
 type Config struct {
 	Genesis *protocol.Genesis
@@ -182,6 +185,9 @@ func (m *Matcher) getClearingProgress() snapshot.Progress {
 func (m *Matcher) runMaintenance() {
 	m.certifiers[certify.SubjectCut].RetransmitSignatures()
 	m.certifiers[certify.SubjectResult].RetransmitSignatures()
+	if m.getSettledBatch() >= m.pipeline.ClearedBatch()+backlogBatches {
+		m.peers.AnnounceBacklog()
+	}
 	m.downloader.HandleTimeouts()
 	m.chunks.ExpectReports()
 	m.archiver.Advance(min(m.getSettledBatch(), m.getDurableBatch()), m.snapshots.StablePosition().State.CutBatch)
@@ -189,6 +195,7 @@ func (m *Matcher) runMaintenance() {
 }
 
 func (m *Matcher) handleFinalized(block *ordering.Block) {
+	m.peers.SetFinalizedCut(block.State.CutBatch)
 	m.pipeline.AddBlock(block)
 	m.escrow.ReleaseMasks(block)
 	m.archiver.AddBlock(block)

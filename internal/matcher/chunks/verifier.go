@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,9 +28,9 @@ const (
 	// costs less than exchanging a SignatureCheck.
 	MinSharedEnvelopes = 32
 	// checkGenerationSize bounds each of the two generations of one peer's checks.
-	checkGenerationSize = 1024
+	checkGenerationSize = 2048
 	// maxMissCount is how many of its last eight checks a peer may miss. A correct one misses those
-	// that it assigns differently, because it is connected to other matchers.
+	// that it assigns differently, because other matchers are available to it.
 	maxMissCount = 3
 	// latencyDecaySamples is the time constant of Verifier.localLatency, in verifications.
 	latencyDecaySamples = 32
@@ -69,7 +70,7 @@ func DecodeSignatureCheck(data []byte) (SignatureCheck, error) {
 
 // Verifier divides the verification of envelope signatures among the matchers.
 //
-// A chunk's digest assigns it to f + 1 connected matchers, which verify it and send a
+// A chunk's digest assigns it to f + 1 available matchers, which verify it and send a
 // SignatureCheck. The others adopt f + 1 identical checks, because one of them
 // is from a correct matcher. They verify the chunk themselves after a timeout,
 // or at once if checks disagree or an assigned matcher has missed half of its last ones. So
@@ -159,16 +160,13 @@ func (v *Verifier) recordMisses() {
 	}
 }
 
+// listAssigned returns the f + 1 available matchers that rank first for chunk. The chunks of an unavailable one are
+// thus divided evenly, and matchers that disagree about it still agree on the chunks that neither would assign to it.
 func (v *Verifier) listAssigned(chunk protocol.Hash) []int {
-	assigned := make([]int, 0, v.network.MaxFaulty()+1)
-	for i := 0; len(assigned) < cap(assigned); i++ {
-		matcher := (int(binary.BigEndian.Uint16(chunk[:])) + i) % len(v.checks)
-		// If fewer than f + 1 are connected, the list repeats some and includes this matcher.
-		if matcher == v.peers.Index() || v.peers.IsConnected(matcher) {
-			assigned = append(assigned, matcher)
-		}
-	}
-	return assigned
+	available := v.peers.SelectAvailable(v.network.Quorum())
+	ranking := rand.New(rand.NewPCG(binary.BigEndian.Uint64(chunk[:]), 0)).Perm(len(v.checks))
+	ranking = slices.DeleteFunc(ranking, func(matcher int) bool { return available>>matcher&1 == 0 })
+	return ranking[:min(len(ranking), v.network.MaxFaulty()+1)]
 }
 
 // verifyLocally calls onChecked without waiting for any peer.
@@ -196,29 +194,51 @@ func (v *Verifier) sendCheck(chunk protocol.Hash, check []byte) {
 	}
 }
 
-// resolveChecks reports whether f + 1 peers agree on chunk or any two disagree, and if so has onChecked called.
+// resolveChecks reports whether f + 1 peers agree on chunk or two assigned ones disagree, and if so has onChecked called.
 func (v *Verifier) resolveChecks(chunk *verdict.CheckedChunk, onChecked func()) bool {
-	var agreed []uint16
-	agreeingCount := 0
+	if v.tryAdoptChecks(chunk, onChecked) {
+		return true
+	}
+	var checks [][]uint16
 	for _, peer := range v.listAssigned(chunk.Digest) {
+		if invalidIndexes, exists := v.checks[peer].findCheck(chunk.Digest); exists {
+			checks = append(checks, invalidIndexes)
+		}
+	}
+	isDisputed := len(slices.CompactFunc(checks, slices.Equal)) > 1
+	if isDisputed {
+		v.verifyLocally(chunk, onChecked, false)
+	}
+	return isDisputed
+}
+
+// tryAdoptChecks reports whether any f + 1 peers agree on chunk, and if so calls onChecked. The assignment may have changed since they checked it.
+func (v *Verifier) tryAdoptChecks(chunk *verdict.CheckedChunk, onChecked func()) bool {
+	var checks [][]uint16
+	for peer := range v.checks {
 		invalidIndexes, exists := v.checks[peer].findCheck(chunk.Digest)
 		if !exists {
 			continue
 		}
-		if agreeingCount > 0 && !slices.Equal(invalidIndexes, agreed) {
-			v.verifyLocally(chunk, onChecked, false)
+		checks = append(checks, invalidIndexes)
+		if countEqual(checks, invalidIndexes) > v.network.MaxFaulty() {
+			v.environment.Metrics().AddCounter("adopted_signatures", uint64(len(chunk.Envelopes)))
+			v.store.PutCheck(chunk.Digest, SignatureCheck{chunk.Digest, invalidIndexes}.Encode())
+			chunk.AdoptSignatures(invalidIndexes)
+			onChecked()
 			return true
 		}
-		agreed, agreeingCount = invalidIndexes, agreeingCount+1
 	}
-	if agreeingCount <= v.network.MaxFaulty() {
-		return false
+	return false
+}
+
+func countEqual(checks [][]uint16, invalidIndexes []uint16) (equalCount int) {
+	for _, check := range checks {
+		if slices.Equal(check, invalidIndexes) {
+			equalCount++
+		}
 	}
-	v.environment.Metrics().AddCounter("adopted_signatures", uint64(len(chunk.Envelopes)))
-	v.store.PutCheck(chunk.Digest, SignatureCheck{chunk.Digest, agreed}.Encode())
-	chunk.AdoptSignatures(agreed)
-	onChecked()
-	return true
+	return equalCount
 }
 
 // verifyStored calls onChecked for a chunk that was read from the disk, or fetched to catch up.
@@ -226,7 +246,7 @@ func (v *Verifier) verifyStored(chunk *verdict.CheckedChunk, onChecked func()) {
 	if check, err := DecodeSignatureCheck(v.store.GetCheck(chunk.Digest)); err == nil {
 		chunk.AdoptSignatures(check.InvalidIndexes)
 		onChecked()
-	} else {
+	} else if !v.tryAdoptChecks(chunk, onChecked) {
 		v.verifyLocally(chunk, onChecked, false)
 	}
 }

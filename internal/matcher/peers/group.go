@@ -11,14 +11,16 @@ import (
 type Group struct {
 	environment node.Environment
 	index       int
-	// isConnected is indexed by matcher.
-	isConnected []bool
-	viewTimeout time.Duration
+	// isConnected and availabilities are indexed by matcher.
+	isConnected    []bool
+	availabilities []availability
+	finalizedCut   uint64
+	viewTimeout    time.Duration
 }
 
 // NewGroup returns the Group of the matcher at index, with every peer disconnected.
 func NewGroup(environment node.Environment, index, matcherCount int) *Group {
-	return &Group{environment: environment, index: index, isConnected: make([]bool, matcherCount)}
+	return &Group{environment: environment, index: index, isConnected: make([]bool, matcherCount), availabilities: make([]availability, matcherCount)}
 }
 
 // Index returns this matcher's index.

@@ -27,6 +27,8 @@ const (
 	KindSignatureCheck
 	// KindProbe carries an ordering.Probe, from rules 3.
 	KindProbe
+	// KindBacklog carries only a version, which is not read. It asks the receiver to expect no signature checks from the sender for a while.
+	KindBacklog
 )
 
 // Kinds of the messages that open an escrowed batch.

@@ -168,6 +168,7 @@ func listMatcherToMatcher() []Row {
 	snapshotRequest.Service.IsSnapshot = true
 	return []Row{
 		consensusRow.withResponseTo(peers.KindConsensus, consensus.IsBlockRequest),
+		newRow(peers.KindBacklog, 1, Rate{1, kiB}),
 		newRow(peers.KindProbe, 64, Rate{4, kiB}),
 		newRow(peers.KindAttestation, manifestBytes, Rate{12, 32 * kiB}),
 		newRow(peers.KindAttestationRetry, manifestBytes, Rate{8, 32 * kiB}),

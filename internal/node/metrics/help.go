@@ -47,6 +47,7 @@ var helpByName = map[string]string{
 	"fetched_master_keys":          "Escrow master keys that were fetched from other matchers.",
 	"fills":                        "Order executions.",
 	"forwarded_envelopes":          "Envelopes that were sent to the matchers.",
+	"announced_backlogs":           "Messages by which this matcher has left its signature checks to its peers, because it clears too slowly.",
 	"inconsistent_vectors":         "Vectors of escrow shares that contradicted the accepted keys.",
 	"installed_snapshots":          "Snapshots that were downloaded and installed.",
 	"invalid_messages":             "Messages from other nodes that failed decoding or verification.",

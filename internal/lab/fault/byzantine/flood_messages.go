@@ -51,6 +51,7 @@ var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	peers.KindConsensus:        buildConsensus,
 	peers.KindReport:           buildReport,
 	peers.KindProbe:            func(matcherTurn) []byte { return ordering.Probe{}.Append(nil) },
+	peers.KindBacklog:          func(matcherTurn) []byte { return []byte{firstVersion} },
 	peers.KindAttestation:      buildAttestation,
 	peers.KindAttestationRetry: buildAttestation,
 	peers.KindSignatureCheck:   buildSignatureCheck,
