@@ -35,6 +35,7 @@
 // empty block. It follows the median measured vote latency, doubles from the
 // f-th expiry on, and resets when a payload is finalized. After more than f
 // expiries the older latencies are forgotten. Retransmissions slow down with it.
+// Until the f-th expiry, a view without a proposal ends after a shorter timeout.
 //
 // A voter votes nullify without waiting when f + 1 voters have voted nullify
 // or for another block, or when the leader has voted nullify instead of proposing, is

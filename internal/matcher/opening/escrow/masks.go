@@ -72,9 +72,14 @@ func (e *maskExchange) sendMasks(batch uint64, block protocol.Hash) {
 	}
 	e.addMasks(e.peers.Index(), masks)
 	for matcher, seed := range e.ownSeeds {
-		if matcher != e.peers.Index() {
-			masks.Seed = *seed
-			e.peers.Send(matcher, peers.KindMasks, masks.Encode())
+		if matcher == e.peers.Index() {
+			continue
+		}
+		masks.Seed = *seed
+		e.peers.Send(matcher, peers.KindMasks, masks.Encode())
+		// A suspended peer counts as disconnected, and another key can take its link unnoticed.
+		if !e.peers.IsConnected(matcher) {
+			e.resetPeer(matcher)
 		}
 	}
 }
