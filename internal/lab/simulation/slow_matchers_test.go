@@ -12,6 +12,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
+const faultDuration = 10 * time.Second
+
 // nearbyRoundTripsMS has node i of each role at site i mod 4.
 var nearbyRoundTripsMS = [][]time.Duration{{0, 2, 5, 8}, {2, 0, 4, 7}, {5, 4, 0, 3}, {8, 7, 3, 0}}
 
@@ -40,7 +42,7 @@ var matcherFaults = []matcherFault{
 }
 
 // runWithFaultyMatchers returns the settlement latencies of a network with 50 ms batches, from the start of fault on.
-func (s *simulation) runWithFaultyMatchers(fault matcherFault, duration time.Duration) (latencies []time.Duration, maxGap time.Duration) {
+func (s *simulation) runWithFaultyMatchers(fault matcherFault) (latencies []time.Duration, maxGap time.Duration) {
 	preset, err := protocol.PresetLowLatency.BuildParameters()
 	s.requireNoError(err)
 	genesis := protocoltest.NewGenesis()
@@ -55,7 +57,14 @@ func (s *simulation) runWithFaultyMatchers(fault matcherFault, duration time.Dur
 	for _, m := range s.listFaultyMatchers() {
 		fault.inject(m)
 	}
-	s.runFor(duration)
+	s.conditions.shouldDrop = func(from, to node.ID, _ node.Message) bool {
+		if from.Role == node.RoleMatcher && to.Role == node.RoleMatcher {
+			s.counters["matcher_messages"]++
+		}
+		return false
+	}
+	s.runFor(faultDuration)
+	s.conditions.shouldDrop = nil
 	measuredUntil := s.now
 	s.runFor(time.Second)
 	maxGap = s.monitor.maxSettlementGap
@@ -78,13 +87,17 @@ func BenchmarkFaultyMatchers(b *testing.B) {
 			b.Run(layout.name+"/"+fault.name, func(b *testing.B) {
 				var latencies []time.Duration
 				var maxGap time.Duration
+				var messageCount uint64
 				for seed := uint64(1); b.Loop(); seed++ {
-					require.NoError(b, runScenario(seed, getTraceWriter(), func(s *simulation) {
+					result := runScenario(seed, getTraceWriter(), func(s *simulation) {
 						s.getDistance = layout.getDistance
-						runLatencies, gap := s.runWithFaultyMatchers(fault, 10*time.Second)
+						runLatencies, gap := s.runWithFaultyMatchers(fault)
 						latencies, maxGap = append(latencies, runLatencies...), max(maxGap, gap)
-					}).Err)
+					})
+					require.NoError(b, result.Err)
+					messageCount += result.Counters["matcher_messages"]
 				}
+				b.ReportMetric(float64(messageCount)/float64(b.N)/faultDuration.Seconds(), "messages/s")
 				reportLatencies(b, latencies, maxGap)
 			})
 		}
