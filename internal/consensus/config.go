@@ -32,6 +32,8 @@ type Config struct {
 	NeedsAbstainingVoters func() bool
 	// IsKeyPending may be nil. It reports whether, as of the finalized chain, another process still casts this voter's votes.
 	IsKeyPending func() bool
+	// HasFinalized may be nil. It reports whether peer has shown that it has finalized the block at height.
+	HasFinalized func(peer int, height uint64) bool
 	// Timing defaults to DefaultTiming when it is the zero value.
 	Timing Timing
 }

@@ -24,7 +24,7 @@
 // A voter never votes both finalize and nullify in a view. It syncs each vote,
 // with the blocks and certificates that justify it, before the vote is sent or
 // counted. A notarize vote also waits until the application has synced what the
-// payload refers to. It forwards each new certificate unless all n voters soon vote for
+// payload refers to. It forwards each new certificate to the peers that may lack it, unless all n voters soon vote for
 // it, repeats its votes and small proposals while a view lasts, and fetches missing certificates and
 // blocks from its peers. Two conflicting votes by one voter are reported as Evidence.
 //

@@ -2,7 +2,7 @@ package consensus
 
 import "time"
 
-// pendingForward is a certificate that is broadcast at dueAt if a peer may lack it.
+// pendingForward is a certificate that is sent at dueAt to each peer that may lack it.
 type pendingForward struct {
 	certificate *Certificate
 	round       *round
@@ -32,10 +32,23 @@ func (m *Machine) forwardCertificates() {
 		switch certificate := pending.certificate; {
 		case pending.round.countVotes(certificate.Kind, certificate.Subject) == m.config.VoterCount:
 		case m.hasReached(pending.dueAt):
-			m.sendMessage(Broadcast, certificate)
+			m.forwardCertificate(pending)
 		default:
 			remaining = append(remaining, pending)
 		}
 	}
 	m.pendingForwards = remaining
+}
+
+// forwardCertificate omits the peers that have shown that they hold the certificate, or no longer need it.
+func (m *Machine) forwardCertificate(pending pendingForward) {
+	certificate := pending.certificate
+	encoded := EncodeMessage(certificate)
+	for peer, votes := range pending.round.votes {
+		hasNotarization := certificate.Kind == Notarize && votes[Finalize] != nil
+		hasFinalized := m.config.HasFinalized != nil && m.config.HasFinalized(peer, certificate.Subject.Height)
+		if m.isPeer(peer) && !hasNotarization && !hasFinalized {
+			m.output.Messages = append(m.output.Messages, Outgoing{To: peer, Data: encoded})
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,9 +19,21 @@ func TestCertificateIsForwardedUnlessEveryVoterVoted(t *testing.T) {
 		if voterCount == testVoterCount {
 			require.Empty(t, s.sent)
 		} else {
-			require.Equal(t, []Message{newCertificate(Notarize, firstBlock.BlockID, 0, 1, 2, 3, 4)}, s.sent)
+			require.Equal(t, slices.Repeat([]Message{newCertificate(Notarize, firstBlock.BlockID, 0, 1, 2, 3, 4)}, testVoterCount-1), s.sent)
 		}
 	}
+}
+
+func TestCertificateIsNotForwardedToPeersThatHoldIt(t *testing.T) {
+	s := newScript(t)
+	s.machine.config.HasFinalized = func(peer int, height uint64) bool { return peer <= 3 && height == firstBlock.Height }
+	s.deliver(1, newCertificate(Notarize, firstBlock.BlockID))
+	s.deliver(4, newVote(4, Finalize, firstBlock.BlockID))
+	var receivers []int
+	for _, message := range s.machine.Step(s.now + DefaultTiming().ForwardDelay).Messages {
+		receivers = append(receivers, message.To)
+	}
+	require.Equal(t, []int{5, 6}, receivers)
 }
 
 func TestVoteAfterItsCertificateIsVerifiedOnlyAsEvidence(t *testing.T) {

@@ -118,6 +118,9 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		if err != nil {
 			return err
 		}
+		if attestation.Subject == certify.SubjectCut {
+			m.orderer.RecordSignedCut(from.Index, attestation.Batch())
+		}
 		return m.certifiers[attestation.Subject].HandleAttestation(from.Index, attestation, message.Kind == peers.KindAttestationRetry)
 	case peers.KindSignatureCheck:
 		return m.verifier.HandleCheck(from.Index, message.Payload)

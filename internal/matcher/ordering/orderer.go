@@ -32,6 +32,10 @@ type Orderer struct {
 	finalized sequencer.State
 	// durableClosedBatch is the last batch whose close has a synced finalization. The sync of syncingClosedBatch has started.
 	durableClosedBatch, syncingClosedBatch uint64
+	// cutHeight is at most the height of the block with the last finalized cut, and 0 before a first one is applied.
+	cutHeight uint64
+	// signedCuts holds the last cut whose header each matcher has signed.
+	signedCuts []uint64
 	// proposedCut is the highest cut seen with a verified quorum of reports.
 	proposedCut uint64
 	// evaluated caches proposal and the unfinalized ancestors.
@@ -64,7 +68,7 @@ type Callbacks struct {
 func NewOrderer(environment node.Environment, network *protocol.Network, group *peers.Group, logs *store.Store, pool *sequencer.Pool, reports *sequencer.ReportSet, callbacks Callbacks) *Orderer {
 	return &Orderer{
 		environment: environment, network: network, peers: group, store: logs, pool: pool, reports: reports, callbacks: callbacks,
-		distances: newDistanceMeter(environment, network, group),
+		distances: newDistanceMeter(environment, network, group), signedCuts: make([]uint64, len(network.Matchers)),
 	}
 }
 
@@ -75,6 +79,7 @@ func (o *Orderer) Start(key *signature.PrivateKey, base Position, trustLog bool)
 	config := newConsensusConfig(o.network, consensusSigner{o.network, key, &o.finalized.CutBatch})
 	config.Self, config.RecoveryNonce = o.peers.Index(), binary.BigEndian.Uint64(nonce[:])
 	config.NeedsAbstainingVoters = o.hasOverlappingHandovers
+	config.HasFinalized = o.hasFinalized
 	config.IsKeyPending = func() bool { return o.network.IsKeyPending(node.Matcher(config.Self), o.key, o.finalized.CutBatch+1) }
 	config.IsLogUnreadable = o.store.Votes.HasReadErrors()
 	if config.TrustLog = trustLog; trustLog {
@@ -125,6 +130,13 @@ func (o *Orderer) SetConnected(matcher int, isConnected bool) {
 
 // Status returns the state of consensus.
 func (o *Orderer) Status() consensus.Status { return o.machine.Status() }
+
+// RecordSignedCut takes the batch of a cut header from matcher. It need not be verified, because a lie only costs its sender a certificate.
+func (o *Orderer) RecordSignedCut(matcher int, batch uint64) { o.signedCuts[matcher] = batch }
+
+func (o *Orderer) hasFinalized(matcher int, height uint64) bool {
+	return height <= o.cutHeight && o.signedCuts[matcher] >= o.finalized.CutBatch
+}
 
 func (o *Orderer) hasOverlappingHandovers() bool {
 	return o.network.HasOverlappingHandovers(o.finalized.CutBatch)
@@ -315,6 +327,9 @@ func (o *Orderer) evaluateProposal(ancestors []*consensus.Block, block *consensu
 // ApplyFinalized implements consensus.Application.
 func (o *Orderer) ApplyFinalized(block *consensus.Block) {
 	if evaluated := o.evaluateCertified(o.finalized, block); evaluated.err == nil {
+		if evaluated.State.CutBatch > o.finalized.CutBatch {
+			o.cutHeight = block.Height
+		}
 		o.setFinalized(evaluated.Position)
 		evaluated.finalization = o.machine.FindFinalization(block.BlockID)
 		o.callbacks.OnFinalized(evaluated)
