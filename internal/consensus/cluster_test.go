@@ -46,15 +46,28 @@ func TestFailedLeadersAddNoSteadyStateLatency(t *testing.T) {
 	}
 }
 
+func TestTwoLeadersThatFailInTheirTurnsCostLessThanAViewTimeout(t *testing.T) {
+	c := newCluster(t, 2)
+	c.runFor(1050 * time.Millisecond)
+	leader := c.hosts[0].machine.Status().Leader
+	c.hosts[leader].side, c.hosts[(leader+1)%testVoterCount].side = 1, 1
+	c.runFor(time.Second)
+	require.Greater(t, c.worstLatency, 2*DefaultTiming().MinTimeout/proposalTimeoutDivisor)
+	require.Less(t, c.worstLatency, DefaultTiming().MinTimeout)
+}
+
 func TestLeadersJustUnderTheTimeoutAreSkipped(t *testing.T) {
-	c := newCluster(t, 3)
-	c.hosts[2].proposalDelay, c.hosts[3].proposalDelay = 110*time.Millisecond, 110*time.Millisecond
-	c.runFor(60 * time.Second)
-	c.requireCaughtUp()
-	slowBlocks := slices.DeleteFunc(slices.Clone(c.chain), func(block *Block) bool {
-		return c.hosts[block.View%testVoterCount].proposalDelay == 0
-	})
-	require.Less(t, len(slowBlocks), len(c.chain)/25)
+	// The delays are just under the proposal timeout and the view timeout.
+	for _, delay := range []time.Duration{25 * time.Millisecond, 110 * time.Millisecond} {
+		c := newCluster(t, 3)
+		c.hosts[2].proposalDelay, c.hosts[3].proposalDelay = delay, delay
+		c.runFor(60 * time.Second)
+		c.requireCaughtUp()
+		slowBlocks := slices.DeleteFunc(slices.Clone(c.chain), func(block *Block) bool {
+			return c.hosts[block.View%testVoterCount].proposalDelay == 0
+		})
+		require.Less(t, len(slowBlocks), len(c.chain)/25)
+	}
 }
 
 func (c *cluster) countBlocksByLeader(firstHeight int) (counts [testVoterCount]int) {

@@ -69,6 +69,31 @@ func (m *Machine) beginView() {
 	}
 }
 
+// isAbsent reports whether the voter at index is disconnected or has stopped voting.
+func (m *Machine) isAbsent(index int) bool {
+	state := &m.voters[index]
+	return index != m.config.Self && (!state.connected || state.silent || state.lagging && m.now >= state.laggingSince+m.timer.timeout())
+}
+
+// countWorseVoters counts the other voters that are absent, or whose penalty outlasts that of leader.
+func (m *Machine) countWorseVoters(leader int) (worseCount int) {
+	for index := range m.voters {
+		if index != leader && (m.isAbsent(index) || m.voters[index].penaltyEndsAt > max(m.now, m.voters[leader].penaltyEndsAt)) {
+			worseCount++
+		}
+	}
+	return worseCount
+}
+
+// getProposalTimeout presumes that the leader is correct if f others are worse. A finalization may then need every remaining
+// voter, and one needless nullify vote would delay it by a view.
+func (m *Machine) getProposalTimeout() time.Duration {
+	if m.countWorseVoters(m.leaderOf(m.view)) >= m.config.faultLimit() {
+		return m.timer.timeout()
+	}
+	return m.timer.getProposalTimeout()
+}
+
 // rateProposalDelay penalizes a leader whose proposal took more than half of
 // the proposal timeout, so that staying just under it gains it little.
 func (m *Machine) rateProposalDelay() {
@@ -76,7 +101,7 @@ func (m *Machine) rateProposalDelay() {
 		return
 	}
 	m.timer.proposalSeen = true
-	if m.now-m.timer.startedAt > m.timer.getProposalTimeout()/2 {
+	if m.now-m.timer.startedAt > m.getProposalTimeout()/2 {
 		m.voters[m.leaderOf(m.view)].addPenalty(m.now)
 	}
 }
@@ -86,11 +111,10 @@ func (m *Machine) isLeaderSuspected(leader int) bool {
 	if leader == m.config.Self {
 		return false
 	}
-	state := &m.voters[leader]
-	if !state.connected || state.silent || state.lagging && m.hasReached(state.laggingSince+m.timer.timeout()) {
-		return true
+	if state := &m.voters[leader]; state.lagging {
+		m.hasReached(state.laggingSince + m.timer.timeout()) // This schedules the Step at which it becomes absent.
 	}
-	return m.isInFirstRotation() && m.isPenalized(leader)
+	return m.isAbsent(leader) || m.isInFirstRotation() && m.isPenalized(leader)
 }
 
 // isInFirstRotation is false after one rotation without a finalization. Penalties and standby
@@ -103,18 +127,8 @@ func (m *Machine) isStandbyView() bool {
 	return m.standbyLeaders.contains(m.leaderOf(m.view)) && m.isInFirstRotation()
 }
 
-// isPenalized reports whether leader has one of the f longest running
-// penalties. More than f slow leaders indicate a slow network instead.
+// isPenalized reports whether leader has a running penalty and is among the f worst
+// voters. More than f slow leaders indicate a slow network instead.
 func (m *Machine) isPenalized(leader int) bool {
-	endsAt := m.voters[leader].penaltyEndsAt
-	if m.now >= endsAt {
-		return false
-	}
-	longerCount := 0
-	for index := range m.voters {
-		if m.voters[index].penaltyEndsAt > endsAt {
-			longerCount++
-		}
-	}
-	return longerCount < m.config.faultLimit()
+	return m.now < m.voters[leader].penaltyEndsAt && m.countWorseVoters(leader) < m.config.faultLimit()
 }

@@ -11,9 +11,8 @@ const (
 	latencySampleCount = 15
 	// latencyMultiple is the number of measured latencies added to MinTimeout.
 	latencyMultiple = 3
-	// The proposal timeout is MinTimeout over proposalTimeoutDivisor, plus proposalLatencyMultiple measured latencies.
-	proposalTimeoutDivisor  = 5
-	proposalLatencyMultiple = 2
+	// proposalTimeoutDivisor divides MinTimeout in the proposal timeout.
+	proposalTimeoutDivisor = 5
 	// maxLatencyAllowance bounds that addition, because a sample can span an outage.
 	maxLatencyAllowance = 2 * time.Second
 	// maxDoublings keeps the shift in timeout from overflowing.
@@ -70,7 +69,7 @@ func (t *viewTimer) getProposalTimeout() time.Duration {
 	if t.recentExpiries >= t.faultLimit || len(t.samples) == 0 {
 		return t.timeout()
 	}
-	return min(t.timing.MinTimeout/proposalTimeoutDivisor+proposalLatencyMultiple*t.medianLatency, t.timeout())
+	return min(t.timing.MinTimeout/proposalTimeoutDivisor+latencyMultiple*t.medianLatency, t.timeout())
 }
 
 // getRetransmitDelay returns intervalCount retransmit intervals, or what the timeout has grown by if that

@@ -182,7 +182,7 @@ func (m *Machine) checkTimeout(r *round) bool {
 	if !m.timer.running {
 		return false
 	}
-	timeout := m.timer.getProposalTimeout()
+	timeout := m.getProposalTimeout()
 	if r.proposal != nil {
 		timeout = 2 * m.timer.timeout()
 	}

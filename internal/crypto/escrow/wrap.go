@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -65,8 +66,7 @@ func WrapKey(ownSeed *MaskSeed, seeds []*MaskSeed, block protocol.Hash, threshol
 // evaluatePolynomials evaluates one polynomial for each byte of a Key.
 func evaluatePolynomials(coefficients []Key, x byte) (value Key) {
 	factor := newMultiplier(x)
-	for degree := len(coefficients) - 1; degree >= 0; degree-- {
-		next := coefficients[degree]
+	for _, next := range slices.Backward(coefficients) {
 		factor.addProduct(next[:], value[:])
 		value = next
 	}
