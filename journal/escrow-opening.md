@@ -47,3 +47,4 @@ units of 512 bytes, whichever is more. Existing limits then bound bytes too, and
 With vectors sent to three peers, two adjacent matchers that stayed connected and withheld theirs left two correct matchers with two vectors each. Every long batch then waited for the view timeout:
 103 ms in a test with 1 ms links. A review by a model that did not write the code found it. A peer that requests shares now gets the vectors of the next 256 batches unrequested, and the second batch takes under 20 ms.
 Four receivers would need no state, but would give up a third of the saving without any fault.
+That did not help against two neighbours that were only slow, so vectors now go to [four peers](slow-matchers.md).
