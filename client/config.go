@@ -59,6 +59,10 @@ type Config struct {
 	// that forges one. It needs rules version 2. Set it if you do not trust the gateways and ledger nodes. It is
 	// off by default because of its cost to the servers; see journal/trader-proofs.md.
 	VerifySettlements bool
+	// ImmediateAcknowledgments stops a busy gateway from sending an acknowledgment together with its outcome, up to one
+	// batch interval late. It is off by default because it doubles the packets to this client; see journal/gateway-writes.md.
+	// Set it if the caller acts on an acknowledgment before the outcome.
+	ImmediateAcknowledgments bool
 }
 
 func (c *Config) convert() clientcore.Config {
@@ -67,7 +71,7 @@ func (c *Config) convert() clientcore.Config {
 		Traders:        mapSlice(c.Traders, func(trader Trader) clientcore.Trader { return clientcore.Trader(trader) }),
 		BundleInterval: c.BundleInterval, MaxOperationsPerEnvelope: c.MaxOperationsPerEnvelope, MaxPendingOperations: c.MaxPendingOperations,
 		ExpiryBatches: c.ExpiryBatches, StallTimeout: c.StallTimeout, DisableStandby: c.DisableStandby, VerifySettlements: c.VerifySettlements,
-		HoldsDuringOverload: c.HoldsDuringOverload,
+		HoldsDuringOverload: c.HoldsDuringOverload, ImmediateAcknowledgments: c.ImmediateAcknowledgments,
 	}
 	if c.OnEnvelope != nil {
 		converted.OnEnvelope = func(envelope *clientcore.Envelope) { c.OnEnvelope(newEnvelope(c.Network, envelope)) }

@@ -37,6 +37,9 @@ type testClient struct {
 
 	lastRequestID, lastNonce uint64
 	flushedVerdictCount      int
+	// frameCount counts the calls of Send, and frameAt is the time of the last.
+	frameCount int
+	frameAt    time.Duration
 	// writeDelay and readDelay are what the gateway takes to serve the socket.
 	writeDelay, readDelay time.Duration
 }
@@ -78,6 +81,7 @@ func (c *testClient) Close() { c.closed = true }
 
 func (c *testClient) Send(frame []byte) {
 	require.False(c.t, c.closed, "frame sent after Close")
+	c.frameCount, c.frameAt = c.frameCount+1, c.cluster.Now()
 	for _, message := range c.cluster.DecodeFrame(frame) {
 		c.replies[message.RequestId] = append(c.replies[message.RequestId], message)
 		if message.GetHello() != nil {

@@ -55,31 +55,3 @@ func TestCompactEnvelopeIsRefusedUnderRules2(t *testing.T) {
 	client.submitEnvelope(sealed)
 	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, client.refusals[sealed.id].GetCode(), "a client that knows escrow is checked too")
 }
-
-func TestAcknowledgmentsOfManySessionsAccompanyTheirOutcomes(t *testing.T) {
-	t.Parallel()
-	cluster := startEscrowCluster(t)
-	const sessionCount, traderCount = 800, 4
-	clients, envelopes := make([]*testClient, sessionCount), make([]*sealedEnvelope, sessionCount)
-	for i := range clients {
-		clients[i] = connectClient(t, cluster, 0, uint32(1+i%traderCount))
-	}
-	busy, unsubscribed := connectClient(t, cluster, 0, 1), clients[0]
-	unsubscribed.lastRequestID--
-	unsubscribed.sendRequest(&kiwarav1.Unsubscribe{})
-	for i, client := range clients {
-		envelopes[i] = client.submitEnvelope(client.sealWithEmptyCiphertext(protocol.TraderID(1+i%traderCount), uint64(i), 0))
-	}
-	large := busy.submitEnvelope(busy.sealWithEmptyCiphertext(1, sessionCount, 2))
-	verdict := busy.waitForVerdict(large)
-	require.Empty(t, busy.outcomes)
-	for _, client := range clients {
-		require.Empty(t, client.verdicts)
-	}
-	for i := 1; i < sessionCount; i++ {
-		clients[i].waitForOutcome(envelopes[i])
-		require.Equal(t, verdict, clients[i].verdicts[envelopes[i].id])
-	}
-	require.Empty(t, unsubscribed.verdicts)
-	require.Equal(t, verdict, unsubscribed.waitForVerdict(envelopes[0]))
-}

@@ -280,6 +280,9 @@ func (s *Session) handleReadRequest(message *kiwarav1.ClientMessage) {
 	}
 	switch body := message.Body.(type) {
 	case *kiwarav1.ClientMessage_Authenticate:
+		if body.Authenticate.GetImmediateAcknowledgments() {
+			s.RequireImmediateAcknowledgments()
+		}
 		reads.authenticator.AuthenticateSession(s.Session, message, s.gateway.ingest.GetLatestCut().Batch, func() { s.loop.Post(s.resumeInput) })
 	case *kiwarav1.ClientMessage_Subscribe:
 		reads.publisher.OpenStream(s.Session, message.RequestId, body.Subscribe)

@@ -41,8 +41,6 @@ type sessionLeaves struct {
 	admittedCount int
 	// slotCount bounds the operations of all the envelopes.
 	slotCount int
-	// isDeferred lets the acknowledgment wait for the session's next frame.
-	isDeferred bool
 }
 
 // verifyCut verifies an encoded notice against the chunks that it includes. Without
@@ -139,8 +137,8 @@ func isAdmittedByCut(notice *protocol.CutNotice, leafIndex int) bool {
 }
 
 // sendAcknowledgments sends each session template with its leaves and its credit. It runs off the event loop.
-// onWritten follows the write of each acknowledgment that starts a trader's time to reveal.
-func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *kiwarav1.Acknowledgments, grant *flow.Grant, onWritten func(*session.Session)) {
+// deferral may be nil. onWritten follows the write of each acknowledgment that starts a trader's time to reveal.
+func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *kiwarav1.Acknowledgments, grant *flow.Grant, deferral *session.Deferral, onWritten func(*session.Session)) {
 	message := &kiwarav1.Acknowledgments{GatewayProof: template.GatewayProof, NextCut: template.NextCut, Credit: DescribeGrant(grant)}
 	wrapper := &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}}
 	getSession := func(index int) *session.Session { return sessions[index].session }
@@ -149,40 +147,15 @@ func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *ki
 		// The operations that have waited longest settle first. A busy client has held its first one for a while.
 		leaves.session.SetDeliveryRank(t.notice.Certificate.Header.Batch, uint32(leaves.indexes[0]/max(leaves.slotCount, 1)))
 		t.setLeaves(message, leaves.indexes)
-		switch message.NextCut = template.NextCut; {
-		case leaves.isDeferred && grant.State == flow.StateOpen:
-			message.NextCut = nil // It is relative to the time of sending.
-			leaves.session.DeferFrame(session.EncodeFrame(0, wrapper))
+		switch {
+		case deferral != nil && leaves.canDefer():
+			leaves.session.DeferMessage(deferral, encodeLeaves(message))
 		case t.notice.Certificate.Header.Epoch == 0:
 			leaves.session.SendMessage(0, wrapper)
 			leaves.session.Flush(func() { onWritten(leaves.session) })
 		default:
 			leaves.session.SendMessage(0, wrapper)
 		}
-	})
-}
-
-// deferAcknowledgments lets the acknowledgments of a cut with many sessions share a packet with their outcomes, if
-// those follow within a batch interval. No trader has to act on the admission of an escrowed envelope.
-func (i *Ingest) deferAcknowledgments(cut *acknowledgedCut) {
-	// minDeferredSessions writes take about 10 ms of CPU time at each end (journal/many-connections.md).
-	const minDeferredSessions = 768
-	// A busier client needs NextCut to bundle its operations.
-	const maxDeferredSlots = 2
-	sessions := cut.sessions
-	if cut.notice.Certificate.Header.Epoch == 0 || len(sessions) < minDeferredSessions {
-		return
-	}
-	for index := range sessions {
-		leaves := &sessions[index]
-		leaves.isDeferred = leaves.admittedCount == len(leaves.indexes) && leaves.slotCount <= maxDeferredSlots
-	}
-	i.loop.After(i.getParameters().BatchInterval(), func() {
-		i.loop.Run(func() {
-			for _, leaves := range sessions {
-				leaves.session.SendDeferredFrames()
-			}
-		}, nil)
 	})
 }
 

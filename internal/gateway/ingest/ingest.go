@@ -256,7 +256,6 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	if i.intake.commitTimer.isScheduled() {
 		i.scheduleCommits() // The chain is shorter, so the flush may be due sooner.
 	}
-	i.deferAcknowledgments(cut)
 	i.sendAcknowledgments(cut, receivedAt)
 
 	if i.screening.recordCut(batch, cut.badSigners); len(chunks) > 0 {
@@ -275,12 +274,13 @@ func (i *Ingest) sendAcknowledgments(cut *acknowledgedCut, receivedAt time.Durat
 	const minSessionsPerTask, maxTasks = 32, 16
 	template := &kiwarav1.Acknowledgments{GatewayProof: cut.notice.GatewayProof.Append(nil), NextCut: i.DescribeNextCut(i.loop.Now())}
 	grant, remainingCount := i.GetGrant(), len(cut.sessions)
-	written := newSessionBarrier(i.loop, len(cut.sessions))
+	written, deferral := newSessionBarrier(i.loop, len(cut.sessions)), i.newDeferral(cut, template.GatewayProof)
 	for part := range slices.Chunk(cut.sessions, max(minSessionsPerTask, len(cut.sessions)/maxTasks)) {
-		i.control.meter.WrapEnvironment(flow.StageAcknowledge).Run(func() { cut.sendAcknowledgments(part, template, grant, written.addSession) }, func() {
+		i.control.meter.WrapEnvironment(flow.StageAcknowledge).Run(func() { cut.sendAcknowledgments(part, template, grant, deferral, written.addSession) }, func() {
 			if remainingCount -= len(part); remainingCount == 0 {
 				node.ObserveSince(i.loop, "acknowledge", receivedAt)
 				i.scheduleAttestation(cut, written)
+				i.scheduleDeferralEnd(cut, deferral, receivedAt)
 			}
 		})
 	}

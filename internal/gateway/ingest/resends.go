@@ -139,5 +139,5 @@ func (t *indexedTree) acknowledgeResends(resends []resend, grant *flow.Grant) {
 			sessions = append(sessions, sessionLeaves{session: current.session, indexes: slices.Compact(indexes)})
 		}
 	}
-	t.sendAcknowledgments(sessions, &kiwarav1.Acknowledgments{GatewayProof: t.notice.GatewayProof.Append(nil)}, grant, func(*session.Session) {})
+	t.sendAcknowledgments(sessions, &kiwarav1.Acknowledgments{GatewayProof: t.notice.GatewayProof.Append(nil)}, grant, nil, func(*session.Session) {})
 }

@@ -40,11 +40,24 @@ func EncodeFrame(requestID uint64, message *kiwarav1.ServerMessage) []byte {
 
 // WrapBody is EncodeFrame for a body that is already encoded. It copies body.
 func WrapBody(requestID uint64, bodyField protowire.Number, body []byte) []byte {
+	return wrapBodyParts(requestID, bodyField, 0, body)
+}
+
+// wrapBodyParts is WrapBody for the concatenation of parts. The result has room for spareBytes more.
+func wrapBodyParts(requestID uint64, bodyField protowire.Number, spareBytes int, parts ...[]byte) []byte {
 	const maxHeaderBytes = 32
+	bodyBytes := 0
+	for _, part := range parts {
+		bodyBytes += len(part)
+	}
 	header := protowire.AppendVarint(protowire.AppendTag(make([]byte, 0, maxHeaderBytes), requestIDField, protowire.VarintType), requestID)
-	header = protowire.AppendVarint(protowire.AppendTag(header, bodyField, protowire.BytesType), uint64(len(body)))
-	frame := protowire.AppendTag(make([]byte, 0, maxHeaderBytes+len(body)), messagesField, protowire.BytesType)
-	return append(append(protowire.AppendVarint(frame, uint64(len(header)+len(body))), header...), body...)
+	header = protowire.AppendVarint(protowire.AppendTag(header, bodyField, protowire.BytesType), uint64(bodyBytes))
+	frame := protowire.AppendTag(make([]byte, 0, maxHeaderBytes+bodyBytes+spareBytes), messagesField, protowire.BytesType)
+	frame = append(protowire.AppendVarint(frame, uint64(len(header)+bodyBytes)), header...)
+	for _, part := range parts {
+		frame = append(frame, part...)
+	}
+	return frame
 }
 
 // EncodeError returns the ServerFrame that ends requestID with failure.

@@ -100,14 +100,15 @@ type Session struct {
 	// isActive is set by a frame in either direction, and cleared by Registry.CloseIdleSessions.
 	isActive atomic.Bool
 	// isClosed and isStandby are set under mutex.
-	isClosed, isStandby atomic.Bool
+	isClosed, isStandby           atomic.Bool
+	needsImmediateAcknowledgments atomic.Bool
 
 	// mutex guards the remaining fields, and orders Send before Close.
 	mutex   sync.Mutex
 	traders traderList
 	element *list.Element
 	// deferred precedes the next frame.
-	deferred []byte
+	deferred deferredMessage
 }
 
 // GetOwner returns the Owner that s is charged to. It changes at the first AddTrader.
@@ -207,10 +208,8 @@ func (s *Session) SendFrame(frame []byte) {
 	s.MarkActive()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sendDeferred(); !s.IsClosed() {
-		s.sentBytes.Add(int64(len(frame)))
-		s.connection.Send(frame)
-	}
+	s.sentBytes.Add(int64(len(frame)))
+	s.sendAfterDeferred(frame)
 }
 
 // GetSentBytes returns the bytes that SendFrame has queued since ResetSentBytes.
@@ -224,31 +223,6 @@ func (s *Session) Flush(done func()) { s.connection.Flush(done) }
 
 // PollInput is Connection.PollInput.
 func (s *Session) PollInput(done func()) { s.connection.PollInput(done) }
-
-// DeferFrame takes ownership of frame, and sends it at the next SendFrame or SendDeferredFrames.
-func (s *Session) DeferFrame(frame []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.deferred != nil {
-		frame = append(s.deferred, frame...)
-	}
-	s.deferred = frame
-}
-
-// SendDeferredFrames sends the frames of DeferFrame.
-func (s *Session) SendDeferredFrames() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.sendDeferred()
-}
-
-// sendDeferred needs the mutex.
-func (s *Session) sendDeferred() {
-	if s.deferred != nil && !s.IsClosed() {
-		s.connection.Send(s.deferred)
-	}
-	s.deferred = nil
-}
 
 // MarkActive postpones the expiry of an anonymous session.
 func (s *Session) MarkActive() { s.isActive.Store(true) }

@@ -36,7 +36,7 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 		seenBatch, storeErr = store.readBatch()
 	}
 	var firstRefusal sync.Once
-	config := client.Config{Network: network, Traders: traders, HoldsDuringOverload: true, OnConnection: func(gateway int, err error) {
+	config := client.Config{Network: network, Traders: traders, HoldsDuringOverload: true, ImmediateAcknowledgments: true, OnConnection: func(gateway int, err error) {
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			firstRefusal.Do(func() {
 				reportProgress("gateway %d refuses connections; trying every gateway for up to %s", gateway, f.Timeout)

@@ -65,6 +65,8 @@ type Config struct {
 	DisableStandby bool
 	// VerifySettlements accepts a settlement only with its proof.
 	VerifySettlements bool
+	// ImmediateAcknowledgments is kiwarav1.Authenticate.ImmediateAcknowledgments.
+	ImmediateAcknowledgments bool
 
 	// OnAcknowledged is called once for each envelope, when it has its Acknowledgment or will get none.
 	// That may be after OnEnvelope.

@@ -140,7 +140,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	c.observeCredit(source, hello.Progress.GetCredit())
 	source.phase, source.cutBatch = phaseAuthenticating, hello.Progress.GetCutBatch()
 	source.sendFirstProbe(c.view.seenCut)
-	c.roster.authenticate(source, &c.view, protocol.Challenge(hello.Challenge))
+	c.roster.authenticate(source, &c.view, protocol.Challenge(hello.Challenge), c.config.ImmediateAcknowledgments)
 	if isPrimary {
 		c.resumeOnPrimary()
 	}

@@ -84,10 +84,10 @@ func (r *roster) listAcceptedIDs() (ids []uint32) {
 }
 
 // authenticate sends the credentials that have not been rejected.
-func (r *roster) authenticate(target *link, view *chainView, challenge protocol.Challenge) {
+func (r *roster) authenticate(target *link, view *chainView, challenge protocol.Challenge, needsImmediateAcknowledgments bool) {
 	gatewayKey := view.network.GetGateway(target.gateway).Key
 	for ids := range slices.Chunk(r.listAcceptedIDs(), kiwarav1.MaxCredentials) {
-		request := &kiwarav1.Authenticate{}
+		request := &kiwarav1.Authenticate{ImmediateAcknowledgments: needsImmediateAcknowledgments}
 		for _, id := range ids {
 			trader := r.findTrader(protocol.TraderID(id))
 			key := trader.Key.PublicKey()

@@ -1326,10 +1326,13 @@ func (x *LiveAmendments) GetHistoryConfirmations() [][]byte {
 
 // Adds up to 4,096 traders to the connection.
 type Authenticate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Credentials   []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Credentials []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// A busy gateway sends the admission of an escrowed envelope together with the connection's
+	// next message, at most one batch interval late. This makes it send each at once from now on.
+	ImmediateAcknowledgments bool `protobuf:"varint,2,opt,name=immediate_acknowledgments,json=immediateAcknowledgments,proto3" json:"immediate_acknowledgments,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Authenticate) Reset() {
@@ -1367,6 +1370,13 @@ func (x *Authenticate) GetCredentials() []*Credential {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *Authenticate) GetImmediateAcknowledgments() bool {
+	if x != nil {
+		return x.ImmediateAcknowledgments
+	}
+	return false
 }
 
 type Credential struct {
@@ -2333,9 +2343,10 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"amendments\x18\x01 \x03(\fR\n" +
 	"amendments\x123\n" +
-	"\x15history_confirmations\x18\x02 \x03(\fR\x14historyConfirmations\"G\n" +
+	"\x15history_confirmations\x18\x02 \x03(\fR\x14historyConfirmations\"\x84\x01\n" +
 	"\fAuthenticate\x127\n" +
-	"\vcredentials\x18\x01 \x03(\v2\x15.kiwara.v1.CredentialR\vcredentials\"T\n" +
+	"\vcredentials\x18\x01 \x03(\v2\x15.kiwara.v1.CredentialR\vcredentials\x12;\n" +
+	"\x19immediate_acknowledgments\x18\x02 \x01(\bR\x18immediateAcknowledgments\"T\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x10\n" +

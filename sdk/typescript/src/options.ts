@@ -75,10 +75,12 @@ export function checkClientOptions(options: ClientOptions): void {
     connectTimeoutMs: true,
     expiryBatches: true,
     disableStandby: true,
+    immediateAcknowledgments: true,
     verifySettlements: true,
   });
   checkBoolean("verifySettlements", options.verifySettlements ?? false);
   checkBoolean("disableStandby", options.disableStandby ?? false);
+  checkBoolean("immediateAcknowledgments", options.immediateAcknowledgments ?? false);
   checkUint("afterBatch", options.afterBatch ?? 0, 64);
   if (options.seenCut) {
     checkProperties("seenCut", options.seenCut, { batch: true, timeMs: true });

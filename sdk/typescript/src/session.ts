@@ -27,6 +27,12 @@ export interface SessionOptions {
   gateways?: GatewayOption[];
   /** Keeps no idle connection to a second gateway. A silent gateway then delays operations and queries by 2 s. */
   disableStandby?: boolean;
+  /**
+   * Stops a busy gateway from sending an acknowledgment together with its outcome, up to one batch interval late. It is
+   * off by default because it doubles the packets to this client; see journal/gateway-writes.md. Set it if the caller
+   * acts on an acknowledgment before the outcome.
+   */
+  immediateAcknowledgments?: boolean;
   /** Reports that a connection is ready, or why one failed. */
   onConnection?(error?: Error): void;
 }
@@ -295,9 +301,8 @@ export class Session implements FailoverHandler {
         network.computeAuthenticationDigest(hello.gateway, hello.challenge, id, key.publicKey),
       );
       const credentials = [{ trader: id, key: hexToBytes(key.publicKey), signature }];
-      link.sendFrame(
-        encodeFrame({ minBatch: this.view.settledBatch, body: { case: "authenticate", value: { credentials } } }),
-      );
+      const value = { credentials, immediateAcknowledgments: this.#options.immediateAcknowledgments ?? false };
+      link.sendFrame(encodeFrame({ minBatch: this.view.settledBatch, body: { case: "authenticate", value } }));
     }
   }
 }
