@@ -72,6 +72,8 @@ type Gateway struct {
 	// started is closed by markStarted once the gateway has been available.
 	started     chan struct{}
 	markStarted func()
+	// isSaturated is the argument of MonitorSaturation, or nil.
+	isSaturated func() bool
 }
 
 // New returns the Gateway that config describes.

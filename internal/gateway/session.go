@@ -54,6 +54,8 @@ type Session struct {
 	knowsEscrow bool
 	// hasSeenCut is set once the client has sent GetProgress.seen_cut.
 	hasSeenCut bool
+	// hasRead is set by the first stream or query.
+	hasRead bool
 }
 
 type queuedFrame struct {
@@ -80,7 +82,7 @@ func (g *Gateway) OpenSessionOnLoop(loopIndex int, connection session.Connection
 	var challenge protocol.Challenge
 	s.loop.FillRandom(challenge[:])
 	s.Session = g.sessions.OpenSession(connection, challenge)
-	if s.failIfUnavailable() {
+	if s.failIfUnavailable() || s.failIfSaturated() {
 		return s
 	}
 	network := g.config.Network
@@ -103,6 +105,9 @@ func (s *Session) HandleFrame(frame Frame, done func()) {
 		s.forwardReveals(s.frames[len(s.frames)-1].requests)
 	}
 }
+
+// MayBeLoggingIn reports whether s has sent only what precedes a trader's authentication. It must be called on its loop.
+func (s *Session) MayBeLoggingIn() bool { return !s.hasRead && s.requestCount <= freeRequestCount }
 
 // HandleClose closes s, and finishes its waiting frames at once. It must be called on its loop.
 func (s *Session) HandleClose() {
@@ -201,7 +206,8 @@ func getRequestTime(request *kiwarav1.ClientMessage) time.Duration {
 
 func (s *Session) handleRequest(request *request) {
 	g, message := s.gateway, request.ClientMessage
-	if message == nil {
+	// A standby is as much new load as a new session. Its client probes it before it fails over.
+	if message == nil || s.IsStandby() && s.failIfSaturated() {
 		return
 	}
 	switch body := message.Body.(type) {
@@ -227,6 +233,7 @@ func (s *Session) handleRequest(request *request) {
 		g.loops.Main.Post(func() { g.subkeys.ForwardRequests(s.Session, message.RequestId, body.RequestSubkeys.GetRequests()) })
 	default:
 		s.isSuspended = message.GetAuthenticate() != nil
+		s.hasRead = s.hasRead || !s.isSuspended
 		g.loops.Read.Post(func() { s.handleReadRequest(message) })
 	}
 }

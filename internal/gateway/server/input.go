@@ -46,6 +46,7 @@ func (s *shard) dispatchEvents() {
 func handleEvent(event inputEvent) {
 	if event.done == nil {
 		event.source.session.HandleClose()
+		event.source.releasePriority()
 	} else {
 		event.source.session.HandleFrame(event.frame, event.done)
 	}
@@ -121,7 +122,11 @@ func (i *input) HandleClose(cause error) {
 
 // finishFrame runs on the session loop.
 func (i *input) finishFrame(reserved reservation) {
-	i.setParty(i.session.GetParty())
+	party := i.session.GetParty()
+	i.setParty(party)
+	if !party.IsAnonymous || !i.session.MayBeLoggingIn() {
+		i.updatePriority(party)
+	}
 	i.handler.inputBudget.releaseReservation(reserved)
 	if i.unhandledCount.Add(-1) == maxUnhandledFrames-1 {
 		i.socket.ResumeInput()

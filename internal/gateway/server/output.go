@@ -9,6 +9,9 @@ import (
 	"kiwara.example/kiwara/internal/platform/wspool"
 )
 
+// maxForegroundConnections of one owner are served first. The others cannot saturate the gateway, and so cannot make it refuse a trader.
+const maxForegroundConnections = 32
+
 // output applies the limits on unread frames to a socket.
 type output struct {
 	handler *Handler
@@ -18,6 +21,30 @@ type output struct {
 	source atomic.Pointer[sourceOutput]
 	// isCheckDue is set while a timer will call checkBacklog.
 	isCheckDue atomic.Bool
+	// foregroundOwner, unless it is nil, counts the connection in its ForegroundCount. It belongs to the session loop.
+	foregroundOwner *session.Owner
+}
+
+// updatePriority follows each frame after the login, on the session loop. Until then the connection is in the foreground.
+func (o *output) updatePriority(party session.Party) {
+	if o.foregroundOwner != nil {
+		return
+	}
+	if !party.IsAnonymous {
+		o.foregroundOwner = party.Owner
+		if party.Owner.ForegroundCount.Add(1) > maxForegroundConnections {
+			o.releasePriority()
+		}
+	}
+	o.socket.SetBackground(o.foregroundOwner == nil)
+}
+
+// releasePriority runs on the session loop.
+func (o *output) releasePriority() {
+	if o.foregroundOwner != nil {
+		o.foregroundOwner.ForegroundCount.Add(-1)
+		o.foregroundOwner = nil
+	}
 }
 
 // setParty runs on the session loop.

@@ -92,6 +92,7 @@ func newLimitedHandler(core *gateway.Gateway, dispatchers []func(func()), waitFo
 		MaxMessageBytes: kiwarav1.MaxClientFrameBytes, MessageTimeout: limits.frameTimeout, BeforeTurn: waitForNetwork, AfterTurns: h.dispatchEvents,
 		WritesPerSecond: wspool.GetDefaultWriteRate(), GetMaxPollDelay: core.GetMaxInputDelay,
 	})
+	core.MonitorSaturation(h.sockets.IsSaturated)
 	return h
 }
 

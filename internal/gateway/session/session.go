@@ -49,6 +49,8 @@ type Owner struct {
 	inputTime tokenbucket.Bucket
 	// UnreadBytes is kept by the Connections.
 	UnreadBytes atomic.Int64
+	// ForegroundCount, which they also keep, counts those that are served before the others.
+	ForegroundCount atomic.Int32
 }
 
 func newOwner() *Owner { return &Owner{inputTime: newInputTime()} }
@@ -161,6 +163,9 @@ func (s *Session) SetStandby(isStandby bool) {
 		s.element = s.registry.moveSession(s.element, isStandby)
 	}
 }
+
+// IsStandby reports whether s has authenticated and is unused.
+func (s *Session) IsStandby() bool { return s.isStandby.Load() }
 
 // FindTrader returns the trader id if it has authenticated on s, and nil otherwise.
 func (s *Session) FindTrader(id protocol.TraderID) *Trader {

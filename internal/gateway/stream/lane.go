@@ -21,14 +21,20 @@ import (
 const (
 	// maxOwnCost is for one owner's own settlements, which credit also bounds.
 	maxOwnCost = 24 * time.Millisecond
-	// maxOwnerExtraCost and maxExtraCost are for everything else, of one owner and of all.
+	// maxOwnerExtraCost and maxExtraCost are for everything else, of one trader and of all.
 	maxOwnerExtraCost = 8 * time.Millisecond
 	maxExtraCost      = 96 * time.Millisecond
+	// All anonymous streams have anonymousTimeShare of the batch interval, up to maxAnonymousCost. That is about 100,000 frames
+	// of ten instruments a second.
+	anonymousTimeShare = 0.7
+	maxAnonymousCost   = 140 * time.Millisecond
 	// guaranteedExtraCost is left to each owner beyond maxExtraCost.
 	guaranteedExtraCost = 20 * time.Microsecond
 	streamCost          = time.Microsecond
 	// frameCost is for a frame's write. The first ones with a trader's records are free.
 	frameCost = 10 * time.Microsecond
+	// anonymousFrameCost is only for queueing the frame, because its write has a low priority.
+	anonymousFrameCost = 2 * time.Microsecond
 )
 
 const deliveriesPerTask = 64
@@ -38,6 +44,7 @@ type lane struct {
 	environment node.Environment
 	queue       node.Queue
 	workerCount int
+	getInterval func(batch uint64) time.Duration
 	// streams is in opening order, and may hold closed ones.
 	streams        []*stream
 	publishedBatch uint64
@@ -82,8 +89,9 @@ func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 	if l.isEncoding = len(added) > 0; !l.isEncoding {
 		return
 	}
+	anonymousLimit := min(time.Duration(anonymousTimeShare*float64(l.getInterval(batch.Number()))), maxAnonymousCost)
 	var err error
-	l.queue.Run(func() { err = encodeDeliveries(batch, added, l.workerCount) }, func() {
+	l.queue.Run(func() { err = encodeDeliveries(batch, added, anonymousLimit, l.workerCount) }, func() {
 		if err != nil {
 			l.environment.Fail(err)
 			return
@@ -122,7 +130,7 @@ func (l *lane) deliverBatch(batch uint64) {
 }
 
 // encodeDeliveries runs off the event loop.
-func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, workerCount int) error {
+func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, anonymousLimit time.Duration, workerCount int) error {
 	view, err := records.NewView(batch)
 	if err != nil {
 		return err
@@ -132,7 +140,7 @@ func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, workerCo
 		deliveries[i].rank = deliveries[i].stream.session.GetDeliveryRank(batch.Number())
 		deliveries[i].isTrading = deliveries[i].isTrading || deliveries[i].rank != math.MaxUint32
 	}
-	admitDeliveries(records.NewMeter(view), deliveries)
+	admitDeliveries(records.NewMeter(view), deliveries, anonymousLimit)
 	slices.SortFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.rank, b.rank) })
 	parts := slices.Collect(slices.Chunk(deliveries, deliveriesPerTask))
 	errs := make([]error, len(parts))
@@ -182,15 +190,18 @@ func sortForAdmission(deliveries []delivery) {
 }
 
 // admitDeliveries applies the limits before any frame is built.
-func admitDeliveries(meter *records.Meter, deliveries []delivery) {
+func admitDeliveries(meter *records.Meter, deliveries []delivery, anonymousLimit time.Duration) {
 	type ownerCost struct{ own, extra time.Duration }
 	sortForAdmission(deliveries)
 	ownerCosts, totalExtraCost := make(map[*session.Owner]ownerCost, len(deliveries)), time.Duration(0)
 	for i := range deliveries {
 		current := &deliveries[i]
-		owner, fixedCost := current.stream.session.GetOwner(), streamCost+current.stream.selection.GetLookupCost()
-		used := ownerCosts[owner]
-		room := min(maxOwnerExtraCost-used.extra, max(maxExtraCost-totalExtraCost, guaranteedExtraCost-used.extra)) - fixedCost
+		owner, fixedCost := current.stream.party.Owner, streamCost+current.stream.selection.GetLookupCost()
+		used, isAnonymous := ownerCosts[owner], current.stream.party.IsAnonymous
+		room, writeCost := min(maxOwnerExtraCost-used.extra, max(maxExtraCost-totalExtraCost, guaranteedExtraCost-used.extra))-fixedCost, frameCost
+		if isAnonymous {
+			room, writeCost = anonymousLimit-used.extra-fixedCost, anonymousFrameCost
+		}
 		if room < 0 {
 			continue
 		}
@@ -198,14 +209,17 @@ func admitDeliveries(meter *records.Meter, deliveries []delivery) {
 		// Pushed excerpts have no proofs, so such a stream replays each batch that has its records.
 		needsProofs := current.stream.selection.Proofs && ownCost+extraCost > 0
 		if current.needsFrame = current.isDue || ownCost+extraCost > 0; ownCost == 0 && extraCost > 0 {
-			extraCost += frameCost
+			extraCost += writeCost
 		}
 		current.cost = fixedCost + extraCost
 		current.isAdmitted = !needsProofs && used.own+ownCost <= maxOwnCost && extraCost <= room && (!current.needsFrame || current.stream.session.IsWritable())
 		if !current.isAdmitted {
 			ownCost, extraCost = 0, 0
 		}
-		ownerCosts[owner], totalExtraCost = ownerCost{used.own + ownCost, used.extra + fixedCost + extraCost}, totalExtraCost+fixedCost+extraCost
+		ownerCosts[owner] = ownerCost{used.own + ownCost, used.extra + fixedCost + extraCost}
+		if !isAnonymous {
+			totalExtraCost += fixedCost + extraCost
+		}
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 const (
 	filterRebuildIntervalBatches = 16
 	settlementWorkerCount        = 4
+	marketWorkerCount            = 2
 	// maxQueuedMarketBatches is how far the market lane may lag before its streams must replay.
 	maxQueuedMarketBatches = 16
 )
@@ -58,14 +59,14 @@ type Publisher struct {
 
 // NewPublisher returns a Publisher that calls onPublish after it has sent a batch to its traders.
 func NewPublisher(environment node.Environment, network *protocol.Network, ledger Ledger, scheduler *budget.Scheduler, onPublish func(*ledgerclient.Batch)) *Publisher {
+	getInterval := func(batch uint64) time.Duration { return network.ParametersAt(batch).BatchInterval() }
 	p := &Publisher{
 		environment: environment, ledger: ledger, onPublish: onPublish,
 		registry:    registry{sessionStreams: map[*session.Session][]*stream{}, partyWeights: map[session.Party]int{}, freeCopyCounts: map[*session.Trader]int{}},
-		settlements: lane{environment: environment, queue: environment.NewQueue(), workerCount: settlementWorkerCount},
-		markets:     lane{environment: environment, queue: environment.NewQueue(), workerCount: 1},
+		settlements: lane{environment: environment, queue: environment.NewQueue(), workerCount: settlementWorkerCount, getInterval: getInterval},
+		markets:     lane{environment: environment, queue: environment.NewQueue(), workerCount: marketWorkerCount, getInterval: getInterval},
 	}
-	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream}
-	p.replayer.getInterval = func(batch uint64) time.Duration { return network.ParametersAt(batch).BatchInterval() }
+	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream, getInterval: getInterval}
 	p.replayer.scan = scan{replayer: p.replayer, executor: environment.NewQueue()}
 	p.replayer.cache = batchcache.New(environment, batchcache.Config{BatchCount: cachedBatchCount, MinReadCount: minCachedReplays, ReadHistory: ledger.ReadHistory})
 	p.replayer.recent.executor, p.replayer.old.executor = environment.NewQueue(), environment.NewQueue()

@@ -171,7 +171,7 @@ func TestExpensiveAnonymousStreamsDelayNoCheapOne(t *testing.T) {
 	for instrument := range uint32(marketCount) {
 		everything.Instruments = append(everything.Instruments, instrument)
 	}
-	for range 64 {
+	for range 128 {
 		h.subscribe(4, everything)
 	}
 	cheap := h.subscribe(1, &kiwarav1.Subscribe{Instruments: []uint32{7}})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/gateway/session/sessiontest"
 	"kiwara.example/kiwara/internal/platform/handshake"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -45,6 +46,20 @@ func TestSubscriptionsOfOtherSourcesRefuseNoLighterOne(t *testing.T) {
 		}
 	}
 	require.Equal(t, 1, endedCount)
+}
+
+func TestThousandsOfAnonymousStreamsStayLiveBesideATradersMarkets(t *testing.T) {
+	const subscriberCount, instrumentCount = 900, 10
+	h := newHarness(t)
+	for range subscriberCount {
+		h.subscribeFrom(1, instrumentCount, instrumentCount)
+	}
+	trader := h.subscribe(1, &kiwarav1.Subscribe{Tickers: true}, session.NewTrader(0))
+	for batchIndex := range 3 {
+		h.settleBatch(instrumentCount)
+		require.Len(t, h.listMessages(trader), batchIndex+1)
+	}
+	require.Zero(t, h.Environment.Counters["deferred_stream_batches"])
 }
 
 func TestCheapStreamsOfOneSourceDelayNoOtherSource(t *testing.T) {

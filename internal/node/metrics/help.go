@@ -79,6 +79,7 @@ var helpByName = map[string]string{
 	"pending_envelopes":            "Accepted envelopes that no cut has included.",
 	"refused_envelopes":            "Envelopes that the gateway refused.",
 	"refused_master_key_requests":  "Requests for an escrow master key that were refused.",
+	"refused_sessions":             "New and standby connections that were closed because the gateway's sockets were saturated.",
 	"refused_subkey_requests":      "Traders' requests for escrow subkeys that were refused.",
 	"rejected_amendment_updates":   "Amendments from other nodes that failed verification.",
 	"requested_chunks":             "Chunks that were requested from other matchers.",

@@ -46,9 +46,10 @@ type Connection struct {
 	pool   *Pool
 	events atomic.Uint32
 	// next and queueIndex are guarded by the pool's mutex.
-	next       *Connection
-	queueIndex uint64
-	isPaced    bool
+	next         *Connection
+	queueIndex   uint64
+	isPaced      bool
+	isBackground atomic.Bool
 	// isInBulkTransfer describes the last turn. It belongs to whoever has set eventScheduled.
 	isInBulkTransfer bool
 
@@ -108,6 +109,9 @@ func (c *Connection) Send(message []byte) {
 		c.postEvents(eventOutput)
 	}
 }
+
+// SetBackground says whether the connection's turns and writes yield to those of the foreground connections, of which it is one at first.
+func (c *Connection) SetBackground(isBackground bool) { c.isBackground.Store(isBackground) }
 
 // Prefetch starts to load what Send uses.
 func (c *Connection) Prefetch() {

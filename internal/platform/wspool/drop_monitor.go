@@ -11,14 +11,16 @@ const (
 	// A drop halves the share of the write rate, down to minRateShare. Each sample without one adds rateShareStep.
 	minRateShare  = 0.3
 	rateShareStep = 0.01
+	// A host that has dropped a packet counts as limited by its interface for dropMemory.
+	dropMemory = 10 * time.Minute
 )
 
 // dropMonitor slows a pacer while the host's interfaces drop outgoing packets. TCP cannot: each connection has only one in flight.
 type dropMonitor struct {
-	countDrops func() uint64
-	sampledAt  time.Time
-	dropCount  uint64
-	share      float64
+	countDrops           func() uint64
+	sampledAt, droppedAt time.Time
+	dropCount            uint64
+	share                float64
 }
 
 // updateShare returns the part of the configured rate that may be used.
@@ -27,6 +29,9 @@ func (m *dropMonitor) updateShare(now time.Time) float64 {
 		return m.share
 	}
 	dropCount := m.countDrops()
+	if dropCount > m.dropCount && !m.sampledAt.IsZero() {
+		m.droppedAt = now
+	}
 	switch {
 	case now.Sub(m.sampledAt) > time.Second:
 		m.share = 1
@@ -37,6 +42,11 @@ func (m *dropMonitor) updateShare(now time.Time) float64 {
 	}
 	m.sampledAt, m.dropCount = now, dropCount
 	return m.share
+}
+
+// hasRecentDrop follows updateShare.
+func (m *dropMonitor) hasRecentDrop(now time.Time) bool {
+	return !m.droppedAt.IsZero() && now.Sub(m.droppedAt) < dropMemory
 }
 
 // countInterfaceDrops returns 0 on a system without /proc.

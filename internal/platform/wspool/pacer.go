@@ -14,6 +14,9 @@ const (
 	// A message of minUnpacedBytes takes several packets, which TCP paces.
 	minUnpacedBytes = 8 << 10
 	pacingInterval  = 2 * time.Millisecond
+	// While the host drops no packets, background connections may add surplusRateFactor times the write rate.
+	// Their turns have a low priority, so only the interface's queue limits them.
+	surplusRateFactor = 2
 )
 
 // GetDefaultWriteRate returns a Config.WritesPerSecond that takes about a quarter of the cores (journal/many-connections.md).
@@ -22,15 +25,25 @@ func GetDefaultWriteRate() int {
 	return writesPerCoreSecond * max(runtime.GOMAXPROCS(0), minCoreCount)
 }
 
-// pacer delays the turns that Send causes, in order, to Config.WritesPerSecond. A connection waits
-// at most once, and then writes all of its messages together, so a backlog lowers the cost of a message.
+// pacer delays the turns that Send causes to Config.WritesPerSecond: the foreground connections in order, and then the others.
+// A connection waits at most once, and then writes all of its messages together, so a backlog lowers the cost of a message.
 type pacer struct {
-	limiter *rate.Limiter
-	// mutex guards waiting and Connection.isPaced. A timer runs while waiting is not empty.
-	mutex   sync.Mutex
-	waiting []*Connection
 	maxRate float64
-	drops   dropMonitor
+	// mutex guards the remaining fields and Connection.isPaced.
+	mutex                   sync.Mutex
+	limiter, surplusLimiter *rate.Limiter
+	// A timer runs while a connection waits in either list.
+	foreground, background []*Connection
+	backlog                backlogMonitor
+	drops                  dropMonitor
+}
+
+func newPacer(writesPerSecond int) *pacer {
+	return &pacer{
+		maxRate: float64(writesPerSecond), drops: dropMonitor{countDrops: countInterfaceDrops},
+		limiter:        rate.NewLimiter(rate.Limit(writesPerSecond), maxBurstWrites),
+		surplusLimiter: rate.NewLimiter(rate.Limit(surplusRateFactor*writesPerSecond), maxBurstWrites),
+	}
 }
 
 // tryPass reports whether connection may write now. Otherwise it posts eventOutput later. A nil pacer delays nothing.
@@ -40,15 +53,24 @@ func (p *pacer) tryPass(connection *Connection) bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.waiting) == 0 {
-		if p.limiter.Allow() {
-			return true
-		}
+	isBackground, isIdle := connection.isBackground.Load(), len(p.foreground)+len(p.background) == 0
+	switch {
+	case isIdle && p.limiter.Allow():
+		return true
+	case isIdle:
 		time.AfterFunc(pacingInterval, p.releaseConnections)
+	case !isBackground && len(p.foreground) == 0 && p.limiter.Allow():
+		return true
 	}
-	if !connection.isPaced {
-		connection.isPaced, p.waiting = true, append(p.waiting, connection)
+	switch {
+	case connection.isPaced:
+	case isBackground:
+		p.background = append(p.background, connection)
+	default:
+		p.foreground = append(p.foreground, connection)
+		p.backlog.observeLength(len(p.foreground))
 	}
+	connection.isPaced = true
 	return false
 }
 
@@ -57,14 +79,37 @@ func (p *pacer) releaseConnections() {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	p.limiter.SetLimitAt(now, rate.Limit(p.maxRate*p.drops.updateShare(now)))
-	released := p.waiting[:min(int(p.limiter.TokensAt(now)), len(p.waiting))]
-	p.limiter.AllowN(now, len(released))
+	if !p.drops.hasRecentDrop(now) {
+		p.background = releaseFirst(p.background, int(p.surplusLimiter.TokensAt(now)), p.surplusLimiter, now)
+	}
+	countTokens := func() int { return int(p.limiter.TokensAt(now)) }
+	p.background = releaseFirst(p.background, (countTokens()+turnsPerBackgroundTurn-1)/turnsPerBackgroundTurn, p.limiter, now)
+	p.foreground = releaseFirst(p.foreground, countTokens(), p.limiter, now)
+	p.background = releaseFirst(p.background, countTokens(), p.limiter, now)
+	p.backlog.observeLength(len(p.foreground))
+	if len(p.foreground)+len(p.background) > 0 {
+		time.AfterFunc(pacingInterval, p.releaseConnections)
+	}
+}
+
+// releaseFirst lets up to maxCount of waiting write with tokens of limiter, and returns the others.
+func releaseFirst(waiting []*Connection, maxCount int, limiter *rate.Limiter, now time.Time) []*Connection {
+	released := waiting[:min(maxCount, len(waiting))]
+	limiter.AllowN(now, len(released))
 	for _, connection := range released {
 		connection.isPaced = false
 		connection.postEvents(eventOutput)
 	}
 	clear(released)
-	if p.waiting = p.waiting[len(released):]; len(p.waiting) > 0 {
-		time.AfterFunc(pacingInterval, p.releaseConnections)
+	return waiting[len(released):]
+}
+
+// hasStandingBacklog is false for a nil pacer.
+func (p *pacer) hasStandingBacklog() bool {
+	if p == nil {
+		return false
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.backlog.isStanding()
 }

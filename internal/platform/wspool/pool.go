@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
@@ -73,10 +71,7 @@ type Pool struct {
 func New(config Config) *Pool {
 	pool := &Pool{config: config, bulkTransfers: make(chan struct{}, 1)}
 	if config.WritesPerSecond > 0 {
-		pool.pacer = &pacer{
-			limiter: rate.NewLimiter(rate.Limit(config.WritesPerSecond), maxBurstWrites),
-			maxRate: float64(config.WritesPerSecond), drops: dropMonitor{countDrops: countInterfaceDrops},
-		}
+		pool.pacer = newPacer(config.WritesPerSecond)
 	}
 	return pool
 }
@@ -86,14 +81,6 @@ func (p *Pool) ConnectionCount() int64 { return p.connectionCount.Load() }
 
 // QueuedBytes returns the length of all connections' unwritten messages.
 func (p *Pool) QueuedBytes() int64 { return p.queuedBytes.Load() }
-
-// HasBacklog reports whether the workers are about 10 ms behind. Handshakes should then wait.
-func (p *Pool) HasBacklog() bool {
-	const minBacklogTurns = 1024
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.queue.length >= minBacklogTurns
-}
 
 // scheduleTurn queues connection, whose eventScheduled the caller has just set.
 func (p *Pool) scheduleTurn(connection *Connection) {

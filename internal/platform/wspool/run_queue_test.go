@@ -1,7 +1,10 @@
 package wspool
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -29,6 +32,36 @@ func TestBulkAndSmallTransfersShareTheTurns(t *testing.T) {
 	}
 	require.Equal(t, []int{16, 33, 35, 36}, bulkTurns)
 	require.Nil(t, queue.popConnection())
+}
+
+func TestBackgroundConnectionsGetAFixedShareOfTheTurns(t *testing.T) {
+	const count = 2 * turnsPerBackgroundTurn
+	var queue runQueue
+	for _, connection := range slices.Concat(newPacedConnections(nil, count, true), newPacedConnections(nil, count, false)) {
+		queue.pushConnection(connection)
+	}
+	var backgroundTurns []int
+	for turn := range 2 * count {
+		if queue.popConnection().isBackground.Load() {
+			backgroundTurns = append(backgroundTurns, turn)
+		}
+	}
+	require.Equal(t, []int{7, 15, 18, 19}, backgroundTurns[:4])
+	require.Nil(t, queue.popConnection())
+}
+
+func TestStandingRunQueueSaturatesThePool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := New(Config{})
+		for _, connection := range newPacedConnections(pool, minBacklogLength, false) {
+			pool.queue.pushConnection(connection)
+		}
+		require.False(t, pool.IsSaturated())
+		time.Sleep(2 * maxBurstDuration)
+		require.True(t, pool.IsSaturated())
+		pool.queue.popConnection()
+		require.False(t, pool.IsSaturated())
+	})
 }
 
 func TestBulkTransferNeverWaitsForLaterSmallOnes(t *testing.T) {

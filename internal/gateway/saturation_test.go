@@ -1,0 +1,34 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func TestSaturatedGatewayRefusesNewClientsAndServesItsOwn(t *testing.T) {
+	cluster, isSaturated := gatewaytest.StartCluster(t), false
+	cluster.Gateways[0].MonitorSaturation(func() bool { return isSaturated })
+	own, standby := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0)
+	standby.callGateway(cluster.NewAuthenticate(standby.hello, 2, gatewaytest.DeriveTraderKey(2)).GetAuthenticate())
+
+	cluster.RunFor(cluster.Network.Parameters.BatchInterval())
+	isSaturated = true
+	standby.sendRequest(&kiwarav1.GetProgress{})
+	for _, refused := range []*testClient{standby, connectClient(t, cluster, 0)} {
+		require.True(t, refused.closed)
+		failure := refused.replies[0][len(refused.replies[0])-1].GetError()
+		require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, failure.GetCode())
+		require.Positive(t, failure.RetryAfterMs)
+	}
+	sealed := own.submitEnvelope(own.sealBuy(1))
+	own.revealEnvelope(sealed, own.waitForVerdict(sealed).Batch)
+	own.waitForOutcome(sealed)
+	require.NotNil(t, own.callGateway(&kiwarav1.GetProgress{}).GetProgress())
+
+	isSaturated = false
+	require.False(t, connectClient(t, cluster, 0, 2).closed)
+}
