@@ -38,6 +38,17 @@ The longest gap in seconds, and the batches that settled. Each row but the first
 The host was shared, and its load varied: even 0.5.0 kept up on one core in a quiet minute. So the single runs on real processes show only that no change suffices alone when throttled.
 The simulator shows a gain of their own for spacing, resend and adaptive. Copies, report and cap have none there. They stay as bounds: on what a reconnection costs, on what a faulty gateway can add to every report, and because no view finishes once it needs more than the cap.
 
+### Again, with both presets
+
+At b70e4e00, with the resend schedule of 0.5.0: 2,000 traders on 200 connections, three gateways and three ledger nodes on two other cores, and a new seed per run. The host's load average was 150 to 250. No run had a violation.
+
+| Preset | Longest gap, throttled | On one core |
+|---|---|---|
+| `single-site` | 1.3, 2.4 and 0.6 s | 1.0, 0.8 and 0.6 s |
+| `low-latency` | **3.3**, 0.8 and 0.7 s | 1.5, 0.7 and 0.8 s |
+
+One run missed the target of 3 s. Its batches took 682 ms on average, against 273 and 294 in the other two, so the host probably gave the matchers less than their 8%. That was not measured.
+
 ## Options that lost
 
 - **Only full chunks from 24 pending on** was not built. Between distant sites 24 to 40 are pending in normal operation, by an estimate from the flush schedule, and the rule would make envelopes miss cuts there.

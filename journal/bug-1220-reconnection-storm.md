@@ -11,4 +11,6 @@
 - **Wrong guess.** That alone was thought to suffice. `TestGatewayDiesDuringABroadcast` kills the primary in every batch, and the delayed dial then made a reveal miss its window, in 12 of 12 seeds.
   A reset after a link of 400 ms still failed, and one of 150 ms would allow an idle client 13 dials a second. So the pacer also starts again when a primary fails that has delivered a trader's records, which an idle client never gets.
 - **Cost.** After a long outage of every gateway, a client returns within 1.5 s instead of 0.6 s.
+- **On real processes,** by `strace`, with an idle Go and an idle TypeScript client, one run of 20 s each: no dial while every matcher was killed, and balances, orders and fills were readable.
+  Against gateways that had restarted meanwhile, each dialed 14 times. With the gateways killed too, they dialed 16 and 18 times.
 - **Tests.** `TestClientDialsAtMostOnceASecondWhileEveryGatewayFails`, `TestExpiryCheckDialsADeadSecondGatewayAtMostOnceASecond`, and "dials back off while every gateway fails" in the TypeScript SDK.

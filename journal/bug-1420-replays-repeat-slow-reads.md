@@ -31,6 +31,10 @@ Four ledger nodes in virtual time, where a read takes 20 ms and each client repe
 | All | 952 | 953 | Under 120 ms |
 
 On real processes with six busy loops, the drain timed out before the changes, in one run. After them every stream was current at the last expiry, about 4 s after the load, with and without the flood.
+With twelve busy loops and a loaded host, each ledger node had under 5% of a core. Batches kept settling and the slowest stream was 11 s behind, but the check timed out earlier, waiting for a moment at which no ledger node lacked a batch.
+
+Without busy loops and with escrow, the check passed three times with the flood, and two times of three without. In the other run, builds on the same cores stalled the matchers, and 0.4% of the envelopes were refused or expired.
+With trader reveals no stream lagged either, but 8% and 4% of the envelopes missed their reveal window, with and without the flood. Nobody paid a fee.
 
 ## Wrong guesses and options that lost
 

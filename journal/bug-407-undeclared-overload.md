@@ -1,4 +1,4 @@
-# Bug 407: an overload is never declared (partly open)
+# Bug 407: an overload is never declared
 
 **Found by** benchmarks at and above the peak.
 
@@ -14,9 +14,24 @@ No stage measures a link. A declared overload changes what large traders get ref
 
 **Test.** `TestTraderBeyondTheOpenShareIsToldOfTheOverload`. It required the long queue that was the bug, and now requires a short one.
 
-**Left: the sockets.** A probe through `Flush` would pass the test, but `Flush` bypasses the pacer, in which the writes of a gateway beyond its packet rate wait. So it was not built. The signal must come from the pacer.
+## Fix for the sockets
 
-**Expected to fail:** `TestGatewayWhoseSocketsFallBehindLimitsItsTraders`.
+A gateway's cost follows its active connections, so it refuses connections and not operations.
+
+- **Signal.** The pacer and the run queue each know since when 1,024 or more connections have waited in them. A burst after a settlement ends within an interval. One second without a break means that the connections need more than the gateway can write or read.
+- **Refusal.** A new connection then gets `OVERLOADED` instead of `Hello`, and a standby at its next message, which is the probe before a failover. Both SDKs already try the other gateways, and dial the next standby after the error's 30 s.
+  The listener accepts only 200 connections a second meanwhile, because a handshake's packets are not paced.
+- **Its own clients** stay. A connection waits in the pacer once, and then gets all of its messages in one write, so their delay is bounded by their number over the write rate.
+- **Nobody can cause the refusal cheaply.** Only a trader's first 32 connections count, and anonymous ones only until their first read or their fifth message. Otherwise two traders that probe on thousands of connections would lock every new client out.
+
+A probe through `Flush` was not built: it bypasses the pacer, in which those writes wait.
+
+MEASURED407
+
+**Tests.** `TestOnlyAStandingBacklogOfForegroundWritesSaturatesThePool`, `TestStandingRunQueueSaturatesThePool`, `TestSaturatedGatewayRefusesNewClientsAndServesItsOwn` and `TestOnlyTheFirstConnectionsOfATraderAreInTheForeground`.
+They replace the expected failure `TestGatewayWhoseSocketsFallBehindLimitsItsTraders`, which asked for the limit on operations that failed below.
+
+**Limit.** The clients of a failed gateway all arrive within that first second, so none of them is refused.
 
 ## Attempt that failed
 
