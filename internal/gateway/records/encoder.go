@@ -74,7 +74,7 @@ func (e *Encoder) EncodeFragment(view *View, selected *Selection, offset int) (F
 	}
 	header := appendVarint(appendVarint(e.fragment.Body[:0], batchField, view.header.Batch), timeField, uint64(view.header.TimeMS))
 	if selected.Proofs || selected.Certificate {
-		header = protowire.AppendBytes(protowire.AppendTag(header, certificateField, protowire.BytesType), view.certificate.Append(nil))
+		header = protowire.AppendBytes(protowire.AppendTag(header, certificateField, protowire.BytesType), view.encodeCertificate())
 	}
 	e.fragment = Fragment{Body: header, Cost: selected.GetLookupCost()}
 	for _, trader := range selected.Traders {

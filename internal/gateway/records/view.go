@@ -17,8 +17,8 @@ import (
 // View locates the sections of one settled batch, and encodes its market data once for
 // all subscribers. It is safe for concurrent use.
 type View struct {
-	header      protocol.ResultHeader
-	certificate *protocol.ResultCertificate
+	header            protocol.ResultHeader
+	encodeCertificate func() []byte
 	// buckets is a hash table of lists in sections, each in the order of traderSection.rank. Trader
 	// IDs are dense and sorted within a slice, so their low bits give few collisions.
 	buckets []int32
@@ -51,9 +51,10 @@ func NewView(batch *ledgerclient.Batch) (*View, error) {
 	const typicalSectionBytes, maxInitialSections = 96, 1 << 17
 	capacity := 1 + min(CountSliceBytes(batch)/typicalSectionBytes, maxInitialSections)
 	view := &View{
-		header: batch.Certificate.Header, certificate: &batch.Certificate, markets: map[protocol.InstrumentID]*market{},
+		header: batch.Certificate.Header, markets: map[protocol.InstrumentID]*market{},
 		buckets: make([]int32, 1<<bits.Len(uint(capacity))), sections: make([]traderSection, 1, capacity),
 	}
+	view.encodeCertificate = sync.OnceValue(func() []byte { return batch.Certificate.Append(nil) })
 	view.encodeTickers = sync.OnceValues(view.buildTickers)
 	for shard, slice := range batch.Slices {
 		sections := protocol.NewSliceReader(slice)

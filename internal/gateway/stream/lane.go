@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -141,7 +140,7 @@ func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, anonymou
 		deliveries[i].isTrading = deliveries[i].isTrading || deliveries[i].rank != math.MaxUint32
 	}
 	admitDeliveries(records.NewMeter(view), deliveries, anonymousLimit)
-	slices.SortFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.rank, b.rank) })
+	sortDeliveries(deliveries, func(sorted *delivery) uint32 { return sorted.rank })
 	parts := slices.Collect(slices.Chunk(deliveries, deliveriesPerTask))
 	errs := make([]error, len(parts))
 	parallel.Run(len(parts), workerCount, func(i int) { errs[i] = encodeFrames(view, parts[i]) })
@@ -172,11 +171,11 @@ func (d *delivery) getPriorityCost() time.Duration {
 // sortForAdmission puts cheap streams first. An anonymous stream counts with the cheaper ones of its source,
 // so that only the sources that use the most fall behind.
 func sortForAdmission(deliveries []delivery) {
-	comparePriorities := func(a, b delivery) int { return cmp.Compare(a.priorityCost, b.priorityCost) }
+	getPriority := func(sorted *delivery) uint32 { return uint32(min(sorted.priorityCost, math.MaxUint32)) }
 	for i := range deliveries {
 		deliveries[i].priorityCost = deliveries[i].getPriorityCost()
 	}
-	slices.SortStableFunc(deliveries, comparePriorities)
+	sortDeliveries(deliveries, getPriority)
 	sourceCosts := map[session.Source]time.Duration{}
 	for i := range deliveries {
 		if current := &deliveries[i]; current.soleTrader < 0 && current.stream.party.IsAnonymous {
@@ -185,7 +184,24 @@ func sortForAdmission(deliveries []delivery) {
 		}
 	}
 	if len(sourceCosts) > 0 {
-		slices.SortStableFunc(deliveries, comparePriorities)
+		sortDeliveries(deliveries, getPriority)
+	}
+}
+
+// sortDeliveries is a stable sort. It sorts integers, because moving the deliveries at each step takes longer than encoding them.
+func sortDeliveries(deliveries []delivery, getKey func(*delivery) uint32) {
+	const indexBits = 32
+	keys := make([]uint64, len(deliveries))
+	for index := range deliveries {
+		keys[index] = uint64(getKey(&deliveries[index]))<<indexBits | uint64(index)
+	}
+	if slices.IsSorted(keys) {
+		return
+	}
+	slices.Sort(keys)
+	unsorted := slices.Clone(deliveries)
+	for index, key := range keys {
+		deliveries[index] = unsorted[uint32(key)]
 	}
 }
 
