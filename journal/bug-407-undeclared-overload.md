@@ -26,7 +26,7 @@ A gateway's cost follows its active connections, so it refuses connections and n
 
 A probe through `Flush` was not built: it bypasses the pacer, in which those writes wait.
 
-MEASURED407
+The [priorities](gateway-writes.md#market-data) are those of market data.
 
 **Tests.** `TestOnlyAStandingBacklogOfForegroundWritesSaturatesThePool`, `TestStandingRunQueueSaturatesThePool`, `TestSaturatedGatewayRefusesNewClientsAndServesItsOwn` and `TestOnlyTheFirstConnectionsOfATraderAreInTheForeground`.
 They replace the expected failure `TestGatewayWhoseSocketsFallBehindLimitsItsTraders`, which asked for the limit on operations that failed below.

@@ -1,0 +1,61 @@
+# A gateway's writes with 50 ms batches
+
+## Problem
+
+At 250,000 operations/s with `low-latency`, the three gateways used 3.5 of the nodes' 17 cores. Each has 667 connections, of which about 560 send an envelope in every batch.
+Each of those got two writes per batch: its acknowledgment and, 20 ms later, its settlement.
+
+## Roofline
+
+Per gateway and second there are 27,000 envelopes in about as many frames, and 12,500 settlements. The costs per call are from the profile below, on loopback, where a write also runs the receiver's TCP.
+
+| Part | Before, of 1.18 cores | With one write, of 1.07 | Floor |
+|---|---|---|---|
+| Writes to clients, with TLS: 11 µs in the kernel | 30% | 16% | 0.15 cores: one per connection and batch |
+| Reads, with TLS and decoding: 4 µs in the kernel | 20% | 23% | 0.08: one per connection and batch, if clients bundle |
+| Session loops | 5% | 6% | 0.02 |
+| Building and queueing frames | 5% | 6% | 0.03 |
+| Chunks to seven matchers, and messages from nodes | 9% | 13% | 0.05: three chunks per batch, and six ledger processes |
+| The scheduler | 8% | 10% | 0.03 |
+
+The rest is encoding settlements, verifying the cut, and collection. The floor is about 0.45 cores per gateway. Half of all time is in the kernel, and 15% in waking and switching threads. No function of the gateway exceeds 1%, apart from prefetches.
+
+## One write per connection and batch
+
+An escrowed envelope needs no action from its trader, so its admission can wait for the connection's next frame. Before, only cuts of 768 or more connections did that, and only for one or two operations, because a waiting acknowledgment had no `NextCut`.
+
+- `NextCut` and `Credit` are now computed when the frame is sent, so every admission of up to 64 envelopes can wait.
+- The acknowledgment and the settlement are one message in the socket's queue. As two, a worker could write between them.
+- The wait ends after one interval. That timer starts after the last acknowledgment is queued, and ends only the waits of its own cut. Before, it could run first, or send the next cut's too.
+- Other verdicts, trader reveals, a limited gateway and a cut that has already settled never wait. Neither does a gateway with fewer than 1,280 acknowledgments a second, which would save under 2% of a core.
+- P1 holds: an order is accepted when its acknowledgment is returned, and a gateway that fails meanwhile only makes the client resend. Clients of 0.5.0 already allow for the wait.
+- `immediate_acknowledgments` opts out. The CLI sets it, because it prints the acknowledgment. The bridges do not use acknowledgments.
+
+`peak` with `low-latency` for 15 s, alternately, on a quiet 32-core machine, without the build's profile. No run failed an operation.
+
+| Commit | Gateway cores | Generator cores | Acknowledged, p50 ms | Settled, p50; p99; p99.9 ms | Held past a cut |
+|---|---|---|---|---|---|
+| b70e4e00 | 3.54, 3.60, 3.45 | 6.51, 6.44, 6.33 | 49, 48, 47 | 68, 66, 66; 105, 100, 98; 121, 114, 108 | 0.35, 0.12, 0.09% |
+| One write | 3.21, 3.30, 3.10 | 6.14, 6.27, 6.06 | 65, 67, 64 | 65, 67, 64; 100, 104, 98; 124, 129, 130 | 0.24, 0.21, 0.24% |
+
+It saves 0.33 gateway cores, where the estimate was 0.6, and 0.27 in the generators. **It costs** 18 ms until the acknowledgment, and the p99.9 was about 15 ms worse.
+More operations missed their cut, probably because the generators now verify acknowledgments shortly before it. That was not traced.
+
+## Market data
+
+All anonymous clients were one owner with 8 ms of nominal time per batch, and each frame cost 10 µs of it. So about 600 subscribers per gateway got live frames, and the others replayed from the ledger.
+That limit protected the traders' writes, which shared one queue with the subscribers'.
+
+- **Priority replaces the limit.** Anonymous connections, and a trader's beyond its first 32, wait in separate lists of the pacer and the run queue, which get what is left and at least an eighth.
+- **Anonymous streams have their own limit** of 70% of the interval, which bounds encoding and bytes. They no longer count against the traders' market data.
+- **They may exceed the write rate** threefold while the host has dropped no packet for ten minutes. At the plain rate, 4,000 frames take 48 ms on seven threads. The traders' rate is unchanged, because [a higher one lost packets](many-connections.md) on separate machines.
+- `BenchmarkMarketBatch`, four runs each on a loaded host: 35 to 44 ms. Encoding the certificate once gave 28 to 31, and sorting integers instead of deliveries 24 to 29.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| The poller runs the turns itself | It saves one wake-up per poll, an estimated 2 to 4%, and a slow receiver would stop all polling |
+| Ledger messages bypass the main loop | About 2% by estimate, and the main loop applies the membership |
+| A decoder for frames of one `Submit` | It would save four of eight allocations, about 1% |
+| Frames as lists of shared parts | Saves a copy and an allocation per subscriber, 7% of a gateway with only subscribers, and needs the socket's queue to keep groups of parts together |
