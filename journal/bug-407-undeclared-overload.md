@@ -19,19 +19,29 @@ No stage measures a link. A declared overload changes what large traders get ref
 A gateway's cost follows its active connections, so it refuses connections and not operations.
 
 - **Signal.** The pacer and the run queue each know since when 1,024 or more connections have waited in them. A burst after a settlement ends within an interval. One second without a break means that the connections need more than the gateway can write or read.
-- **Refusal.** A new connection then gets `OVERLOADED` instead of `Hello`, and a standby at its next message, which is the probe before a failover. Both SDKs already try the other gateways, and dial the next standby after the error's 30 s.
-  The listener accepts only 200 connections a second meanwhile, because a handshake's packets are not paced.
+- **Refusal.** A new connection then gets `OVERLOADED` instead of `Hello`, and a standby at its next probe, which precedes a failover. Both SDKs already try the other gateways, and dial the next standby after the error's 30 s.
+  The listener accepts only 200 connections a second meanwhile, because a handshake's packets are not paced. Further dials time out.
 - **Its own clients** stay. A connection waits in the pacer once, and then gets all of its messages in one write, so their delay is bounded by their number over the write rate.
 - **Nobody can cause the refusal cheaply.** Only a trader's first 32 connections count, and anonymous ones only until their first read or their fifth message. Otherwise two traders that probe on thousands of connections would lock every new client out.
 
 A probe through `Flush` was not built: it bypasses the pacer, in which those writes wait.
 
-The [priorities](gateway-writes.md#market-data) are those of market data.
+**Measured** at a hundredth of the scale, one run each: two gateways with 500 writes a second and a backlog of 64, and 150 new clients a second, which saturate them after 10 s. The figures are those of four market makers that were connected before, in the following 20 s.
+
+| Build | p50, ms | p99, ms | Failed cancels | New clients |
+|---|---|---|---|---|
+| No refusal | 1,296 to 1,647 | 2,847 to 3,867 | Up to 36% | Most waited for 10 to 40 s |
+| Every message of a standby refused, 200 accepts a second | 239 to 545 | 790 to 7,782 | Up to 8% | Refused or late. Four acknowledged operations had no outcome when the run ended |
+| Only its probes refused, 10 accepts a second | 224 to 541 | 566 to 1,319 | 0 | Most timed out in the kernel's queue, or waited for the end of the load |
+
+No real packet limit was tested.
 
 **Tests.** `TestOnlyAStandingBacklogOfForegroundWritesSaturatesThePool`, `TestStandingRunQueueSaturatesThePool`, `TestSaturatedGatewayRefusesNewClientsAndServesItsOwn` and `TestOnlyTheFirstConnectionsOfATraderAreInTheForeground`.
 They replace the expected failure `TestGatewayWhoseSocketsFallBehindLimitsItsTraders`, which asked for the limit on operations that failed below.
 
-**Limit.** The clients of a failed gateway all arrive within that first second, so none of them is refused.
+**Wrong guess.** At first every message of a standby was refused. A client whose probe had been answered then failed over, and was closed by both gateways: by the new one at its `Subscribe`, and by the old one as a standby.
+
+**Limits.** The clients of a failed gateway take over their standbys without a probe, so none of them is refused. A client that loses both connections counts as new, and learns its outcomes only once a gateway accepts it.
 
 ## Attempt that failed
 

@@ -12,8 +12,10 @@ import (
 func TestSaturatedGatewayRefusesNewClientsAndServesItsOwn(t *testing.T) {
 	cluster, isSaturated := gatewaytest.StartCluster(t), false
 	cluster.Gateways[0].MonitorSaturation(func() bool { return isSaturated })
-	own, standby := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0)
-	standby.callGateway(cluster.NewAuthenticate(standby.hello, 2, gatewaytest.DeriveTraderKey(2)).GetAuthenticate())
+	own, standby, promoted := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0), connectClient(t, cluster, 0)
+	for _, client := range []*testClient{standby, promoted} {
+		client.callGateway(cluster.NewAuthenticate(client.hello, 2, gatewaytest.DeriveTraderKey(2)).GetAuthenticate())
+	}
 
 	cluster.RunFor(cluster.Network.Parameters.BatchInterval())
 	isSaturated = true
@@ -27,7 +29,10 @@ func TestSaturatedGatewayRefusesNewClientsAndServesItsOwn(t *testing.T) {
 	sealed := own.submitEnvelope(own.sealBuy(1))
 	own.revealEnvelope(sealed, own.waitForVerdict(sealed).Batch)
 	own.waitForOutcome(sealed)
-	require.NotNil(t, own.callGateway(&kiwarav1.GetProgress{}).GetProgress())
+	promoted.sendRequest(&kiwarav1.Subscribe{Traders: []uint32{2}})
+	for _, served := range []*testClient{promoted, own} {
+		require.NotNil(t, served.callGateway(&kiwarav1.GetProgress{}).GetProgress())
+	}
 
 	isSaturated = false
 	require.False(t, connectClient(t, cluster, 0, 2).closed)

@@ -206,8 +206,7 @@ func getRequestTime(request *kiwarav1.ClientMessage) time.Duration {
 
 func (s *Session) handleRequest(request *request) {
 	g, message := s.gateway, request.ClientMessage
-	// A standby is as much new load as a new session. Its client probes it before it fails over.
-	if message == nil || s.IsStandby() && s.failIfSaturated() {
+	if message == nil {
 		return
 	}
 	switch body := message.Body.(type) {
@@ -218,6 +217,10 @@ func (s *Session) handleRequest(request *request) {
 	case *kiwarav1.ClientMessage_GetProgress:
 		// A current cut in the reply would attract the client until handleTick closes its session.
 		if s.failIfUnavailable() {
+			return
+		}
+		// A standby is as much new load as a new session. Only its probe is refused, because a client that has failed over has no other link.
+		if s.IsStandby() && s.failIfSaturated() {
 			return
 		}
 		s.knowsEscrow = s.knowsEscrow || body.GetProgress.GetCertificate()
@@ -233,7 +236,10 @@ func (s *Session) handleRequest(request *request) {
 		g.loops.Main.Post(func() { g.subkeys.ForwardRequests(s.Session, message.RequestId, body.RequestSubkeys.GetRequests()) })
 	default:
 		s.isSuspended = message.GetAuthenticate() != nil
-		s.hasRead = s.hasRead || !s.isSuspended
+		if !s.isSuspended {
+			s.hasRead = true
+			s.SetStandby(false)
+		}
 		g.loops.Read.Post(func() { s.handleReadRequest(message) })
 	}
 }
@@ -282,9 +288,6 @@ func (s *Session) handleReadRequest(message *kiwarav1.ClientMessage) {
 		s.SendError(message.RequestId, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "%v", err))
 		return
 	}
-	if message.GetAuthenticate() == nil {
-		s.SetStandby(false)
-	}
 	switch body := message.Body.(type) {
 	case *kiwarav1.ClientMessage_Authenticate:
 		if body.Authenticate.GetImmediateAcknowledgments() {
@@ -292,6 +295,7 @@ func (s *Session) handleReadRequest(message *kiwarav1.ClientMessage) {
 		}
 		reads.authenticator.AuthenticateSession(s.Session, message, s.gateway.ingest.GetLatestCut().Batch, func() { s.loop.Post(s.resumeInput) })
 	case *kiwarav1.ClientMessage_Subscribe:
+		s.SetStandby(false) // An earlier Unsubscribe may have been handled meanwhile.
 		reads.publisher.OpenStream(s.Session, message.RequestId, body.Subscribe)
 	case *kiwarav1.ClientMessage_Unsubscribe:
 		reads.publisher.CloseStream(s.Session, message.RequestId)
