@@ -1,6 +1,7 @@
 package ratebench
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -28,9 +29,11 @@ const (
 var (
 	rateDuration = flag.Duration("duration", time.Minute, "the measured time of each row of BenchmarkTraderRate")
 	rateScale    = flag.Float64("rate-scale", 1, "multiplies the rates of BenchmarkTraderRate")
+	presetName   = flag.String("preset", string(protocol.PresetSingleSite), "the network's timing parameters: single-site or low-latency")
+	clientPath   = flag.String("client-executable", "", "the kiwara binary of the bridges and the CLI, if it is not that of the nodes")
 )
 
-// testbed is a running cluster, and the executable of its nodes.
+// testbed is a running cluster, and the executable of its clients.
 type testbed struct {
 	*cluster.Cluster
 	executable string
@@ -80,12 +83,21 @@ func runRows(b *testing.B, duration time.Duration, rows []row) {
 	executable := clustertest.BuildExecutable(b)
 	for _, measured := range rows {
 		b.Run(measured.name, func(b *testing.B) {
-			genesis := protocoltest.NewGenesis()
-			genesis.Parameters.RevealMode = protocol.RevealEscrow
-			started := testbed{clustertest.Start(b, cluster.Options{Executable: executable, Genesis: genesis}), executable}
+			started := testbed{clustertest.Start(b, cluster.Options{Executable: executable, Genesis: buildGenesis(b)}), cmp.Or(*clientPath, executable)}
 			measureRow(b, measured, measured.startPlacer(b, started), duration)
 		})
 	}
+}
+
+func buildGenesis(b *testing.B) *protocol.Genesis {
+	genesis := protocoltest.NewGenesis()
+	parameters, err := protocol.Preset(*presetName).BuildParameters()
+	require.NoError(b, err)
+	provisioned := genesis.Parameters
+	parameters.TestNetwork, parameters.ShardCount, parameters.RevealMode = true, provisioned.ShardCount, protocol.RevealEscrow
+	parameters.TraderQuotaSlots, parameters.MaxOpenOrdersPerTrader = provisioned.TraderQuotaSlots, provisioned.MaxOpenOrdersPerTrader
+	genesis.Parameters = parameters
+	return genesis
 }
 
 // measureRow is open-loop: a call's latency starts at its intended time.
