@@ -18,6 +18,8 @@ const (
 	logoutTimeout   = 2 * time.Second
 	// confirmationDelay is the time from a report to the TestRequest whose answer confirms it.
 	confirmationDelay = 5 * time.Second
+	// maxUnconfirmedReports sends that TestRequest earlier, because the application keeps each report in memory until then.
+	maxUnconfirmedReports = 4096
 	// resendTimeout is the time without progress after which a gap is requested again.
 	resendTimeout = 10 * time.Second
 	// maxQueuedMessages bounds the messages that are kept behind a gap. The resend request also covers the others.
@@ -44,6 +46,8 @@ type session struct {
 	isProbing bool
 	// confirmationTime is when to send a TestRequest, and zero if no report was sent since the last one.
 	confirmationTime time.Time
+	// unconfirmedCount counts those reports.
+	unconfirmedCount int
 	// testRequests maps the TestReqID of at most maxTestRequests unanswered requests to their sequence numbers.
 	testRequests map[string]int
 
@@ -343,6 +347,10 @@ func (s *session) sendReports() (count int) {
 		s.scheduleConfirmation()
 		count++
 	}
+	s.unconfirmedCount += count
+	if s.unconfirmedCount >= maxUnconfirmedReports && s.logoutSequence == 0 {
+		s.sendTestRequest()
+	}
 	return count
 }
 
@@ -355,7 +363,8 @@ func (s *session) scheduleConfirmation() {
 func (s *session) sendTestRequest() {
 	id := rand.Text()
 	sequence := s.sendMessage(NewMessage(enum.MsgType_TEST_REQUEST, Field{tag.TestReqID, id}))
-	if s.confirmationTime = (time.Time{}); len(s.testRequests) == maxTestRequests {
+	s.confirmationTime, s.unconfirmedCount = time.Time{}, 0
+	if len(s.testRequests) == maxTestRequests {
 		clear(s.testRequests)
 	}
 	s.testRequests[id] = sequence
