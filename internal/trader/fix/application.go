@@ -112,13 +112,7 @@ func (a *application) SetNextTargetSequence(sequence int) error {
 }
 
 func (a *application) StoreMessage(sequence int, encoded []byte) error {
-	e := newMessageEntry(sequence, encoded)
-	e.NextSenderSequence, e.NeedsConfirmation = sequence+1, isReport(encoded)
-	return a.journal.stageEntry(func(*state) *entry { return e })
-}
-
-func newMessageEntry(sequence int, encoded []byte) *entry {
-	return &entry{Message: encoded, MessageSequence: sequence}
+	return a.journal.stageMessage(sequence, encoded)
 }
 
 func (a *application) ReadMessage(sequence int) ([]byte, error) {

@@ -1,6 +1,9 @@
 package fix
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // sentReport is a report that has left the outbox under a sequence number.
 type sentReport struct {
@@ -16,7 +19,7 @@ func (s *state) applyDelivery(e *entry) {
 			s.Outbox[index].IsResend = true
 		}
 	}
-	if isReport(e.Message) && len(s.Outbox) > 0 {
+	if (e.NeedsConfirmation || isReport(e.Message)) && len(s.Outbox) > 0 {
 		if e.NeedsConfirmation {
 			s.unconfirmed = append(s.unconfirmed, sentReport{s.Outbox[0], e.MessageSequence})
 		}
@@ -25,6 +28,7 @@ func (s *state) applyDelivery(e *entry) {
 	for len(s.unconfirmed) > 0 && s.unconfirmed[0].sequence <= e.ConfirmedSequence {
 		s.unconfirmed = s.unconfirmed[1:]
 	}
+	s.NextSenderSequence = cmp.Or(e.NextSenderSequence, s.NextSenderSequence)
 }
 
 // requeueUnconfirmed moves the unconfirmed reports to the front of the outbox, because no resend request can recover

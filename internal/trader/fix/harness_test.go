@@ -151,7 +151,7 @@ func (h *harness) takeReports() (messages [][]string) {
 	for _, r := range h.journal.state.Outbox {
 		message := r.buildMessage(h.catalog)
 		messages = append(messages, validateReport(h.t, message))
-		h.commit(newMessageEntry(len(messages), message.Encode()))
+		h.commit(&entry{Message: message.Encode(), MessageSequence: len(messages)})
 	}
 	require.Empty(h.t, h.journal.state.Outbox)
 	return messages

@@ -49,8 +49,7 @@ type journal struct {
 	state *state
 	// closedSpace is that of state.closed.
 	closedSpace *scratchSpace
-	// staged holds the entries that are applied to state and not yet in log.
-	staged []*entry
+	staged      []stagedRecord
 	// stagedCount and durableCount count the entries since the journal was opened.
 	stagedCount, durableCount uint64
 	err                       error
@@ -117,21 +116,6 @@ func (j *journal) flushWithSessionFile(owned *ownership) error {
 	return j.recordError(owned.writeFiles(j.directory))
 }
 
-// decodeEntry fails for a checkpoint that does not belong to id.
-func decodeEntry(record []byte, id identity) (*entry, error) {
-	e := &entry{}
-	if err := json.Unmarshal(record, e); err != nil || e.Checkpoint == nil {
-		return e, err
-	}
-	if e.Checkpoint.Identity.Version == 1 {
-		id.Version = 1
-	}
-	if e.Checkpoint.Identity != id {
-		return nil, fmt.Errorf("%w: the journal belongs to %+v, expected %+v", errForeignJournal, e.Checkpoint.Identity, id)
-	}
-	return e, nil
-}
-
 func (j *journal) replayRecord(position storage.Position, record []byte, id identity) error {
 	e, err := decodeEntry(record, id)
 	switch {
@@ -143,7 +127,9 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 		j.clearMessagePositions()
 	case j.state != nil: // Pruning may leave entries before the first checkpoint.
 		j.state.apply(e)
-		j.indexMessage(e, position)
+		if e.Message != nil {
+			j.indexMessage(position)
+		}
 	}
 	return nil
 }
@@ -158,10 +144,9 @@ func (j *journal) clearMessagePositions() {
 	j.messagePositions = scratchLog{space: j.messagePositions.space}
 }
 
-func (j *journal) indexMessage(e *entry, position storage.Position) {
-	if e.Message != nil {
-		j.messagePositions.appendBytes(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, position.Segment), uint64(position.Offset)))
-	}
+func (j *journal) indexMessage(position storage.Position) {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, positionBytes), position.Segment)
+	j.messagePositions.appendBytes(binary.BigEndian.AppendUint64(encoded, uint64(position.Offset)))
 }
 
 func (j *journal) hasFailed() bool { return readState(j, func(*state) bool { return j.err != nil }) }
@@ -186,9 +171,23 @@ func (j *journal) stageEntry(build func(*state) *entry) error {
 		return err
 	}
 	j.state.apply(e)
-	j.staged = append(j.staged, e)
+	j.staged = append(j.staged, stagedRecord{entry: e})
 	j.stagedCount++
 	return j.recordError(j.closedSpace.err)
+}
+
+// stageMessage is stageEntry for a sent message.
+func (j *journal) stageMessage(sequence int, message []byte) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.err != nil {
+		return j.err
+	}
+	e := newMessageEntry(sequence, message)
+	j.state.applyDelivery(&e)
+	j.staged = append(j.staged, stagedRecord{sequence: sequence, message: message})
+	j.stagedCount++
+	return nil
 }
 
 // flush makes the staged entries durable. Further entries can be staged meanwhile.
@@ -213,10 +212,10 @@ func (j *journal) prepareFlush() func() error {
 // writeStaged requires logMutex.
 func (j *journal) writeStaged() {
 	j.mutex.Lock()
-	entries, entryCount := j.staged, j.stagedCount
+	staged, entryCount := j.staged, j.stagedCount
 	j.staged = nil
 	j.mutex.Unlock()
-	err := j.writeEntries(entries)
+	err := j.writeRecords(staged)
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if j.recordError(err) == nil {
@@ -224,15 +223,24 @@ func (j *journal) writeStaged() {
 	}
 }
 
-// writeEntries requires logMutex.
-func (j *journal) writeEntries(entries []*entry) error {
-	records, errs := make([][]byte, len(entries)), make([]error, len(entries))
-	parallel.ForEach(len(entries), func(index int) { records[index], errs[index] = json.Marshal(entries[index]) })
+// writeRecords requires logMutex.
+func (j *journal) writeRecords(staged []stagedRecord) error {
+	encoded, errs := make([][]byte, len(staged)), make([]error, len(staged))
+	parallel.ForEach(len(staged), func(index int) {
+		if staged[index].entry != nil {
+			encoded[index], errs[index] = json.Marshal(staged[index].entry)
+		}
+	})
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	for index, e := range entries {
-		j.indexMessage(e, j.log.Append(records[index]))
+	header := make([]byte, 0, messageHeaderBytes)
+	for index, record := range staged {
+		if record.entry != nil {
+			j.log.Append(encoded[index])
+		} else {
+			j.indexMessage(j.log.Append(appendMessageHeader(header, record.sequence), record.message))
+		}
 	}
 	return cmp.Or(j.log.Sync(), j.messagePositions.space.err)
 }
@@ -262,9 +270,11 @@ func (j *journal) readMessage(sequence int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var e entry
-	err = json.Unmarshal(record, &e)
-	return e.Message, err
+	e, err := decodeEntry(record, identity{})
+	if err != nil {
+		return nil, err
+	}
+	return e.Message, nil
 }
 
 // resetSession also compacts the journal to one checkpoint, which includes the staged entries.
@@ -283,7 +293,7 @@ func (j *journal) resetSession() error {
 	j.staged = nil
 	j.clearMessagePositions()
 	start := j.log.End()
-	if err := j.recordError(j.writeEntries([]*entry{{Checkpoint: j.state}})); err != nil {
+	if err := j.recordError(j.writeRecords([]stagedRecord{{entry: &entry{Checkpoint: j.state}}})); err != nil {
 		return err
 	}
 	return j.log.Prune(start)

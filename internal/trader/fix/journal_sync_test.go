@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/fixture"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
@@ -39,7 +41,7 @@ func TestRequestIsNotSubmittedUnlessItIsDurable(t *testing.T) {
 
 func TestJournalWithoutItsFirstSegmentIsRefused(t *testing.T) {
 	h := newHarness(t)
-	require.NoError(t, h.journal.commit(newMessageEntry(1, make([]byte, journalSegmentBytes))))
+	require.NoError(t, h.journal.commit(&entry{Message: make([]byte, journalSegmentBytes)}))
 	require.NoError(t, h.journal.commit(&entry{NextTargetSequence: 9}))
 	require.NoError(t, h.journal.close())
 	names, err := h.disk.Root().List()
@@ -49,4 +51,27 @@ func TestJournalWithoutItsFirstSegmentIsRefused(t *testing.T) {
 		_, err = openJournal(h.disk.Root(), testIdentity, &diskWatchdog{})
 		require.ErrorContains(t, err, "starts in segment 2 and has no checkpoint")
 	}
+}
+
+func TestSentMessageIsReplayedFromItsRecord(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA + "40=1")
+	message := h.journal.state.Outbox[0].buildMessage(h.catalog).Encode()
+	require.NoError(t, h.journal.stageMessage(1, message))
+	require.NoError(t, h.journal.flush())
+	h.crashAndRecover()
+	require.Empty(t, h.journal.state.Outbox)
+	require.Len(t, h.journal.state.unconfirmed, 1)
+	require.Equal(t, 2, h.journal.state.NextSenderSequence)
+	stored, err := h.journal.readMessage(1)
+	require.NoError(t, err)
+	require.Equal(t, message, stored)
+
+	var lastRecord []byte
+	_, err = storage.ScanLog(h.disk.Root(), storage.LogOptions{}, func(_ storage.Position, record []byte) error {
+		lastRecord = record
+		return nil
+	})
+	require.NoError(t, err)
+	fixture.CheckBytes(t, "message-record", lastRecord)
 }

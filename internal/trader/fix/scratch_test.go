@@ -73,8 +73,9 @@ func TestMessagesAreReadAfterTheirPositionsLeaveMemory(t *testing.T) {
 	j := newHarness(t).journal
 	j.messagePositions.appendBytes(make([]byte, earlierCount*positionBytes))
 	messages := []string{"stored", "buffered"}
-	for _, message := range messages {
-		require.NoError(t, j.commit(&entry{Message: []byte(message)}))
+	for index, message := range messages {
+		require.NoError(t, j.stageMessage(earlierCount+index+1, []byte(message)))
+		require.NoError(t, j.flush())
 	}
 	require.Len(t, j.messagePositions.buffer, positionBytes)
 	for index, expected := range messages {

@@ -304,7 +304,6 @@ func (s *state) apply(e *entry) {
 		s.BarrierID, s.LastID = e.BarrierID, e.BarrierID
 	}
 	s.applyDelivery(e)
-	s.NextSenderSequence = cmp.Or(e.NextSenderSequence, s.NextSenderSequence)
 	s.NextTargetSequence = cmp.Or(e.NextTargetSequence, s.NextTargetSequence)
 }
 
