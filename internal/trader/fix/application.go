@@ -3,7 +3,6 @@ package fix
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/quickfixgo/enum"
@@ -20,21 +19,13 @@ type application struct {
 	stagedBundles []bundle
 }
 
-// PeekReports builds the messages in parallel and without the journal's lock, because a queued report never changes.
-func (a *application) PeekReports(maxCount int) []fixsession.Message {
-	const reportsPerTask = 128
+// PeekReports returns a builder that needs no lock, because a queued report never changes.
+func (a *application) PeekReports(maxCount int) (int, fixsession.ReportBuilder) {
 	reports := readState(a.journal, func(s *state) []*report { return slices.Clone(s.Outbox[:min(maxCount, len(s.Outbox))]) })
-	messages, catalog := make([]fixsession.Message, len(reports)), a.catalog.Load()
-	var tasks sync.WaitGroup
-	for first := 0; first < len(reports); first += reportsPerTask {
-		tasks.Go(func() {
-			for i := first; i < min(first+reportsPerTask, len(reports)); i++ {
-				messages[i] = reports[i].buildMessage(catalog)
-			}
-		})
+	catalog := a.catalog.Load()
+	return len(reports), func(index int, buffer fixsession.Message) fixsession.Message {
+		return reports[index].appendFields(buffer, catalog)
 	}
-	tasks.Wait()
-	return messages
 }
 
 func (a *application) HandleRequest(message fixsession.Message, arrivalTime time.Time) (rejection quickfix.MessageRejectError, err error) {

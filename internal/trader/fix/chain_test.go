@@ -125,7 +125,7 @@ func (s *chainSimulation) settleRecords(records ...protocol.Record) {
 func (s *chainSimulation) applyEntry(e *entry) {
 	s.state.apply(e)
 	for _, r := range s.state.Outbox {
-		message := r.buildMessage(s.catalog)
+		message := r.appendFields(nil, s.catalog)
 		listed := validateReport(s.t, message)
 		if r.Fill == nil {
 			s.answerCounts[message.GetValue(tag.ClOrdID)]++

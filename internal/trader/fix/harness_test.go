@@ -149,7 +149,7 @@ func encodeRecords(records ...protocol.Record) (encoded []byte) {
 // takeReports empties the outbox.
 func (h *harness) takeReports() (messages [][]string) {
 	for _, r := range h.journal.state.Outbox {
-		message := r.buildMessage(h.catalog)
+		message := r.appendFields(nil, h.catalog)
 		messages = append(messages, validateReport(h.t, message))
 		h.commit(&entry{Message: message.Encode(), MessageSequence: len(messages)})
 	}

@@ -161,8 +161,11 @@ func markResent(text string, sentTime time.Time) string {
 func (p *process) takeReports() []fixsession.Message {
 	const maxCount = 1 << 20
 	p.waitUntilIdle()
-	reports := p.application.PeekReports(maxCount)
-	for _, message := range reports {
+	count, build := p.application.PeekReports(maxCount)
+	reports := make([]fixsession.Message, count)
+	for index := range reports {
+		message := build(index, nil)
+		reports[index] = message
 		require.NoError(p.t, p.application.StoreMessage(p.application.GetNextSenderSequence(), message.Encode()))
 	}
 	require.NoError(p.t, p.application.PrepareFlush()())

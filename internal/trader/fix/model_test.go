@@ -206,7 +206,7 @@ func (s *randomSession) checkOrders(p *process) {
 		}
 		require.NotContains(s.t, book, o.ClientOrderID)
 		book[o.ClientOrderID] = bookOrder{o.Order, o.TotalLots - o.FilledLots}
-		status := newExecutionReport(o, enum.ExecType_ORDER_STATUS, statusExecID, 0).buildMessage(p.bridge.catalog.Load())
+		status := newExecutionReport(o, enum.ExecType_ORDER_STATUS, statusExecID, 0).appendFields(nil, p.bridge.catalog.Load())
 		require.Contains(s.t, s.terms, o.ClOrdID)
 		for field, value := range s.terms[o.ClOrdID] {
 			require.Equal(s.t, value, status.GetValue(field), "tag %d of %s", field, o.ClOrdID)

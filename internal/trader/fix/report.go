@@ -105,8 +105,8 @@ func newCancelRejection(clOrdID, origClOrdID string, target *order, isReplace bo
 	}}
 }
 
-func (r *report) buildMessage(catalog *client.Catalog) fixsession.Message {
-	message := fixsession.NewMessage(r.Type, r.Route...)
+func (r *report) appendFields(message fixsession.Message, catalog *client.Catalog) fixsession.Message {
+	message = append(append(message, fixsession.Field{Tag: tag.MsgType, Value: string(r.Type)}), r.Route...)
 	if r.IsResend {
 		message.AddField(tag.PossResend, "Y")
 	}

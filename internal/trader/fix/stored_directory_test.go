@@ -55,7 +55,7 @@ func TestDirectoriesOfRelease050ReplayToIdenticalReports(t *testing.T) {
 			var e entry
 			require.NoError(t, json.Unmarshal(record, &e))
 			if e.Message != nil {
-				require.Equal(t, string(e.Message), string(replayed.state.Outbox[0].buildMessage(catalog).Encode()), path)
+				require.Equal(t, string(e.Message), string(replayed.state.Outbox[0].appendFields(nil, catalog).Encode()), path)
 				messageCount++
 			}
 			return replayed.replayRecord(position, record, testIdentity)
@@ -67,11 +67,11 @@ func TestDirectoriesOfRelease050ReplayToIdenticalReports(t *testing.T) {
 		require.NoError(t, err)
 		derived := storedDirectory{Files: stored.Files, Statuses: map[string]string{}}
 		for _, r := range j.state.Outbox {
-			derived.Outbox = append(derived.Outbox, string(r.buildMessage(catalog).Encode()))
+			derived.Outbox = append(derived.Outbox, string(r.appendFields(nil, catalog).Encode()))
 		}
 		for clOrdID := range stored.Statuses {
 			status := newExecutionReport(j.state.findChain(clOrdID), enum.ExecType_ORDER_STATUS, statusExecID, 0)
-			derived.Statuses[clOrdID] = string(status.buildMessage(catalog).Encode())
+			derived.Statuses[clOrdID] = string(status.appendFields(nil, catalog).Encode())
 		}
 		for _, o := range j.state.listActiveOrders(orderScope{}) {
 			derived.Active = append(derived.Active, o.ClientOrderID)

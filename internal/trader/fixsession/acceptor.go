@@ -52,8 +52,8 @@ type Application interface {
 	ConfirmMessages(lastSequence int) error
 	// ResetSequences sets both sequence numbers to 1, and queues the unconfirmed reports again.
 	ResetSequences() error
-	// PeekReports returns the first queued reports, at most maxCount.
-	PeekReports(maxCount int) []Message
+	// PeekReports returns the number of the first queued reports, at most maxCount, and a function that builds each.
+	PeekReports(maxCount int) (count int, build ReportBuilder)
 	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
 	HandleRequest(request Message, arrivalTime time.Time) (quickfix.MessageRejectError, error)
 	// HandleInvalidMessage reports a message that the session rejects instead of passing it to HandleRequest.
@@ -64,6 +64,9 @@ type Application interface {
 	// HandleDisconnect reports that an authenticated connection has ended, with or without a logout.
 	HandleDisconnect()
 }
+
+// ReportBuilder appends the fields of the report at index to buffer, which is empty. Its calls may overlap.
+type ReportBuilder func(index int, buffer Message) Message
 
 // Config describes the session.
 type Config struct {

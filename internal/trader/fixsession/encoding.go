@@ -22,6 +22,7 @@ const (
 	maxBodyBytes = 16 << 10
 	// maxPrefixBytes bounds the fields BeginString (8) and BodyLength (9) together.
 	maxPrefixBytes = 64
+	maxNumberBytes = len("2147483647" + delimiter)
 	checkSumBytes  = len("10=000" + delimiter)
 )
 
@@ -58,7 +59,7 @@ func splitFrame(data []byte, _ bool) (advance int, frame []byte, err error) {
 	if len(data) < end {
 		return 0, nil, nil
 	}
-	if string(data[bodyEnd-1:end]) != delimiter+formatCheckSum(data[:bodyEnd]) {
+	if data[bodyEnd-1] != delimiter[0] || !bytes.Equal(data[bodyEnd:end], appendCheckSum(make([]byte, 0, checkSumBytes), data[:bodyEnd])) {
 		return findNextStart(data), []byte{}, nil
 	}
 	return end, data[:end], nil
@@ -73,13 +74,13 @@ func findNextStart(data []byte) int {
 	return offset
 }
 
-func formatCheckSum(data []byte) string {
+// appendCheckSum appends the field that follows data.
+func appendCheckSum(buffer, data []byte) []byte {
 	var sum byte
 	for _, value := range data {
 		sum += value
 	}
-	const padding = 1000 // It gives the sum three digits after a leading 1.
-	return "10=" + strconv.Itoa(padding + int(sum))[1:] + delimiter
+	return append(append(buffer, "10="...), '0'+sum/100, '0'+sum/10%10, '0'+sum%10, delimiter[0])
 }
 
 // parseMessage parses a token of newFrameScanner.
@@ -115,21 +116,41 @@ func parseNumber(text string) int {
 // Encode returns the frame of m, which starts with MsgType and has the header fields before the others.
 // A delimiter in a value, such as a gateway's error text, becomes a space. No outgoing message has a data field.
 func (m Message) Encode() []byte {
-	const maxFieldOverheadBytes = len("00000=" + delimiter)
-	// The prefix is written last, at the end of the space before the body.
-	capacity := maxPrefixBytes + checkSumBytes
+	const prefix = "8=" + quickfix.BeginStringFIX44 + delimiter + "9="
+	bodyBytes := 0
 	for _, f := range m {
-		capacity += len(f.Value) + maxFieldOverheadBytes
+		bodyBytes += len(formatTag(f.Tag)) + len(f.Value) + len(delimiter)
 	}
-	buffer := make([]byte, maxPrefixBytes, capacity)
+	frame := append(make([]byte, 0, len(prefix)+maxNumberBytes+bodyBytes+checkSumBytes), prefix...)
+	frame = append(strconv.AppendInt(frame, int64(bodyBytes), 10), delimiter...)
 	for _, f := range m {
-		buffer = strconv.AppendInt(buffer, int64(f.Tag), 10)
-		buffer = append(append(append(buffer, '='), strings.ReplaceAll(f.Value, delimiter, " ")...), delimiter...)
+		frame = append(frame, formatTag(f.Tag)...)
+		for index := range len(f.Value) {
+			character := f.Value[index]
+			if character == delimiter[0] {
+				character = ' '
+			}
+			frame = append(frame, character)
+		}
+		frame = append(frame, delimiter...)
 	}
-	prefix := "8=" + quickfix.BeginStringFIX44 + delimiter + "9=" + strconv.Itoa(len(buffer)-maxPrefixBytes) + delimiter
-	frame := buffer[maxPrefixBytes-len(prefix):]
-	copy(frame, prefix)
-	return append(frame, formatCheckSum(frame)...)
+	return appendCheckSum(frame, frame)
+}
+
+// standardTagTexts holds the results of formatTag.
+var standardTagTexts = func() (texts [lastStandardTag + 1]string) {
+	for number := range texts {
+		texts[number] = strconv.Itoa(number) + "="
+	}
+	return texts
+}()
+
+// formatTag returns the bytes before a field's value.
+func formatTag(fieldTag quickfix.Tag) string {
+	if fieldTag >= 0 && fieldTag <= lastStandardTag {
+		return standardTagTexts[fieldTag]
+	}
+	return strconv.Itoa(int(fieldTag)) + "="
 }
 
 // encodeDuplicate encodes a sent message for a resend.

@@ -56,12 +56,12 @@ func (a *echoApplication) StoreMessage(_ int, encoded []byte) error {
 	return nil
 }
 
-func (a *echoApplication) PeekReports(maxCount int) (reports []Message) {
-	for _, id := range a.queuedIDs[:min(maxCount, len(a.queuedIDs))] {
-		reports = append(reports, NewMessage(enum.MsgType_ORDER_CANCEL_REJECT, Field{tag.OrderID, "NONE"}, Field{tag.OrdStatus, "8"},
-			Field{tag.OrigClOrdID, "X"}, Field{tag.CxlRejResponseTo, "1"}, Field{tag.ClOrdID, id}, Field{tag.Text, id}))
+func (a *echoApplication) PeekReports(maxCount int) (int, ReportBuilder) {
+	return min(maxCount, len(a.queuedIDs)), func(index int, _ Message) Message {
+		id := a.queuedIDs[index]
+		return NewMessage(enum.MsgType_ORDER_CANCEL_REJECT, Field{tag.OrderID, "NONE"}, Field{tag.OrdStatus, "8"},
+			Field{tag.OrigClOrdID, "X"}, Field{tag.CxlRejResponseTo, "1"}, Field{tag.ClOrdID, id}, Field{tag.Text, id})
 	}
-	return reports
 }
 
 func (a *echoApplication) HandleRequest(request Message, arrivalTime time.Time) (quickfix.MessageRejectError, error) {

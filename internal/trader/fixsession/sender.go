@@ -69,20 +69,30 @@ func (s *sender) encodeMessageAt(m Message, sequence int, sendingTime string) []
 	}
 	complete = append(complete, m[1:]...)
 	encoded := complete.Encode()
-	index := slices.IndexFunc(complete, func(f Field) bool { return f.Tag == tag.Text })
-	if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 && index >= 0 {
+	excessBytes := s.getExcessBytes(encoded)
+	if excessBytes <= 0 {
+		return encoded
+	}
+	if index := slices.IndexFunc(complete, func(f Field) bool { return f.Tag == tag.Text }); index >= 0 {
 		text := complete[index].Value
 		complete[index].Value = cmp.Or(strings.ToValidUTF8(text[:max(0, len(text)-excessBytes)], ""), "-")
-		return complete.Encode()
 	}
-	return encoded
+	return complete.Encode()
 }
 
-// encodeMessages is encodeMessage for consecutive sequence numbers, on several cores.
-func (s *sender) encodeMessages(messages []Message, firstSequence int) [][]byte {
-	frames := make([][]byte, len(messages))
-	sendingTime := s.formatSendingTime()
-	parallel.ForEach(len(messages), func(index int) { frames[index] = s.encodeMessageAt(messages[index], firstSequence+index, sendingTime) })
+// encodeReports builds and encodes the next reports with consecutive sequence numbers, on several cores.
+func (s *sender) encodeReports(firstSequence int) [][]byte {
+	count, build := s.Application.PeekReports(maxReportsPerRound)
+	if count == 0 {
+		return nil
+	}
+	frames, sendingTime := make([][]byte, count), s.formatSendingTime()
+	parallel.ForEachRange(count, func(start, end int) {
+		buffer := make(Message, 0, usualFieldCount)
+		for index := start; index < end; index++ {
+			frames[index] = s.encodeMessageAt(build(index, buffer), firstSequence+index, sendingTime)
+		}
+	})
 	return frames
 }
 

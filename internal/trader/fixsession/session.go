@@ -338,7 +338,7 @@ func (s *session) sendReports() (count int) {
 		return 0
 	}
 	firstSequence := s.Application.GetNextSenderSequence()
-	for _, encoded := range s.encodeMessages(s.Application.PeekReports(maxReportsPerRound), firstSequence) {
+	for _, encoded := range s.encodeReports(firstSequence) {
 		if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 {
 			s.sendLogout(fmt.Sprintf("MaxMessageSize (383) is %d, and the next report needs %d", s.maxMessageBytes, s.maxMessageBytes+excessBytes))
 			break
