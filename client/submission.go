@@ -67,7 +67,8 @@ func (c *Client) PlaceOrder(ctx context.Context, trader TraderID, order Order) (
 	if err := ctx.Err(); err != nil {
 		return placed, err
 	}
-	submission, err := c.sendOperations(trader, NewPlaceOrder(order))
+	// A conversion would take enough stack to double that of each caller's goroutine, under the client's lock.
+	submission, err := c.sendOperations(trader, protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order(order)})
 	if err != nil {
 		return placed, err
 	}
@@ -120,7 +121,7 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 // batch. Each succeeds or fails by itself. Submit does not block; after an error nothing was sent.
 // Under overload, that error is an *EnvelopeError with StatusRefused.
 func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, error) {
-	submission, err := c.sendOperations(trader, operations...)
+	submission, err := c.sendOperations(trader, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
 	if err != nil {
 		return nil, err
 	}
@@ -131,8 +132,8 @@ func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, 
 }
 
 // sendOperations returns a Submission without its submitted operations.
-func (c *Client) sendOperations(trader TraderID, operations ...Operation) (Submission, error) {
-	sent, err := c.connection.Submit(trader, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
+func (c *Client) sendOperations(trader TraderID, operations ...protocol.Operation) (Submission, error) {
+	sent, err := c.connection.Submit(trader, operations...)
 	if err != nil {
 		return Submission{}, wrapOverload(err)
 	}

@@ -32,6 +32,9 @@ type Client struct {
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 
+	// submitMutex is taken before mutex, so that at most one submission waits for that. A received frame would otherwise
+	// wait behind every caller of a backlog, until the cut is too old to seal their operations.
+	submitMutex sync.Mutex
 	// mutex guards the remaining fields. It is held during every call to and from core.
 	mutex   sync.Mutex
 	core    *clientcore.Core

@@ -63,6 +63,8 @@ type Submission struct {
 
 // Submit appends operations to one envelope of trader.
 func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operation) (Submission, error) {
+	c.submitMutex.Lock()
+	defer c.submitMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.checkBacklog(); err != nil {
@@ -82,6 +84,8 @@ func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operati
 
 // Enqueue is Submit without signals. Config.OnEnvelope reports the outcome, with tag.
 func (c *Client) Enqueue(trader protocol.TraderID, tag int64, operations ...protocol.Operation) error {
+	c.submitMutex.Lock()
+	defer c.submitMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.checkBacklog(); err != nil {
