@@ -201,6 +201,7 @@ func (b *bridge) connectAndServe(ctx context.Context, env environment) (err erro
 	defer stopBackground()
 	workers.Go(func() { b.finishStart(background, env) })
 	workers.Go(func() { b.retryCancels(background) })
+	workers.Go(func() { b.journal.flushPeriodically(background) })
 	workers.Go(func() {
 		select {
 		case <-background.Done():
@@ -287,7 +288,9 @@ func (b *bridge) handleSettlement(settlement *client.Settlement) {
 	if !b.isFollowing {
 		return
 	}
-	b.commitOutcome(func(s *state) *entry {
+	// A sync for each batch would fall behind on a disk that takes longer than the interval. The session syncs before it
+	// writes a report, and a start repeats the batches that the journal lacks.
+	b.stageOutcome(func(s *state) *entry {
 		if settlement.Batch <= *s.Batch { // The stream of a first start may begin before its journal.
 			return nil
 		}
@@ -300,20 +303,25 @@ func (b *bridge) handleSettlement(settlement *client.Settlement) {
 }
 
 func (b *bridge) failRequests(cause error, ids ...uint64) {
-	b.commitOutcome(func(*state) *entry {
+	b.stageOutcome(func(*state) *entry {
 		return &entry{FailedIDs: ids, Reason: cause.Error(), TimeMS: time.Now().UnixMilli()}
 	})
 }
 
-// commitOutcome commits an entry that may queue reports. A failure ends serving through journal.failed.
+// commitOutcome is stageOutcome and a flush.
 func (b *bridge) commitOutcome(build func(*state) *entry) {
+	b.stageOutcome(build)
+	_ = b.journal.flush()
+}
+
+// stageOutcome stages an entry that may queue reports. A failure ends serving through journal.failed.
+func (b *bridge) stageOutcome(build func(*state) *entry) {
 	_ = b.journal.stageEntry(build)
 	if readState(b.journal, func(s *state) bool { return s.Session.isFenced() }) {
 		b.stopServing(errFenced)
 	}
-	select { // The session numbers the reports during the sync, and writes them after it.
+	select {
 	case b.outboxChanged <- struct{}{}:
 	default:
 	}
-	_ = b.journal.flush()
 }

@@ -2,6 +2,7 @@ package fix
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -193,6 +194,13 @@ func (j *journal) stageMessage(sequence int, message []byte) error {
 // flush makes the staged entries durable. Further entries can be staged meanwhile.
 func (j *journal) flush() error { return j.prepareFlush()() }
 
+// flushPeriodically runs until ctx ends. It covers the entries that no message follows.
+func (j *journal) flushPeriodically(ctx context.Context) {
+	for retryPolicy.Wait(ctx, 0) == nil {
+		_ = j.flush() // It closes j.failed.
+	}
+}
+
 // prepareFlush returns a flush of the entries that are staged now. It needs no sync if another has included them.
 func (j *journal) prepareFlush() func() error {
 	entryCount := readState(j, func(*state) uint64 { return j.stagedCount })
@@ -301,6 +309,7 @@ func (j *journal) resetSession() error {
 
 // close returns the error that failed the journal, if any.
 func (j *journal) close() error {
+	_ = j.flush() // It sets j.err.
 	j.logMutex.Lock()
 	defer j.logMutex.Unlock()
 	j.mutex.Lock()

@@ -5,12 +5,15 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func TestRestartAfterAFailedSyncRecoversOnlyDurableEntries(t *testing.T) {
@@ -74,4 +77,25 @@ func TestSentMessageIsReplayedFromItsRecord(t *testing.T) {
 	})
 	require.NoError(t, err)
 	fixture.CheckBytes(t, "message-record", lastRecord)
+}
+
+// A goroutine that waits for a mutex stops virtual time, so this test uses real time.
+func TestSettlementsAreAppliedDuringASync(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, protocoltest.NewGenesis(), 0)
+	m.waitUntilIdle = func() {}
+	p := m.startListening(memoryfs.New())
+	require.Nil(t, p.send(modelOrder+"A"))
+	p.disk.SetHook(func(operation memoryfs.Operation, _ string) error {
+		if operation == memoryfs.SyncFile {
+			<-t.Context().Done()
+		}
+		return nil
+	})
+	for filledLots := range int64(3) {
+		require.Eventually(t, func() bool {
+			return readState(p.bridge.journal, func(s *state) bool { return s.findChain("A").wasOpened() && s.findChain("A").FilledLots == filledLots })
+		}, time.Minute, retryInterval)
+		m.trade(0, client.Sell, 90, 1)
+	}
 }

@@ -52,7 +52,7 @@ func TestResendExecutesIfAnOldCopyLacksOnlyRequestsWithoutARecord(t *testing.T) 
 
 func TestOnlyASequenceResetDropsAConfirmedMessage(t *testing.T) {
 	j, message := newHarness(t).journal, []byte("report")
-	require.NoError(t, j.commit(&entry{Message: message, MessageSequence: 1}))
+	require.NoError(t, j.stageMessage(1, message))
 	require.NoError(t, j.commit(&entry{ConfirmedSequence: 1}))
 	stored, err := j.readMessage(1)
 	require.NoError(t, err)

@@ -28,10 +28,12 @@ const (
 	// maxPendingLogons bounds the connections that have not logged on. One more closes the oldest.
 	maxPendingLogons    = 16
 	acceptRetryInterval = 100 * time.Millisecond
-	// A round of the session handles these, and then syncs the disk once. An order has at least two reports, so under
-	// overload the requests wait in the socket instead of the reports in memory.
-	maxRequestsPerRound = 512
+	// The session alternates between these. An order has at least two reports, so under overload the requests wait in
+	// the socket instead of the reports in memory.
+	maxRequestsPerBurst = 512
 	maxReportsPerRound  = 2048
+	// A round is what one sync makes durable. It ends when the previous one has been flushed, or at maxRequestsPerRound.
+	maxRequestsPerRound = 4096
 	// maxReportRounds full rounds of reports precede the next request, which a settlement leaves most of a batch to wait.
 	maxReportRounds = 8
 	// reconnectTimeout is how long a logon waits for the previous connection to end.
@@ -158,7 +160,7 @@ func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s sock
 	defer a.applicationMutex.Unlock()
 
 	c := startConnection(s, scanner, func() { a.Logger.Warn("ignoring FIX input", "error", errGarbled) })
-	current := newSession(&a.Config, c.rounds)
+	current := newSession(&a.Config, c.addRound)
 	current.handleLogon(logon)
 	runSession(ctx, current, c)
 	flushErr := c.finishRounds()
@@ -181,7 +183,11 @@ func runSession(ctx context.Context, s *session, c *connection) {
 			}
 			s.flushMessages()
 		}
-		s.flushMessages()
+		// While a sync runs, the next round grows. Many small ones would fill the queue, and stop the session.
+		hasChanges := len(s.unflushed) > 0 || s.unflushedInputCount > 0
+		if hasChanges && c.roundCount.Load() == 0 || s.unflushedInputCount >= maxRequestsPerRound {
+			s.flushMessages()
+		}
 		if s.err != nil {
 			return
 		}
@@ -198,6 +204,7 @@ func runSession(ctx context.Context, s *session, c *connection) {
 			shutdown = nil
 			s.sendOrderlyLogout("the acceptor is shutting down")
 		case <-s.ReportQueued:
+		case <-c.flushed:
 		case <-c.written:
 		}
 	}
@@ -208,7 +215,8 @@ func handleBurst(s *session, c *connection, m Message) {
 	for count := 1; ; count++ {
 		s.idleSince, s.isProbing = time.Now(), false
 		s.dispatchMessage(c, receivedMessage{m, s.idleSince})
-		if count == maxRequestsPerRound || len(c.incoming) == 0 || len(s.ReportQueued) > 0 || s.err != nil {
+		s.unflushedInputCount++
+		if count == maxRequestsPerBurst || len(c.incoming) == 0 || len(s.ReportQueued) > 0 || s.err != nil {
 			return
 		}
 		m = <-c.incoming

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,7 +14,7 @@ const (
 	// initiator that writes many requests before it reads does not block the session.
 	writeQueueLength = 64
 	// roundQueueLength bounds the rounds that the session handles ahead of the disk.
-	roundQueueLength = 16
+	roundQueueLength = 8
 )
 
 // socket is a TCP or TLS connection.
@@ -38,15 +39,17 @@ type connection struct {
 	// flushResult receives the first error of a round, or nil, after rounds is closed.
 	flushResult chan error
 	outgoing    chan []byte
-	// written signals progress of the writer.
-	written chan struct{}
+	// roundCount counts the rounds that have not been flushed. flushed signals that it has fallen, and written the
+	// progress of the writer.
+	roundCount       atomic.Int32
+	flushed, written chan struct{}
 }
 
 // startConnection takes over scanner, which reads from s. onGarbled is called once for each run of garbled input.
 func startConnection(s socket, scanner *bufio.Scanner, onGarbled func()) *connection {
 	c := &connection{
-		socket: s, incoming: make(chan Message, maxRequestsPerRound), rounds: make(chan round, roundQueueLength), flushResult: make(chan error, 1),
-		outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1),
+		socket: s, incoming: make(chan Message, maxRequestsPerBurst), rounds: make(chan round, roundQueueLength), flushResult: make(chan error, 1),
+		outgoing: make(chan []byte, writeQueueLength), flushed: make(chan struct{}, 1), written: make(chan struct{}, 1),
 	}
 	go c.flushRounds()
 	go c.readMessages(scanner, onGarbled)
@@ -68,6 +71,11 @@ func (c *connection) readMessages(scanner *bufio.Scanner, onGarbled func()) {
 	c.readErr = scanner.Err()
 }
 
+func (c *connection) addRound(next round) {
+	c.roundCount.Add(1)
+	c.rounds <- next
+}
+
 // flushRounds closes the socket after a failure, which ends the session.
 func (c *connection) flushRounds() {
 	var err error
@@ -80,6 +88,8 @@ func (c *connection) flushRounds() {
 		} else if len(next.messages) > 0 {
 			c.outgoing <- bytes.Join(next.messages, nil)
 		}
+		c.roundCount.Add(-1)
+		signalChannel(c.flushed)
 	}
 	c.flushResult <- err
 }
@@ -97,10 +107,14 @@ func (c *connection) writeMessages() {
 		if _, err := c.socket.Write(encoded); err != nil {
 			c.socket.Close()
 		}
-		select {
-		case c.written <- struct{}{}:
-		default:
-		}
+		signalChannel(c.written)
+	}
+}
+
+func signalChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
 	}
 }
 

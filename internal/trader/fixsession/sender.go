@@ -19,7 +19,7 @@ const maxUnflushedBytes = 1 << 20
 // sender numbers, stores and resends the outgoing messages of one connection.
 type sender struct {
 	*Config
-	rounds       chan<- round
+	addRound     func(round)
 	lastSendTime time.Time
 	// logonRoute addresses the messages that have no route of their own.
 	logonRoute []Field
@@ -31,6 +31,8 @@ type sender struct {
 	// unflushed holds the encoded messages that may not be durable yet, of unflushedBytes in all.
 	unflushed      [][]byte
 	unflushedBytes int
+	// unflushedInputCount counts the incoming messages since the last round.
+	unflushedInputCount int
 	// err is the reason to end the connection. Once it is set, no message is numbered.
 	err error
 }
@@ -113,6 +115,9 @@ func (s *sender) getExcessBytes(encoded []byte) int {
 }
 
 func (s *sender) writeMessage(encoded []byte) {
+	if len(s.unflushed) == 0 {
+		s.lastSendTime = time.Now()
+	}
 	if s.err == nil {
 		s.unflushed = append(s.unflushed, encoded)
 		s.unflushedBytes += len(encoded)
@@ -123,11 +128,8 @@ func (s *sender) writeMessage(encoded []byte) {
 }
 
 func (s *sender) flushMessages() {
-	if len(s.unflushed) > 0 {
-		s.lastSendTime = time.Now()
-	}
-	s.rounds <- round{s.Application.PrepareFlush(), s.unflushed}
-	s.unflushed, s.unflushedBytes = nil, 0
+	s.addRound(round{s.Application.PrepareFlush(), s.unflushed})
+	s.unflushed, s.unflushedBytes, s.unflushedInputCount = nil, 0, 0
 }
 
 func (s *sender) sendRejection(m Message, cause rejection) {

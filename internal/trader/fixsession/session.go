@@ -67,8 +67,8 @@ type session struct {
 	deferredLogoutSequence int
 }
 
-func newSession(config *Config, rounds chan<- round) *session {
-	return &session{sender: sender{Config: config, rounds: rounds}, idleSince: time.Now()}
+func newSession(config *Config, addRound func(round)) *session {
+	return &session{sender: sender{Config: config, addRound: addRound}, idleSince: time.Now()}
 }
 
 func (s *session) handleLogon(m Message) {

@@ -382,7 +382,7 @@ func FuzzSessionSendsOnlyWellFormedMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body string) {
 		replacer := strings.NewReplacer("|", delimiter, "NOW", time.Now().UTC().Format("20060102-15:04:05"))
 		rounds := make(chan round, len(body)+2)
-		s := newSession(new(newTestConfig(&echoApplication{nextTarget: 1}, slog.DiscardHandler)), rounds)
+		s := newSession(new(newTestConfig(&echoApplication{nextTarget: 1}, slog.DiscardHandler)), func(next round) { rounds <- next })
 		first, err := parseMessage([]byte(fixtest.FrameBody("FIX.4.4", replacer.Replace("35=A|34=1|49=BROKER|56=KIWARA|52=NOW|98=0|108=0|554="+testPassword+"|"))))
 		require.NoError(t, err)
 		s.handleLogon(first)
