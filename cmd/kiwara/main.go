@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"reflect"
 	"strings"
 	"syscall"
 
@@ -69,7 +70,7 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(&commandLine{}, append(cli.NewDecimalOptions(),
+	command := kong.Parse(selectGrammar(os.Args[1]), append(cli.NewDecimalOptions(),
 		kong.Name("kiwara"),
 		kong.Description("A sealed batch-auction exchange that tolerates Byzantine matchers."),
 		kong.Vars{"version": "kiwara " + buildinfo.FormatVersion(protocol.Release)},
@@ -81,6 +82,18 @@ func main() {
 	command.FatalIfErrorf(command.Run())
 	command.FatalIfErrorf(stdout.err)
 	os.Exit(shutdown.GetExitStatus(ctx))
+}
+
+// selectGrammar returns a commandLine without the other commands if argument names one. Building them all takes
+// longer than the rest of a process's start.
+func selectGrammar(argument string) any {
+	grammar := reflect.TypeFor[commandLine]()
+	version, _ := grammar.FieldByName("Version")
+	command, isKnown := grammar.FieldByNameFunc(func(name string) bool { return strings.EqualFold(name, strings.ReplaceAll(argument, "-", "")) })
+	if isKnown && command.Name != version.Name {
+		grammar = reflect.StructOf([]reflect.StructField{version, command})
+	}
+	return reflect.New(grammar).Interface()
 }
 
 // surviveClosedLog makes a write to a closed stdout or stderr fail, where it would end the process with SIGPIPE.
