@@ -123,3 +123,18 @@ That is too little for a gain of a fraction of a core. Microseconds per signatur
 | 128 bits | 5.4 | 4.0 |
 
 [matcher-cost.md](matcher-cost.md) has the changes that won most of that back.
+
+## Fourth pass: near the floor
+
+With 50 ms batches, signatures are 13% of `BenchmarkMatcher` with IFMA. A sum of 256 takes about 3.6 us per signature on a Zen 4 thread that shares its core.
+Point additions are 32% of that, moving buckets between rows and lanes 18%, square roots 22%, and weighting the buckets 7%. A field multiplication takes 20 ns, or about 65 cycles, against 56 multiplier instructions.
+
+**One assembly function for the IFMA point addition** omits the carries of three products, and saved 6, 10 and 6% of the CPU time of 1,500 sums. Both versions shared one thread, because runs in turn differed by 30%.
+
+| Not built | By a count of instructions |
+|---|---|
+| Sorting each lane's terms by digit, with a running sum instead of buckets | It halves the weighting and needs no scatter, but the sort and the copies at each digit take back all but 4% |
+| Windows of 11 bits | More additions than with 8, up to the largest sum |
+| Fewer than f + 1 verifiers | Two faulty matchers could then admit a forgery |
+| Shorter factors while bisecting | A key's term has four words whatever the factor, so they save a sixth of the bisection |
+| Squarings in registers, prefetched buckets, vectorized sign checks | 2 to 3% each, which is 0.4% of a matcher |

@@ -2,7 +2,7 @@
 // verification on vector lanes: eight with AVX-512 IFMA, or else four with AVX2 and FMA.
 // Its functions exist on amd64 only, and require Supported.
 //
-// Only the field arithmetic and the moves between lanes and memory are assembly,
+// Only the field arithmetic, one point addition and the moves between lanes and memory are assembly,
 // with one version per instruction set. GODEBUG=cpu.avx512vl=off selects AVX2
 // on a processor that has both.
 package simd

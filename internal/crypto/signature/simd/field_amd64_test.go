@@ -99,6 +99,37 @@ func TestFieldArithmeticMatchesBigIntegersAtTheLimbBounds(t *testing.T) {
 	}
 }
 
+// The formulas are polynomials, so the operands need not be points.
+func TestPointAdditionMatchesBigIntegersAtTheLimbBounds(t *testing.T) {
+	skipIfUnsupported(t)
+	random := rand.New(rand.NewPCG(2, 0))
+	for range 2000 {
+		var p point
+		var q affinePoint
+		for _, operand := range []*element{&p.x, &p.y, &p.z, &p.t, &q.yPlusX, &q.yMinusX, &q.twiceDT} {
+			*operand = generateElement(random, 1)
+		}
+		before, addend, negatedLanes := p, q, uint8(random.Uint32())
+		negateLanes(&addend, negatedLanes)
+		p.addAffine(&addend)
+		for lane := range LaneCount {
+			read := func(e *element) *big.Int { return readLane(t, e, lane, 1) }
+			yPlusX, yMinusX, twiceDT := read(&q.yPlusX), read(&q.yMinusX), read(&q.twiceDT)
+			if negatedLanes>>lane&1 == 1 {
+				yPlusX, yMinusX, twiceDT = yMinusX, yPlusX, twiceDT.Neg(twiceDT)
+			}
+			a := yMinusX.Mul(yMinusX, new(big.Int).Sub(read(&before.y), read(&before.x)))
+			b := yPlusX.Mul(yPlusX, new(big.Int).Add(read(&before.y), read(&before.x)))
+			c := twiceDT.Mul(twiceDT, read(&before.t))
+			e, f, g, h := new(big.Int).Sub(b, a), new(big.Int).Sub(read(&before.z), c), new(big.Int).Add(read(&before.z), c), new(big.Int).Add(b, a)
+			for actual, factors := range map[*element][2]*big.Int{&p.x: {e, f}, &p.y: {g, h}, &p.z: {f, g}, &p.t: {e, h}} {
+				difference := new(big.Int).Mul(factors[0], factors[1])
+				require.Zero(t, difference.Mod(difference.Sub(difference, read(actual)), prime).Sign())
+			}
+		}
+	}
+}
+
 func BenchmarkVectorOperation(b *testing.B) {
 	skipIfUnsupported(b)
 	c, d := newAligned[bucketSummer](), newAligned[decoder]()

@@ -203,8 +203,8 @@ TEXT normalizeAVX2(SB), NOSPLIT, $0-8
 #define STORE_COMBINED(out, op, a, b) EACH_REGISTER(COMBINE_LIMB, op, a, b, Y0, Y1, Y2, Y3, Y4); LEAQ out(AX), DI; STORE_NORMALIZED
 #define STORE_PRODUCT(out, factorAddress) LEAQ out(AX), DI; LEAQ factorAddress, DX; CALL multiplyLoaded<>(SB)
 
-// func addAffineAVX2(p *point, q *affinePoint)
-TEXT ·addAffineAVX2(SB), NOSPLIT, $0-16
+// The sums stay in registers, except p.e and p.g, which are normalized.
+TEXT addAffineAVX2(SB), NOSPLIT, $0-16
 	MOVQ p+0(FP), AX
 	MOVQ q+8(FP), BX
 	LEAQ point_t(AX), SI

@@ -67,28 +67,12 @@ func (p *point) add(q *cachedPoint) {
 	p.addAffine(&q.affinePoint)
 }
 
-// addAffineAVX2 is addAffine with its sums in registers, and with p.e and p.g normalized.
+// addAffinePoint uses the formulas of Hisil, Wong, Carter and Dawson, whose A to H are the temporaries of p.
 //
 //go:noescape
-func addAffineAVX2(p *point, q *affinePoint)
+func addAffinePoint(p *point, q *affinePoint)
 
-func (p *point) addAffine(q *affinePoint) {
-	if !hasIFMA {
-		addAffineAVX2(p, q)
-		return
-	}
-	subtract(&p.a, &p.y, &p.x)
-	add(&p.b, &p.y, &p.x)
-	multiply(&p.c, &p.t, &q.twiceDT)
-	multiply(&p.a, &p.a, &q.yMinusX)
-	multiply(&p.b, &p.b, &q.yPlusX)
-	subtract(&p.f, &p.z, &p.c)
-	add(&p.g, &p.z, &p.c)
-	subtract(&p.e, &p.b, &p.a)
-	add(&p.h, &p.b, &p.a)
-	p.completeXYZ()
-	multiply(&p.t, &p.e, &p.h)
-}
+func (p *point) addAffine(q *affinePoint) { addAffinePoint(p, q) }
 
 // double multiplies p by 2^count, for count >= 1.
 func (p *point) double(count int) {
@@ -104,15 +88,11 @@ func (p *point) double(count int) {
 		subtract(&p.f, &p.c, &p.g)
 		normalize(&p.g)
 		normalize(&p.f)
-		p.completeXYZ()
+		multiply(&p.z, &p.f, &p.g)
+		multiply(&p.y, &p.g, &p.h)
+		multiply(&p.x, &p.f, &p.e)
 	}
 	multiply(&p.t, &p.e, &p.h)
-}
-
-func (p *point) completeXYZ() {
-	multiply(&p.z, &p.f, &p.g)
-	multiply(&p.y, &p.g, &p.h)
-	multiply(&p.x, &p.f, &p.e)
 }
 
 func (p *point) convertFirstLane() *edwards25519.Point {
