@@ -23,6 +23,14 @@ At 20 batches a second, that is 0.9 cores less per matcher. Checkpoints now come
 - **A client's record** is its last admitted nonce. No lower one is admitted while the record lasts, so the last is the highest. The records decide under rules 4 too, whose entries remain only for their certified snapshots.
 - `TestReleasedRulesKeepTheirVerdictsAndSnapshots` compares random histories under rules 1 to 4 with fixtures that the old table recorded.
 
+## The serial part
+
+With the search gone, the counting sort by trader was most of what no second thread could share, and it also read an array of all traders in every batch.
+Now a radix sort orders only 8-byte keys, and each parallel task copies its own candidates. By the profile of one run, the serial part fell from 1.2 to 0.5 ms per batch.
+On four busy threads the verdicts took 5.6, 7.6 and 5.9 ms before, and 5.6, 6.3 and 5.1 after. One run of 0.5.0's table took 17.
+
+Deciding each chunk on its arrival was not built. Keys, quotas and the order of a trader's nonces depend on the batch, so only a copy of the fields could move, and the verdicts already overlap the vote.
+
 ## Options that lost
 
 | Option | Why |

@@ -3,57 +3,70 @@ package verdict
 import (
 	"cmp"
 	"slices"
+	"sort"
+
+	"kiwara.example/kiwara/internal/clearing/routing"
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // candidate is a copy of an envelope. It holds no pointer, so the collector skips a list of them.
 type candidate struct {
-	// Source locates the copy. That of the first copy also covers the others. Its Verdict is 0 for a copy
-	// that has a defect and, once the candidates are decided, for a further copy or a retry.
+	// Source locates the copy. That of the first copy also covers the others. Once the candidates
+	// are decided, its Verdict is 0 for a further copy, a retry or an overtaken envelope.
 	Source
 	clientID uint32
 	// nonceEntry has no code.
 	nonceEntry
 }
 
-// candidateSorter collects one batch's candidates and reuses its buffers.
+// candidateSorter collects one batch's candidates and reuses its buffers. Only the sort of their traders is serial.
 type candidateSorter struct {
 	unsorted, sorted []candidate
-	offsets          []int32
+	// traders is indexed like unsorted. A copy with a defect has the count of traders.
+	traders []protocol.TraderID
+	order   routing.Inbox[protocol.TraderID]
 }
 
-// allocate returns count candidates, each of which the caller must overwrite.
-func (s *candidateSorter) allocate(count int) []candidate {
-	s.unsorted = slices.Grow(s.unsorted[:0], count)[:count]
-	return s.unsorted
+// allocate returns count candidates and their traders. The caller must overwrite each trader, and each candidate without a defect.
+func (s *candidateSorter) allocate(count int) ([]candidate, []protocol.TraderID) {
+	s.unsorted, s.traders = slices.Grow(s.unsorted[:0], count)[:count], slices.Grow(s.traders[:0], count)[:count]
+	return s.unsorted, s.traders
 }
 
-// groupByTrader returns the candidates without a defect after a stable counting sort by trader.
-func (s *candidateSorter) groupByTrader(traderCount int) []candidate {
-	s.offsets = append(s.offsets[:0], make([]int32, traderCount+1)...)
-	for i := range s.unsorted {
-		if s.unsorted[i].Verdict != 0 {
-			s.offsets[s.unsorted[i].trader+1]++
-		}
-	}
-	for trader := range traderCount {
-		s.offsets[trader+1] += s.offsets[trader]
-	}
-	s.sorted = slices.Grow(s.sorted[:0], len(s.unsorted))[:s.offsets[traderCount]]
-	for _, candidate := range s.unsorted {
-		if candidate.Verdict != 0 {
-			s.sorted[s.offsets[candidate.trader]] = candidate
-			s.offsets[candidate.trader]++
-		}
-	}
-	return s.sorted
+// sortTraders orders the candidates without a defect by trader, and keeps the order of each trader's. It sets the length of s.sorted.
+func (s *candidateSorter) sortTraders(traderCount int) {
+	s.order.Reset(s.traders, routing.IDRange{End: traderCount + 1}, func(trader *protocol.TraderID) protocol.TraderID { return *trader })
+	count := s.findTraderStart(protocol.TraderID(traderCount))
+	s.sorted = slices.Grow(s.sorted[:0], count)[:count]
 }
 
-// listSources returns the sources of the decided candidates that got their first verdict.
-func (s *candidateSorter) listSources() []Source {
-	sources := make([]Source, 0, len(s.sorted))
-	for i := range s.sorted {
-		if s.sorted[i].Verdict != 0 {
-			sources = append(sources, s.sorted[i].Source)
+// findTraderStart returns the count of sorted candidates with a lower trader.
+func (s *candidateSorter) findTraderStart(trader protocol.TraderID) int {
+	return sort.Search(len(s.order.Keys), func(index int) bool { return *s.order.GetMessage(s.order.Keys[index]) >= trader })
+}
+
+// findTaskEnd returns the end of about taskEnvelopes sorted candidates from start, which include all those of their traders.
+func (s *candidateSorter) findTaskEnd(start int) int {
+	lastKey := s.order.Keys[min(start+taskEnvelopes, len(s.sorted))-1]
+	return s.findTraderStart(*s.order.GetMessage(lastKey) + 1)
+}
+
+// fillSorted sets and returns s.sorted[start:end]. Calls for disjoint ranges may be concurrent.
+func (s *candidateSorter) fillSorted(start, end int) []candidate {
+	keys, candidates := s.order.Keys[start:end], s.sorted[start:end]
+	for i, key := range keys {
+		memory.PrefetchValue(&s.unsorted[uint32(keys[min(i+prefetchDistance, len(keys)-1)])])
+		candidates[i] = s.unsorted[uint32(key)]
+	}
+	return candidates
+}
+
+// appendSources appends the sources of the decided candidates that got their first verdict.
+func appendSources(sources []Source, candidates []candidate) []Source {
+	for i := range candidates {
+		if candidates[i].Verdict != 0 {
+			sources = append(sources, candidates[i].Source)
 		}
 	}
 	return sources

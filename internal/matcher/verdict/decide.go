@@ -37,8 +37,8 @@ func (s *State) Decide(terms Terms, gateways []GatewayChunks) *Cut {
 	cut.Header = protocol.CutHeader{Batch: s.batch, TimeMS: terms.TimeMS, Epoch: terms.Epoch}
 	s.uncommitted = cut
 	s.authenticate()
-	s.decideCandidates(s.scratch.groupByTrader(len(s.traders)))
-	cut.Sources = s.scratch.listSources()
+	s.scratch.sortTraders(len(s.traders))
+	cut.Sources = s.decideCandidates()
 	cut.buildTree(s.network)
 	return cut
 }
@@ -89,29 +89,29 @@ func (s *State) recordVerdicts(candidates []candidate) {
 // defect are admitted unless decideCandidates says otherwise.
 func (s *State) authenticate() {
 	copyCount := s.uncommitted.countCopies()
-	remaining := s.scratch.allocate(copyCount)
+	remainingCandidates, remainingTraders := s.scratch.allocate(copyCount)
 	var tasks []func()
 	for chunkIndex, chunk := range s.uncommitted.Chunks {
-		candidates := remaining[:len(chunk.Envelopes)]
-		tasks = append(tasks, func() { s.authenticateChunk(chunkIndex, candidates) })
-		remaining = remaining[len(candidates):]
+		candidates, traders := remainingCandidates[:len(chunk.Envelopes)], remainingTraders[:len(chunk.Envelopes)]
+		tasks = append(tasks, func() { s.authenticateChunk(chunkIndex, candidates, traders) })
+		remainingCandidates, remainingTraders = remainingCandidates[len(candidates):], remainingTraders[len(traders):]
 	}
 	runTasks(tasks, copyCount)
 }
 
-func (s *State) authenticateChunk(chunkIndex int, candidates []candidate) {
+func (s *State) authenticateChunk(chunkIndex int, candidates []candidate, traders []protocol.TraderID) {
 	chunk, verdicts := s.uncommitted.Chunks[chunkIndex], s.uncommitted.chunkVerdicts[chunkIndex]
 	s.prefetchKeys(chunk.Envelopes)
 	for i := range chunk.Envelopes {
 		envelope := &chunk.Envelopes[i]
 		if code := s.findDefect(envelope, chunk.validSignatures[i]); code != 0 {
-			verdicts[i], candidates[i] = protocol.Verdict{Code: code, Batch: s.batch}, candidate{}
+			verdicts[i], traders[i] = protocol.Verdict{Code: code, Batch: s.batch}, protocol.TraderID(len(s.traders))
 			continue
 		}
 		source := Source{
 			ChunkIndex: uint32(chunkIndex), EnvelopeIndex: uint16(i), QuotaSlots: uint16(envelope.QuotaSlots()), Verdict: protocol.VerdictAdmitted, Gateway: uint8(chunk.Gateway),
 		}
-		verdicts[i] = protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: s.batch}
+		verdicts[i], traders[i] = protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: s.batch}, envelope.Trader
 		candidates[i] = candidate{source, envelope.ClientID, nonceEntry{
 			nonce: envelope.Nonce, idPrefix: protocol.EnvelopeIDPrefix(chunk.Digests[i][:]), trader: envelope.Trader, lifetime: uint16(envelope.ExpiryBatch - s.batch),
 		}}
@@ -149,15 +149,28 @@ func (s *State) findDefect(envelope *protocol.Envelope, validSignature bool) pro
 	return 0
 }
 
-// decideCandidates decides candidates, which are sorted by trader.
-func (s *State) decideCandidates(candidates []candidate) {
+// decideCandidates decides the candidates in the order of sortTraders, and returns Cut.Sources.
+func (s *State) decideCandidates() []Source {
+	sources := make([]Source, len(s.scratch.sorted))
+	// Each task fills a prefix of its own range of sources.
+	var parts [][]Source
 	var tasks []func()
-	for next := 0; next < len(candidates); {
-		start, end := next, findTraderEnd(candidates, min(next+taskEnvelopes, len(candidates))-1)
-		tasks = append(tasks, func() { s.decideTraders(candidates[start:end]) })
+	for next := 0; next < len(sources); {
+		start, end, index := next, s.scratch.findTaskEnd(next), len(parts)
+		parts = append(parts, sources[start:start:end])
+		tasks = append(tasks, func() {
+			candidates := s.scratch.fillSorted(start, end)
+			s.decideTraders(candidates)
+			parts[index] = appendSources(parts[index], candidates)
+		})
 		next = end
 	}
-	runTasks(tasks, len(candidates))
+	runTasks(tasks, len(sources))
+	sources = sources[:0]
+	for _, part := range parts {
+		sources = append(sources, part...)
+	}
+	return sources
 }
 
 // decideTraders sorts and decides all candidates of some traders. It reads no
