@@ -85,7 +85,7 @@ func TestSequenceResetBoundsTheSpilledReceipts(t *testing.T) {
 }
 
 func TestSessionWithoutAResetHasBoundedMemory(t *testing.T) {
-	const orderCount = maxMemoryKeys + 100
+	const orderCount = 2*maxRecentKeys + 100
 	s := newState(identity{})
 	s.closed = newClosedOrders(newScratchSpace(t))
 	for index := range maxSessionReceipts {
@@ -99,7 +99,7 @@ func TestSessionWithoutAResetHasBoundedMemory(t *testing.T) {
 	}
 	require.Len(t, s.Receipts, maxSessionReceipts)
 	for _, m := range []*scratchMap{&s.closed.receipts.scratchMap, &s.closed.excessReceipts.scratchMap, &s.closed.chains} {
-		require.Len(t, m.memoryOffsets, maxMemoryKeys)
+		require.LessOrEqual(t, len(m.recent)+len(m.storing), maxRecentKeys+100)
 		require.Less(t, len(m.records.buffer), maxBufferedBytes)
 	}
 	for _, id := range []uint64{1, orderCount} {

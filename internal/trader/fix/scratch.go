@@ -14,18 +14,22 @@ import (
 )
 
 const (
-	// maxBufferedBytes of a scratchLog and maxMemoryKeys of a scratchMap stay in memory, so a short session uses no file.
+	// maxBufferedBytes of a scratchLog and twice maxRecentKeys of a scratchMap stay in memory, so a short session uses no file.
 	maxBufferedBytes = 1 << 20
-	maxMemoryKeys    = 50_000
+	maxRecentKeys    = 25_000
 	// Each hash table on disk has tableGrowthFactor times the slots of the previous one, and is filled to a half.
 	firstTableSlots   = 1 << 20
 	tableGrowthFactor = 4
-	// A slot is a key's digest and one more than its record's offset, or zero.
+	// A slot is a key's digest and its record's offset, or zero.
 	digestBytes  = 16
 	slotBytes    = digestBytes + 8
 	slotsPerRead = 8
 	// recordHeaderBytes holds the lengths of a record's key and value.
 	recordHeaderBytes = 8
+	usualRecordBytes  = 128
+	// A keyFilter has 8 MiB. It passes 1% of the absent keys at 5 million keys, and most of them at 50 million.
+	filterWords      = 1 << 20
+	filterBitsPerKey = 5
 )
 
 // scratchSpace provides files for data that the journal can rebuild. They have no name and are never synced.
@@ -118,6 +122,17 @@ func hashKey(key string) keyDigest {
 	return keyDigest(digest[:])
 }
 
+// keyFilter is a Bloom filter that sets all bits of a key in one word. It saves the search for a new key its reads.
+type keyFilter [filterWords]uint64
+
+func (f *keyFilter) locateBits(digest keyDigest) (word *uint64, mask uint64) {
+	const wordBits = 64
+	for _, position := range digest[digestBytes-filterBitsPerKey:] {
+		mask |= 1 << (position % wordBits)
+	}
+	return &f[binary.BigEndian.Uint32(digest[:])%filterWords], mask
+}
+
 // scratchTable is a hash table with linear probing, from the digest of a key to the offset of its record.
 type scratchTable struct {
 	file                storage.File
@@ -134,69 +149,99 @@ func (t *scratchTable) findSlot(digest keyDigest) (slot, recordOffset int64, err
 			return 0, -1, err
 		}
 		for ; len(remaining) > 0; remaining = remaining[slotBytes:] {
-			recordOffset = int64(binary.BigEndian.Uint64(remaining[digestBytes:])) - 1
-			if recordOffset < 0 || keyDigest(remaining) == digest {
-				return slot, recordOffset, nil
+			switch keyDigest(remaining) {
+			case keyDigest{}:
+				return slot, -1, nil
+			case digest:
+				return slot, int64(binary.BigEndian.Uint64(remaining[digestBytes:])), nil
 			}
 			slot++
 		}
 	}
 }
 
-func (t *scratchTable) setOffset(digest keyDigest, recordOffset int64) error {
-	slot, _, err := t.findSlot(digest)
-	if err != nil {
-		return err
+func (t *scratchTable) setOffsets(offsets map[keyDigest]int64) error {
+	encoded := make([]byte, 0, slotBytes)
+	for digest, recordOffset := range offsets {
+		slot, _, err := t.findSlot(digest)
+		if err == nil {
+			_, err = t.file.WriteAt(binary.BigEndian.AppendUint64(append(encoded, digest[:]...), uint64(recordOffset)), slot*slotBytes)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	t.keyCount++
-	_, err = t.file.WriteAt(binary.BigEndian.AppendUint64(digest[:], uint64(recordOffset+1)), slot*slotBytes)
-	return err
+	return nil
 }
 
 // scratchMap maps strings to bytes in bounded memory. It has no pointer per key, so the garbage collector's work does not grow either.
 type scratchMap struct {
 	records     scratchLog
 	recordCount int
-	// A key's offset in memoryOffsets overrides those in tables, and that in a later table those in earlier ones.
-	memoryOffsets map[keyDigest]int64
-	tables        []*scratchTable
+	// A key's offset in recent overrides that in storing, and those override the tables, of which a later one has priority.
+	recent, storing map[keyDigest]int64
+	tables          []*scratchTable
+	// filter has the keys of storing and of the tables. It is nil while there are none.
+	filter *keyFilter
+	// stored receives the result of the goroutine that copies storing to the last table. It is nil before the first.
+	stored chan error
 }
 
 func (m *scratchMap) setValue(key string, value []byte) {
-	digest, offset := hashKey(key), m.records.getSize()
-	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(key))), uint32(len(value)))
+	if len(m.recent) >= maxRecentKeys {
+		m.storeRecentOffsets()
+	}
+	if m.recent == nil {
+		m.recent = map[keyDigest]int64{}
+	}
+	m.recent[hashKey(key)] = m.records.getSize()
+	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(make([]byte, 0, usualRecordBytes), uint32(len(key))), uint32(len(value)))
 	m.records.appendBytes(append(append(header, key...), value...))
 	m.recordCount++
-	_, isInMemory := m.memoryOffsets[digest]
-	if !isInMemory && len(m.memoryOffsets) >= maxMemoryKeys && m.tryStoreOffset(digest, offset) {
-		return
-	}
-	if m.memoryOffsets == nil {
-		m.memoryOffsets = map[keyDigest]int64{}
-	}
-	m.memoryOffsets[digest] = offset
 }
 
-// tryStoreOffset starts a new table once the last is full, because rehashing would pause the session.
-func (m *scratchMap) tryStoreOffset(digest keyDigest, offset int64) bool {
+// storeRecentOffsets leaves the two system calls for each key to another goroutine. A concurrent search of the table is
+// correct, because a write changes only a free slot, or the offset of a key in storing.
+func (m *scratchMap) storeRecentOffsets() {
 	space := m.records.space
-	if !space.isWritable() {
-		return false
+	if !space.isWritable() || m.stored != nil && !space.recordError(<-m.stored) {
+		return
 	}
+	table := m.selectTable()
+	if table == nil {
+		return
+	}
+	table.keyCount += int64(len(m.recent))
+	if m.filter == nil {
+		m.filter = new(keyFilter)
+	}
+	for digest := range m.recent {
+		word, mask := m.filter.locateBits(digest)
+		*word |= mask
+	}
+	offsets, stored := m.recent, make(chan error, 1)
+	clear(m.storing)
+	m.recent, m.storing, m.stored = m.storing, offsets, stored
+	go func() { stored <- table.setOffsets(offsets) }()
+}
+
+// selectTable returns a table with room for recent, or nil after a failure. A full one is followed by a new one, because
+// rehashing would pause the session.
+func (m *scratchMap) selectTable() *scratchTable {
 	slotCount := int64(firstTableSlots)
 	if len(m.tables) > 0 {
 		last := m.tables[len(m.tables)-1]
-		if 2*last.keyCount < last.slotCount {
-			return space.recordError(last.setOffset(digest, offset))
+		if 2*(last.keyCount+int64(len(m.recent))) <= last.slotCount {
+			return last
 		}
 		slotCount = tableGrowthFactor * last.slotCount
 	}
-	file := space.createFile(slotCount * slotBytes)
+	file := m.records.space.createFile(slotCount * slotBytes)
 	if file == nil {
-		return false
+		return nil
 	}
 	m.tables = append(m.tables, &scratchTable{file: file, slotCount: slotCount})
-	return m.tryStoreOffset(digest, offset)
+	return m.tables[len(m.tables)-1]
 }
 
 // findValue returns the last value of key, or nil.
@@ -205,7 +250,13 @@ func (m *scratchMap) findValue(key string) []byte {
 		return nil
 	}
 	digest := hashKey(key)
-	offset, isFound := m.memoryOffsets[digest]
+	offset, isFound := m.recent[digest]
+	if !isFound && m.filter != nil {
+		if word, mask := m.filter.locateBits(digest); *word&mask != mask {
+			return nil
+		}
+		offset, isFound = m.storing[digest]
+	}
 	for index := len(m.tables) - 1; index >= 0 && !isFound; index-- {
 		var err error
 		_, offset, err = m.tables[index].findSlot(digest)

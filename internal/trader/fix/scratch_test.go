@@ -19,25 +19,23 @@ func newScratchSpace(t *testing.T) *scratchSpace {
 	return space
 }
 
-// newFullScratchMap returns a map with no room in memory, and a first table of 16 slots.
-func newFullScratchMap(space *scratchSpace) *scratchMap {
+// newSmallScratchMap returns a map with a first table of 16 slots.
+func newSmallScratchMap(space *scratchSpace) *scratchMap {
 	const slotCount = 16
-	m := &scratchMap{records: scratchLog{space: space}, memoryOffsets: map[keyDigest]int64{}}
-	for index := range maxMemoryKeys {
-		m.memoryOffsets[keyDigest{byte(index), byte(index >> 8)}] = 0
-	}
-	m.tables = []*scratchTable{{file: space.createFile(slotCount * slotBytes), slotCount: slotCount}}
-	return m
+	return &scratchMap{records: scratchLog{space: space}, tables: []*scratchTable{{file: space.createFile(slotCount * slotBytes), slotCount: slotCount}}}
 }
 
 func TestScratchMapReturnsTheLastValueAcrossTables(t *testing.T) {
 	const keyCount = 500
 	space, random := newScratchSpace(t), rand.New(rand.NewPCG(1, 0))
-	m, expected := newFullScratchMap(space), map[string]string{}
+	m, expected := newSmallScratchMap(space), map[string]string{}
 	for index := range 4 * keyCount {
 		key := fmt.Sprint(random.IntN(keyCount))
 		expected[key] = fmt.Sprint(index, strings.Repeat("x", random.IntN(3000)))
 		m.setValue(key, []byte(expected[key]))
+		if index%8 == 7 {
+			m.storeRecentOffsets()
+		}
 		key = fmt.Sprint(random.IntN(keyCount))
 		require.Equal(t, expected[key], string(m.findValue(key)))
 	}
@@ -56,8 +54,9 @@ func TestScratchMapReturnsTheLastValueAcrossTables(t *testing.T) {
 
 func TestScratchReadErrorFailsTheJournal(t *testing.T) {
 	j := newHarness(t).journal
-	j.state.closed.receipts.scratchMap = *newFullScratchMap(j.closedSpace)
+	j.state.closed.receipts.scratchMap = *newSmallScratchMap(j.closedSpace)
 	j.state.closed.receipts.addReceipt("A", receipt{OrderID: 1})
+	clear(j.state.closed.receipts.recent)
 	unreadable := newScratchSpace(t).createFile(0)
 	j.state.closed.receipts.tables[0].file = unreadable
 	require.Error(t, j.stageEntry(func(s *state) *entry {
@@ -66,6 +65,17 @@ func TestScratchReadErrorFailsTheJournal(t *testing.T) {
 	}))
 	require.Zero(t, j.state.BarrierID)
 	require.Error(t, j.flush())
+}
+
+func TestFailedTableWriteLosesNoKey(t *testing.T) {
+	m := newSmallScratchMap(newScratchSpace(t))
+	m.tables[0].file = m.records.space.createFile(0)
+	for _, key := range []string{"A", "B"} {
+		m.setValue(key, []byte(key))
+		m.storeRecentOffsets()
+	}
+	require.Error(t, m.records.space.err)
+	require.Equal(t, "AB", string(m.findValue("A"))+string(m.findValue("B")))
 }
 
 func TestMessagesAreReadAfterTheirPositionsLeaveMemory(t *testing.T) {
