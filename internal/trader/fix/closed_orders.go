@@ -33,7 +33,7 @@ func newClosedOrders(space *scratchSpace) closedOrders {
 type receiptMap struct{ scratchMap }
 
 func (m *receiptMap) addReceipt(clOrdID string, r receipt) {
-	encoded := binary.AppendUvarint(binary.AppendUvarint(binary.AppendVarint(nil, r.TimeMS), r.OrderID), r.Terms)
+	encoded := binary.AppendUvarint(binary.AppendUvarint(binary.AppendVarint(make([]byte, 0, usualRecordBytes), r.TimeMS), r.OrderID), r.Terms)
 	m.setValue(clOrdID, codec.AppendBool(binary.AppendVarint(encoded, r.SentMS), r.IsSuperseded))
 }
 
@@ -62,11 +62,11 @@ func (m *receiptMap) listReceipts() iter.Seq2[string, receipt] {
 }
 
 func formatChainKey(orderID uint64) string {
-	return string(binary.BigEndian.AppendUint64(nil, orderID))
+	return string(binary.BigEndian.AppendUint64(make([]byte, 0, 8), orderID))
 }
 
 func (c *closedOrders) addChain(o *order) {
-	c.chains.setValue(formatChainKey(o.OrderID), o.appendClosed(nil))
+	c.chains.setValue(formatChainKey(o.OrderID), o.appendClosed(make([]byte, 0, usualRecordBytes)))
 }
 
 // findChain returns a copy of the chain's last version, or nil.

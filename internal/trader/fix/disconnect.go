@@ -77,7 +77,7 @@ func (a *abandonedOrders) sendCancels(j *journal, settledBatch uint64, enqueue f
 			// A cancel may have overtaken the version that has opened since.
 			last, next := a.cancels[o.OrderID], sentCancel{settledBatch, cancel.TargetID, o.Status == enum.OrdStatus_PENDING_NEW}
 			if last.targetID != next.targetID || last.isPendingNew != next.isPendingNew || settledBatch >= last.afterBatch+cancelRepeatBatches {
-				due = append(due, dueCancel{o.OrderID, next, s.buildOperations(cancel)})
+				due = append(due, dueCancel{o.OrderID, next, s.appendOperations(nil, cancel)})
 			}
 		}
 		return len(orders)

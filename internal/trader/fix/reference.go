@@ -5,6 +5,7 @@ import (
 
 	"github.com/quickfixgo/enum"
 
+	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
@@ -29,7 +30,7 @@ type reference struct {
 }
 
 func (r reference) encode() string {
-	encoded := binary.BigEndian.AppendUint64([]byte(r.messageType), r.firstID)
+	encoded := binary.BigEndian.AppendUint64(append(make([]byte, 0, client.MaxSessionReferenceBytes), r.messageType...), r.firstID)
 	if r.hasDayOrder {
 		encoded[0] |= dayOrderFlag
 	}

@@ -56,7 +56,7 @@ func TestScratchReadErrorFailsTheJournal(t *testing.T) {
 	j := newHarness(t).journal
 	j.state.closed.receipts.scratchMap = *newSmallScratchMap(j.closedSpace)
 	j.state.closed.receipts.addReceipt("A", receipt{OrderID: 1})
-	clear(j.state.closed.receipts.recent)
+	clear(j.state.closed.receipts.recent) // The search then reads the table.
 	unreadable := newScratchSpace(t).createFile(0)
 	j.state.closed.receipts.tables[0].file = unreadable
 	require.Error(t, j.stageEntry(func(s *state) *entry {

@@ -41,8 +41,8 @@ func (b *bundle) getTag() int64 {
 	return int64(b.firstID)
 }
 
-// buildOperations returns the operations of r, whose targets are in the state.
-func (s *state) buildOperations(r *request) (operations []client.Operation) {
+// appendOperations appends the operations of r, whose targets are in the state.
+func (s *state) appendOperations(operations []client.Operation, r *request) []client.Operation {
 	switch {
 	case r.Order == nil:
 		for _, targetID := range r.listTargetIDs() {
@@ -54,7 +54,7 @@ func (s *state) buildOperations(r *request) (operations []client.Operation) {
 		target := s.Orders[r.TargetID]
 		operations = append(operations, client.NewReplaceOrder(target.ClientOrderID, r.Order.Order))
 		// A fill that the request does not include then fails the replace, instead of letting the order exceed OrderQty.
-		operations[0].TargetQuantity = target.TotalLots - r.Order.FilledLots
+		operations[len(operations)-1].TargetQuantity = target.TotalLots - r.Order.FilledLots
 	}
 	return operations
 }
@@ -96,14 +96,17 @@ func (t *translator) buildBundle(requests []*request) bundle {
 	generation := t.state.Session.OwnGeneration
 	built := bundle{firstID: requests[0].ID, lastID: requests[len(requests)-1].getLastOperationID(), isGuarded: generation != 0}
 	described := reference{messageType: t.message.GetType(), firstID: built.firstID, clOrdID: t.getRequestID()}
+	operations := make([]client.Operation, 1, 1+len(requests)) // The first is the session request.
 	for _, r := range requests {
-		built.operations = append(built.operations, t.state.buildOperations(r)...)
+		operations = t.state.appendOperations(operations, r)
 		if r.Order != nil {
 			described.orderID, described.hasDayOrder = r.Order.OrderID, described.hasDayOrder || r.Order.IsDayOrder
 		}
 	}
+	built.operations = operations[1:]
 	if built.isGuarded {
-		built.operations = slices.Insert(built.operations, 0, client.NewSessionRequest(generation, len(built.operations), described.encode()))
+		operations[0] = client.NewSessionRequest(generation, len(built.operations), described.encode())
+		built.operations = operations
 	}
 	return built
 }

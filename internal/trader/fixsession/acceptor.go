@@ -159,7 +159,7 @@ func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s sock
 	a.applicationMutex.Lock()
 	defer a.applicationMutex.Unlock()
 
-	c := startConnection(s, scanner, func() { a.Logger.Warn("ignoring FIX input", "error", errGarbled) })
+	c := startConnection(s, scanner, &a.Config)
 	current := newSession(&a.Config, c.addRound)
 	current.handleLogon(logon)
 	runSession(ctx, current, c)
@@ -211,10 +211,11 @@ func runSession(ctx context.Context, s *session, c *connection) {
 }
 
 // handleBurst handles m and the messages that wait behind it, until a report is queued.
-func handleBurst(s *session, c *connection, m Message) {
+func handleBurst(s *session, c *connection, m receivedMessage) {
 	for count := 1; ; count++ {
 		s.idleSince, s.isProbing = time.Now(), false
-		s.dispatchMessage(c, receivedMessage{m, s.idleSince})
+		m.arrivalTime = s.idleSince
+		s.dispatchMessage(c, m)
 		s.unflushedInputCount++
 		if count == maxRequestsPerBurst || len(c.incoming) == 0 || len(s.ReportQueued) > 0 || s.err != nil {
 			return

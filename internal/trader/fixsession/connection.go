@@ -33,7 +33,7 @@ type round struct {
 type connection struct {
 	socket socket
 	// incoming omits garbled messages. readErr is set before incoming is closed, and is nil after an orderly close.
-	incoming chan Message
+	incoming chan receivedMessage
 	readErr  error
 	rounds   chan round
 	// flushResult receives the first error of a round, or nil, after rounds is closed.
@@ -45,26 +45,27 @@ type connection struct {
 	flushed, written chan struct{}
 }
 
-// startConnection takes over scanner, which reads from s. onGarbled is called once for each run of garbled input.
-func startConnection(s socket, scanner *bufio.Scanner, onGarbled func()) *connection {
+// startConnection takes over scanner, which reads from s.
+func startConnection(s socket, scanner *bufio.Scanner, config *Config) *connection {
 	c := &connection{
-		socket: s, incoming: make(chan Message, maxRequestsPerBurst), rounds: make(chan round, roundQueueLength), flushResult: make(chan error, 1),
+		socket: s, incoming: make(chan receivedMessage, maxRequestsPerBurst), rounds: make(chan round, roundQueueLength), flushResult: make(chan error, 1),
 		outgoing: make(chan []byte, writeQueueLength), flushed: make(chan struct{}, 1), written: make(chan struct{}, 1),
 	}
 	go c.flushRounds()
-	go c.readMessages(scanner, onGarbled)
+	go c.readMessages(scanner, config)
 	go c.writeMessages()
 	return c
 }
 
-func (c *connection) readMessages(scanner *bufio.Scanner, onGarbled func()) {
+// readMessages also validates, because the session's goroutine limits the rate.
+func (c *connection) readMessages(scanner *bufio.Scanner, config *Config) {
 	defer close(c.incoming)
 	for wasGarbled := false; scanner.Scan(); {
 		m, err := parseMessage(scanner.Bytes())
 		if err == nil {
-			c.incoming <- m
+			c.incoming <- receivedMessage{Message: m, isValidated: config.validateFields(m) == nil}
 		} else if !wasGarbled {
-			onGarbled()
+			config.Logger.Warn("ignoring FIX input", "error", errGarbled)
 		}
 		wasGarbled = err != nil
 	}

@@ -34,6 +34,8 @@ var errLoggedOut = errors.New("logged out")
 type receivedMessage struct {
 	Message
 	arrivalTime time.Time
+	// isValidated is set if the connection's reader has found that validateFields accepts Message.
+	isValidated bool
 }
 
 // session is the protocol state of one authenticated connection.
@@ -229,9 +231,13 @@ func (s *session) consumeSequence(sequence int) {
 
 func (s *session) processMessage(received receivedMessage) {
 	m := received.Message
-	if cause := s.validateFields(m); cause != nil {
-		s.rejectInvalidMessage(m, cause)
-	} else if cause := s.applyMessage(m, received.arrivalTime); cause != nil {
+	if !received.isValidated {
+		if cause := s.validateFields(m); cause != nil {
+			s.rejectInvalidMessage(m, cause)
+			return
+		}
+	}
+	if cause := s.applyMessage(m, received.arrivalTime); cause != nil {
 		s.sendRejection(m, cause)
 	}
 }
