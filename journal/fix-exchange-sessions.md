@@ -33,6 +33,7 @@ A directory has a random session ID. A start opens a generation of it with `open
 - A start needs a settled batch before it accepts an order, also a first start.
 - The bridge uses about a tenth more CPU. `BenchmarkTraderRate/fix` at 5,000 orders/s for 15 s, alternating, with the cluster on the same 4 CPUs of an overloaded machine and without PGO, gave 0.51, 0.54 and 0.52 cores for 0.5.0, and 0.52, 0.58 and 0.62 now. The p99 was 538, 440 and 1,036 ms against 594, 467 and 437 ms, which is noise.
 - The code did not shrink as estimated: `fix` grew by about 220 lines, and `fixsession` lost 140. A replay re-executes transitions, so adoption, claims and the barrier of 0.3.0 remain in `earlier_releases.go`.
+  The search after a gap, the orders of 0.5.0 without a journal and the [speed work](interfaces-with-50-ms-batches.md#fix) then brought it to 5,070 lines, against 4,482 in 0.5.0. Each part of 100 lines or more serves a promise of the manual or a released format, so no deletion reaches the old size.
 
 ## Tests
 

@@ -38,3 +38,43 @@ On the VM, with a busy host, the old client refused orders in 2 of 2 runs, and t
 
 Building the grammar of all commands took a third of a process's CPU time, and its garbage more. With only the selected command's, `kiwara order --help` takes 31 ms of CPU instead of 57 on a busy machine (20 runs each), and 1,400 page faults instead of 2,500.
 What remains is flat: package initialization, the key's tables, the TLS handshake and two certificates.
+
+## FIX
+
+The bridge used only 1.7 of its 4 threads, and yet fell seconds behind whenever the host took a fifth of its time. Requests, settlements and the numbering of reports all take the journal's lock, and that serial part was about 45% of its CPU time:
+28 µs per order, of the 40 that 25,000 orders/s leave. The first guess was JSON, which was the largest item of the profile, but runs in parallel.
+
+Two limits came from the disk, and tests show them without a benchmark:
+
+- The session queued a round for every wake-up, and stopped after 16 while a sync ran. A round now grows until the previous one is durable. With syncs of 50 ms and 25,000 requests/s in virtual time, a request waited more than two syncs, and now does not (`TestRequestsWaitForAtMostTwoSyncs`).
+- Each settlement waited for its own sync, so syncs longer than the interval would fall behind for good. No report leaves before the session's sync, and a start repeats a batch that the journal lacks, so a settlement is now only staged, with a sync every 100 ms (`TestSettlementsAreAppliedDuringASync`).
+
+Each row below includes those above it. The left columns are three alternating runs of 14 s at 10,000 orders/s, with the cluster on the same 4 busy vCPUs and without PGO; `perf` sampled the last 6 s.
+The right ones are three runs of 15 s at 25,000/s on the VM, while its host withheld about a fifth of the CPU time.
+
+| Change | CPU per order, µs | Its serial part | Peak MiB | VM: cores | VM: p99, ms |
+|---|---|---|---|---|---|
+| None | 94, 92, 87 | 44, 43, 41 | 198, 180, 220 | 1.94, 1.70, 1.76 | 2,090, 3,310, 2,316 |
+| A TestRequest after 4,096 reports, instead of keeping 5 s of them | 95, 104, 88 | 45, 49, 41 | 132, 111, 113 | 1.83, 1.88, 1.72 | 819, 1,717, 2,801 |
+| Sent messages stored without JSON | 86, 94, 82 | 42, 47, 40 | 110, 128, 106 | 1.62, 1.59, 1.73 | 2,477, 2,792, 204 |
+| A report built and encoded in one pass | 96, 89, 86 | 52, 42, 47 | 100, 71, 96 | 1.58, 1.56, 1.61 | 1,377, 1,811, 189 |
+| The two changes for the disk | 90, 89, 87 | 48, 45, 43 | 86, 75, 76 | 1.60, 1.51, 1.68 | 1,101, 2,072, 571 |
+| Another goroutine writes the tables of closed orders | 87, 74, 89 | 35, 31, 36 | 78, 100, 92 | | |
+| A Bloom filter before those tables | 82, 82, 89 | 33, 33, 36 | 113, 127, 178 | | |
+| Validation on the reader's goroutine, and fewer allocations | 81, 79, 80 | 30, 30, 27 | 112, 122, 107 | | |
+
+The earlier TestRequest saves memory (364 to 399 MiB became 120 to 202 at 25,000/s) and no CPU time: the collections are smaller, and as much more frequent.
+The gains of the single pass and of the filter are within this noise. In profiles, building and encoding fell from 13% to 8%, and the search for a new ClOrdID from 6.4% to 2.5%. The filter matters more later in a session, which then has several tables to read. It takes 8 MiB for each kind of key.
+
+| Rejected | Reason |
+|---|---|
+| Mapping the tables into memory | A full or failing disk becomes SIGBUS, and the pages count as the process's memory |
+| A byte in memory for each slot | It saves the reads of an insertion too, but memory would grow with the session again |
+| Rebuilding unconfirmed reports from the stored messages | Those contain the route of their logon, which the next logon may change |
+
+The tables' writes (12%) and the JSON of requests (8%) are the largest items left, and both run beside the session.
+
+## Keyed orders for five minutes
+
+`-bench TraderRate/rest-keyed -duration 5m` with 200 ms batches, at 63422f51, on 8 of the VM's vCPUs beside the two other clusters: 5,000 orders/s, none failed, p50 134 ms and p99 226 ms.
+The ledger nodes used 0.090, 0.085, 0.087, 0.082 and 0.079 cores in the five minutes, and the bridge 0.75 cores and 143 MiB. It is one run.
