@@ -83,6 +83,7 @@ var faults = map[string][]nodeSeries{
 	"KiwaraNodeNotReady":      {{"kiwara_node_ready": switchValue(1, 0)}},
 	"KiwaraPeerDisconnected":  {{"kiwara_transport_disconnected_peers": switchValue(0, 1)}},
 	"KiwaraPeerSuspended":     {{"kiwara_suspended_peers": switchValue(0, 1)}},
+	"KiwaraGatewayFloods":     {{"kiwara_limited_gateways": switchValue(0, 1)}},
 	"KiwaraBacklog":           {{"kiwara_unsettled_batches": switchValue(6, 21)}},
 	"KiwaraStateFilling":      {{"kiwara_state_limit_ratio": switchValue(0.4, 0.6)}},
 	"KiwaraOrdersRefused":     {{"kiwara_refused_envelopes_total": countFromFault(1)}},

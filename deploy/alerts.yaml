@@ -97,6 +97,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A gateway loses reveals, or lets its traders withhold without a fee.
+      - alert: KiwaraGatewayFloods
+        expr: kiwara_limited_gateways > 0
+        for: 90s
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway ignores flow control. It gets only the capacity that the others leave.
       - alert: KiwaraUpgradeRequired
         expr: kiwara_upgrade_required > 0
         labels: {severity: critical}

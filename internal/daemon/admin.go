@@ -97,7 +97,7 @@ func (d *daemon) applyFaults(faults admin.Faults) error {
 		if err := d.setBehavior(faults.Behavior); err != nil {
 			return err
 		}
-		if byzantine.IsFlood(d.faults.Behavior) {
+		if byzantine.IsFlood(d.faults.Behavior) || d.faults.Behavior == byzantine.ChunkFlood {
 			d.transport.CloseConnections() // The peers would otherwise read the queued flood for minutes.
 		}
 	}

@@ -69,7 +69,7 @@ func (d *daemon) wrapEnvironment() node.Environment {
 	if !d.network.Parameters.TestNetwork {
 		return d.environment
 	}
-	replayer := byzantine.NewReplayer(d.environment, d.network, d.id, func() uint64 { return d.core.Status().Batch })
+	replayer := byzantine.NewReplayer(d.environment, d.network, d.id, d.key, func() uint64 { return d.core.Status().Batch })
 	d.setBehavior = replayer.SetBehavior
 	return replayer
 }

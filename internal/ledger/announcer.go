@@ -30,9 +30,7 @@ func (a *announcer) announceToAll() {
 	a.announceTo(node.RoleMatcher, len(a.network.Matchers))
 }
 
-// announceCommit follows each commit. Matchers need the watermark only to stay
-// within MaxUnsettledBatches of it, so they are told once per half of the
-// batches that the reveal window and the settlement leave of that limit.
+// announceCommit follows each commit.
 func (a *announcer) announceCommit() {
 	previous := a.committed
 	a.committed = a.getProgress()
@@ -41,9 +39,7 @@ func (a *announcer) announceCommit() {
 	if a.committed.DurableBatch == previous.DurableBatch && !hasNewRole {
 		return
 	}
-	parameters := a.network.ParametersAt(a.committed.DurableBatch)
-	usualBacklog := 2 + parameters.RevealWindowMS/parameters.BatchIntervalMS
-	interval := uint64(max(1, (int(parameters.MaxUnsettledBatches)-usualBacklog)/2))
+	interval := ledgerrpc.ComputeAnnouncementInterval(a.network.ParametersAt(a.committed.DurableBatch))
 	a.announceTo(node.RoleGateway, a.network.CountGateways())
 	if hasNewRole || a.committed.DurableBatch/interval > previous.DurableBatch/interval {
 		a.announceTo(node.RoleMatcher, len(a.network.Matchers))

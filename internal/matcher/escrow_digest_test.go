@@ -40,6 +40,9 @@ func startLongVectorCluster(t *testing.T) *testCluster {
 	genesis.Parameters.TraderQuotaSlots = longVectorChunks * protocol.MaxChunkEnvelopes
 	c := startCluster(t, genesis)
 	c.gateways[0].fetchSubkeys(1)
+	// A timely batch of two chunks raises the gateway's window above longVectorChunks.
+	c.gateways[0].commitFullChunk()
+	c.waitUntilSettled(c.gateways[0].commitFullChunk())
 	return c
 }
 

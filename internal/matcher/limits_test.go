@@ -163,7 +163,7 @@ func TestFalseSizeInAProposalMakesNoResponseUnexpected(t *testing.T) {
 			forged := sequencer.NewReference(chunk)
 			forged.Size = 0
 			matcher := limited.Matcher
-			matcher.fetcher = chunks.NewFetcher(matcher.environment, c.network, matcher.peers, matcher.store.Chunks, func() chunks.Demand {
+			matcher.fetcher = chunks.NewFetcher(matcher.environment, c.network, matcher.peers, matcher.store.Chunks, matcher.windows, func() chunks.Demand {
 				return chunks.Demand{Proposed: []sequencer.Reference{forged}}
 			})
 			matcher.fetcher.ScheduleScan()

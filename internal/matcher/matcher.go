@@ -4,6 +4,7 @@
 // This package only connects the components in its subpackages, each of which owns its state:
 //
 //	chunks     accepts, verifies and fetches the gateways' chunks
+//	window     bounds each gateway's unsettled work
 //	ordering   reports the held chunks, and runs consensus on the markers of package sequencer
 //	pipeline   computes a finalized cut's verdicts, has it opened, and clears it
 //	opening    turns a finalized cut into the input of clearing
@@ -42,6 +43,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/matcher/window"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -79,6 +81,7 @@ type Matcher struct {
 	// fileQueue serializes the writes to the snapshot directory.
 	fileQueue    node.Queue
 	pool         *sequencer.Pool
+	windows      *window.Set
 	chunks       *chunks.Cache
 	verifier     *chunks.Verifier
 	fetcher      *chunks.Fetcher
@@ -116,8 +119,10 @@ func New(config Config, environment node.Environment) *Matcher {
 
 // advance takes every action that the events so far have made possible.
 func (m *Matcher) advance() {
+	m.windows.RecordSettlement(max(m.feed.EstimateSettledBatch(), m.getProvenSettledBatch()))
 	if m.store.Err() == nil {
 		m.advanceOrdering()
+		m.chunks.ReleaseDeferred()
 	}
 	m.epochs.Advance(m.orderer.Finalized().CutBatch, m.orderer.Finalized().Epochs)
 	m.verifier.VerifyOverdue(m.orderer.ProposedCut())
@@ -134,7 +139,7 @@ func (m *Matcher) advance() {
 // advanceOrdering runs consensus, and sends the signatures and reports that the guard permits.
 func (m *Matcher) advanceOrdering() {
 	m.orderer.Step()
-	progress := ordering.Progress{Finalized: m.orderer.Finalized(), ProposedCut: m.orderer.ProposedCut(), Ledger: m.feed}
+	progress := ordering.Progress{Finalized: m.orderer.Finalized(), ProposedCut: m.orderer.ProposedCut(), Ledger: m.feed, LimitChunks: m.windows.LimitReport}
 	m.feed.Survey().MayRestartFromGenesis = m.config.TrustVoteLog && m.getProvenSettledBatch() == 0
 	progress.Definition = m.epochs.GetDefinition()
 	m.guard.RecordProgress(progress.Finalized.ClosedBatch, m.pipeline.ClearedBatch())
@@ -196,6 +201,11 @@ func (m *Matcher) runMaintenance() {
 
 func (m *Matcher) handleFinalized(block *ordering.Block) {
 	m.peers.SetFinalizedCut(block.State.CutBatch)
+	for _, decision := range block.Decisions {
+		if decision.Phase == sequencer.PhaseCut {
+			m.windows.RecordCut(decision.Batch, decision.Chunks)
+		}
+	}
 	m.pipeline.AddBlock(block)
 	m.escrow.ReleaseMasks(block)
 	m.archiver.AddBlock(block)

@@ -20,6 +20,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/matcher/window"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/flow"
 )
@@ -135,12 +136,14 @@ func (m *Matcher) createCertification() (err error) {
 
 func (m *Matcher) createChunkPath() {
 	network := m.config.Network
+	m.windows = window.NewSet(network, m.environment.Now)
 	// The unobserved environment keeps a scan from counting as an event that schedules the next.
-	m.fetcher = chunks.NewFetcher(m.environment.Environment, network, m.peers, m.store.Chunks, m.getChunkDemand)
+	m.fetcher = chunks.NewFetcher(m.environment.Environment, network, m.peers, m.store.Chunks, m.windows, m.getChunkDemand)
 	m.chunkServer = chunks.NewServer(m.environment.Environment, m.peers, m.store.Chunks)
 	verifying := m.meter.WrapEnvironment(flow.StageVerify)
 	m.verifier = chunks.NewVerifier(verifying, network, m.peers, m.store.Chunks)
-	m.chunks = chunks.NewCache(verifying, network, m.peers, m.store.Chunks, m.pool, m.verifier, chunks.CacheCallbacks{
+	m.chunks = chunks.NewCache(verifying, network, m.peers, m.store.Chunks, m.pool, m.verifier, m.windows, chunks.CacheCallbacks{
+		ListProposed: func() []sequencer.Reference { return m.orderer.ListProposedChunks() },
 		IsRequired:   m.fetcher.IsRequired,
 		OnSupplied:   m.fetcher.RecordResponse,
 		IsCatchingUp: func() bool { return m.pipeline.IsCatchingUp() },

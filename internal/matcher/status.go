@@ -41,6 +41,8 @@ type Details struct {
 	SnapshotBatch     uint64             `json:"snapshot_batch"`
 	PendingChunkCount int                `json:"pending_chunk_count"`
 	Evidence          []certify.Evidence `json:"evidence,omitempty"`
+	// LimitedGateways keep sending more than their windows, which a correct gateway does not.
+	LimitedGateways []int `json:"limited_gateways,omitempty"`
 	// ExcusedMisses covers the batches that this process has cleared.
 	ExcusedMisses reveal.MissCounts `json:"excused_misses,omitempty"`
 	Archive       *archiving.Status `json:"archive,omitempty"`
@@ -97,7 +99,7 @@ func (m *Matcher) collectDetails() Details {
 		ClearedBatch: m.pipeline.ClearedBatch(), Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.StablePosition().State.CutBatch,
 		EscrowEpoch: finalized.Epochs.GetCurrent(), MissingEscrowKeyCount: m.epochs.CountMissingKeys(),
 		PendingChunkCount: m.pool.Len(), Evidence: m.evidence.List(), ExcusedMisses: m.reveals.CountExcused(),
-		Archive: m.archiver.Status(), Voters: voters, UnreadyReplicas: unreadyReplicas,
+		Archive: m.archiver.Status(), Voters: voters, UnreadyReplicas: unreadyReplicas, LimitedGateways: m.windows.ListLimitedGateways(),
 	}
 }
 
@@ -112,5 +114,6 @@ func (m *Matcher) updateGauges() {
 	metrics.SetGauge("escrow_epoch", float64(details.EscrowEpoch))
 	metrics.SetGauge("missing_escrow_keys", float64(details.MissingEscrowKeyCount))
 	metrics.SetGauge("pending_chunks", float64(details.PendingChunkCount))
+	metrics.SetGauge("limited_gateways", float64(len(details.LimitedGateways)))
 	metrics.SetGauge("evidence_entries", float64(len(details.Evidence)))
 }

@@ -137,36 +137,53 @@ func (c *Chunk) setDigest(network *Network, unsigned []byte) {
 	hasher.Sum(c.Digest[:0])
 }
 
+func readChunkHeader(decoder *codec.Decoder) (header ChunkHeader, isCompact bool) {
+	isCompact = decoder.VersionUpTo(compactChunkVersion) == compactChunkVersion
+	header = ChunkHeader{Kind: ChunkKind(decoder.Uint8()), Gateway: decoder.Uint16(), Incarnation: decoder.Uint64(), Sequence: decoder.Uint64()}
+	switch {
+	case header.Kind == ChunkCommit:
+		header.Previous = decoder.Hash()
+	case isCompact:
+		decoder.Failf("chunk kind is %d, expected %d in a compact chunk", header.Kind, ChunkCommit)
+	case header.Kind == ChunkReveal:
+		header.Batch = decoder.Uint64()
+	default:
+		decoder.Failf("chunk kind is %d, expected %d or %d", header.Kind, ChunkCommit, ChunkReveal)
+	}
+	return header, isCompact
+}
+
+// ReadChunkPrefix returns the header and the envelope count that DecodeChunk would, in constant time.
+func ReadChunkPrefix(data []byte) (header ChunkHeader, envelopeCount int, err error) {
+	decoder := codec.NewDecoder(data)
+	header, _ = readChunkHeader(decoder)
+	if header.Kind == ChunkCommit {
+		envelopeCount = decoder.Int(MaxChunkEnvelopes)
+	}
+	return header, envelopeCount, decoder.Err()
+}
+
 // DecodeChunk decodes and hashes data, and retains it. It verifies no signature.
 func DecodeChunk(network *Network, data []byte) (*Chunk, error) {
 	if err := CheckRange("chunk length", len(data), 0, MaxChunkBytes); err != nil {
 		return nil, err
 	}
 	decoder := codec.NewDecoder(data)
-	isCompact := decoder.VersionUpTo(compactChunkVersion) == compactChunkVersion
-	chunk := &Chunk{Encoded: data, ChunkHeader: ChunkHeader{
-		Kind: ChunkKind(decoder.Uint8()), Gateway: decoder.Uint16(), Incarnation: decoder.Uint64(), Sequence: decoder.Uint64(),
-	}}
+	header, isCompact := readChunkHeader(decoder)
+	chunk := &Chunk{Encoded: data, ChunkHeader: header}
 	switch {
-	case isCompact && chunk.Kind == ChunkCommit:
-		chunk.Previous = decoder.Hash()
-		chunk.Envelopes = readCompactEntries(decoder)
 	case isCompact:
-		decoder.Failf("chunk kind is %d, expected %d in a compact chunk", chunk.Kind, ChunkCommit)
+		chunk.Envelopes = readCompactEntries(decoder)
 	case chunk.Kind == ChunkCommit:
-		chunk.Previous = decoder.Hash()
 		chunk.Envelopes = make([]Envelope, decoder.Int(min(MaxChunkEnvelopes, len(data)/minEnvelopeBytes)))
 		for i := range chunk.Envelopes {
 			chunk.Envelopes[i].read(decoder)
 		}
-	case chunk.Kind == ChunkReveal:
-		chunk.Batch = decoder.Uint64()
+	default:
 		chunk.Reveals = make([]Reveal, decoder.Count(revealPrefixBytes))
 		for i := range chunk.Reveals {
 			chunk.Reveals[i] = ReadReveal(decoder)
 		}
-	default:
-		decoder.Failf("chunk kind is %d, expected %d or %d", chunk.Kind, ChunkCommit, ChunkReveal)
 	}
 	unsigned := data[:decoder.Offset()]
 	decoder.Raw(len(signature.Signature{}))

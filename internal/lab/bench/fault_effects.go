@@ -32,7 +32,7 @@ var counterPrefixByKind = map[workload.FaultKind]string{
 	workload.FaultNewEpoch: "fetched_master_keys", workload.FaultPartition: "fault_blocked_", workload.FaultSlow: "fault_delayed_",
 	"equivocate": "fault_conflicting_", "wrong-result": "fault_wrong_", "withhold": "fault_withheld_",
 	"censor": "fault_censored_", "slow-leader": "fault_late_", "flood": "fault_flood_", "wrong-shares": "fault_shares_",
-	"wrong-keys": "fault_forged_", "valid-flood": "fault_flood_",
+	"wrong-keys": "fault_forged_", "valid-flood": "fault_flood_", workload.FaultChunkFlood: "fault_flood_",
 }
 
 // effect is one kind of fault on one node. Its methods are called once, in order.

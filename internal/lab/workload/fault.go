@@ -27,17 +27,20 @@ const (
 // FaultNewEpoch amends an escrow network to a new epoch, for which every trader fetches subkeys. Its target is TargetAll.
 const FaultNewEpoch FaultKind = "new-epoch"
 
+// FaultChunkFlood makes a gateway send the matchers full batches of invalid envelopes.
+const FaultChunkFlood FaultKind = "chunk-flood"
+
 var (
 	nodeFaultKinds = []FaultKind{FaultKill, FaultWipe, FaultRollback, FaultPause, FaultPartition, FaultSlow, FaultNewEpoch}
-	// byzantineKinds are the names of a matcher's lying behaviors.
-	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader", "flood", "valid-flood", "wrong-shares", "wrong-keys"}
+	// byzantineKinds are the names of the lying behaviors.
+	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader", "flood", "valid-flood", "wrong-shares", "wrong-keys", FaultChunkFlood}
 )
 
-// IsByzantine reports whether k makes a matcher lie.
+// IsByzantine reports whether k makes a node lie.
 func (k FaultKind) IsByzantine() bool { return slices.Contains(byzantineKinds, k) }
 
 // IsFlood reports whether k makes a node send at the highest rate.
-func (k FaultKind) IsFlood() bool { return k == "flood" || k == "valid-flood" }
+func (k FaultKind) IsFlood() bool { return k == "flood" || k == "valid-flood" || k == FaultChunkFlood }
 
 // TargetKind is the part of a Target before the colon.
 type TargetKind string
@@ -124,6 +127,8 @@ func (f Fault) validate(runSeconds float64) error {
 		return fmt.Errorf("target is %s, expected all for kind %s", f.Target, f.Kind)
 	case !f.Kind.IsByzantine() && !slices.Contains(nodeFaultKinds, f.Kind):
 		return fmt.Errorf("kind is %.64q, expected one of %v", f.Kind, slices.Concat(nodeFaultKinds, byzantineKinds))
+	case f.Kind == FaultChunkFlood && f.Target.Kind != TargetGateway:
+		return fmt.Errorf("target is %s, expected gateway:N for kind %s", f.Target, f.Kind)
 	case f.Kind.IsFlood() && (f.Target.Kind == TargetGateway || f.Target.Kind == TargetLedger):
 	case f.Kind.IsByzantine() && f.Target.Kind != TargetMatcher && f.Target.Kind != TargetLeader:
 		return fmt.Errorf("target is %s, expected matcher:N or leader for kind %s", f.Target, f.Kind)

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/matcher/window"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -41,7 +42,18 @@ type intake struct {
 	queuedBytes int
 	// arrivals is used only for a gateway. A matcher's chunk answers a request, which must be recorded.
 	arrivals arrivalSet
+	// deferred is oldest first, and counts towards queuedBytes.
+	deferred []deferredChunk
 }
+
+// queuedChunk is a chunk that an intake has not yet decoded.
+type queuedChunk struct {
+	from    node.ID
+	payload []byte
+	arrived *arrival
+}
+
+func (q queuedChunk) countBytes() int { return max(len(q.payload), minIntakeChunkBytes) }
 
 // Cache accepts chunks from the network into the store and the pool, and
 // keeps them in memory, verified, until a finalized marker consumes them.
@@ -52,6 +64,7 @@ type Cache struct {
 	store        *store.Chunks
 	pool         *sequencer.Pool
 	verifier     *Verifier
+	windows      *window.Set
 	callbacks    CacheCallbacks
 	expectations Expectations
 
@@ -65,6 +78,8 @@ type Cache struct {
 type CacheCallbacks struct {
 	// IsRequired reports whether a marker selects the chunk, which exempts it from quotas.
 	IsRequired func(chunk sequencer.Reference) bool
+	// ListProposed returns the chunks of the block that awaits this matcher's vote.
+	ListProposed func() []sequencer.Reference
 	// OnSupplied receives each valid chunk that a matcher has sent.
 	OnSupplied func(chunk sequencer.Reference, matcher int)
 	// IsCatchingUp reports whether new chunks would be evicted before their use.
@@ -76,9 +91,9 @@ type CacheCallbacks struct {
 }
 
 // NewCache returns an empty Cache.
-func NewCache(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks, pool *sequencer.Pool, verifier *Verifier, callbacks CacheCallbacks) *Cache {
+func NewCache(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks, pool *sequencer.Pool, verifier *Verifier, windows *window.Set, callbacks CacheCallbacks) *Cache {
 	return &Cache{
-		environment: environment, network: network, peers: group, store: log, pool: pool, verifier: verifier, callbacks: callbacks,
+		environment: environment, network: network, peers: group, store: log, pool: pool, verifier: verifier, windows: windows, callbacks: callbacks,
 		handles: map[protocol.Hash]*Handle{}, intakes: map[node.ID]*intake{}, expectations: Expectations{environment.PeerLimits(), network, group.Index()},
 	}
 }
@@ -88,34 +103,46 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 	if c.intakes[from] == nil {
 		c.intakes[from] = &intake{queue: c.environment.NewQueue()}
 	}
-	intake, byteCount := c.intakes[from], max(len(payload), minIntakeChunkBytes)
-	arrived := &arrival{}
+	intake, queued := c.intakes[from], queuedChunk{from, payload, &arrival{}}
 	if from.Role == node.RoleGateway {
-		arrived = intake.arrivals.ensureArrival(payload)
+		queued.arrived = intake.arrivals.ensureArrival(payload)
 	}
-	if arrived.isQueued || c.store.Contains(arrived.reference) {
+	if queued.arrived.isQueued || c.store.Contains(queued.arrived.reference) {
 		c.environment.Metrics().AddCounter("duplicate_chunks", 1)
 		return
 	}
-	if intake.queuedBytes+byteCount > maxIntakeBytes {
+	if intake.queuedBytes+queued.countBytes() > maxIntakeBytes {
 		c.environment.Metrics().AddCounter("dropped_chunks", 1)
 		return
 	}
-	intake.queuedBytes += byteCount
-	arrived.isQueued = true
+	intake.queuedBytes += queued.countBytes()
+	queued.arrived.isQueued = true
+	if from.Role == node.RoleGateway {
+		c.admitChunk(queued)
+	} else {
+		c.startDecoding(queued)
+	}
+}
+
+func (c *Cache) finishQueued(queued queuedChunk) {
+	c.intakes[queued.from].queuedBytes -= queued.countBytes()
+	queued.arrived.isQueued = false
+}
+
+func (c *Cache) startDecoding(queued queuedChunk) {
+	from := queued.from
 	var decoded *verdict.CheckedChunk
 	var err error
 	prepare := c.callbacks.NewPreparer()
-	intake.queue.Run(func() {
-		if decoded, err = decodeChunk(c.network, payload); err == nil {
+	c.intakes[from].queue.Run(func() {
+		if decoded, err = decodeChunk(c.network, queued.payload); err == nil {
 			err = decoded.Verify(c.network)
 		}
 		if err == nil && from.Role == node.RoleGateway {
 			prepare(decoded)
 		}
 	}, func() {
-		intake.queuedBytes -= byteCount
-		arrived.isQueued = false
+		c.finishQueued(queued)
 		switch {
 		case err != nil && from.Role == node.RoleMatcher:
 			node.DropMessage(c.environment, from, err)
@@ -125,7 +152,7 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 			c.callbacks.OnSupplied(sequencer.NewReference(decoded.Chunk), from.Index)
 			c.acceptChunk(decoded, from.Index)
 		case from.Index == int(decoded.Gateway):
-			arrived.reference = sequencer.NewReference(decoded.Chunk)
+			queued.arrived.reference = sequencer.NewReference(decoded.Chunk)
 			c.acceptChunk(decoded, sequencer.FromGateway)
 		default:
 			node.RejectMessage(c.environment, from, fmt.Errorf("chunk gateway is %d, expected the sender %d", decoded.Gateway, from.Index))
@@ -159,6 +186,9 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 		return
 	}
 	c.store.Put(reference, chunk.Encoded)
+	if supplier != sequencer.FromGateway && !isRequired {
+		c.windows.RecordAccepted(int(chunk.Gateway), c.measureChunk(chunk.ChunkHeader, len(chunk.Envelopes), len(chunk.Encoded)))
+	}
 	c.environment.PeerLimits().RecordChunks(len(chunk.Encoded))
 	if isRequired {
 		// The supplier may not have listed the chunk, and its quota must stay free for what it does list.
@@ -184,7 +214,9 @@ func (c *Cache) fillHandle(handle *Handle, chunk *verdict.CheckedChunk, isRecent
 		return
 	}
 	handle.isLoaded = true
+	c.windows.AddUnchecked(int(chunk.Gateway), len(chunk.Envelopes))
 	onChecked := func() {
+		c.windows.AddUnchecked(int(chunk.Gateway), -len(chunk.Envelopes))
 		handle.checked = chunk
 		c.callbacks.OnChecked(chunk)
 	}

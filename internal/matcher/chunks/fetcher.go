@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/matcher/window"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -35,6 +36,7 @@ type Fetcher struct {
 	network     *protocol.Network
 	peers       *peers.Group
 	store       *store.Chunks
+	windows     *window.Set
 	getDemand   func() Demand
 
 	requests        map[sequencer.Reference]*chunkRequest
@@ -100,9 +102,9 @@ type Demand struct {
 }
 
 // NewFetcher returns a Fetcher that calls getDemand in each scan.
-func NewFetcher(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks, getDemand func() Demand) *Fetcher {
+func NewFetcher(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks, windows *window.Set, getDemand func() Demand) *Fetcher {
 	return &Fetcher{
-		environment: environment, network: network, peers: group, store: log, getDemand: getDemand,
+		environment: environment, network: network, peers: group, store: log, windows: windows, getDemand: getDemand,
 		sources: make([]source, len(network.Matchers)), supplied: map[protocol.Hash]sequencer.Reference{},
 	}
 }
@@ -242,7 +244,7 @@ func (f *Fetcher) findMissing() (missing []*chunkRequest) {
 	return missing
 }
 
-// visitReported visits each reporter's missing chunks, up to its budget. It reads a whole report only once.
+// visitReported visits each reporter's missing chunks, up to its budget and their gateways' windows. It reads a whole report only once.
 func (f *Fetcher) visitReported(demand Demand, visit func(chunk sequencer.Reference, reporter int)) {
 	isUnneeded := func(chunk sequencer.Reference) bool {
 		return f.store.Contains(chunk) || demand.State.IsObsolete(&chunk.ChunkHeader)
@@ -256,11 +258,14 @@ func (f *Fetcher) visitReported(demand Demand, visit func(chunk sequencer.Refere
 			chunks = slices.Clone(report.Chunks)
 		}
 		// The visited chunks move behind the unneeded ones, so the rest of the list is not touched.
-		keptCount, readCount := 0, 0
+		keptCount, readCount, visitedSizes := 0, 0, map[uint16]int{}
 		for ; readCount < len(chunks) && usedBytes[reporter] < budgetBytes; readCount++ {
 			if chunk := chunks[readCount]; !isUnneeded(chunk) {
 				usedBytes[reporter] += getFetchCost(chunk)
-				visit(chunk, reporter)
+				if chunk.Kind == protocol.ChunkReveal || f.windows.CanAccept(int(chunk.Gateway), visitedSizes[chunk.Gateway]) {
+					visitedSizes[chunk.Gateway] += chunk.Size
+					visit(chunk, reporter)
+				}
 				chunks[keptCount] = chunk
 				keptCount++
 			}

@@ -233,6 +233,13 @@ func (f *Feed) sendEntry(replica node.ID, entry *ledgerrpc.Entry) {
 // Watermark returns the last settled batch. It starts at 0 and never decreases.
 func (f *Feed) Watermark() uint64 { return f.watermark.Batch() }
 
+// EstimateSettledBatch returns the last certified batch, unless the announcements show that the ledger is further behind.
+// It follows each batch, whereas Watermark rises in steps.
+func (f *Feed) EstimateSettledBatch() uint64 {
+	watermark := f.Watermark()
+	return max(watermark, min(f.certifiedBatch, watermark+ledgerrpc.ComputeAnnouncementInterval(f.network.ParametersAt(watermark))))
+}
+
 // ShardBatches returns a copy of the last batch that each shard has.
 func (f *Feed) ShardBatches() []uint64 { return f.watermark.ShardBatches() }
 

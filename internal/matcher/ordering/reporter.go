@@ -64,6 +64,8 @@ type Progress struct {
 	// ProposedCut is the highest cut seen with a verified quorum of reports.
 	ProposedCut uint64
 	Ledger      Ledger
+	// LimitChunks returns the part of the pool's chains that a cut report may list.
+	LimitChunks func(chains []sequencer.Reference) []sequencer.Reference
 	// Definition, if not nil, is added to each cut report.
 	Definition escrow.Definition
 }
@@ -177,7 +179,7 @@ func (r *Reporter) isRepetitionDeferred(report *pendingReport) bool {
 func (r *Reporter) sendReport(id sequencer.MarkerID) {
 	content := sequencer.Content{MarkerID: id, ClockMS: r.environment.WallClock().UnixMilli(), Chunks: r.pool.List(id)}
 	if id.Phase == sequencer.PhaseCut {
-		content.Definition = r.progress.Definition
+		content.Chunks, content.Definition = r.progress.LimitChunks(content.Chunks), r.progress.Definition
 		content.ReadyConfiguration = r.progress.Ledger.FindReadyConfiguration(id.Batch, r.progress.Finalized.Voters.Voters)
 	}
 	report := sequencer.SignReport(r.network, r.signer.Key(), r.peers.Index(), content)

@@ -62,6 +62,9 @@ func NewPool(network *protocol.Network) *Pool {
 // GetNextBatch returns the first batch whose cut is not finalized.
 func (p *Pool) GetNextBatch() uint64 { return p.finalized.CutBatch + 1 }
 
+// GetFinalized returns the state of the last Advance.
+func (p *Pool) GetFinalized() *State { return &p.finalized }
+
 // Len returns the number of chunks in p.
 func (p *Pool) Len() int { return len(p.chunks) }
 

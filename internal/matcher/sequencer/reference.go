@@ -31,11 +31,24 @@ type Reference struct {
 	Digest protocol.Hash
 }
 
+// ComputeCommitSize returns the Reference.Size of a commit chunk.
+func ComputeCommitSize(envelopeCount, byteCount int) int {
+	return max(envelopeCount, byteCount/commitUnitBytes)
+}
+
+// NormalizeHeader returns the header of the Reference of a chunk with header.
+func NormalizeHeader(header protocol.ChunkHeader) protocol.ChunkHeader {
+	if header.Kind == protocol.ChunkReveal {
+		header.Incarnation, header.Sequence = 0, 0
+	}
+	return header
+}
+
 // NewReference returns the Reference of chunk.
 func NewReference(chunk *protocol.Chunk) Reference {
-	reference := Reference{ChunkHeader: chunk.ChunkHeader, Size: max(len(chunk.Envelopes), len(chunk.Encoded)/commitUnitBytes), Digest: chunk.Digest}
+	reference := Reference{ChunkHeader: NormalizeHeader(chunk.ChunkHeader), Size: ComputeCommitSize(len(chunk.Envelopes), len(chunk.Encoded)), Digest: chunk.Digest}
 	if chunk.Kind == protocol.ChunkReveal {
-		reference.Incarnation, reference.Sequence, reference.Size = 0, 0, len(chunk.Encoded)
+		reference.Size = len(chunk.Encoded)
 	}
 	return reference
 }

@@ -87,6 +87,11 @@ func (s State) IsObsolete(header *protocol.ChunkHeader) bool {
 	return header.Incarnation < head.Incarnation || (header.Incarnation == head.Incarnation && header.Sequence < head.NextSequence)
 }
 
+// IsDueReveal reports whether header is that of a reveal chunk while traders reveal, or an earlier batch awaits its close.
+func (s State) IsDueReveal(header *protocol.ChunkHeader) bool {
+	return header.Kind == protocol.ChunkReveal && header.Batch > s.ClosedBatch && (s.Epochs.GetCurrent() == 0 || s.ClosedBatch < s.CutBatch)
+}
+
 // Apply returns the state after markers and one Decision for each. It fails
 // unless cuts and closes are each consecutive and every close follows its cut.
 func (s State) Apply(network *protocol.Network, markers []Marker) (State, []Decision, error) {

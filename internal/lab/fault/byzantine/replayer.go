@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/bulk"
@@ -21,6 +22,9 @@ type Replayer struct {
 	getBatch func() uint64
 	// flooder is nil while the node is honest.
 	flooder *flooder
+	// chunkFlooder is nil unless the behavior is ChunkFlood.
+	chunkFlooder *ChunkFlooder
+	key          *signature.PrivateKey
 }
 
 // replayerTurn is a floodTurn of a Replayer.
@@ -53,29 +57,47 @@ var inventedMessages = map[node.Kind]func(replayerTurn) []byte{
 }
 
 // NewReplayer returns the environment of the node id, which is honest until SetBehavior is called.
-func NewReplayer(environment node.Environment, network *protocol.Network, id node.ID, getBatch func() uint64) *Replayer {
-	return &Replayer{Environment: environment, network: network, id: id, getBatch: getBatch, latest: map[addressedKind][]byte{}}
+func NewReplayer(environment node.Environment, network *protocol.Network, id node.ID, key *signature.PrivateKey, getBatch func() uint64) *Replayer {
+	return &Replayer{Environment: environment, network: network, id: id, key: key, getBatch: getBatch, latest: map[addressedKind][]byte{}}
 }
 
 // Send implements node.Environment.
 func (r *Replayer) Send(to node.ID, message node.Message) {
 	r.latest[addressedKind{to, message.Kind}] = message.Payload
-	r.Environment.Send(to, message)
+	if r.chunkFlooder == nil || message.Kind != node.KindChunk {
+		r.Environment.Send(to, message)
+	}
 }
 
 // SetBehavior switches to Honest or a flood. Call it on the event loop.
 func (r *Replayer) SetBehavior(name string) error {
-	if name != Honest && !IsFlood(name) {
-		return fmt.Errorf("behavior %q requires a matcher, and this is %s", name, r.id)
+	isChunkFlood := name == ChunkFlood && r.id.Role == node.RoleGateway
+	if name != Honest && !IsFlood(name) && !isChunkFlood {
+		return fmt.Errorf("behavior %q requires a matcher, or a gateway if it is %q, and this is %s", name, ChunkFlood, r.id)
 	}
 	if r.flooder != nil {
 		r.flooder.cancelTimer()
-		r.flooder = nil
 	}
-	if name != Honest {
+	if r.chunkFlooder != nil {
+		r.chunkFlooder.Stop()
+	}
+	r.flooder, r.chunkFlooder = nil, nil
+	switch {
+	case isChunkFlood:
+		r.startChunkFlood()
+	case name != Honest:
 		r.flooder = startFlooder(floodSource{r.Environment, r.network, r.id, r.buildFloodPayload}, name == Flood)
 	}
 	return nil
+}
+
+// startChunkFlood sends full batches. The signature is well formed, so a matcher must evaluate each envelope's.
+func (r *Replayer) startChunkFlood() {
+	r.chunkFlooder = &ChunkFlooder{
+		Environment: r.Environment, Network: r.network, Gateway: r.id.Index, Key: r.key, Signature: r.key.Sign(protocol.Hash{}),
+		ChunkCount: r.network.Parameters.GatewayBatchEnvelopes / protocol.MaxChunkEnvelopes, ChunkEnvelopes: protocol.MaxChunkEnvelopes,
+	}
+	r.chunkFlooder.Start(r.getBatch())
 }
 
 func (r *Replayer) buildFloodPayload(turn floodTurn) []byte {
