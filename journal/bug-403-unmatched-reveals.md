@@ -61,7 +61,7 @@ An SDK repeats a reveal once per gateway or connection, so a faulty gateway cann
 On real processes, 300 traders flooded a pool of 1 MiB while the matchers were paused for 0.2 s, and a scripted client revealed 1,024 orders through that gateway.
 In one run each, the envelope ended `unrevealed` before the fix, `applied` with it, and `unrevealed` if the client ignored the message.
 
-**Left,** with an expected failure each:
+**Left** at that time, and decided [below](#one-rule-instead-of-three):
 
 - A client that ignores the message is as exposed as before (`TestFloodEvictsNoRevealOfAClientThatDoesNotRetry`). It sends a reveal once per connection and without a proof, so the cause above applies to it.
   Closing its connection would make it resend, but at another gateway, which the same traders can flood.
@@ -71,3 +71,29 @@ In one run each, the envelope ended `unrevealed` before the fix, `applied` with 
   On real processes, 96 traders did it with 512 cancel-only envelopes in one run. Those reservations cannot be taken back, so a fix must lower every gateway's credit ceiling. It was not built.
 
 The `RevealRetry` was run on real processes only with reveal windows of seconds, not with the default. Bugs 1095 to 1098 were found in this fix.
+
+## One rule instead of three
+
+**Cause of the rest.** A quarter of each gateway's bytes went to whoever came first, before the matchers were asked, and could not be taken back. The admissions got only what the gateway's own envelopes had left, which 64 default quotas reduced to nothing.
+
+**Fix.** That quarter now belongs to the admissions, and every reveal without a commitment waits for them. This deletes the pool with its equal and shared parts, the count of traders, the bound by quota with its refresh, and the log of forwarded commitments.
+A trader without an admitted envelope gets no byte forwarded, and a failover's share never depends on what others send. Displacing 16 KiB takes over 1,000 traders with admitted envelopes, instead of 64.
+
+The lookup was a rare fallback, and had three gaps that mattered once every failover needs it:
+
+- Matchers served a batch for two cuts, but a window lasts longer after an outage. They now serve it until its close.
+- A request that a broken link lost was never repeated. It is now sent again on reconnection.
+- A restarted gateway excluded its own entries, although it no longer has their commitments.
+
+**Cost.** A failover's first reveals wait for one round trip to the matchers. One trader can now make a gateway ask in every batch, which costs each matcher 9 bytes per admitted trader; that took a dozen before.
+A wrong opening of the gateway's own envelope is dropped, so it no longer ends the window early. Its miss is attested like any other.
+
+**Tests.** `TestAdmittedEnvelopesLeaveAnAllowanceForAFailover` was expected to fail before, and `TestNoRevealOfATraderWithoutAnEnvelopeIsForwarded` replaces the test of the quota.
+`TestAdmissionsAreServedUntilTheirBatchIsClosed`, `TestLostAdmissionsRequestIsRepeatedOnReconnection` and `TestRestartedGatewayForwardsTheRevealsOfItsPreviousProcess` cover the three gaps.
+
+**What is inherent.** Let a gateway forward at most B bytes within a window, and let the gateways together admit k traders whose reveals exceed B. If all k fail over to one gateway, it must drop some reveal.
+Take one whose reveal is dropped. In another execution only that trader is honest, and the others send the same bytes on purpose. Every node receives the same messages in both, so an honest trader's reveal is dropped.
+Its first gateway sees a closed connection and no reveal, as from a withholder, and attests it. The only way out is that all gateways together admit no more than B, so that a second gateway adds no capacity.
+Otherwise the best possible guarantee is the max-min fair share, which is the present rule. `TestAdmissionsOfManyTradersLeaveRoomForALargeReveal` shows that limit.
+
+A client that ignores `RevealRetry` sends its reveal once, without a proof. While the gateway waits for the matchers, it has bounded memory and cannot tell that reveal from a flood's. `TestFloodEvictsNoRevealOfAClientThatDoesNotRetry` shows that limit.

@@ -1,4 +1,4 @@
-# Bug 409: honest traders pay after the exchange's own outage (fixed in part)
+# Bug 409: honest traders pay after the exchange's own outage
 
 **Found by** a benchmark of a full restart with trader reveals, which charged honest traders and exited 0.
 
@@ -27,6 +27,12 @@ and not in one beside a second cluster, where pauses of the gateway are the like
 
 ## Why no fix is possible
 
-This concerns the rest: a gateway's own link delays at most half of its connections, or fewer than three traders, while settlement is regular. For each of them the gateway sees a written acknowledgment and then silence.
-A withholder can produce the same, down to its TCP acknowledgments and pongs, so any rule that excuses one lets the other excuse itself. A declared overload is no evidence either, because a large trader can cause it.
-`TestDelayOfAClientsLinkChargesNoHonestTrader` stays an expected failure. A delay on a trader's own path is a limit of the fault model.
+This concerns the rest: a gateway's own link delays at most half of its connections, or fewer than three traders, while settlement is regular. Take two executions with the same traders, keys and envelopes.
+
+1. The traders are honest, and the link delays each packet of those connections by d, longer than the reveal window.
+2. The link is healthy. Those traders run the same clients behind a delay of d that they add themselves, TCP acknowledgments and pongs included, and only in batches in which they prefer to withhold.
+
+Every node receives the same messages at the same times in both, so the batch has the same result, and the traders pay in both or in neither. If in neither, withholding is free for anybody, which is the free option that the fee exists to price.
+Nor can a late reveal earn a refund: the traders of the second execution send it too, once it can no longer trade. The gateway can recognize only what those traders cannot produce, which is its own pauses and the lateness of most other connections, and it excuses both.
+
+So P9 and a withholding fee exclude each other here. An operator can set `withholding_fee_per_slot` to 0, or use escrow, which has no reveal. `TestDelayOfAClientsLinkChargesNoHonestTrader` stays an expected failure for this stated limit, and the random simulations excuse exactly a fee during a fault of that client's link.

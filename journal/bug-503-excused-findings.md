@@ -15,6 +15,8 @@
 Each fill and closure must lie between the same two of those, and no fill may follow its order's closure: `TestRecordsInTheWrongOrderAreReported`. Production had no violation.
 A first version required the model's exact sequence. It failed on correct histories, because the market rules do not order movements, or the fills and closures of different orders.
 
+Both fees are stated limits. The first is [inherent](bug-409-fees-after-an-outage.md#why-no-fix-is-possible). The second is the result that rules 1 define for a batch without the reveal, and a released version's results cannot change.
+
 **The fix of bug 409 removes no excuse.** The simulator excuses a fee only during a fault of the client's link or under rules 1, and both tests of those still show the fee.
 
 **Still unchecked.** The checker misses an instrument section that is absent altogether, and allows an excess backlog for 10 s.

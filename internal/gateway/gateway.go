@@ -88,7 +88,6 @@ func New(environment node.Environment, config Config) *Gateway {
 	g.markStarted = sync.OnceFunc(func() { close(g.started) })
 	g.ingest = ingest.New(g.loops.Main, ingest.Config{
 		Network: config.Network, Index: config.Index, Key: config.Key, SessionLoops: g.loops.Sessions, RefreshQuota: g.refreshQuota,
-		CountTraders: func() int { return g.reads.authenticator.CountTraders() },
 	}, g.handleCut)
 	g.subkeys = subkeys.NewRelay(g.loops.Main, config.Network)
 	g.reads = newReadPath(g.loops.Read, config, g.describeNetwork, func(batch uint64) {

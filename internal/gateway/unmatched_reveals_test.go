@@ -38,14 +38,8 @@ func TestRevealsForAnEscrowBatchAreDropped(t *testing.T) {
 	require.Zero(t, measureForwardedBytes(t, startEscrowCluster(t)))
 }
 
-func TestUnmatchedRevealsAreBoundedByTheQuota(t *testing.T) {
-	const quotaSlots = 1024
-	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) {
-		parameters.RulesVersion, parameters.TraderQuotaSlots = protocol.Rules3, quotaSlots
-	})
-	byteCount := measureForwardedBytes(t, cluster)
-	require.Positive(t, byteCount)
-	require.Less(t, byteCount, quotaSlots*(protocol.MaxBodyBytesPerSlot+protocol.RevealOverheadBytes)+protocol.ChunkOverheadBytes)
+func TestNoRevealOfATraderWithoutAnEnvelopeIsForwarded(t *testing.T) {
+	require.Zero(t, measureForwardedBytes(t, gatewaytest.StartCluster(t, func(*protocol.Parameters) {})))
 }
 
 func TestQuotaThatWasRaisedAfterAStandbysLoginDropsNoReveal(t *testing.T) {
@@ -57,6 +51,31 @@ func TestQuotaThatWasRaisedAfterAStandbysLoginDropsNoReveal(t *testing.T) {
 	sealed := carrier.submitEnvelope(carrier.sealOperations(1, slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, 1024)...))
 	standby.revealEnvelope(sealed, carrier.waitForVerdict(sealed).Batch)
 	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_APPLIED, carrier.waitForOutcome(sealed).Status)
+}
+
+func TestRestartedGatewayForwardsTheRevealsOfItsPreviousProcess(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	carrier, observer := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1, 1)
+	sealed := carrier.submitEnvelope(carrier.sealBuy(1))
+	batch := carrier.waitForVerdict(sealed).Batch
+	cluster.StartGateway(0)
+	connectClient(t, cluster, 0, 1).revealEnvelope(sealed, batch)
+	observer.requireApplied(sealed)
+}
+
+func TestLostAdmissionsRequestIsRepeatedOnReconnection(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	carrier, standby := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1, 1)
+	sealed := carrier.submitEnvelope(carrier.sealBuy(1))
+	batch := carrier.waitForVerdict(sealed).Batch
+	cluster.Intercept = func(packet *nodetest.Packet) bool { return packet.Kind != node.KindAdmissionsRequest }
+	standby.revealEnvelope(sealed, batch)
+	cluster.RunFor(10 * nodetest.MessageDelay)
+	cluster.Intercept = nil
+	for matcher := range cluster.Network.Matchers {
+		cluster.Gateways[1].HandleConnection(node.Matcher(matcher), true)
+	}
+	carrier.requireApplied(sealed)
 }
 
 func TestOtherTradersCannotDisplaceALargeReveal(t *testing.T) {
@@ -149,7 +168,7 @@ func TestFloodEvictsNoRevealOfAClientThatDoesNotRetry(t *testing.T) {
 }
 
 // revealBesideOwnEnvelopes returns the status of a large envelope of gateway 0 that is revealed through gateway 1. In that batch other traders
-// have filled gateway 1's unreserved bytes, and most of its credit with envelopes whose verdict is code.
+// have flooded gateway 1 with reveals, and filled most of its credit with envelopes whose verdict is code.
 func revealBesideOwnEnvelopes(t *testing.T, code protocol.VerdictCode) kiwarav1.OutcomeStatus {
 	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.GatewayRevealBytes = protocol.MaxChunkBytes })
 	floodTraders := []uint32{0, 2, 3, 4, 5, 6, 7}
@@ -181,8 +200,7 @@ func TestRejectedEnvelopesTakeNoAllowanceFromAFailover(t *testing.T) {
 }
 
 func TestAdmittedEnvelopesLeaveAnAllowanceForAFailover(t *testing.T) {
-	status := revealBesideOwnEnvelopes(t, protocol.VerdictAdmitted)
-	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_MALFORMED, status) })
+	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_MALFORMED, revealBesideOwnEnvelopes(t, protocol.VerdictAdmitted))
 }
 
 func TestAdmissionsKeepTheirEncoding(t *testing.T) {

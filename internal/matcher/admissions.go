@@ -1,6 +1,7 @@
 package matcher
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -22,15 +23,10 @@ type admissionsServer struct {
 	requestedBatches [protocol.MaxGateways][]uint64
 }
 
-func (s *admissionsServer) addCut(environment node.Environment, network *protocol.Network, cut *verdict.Cut) {
+// addCut also forgets the batches through closedBatch, for which no reveal counts any more.
+func (s *admissionsServer) addCut(environment node.Environment, cut *verdict.Cut, closedBatch uint64) {
 	batch := cut.Header.Batch
-	parameters := network.ParametersAt(batch)
-	retainedCount := retainedLeavesBatches + uint64(parameters.RevealWindow()/parameters.BatchInterval())
-	for retained := range s.encoders {
-		if retained+retainedCount <= batch {
-			delete(s.encoders, retained)
-		}
-	}
+	maps.DeleteFunc(s.encoders, func(retained uint64, _ func() []byte) bool { return retained <= closedBatch })
 	if cut.Header.Epoch != 0 {
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // admissionsRecorder is a node.Environment that can only send protocol.Admissions.
@@ -23,7 +22,7 @@ func (r *admissionsRecorder) Send(_ node.ID, message node.Message) {
 }
 
 func TestLaggingMatcherAnswersEveryAdmissionsRequestOnce(t *testing.T) {
-	server, recorder, network := &admissionsServer{}, &admissionsRecorder{}, protocoltest.NewNetwork(protocoltest.NewGenesis())
+	server, recorder := &admissionsServer{}, &admissionsRecorder{}
 	requestBatch := func(batch uint64) {
 		require.NoError(t, server.handleRequest(recorder, 0, binary.BigEndian.AppendUint64(nil, batch)))
 	}
@@ -35,7 +34,20 @@ func TestLaggingMatcherAnswersEveryAdmissionsRequestOnce(t *testing.T) {
 	}
 	require.Len(t, server.requestedBatches[0], maxWaitingAdmissionsRequests)
 	for batch := range uint64(4) {
-		server.addCut(recorder, network, &verdict.Cut{Header: protocol.CutHeader{Batch: batch + 1}})
+		server.addCut(recorder, &verdict.Cut{Header: protocol.CutHeader{Batch: batch + 1}}, 0)
 	}
 	require.Equal(t, []uint64{1, 2, 3}, recorder.batches)
+}
+
+// A reveal window lasts for many cuts after an outage.
+func TestAdmissionsAreServedUntilTheirBatchIsClosed(t *testing.T) {
+	const cutCount, closedBatch = 10, 2
+	server, recorder := &admissionsServer{}, &admissionsRecorder{}
+	for batch := range uint64(cutCount) {
+		server.addCut(recorder, &verdict.Cut{Header: protocol.CutHeader{Batch: batch + 1}}, min(batch, closedBatch))
+	}
+	for _, batch := range []uint64{closedBatch, closedBatch + 1} {
+		require.NoError(t, server.handleRequest(recorder, 0, binary.BigEndian.AppendUint64(nil, batch)))
+	}
+	require.Equal(t, []uint64{closedBatch + 1}, recorder.batches)
 }

@@ -224,6 +224,7 @@ func (m *Matcher) handleAdmitted(cut *verdict.Cut) {
 	m.meter.SendReport(cut.Header.Batch, cutUnits)
 	m.certifiers[certify.SubjectCut].SignHeader(cut.Header.Append(nil), func(certificate *certify.Attestation) {
 		m.notifier.sendNotices(cut, certificate.Signatures)
+		m.notifier.admissions.addCut(m.notifier.environment, cut, m.orderer.Finalized().ClosedBatch)
 		m.opening.HandleAcknowledged(&cut.Header)
 	})
 }

@@ -42,7 +42,6 @@ func (n *notifier) sendNotices(cut *verdict.Cut, signatures protocol.Signatures)
 		notices.encodeLeaves = append(notices.encodeLeaves, newLeavesEncoder(key, chunks[:notice.Cut.ChunkCount], notices.encoded[gateway]))
 		chunks = chunks[notice.Cut.ChunkCount:]
 	}
-	n.admissions.addCut(n.environment, n.network, cut)
 	n.retained = slices.Insert(n.retained, n.findBatch(notices.batch), notices)
 	n.retained = slices.Delete(n.retained, 0, max(0, len(n.retained)-protocol.RetainedNoticeBatches))
 	for i := range len(n.retained) - retainedLeavesBatches {

@@ -4,7 +4,6 @@ package auth
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/budget"
@@ -44,7 +43,6 @@ type Authenticator struct {
 	verifier    *verifier
 	lookups     lookupQueue
 	traders     map[protocol.TraderID]*traderLogins
-	traderCount atomic.Int64
 	// No batch after resetBatch and through publishedBatch has reset a quota to the default.
 	resetBatch, publishedBatch uint64
 }
@@ -93,9 +91,6 @@ func New(environment node.Environment, network *protocol.Network, gatewayKey pro
 	}
 }
 
-// CountTraders returns the number of traders that have authenticated since the start. It is safe for concurrent use.
-func (a *Authenticator) CountTraders() int { return int(a.traderCount.Load()) }
-
 // AuthenticateSession answers an Authenticate, and then calls done. cutBatch is the latest
 // cut. An invalid signature closes the session, because no correct client sends one.
 func (a *Authenticator) AuthenticateSession(client *session.Session, request *kiwarav1.ClientMessage, cutBatch uint64, done func()) {
@@ -122,9 +117,6 @@ func (a *Authenticator) getTrader(id protocol.TraderID) *traderLogins {
 
 func (a *Authenticator) useShared(id protocol.TraderID, kind keyKind) *session.Trader {
 	shared := &a.getTrader(id).shared
-	if *shared == [keyKindCount]*session.Trader{} {
-		a.traderCount.Add(1)
-	}
 	if shared[kind] == nil {
 		shared[kind] = session.NewTrader(id)
 		shared[kind].IsReadOnly = kind == readOnlyKey
@@ -180,7 +172,7 @@ func (a *Authenticator) RefreshQuota(trader *session.Trader) {
 }
 
 func (a *Authenticator) storeQuota(trader *session.Trader, record ledgerrpc.Trader) {
-	trader.StoreQuota(a.environment.Now(), int64(record.Limits[protocol.LimitQuotaSlots]))
+	trader.Credit.QuotaSlots.Store(int64(record.Limits[protocol.LimitQuotaSlots]))
 }
 
 // ObserveBatch takes each published batch. mayResetQuota must be set if it has reset a trader's quota to the default.

@@ -19,33 +19,20 @@ import (
 const heldOverheadBytes = 256
 
 // admissionsLookup learns from the matchers which traders one batch has admitted through other gateways. It starts
-// once the unreserved bytes refuse a reveal, so that reveals which open nothing cannot displace a failover's.
+// with the first reveal for which this gateway has no commitment.
 type admissionsLookup struct {
-	// isCut is set once the batch's notice is applied. spareBytes is then what this gateway's admitted envelopes have not reserved.
-	isCut      bool
-	spareBytes int
-	isNeeded   bool
+	isNeeded bool
 	// replies is nil before the request, and holds the digest of each matcher's reply.
 	replies map[int]protocol.Hash
 	// allowances is nil until f + 1 replies agree, and holds the bytes that each trader may still reveal.
 	allowances map[protocol.TraderID]int
 	// forwarded holds the commitments of the forwarded reveals, so that a repeated one takes nothing from allowances.
-	// Until allowances is set they are in forwardedLog, which is cheaper for the batches that need no lookup.
-	forwarded    map[protocol.Hash]bool
-	forwardedLog []protocol.Hash
+	forwarded map[protocol.Hash]bool
 	// retrySessions have had an opening evicted, and are sent a RevealRetry once allowances is set. hasRetry is its index.
 	retrySessions []*session.Session
 	hasRetry      map[*session.Session]bool
 	// pruneLength is the length of retrySessions at which its closed sessions are removed.
 	pruneLength int
-}
-
-func (l *admissionsLookup) recordForwarded(commitment protocol.Hash) {
-	if l.allowances == nil {
-		l.forwardedLog = append(l.forwardedLog, commitment)
-	} else {
-		l.forwarded[commitment] = true
-	}
 }
 
 // addRetrySession keeps retrySessions within twice the peak number of its open sessions.
@@ -63,27 +50,24 @@ func (l *admissionsLookup) addRetrySession(client *session.Session) {
 	l.hasRetry[client], l.retrySessions = true, append(l.retrySessions, client)
 }
 
-func (l *admissionsLookup) tryTake(trader protocol.TraderID, size int) bool {
-	if l.allowances[trader] < size {
+// tryTake charges candidate to its trader's allowance, unless it is a copy or does not fit.
+func (l *admissionsLookup) tryTake(candidate *Opening) bool {
+	trader, size := candidate.reveal.Trader, protocol.RevealOverheadBytes+len(candidate.reveal.Body)
+	if l.forwarded[candidate.commitment] || l.allowances[trader] < size {
 		return false
 	}
 	l.allowances[trader] -= size
+	l.forwarded[candidate.commitment] = true
 	return true
 }
 
-// setAllowances divides spareBytes between the traders of the other gateways, and limits the largest first.
-func (l *admissionsLookup) setAllowances(entries []protocol.Admission, ownGateway int) {
-	l.allowances, l.forwarded = make(map[protocol.TraderID]int, len(entries)), make(map[protocol.Hash]bool, len(l.forwardedLog))
-	for _, commitment := range l.forwardedLog {
-		l.forwarded[commitment] = true
-	}
-	l.forwardedLog = nil
+// setAllowances divides capacity between the traders of entries, and limits the largest first.
+func (l *admissionsLookup) setAllowances(entries []protocol.Admission, capacity int) {
+	l.allowances, l.forwarded = make(map[protocol.TraderID]int, len(entries)), map[protocol.Hash]bool{}
 	for _, entry := range entries {
-		if int(entry.Gateway) != ownGateway {
-			l.allowances[entry.Trader] += int(entry.RevealBytes)
-		}
+		l.allowances[entry.Trader] += int(entry.RevealBytes)
 	}
-	share := computeFairShare(slices.Collect(maps.Values(l.allowances)), l.spareBytes)
+	share := computeFairShare(slices.Collect(maps.Values(l.allowances)), capacity)
 	for trader, byteCount := range l.allowances {
 		l.allowances[trader] = min(byteCount, share)
 	}
@@ -156,9 +140,9 @@ func (h *heldOpenings) takeOpenings(isSelected func(*heldOpening) bool) (taken [
 	return taken
 }
 
-// holdOpening keeps a reveal that the unreserved bytes have refused until the matchers say whether its trader was admitted.
-func (p *revealPacker) holdOpening(reveals *batchReveals, client *session.Session, refused Opening) {
-	evicted := p.held.addOpening(heldOpening{refused, client, reveals.batch}, p.config.Network.Parameters.GatewayRevealBytes)
+// holdOpening keeps a reveal without a commitment until the matchers say whether its trader was admitted.
+func (p *revealPacker) holdOpening(reveals *batchReveals, client *session.Session, unmatched Opening) {
+	evicted := p.held.addOpening(heldOpening{unmatched, client, reveals.batch}, p.config.Network.Parameters.GatewayRevealBytes)
 	for index := range evicted {
 		p.getReveals(evicted[index].batch).admissions.addRetrySession(evicted[index].session)
 	}
@@ -176,14 +160,17 @@ func (p *revealPacker) dropHeld(dropped []heldOpening) {
 // requestAdmissions asks every matcher once, if the lookup is needed and the batch is cut.
 func (p *revealPacker) requestAdmissions(reveals *batchReveals) {
 	lookup := &reveals.admissions
-	if !lookup.isNeeded || !lookup.isCut || lookup.replies != nil {
+	if !lookup.isNeeded || reveals.batch > p.cutBatch || lookup.replies != nil {
 		return
 	}
 	lookup.replies = map[int]protocol.Hash{}
-	request := node.Message{Kind: node.KindAdmissionsRequest, Payload: binary.BigEndian.AppendUint64(nil, reveals.batch)}
 	for matcher := range p.config.Network.Matchers {
-		p.environment.Send(node.Matcher(matcher), request)
+		p.sendAdmissionsRequest(matcher, reveals.batch)
 	}
+}
+
+func (p *revealPacker) sendAdmissionsRequest(matcher int, batch uint64) {
+	p.environment.Send(node.Matcher(matcher), node.Message{Kind: node.KindAdmissionsRequest, Payload: binary.BigEndian.AppendUint64(nil, batch)})
 }
 
 func (p *revealPacker) handleAdmissions(matcher int, payload []byte) {
@@ -196,9 +183,13 @@ func (p *revealPacker) handleAdmissions(matcher int, payload []byte) {
 		node.RejectMessage(p.environment, node.Matcher(matcher), err)
 		return
 	}
-	reveals.admissions.setAllowances(admissions.Entries, p.config.Index)
+	// A process without commitments in the batch may have replaced the one that carried this gateway's envelopes.
+	entries := slices.DeleteFunc(admissions.Entries, func(entry protocol.Admission) bool {
+		return int(entry.Gateway) == p.config.Index && len(reveals.commitments) > 0
+	})
+	reveals.admissions.setAllowances(entries, getFailoverRevealBytes(&p.config.Network.Parameters)+reveals.spareBytes)
 	for _, held := range p.held.takeOpenings(func(held *heldOpening) bool { return held.batch == reveals.batch }) {
-		if p.decideOpening(reveals, &held.Opening) == openingAccepted {
+		if reveals.decideOpening(&held.Opening) == openingAccepted {
 			p.appendReveal(reveals, held.reveal)
 		} else {
 			p.dropOpenings(held.session, []Opening{held.Opening})
@@ -217,9 +208,14 @@ func (p *revealPacker) requestRetries(reveals *batchReveals) {
 	lookup.retrySessions, lookup.hasRetry, lookup.pruneLength = nil, nil, 0
 }
 
+func (l *admissionsLookup) isAwaiting(matcher int) bool {
+	_, hasReplied := l.replies[matcher]
+	return l.replies != nil && l.allowances == nil && !hasReplied
+}
+
 // addReply reports whether payload is the first that quorum matchers have sent.
 func (l *admissionsLookup) addReply(matcher int, payload []byte, quorum int) bool {
-	if _, hasReplied := l.replies[matcher]; hasReplied || l.replies == nil || l.allowances != nil {
+	if !l.isAwaiting(matcher) {
 		return false
 	}
 	l.replies[matcher] = sha256.Sum256(payload)

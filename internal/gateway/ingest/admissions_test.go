@@ -48,28 +48,27 @@ func TestEarlierOpeningsCannotEvictALargeHeldOpening(t *testing.T) {
 	}
 }
 
-// Two other gateways have each admitted 1,600 envelopes of 256 slots, which their default reservations allow.
+// Three other gateways have each admitted 1,600 envelopes of 256 slots, which their default reservations allow.
 func TestAdmissionsOfManyTradersLeaveRoomForALargeReveal(t *testing.T) {
-	const traderCount, revealBytes = 3200, 256 * protocol.MaxBodyBytesPerSlot
+	const traderCount, revealBytes = 4800, 256 * protocol.MaxBodyBytesPerSlot
 	parameters := protocol.DefaultParameters()
-	lookup := admissionsLookup{spareBytes: getReservedRevealBytes(&parameters)}
+	var lookup admissionsLookup
 	var entries []protocol.Admission
 	for trader := range protocol.TraderID(traderCount) {
-		entries = append(entries, protocol.Admission{Trader: trader, Gateway: 1 + uint8(trader%2), RevealBytes: revealBytes})
+		entries = append(entries, protocol.Admission{Trader: trader, Gateway: 1 + uint8(trader%3), RevealBytes: revealBytes})
 	}
-	lookup.setAllowances(entries, 0)
-	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.True(t, lookup.tryTake(0, 16<<10)) })
+	lookup.setAllowances(entries, parameters.GatewayRevealBytes)
+	knownissue.ExpectFailure(t, 403, func(t testing.TB) { require.True(t, lookup.tryTake(newTestOpening(1, 16<<10))) })
 }
 
-func TestAllowancesLimitTheLargestTradersOfOtherGateways(t *testing.T) {
-	lookup := admissionsLookup{spareBytes: 1000}
+func TestAllowancesLimitTheLargestTraders(t *testing.T) {
+	var lookup admissionsLookup
 	lookup.setAllowances([]protocol.Admission{
-		{Trader: 1, Gateway: 0, RevealBytes: 500},
-		{Trader: 2, Gateway: 1, RevealBytes: 60}, {Trader: 2, Gateway: 2, RevealBytes: 40},
+		{Trader: 1, Gateway: 1, RevealBytes: 60}, {Trader: 1, Gateway: 2, RevealBytes: 40},
 		{Trader: 3, Gateway: 1, RevealBytes: 600},
 		{Trader: 4, Gateway: 2, RevealBytes: 9000},
-	}, 0)
-	require.Equal(t, map[protocol.TraderID]int{2: 100, 3: 450, 4: 450}, lookup.allowances)
-	require.True(t, lookup.tryTake(2, 100))
-	require.False(t, lookup.tryTake(2, 1))
+	}, 1000)
+	require.Equal(t, map[protocol.TraderID]int{1: 100, 3: 450, 4: 450}, lookup.allowances)
+	require.True(t, lookup.tryTake(newTestOpening(1, 100-protocol.RevealOverheadBytes)))
+	require.False(t, lookup.tryTake(newTestOpening(2, 0)))
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -94,7 +95,7 @@ func (m *disruptionMonitor) getMaxCutGap() time.Duration {
 func (i *Ingest) scheduleAttestation(cut *acknowledgedCut, written *sessionBarrier) {
 	batch, queuedAt := cut.notice.Certificate.Header.Batch, i.loop.Now()
 	parameters := i.config.Network.ParametersAt(batch)
-	if parameters.RulesVersion < protocol.Rules2 || len(i.reveals.getUnopened(batch)) == 0 {
+	if parameters.RulesVersion < protocol.Rules2 || !i.reveals.batches[batch].hasUnopened() {
 		return
 	}
 	if queuedAt >= i.disruptions.backlogReadAt {
@@ -112,7 +113,7 @@ func (i *Ingest) scheduleAttestation(cut *acknowledgedCut, written *sessionBarri
 // waitForInput calls done with those of candidates that have an unopened envelope in cut, and whose input so far has been handled.
 func (i *Ingest) waitForInput(cut *acknowledgedCut, candidates sessionSet, done func(sessionSet)) {
 	hasMiss := sessionSet{}
-	for _, missed := range i.reveals.getUnopened(cut.notice.Certificate.Header.Batch) {
+	for missed := range i.reveals.batches[cut.notice.Certificate.Header.Batch].listUnopened() {
 		hasMiss[missed.session] = candidates[missed.session]
 	}
 	var polled []*session.Session
@@ -135,7 +136,7 @@ func (i *Ingest) waitForInput(cut *acknowledgedCut, candidates sessionSet, done 
 func (i *Ingest) attestMisses(cut *acknowledgedCut, queuedAt time.Duration, served sessionSet) {
 	batch, healthyTime := cut.notice.Certificate.Header.Batch, queuedAt-i.disruptions.disruptedAt
 	i.takeReveals()
-	trailing := findTrailingMisses(cut, i.reveals.getUnopened(batch))
+	trailing := findTrailingMisses(cut, i.reveals.batches[batch].listUnopened())
 	if trailing.areMostSessionsLate(len(cut.sessions)) {
 		// Some connections will take longer than the others to catch up.
 		i.disruptions.recordBacklog()
@@ -179,9 +180,9 @@ type trailingMisses struct {
 	owners      map[*session.Owner]bool
 }
 
-func findTrailingMisses(cut *acknowledgedCut, unopened commitments) trailingMisses {
-	isUnopened := make(map[protocol.Hash]bool, len(unopened))
-	for _, missed := range unopened {
+func findTrailingMisses(cut *acknowledgedCut, unopened iter.Seq[*Submission]) trailingMisses {
+	isUnopened := map[protocol.Hash]bool{}
+	for missed := range unopened {
 		isUnopened[missed.id] = true
 	}
 	trailing := trailingMisses{map[protocol.Hash]bool{}, map[*session.Owner]bool{}}
@@ -206,24 +207,17 @@ func (t trailingMisses) areMostSessionsLate(sessionCount int) bool {
 	return len(t.owners) >= minLateOwners && 2*len(t.owners) > sessionCount
 }
 
-func (p *revealPacker) getUnopened(batch uint64) commitments {
-	if reveals := p.batches[batch]; reveals != nil {
-		return reveals.unopened
-	}
-	return nil
-}
-
 // RecordDisruption is called when the gateway closes sessions through no fault of their clients.
 func (i *Ingest) RecordDisruption() { i.disruptions.recordDisruption() }
 
 // attestMisses sends a miss attestation for each unopened envelope whose trader had the time to reveal.
 func (p *revealPacker) attestMisses(batch uint64, hadTime func(*Submission) bool) {
 	reveals := p.batches[batch]
-	if reveals == nil || len(reveals.unopened) == 0 {
+	if !reveals.hasUnopened() {
 		return
 	}
 	var attestations []protocol.Reveal
-	for _, missed := range reveals.unopened {
+	for missed := range reveals.listUnopened() {
 		if hadTime(missed) {
 			attestations = append(attestations, protocol.NewMissAttestation(missed.envelope.Trader, missed.envelope.Nonce))
 		}

@@ -35,8 +35,6 @@ type Config struct {
 	SessionLoops []node.Loop
 	// RefreshQuota is called on any loop for a trader whose quota matters and may have changed.
 	RefreshQuota func(*session.Trader)
-	// CountTraders returns the number of traders that have authenticated. It is safe for concurrent use.
-	CountTraders func() int
 }
 
 // Cut describes the latest cut. It is immutable.
@@ -91,7 +89,7 @@ func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *I
 	}}
 	i.screening = newScreening(loop, config, i.appendScreened)
 	i.notices = newNoticeVerifier(i.control.meter.WrapEnvironment(flow.StageAcknowledge), config, i.chain, i.applyCut, i.recordStartBatch)
-	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, getGrant: i.GetGrant, isEscrowBatch: i.isEscrowBatch, batches: map[uint64]*batchReveals{}}
+	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, isEscrowBatch: i.isEscrowBatch, batches: map[uint64]*batchReveals{}}
 	i.disruptions = disruptionMonitor{environment: loop, getParameters: i.getParameters, disruptedAt: loop.Now()}
 	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), gate: i.control.Gate, lookups: make([]*cutLookup, protocol.MaxGateways)}
 	return i

@@ -34,8 +34,6 @@ type Submission struct {
 type Opening struct {
 	reveal     protocol.Reveal
 	commitment protocol.Hash
-	// trader is set by SubmitReveals.
-	trader *session.Trader
 }
 
 type sessionOpenings struct {
@@ -251,24 +249,16 @@ func (i *Ingest) abandonSubmissions(chunk *pendingChunk) {
 
 // CanReveal reports whether client may send each of openings.
 func CanReveal(client *session.Session, openings ...Opening) bool {
-	return !slices.ContainsFunc(openings, func(candidate Opening) bool { return findRevealingTrader(client, &candidate) == nil })
-}
-
-// findRevealingTrader returns the trader of opening, or nil if client may not reveal for it.
-func findRevealingTrader(client *session.Session, opening *Opening) *session.Trader {
-	if trader := client.FindTrader(opening.reveal.Trader); trader != nil && !trader.IsReadOnly {
-		return trader
-	}
-	return nil
+	return !slices.ContainsFunc(openings, func(candidate Opening) bool {
+		trader := client.FindTrader(candidate.reveal.Trader)
+		return trader == nil || trader.IsReadOnly
+	})
 }
 
 // SubmitReveals forwards openings, and retains the slice. It is safe for concurrent use.
 func (i *Ingest) SubmitReveals(client *session.Session, batch uint64, openings []Opening) {
 	receivedCount := len(openings)
-	for index := range openings {
-		openings[index].trader = findRevealingTrader(client, &openings[index])
-	}
-	openings = slices.DeleteFunc(openings, func(candidate Opening) bool { return candidate.trader == nil })
+	openings = slices.DeleteFunc(openings, func(candidate Opening) bool { return !CanReveal(client, candidate) })
 	if len(openings) < receivedCount {
 		i.loop.Metrics().AddCounter("dropped_reveals", uint64(receivedCount-len(openings)))
 		cloneBodies(openings)

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/flow"
 )
 
 const (
@@ -21,19 +21,21 @@ const (
 	revealFlushesPerWindow = 32
 	// flushesBeforeDeadline divides the time until a batch's deadline to give a longer interval.
 	flushesBeforeDeadline = 8
+	// failoverBytesDivisor divides gateway_reveal_bytes to give the part that no envelope of this gateway can reserve.
+	failoverBytesDivisor = 4
 	// droppedRevealTime is charged to a client for each KiB of a reveal that is not forwarded.
 	droppedRevealTime = 500 * time.Nanosecond
 )
 
-// getUnreservedRevealBytes returns the bytes per batch for reveals that the gateway
-// cannot match with a commitment: those of envelopes that another gateway carried.
-func getUnreservedRevealBytes(parameters *protocol.Parameters) int {
-	return parameters.GatewayRevealBytes / 4
+// getFailoverRevealBytes returns the bytes per batch that remain for the reveals of envelopes which other gateways
+// carried, however many this gateway's own envelopes reserve.
+func getFailoverRevealBytes(parameters *protocol.Parameters) int {
+	return parameters.GatewayRevealBytes / failoverBytesDivisor
 }
 
 // getReservedRevealBytes returns the bytes per batch that this gateway's envelopes can reserve, at MaxBodyBytesPerSlot per credit unit.
 func getReservedRevealBytes(parameters *protocol.Parameters) int {
-	return parameters.GatewayRevealBytes - getUnreservedRevealBytes(parameters) - maxRevealChunks*protocol.ChunkOverheadBytes
+	return parameters.GatewayRevealBytes - getFailoverRevealBytes(parameters) - maxRevealChunks*protocol.ChunkOverheadBytes
 }
 
 // openingDecision is what becomes of a reveal.
@@ -45,14 +47,19 @@ const (
 	openingDropped
 )
 
-type commitment struct {
+// envelopeKey identifies an admitted envelope within its batch.
+type envelopeKey struct {
 	trader protocol.TraderID
 	nonce  uint64
-	hash   protocol.Hash
 }
 
-// commitments maps this gateway's unopened envelopes in one batch to their submissions.
-type commitments map[commitment]*Submission
+type commitment struct {
+	*Submission
+	isOpened bool
+}
+
+// commitments holds the envelopes of this gateway that one batch has admitted.
+type commitments map[envelopeKey]commitment
 
 // listCommitments returns the submissions that the batch of notice admitted, and that
 // their traders must reveal. It runs off the event loop.
@@ -63,7 +70,7 @@ func listCommitments(notice *protocol.CutNotice, submissions []*Submission) comm
 	listed := make(commitments, len(submissions))
 	for i, included := range submissions {
 		if isAdmittedByCut(notice, i) {
-			listed[commitment{included.envelope.Trader, included.envelope.Nonce, included.envelope.Commitment}] = included
+			listed[envelopeKey{included.envelope.Trader, included.envelope.Nonce}] = commitment{Submission: included}
 		}
 	}
 	return listed
@@ -82,7 +89,6 @@ type revealPacker struct {
 	environment node.Environment
 	config      Config
 	matchers    *matcherLinks
-	getGrant    func() *flow.Grant
 	// isEscrowBatch reports whether a batch is known to admit only escrowed envelopes.
 	isEscrowBatch func(batch uint64) bool
 
@@ -94,11 +100,13 @@ type revealPacker struct {
 }
 
 type batchReveals struct {
-	batch    uint64
-	unopened commitments
+	batch         uint64
+	commitments   commitments
+	unopenedCount int
+	// spareBytes is what the commitments have left of getReservedRevealBytes. It is 0 until the batch's notice is applied.
+	spareBytes int
 	// deadline, if not 0, leaves a reveal the time to reach the matchers. Later ones are still forwarded.
 	deadline   time.Duration
-	unreserved unreservedBytes
 	admissions admissionsLookup
 
 	buffer      []protocol.Reveal
@@ -108,6 +116,23 @@ type batchReveals struct {
 	chunks [][]byte
 }
 
+// listUnopened yields the commitments without a reveal. r may be nil.
+func (r *batchReveals) listUnopened() iter.Seq[*Submission] {
+	return func(yield func(*Submission) bool) {
+		if !r.hasUnopened() {
+			return
+		}
+		for _, admitted := range r.commitments {
+			if !admitted.isOpened && !yield(admitted.Submission) {
+				return
+			}
+		}
+	}
+}
+
+// hasUnopened reports whether listUnopened yields any. r may be nil.
+func (r *batchReveals) hasUnopened() bool { return r != nil && r.unopenedCount > 0 }
+
 func (p *revealPacker) getReveals(batch uint64) *batchReveals {
 	if p.batches[batch] == nil {
 		p.batches[batch] = &batchReveals{batch: batch}
@@ -115,19 +140,20 @@ func (p *revealPacker) getReveals(batch uint64) *batchReveals {
 	return p.batches[batch]
 }
 
-// expectReveals records the commitments of a cut, and releases the reveals that
+// expectReveals records the commitments of a cut, and looks up the reveals that
 // arrived before the gateway knew of their cut. unitCount is admitted.countUnits().
 func (p *revealPacker) expectReveals(batch, incarnation uint64, admitted commitments, unitCount int, noticeAt time.Duration) {
 	p.cutBatch, p.incarnation = max(p.cutBatch, batch), incarnation
 	reveals := p.getReveals(batch)
-	reveals.admissions.isCut = true
-	reveals.admissions.spareBytes = max(0, getReservedRevealBytes(&p.config.Network.Parameters)-unitCount*protocol.MaxBodyBytesPerSlot)
-	p.requestAdmissions(reveals)
 	if len(admitted) > 0 {
-		reveals.unopened, reveals.deadline = admitted, noticeAt+p.config.Network.ParametersAt(batch).RevealDeadline()
+		reveals.commitments, reveals.unopenedCount = admitted, len(admitted)
+		reveals.deadline = noticeAt + p.config.Network.ParametersAt(batch).RevealDeadline()
+	}
+	if len(admitted) > 0 || reveals.commitments == nil {
+		reveals.spareBytes = max(0, getReservedRevealBytes(&p.config.Network.Parameters)-unitCount*protocol.MaxBodyBytesPerSlot)
 	}
 	for _, known := range slices.Sorted(maps.Keys(p.batches)) {
-		p.scheduleFlush(p.batches[known])
+		p.requestAdmissions(p.batches[known])
 	}
 }
 
@@ -147,10 +173,10 @@ func (p *revealPacker) forwardOpenings(received sessionOpenings) {
 	if reveals.deadline > 0 && p.environment.Now() > reveals.deadline {
 		p.environment.Metrics().AddCounter("late_reveals", uint64(len(received.openings)))
 	}
-	hadUnopened := len(reveals.unopened) > 0
+	hadUnopened := reveals.hasUnopened()
 	var dropped []Opening
 	accepted := slices.DeleteFunc(received.openings, func(candidate Opening) bool {
-		decision := p.decideOpening(reveals, &candidate)
+		decision := reveals.decideOpening(&candidate)
 		switch decision {
 		case openingHeld:
 			p.holdOpening(reveals, received.session, candidate)
@@ -168,7 +194,7 @@ func (p *revealPacker) forwardOpenings(received sessionOpenings) {
 	for i := range accepted {
 		p.appendReveal(reveals, accepted[i].reveal)
 	}
-	if hadUnopened && len(reveals.unopened) == 0 {
+	if hadUnopened && !reveals.hasUnopened() {
 		// The batch may be waiting only for these to close early.
 		p.flushReveals(reveals)
 	}
@@ -191,50 +217,23 @@ func (p *revealPacker) dropOpenings(client *session.Session, dropped []Opening) 
 	client.ChargeInput(p.environment.Now(), time.Duration(itemCount)*droppedRevealTime)
 }
 
-// decideOpening charges candidate to its commitment's reservation, its trader's admissions or the unreserved bytes.
-func (p *revealPacker) decideOpening(reveals *batchReveals, candidate *Opening) openingDecision {
-	trader, bodyBytes := candidate.reveal.Trader, len(candidate.reveal.Body)
-	key := commitment{trader, candidate.reveal.Nonce, candidate.commitment}
-	if opened, found := reveals.unopened[key]; found && bodyBytes <= protocol.MaxBodyBytesPerSlot<<opened.envelope.SizeClass {
-		delete(reveals.unopened, key)
-		reveals.admissions.recordForwarded(candidate.commitment)
-		return openingAccepted
-	}
-	size := protocol.RevealOverheadBytes + bodyBytes
-	limits := unreservedLimits{getUnreservedRevealBytes(&p.config.Network.Parameters), p.config.CountTraders()}
+// decideOpening charges candidate to its commitment's reservation, or to its trader's admissions through other gateways.
+// So nothing is forwarded for a trader without an admitted envelope.
+func (r *batchReveals) decideOpening(candidate *Opening) openingDecision {
+	key := envelopeKey{candidate.reveal.Trader, candidate.reveal.Nonce}
+	own, isOwn := r.commitments[key]
 	switch {
-	case reveals.admissions.forwarded[candidate.commitment]:
-		return openingDropped
-	case reveals.admissions.tryTake(trader, size):
-		reveals.admissions.recordForwarded(candidate.commitment)
-		return openingAccepted
-	case p.exceedsQuota(candidate.trader, reveals.batch, reveals.unreserved.countBytes(trader)+size):
-		return openingDropped
-	case reveals.unreserved.tryTake(trader, size, limits):
-		reveals.admissions.recordForwarded(candidate.commitment)
-		return openingAccepted
-	case reveals.admissions.allowances == nil:
+	case !isOwn && r.admissions.allowances == nil:
 		return openingHeld
+	case !isOwn && r.admissions.tryTake(candidate):
+		return openingAccepted
+	case !isOwn, own.isOpened, own.envelope.Commitment != candidate.commitment, len(candidate.reveal.Body) > protocol.MaxBodyBytesPerSlot<<own.envelope.SizeClass:
+		return openingDropped
 	}
-	return openingDropped
-}
-
-// exceedsQuota reports whether batch cannot have admitted reveals of byteCount bytes from trader. A standby's
-// quota may be long out of date, so it counts only once it has been read again.
-func (p *revealPacker) exceedsQuota(trader *session.Trader, batch uint64, byteCount int) bool {
-	quotaSlots := p.getGrant().GetQuotaSlots(&trader.Credit)
-	if quotaSlots != 0 && p.config.Network.RulesAt(batch) >= protocol.Rules4 {
-		// Each key may have one operation beyond the quota.
-		quotaSlots += protocol.MaxKeysPerTrader
-	}
-	if quotaSlots == 0 || byteCount <= quotaSlots*(protocol.MaxBodyBytesPerSlot+protocol.RevealOverheadBytes) {
-		return false
-	}
-	isCurrent, needsRefresh := trader.RecordExcess(p.environment.Now())
-	if needsRefresh {
-		p.config.RefreshQuota(trader)
-	}
-	return isCurrent
+	own.isOpened = true
+	r.commitments[key] = own
+	r.unopenedCount--
+	return openingAccepted
 }
 
 func (p *revealPacker) appendReveal(reveals *batchReveals, reveal protocol.Reveal) {
@@ -249,7 +248,7 @@ func (p *revealPacker) appendReveal(reveals *batchReveals, reveal protocol.Revea
 // scheduleFlush makes chunks fewer far from the deadline, because each costs every matcher a
 // message and a signature check.
 func (p *revealPacker) scheduleFlush(reveals *batchReveals) {
-	if len(reveals.buffer) == 0 || reveals.timer.scheduled || reveals.batch > p.cutBatch {
+	if len(reveals.buffer) == 0 || reveals.timer.scheduled {
 		return
 	}
 	reveals.timer.schedule(p.environment, func() time.Duration {
@@ -280,6 +279,9 @@ func (p *revealPacker) resendChunks(matcher int) {
 	for _, batch := range slices.Sorted(maps.Keys(p.batches)) {
 		for _, encoded := range p.batches[batch].chunks {
 			p.matchers.sendChunk(matcher, encoded)
+		}
+		if p.batches[batch].admissions.isAwaiting(matcher) {
+			p.sendAdmissionsRequest(matcher, batch)
 		}
 	}
 }

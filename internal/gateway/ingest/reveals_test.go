@@ -8,61 +8,55 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/flow"
 )
-
-// newTestPacker returns a packer with unreservedBytes per batch, for calls of decideOpening.
-func newTestPacker(unreservedBytes int) *revealPacker {
-	network := &protocol.Network{}
-	network.Parameters.GatewayRevealBytes = 4 * unreservedBytes
-	return &revealPacker{config: Config{Network: network, CountTraders: func() int { return 1 }}, getGrant: func() *flow.Grant { return &flow.Grant{} }}
-}
 
 // newTestOpening returns an opening of trader 1.
 func newTestOpening(nonce byte, bodyBytes int) *Opening {
-	reveal := protocol.Reveal{Trader: 1, Nonce: uint64(nonce), Body: make([]byte, bodyBytes)}
-	return &Opening{reveal: reveal, commitment: protocol.Hash{nonce}, trader: session.NewTrader(1)}
+	return &Opening{reveal: protocol.Reveal{Trader: 1, Nonce: uint64(nonce), Body: make([]byte, bodyBytes)}, commitment: protocol.Hash{nonce}}
 }
 
 // limitAllowance gives trader 1 an allowance of byteCount.
 func limitAllowance(reveals *batchReveals, byteCount int) {
-	reveals.admissions.spareBytes = byteCount
-	reveals.admissions.setAllowances([]protocol.Admission{{Trader: 1, Gateway: 1, RevealBytes: 1 << 20}}, 0)
+	reveals.admissions.setAllowances([]protocol.Admission{{Trader: 1, Gateway: 1, RevealBytes: 1 << 20}}, byteCount)
+}
+
+// newOwnReveals returns a batch that has admitted the envelope of opening through this gateway.
+func newOwnReveals(opening *Opening) *batchReveals {
+	own := commitment{Submission: &Submission{envelope: protocol.Envelope{Commitment: opening.commitment}}}
+	return &batchReveals{commitments: commitments{{opening.reveal.Trader, opening.reveal.Nonce}: own}, unopenedCount: 1}
 }
 
 func TestSmallRevealsTakeOnlyTheirSizeFromTheAllowance(t *testing.T) {
 	const revealCount, bodyBytes = 100, 11
-	packer, reveals := newTestPacker(0), &batchReveals{}
+	reveals := &batchReveals{}
 	limitAllowance(reveals, revealCount*(protocol.RevealOverheadBytes+bodyBytes))
 	for nonce := range byte(revealCount) {
-		require.Equal(t, openingAccepted, packer.decideOpening(reveals, newTestOpening(nonce, bodyBytes)), "nonce %d", nonce)
+		require.Equal(t, openingAccepted, reveals.decideOpening(newTestOpening(nonce, bodyBytes)), "nonce %d", nonce)
 	}
-	require.Equal(t, openingDropped, packer.decideOpening(reveals, newTestOpening(revealCount, 0)))
+	require.Equal(t, openingDropped, reveals.decideOpening(newTestOpening(revealCount, 0)))
 }
 
 func TestCopyOfAForwardedRevealTakesNoAllowance(t *testing.T) {
-	const largeBodyBytes = 16 << 10
-	for name, testCase := range map[string]struct{ isOwn, isBeforeReplies bool }{
-		"own envelope before the replies": {true, true},
-		"own envelope after the replies":  {true, false},
-		"unreserved bytes":                {false, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			packer, reveals, small := newTestPacker(1000), &batchReveals{}, newTestOpening(1, 11)
-			if testCase.isOwn {
-				reveals.unopened = commitments{{1, small.reveal.Nonce, small.commitment}: {}}
-			}
-			if testCase.isBeforeReplies {
-				require.Equal(t, openingAccepted, packer.decideOpening(reveals, small))
-			}
-			limitAllowance(reveals, protocol.RevealOverheadBytes+largeBodyBytes)
-			if !testCase.isBeforeReplies {
-				require.Equal(t, openingAccepted, packer.decideOpening(reveals, small))
-			}
-			require.Equal(t, openingDropped, packer.decideOpening(reveals, small))
-			require.Equal(t, openingAccepted, packer.decideOpening(reveals, newTestOpening(2, largeBodyBytes)))
-		})
+	const smallBodyBytes, largeBodyBytes = 11, 16 << 10
+	small := newTestOpening(1, smallBodyBytes)
+	for smallBytes, reveals := range map[int]*batchReveals{0: newOwnReveals(small), protocol.RevealOverheadBytes + smallBodyBytes: {}} {
+		limitAllowance(reveals, smallBytes+protocol.RevealOverheadBytes+largeBodyBytes)
+		require.Equal(t, openingAccepted, reveals.decideOpening(small))
+		require.Equal(t, openingDropped, reveals.decideOpening(small))
+		require.Equal(t, openingAccepted, reveals.decideOpening(newTestOpening(2, largeBodyBytes)))
 	}
+}
+
+func TestOnlyARevealOfAnotherGatewaysEnvelopeAwaitsTheMatchers(t *testing.T) {
+	correct, wrong := newTestOpening(1, 11), newTestOpening(1, 11)
+	wrong.commitment = protocol.Hash{}
+	reveals := newOwnReveals(correct)
+	require.Equal(t, openingDropped, reveals.decideOpening(wrong))
+	require.True(t, reveals.hasUnopened())
+	require.Equal(t, openingAccepted, reveals.decideOpening(correct))
+	require.False(t, reveals.hasUnopened())
+	require.Equal(t, openingDropped, reveals.decideOpening(correct))
+	require.Equal(t, openingHeld, reveals.decideOpening(newTestOpening(2, 11)))
 }
 
 // stubConnection supports only Close.

@@ -67,7 +67,6 @@ type Trader struct {
 	owner      *Owner
 	// slotCount and quotaReadAt belong to CountSlots.
 	slotCount, quotaReadAt atomic.Int64
-	quotaStoredAt          atomic.Int64
 }
 
 // NewTrader returns a Trader that has used nothing.
