@@ -37,3 +37,17 @@ func TestSaturatedGatewayRefusesNewClientsAndServesItsOwn(t *testing.T) {
 	isSaturated = false
 	require.False(t, connectClient(t, cluster, 0, 2).closed)
 }
+
+func TestAnonymousSessionStopsLoggingInAtItsFirstReadOrFifthMessage(t *testing.T) {
+	const freeRequestCount = 4
+	cluster := gatewaytest.StartCluster(t)
+	prober, reader := connectClient(t, cluster, 0), connectClient(t, cluster, 0)
+	for range freeRequestCount {
+		prober.callGateway(&kiwarav1.GetProgress{})
+	}
+	require.True(t, prober.session.MayBeLoggingIn())
+	prober.callGateway(&kiwarav1.GetProgress{})
+	require.False(t, prober.session.MayBeLoggingIn())
+	reader.callGateway(&kiwarav1.Subscribe{Tickers: true})
+	require.False(t, reader.session.MayBeLoggingIn())
+}
