@@ -41,6 +41,11 @@ An escrowed envelope needs no action from its trader, so its admission can wait 
 It saves 0.33 gateway cores, where the estimate was 0.6, and 0.27 in the generators. **It costs** 18 ms until the acknowledgment, and the p99.9 was about 15 ms worse.
 More operations missed their cut, probably because the generators now verify acknowledgments shortly before it. That was not traced.
 
+## Decoding
+
+Nearly every frame is one `Submit` with only envelopes. Reading its three headers directly takes `BenchmarkDecodeFrame` from 1.9 to 2.3 µs to 1.1 to 1.2, in four alternating runs on a loaded host, and from seven allocations to three.
+Decoding was 7% of a gateway, so that is about 3% of it, which no whole run can resolve.
+
 ## Market data
 
 All anonymous clients were one owner with 8 ms of nominal time per batch, and each frame cost 10 µs of it. So about 600 subscribers per gateway got live frames, and the others replayed from the ledger.
@@ -57,5 +62,5 @@ That limit protected the traders' writes, which shared one queue with the subscr
 |---|---|
 | The poller runs the turns itself | It saves one wake-up per poll, an estimated 2 to 4%, and a slow receiver would stop all polling |
 | Ledger messages bypass the main loop | About 2% by estimate, and the main loop applies the membership |
-| A decoder for frames of one `Submit` | It would save four of eight allocations, about 1% |
+| Fewer empty batches for idle streams | One in ten is promised, and clients of 0.5.0 expect it. With 50 ms batches, 24,000 idle streams thus take the whole write rate of four cores. It needs an option in `Subscribe`, and longer idle timeouts in the SDKs |
 | Frames as lists of shared parts | Saves a copy and an allocation per subscriber, 7% of a gateway with only subscribers, and needs the socket's queue to keep groups of parts together |

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -13,10 +14,12 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// The field numbers of ClientFrame.messages and ClientMessage.authenticate.
+// The field numbers of ClientFrame.messages, ClientMessage.authenticate, ClientMessage.submit and Submit.envelopes.
 const (
 	messagesField     = 1
 	authenticateField = 3
+	submitField       = 4
+	envelopesField    = 1
 )
 
 // credentialBytes is the least encoded length of a valid Credential.
@@ -46,6 +49,10 @@ type request struct {
 // DecodeFrame decodes and hashes data, which it does not retain. It is safe for
 // concurrent use, so that this work stays off the event loop.
 func DecodeFrame(network *protocol.Network, data []byte) Frame {
+	frameTime := frameByteTime*time.Duration(len(data)) + messageTime
+	if submissions := decodePlainSubmit(network, data); len(submissions) > 0 {
+		return Frame{requests: []request{{ClientMessage: plainSubmit, submissions: submissions, frameTime: frameTime}}}
+	}
 	if err := checkFrameLimits(data); err != nil {
 		return Frame{err: err}
 	}
@@ -70,8 +77,34 @@ func DecodeFrame(network *protocol.Network, data []byte) Frame {
 	if len(frame.requests) == 0 {
 		frame.requests = make([]request, 1)
 	}
-	frame.requests[0].frameTime = frameByteTime*time.Duration(len(data)) + messageTime
+	frame.requests[0].frameTime = frameTime
 	return frame
+}
+
+// plainSubmit is the message of every frame that decodePlainSubmit accepts. It is read-only.
+var plainSubmit = &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{}}}
+
+// decodePlainSubmit returns nil unless data is valid and has only the envelopes of one Submit, as nearly every frame does.
+func decodePlainSubmit(network *protocol.Network, data []byte) []ingest.Submission {
+	if len(data) > kiwarav1.MaxClientFrameBytes {
+		return nil
+	}
+	envelopes := getSoleField(getSoleField(getSoleField(data, messagesField), submitField), envelopesField)
+	submissions, _ := ingest.DecodeSubmissions(network, bytes.Clone(envelopes)) // DecodeFrame then finds the error again.
+	return submissions
+}
+
+// getSoleField returns nil unless message consists of one length-delimited field of expectedNumber.
+func getSoleField(message []byte, expectedNumber protowire.Number) []byte {
+	number, wireType, tagLength := protowire.ConsumeTag(message)
+	if number != expectedNumber || wireType != protowire.BytesType {
+		return nil
+	}
+	value, valueLength := protowire.ConsumeBytes(message[tagLength:])
+	if tagLength+valueLength != len(message) {
+		return nil
+	}
+	return value
 }
 
 // addMessage keeps envelopes and reveals decoded, unless the frame has many small messages.

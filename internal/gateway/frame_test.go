@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
@@ -74,5 +75,35 @@ func TestEveryEnvelopeOfAFrameOfManyMessagesIsSubmitted(t *testing.T) {
 	client.sendMessages(messages...)
 	for _, sealed := range envelopes {
 		require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(sealed).Code)
+	}
+}
+
+func encodePlainSubmit(t testing.TB, cluster *gatewaytest.Cluster) []byte {
+	return cluster.EncodeFrame(wrapBody(&kiwarav1.Submit{Envelopes: connectClient(t, cluster, 0).sealWithEmptyCiphertext(1, 1, 0).Append(nil)}))
+}
+
+// An empty unknown field changes nothing, except that the frame is no longer a plain Submit.
+func TestPlainSubmitIsDecodedLikeAnyOtherFrame(t *testing.T) {
+	const unknownField = 15
+	cluster := gatewaytest.StartCluster(t)
+	original := encodePlainSubmit(t, cluster)
+	for index := range original {
+		for _, bit := range []byte{0, 1, 8, 128} {
+			plain := slices.Clone(original)
+			plain[index] ^= bit
+			actual := gateway.DecodeFrame(cluster.Network, plain)
+			expected := gateway.DecodeFrame(cluster.Network, append(protowire.AppendBytes(protowire.AppendTag(nil, unknownField, protowire.BytesType), nil), plain...))
+			clear(plain)
+			require.Equal(t, expected.ListSubmissions(), actual.ListSubmissions(), "byte %d, bit %d", index, bit)
+			require.True(t, bit != 0 || len(actual.ListSubmissions()) == 1)
+		}
+	}
+}
+
+func BenchmarkDecodeFrame(b *testing.B) {
+	cluster := gatewaytest.StartCluster(b)
+	encoded := encodePlainSubmit(b, cluster)
+	for b.Loop() {
+		gateway.DecodeFrame(cluster.Network, encoded)
 	}
 }
