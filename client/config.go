@@ -47,7 +47,7 @@ type Config struct {
 	// envelope are refused. Set it if the caller would otherwise submit again, which loses the order of submissions.
 	HoldsDuringOverload bool
 	// ExpiryBatches is the distance from the last known cut to an envelope's expiry, and so bounds how
-	// late a sent operation can take effect. The default is 15 more than the network's max_unsettled_batches.
+	// late a sent operation can take effect. The default lasts 5 s under each preset.
 	ExpiryBatches uint64
 	// StallTimeout is how long a gateway may be silent, while work is pending, before a second
 	// connection is tried. The default is 1.5 s.

@@ -51,8 +51,9 @@ func testCancelBesideRefusedOrder(t *testing.T, c *testCluster) {
 	})
 	sdk := limited.dialConfig(t, client.Config{Traders: deriveTraders(trader, otherTrader), Gateways: []int{0}})
 	cancelAll := client.NewCancelAll(client.OrderFilter{})
-	// The debt of this envelope lasts longer than the test.
-	_, err := sdk.Execute(c.ctx, trader, slices.Repeat([]client.Operation{client.NewCancelOrder(9)}, 1024)...)
+	// The debt of this envelope lasts longer than the test. Its order, which repeats an ID, keeps it out of the reserve for cancels.
+	operations := slices.Repeat([]client.Operation{client.NewCancelOrder(9)}, 1023)
+	_, err := sdk.Execute(c.ctx, trader, append(operations, client.NewPlaceOrder(newOrder(trader, 1, client.Buy, 1, 1)))...)
 	require.Equal(t, client.ResultUnknownOrder, requireErrorType[*client.OperationError](t, err).Code)
 	order, err := sdk.Submit(trader, client.NewPlaceOrder(newOrder(trader, 2, client.Buy, 1, 1)))
 	require.NoError(t, err)

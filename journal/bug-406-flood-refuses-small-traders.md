@@ -1,4 +1,4 @@
-# Bug 406: one trader's flood fails small traders' orders (partly open)
+# Bug 406: one trader's flood fails small traders' orders
 
 **Found by** an independent test of overload, with `workloads/overload.json`.
 
@@ -56,3 +56,8 @@ with a share of 64 (the gate allows 80), 76 units of cancels per batch, and unli
 
 The first moves the refusal by one bucket, and the second refuses cancels before orders. The third doubles the share of any trader that marks envelopes as cancels, at the others' expense.
 Cancels use capacity, so within one share either they or the orders must yield. All were withdrawn. The SDKs keep one bucket too, as the API specifies.
+
+## Replaced by the paced window
+
+The [paced window](paced-window.md) is the slow start that failed above. It refuses nothing below capacity, because the excess waits in a queue and in the clients while the rate grows. Surge detection is deleted.
+`TestFloodFarAboveCapacityFailsNoSmallTrader` and `TestCancelsDoNotDelayTheTradersLaterOrder` replace the two expected failures. Cancel-only envelopes have a tag of their own in the fair queue.

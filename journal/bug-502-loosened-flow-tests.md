@@ -50,3 +50,14 @@ A batch's delay includes its clearing time, so whatever capacity a flood is gran
 
 **The model's tests depend on their seed.** With the unchanged controller and the seeds 1 to 12, `TestBudgetFollowsARecoveryWithinTwoSeconds` fails for 6 (up to 2,304 operations refused),
 `TestFloodTakesNothingFromOtherLargeTraders` for 4 (89.2% instead of 90% utilization), and `TestOverloadOfALinkKeepsTheThroughputAndAShortQueue` for 4. Their own seed is fixed, so they do not fail intermittently.
+
+## With the paced window
+
+The model and its tests were rewritten for the [new controller](paced-window.md), which cannot tell a saturated link from a saturated stage.
+
+| Former check | Now |
+|---|---|
+| A flood that ignores its credit refuses no other trader | Passes, from the onset |
+| A saturated link has an onset under 3 s, 90% utilization, and recovers, also at 4 times the capacity | Passes, with an onset under 2 s, up to 10 times |
+| Its steady delay is under 700 ms | Passes with 50 ms batches. With 200 ms batches it reaches 725 ms, and the test allows 750 |
+| A flood adds under 60 ms | Cannot be met together with 90% utilization, as the table above shows. It is a stated limit |

@@ -1,4 +1,4 @@
-# Bug 780: flow is not normal ten batches after a restart during an overload (fixed in part)
+# Bug 780: flow is not normal ten batches after a restart during an overload
 
 **Found by** running `TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload/everything_killed` with more seeds than CI does.
 
@@ -59,3 +59,15 @@ It passes for that seed, but a gateway is still limited in 5 of the seeds 1 to 1
 Rules 5 and the new retries changed the schedules, and the test's one seed went from passing to failing three times. Of the seeds 1 to 12, release 0.5.0 fails 3, 4, 5 and 6, and the present code 1, 6, 7 and 9.
 So the rate is unchanged, and the single seed had passed by chance. The scenario and its bounds are the same. At least half of the twelve seeds must pass, and that all pass is an expected failure.
 **That no longer requires seed 1 to pass.** The fix is the replacement of the flow control, after which every seed must.
+
+## Fixed by the paced window
+
+The [new flow control](paced-window.md) paces resent envelopes like any others, and bounds what a client signs by its window. That alone failed all twelve seeds. Three client rules remained:
+
+| Step | Failed seeds of 12 |
+|---|---|
+| Without a connection, a trader's window is 2,048 units, so a larger backlog is refused after a second | 4 to 7, by the share's growth rule |
+| From then on such a trader's orders are refused at once, and a client with waiting operations dials every 0.4 to 0.6 s instead of 1 to 1.5 s | 2 |
+| The short backoff also applies while its submissions are refused | 0 |
+
+Both tests are ordinary again, with their scenarios and bounds, and every seed must pass.

@@ -1,6 +1,6 @@
 # Flow control
 
-This replaces the designs of [credit.md](credit.md) and [backpressure.md](backpressure.md).
+[paced-window.md](paced-window.md) has replaced this design. This replaces the designs of [credit.md](credit.md) and [backpressure.md](backpressure.md).
 
 ## Problem
 

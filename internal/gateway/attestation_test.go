@@ -15,7 +15,6 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -70,12 +69,6 @@ func (s *missScenario) pauseGateway() {
 
 func (s *missScenario) disconnectTrader() { s.trader.session.Close() }
 
-func (s *missScenario) advertiseBusyMatchers() {
-	for matcher := range s.Network.Matchers {
-		s.GetEnvironment(node.Matcher(matcher)).Send(node.Gateway(0), node.Message{Kind: node.KindCapacity, Payload: flow.Report{Utilization: 1}.Encode()})
-	}
-}
-
 func (s *missScenario) delayChunks() {
 	s.Intercept = func(packet *nodetest.Packet) bool {
 		if packet.From == node.Gateway(0) {
@@ -112,7 +105,6 @@ func TestOnlyAnAttestedMissCountsAgainstItsTrader(t *testing.T) {
 		"right after an outage":            {func(s *missScenario) { s.stopSettlement(1<<20, time.Second) }, skipStep, skipStep, true},
 		"withheld long after an outage":    {func(s *missScenario) { s.stopSettlement(1<<20, 4*time.Second) }, skipStep, skipStep, false},
 		"paused gateway":                   {skipStep, skipStep, (*missScenario).pauseGateway, true},
-		"busy matchers":                    {(*missScenario).advertiseBusyMatchers, skipStep, skipStep, false},
 		"slow write":                       {func(s *missScenario) { s.trader.writeDelay = 200 * time.Millisecond }, skipStep, skipStep, true},
 		"slow read":                        {func(s *missScenario) { s.trader.readDelay = 200 * time.Millisecond }, skipStep, skipStep, true},
 		"slow gateway":                     {skipStep, skipStep, (*missScenario).delayChunks, true},
@@ -220,6 +212,7 @@ func TestLargeBatchOfRevealsSurvivesAFailover(t *testing.T) {
 	s := startMissScenario(t)
 	order := newOrder(1, 1<<62, protocol.SideBuy)
 	order.Order.Price, order.Order.Quantity = 1<<30, 1<<30
+	s.trader.raiseForwardingRate(1, envelopeCount)
 	var envelopes []*sealedEnvelope
 	for range envelopeCount {
 		envelopes = append(envelopes, s.trader.submitEnvelope(s.trader.sealOperations(1, slices.Repeat([]protocol.Operation{order}, operationCount)...)))

@@ -205,6 +205,17 @@ func (c *testClient) submitEnvelope(sealed *sealedEnvelope) *sealedEnvelope {
 	return sealed
 }
 
+// raiseForwardingRate settles ever larger batches of trader, until the gateway forwards envelopeCount full envelopes at once.
+func (c *testClient) raiseForwardingRate(trader protocol.TraderID, envelopeCount int) {
+	cancels := slices.Repeat([]protocol.Operation{newCancel(9)}, protocol.MaxBodyOperations)
+	for count := 4; count <= 4*envelopeCount; count *= 2 {
+		for range min(count, envelopeCount) {
+			c.submitEnvelope(c.sealOperations(trader, cancels...))
+		}
+		c.cluster.RunFor(time.Second)
+	}
+}
+
 func (c *testClient) waitForVerdict(sealed *sealedEnvelope) protocol.Verdict {
 	c.cluster.WaitUntil("the envelope is answered", func() bool { return c.verdicts[sealed.id].Code != 0 || c.refusals[sealed.id] != nil })
 	require.Nil(c.t, c.refusals[sealed.id])

@@ -114,8 +114,6 @@ func (g *Gateway) Start() {
 // HandleMessage implements node.Core.
 func (g *Gateway) HandleMessage(from node.ID, message node.Message) {
 	switch {
-	case message.Kind == node.KindCapacity && from.Role != node.RoleGateway:
-		g.ingest.HandleLoadReport(from, message.Payload)
 	case from.Role == node.RoleLedger:
 		g.loops.Read.Post(func() { g.reads.ledger.HandleMessage(from, message) })
 	case from.Role != node.RoleMatcher:

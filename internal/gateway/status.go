@@ -8,7 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/gateway/ingest"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -28,9 +27,10 @@ func (g *Gateway) Status() node.Status {
 	if g.ingest.IsDraining() {
 		reason = "shutting down"
 	}
+	grant := g.ingest.GetGrant()
 	return node.Status{Ready: reason == "", Reason: reason, Batch: ledger.publishedBatch, Details: Details{
 		CutBatch: g.ingest.GetLatestCut().Batch, Watermark: ledger.watermark, ConnectionCount: g.sessions.CountSessions(),
-		PendingEnvelopes: g.ingest.CountPendingEnvelopes(), Congested: g.ingest.GetGrant().State != flow.StateOpen,
+		PendingEnvelopes: g.ingest.CountPendingEnvelopes(), Congested: grant.IsLimited || grant.RefusesOrders,
 	}}
 }
 
@@ -86,7 +86,7 @@ func (g *Gateway) getDegradedReason() string {
 		return fmt.Sprintf("most replicas of shard %d do not respond", shard)
 	case matcherCount < g.config.Network.Quorum():
 		return fmt.Sprintf("%d matchers are connected, and a quorum is %d", matcherCount, g.config.Network.Quorum())
-	case g.ingest.GetGrant().State >= flow.StateStalled:
+	case g.ingest.GetGrant().RefusesOrders:
 		return "orders are refused because batches do not settle"
 	}
 	return ""

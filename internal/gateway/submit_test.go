@@ -234,53 +234,58 @@ func TestStallRefusesOrdersBeforeCancelsAndEnds(t *testing.T) {
 	}
 }
 
-func TestStallAfterASurgeRefusesOnlyItsSenderUntilTheRaisedBound(t *testing.T) {
-	const step = 10 * time.Millisecond
-	cluster := gatewaytest.StartCluster(t)
-	flooder, small := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0, 2)
+func TestFloodOfEnvelopesWaitsBehindOthersAndIsRefusedBeyondItsWindow(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.TraderQuotaSlots = 1 << 20 })
+	flooder, other := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0, 2)
 	orders := slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, protocol.MaxBodyOperations)
-	cluster.RunFor(2 * time.Second)
-	cluster.Intercept = func(packet *nodetest.Packet) bool { return packet.To.Role != node.RoleMatcher }
-	for index := range 7 * time.Second / step {
-		if index%4 == 0 && index < 200 {
-			flooder.submitEnvelope(flooder.sealOperations(1, orders...))
+	var accepted []*sealedEnvelope
+	for range 100 {
+		if sealed := flooder.submitEnvelope(flooder.sealOperations(1, orders...)); flooder.refusals[sealed.id] == nil {
+			accepted = append(accepted, sealed)
 		}
-		small.submitEnvelope(small.sealBuy(2))
-		cluster.RunFor(step)
 	}
-	require.NotEmpty(t, flooder.refusals)
-	require.Empty(t, small.refusals)
-	cluster.RunFor(4 * time.Second)
-	require.NotNil(t, small.refusals[small.submitEnvelope(small.sealOperations(2, newCancel(1))).id])
+	require.Less(t, len(accepted), 60)
+	cutBatch := getDetails(cluster, 0).CutBatch
+	require.LessOrEqual(t, other.waitForVerdict(other.submitEnvelope(other.sealBuy(2))).Batch, cutBatch+2)
+	require.True(t, getDetails(cluster, 0).Congested)
+	lastBatch := cutBatch
+	for _, sealed := range accepted {
+		verdict := flooder.waitForVerdict(sealed)
+		require.Equal(t, protocol.VerdictAdmitted, verdict.Code)
+		require.GreaterOrEqual(t, verdict.Batch, lastBatch, "the trader's envelopes keep their order")
+		lastBatch = verdict.Batch
+	}
+	require.Greater(t, lastBatch, cutBatch+2)
 }
 
-func TestSurgeThatDelaysACutRefusesNoSmallTraderOfAnotherGateway(t *testing.T) {
-	cluster := gatewaytest.StartCluster(t)
-	flooder, small := connectClient(t, cluster, 1, 1), connectClient(t, cluster, 0, 2)
-	orders := slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, protocol.MaxBodyOperations)
-	cluster.RunFor(2 * time.Second)
-	cluster.Intercept = func(packet *nodetest.Packet) bool {
-		return packet.From.Role != node.RoleMatcher || packet.To.Role != node.RoleMatcher
-	}
-	for index := range 80 {
-		if index < 20 {
-			flooder.submitEnvelope(flooder.sealOperations(1, orders...))
-			flooder.submitEnvelope(flooder.sealOperations(1, orders...))
-		}
-		small.submitEnvelope(small.sealBuy(2))
-		cluster.RunFor(50 * time.Millisecond)
-	}
-	require.Empty(t, small.refusals)
-}
-
-func TestFloodOfEnvelopesLeavesCapacityForOthers(t *testing.T) {
+// The ceiling keeps the reveals of one batch within gateway_reveal_bytes.
+func TestEnvelopesBeyondTheCeilingWaitForTheNextCut(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t, useSmallestRevealLimit)
 	flooder, other := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0, 2)
+	cluster.Intercept = func(packet *nodetest.Packet) bool { return packet.Kind != node.KindCutNotice }
 	for range 200 {
 		flooder.submitEnvelope(flooder.sealOperations(1, slices.Repeat([]protocol.Operation{newCancel(1)}, 64)...))
 	}
-	require.NotEmpty(t, flooder.refusals)
+	cluster.RunFor(time.Second)
+	require.InDelta(t, protocol.MaxChunkBytes*3/4/protocol.MaxBodyBytesPerSlot/(64+protocol.EnvelopeCreditUnits), getCounter(cluster, "forwarded_envelopes"), 5)
+	cluster.Intercept = nil
 	other.settleOperations(2, newOrder(2, 1, protocol.SideBuy))
+}
+
+func TestQueuedEnvelopeIsRefusedOnceItExpires(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.TraderQuotaSlots = 1 << 20 })
+	client, orders := connectClient(t, cluster, 0, 1), slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, protocol.MaxBodyOperations)
+	var late *sealedEnvelope
+	for range 25 {
+		late = client.sealOperations(1, orders...)
+		late.ExpiryBatch = getDetails(cluster, 0).CutBatch + 1
+		late.id = late.Sign(cluster.Network, gatewaytest.DeriveTraderKey(1))
+		client.submitEnvelope(late)
+	}
+	require.Empty(t, client.refusals)
+	cluster.RunFor(2 * time.Second)
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, client.refusals[late.id].GetCode())
+	require.Zero(t, getDetails(cluster, 0).PendingEnvelopes)
 }
 
 func TestFloodOfRevealsDisplacesNoValidReveal(t *testing.T) {
@@ -444,6 +449,7 @@ func TestEnvelopeBeforeTheAnnouncedDeadlineMakesTheCut(t *testing.T) {
 func TestLargeEscrowEnvelopesAreSplitIntoChunksByBytes(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	client := connectClient(t, cluster, 0, 1)
+	client.raiseForwardingRate(1, 64)
 	var envelopes []*sealedEnvelope
 	for range 2 * protocol.MaxChunkBytes / protocol.MaxEnvelopeBytes {
 		sealed := client.sealBuy(1)

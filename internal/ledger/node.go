@@ -149,7 +149,6 @@ func (n *Node) handleDurable() {
 	previousBatch := n.announcer.committed.DurableBatch
 	n.announcer.announceCommit()
 	if batch := n.announcer.committed.DurableBatch; batch > previousBatch {
-		n.meter.SendReport(batch, 0)
 		n.meter.FinishBatch(batch)
 	}
 }

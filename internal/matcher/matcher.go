@@ -217,11 +217,6 @@ func (m *Matcher) handleAdmitted(cut *verdict.Cut) {
 	if cut.Header.Batch <= m.getProvenSettledBatch() {
 		return
 	}
-	cutUnits := 0
-	for _, chunk := range cut.Chunks {
-		cutUnits += chunk.CreditUnits
-	}
-	m.meter.SendReport(cut.Header.Batch, cutUnits)
 	m.certifiers[certify.SubjectCut].SignHeader(cut.Header.Append(nil), func(certificate *certify.Attestation) {
 		m.notifier.sendNotices(cut, certificate.Signatures)
 		m.notifier.admissions.addCut(m.notifier.environment, cut, m.orderer.Finalized().ClosedBatch)

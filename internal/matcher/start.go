@@ -151,7 +151,6 @@ func (m *Matcher) createChunkPath() {
 		OnChecked: func(chunk *verdict.CheckedChunk) {
 			m.forks.HandleChunk(chunk.Chunk)
 			m.opening.HandleChunk(chunk)
-			m.meter.RecordArrival(chunk.CreditUnits)
 		},
 	})
 }

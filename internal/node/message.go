@@ -29,8 +29,6 @@ const (
 	KindSubkeyRequests
 	// KindSubkeyResponses answers them with concatenated escrow.SubkeyResponse values.
 	KindSubkeyResponses
-	// KindCapacity carries an encoded flow.Report from a matcher or a ledger node to a gateway.
-	KindCapacity
 	// KindCutLeavesRequest carries an encoded protocol.CutLeavesKey of a recent cut to a matcher.
 	KindCutLeavesRequest
 	// KindCutLeaves answers it with encoded protocol.CutLeaves.

@@ -6,7 +6,7 @@ const (
 	EnvelopeCreditUnits = 3
 	// DefaultCreditUnits is a trader's credit per batch interval, unless its gateway announces another.
 	DefaultCreditUnits = 12288
-	// DefaultCancelUnits is its reserve for cancels, on the same condition.
+	// DefaultCancelUnits bounds its unacknowledged cancels beyond that credit, on the same condition.
 	DefaultCancelUnits = 2048
 )
 

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxPendingChunks is the number of unacknowledged chunks at which every envelope is refused.
-	maxPendingChunks = 480
 	// From minSpacedChunks pending chunks on, the next one waits for 1/spacingDivisor of the time that they span.
 	minSpacedChunks = 24
 	spacingDivisor  = 16

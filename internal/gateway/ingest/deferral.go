@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/session"
-	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -22,7 +21,7 @@ const (
 func (i *Ingest) newDeferral(cut *acknowledgedCut, gatewayProof []byte) *session.Deferral {
 	header := &cut.notice.Certificate.Header
 	hasFewSessions := time.Duration(len(cut.sessions))*time.Second < minDeferredPerSecond*i.getParameters().BatchInterval()
-	if header.Epoch == 0 || hasFewSessions || header.Batch <= i.control.publishedBatch || i.GetGrant().State != flow.StateOpen {
+	if header.Epoch == 0 || hasFewSessions || header.Batch <= i.publishedBatch || i.GetGrant().IsLimited {
 		return nil
 	}
 	return &session.Deferral{

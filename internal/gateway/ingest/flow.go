@@ -1,101 +1,133 @@
 package ingest
 
 import (
+	"bytes"
 	"math"
 	"time"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// flowControl connects package flow to the progress of the gateway's chunks.
-type flowControl struct {
-	*flow.Controller
-	environment    node.Environment
-	network        *protocol.Network
-	meter          *flow.Meter
-	publishedBatch uint64
-	publishedAt    time.Duration
-	// resumedAt is the arrival of the first cut after an outage. The age of a chunk does not include that outage.
-	resumedAt time.Duration
-}
+const (
+	// maxPacingDelay bounds the time between two flushes while envelopes are queued.
+	maxPacingDelay = 25 * time.Millisecond
+	// limitValidity is the least time after which a client without credit asks for more.
+	limitValidity = 200 * time.Millisecond
+	openValidity  = time.Minute
+	// maxBundleBatches is the most that a client of release 0.5.0 accepts.
+	maxBundleBatches = 2
+)
 
-func newFlowControl(environment node.Environment, network *protocol.Network) *flowControl {
-	parameters := &network.Parameters
+func newController(now time.Duration, parameters *protocol.Parameters) *flow.Controller[*Submission] {
 	// Matchers hold two batches of a gateway's envelopes, each of which has at least one slot.
 	ceilingUnits := min(getReservedRevealBytes(parameters)/protocol.MaxBodyBytesPerSlot, 2*parameters.GatewayBatchEnvelopes*(protocol.EnvelopeCreditUnits+1))
-	return &flowControl{Controller: flow.NewController(network, ceilingUnits), environment: environment, network: network, meter: flow.NewMeter(environment, network)}
+	return flow.NewController[*Submission](now, parameters, ceilingUnits)
 }
 
-// recordCut takes the chunks that header includes, which are those sent before closedAt.
-func (c *flowControl) recordCut(header *protocol.CutHeader, chunks []*pendingChunk, closedAt time.Duration) {
-	cut := flow.Cut{Header: header, ClosedAt: closedAt, Envelopes: visitEnvelopes(chunks), Utilization: c.meter.MeasureUtilization()}
-	for _, chunk := range chunks {
-		c.ReleasePending(len(chunk.submissions), chunk.units)
-		cut.Units, cut.ClosedAt = cut.Units+chunk.units, max(cut.ClosedAt, chunk.sentAt)
-	}
-	c.RecordCut(c.environment.Now(), cut)
-	c.environment.Metrics().SetGauge("credit_level_units", c.GetGrant().Share)
-}
-
-func visitEnvelopes(chunks []*pendingChunk) flow.VisitEnvelopes {
-	return func(visit func(*flow.Account, int)) {
-		for _, chunk := range chunks {
-			for _, included := range chunk.submissions {
-				visit(included.account, included.envelope.CreditUnits())
+// forwardSubmissions passes the accepted envelopes through the controller.
+func (i *Ingest) forwardSubmissions() {
+	now := i.loop.Now()
+	i.intake.submissions.HandleItems(func(accepted []Submission) {
+		for index := range accepted {
+			current := &accepted[index]
+			charge := flow.NewCharge(current.account, &current.envelope)
+			if i.control.TryForward(now, charge) {
+				i.forwardSubmission(current)
+			} else if i.control.Enqueue(charge, detachSubmission(current)) {
+				i.refuseEnvelopes(current.session, nil, i.describeOverload())
 			}
 		}
+	})
+	i.control.ForwardQueued(now, i.forwardSubmission)
+	i.updateGrant()
+}
+
+// detachSubmission returns a copy that does not keep the client's frame in memory.
+func detachSubmission(original *Submission) *Submission {
+	detached := *original
+	detached.envelope.Ciphertext, original.envelope.Ciphertext = bytes.Clone(original.envelope.Ciphertext), nil
+	return &detached
+}
+
+func (i *Ingest) forwardSubmission(forwarded *Submission) {
+	if !i.screening.isScreened(forwarded.envelope.Trader) {
+		i.chain.appendSubmission(forwarded)
+	} else if !i.screening.tryAdd(forwarded) {
+		i.refuseForwarded(forwarded, i.describeOverload())
 	}
 }
 
-// limitBurst tells the sessions that await an acknowledgment of a Grant that cannot wait for it.
-func (i *Ingest) limitBurst() {
-	chunks := i.chain.chunks
-	if len(chunks) == 0 || !i.control.TryLimitBurst(i.loop.Now()-chunks[0].sentAt, visitEnvelopes(chunks)) {
+// getEarliestFlush also waits, while envelopes are queued, until the rate allows a large chunk.
+func (i *Ingest) getEarliestFlush() time.Duration {
+	if !i.control.HasQueue() {
+		return i.chain.getEarliestFlush()
+	}
+	delay := min(time.Duration(largeChunkUnits/i.control.GetRate()*float64(time.Second)), maxPacingDelay)
+	return max(i.chain.getEarliestFlush(), i.intake.flushedAt+delay)
+}
+
+func (i *Ingest) updateGrant() {
+	if !i.control.UpdateGrant(i.loop.Now()) {
 		return
 	}
-	failure, isTold := i.describeOverload(), sessionSet{}
-	for _, chunk := range chunks {
-		for _, pending := range chunk.submissions {
-			if !isTold[pending.session] {
-				isTold[pending.session] = true
-				i.refuseEnvelopes(pending.session, nil, failure)
-			}
-		}
-	}
+	i.control.DropQueued(i.tryDropSubmission)
+	metrics := i.loop.Metrics()
+	metrics.SetGauge("forwarding_rate_units", i.control.GetRate())
+	metrics.SetGauge("credit_share_units", i.GetGrant().Share)
 }
 
-// updateStall applies the backlog bound to the age of the oldest chunk, and to the unsettled batches while none settles.
-// Each batch may wait for a long reveal window.
-func (c *flowControl) updateStall(cutBatch uint64, chain *chain) {
-	now, parameters := c.environment.Now(), c.network.ParametersAt(cutBatch+1)
-	batchTime := max(parameters.BatchInterval(), parameters.RevealWindow()/2)
-	backlog := min(cutBatch-min(cutBatch, c.publishedBatch), uint64((now-c.publishedAt)/batchTime))
-	if len(chain.chunks) > 0 {
-		backlog = max(backlog, uint64((now-max(chain.chunks[0].sentAt, c.resumedAt))/batchTime))
+// tryDropSubmission refuses a queued envelope that has expired. The client of a closed session has resent its envelopes.
+func (i *Ingest) tryDropSubmission(queued *Submission) bool {
+	if queued.envelope.ExpiryBatch > i.GetLatestCut().Batch && !queued.session.IsClosed() {
+		return false
 	}
-	if len(chain.chunks) >= maxPendingChunks {
-		backlog = math.MaxUint64
+	i.refuseEnvelopes(queued.session, queued.id[:], i.describeOverload())
+	return true
+}
+
+// recordCut takes the chunks that batch includes.
+func (i *Ingest) recordCut(batch uint64, chunks []*pendingChunk) {
+	cut := flow.Cut{Batch: batch}
+	for _, chunk := range chunks {
+		cut.EnvelopeCount += len(chunk.submissions)
+		cut.Units += chunk.units
 	}
-	c.SetBacklog(backlog)
+	if len(chunks) > 0 {
+		cut.FirstSentAt, cut.LastSentAt = chunks[0].sentAt, chunks[len(chunks)-1].sentAt
+	}
+	i.control.RecordCut(i.loop.Now(), cut, i.getParameters())
+}
+
+func (i *Ingest) describeOverload() *kiwarav1.Error {
+	grant := i.GetGrant()
+	if grant.RefusesOrders {
+		return session.NewOverloadedError(grant.Interval, "batches do not settle, and %d envelopes are pending", i.CountPendingEnvelopes())
+	}
+	return session.NewOverloadedError(grant.Interval, "the trader has used its credit, and %d envelopes are pending", i.CountPendingEnvelopes())
 }
 
 // DescribeGrant returns grant as a client message.
 func DescribeGrant(grant *flow.Grant) *kiwarav1.Credit {
-	const openValidity = time.Minute
-	credit := &kiwarav1.Credit{OrderUnits: uint32(math.Round(grant.Share)), CancelUnits: protocol.DefaultCancelUnits, ValidMs: uint32(openValidity.Milliseconds())}
-	if grant.BundleBatches > 0 {
-		credit.BundleBatches, credit.ValidMs = uint32(grant.BundleBatches), uint32(grant.GetLifetime().Milliseconds())
+	stallValidityMS := uint32(max(grant.Interval, limitValidity).Milliseconds())
+	switch {
+	case grant.RefusesCancels:
+		return &kiwarav1.Credit{ValidMs: stallValidityMS}
+	case grant.RefusesOrders:
+		return &kiwarav1.Credit{CancelUnits: protocol.DefaultCancelUnits, ValidMs: stallValidityMS}
 	}
-	switch grant.State {
-	case flow.StateOverloaded:
-		credit.Overloaded, credit.ValidMs = true, uint32(grant.GetLifetime().Milliseconds())
-	case flow.StateStalled:
-		return &kiwarav1.Credit{CancelUnits: credit.CancelUnits, ValidMs: uint32(grant.Interval.Milliseconds())}
-	case flow.StateClosed:
-		return &kiwarav1.Credit{ValidMs: uint32(grant.Interval.Milliseconds())}
+	validity := openValidity
+	if grant.IsLimited {
+		validity = grant.Window + grant.BundlePeriod + limitValidity
 	}
-	return credit
+	return &kiwarav1.Credit{
+		UnitsPerSecond: roundUp(grant.Share), CancelUnits: protocol.DefaultCancelUnits, ValidMs: uint32(validity.Milliseconds()),
+		BundleMs: uint32(grant.BundlePeriod.Milliseconds()), WindowMs: uint32(grant.Window.Milliseconds()), Limited: grant.IsLimited,
+		OrderUnits: roundUp(grant.Share * grant.Interval.Seconds()), Overloaded: grant.IsOverloaded,
+		BundleBatches: min(roundUp(float64(grant.BundlePeriod)/float64(grant.Interval)), maxBundleBatches),
+	}
 }
+
+func roundUp(value float64) uint32 { return uint32(min(math.Ceil(value), math.MaxUint32)) }

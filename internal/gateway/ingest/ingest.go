@@ -2,8 +2,8 @@
 // acknowledgments back.
 //
 //  1. SubmitEnvelopes, on a session loop, accepts an envelope if its trader has credit.
-//  2. The chain packs it into a commit chunk, which is sent to every matcher until a
-//     cut includes it.
+//  2. Once the flow.Controller admits it, the chain packs it into a commit chunk, which is
+//     sent to every matcher until a cut includes it.
 //  3. The first valid notice of that cut yields one Acknowledgments message per session.
 //  4. Unless the envelope is escrowed, the client's reveal goes into a reveal chunk,
 //     within bytes that were reserved on acceptance.
@@ -65,7 +65,7 @@ type Ingest struct {
 	needsOwnCut atomic.Bool
 
 	matchers  *matcherLinks
-	control   *flowControl
+	control   *flow.Controller[*Submission]
 	intake    intake
 	screening *screening
 	chain     *chain
@@ -74,6 +74,8 @@ type Ingest struct {
 	resends   *resendTracker
 	schedule  cutSchedule
 	disputes  disputeLog
+	// publishedBatch is the argument of the last HandleSettlement.
+	publishedBatch uint64
 
 	disruptions disruptionMonitor
 }
@@ -82,13 +84,13 @@ type Ingest struct {
 func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *Ingest {
 	i := &Ingest{loop: loop, config: config, onCut: onCut, matchers: newMatcherLinks(loop, len(config.Network.Matchers))}
 	i.latestCut.Store(&Cut{})
-	i.control = newFlowControl(loop, config.Network)
+	i.control = newController(loop.Now(), config.Network.ParametersAt(1))
 	i.chain = &chain{environment: loop, config: config, matchers: i.matchers, onAbandon: func(chunk *pendingChunk) {
 		i.RecordDisruption()
 		i.abandonSubmissions(chunk)
 	}}
 	i.screening = newScreening(loop, config, i.appendScreened)
-	i.notices = newNoticeVerifier(i.control.meter.WrapEnvironment(flow.StageAcknowledge), config, i.chain, i.applyCut, i.recordStartBatch)
+	i.notices = newNoticeVerifier(loop, config, i.chain, i.applyCut, i.recordStartBatch)
 	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, isEscrowBatch: i.isEscrowBatch, batches: map[uint64]*batchReveals{}}
 	i.disruptions = disruptionMonitor{environment: loop, getParameters: i.getParameters, disruptedAt: loop.Now()}
 	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), gate: i.control.Gate, lookups: make([]*cutLookup, protocol.MaxGateways)}
@@ -147,11 +149,6 @@ func (i *Ingest) HandleMessage(matcher int, message node.Message) {
 	}
 }
 
-// HandleLoadReport takes a node.KindCapacity message.
-func (i *Ingest) HandleLoadReport(sender node.ID, payload []byte) {
-	i.control.RecordReport(i.loop.Now(), sender, payload)
-}
-
 // HandleConnection records the state of the link to a matcher.
 func (i *Ingest) HandleConnection(matcher int, connected bool) {
 	if i.matchers.setConnected(matcher, connected); connected {
@@ -163,10 +160,7 @@ func (i *Ingest) HandleConnection(matcher int, connected bool) {
 
 // HandleSettlement takes the last batch that the gateway has published.
 func (i *Ingest) HandleSettlement(batch uint64) {
-	if batch > i.control.publishedBatch {
-		i.control.publishedAt = i.loop.Now()
-	}
-	i.control.publishedBatch = batch
+	i.publishedBatch = batch
 	i.releaseSettledBatches()
 }
 
@@ -174,9 +168,8 @@ func (i *Ingest) HandleSettlement(batch uint64) {
 // implies a lower bound on the watermark, which bounds that state even if the
 // ledger is unreachable.
 func (i *Ingest) releaseSettledBatches() {
-	settledBatch := max(i.control.publishedBatch, i.config.Network.ComputeProvenSettledBatch(i.GetLatestCut().Batch))
+	settledBatch := max(i.publishedBatch, i.config.Network.ComputeProvenSettledBatch(i.GetLatestCut().Batch))
 	i.control.RecordSettlement(i.loop.Now(), settledBatch)
-	i.control.updateStall(i.GetLatestCut().Batch, i.chain)
 	i.reveals.discardBatches(settledBatch)
 	i.disruptions.recordSettlement(settledBatch)
 }
@@ -200,7 +193,7 @@ func (i *Ingest) handleTick() {
 	if i.needsOwnCut.Swap(false) && i.GetLatestCut().Batch != 0 && len(i.chain.chunks) == 0 && !i.IsDraining() {
 		i.chain.sendChunk()
 	}
-	i.control.updateStall(i.GetLatestCut().Batch, i.chain)
+	i.updateGrant()
 	i.loop.After(interval/2, i.handleTick)
 }
 
@@ -230,25 +223,17 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	if latest.StartBatch == 0 && batch >= latest.firstNoticeBatch+protocol.RetainedNoticeBatches {
 		latest.StartBatch = batch // A matcher that floods the gateway may keep recordStartBatch from being called.
 	}
-	deadline, excluded := receivedAt, i.chain.findExcludedChunk()
 	if isLatest {
-		if parameters := i.getParameters(); receivedAt-i.disruptions.lastCutAt > time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval() {
-			i.control.resumedAt = receivedAt
-		}
-		deadline = i.schedule.recordCut(certificate.Header.TimeMS, receivedAt, chunks, excluded, i.getParameters().BatchInterval())
+		deadline := i.schedule.recordCut(certificate.Header.TimeMS, receivedAt, chunks, i.chain.findExcludedChunk(), i.getParameters().BatchInterval())
 		latest.CutHeader, latest.Certificate = certificate.Header, certificate.Append(nil)
 		latest.nextDeadline = deadline + i.config.Network.ParametersAt(batch+1).BatchInterval()
 	}
 	i.latestCut.Store(&latest)
 	i.reveals.expectReveals(batch, i.chain.next.Incarnation, cut.commitments, cut.admittedUnits, receivedAt)
-	if excluded != nil {
-		deadline = min(deadline, excluded.sentAt)
-	}
-	wasLimited := i.GetGrant().State != flow.StateOpen
-	i.control.recordCut(&certificate.Header, chunks, deadline)
-	// Cuts that follow a gap, or arrive together, also end a queue.
+	i.recordCut(batch, chunks)
+	// Cuts that follow a gap, or arrive together, end a queue.
 	gap, interval := receivedAt-i.disruptions.lastCutAt, i.getParameters().BatchInterval()
-	if isIrregular := isLatest && (gap >= 2*interval || gap <= interval/4); (wasLimited || isIrregular) && i.control.IsOpenWithoutBacklog() {
+	if isLatest && (gap >= 2*interval || gap <= interval/4) {
 		i.schedule.leads = nil // Those of a queue would make the clients miss cuts for another maxScheduleSamples batches.
 	}
 	if i.intake.commitTimer.isScheduled() {
@@ -274,7 +259,7 @@ func (i *Ingest) sendAcknowledgments(cut *acknowledgedCut, receivedAt time.Durat
 	grant, remainingCount := i.GetGrant(), len(cut.sessions)
 	written, deferral := newSessionBarrier(i.loop, len(cut.sessions)), i.newDeferral(cut, template.GatewayProof)
 	for part := range slices.Chunk(cut.sessions, max(minSessionsPerTask, len(cut.sessions)/maxTasks)) {
-		i.control.meter.WrapEnvironment(flow.StageAcknowledge).Run(func() { cut.sendAcknowledgments(part, template, grant, deferral, written.addSession) }, func() {
+		i.loop.Run(func() { cut.sendAcknowledgments(part, template, grant, deferral, written.addSession) }, func() {
 			if remainingCount -= len(part); remainingCount == 0 {
 				node.ObserveSince(i.loop, "acknowledge", receivedAt)
 				i.scheduleAttestation(cut, written)

@@ -52,6 +52,7 @@ type intake struct {
 	// waitingUnits has the credit units of submissions.
 	waitingUnits atomic.Int64
 	commitTimer  commitTimer
+	flushedAt    time.Duration
 	revealTimer  flushTimer
 }
 
@@ -187,14 +188,6 @@ func (i *Ingest) trackResend(client *session.Session, gateway uint32, accepted [
 	}
 }
 
-func (i *Ingest) describeOverload() *kiwarav1.Error {
-	grant := i.GetGrant()
-	if grant.State >= flow.StateStalled {
-		return session.NewOverloadedError(grant.Interval, "batches do not settle, and %d envelopes are pending", i.CountPendingEnvelopes())
-	}
-	return session.NewOverloadedError(grant.Interval, "the trader has used its credit, and %d envelopes are pending", i.CountPendingEnvelopes())
-}
-
 func (i *Ingest) refuseEnvelopes(client *session.Session, envelopeIDs []byte, failure *kiwarav1.Error) {
 	i.loop.Metrics().AddCounter("refused_envelopes", uint64(len(envelopeIDs)/len(protocol.Hash{})))
 	refusal := &kiwarav1.Refusal{EnvelopeIds: envelopeIDs, Error: failure, Credit: DescribeGrant(i.GetGrant())}
@@ -202,37 +195,33 @@ func (i *Ingest) refuseEnvelopes(client *session.Session, envelopeIDs []byte, fa
 }
 
 func (i *Ingest) scheduleCommits() {
-	i.intake.commitTimer.schedule(i.loop, i.intake.waitingUnits.Load() >= largeChunkUnits, i.chain.getEarliestFlush(), i.flushCommits)
+	isLarge := i.intake.waitingUnits.Load() >= largeChunkUnits || i.control.HasQueue()
+	i.intake.commitTimer.schedule(i.loop, isLarge, i.getEarliestFlush(), i.flushCommits)
 }
 
 func (i *Ingest) flushCommits() {
 	i.intake.waitingUnits.Store(0)
-	i.intake.submissions.HandleItems(func(accepted []Submission) {
-		for index := range accepted {
-			if current := &accepted[index]; !i.screening.isScreened(current.envelope.Trader) {
-				i.chain.appendSubmission(current)
-			} else if !i.screening.tryAdd(current) {
-				i.refuseAccepted(current, i.describeOverload())
-			}
-		}
-	})
+	i.forwardSubmissions()
 	i.chain.flushBuffer()
-	i.limitBurst()
 	now := i.loop.Now()
+	i.intake.flushedAt = now
 	i.intake.commitTimer.recordFlush(now, i.GetLatestCut().nextDeadline, i.getParameters().BatchInterval(), i.DescribeNextCut(now) != nil)
+	if i.control.HasQueue() {
+		i.scheduleCommits()
+	}
 }
 
 func (i *Ingest) appendScreened(screened *Submission, isValid bool) {
 	if !isValid {
-		i.refuseAccepted(screened, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature of envelope %s is invalid", screened.id))
+		i.refuseForwarded(screened, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature of envelope %s is invalid", screened.id))
 		return
 	}
 	i.chain.appendSubmission(screened)
 	i.scheduleCommits()
 }
 
-func (i *Ingest) refuseAccepted(refused *Submission, failure *kiwarav1.Error) {
-	i.control.ReleasePending(1, refused.envelope.CreditUnits())
+func (i *Ingest) refuseForwarded(refused *Submission, failure *kiwarav1.Error) {
+	i.control.RecordLoss(1, refused.envelope.CreditUnits())
 	i.refuseEnvelopes(refused.session, refused.id[:], failure)
 }
 
@@ -240,7 +229,7 @@ func (i *Ingest) refuseAccepted(refused *Submission, failure *kiwarav1.Error) {
 // clients resend the envelopes, and get the first verdicts if there were any.
 func (i *Ingest) abandonSubmissions(chunk *pendingChunk) {
 	i.loop.Metrics().AddCounter("abandoned_chunks", 1)
-	i.control.ReleasePending(len(chunk.submissions), chunk.units)
+	i.control.RecordLoss(len(chunk.submissions), chunk.units)
 	failure := session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "chunk %d cannot be acknowledged; reconnect and resend", chunk.sequence)
 	for _, abandoned := range chunk.submissions {
 		abandoned.session.Fail(failure)

@@ -240,7 +240,9 @@ func TestBacklogOfThreePausedMatchersFillsBatchesOnlyToTheirLimit(t *testing.T) 
 		watermark := s.monitor.watermark
 		s.runFor(30 * time.Second)
 		require.Equal(t, watermark, s.monitor.watermark)
-		require.NotZero(t, s.counters["envelopes_refused"], "the gateways hold all that they can")
+		for _, details := range s.listGatewayDetails() {
+			require.Greater(t, details.PendingEnvelopes, genesis.Parameters.GatewayBatchEnvelopes, "each gateway holds more than a batch")
+		}
 		s.heal()
 		s.sendCancels(batchLimit*3/10, 3)
 		s.finishRun()

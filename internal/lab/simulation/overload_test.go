@@ -16,19 +16,25 @@ import (
 )
 
 const (
-	// Each matcher verifies 66 envelopes per batch interval, and sustains nine tenths of that.
+	// loadInterval is the default batch interval. Each matcher verifies 66 envelopes in it, and sustains nine tenths of that.
+	loadInterval               = 200 * time.Millisecond
 	overloadSignatureDuration  = 3 * time.Millisecond
 	sustainedEnvelopes         = 60
 	overloadEnvelopeOperations = 128
-	// smallTrader sends one operation per batch interval, and the traders after it the load.
+	// smallTrader sends one operation per loadInterval, and the traders after it the load.
 	smallTrader = 1
 )
 
 func runOverloadScript(t *testing.T, seed uint64, script func(*simulation)) {
+	runOverloadScriptWith(t, seed, func(*protocol.Parameters) {}, script)
+}
+
+func runOverloadScriptWith(t *testing.T, seed uint64, configure func(*protocol.Parameters), script func(*simulation)) {
 	t.Parallel()
 	result := runScenario(seed, getTraceWriter(), func(s *simulation) {
 		genesis := protocoltest.NewGenesis()
 		genesis.Parameters.RevealMode, s.maxEnvelopeOperations = protocol.RevealEscrow, overloadEnvelopeOperations
+		configure(&genesis.Parameters)
 		s.startScriptedNetwork(genesis)
 		for _, m := range s.machines {
 			m.signatureDuration = overloadSignatureDuration
@@ -40,7 +46,7 @@ func runOverloadScript(t *testing.T, seed uint64, script func(*simulation)) {
 	require.NoError(t, result.Err)
 }
 
-// offerLoad offers loadFactor times the sustained rate for batchCount intervals, and returns the envelopes that ended meanwhile.
+// offerLoad offers loadFactor times the sustained rate for batchCount times loadInterval, and returns the envelopes that ended meanwhile.
 func (s *simulation) offerLoad(loadFactor float64, batchCount int) []history.Envelope {
 	operations, firstIndex := slices.Repeat([]protocol.Operation{cancelOperation}, overloadEnvelopeOperations), len(s.history.Envelopes)
 	operations[0] = protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{ClientOrderID: 2, Side: protocol.SideBuy, TimeInForce: protocol.GoodTillCancelled, Price: 1, Quantity: 1}}
@@ -50,7 +56,7 @@ func (s *simulation) offerLoad(loadFactor float64, batchCount int) []history.Env
 		for index := range envelopeCount {
 			trader := protocol.TraderID(smallTrader + 1 + index%heavyCount)
 			s.clients[trader/tradersPerClient].submit(trader, operations...)
-			s.runFor(s.network.Parameters.BatchInterval() / time.Duration(envelopeCount))
+			s.runFor(loadInterval / time.Duration(envelopeCount))
 		}
 	}
 	return s.history.Envelopes[firstIndex:]

@@ -21,7 +21,7 @@ type LazyQueue struct {
 
 type heldWork struct{ work, done func() }
 
-// NewLazyQueue returns an empty LazyQueue. meter counts only the work on batches, so that no client's reads lower the admitted load.
+// NewLazyQueue returns an empty LazyQueue. meter counts only the work on batches.
 func NewLazyQueue(environment node.Environment, meter *flow.Meter) *LazyQueue {
 	queue := environment.NewQueue()
 	return &LazyQueue{environment: environment, queue: queue, batchQueue: meter.WrapQueue(flow.StageApply, queue)}

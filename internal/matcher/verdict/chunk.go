@@ -21,8 +21,6 @@ type CheckedChunk struct {
 	// Digests holds each envelope's ID, or each reveal's commitment.
 	Digests         []protocol.Hash
 	validSignatures []bool
-	// CreditUnits is the sum over the envelopes.
-	CreditUnits int
 	// CommonEpoch is the Epoch of every envelope, or 0 if they differ.
 	CommonEpoch uint32
 	// MinRules is the highest GetMinRules of the envelopes.
@@ -44,7 +42,6 @@ func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk 
 func HashChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
 	checked := &CheckedChunk{Chunk: chunk, network: network, Digests: chunk.HashEntries(network)}
 	for i := range chunk.Envelopes {
-		checked.CreditUnits += chunk.Envelopes[i].CreditUnits()
 		checked.MinRules = max(checked.MinRules, chunk.Envelopes[i].GetMinRules())
 		if epoch := chunk.Envelopes[i].Epoch; i == 0 {
 			checked.CommonEpoch = epoch

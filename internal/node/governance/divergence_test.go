@@ -57,7 +57,7 @@ func TestCoreGetsNoMessageOfAPeerWithAnUnadoptedRecovery(t *testing.T) {
 	c.RunFor(2 * maxCatchUpDelay)
 	isDelivered := func(from node.ID) bool {
 		core.amendmentCounts = nil
-		c.SendMessage(from, id, node.Message{Kind: node.KindCapacity})
+		c.SendMessage(from, id, node.Message{Kind: node.KindDispute})
 		c.RunFor(time.Second)
 		return len(core.amendmentCounts) > 0
 	}
@@ -75,7 +75,7 @@ func TestCoreWithALostAmendmentGetsNoMessageOfARecoveredPeer(t *testing.T) {
 	core := startRecordingRelay(c.Cluster, id, stale)
 	c.startRelays(recovered, node.Ledger(1))
 	c.RunFor(2 * maxCatchUpDelay)
-	c.SendMessage(node.Ledger(1), id, node.Message{Kind: node.KindCapacity})
+	c.SendMessage(node.Ledger(1), id, node.Message{Kind: node.KindDispute})
 	c.RunFor(time.Second)
 	require.Empty(t, core.amendmentCounts)
 }

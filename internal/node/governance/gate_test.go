@@ -41,7 +41,7 @@ func TestMessageThatPrecedesThePeersAmendmentsWaitsForThem(t *testing.T) {
 				return true
 			}
 			c.startRelays(step.network, step.sender)
-			c.SendMessage(step.sender, receiver, node.Message{Kind: node.KindCapacity})
+			c.SendMessage(step.sender, receiver, node.Message{Kind: node.KindDispute})
 			c.RunFor(5 * time.Second)
 			require.Empty(t, core.amendmentCounts)
 			// Each further maxMessageAmendments take another delayed update.
@@ -49,7 +49,7 @@ func TestMessageThatPrecedesThePeersAmendmentsWaitsForThem(t *testing.T) {
 			require.Len(t, core.amendmentCounts, step.expectedCount)
 
 			c.StopNode(step.sender)
-			c.SendMessage(step.sender, receiver, node.Message{Kind: node.KindCapacity})
+			c.SendMessage(step.sender, receiver, node.Message{Kind: node.KindDispute})
 			c.RunFor(time.Second)
 			require.Len(t, core.amendmentCounts, step.expectedCount, "a disconnected peer's amendments are unknown")
 		}
@@ -62,7 +62,7 @@ func TestGateRepeatsALostProbeAndBoundsTheHeldMessages(t *testing.T) {
 	core, payload := startRecordingGate(c.Cluster, receiver, network), make([]byte, maxHeldBytes/4)
 	c.startRelays(network, sender)
 	for range 10 {
-		c.SendMessage(sender, receiver, node.Message{Kind: node.KindCapacity, Payload: payload})
+		c.SendMessage(sender, receiver, node.Message{Kind: node.KindDispute, Payload: payload})
 	}
 	c.Intercept = nil
 	c.RunFor(2 * probeInterval)
@@ -73,7 +73,7 @@ func TestGateNeedsNoRoundTripToAPeerWithAGate(t *testing.T) {
 	cluster, network := nodetest.NewCluster(t), protocoltest.NewNetwork(protocoltest.NewGenesis())
 	core := startRecordingGate(cluster, node.Gateway(0), network)
 	startRecordingGate(cluster, node.Ledger(0), network)
-	cluster.SendMessage(node.Ledger(0), node.Gateway(0), node.Message{Kind: node.KindCapacity})
+	cluster.SendMessage(node.Ledger(0), node.Gateway(0), node.Message{Kind: node.KindDispute})
 	cluster.RunFor(nodetest.MessageDelay)
 	require.Len(t, core.amendmentCounts, 1)
 }
@@ -84,7 +84,7 @@ func TestGateOpensForAnUpdateWithAnExtension(t *testing.T) {
 	c.startRelays(network, node.Matcher(0))
 	require.NotNil(t, c.relays[node.Matcher(0)].historyConfirmation)
 	core := startRecordingGate(c.Cluster, receiver, network.Clone())
-	c.SendMessage(node.Matcher(0), receiver, node.Message{Kind: node.KindCapacity})
+	c.SendMessage(node.Matcher(0), receiver, node.Message{Kind: node.KindDispute})
 	c.RunFor(time.Second)
 	require.Len(t, core.amendmentCounts, 1)
 }

@@ -47,7 +47,7 @@ func TestCoreGetsNoMessageOfAPeerWhoseAmendmentsAreOnTheirWay(t *testing.T) {
 	cluster.RunFor(time.Second)
 	core := startRecordingRelay(cluster, node.Ledger(0), lagging)
 	for range 100 {
-		cluster.SendMessage(node.Matcher(0), node.Ledger(0), node.Message{Kind: node.KindCapacity})
+		cluster.SendMessage(node.Matcher(0), node.Ledger(0), node.Message{Kind: node.KindDispute})
 		cluster.RunFor(10 * time.Millisecond)
 	}
 	require.NotEmpty(t, core.amendmentCounts)
@@ -60,7 +60,7 @@ func TestPeerThatNeverSendsItsAmendmentsIsHeardAgain(t *testing.T) {
 	core := startRecordingRelay(cluster, node.Ledger(0), network)
 	cluster.SendMessage(node.Matcher(0), node.Ledger(0), node.Message{Kind: node.KindAmendments, Payload: update{confirmedCount: 1}.encode()})
 	cluster.RunFor(2 * time.Second)
-	cluster.SendMessage(node.Matcher(0), node.Ledger(0), node.Message{Kind: node.KindCapacity})
+	cluster.SendMessage(node.Matcher(0), node.Ledger(0), node.Message{Kind: node.KindDispute})
 	cluster.RunFor(time.Second)
 	require.Len(t, core.amendmentCounts, 1)
 }

@@ -277,7 +277,7 @@ func TestOversizedMessageSuspendsItsSender(t *testing.T) {
 		shouldRead, _ := r.admit(node.Matcher(0), node.KindSubkeyResponses, 65537)
 		require.False(t, shouldRead)
 		require.ErrorContains(t, r.ListSuspended()[node.Matcher(0)], "has 65537 bytes, expected at most 65536")
-		_, delay := r.admit(node.Matcher(0), node.KindCapacity, 1)
+		_, delay := r.admit(node.Matcher(0), node.KindDispute, 1)
 		require.GreaterOrEqual(t, delay, suspendedReadInterval)
 		require.Less(t, delay, suspendedReadInterval+maxPollDelay)
 	})

@@ -225,7 +225,6 @@ func listMatcherToGateway(parameters *protocol.Parameters) []Row {
 	return []Row{
 		// Each chunk that a gateway sends makes it expect the verdicts, which can exceed MatcherRate.
 		newRow(node.KindCutNotice, noticeBytes, Rate{8, 32 * kiB}).withResponseTo(node.KindCutNoticeRequest, nil),
-		newRow(node.KindCapacity, kiB, Rate{4, 4 * kiB}),
 		newRow(node.KindDispute, kiB, Rate{4, 4 * kiB}),
 		newResponse(node.KindCutLeaves, min(noticeBytes+len(protocol.Hash{})*parameters.GatewayBatchEnvelopes, node.MaxPayloadBytes), node.KindCutLeavesRequest),
 		newResponse(node.KindAdmissions, protocol.MaxAdmissionsBytes, node.KindAdmissionsRequest),
@@ -283,7 +282,6 @@ func listLedgerToGateway() []Row {
 	return []Row{
 		newRow(ledgerrpc.KindProgress, 8*kiB, Rate{1024, miB}),
 		newRow(ledgerrpc.KindExcerpt, node.MaxPayloadBytes, bulkRate),
-		newRow(node.KindCapacity, kiB, Rate{1024, miB}),
 		newResponse(ledgerrpc.KindReply, node.MaxPayloadBytes, ledgerrpc.KindQuery),
 		newRow(ledgerrpc.KindTransferOffer, 64, Rate{256, 16 * kiB}),
 		newResponse(ledgerrpc.KindFragment, partBytes, ledgerrpc.KindFragment),

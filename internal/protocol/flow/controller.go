@@ -1,240 +1,182 @@
-// Package flow is the exchange's overload control. Each node's Meter reports the utilization of its busiest stage.
-// After each cut, a gateway's Controller turns the reports into a budget, and divides that max-min fairly: its
-// Grant gives every trader the same share. Clients keep to it before they sign, and the Gate refuses those that do not.
+// Package flow is a gateway's overload control. It uses only the gateway's clock and the settlements that it publishes.
 //
-// Amounts are in the units of protocol.Envelope.CreditUnits, and rates are per batch interval.
-// journal/flow-control.md has the measurements behind the constants.
+//   - A window paces the forwarded envelopes, and bounds those that have not settled. Its rate follows their delay.
+//   - Envelopes that the window does not admit wait in a fair queue.
+//   - The Grant tells clients each trader's fair share of the rate, so that the excess waits in them, unsigned.
+//     While envelopes use too much of the rate, it also tells them to bundle.
+//   - The Gate refuses envelopes beyond a quota or the queue's memory, and while batches do not settle.
+//
+// Amounts are in the units of protocol.Envelope.CreditUnits, and rates are per second.
+// journal/paced-window.md has the measurements behind the constants.
 package flow
 
 import (
-	"cmp"
-	"math"
-	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
-	// historyBatches is all that the Controller remembers, and the time in which it removes a queue.
-	historyBatches = 4
-	// Clients hold what exceeds their share for holdBatches, and then refuse it.
-	holdBatches = 8
-	// A stage is saturated from targetUtilization, and small traders bundle from highUtilization.
-	// A utilization below minUtilization is mostly fixed costs, and does not show the capacity.
-	targetUtilization, highUtilization, minUtilization = 0.9, 0.6, 0.25
-	// lateUtilization is the aim while batches are late. Stages that share a machine slow each other down well before one saturates.
-	lateUtilization = 0.7
-	// targetDelayIntervals is what a loaded exchange takes from a cut to its settlement, apart from its messages.
-	targetDelayIntervals = 0.75
-	// A budget is at least minBudgetFactor of the capacity, and at least minBudgetUnits.
-	minBudgetFactor, minBudgetUnits = 0.5, 2048
-	// burstFactor times the capacity may arrive between two cuts without a new Grant.
-	burstFactor = 1.5
-	// A trader's use of its share is uncertain by a factor of shareTolerance in each direction.
-	shareTolerance = 0.8
-	// A share below smallShare limits the traders that send a few operations per batch.
-	smallShare = 64
-	// openShareDivisor divides the ceiling to give the share in StateOpen.
-	openShareDivisor = 3
-	// Envelopes that await a cut can show a surge from 1/surgeLimitDivisor of the backlog bound, but not below minSurgeBacklog.
-	// A stall behind a surge limits every trader to smallShare, within which the bound is surgeBacklogFactor times as high.
-	surgeLimitDivisor, minSurgeBacklog, surgeBacklogFactor = 3, 3, 5
-	// The envelopes that waited behind a surge take up to surgeCuts further cuts, for which the higher bound remains.
-	surgeCuts = 10
+	// grantPeriod is the time between two Grants. A long queue starts a limit after minGrantPeriod.
+	grantPeriod, minGrantPeriod = 100 * time.Millisecond, 20 * time.Millisecond
+	// A trader's cancels may use cancelRateFraction of the rate beyond its share.
+	cancelRateFraction = 1.0 / 32
+	// Orders are refused for the last 1/cancelStallDivisor of the time in which a stall accepts cancels.
+	cancelStallDivisor = 5
 )
 
-// Cut is one gateway's part of a batch.
-type Cut struct {
-	Header *protocol.CutHeader
-	// ClosedAt is the last time at which an envelope could join.
-	ClosedAt time.Duration
-	// Units is the sum of Envelopes.
-	Units     int
-	Envelopes VisitEnvelopes
-	// Utilization is the gateway's own.
-	Utilization float64
-}
-
-// Controller issues the Grants of its Gate. One goroutine must call its own methods.
-type Controller struct {
+// Controller decides when each accepted envelope is forwarded, and issues the Grants of its Gate.
+// One goroutine must call its own methods.
+type Controller[Item any] struct {
 	*Gate
-	history
-	network *protocol.Network
-	// parameters are those of the batch after the one that closed at closedAt.
-	parameters *protocol.Parameters
-	closedAt   time.Duration
-	reports    map[node.ID]receivedReport
-	// arrivalRates has what each matcher last stated since the latest cut.
-	arrivalRates map[node.ID]float64
-	// issued is the Grant apart from backlog. earlierShare preceded its share: clients take a batch to use a higher one.
-	issued       Grant
-	backlog      uint64
-	earlierShare float64
-	// burstUnits may join the pending envelopes between two cuts, which then have burstThreshold.
-	burstUnits, burstThreshold float64
-	// smallRate is the small traders' mean at one envelope per batch. A change of bundling distorts a single cut.
-	smallRate float64
-	// Since StateOpen, a Grant has limited a trader limitingCount times at a high utilization, and nobody the last spareCount times.
-	limitingCount, spareCount int
-	// openShareCount counts the consecutive cuts in which a trader used the share of StateOpen, which limits it at any utilization.
-	openShareCount int
-	// surgeCutCount is the number of further cuts for which the backlog counts as that of a surge.
-	surgeCutCount int
-	// needsAnnouncement is set from when a surge lowers the share until TryLimitBurst.
-	needsAnnouncement bool
+	window window
+	queue  fairQueue[Item]
+
+	cutBatch, settledBatch uint64
+	// progressAt is the last time at which a batch settled, the oldest unsettled one opened, or nothing awaited a settlement.
+	progressAt time.Duration
+	// limitingAt is the last Grant with a backlog or a lowered share, and openAt the last one long after that.
+	limitingAt, openAt time.Duration
+	demand             demand
+	// hasEmptied is set if the queue has been empty since the last Grant.
+	hasEmptied bool
 }
 
-// NewController returns a Controller in StateOpen. ceilingUnits bounds the envelopes that await a cut.
-func NewController(network *protocol.Network, ceilingUnits int) *Controller {
-	c := &Controller{
-		Gate: &Gate{ceilingUnits: ceilingUnits}, network: network, parameters: network.ParametersAt(1),
-		reports: map[node.ID]receivedReport{}, arrivalRates: map[node.ID]float64{}, burstThreshold: math.Inf(1),
+// NewController returns a Controller without load. ceilingUnits bounds the forwarded envelopes that await a cut.
+func NewController[Item any](now time.Duration, parameters *protocol.Parameters, ceilingUnits int) *Controller[Item] {
+	c := &Controller[Item]{
+		Gate: &Gate{}, window: newWindow(now, parameters, ceilingUnits), queue: newFairQueue[Item](),
+		progressAt: now, limitingAt: now - limitLifetime, openAt: now, demand: demand{startedAt: now},
 	}
-	c.issueGrant(c.newOpenGrant())
+	c.issueGrant(now, Grant{Share: maxShareFactor * initialRate})
 	return c
 }
 
-func (c *Controller) newOpenGrant() Grant {
-	share := float64(c.ceilingUnits / openShareDivisor)
-	grant := Grant{Interval: c.parameters.BatchInterval(), Share: share, enforcedShare: share, maxPendingUnits: c.ceilingUnits}
-	if c.parameters.RulesVersion >= protocol.Rules3 {
-		grant.defaultQuotaSlots = int(c.parameters.TraderQuotaSlots)
+// TryForward takes an envelope that the Gate has charged. If it reports false, the caller must Enqueue the envelope.
+func (c *Controller[Item]) TryForward(now time.Duration, charge Charge) bool {
+	c.demand.addEnvelope(now, charge, c.GetGrant())
+	if c.HasQueue() || !c.window.canForward(now, charge.Units) {
+		return false
 	}
-	return grant
-}
-
-// RecordCut issues the Grant that the acknowledgments of cut carry.
-func (c *Controller) RecordCut(now time.Duration, cut Cut) {
-	batch, gatewayCount := cut.Header.Batch, float64(c.network.GatewayCountAt(cut.Header.Batch))
-	intervals := max(float64(cut.ClosedAt-c.closedAt)/float64(c.issued.Interval), 1)
-	c.parameters, c.closedAt = c.network.ParametersAt(batch+1), max(c.closedAt, cut.ClosedAt)
-	utilization, cutUnits := c.takeReports(now, batch)
-	// A gateway counts at least the mean of all, so that a flood elsewhere takes nothing from a light one.
-	c.addCut(sample{batch: batch, closedAt: cut.ClosedAt, units: max(float64(cut.Units), cutUnits/gatewayCount), utilization: max(utilization, cut.Utilization)})
-	pendingUnits := float64(c.pendingUnits.Load())
-	measured := c.measureLoad(now, c.parameters, pendingUnits, c.issued.State != StateOpen)
-	c.burstUnits = burstFactor * measured.capacity
-	if slices.Min(c.utilizations[:]) < minUtilization || measured.capacity < minBudgetUnits {
-		// The load was too light to show the capacity.
-		c.burstUnits = max(c.burstUnits, float64(c.ceilingUnits)/gatewayCount)
-	}
-	c.burstThreshold = pendingUnits + c.burstUnits
-
-	grant := c.newOpenGrant()
-	c.openShareCount++
-	if minRate := shareTolerance * grant.Share; float64(cut.Units) < minRate || measureDemand(cut.Envelopes, &grant, intervals).maxRate < minRate {
-		c.openShareCount = 0
-	}
-	if measured.hasQueue || c.issued.State != StateOpen {
-		grant = c.divideBudget(measured, measureDemand(cut.Envelopes, &c.issued, intervals))
-	}
-	if cut.Header.Epoch != 0 && slices.Min(c.utilizations[historyBatches/2:]) >= highUtilization && cut.Units >= minBudgetUnits {
-		grant.BundleBatches = max(grant.BundleBatches, 1)
-	}
-	c.issueGrant(grant)
-	// The backlog precedes this cut until the next SetBacklog.
-	c.surgeCutCount = max(c.surgeCutCount-1, 0)
-	clear(c.arrivalRates)
-}
-
-// TryLimitBurst issues a Grant before the next cut, which a surge would delay for as long as it lasts. The
-// pending envelopes have arrived within age. It reports whether their senders must be told of the current Grant.
-func (c *Controller) TryLimitBurst(age time.Duration, pending VisitEnvelopes) bool {
-	defer func() { c.needsAnnouncement = false }()
-	if float64(c.pendingUnits.Load()) <= c.burstThreshold {
-		return c.needsAnnouncement
-	}
-	c.burstThreshold = math.Inf(1)
-	assumed := load{capacity: c.burstUnits, budget: minBudgetFactor * c.burstUnits, utilization: 1, hasQueue: true}
-	c.issueGrant(c.divideBudget(assumed, measureDemand(pending, &c.issued, max(float64(age)/float64(c.issued.Interval), minUtilization))))
+	c.queue.advanceTags(charge, c.queue.computeStartTag(charge))
+	c.recordForwarding(charge)
 	return true
 }
 
-// divideBudget grants the highest share at which the traders of used would stay within the budget.
-func (c *Controller) divideBudget(measured load, used *demand) Grant {
-	grant, previous, budget := c.newOpenGrant(), c.issued.Share, max(measured.budget, minBudgetUnits)
-	adoptedShare, loadFactor := min(previous, c.earlierShare), used.predictRate(previous)/max(measured.capacity, 1)
-	// The limited traders may cause all of the utilization, whatever their units suggest. That of a past queue is not theirs.
-	utilization := measured.utilization
-	if !measured.hasQueue && (c.issued.State == StateLimited || c.utilizations[historyBatches-1] < highUtilization) {
-		utilization = max(min(utilization, loadFactor), minUtilization)
+// Enqueue follows a TryForward that has failed. It reports whether the trader's client should be sent the
+// current Grant: its earlier envelopes wait too, and so bring it none.
+func (c *Controller[Item]) Enqueue(charge Charge, item Item) (needsGrant bool) {
+	grant, account := c.GetGrant(), charge.Account
+	isFirst := c.queue.pushItem(charge, item)
+	if isFirst || !grant.IsLimited || account.announcedAt == c.demand.startedAt {
+		return false
 	}
-	spareShare := (1 - utilization) * budget / float64(historyBatches*max(used.saturatedCount, 1))
-	maxShare := min(grant.Share, max(previous, adoptedShare/min(utilization, shareTolerance)+spareShare))
-	// Removing a queue takes little from the traders that did not cause it, and from small traders only gradually.
-	minLargeShare := min(used.findShare(measured.capacity, grant.Share)/historyBatches, maxShare)
-	minSmallShare := min(previous, smallShare) * min(max(1/loadFactor, minBudgetFactor), shareTolerance)
-
-	c.spareCount++
-	if used.maxRate >= shareTolerance*adoptedShare {
-		c.spareCount = 0
-	}
-	if c.spareCount == 0 && measured.utilization >= highUtilization {
-		c.limitingCount++
-	}
-	if !measured.hasQueue && (c.spareCount > holdBatches || c.spareCount > 1 && max(loadFactor, c.utilizations[historyBatches-1]) < highUtilization) {
-		c.limitingCount, c.spareCount, c.smallRate = 0, 0, 0
-		return grant
-	}
-	grant.State, grant.Share, grant.BundleBatches = StateLimited, max(used.findShare(budget, maxShare), minLargeShare, minSmallShare, 1), 1
-	grant.enforcedShare = max(grant.Share, minBudgetFactor*previous, c.issued.enforcedShare/historyBatches)
-	if c.limitingCount > holdBatches {
-		grant.State = StateOverloaded
-	}
-	// Bundling two batches adds one to the latency, so it is only for small traders that would not fit otherwise.
-	smallRate := used.predictRate(smallShare) + float64(protocol.EnvelopeCreditUnits*used.traderCount*max(c.issued.BundleBatches-1, 0))
-	c.smallRate = (cmp.Or(c.smallRate, smallRate)*(historyBatches-1) + smallRate) / historyBatches
-	if c.smallRate > targetUtilization*measured.capacity {
-		grant.BundleBatches++
-	}
-	if grant.Share == 1 {
-		// Too many traders are active for any share to limit them.
-		grant.maxPendingUnits = min(int(shareTolerance*budget), c.ceilingUnits)
-	}
-	return grant
+	account.announcedAt = c.demand.startedAt
+	return true
 }
 
-func (c *Controller) issueGrant(grant Grant) {
-	c.issued, c.earlierShare = grant, c.issued.Share
-	c.SetBacklog(c.backlog)
+// ForwardQueued passes forward the queued items that the window admits, in fair order.
+func (c *Controller[Item]) ForwardQueued(now time.Duration, forward func(Item)) {
+	for c.HasQueue() && c.window.canForward(now, c.queue.peekCharge().Units) {
+		charge, item := c.queue.popItem()
+		c.recordForwarding(charge)
+		forward(item)
+	}
+	c.hasEmptied = c.hasEmptied || !c.HasQueue()
 }
 
-// SetBacklog takes for how many batch intervals the oldest work has waited.
-func (c *Controller) SetBacklog(backlog uint64) {
-	grant, maxBacklog := c.issued, c.network.Parameters.MaxUnsettledBatches
-	if c.openShareCount > holdBatches {
-		grant.State = StateOverloaded
+func (c *Controller[Item]) recordForwarding(charge Charge) {
+	c.releaseWaiting(charge)
+	c.window.addForwarded(charge.Units)
+}
+
+// DropQueued removes each trader's oldest items for as long as tryDrop reports true.
+func (c *Controller[Item]) DropQueued(tryDrop func(Item) bool) {
+	c.queue.dropItems(func(charge Charge, item Item) bool {
+		if !tryDrop(item) {
+			return false
+		}
+		c.releaseWaiting(charge)
+		c.pendingEnvelopes.Add(-1)
+		return true
+	})
+}
+
+// HasQueue reports whether an item is queued.
+func (c *Controller[Item]) HasQueue() bool { return len(c.queue.traders) > 0 }
+
+// GetRate returns the rate at which envelopes may be forwarded.
+func (c *Controller[Item]) GetRate() float64 { return c.window.rate }
+
+// Cut is the forwarded envelopes that one batch includes.
+type Cut struct {
+	Batch                   uint64
+	EnvelopeCount, Units    int
+	FirstSentAt, LastSentAt time.Duration
+}
+
+// RecordCut takes every cut, and the parameters of the batch after the latest one.
+func (c *Controller[Item]) RecordCut(now time.Duration, cut Cut, parameters *protocol.Parameters) {
+	if c.cutBatch <= c.settledBatch && cut.Batch > c.cutBatch {
+		c.progressAt = max(c.progressAt, now-parameters.BatchInterval())
 	}
-	isLate, pendingRate := backlog >= max(maxBacklog/surgeLimitDivisor, minSurgeBacklog), 0.0
-	if isLate {
-		pendingRate = max(float64(c.pendingUnits.Load())/(float64(backlog)+1), c.computeArrivalRate())
+	c.cutBatch, c.window.parameters = max(c.cutBatch, cut.Batch), parameters
+	c.pendingEnvelopes.Add(-int64(cut.EnvelopeCount))
+	c.window.recordCut(cut)
+	c.window.recordSettlement(now, c.settledBatch) // A settlement can overtake the notice of its cut.
+	c.issueGrant(now, *c.GetGrant())
+}
+
+// RecordLoss takes forwarded envelopes that will be in no Cut.
+func (c *Controller[Item]) RecordLoss(envelopeCount, units int) {
+	c.pendingEnvelopes.Add(-int64(envelopeCount))
+	c.window.removeUncut(units)
+}
+
+// RecordSettlement takes the last settled batch.
+func (c *Controller[Item]) RecordSettlement(now time.Duration, batch uint64) {
+	if batch > c.settledBatch {
+		c.settledBatch, c.progressAt = batch, now
+		c.window.recordSettlement(now, batch)
+		c.issueGrant(now, *c.GetGrant())
 	}
-	if c.hasSurge(grant.Interval, pendingRate) {
-		c.surgeCutCount = surgeCuts
+}
+
+// UpdateGrant must be called at least twice per batch interval. It reports whether it has issued a Grant.
+func (c *Controller[Item]) UpdateGrant(now time.Duration) bool {
+	elapsed, hasLongQueue := now-c.demand.startedAt, c.window.exceedsBurst(float64(c.queue.units))
+	if elapsed < grantPeriod && (c.GetGrant().IsLimited || !hasLongQueue || elapsed < minGrantPeriod) {
+		return false
 	}
-	if isLate && backlog >= computeStallBacklog(maxBacklog) && c.surgeCutCount > 0 {
-		// The capacity is unknown until the surge has settled. Small traders neither caused the backlog nor prolong it.
-		grant.State, grant.Share, grant.BundleBatches = StateOverloaded, min(grant.Share, smallShare), max(grant.BundleBatches, 1)
-		grant.enforcedShare, grant.isBehindSurge = min(grant.enforcedShare, smallShare), true
-		c.needsAnnouncement = c.needsAnnouncement || grant.Share < c.GetGrant().Share
-		maxBacklog *= surgeBacklogFactor
+	c.demand.updateAverages(elapsed)
+	grant := c.computeLimit(now, hasLongQueue || c.HasQueue() && !c.hasEmptied)
+	if !c.HasQueue() {
+		c.queue.endBusyPeriod()
 	}
-	if backlog >= maxBacklog {
-		grant.State = StateClosed
-	} else if backlog >= computeStallBacklog(maxBacklog) {
-		grant.State = StateStalled
+	c.window.setLargestTraderRate(min(c.demand.findMaxUnits()/elapsed.Seconds(), grant.Share))
+	c.window.isLimited = grant.IsLimited
+	c.queue.cancelWeight = max(cancelRateFraction*c.window.rate/grant.Share, 1)
+	c.demand.restart(now)
+	c.hasEmptied = !c.HasQueue()
+	c.issueGrant(now, grant)
+	return true
+}
+
+// issueGrant completes grant with what does not depend on the queue.
+func (c *Controller[Item]) issueGrant(now time.Duration, grant Grant) {
+	if c.window.unsettledUnits == 0 && c.cutBatch <= c.settledBatch {
+		c.progressAt = now
 	}
-	c.backlog = backlog
+	parameters := c.window.parameters
+	// Each batch may wait for a long reveal window.
+	batchTime := max(parameters.BatchInterval(), parameters.RevealWindow()/2)
+	stallTimeout := time.Duration(parameters.MaxUnsettledBatches) * batchTime
+	grant.RefusesCancels = now-c.progressAt >= stallTimeout
+	grant.RefusesOrders = now-c.progressAt >= stallTimeout-stallTimeout/cancelStallDivisor
+	grant.Interval, grant.Window = parameters.BatchInterval(), c.window.getDuration()
+	grant.maxTraderUnits = protocol.DefaultCreditUnits + int(maxShareFactor*c.window.rate*grant.Window.Seconds())
+	if parameters.RulesVersion >= protocol.Rules3 {
+		grant.defaultQuotaSlots = int(parameters.TraderQuotaSlots)
+	}
 	c.grant.Store(&grant)
-}
-
-// IsOpenWithoutBacklog reports whether the state is StateOpen apart from SetBacklog, whose value precedes the latest cut.
-func (c *Controller) IsOpenWithoutBacklog() bool { return c.issued.State == StateOpen }
-
-// computeStallBacklog leaves the last fifth of maxBacklog for cancels.
-func computeStallBacklog(maxBacklog uint64) uint64 {
-	const cancelDivisor = 5
-	return maxBacklog - maxBacklog/cancelDivisor
 }

@@ -1,316 +1,212 @@
 package flow
 
 import (
-	"fmt"
-	"math"
-	"slices"
+	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-const minModelUtilization = 0.9
+const testInterval = 200 * time.Millisecond
 
-// newReferenceModel has the mix of the reference workload, and is saturated at a load factor of 1.
-func newReferenceModel(others ...*senderGroup) *model {
-	hot, makers, small := newSenderGroup(1, 128, 60), newSenderGroup(10, 64, 60), newSenderGroup(5000, 1, 180)
-	return newModel(300, append([]*senderGroup{hot, makers, small}, others...)...)
+// testGateway drives a Controller whose items are the charges themselves.
+type testGateway struct {
+	*Controller[Charge]
+	parameters protocol.Parameters
+	now        time.Duration
+	uncut      Cut
+	forwarded  map[*Account]int
 }
 
-func requireNoRefusal(t *testing.T, groups ...*senderGroup) {
-	t.Helper()
-	for index, group := range groups {
-		require.Zero(t, group.refusedCount, "group %d", index)
+func newTestGateway(ceilingUnits int) *testGateway {
+	g := &testGateway{parameters: protocol.DefaultParameters(), forwarded: map[*Account]int{}}
+	g.parameters.RevealMode, g.parameters.TraderQuotaSlots = protocol.RevealEscrow, 1<<24
+	g.Controller = NewController[Charge](0, &g.parameters, ceilingUnits)
+	return g
+}
+
+func (g *testGateway) trySubmit(account *Account, envelope *protocol.Envelope) bool {
+	if !g.TryCharge(g.now, account, envelope) {
+		return false
 	}
+	if charge := NewCharge(account, envelope); g.TryForward(g.now, charge) {
+		g.forwardCharge(charge)
+	} else {
+		g.Enqueue(charge, charge)
+	}
+	return true
 }
 
-func TestNothingIsRefusedBelowCapacity(t *testing.T) {
+func (g *testGateway) countAccepted(account *Account, envelope *protocol.Envelope) (count int) {
+	for g.trySubmit(account, envelope) {
+		count++
+	}
+	return count
+}
+
+func (g *testGateway) forwardCharge(charge Charge) {
+	if g.uncut.Units == 0 {
+		g.uncut.FirstSentAt = g.now
+	}
+	g.forwarded[charge.Account] += charge.Units
+	g.uncut.EnvelopeCount, g.uncut.Units, g.uncut.LastSentAt = g.uncut.EnvelopeCount+1, g.uncut.Units+charge.Units, g.now
+}
+
+func (g *testGateway) advanceTime(duration time.Duration) {
+	g.now += duration
+	g.ForwardQueued(g.now, g.forwardCharge)
+	g.UpdateGrant(g.now)
+}
+
+func (g *testGateway) cutBatch() {
+	g.uncut.Batch = g.Controller.cutBatch + 1
+	g.RecordCut(g.now, g.uncut, &g.parameters)
+	g.uncut = Cut{}
+}
+
+func (g *testGateway) settleBatches() { g.RecordSettlement(g.now, g.Controller.cutBatch) }
+
+// The traders ignore their credit, and cuts, settlements, losses and expiries come at random.
+func TestInvariantsHoldUnderRandomEvents(t *testing.T) {
 	t.Parallel()
-	for _, scale := range []float64{1, 4} {
-		m := newReferenceModel()
-		m.capacity *= scale
-		for _, loadFactor := range []float64{0.9, 0.01, 0.95, 0.2, 0.3, 0.4, 0.5, 0.9} {
-			m.run(5*time.Second, scale*loadFactor)
-			requireNoRefusal(t, m.groups...)
+	const ceilingUnits = 20_000
+	for seed := range uint64(100) {
+		g, random, accounts := newTestGateway(ceilingUnits), rand.New(rand.NewPCG(seed, 0)), make([]Account, 50)
+		for range 2000 {
+			rate, unsettledUnits, limit := g.window.rate, g.window.unsettledUnits, g.window.getLimit()
+			switch event := random.IntN(100); {
+			case event < 60:
+				envelope := &protocol.Envelope{SizeClass: uint8(random.IntN(protocol.MaxSizeClass + 1)), CancelOnly: random.IntN(4) == 0}
+				g.trySubmit(&accounts[random.IntN(1+random.IntN(len(accounts)))], envelope)
+			case event < 88:
+				g.advanceTime(time.Duration(random.IntN(60)) * time.Millisecond)
+			case event < 94:
+				g.cutBatch()
+			case event < 98:
+				g.settleBatches()
+			case event < 99:
+				g.RecordLoss(g.uncut.EnvelopeCount, g.uncut.Units)
+				g.uncut = Cut{}
+			default:
+				g.DropQueued(func(Charge) bool { return random.IntN(2) == 0 })
+			}
+			if g.window.unsettledUnits > unsettledUnits && (float64(unsettledUnits) >= limit || g.window.rate != rate) || g.window.uncutUnits > ceilingUnits {
+				t.Fatalf("seed %d: %d units are unsettled after %d, at a limit of %.0f", seed, g.window.unsettledUnits, unsettledUnits, limit)
+			}
+			if grant := g.GetGrant(); !(grant.Share > 0) || g.window.rate < minRate || grant.BundlePeriod > maxBundlePeriod || int(g.waitingUnits.Load()) != g.queue.units {
+				t.Fatalf("seed %d: %+v at a rate of %.0f, with %d queued units", seed, grant, g.window.rate, g.queue.units)
+			}
+		}
+		for end := g.now + 10*time.Minute; g.CountPendingEnvelopes() > 0 || g.GetGrant().IsLimited; g.settleBatches() {
+			require.Less(t, g.now, end, "seed %d", seed)
+			g.advanceTime(testInterval)
+			g.cutBatch()
+		}
+		g.cutBatch()
+		g.settleBatches()
+		require.Zero(t, g.window.unsettledUnits+g.queue.units+len(g.queue.byAccount), "seed %d", seed)
+	}
+}
+
+func TestBackloggedTradersGetEqualUnitsWhateverTheirEnvelopes(t *testing.T) {
+	g, accounts := newTestGateway(modelCeilingUnits), make([]Account, protocol.MaxSizeClass+1)
+	for step := range 500 {
+		for index := range accounts {
+			for accounts[index].waitingUnits.Load() < 4096 {
+				require.True(t, g.trySubmit(&accounts[index], &protocol.Envelope{SizeClass: uint8(index)}))
+			}
+		}
+		g.advanceTime(testInterval / 10)
+		if step%10 == 0 {
+			g.settleBatches()
+			g.cutBatch()
 		}
 	}
-}
-
-func TestFaultsWithoutASurgeRefuseNothing(t *testing.T) {
-	for name, injectFault := range map[string]func(*model){
-		"gap of one second": func(m *model) { m.idleAt = m.now + time.Second },
-		"slow network":      func(m *model) { m.extraLatency = 600 * time.Millisecond },
-	} {
-		t.Run(name, func(t *testing.T) {
-			m := newReferenceModel()
-			m.run(3*time.Second, 0.5)
-			injectFault(m)
-			m.run(10*time.Second, 0.5)
-			requireNoRefusal(t, m.groups...)
-		})
+	for index := range accounts {
+		require.InEpsilon(t, g.forwarded[&accounts[5]], g.forwarded[&accounts[index]], 0.15, "size class %d", index)
 	}
 }
 
-// The small traders ask for 62% of the capacity.
-func TestTwiceTheCapacityRefusesOnlyTheHeaviestSenders(t *testing.T) {
-	for _, ignoresCredit := range []bool{false, true} {
-		makers, small, cancels := newSenderGroup(10, 16, 136), newSenderGroup(10_000, 1, 62), newSenderGroup(1000, 1, 2)
-		makers.ignoresCredit, small.ignoresCredit, cancels.isCancel = ignoresCredit, ignoresCredit, true
-		measured := newModel(100, makers, small, cancels).run(30*time.Second, 1)
-		t.Log(measured, small.getAcceptedShare(), makers.getAcceptedShare())
-		assert.Greater(t, measured.utilization, minModelUtilization)
-		assert.Less(t, measured.maxDelay, 2*time.Second)
-		assert.Greater(t, small.getAcceptedShare(), 0.95)
-		assert.Less(t, makers.getAcceptedShare(), 0.45)
-		requireNoRefusal(t, cancels)
-	}
+func TestCancelsDoNotDelayTheTradersLaterOrder(t *testing.T) {
+	g, account := newTestGateway(modelCeilingUnits), &Account{}
+	g.countAccepted(&Account{}, &protocol.Envelope{SizeClass: 7})
+	cancels, order := &protocol.Envelope{SizeClass: protocol.MaxSizeClass, CancelOnly: true}, &protocol.Envelope{}
+	require.True(t, g.trySubmit(account, cancels) && g.trySubmit(account, order))
+	g.advanceTime(50 * time.Millisecond)
+	require.Equal(t, cancels.CreditUnits()+order.CreditUnits(), g.forwarded[account])
 }
 
-func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
-	t.Parallel()
-	if testing.Short() {
-		t.Skip("slow under the race detector")
-	}
-	for _, loadFactor := range []float64{1.3, 2, 4} {
-		m := newReferenceModel()
-		m.run(3*time.Second, 0.5)
-		onset, steady := m.run(7*time.Second, loadFactor), m.run(4*time.Second, loadFactor)
-		t.Log(loadFactor, onset, steady, m.groups[2].getAcceptedShare())
-		assert.Less(t, onset.maxDelay, 2*time.Second)
-		assert.Less(t, steady.maxDelay, 700*time.Millisecond)
-		// Bundling can make the whole load fit.
-		if slices.ContainsFunc(m.groups, func(group *senderGroup) bool { return group.refusedCount > 0 }) {
-			assert.Greater(t, steady.utilization, minModelUtilization)
-		}
-		assert.Less(t, m.run(time.Second, 0.5).lastDelay, 400*time.Millisecond)
-		m.run(2*time.Second, 0.5)
-		assert.Equal(t, StateOpen, m.controller.GetGrant().State)
-		requireNoRefusal(t, m.groups...)
-	}
-}
-
-// No Meter sees a link, so the controller reacts only to the growing delay. Without it, that would reach 9 s.
-func TestSaturatedLinkKeepsABoundedQueue(t *testing.T) {
-	m := newReferenceModel()
-	m.meteredShare = 0
-	m.run(3*time.Second, 0.5)
-	measured := m.run(30*time.Second, 1.3)
-	t.Log(measured)
-	require.Less(t, measured.maxDelay, 900*time.Millisecond)
-	require.Greater(t, measured.utilization, minModelUtilization)
-}
-
-// Work before the cut adds no delay until it saturates, so a short delay implies no spare capacity.
-func TestOverloadBySignaturesDoesNotOscillate(t *testing.T) {
-	for _, verifyShare := range []float64{0.5, 0.9} {
-		for _, loadFactor := range []float64{2, 4} {
-			m := newModel(100, newSenderGroup(10, 64, 70), newSenderGroup(10_000, 1, 30))
-			m.verifyShare = verifyShare
-			m.run(3*time.Second, 0.5)
-			m.run(4*time.Second, loadFactor)
-			measured := m.run(6*time.Second, loadFactor)
-			t.Log(verifyShare, loadFactor, measured, m.groups[1].getAcceptedShare())
-			assert.Less(t, measured.maxDelay, 700*time.Millisecond)
-			assert.Greater(t, measured.utilization, minModelUtilization)
+func TestLongestQueuesReachTheMemoryLimitFirstAndCancelsLast(t *testing.T) {
+	g, large := newTestGateway(modelCeilingUnits), &protocol.Envelope{SizeClass: protocol.MaxSizeClass}
+	flooders := make([]Account, 200)
+	for isAccepted := true; isAccepted; {
+		isAccepted = false
+		for index := range flooders {
+			isAccepted = g.trySubmit(&flooders[index], large) || isAccepted
 		}
 	}
+	require.InEpsilon(t, maxWaitingUnits, g.waitingUnits.Load(), 0.01)
+	require.Less(t, g.waitingUnits.Load(), int64(maxWaitingUnits))
+	require.True(t, g.trySubmit(&Account{}, &protocol.Envelope{}))
+	require.True(t, g.trySubmit(&flooders[len(flooders)-1], &protocol.Envelope{CancelOnly: true}))
 }
 
-func TestLossOfCapacityEndsInAShortQueue(t *testing.T) {
-	m := newReferenceModel()
-	m.run(3*time.Second, 0.8)
-	m.capacity *= 0.6
-	t.Log(m.run(10*time.Second, 0.8))
-	measured := m.run(10*time.Second, 0.8)
-	assert.Less(t, measured.maxDelay, time.Second)
-	assert.Greater(t, measured.utilization, minModelUtilization)
-}
-
-func TestFloodTakesNothingFromOtherLargeTraders(t *testing.T) {
-	for _, ignoresCredit := range []bool{false, true} {
-		flooder, makers := newSenderGroup(1, 64, 195), newSenderGroup(10, 16, 34)
-		flooder.ignoresCredit = ignoresCredit
-		m := newModel(100, flooder, makers)
-		flooder.unitsPerMS = 0
-		m.run(2*time.Second, 1)
-		flooder.unitsPerMS = 195
-		assert.Greater(t, m.run(30*time.Second, 1).utilization, minModelUtilization)
-		requireNoRefusal(t, makers)
+func TestOutageLowersTheRateAtMostByHalf(t *testing.T) {
+	g := newTestGateway(modelCeilingUnits)
+	for range 5 {
+		g.trySubmit(&Account{}, &protocol.Envelope{})
+		g.advanceTime(testInterval)
+		g.cutBatch()
 	}
-}
-
-func TestFloodsLeaveSmallTradersTheirOrdersAndAShortQueue(t *testing.T) {
-	t.Parallel()
-	for _, flooderCount := range []int{1, 64} {
-		for name, step := range map[string]func(flooder *senderGroup, second int){
-			"sudden":      func(flooder *senderGroup, _ int) { flooder.unitsPerMS, flooder.costFactor = 800, 3 },
-			"slow growth": func(flooder *senderGroup, second int) { flooder.unitsPerMS, flooder.costFactor = 80*float64(second), 3 },
-			"cheap, then expensive": func(flooder *senderGroup, second int) {
-				flooder.unitsPerMS, flooder.costFactor = 800, 0.2+4.8*float64(min(second/5, 1))
-			},
-			"cancels": func(flooder *senderGroup, _ int) { flooder.unitsPerMS, flooder.isCancel = 3000, true },
-		} {
-			t.Run(fmt.Sprint(name, " from ", flooderCount), func(t *testing.T) {
-				flooder := newSenderGroup(flooderCount, 128, 0)
-				m := newReferenceModel(flooder)
-				m.capacity *= 4
-				m.run(2*time.Second, 1)
-				for second := range 12 {
-					step(flooder, second)
-					m.run(time.Second, 1)
-					requireNoRefusal(t, m.groups[2])
-				}
-				measured := m.run(5*time.Second, 1)
-				t.Log(measured)
-				requireNoRefusal(t, m.groups[2])
-				assert.Less(t, measured.maxDelay, 700*time.Millisecond)
-			})
-		}
+	g.advanceTime(time.Minute)
+	require.True(t, g.GetGrant().RefusesCancels)
+	for batch := range uint64(5) {
+		g.advanceTime(testInterval)
+		g.RecordSettlement(g.now, batch+1)
 	}
+	require.EqualValues(t, initialRate/2, g.GetRate())
+	require.False(t, g.GetGrant().RefusesOrders)
 }
 
-// With a learned baseline, the short delays made the later distance look like a queue for minutes.
-func TestDistanceLimitsNobodyAfterAnOutage(t *testing.T) {
-	m := newReferenceModel()
-	m.capacity *= 4
-	m.run(time.Second, 0)
-	m.extraLatency, m.idleAt = 350*time.Millisecond, m.now+1500*time.Millisecond
-	m.run(time.Second, 2)
-	m.run(20*modelInterval, 0.7)
-	require.Equal(t, m.controller.newOpenGrant(), *m.controller.GetGrant())
-	requireNoRefusal(t, m.groups...)
-}
-
-// The small traders ask for 80% of the capacity.
-func TestOneFloodDoesNotDisplaceSmallTraders(t *testing.T) {
-	flooder, small := newSenderGroup(1, 64, 0), newSenderGroup(20_000, 1, 80)
-	m := newModel(100, flooder, small)
-	m.run(2*time.Second, 1)
-	flooder.unitsPerMS = 120
-	m.run(5*time.Second, 1)
-	requireNoRefusal(t, small)
-	assert.Greater(t, m.run(5*time.Second, 1).utilization, minModelUtilization)
-	requireNoRefusal(t, small)
-}
-
-func TestHotTraderKeepsItsRateAtAFailoverThatAddsDelay(t *testing.T) {
-	t.Parallel()
-	m := newReferenceModel()
-	m.capacity, m.groups[0].isRemote = 6*m.capacity, true
-	m.run(3*time.Second, 4)
-	m.extraLatency, m.groups[0].isRemote = 150*time.Millisecond, false
-	m.run(10*time.Second, 4)
-	requireNoRefusal(t, m.groups...)
-}
-
-func TestOnlyTraderReachesTheCapacity(t *testing.T) {
-	m := newModel(1000, newSenderGroup(1, 128, 600))
-	m.run(time.Second, 1)
-	m.run(3*time.Second, 1)
-	requireNoRefusal(t, m.groups...)
-}
-
-func TestTraderWithoutOrderCreditCanCancel(t *testing.T) {
-	controller, account := newTestController(), &Account{}
-	controller.issued.enforcedShare = 2000
-	controller.SetBacklog(0)
-	countAccepted := func(envelope *protocol.Envelope) (count int) {
-		for controller.TryCharge(0, account, envelope) {
-			count++
-		}
-		return count
+func countAcceptedSlots(g *testGateway, batch int, account *Account, envelope *protocol.Envelope) (slotCount int) {
+	for g.TryCharge(time.Duration(batch)*testInterval, account, envelope) {
+		g.releaseWaiting(NewCharge(account, envelope))
+		slotCount += envelope.Slots()
 	}
-	require.Equal(t, 5, countAccepted(&protocol.Envelope{SizeClass: protocol.MaxSizeClass}))
-	require.Equal(t, 2, countAccepted(&protocol.Envelope{SizeClass: protocol.MaxSizeClass, CancelOnly: true}))
-}
-
-func TestFaultyNodesCannotSetTheUtilization(t *testing.T) {
-	for _, lie := range []Report{{}, {1, math.MaxUint32}} {
-		controller := newTestController()
-		for matcher, report := range []Report{lie, lie, {0.5, 500}, {0.51, 501}, {0.52, 502}, {0.53, 503}, {0.54, 504}} {
-			controller.RecordReport(0, node.Matcher(matcher), report.Encode())
-		}
-		controller.RecordReport(0, node.Ledger(0), Report{Utilization: 1}.Encode())
-		utilization, cutUnits := controller.takeReports(0, 1)
-		require.InEpsilonSlice(t, []float64{0.52, 502}, []float64{utilization, cutUnits}, 0.05)
-		controller.RecordReport(0, node.Ledger(1), Report{Utilization: 0.8}.Encode())
-		utilization, _ = controller.takeReports(0, 1)
-		require.InDelta(t, 0.8, utilization, 0.01)
-		utilization, _ = controller.takeReports(time.Second, 1)
-		assert.Zero(t, utilization)
-	}
-}
-
-func TestReportFormat(t *testing.T) {
-	require.Equal(t, []byte{1, 0x7f, 0, 1, 0xe2, 0x40}, Report{0.5, 123_456}.Encode())
-	controller := newTestController()
-	controller.RecordReport(0, node.Matcher(0), append(make([]byte, 16), 90))
-	require.Empty(t, controller.reports, "the format of release 0.3.0")
-}
-
-// A trader proves a high rate with cheap operations, and then sends ones that cost five times as much.
-func TestExpensiveOperationsAtAProvenRateEndInAShortQueue(t *testing.T) {
-	heavy, small := newSenderGroup(1, 128, 400), newSenderGroup(1000, 1, 10)
-	m := newModel(500, heavy, small)
-	m.run(3*time.Second, 1)
-	heavy.costFactor = 5
-	t.Log(m.run(20*time.Second, 1))
-	requireNoRefusal(t, small)
-	assert.Less(t, m.run(5*time.Second, 1).maxDelay, 700*time.Millisecond)
-}
-
-func TestBudgetFollowsARecoveryWithinTwoSeconds(t *testing.T) {
-	m := newReferenceModel()
-	m.capacity /= 15
-	m.run(5*time.Second, 0.1)
-	m.capacity *= 15
-	m.run(2*time.Second, 0.5)
-	m.run(2*time.Second, 0.5)
-	requireNoRefusal(t, m.groups...)
-}
-
-// The small traders alone exceed the capacity. The larger population sends too rarely to bundle, or for a level to limit it.
-func TestManySmallTradersKeepAShortQueue(t *testing.T) {
-	for _, traderCount := range []int{1500, 13_000} {
-		makers, small, cancels := newSenderGroup(10, 64, 20), newSenderGroup(traderCount, 1, 17), newSenderGroup(traderCount, 1, 3)
-		cancels.isCancel = true
-		m := newModel(40, makers, small, cancels)
-		m.run(5*time.Second, 0.9)
-		m.run(8*time.Second, 4)
-		measured := m.run(5*time.Second, 4)
-		t.Log(measured, small.getAcceptedShare())
-		assert.Less(t, measured.maxDelay, 700*time.Millisecond)
-		assert.Greater(t, measured.utilization, 0.85)
-		assert.Zero(t, cancels.refusedCount)
-	}
+	return slotCount
 }
 
 func TestFloodBeyondTheQuotaIsLimitedUntilTheQuotaRises(t *testing.T) {
-	controller, account, order := newTestController(), &Account{}, &protocol.Envelope{SizeClass: 6}
+	g, account := newTestGateway(modelCeilingUnits), &Account{}
 	// The second interval passes 1.2 times the quota, rounded up to whole envelopes.
-	for batch, step := range []struct{ quotaSlots, expectedSlots int }{{1024, 2*1024 + minBurstUnits}, {1024, 1280}, {8192, 2*8192 + minBurstUnits}} {
+	for batch, step := range []struct{ quotaSlots, expectedSlots int }{{1024, 3 * 1024}, {1024, 1280}, {8192, 2*8192 + 1024}} {
 		account.QuotaSlots.Store(int64(step.quotaSlots))
-		slotCount := 0
-		for controller.TryCharge(time.Duration(batch)*modelInterval, account, order) {
-			slotCount += order.Slots()
-		}
-		require.Equal(t, step.expectedSlots, slotCount)
+		require.Equal(t, step.expectedSlots, countAcceptedSlots(g, batch, account, &protocol.Envelope{SizeClass: 6}))
 	}
+}
+
+func TestFloodBeyondTheQuotaPassesLittleMoreThanTheQuota(t *testing.T) {
+	const quotaSlots, batchCount = 2000, 50
+	g, account, slotCount := newTestGateway(modelCeilingUnits), &Account{}, 0
+	account.QuotaSlots.Store(quotaSlots)
+	for batch := range batchCount {
+		slotCount += countAcceptedSlots(g, batch, account, &protocol.Envelope{SizeClass: 6})
+	}
+	require.GreaterOrEqual(t, slotCount, batchCount*quotaSlots)
+	require.InEpsilon(t, batchCount*quotaSlots*6/5, slotCount, 0.15)
 }
 
 func TestTraderAtItsQuotaIsNotRefusedWhenTwoCutsShareAnInterval(t *testing.T) {
 	const quotaSlots = 1 << 15
-	controller, account, order := newTestController(), &Account{}, &protocol.Envelope{SizeClass: protocol.MaxSizeClass}
+	g, account, order := newTestGateway(modelCeilingUnits), &Account{}, &protocol.Envelope{SizeClass: protocol.MaxSizeClass}
 	account.QuotaSlots.Store(quotaSlots)
 	for batch := range 50 {
 		for range quotaSlots / order.Slots() {
-			require.True(t, controller.TryCharge(time.Duration(batch/2*2)*modelInterval, account, order), "batch %d", batch)
-			controller.ReleasePending(1, order.CreditUnits())
+			require.True(t, g.TryCharge(time.Duration(batch/2*2)*testInterval, account, order), "batch %d", batch)
+			g.releaseWaiting(NewCharge(account, order))
 		}
 	}
 }

@@ -9,55 +9,29 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// State is how far a gateway limits its traders.
-type State uint8
-
-// The states, from the least to the most restrictive.
 const (
-	// StateOpen applies only the ceiling.
-	StateOpen State = iota
-	// StateLimited divides a budget. Clients hold what exceeds their share.
-	StateLimited
-	// StateOverloaded is a lasting StateLimited. Clients refuse what exceeds their share.
-	StateOverloaded
-	// StateStalled accepts only cancels, because batches do not settle.
-	StateStalled
-	// StateClosed accepts nothing.
-	StateClosed
-)
-
-const (
-	// The Gate's buckets hold a full envelope more than a client's own, so that a delayed one gets no conforming client refused.
-	minBurstUnits = protocol.MaxBodyOperations
-	// A trader must leave free reserveFactor times what it has just sent, and an order also 1/reserveFactor of the bound.
-	reserveFactor = 16
+	// maxWaitingUnits bounds the envelopes that are accepted and not forwarded, to between 32 and 128 MiB.
+	maxWaitingUnits = 1 << 20
 	// A trader may lastingly exceed its quota by 1/quotaToleranceDivisor.
 	quotaToleranceDivisor = 5
 )
 
 // Grant is what each trader may send. It is immutable.
 type Grant struct {
-	State    State
-	Interval time.Duration
-	Share    float64
-	// BundleBatches, unless it is 0, is the number of batches for which a small trader should send one envelope.
-	BundleBatches int
+	Share float64
+	// A trader should keep less than Window times its share unacknowledged.
+	Interval, Window time.Duration
+	// BundlePeriod, unless it is 0, is the time for which a small trader should send one envelope.
+	BundlePeriod time.Duration
+	// IsLimited is set during a backlog, a lowered share or bundling, and IsOverloaded once that has lasted.
+	IsLimited, IsOverloaded bool
+	// RefusesOrders is set while batches do not settle, and RefusesCancels a little later.
+	RefusesOrders, RefusesCancels bool
 
-	// enforcedShare allows for the clients that still have the previous Grant.
-	enforcedShare   float64
-	maxPendingUnits int
+	// maxTraderUnits bounds one trader's waiting envelopes, above what a client that keeps to Share sends.
+	maxTraderUnits int
 	// defaultQuotaSlots is 0 under the rules in which a gateway cannot know quotas.
 	defaultQuotaSlots int
-	// isBehindSurge is set if a stall has lowered Share. Nothing tells a client that sends nothing of its end.
-	isBehindSurge bool
-}
-
-// GetLifetime returns for how long a client keeps to a limiting Grant that no other replaces.
-func (g *Grant) GetLifetime() time.Duration {
-	if g.isBehindSurge {
-		return g.Interval
-	}
-	return holdBatches * g.Interval
 }
 
 // GetQuotaSlots returns the quota of account's trader, or 0 if the gateway cannot know it.
@@ -65,77 +39,83 @@ func (g *Grant) GetQuotaSlots(account *Account) int {
 	return cmp.Or(int(account.QuotaSlots.Load()), g.defaultQuotaSlots)
 }
 
-// Account is one trader's credit at one gateway. The zero value is full.
+// Account is one trader's state at one gateway. The zero value has used nothing.
 type Account struct {
 	// QuotaSlots is the trader's provisioned limit per batch, or 0 for the default.
-	QuotaSlots atomic.Int64
+	QuotaSlots   atomic.Int64
+	waitingUnits atomic.Int64
 
-	// mutex guards the remaining fields.
-	mutex sync.Mutex
-	// debt was last charged under share.
-	debt, share float64
-	chargedAt   time.Duration
-	// recentUnits covers the batch interval of chargedAt. recentSlots also includes the excess of earlier intervals.
-	recentUnits, recentSlots int
+	// mutex guards the next two fields.
+	mutex     sync.Mutex
+	chargedAt time.Duration
+	// recentSlots covers the batch interval of chargedAt, and the excess of earlier ones.
+	recentSlots int
+
+	// The Controller owns the remaining fields.
+	orderTag, cancelTag    float64
+	arrivedAt, announcedAt time.Duration
+	demandIndex            int
 }
 
-// Gate enforces the current Grant. Its methods are safe for concurrent use.
+// Charge is what the Gate has charged for one envelope.
+type Charge struct {
+	Account      *Account
+	Units        int
+	IsCancelOnly bool
+}
+
+// NewCharge returns the Charge of envelope.
+func NewCharge(account *Account, envelope *protocol.Envelope) Charge {
+	return Charge{account, envelope.CreditUnits(), envelope.CancelOnly}
+}
+
+// Gate accepts envelopes for a Controller. Its methods are safe for concurrent use.
 type Gate struct {
-	ceilingUnits                   int
 	grant                          atomic.Pointer[Grant]
-	pendingEnvelopes, pendingUnits atomic.Int64
+	pendingEnvelopes, waitingUnits atomic.Int64
 }
 
 // GetGrant returns the current Grant.
 func (g *Gate) GetGrant() *Grant { return g.grant.Load() }
 
-// CountPendingEnvelopes counts those that have been charged and not released.
+// CountPendingEnvelopes counts the accepted envelopes that await a cut.
 func (g *Gate) CountPendingEnvelopes() int { return int(g.pendingEnvelopes.Load()) }
 
-// TryCharge charges envelope to account, unless it must be refused.
+// TryCharge charges envelope to account, unless it must be refused. A trader may have as many
+// units waiting as are still free, so the longest queues reach the memory limit first.
 func (g *Gate) TryCharge(now time.Duration, account *Account, envelope *protocol.Envelope) bool {
-	grant, units := g.GetGrant(), envelope.CreditUnits()
-	account.mutex.Lock()
-	defer account.mutex.Unlock()
-	account.repayDebt(max(now, account.chargedAt), grant)
-	maxDebt, maxPendingUnits, maxState := 2*grant.enforcedShare+minBurstUnits, grant.maxPendingUnits-grant.maxPendingUnits/reserveFactor, StateOverloaded
+	grant, units := g.GetGrant(), int64(envelope.CreditUnits())
+	isRefused, maxUnits := grant.RefusesOrders, min(int64(grant.maxTraderUnits), maxWaitingUnits-g.waitingUnits.Load()-protocol.DefaultCancelUnits)
 	if envelope.CancelOnly {
-		maxDebt, maxPendingUnits, maxState = maxDebt+protocol.DefaultCancelUnits, min(2*grant.maxPendingUnits, g.ceilingUnits), StateStalled
+		isRefused, maxUnits = grant.RefusesCancels, maxUnits+protocol.DefaultCancelUnits
 	}
-	quota := grant.GetQuotaSlots(account)
-	if account.debt >= maxDebt || grant.State > maxState || quota > 0 && account.recentSlots >= computeMaxSlots(quota) {
+	if isRefused || account.waitingUnits.Load() >= maxUnits || !account.tryChargeQuota(now, grant, envelope.QuotaSlots()) {
 		return false
 	}
+	account.waitingUnits.Add(units)
+	g.waitingUnits.Add(units)
 	g.pendingEnvelopes.Add(1)
-	reserve := account.recentUnits + min(reserveFactor*account.recentUnits, maxPendingUnits/historyBatches)
-	if int(g.pendingUnits.Add(int64(units))) > maxPendingUnits-reserve {
-		g.ReleasePending(1, units)
-		return false
-	}
-	account.debt += float64(units)
-	account.recentUnits, account.recentSlots = account.recentUnits+units, account.recentSlots+envelope.QuotaSlots()
 	return true
 }
 
-// computeMaxSlots returns the bound of Account.recentSlots. Two cuts can fall into one interval.
-func computeMaxSlots(quota int) int { return 2*quota + minBurstUnits }
-
-// repayDebt scales the debt with a falling share, which it was within.
-func (a *Account) repayDebt(now time.Duration, grant *Grant) {
-	if intervalCount := int(now/grant.Interval - a.chargedAt/grant.Interval); intervalCount > 0 {
-		quota := grant.GetQuotaSlots(a)
-		earnedSlots := intervalCount * (quota + quota/quotaToleranceDivisor)
-		a.recentUnits, a.recentSlots = 0, max(min(a.recentSlots, computeMaxSlots(quota))-earnedSlots, 0)
-	}
-	if grant.enforcedShare < a.share {
-		a.debt *= grant.enforcedShare / a.share
-	}
-	earnedUnits := grant.enforcedShare / shareTolerance * float64(now-a.chargedAt) / float64(grant.Interval)
-	a.debt, a.share, a.chargedAt = max(a.debt-earnedUnits, 0), grant.enforcedShare, now
+func (g *Gate) releaseWaiting(charge Charge) {
+	charge.Account.waitingUnits.Add(-int64(charge.Units))
+	g.waitingUnits.Add(-int64(charge.Units))
 }
 
-// ReleasePending takes envelopes that were cut or dropped.
-func (g *Gate) ReleasePending(envelopeCount, units int) {
-	g.pendingUnits.Add(-int64(units))
-	g.pendingEnvelopes.Add(-int64(envelopeCount))
+func (a *Account) tryChargeQuota(now time.Duration, grant *Grant, slotCount int) bool {
+	quota := grant.GetQuotaSlots(a)
+	// Two cuts can fall into one interval, and a delay can add one more envelope.
+	maxSlots := 2*quota + protocol.MaxBodyOperations
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if intervalCount := int(now/grant.Interval - a.chargedAt/grant.Interval); intervalCount > 0 {
+		earnedSlots := intervalCount * (quota + quota/quotaToleranceDivisor)
+		a.recentSlots, a.chargedAt = max(min(a.recentSlots, maxSlots)-earnedSlots, 0), now
+	}
+	if quota > 0 && a.recentSlots >= maxSlots {
+		return false
+	}
+	a.recentSlots += slotCount
+	return true
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -20,13 +19,11 @@ type manualEnvironment struct {
 	now       time.Duration
 	callbacks []func()
 	log       bytes.Buffer
-	sent      []node.Message
 }
 
-func (e *manualEnvironment) Now() time.Duration                   { return e.now }
-func (e *manualEnvironment) Run(_, done func())                   { e.callbacks = append(e.callbacks, done) }
-func (e *manualEnvironment) Logger() *slog.Logger                 { return slog.New(slog.NewTextHandler(&e.log, nil)) }
-func (e *manualEnvironment) Send(_ node.ID, message node.Message) { e.sent = append(e.sent, message) }
+func (e *manualEnvironment) Now() time.Duration   { return e.now }
+func (e *manualEnvironment) Run(_, done func())   { e.callbacks = append(e.callbacks, done) }
+func (e *manualEnvironment) Logger() *slog.Logger { return slog.New(slog.NewTextHandler(&e.log, nil)) }
 
 // runWork runs two overlapping items of stage for duration.
 func (e *manualEnvironment) runWork(meter *Meter, stage Stage, duration time.Duration) {
@@ -40,46 +37,9 @@ func (e *manualEnvironment) runWork(meter *Meter, stage Stage, duration time.Dur
 	e.callbacks = nil
 }
 
-func newTestMeter(rulesVersion protocol.RulesVersion) (*Meter, *manualEnvironment) {
-	genesis, environment := protocoltest.NewGenesis(), &manualEnvironment{}
-	genesis.Parameters.RulesVersion = rulesVersion
-	return NewMeter(environment, protocoltest.NewNetwork(genesis)), environment
-}
-
-func TestUtilizationIsThatOfTheBusiestStage(t *testing.T) {
-	meter, environment := newTestMeter(protocol.Rules3)
-	environment.runWork(meter, StageVerify, 50*time.Millisecond)
-	environment.runWork(meter, StageClear, 100*time.Millisecond)
-	environment.now += 50 * time.Millisecond
-	require.InDelta(t, 0.5, meter.MeasureUtilization(), 1e-9)
-
-	meter.WrapEnvironment(StageOpen).Run(nil, func() {})
-	environment.now += modelInterval
-	require.InDelta(t, 1, meter.MeasureUtilization(), 1e-9, "work that is still running")
-}
-
-func TestLogThatIsAlwaysSyncingIsSaturatedOnlyByLongSyncs(t *testing.T) {
-	for syncTime, expected := range map[time.Duration]float64{10 * time.Millisecond: 0.05, modelInterval: 1} {
-		meter, environment := newTestMeter(protocol.Rules3)
-		for range 20 {
-			environment.runWork(meter, StageStore, syncTime)
-		}
-		require.InDelta(t, expected, meter.MeasureUtilization(), 1e-6)
-	}
-}
-
-func TestReportsStartWithRules3AndAreSpaced(t *testing.T) {
-	for rulesVersion, expectedCount := range map[protocol.RulesVersion]int{protocol.Rules2: 0, protocol.Rules3: protocoltest.GatewayCount} {
-		meter, environment := newTestMeter(rulesVersion)
-		environment.now = modelInterval
-		meter.SendReport(1, 0)
-		meter.SendReport(2, 0)
-		require.Len(t, environment.sent, expectedCount)
-	}
-}
-
 func TestLateBatchLogsItsSlowStageAtALimitedRate(t *testing.T) {
-	meter, environment := newTestMeter(protocol.Rules3)
+	environment := &manualEnvironment{}
+	meter := NewMeter(environment, protocoltest.NewNetwork(protocoltest.NewGenesis()))
 	finishBatch := func(batch uint64, clearingTime, idleTime time.Duration) {
 		environment.runWork(meter, StageClear, clearingTime)
 		environment.now += idleTime
@@ -87,6 +47,11 @@ func TestLateBatchLogsItsSlowStageAtALimitedRate(t *testing.T) {
 	}
 	finishBatch(1, time.Second, 0)
 	finishBatch(2, 100*time.Millisecond, 100*time.Millisecond)
+	require.Empty(t, environment.log.String())
+	for range 20 { // A log that always has a short sync running is not the slow stage.
+		environment.runWork(meter, StageStore, 15*time.Millisecond)
+	}
+	finishBatch(3, 0, 0)
 	require.Empty(t, environment.log.String())
 	finishBatch(3, time.Second, 0)
 	finishBatch(4, time.Second, 0)

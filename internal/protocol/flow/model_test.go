@@ -1,228 +1,223 @@
 package flow
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
-	"kiwara.example/kiwara/internal/node"
+	"github.com/stretchr/testify/require"
+
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 const (
-	modelInterval = 200 * time.Millisecond
-	modelStep     = 10 * time.Millisecond
+	modelStep         = 5 * time.Millisecond
+	modelGatewayCount = 4
+	modelCeilingUnits = 1 << 19
+	// modelEnvelopeWork is the work of an envelope apart from its slots, which protocol.EnvelopeCreditUnits understates.
+	modelEnvelopeWork = 6
 	// modelLatency is the part of a settlement's delay that does not depend on the load.
-	modelLatency    = 50 * time.Millisecond
-	modelGrantDelay = 50 * time.Millisecond
-	// maxModelHeldUnits may wait for credit outside an overload.
-	maxModelHeldUnits = 1 << 17
-	// maxModelSavedUnits is what a bucket holds beyond the share.
-	maxModelSavedUnits = 32
-	// maxModelOperations is the size of a full envelope.
-	maxModelOperations = 128
+	modelLatency = 30 * time.Millisecond
+	// modelExpiry is the time for which an envelope can wait in a gateway.
+	modelExpiry = 5 * time.Second
 )
 
-// sender is one trader's client.
-type sender struct {
-	account     Account
-	balance     float64
-	refilledAt  time.Duration
-	queuedCount int
-	phase       int
-}
-
-// senderGroup is a set of traders that share an offered load at random.
-type senderGroup struct {
-	senders, active []*sender
-	// requestOperations are submitted together. A load factor of 1 offers unitsPerMS, if each request is an envelope.
-	requestOperations    int
-	unitsPerMS, dueUnits float64
-	// costFactor multiplies the time that the group's units take.
-	costFactor float64
-	// isRemote sends the load through another gateway, which limits nothing.
-	isCancel, ignoresCredit, isRemote bool
-	offeredCount, refusedCount        int
-}
-
-func newSenderGroup(traderCount, requestOperations int, unitsPerMS float64) *senderGroup {
-	return &senderGroup{senders: make([]*sender, traderCount), requestOperations: requestOperations, unitsPerMS: unitsPerMS, costFactor: 1}
-}
-
-func (g *senderGroup) getAcceptedShare() float64 {
-	return 1 - float64(g.refusedCount)/float64(g.offeredCount)
-}
-
-func (g *senderGroup) newEnvelope(operationCount int) *protocol.Envelope {
-	return &protocol.Envelope{SizeClass: protocol.SizeClassFor(operationCount), CancelOnly: g.isCancel}
-}
-
-// model is a gateway in front of a pipeline that clears one batch at a time. Its senders use credit as the SDKs do.
+// model has real Controllers between clients that follow the SDKs' rules and an exchange that does one job at a time.
 type model struct {
-	groups []*senderGroup
-	// capacity is in units per millisecond. The matchers see meteredShare of its use: 0 for a link.
-	capacity, meteredShare float64
-	extraLatency           time.Duration
-	// verifyShare is the part of an envelope's work that starts on its arrival, before the cut.
-	verifyShare float64
+	t          testing.TB
+	random     *rand.Rand
+	parameters protocol.Parameters
+	groups     []*senderGroup
+	gateways   []*Controller[*modelEnvelope]
+	// capacity is in units per second. verifyShare of an envelope's work precedes its cut.
+	capacity, verifyShare float64
+	// extraLatency is added to each settlement, and slowLeaderLatency to two of every seven.
+	extraLatency, slowLeaderLatency time.Duration
 
-	random      *rand.Rand
-	controller  *Controller
-	now, idleAt time.Duration
-	// The next cut has cutUnits, of which localUnits came through this gateway, and takes cutTime.
-	cutUnits, localUnits int
-	cutTime              time.Duration
-	// grants has the Grant of each step, since a client learns of one late.
-	grants []*Grant
-	usage  map[*Account]int
-	// workTime is the sum of the work so far. reportedTime was done at the last cut.
-	workTime, reportedTime time.Duration
-	// settlementTimes has an entry for each batch after settledBatch.
-	settlementTimes []time.Duration
-	settledBatch    uint64
+	now, nextCutAt         time.Duration
+	cutBatch, settledBatch uint64
+	uncut                  []*modelEnvelope
+	jobs                   []modelJob
+	cleared                []modelBatch
+	settledAt              time.Duration
+	measured               result
+}
+
+type modelJob struct {
+	work float64
+	done func()
+}
+
+type modelBatch struct {
+	envelopes []*modelEnvelope
+	settlesAt time.Duration
 }
 
 // result describes one call of run.
 type result struct {
-	utilization float64
-	// maxDelay and lastDelay are those of a batch's oldest envelopes.
-	maxDelay, lastDelay time.Duration
+	utilization, operationRate float64
+	// maxDelay is from forwarding to settlement, and maxGap between two settlements.
+	maxDelay, maxGap time.Duration
 }
 
-func newTestController() *Controller {
-	genesis := protocoltest.NewGenesis()
-	genesis.Parameters.TraderQuotaSlots, genesis.Parameters.RevealMode = 1<<20, protocol.RevealEscrow
-	return NewController(protocoltest.NewNetwork(genesis), 1<<19)
+func (r result) String() string {
+	return fmt.Sprintf("%.0f/s, utilization %.2f, delay %s, gap %s", r.operationRate, r.utilization, r.maxDelay, r.maxGap)
 }
 
-func newModel(capacity float64, groups ...*senderGroup) *model {
-	m := &model{groups: groups, capacity: capacity, meteredShare: 1, random: rand.New(rand.NewPCG(1, 2)), controller: newTestController(), usage: map[*Account]int{}}
+func newModel(t testing.TB, seed uint64, preset protocol.Preset, capacity float64, groups ...*senderGroup) *model {
+	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 2)), groups: groups, capacity: capacity, verifyShare: 0.4}
+	var err error
+	m.parameters, err = preset.BuildParameters()
+	require.NoError(t, err)
+	m.parameters.RevealMode, m.parameters.TraderQuotaSlots = protocol.RevealEscrow, 1<<24
+	for range modelGatewayCount {
+		m.gateways = append(m.gateways, NewController[*modelEnvelope](0, &m.parameters, modelCeilingUnits))
+	}
+	senderCount := 0
 	for _, group := range groups {
-		for i := range group.senders {
-			group.senders[i] = &sender{phase: i, refilledAt: -time.Hour}
+		for range group.traderCount {
+			gateway := m.gateways[senderCount%modelGatewayCount]
+			group.senders = append(group.senders, &sender{group: group, gateway: gateway, grant: gateway.GetGrant(), refilledAt: -time.Hour})
+			senderCount++
 		}
 	}
 	m.run(time.Second, 0)
 	return m
 }
 
-// run offers loadFactor times the groups' load, and restarts their counts.
-func (m *model) run(duration time.Duration, loadFactor float64) (measured result) {
+// run offers loadFactor times the groups' load, and restarts their statistics.
+func (m *model) run(duration time.Duration, loadFactor float64) result {
+	m.measured = result{}
 	for _, group := range m.groups {
-		group.offeredCount, group.refusedCount = 0, 0
+		group.statistics = statistics{since: m.now}
 	}
 	for end := m.now + duration; m.now < end; {
 		m.now += modelStep
-		m.grants = append(m.grants, m.controller.GetGrant())
 		for _, group := range m.groups {
 			m.offerRequests(group, loadFactor)
-			m.flushSenders(group)
+			group.active = slices.DeleteFunc(group.active, m.flushSender)
 		}
-		m.controller.TryLimitBurst((m.now-1)%modelInterval, m.visitUsage)
-		if m.now%modelInterval == 0 {
-			measured.utilization += float64(m.cutTime) / float64(duration)
-			measured.lastDelay = m.cutBatch() - m.now + modelInterval
-			measured.maxDelay = max(measured.maxDelay, measured.lastDelay)
+		for _, gateway := range m.gateways {
+			gateway.ForwardQueued(m.now, m.forwardEnvelope)
+			if gateway.UpdateGrant(m.now) {
+				gateway.DropQueued(m.tryExpire)
+			}
 		}
-		for len(m.settlementTimes) > 0 && m.settlementTimes[0] <= m.now {
-			m.settledBatch, m.settlementTimes = m.settledBatch+1, m.settlementTimes[1:]
-			m.controller.RecordSettlement(m.now, m.settledBatch)
-		}
+		m.runExchange()
 	}
-	return measured
+	m.measured.utilization /= duration.Seconds()
+	m.measured.operationRate /= duration.Seconds()
+	return m.measured
 }
 
-func (m *model) getClientGrant() *Grant {
-	return m.grants[max(len(m.grants)-1-int(modelGrantDelay/modelStep), 0)]
-}
-
-// getBalance assumes that the few cancels stay within their debt.
-func (m *model) getBalance(group *senderGroup, s *sender) float64 {
-	rate := m.getClientGrant().Share
-	s.balance, s.refilledAt = min(s.balance+rate*float64(m.now-s.refilledAt)/float64(modelInterval), rate+min(2*rate, maxModelSavedUnits)), m.now
-	if group.ignoresCredit || group.isRemote || group.isCancel {
-		return 1 << 30
-	}
-	return s.balance
-}
-
-func (m *model) offerRequests(group *senderGroup, loadFactor float64) {
-	requestUnits := float64(group.newEnvelope(group.requestOperations).CreditUnits())
-	for group.dueUnits += loadFactor * group.unitsPerMS * float64(modelStep.Milliseconds()); group.dueUnits > 0; group.dueUnits -= requestUnits {
-		s := group.senders[m.random.IntN(len(group.senders))]
-		balance := m.getBalance(group, s)
-		group.offeredCount += group.requestOperations
-		if m.getClientGrant().State != StateOverloaded {
-			balance += maxModelHeldUnits
-		}
-		switch {
-		case s.queuedCount == 0 && balance > 0:
-			s.queuedCount, group.active = group.requestOperations, append(group.active, s)
-		case balance > float64(protocol.EnvelopeCreditUnits+s.queuedCount):
-			s.queuedCount += group.requestOperations
-		default:
-			group.refusedCount += group.requestOperations
-		}
-	}
-}
-
-func (m *model) flushSenders(group *senderGroup) {
-	grant := m.getClientGrant()
-	isBundling := grant.BundleBatches > 0 && group.requestOperations == 1 && !group.ignoresCredit
-	if isBundling && m.now%modelInterval != 0 {
+func (m *model) submitEnvelope(submitted *modelEnvelope) {
+	s := submitted.sender
+	if !s.gateway.TryCharge(m.now, &s.account, &submitted.header) {
+		m.refuseEnvelope(submitted)
 		return
 	}
-	group.active = slices.DeleteFunc(group.active, func(s *sender) bool {
-		if isBundling && (s.phase+int(m.now/modelInterval))%grant.BundleBatches != 0 {
-			return false
-		}
-		for m.getBalance(group, s) > 0 && s.queuedCount > 0 {
-			m.sendEnvelope(group, s, min(s.queuedCount, maxModelOperations))
-		}
-		if excessCount := s.queuedCount - int(grant.Share); excessCount > 0 && grant.State == StateOverloaded {
-			s.queuedCount, group.refusedCount = s.queuedCount-excessCount, group.refusedCount+excessCount
-		}
-		return s.queuedCount == 0
-	})
+	charge := NewCharge(&s.account, &submitted.header)
+	if s.gateway.TryForward(m.now, charge) {
+		m.forwardEnvelope(submitted)
+	} else if s.gateway.Enqueue(charge, submitted) {
+		m.updateSenderGrant(s)
+	}
 }
 
-func (m *model) sendEnvelope(group *senderGroup, s *sender, operationCount int) {
-	envelope := group.newEnvelope(operationCount)
-	units := envelope.CreditUnits()
-	if s.queuedCount -= operationCount; !group.isRemote {
-		if s.balance -= float64(units); !m.controller.TryCharge(m.now, &s.account, envelope) {
-			group.refusedCount += operationCount
-			return
+func (m *model) tryExpire(queued *modelEnvelope) bool {
+	if m.now-queued.sealedAt < modelExpiry {
+		return false
+	}
+	m.refuseEnvelope(queued)
+	return true
+}
+
+func (m *model) refuseEnvelope(refused *modelEnvelope) {
+	m.acknowledgeEnvelope(refused)
+	refused.sender.group.recordFailure(refused.sender, refused.orderCount, refused.cancelCount)
+}
+
+// forwardEnvelope checks that a trader's envelopes keep their order, and that the window was not full.
+func (m *model) forwardEnvelope(forwarded *modelEnvelope) {
+	s, w := forwarded.sender, &forwarded.sender.gateway.window
+	if forwarded.sequence <= s.forwardedSequence || float64(w.unsettledUnits-forwarded.header.CreditUnits()) >= w.rate*w.getDuration().Seconds() {
+		m.t.Fatalf("envelope %d follows %d, with %d unsettled units at a rate of %.0f", forwarded.sequence, s.forwardedSequence, w.unsettledUnits, w.rate)
+	}
+	s.forwardedSequence, forwarded.forwardedAt = forwarded.sequence, m.now
+	m.uncut = append(m.uncut, forwarded)
+	m.jobs = append(m.jobs, modelJob{work: m.verifyShare * forwarded.getWork()})
+}
+
+func (m *model) runExchange() {
+	if m.now >= m.nextCutAt && m.cutBatch < m.settledBatch+m.parameters.MaxUnsettledBatches && m.capacity > 0 {
+		m.cutBatch++
+		batch, envelopes := m.cutBatch, m.uncut
+		m.uncut, m.nextCutAt = nil, m.now+m.parameters.BatchInterval()
+		m.jobs = append(m.jobs, modelJob{done: func() { m.announceCut(batch, envelopes) }})
+	}
+	for budget := m.capacity * modelStep.Seconds(); len(m.jobs) > 0 && budget > 0; {
+		job := &m.jobs[0]
+		work := min(job.work, budget)
+		budget -= work
+		job.work -= work
+		m.measured.utilization += work / m.capacity
+		if job.work == 0 {
+			done := job.done
+			m.jobs = m.jobs[1:]
+			if done != nil {
+				done()
+			}
 		}
-		m.usage[&s.account] += units
-		m.localUnits += units
 	}
-	workTime := group.costFactor * float64(units) / m.capacity * float64(time.Millisecond)
-	m.workTime += time.Duration(m.verifyShare * workTime)
-	m.cutUnits, m.cutTime, m.idleAt = m.cutUnits+units, m.cutTime+time.Duration(workTime), max(m.idleAt, m.now)+time.Duration(m.verifyShare*workTime)
+	for len(m.cleared) > 0 && m.cleared[0].settlesAt <= m.now {
+		m.settleBatch(m.cleared[0].envelopes)
+		m.cleared = m.cleared[1:]
+	}
 }
 
-func (m *model) cutBatch() (settlesAt time.Duration) {
-	doneTime := m.workTime - min(max(m.idleAt-m.now, 0), m.workTime-m.reportedTime)
-	report := Report{float32(m.meteredShare * min(float64(doneTime-m.reportedTime)/float64(modelInterval), 1)), uint32(m.cutUnits)}
-	for matcher := range protocoltest.MatcherCount {
-		m.controller.RecordReport(m.now, node.Matcher(matcher), report.Encode())
+func (m *model) announceCut(batch uint64, envelopes []*modelEnvelope) {
+	cuts, work := map[*Controller[*modelEnvelope]]Cut{}, 0.0
+	for _, included := range envelopes {
+		cut, isFound := cuts[included.sender.gateway]
+		if !isFound {
+			cut.FirstSentAt = included.forwardedAt
+		}
+		cuts[included.sender.gateway] = Cut{batch, cut.EnvelopeCount + 1, cut.Units + included.header.CreditUnits(), cut.FirstSentAt, included.forwardedAt}
+		work += (1 - m.verifyShare) * included.getWork()
+		m.acknowledgeEnvelope(included)
 	}
-	clearingTime := time.Duration((1 - m.verifyShare) * float64(m.cutTime))
-	m.idleAt, m.workTime, m.reportedTime = max(m.idleAt, m.now)+clearingTime, m.workTime+clearingTime, doneTime
-	settlesAt = m.idleAt + modelLatency + m.extraLatency
-	m.settlementTimes = append(m.settlementTimes, settlesAt)
-	m.controller.ReleasePending(m.controller.CountPendingEnvelopes(), m.localUnits)
-	header := &protocol.CutHeader{Batch: m.settledBatch + uint64(len(m.settlementTimes)), TimeMS: m.now.Milliseconds(), Epoch: 1}
-	m.controller.RecordCut(m.now, Cut{Header: header, ClosedAt: m.now, Units: m.localUnits, Envelopes: m.visitUsage})
-	m.cutUnits, m.localUnits, m.cutTime = 0, 0, 0
-	clear(m.usage)
-	return settlesAt
+	for _, gateway := range m.gateways {
+		cut := cuts[gateway]
+		cut.Batch = batch
+		gateway.RecordCut(m.now, cut, &m.parameters)
+	}
+	latency := modelLatency + m.extraLatency
+	if batch%7 < 2 {
+		latency += m.slowLeaderLatency
+	}
+	m.jobs = append(m.jobs, modelJob{work * (0.9 + 0.2*m.random.Float64()), func() { m.cleared = append(m.cleared, modelBatch{envelopes, m.now + latency}) }})
 }
 
-func (m *model) visitUsage(visit func(*Account, int)) {
-	for account, units := range m.usage {
-		visit(account, units)
+func (m *model) settleBatch(envelopes []*modelEnvelope) {
+	m.settledBatch++
+	m.measured.maxGap, m.settledAt = max(m.measured.maxGap, m.now-m.settledAt), m.now
+	for _, gateway := range m.gateways {
+		gateway.RecordSettlement(m.now, m.settledBatch)
 	}
+	for _, settled := range envelopes {
+		m.measured.operationRate += float64(settled.orderCount + settled.cancelCount)
+		m.measured.maxDelay = max(m.measured.maxDelay, m.now-settled.forwardedAt)
+		settled.sender.group.recordSettlement(m.now, settled)
+	}
+}
+
+func (m *model) getFailedCancelShare() float64 {
+	cancelCount, failedCount := 0, 0
+	for _, group := range m.groups {
+		cancelCount += group.cancelCount
+		failedCount += group.failedCancelCount
+	}
+	return float64(failedCount) / float64(max(cancelCount, 1))
 }

@@ -17,6 +17,8 @@ const (
 	defaultMaxPendingOperations = 1 << 20
 	// expiryMarginBatches covers the 10 batches that an idle stream may skip, and one failover.
 	expiryMarginBatches = 15
+	// minExpiryMargin keeps the time for a failover or a gateway's queue at short batch intervals.
+	minExpiryMargin = 3 * time.Second
 )
 
 // Trader is a trader that a client acts for, with one of its registered keys.
@@ -57,7 +59,7 @@ type Config struct {
 	// HoldsDuringOverload keeps submissions without credit queued until deliveryTimeout, unless they delay a cancel.
 	HoldsDuringOverload bool
 	// ExpiryBatches is the distance from the last known cut to an envelope's expiry. The default
-	// is 15 more than the network's max_unsettled_batches.
+	// exceeds the network's max_unsettled_batches by 15 batches, and by at least 3 s.
 	ExpiryBatches uint64
 	// StallTimeout is how long a gateway may be silent while work is pending. The default is 1.5 s.
 	StallTimeout time.Duration
@@ -105,5 +107,7 @@ func (c *Config) validate() error {
 
 // GetDefaultExpiryBatches returns the default of Config.ExpiryBatches.
 func GetDefaultExpiryBatches(network *protocol.Network) uint64 {
-	return min(network.Parameters.MaxUnsettledBatches+expiryMarginBatches, network.Parameters.MaxExpiryBatches)
+	parameters := &network.Parameters
+	marginBatches := max(expiryMarginBatches, uint64(minExpiryMargin/parameters.BatchInterval()))
+	return min(parameters.MaxUnsettledBatches+marginBatches, parameters.MaxExpiryBatches)
 }

@@ -101,10 +101,8 @@ func (c *Core) wireOrderPath() {
 	c.finisher = finisher{clock: &c.clock, onEnvelope: config.OnEnvelope, onAcknowledged: config.OnAcknowledged, unacknowledged: map[protocol.Hash]*Envelope{}}
 	c.queue = queue{
 		clock: &c.clock, view: &c.view, failover: &c.failover, subkeys: &c.subkeys, finisher: &c.finisher,
-		credit: creditLimiter{view: &c.view, sender: &c.failover}, quotas: quotaLimiter{view: &c.view, roster: &c.roster, requests: &c.requests, onRead: c.queue.retryFlush},
-		schedule: flushSchedule{
-			clock: &c.clock, view: &c.view, minInterval: config.BundleInterval, canBundle: config.MaxOperationsPerEnvelope > 1, phase: random,
-		},
+		credit: creditLimiter{view: &c.view, sender: &c.failover, announced: defaultCredit}, quotas: quotaLimiter{view: &c.view, roster: &c.roster, requests: &c.requests, onRead: c.queue.retryFlush},
+		schedule:      flushSchedule{clock: &c.clock, minInterval: config.BundleInterval},
 		maxOperations: config.MaxOperationsPerEnvelope, holdsDuringOverload: config.HoldsDuringOverload,
 		seal: c.sealer.sealEnvelope, emit: c.signer.signEnvelopes,
 	}

@@ -8,20 +8,20 @@ import (
 )
 
 const (
-	// extraBurstUnits lets a light trader save for an envelope that covers two batches.
-	extraBurstUnits = 32
-	// maxBundleBatches bounds the delay that a gateway can ask for.
-	maxBundleBatches = 2
-	// maxIntervalsPerCut bounds what a trader earns while it awaits a cut. No new share reaches it while
-	// the exchange or the client lags, and the old one would deepen the queue (journal/flow-control.md).
-	maxIntervalsPerCut = 2
-	// maxHoldIntervals is the time after which a running gateway turns a limit into an overload or a stall.
-	maxHoldIntervals = 8
+	// extraBurstUnits lets a light trader save for an envelope, and extraWindowSlots send one before the previous is acknowledged.
+	extraBurstUnits, extraWindowSlots = 16, 4
+	// maxBundlePeriod bounds the delay that a gateway can ask for.
+	maxBundlePeriod = 2 * time.Second
+	// maxOfflineUnits is a trader's window without a connection. The next gateway gets all of it at once.
+	maxOfflineUnits = 2048
+	// An order waits for credit for minHoldTimeout, or holdIntervals if that is longer, plus the bundle period.
+	minHoldTimeout, holdIntervals = time.Second, 2
 
 	noCreditMessage = "the trader has used its credit"
 	stallMessage    = "the gateway reports that batches do not settle"
-	outageMessage   = "the trader has used its credit, and no gateway has renewed it"
 )
+
+var errOfflineBacklog = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no gateway is connected, and more than %d units of the trader's operations wait", maxOfflineUnits)
 
 var defaultCredit = &kiwarav1.Credit{OrderUnits: protocol.DefaultCreditUnits, CancelUnits: protocol.DefaultCancelUnits}
 
@@ -31,135 +31,121 @@ type creditAccount struct {
 	refilledAt time.Time
 	// queuedUnits is the cost of the trader's unsealed envelopes.
 	queuedUnits int
-	// earnedIntervals have been credited since the cut of cutBatch, while the trader awaited an acknowledgment.
-	cutBatch        uint64
-	earnedIntervals float64
-	// exhaustedCredit is the last Credit under which the trader ran out of balance.
-	exhaustedCredit *kiwarav1.Credit
+	// reserveUnits is the cost of its unacknowledged cancels that were not charged to balance.
+	reserveUnits int
+	// isShedding is set from when an order has waited too long until the bucket is full. Orders then do not wait.
+	isShedding bool
 }
 
-// creditLimiter applies the share that the gateway grants to each trader. An envelope may be sealed while
-// the balance is positive, and one of cancels while the debt is below Credit.CancelUnits.
+// creditLimiter applies the last Credit of the primary gateway. An envelope may be sealed while its trader's
+// balance is positive and its window has room, and one of cancels also while the reserve has room.
 type creditLimiter struct {
-	// announced is nil, or arrived at announcedAt and applies until expiresAt.
-	announced              *kiwarav1.Credit
-	announcedAt, expiresAt time.Time
-	sender                 sender
-	view                   *chainView
+	announced *kiwarav1.Credit
+	expiresAt time.Time
+	view      *chainView
+	sender    sender
 	// refusal is the last error, which is reused so that a refusal allocates nothing.
 	refusal *kiwarav1.Error
 }
 
 func (l *creditLimiter) setCredit(credit *kiwarav1.Credit, now time.Time) {
-	l.announced, l.announcedAt = credit, now
-	l.renewCredit(now)
-}
-
-func (l *creditLimiter) renewCredit(now time.Time) {
-	l.expiresAt = now.Add(time.Duration(l.announced.GetValidMs()) * time.Millisecond)
-}
-
-func (l *creditLimiter) getCredit(now time.Time) *kiwarav1.Credit {
-	if l.announced != nil && now.Before(l.expiresAt) {
-		return l.announced
+	if credit == nil {
+		l.announced, l.expiresAt = defaultCredit, now.Add(time.Minute)
+		return
 	}
-	return defaultCredit
+	l.announced, l.expiresAt = credit, now.Add(time.Duration(credit.ValidMs)*time.Millisecond)
 }
 
-func (l *creditLimiter) getBundleBatches(now time.Time) uint64 {
-	return uint64(min(l.getCredit(now).BundleBatches, maxBundleBatches))
-}
+func (l *creditLimiter) isCurrent(now time.Time) bool { return now.Before(l.expiresAt) }
 
-func isOverload(credit *kiwarav1.Credit) bool {
-	return credit != nil && (credit.Overloaded || credit.OrderUnits == 0)
-}
+func (l *creditLimiter) isStalled(now time.Time) bool { return l.getShare() == 0 && l.isCurrent(now) }
 
-func (l *creditLimiter) isOverloaded(now time.Time) bool { return isOverload(l.getCredit(now)) }
-
-// getShare returns the trader's units per batch interval.
-func getShare(credit *kiwarav1.Credit, trader protocol.TraderID) float64 {
-	for _, own := range credit.TraderCredits {
-		if own.Trader == uint32(trader) {
-			return float64(own.OrderUnits)
-		}
+// getShare returns each trader's units per second.
+func (l *creditLimiter) getShare() float64 {
+	if l.announced.UnitsPerSecond != 0 {
+		return float64(l.announced.UnitsPerSecond)
 	}
-	return float64(credit.OrderUnits)
+	return float64(l.announced.OrderUnits) / l.view.getBatchInterval().Seconds()
 }
 
-// refillAccount lets the rate for cancels repay a debt during a stall. An overload does not expire while the trader awaits a cut.
+func (l *creditLimiter) getBundlePeriod(now time.Time) time.Duration {
+	if !l.isCurrent(now) {
+		return 0
+	}
+	return min(time.Duration(l.announced.BundleMs)*time.Millisecond, maxBundlePeriod)
+}
+
+func (l *creditLimiter) getHoldTimeout(now time.Time) time.Duration {
+	return max(minHoldTimeout, holdIntervals*l.view.getBatchInterval()) + l.getBundlePeriod(now)
+}
+
 func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) {
-	credit, account := l.getCredit(now), &trader.credit
-	share := getShare(credit, trader.ID)
-	rate := share
-	if share == 0 {
-		rate = float64(credit.CancelUnits)
-	}
-	intervalCount := float64(max(now.Sub(account.refilledAt), 0)) / float64(l.view.getBatchInterval())
-	if trader.quota.usedSlots == 0 || account.cutBatch != l.view.cutBatch {
-		account.cutBatch, account.earnedIntervals = l.view.cutBatch, 0
-	} else {
-		intervalCount = min(intervalCount, maxIntervalsPerCut-account.earnedIntervals)
-		if !l.sender.canSend() {
-			intervalCount = 0 // Whatever is sealed now would join the resent envelopes, which no share limits.
-		}
-		account.earnedIntervals += intervalCount
-		if isOverload(credit) {
-			l.renewCredit(now)
-		}
-	}
-	account.balance = min(account.balance+rate*intervalCount, share+min(maxBundleBatches*share, extraBurstUnits))
+	account, share := &trader.credit, l.getShare()
+	capacity := share*max(l.view.getBatchInterval(), l.getBundlePeriod(now)).Seconds() + extraBurstUnits
+	account.balance = min(account.balance+share*max(now.Sub(account.refilledAt), 0).Seconds(), capacity)
 	account.refilledAt = now
+	if account.balance == capacity && float64(account.queuedUnits) < capacity && l.hasWindowRoom(trader) {
+		account.isShedding = false
+	}
 }
 
-// checkOutage refuses the orders of a trader that has exhausted a Credit which no gateway replaces within its validity
-// and maxHoldIntervals. They would otherwise accumulate, and leave at once under the open share of a restarted gateway.
-func (l *creditLimiter) checkOutage(trader *traderState, isCancelOnly bool, clock *clock) error {
-	if isCancelOnly || l.announced == nil || trader.credit.exhaustedCredit != l.announced || trader.quota.usedSlots == 0 {
-		return nil
+// hasWindowRoom is true if nothing is unacknowledged, so that a trader can always send one envelope.
+func (l *creditLimiter) hasWindowRoom(trader *traderState) bool {
+	if !l.sender.canSend() {
+		return trader.quota.usedSlots+trader.credit.queuedUnits <= maxOfflineUnits
 	}
-	validity := time.Duration(l.announced.ValidMs) * time.Millisecond
-	if clock.Now().Sub(l.announcedAt) < max(validity, maxHoldIntervals*l.view.getBatchInterval()) {
-		return nil
-	}
-	return l.getRefusal(outageMessage)
+	window := time.Duration(l.announced.WindowMs+l.announced.BundleMs) * time.Millisecond
+	return l.announced.WindowMs == 0 || float64(trader.quota.usedSlots-trader.credit.reserveUnits) <= l.getShare()*window.Seconds()+extraWindowSlots
 }
 
-// checkAdmission refuses what cannot be sealed at once during an overload. Otherwise operations wait for their credit.
-func (l *creditLimiter) checkAdmission(trader *traderState, isCancelOnly bool, clock *clock) error {
-	if err := l.checkOutage(trader, isCancelOnly, clock); err != nil {
-		return err
-	}
-	if !isOverload(l.announced) {
+func (l *creditLimiter) canUseReserve(envelope *Envelope) bool {
+	return envelope.CancelOnly && envelope.sender.credit.reserveUnits < int(l.announced.CancelUnits)
+}
+
+// checkAdmission returns an error if a new order must not wait for credit.
+func (l *creditLimiter) checkAdmission(trader *traderState, clock *clock) error {
+	account := &trader.credit
+	if !account.isShedding && l.announced.OrderUnits != 0 {
 		return nil
 	}
 	now := clock.Now()
-	if !l.isOverloaded(now) {
-		return nil
-	}
 	l.refillAccount(trader, now)
-	return l.checkBalance(trader, trader.credit.balance-float64(trader.credit.queuedUnits), isCancelOnly, now)
+	// An old Credit is renewed by an acknowledgment, or else once an order waits.
+	isKnown := l.isCurrent(now) || trader.quota.usedSlots > 0
+	isExhausted := isKnown && account.balance <= float64(account.queuedUnits) || !l.sender.canSend() && !l.hasWindowRoom(trader)
+	if l.isStalled(now) || account.isShedding && isExhausted {
+		return l.getRefusal()
+	}
+	return nil
 }
 
-// checkBalance returns an error unless balance allows another envelope.
-func (l *creditLimiter) checkBalance(trader *traderState, balance float64, isCancelOnly bool, now time.Time) error {
-	credit := l.getCredit(now)
-	switch {
-	case isCancelOnly && balance+float64(credit.CancelUnits) > 0:
-		return nil
-	case getShare(credit, trader.ID) == 0:
-		return l.getRefusal(stallMessage)
-	case balance > 0:
+// checkEnvelope returns an error if the unsealed envelope must wait for credit.
+func (l *creditLimiter) checkEnvelope(envelope *Envelope) error {
+	if l.canUseReserve(envelope) || l.getShare() > 0 && envelope.sender.credit.balance > 0 && l.hasWindowRoom(envelope.sender) {
 		return nil
 	}
-	if credit == l.announced {
-		trader.credit.exhaustedCredit = credit
-	}
-	return l.getRefusal(noCreditMessage)
+	return l.getRefusal()
 }
 
-// getRefusal suggests a retry after one batch, since the credit changes that often.
-func (l *creditLimiter) getRefusal(message string) error {
-	if retryAfterMS := uint32(l.view.getBatchInterval().Milliseconds()); l.refusal.GetMessage() != message || l.refusal.RetryAfterMs != retryAfterMS {
+func (l *creditLimiter) chargeEnvelope(sealed *Envelope) {
+	if account := &sealed.sender.credit; l.canUseReserve(sealed) {
+		sealed.reserveUnits = sealed.CreditUnits()
+		account.reserveUnits += sealed.reserveUnits
+	} else {
+		account.balance -= float64(sealed.CreditUnits())
+	}
+}
+
+// getRefusal suggests a retry after one batch, since the credit changes about that often.
+func (l *creditLimiter) getRefusal() error {
+	if !l.sender.canSend() {
+		return errOfflineBacklog
+	}
+	message, retryAfterMS := noCreditMessage, uint32(l.view.getBatchInterval().Milliseconds())
+	if l.getShare() == 0 {
+		message = stallMessage
+	}
+	if l.refusal.GetMessage() != message || l.refusal.RetryAfterMs != retryAfterMS {
 		l.refusal = &kiwarav1.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, Message: message, RetryAfterMs: retryAfterMS}
 	}
 	return l.refusal

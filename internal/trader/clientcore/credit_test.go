@@ -1,7 +1,7 @@
 package clientcore
 
 import (
-	"errors"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -55,23 +56,6 @@ func (h *harness) requireLocalRefusal(operation protocol.Operation, expected str
 	require.ErrorContains(h.t, err, "overloaded: "+expected)
 }
 
-func TestCreditRefusesOrdersBeforeCancels(t *testing.T) {
-	h := newHarness(t, Config{})
-	h.announceCut(&kiwarav1.Credit{OrderUnits: 1, CancelUnits: 2, ValidMs: 1000, BundleBatches: 1, Overloaded: true})
-	envelope := h.submitOperations(1, newPlaceOrder(1))
-	h.requireLocalRefusal(newPlaceOrder(2), noCreditMessage)
-	require.Same(t, envelope, h.submitOperations(1, newCancelOrder(1)))
-	h.requireLocalRefusal(newCancelOrder(8), noCreditMessage)
-	require.Equal(t, 3, h.core.CountPendingOperations())
-
-	h.advanceTime(160 * time.Millisecond)
-	require.Equal(t, 1, h.countCopies(envelope))
-	h.announceCut(nil)
-	for id := range uint64(20) {
-		h.submitOperations(1, newPlaceOrder(id))
-	}
-}
-
 func TestStallIsNamedAndAllowsCancels(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.announceCut(&kiwarav1.Credit{CancelUnits: 100, ValidMs: 200})
@@ -83,83 +67,106 @@ func TestStallIsNamedAndAllowsCancels(t *testing.T) {
 	h.submitOperations(1, newPlaceOrder(1))
 }
 
-func TestOperationsWaitForCreditUntilAnOverload(t *testing.T) {
-	const envelopeUnits = flushOperationCount + protocol.EnvelopeCreditUnits
+func (h *harness) submitFullEnvelopes(count int, operation protocol.Operation) (envelopes []*Envelope) {
+	for range count {
+		envelopes = append(envelopes, h.submitOperations(1, slices.Repeat([]protocol.Operation{operation}, flushOperationCount)...))
+	}
+	return envelopes
+}
+
+func countSealed(envelopes []*Envelope) int {
+	return len(slices.DeleteFunc(slices.Clone(envelopes), func(envelope *Envelope) bool { return !envelope.isSealed() }))
+}
+
+func TestOrdersWaitForCreditForASecondAndThenNotUntilTheBucketIsFull(t *testing.T) {
 	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
-	credit := &kiwarav1.Credit{OrderUnits: 10_000, ValidMs: 1000, TraderCredits: []*kiwarav1.TraderCredit{{Trader: 1, OrderUnits: envelopeUnits}}}
-	h.announceCut(credit)
-	var envelopes []*Envelope
-	for range 20 {
-		envelopes = append(envelopes, h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, flushOperationCount)...))
-	}
-	for _, expectedCount := range []int{2, 3} {
-		h.core.view.cutBatch++
-		require.Equal(t, expectedCount, slices.IndexFunc(envelopes, func(envelope *Envelope) bool { return !envelope.isSealed() }))
-		h.advanceTime(200 * time.Millisecond)
-	}
-	credit.Overloaded = true
-	h.announceCut(credit)
-	h.advanceTime(200 * time.Millisecond)
-	require.True(t, envelopes[4].isSealed(), "one batch's credit covers it")
-	require.Equal(t, envelopes[5:], h.finished)
-	require.Equal(t, StatusRefused, envelopes[5].Status)
+	h.announceCut(&kiwarav1.Credit{UnitsPerSecond: 5 * fullEnvelopeUnits, OrderUnits: 1, CancelUnits: 100, ValidMs: 60_000})
+	envelopes := h.submitFullEnvelopes(20, newPlaceOrder(1))
+	require.Equal(t, 2, countSealed(envelopes))
+	h.advanceTime(900 * time.Millisecond)
+	require.Equal(t, 6, countSealed(envelopes))
+	require.Empty(t, h.finished)
+
+	h.advanceTime(130 * time.Millisecond)
+	require.Equal(t, envelopes[7:], h.finished)
+	require.Equal(t, StatusRefused, envelopes[7].Status)
 	require.Zero(t, envelopes[0].sender.credit.queuedUnits)
+	h.requireLocalRefusal(newPlaceOrder(2), noCreditMessage)
+	h.submitOperations(1, newCancelOrder(1))
+	h.submitOperations(2, newPlaceOrder(1))
+
+	h.advanceTime(500 * time.Millisecond)
+	h.submitFullEnvelopes(4, newPlaceOrder(1))
 }
 
-func TestCreditBundlesBatchesAtItsRate(t *testing.T) {
-	const batchCount, orderUnits = 100, 5
-	for _, bundleBatches := range []uint32{1, 2} {
-		h := newHarness(t, Config{StallTimeout: time.Hour})
-		envelopes, credit := map[*Envelope]bool{}, &kiwarav1.Credit{OrderUnits: orderUnits, ValidMs: 1000, BundleBatches: bundleBatches, Overloaded: true}
-		for batch := range uint64(batchCount) {
-			h.announceCut(credit)
-			h.core.queue.schedule.cuts.batch += batch
-			for range 200 {
-				if envelope, _, err := h.core.Submit(1, 0, newPlaceOrder(1)); err == nil {
-					envelopes[envelope] = true
-				}
-				h.advanceTime(time.Millisecond)
-			}
-		}
-		unitCount := 0
-		for envelope := range envelopes {
-			unitCount += envelope.CreditUnits()
-		}
-		require.InDelta(t, batchCount/bundleBatches, len(envelopes), 2)
-		require.InEpsilon(t, batchCount*orderUnits, unitCount, 0.05)
-	}
-}
+func TestWindowBoundsTheUnacknowledgedOrdersAndTheReserveTheCancelsBeyondIt(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
+	credit := &kiwarav1.Credit{UnitsPerSecond: 1000, OrderUnits: 1, WindowMs: 300, CancelUnits: 2 * fullEnvelopeUnits, ValidMs: 60_000}
+	h.announceCut(credit)
+	orders, cancels := h.submitFullEnvelopes(5, newPlaceOrder(1)), h.submitFullEnvelopes(5, newCancelOrder(1))
+	h.advanceTime(2 * time.Second)
+	require.Equal(t, []int{3, 2}, []int{countSealed(orders), countSealed(cancels)})
+	require.Equal(t, orders[3:], h.finished, "a cancel is never refused for credit")
 
-func TestLargeEnvelopesAreNotHeldForAWholeBatch(t *testing.T) {
-	const batchCount = 20
-	h := newHarness(t, Config{StallTimeout: time.Hour})
-	envelopes := map[*Envelope]bool{}
-	for range batchCount {
-		h.announceCut(&kiwarav1.Credit{OrderUnits: 100_000, ValidMs: 1000, BundleBatches: 1})
-		for range 200 {
-			envelopes[h.submitOperations(1, newPlaceOrder(1), newPlaceOrder(2))] = true
-			h.advanceTime(time.Millisecond)
-		}
-	}
-	require.Greater(t, len(envelopes), batchCount*3/2)
-}
-
-func TestLimitedClientFlushesOncePerBatchWhileCutsAreOverdue(t *testing.T) {
-	h := newHarness(t, Config{StallTimeout: time.Hour})
-	message := newVerdicts(101, protocol.VerdictAdmitted, h.submitOperations(2, newPlaceOrder(1)))
-	message.GetAcknowledgments().Credit = &kiwarav1.Credit{OrderUnits: 100, ValidMs: 2000, BundleBatches: 1}
+	message := newVerdicts(102, protocol.VerdictAdmitted, cancels[:2]...)
+	message.GetAcknowledgments().Credit = credit
 	h.deliverMessages(message)
+	require.Equal(t, 4, countSealed(cancels))
+}
+
+func TestSmallEnvelopesLeaveOncePerBundlePeriodAndLargeOnesAtOnce(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Hour})
+	h.announceCut(&kiwarav1.Credit{OrderUnits: 100_000, ValidMs: 5000, BundleMs: 500})
 	envelopes := map[*Envelope]bool{}
-	for range 100 {
+	for range 450 {
 		envelopes[h.submitOperations(1, newPlaceOrder(1))] = true
+		h.submitOperations(2, newPlaceOrder(1), newPlaceOrder(2), newPlaceOrder(3), newPlaceOrder(4))
 		h.advanceTime(10 * time.Millisecond)
 	}
-	require.Len(t, envelopes, 5)
+	require.InDelta(t, 10, len(envelopes), 1)
+	require.True(t, h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, flushOperationCount)...).isSealed())
+	h.advanceTime(time.Second)
+	require.True(t, h.submitOperations(1, newPlaceOrder(1)).isSealed(), "the Credit has expired")
+}
+
+func TestClientWithoutCreditAsksForMoreOnceItsCreditExpires(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount, DisableStandby: true})
+	h.announceCut(&kiwarav1.Credit{OrderUnits: 1, ValidMs: 300})
+	envelopes := h.submitFullEnvelopes(2, newPlaceOrder(1))
+	probeCount := len(collectSent(h, (*kiwarav1.ClientMessage).GetGetProgress))
+	h.advanceTime(250 * time.Millisecond)
+	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetProgress), probeCount)
+	h.advanceTime(100 * time.Millisecond)
+	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetProgress), probeCount+1)
+	require.False(t, envelopes[1].isSealed(), "an expired Credit must not become the default")
+}
+
+func TestLargeBacklogOfOrdersIsRefusedAfterASecondWithoutAConnection(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount, DisableStandby: true})
+	h.HandleDisconnect(io.EOF)
+	small, envelopes := h.submitOperations(2, newPlaceOrder(1)), h.submitFullEnvelopes(40, newPlaceOrder(1))
+	h.advanceTime(900 * time.Millisecond)
+	require.Empty(t, h.finished)
+	h.advanceTime(200 * time.Millisecond)
+	require.Equal(t, envelopes[maxOfflineUnits/flushOperationCount-1:], h.finished)
+	require.ErrorIs(t, h.finished[0].Err, errOfflineBacklog)
+	require.NoError(t, small.Err)
+}
+
+func TestDefaultExpiryLastsFiveSecondsUnderEachPreset(t *testing.T) {
+	for _, preset := range []protocol.Preset{protocol.PresetSingleSite, protocol.PresetLowLatency} {
+		parameters, err := preset.BuildParameters()
+		require.NoError(t, err)
+		genesis := protocoltest.NewGenesis()
+		genesis.Parameters = parameters
+		batchCount := GetDefaultExpiryBatches(protocoltest.NewNetwork(genesis))
+		require.Equal(t, 5*time.Second, time.Duration(batchCount)*parameters.BatchInterval())
+	}
 }
 
 func TestCancelFollowsItsOrdersWithoutWaitingForCredit(t *testing.T) {
 	h := newHarness(t, Config{StallTimeout: time.Hour})
-	h.announceCut(&kiwarav1.Credit{OrderUnits: 100, CancelUnits: 2048, ValidMs: 10_000})
+	h.announceCut(&kiwarav1.Credit{OrderUnits: 300, CancelUnits: 2048, ValidMs: 10_000})
 	orders := slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, protocol.MaxBodyOperations)
 	h.submitOperations(1, orders...)
 	waiting := h.submitOperations(1, orders...)
@@ -171,47 +178,4 @@ func TestCancelFollowsItsOrdersWithoutWaitingForCredit(t *testing.T) {
 	}
 	require.Equal(t, waiting.SealedAt, cancel.SealedAt)
 	require.Zero(t, cancel.sender.credit.queuedUnits)
-}
-
-func TestTraderEarnsTwoIntervalsAndKeepsItsOverloadWhileItAwaitsACut(t *testing.T) {
-	const envelopeUnits = flushOperationCount + protocol.EnvelopeCreditUnits
-	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
-	h.announceCut(&kiwarav1.Credit{OrderUnits: envelopeUnits, ValidMs: 300, Overloaded: true})
-	orders := slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, flushOperationCount)
-	countAccepted := func(duration time.Duration) (count int) {
-		for end := h.now.Add(duration); h.now.Before(end); h.advanceTime(10 * time.Millisecond) {
-			if _, _, err := h.core.Submit(1, 0, orders...); err == nil {
-				count++
-			}
-		}
-		return count
-	}
-	require.Equal(t, 2+maxIntervalsPerCut, countAccepted(900*time.Millisecond))
-	h.core.view.cutBatch++
-	require.Equal(t, 1, countAccepted(200*time.Millisecond))
-}
-
-func TestLimitedTraderRefusesItsOrdersAfterAnOutageOfEightIntervals(t *testing.T) {
-	const envelopeUnits = flushOperationCount + protocol.EnvelopeCreditUnits
-	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
-	h.announceCut(&kiwarav1.Credit{OrderUnits: envelopeUnits, CancelUnits: 100, ValidMs: 1600})
-	var held *Envelope
-	for range 20 {
-		held = h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, flushOperationCount)...)
-	}
-	cancel := h.submitOperations(1, newCancelOrder(9))
-	h.advanceTime(1500 * time.Millisecond)
-	small := h.submitOperations(2, newPlaceOrder(1))
-	require.Empty(t, h.finished)
-
-	h.advanceTime(200 * time.Millisecond)
-	require.ErrorContains(t, held.Err, outageMessage)
-	require.False(t, held.isSealed())
-	h.requireLocalRefusal(newPlaceOrder(2), outageMessage)
-	require.NoError(t, errors.Join(cancel.Err, small.Err))
-	h.submitOperations(1, newCancelOrder(8))
-	h.submitOperations(2, newPlaceOrder(2))
-
-	h.core.observeCredit(h.core.failover.primary, &kiwarav1.Credit{OrderUnits: envelopeUnits, ValidMs: 1600})
-	h.submitOperations(1, newPlaceOrder(2))
 }

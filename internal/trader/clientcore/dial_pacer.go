@@ -6,7 +6,10 @@ import (
 	"kiwara.example/kiwara/internal/platform/backoff"
 )
 
-var dialBackoff = backoff.Policy{Initial: 100 * time.Millisecond, Max: time.Second}
+var (
+	idleDialBackoff   = backoff.Policy{Initial: 100 * time.Millisecond, Max: time.Second}
+	urgentDialBackoff = backoff.Policy{Initial: 100 * time.Millisecond, Max: 400 * time.Millisecond}
+)
 
 // dialBackoffMemory is the time without a dial after which the backoff starts again. It exceeds the longest delay.
 const dialBackoffMemory = 3 * time.Second
@@ -16,6 +19,8 @@ const dialBackoffMemory = 3 * time.Second
 type dialPacer struct {
 	dialCount            int
 	dialedAt, nextDialAt time.Time
+	// submittedAt is the last submission without a connection. The backoff is shorter while its operations can wait.
+	submittedAt time.Time
 }
 
 // getDelay returns the time until the next dial may start.
@@ -28,7 +33,11 @@ func (p *dialPacer) recordDial(clock *clock, gatewayCount int) {
 	}
 	p.dialCount++
 	p.dialedAt = now
+	policy := idleDialBackoff
+	if now.Sub(p.submittedAt) < deliveryTimeout {
+		policy = urgentDialBackoff
+	}
 	if p.dialCount >= gatewayCount {
-		p.nextDialAt = now.Add(dialBackoff.DrawDelay(p.dialCount-gatewayCount, clock))
+		p.nextDialAt = now.Add(policy.DrawDelay(p.dialCount-gatewayCount, clock))
 	}
 }

@@ -46,6 +46,18 @@ func TestClientDialsAtMostOnceASecondWhileEveryGatewayFails(t *testing.T) {
 	}
 }
 
+func TestClientWithWaitingOperationsDialsAboutTwiceASecond(t *testing.T) {
+	const outageSeconds = 20
+	h := newHarness(t, Config{DisableStandby: true})
+	h.HandleDisconnect(io.EOF)
+	dialCount := 0
+	for range outageSeconds {
+		h.submitOperations(1, newPlaceOrder(1))
+		dialCount += h.handleDials(1+dialCount, time.Second, func() { h.HandleDisconnect(io.EOF) })
+	}
+	require.InDelta(t, 2*outageSeconds, dialCount, outageSeconds/2)
+}
+
 func TestExpiryCheckDialsADeadSecondGatewayAtMostOnceASecond(t *testing.T) {
 	const outageSeconds = 30
 	h := newHarnessInEpoch(t, Config{})

@@ -252,6 +252,7 @@ func (c *Core) handleAcknowledgments(source *link, message *kiwarav1.Acknowledgm
 }
 
 func (c *Core) observeCredit(source *link, credit *kiwarav1.Credit) {
+	source.isLimited = credit.GetLimited()
 	if source == c.failover.primary {
 		c.queue.credit.setCredit(credit, c.clock.Now())
 	}

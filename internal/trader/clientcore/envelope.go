@@ -104,8 +104,8 @@ type Envelope struct {
 	isSplit bool
 	// hasLongKind is set if a slot may use up to longSlotWeight slots of the quota. No packed order does.
 	hasLongKind bool
-	// queuedUnits and quotaSlots are what the envelope adds to its sender's creditAccount and quotaWindow.
-	queuedUnits, quotaSlots int
+	// queuedUnits, reserveUnits and quotaSlots are what the envelope adds to its sender's creditAccount and quotaWindow.
+	queuedUnits, reserveUnits, quotaSlots int
 	// copyCount is the number of sent copies that may take effect.
 	copyCount int
 	// unansweredCopyCount is the number of sent copies without a refusal or a verdict.

@@ -55,10 +55,5 @@ func (c *clock) drawUint16() uint16 {
 
 // drawDuration returns a uniformly random duration in [shortest, longest).
 func (c *clock) drawDuration(shortest, longest time.Duration) time.Duration {
-	return interpolateDuration(shortest, longest, c.drawUint16())
-}
-
-// interpolateDuration maps the range of fraction to [shortest, longest).
-func interpolateDuration(shortest, longest time.Duration, fraction uint16) time.Duration {
-	return shortest + (longest-shortest)*time.Duration(fraction)/(math.MaxUint16+1)
+	return shortest + (longest-shortest)*time.Duration(c.drawUint16())/(math.MaxUint16+1)
 }

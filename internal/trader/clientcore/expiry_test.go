@@ -156,7 +156,7 @@ func TestGatewayThatResumedTheStreamIsAskedForTheEarlierBatches(t *testing.T) {
 	h.HandleDisconnect(io.EOF)
 	h.acceptConnection()
 	h.deliverMessages(newSettledBatch(hidden.ExpiryBatch))
-	h.advanceTime(2 * dialBackoff.Initial)
+	h.advanceTime(2 * idleDialBackoff.Initial)
 	h.acceptConnection()
 	require.Equal(t, []int{0, 1, 0}, h.dialed)
 	h.selectConnection(1).answerHistory(newSettledBatch(startBatch+2, hidden), newSettledBatch(hidden.ExpiryBatch))

@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"slices"
 	"time"
 
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -19,58 +18,55 @@ const (
 	cutDriftDivisor = 50
 	// maxScheduleAgeBatches is how long an announcement is used.
 	maxScheduleAgeBatches = 5
-	// largeEnvelopeOperations is the count at which an envelope's cost is small beside its operations.
-	largeEnvelopeOperations = 32
 )
 
 // flushSchedule decides how long the first operation after a flush waits for others.
 type flushSchedule struct {
 	clock *clock
-	view  *chainView
 	// minInterval is Config.BundleInterval.
 	minInterval time.Duration
-	// canBundle is false if an envelope holds one operation.
-	canBundle bool
-	cuts      cutSchedule
+	cuts        cutSchedule
 
 	flushedAt time.Time
-	// hadLargeEnvelope says that the last flush had one. Holding such a client's operations past a cut would save little.
-	hadLargeEnvelope bool
-	// phase is random. While the gateway asks for bundling, it selects the client's batches and its time within them.
-	phase uint16
+	// bundleDueAt is when small envelopes may next leave. It is zero unless the gateway asks for bundling.
+	bundleDueAt time.Time
 }
 
-func (s *flushSchedule) observeFlush(sealed []*Envelope, now time.Time) {
+// observeFlush starts another bundlePeriod if the flush has sent the bundles.
+func (s *flushSchedule) observeFlush(now time.Time, hasSentBundles bool, bundlePeriod time.Duration) {
 	s.flushedAt = now
-	s.hadLargeEnvelope = slices.ContainsFunc(sealed, func(envelope *Envelope) bool { return len(envelope.Tags) >= largeEnvelopeOperations })
+	if hasSentBundles && !s.bundleDueAt.IsZero() {
+		s.bundleDueAt = now.Add(bundlePeriod)
+	}
 }
 
-// computeDelay waits for minInterval since the last flush, or for a random part of the slack before the next cut,
-// which spreads the clients' messages over the batch. With bundleBatches, it allows one flush in that many batches.
-func (s *flushSchedule) computeDelay(now time.Time, bundleBatches uint64) time.Duration {
+// computeBundleDelay returns for how long small envelopes must still wait. It shortens the first period at random,
+// since all clients learn of it at once.
+func (s *flushSchedule) computeBundleDelay(now time.Time, bundlePeriod time.Duration) time.Duration {
+	if bundlePeriod == 0 || s.minInterval < 0 {
+		s.bundleDueAt = time.Time{}
+		return 0
+	}
+	if s.bundleDueAt.IsZero() {
+		s.bundleDueAt = now.Add(s.clock.drawDuration(0, bundlePeriod))
+	}
+	return min(max(s.bundleDueAt.Sub(now), 0), bundlePeriod)
+}
+
+// computeDelay waits for the end of the bundle period, or else for minInterval since the last flush, or for a random
+// part of the slack before the next cut, which spreads the clients' messages over the batch.
+func (s *flushSchedule) computeDelay(now time.Time, bundlePeriod time.Duration) time.Duration {
 	if s.minInterval < 0 {
 		return 0
 	}
-	if bundleBatches > 0 && s.canBundle && !s.hadLargeEnvelope {
-		return s.computeBundleDelay(now, bundleBatches)
+	if bundlePeriod > 0 {
+		return s.computeBundleDelay(now, bundlePeriod)
 	}
 	delay := min(s.minInterval-now.Sub(s.flushedAt), s.minInterval)
 	if slack := s.cuts.computeSlack(now); slack > 0 {
 		return max(delay, s.clock.drawDuration(slack/2, slack))
 	}
 	return delay
-}
-
-func (s *flushSchedule) computeBundleDelay(now time.Time, batchCount uint64) time.Duration {
-	interval := s.view.getBatchInterval()
-	lead := interpolateDuration(interval/cutMarginDivisor, interval/2, s.phase)
-	wait, _ := s.cuts.computeWait(now, lead)
-	if wait == 0 {
-		// The wait is unknown while cuts are overdue, when more envelopes would do the most harm.
-		return time.Duration(batchCount) * interval
-	}
-	batch := s.cuts.batch + uint64(now.Add(wait+lead).Sub(s.cuts.deadline)/s.cuts.interval)
-	return wait + time.Duration((uint64(s.phase)-batch)%batchCount)*s.cuts.interval
 }
 
 // cutSchedule holds the gateway's announcement of the next cuts, in the client's own time. An envelope's
@@ -100,19 +96,14 @@ func (s *cutSchedule) observeAnnouncement(announced *kiwarav1.NextCut, receivedA
 	}
 }
 
-// computeWait returns the time from now until lead before the next deadline, and false if that is unknown.
-func (s *cutSchedule) computeWait(now time.Time, lead time.Duration) (wait time.Duration, isKnown bool) {
-	wait = s.deadline.Sub(now) - lead
-	if s.interval == 0 || wait < -maxScheduleAgeBatches*s.interval {
-		return 0, false
-	}
-	return (wait%s.interval + s.interval) % s.interval, true
-}
-
 // computeSlack returns how long an operation can be held at now without changing its batch.
 func (s *cutSchedule) computeSlack(now time.Time) time.Duration {
-	wait, isKnown := s.computeWait(now, 0)
-	if !isKnown || wait > s.interval-s.uncertainty-s.interval/lateCutDivisor {
+	wait := s.deadline.Sub(now)
+	if s.interval == 0 || wait < -maxScheduleAgeBatches*s.interval {
+		return 0
+	}
+	wait = (wait%s.interval + s.interval) % s.interval
+	if wait > s.interval-s.uncertainty-s.interval/lateCutDivisor {
 		return 0
 	}
 	return max(wait-s.interval/burstMarginDivisor, (wait-s.interval/cutMarginDivisor)/2, 0)

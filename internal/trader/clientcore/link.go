@@ -49,6 +49,8 @@ type link struct {
 	needsCertificate bool
 	// isStalled is set from a primary's stall timeout until its next frame.
 	isStalled bool
+	// isLimited is Credit.Limited of the gateway's last Credit.
+	isLimited bool
 	// probedAt is the time of the unanswered probe, and zero if there is none.
 	probedAt  time.Time
 	roundTrip roundTrip

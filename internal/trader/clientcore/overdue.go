@@ -10,6 +10,8 @@ const (
 	answerMargin = 40 * time.Millisecond
 	// escrowAnswerMargin replaces it for envelopes where no reveal window is at stake. It allows for an acknowledgment that accompanies its outcome.
 	escrowAnswerMargin = 100 * time.Millisecond
+	// queueingMargin is what a gateway that limits its traders may add for its queue.
+	queueingMargin = time.Second
 	// droppedCutCount cuts that pass an overdue envelope show that its gateway does not forward it.
 	droppedCutCount = 2
 	// standbySpeedRatio is how many times shorter a standby's queueing delay must be than the primary's silence.
@@ -51,6 +53,9 @@ func (m *overdueMonitor) getAnswerTimeout(now time.Time) time.Duration {
 	margin := answerMargin
 	if m.view.header.Epoch != 0 {
 		margin = escrowAnswerMargin
+	}
+	if m.failover.primary != nil && m.failover.primary.isLimited {
+		margin += queueingMargin
 	}
 	return m.view.getBatchInterval() + m.failover.primary.getShortestRoundTrip() + margin + m.failover.getExtension(now)
 }
@@ -199,7 +204,7 @@ func (m *overdueMonitor) compareLinks(now time.Time) {
 	case isSilent:
 	case !m.failover.needsStandby(), now.Sub(m.swappedAt) < minSwapInterval:
 		return
-	case m.unacknowledged != nil && m.unacknowledged.awaitsVerdict() && standby.cutBatch >= m.overdueBatch+droppedCutCount:
+	case m.isPrimaryDropping(now):
 		primary.raiseDropPenalty()
 	case primary.roundTrip.isTooSlow():
 	case m.outbox.reveals.isGatewaySlow():
@@ -211,6 +216,15 @@ func (m *overdueMonitor) compareLinks(now time.Time) {
 	}
 	m.swappedAt, m.unacknowledged = now, nil
 	m.failover.swapLinks()
+}
+
+// isPrimaryDropping reports whether cuts have passed an envelope that the standby would forward sooner.
+func (m *overdueMonitor) isPrimaryDropping(now time.Time) bool {
+	primary, standby := m.failover.primary, m.failover.standby
+	if m.unacknowledged == nil || !m.unacknowledged.awaitsVerdict() || standby.cutBatch < m.overdueBatch+droppedCutCount {
+		return false
+	}
+	return !primary.isLimited || !standby.isLimited && now.Sub(m.unacknowledged.sentAt) >= queueingMargin
 }
 
 func (l *link) raiseDropPenalty() {

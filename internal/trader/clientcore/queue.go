@@ -15,19 +15,21 @@ const (
 	// flushOperationCount is the size at which an envelope leaves early, so that a heavy sender's bytes do
 	// not all reach the matchers just before a cut. It fills a size class, so the envelope has no padding.
 	flushOperationCount = 128
+	// largeEnvelopeOperations is the size from which a trader's next envelope is allocated at once.
+	largeEnvelopeOperations = 32
 	// retriesPerBatch is how often the queue examines the envelopes that wait for credit.
 	retriesPerBatch = 8
 	// maxFlushDelay bounds the wait for a flush, so that a long batch interval does not use up deliveryTimeout.
 	maxFlushDelay = 2 * time.Second
-	// maxJoinAge is the age up to which an envelope that waits accepts operations. Each restarts its deliveryTimeout.
+	// maxJoinAge is the age up to which an envelope that waits accepts operations, unless the gateway asks for bundling. Each restarts its deliveryTimeout.
 	maxJoinAge = 250 * time.Millisecond
 )
 
 // queue is the only component that holds operations. Each trader's operations wait in order, in unsealed envelopes.
 //
 // A flush seals every trader's envelopes up to the first that has an obstacle: no recent cut, no subkeys, an
-// earlier envelope's retry, no credit or no quota. The flushSchedule decides when to flush. An envelope is refused deliveryTimeout
-// after its last operation joined it.
+// earlier envelope's retry, no credit or no quota. The flushSchedule decides when to flush, and when a small envelope may leave.
+// An envelope is refused deliveryTimeout after its last operation joined it, and its orders sooner if they lack credit.
 type queue struct {
 	clock    *clock
 	view     *chainView
@@ -49,7 +51,7 @@ type queue struct {
 	traders []*traderState
 	// newEnvelopeCount counts the envelopes since the last flush.
 	newEnvelopeCount int
-	// hasObstacle is set if the last flush left an envelope.
+	// hasObstacle is set if an envelope had one at the last flush.
 	hasObstacle bool
 	// Each flush increments flushCount, which voids the scheduled one.
 	isFlushScheduled bool
@@ -58,6 +60,9 @@ type queue struct {
 
 // addOperations returns an index that counts the withdrawn operations.
 func (q *queue) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
+	if !q.failover.canSend() {
+		q.failover.pacer.submittedAt = q.clock.Now()
+	}
 	isCancelOnly, hasLongKind := classifyOperations(operations)
 	envelope = trader.getOpenEnvelope()
 	if envelope != nil && q.canAppend(envelope, len(operations), hasLongKind) {
@@ -65,8 +70,8 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 	}
 	addedUnits := computeCreditUnits(firstIndex+len(operations)) - computeCreditUnits(firstIndex)
 	// An operation that fits the padding is paid for, unless the envelope was accepted only as a cancel.
-	if !q.holdsDuringOverload && (addedUnits > 0 || envelope.CancelOnly && !isCancelOnly) {
-		if err := q.credit.checkAdmission(trader, isCancelOnly, q.clock); err != nil {
+	if !q.holdsDuringOverload && !isCancelOnly && (addedUnits > 0 || envelope.CancelOnly) {
+		if err := q.credit.checkAdmission(trader, q.clock); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -91,7 +96,7 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 	case q.newEnvelopeCount >= flushEnvelopeCount, firstIndex < flushOperationCount && len(envelope.Tags) >= flushOperationCount:
 		q.flush()
 	case !q.isFlushScheduled:
-		q.scheduleFlush(q.schedule.computeDelay(envelope.queuedAt, q.credit.getBundleBatches(envelope.queuedAt)))
+		q.scheduleFlush(q.schedule.computeDelay(envelope.queuedAt, q.credit.getBundlePeriod(envelope.queuedAt)))
 	}
 	return envelope, submittedIndex, nil
 }
@@ -109,8 +114,14 @@ func classifyOperations(operations []protocol.Operation) (isCancelOnly, hasLongK
 
 // canAppend reports whether envelope is recent and, with its padding, still fits the trader's quota after addedCount more operations.
 func (q *queue) canAppend(envelope *Envelope, addedCount int, hasLongKind bool) bool {
-	if q.hasObstacle && q.clock.Now().Sub(envelope.queuedAt) > maxJoinAge {
-		return false
+	if q.hasObstacle {
+		now, maxAge := q.clock.Now(), maxJoinAge
+		if q.credit.getBundlePeriod(now) > 0 {
+			maxAge = q.credit.getHoldTimeout(now)
+		}
+		if now.Sub(envelope.queuedAt) > maxAge {
+			return false
+		}
 	}
 	count := len(envelope.Tags) + addedCount
 	return count <= q.maxOperations && q.quotas.estimateSlots(count, envelope.hasLongKind || hasLongKind) <= q.quotas.getQuota(&envelope.sender.quota)
@@ -175,28 +186,38 @@ func (q *queue) flush() {
 		q.failover.primary.sendProbe()
 	}
 	sealed := make([]*Envelope, 0, max(q.newEnvelopeCount, len(q.traders)))
+	bundlePeriod := q.credit.getBundlePeriod(now)
+	bundleDelay := q.schedule.computeBundleDelay(now, bundlePeriod)
+	q.hasObstacle = false
 	q.traders = slices.DeleteFunc(q.traders, func(trader *traderState) bool {
-		sealed = q.sealEnvelopes(sealed, trader, now)
+		sealed = q.sealEnvelopes(sealed, trader, now, bundleDelay > 0)
 		return len(trader.queued) == 0
 	})
-	q.newEnvelopeCount, q.isFlushScheduled, q.hasObstacle = 0, false, len(q.traders) > 0
+	q.newEnvelopeCount, q.isFlushScheduled = 0, false
 	q.flushCount++
-	q.schedule.observeFlush(sealed, now)
+	q.schedule.observeFlush(now, bundleDelay == 0 && len(sealed) > 0, bundlePeriod)
 	q.emit(sealed)
 	if q.hasObstacle {
 		q.subkeys.sendRequests(now)
 		q.scheduleFlush(q.view.getBatchInterval() / retriesPerBatch)
+	} else if len(q.traders) > 0 && bundleDelay > 0 {
+		q.scheduleFlush(bundleDelay)
 	}
 }
 
 // sealEnvelopes appends to sealed the envelopes of trader that can leave, and refuses those that may not wait.
-func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.Time) []*Envelope {
+// If isBundling, it leaves a small envelope that accepts more operations.
+func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.Time, isBundling bool) []*Envelope {
 	q.credit.refillAccount(trader, now)
-	q.refuseExcess(trader, now)
-	q.refuseDuringOutage(trader)
 	takenCount := 0
-	for _, envelope := range trader.queued {
-		if !envelope.isFinal() && envelope.Err == nil {
+	for index, envelope := range trader.queued {
+		if isBundling && envelope == trader.getOpenEnvelope() && len(envelope.Tags) < min(flushOperationCount, q.maxOperations) {
+			break
+		}
+		if envelope.isWaiting() && q.credit.checkEnvelope(envelope) != nil {
+			q.handleLackOfCredit(trader.queued[index:], now)
+		}
+		if envelope.isWaiting() {
 			obstacle := q.findObstacle(envelope, now)
 			isOverdue := now.Sub(envelope.joinedAt) >= deliveryTimeout
 			if q.failover.primary.isKeyReadOnly(trader) {
@@ -204,7 +225,7 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 			} else if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
 				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, trader.lastObstacle, errNoGateway))
 			} else if obstacle != nil {
-				trader.lastObstacle = obstacle
+				trader.lastObstacle, q.hasObstacle = obstacle, true
 				break
 			} else {
 				q.sealEnvelope(envelope, now)
@@ -227,7 +248,7 @@ func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 	q.seal(envelope, now)
 	envelope.sender.lastOperationCount = len(envelope.Tags)
 	envelope.sender.order.lastSealed = envelope
-	envelope.sender.credit.balance -= float64(envelope.CreditUnits())
+	q.credit.chargeEnvelope(envelope)
 	envelope.reserveQuota()
 }
 
@@ -246,59 +267,35 @@ func (q *queue) findObstacle(envelope *Envelope, now time.Time) error {
 	if err := envelope.sender.order.checkNewEnvelope(q.view); err != nil {
 		return err
 	}
-	if err := q.credit.checkBalance(envelope.sender, envelope.sender.credit.balance, envelope.CancelOnly, now); err != nil {
+	if err := q.credit.checkEnvelope(envelope); err != nil {
 		return err
 	}
 	return q.quotas.checkEnvelope(envelope)
 }
 
-// listRefusable returns the envelopes of trader that a lack of credit may refuse before their deliveryTimeout.
-// A queue that holds refuses only the orders that would delay a cancel.
-func (q *queue) listRefusable(trader *traderState) []*Envelope {
-	if !q.holdsDuringOverload {
-		return trader.queued
+// handleLackOfCredit takes one trader's envelopes, of which the first lacks credit. It refuses the orders that have waited
+// too long, and all during a stall. A queue that holds refuses only those that delay a cancel.
+func (q *queue) handleLackOfCredit(envelopes []*Envelope, now time.Time) {
+	if !q.credit.isCurrent(now) {
+		q.failover.primary.sendProbe()
 	}
-	for index, envelope := range slices.Backward(trader.queued) {
-		if !envelope.isFinal() && envelope.Err == nil && envelope.hasCancelSubmission() {
-			return trader.queued[:index+1]
-		}
+	for q.holdsDuringOverload && len(envelopes) > 0 && !envelopes[len(envelopes)-1].hasCancelSubmission() {
+		envelopes = envelopes[:len(envelopes)-1]
 	}
-	return nil
-}
-
-// refuseExcess refuses, during an overload, the envelopes that the next batch's credit does not cover.
-func (q *queue) refuseExcess(trader *traderState, now time.Time) {
-	if !q.credit.isOverloaded(now) {
-		return
-	}
-	available := trader.credit.balance + getShare(q.credit.getCredit(now), trader.ID)
-	for _, envelope := range q.listRefusable(trader) {
-		if envelope.isFinal() || envelope.Err != nil {
-			continue
+	isStalled, holdTimeout := q.credit.isStalled(now), q.credit.getHoldTimeout(now)
+	for _, envelope := range envelopes {
+		if !isStalled && now.Sub(envelope.queuedAt) < holdTimeout {
+			return
 		}
-		switch err := q.credit.checkBalance(trader, available, envelope.CancelOnly, now); {
-		case err == nil, q.holdsDuringOverload && envelope.CancelOnly:
-		case q.holdsDuringOverload, q.credit.checkBalance(trader, available, true, now) == nil:
-			q.refuseExceptCancels(envelope, err)
-		default:
-			q.refuseEnvelope(envelope, err)
+		if envelope.isWaiting() && !envelope.CancelOnly {
+			envelope.sender.credit.isShedding = true
+			q.refuseExceptCancels(envelope, q.credit.getRefusal())
 		}
-		available -= float64(envelope.queuedUnits)
 	}
 }
 
-// refuseDuringOutage also refuses the orders behind a cancel that waits, which would otherwise accumulate.
-func (q *queue) refuseDuringOutage(trader *traderState) {
-	err := q.credit.checkOutage(trader, false, q.clock)
-	if err == nil {
-		return
-	}
-	for _, envelope := range q.listRefusable(trader) {
-		if !envelope.isFinal() && envelope.Err == nil && !envelope.CancelOnly {
-			q.refuseExceptCancels(envelope, err)
-		}
-	}
-}
+// isWaiting reports whether a queued envelope is neither refused nor withdrawn.
+func (e *Envelope) isWaiting() bool { return !e.isFinal() && e.Err == nil }
 
 func (q *queue) refuseEnvelope(envelope *Envelope, cause error) {
 	q.finisher.refuseLater(envelope, cause)

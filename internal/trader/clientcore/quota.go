@@ -144,7 +144,8 @@ func (e *Envelope) releaseQuota() {
 		window.wasExceeded, window.lastReadSlots, window.nextReadBatch = true, 0, 0
 	}
 	window.usedSlots -= e.quotaSlots
-	e.quotaSlots = 0
+	e.sender.credit.reserveUnits -= e.reserveUnits
+	e.quotaSlots, e.reserveUnits = 0, 0
 }
 
 // discountCopy follows the refusal or the rejection of one copy, and the decision on a retry.

@@ -17,9 +17,9 @@ func (e *Envelope) addCancelRange(submitted OperationRange) {
 	e.cancelRanges = append(e.cancelRanges, submitted)
 }
 
-// hasCancelSubmission reports whether e has a submission of only cancels that its caller has not withdrawn.
+// hasCancelSubmission reports whether e waits with a submission of only cancels that its caller has not withdrawn.
 func (e *Envelope) hasCancelSubmission() bool {
-	return slices.ContainsFunc(e.cancelRanges, func(cancels OperationRange) bool { return locateRange(e.withdrawals, cancels).count() > 0 })
+	return e.isWaiting() && slices.ContainsFunc(e.cancelRanges, func(cancels OperationRange) bool { return locateRange(e.withdrawals, cancels).count() > 0 })
 }
 
 // refuseExceptCancels refuses an unsealed envelope that is not CancelOnly. If it has submissions of only cancels, it

@@ -33,8 +33,7 @@ func (h *harness) submitTagged(tag int64, operations ...protocol.Operation) (*En
 
 func TestRefusalSparesACancelThatSharesAnEnvelopeWithOrders(t *testing.T) {
 	for message, credit := range map[string]*kiwarav1.Credit{
-		outageMessage:   nil,
-		noCreditMessage: {OrderUnits: 1, CancelUnits: 400, ValidMs: 1600, Overloaded: true},
+		noCreditMessage: nil,
 		stallMessage:    {CancelUnits: 400, ValidMs: 1600},
 	} {
 		t.Run(message, func(t *testing.T) {
@@ -79,7 +78,7 @@ func TestRefusalSparesACancelThatSharesAnEnvelopeWithOrders(t *testing.T) {
 	}
 }
 
-func TestOutageRefusesTheOrdersBehindACancelThatWaits(t *testing.T) {
+func TestLackOfCreditRefusesTheOrdersBehindACancelThatWaits(t *testing.T) {
 	h := newLimitedHarness(t)
 	var envelopes []*Envelope
 	for range 30 {
@@ -93,7 +92,7 @@ func TestOutageRefusesTheOrdersBehindACancelThatWaits(t *testing.T) {
 		require.NoError(t, envelope.Err)
 		require.True(t, envelope.CancelOnly)
 	}
-	require.ErrorContains(t, lastOrder.Err, outageMessage)
+	require.ErrorContains(t, lastOrder.Err, noCreditMessage)
 }
 
 func TestSubmitReturnsTheIndexOfACancelWhoseOwnFlushSplitsItsEnvelope(t *testing.T) {

@@ -454,23 +454,30 @@ func (x *Progress) GetOwnCut() *OwnCut {
 // What each trader may submit through this gateway. If Progress, Acknowledgments or Refusal
 // lacks it, order_units is 12,288 and cancel_units 2,048.
 //
-// A trader has a token bucket that earns its share per batch interval, and holds that much plus
-// at most 32 units. It may send an envelope while the balance is positive, and the envelope's
-// cost is then subtracted, possibly below 0. An envelope costs 3 units plus one per 32-byte slot.
+// A trader has a token bucket that earns its share, and holds that of one batch interval or
+// bundle_ms, whichever is longer, plus 16 units. It may send an envelope while the balance is
+// positive, and the envelope's cost is then subtracted, possibly below 0. An envelope costs
+// 3 units plus one per 32-byte slot.
 type Credit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The share of each trader that is not in trader_credits. It is 0 while batches do not settle.
+	// The share per batch interval, rounded up. It is 0 while batches do not settle.
 	OrderUnits uint32 `protobuf:"varint,1,opt,name=order_units,json=orderUnits,proto3" json:"order_units,omitempty"`
-	// The debt up to which a cancel-only envelope may be sent.
+	// Without a balance, a trader may send cancel-only envelopes while less than this is unacknowledged.
 	CancelUnits uint32 `protobuf:"varint,2,opt,name=cancel_units,json=cancelUnits,proto3" json:"cancel_units,omitempty"`
-	// The defaults apply again after this time, unless another Credit replaces this one.
+	// After this time, bundling ends, and a client that lacks credit should send GetProgress.
 	ValidMs uint32 `protobuf:"varint,3,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
-	// If not 0, a trader with few operations should send one envelope per this many batches.
+	// bundle_ms in batches, rounded up, and at most 2. For clients of release 0.5.0 and earlier.
 	BundleBatches uint32 `protobuf:"varint,4,opt,name=bundle_batches,json=bundleBatches,proto3" json:"bundle_batches,omitempty"`
-	// The share will not rise soon, so a client should refuse what it has no credit for, not hold it.
+	// The gateway has been limited for a second. For clients of release 0.5.0 and earlier.
 	Overloaded bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
-	// The connection's traders that have another share. Only a gateway of release 0.3.0 sets it.
-	TraderCredits []*TraderCredit `protobuf:"bytes,6,rep,name=trader_credits,json=traderCredits,proto3" json:"trader_credits,omitempty"`
+	// The share. If it is 0, order_units applies.
+	UnitsPerSecond uint32 `protobuf:"varint,7,opt,name=units_per_second,json=unitsPerSecond,proto3" json:"units_per_second,omitempty"`
+	// If not 0, a connection should send envelopes of under 128 operations only once in this time.
+	BundleMs uint32 `protobuf:"varint,8,opt,name=bundle_ms,json=bundleMs,proto3" json:"bundle_ms,omitempty"`
+	// If not 0, a trader should keep its unacknowledged units below the share of this time.
+	WindowMs uint32 `protobuf:"varint,9,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	// Envelopes wait in the gateway's queue, or did within the last second, so acknowledgments can be late.
+	Limited       bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,63 +547,32 @@ func (x *Credit) GetOverloaded() bool {
 	return false
 }
 
-func (x *Credit) GetTraderCredits() []*TraderCredit {
+func (x *Credit) GetUnitsPerSecond() uint32 {
 	if x != nil {
-		return x.TraderCredits
-	}
-	return nil
-}
-
-type TraderCredit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Trader        uint32                 `protobuf:"varint,1,opt,name=trader,proto3" json:"trader,omitempty"`
-	OrderUnits    uint32                 `protobuf:"varint,2,opt,name=order_units,json=orderUnits,proto3" json:"order_units,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TraderCredit) Reset() {
-	*x = TraderCredit{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TraderCredit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TraderCredit) ProtoMessage() {}
-
-func (x *TraderCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TraderCredit.ProtoReflect.Descriptor instead.
-func (*TraderCredit) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *TraderCredit) GetTrader() uint32 {
-	if x != nil {
-		return x.Trader
+		return x.UnitsPerSecond
 	}
 	return 0
 }
 
-func (x *TraderCredit) GetOrderUnits() uint32 {
+func (x *Credit) GetBundleMs() uint32 {
 	if x != nil {
-		return x.OrderUnits
+		return x.BundleMs
 	}
 	return 0
+}
+
+func (x *Credit) GetWindowMs() uint32 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *Credit) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
 }
 
 // The gateway's estimate of the next cut. It is absent while cuts are overdue.
@@ -613,7 +589,7 @@ type NextCut struct {
 
 func (x *NextCut) Reset() {
 	*x = NextCut{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +601,7 @@ func (x *NextCut) String() string {
 func (*NextCut) ProtoMessage() {}
 
 func (x *NextCut) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +614,7 @@ func (x *NextCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextCut.ProtoReflect.Descriptor instead.
 func (*NextCut) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{6}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NextCut) GetBatch() uint64 {
@@ -676,7 +652,7 @@ type GetCatalog struct {
 
 func (x *GetCatalog) Reset() {
 	*x = GetCatalog{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +664,7 @@ func (x *GetCatalog) String() string {
 func (*GetCatalog) ProtoMessage() {}
 
 func (x *GetCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +677,7 @@ func (x *GetCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalog.ProtoReflect.Descriptor instead.
 func (*GetCatalog) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{7}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetCatalog) GetLimit() uint32 {
@@ -739,7 +715,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +727,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +740,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{8}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Catalog) GetBatch() uint64 {
@@ -805,7 +781,7 @@ type GetMarket struct {
 
 func (x *GetMarket) Reset() {
 	*x = GetMarket{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +793,7 @@ func (x *GetMarket) String() string {
 func (*GetMarket) ProtoMessage() {}
 
 func (x *GetMarket) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +806,7 @@ func (x *GetMarket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarket.ProtoReflect.Descriptor instead.
 func (*GetMarket) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{9}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetMarket) GetInstrument() uint32 {
@@ -856,7 +832,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +844,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +857,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Market) GetBatch() uint64 {
@@ -940,7 +916,7 @@ type GetTrader struct {
 
 func (x *GetTrader) Reset() {
 	*x = GetTrader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +928,7 @@ func (x *GetTrader) String() string {
 func (*GetTrader) ProtoMessage() {}
 
 func (x *GetTrader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +941,7 @@ func (x *GetTrader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrader.ProtoReflect.Descriptor instead.
 func (*GetTrader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetTrader) GetTrader() uint32 {
@@ -1012,7 +988,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1000,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1013,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trader) GetBatch() uint64 {
@@ -1093,7 +1069,7 @@ type ListTraders struct {
 
 func (x *ListTraders) Reset() {
 	*x = ListTraders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1081,7 @@ func (x *ListTraders) String() string {
 func (*ListTraders) ProtoMessage() {}
 
 func (x *ListTraders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1094,7 @@ func (x *ListTraders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTraders.ProtoReflect.Descriptor instead.
 func (*ListTraders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListTraders) GetFirstId() uint32 {
@@ -1147,7 +1123,7 @@ type TraderList struct {
 
 func (x *TraderList) Reset() {
 	*x = TraderList{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1135,7 @@ func (x *TraderList) String() string {
 func (*TraderList) ProtoMessage() {}
 
 func (x *TraderList) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1148,7 @@ func (x *TraderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderList.ProtoReflect.Descriptor instead.
 func (*TraderList) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TraderList) GetBatch() uint64 {
@@ -1209,7 +1185,7 @@ type TraderSummary struct {
 
 func (x *TraderSummary) Reset() {
 	*x = TraderSummary{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1197,7 @@ func (x *TraderSummary) String() string {
 func (*TraderSummary) ProtoMessage() {}
 
 func (x *TraderSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1210,7 @@ func (x *TraderSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderSummary.ProtoReflect.Descriptor instead.
 func (*TraderSummary) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TraderSummary) GetId() uint32 {
@@ -1282,7 +1258,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1270,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1283,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1340,7 +1316,7 @@ type GetBalances struct {
 
 func (x *GetBalances) Reset() {
 	*x = GetBalances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1328,7 @@ func (x *GetBalances) String() string {
 func (*GetBalances) ProtoMessage() {}
 
 func (x *GetBalances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1341,7 @@ func (x *GetBalances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalances.ProtoReflect.Descriptor instead.
 func (*GetBalances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBalances) GetTrader() uint32 {
@@ -1413,7 +1389,7 @@ type BalanceKey struct {
 
 func (x *BalanceKey) Reset() {
 	*x = BalanceKey{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1401,7 @@ func (x *BalanceKey) String() string {
 func (*BalanceKey) ProtoMessage() {}
 
 func (x *BalanceKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1414,7 @@ func (x *BalanceKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceKey.ProtoReflect.Descriptor instead.
 func (*BalanceKey) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BalanceKey) GetAccount() uint64 {
@@ -1468,7 +1444,7 @@ type Balances struct {
 
 func (x *Balances) Reset() {
 	*x = Balances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1456,7 @@ func (x *Balances) String() string {
 func (*Balances) ProtoMessage() {}
 
 func (x *Balances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1469,7 @@ func (x *Balances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balances.ProtoReflect.Descriptor instead.
 func (*Balances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Balances) GetBatch() uint64 {
@@ -1533,7 +1509,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1521,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1534,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Balance) GetAccount() uint64 {
@@ -1611,7 +1587,7 @@ type GetOpenOrders struct {
 
 func (x *GetOpenOrders) Reset() {
 	*x = GetOpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1599,7 @@ func (x *GetOpenOrders) String() string {
 func (*GetOpenOrders) ProtoMessage() {}
 
 func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1612,7 @@ func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrders.ProtoReflect.Descriptor instead.
 func (*GetOpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetOpenOrders) GetTrader() uint32 {
@@ -1680,7 +1656,7 @@ type OpenOrders struct {
 
 func (x *OpenOrders) Reset() {
 	*x = OpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1668,7 @@ func (x *OpenOrders) String() string {
 func (*OpenOrders) ProtoMessage() {}
 
 func (x *OpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1681,7 @@ func (x *OpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrders.ProtoReflect.Descriptor instead.
 func (*OpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenOrders) GetBatch() uint64 {
@@ -1740,7 +1716,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1728,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1741,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenOrder) GetOrder() *Order {
@@ -1802,7 +1778,7 @@ type GetOrderStatus struct {
 
 func (x *GetOrderStatus) Reset() {
 	*x = GetOrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1790,7 @@ func (x *GetOrderStatus) String() string {
 func (*GetOrderStatus) ProtoMessage() {}
 
 func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1803,7 @@ func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderStatus.ProtoReflect.Descriptor instead.
 func (*GetOrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetOrderStatus) GetTrader() uint32 {
@@ -1872,7 +1848,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1860,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1873,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OrderStatus) GetBatch() uint64 {
@@ -1989,7 +1965,7 @@ type GetHistory struct {
 
 func (x *GetHistory) Reset() {
 	*x = GetHistory{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +1977,7 @@ func (x *GetHistory) String() string {
 func (*GetHistory) ProtoMessage() {}
 
 func (x *GetHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +1990,7 @@ func (x *GetHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistory.ProtoReflect.Descriptor instead.
 func (*GetHistory) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHistory) GetTrader() uint32 {
@@ -2125,7 +2101,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2113,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2126,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *History) GetBatch() uint64 {
@@ -2197,7 +2173,7 @@ type GetNetworkStatus struct {
 
 func (x *GetNetworkStatus) Reset() {
 	*x = GetNetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2185,7 @@ func (x *GetNetworkStatus) String() string {
 func (*GetNetworkStatus) ProtoMessage() {}
 
 func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2198,7 @@ func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatus.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
 }
 
 type NetworkStatus struct {
@@ -2251,7 +2227,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2239,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2252,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NetworkStatus) GetProgress() *Progress {
@@ -2361,7 +2337,7 @@ type BatchStatus struct {
 
 func (x *BatchStatus) Reset() {
 	*x = BatchStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2349,7 @@ func (x *BatchStatus) String() string {
 func (*BatchStatus) ProtoMessage() {}
 
 func (x *BatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2362,7 @@ func (x *BatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchStatus.ProtoReflect.Descriptor instead.
 func (*BatchStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BatchStatus) GetBatch() uint64 {
@@ -2453,7 +2429,7 @@ type GetDepth struct {
 
 func (x *GetDepth) Reset() {
 	*x = GetDepth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2441,7 @@ func (x *GetDepth) String() string {
 func (*GetDepth) ProtoMessage() {}
 
 func (x *GetDepth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2454,7 @@ func (x *GetDepth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepth.ProtoReflect.Descriptor instead.
 func (*GetDepth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetDepth) GetInstrument() uint32 {
@@ -2523,7 +2499,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2511,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2524,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Depth) GetBatch() uint64 {
@@ -2593,7 +2569,7 @@ type GetTrades struct {
 
 func (x *GetTrades) Reset() {
 	*x = GetTrades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2581,7 @@ func (x *GetTrades) String() string {
 func (*GetTrades) ProtoMessage() {}
 
 func (x *GetTrades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2594,7 @@ func (x *GetTrades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrades.ProtoReflect.Descriptor instead.
 func (*GetTrades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTrades) GetInstrument() uint32 {
@@ -2655,7 +2631,7 @@ type Trades struct {
 
 func (x *Trades) Reset() {
 	*x = Trades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2643,7 @@ func (x *Trades) String() string {
 func (*Trades) ProtoMessage() {}
 
 func (x *Trades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2656,7 @@ func (x *Trades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trades.ProtoReflect.Descriptor instead.
 func (*Trades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Trades) GetBatch() uint64 {
@@ -2717,7 +2693,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2705,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2718,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Trade) GetBatch() uint64 {
@@ -2784,7 +2760,7 @@ type FindBatch struct {
 
 func (x *FindBatch) Reset() {
 	*x = FindBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2772,7 @@ func (x *FindBatch) String() string {
 func (*FindBatch) ProtoMessage() {}
 
 func (x *FindBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2785,7 @@ func (x *FindBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatch.ProtoReflect.Descriptor instead.
 func (*FindBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindBatch) GetTimeMs() uint64 {
@@ -2830,7 +2806,7 @@ type FoundBatch struct {
 
 func (x *FoundBatch) Reset() {
 	*x = FoundBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2818,7 @@ func (x *FoundBatch) String() string {
 func (*FoundBatch) ProtoMessage() {}
 
 func (x *FoundBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2831,7 @@ func (x *FoundBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundBatch.ProtoReflect.Descriptor instead.
 func (*FoundBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FoundBatch) GetBatch() uint64 {
@@ -2885,7 +2861,7 @@ type GetBalanceProof struct {
 
 func (x *GetBalanceProof) Reset() {
 	*x = GetBalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2873,7 @@ func (x *GetBalanceProof) String() string {
 func (*GetBalanceProof) ProtoMessage() {}
 
 func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2886,7 @@ func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceProof.ProtoReflect.Descriptor instead.
 func (*GetBalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBalanceProof) GetTrader() uint32 {
@@ -2944,7 +2920,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +2932,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +2945,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{39}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BalanceProof) GetProof() []byte {
@@ -3002,7 +2978,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\bnext_cut\x18\x04 \x01(\v2\x12.kiwara.v1.NextCutR\anextCut\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12'\n" +
 	"\x0fcut_certificate\x18\x06 \x01(\fR\x0ecutCertificate\x12*\n" +
-	"\aown_cut\x18\a \x01(\v2\x11.kiwara.v1.OwnCutR\x06ownCut\"\xee\x01\n" +
+	"\aown_cut\x18\a \x01(\v2\x11.kiwara.v1.OwnCutR\x06ownCut\"\xb2\x02\n" +
 	"\x06Credit\x12\x1f\n" +
 	"\vorder_units\x18\x01 \x01(\rR\n" +
 	"orderUnits\x12!\n" +
@@ -3011,12 +2987,12 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x0ebundle_batches\x18\x04 \x01(\rR\rbundleBatches\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
-	"overloaded\x12>\n" +
-	"\x0etrader_credits\x18\x06 \x03(\v2\x17.kiwara.v1.TraderCreditR\rtraderCredits\"G\n" +
-	"\fTraderCredit\x12\x16\n" +
-	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x1f\n" +
-	"\vorder_units\x18\x02 \x01(\rR\n" +
-	"orderUnits\"a\n" +
+	"overloaded\x12(\n" +
+	"\x10units_per_second\x18\a \x01(\rR\x0eunitsPerSecond\x12\x1b\n" +
+	"\tbundle_ms\x18\b \x01(\rR\bbundleMs\x12\x1b\n" +
+	"\twindow_ms\x18\t \x01(\rR\bwindowMs\x12\x18\n" +
+	"\alimited\x18\n" +
+	" \x01(\bR\alimitedJ\x04\b\x06\x10\a\"a\n" +
 	"\aNextCut\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\rR\n" +
@@ -3279,7 +3255,7 @@ func file_kiwara_v1_queries_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_queries_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_kiwara_v1_queries_proto_goTypes = []any{
 	(OrderState)(0),          // 0: kiwara.v1.OrderState
 	(RecordKind)(0),          // 1: kiwara.v1.RecordKind
@@ -3288,93 +3264,91 @@ var file_kiwara_v1_queries_proto_goTypes = []any{
 	(*OwnCut)(nil),           // 4: kiwara.v1.OwnCut
 	(*Progress)(nil),         // 5: kiwara.v1.Progress
 	(*Credit)(nil),           // 6: kiwara.v1.Credit
-	(*TraderCredit)(nil),     // 7: kiwara.v1.TraderCredit
-	(*NextCut)(nil),          // 8: kiwara.v1.NextCut
-	(*GetCatalog)(nil),       // 9: kiwara.v1.GetCatalog
-	(*Catalog)(nil),          // 10: kiwara.v1.Catalog
-	(*GetMarket)(nil),        // 11: kiwara.v1.GetMarket
-	(*Market)(nil),           // 12: kiwara.v1.Market
-	(*GetTrader)(nil),        // 13: kiwara.v1.GetTrader
-	(*Trader)(nil),           // 14: kiwara.v1.Trader
-	(*ListTraders)(nil),      // 15: kiwara.v1.ListTraders
-	(*TraderList)(nil),       // 16: kiwara.v1.TraderList
-	(*TraderSummary)(nil),    // 17: kiwara.v1.TraderSummary
-	(*AccountRange)(nil),     // 18: kiwara.v1.AccountRange
-	(*GetBalances)(nil),      // 19: kiwara.v1.GetBalances
-	(*BalanceKey)(nil),       // 20: kiwara.v1.BalanceKey
-	(*Balances)(nil),         // 21: kiwara.v1.Balances
-	(*Balance)(nil),          // 22: kiwara.v1.Balance
-	(*GetOpenOrders)(nil),    // 23: kiwara.v1.GetOpenOrders
-	(*OpenOrders)(nil),       // 24: kiwara.v1.OpenOrders
-	(*OpenOrder)(nil),        // 25: kiwara.v1.OpenOrder
-	(*GetOrderStatus)(nil),   // 26: kiwara.v1.GetOrderStatus
-	(*OrderStatus)(nil),      // 27: kiwara.v1.OrderStatus
-	(*GetHistory)(nil),       // 28: kiwara.v1.GetHistory
-	(*History)(nil),          // 29: kiwara.v1.History
-	(*GetNetworkStatus)(nil), // 30: kiwara.v1.GetNetworkStatus
-	(*NetworkStatus)(nil),    // 31: kiwara.v1.NetworkStatus
-	(*BatchStatus)(nil),      // 32: kiwara.v1.BatchStatus
-	(*GetDepth)(nil),         // 33: kiwara.v1.GetDepth
-	(*Depth)(nil),            // 34: kiwara.v1.Depth
-	(*GetTrades)(nil),        // 35: kiwara.v1.GetTrades
-	(*Trades)(nil),           // 36: kiwara.v1.Trades
-	(*Trade)(nil),            // 37: kiwara.v1.Trade
-	(*FindBatch)(nil),        // 38: kiwara.v1.FindBatch
-	(*FoundBatch)(nil),       // 39: kiwara.v1.FoundBatch
-	(*GetBalanceProof)(nil),  // 40: kiwara.v1.GetBalanceProof
-	(*BalanceProof)(nil),     // 41: kiwara.v1.BalanceProof
-	(*Asset)(nil),            // 42: kiwara.v1.Asset
-	(*Instrument)(nil),       // 43: kiwara.v1.Instrument
-	(*MarketData)(nil),       // 44: kiwara.v1.MarketData
-	(*Band)(nil),             // 45: kiwara.v1.Band
-	(*TraderKey)(nil),        // 46: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),     // 47: kiwara.v1.TraderStatus
-	(*Limit)(nil),            // 48: kiwara.v1.Limit
-	(*Order)(nil),            // 49: kiwara.v1.Order
-	(CloseReason)(0),         // 50: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 51: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 52: kiwara.v1.SettledBatch
-	(*Level)(nil),            // 53: kiwara.v1.Level
+	(*NextCut)(nil),          // 7: kiwara.v1.NextCut
+	(*GetCatalog)(nil),       // 8: kiwara.v1.GetCatalog
+	(*Catalog)(nil),          // 9: kiwara.v1.Catalog
+	(*GetMarket)(nil),        // 10: kiwara.v1.GetMarket
+	(*Market)(nil),           // 11: kiwara.v1.Market
+	(*GetTrader)(nil),        // 12: kiwara.v1.GetTrader
+	(*Trader)(nil),           // 13: kiwara.v1.Trader
+	(*ListTraders)(nil),      // 14: kiwara.v1.ListTraders
+	(*TraderList)(nil),       // 15: kiwara.v1.TraderList
+	(*TraderSummary)(nil),    // 16: kiwara.v1.TraderSummary
+	(*AccountRange)(nil),     // 17: kiwara.v1.AccountRange
+	(*GetBalances)(nil),      // 18: kiwara.v1.GetBalances
+	(*BalanceKey)(nil),       // 19: kiwara.v1.BalanceKey
+	(*Balances)(nil),         // 20: kiwara.v1.Balances
+	(*Balance)(nil),          // 21: kiwara.v1.Balance
+	(*GetOpenOrders)(nil),    // 22: kiwara.v1.GetOpenOrders
+	(*OpenOrders)(nil),       // 23: kiwara.v1.OpenOrders
+	(*OpenOrder)(nil),        // 24: kiwara.v1.OpenOrder
+	(*GetOrderStatus)(nil),   // 25: kiwara.v1.GetOrderStatus
+	(*OrderStatus)(nil),      // 26: kiwara.v1.OrderStatus
+	(*GetHistory)(nil),       // 27: kiwara.v1.GetHistory
+	(*History)(nil),          // 28: kiwara.v1.History
+	(*GetNetworkStatus)(nil), // 29: kiwara.v1.GetNetworkStatus
+	(*NetworkStatus)(nil),    // 30: kiwara.v1.NetworkStatus
+	(*BatchStatus)(nil),      // 31: kiwara.v1.BatchStatus
+	(*GetDepth)(nil),         // 32: kiwara.v1.GetDepth
+	(*Depth)(nil),            // 33: kiwara.v1.Depth
+	(*GetTrades)(nil),        // 34: kiwara.v1.GetTrades
+	(*Trades)(nil),           // 35: kiwara.v1.Trades
+	(*Trade)(nil),            // 36: kiwara.v1.Trade
+	(*FindBatch)(nil),        // 37: kiwara.v1.FindBatch
+	(*FoundBatch)(nil),       // 38: kiwara.v1.FoundBatch
+	(*GetBalanceProof)(nil),  // 39: kiwara.v1.GetBalanceProof
+	(*BalanceProof)(nil),     // 40: kiwara.v1.BalanceProof
+	(*Asset)(nil),            // 41: kiwara.v1.Asset
+	(*Instrument)(nil),       // 42: kiwara.v1.Instrument
+	(*MarketData)(nil),       // 43: kiwara.v1.MarketData
+	(*Band)(nil),             // 44: kiwara.v1.Band
+	(*TraderKey)(nil),        // 45: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),     // 46: kiwara.v1.TraderStatus
+	(*Limit)(nil),            // 47: kiwara.v1.Limit
+	(*Order)(nil),            // 48: kiwara.v1.Order
+	(CloseReason)(0),         // 49: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 50: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 51: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 52: kiwara.v1.Level
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	3,  // 0: kiwara.v1.GetProgress.seen_cut:type_name -> kiwara.v1.SeenCut
 	6,  // 1: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
-	8,  // 2: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
+	7,  // 2: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
 	4,  // 3: kiwara.v1.Progress.own_cut:type_name -> kiwara.v1.OwnCut
-	7,  // 4: kiwara.v1.Credit.trader_credits:type_name -> kiwara.v1.TraderCredit
-	42, // 5: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
-	43, // 6: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
-	44, // 7: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	44, // 8: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
-	45, // 9: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
-	46, // 10: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	18, // 11: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	47, // 12: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
-	48, // 13: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
-	17, // 14: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	46, // 15: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	47, // 16: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	20, // 17: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	22, // 18: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	20, // 19: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	25, // 20: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	49, // 21: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 22: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	49, // 23: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	50, // 24: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	51, // 25: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 26: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	52, // 27: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	5,  // 28: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	32, // 29: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	53, // 30: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	53, // 31: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	37, // 32: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	41, // 4: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
+	42, // 5: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
+	43, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
+	43, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	44, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
+	45, // 9: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	17, // 10: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	46, // 11: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	47, // 12: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
+	16, // 13: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	45, // 14: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	46, // 15: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	19, // 16: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	21, // 17: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	19, // 18: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	24, // 19: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	48, // 20: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 21: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	48, // 22: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	49, // 23: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	50, // 24: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 25: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	51, // 26: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	5,  // 27: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	31, // 28: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	52, // 29: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	52, // 30: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	36, // 31: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }
@@ -3383,27 +3357,27 @@ func file_kiwara_v1_queries_proto_init() {
 		return
 	}
 	file_kiwara_v1_records_proto_init()
+	file_kiwara_v1_queries_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[7].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[8].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[10].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[11].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[12].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[13].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[14].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[17].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[16].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[21].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[26].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[25].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[28].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[29].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[30].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[31].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_queries_proto_rawDesc), len(file_kiwara_v1_queries_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

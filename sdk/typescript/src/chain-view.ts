@@ -19,6 +19,8 @@ const MAX_STANDBY_LEAD_BATCHES = 2n;
 const MAX_GAP_BATCHES = 5;
 /** The part of the default expiry that the lag of `cutBatch` may use up. It covers the batches that an idle stream skips. */
 export const EXPIRY_MARGIN_BATCHES = 15;
+/** Keeps the time for a failover or a gateway's queue at short batch intervals. */
+export const MIN_EXPIRY_MARGIN_MS = 3000;
 /** The part of a shorter expiry that is kept for the delivery, unless that exceeds two thirds of it. */
 const DELIVERY_BATCHES = 10;
 /** The matchers' clocks may be this much faster than the client's. */

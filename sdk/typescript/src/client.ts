@@ -1,7 +1,7 @@
 import { checkNoExtraArguments, checkProperties } from "./arguments.js";
 import { checkRange, checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
-import { EXPIRY_MARGIN_BATCHES, minBatch } from "./chain-view.js";
+import { EXPIRY_MARGIN_BATCHES, MIN_EXPIRY_MARGIN_MS, minBatch } from "./chain-view.js";
 import { CutBound, MAX_CLOCK_LEAD_MS } from "./cut-bound.js";
 import { createUnavailableError, EnvelopeError, GatewayError } from "./errors.js";
 import { confirmExpiries } from "./expiry.js";
@@ -71,9 +71,10 @@ export class Client {
   readonly #generateOrderId = createOrderIdGenerator();
 
   private constructor(options: ClientOptions) {
-    const { network, trader, afterBatch, onSettlement } = options;
-    const { max_unsettled_batches, max_expiry_batches } = network.file.parameters;
-    const { expiryBatches = Math.min(max_unsettled_batches + EXPIRY_MARGIN_BATCHES, max_expiry_batches) } = options;
+    const { network, trader, afterBatch, onSettlement, holdsDuringOverload = false } = options;
+    const { batch_interval_ms, max_unsettled_batches, max_expiry_batches } = network.file.parameters;
+    const marginBatches = Math.max(EXPIRY_MARGIN_BATCHES, Math.floor(MIN_EXPIRY_MARGIN_MS / batch_interval_ms));
+    const { expiryBatches = Math.min(max_unsettled_batches + marginBatches, max_expiry_batches) } = options;
     this.#expiryBatches = checkRange("expiryBatches", expiryBatches, 1, max_expiry_batches);
     this.#network = network;
     this.#session = new Session(options, options.verifySettlements);
@@ -97,7 +98,7 @@ export class Client {
     this.#settlements.closed.catch((error) => this.#session.stop(error));
     if (trader) {
       this.#session.view.expiryBatches = Number(this.#expiryBatches);
-      const outbox = new Outbox(this.#session, subscription, network, trader, this.#expiryBatches);
+      const outbox = new Outbox(this.#session, subscription, network, trader, this.#expiryBatches, holdsDuringOverload);
       this.#trading = { trader: trader.id, outbox };
       this.#session.channels.set(0n, this.#trading.outbox);
     }

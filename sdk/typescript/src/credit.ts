@@ -1,18 +1,21 @@
 import { create } from "@bufbuild/protobuf";
-import { GatewayError } from "./errors.js";
+import { createUnavailableError, GatewayError } from "./errors.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import { type Credit, CreditSchema } from "./generated/kiwara/v1/queries_pb.js";
 
 export const ENVELOPE_UNITS = 3;
-const DEFAULT_CREDIT = create(CreditSchema, { orderUnits: 12288, cancelUnits: 2048 });
-/** Lets a light trader save for an envelope that covers two batches. */
-const EXTRA_BURST_UNITS = 32;
+const DEFAULT_CREDIT = create(CreditSchema, { orderUnits: 12288, cancelUnits: 2048, validMs: 60_000 });
+/** Lets a light trader save for an envelope. */
+const EXTRA_BURST_UNITS = 16;
+/** Lets it send one before the previous is acknowledged. */
+const EXTRA_WINDOW_SLOTS = 4;
 /** Bounds the delay that a gateway can ask for. */
-export const MAX_BUNDLE_BATCHES = 2;
-/** Bounds what a trader earns while it awaits a cut. No new share reaches it while the exchange or the client lags. */
-const MAX_INTERVALS_PER_CUT = 2;
-/** The time after which a running gateway turns a limit into an overload or a stall. */
-const MAX_HOLD_INTERVALS = 8;
+const MAX_BUNDLE_PERIOD_MS = 2000;
+/** A trader's window without a connection. The next gateway gets all of it at once. */
+const MAX_OFFLINE_UNITS = 2048;
+/** An order waits for credit for this long, or HOLD_INTERVALS if that is longer, plus the bundle period. */
+const MIN_HOLD_TIMEOUT_MS = 1000;
+const HOLD_INTERVALS = 2;
 
 /** The padded size of an envelope with `operationCount` operations. */
 export function computeSlots(operationCount: number): number {
@@ -26,85 +29,109 @@ export function computeUnits(operationCount: number, slotUnits = 1): number {
 
 /**
  * A trader's token bucket, which earns the share that the gateway grants. An envelope may be sealed while the balance
- * is positive, and one of cancels while the debt is below `cancelUnits`.
+ * is positive and the window has room, and one of cancels also while the reserve has room.
  */
 export class CreditAccount {
-  balance = Infinity;
+  /** The cost of the unsealed bundles. */
+  queuedUnits = 0;
+  /** The cost of the unacknowledged cancels that were not charged to the balance. */
+  reserveUnits = 0;
+  /** Set from when an order has waited too long until the bucket is full. Orders then do not wait. */
+  isShedding = false;
+  #balance = Infinity;
   #announced = DEFAULT_CREDIT;
-  #announcedAtMs = 0;
   #expiresAtMs = 0;
-  /** Whether the trader has run out of balance under `#announced`. */
-  #isExhausted = false;
   #refilledAtMs = 0;
-  /** `#earnedIntervals` have been credited since this cut, while the trader awaited an acknowledgment. */
-  #cutBatch = 0n;
-  #earnedIntervals = 0;
 
-  constructor(public intervalMs: number) {}
+  /** `window` counts the trader's unacknowledged slots. */
+  constructor(
+    public intervalMs: number,
+    private readonly window: { usedSlots: number },
+    private readonly isConnected: () => boolean,
+  ) {}
 
-  get credit(): Credit {
-    return Date.now() < this.#expiresAtMs ? this.#announced : DEFAULT_CREDIT;
+  get isCurrent(): boolean {
+    return Date.now() < this.#expiresAtMs;
   }
 
-  /** The units per batch interval. The connection has one trader. */
-  get share(): number {
-    const { orderUnits, traderCredits } = this.credit;
-    return traderCredits[0]?.orderUnits ?? orderUnits;
+  get isStalled(): boolean {
+    return this.#sharePerMs === 0 && this.isCurrent;
   }
 
-  get isOverloaded(): boolean {
-    const { overloaded, orderUnits } = this.credit;
-    return overloaded || orderUnits === 0;
+  get bundlePeriodMs(): number {
+    return this.isCurrent ? Math.min(this.#announced.bundleMs, MAX_BUNDLE_PERIOD_MS) : 0;
+  }
+
+  get holdTimeoutMs(): number {
+    return Math.max(MIN_HOLD_TIMEOUT_MS, HOLD_INTERVALS * this.intervalMs) + this.bundlePeriodMs;
+  }
+
+  get #sharePerMs(): number {
+    return this.#announced.unitsPerSecond / 1000 || this.#announced.orderUnits / this.intervalMs;
+  }
+
+  /** Is true if nothing is unacknowledged, so that a trader can always send one envelope. */
+  get #hasWindowRoom(): boolean {
+    if (!this.isConnected()) {
+      return this.window.usedSlots + this.queuedUnits <= MAX_OFFLINE_UNITS;
+    }
+    const { windowMs, bundleMs } = this.#announced;
+    return (
+      windowMs === 0 ||
+      this.window.usedSlots - this.reserveUnits <= this.#sharePerMs * (windowMs + bundleMs) + EXTRA_WINDOW_SLOTS
+    );
   }
 
   setCredit(credit: Credit | undefined, intervalMs: number): void {
     this.#announced = credit ?? DEFAULT_CREDIT;
-    this.#announcedAtMs = Date.now();
     this.#expiresAtMs = Date.now() + this.#announced.validMs;
-    this.#isExhausted = false;
     this.intervalMs = intervalMs;
   }
 
-  /** During a stall, the rate for cancels repays a debt. An overload does not expire while the trader awaits a cut. */
-  refill(cutBatch: bigint, hasUnacknowledged: boolean): void {
-    const { share } = this;
-    let intervalCount = Math.max(0, Date.now() - this.#refilledAtMs) / this.intervalMs;
-    if (!hasUnacknowledged || cutBatch !== this.#cutBatch) {
-      this.#cutBatch = cutBatch;
-      this.#earnedIntervals = 0;
-    } else {
-      intervalCount = Math.min(intervalCount, MAX_INTERVALS_PER_CUT - this.#earnedIntervals);
-      this.#earnedIntervals += intervalCount;
-      if (this.isOverloaded) {
-        this.#expiresAtMs = Date.now() + this.#announced.validMs;
-      }
-    }
-    const capacity = share + Math.min(MAX_BUNDLE_BATCHES * share, EXTRA_BURST_UNITS);
-    this.balance = Math.min(this.balance + (share || this.credit.cancelUnits) * intervalCount, capacity);
+  refill(): void {
+    const capacity = this.#sharePerMs * Math.max(this.intervalMs, this.bundlePeriodMs) + EXTRA_BURST_UNITS;
+    const earnedUnits = this.#sharePerMs * Math.max(0, Date.now() - this.#refilledAtMs);
+    this.#balance = Math.min(this.#balance + earnedUnits, capacity);
     this.#refilledAtMs = Date.now();
+    if (this.#balance === capacity && this.queuedUnits < capacity && this.#hasWindowRoom) {
+      this.isShedding = false;
+    }
   }
 
-  /**
-   * Refuses orders once the trader has exhausted a credit that no gateway replaces in time. They would otherwise
-   * accumulate, and leave at once under the open share of a restarted gateway.
-   */
-  checkOutage(isCancelOnly: boolean, hasUnacknowledged: boolean): GatewayError | undefined {
-    const timeoutMs = Math.max(this.#announced.validMs, MAX_HOLD_INTERVALS * this.intervalMs);
-    if (isCancelOnly || !this.#isExhausted || !hasUnacknowledged || Date.now() - this.#announcedAtMs < timeoutMs) {
-      return undefined;
-    }
-    const message = "the trader has used its credit, and no gateway has renewed it";
-    return new GatewayError({ code: ErrorCode.OVERLOADED, message, retryAfterMs: this.intervalMs });
+  /** Returns an error if a new order must not wait for credit. */
+  checkAdmission(): GatewayError | undefined {
+    this.refill();
+    // An old credit is renewed by an acknowledgment, or else once an order waits.
+    const isKnown = this.isCurrent || this.window.usedSlots > 0;
+    const isExhausted = (isKnown && this.#balance <= this.queuedUnits) || (!this.isConnected() && !this.#hasWindowRoom);
+    return this.isStalled || (this.isShedding && isExhausted) ? this.#createRefusal() : undefined;
   }
 
-  /** Returns an error unless `balance` allows another envelope. */
-  checkBalance(balance: number, isCancelOnly: boolean): GatewayError | undefined {
-    const { share } = this;
-    if ((isCancelOnly && balance + this.credit.cancelUnits > 0) || (share > 0 && balance > 0)) {
-      return undefined;
+  /** Returns an error if a bundle must wait for credit. */
+  checkBundle(isCancelOnly: boolean): GatewayError | undefined {
+    const hasCredit = this.#sharePerMs > 0 && this.#balance > 0 && this.#hasWindowRoom;
+    return hasCredit || this.#canUseReserve(isCancelOnly) ? undefined : this.#createRefusal();
+  }
+
+  /** Returns the part of `units` that it has added to `reserveUnits`. */
+  chargeEnvelope(units: number, isCancelOnly: boolean): number {
+    const reserveUnits = this.#canUseReserve(isCancelOnly) ? units : 0;
+    this.reserveUnits += reserveUnits;
+    this.#balance -= units - reserveUnits;
+    return reserveUnits;
+  }
+
+  #canUseReserve(isCancelOnly: boolean): boolean {
+    return isCancelOnly && this.reserveUnits < this.#announced.cancelUnits;
+  }
+
+  #createRefusal(): GatewayError {
+    if (!this.isConnected()) {
+      const cause = `no gateway is connected, and more than ${MAX_OFFLINE_UNITS} units of the trader's operations wait`;
+      return createUnavailableError(cause);
     }
-    this.#isExhausted ||= share > 0 && Date.now() < this.#expiresAtMs;
-    const message = share === 0 ? "the gateway reports that batches do not settle" : "the trader has used its credit";
+    const message =
+      this.#sharePerMs === 0 ? "the gateway reports that batches do not settle" : "the trader has used its credit";
     return new GatewayError({ code: ErrorCode.OVERLOADED, message, retryAfterMs: this.intervalMs });
   }
 }

@@ -1,6 +1,7 @@
 import { type BackoffPolicy, drawRetryDelayMs } from "./backoff.js";
 
-const DIAL_BACKOFF: BackoffPolicy = { initialMs: 100, maxMs: 1000 };
+const IDLE_BACKOFF: BackoffPolicy = { initialMs: 100, maxMs: 1000 };
+const URGENT_BACKOFF: BackoffPolicy = { initialMs: 100, maxMs: 400 };
 /** The time without a dial after which the backoff starts again. It exceeds the longest delay. */
 const MEMORY_MS = 3000;
 
@@ -18,7 +19,7 @@ export class DialPacer {
     return Math.max(this.#nextDialAtMs - performance.now(), 0);
   }
 
-  recordDial(gatewayCount: number): void {
+  recordDial(gatewayCount: number, isUrgent: boolean): void {
     const nowMs = performance.now();
     if (nowMs - this.#dialedAtMs > MEMORY_MS) {
       this.#dialCount = 0;
@@ -26,7 +27,8 @@ export class DialPacer {
     this.#dialCount++;
     this.#dialedAtMs = nowMs;
     if (this.#dialCount >= gatewayCount) {
-      this.#nextDialAtMs = nowMs + drawRetryDelayMs(DIAL_BACKOFF, this.#dialCount - gatewayCount);
+      this.#nextDialAtMs =
+        nowMs + drawRetryDelayMs(isUrgent ? URGENT_BACKOFF : IDLE_BACKOFF, this.#dialCount - gatewayCount);
     }
   }
 }

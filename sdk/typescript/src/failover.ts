@@ -45,6 +45,8 @@ export class Failover {
   readonly timers = new Timers();
   /** The last failure of each gateway as or instead of the primary. */
   readonly failures = new Map<Endpoint, Error>();
+  /** Until then, operations that were submitted without a connection can wait, so the backoff of dials is shorter. */
+  urgentUntilMs = -Infinity;
   #pacer = new DialPacer();
   /** Set while a dial waits for `#pacer`. */
   #isDialDeferred = false;
@@ -199,7 +201,7 @@ export class Failover {
 
   /** Also schedules a hedge, so that a client without a primary never waits for a connection timeout. */
   #dialEndpoint(endpoint: Endpoint): void {
-    this.#pacer.recordDial(this.gateways.endpoints.length);
+    this.#pacer.recordDial(this.gateways.endpoints.length, performance.now() < this.urgentUntilMs);
     try {
       const link: Link = new Link(endpoint, this.gateways.selectUrl(endpoint), this.backoff, {
         handleMessage: (message) => this.handler.handleMessage(link, message),

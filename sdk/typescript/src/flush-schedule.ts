@@ -13,9 +13,6 @@ const LATE_CUT_SHARE = 1 / 20;
 const CUT_DRIFT_SHARE = 1 / 50;
 /** How long an announcement is used. */
 const MAX_AGE_BATCHES = 5;
-/** The count at which an envelope's cost is small beside its operations. */
-const LARGE_ENVELOPE_OPERATIONS = 32;
-const PHASE_COUNT = 1 << 16;
 
 /**
  * Decides how long the first operation after a flush waits for others. An envelope's time of arrival within a batch has
@@ -25,9 +22,8 @@ export class FlushSchedule {
   /** The last time to send an envelope for the cut of `batch` is between `deadlineMs` and `uncertaintyMs` after it. */
   #cut = { batch: 0, deadlineMs: -Infinity, uncertaintyMs: 0, intervalMs: 0 };
   #flushedAtMs = -Infinity;
-  #hadLargeEnvelope = false;
-  /** While the gateway asks for bundling, selects the client's batches and its time within them. */
-  readonly #phase = Math.floor(Math.random() * PHASE_COUNT);
+  /** When small bundles may next leave. It is undefined unless the gateway asks for bundling. */
+  #bundleDueAtMs?: number;
 
   /** Postpones the deadline only gradually, because a message that waited in a buffer makes it appear later than it is. */
   observeNextCut(nextCut: NextCut | undefined, roundTripMs: number): void {
@@ -42,39 +38,43 @@ export class FlushSchedule {
     this.#cut = { batch, deadlineMs: announcedMs - uncertaintyMs, uncertaintyMs, intervalMs };
   }
 
-  observeFlush(maxOperationCount: number): void {
+  /** Starts another bundle period if the flush has sent the bundles. */
+  observeFlush(hasSentBundles: boolean, bundlePeriodMs: number): void {
     this.#flushedAtMs = performance.now();
-    this.#hadLargeEnvelope = maxOperationCount >= LARGE_ENVELOPE_OPERATIONS;
+    if (hasSentBundles && this.#bundleDueAtMs !== undefined) {
+      this.#bundleDueAtMs = performance.now() + bundlePeriodMs;
+    }
   }
 
   /**
-   * Waits for MIN_INTERVAL_MS since the last flush, or for a random part of the slack before the next cut. With
-   * `bundleBatches`, it allows one flush in that many batches.
+   * Returns for how long small bundles must still wait. It shortens the first period at random, since all clients learn
+   * of it at once.
    */
-  computeDelayMs(bundleBatches: number, intervalMs: number): number {
-    if (bundleBatches > 0 && !this.#hadLargeEnvelope) {
-      return this.#computeBundleDelayMs(bundleBatches, intervalMs);
+  computeBundleDelayMs(bundlePeriodMs: number): number {
+    if (bundlePeriodMs === 0) {
+      this.#bundleDueAtMs = undefined;
+      return 0;
+    }
+    this.#bundleDueAtMs ??= performance.now() + drawBetween(0, bundlePeriodMs);
+    return Math.min(Math.max(this.#bundleDueAtMs - performance.now(), 0), bundlePeriodMs);
+  }
+
+  /**
+   * Waits for the end of the bundle period, or else for MIN_INTERVAL_MS since the last flush, or for a random part of
+   * the slack before the next cut.
+   */
+  computeDelayMs(bundlePeriodMs: number): number {
+    if (bundlePeriodMs > 0) {
+      return this.computeBundleDelayMs(bundlePeriodMs);
     }
     const slackMs = this.#computeSlackMs();
     return Math.max(MIN_INTERVAL_MS - (performance.now() - this.#flushedAtMs), drawBetween(slackMs / 2, slackMs));
   }
 
-  #computeBundleDelayMs(batchCount: number, intervalMs: number): number {
-    const leadMs = intervalMs * (CUT_MARGIN_SHARE + ((1 / 2 - CUT_MARGIN_SHARE) * this.#phase) / PHASE_COUNT);
-    const waitMs = this.#computeWaitMs(leadMs);
-    if (!waitMs) {
-      // The wait is unknown while cuts are overdue, when more envelopes would do the most harm.
-      return batchCount * intervalMs;
-    }
-    const cut = this.#cut;
-    const batch = cut.batch + Math.round((performance.now() + waitMs + leadMs - cut.deadlineMs) / cut.intervalMs);
-    return waitMs + ((batch + this.#phase) % batchCount) * cut.intervalMs;
-  }
-
-  /** Returns the time until `leadMs` before the next deadline, if that is known. */
-  #computeWaitMs(leadMs: number): number | undefined {
+  /** Returns the time until the next deadline, if that is known. */
+  #computeWaitMs(): number | undefined {
     const { deadlineMs, intervalMs } = this.#cut;
-    const waitMs = deadlineMs - performance.now() - leadMs;
+    const waitMs = deadlineMs - performance.now();
     const isKnown = intervalMs > 0 && waitMs >= -MAX_AGE_BATCHES * intervalMs;
     return isKnown ? ((waitMs % intervalMs) + intervalMs) % intervalMs : undefined;
   }
@@ -82,7 +82,7 @@ export class FlushSchedule {
   /** Returns how long an operation can be held without changing its batch. */
   #computeSlackMs(): number {
     const { intervalMs, uncertaintyMs } = this.#cut;
-    const waitMs = this.#computeWaitMs(0);
+    const waitMs = this.#computeWaitMs();
     if (waitMs === undefined || waitMs > intervalMs * (1 - LATE_CUT_SHARE) - uncertaintyMs) {
       return 0;
     }

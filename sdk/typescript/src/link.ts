@@ -56,6 +56,8 @@ export class Link {
   hasHello = false;
   isStandby = false;
   isKeyReadOnly = false;
+  /** `limited` of the gateway's last Credit. */
+  isLimited = false;
   /** Set once a stream has advanced here by a batch with a trader's records. */
   hasDeliveredRecords = false;
   readonly openedAtMs = performance.now();

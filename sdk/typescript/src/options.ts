@@ -17,8 +17,13 @@ export interface ClientOptions extends SessionOptions {
   afterBatch?: bigint;
   /** The `seenCut` of an earlier client. This one stops with BATCH_LOST if the network's chain contradicts it. */
   seenCut?: SeenCut;
-  /** Bounds how many batches after the last known cut a sent operation can take effect. The default is 25. */
+  /** Bounds how many batches after the last known cut a sent operation can take effect. The default lasts about 5 s. */
   expiryBatches?: number;
+  /**
+   * Keeps submissions without credit queued, in order, for the delivery timeout of 5 s, unless they delay a cancel. Set
+   * it if you would otherwise submit them again, which loses their order.
+   */
+  holdsDuringOverload?: boolean;
   /** How long `Client.connect` keeps trying the gateways. The default is 10 s. */
   connectTimeoutMs?: number;
   /**
@@ -74,11 +79,13 @@ export function checkClientOptions(options: ClientOptions): void {
     seenCut: true,
     connectTimeoutMs: true,
     expiryBatches: true,
+    holdsDuringOverload: true,
     disableStandby: true,
     immediateAcknowledgments: true,
     verifySettlements: true,
   });
   checkBoolean("verifySettlements", options.verifySettlements ?? false);
+  checkBoolean("holdsDuringOverload", options.holdsDuringOverload ?? false);
   checkBoolean("disableStandby", options.disableStandby ?? false);
   checkBoolean("immediateAcknowledgments", options.immediateAcknowledgments ?? false);
   checkUint("afterBatch", options.afterBatch ?? 0, 64);

@@ -59,9 +59,12 @@ export class Outbox implements Channel {
     private readonly network: Network,
     private readonly trader: Signer,
     private readonly expiryBatches: bigint,
+    holdsDuringOverload: boolean,
   ) {
     this.#subkeyFetcher = new SubkeyFetcher(session, network, trader);
-    this.#queue = new Queue(session, trader.id, this.#subkeyFetcher, this.#order, (bundle) => this.#sealBundle(bundle));
+    this.#queue = new Queue(session, trader.id, this.#subkeyFetcher, this.#order, holdsDuringOverload, (bundle) =>
+      this.#sealBundle(bundle),
+    );
     this.#scheduleHeartbeat();
   }
 
@@ -216,6 +219,7 @@ export class Outbox implements Channel {
 
   #observeCredit(body: ServerMessage["body"], source: Link): void {
     if (body.case === "refusal" || body.case === "acknowledgments" || body.case === "progress") {
+      source.isLimited = body.value.credit?.limited ?? false;
       this.#queue.credit.setCredit(body.value.credit, this.session.view.parameters.batch_interval_ms);
     }
     if (body.case === "acknowledgments") {
@@ -244,14 +248,15 @@ export class Outbox implements Channel {
       idPrefixes: [],
       seals: [seal],
       quotaSlots: 0,
+      reserveUnits: 0,
       sealedAtMs: Date.now(),
       copyCount: 0,
       unansweredCopyCount: 0,
       retryAtMs: Infinity,
       waitStartMs: Infinity,
     };
-    this.#queue.credit.balance -= seal.creditUnits;
     this.#reserveQuota(envelope);
+    envelope.reserveUnits = this.#queue.credit.chargeEnvelope(seal.creditUnits, bundle.isCancelOnly);
     this.#pending.set(nonce, envelope);
     this.#order.observeSeal(envelope);
     this.#sendNewSeal(envelope);
@@ -538,9 +543,8 @@ export class Outbox implements Channel {
   }
 
   #reserveQuota(envelope: PendingEnvelope): void {
-    this.#releaseQuota(envelope);
+    this.#queue.quota.usedSlots += countQuotaSlots(envelope) - envelope.quotaSlots;
     envelope.quotaSlots = countQuotaSlots(envelope);
-    this.#queue.quota.usedSlots += envelope.quotaSlots;
   }
 
   /**
@@ -557,7 +561,9 @@ export class Outbox implements Channel {
   /** Is called once no future cut can admit `envelope`. */
   #releaseQuota(envelope: PendingEnvelope): void {
     this.#queue.quota.usedSlots -= envelope.quotaSlots;
+    this.#queue.credit.reserveUnits -= envelope.reserveUnits;
     envelope.quotaSlots = 0;
+    envelope.reserveUnits = 0;
   }
 
   #forgetEnvelope(envelope: PendingEnvelope): void {

@@ -6,6 +6,8 @@ import type { Link } from "./link.js";
 /** The time that a healthy gateway may take beyond the round trip. With escrow, an acknowledgment may accompany its outcome. */
 const ANSWER_MARGIN_MS = 40;
 const ESCROW_ANSWER_MARGIN_MS = 100;
+/** What a gateway that limits its traders may add for its queue. */
+const QUEUEING_MARGIN_MS = 1000;
 /** How many times shorter a standby's queueing delay must be than the primary's silence. */
 const STANDBY_SPEED_RATIO = 4;
 /** After this time even a slow standby replaces a silent primary. */
@@ -110,7 +112,7 @@ export class OverdueMonitor {
       this.#swapLinks(new Error(`an answer is overdue, and gateway ${index} is silent`));
     } else if (!this.failover.needsStandby || performance.now() - this.#swappedAtMs < MIN_SWAP_INTERVAL_MS) {
       return;
-    } else if (this.#isEnvelopeDropped(standby.cutBatch)) {
+    } else if (this.#isEnvelopeDropped(primary, standby)) {
       primary.dropPenaltyMs = DROP_PENALTY_FACTOR * primary.dropPenaltyMs || MIN_SWAP_INTERVAL_MS;
       this.#swapLinks(new Error(`${DROPPED_CUT_COUNT} cuts passed an envelope sent to gateway ${index}`));
     } else if (primary.isTooSlow || this.#canReturnTo(standby, primary)) {
@@ -130,7 +132,8 @@ export class OverdueMonitor {
     const extensionMs = Math.max(this.failover.backoff.extensionMs, this.#answerBackoff.extensionMs);
     const marginMs = this.view.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS;
     const roundTripMs = this.failover.primary?.shortestRoundTripMs ?? 0;
-    return this.view.parameters.batch_interval_ms + roundTripMs + marginMs + extensionMs;
+    const queueingMs = this.failover.primary?.isLimited ? QUEUEING_MARGIN_MS : 0;
+    return this.view.parameters.batch_interval_ms + roundTripMs + marginMs + queueingMs + extensionMs;
   }
 
   /** How much longer the primary alone must leave its probe unanswered, to reach its timeout and `minSilenceMs`. */
@@ -189,10 +192,14 @@ export class OverdueMonitor {
     }
   }
 
-  #isEnvelopeDropped(cutBatch: bigint): boolean {
+  /** Whether cuts have passed an envelope that the standby would forward sooner. */
+  #isEnvelopeDropped(primary: Link, standby: Link): boolean {
     const overdue = this.#unacknowledged;
     const wait = overdue && this.#pending.get(overdue.nonce);
-    return Boolean(overdue && wait && awaitsVerdict(wait) && cutBatch >= overdue.cutBatch + DROPPED_CUT_COUNT);
+    if (!overdue || !wait || !awaitsVerdict(wait) || standby.cutBatch < overdue.cutBatch + DROPPED_CUT_COUNT) {
+      return false;
+    }
+    return !primary.isLimited || (!standby.isLimited && performance.now() - wait.waitStartMs >= QUEUEING_MARGIN_MS);
   }
 
   #swapLinks(cause?: Error): void {

@@ -15,6 +15,8 @@ export interface PendingEnvelope extends EnvelopeLocation, Wait {
   sealedAtMs: number;
   /** What the envelope adds to the QuotaWindow. */
   quotaSlots: number;
+  /** What it adds to the CreditAccount's reserve. */
+  reserveUnits: number;
   /** The sent copies that may take effect. */
   copyCount: number;
   /** The sent copies without a refusal or a verdict. */

@@ -1,5 +1,5 @@
 import { Bundle, usesLongSlot } from "./bundle.js";
-import { CreditAccount, computeSlots, computeUnits, MAX_BUNDLE_BATCHES } from "./credit.js";
+import { CreditAccount, computeSlots, computeUnits } from "./credit.js";
 import { LONG_SLOT_WEIGHT } from "./envelope.js";
 import { createReadOnlyKeyError, createUnavailableError } from "./errors.js";
 import { FlushSchedule } from "./flush-schedule.js";
@@ -36,14 +36,13 @@ export function createDeliveryError(): Error {
 /**
  * The only component that holds operations. They wait in order, in unsealed bundles. A flush seals the bundles up to the
  * first that has an obstacle: no recent cut, no subkeys, an earlier envelope's retry, no credit or no quota. The
- * schedule decides when to flush.
+ * schedule decides when to flush, and when a small bundle may leave.
  */
 export class Queue {
   bundles: Bundle[] = [];
   readonly credit: CreditAccount;
   readonly quota: QuotaWindow;
   readonly schedule = new FlushSchedule();
-  #queuedUnits = 0;
   /** Why the first bundle had to wait at the last flush. */
   #obstacle: Error | undefined;
   /** Set while a flush is scheduled. */
@@ -57,14 +56,20 @@ export class Queue {
     trader: number,
     private readonly subkeyFetcher: SubkeyFetcher,
     private readonly order: SubmissionOrder,
+    private readonly holdsDuringOverload: boolean,
     private readonly sealBundle: (bundle: Bundle) => void,
   ) {
-    this.credit = new CreditAccount(session.view.parameters.batch_interval_ms);
     this.quota = new QuotaWindow(session, trader, () => this.retryFlush());
+    this.credit = new CreditAccount(session.view.parameters.batch_interval_ms, this.quota, () =>
+      Boolean(session.primary),
+    );
   }
 
   /** Returns the bundle that now ends with `operations`. It has failed if they are refused. */
   addOperations(operations: Operation[]): Bundle {
+    if (!this.session.primary) {
+      this.session.failover.urgentUntilMs = performance.now() + DELIVERY_TIMEOUT_MS;
+    }
     const last = this.bundles.at(-1);
     const hasRoom = last && this.#canAppend(last, operations);
     const bundle = hasRoom ? last : new Bundle();
@@ -72,8 +77,8 @@ export class Queue {
     const addedUnits = computeUnits(firstIndex + operations.length) - computeUnits(firstIndex);
     const isCancelOnly = operations.every(isCancel);
     // An operation that fits the padding is paid for, unless the bundle was accepted only as a cancel.
-    const cause =
-      addedUnits > 0 || (bundle.isCancelOnly && !isCancelOnly) ? this.#checkAdmission(isCancelOnly) : undefined;
+    const needsCredit = !isCancelOnly && (addedUnits > 0 || bundle.isCancelOnly);
+    const cause = needsCredit && !this.holdsDuringOverload && this.credit.checkAdmission();
     if (cause) {
       const refused = new Bundle();
       refused.fail({ status: "refused", cause });
@@ -85,12 +90,11 @@ export class Queue {
       bundle.joinedAtMs = readElapsedMs();
     }
     bundle.addOperations(operations);
-    this.#queuedUnits += addedUnits;
+    this.credit.queuedUnits += addedUnits;
     if (firstIndex < FLUSH_OPERATION_COUNT && bundle.operationCount >= FLUSH_OPERATION_COUNT) {
       this.#scheduleFlush(0);
     } else if (!this.#cancelFlush) {
-      const { credit, intervalMs } = this.credit;
-      this.#scheduleFlush(this.schedule.computeDelayMs(Math.min(credit.bundleBatches, MAX_BUNDLE_BATCHES), intervalMs));
+      this.#scheduleFlush(this.schedule.computeDelayMs(this.credit.bundlePeriodMs));
     }
     return bundle;
   }
@@ -110,7 +114,8 @@ export class Queue {
 
   /** Whether `bundle` is recent and, with its padding, still fits the trader's quota after `operations`. */
   #canAppend(bundle: Bundle, operations: Operation[]): boolean {
-    if (this.#obstacle && readElapsedMs() - bundle.queuedAtMs > MAX_JOIN_AGE_MS) {
+    const maxAgeMs = this.credit.bundlePeriodMs > 0 ? this.credit.holdTimeoutMs : MAX_JOIN_AGE_MS;
+    if (this.#obstacle && readElapsedMs() - bundle.queuedAtMs > maxAgeMs) {
       return false;
     }
     const count = bundle.operationCount + operations.length;
@@ -121,24 +126,6 @@ export class Queue {
   /** Returns an upper bound on the slots of an unsealed bundle. */
   #estimateSlots(operationCount: number, hasLongKind: boolean): number {
     return computeSlots(operationCount) * (hasLongKind && this.session.view.header?.epoch ? LONG_SLOT_WEIGHT : 1);
-  }
-
-  #refillCredit(): void {
-    this.credit.refill(this.session.view.cutBatch, this.quota.usedSlots > 0);
-  }
-
-  #checkOutage(isCancelOnly: boolean): Error | undefined {
-    return this.credit.checkOutage(isCancelOnly, this.quota.usedSlots > 0);
-  }
-
-  /** Refuses what cannot be sealed at once during an overload. Otherwise operations wait for their credit. */
-  #checkAdmission(isCancelOnly: boolean): Error | undefined {
-    const outage = this.#checkOutage(isCancelOnly);
-    if (outage || !this.credit.isOverloaded) {
-      return outage;
-    }
-    this.#refillCredit();
-    return this.credit.checkBalance(this.credit.balance - this.#queuedUnits, isCancelOnly);
   }
 
   /** Without a delay, the flush follows the current task, whose operations therefore share an envelope. */
@@ -168,31 +155,38 @@ export class Queue {
         this.#probeSecondLink();
       }
     }
-    this.#refillCredit();
-    this.#refuseExcess();
-    this.#refuseDuringOutage();
-    let maxOperationCount = 0;
+    const { bundlePeriodMs } = this.credit;
+    const bundleDelayMs = this.schedule.computeBundleDelayMs(bundlePeriodMs);
+    const previousObstacle = this.#obstacle;
+    let hasSealed = false;
+    this.#obstacle = undefined;
+    this.credit.refill();
     for (let bundle = this.bundles[0]; bundle; bundle = this.bundles[0]) {
+      if (bundleDelayMs > 0 && this.bundles.length === 1 && bundle.operationCount < FLUSH_OPERATION_COUNT) {
+        break;
+      }
+      this.#handleLackOfCredit(bundle);
+      if (bundle !== this.bundles[0]) {
+        continue;
+      }
       const obstacle = this.#findObstacle(bundle);
       if (primary?.isKeyReadOnly) {
         bundle.fail({ status: "refused", cause: createReadOnlyKeyError() });
       } else if (isUndeliverable(bundle) || (primary?.isTooSlow && view.revealWindowMs > 0)) {
-        bundle.fail({ status: "refused", cause: obstacle ?? this.#obstacle ?? createDeliveryError() });
+        bundle.fail({ status: "refused", cause: obstacle ?? previousObstacle ?? createDeliveryError() });
       } else if (obstacle) {
         this.#obstacle = obstacle;
         break;
       } else {
         this.sealBundle(bundle);
-        maxOperationCount = Math.max(maxOperationCount, bundle.operationCount);
+        hasSealed = true;
       }
-      this.#queuedUnits -= computeUnits(bundle.operationCount);
+      this.credit.queuedUnits -= computeUnits(bundle.operationCount);
       this.bundles.shift();
     }
-    this.schedule.observeFlush(maxOperationCount);
+    this.schedule.observeFlush(hasSealed && bundleDelayMs === 0, bundlePeriodMs);
     if (this.bundles.length > 0) {
-      this.#scheduleFlush(this.credit.intervalMs / RETRIES_PER_BATCH);
-    } else {
-      this.#obstacle = undefined;
+      this.#scheduleFlush(this.#obstacle ? this.credit.intervalMs / RETRIES_PER_BATCH : bundleDelayMs);
     }
   }
 
@@ -226,44 +220,41 @@ export class Queue {
       primary?.checkRoundTrip(view.revealWindowMs) ??
       this.subkeyFetcher.obstacle ??
       this.order.checkNewBundle(view.cutBatch, Boolean(view.header?.epoch)) ??
-      this.credit.checkBalance(this.credit.balance, isCancelOnly) ??
+      this.credit.checkBundle(isCancelOnly) ??
       this.quota.checkSlots(this.#estimateSlots(operationCount, hasLongKind))
     );
   }
 
-  /** Refuses, during an overload, the bundles that the next batch's credit does not cover. */
-  #refuseExcess(): void {
-    if (!this.credit.isOverloaded) {
+  /**
+   * If the `first` bundle lacks credit, refuses the orders that have waited too long, and all during a stall. A queue
+   * that holds refuses only those that delay a cancel.
+   */
+  #handleLackOfCredit(first: Bundle): void {
+    const { credit } = this;
+    const cause = credit.checkBundle(first.isCancelOnly);
+    if (!cause) {
       return;
     }
-    let availableUnits = this.credit.balance + this.credit.share;
-    this.bundles = this.bundles.flatMap((bundle) => {
-      const cause = this.credit.checkBalance(availableUnits, bundle.isCancelOnly);
-      if (cause && this.credit.checkBalance(availableUnits, true)) {
-        bundle.fail({ status: "refused", cause });
-        this.#queuedUnits -= computeUnits(bundle.operationCount);
-        return [];
-      }
-      const kept = cause ? this.#refuseExceptCancels(bundle, cause) : bundle;
-      availableUnits -= computeUnits(kept?.operationCount ?? 0);
-      return kept ?? [];
-    });
-  }
-
-  /** Also refuses the orders behind a cancel that waits, which would otherwise accumulate. */
-  #refuseDuringOutage(): void {
-    const cause = this.#checkOutage(false);
-    if (cause) {
-      this.bundles = this.bundles.flatMap((bundle) =>
-        bundle.isCancelOnly ? bundle : (this.#refuseExceptCancels(bundle, cause) ?? []),
-      );
+    if (!credit.isCurrent) {
+      this.session.primary?.sendProbe();
     }
+    const lastIndex = this.holdsDuringOverload
+      ? this.bundles.findLastIndex((bundle) => bundle.cancelParts.length > 0)
+      : Infinity;
+    this.bundles = this.bundles.flatMap((bundle, index) => {
+      const mayWait = !credit.isStalled && readElapsedMs() - bundle.queuedAtMs < credit.holdTimeoutMs;
+      if (mayWait || bundle.isCancelOnly || index > lastIndex) {
+        return bundle;
+      }
+      credit.isShedding = true;
+      return this.#refuseExceptCancels(bundle, cause) ?? [];
+    });
   }
 
   /** Returns the bundle that takes the position of `bundle`, if it has any cancels. */
   #refuseExceptCancels(bundle: Bundle, cause: Error): Bundle | undefined {
     const cancels = bundle.refuseExceptCancels(cause);
-    this.#queuedUnits += computeUnits(cancels?.operationCount ?? 0) - computeUnits(bundle.operationCount);
+    this.credit.queuedUnits += computeUnits(cancels?.operationCount ?? 0) - computeUnits(bundle.operationCount);
     return cancels;
   }
 }

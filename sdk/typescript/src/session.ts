@@ -229,6 +229,7 @@ export class Session implements FailoverHandler {
     if (body.case === "progress") {
       link.cutBatch = body.value.cutBatch;
       link.settledBatch = body.value.settledBatch;
+      link.isLimited = body.value.credit?.limited ?? false;
       link.isReady ||= link.isStandby;
       await this.view.observeProgress(body.value, link === this.primary, link.needsCertificate);
       link.needsCertificate = false;

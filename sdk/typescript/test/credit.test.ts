@@ -17,15 +17,18 @@ const order: Operation = { kind: "createAccount" };
 const cancel: Operation = { kind: "cancelAll" };
 
 /** Returns a queue on mocked time, whose batches last 200 ms. */
-function createQueue(context: TestContext, credit: MessageInitShape<typeof CreditSchema>) {
+function createQueue(context: TestContext, credit: MessageInitShape<typeof CreditSchema>, holds = false) {
   context.mock.timers.enable({ apis: ["Date", "setTimeout"], now: 1000 });
+  context.mock.method(performance, "now", Date.now);
   const network = createFixtureNetwork();
   network.file.parameters.rules_version = 3;
   const session = new Session({ network, gateways: ["ws://127.0.0.1"] });
   session.view.cutCurrentAtMs = Infinity;
+  const link = { checkRoundTrip() {}, sendProbe() {}, sendFrame() {} };
+  const primary = context.mock.getter(session, "primary", () => link as never);
   const sealed: Bundle[] = [];
-  const queue: Queue = new Queue(session, 1, {} as never, new SubmissionOrder(new Map()), (bundle) => {
-    queue.credit.balance -= computeUnits(bundle.operationCount);
+  const queue: Queue = new Queue(session, 1, {} as never, new SubmissionOrder(new Map()), holds, (bundle) => {
+    queue.credit.chargeEnvelope(computeUnits(bundle.operationCount), bundle.isCancelOnly);
     queue.quota.usedSlots += computeSlots(bundle.operationCount);
     sealed.push(bundle);
   });
@@ -39,7 +42,7 @@ function createQueue(context: TestContext, credit: MessageInitShape<typeof Credi
       context.mock.timers.tick(1);
     }
   };
-  return { session, queue, sealed, add, setCredit, advanceTime };
+  return { session, primary, queue, sealed, add, setCredit, advanceTime };
 }
 
 async function assertRefused(bundle: Bundle, expected: RegExp): Promise<void> {
@@ -48,21 +51,16 @@ async function assertRefused(bundle: Bundle, expected: RegExp): Promise<void> {
   assert.match(String(cause), expected);
 }
 
-test("under overload bundles wait for their batch, and orders are refused before cancels", async (context) => {
-  const { sealed, add, advanceTime } = createQueue(context, {
-    orderUnits: 1,
-    cancelUnits: 2,
-    bundleBatches: 2,
-    overloaded: true,
-  });
-  const first = add(order);
-  await assertRefused(add(order), /overloaded: the trader has used its credit/);
-  assert.equal(add(cancel), first);
-  await assertRefused(add(cancel), /has used its credit/);
-  await advanceTime(390);
-  assert.deepEqual(sealed, []);
-  await advanceTime(20);
-  assert.deepEqual(sealed, [first]);
+test("small bundles leave once per bundle period, and a large one at once", async (context) => {
+  const { sealed, add, advanceTime } = createQueue(context, { unitsPerSecond: 100_000, bundleMs: 500 });
+  for (let elapsedMs = 0; elapsedMs < 5000; elapsedMs += 10) {
+    add(order);
+    await advanceTime(10);
+  }
+  assert.ok(sealed.length === 10 || sealed.length === 9, `${sealed.length} envelopes`);
+  const large = add(order, 128);
+  await advanceTime(0);
+  assert.equal(sealed.at(-1), large);
 });
 
 test("a stall is named as the cause of a refusal, and allows cancels", async (context) => {
@@ -74,10 +72,9 @@ test("a stall is named as the cause of a refusal, and allows cancels", async (co
   assert.deepEqual(sealed, [cancels]);
 });
 
-test("operations wait for credit until an overload, and a cancel follows its orders", async (context) => {
-  const orderUnits = computeUnits(1024);
-  const { session, queue, sealed, add, setCredit, advanceTime } = createQueue(context, {
-    orderUnits,
+test("orders wait for credit for a second, and then not until the bucket is full", async (context) => {
+  const { queue, sealed, add, advanceTime } = createQueue(context, {
+    unitsPerSecond: 5 * computeUnits(1024),
     cancelUnits: 2048,
   });
   queue.quota.applyAnnouncement(Infinity);
@@ -85,49 +82,61 @@ test("operations wait for credit until an overload, and a cancel follows its ord
   const cancels = add(cancel);
   await advanceTime(0);
   assert.deepEqual(sealed, bundles.slice(0, 2));
-  await advanceTime(230);
-  assert.deepEqual(sealed, bundles.slice(0, 3));
-  session.view.cutBatch++;
-  setCredit({ orderUnits, cancelUnits: 2048, overloaded: true });
-  await advanceTime(230);
-  assert.deepEqual(sealed, [...bundles.slice(0, 4), cancels]);
-  await assertRefused(bundles[4] as Bundle, /has used its credit/);
+  await advanceTime(900);
+  assert.deepEqual(sealed, bundles.slice(0, 6));
+  await advanceTime(130);
+  assert.deepEqual(sealed, [...bundles.slice(0, 7), cancels]);
+  await assertRefused(bundles[7] as Bundle, /has used its credit/);
+  await assertRefused(add(order), /overloaded: the trader has used its credit/);
+  assert.equal(add(cancel), queue.bundles.at(-1));
+  await advanceTime(500);
+  const later = Array.from({ length: 3 }, () => add(order, 1024));
+  assert.deepEqual(queue.bundles, later);
 });
 
-test("a trader earns two intervals and keeps its overload while it awaits a cut", async (context) => {
-  const credit = { orderUnits: computeUnits(128), validMs: 300, overloaded: true };
-  const { session, sealed, add, advanceTime } = createQueue(context, credit);
-  const offerOrders = async (durationMs: number) => {
-    for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
-      add(order, 128);
-      await advanceTime(10);
-    }
-  };
-  await offerOrders(900);
-  assert.equal(sealed.length, 4);
-  session.view.cutBatch++;
-  await offerOrders(200);
-  assert.equal(sealed.length, 5);
-});
-
-test("a limited trader refuses its orders after an outage of eight intervals", async (context) => {
-  const credit = { orderUnits: computeUnits(1024), cancelUnits: 2048, validMs: 1600 };
-  const { queue, add, setCredit, advanceTime } = createQueue(context, credit);
+test("the window bounds the unacknowledged orders, and the reserve the cancels beyond it", async (context) => {
+  const credit = { unitsPerSecond: 10_000, windowMs: 300, cancelUnits: 2048 };
+  const { queue, sealed, add, advanceTime } = createQueue(context, credit);
   queue.quota.applyAnnouncement(Infinity);
-  const bundles = Array.from({ length: 10 }, () => add(order, 1024));
+  for (const operation of [order, cancel]) {
+    Array.from({ length: 5 }, () => add(operation, 1024));
+  }
+  await advanceTime(2000);
+  assert.deepEqual(
+    sealed.map(({ isCancelOnly }) => isCancelOnly),
+    [false, false, false, true, true],
+  );
+  assert.equal(queue.bundles.length, 3);
+});
+
+test("without a connection, a large backlog of orders is refused after a second", async (context) => {
+  const { primary, sealed, add, advanceTime } = createQueue(context, { unitsPerSecond: 1_000_000 });
+  primary.mock.mockImplementation(() => undefined as never);
+  const small = add(order);
   await advanceTime(1500);
-  assert.equal(queue.bundles.at(-1), bundles[9]);
-  await advanceTime(200);
-  assert.equal(queue.bundles.length, 0);
-  assert.ok(add(order) !== queue.bundles.at(-1));
-  await assertRefused(bundles[9] as Bundle, /no gateway has renewed it/);
-  setCredit(credit);
-  assert.equal(add(order), queue.bundles.at(-1));
+  const bundles = Array.from({ length: 3 }, () => add(order, 1024));
+  await advanceTime(1100);
+  assert.deepEqual(sealed, [small]);
+  await assertRefused(bundles[0] as Bundle, /unavailable: no gateway is connected/);
+});
+
+test("a queue that holds refuses only the orders that delay a cancel", async (context) => {
+  const { session, sealed, add, setCredit, advanceTime } = createQueue(context, { cancelUnits: 100 }, true);
+  const earlier = add(order);
+  await advanceTime(1500);
+  const cancels = add(cancel);
+  new BundlePart(session.view.network, cancels, [cancel]);
+  await advanceTime(100);
+  await assertRefused(earlier, /batches do not settle/);
+  const later = add(order);
+  await advanceTime(3000);
+  setCredit({ unitsPerSecond: 100 });
+  await advanceTime(100);
+  assert.deepEqual(sealed, [cancels, later]);
 });
 
 for (const [cause, laterCredit] of [
-  ["no gateway has renewed it", undefined],
-  ["has used its credit", { orderUnits: 1, cancelUnits: 2048, overloaded: true }],
+  ["has used its credit", undefined],
   ["batches do not settle", { cancelUnits: 2048 }],
 ] as const) {
   test(`the refusal "${cause}" spares the cancels that share a bundle with orders`, async (context) => {
@@ -152,7 +161,7 @@ for (const [cause, laterCredit] of [
     if (laterCredit) {
       setCredit(laterCredit);
     }
-    await advanceTime(1700);
+    await advanceTime(1100);
     const cancels = sealed.at(-1) as Bundle;
     assert.deepEqual(cancels.operations, [cancel, cancelOrder, cancel]);
     await Promise.all(refusals);
@@ -167,15 +176,15 @@ for (const [cause, laterCredit] of [
   });
 }
 
-test("an outage refuses the orders behind a cancel that waits", async (context) => {
+test("a lack of credit refuses the orders behind a cancel that waits", async (context) => {
   const credit = { orderUnits: computeUnits(1024), validMs: 1600 };
   const { queue, add, advanceTime } = createQueue(context, credit);
   queue.quota.applyAnnouncement(Infinity);
   const cancels = Array.from({ length: 10 }, () => add(cancel, 1024));
   const last = add(order);
-  await advanceTime(1700);
+  await advanceTime(1100);
   assert.equal(queue.bundles.at(-1), cancels[9]);
-  await assertRefused(last, /no gateway has renewed it/);
+  await assertRefused(last, /has used its credit/);
 });
 
 test("a large submission fills each batch up to the trader's quota", async (context) => {

@@ -57,7 +57,7 @@ test("a long batch interval does not hold an operation until it is refused", (co
   mockClocks(context);
   const schedule = context.mock.fn<(delayMs: number) => void>();
   const session = { view: new ChainView(createFixtureNetwork()), failover: { timers: { schedule } } };
-  const queue = new Queue(session as never, 1, {} as never, {} as never, () => {});
+  const queue = new Queue(session as never, 1, {} as never, {} as never, false, () => {});
   queue.schedule.observeNextCut({ batch: 101n, deadlineUs: 50e6, intervalUs: 60e6 } as never, 0);
   queue.addOperations([{ kind: "cancelAll" }]);
   assert((schedule.mock.calls[0]?.arguments[0] ?? Infinity) < 5000);
@@ -97,7 +97,7 @@ function countSealedDuringReplay(context: TestContext, hasStandby: boolean, epoc
   Object.assign(view, { header: epoch ? { epoch, batch: 100 } : undefined });
   const session = { view, primary, failover };
   const sealBundle = context.mock.fn();
-  const queue = new Queue(session as never, 1, {} as never, { checkNewBundle() {} } as never, sealBundle);
+  const queue = new Queue(session as never, 1, {} as never, { checkNewBundle() {} } as never, false, sealBundle);
   context.mock.method(queue.quota, "checkSlots", () => undefined);
   context.mock.method(queue.schedule, "computeDelayMs", () => 1);
   clocks.monotonicMs += 10_000;

@@ -81,7 +81,6 @@ var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	ledgerrpc.KindTransferOffer:    func(t matcherTurn) []byte { return buildTransferOffer(t.floodTurn) },
 	ledgerrpc.KindFragment:         buildPart,
 	node.KindCutNotice:             replayLatest,
-	node.KindCapacity:              replayLatest,
 	node.KindDispute:               func(matcherTurn) []byte { return protocol.Dispute{Dissenters: []uint8{0}}.Encode() },
 	node.KindCutLeaves:             buildCutLeaves,
 	node.KindAdmissions:            buildAdmissions,

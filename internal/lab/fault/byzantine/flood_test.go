@@ -83,8 +83,8 @@ func TestValidFloodUsesEveryRowAndIsNotSuspended(t *testing.T) {
 	largestBytes, suspendingRoles := runFlood(t, ValidFlood)
 	require.Empty(t, suspendingRoles)
 	for route, row := range limits.NewTable(new(protocol.DefaultParameters())) {
-		// With trader reveals and little load, there is no dealing or capacity to repeat.
-		if route.From == node.RoleMatcher && route.Kind != peers.KindDealing && route.Kind != node.KindCapacity {
+		// With trader reveals and little load, there is no dealing to repeat.
+		if route.From == node.RoleMatcher && route.Kind != peers.KindDealing {
 			require.Positive(t, largestBytes[route], "%+v", route)
 			require.LessOrEqual(t, largestBytes[route], row.MaxBytes, "%+v", route)
 		}
@@ -100,7 +100,7 @@ func TestFloodIsSuspended(t *testing.T) {
 func TestEveryKindOfAGatewayOrLedgerNodeHasAFlood(t *testing.T) {
 	// A core sends these kinds under load or when it is asked, and a Replayer repeats them.
 	replayedKinds := []node.Kind{
-		node.KindChunk, node.KindSubkeyRequests, node.KindCapacity, ledgerrpc.KindQuery, ledgerrpc.KindSubscription,
+		node.KindChunk, node.KindSubkeyRequests, ledgerrpc.KindQuery, ledgerrpc.KindSubscription,
 		ledgerrpc.KindProgress, ledgerrpc.KindEntry, ledgerrpc.KindExcerpt, ledgerrpc.KindReply, ledgerrpc.KindSnapshot,
 	}
 	for route := range limits.NewTable(new(protocol.DefaultParameters())) {

@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/queries.proto.
  */
 export const file_kiwara_v1_queries: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIlkKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgSJAoIc2Vlbl9jdXQYAyABKAsyEi5raXdhcmEudjEuU2VlbkN1dCIpCgdTZWVuQ3V0Eg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCKiAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEi8KDnRyYWRlcl9jcmVkaXRzGAYgAygLMhcua2l3YXJhLnYxLlRyYWRlckNyZWRpdCIzCgxUcmFkZXJDcmVkaXQSDgoGdHJhZGVyGAEgASgNEhMKC29yZGVyX3VuaXRzGAIgASgNIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0iuAEKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kIl8KCUdldFRyYWRlchIOCgZ0cmFkZXIYASABKA0SDQoFbGltaXQYAiABKA0SFQoNZmlyc3RfYWNjb3VudBgDIAEoBBISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCLdAQoGVHJhZGVyEg0KBWJhdGNoGAEgASgEEiIKBGtleXMYAiADKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5EikKCGFjY291bnRzGAMgAygLMhcua2l3YXJhLnYxLkFjY291bnRSYW5nZRIZCgxuZXh0X2FjY291bnQYBCABKARIAIgBARInCgZzdGF0dXMYBSABKAsyFy5raXdhcmEudjEuVHJhZGVyU3RhdHVzEiAKBmxpbWl0cxgGIAMoCzIQLmtpd2FyYS52MS5MaW1pdEIPCg1fbmV4dF9hY2NvdW50Ij0KC0xpc3RUcmFkZXJzEhAKCGZpcnN0X2lkGAEgASgNEhIKBWJhdGNoGAIgASgESACIAQFCCAoGX2JhdGNoImgKClRyYWRlckxpc3QSDQoFYmF0Y2gYASABKAQSKQoHdHJhZGVycxgCIAMoCzIYLmtpd2FyYS52MS5UcmFkZXJTdW1tYXJ5EhQKB25leHRfaWQYAyABKA1IAIgBAUIKCghfbmV4dF9pZCKWAQoNVHJhZGVyU3VtbWFyeRIKCgJpZBgBIAEoDRIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhUKDWFjY291bnRfY291bnQYBCABKAQSJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cyIsCgxBY2NvdW50UmFuZ2USDQoFZmlyc3QYASABKAQSDQoFY291bnQYAiABKAQiggEKC0dldEJhbGFuY2VzEg4KBnRyYWRlchgBIAEoDRIQCghhY2NvdW50cxgCIAMoBBINCgVsaW1pdBgDIAEoDRIkCgVmaXJzdBgEIAEoCzIVLmtpd2FyYS52MS5CYWxhbmNlS2V5EhIKBWJhdGNoGAUgASgESACIAQFCCAoGX2JhdGNoIiwKCkJhbGFuY2VLZXkSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDSJkCghCYWxhbmNlcxINCgViYXRjaBgBIAEoBBIkCghiYWxhbmNlcxgCIAMoCzISLmtpd2FyYS52MS5CYWxhbmNlEiMKBG5leHQYAyABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleSJeCgdCYWxhbmNlEg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0SDgoGYW1vdW50GAMgASgSEhAKCHJlc2VydmVkGAQgASgSEhEKCWF2YWlsYWJsZRgFIAEoEiJkCg1HZXRPcGVuT3JkZXJzEg4KBnRyYWRlchgBIAEoDRIWCg5maXJzdF9vcmRlcl9pZBgCIAEoBBINCgVsaW1pdBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCJvCgpPcGVuT3JkZXJzEg0KBWJhdGNoGAEgASgEEiQKBm9yZGVycxgCIAMoCzIULmtpd2FyYS52MS5PcGVuT3JkZXISGgoNbmV4dF9vcmRlcl9pZBgDIAEoBEgAiAEBQhAKDl9uZXh0X29yZGVyX2lkIlUKCU9wZW5PcmRlchIfCgVvcmRlchgBIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYAiABKAMSFAoMb3BlbmVkX2JhdGNoGAMgASgEIk0KDkdldE9yZGVyU3RhdHVzEg4KBnRyYWRlchgBIAEoDRIXCg9jbGllbnRfb3JkZXJfaWQYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBCL5AQoLT3JkZXJTdGF0dXMSDQoFYmF0Y2gYASABKAQSJAoFc3RhdGUYAiABKA4yFS5raXdhcmEudjEuT3JkZXJTdGF0ZRITCgtzdGF0ZV9iYXRjaBgDIAEoBBIfCgVvcmRlchgEIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYBSABKAMSLAoMY2xvc2VfcmVhc29uGAYgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEioKC3JlamVjdF9jb2RlGAcgASgOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSEgoKbmV4dF9iYXRjaBgIIAEoBCLOAgoKR2V0SGlzdG9yeRIOCgZ0cmFkZXIYASABKA0SEwoLZmlyc3RfYmF0Y2gYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBBIUCgxuZXdlc3RfZmlyc3QYBCABKAgSJAoFa2luZHMYBSADKA4yFS5raXdhcmEudjEuUmVjb3JkS2luZBIRCgljYW5vbmljYWwYBiABKAgSEQoJZnJhZ21lbnRzGAcgASgIEg4KBm9mZnNldBgIIAEoBBIcCg9jbGllbnRfb3JkZXJfaWQYCSABKARIAIgBARIYChBsYXN0X3JlY29yZF9raW5kGAogASgNEhQKB2FjY291bnQYDCABKARIAYgBARIOCgZwcm9vZnMYDSABKAgSFwoPc2lnbmVkX291dGNvbWVzGA4gASgIQhIKEF9jbGllbnRfb3JkZXJfaWRCCgoIX2FjY291bnQiggEKB0hpc3RvcnkSDQoFYmF0Y2gYASABKAQSKAoHYmF0Y2hlcxgCIAMoCzIXLmtpd2FyYS52MS5TZXR0bGVkQmF0Y2gSEgoKbmV4dF9iYXRjaBgDIAEoBBITCgtuZXh0X29mZnNldBgEIAEoBBIVCg1vdXRjb21lX2xpc3RzGAUgAygMIhIKEEdldE5ldHdvcmtTdGF0dXMitwIKDU5ldHdvcmtTdGF0dXMSJQoIcHJvZ3Jlc3MYASABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3MSJwoHYmF0Y2hlcxgCIAMoCzIWLmtpd2FyYS52MS5CYXRjaFN0YXR1cxIVCg1zaGFyZF9iYXRjaGVzGAMgAygEEhoKEm1hdGNoZXJzX2Nvbm5lY3RlZBgEIAMoCBIZChFwZW5kaW5nX2VudmVsb3BlcxgFIAEoDRIYChBjb25uZWN0aW9uX2NvdW50GAYgASgNEh4KEXVucmVhY2hhYmxlX3NoYXJkGAcgASgNSACIAQESHAoUZGlzYWdyZWVpbmdfbWF0Y2hlcnMYCCADKA0SGgoSc3VzcGVuZGVkX21hdGNoZXJzGAkgAygNQhQKEl91bnJlYWNoYWJsZV9zaGFyZCLHAQoLQmF0Y2hTdGF0dXMSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxITCgtjdXRfc2lnbmVycxgDIAMoDRIWCg5yZXN1bHRfc2lnbmVycxgEIAMoDRIRCglzZXR0bGVfbXMYBSABKA0SHAoPb3BlcmF0aW9uX2NvdW50GAYgASgNSACIAQESFwoKZmlsbF9jb3VudBgHIAEoDUgBiAEBQhIKEF9vcGVyYXRpb25fY291bnRCDQoLX2ZpbGxfY291bnQiWwoIR2V0RGVwdGgSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRIOCgZvZmZzZXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gigAEKBURlcHRoEg0KBWJhdGNoGAEgASgEEh4KBGJpZHMYAiADKAsyEC5raXdhcmEudjEuTGV2ZWwSHgoEYXNrcxgDIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIYCgtuZXh0X29mZnNldBgEIAEoDUgAiAEBQg4KDF9uZXh0X29mZnNldCJCCglHZXRUcmFkZXMSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRISCgpsYXN0X2JhdGNoGAMgASgEIk0KBlRyYWRlcxINCgViYXRjaBgBIAEoBBIgCgZ0cmFkZXMYAiADKAsyEC5raXdhcmEudjEuVHJhZGUSEgoKbmV4dF9iYXRjaBgDIAEoBCJGCgVUcmFkZRINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEg0KBXByaWNlGAMgASgDEg4KBnZvbHVtZRgEIAEoAyIcCglGaW5kQmF0Y2gSDwoHdGltZV9tcxgBIAEoBCIwCgpGb3VuZEJhdGNoEg0KBWJhdGNoGAEgASgEEhMKC2ZpcnN0X2JhdGNoGAIgASgEIkcKD0dldEJhbGFuY2VQcm9vZhIOCgZ0cmFkZXIYASABKA0SDwoHYWNjb3VudBgCIAEoBBITCgtmaXJzdF9iYXRjaBgDIAEoBCIdCgxCYWxhbmNlUHJvb2YSDQoFcHJvb2YYASABKAwqhQEKCk9yZGVyU3RhdGUSFwoTT1JERVJfU1RBVEVfVU5LTk9XThAAEhQKEE9SREVSX1NUQVRFX09QRU4QARIWChJPUkRFUl9TVEFURV9GSUxMRUQQAhIWChJPUkRFUl9TVEFURV9DTE9TRUQQAxIYChRPUkRFUl9TVEFURV9SRUpFQ1RFRBAEKqEECgpSZWNvcmRLaW5kEhsKF1JFQ09SRF9LSU5EX1VOU1BFQ0lGSUVEEAASFwoTUkVDT1JEX0tJTkRfT1VUQ09NRRABEhwKGFJFQ09SRF9LSU5EX09SREVSX09QRU5FRBACEh4KGlJFQ09SRF9LSU5EX09SREVSX1JFSkVDVEVEEAMSHAoYUkVDT1JEX0tJTkRfT1JERVJfQ0xPU0VEEAQSFAoQUkVDT1JEX0tJTkRfRklMTBAFEiIKHlJFQ09SRF9LSU5EX1dJVEhIT0xESU5HX0NIQVJHRRAGEhkKFVJFQ09SRF9LSU5EX0tFWV9BRERFRBAHEhsKF1JFQ09SRF9LSU5EX0tFWV9SRVZPS0VEEAgSHwobUkVDT1JEX0tJTkRfQUNDT1VOVF9DUkVBVEVEEAkSFwoTUkVDT1JEX0tJTkRfUE9TVElORxAKEhgKFFJFQ09SRF9LSU5EX01PVkVNRU5UEA8SHQoZUkVDT1JEX0tJTkRfTElNSVRfQ0hBTkdFRBAQEhwKGFJFQ09SRF9LSU5EX0VYQ1VTRURfTUlTUxAREh4KGlJFQ09SRF9LSU5EX1NUQVRVU19DSEFOR0VEEBQSHQoZUkVDT1JEX0tJTkRfT1JERVJfSURfVVNFRBAYEh4KGlJFQ09SRF9LSU5EX1NFU1NJT05fT1BFTkVEEBkSHwobUkVDT1JEX0tJTkRfU0VTU0lPTl9SRVFVRVNUEBpCMFoua2l3YXJhLmV4YW1wbGUva2l3YXJhL3Byb3RvL2tpd2FyYS92MTtraXdhcmF2MWIGcHJvdG8z", [file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIlkKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgSJAoIc2Vlbl9jdXQYAyABKAsyEi5raXdhcmEudjEuU2VlbkN1dCIpCgdTZWVuQ3V0Eg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCLIAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEhgKEHVuaXRzX3Blcl9zZWNvbmQYByABKA0SEQoJYnVuZGxlX21zGAggASgNEhEKCXdpbmRvd19tcxgJIAEoDRIPCgdsaW1pdGVkGAogASgISgQIBhAHIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0iuAEKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kIl8KCUdldFRyYWRlchIOCgZ0cmFkZXIYASABKA0SDQoFbGltaXQYAiABKA0SFQoNZmlyc3RfYWNjb3VudBgDIAEoBBISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCLdAQoGVHJhZGVyEg0KBWJhdGNoGAEgASgEEiIKBGtleXMYAiADKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5EikKCGFjY291bnRzGAMgAygLMhcua2l3YXJhLnYxLkFjY291bnRSYW5nZRIZCgxuZXh0X2FjY291bnQYBCABKARIAIgBARInCgZzdGF0dXMYBSABKAsyFy5raXdhcmEudjEuVHJhZGVyU3RhdHVzEiAKBmxpbWl0cxgGIAMoCzIQLmtpd2FyYS52MS5MaW1pdEIPCg1fbmV4dF9hY2NvdW50Ij0KC0xpc3RUcmFkZXJzEhAKCGZpcnN0X2lkGAEgASgNEhIKBWJhdGNoGAIgASgESACIAQFCCAoGX2JhdGNoImgKClRyYWRlckxpc3QSDQoFYmF0Y2gYASABKAQSKQoHdHJhZGVycxgCIAMoCzIYLmtpd2FyYS52MS5UcmFkZXJTdW1tYXJ5EhQKB25leHRfaWQYAyABKA1IAIgBAUIKCghfbmV4dF9pZCKWAQoNVHJhZGVyU3VtbWFyeRIKCgJpZBgBIAEoDRIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhUKDWFjY291bnRfY291bnQYBCABKAQSJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cyIsCgxBY2NvdW50UmFuZ2USDQoFZmlyc3QYASABKAQSDQoFY291bnQYAiABKAQiggEKC0dldEJhbGFuY2VzEg4KBnRyYWRlchgBIAEoDRIQCghhY2NvdW50cxgCIAMoBBINCgVsaW1pdBgDIAEoDRIkCgVmaXJzdBgEIAEoCzIVLmtpd2FyYS52MS5CYWxhbmNlS2V5EhIKBWJhdGNoGAUgASgESACIAQFCCAoGX2JhdGNoIiwKCkJhbGFuY2VLZXkSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDSJkCghCYWxhbmNlcxINCgViYXRjaBgBIAEoBBIkCghiYWxhbmNlcxgCIAMoCzISLmtpd2FyYS52MS5CYWxhbmNlEiMKBG5leHQYAyABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleSJeCgdCYWxhbmNlEg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0SDgoGYW1vdW50GAMgASgSEhAKCHJlc2VydmVkGAQgASgSEhEKCWF2YWlsYWJsZRgFIAEoEiJkCg1HZXRPcGVuT3JkZXJzEg4KBnRyYWRlchgBIAEoDRIWCg5maXJzdF9vcmRlcl9pZBgCIAEoBBINCgVsaW1pdBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCJvCgpPcGVuT3JkZXJzEg0KBWJhdGNoGAEgASgEEiQKBm9yZGVycxgCIAMoCzIULmtpd2FyYS52MS5PcGVuT3JkZXISGgoNbmV4dF9vcmRlcl9pZBgDIAEoBEgAiAEBQhAKDl9uZXh0X29yZGVyX2lkIlUKCU9wZW5PcmRlchIfCgVvcmRlchgBIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYAiABKAMSFAoMb3BlbmVkX2JhdGNoGAMgASgEIk0KDkdldE9yZGVyU3RhdHVzEg4KBnRyYWRlchgBIAEoDRIXCg9jbGllbnRfb3JkZXJfaWQYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBCL5AQoLT3JkZXJTdGF0dXMSDQoFYmF0Y2gYASABKAQSJAoFc3RhdGUYAiABKA4yFS5raXdhcmEudjEuT3JkZXJTdGF0ZRITCgtzdGF0ZV9iYXRjaBgDIAEoBBIfCgVvcmRlchgEIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYBSABKAMSLAoMY2xvc2VfcmVhc29uGAYgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEioKC3JlamVjdF9jb2RlGAcgASgOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSEgoKbmV4dF9iYXRjaBgIIAEoBCLOAgoKR2V0SGlzdG9yeRIOCgZ0cmFkZXIYASABKA0SEwoLZmlyc3RfYmF0Y2gYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBBIUCgxuZXdlc3RfZmlyc3QYBCABKAgSJAoFa2luZHMYBSADKA4yFS5raXdhcmEudjEuUmVjb3JkS2luZBIRCgljYW5vbmljYWwYBiABKAgSEQoJZnJhZ21lbnRzGAcgASgIEg4KBm9mZnNldBgIIAEoBBIcCg9jbGllbnRfb3JkZXJfaWQYCSABKARIAIgBARIYChBsYXN0X3JlY29yZF9raW5kGAogASgNEhQKB2FjY291bnQYDCABKARIAYgBARIOCgZwcm9vZnMYDSABKAgSFwoPc2lnbmVkX291dGNvbWVzGA4gASgIQhIKEF9jbGllbnRfb3JkZXJfaWRCCgoIX2FjY291bnQiggEKB0hpc3RvcnkSDQoFYmF0Y2gYASABKAQSKAoHYmF0Y2hlcxgCIAMoCzIXLmtpd2FyYS52MS5TZXR0bGVkQmF0Y2gSEgoKbmV4dF9iYXRjaBgDIAEoBBITCgtuZXh0X29mZnNldBgEIAEoBBIVCg1vdXRjb21lX2xpc3RzGAUgAygMIhIKEEdldE5ldHdvcmtTdGF0dXMitwIKDU5ldHdvcmtTdGF0dXMSJQoIcHJvZ3Jlc3MYASABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3MSJwoHYmF0Y2hlcxgCIAMoCzIWLmtpd2FyYS52MS5CYXRjaFN0YXR1cxIVCg1zaGFyZF9iYXRjaGVzGAMgAygEEhoKEm1hdGNoZXJzX2Nvbm5lY3RlZBgEIAMoCBIZChFwZW5kaW5nX2VudmVsb3BlcxgFIAEoDRIYChBjb25uZWN0aW9uX2NvdW50GAYgASgNEh4KEXVucmVhY2hhYmxlX3NoYXJkGAcgASgNSACIAQESHAoUZGlzYWdyZWVpbmdfbWF0Y2hlcnMYCCADKA0SGgoSc3VzcGVuZGVkX21hdGNoZXJzGAkgAygNQhQKEl91bnJlYWNoYWJsZV9zaGFyZCLHAQoLQmF0Y2hTdGF0dXMSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxITCgtjdXRfc2lnbmVycxgDIAMoDRIWCg5yZXN1bHRfc2lnbmVycxgEIAMoDRIRCglzZXR0bGVfbXMYBSABKA0SHAoPb3BlcmF0aW9uX2NvdW50GAYgASgNSACIAQESFwoKZmlsbF9jb3VudBgHIAEoDUgBiAEBQhIKEF9vcGVyYXRpb25fY291bnRCDQoLX2ZpbGxfY291bnQiWwoIR2V0RGVwdGgSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRIOCgZvZmZzZXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gigAEKBURlcHRoEg0KBWJhdGNoGAEgASgEEh4KBGJpZHMYAiADKAsyEC5raXdhcmEudjEuTGV2ZWwSHgoEYXNrcxgDIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIYCgtuZXh0X29mZnNldBgEIAEoDUgAiAEBQg4KDF9uZXh0X29mZnNldCJCCglHZXRUcmFkZXMSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRISCgpsYXN0X2JhdGNoGAMgASgEIk0KBlRyYWRlcxINCgViYXRjaBgBIAEoBBIgCgZ0cmFkZXMYAiADKAsyEC5raXdhcmEudjEuVHJhZGUSEgoKbmV4dF9iYXRjaBgDIAEoBCJGCgVUcmFkZRINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEg0KBXByaWNlGAMgASgDEg4KBnZvbHVtZRgEIAEoAyIcCglGaW5kQmF0Y2gSDwoHdGltZV9tcxgBIAEoBCIwCgpGb3VuZEJhdGNoEg0KBWJhdGNoGAEgASgEEhMKC2ZpcnN0X2JhdGNoGAIgASgEIkcKD0dldEJhbGFuY2VQcm9vZhIOCgZ0cmFkZXIYASABKA0SDwoHYWNjb3VudBgCIAEoBBITCgtmaXJzdF9iYXRjaBgDIAEoBCIdCgxCYWxhbmNlUHJvb2YSDQoFcHJvb2YYASABKAwqhQEKCk9yZGVyU3RhdGUSFwoTT1JERVJfU1RBVEVfVU5LTk9XThAAEhQKEE9SREVSX1NUQVRFX09QRU4QARIWChJPUkRFUl9TVEFURV9GSUxMRUQQAhIWChJPUkRFUl9TVEFURV9DTE9TRUQQAxIYChRPUkRFUl9TVEFURV9SRUpFQ1RFRBAEKqEECgpSZWNvcmRLaW5kEhsKF1JFQ09SRF9LSU5EX1VOU1BFQ0lGSUVEEAASFwoTUkVDT1JEX0tJTkRfT1VUQ09NRRABEhwKGFJFQ09SRF9LSU5EX09SREVSX09QRU5FRBACEh4KGlJFQ09SRF9LSU5EX09SREVSX1JFSkVDVEVEEAMSHAoYUkVDT1JEX0tJTkRfT1JERVJfQ0xPU0VEEAQSFAoQUkVDT1JEX0tJTkRfRklMTBAFEiIKHlJFQ09SRF9LSU5EX1dJVEhIT0xESU5HX0NIQVJHRRAGEhkKFVJFQ09SRF9LSU5EX0tFWV9BRERFRBAHEhsKF1JFQ09SRF9LSU5EX0tFWV9SRVZPS0VEEAgSHwobUkVDT1JEX0tJTkRfQUNDT1VOVF9DUkVBVEVEEAkSFwoTUkVDT1JEX0tJTkRfUE9TVElORxAKEhgKFFJFQ09SRF9LSU5EX01PVkVNRU5UEA8SHQoZUkVDT1JEX0tJTkRfTElNSVRfQ0hBTkdFRBAQEhwKGFJFQ09SRF9LSU5EX0VYQ1VTRURfTUlTUxAREh4KGlJFQ09SRF9LSU5EX1NUQVRVU19DSEFOR0VEEBQSHQoZUkVDT1JEX0tJTkRfT1JERVJfSURfVVNFRBAYEh4KGlJFQ09SRF9LSU5EX1NFU1NJT05fT1BFTkVEEBkSHwobUkVDT1JEX0tJTkRfU0VTU0lPTl9SRVFVRVNUEBpCMFoua2l3YXJhLmV4YW1wbGUva2l3YXJhL3Byb3RvL2tpd2FyYS92MTtraXdhcmF2MWIGcHJvdG8z", [file_kiwara_v1_records]);
 
 /**
  * Answered at once, so it also serves as a heartbeat.
@@ -171,54 +171,76 @@ export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
  * What each trader may submit through this gateway. If Progress, Acknowledgments or Refusal
  * lacks it, order_units is 12,288 and cancel_units 2,048.
  *
- * A trader has a token bucket that earns its share per batch interval, and holds that much plus
- * at most 32 units. It may send an envelope while the balance is positive, and the envelope's
- * cost is then subtracted, possibly below 0. An envelope costs 3 units plus one per 32-byte slot.
+ * A trader has a token bucket that earns its share, and holds that of one batch interval or
+ * bundle_ms, whichever is longer, plus 16 units. It may send an envelope while the balance is
+ * positive, and the envelope's cost is then subtracted, possibly below 0. An envelope costs
+ * 3 units plus one per 32-byte slot.
  *
  * @generated from message kiwara.v1.Credit
  */
 export type Credit = Message<"kiwara.v1.Credit"> & {
   /**
-   * The share of each trader that is not in trader_credits. It is 0 while batches do not settle.
+   * The share per batch interval, rounded up. It is 0 while batches do not settle.
    *
    * @generated from field: uint32 order_units = 1;
    */
   orderUnits: number;
 
   /**
-   * The debt up to which a cancel-only envelope may be sent.
+   * Without a balance, a trader may send cancel-only envelopes while less than this is unacknowledged.
    *
    * @generated from field: uint32 cancel_units = 2;
    */
   cancelUnits: number;
 
   /**
-   * The defaults apply again after this time, unless another Credit replaces this one.
+   * After this time, bundling ends, and a client that lacks credit should send GetProgress.
    *
    * @generated from field: uint32 valid_ms = 3;
    */
   validMs: number;
 
   /**
-   * If not 0, a trader with few operations should send one envelope per this many batches.
+   * bundle_ms in batches, rounded up, and at most 2. For clients of release 0.5.0 and earlier.
    *
    * @generated from field: uint32 bundle_batches = 4;
    */
   bundleBatches: number;
 
   /**
-   * The share will not rise soon, so a client should refuse what it has no credit for, not hold it.
+   * The gateway has been limited for a second. For clients of release 0.5.0 and earlier.
    *
    * @generated from field: bool overloaded = 5;
    */
   overloaded: boolean;
 
   /**
-   * The connection's traders that have another share. Only a gateway of release 0.3.0 sets it.
+   * The share. If it is 0, order_units applies.
    *
-   * @generated from field: repeated kiwara.v1.TraderCredit trader_credits = 6;
+   * @generated from field: uint32 units_per_second = 7;
    */
-  traderCredits: TraderCredit[];
+  unitsPerSecond: number;
+
+  /**
+   * If not 0, a connection should send envelopes of under 128 operations only once in this time.
+   *
+   * @generated from field: uint32 bundle_ms = 8;
+   */
+  bundleMs: number;
+
+  /**
+   * If not 0, a trader should keep its unacknowledged units below the share of this time.
+   *
+   * @generated from field: uint32 window_ms = 9;
+   */
+  windowMs: number;
+
+  /**
+   * Envelopes wait in the gateway's queue, or did within the last second, so acknowledgments can be late.
+   *
+   * @generated from field: bool limited = 10;
+   */
+  limited: boolean;
 };
 
 /**
@@ -227,28 +249,6 @@ export type Credit = Message<"kiwara.v1.Credit"> & {
  */
 export const CreditSchema: GenMessage<Credit> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 4);
-
-/**
- * @generated from message kiwara.v1.TraderCredit
- */
-export type TraderCredit = Message<"kiwara.v1.TraderCredit"> & {
-  /**
-   * @generated from field: uint32 trader = 1;
-   */
-  trader: number;
-
-  /**
-   * @generated from field: uint32 order_units = 2;
-   */
-  orderUnits: number;
-};
-
-/**
- * Describes the message kiwara.v1.TraderCredit.
- * Use `create(TraderCreditSchema)` to create a new message.
- */
-export const TraderCreditSchema: GenMessage<TraderCredit> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 5);
 
 /**
  * The gateway's estimate of the next cut. It is absent while cuts are overdue.
@@ -281,7 +281,7 @@ export type NextCut = Message<"kiwara.v1.NextCut"> & {
  * Use `create(NextCutSchema)` to create a new message.
  */
 export const NextCutSchema: GenMessage<NextCut> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 6);
+  messageDesc(file_kiwara_v1_queries, 5);
 
 /**
  * Needs no authentication.
@@ -314,7 +314,7 @@ export type GetCatalog = Message<"kiwara.v1.GetCatalog"> & {
  * Use `create(GetCatalogSchema)` to create a new message.
  */
 export const GetCatalogSchema: GenMessage<GetCatalog> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 7);
+  messageDesc(file_kiwara_v1_queries, 6);
 
 /**
  * @generated from message kiwara.v1.Catalog
@@ -350,7 +350,7 @@ export type Catalog = Message<"kiwara.v1.Catalog"> & {
  * Use `create(CatalogSchema)` to create a new message.
  */
 export const CatalogSchema: GenMessage<Catalog> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 8);
+  messageDesc(file_kiwara_v1_queries, 7);
 
 /**
  * Needs no authentication.
@@ -369,7 +369,7 @@ export type GetMarket = Message<"kiwara.v1.GetMarket"> & {
  * Use `create(GetMarketSchema)` to create a new message.
  */
 export const GetMarketSchema: GenMessage<GetMarket> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 9);
+  messageDesc(file_kiwara_v1_queries, 8);
 
 /**
  * @generated from message kiwara.v1.Market
@@ -415,7 +415,7 @@ export type Market = Message<"kiwara.v1.Market"> & {
  * Use `create(MarketSchema)` to create a new message.
  */
 export const MarketSchema: GenMessage<Market> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 10);
+  messageDesc(file_kiwara_v1_queries, 9);
 
 /**
  * @generated from message kiwara.v1.GetTrader
@@ -451,7 +451,7 @@ export type GetTrader = Message<"kiwara.v1.GetTrader"> & {
  * Use `create(GetTraderSchema)` to create a new message.
  */
 export const GetTraderSchema: GenMessage<GetTrader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 11);
+  messageDesc(file_kiwara_v1_queries, 10);
 
 /**
  * @generated from message kiwara.v1.Trader
@@ -497,7 +497,7 @@ export type Trader = Message<"kiwara.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 12);
+  messageDesc(file_kiwara_v1_queries, 11);
 
 /**
  * Only a connection on which the administrator has authenticated may send this.
@@ -521,7 +521,7 @@ export type ListTraders = Message<"kiwara.v1.ListTraders"> & {
  * Use `create(ListTradersSchema)` to create a new message.
  */
 export const ListTradersSchema: GenMessage<ListTraders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 13);
+  messageDesc(file_kiwara_v1_queries, 12);
 
 /**
  * @generated from message kiwara.v1.TraderList
@@ -550,7 +550,7 @@ export type TraderList = Message<"kiwara.v1.TraderList"> & {
  * Use `create(TraderListSchema)` to create a new message.
  */
 export const TraderListSchema: GenMessage<TraderList> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 14);
+  messageDesc(file_kiwara_v1_queries, 13);
 
 /**
  * @generated from message kiwara.v1.TraderSummary
@@ -587,7 +587,7 @@ export type TraderSummary = Message<"kiwara.v1.TraderSummary"> & {
  * Use `create(TraderSummarySchema)` to create a new message.
  */
 export const TraderSummarySchema: GenMessage<TraderSummary> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 15);
+  messageDesc(file_kiwara_v1_queries, 14);
 
 /**
  * @generated from message kiwara.v1.AccountRange
@@ -609,7 +609,7 @@ export type AccountRange = Message<"kiwara.v1.AccountRange"> & {
  * Use `create(AccountRangeSchema)` to create a new message.
  */
 export const AccountRangeSchema: GenMessage<AccountRange> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 16);
+  messageDesc(file_kiwara_v1_queries, 15);
 
 /**
  * @generated from message kiwara.v1.GetBalances
@@ -652,7 +652,7 @@ export type GetBalances = Message<"kiwara.v1.GetBalances"> & {
  * Use `create(GetBalancesSchema)` to create a new message.
  */
 export const GetBalancesSchema: GenMessage<GetBalances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 17);
+  messageDesc(file_kiwara_v1_queries, 16);
 
 /**
  * @generated from message kiwara.v1.BalanceKey
@@ -674,7 +674,7 @@ export type BalanceKey = Message<"kiwara.v1.BalanceKey"> & {
  * Use `create(BalanceKeySchema)` to create a new message.
  */
 export const BalanceKeySchema: GenMessage<BalanceKey> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 18);
+  messageDesc(file_kiwara_v1_queries, 17);
 
 /**
  * @generated from message kiwara.v1.Balances
@@ -705,7 +705,7 @@ export type Balances = Message<"kiwara.v1.Balances"> & {
  * Use `create(BalancesSchema)` to create a new message.
  */
 export const BalancesSchema: GenMessage<Balances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 19);
+  messageDesc(file_kiwara_v1_queries, 18);
 
 /**
  * @generated from message kiwara.v1.Balance
@@ -748,7 +748,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
  * Use `create(BalanceSchema)` to create a new message.
  */
 export const BalanceSchema: GenMessage<Balance> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 20);
+  messageDesc(file_kiwara_v1_queries, 19);
 
 /**
  * @generated from message kiwara.v1.GetOpenOrders
@@ -786,7 +786,7 @@ export type GetOpenOrders = Message<"kiwara.v1.GetOpenOrders"> & {
  * Use `create(GetOpenOrdersSchema)` to create a new message.
  */
 export const GetOpenOrdersSchema: GenMessage<GetOpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 21);
+  messageDesc(file_kiwara_v1_queries, 20);
 
 /**
  * @generated from message kiwara.v1.OpenOrders
@@ -817,7 +817,7 @@ export type OpenOrders = Message<"kiwara.v1.OpenOrders"> & {
  * Use `create(OpenOrdersSchema)` to create a new message.
  */
 export const OpenOrdersSchema: GenMessage<OpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 22);
+  messageDesc(file_kiwara_v1_queries, 21);
 
 /**
  * @generated from message kiwara.v1.OpenOrder
@@ -844,7 +844,7 @@ export type OpenOrder = Message<"kiwara.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 23);
+  messageDesc(file_kiwara_v1_queries, 22);
 
 /**
  * Finds the latest order with a client order ID. A replacement of an unknown order counts only if no order has had the ID.
@@ -875,7 +875,7 @@ export type GetOrderStatus = Message<"kiwara.v1.GetOrderStatus"> & {
  * Use `create(GetOrderStatusSchema)` to create a new message.
  */
 export const GetOrderStatusSchema: GenMessage<GetOrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 24);
+  messageDesc(file_kiwara_v1_queries, 23);
 
 /**
  * @generated from message kiwara.v1.OrderStatus
@@ -936,7 +936,7 @@ export type OrderStatus = Message<"kiwara.v1.OrderStatus"> & {
  * Use `create(OrderStatusSchema)` to create a new message.
  */
 export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 25);
+  messageDesc(file_kiwara_v1_queries, 24);
 
 /**
  * Reads a page of a trader's fills, balance changes, outcomes or other records.
@@ -1036,7 +1036,7 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
  * Use `create(GetHistorySchema)` to create a new message.
  */
 export const GetHistorySchema: GenMessage<GetHistory> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 26);
+  messageDesc(file_kiwara_v1_queries, 25);
 
 /**
  * @generated from message kiwara.v1.History
@@ -1081,7 +1081,7 @@ export type History = Message<"kiwara.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 27);
+  messageDesc(file_kiwara_v1_queries, 26);
 
 /**
  * Describes the pipeline as this gateway sees it. Needs no authentication.
@@ -1096,7 +1096,7 @@ export type GetNetworkStatus = Message<"kiwara.v1.GetNetworkStatus"> & {
  * Use `create(GetNetworkStatusSchema)` to create a new message.
  */
 export const GetNetworkStatusSchema: GenMessage<GetNetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 28);
+  messageDesc(file_kiwara_v1_queries, 27);
 
 /**
  * @generated from message kiwara.v1.NetworkStatus
@@ -1169,7 +1169,7 @@ export type NetworkStatus = Message<"kiwara.v1.NetworkStatus"> & {
  * Use `create(NetworkStatusSchema)` to create a new message.
  */
 export const NetworkStatusSchema: GenMessage<NetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 29);
+  messageDesc(file_kiwara_v1_queries, 28);
 
 /**
  * @generated from message kiwara.v1.BatchStatus
@@ -1223,7 +1223,7 @@ export type BatchStatus = Message<"kiwara.v1.BatchStatus"> & {
  * Use `create(BatchStatusSchema)` to create a new message.
  */
 export const BatchStatusSchema: GenMessage<BatchStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 30);
+  messageDesc(file_kiwara_v1_queries, 29);
 
 /**
  * Reads every price level of a book. Needs no authentication. It costs far more than GetMarket.
@@ -1261,7 +1261,7 @@ export type GetDepth = Message<"kiwara.v1.GetDepth"> & {
  * Use `create(GetDepthSchema)` to create a new message.
  */
 export const GetDepthSchema: GenMessage<GetDepth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 31);
+  messageDesc(file_kiwara_v1_queries, 30);
 
 /**
  * @generated from message kiwara.v1.Depth
@@ -1297,7 +1297,7 @@ export type Depth = Message<"kiwara.v1.Depth"> & {
  * Use `create(DepthSchema)` to create a new message.
  */
 export const DepthSchema: GenMessage<Depth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 32);
+  messageDesc(file_kiwara_v1_queries, 31);
 
 /**
  * Reads the auctions of an instrument that traded, newest first. Needs no authentication.
@@ -1330,7 +1330,7 @@ export type GetTrades = Message<"kiwara.v1.GetTrades"> & {
  * Use `create(GetTradesSchema)` to create a new message.
  */
 export const GetTradesSchema: GenMessage<GetTrades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 33);
+  messageDesc(file_kiwara_v1_queries, 32);
 
 /**
  * @generated from message kiwara.v1.Trades
@@ -1361,7 +1361,7 @@ export type Trades = Message<"kiwara.v1.Trades"> & {
  * Use `create(TradesSchema)` to create a new message.
  */
 export const TradesSchema: GenMessage<Trades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 34);
+  messageDesc(file_kiwara_v1_queries, 33);
 
 /**
  * All fills of one instrument in one batch.
@@ -1395,7 +1395,7 @@ export type Trade = Message<"kiwara.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 35);
+  messageDesc(file_kiwara_v1_queries, 34);
 
 /**
  * Converts a time to a batch number. Needs no authentication.
@@ -1416,7 +1416,7 @@ export type FindBatch = Message<"kiwara.v1.FindBatch"> & {
  * Use `create(FindBatchSchema)` to create a new message.
  */
 export const FindBatchSchema: GenMessage<FindBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 36);
+  messageDesc(file_kiwara_v1_queries, 35);
 
 /**
  * @generated from message kiwara.v1.FoundBatch
@@ -1440,7 +1440,7 @@ export type FoundBatch = Message<"kiwara.v1.FoundBatch"> & {
  * Use `create(FoundBatchSchema)` to create a new message.
  */
 export const FoundBatchSchema: GenMessage<FoundBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 37);
+  messageDesc(file_kiwara_v1_queries, 36);
 
 /**
  * Proves the balances of an account after the latest settled snapshot batch that is certified.
@@ -1471,7 +1471,7 @@ export type GetBalanceProof = Message<"kiwara.v1.GetBalanceProof"> & {
  * Use `create(GetBalanceProofSchema)` to create a new message.
  */
 export const GetBalanceProofSchema: GenMessage<GetBalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 38);
+  messageDesc(file_kiwara_v1_queries, 37);
 
 /**
  * @generated from message kiwara.v1.BalanceProof
@@ -1490,7 +1490,7 @@ export type BalanceProof = Message<"kiwara.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 39);
+  messageDesc(file_kiwara_v1_queries, 38);
 
 /**
  * @generated from enum kiwara.v1.OrderState

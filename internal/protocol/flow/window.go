@@ -1,0 +1,195 @@
+package flow
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	initialRate, minRate = 30_000, 4_000
+	// One batch multiplies the rate by a factor within these bounds.
+	minRateFactor, maxRateFactor = 0.5, 4
+	// After a decrease, the rate may grow with a power of the time: slowly at first, and to double within recoveryTime.
+	// A delay far below the target allows more.
+	recoveryTime, recoveryExponent = 1500 * time.Millisecond, 4
+	// The target delay allows workIntervals, and at least minWorkTime, for the work on a batch.
+	workIntervals, minWorkTime = 0.75, 150 * time.Millisecond
+	// It falls by targetStep for each doubling of the largest trader's rate, between these rates.
+	targetStep                                      = 9 * time.Millisecond
+	minTraderRate, neutralTraderRate, maxTraderRate = 125, 1000, 128_000
+	// Batches must stay late for minLateTime. A slow leader or a pause delays them, but leaves no queue.
+	minLateTime = 250 * time.Millisecond
+	// For the first usualRateLifetime of a lateness, the rate stays usualRateFactor above the usual one, which has
+	// the time constant usualRateTime. So only the gateways whose load has grown yield.
+	usualRateLifetime, usualRateTime, usualRateFactor = 3 * time.Second, 3 * time.Second, 1.25
+	// A delay far beyond the target that stays within delayTolerance while the rate halves does not depend on the load.
+	delayTolerance = 1.25
+	// The target is baseDelayFactor times such a delay, up to maxBaseTarget.
+	baseDelayFactor, maxBaseTarget = 2, 3 * time.Second
+	// A pause saves up to 1/burstDivisor of the window.
+	burstDivisor = 4
+)
+
+// window admits envelopes at rate, while less than rate times getDuration is unsettled.
+type window struct {
+	// growth is the factor by which the last batch has raised rate.
+	rate, growth float64
+	parameters   *protocol.Parameters
+	targetOffset time.Duration
+	// baseDelay is the lowest delay since one that the load did not explain, or 0.
+	baseDelay time.Duration
+	// decreasedRate is the result of the last decrease.
+	decreasedAt   time.Duration
+	decreasedRate float64
+	// usualRate averages what has settled in time without a limit. It is 0 after a long lateness.
+	usualRate float64
+	isLimited bool
+	// late is nil unless the last batch was late.
+	late *lateness
+
+	// balance is the units that may be forwarded at refilledAt. The last envelope can make it negative.
+	balance    float64
+	refilledAt time.Duration
+	// unsettledUnits is the sum of uncutUnits and batches.
+	ceilingUnits, uncutUnits, unsettledUnits int
+	batches                                  []unsettledBatch
+}
+
+// lateness describes consecutive late batches. The delay has been about the same since rate applied.
+type lateness struct {
+	startedAt, delay time.Duration
+	rate             float64
+}
+
+type unsettledBatch struct {
+	Cut
+	// usedRate is at most the rate at the time of the cut.
+	usedRate float64
+}
+
+func newWindow(now time.Duration, parameters *protocol.Parameters, ceilingUnits int) window {
+	return window{
+		rate: initialRate, growth: 1, parameters: parameters, ceilingUnits: ceilingUnits, balance: math.Inf(1), refilledAt: now,
+		decreasedRate: math.Inf(1),
+	}
+}
+
+// computeTargetDelay returns how long a batch may take from its cut to its settlement. The view timeout is
+// the operators' statement of the network's distances.
+func computeTargetDelay(parameters *protocol.Parameters) time.Duration {
+	delay := parameters.ViewTimeout() + max(time.Duration(workIntervals*float64(parameters.BatchInterval())), minWorkTime)
+	if parameters.RevealMode != protocol.RevealEscrow {
+		delay += parameters.RevealWindow()
+	}
+	return delay
+}
+
+// setLargestTraderRate divides the capacity between the gateways: all see the same delay, so the one with the lowest target yields.
+func (w *window) setLargestTraderRate(rate float64) {
+	doublings := math.Log2(min(max(rate, minTraderRate), maxTraderRate) / neutralTraderRate)
+	w.targetOffset = time.Duration(-doublings * float64(targetStep))
+}
+
+func (w *window) getTargetDelay() time.Duration {
+	return max(computeTargetDelay(w.parameters), min(baseDelayFactor*w.baseDelay, maxBaseTarget)) + w.targetOffset
+}
+
+func (w *window) getDuration() time.Duration {
+	return w.parameters.BatchInterval() + w.getTargetDelay()
+}
+
+func (w *window) getLimit() float64 { return w.rate * w.getDuration().Seconds() }
+
+func (w *window) exceedsBurst(units float64) bool { return units > w.getLimit()/burstDivisor }
+
+func (w *window) canForward(now time.Duration, units int) bool {
+	limit := w.getLimit()
+	w.balance = min(w.balance+w.rate*(now-w.refilledAt).Seconds(), limit/burstDivisor)
+	w.refilledAt = now
+	return w.balance > 0 && float64(w.unsettledUnits) < limit && (w.uncutUnits == 0 || w.uncutUnits+units <= w.ceilingUnits)
+}
+
+func (w *window) addForwarded(units int) {
+	w.balance -= float64(units)
+	w.uncutUnits += units
+	w.unsettledUnits += units
+}
+
+func (w *window) removeUncut(units int) {
+	if units > w.uncutUnits {
+		panic(fmt.Sprintf("%d units are cut or lost, but only %d are uncut", units, w.uncutUnits))
+	}
+	w.uncutUnits -= units
+	w.unsettledUnits -= units
+}
+
+func (w *window) recordCut(cut Cut) {
+	if cut.Units == 0 {
+		return
+	}
+	w.removeUncut(cut.Units)
+	w.unsettledUnits += cut.Units
+	duration := max(cut.LastSentAt-cut.FirstSentAt, w.parameters.BatchInterval())
+	usedRate := min(float64(cut.Units)/duration.Seconds(), w.rate)
+	w.batches = append(w.batches, unsettledBatch{cut, usedRate})
+}
+
+func (w *window) recordSettlement(now time.Duration, settledBatch uint64) {
+	w.batches = slices.DeleteFunc(w.batches, func(batch unsettledBatch) bool {
+		if batch.Batch > settledBatch {
+			return false
+		}
+		w.unsettledUnits -= batch.Units
+		w.updateRate(now, batch)
+		return true
+	})
+}
+
+// updateRate ignores what was forwarded before the last decrease, so that an outage causes only one.
+func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
+	if settled.FirstSentAt < w.decreasedAt {
+		return
+	}
+	delay := max(now-settled.FirstSentAt-w.parameters.BatchInterval(), time.Millisecond)
+	w.baseDelay, w.growth = min(w.baseDelay, delay), 1
+	target := w.getTargetDelay()
+	isFarTooLate := float64(delay) > delayTolerance*float64(max(target, computeTargetDelay(w.parameters)))
+	if w.late == nil {
+		w.late = &lateness{startedAt: now - w.parameters.BatchInterval()}
+	}
+	switch late := w.late; {
+	case delay <= target:
+		// The square root damps the growth. A batch that spans less than an interval has a longer delay than its first envelope shows.
+		headroom := float64(target) / float64(max(delay, now-settled.LastSentAt))
+		factor := min(math.Sqrt(headroom), maxRateFactor)
+		maxRate := w.decreasedRate * max(1+math.Pow(float64(now-w.decreasedAt)/float64(recoveryTime), recoveryExponent), headroom)
+		w.growth = max(min(factor*settled.usedRate, maxRate)/w.rate, 1)
+		w.rate, w.late = w.growth*w.rate, nil
+		if !w.isLimited {
+			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
+		}
+	case now-late.startedAt < minLateTime:
+	case w.rate == minRate || w.rate <= late.rate/2 && isSimilar(delay, late.delay) && isFarTooLate:
+		// A lower rate would not help, so the target adapts.
+		w.rate, w.decreasedRate, w.baseDelay, w.late = max(w.rate, late.rate), math.Inf(1), delay, nil
+	default:
+		if !isSimilar(delay, late.delay) {
+			late.delay, late.rate = delay, w.rate
+		}
+		// A full window delivers factor times the rate.
+		factor := float64(w.getDuration()) / float64(now-settled.FirstSentAt)
+		if now-late.startedAt > usualRateLifetime {
+			w.usualRate = 0
+		}
+		w.rate = max(max(factor, minRateFactor)*w.rate, min(usualRateFactor*w.usualRate, w.rate), minRate)
+		w.decreasedAt, w.decreasedRate = now, w.rate
+	}
+}
+
+func isSimilar(first, second time.Duration) bool {
+	return float64(max(first, second)) <= delayTolerance*float64(min(first, second))
+}
