@@ -13,7 +13,7 @@ import (
 )
 
 // No node's index selects a source at its own site.
-func TestSlicesExcerptsAndQueriesStayAtTheirSiteUntilItsSourceIsSilent(t *testing.T) {
+func TestSlicesAndQueriesStayAtTheirSiteAndASilentSourceDelaysNoBatch(t *testing.T) {
 	const oneWayDelay = 20 * time.Millisecond
 	genesis := protocoltest.NewGenesis()
 	genesis.Sites = map[node.ID]string{
@@ -36,13 +36,14 @@ func TestSlicesExcerptsAndQueriesStayAtTheirSiteUntilItsSourceIsSilent(t *testin
 		require.NoError(t, err)
 		require.Less(t, h.Now()-startedAt, timeout)
 	}
-	// Only the second replica's announcement crosses sites.
+	// Only the announcements and one copy of each excerpt cross sites.
 	h.settleBatches(5, oneWayDelay*3/2)
 	requireRead(oneWayDelay)
-	require.Zero(t, remoteCounts[ledgerrpc.KindExcerpt]+remoteCounts[ledgerrpc.KindQuery])
+	require.Equal(t, 5, remoteCounts[ledgerrpc.KindExcerpt])
+	require.Zero(t, remoteCounts[ledgerrpc.KindQuery])
 
 	silentNode = node.Ledger(2)
-	h.settleBatches(5, 4*oneWayDelay)
+	h.settleBatches(5, oneWayDelay*3/2)
 	requireRead(3 * oneWayDelay)
 
 	silentNode = node.ID{}

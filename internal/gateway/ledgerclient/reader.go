@@ -2,8 +2,8 @@
 // hands out the settled batches in order, and reads state and history from the
 // ledger nodes.
 //
-// For each shard the Reader subscribes to one replica, with a filter for the sections
-// that the gateway's clients need. The replica pushes that excerpt of each slice
+// For each shard the Reader subscribes to two of three replicas, with a filter for the sections
+// that the gateway's clients need. Each pushes that excerpt of each slice
 // while syncing it, so the excerpts are normally present when the watermark reaches
 // their batch. Missing ones are fetched from a replica that has announced the batch.
 // Only PeekComplete exposes anything above the watermark.
@@ -155,14 +155,19 @@ func (r *Reader) TakenBatch() uint64 { return r.takenBatch }
 // ShardBatches returns a copy of the last batch that each shard has.
 func (r *Reader) ShardBatches() []uint64 { return r.watermark.ShardBatches() }
 
-// findReplica returns the first replica of shard, in cyclic order from the one at firstIndex, that is connected
-// and has announced batch. Batch 0 needs no announcement. index is -1 if there is none.
+// canServe reports whether replica is connected and has announced batch of shard. Batch 0 needs no announcement.
+func (r *Reader) canServe(replica node.ID, shard int, batch uint64) bool {
+	return r.connected[replica] && (r.watermark.HasBatch(replica, shard, batch) || batch == 0 && r.watermark.GetAnnouncement(replica) == nil)
+}
+
+// findReplica returns the first replica of shard, in cyclic order from the one at firstIndex, that canServe batch.
+// index is -1 if there is none.
 func (r *Reader) findReplica(shard, firstIndex int, batch uint64) (index int, replica node.ID) {
 	replicas := r.watermark.ListShardReplicas(shard)
 	for offset := range replicas {
 		index = (firstIndex + offset) % len(replicas)
 		replica = replicas[index]
-		if r.connected[replica] && (r.watermark.HasBatch(replica, shard, batch) || batch == 0 && r.watermark.GetAnnouncement(replica) == nil) {
+		if r.canServe(replica, shard, batch) {
 			return index, replica
 		}
 	}

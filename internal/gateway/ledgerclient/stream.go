@@ -160,11 +160,13 @@ func (r *Reader) fetchMissing(batch uint64, attempt int) {
 	}
 	shardsByHost := map[node.ID][]int{}
 	for shard, data := range pending.Slices {
-		sourceIndex, _ := r.findReplica(shard, r.getHomeIndex(shard), 0)
-		index, host := r.findReplica(shard, max(sourceIndex, 0)+attempt, batch)
+		if data != nil {
+			continue
+		}
+		index, host := r.findReplica(shard, r.getHomeIndex(shard)+attempt, batch)
 		// A source pushes a slice before announcing it, so the latest one is in transit.
-		inTransit := attempt == 0 && index == sourceIndex && batch == r.watermark.Batch()
-		if data == nil && index >= 0 && !inTransit {
+		isInTransit := attempt == 0 && batch == r.watermark.Batch() && slices.Contains(r.subscribedShards[host], shard)
+		if index >= 0 && !isInTransit {
 			shardsByHost[host] = append(shardsByHost[host], shard)
 		}
 	}

@@ -56,12 +56,26 @@ func (r *Reader) sendFilter() {
 	})
 }
 
-// updateSubscriptions chooses each shard's source again, and sends the subscriptions that change.
+// listSources returns the connected replicas that are to push shard. They intersect every write quorum, and a replica
+// pushes a batch before it announces it. So a slow replica delays no batch that settles without it.
+func (r *Reader) listSources(shard int) (sources []node.ID) {
+	sourceCount, homeIndex := r.network.Parameters.ReplicaCount-r.network.ReplicaQuorum()+1, r.getHomeIndex(shard)
+	voters := r.watermark.ListShardReplicas(shard)[:r.network.Parameters.ReplicaCount]
+	candidates := slices.Concat(voters[homeIndex:], voters[:homeIndex], r.watermark.ListShardReplicas(shard)[len(voters):])
+	for _, replica := range candidates {
+		if len(sources) < sourceCount && r.canServe(replica, shard, 0) {
+			sources = append(sources, replica)
+		}
+	}
+	return sources
+}
+
+// updateSubscriptions chooses each shard's sources again, and sends the subscriptions that change.
 func (r *Reader) updateSubscriptions() {
 	previous := r.subscribedShards
 	r.subscribedShards = map[node.ID][]int{}
 	for shard := range r.network.Parameters.ShardCount {
-		if index, host := r.findReplica(shard, r.getHomeIndex(shard), 0); index >= 0 {
+		for _, host := range r.listSources(shard) {
 			r.subscribedShards[host] = append(r.subscribedShards[host], shard)
 		}
 	}

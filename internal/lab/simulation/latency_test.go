@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -28,6 +31,56 @@ func BenchmarkProtocolLatency(b *testing.B) {
 	for _, behavior := range byzantine.ListBehaviors(protocol.RevealEscrow) {
 		measure(behavior, func(m *machine) { m.setBehavior(behavior) })
 	}
+}
+
+// BenchmarkLedgerLatency reports the time from a result's first certificate until each client has the batch, in virtual time.
+// Batches last 50 ms and a hop 1 ms more than usual.
+func BenchmarkLedgerLatency(b *testing.B) {
+	starve := func(m *machine) { m.maxWorkDuration, m.sendDelay = 20*time.Millisecond, 10*time.Millisecond }
+	for name, starved := range map[string][]node.ID{
+		"healthy": nil, "one_ledger": {node.Ledger(0)}, "two_matchers": {node.Matcher(1), node.Matcher(2)}, "ledger_and_matcher": {node.Ledger(0), node.Matcher(1)},
+	} {
+		b.Run(name, func(b *testing.B) {
+			var latencies []time.Duration
+			for seed := uint64(1); b.Loop(); seed++ {
+				result := runScenario(seed, getTraceWriter(), func(s *simulation) {
+					genesis := protocoltest.NewGenesis()
+					genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 50
+					s.getDistance = func(_, _ node.ID) time.Duration { return time.Millisecond }
+					s.startScriptedNetwork(genesis)
+					for _, id := range starved {
+						starve(s.getMachine(id))
+					}
+					latencies = append(latencies, s.measurePublications()...)
+				})
+				require.NoError(b, result.Err)
+			}
+			slices.Sort(latencies)
+			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
+			b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+		})
+	}
+}
+
+func (s *simulation) measurePublications() (latencies []time.Duration) {
+	certifiedAt := map[uint64]time.Duration{}
+	s.conditions.shouldDrop = func(from, _ node.ID, message node.Message) bool {
+		if from.Role == node.RoleMatcher && message.Kind == ledgerrpc.KindEntry {
+			entry, err := ledgerrpc.DecodeEntry(message.Payload)
+			if err == nil && entry.HasSignatures() && certifiedAt[entry.Batch()] == 0 {
+				certifiedAt[entry.Batch()] = s.now
+			}
+		}
+		return false
+	}
+	s.startLoad(30 * time.Millisecond)
+	s.runFor(15 * time.Second)
+	for _, settlement := range s.history.Settlements {
+		if certifiedAt[settlement.Batch] > 2*time.Second && settlement.Connection != math.MaxUint32 {
+			latencies = append(latencies, settlement.ReceivedAt-certifiedAt[settlement.Batch])
+		}
+	}
+	return latencies
 }
 
 func measureLatency(b *testing.B, mode protocol.RevealMode, inject func(*machine)) {
