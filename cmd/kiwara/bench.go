@@ -31,7 +31,7 @@ type benchCommand struct {
 	Profiles   string               `placeholder:"DIRECTORY" help:"Save a CPU profile of each role, from the end of the last phase."`
 
 	Gateways      int           `group:"Local cluster:" placeholder:"N" help:"Gateway processes. The default follows the rate and the connections."`
-	Ledgers       int           `group:"Local cluster:" placeholder:"N" help:"Ledger processes. The default is one per shard, or per CPU if there are fewer."`
+	Ledgers       int           `group:"Local cluster:" placeholder:"N" help:"Ledger processes. The default is three for every 16 CPUs, or more if the workload's faults or sites need them."`
 	Directory     string        `group:"Local cluster:" placeholder:"DIRECTORY" help:"Keep the nodes' logs and data in this empty directory."`
 	NodeCPUs      affinity.CPUs `group:"Local cluster:" name:"node-cpus" placeholder:"LIST" help:"Confine the nodes to these CPUs, such as 0-23. Default: those that --generator-cpus leaves."`
 	GeneratorCPUs affinity.CPUs `group:"Local cluster:" name:"generator-cpus" placeholder:"LIST" help:"Confine the generators, and the checker during the load, to these CPUs. Default: those that --node-cpus leaves."`

@@ -90,9 +90,7 @@ func (o *Options) buildClusterOptions() cluster.Options {
 	options.GatewayCount = cmp.Or(options.GatewayCount, min(gatewayCount, protocol.MaxGateways))
 	load.GatewayCount = options.GatewayCount
 	options.Genesis, options.Profiling = workload.NewPopulation(load).BuildGenesis(), o.ProfileDirectory != ""
-	parameters := options.Genesis.Parameters
-	ledgerCount := max(cmp.Or(len(options.CPUs), runtime.GOMAXPROCS(0)), countTargets(load, workload.TargetLedger), parameters.ReplicaCount)
-	options.LedgerCount = cmp.Or(options.LedgerCount, min(ledgerCount, parameters.ShardCount))
+	options.LedgerCount = cmp.Or(options.LedgerCount, options.CountLedgers(options.Genesis.Parameters, countTargets(load, workload.TargetLedger)))
 	options.MatcherCount = workload.MatcherCount
 	return options
 }

@@ -41,8 +41,7 @@ type Options struct {
 	// Directory must be empty or absent, and is kept. By default Start creates a temporary
 	// directory, which Stop removes.
 	Directory string
-	// MatcherCount defaults to 7 and GatewayCount to 2. LedgerCount defaults to one process per
-	// shard, or per CPU if there are fewer, and at least the replica count.
+	// MatcherCount defaults to 7 and GatewayCount to 2. LedgerCount defaults to CountLedgers.
 	MatcherCount, LedgerCount, GatewayCount int
 	// SiteRoundTripsMS, if set, has one row per site. Node i of each role is at site i mod the site
 	// count, and each message between sites is delayed by half their entry. It requires a test network.
@@ -88,12 +87,22 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
+// cpusPerLedgerGroup is the number of CPUs whose highest load replica_count ledger processes carry. Each further process costs a sync and several messages per batch.
+const cpusPerLedgerGroup = 16
+
+// CountLedgers returns the default number of ledger processes: whole groups of replica_count, with at least minCount processes and one at each site.
+func (o *Options) CountLedgers(parameters protocol.Parameters, minCount int) int {
+	cpuCount := cmp.Or(len(o.CPUs), runtime.GOMAXPROCS(0))
+	groupCount := min((cpuCount+cpusPerLedgerGroup-1)/cpusPerLedgerGroup, parameters.ShardCount)
+	minGroupCount := (max(minCount, len(o.SiteRoundTripsMS)) + parameters.ReplicaCount - 1) / parameters.ReplicaCount
+	return max(groupCount, minGroupCount) * parameters.ReplicaCount
+}
+
 func (c *Cluster) applyDefaults() (err error) {
 	options, parameters := &c.options, c.genesis.Parameters
 	options.MatcherCount = cmp.Or(options.MatcherCount, defaultMatcherCount)
 	options.GatewayCount = cmp.Or(options.GatewayCount, defaultGatewayCount)
-	options.LedgerCount = cmp.Or(options.LedgerCount,
-		max(min(parameters.ShardCount, runtime.GOMAXPROCS(0)), parameters.ReplicaCount))
+	options.LedgerCount = cmp.Or(options.LedgerCount, options.CountLedgers(parameters, 0))
 	if options.Executable == "" {
 		if options.Executable, err = os.Executable(); err != nil {
 			return err

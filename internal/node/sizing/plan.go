@@ -16,6 +16,7 @@ const (
 	// cpuOversubscription is the number of a host's workers per CPU. The roles work at different times in a batch.
 	cpuOversubscription = 4
 	minWorkerCount      = 2
+	shardsPerWeight     = 3
 	// reservedMemoryDivisor gives the part of a host's memory that its nodes reserve at most.
 	reservedMemoryDivisor = 3
 	// headroomDivisor gives the part of a container's memory that is left for sockets and for what Go does not count.
@@ -23,7 +24,7 @@ const (
 )
 
 var (
-	// weightByRole divides a host's CPUs and memory among its nodes.
+	// weightByRole divides a host's CPUs and memory among its nodes. A ledger node has that weight for every shardsPerWeight shards.
 	weightByRole = map[node.Role]int{node.RoleMatcher: 4, node.RoleGateway: 4, node.RoleLedger: 1}
 	// heapBytesPerTraderByRole suffices for about 15 operations/s per trader.
 	// The figure for a ledger node is that of one which hosts every shard.
@@ -58,7 +59,7 @@ type Plan struct {
 
 // ComputePlan returns the settings of the node self in a network whose genesis has traderCount traders.
 func ComputePlan(machine Machine, network *protocol.Network, self node.ID, traderCount int) Plan {
-	weight, hostWeight := weightByRole[self.Role], sumHostWeights(network, self)
+	weight, hostWeight := getWeight(network, self), sumHostWeights(network, self)
 	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher}
 	plan.MemoryLimitBytes = machine.ContainerBytes - machine.ContainerBytes/headroomDivisor
 	plan.HasSpinningWorkers = self.Role == node.RoleMatcher && hostWeight == weight
@@ -80,26 +81,44 @@ func ComputePlan(machine Machine, network *protocol.Network, self node.ID, trade
 
 func estimateHeapBytes(network *protocol.Network, self node.ID, traderCount int) int64 {
 	bytesPerTrader := heapBytesPerTraderByRole[self.Role]
-	if sumHostWeights(network, self) == weightByRole[self.Role]*len(listHostNodes(network, self, self.Role)) {
+	if sumHostWeights(network, self) == sumRoleWeights(network, self, self.Role) {
 		bytesPerTrader = dedicatedBytesPerTraderByRole[self.Role]
 	}
 	heapBytes := bytesPerTrader * int64(traderCount)
 	if self.Role != node.RoleLedger {
 		return heapBytes
 	}
-	var hostedCount int64
+	return heapBytes * int64(countHostedShards(network, self)) / int64(network.Parameters.ShardCount)
+}
+
+func countHostedShards(network *protocol.Network, ledger node.ID) (count int) {
 	for _, hosts := range ledgerrpc.ListPossibleHosts(network) {
-		if slices.Contains(hosts, self.Index) {
-			hostedCount++
+		if slices.Contains(hosts, ledger.Index) {
+			count++
 		}
 	}
-	return heapBytes * hostedCount / int64(network.Parameters.ShardCount)
+	return count
+}
+
+func getWeight(network *protocol.Network, id node.ID) int {
+	if id.Role != node.RoleLedger {
+		return weightByRole[id.Role]
+	}
+	return weightByRole[id.Role] * max(1, countHostedShards(network, id)/shardsPerWeight)
+}
+
+// sumRoleWeights covers the nodes of role that publish the host of self.
+func sumRoleWeights(network *protocol.Network, self node.ID, role node.Role) (sum int) {
+	for _, id := range listHostNodes(network, self, role) {
+		sum += getWeight(network, id)
+	}
+	return sum
 }
 
 // sumHostWeights covers self and the nodes that publish the same host.
 func sumHostWeights(network *protocol.Network, self node.ID) (sum int) {
-	for role, weight := range weightByRole {
-		sum += weight * len(listHostNodes(network, self, role))
+	for role := range weightByRole {
+		sum += sumRoleWeights(network, self, role)
 	}
 	return sum
 }
