@@ -69,11 +69,13 @@ func (g *Generator) ClearOperations(operations map[protocol.TraderID][]protocol.
 }
 
 // CertifyState returns the certificate of the shards' state after the last batch.
-func (g *Generator) CertifyState() *shardstate.Certificate {
-	snapshot := g.exchange.Snapshot()
+func (g *Generator) CertifyState() *shardstate.Certificate { return certifyState(g.Network, g.exchange) }
+
+func certifyState(network *protocol.Network, cleared *exchange.Exchange) *shardstate.Certificate {
+	snapshot := cleared.Snapshot()
 	defer snapshot.Release()
-	certificate := shardstate.NewCertificate(g.Network, snapshot.Header(), protocol.Hash{1}, snapshot.ScanShardState)
-	certificate.Signatures = protocoltest.SignQuorum(g.Network, certificate.Header.Batch, certificate.Header.Digest(g.Network))
+	certificate := shardstate.NewCertificate(network, snapshot.Header(), protocol.Hash{1}, snapshot.ScanShardState)
+	certificate.Signatures = protocoltest.SignQuorum(network, certificate.Header.Batch, certificate.Header.Digest(network))
 	return certificate
 }
 

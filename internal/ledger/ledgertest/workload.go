@@ -15,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/protocol/shardstate"
 )
 
 const (
@@ -39,10 +40,13 @@ type WorkloadRun struct {
 }
 
 // NewWorkloadRun returns a run that has cleared no batch.
-func NewWorkloadRun(t testing.TB, load *workload.Workload) *WorkloadRun {
+func NewWorkloadRun(t testing.TB, load *workload.Workload, configure ...func(*protocol.Genesis)) *WorkloadRun {
 	population, members := workload.NewPopulation(load), protocoltest.NewGenesis()
 	genesis := population.BuildGenesis()
 	genesis.Matchers, genesis.Ledgers, genesis.Gateways = members.Matchers, members.Ledgers, members.Gateways
+	for _, apply := range configure {
+		apply(genesis)
+	}
 	run := &WorkloadRun{Network: protocoltest.NewNetwork(genesis), t: t, load: load, Genesis: genesis, random: rand.New(rand.NewPCG(load.Seed, 0))}
 	for trader := range population.Operator() {
 		run.traders = append(run.traders, population.NewTrader(trader))
@@ -70,6 +74,9 @@ func (r *WorkloadRun) ClearBatches() iter.Seq[*exchange.Result] {
 		}
 	}
 }
+
+// CertifyState returns the certificate of the shards' state after the last batch.
+func (r *WorkloadRun) CertifyState() *shardstate.Certificate { return certifyState(r.Network, r.exchange) }
 
 func (r *WorkloadRun) clearBatch(operations map[protocol.TraderID][]protocol.Operation) *exchange.Result {
 	batch, intervalUS := r.exchange.Header().Batch+1, uint64(r.Network.Parameters.BatchInterval().Microseconds())
