@@ -31,8 +31,8 @@ func TestPagedReadKeepsItsBatchReadableOnEveryNode(t *testing.T) {
 }
 
 func TestRestartBeforeTheWriteOfASnapshotDoesNotSkipIt(t *testing.T) {
-	// The last node writes its snapshots latest.
-	const index = 3
+	// This node has the last turn to write its snapshots.
+	const index = 2
 	h := newHarness(t)
 	h.settleBatches(41, promptTimeout)
 	require.EqualValues(t, 20, h.nodes[index].collectDetails().VerifiedBatch)

@@ -69,7 +69,9 @@ func (g *Generator) ClearOperations(operations map[protocol.TraderID][]protocol.
 }
 
 // CertifyState returns the certificate of the shards' state after the last batch.
-func (g *Generator) CertifyState() *shardstate.Certificate { return certifyState(g.Network, g.exchange) }
+func (g *Generator) CertifyState() *shardstate.Certificate {
+	return certifyState(g.Network, g.exchange)
+}
 
 func certifyState(network *protocol.Network, cleared *exchange.Exchange) *shardstate.Certificate {
 	snapshot := cleared.Snapshot()

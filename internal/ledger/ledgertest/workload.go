@@ -76,7 +76,9 @@ func (r *WorkloadRun) ClearBatches() iter.Seq[*exchange.Result] {
 }
 
 // CertifyState returns the certificate of the shards' state after the last batch.
-func (r *WorkloadRun) CertifyState() *shardstate.Certificate { return certifyState(r.Network, r.exchange) }
+func (r *WorkloadRun) CertifyState() *shardstate.Certificate {
+	return certifyState(r.Network, r.exchange)
+}
 
 func (r *WorkloadRun) clearBatch(operations map[protocol.TraderID][]protocol.Operation) *exchange.Result {
 	batch, intervalUS := r.exchange.Header().Batch+1, uint64(r.Network.Parameters.BatchInterval().Microseconds())

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/ledger/state"
@@ -22,10 +21,6 @@ const (
 	retainedCount = 2
 	// maxPendingCertificates bounds the certificates that wait for their snapshot.
 	maxPendingCertificates = 8
-	// writeSpreadDivisor divides the snapshot interval to give the time over which the nodes' writes are spread.
-	writeSpreadDivisor = 3
-	// checkSpreadDivisor does the same for the checks, because all nodes receive a certificate at once.
-	checkSpreadDivisor = 10
 )
 
 // Manager takes, checks, prunes and serves snapshots. Call its methods on the event loop.
@@ -44,6 +39,7 @@ type Manager struct {
 	pendingCertificates map[uint64]*shardstate.Certificate
 	// scheduled is the snapshot that waits to be written. isBusy is set from then until it is.
 	scheduled  *state.Capture
+	turns      turnSchedule
 	isBusy     bool
 	lastLength int
 	// servedPeers holds the siblings whose request waits for the disk.
@@ -86,21 +82,13 @@ func (m *Manager) CaptureIfDue(batch uint64, current *state.State, stateQueue no
 	stateQueue.Run(func() { capture = current.StartCapture() }, func() { m.ScheduleWrite(capture, stateQueue) })
 }
 
-// ScheduleWrite takes a capture of a snapshot batch. Each node encodes and writes after another delay, so that the
-// nodes of a host or a shard are not busy together.
+// ScheduleWrite takes a capture of a snapshot batch, which it encodes and writes in this node's turn.
 func (m *Manager) ScheduleWrite(capture *state.Capture, stateQueue node.Queue) {
 	m.scheduled = capture
 	if !m.isBusy {
-		m.isBusy = true
-		m.environment.After(m.computeDelay(writeSpreadDivisor), func() { m.encodeScheduled(stateQueue) })
+		m.isBusy, m.turns = true, newTurnSchedule(m.files.Network, m.peers.Index(), m.peers.BatchInterval(), m.environment.Now())
+		m.environment.After(m.turns.computeDelay(m.environment.Now()), func() { m.encodeScheduled(stateQueue) })
 	}
-}
-
-// computeDelay returns this node's part of the snapshot interval divided by spreadDivisor.
-func (m *Manager) computeDelay(spreadDivisor time.Duration) time.Duration {
-	ledgerCount := len(m.files.Network.Ledgers)
-	spread := time.Duration(m.files.Network.Parameters.SnapshotIntervalBatches) * m.peers.BatchInterval() / spreadDivisor
-	return spread * time.Duration(m.peers.Index()%ledgerCount) / time.Duration(ledgerCount)
 }
 
 // encodeScheduled queues one step at a time, so that reads and batches wait for no more than that.
@@ -121,7 +109,13 @@ func (m *Manager) encodeScheduled(stateQueue node.Queue) {
 		}
 		stateQueue.Run(func() { encoded, isComplete = capture.EncodeRows() }, queueStep)
 	}
-	stateQueue.Run(func() { capture.ReserveCapacity(capacity) }, queueStep)
+	// Reads must not wait for the allocation. Unlike slices.Grow, make clears large blocks in steps that a collection can interrupt.
+	var buffer []byte
+	stateQueue.Run(func() { capacity = cmp.Or(capacity, capture.EstimateLength()) }, func() {
+		m.fileQueue.Run(func() { buffer = make([]byte, 0, capacity) }, func() {
+			stateQueue.Run(func() { capture.SetBuffer(buffer) }, queueStep)
+		})
+	})
 }
 
 func (m *Manager) writeSnapshot(written state.Snapshot, done func()) {
@@ -192,7 +186,7 @@ func (m *Manager) HandleCertificate(certificate *shardstate.Certificate) error {
 		delete(m.pendingCertificates, slices.Min(slices.Collect(maps.Keys(m.pendingCertificates))))
 	}
 	if _, isStored := m.findFile(batch); isStored {
-		m.environment.After(m.computeDelay(checkSpreadDivisor), func() { m.checkSnapshot(batch) })
+		m.environment.After(m.turns.computeDelay(m.environment.Now()), func() { m.checkSnapshot(batch) })
 	}
 	return nil
 }

@@ -22,16 +22,16 @@ type Capture struct {
 	accountCounts           []int
 	shardIndex, nextAccount int
 	savedAccounts           map[protocol.AccountID][]byte
-	// traderIDs has the traders that remain, once the accounts are done.
+	// traderCount traders remain, none of them before nextTrader. Those of later batches have higher IDs.
 	traderCount  int
-	traderIDs    []protocol.TraderID
+	nextTrader   protocol.TraderID
 	savedTraders map[protocol.TraderID][]byte
 }
 
 // TakeSnapshot encodes the latest version of s into buffer.
 func (s *State) TakeSnapshot(buffer []byte) Snapshot {
 	capture := s.StartCapture()
-	capture.result.Data = append(buffer[:0], capture.result.Data...)
+	capture.SetBuffer(buffer)
 	s.finishCapture()
 	return capture.result
 }
@@ -96,9 +96,8 @@ func (c *Capture) EncodeRows() (snapshot Snapshot, isComplete bool) {
 			c.result.Data = append(c.result.Data, piece...)
 			c.result.endPiece(section)
 		})
-		// Later traders have higher IDs.
-		c.shared, c.traderIDs = Snapshot{}, slices.Sorted(maps.Keys(c.state.traders))[:c.traderCount]
-	case len(c.traderIDs) > 0:
+		c.shared = Snapshot{}
+	case c.traderCount > 0:
 		c.encodeTraders()
 	default:
 		c.state.capture = nil
@@ -138,18 +137,20 @@ func (a *account) appendContent(buffer []byte) []byte {
 }
 
 func (c *Capture) encodeTraders() {
-	// accountsPerTrader is the ratio of their times.
-	const accountsPerTrader = 8
-	count := min(len(c.traderIDs), stepRows/accountsPerTrader)
-	for _, id := range c.traderIDs[:count] {
-		if saved := c.savedTraders[id]; saved != nil {
+	// stepBytes of traders and orders take about as long as stepRows accounts.
+	const stepBytes = 64 << 10
+	for end := len(c.result.Data) + stepBytes; c.traderCount > 0 && len(c.result.Data) < end; c.nextTrader++ {
+		if !c.state.hasTrader(c.nextTrader) {
+			continue
+		}
+		if saved := c.savedTraders[c.nextTrader]; saved != nil {
 			c.result.Data = append(c.result.Data, saved...)
 		} else {
-			c.result.Data = c.state.appendTrader(c.result.Data, id)
+			c.result.Data = c.state.appendTrader(c.result.Data, c.nextTrader)
 		}
 		c.result.endPiece(traderSection)
+		c.traderCount--
 	}
-	c.traderIDs = c.traderIDs[count:]
 }
 
 func (s *State) appendTrader(buffer []byte, id protocol.TraderID) []byte {
@@ -161,16 +162,21 @@ func (s *State) appendTrader(buffer []byte, id protocol.TraderID) []byte {
 	return buffer
 }
 
-// ReserveCapacity makes room for a result of byteCount bytes, or for an estimate if that is 0.
-func (c *Capture) ReserveCapacity(byteCount int) {
+// EstimateLength returns the typical length of the snapshot.
+func (c *Capture) EstimateLength() int {
 	const typicalAccountBytes, typicalTraderBytes = 24, 128
-	if byteCount == 0 {
-		byteCount = typicalTraderBytes * c.traderCount
-		for _, count := range c.accountCounts {
-			byteCount += typicalAccountBytes * count
-		}
+	byteCount := typicalTraderBytes * c.traderCount
+	for _, count := range c.accountCounts {
+		byteCount += typicalAccountBytes * count
 	}
-	c.result.Data = slices.Grow(c.result.Data, max(0, byteCount-len(c.result.Data)))
+	return byteCount
+}
+
+// SetBuffer makes the snapshot use the capacity of buffer, unless the Capture is complete.
+func (c *Capture) SetBuffer(buffer []byte) {
+	if c.state.capture == c {
+		c.result.Data = append(buffer[:0], c.result.Data...)
+	}
 }
 
 // saveAccount must precede each change of a hosted account. c may be nil.
@@ -187,7 +193,7 @@ func (c *Capture) saveAccount(id protocol.AccountID, changed *account) {
 
 // saveTrader must precede each change of a hosted trader or of its orders. c may be nil.
 func (c *Capture) saveTrader(id protocol.TraderID) {
-	if c != nil && c.savedTraders[id] == nil && (c.shared.Data != nil || (len(c.traderIDs) > 0 && id >= c.traderIDs[0])) {
+	if c != nil && c.savedTraders[id] == nil && c.traderCount > 0 && id >= c.nextTrader {
 		c.savedTraders[id] = c.state.appendTrader(nil, id)
 	}
 }

@@ -195,6 +195,14 @@ func (s *State) getShard(id uint64) int {
 
 func (s *State) isHosted(id uint64) bool { return s.accounts[s.getShard(id)] != nil }
 
+func (s *State) hasTrader(id protocol.TraderID) bool {
+	if !s.isHosted(uint64(id)) {
+		return false
+	}
+	_, isFound := s.traders[id]
+	return isFound
+}
+
 // findAccount returns nil if the account does not exist or is not hosted.
 func (s *State) findAccount(id protocol.AccountID) *account {
 	accounts, index := s.accounts[s.getShard(uint64(id))], uint64(id)/uint64(len(s.accounts))

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -25,7 +26,9 @@ const (
 	maxShiftBytes = 2
 	// After a difference, the search for the next match moves one byte further for each accelerationBytes without one.
 	accelerationBytes = 32
-	headerBytes       = crc32.Size + wordBytes
+	// maxCopyBytes bounds one copy, for whose end a garbage collection would stop every goroutine.
+	maxCopyBytes = 1 << 20
+	headerBytes  = crc32.Size + wordBytes
 )
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
@@ -185,7 +188,9 @@ func Apply(base, patch []byte) ([]byte, error) {
 			return nil, fmt.Errorf("the patch copies %d bytes at offset %d of a base of %d", copyBytes, start, len(base))
 		}
 		copyEnd = start + copyBytes
-		content = append(content, base[start:copyEnd]...)
+		for part := range slices.Chunk(base[start:copyEnd], maxCopyBytes) {
+			content = append(content, part...)
+		}
 	}
 	if uint64(len(content)) != contentBytes {
 		decoder.Failf("the patch gives %d bytes, expected %d", len(content), contentBytes)
