@@ -84,6 +84,28 @@ func TestTwoMatchersThatOfferAndSendNoSlicesAreReplaced(t *testing.T) {
 	require.True(t, h.RunUntil(2*assembly.MatcherFetchTimeout+promptTimeout, h.isSettled))
 }
 
+func TestNodesLeaveMatchersWhosePushesAreAlwaysLate(t *testing.T) {
+	h := newHarness(t)
+	fetchCount := 0
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		if fetch, err := ledgerrpc.DecodeFetch(packet.Payload); packet.Kind == ledgerrpc.KindFetch && err == nil && len(fetch.Shards) > 0 {
+			fetchCount++
+		}
+		return packet.From != node.Matcher(0) && packet.From != node.Matcher(1)
+	}
+	countFetches := func() int {
+		fetchCount = 0
+		for range 10 {
+			h.publishBatch(h.generateLargeBatch(pushedSliceBytes / 16))
+			h.RunFor(batchInterval)
+			require.True(t, h.isSettled())
+		}
+		return fetchCount
+	}
+	require.NotZero(t, countFetches())
+	require.Zero(t, countFetches())
+}
+
 func TestSmallSlicesNeedNoFetchWithTwoSilentMatchers(t *testing.T) {
 	h := newHarness(t)
 	h.Intercept = func(packet *nodetest.Packet) bool {

@@ -190,7 +190,8 @@ func (n *Node) runTick(timeout time.Duration) {
 	n.matchersBound.addBound(n.peers.FindMatchersBound())
 	n.exchangeInventories()
 	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2
-	if isIdle {
+	hasNewPushMatcher := n.peers.UpdatePushMatcher()
+	if isIdle || hasNewPushMatcher {
 		n.announcer.announceToAll()
 	}
 	// Batches can keep arriving from too few matchers to prove that they are the latest.

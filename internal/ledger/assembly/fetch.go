@@ -58,6 +58,9 @@ func (f *fetcher) fetchMissing(batch uint64, assembly *assembly, attempt int) {
 	if len(shards) == 0 {
 		return
 	}
+	if attempt == 0 && batch == f.peers.CertifiedBatch() {
+		f.peers.RecordMissedPush(batch)
+	}
 	timeout, isRecent := siblingFetchTimeout, batch >= f.peers.SettledBatch()
 	if isRecent {
 		timeout = MatcherFetchTimeout

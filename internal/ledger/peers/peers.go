@@ -21,8 +21,8 @@ type Set struct {
 	network     *protocol.Network
 	id          node.ID
 	connected   map[node.ID]bool
-	pushMatcher node.ID
-	pollCount   int
+	pushSource
+	pollCount int
 	// hosts is the result of listPossibleHosts when configuration was the latest.
 	hosts         [][]node.ID
 	configuration *protocol.Configuration
@@ -39,7 +39,7 @@ type Set struct {
 // NewSet returns the Set of the replica id, with every peer disconnected.
 func NewSet(environment node.Environment, network *protocol.Network, id node.ID) *Set {
 	return &Set{
-		environment: environment, network: network, id: id, pushMatcher: node.Matcher(0),
+		environment: environment, network: network, id: id, pushSource: pushSource{pushMatcher: node.Matcher(0), avoidedUntil: map[node.ID]time.Duration{}},
 		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{}, inventories: map[node.ID]*receivedInventory{},
 		requestedBatches: map[node.ID]uint64{},
 	}
@@ -53,42 +53,13 @@ func (s *Set) Index() int { return s.id.Index }
 
 // SetConnected records the state of a link, and reports whether PushMatcher has changed.
 func (s *Set) SetConnected(peer node.ID, connected bool) bool {
-	previous := s.pushMatcher
 	s.connected[peer] = connected
 	delete(s.inventories, peer)
-	s.pushMatcher = s.findNearestMatcher()
-	return s.pushMatcher != previous
-}
-
-// findNearestMatcher spreads the ledger nodes over the connected matchers of their own site, or else over all connected ones.
-func (s *Set) findNearestMatcher() node.ID {
-	var local []node.ID
-	for index := range s.network.Matchers {
-		if matcher := node.Matcher(index); s.connected[matcher] && s.isLocal(matcher) {
-			local = append(local, matcher)
-		}
-	}
-	if len(local) == 0 {
-		return s.FindConnectedMatcher(s.id.Index)
-	}
-	localRank := 0
-	for ledger := range s.id.Index {
-		if s.isLocal(node.Ledger(ledger)) {
-			localRank++
-		}
-	}
-	return local[localRank%len(local)]
-}
-
-func (s *Set) isLocal(peer node.ID) bool {
-	return s.network.GetSiteAt(peer, s.CertifiedBatch()) == s.network.GetSiteAt(node.Ledger(s.id.Index), s.CertifiedBatch())
+	return s.UpdatePushMatcher()
 }
 
 // IsConnected reports whether the link to peer is up.
 func (s *Set) IsConnected(peer node.ID) bool { return s.connected[peer] }
-
-// PushMatcher returns the matcher that this node subscribes to.
-func (s *Set) PushMatcher() node.ID { return s.pushMatcher }
 
 // FindConnectedMatcher returns the first connected matcher in cyclic order from
 // firstIndex, or the one at firstIndex if none is connected.
