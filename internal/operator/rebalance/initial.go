@@ -2,15 +2,16 @@ package rebalance
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
-// PlanInitial returns the hosts of a new network's shards. domains is indexed by ledger node, and names what fails with it, such as its site.
+// PlanInitial returns the hosts of a new network's shards. sites is indexed by ledger node.
 //
-// The nodes form disjoint groups of about replicaCount, and each shard stays within one group where the domains allow it.
+// The nodes form disjoint groups of about replicaCount, and each shard stays within one group where the sites allow it.
 // So two slow or failed nodes delay settlement only if they are in one group.
-func PlanInitial(shardCount, replicaCount int, domains []string) ([][]int, error) {
-	groups := formGroups(replicaCount, domains)
+func PlanInitial(shardCount, replicaCount int, sites []string) ([][]int, error) {
+	groups := formGroups(replicaCount, sites)
 	hosts, shardCounts := make([][]int, shardCount), make([]int, len(groups))
 	for shard := range hosts {
 		selected := 0
@@ -25,36 +26,32 @@ func PlanInitial(shardCount, replicaCount int, domains []string) ([][]int, error
 		}
 		shardCounts[selected]++
 	}
-	sites := map[int]string{}
-	for ledger, domain := range domains {
-		sites[ledger] = domain
-	}
-	return Plan(hosts, sites)
+	return Plan(hosts, maps.Collect(slices.All(sites)))
 }
 
 // formGroups requires at least replicaCount nodes. The last groups take the nodes that remain.
-func formGroups(replicaCount int, domains []string) [][]int {
+func formGroups(replicaCount int, sites []string) [][]int {
 	var remaining []int
 	remainingCounts := map[string]int{}
-	for ledger, domain := range domains {
+	for ledger, site := range sites {
 		remaining = append(remaining, ledger)
-		remainingCounts[domain]++
+		remainingCounts[site]++
 	}
-	groups := make([][]int, len(domains)/replicaCount)
-	for position := range domains {
+	groups := make([][]int, len(sites)/replicaCount)
+	for position := range sites {
 		index := position / replicaCount
 		if index >= len(groups) {
 			index = len(groups) - 1 - position%replicaCount%len(groups)
 		}
 		countColocated := func(ledger int) int {
-			return len(slices.DeleteFunc(slices.Clone(groups[index]), func(member int) bool { return domains[member] != domains[ledger] }))
+			return len(slices.DeleteFunc(slices.Clone(groups[index]), func(member int) bool { return sites[member] != sites[ledger] }))
 		}
 		selected := slices.MinFunc(remaining, func(a, b int) int {
-			return cmp.Or(cmp.Compare(countColocated(a), countColocated(b)), cmp.Compare(remainingCounts[domains[b]], remainingCounts[domains[a]]))
+			return cmp.Or(cmp.Compare(countColocated(a), countColocated(b)), cmp.Compare(remainingCounts[sites[b]], remainingCounts[sites[a]]))
 		})
 		groups[index] = append(groups[index], selected)
 		remaining = slices.DeleteFunc(remaining, func(ledger int) bool { return ledger == selected })
-		remainingCounts[domains[selected]]--
+		remainingCounts[sites[selected]]--
 	}
 	return groups
 }

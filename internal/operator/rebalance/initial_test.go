@@ -28,19 +28,19 @@ func TestInitialPlacementIsBalancedAndFewPairsShareAShard(t *testing.T) {
 	}
 }
 
-func TestInitialPlacementPutsNoTwoReplicasInOneDomain(t *testing.T) {
-	for domainCount := 3; domainCount <= 8; domainCount++ {
-		for ledgerCount := domainCount; ledgerCount <= 32; ledgerCount++ {
-			var domains []string
+func TestInitialPlacementPutsNoTwoReplicasInOneSite(t *testing.T) {
+	for siteCount := 3; siteCount <= 8; siteCount++ {
+		for ledgerCount := siteCount; ledgerCount <= 32; ledgerCount++ {
+			var sites []string
 			for ledger := range ledgerCount {
-				domains = append(domains, fmt.Sprint(ledger*domainCount/ledgerCount))
+				sites = append(sites, fmt.Sprint(ledger*siteCount/ledgerCount))
 			}
-			hosts, err := PlanInitial(32, 3, domains)
+			hosts, err := PlanInitial(32, 3, sites)
 			require.NoError(t, err)
 			for _, replicas := range hosts {
-				used := []string{domains[replicas[0]], domains[replicas[1]], domains[replicas[2]]}
+				used := []string{sites[replicas[0]], sites[replicas[1]], sites[replicas[2]]}
 				slices.Sort(used)
-				require.Len(t, slices.Compact(used), 3, "%d nodes in %d domains", ledgerCount, domainCount)
+				require.Len(t, slices.Compact(used), 3, "%d nodes in %d sites", ledgerCount, siteCount)
 			}
 		}
 	}

@@ -37,7 +37,7 @@ func SetMembers(genesis *protocol.Genesis, descriptors []protocol.Descriptor) er
 	return SetOrderedMembers(genesis, sorted)
 }
 
-// SetOrderedMembers is SetMembers in the order of descriptors. It also spreads each shard's replicas over the sites, or else over the hosts.
+// SetOrderedMembers is SetMembers in the order of descriptors. It also spreads each shard's replicas over the sites.
 func SetOrderedMembers(genesis *protocol.Genesis, descriptors []protocol.Descriptor) error {
 	genesis.Topology = protocol.Topology{Name: genesis.Name, Parameters: genesis.Parameters}
 	sites, nodeCounts := map[node.ID]string{}, map[node.Role]int{}
@@ -52,23 +52,15 @@ func SetOrderedMembers(genesis *protocol.Genesis, descriptors []protocol.Descrip
 	if _, err := protocol.NewNetwork(protocol.NetworkFile{Version: genesis.Version, Topology: genesis.Topology}); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
-	hosts, err := rebalance.PlanInitial(genesis.Parameters.ShardCount, genesis.Parameters.ReplicaCount, listLedgerDomains(genesis))
+	var ledgerSites []string
+	for ledger := range genesis.Ledgers {
+		ledgerSites = append(ledgerSites, genesis.GetSite(node.Ledger(ledger)))
+	}
+	hosts, err := rebalance.PlanInitial(genesis.Parameters.ShardCount, genesis.Parameters.ReplicaCount, ledgerSites)
 	if !slices.EqualFunc(hosts, genesis.GenesisPlacement().Hosts, slices.Equal) {
 		genesis.ShardHosts = hosts
 	}
 	return err
-}
-
-// listLedgerDomains returns the site of each ledger node or, if they all have the same one, its host.
-func listLedgerDomains(genesis *protocol.Genesis) []string {
-	var sites, hosts []string
-	for ledger, member := range genesis.Ledgers {
-		sites, hosts = append(sites, genesis.GetSite(node.Ledger(ledger))), append(hosts, member.GetHost())
-	}
-	if slices.Min(sites) == slices.Max(sites) {
-		return hosts
-	}
-	return sites
 }
 
 // WriteGenesis validates genesis, and writes it and its network file to directory. It replaces no file.
