@@ -18,7 +18,6 @@ import (
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
-	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // BenchmarkSnapshots sends a node with half of 20 million accounts 50 ms batches in real time, across three snapshots. It reports the slowest
@@ -28,12 +27,8 @@ func BenchmarkSnapshots(b *testing.B) {
 	load, err := workload.Read("../../workloads/peak_tenfold_population.json")
 	require.NoError(b, err)
 	load.Preset, load.Phases = protocol.PresetLowLatency, []workload.Phase{{DurationSeconds: 40, Rate: 100_000}}
-	run := ledgertest.NewWorkloadRun(b, load, func(genesis *protocol.Genesis) {
+	run := ledgertest.NewWorkloadRun(b, load, placeShardsInTwoGroups, func(genesis *protocol.Genesis) {
 		genesis.Parameters.SnapshotIntervalBatches = snapshotIntervalBatches
-		for shard := range genesis.Parameters.ShardCount {
-			genesis.Ledgers = append(genesis.Ledgers[:3], protocoltest.NewLedgerMember(3), protocoltest.NewLedgerMember(4), protocoltest.NewLedgerMember(5))
-			genesis.ShardHosts = append(genesis.ShardHosts, [][]int{{0, 1, 2}, {3, 4, 5}}[shard%2])
-		}
 	})
 	genesis, network, stateCertificates := run.Genesis, run.Network, map[uint64]node.Message{}
 	var entries []node.Message
