@@ -10,6 +10,7 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -136,15 +137,21 @@ func (a *Assembler) addCertificate(from node.ID, assembly *assembly, certificate
 
 // addSlices verifies and keeps those slices of entry that assembly lacks.
 func (a *Assembler) addSlices(from node.ID, assembly *assembly, entry *ledgerrpc.Entry) error {
-	for _, slice := range entry.Slices {
+	lacking := ledgerrpc.Entry{Slices: slices.DeleteFunc(slices.Clone(entry.Slices), func(slice ledgerrpc.Slice) bool {
 		index, isHosted := slices.BinarySearch(a.shards, slice.Shard)
-		if !isHosted || assembly.Slices[index].Data != nil {
-			continue
+		return !isHosted || assembly.Slices[index].Data != nil
+	})}
+	errs := make([]error, len(lacking.Slices))
+	parallel.Run(len(errs), min(lacking.CountUsefulThreads(), parallel.CountWorkers()), func(i int) {
+		errs[i] = lacking.Slices[i].Verify(a.network, &assembly.Certificate.Header)
+	})
+	for i, slice := range lacking.Slices {
+		if errs[i] != nil {
+			return errs[i]
 		}
-		if err := slice.Verify(a.network, &assembly.Certificate.Header); err != nil {
-			return err
-		}
-		if assembly.Slices[index] = slice; from.Role == node.RoleLedger {
+		index, _ := slices.BinarySearch(a.shards, slice.Shard)
+		assembly.Slices[index] = slice
+		if from.Role == node.RoleLedger {
 			a.fetcher.lastSiblings[slice.Shard] = from
 		}
 	}

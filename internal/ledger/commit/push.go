@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -32,10 +34,8 @@ func (p *Pipeline) validateAndPush(entries []*ledgerrpc.Entry, indexInputs []*hi
 	var err error
 	work := func() {
 		for i := 0; i < len(entries) && err == nil; i++ {
-			var excerpt *ledgerrpc.Excerpt
-			if excerpt, indexInputs[i], err = ValidateEntry(p.validator, entries[i]); err == nil {
-				pushes = appendPushes(pushes, excerpt, subscriptions[i])
-			}
+			validated := validateInParts(p.validator, entries[i], subscriptions[i])
+			p.validator, indexInputs[i], pushes, err = validated.validator, validated.indexInput, append(pushes, validated.pushes...), validated.err
 		}
 	}
 	finish := func() {
@@ -54,6 +54,35 @@ func (p *Pipeline) validateAndPush(entries []*ledgerrpc.Entry, indexInputs []*hi
 	}
 	work()
 	finish()
+}
+
+// validation is the result for some slices of one batch.
+type validation struct {
+	// validator is that of the next batch. Every slice has the records that change it.
+	validator  *state.Validator
+	indexInput *history.IndexInput
+	pushes     []push
+	err        error
+}
+
+// validateInParts divides a large entry among threads, each of which encodes its own excerpts.
+func validateInParts(validator *state.Validator, entry *ledgerrpc.Entry, subscriptions map[int]*ledgerrpc.Subscription) validation {
+	parts := make([]validation, min(entry.CountUsefulThreads(), parallel.CountWorkers()))
+	parallel.Run(len(parts), len(parts), func(index int) {
+		part, partSlices := &parts[index], entry.Slices[index*len(entry.Slices)/len(parts):(index+1)*len(entry.Slices)/len(parts)]
+		var excerpt *ledgerrpc.Excerpt
+		part.validator = validator.Clone()
+		excerpt, part.indexInput, part.err = ValidateEntry(part.validator, &ledgerrpc.Entry{Certificate: entry.Certificate, Slices: partSlices})
+		if part.err == nil {
+			part.pushes = appendPushes(nil, excerpt, subscriptions)
+		}
+	})
+	whole := parts[0]
+	for _, part := range parts[1:] {
+		whole.indexInput.AddInput(part.indexInput)
+		whole.pushes, whole.err = append(whole.pushes, part.pushes...), cmp.Or(whole.err, part.err)
+	}
+	return whole
 }
 
 // ValidateEntry decodes entry once, for its validation, its excerpts and the index.

@@ -62,6 +62,16 @@ func (x *IndexInput) AddRecord(section *protocol.Section, record *protocol.Recor
 	}
 }
 
+// AddInput consumes the input of the batch's next slices.
+func (x *IndexInput) AddInput(next *IndexInput) {
+	for _, section := range next.sections {
+		section.firstEvent += len(x.orderIDs)
+		x.sections = append(x.sections, section)
+	}
+	x.orderIDs = append(x.orderIDs, next.orderIDs...)
+	next.release()
+}
+
 func (x *IndexInput) getOrderIDs(sectionIndex int) []uint64 {
 	if sectionIndex+1 == len(x.sections) {
 		return x.orderIDs[x.sections[sectionIndex].firstEvent:]

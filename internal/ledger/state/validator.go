@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -22,6 +23,9 @@ func (s *State) NewValidator() *Validator {
 	}
 	return validator
 }
+
+// Clone returns a Validator that can run beside v.
+func (v *Validator) Clone() *Validator { return &Validator{slices.Clip(v.issuerAccounts)} }
 
 // Validate checks that the next batch makes no balance negative except an issuer's,
 // and returns its ledgerrpc.NewExcerpt.
