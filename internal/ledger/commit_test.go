@@ -100,6 +100,7 @@ func BenchmarkCommitOfPeakBatches(b *testing.B) {
 				}
 				slices.Sort(times)
 				b.ReportMetric(times[len(times)/2].Seconds()*1000, "p50-ms")
+				b.ReportMetric(times[len(times)*9/10].Seconds()*1000, "p90-ms")
 			}
 		})
 	}

@@ -32,7 +32,7 @@ type Config struct {
 	GetApplyDelay func(batch uint64) time.Duration
 	// ListSubscriptions returns an immutable map, by gateway, of who receives the excerpt of batch.
 	ListSubscriptions func(batch uint64) map[int]*ledgerrpc.Subscription
-	// OnDurable is called when DurableBatch has risen, and OnApplied when AppliedBatch has.
+	// OnDurable is called when DurableBatch has risen, and OnApplied when AppliedBatch has, or IsIdle may have become true.
 	OnDurable, OnApplied func()
 	// OnApplyQueued may queue work that sees the state after exactly batch.
 	OnApplyQueued func(batch uint64)
@@ -63,7 +63,9 @@ type Pipeline struct {
 	uncommitted  []*ledgerrpc.Entry
 	certifiedAt  time.Duration
 	isCommitting bool
-	diskErr      error
+	// isRolloverDue belongs to the running commit.
+	isRolloverDue, isRollingOver bool
+	diskErr                      error
 }
 
 // NewPipeline returns a Pipeline that needs SetPosition before Accept.
@@ -77,8 +79,8 @@ func (p *Pipeline) SetPosition(position Position) {
 	p.acceptedDigest, p.validator = position.Digest, position.Validator
 }
 
-// IsIdle reports whether every accepted batch is applied.
-func (p *Pipeline) IsIdle() bool { return p.appliedBatch == p.acceptedBatch }
+// IsIdle reports whether every accepted batch is applied, and nothing writes to the log.
+func (p *Pipeline) IsIdle() bool { return p.appliedBatch == p.acceptedBatch && !p.isRollingOver }
 
 // DurableBatch returns the last batch that is synced and validated. Later work in StateQueue sees it applied.
 func (p *Pipeline) DurableBatch() uint64 { return p.durable.Batch }
@@ -132,6 +134,7 @@ func (p *Pipeline) writeEntries(entries []*ledgerrpc.Entry, done func()) {
 			p.config.History.Append(entry)
 		}
 		err = p.config.History.Sync()
+		p.isRolloverDue = p.config.History.IsRolloverDue()
 	}, func() {
 		if err != nil && p.diskErr == nil {
 			p.environment.Logger().Error("cannot write the log; retrying", "error", err)
@@ -146,6 +149,7 @@ func (p *Pipeline) writeEntries(entries []*ledgerrpc.Entry, done func()) {
 
 func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry, indexInputs []*history.IndexInput) {
 	p.durable, p.isCommitting = DescribeRecord(entries[len(entries)-1]), false
+	p.rollOverIfDue()
 	p.config.OnDurable()
 	var applyDelay time.Duration
 	// Applying a small batch costs less than the timer's wake-up.
@@ -159,6 +163,20 @@ func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry, indexInputs []*histo
 		}
 	})
 	p.StartCommit()
+}
+
+// rollOverIfDue starts the log's next segment between two batches. The replicas of a shard often fill their
+// segments in the same batch, which would then wait for three more syncs on all of them.
+func (p *Pipeline) rollOverIfDue() {
+	if !p.isRolloverDue || len(p.uncommitted) > 0 {
+		return
+	}
+	p.isRollingOver = true
+	// After an error, a later commit repeats it.
+	p.commitQueue.Run(func() { _ = p.config.History.RollOver() }, func() {
+		p.isRollingOver = false
+		p.config.OnApplied()
+	})
 }
 
 func (p *Pipeline) applyEntry(entry *ledgerrpc.Entry, indexInput *history.IndexInput) {

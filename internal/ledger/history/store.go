@@ -19,7 +19,7 @@
 // The empty file N.skipped says that the pruned batches from N are not yet verified in the archive.
 // The empty file N.rescan says that a volume's log had read errors, so the next Open reads it from index block N.
 //
-// Three sequences of calls may run concurrently: Append and Sync; IndexEntry;
+// Three sequences of calls may run concurrently: Append, Sync, IsRolloverDue and RollOver; IndexEntry;
 // and UpdateIndex, WriteIndexes, RebuildIndex, Repair, Backfill, Prune and CancelRescan. StartVolume must overlap
 // none of them. The other methods are always safe.
 package history
@@ -181,9 +181,17 @@ func (s *Store) ListGaps() (gaps []Gap) {
 func (s *Store) Append(entry *ledgerrpc.Entry) { s.findVolume(entry.Batch()).appendEntry(entry) }
 
 // Sync makes the appended batches durable. It may be retried after an error.
-func (s *Store) Sync() error {
+func (s *Store) Sync() error { return s.getLastVolume().syncLog() }
+
+// IsRolloverDue is storage.Log.IsRolloverDue.
+func (s *Store) IsRolloverDue() bool { return s.getLastVolume().log.IsRolloverDue() }
+
+// RollOver is storage.Log.RollOver.
+func (s *Store) RollOver() error { return s.getLastVolume().log.RollOver() }
+
+func (s *Store) getLastVolume() *volume {
 	volumes := s.getVolumes()
-	return volumes[len(volumes)-1].syncLog()
+	return volumes[len(volumes)-1]
 }
 
 // IndexEntry adds the next synced batch to the index of traders. Until then,
