@@ -96,7 +96,7 @@ No fault was injected. The wait for result signatures is the reverse case: the f
 1. **Two slow matchers use up the quorum's slack.** In A and B they stayed seconds behind, so each batch needed all of the other five, and took every pause of theirs. A matcher that is behind should have less to do, for example by skipping to a certified state.
 2. **With 50 ms batches, flow control costs more than it saves.** B used as much matcher CPU as A for a third of the operations, because limiting the market makers leaves 2.2 operations per envelope. D refused 4% while its matchers were idle 46% of the time.
 3. **The tail is in the waits for peers.** In the three full runs, the slowest 1% of the share exchange and of the result's certificate were 12 to 38 times their medians, against 3 to 4 for clearing.
-4. **Slow ledger machines show in the typical batch,** probably because two of them share shards. In D, 62 ms pass from the acknowledgment to the publication, of which the matchers' median phases explain 25.
+4. **Slow ledger machines show in the typical batch,** probably because two of them share shards. In D, 62 ms pass from the acknowledgment to the publication, of which the matchers' median phases explain 25. [A simulation](ledger-at-50-ms.md#the-tail) later showed another cause, the gateway's single source.
 5. **The matchers' own work per batch is twice the limit.** In C, admission, keys, decryption and clearing take 103 ms in series, against 45 for a perfectly parallel clearing.
 
 None of these has been acted on yet. Points 2 and 4 are inferences from these figures, and no experiment has isolated them.

@@ -41,14 +41,6 @@ type Entry struct {
 	Slices      []Slice
 }
 
-// threadBytes of slices take about 0.3 ms to hash and twice that to decode, which is worth waking a thread.
-const threadBytes = 128 << 10
-
-// CountUsefulThreads returns the number of threads among which to divide the work on e's slices.
-func (e *Entry) CountUsefulThreads() int {
-	return max(1, min(e.DataBytes()/threadBytes, len(e.Slices)))
-}
-
 // NewSliceTree returns the Merkle tree over every shard's slice.
 func NewSliceTree(network *protocol.Network, shardSlices [][]byte) *merkle.Tree {
 	leaves := make([]protocol.Hash, len(shardSlices))
@@ -81,6 +73,14 @@ func (b *Entry) DataBytes() (total int) {
 		total += len(slice.Data)
 	}
 	return total
+}
+
+// threadBytes of slices take about 0.3 ms to hash and twice that to decode, which is worth waking a thread.
+const threadBytes = 128 << 10
+
+// CountUsefulThreads returns the number of threads among which to divide the work on b's slices.
+func (b *Entry) CountUsefulThreads() int {
+	return max(1, min(b.DataBytes()/threadBytes, len(b.Slices)))
 }
 
 // SelectShards returns b with only the slices of shards.
