@@ -255,7 +255,7 @@ func (g *group) findUnreadyReason() string {
 	switch diskErr, stall := cmp.Or(g.pipeline.DiskErr(), g.recovery.DiskErr()), g.assembler.DescribeStall(); {
 	case diskErr != nil:
 		return fmt.Sprintf("cannot write the log: %v", diskErr)
-	case g.mayLackEarlierHostsBatches() && !g.joining.requiredBatch.isReachedBy(certifiedBatch):
+	case g.mayLackEarlierHostsBatches() && durableBatch >= g.joining.firstBatch && !g.joining.requiredBatch.isReachedBy(certifiedBatch):
 		return "an earlier release left this move unfinished: start a majority of the previous hosts of these shards"
 	case !g.peers.IsCurrent(g.getShards()):
 		return "waiting for a result certificate"

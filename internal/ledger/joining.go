@@ -9,7 +9,8 @@ import (
 
 // Through release 0.5.0, the previous hosts of a shard could settle batches after the effective batch of a move. Those batches
 // state no voters, so they imply the new hosts. A new host that holds some of them may lack later ones that have settled.
-// It is therefore joining: it announces none of them until it has reached a settlementBound.
+// It is therefore joining: it announces no batch without voters until it has reached a settlementBound. Even an earlier
+// one would make it a witness in the read quorum of such a batch on another host.
 
 // joiningName is a file in the directory of a group that a move has added, until the log has a batch that states its
 // voters. Release 0.5.0 removed it earlier, once the previous hosts could settle nothing more.
@@ -47,7 +48,7 @@ func (g *group) loadJoiningState() error {
 // mayLackEarlierHostsBatches reports whether the group must not announce its durable batch.
 func (g *group) mayLackEarlierHostsBatches() bool {
 	durable := g.pipeline.DurableRecord()
-	if g.joining == nil || durable.StatesVoters || durable.Batch < g.joining.firstBatch {
+	if g.joining == nil || durable.StatesVoters {
 		return false
 	}
 	// A disaster recovery names the last batch that has settled.

@@ -83,6 +83,31 @@ func TestNewHostsOfAnUnfinishedMoveOfRelease050AwaitTheOldOnes(t *testing.T) {
 	require.False(t, IsJoining(h.nodes[3].replicas.groups[0].directory))
 }
 
+// Host 2 stays, and its batch 8 implies the new hosts. Host 4 has yet to copy any batch.
+func TestEmptyNewHostOfRelease050AndALaggingHostAreNoReadQuorum(t *testing.T) {
+	t.Parallel()
+	h := newThreeNodeHarness(t, 3)
+	h.schedule.isUnstated = true
+	h.moveShards(2, 3, 4)
+	h.stopLedgers(3, 4)
+	h.publishBatches(5)
+	h.stopLedgers(2)
+	h.publishBatches(4)
+	h.stopMatchers()
+	h.stopLedgers(0, 1)
+	h.RunFor(batchInterval)
+	h.Intercept = func(packet *nodetest.Packet) bool { return !isEntryAbove(packet, 0) }
+	h.restartLedgers(2)
+	h.startLedger(4, newInitializedDisk(t, node.Ledger(4)))
+	survey := h.startSurvey()
+	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete), "the survey ended at batch %d", survey.CertifiedBatch())
+
+	h.Intercept = nil
+	h.restartLedgers(0, 1)
+	require.True(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
+	require.EqualValues(t, 12, survey.CertifiedBatch())
+}
+
 func TestLaggingMatchersDoNotConfirmANewHostOfRelease050(t *testing.T) {
 	t.Parallel()
 	for _, laggingCount := range []int{3, 5} {
