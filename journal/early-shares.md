@@ -55,4 +55,4 @@ It gains nothing when the verdicts take longer than the vote, as they did at 2,0
 
 `TestBatchOpensWithoutAMessageThatFollowsItsFinalization`, `TestAbandonedBlockGetsOnlyTheMasksOfItsFinalizeVotes` and the others in `escrow_masks_test.go`; `TestAnyFiveMasksUnwrapAKeyAndFewerGiveAnother`.
 The simulator checks each mask against its sender's votes, tries four masks on real vectors, and counts the shares of each encrypted vector whose block is finalized. It finds both injected bugs with its first seed.
-The construction has not been reviewed by anyone who did not write it.
+One other model has read the construction and its code, and found no fault; no cryptographer has.

@@ -121,6 +121,26 @@ func TestAbandonedBlockGetsOnlyTheMasksOfItsFinalizeVotes(t *testing.T) {
 	require.Equal(t, len(c.matchers)-1, traffic.requestCount)
 }
 
+// Matchers 2 to 4 miss the first proposal, so they encrypt for the second, while the others have used the first.
+func TestCutThatIsProposedAgainOpensWithoutARequest(t *testing.T) {
+	t.Parallel()
+	c, traffic := newSeededCluster(t)
+	details := c.matchers[0].collectDetails()
+	require.NotContains(t, []int{2, 3, 4}, details.Leader)
+	c.alsoDropPackets(func(packet *nodetest.Packet) bool {
+		message, _ := consensus.DecodeMessage(c.network.ID, packet.Payload)
+		block, isBlock := message.(*consensus.Block)
+		return packet.Kind == peers.KindConsensus && isBlock && block.View == details.View && isMatcherIn(packet.To, 2, 3, 4)
+	})
+	c.requireTrading()
+	require.Len(t, traffic.encrypted, 2)
+	require.Len(t, traffic.maskSenders, 1)
+	parts := slices.Collect(maps.Values(traffic.encrypted))
+	require.Equal(t, parts[0].Cut, parts[1].Cut)
+	require.Equal(t, 4*(len(c.matchers)-1), traffic.plainCount)
+	require.Zero(t, traffic.requestCount)
+}
+
 func TestBlockThatOnlyADescendantFinalizesOpensWithoutARequest(t *testing.T) {
 	t.Parallel()
 	c, traffic := newSeededCluster(t)
