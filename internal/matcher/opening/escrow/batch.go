@@ -43,6 +43,7 @@ type batchOpener struct {
 	isClosedByBlock bool
 	// admitted is nil in phaseListing.
 	admitted   *admittedEnvelopes
+	isEmpty    bool
 	phase      phase
 	releasedAt time.Duration
 
@@ -79,6 +80,7 @@ func newBatchOpener(environment node.Environment, config *Config, masks *maskExc
 func (b *batchOpener) release(requestDelay time.Duration) {
 	b.releasedAt, b.requestAt = b.environment.Now(), b.environment.Now()+requestDelay
 	if b.admitted.count == 0 {
+		b.isEmpty = true
 		// The empty record tells the archiver that no keys have been lost.
 		b.startDecryption(nil)
 		b.config.KeyLog.Put(&store.BatchKeys{Batch: b.number, Cut: b.cutDigest})
@@ -90,6 +92,11 @@ func (b *batchOpener) release(requestDelay time.Duration) {
 			b.startDecryption(logged.Keys)
 		}
 	})
+}
+
+// isFinished reports whether b is open, and has released its shares if there are any.
+func (b *batchOpener) isFinished() bool {
+	return b.phase == phaseOpened && (b.hasReleasedShares || b.isEmpty)
 }
 
 // addPart must be called after release.

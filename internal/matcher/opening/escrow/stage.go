@@ -56,7 +56,9 @@ type Stage struct {
 	// prepared is the cut that is not finalized yet, or nil.
 	prepared *batchOpener
 	// batches holds the finalized cuts in order, including the cleared ones that may be unsettled.
-	batches      []*batchOpener
+	batches []*batchOpener
+	// active holds those of batches that Advance has yet to open, or whose shares it may have to send.
+	active       []*batchOpener
 	early        earlyParts
 	requestTimer node.DeadlineTimer
 	// readCounts holds each matcher's requests that wait for the disk.
@@ -79,9 +81,14 @@ func (s *Stage) isSettled(batch uint64) bool {
 	return batch <= s.config.Network.ComputeProvenSettledBatch(s.finalized.CutBatch)
 }
 
+// findBatch starts at the newest batch, because most callers seek that one.
 func (s *Stage) findBatch(number uint64) *batchOpener {
-	if index := slices.IndexFunc(s.batches, func(batch *batchOpener) bool { return batch.number == number }); index >= 0 {
-		return s.batches[index]
+	for _, batch := range slices.Backward(s.batches) {
+		if batch.number == number {
+			return batch
+		} else if batch.number < number {
+			break
+		}
 	}
 	return nil
 }
@@ -185,7 +192,7 @@ func (s *Stage) OpenBatch(cut *verdict.Cut) {
 	if s.prepared.cut != cut {
 		panic(fmt.Sprintf("the finalized cut of batch %d is not the prepared one", cut.Header.Batch))
 	}
-	s.batches, s.prepared = append(s.batches, s.prepared), nil
+	s.batches, s.active, s.prepared = append(s.batches, s.prepared), append(s.active, s.prepared), nil
 }
 
 // HandleAcknowledged implements opening.Stage.
@@ -198,9 +205,10 @@ func (s *Stage) Advance() {
 		s.prepared.startOwnShares(s.prepared.number <= s.finalized.CutBatch)
 		s.prepared.sendOwnShares()
 	}
-	for _, batch := range s.batches {
+	for _, batch := range s.active {
 		s.advanceBatch(batch)
 	}
+	s.active = slices.DeleteFunc(s.active, (*batchOpener).isFinished)
 }
 
 func (s *Stage) advanceBatch(batch *batchOpener) {
@@ -305,13 +313,14 @@ func (s *Stage) SetCleared(clearedBatch uint64) {
 		batch.cut, batch.admitted, batch.needsOwnShares = nil, nil, false
 	}
 	settledBatch := s.config.Network.ComputeProvenSettledBatch(clearedBatch)
-	s.batches = slices.DeleteFunc(s.batches, func(batch *batchOpener) bool { return batch.number <= settledBatch })
+	isSettled := func(batch *batchOpener) bool { return batch.number <= settledBatch }
+	s.batches, s.active = slices.DeleteFunc(s.batches, isSettled), slices.DeleteFunc(s.active, isSettled)
 	s.early.takeParts(clearedBatch)
 	s.masks.removeBatches(clearedBatch)
 }
 
 // Reset implements opening.Stage.
 func (s *Stage) Reset(clearedBatch uint64) {
-	s.prepared, s.batches = nil, nil
+	s.prepared, s.batches, s.active = nil, nil, nil
 	s.SetCleared(clearedBatch)
 }
