@@ -82,3 +82,27 @@ func TestBacklogsOfThreeMatchersExemptNobody(t *testing.T) {
 	group.RecordBacklog(3)
 	require.EqualValues(t, 0b1111111, group.SelectAvailable(c.network.Quorum()))
 }
+
+func TestNobodyKeepsWaitingForAMatcherWhoseChecksAreWrong(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	isDelayed := false
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		if packet.Kind != peers.KindSignatureCheck || !isMatcherIn(packet.From, 0) {
+			return false
+		}
+		check, err := chunks.DecodeSignatureCheck(packet.Payload)
+		require.NoError(t, err)
+		packet.Payload = chunks.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{1}}.Encode()
+		if isDelayed {
+			packet.Delay = c.network.Parameters.ViewTimeout() / 3
+		}
+		return false
+	})
+	c.measureVerifiedShares(func() {})
+	isDelayed = true
+	c.measureVerifiedShares(func() { c.settleBatches(1) })
+	for index := range c.matchers {
+		require.Zero(t, c.getCounter(index, "overdue_signature_checks"), "matcher %d", index)
+	}
+}

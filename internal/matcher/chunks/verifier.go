@@ -101,11 +101,11 @@ func NewVerifier(environment node.Environment, network *protocol.Network, group 
 // peerChecks holds one peer's recent checks by chunk digest.
 type peerChecks struct {
 	current, previous map[protocol.Hash][]uint16
-	// misses has a bit for each of the last chunks that were assigned to the peer, set if its check was overdue.
+	// misses has a bit for each of the last chunks that were assigned to the peer, set if its check was overdue or wrong.
 	misses uint8
 }
 
-// isUnreliable reports whether waiting for the peer's checks would mostly end in a timeout.
+// isUnreliable reports whether waiting for the peer's checks would mostly end in a timeout or a disagreement.
 func (p *peerChecks) isUnreliable() bool { return bits.OnesCount8(p.misses) > maxMissCount }
 
 func (p *peerChecks) findCheck(chunk protocol.Hash) (invalidIndexes []uint16, exists bool) {
@@ -149,10 +149,13 @@ func (v *Verifier) verifyShared(chunk *verdict.CheckedChunk, onChecked func()) {
 // recordMisses rates the peers of the assignments whose timeout has passed.
 func (v *Verifier) recordMisses() {
 	for len(v.assignments) > 0 && v.assignments[0].arrivedAt+v.getTimeout() <= v.environment.Now() {
-		for _, peer := range v.assignments[0].peers {
+		overdue := v.assignments[0]
+		accepted, err := DecodeSignatureCheck(v.store.GetCheck(overdue.chunk))
+		for _, peer := range overdue.peers {
 			checks := &v.checks[peer]
 			checks.misses <<= 1
-			if _, exists := checks.findCheck(v.assignments[0].chunk); !exists {
+			invalidIndexes, exists := checks.findCheck(overdue.chunk)
+			if !exists || err == nil && !slices.Equal(invalidIndexes, accepted.InvalidIndexes) {
 				checks.misses |= 1
 			}
 		}
