@@ -49,6 +49,9 @@ In the simulator's virtual time, with this change alone. Vectors there are a few
 | The same with two dead matchers | 92 | 88 |
 | Three sites within 80 ms, together with the [proposal timeout](slow-matchers.md) | 351 | 335 |
 
+On real processes, at 200,000 operations/s on four nearby sites, the median time from the finalization to the keys fell from 3.4 and 3.5 ms to 0.4 and 0.3, and its p99 from 7.9 and 9.4 to 2.6 and 2.2.
+[Those runs](slow-matchers.md#on-real-processes) include other changes, none of which affects that stage on a healthy network. In their last two phases the median was 2.2 to 3.2 ms against 3.6 to 3.8, because the verdicts were often late.
+
 It gains nothing when the verdicts take longer than the vote, as they did at 2,000,000 operations/s. It costs one AES pass per vector, and a message of 190 bytes to each peer in the same write as the finalize vote.
 
 ## Tests

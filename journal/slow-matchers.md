@@ -55,7 +55,35 @@ The part of all signatures that each matcher verified, in `TestMatchersWithABack
 Signatures were 21 to 24% of a matcher's CPU time.
 Skipping an unavailable matcher in cyclic order gave its successors 71% and the others 43%. Each chunk now ranks the matchers by its digest.
 
+A wrong check now counts as a missed one. Before, a liar's chunks were verified only once its disagreement arrived. With checks 33 ms late, a matcher waited until the deadline for 4 of 100 chunks, and now for none.
+That was not measured on real processes. A liar that is wrong in three of eight checks still causes the wait.
+
 ## Forwarded certificates
 
 Messages per second between matchers, with this change alone, one seed: 4,041 to 3,251 with two dead matchers, 8,422 to 7,250 with two that send 40 ms late, and 10,454 to 9,305 with slow workers. Healthy stays at 6,165.
 The p99 did not change.
+
+## On real processes
+
+`kiwara bench --workload workloads/nearby_site_faults.json --preset low-latency --rate-scale 0.5 --time-scale 0.45 --ledgers 8`, which is 200,000 operations/s, on a 32-vCPU AMD EPYC VM, built without the profile.
+3d6d5e73 and aeb8daaa ran alternately, with random seeds. The second has [early shares](early-shares.md) and every change above but that of wrong checks. Both precede the paced window. No run had a violation.
+Each cell has the p99 in ms, and the failed share if there is one. *Wait* is the vCPUs' wait for their host.
+
+| Commit; wait, s | No fault | A site's loss and return | Two liars | No fault again | Slowest | Longest gap | Matcher cores without a fault |
+|---|---|---|---|---|---|---|---|
+| Before; 205 | 124 | 668, 9.6% | 503, 23% | 167 | 904 | 205 | 8.17 |
+| After; 374 | 333, 10% | 479, 7.1% | 271 | 203 | 832 | 201 | 9.09 |
+| Before; 17 | 124 | 281 | 189 | 117 | 422 | 156 | 8.60 |
+| After; 3 | 106 | 264 | 144 | 122 | 411 | 155 | 7.49 |
+| Before; 2 | 111 | 263 | 180 | 116 | 380 | 149 | 7.76 |
+| After; 1 | 104 | 236 | 139 | 114 | 386 | 106 | 7.53 |
+
+The target is 250 ms in every phase at twice this rate, which was not run. The shortened phase of the site's loss makes its p99 stricter: the orders that the lost site's clients send before they fail over are a larger part of it.
+The last phase is slower than the first on both commits, and the median matcher's slowest 1% then wait 12 to 15 ms for their verdicts, against 0.5. That was not traced.
+
+## Not changed
+
+- A matcher whose decoding is slow requests chunks that wait in its own queue, and so decodes them twice. With 20 ms per task, two such matchers were sent 131 chunks per batch.
+  Postponing the request would let a faulty gateway delay votes, by keeping a chunk with the same header in that queue.
+- With two matchers that send only to their two successors, about 1% of the simulated orders missed a cut, although settlement was regular. That was not traced.
+- A result needs five signatures, so with two slow matchers each batch still takes every pause of the other five.
