@@ -29,5 +29,8 @@ Each cell has one figure per turn. With 50 ms they are from two runs, and a thir
 **Three chunks lose.** They save 0.1 cores more, but the last one is large, and its verification delays the cut. The gateway also learns the deadline from the first chunk that misses a cut, so it needs flushes on both sides of it.
 With 200 ms batches the chosen schedule changes nothing measurable.
 
-The probe after the deadline is now one step late at most, so an early deadline might never be corrected. A chunk that follows the deadline and makes the cut therefore counts as a sample too.
+The probe after the deadline is now one step late at most, so an early deadline might never be corrected. A chunk that follows the deadline and makes the cut therefore moves the estimate too, to at most one step after that chunk.
 That rule was added after these runs, and `TestLastIncludedFlushFollowsTheCut` fails without it. Deadlines under `low-latency` were not measured with round trips of 10 ms.
+
+**An early deadline still cost latency while it was being corrected.** After slow links, `TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload` failed in 2 of 6 seeds, and in 1 of 30 on a later commit: envelopes that could have made the cut waited for the next batch's flush.
+So while the last cut included the probe, further flushes follow until the next notice, each after half of the time since the deadline. Those 30 seeds then passed, and the unit test's model counts 5.1 chunks per batch.

@@ -27,6 +27,8 @@ const (
 type commitTimer struct {
 	// The next flush may run from largeAt if largeChunkUnits wait, and otherwise from smallAt.
 	largeAt, smallAt time.Duration
+	// isDeadlineEarly says that the last cut included a chunk from after its deadline.
+	isDeadlineEarly bool
 	// cancel is nil unless a flush is due at dueAt.
 	cancel func()
 	dueAt  time.Duration
@@ -53,7 +55,12 @@ func (t *commitTimer) schedule(environment node.Environment, isLarge bool, earli
 	})
 }
 
-// recordFlush takes any of the deadlines, which are interval apart. Unless they are reliable, every chunk counts as large.
+// recordCut takes the chunks that the latest cut included, and its deadline.
+func (t *commitTimer) recordCut(included []*pendingChunk, deadline, interval time.Duration) {
+	t.isDeadlineEarly = len(included) > 0 && included[len(included)-1].sentAt > deadline+computeFlushStep(interval)/2
+}
+
+// recordFlush takes the deadline of the first cut that is not known yet. Unless deadlines are reliable, every chunk counts as large.
 func (t *commitTimer) recordFlush(now, deadline, interval time.Duration, isDeadlineReliable bool) {
 	sinceDeadline := ((now-deadline)%interval + interval) % interval
 	untilDeadline := interval - sinceDeadline
@@ -61,13 +68,21 @@ func (t *commitTimer) recordFlush(now, deadline, interval time.Duration, isDeadl
 	t.smallAt = t.largeAt
 	if isDeadlineReliable {
 		t.smallAt = now + computeSmallChunkDelay(untilDeadline, interval)
+		// Until the notice of its cut arrives, a chunk may follow an early deadline and still make that cut.
+		if t.isDeadlineEarly && now >= deadline {
+			t.smallAt = min(t.smallAt, now+max(sinceDeadline/2, computeFlushStep(interval)))
+		}
 		t.largeAt = min(t.largeAt, t.smallAt)
 	}
 }
 
+func computeFlushStep(interval time.Duration) time.Duration {
+	return min(interval/stepDivisor, maxStep)
+}
+
 // computeSmallChunkDelay returns the time until the next of five flushes per batch. Those at and after the deadline show cutSchedule whether it is early.
 func computeSmallChunkDelay(untilDeadline, interval time.Duration) time.Duration {
-	step := min(interval/stepDivisor, maxStep)
+	step := computeFlushStep(interval)
 	bulkLead := interval * bulkLeadPercent / 100
 	for _, lead := range [...]time.Duration{interval - step, bulkLead, hedgeLeadSteps * step, step, 0} {
 		// A deadline moves with each cut, which must not repeat a flush.

@@ -225,6 +225,7 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	}
 	if isLatest {
 		deadline := i.schedule.recordCut(certificate.Header.TimeMS, receivedAt, chunks, i.chain.findExcludedChunk(), i.getParameters().BatchInterval())
+		i.intake.commitTimer.recordCut(chunks, deadline, i.getParameters().BatchInterval())
 		latest.CutHeader, latest.Certificate = certificate.Header, certificate.Append(nil)
 		latest.nextDeadline = deadline + i.config.Network.ParametersAt(batch+1).BatchInterval()
 	}

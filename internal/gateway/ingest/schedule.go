@@ -26,7 +26,7 @@ type cutSchedule struct {
 	// offsets holds the times of recent notices minus their batch times. The lowest is the
 	// clocks' difference plus the shortest time from a cut to its notice.
 	offsets []time.Duration
-	// leads holds by how much a chunk preceded that earliest notice, and still missed the cut, or made it although it followed the deadline.
+	// leads holds by how much a chunk preceded that earliest notice, and still missed the cut, or would have.
 	leads []time.Duration
 }
 
@@ -41,11 +41,15 @@ func (s *cutSchedule) recordCut(timeMS int64, noticeAt time.Duration, included [
 		s.leads = slices.DeleteFunc(s.leads, func(lead time.Duration) bool { return lead > maxLead })
 	}
 	switch {
+	case len(included) > 0 && earliestNoticeAt-included[len(included)-1].sentAt < s.estimateLead(batchInterval):
+		// The deadline was early. Few chunks follow one, so the first that missed the cut may be far too late.
+		missedAt := included[len(included)-1].sentAt + computeFlushStep(batchInterval)
+		if excluded != nil {
+			missedAt = min(missedAt, excluded.sentAt)
+		}
+		s.leads = appendSample(s.leads, max(0, earliestNoticeAt-missedAt))
 	case excluded != nil && earliestNoticeAt-excluded.sentAt < 3*batchInterval:
 		s.leads = appendSample(s.leads, max(0, earliestNoticeAt-excluded.sentAt))
-	case len(included) > 0 && earliestNoticeAt-included[len(included)-1].sentAt < s.estimateLead(batchInterval):
-		// Few chunks follow a deadline, so none might ever miss a cut and correct one that is early.
-		s.leads = appendSample(s.leads, max(0, earliestNoticeAt-included[len(included)-1].sentAt))
 	}
 	return earliestNoticeAt - s.estimateLead(batchInterval)
 }
