@@ -127,7 +127,7 @@ That is too little for a gain of a fraction of a core. Microseconds per signatur
 ## Fourth pass: near the floor
 
 With 50 ms batches, signatures are 13% of `BenchmarkMatcher` with IFMA. A sum of 256 takes about 3.6 us per signature on a Zen 4 thread that shares its core.
-Point additions are 32% of that, moving buckets between rows and lanes 18%, square roots 22%, and weighting the buckets 7%. A field multiplication takes 20 ns, or about 65 cycles, against 56 multiplier instructions.
+Point additions are 32% of that, moving buckets between rows and lanes 18%, square roots 22%, and weighting the buckets 7%. A field multiplication takes 20 ns, and has 56 instructions that the multipliers execute at one per cycle.
 
 **One assembly function for the IFMA point addition** omits the carries of three products, and saved 6, 10 and 6% of the CPU time of 1,500 sums. Both versions shared one thread, because runs in turn differed by 30%.
 

@@ -87,7 +87,7 @@ func TestCompactEnvelopeIsListedOnlyUnderRules3(t *testing.T) {
 		gateway := c.gateways[0]
 		gateway.fetchSubkeys(1)
 		envelope, reveal := gateway.sealOrder()
-		require.True(t, gateway.subkeys.SealCompact(&envelope, protocol.KeySalt{1}, reveal.Body))
+		require.True(t, gateway.subkeys.SealCompact(&envelope, protocol.KeySalt{1}, reveal.Body, crypto.WidePadding))
 		order := gateway.commitEnvelope(gateway.signEnvelope(envelope), reveal)
 		c.settleBatches(5)
 		require.Equal(t, isAdmitted, order.verdict.Code == protocol.VerdictAdmitted)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/crypto/escrow/escrowtest"
 	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
@@ -52,7 +53,7 @@ func TestEarlierCopyOfBoundEnvelopeOvertakesNothing(t *testing.T) {
 	first, firstReveal := honest.sealBoundOrder()
 	second, secondReveal := honest.sealOrder()
 	second.Nonce++
-	require.True(t, honest.subkeys.SealCompact(&second, protocol.KeySalt{1}, secondReveal.Body))
+	require.True(t, honest.subkeys.SealCompact(&second, protocol.KeySalt{1}, secondReveal.Body, crypto.WidePadding))
 	second = honest.bindEnvelope(second)
 
 	c.waitUntilAcknowledged(faulty.commitEnvelope(second, secondReveal))

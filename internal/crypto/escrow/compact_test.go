@@ -21,10 +21,14 @@ var testOrder = protocol.Order{ClientOrderID: 7, Account: 2, Instrument: 1, Side
 
 // sealCompact returns a signed compact envelope of trader 1, and its key.
 func sealCompact(t testing.TB, network *protocol.Network, nonce uint64, operations ...protocol.Operation) (protocol.Envelope, escrow.Key) {
+	return sealPadded(t, network, nonce, escrow.WidePadding, operations...)
+}
+
+func sealPadded(t testing.TB, network *protocol.Network, nonce uint64, padding escrow.Padding, operations ...protocol.Operation) (protocol.Envelope, escrow.Key) {
 	key := protocoltest.DeriveKey("trader", 1)
 	envelope := protocol.Envelope{Trader: 1, Nonce: nonce, ExpiryBatch: 300, SizeClass: protocol.SizeClassFor(len(operations)), CancelOnly: operations[0].Kind.IsCancel()}
 	subkeys := escrowtest.NewSubkeys(network, testEpoch, 1, key.PublicKey())
-	require.True(t, subkeys.SealCompact(&envelope, protocol.KeySalt{1, 7: 9}, protocol.AppendBody(nil, operations...)))
+	require.True(t, subkeys.SealCompact(&envelope, protocol.KeySalt{1, 7: 9}, protocol.AppendBody(nil, operations...), padding))
 	envelope.Sign(network, key)
 	return envelope, subkeys.DeriveEnvelopeKey(envelope.GetKeyInput())
 }
@@ -47,6 +51,7 @@ func TestCompactVectors(t *testing.T) {
 			{Kind: protocol.OperationTransfer, Account: 2, Destination: 4, Amount: 5},
 			{Kind: protocol.OperationTransfer, Account: 2, Destination: 4, Amount: 5, Reference: "invoice 7"},
 		},
+		{{Kind: protocol.OperationPlaceOrder, Order: testOrder}, {Kind: protocol.OperationPlaceOrder, Order: largest}},
 	} {
 		sealed, key := sealCompact(t, network, uint64(nonce), operations...)
 		envelope, err := protocol.DecodeEnvelope(sealed.Append(nil))
@@ -59,7 +64,10 @@ func TestCompactVectors(t *testing.T) {
 		body := protocol.AppendBody(nil, operations...)
 		require.Equal(t, body, openEnvelope(network, envelope, key))
 		packed, _ := protocol.PackBody(nil, body)
+		narrow, _ := sealPadded(t, network, uint64(nonce), escrow.NarrowPadding, operations...)
+		require.Equal(t, body, openEnvelope(network, narrow, key))
 		vectors = append(vectors, object{
+			"narrow_envelope": hex.EncodeToString(narrow.Append(nil)), "narrow_credit_units": narrow.CreditUnits(),
 			"nonce": nonce, "expiry_batch": envelope.ExpiryBatch, "key_salt": hex.EncodeToString(envelope.KeySalt[:]),
 			"body": hex.EncodeToString(body), "packed_body": hex.EncodeToString(packed), "credit_units": envelope.CreditUnits(),
 			"key": hex.EncodeToString(key[:]), "id": envelope.ID(network), "envelope": hex.EncodeToString(envelope.Append(nil)),

@@ -1,10 +1,12 @@
 package escrow_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -34,6 +36,31 @@ func TestCompactPaddingUsesNoQuota(t *testing.T) {
 		unpadded := removePadding(network, padded, operations...)
 		require.Equal(t, unpadded.QuotaSlots(), padded.QuotaSlots())
 		require.Equal(t, body, openEnvelope(network, unpadded, key))
+	}
+}
+
+func TestNarrowLengthShowsOnlyTheSizeClass(t *testing.T) {
+	network, timed := protocoltest.NewFixtureNetwork(), testOrder
+	timed.TimeInForce, timed.ExpiryMS = protocol.GoodTillTime, 1
+	kinds := []protocol.Operation{
+		{Kind: protocol.OperationPlaceOrder, Order: testOrder}, {Kind: protocol.OperationPlaceOrder, Order: timed}, {Kind: protocol.OperationCancelOrder, TargetOrderID: 7},
+	}
+	for _, count := range []int{1, 2, 3, 4, 96, 97, 128, 512, 513, 1024} {
+		for index, kind := range kinds {
+			operations := slices.Repeat([]protocol.Operation{kind}, count)
+			sealed, key := sealPadded(t, network, 1, escrow.NarrowPadding, operations...)
+			require.Equal(t, protocol.AppendBody(nil, operations...), openEnvelope(network, sealed, key))
+			slotBytes := 24
+			if sealed.SizeClass == 0 || sealed.SizeClass == protocol.MaxSizeClass {
+				slotBytes = 32
+			}
+			require.Len(t, sealed.Ciphertext, protocol.KeyCheckBytes+slotBytes<<sealed.SizeClass, "%d operations of kind %d", count, index)
+			expectedClass := protocol.SizeClassFor(count)
+			if kind.Order == timed && slices.Contains([]int{2, 4, 97, 128, 512}, count) {
+				expectedClass++
+			}
+			require.Equal(t, expectedClass, sealed.SizeClass, "%d operations of kind %d", count, index)
+		}
 	}
 }
 

@@ -51,17 +51,47 @@ func hasLongKind(body []byte) bool {
 	return false
 }
 
+// Padding selects the length of a compact envelope's body. With either, the length shows only the envelope's size class and use of the quota.
+type Padding int
+
+const (
+	// WidePadding gives each slot of the quota protocol.ShortSlotBytes.
+	WidePadding Padding = iota
+	// NarrowPadding gives each slot narrowSlotBytes instead, unless the body needs more than the wide length or has the lowest or highest size class.
+	// It raises the size class of a body that fits only the wide length.
+	NarrowPadding
+)
+
+// narrowSlotBytes is the length of a packed order.
+const narrowSlotBytes = 24
+
+// selectLength returns the size class and the padded length for envelope, which has its unpadded ciphertext.
+func (p Padding) selectLength(envelope *protocol.Envelope) (sizeClass uint8, byteCount int) {
+	sizeClass = envelope.SizeClass
+	// Only size class 0 is exempt from the quota, so it must not be raised.
+	if p == WidePadding || sizeClass == 0 || envelope.SlotBytes > protocol.ShortSlotBytes {
+		return sizeClass, envelope.QuotaSlots() * protocol.ShortSlotBytes
+	}
+	if len(envelope.Ciphertext)-protocol.KeyCheckBytes > narrowSlotBytes<<sizeClass {
+		sizeClass++
+	}
+	if sizeClass >= protocol.MaxSizeClass {
+		return protocol.MaxSizeClass, protocol.ShortSlotBytes << protocol.MaxSizeClass
+	}
+	return sizeClass, narrowSlotBytes << sizeClass
+}
+
 // SealCompact is Seal for rules 3 and later, which needs no Commitment. The Nonce of envelope must be final,
 // and salt must be random. It reports false, and does nothing, unless body is well-formed and fits SizeClass.
-func (s *Subkeys) SealCompact(envelope *protocol.Envelope, salt protocol.KeySalt, body []byte) bool {
+func (s *Subkeys) SealCompact(envelope *protocol.Envelope, salt protocol.KeySalt, body []byte, padding Padding) bool {
 	text, isValid := protocol.PackBody(make([]byte, protocol.KeyCheckBytes, protocol.KeyCheckBytes+protocol.ShortSlotBytes<<envelope.SizeClass), body)
 	if !isValid || len(text)-protocol.KeyCheckBytes > protocol.MaxBodyBytesPerSlot<<envelope.SizeClass {
 		return false
 	}
 	envelope.Epoch, envelope.KeySalt, envelope.Commitment = s.Epoch, salt, protocol.Hash{}
 	envelope.SetCompactCiphertext(text)
-	// The padding leaves the length showing only the envelope's use of the quota, which it does not change.
-	text = append(text, make([]byte, protocol.KeyCheckBytes+envelope.QuotaSlots()*protocol.ShortSlotBytes-len(text))...)
+	sizeClass, paddedBytes := padding.selectLength(envelope)
+	envelope.SizeClass, text = sizeClass, append(text, make([]byte, protocol.KeyCheckBytes+paddedBytes-len(text))...)
 	envelope.SetCompactCiphertext(text)
 	ApplyKeystream(s.DeriveEnvelopeKey(envelope.GetKeyInput()), text)
 	return true

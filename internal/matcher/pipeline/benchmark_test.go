@@ -63,6 +63,7 @@ func BenchmarkMatcher(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(total.operationCount)/total.elapsed.Seconds(), "operations/s")
 	b.ReportMetric(float64(total.cpuTime)/float64(total.operationCount), "cpu-ns/operation")
+	b.ReportMetric(float64(total.chunkBytes)/float64(total.operationCount), "chunk-bytes/operation")
 	for stage, duration := range total.stageTimes {
 		b.ReportMetric(duration.Seconds()*1000/float64(b.N*measuredBatches), stage+"-ms")
 	}
@@ -77,9 +78,9 @@ func TestBenchmarkMatcherRuns(t *testing.T) {
 
 // measurement sums the batches after the warm-up.
 type measurement struct {
-	operationCount   int
-	elapsed, cpuTime time.Duration
-	stageTimes       map[string]time.Duration
+	operationCount, chunkBytes int
+	elapsed, cpuTime           time.Duration
+	stageTimes                 map[string]time.Duration
 }
 
 // benchmarkMatcher is matcher 0. It stands in for the pipeline's chunk source, key log, metrics and peers.
@@ -200,6 +201,9 @@ func (m *benchmarkMatcher) countResult(result *exchange.Result) {
 		m.measuredFrom, m.cpuTimeBefore = m.Now(), readCPUTime()
 	} else if batch > warmUpBatches {
 		m.total.operationCount += result.OperationCount
+		for _, chunk := range m.recorded.batches[batch-1].chunks {
+			m.total.chunkBytes += len(chunk)
+		}
 	}
 	if batch == warmUpBatches+measuredBatches {
 		m.total.elapsed += m.Now() - m.measuredFrom

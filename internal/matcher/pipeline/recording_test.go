@@ -102,7 +102,7 @@ func (r *recording) addBatch(b testing.TB, input *protocol.BatchInput) {
 		envelopes[i] = protocol.Envelope{
 			Trader: source.Trader, Nonce: source.Nonce, ExpiryBatch: expiryBatch, SizeClass: source.SizeClass, IsGatewayBound: true, ClientID: protocol.MaxClientID,
 		}
-		r.subkeys[source.Trader].SealCompact(&envelopes[i], protocol.KeySalt(source.ID[:]), source.Body)
+		r.subkeys[source.Trader].SealCompact(&envelopes[i], protocol.KeySalt(source.ID[:]), source.Body, crypto.NarrowPadding)
 		envelopes[i].SignForGateway(r.network, r.traderKeys[source.Trader], r.selectGateway(source.Trader))
 	})
 	batch := recordedBatch{shares: make([]crypto.Vector, len(r.network.Matchers)), shareDigests: make([]protocol.Hash, len(r.network.Matchers))}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -21,6 +22,8 @@ type sealer struct {
 	lastNonceUS, nonceSuffix uint64
 	// clientID is 0 until an envelope needs it.
 	clientID uint32
+	// raisedExpiryBatch is 0, or the expiry of the first envelope whose size class was raised by its padding.
+	raisedExpiryBatch uint64
 }
 
 func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
@@ -58,9 +61,22 @@ func deriveClientID(salt protocol.Salt) uint32 {
 }
 
 func (s *sealer) trySealCompact(envelope *Envelope) bool {
-	header := &s.view.header
-	return header.Epoch != 0 && s.view.network.RulesAt(header.Batch) >= protocol.Rules3 &&
-		envelope.sender.subkeys.SealCompact(&envelope.Envelope, protocol.KeySalt(envelope.salt[:]), envelope.Body)
+	header, sizeClass := &s.view.header, envelope.SizeClass
+	isSealed := header.Epoch != 0 && s.view.network.RulesAt(header.Batch) >= protocol.Rules3 &&
+		envelope.sender.subkeys.SealCompact(&envelope.Envelope, protocol.KeySalt(envelope.salt[:]), envelope.Body, s.selectPadding())
+	if envelope.SizeClass > sizeClass && s.raisedExpiryBatch == 0 {
+		s.raisedExpiryBatch = envelope.ExpiryBatch
+	}
+	return isSealed
+}
+
+// selectPadding spares a client with long kinds of operation the quota of raised size classes.
+// The change shows that it has sent such a kind, so it waits until no batch can admit that envelope.
+func (s *sealer) selectPadding() escrow.Padding {
+	if s.raisedExpiryBatch != 0 && s.view.header.Batch >= s.raisedExpiryBatch {
+		return escrow.WidePadding
+	}
+	return escrow.NarrowPadding
 }
 
 // resealEnvelope seals and signs envelope for another mode or epoch, and reports false if there is none.

@@ -21,6 +21,9 @@ const GATEWAY_BOUND_FLAG = 0x10;
 const KEY_SALT_BYTES = 8;
 const KEY_CHECK_BYTES = 8;
 const SHORT_SLOT_BYTES = 32;
+/** The length of a packed order. */
+const NARROW_SLOT_BYTES = 24;
+const MAX_SIZE_CLASS = 10;
 /** The most slots of the quota that one slot of a long kind uses. */
 export const LONG_SLOT_WEIGHT = LONG_SLOT_BYTES / SHORT_SLOT_BYTES;
 /** Holds the salt, the body's version and the padding marker. */
@@ -45,6 +48,8 @@ export interface SealParameters {
   gateway?: number;
   /** From rules 4, no batch admits the envelope after a higher nonce with this ID, unless it is 0, the default. */
   clientId?: number;
+  /** Pads a compact envelope to 24 bytes per slot, and raises its size class if it fits only 32. */
+  hasNarrowPadding?: boolean;
 }
 
 export interface SealedEnvelope {
@@ -56,6 +61,8 @@ export interface SealedEnvelope {
   /** The escrow epoch, or 0. */
   epoch: number;
   creditUnits: number;
+  /** Says that narrow padding has raised the size class. */
+  hasRaisedClass?: boolean;
   /** The salt and the body, which are secret until the envelope is acknowledged. Absent under escrow. */
   reveal?: Uint8Array;
 }
@@ -93,11 +100,8 @@ function sealCompact(
   const { nonce, salt, subkeys } = parameters;
   const expiryBatch = getExpiryField(parameters);
   const boundGateway = selectBoundGateway(parameters);
-  const sizeClass = computeSizeClass(packed);
+  const { sizeClass, slotBytes, length } = selectPaddedLength(packed, parameters.hasNarrowPadding ?? false);
   const keySalt = salt.subarray(0, KEY_SALT_BYTES);
-  const slotBytes = Math.max(SHORT_SLOT_BYTES, Math.ceil(packed.bytes.length / 2 ** sizeClass));
-  // The padding leaves the length showing only the envelope's use of the quota, which it does not change.
-  const length = Math.ceil((slotBytes * 2 ** sizeClass) / SHORT_SLOT_BYTES) * SHORT_SLOT_BYTES;
   const text = new Uint8Array(KEY_CHECK_BYTES + length);
   text.set(packed.bytes, KEY_CHECK_BYTES);
   applyKeystream(subkeys, new Writer().writeUint("nonce", nonce, 8).writeRaw(keySalt).toBytes(), text);
@@ -115,7 +119,23 @@ function sealCompact(
     ...signEnvelope(network, trader, envelope.toBytes(), network.computeDigest("envelope", envelope), boundGateway),
     epoch: subkeys.epoch,
     creditUnits: Math.ceil(computeUnits(2 ** sizeClass, slotBytes / SHORT_SLOT_BYTES)),
+    hasRaisedClass: sizeClass > computeSizeClass(packed),
   };
+}
+
+/** The length shows only the envelope's size class and use of the quota. */
+function selectPaddedLength(packed: Body, isNarrow: boolean): { sizeClass: number; slotBytes: number; length: number } {
+  const sizeClass = computeSizeClass(packed);
+  const slotBytes = Math.max(SHORT_SLOT_BYTES, Math.ceil(packed.bytes.length / 2 ** sizeClass));
+  // Only size class 0 is exempt from the quota, so it must not be raised.
+  if (!isNarrow || sizeClass === 0 || slotBytes > SHORT_SLOT_BYTES) {
+    const quotaSlots = Math.ceil((slotBytes * 2 ** sizeClass) / SHORT_SLOT_BYTES);
+    return { sizeClass, slotBytes, length: quotaSlots * SHORT_SLOT_BYTES };
+  }
+  const narrowClass = packed.bytes.length > NARROW_SLOT_BYTES << sizeClass ? sizeClass + 1 : sizeClass;
+  return narrowClass >= MAX_SIZE_CLASS
+    ? { sizeClass: MAX_SIZE_CLASS, slotBytes, length: SHORT_SLOT_BYTES << MAX_SIZE_CLASS }
+    : { sizeClass: narrowClass, slotBytes, length: NARROW_SLOT_BYTES << narrowClass };
 }
 
 function computeSizeClass(body: Body): number {

@@ -13,6 +13,7 @@ import { createNonceGenerator, drawClientId } from "./identifiers.js";
 import { encodeFrame, type Link } from "./link.js";
 import type { Network } from "./network.js";
 import { checkRules, copyOperation, encodeBody, type Operation } from "./operations.js";
+import { PaddingChoice } from "./padding.js";
 import {
   canReseal,
   countQuotaSlots,
@@ -49,6 +50,7 @@ export class Outbox implements Channel {
   #isConfirming = false;
   readonly #generateNonce = createNonceGenerator();
   readonly #clientId = drawClientId();
+  readonly #padding = new PaddingChoice();
   readonly #revealHealth = new RevealHealth();
   readonly #subkeyFetcher: SubkeyFetcher;
   readonly #queue: Queue;
@@ -229,10 +231,18 @@ export class Outbox implements Channel {
 
   #createSeal(bundle: Bundle, nonce: bigint, expiryBatch: bigint): SealedEnvelope {
     const parameters = { nonce, expiryBatch, salt: randomBytes(SALT_BYTES), subkeys: this.#subkeyFetcher.subkeys };
-    const rulesVersion = this.network.getParameters(this.session.view.header?.batch ?? 0).rules_version;
+    const certifiedBatch = BigInt(this.session.view.header?.batch ?? 0);
+    const rulesVersion = this.network.getParameters(certifiedBatch).rules_version;
     const gateway = this.session.primary?.endpoint.index;
     const binding = { rulesVersion, gateway, clientId: this.#clientId };
-    return sealEnvelope(this.network, this.trader, bundle.operations, { ...parameters, ...binding });
+    const padding = { hasNarrowPadding: this.#padding.isNarrow(certifiedBatch) };
+    const sealed = sealEnvelope(this.network, this.trader, bundle.operations, {
+      ...parameters,
+      ...binding,
+      ...padding,
+    });
+    this.#padding.observeSeal(sealed, expiryBatch);
+    return sealed;
   }
 
   #sealBundle(bundle: Bundle): void {

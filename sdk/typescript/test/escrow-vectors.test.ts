@@ -74,6 +74,10 @@ test("compact envelopes match the vectors", () => {
     [{ kind: "cancelOrder", clientOrderId: 7 }, { kind: "cancelAll" }],
     [{ kind: "replaceOrder", clientOrderId: 7, openQuantity: 2 ** 32, order: largest }],
     [{ kind: "placeOrder", order: { ...order, quantity: 0 } }, transfer, { ...transfer, reference: "invoice 7" }],
+    [
+      { kind: "placeOrder", order },
+      { kind: "placeOrder", order: largest },
+    ],
   ];
   const compactVectors = readVectors("compact_vectors.json");
   assert.equal(compactVectors.length, bodies.length);
@@ -88,6 +92,11 @@ test("compact envelopes match the vectors", () => {
     };
     const { id, envelope, creditUnits } = sealEnvelope(network, trader, operations, parameters);
     assert.deepEqual([id, bytesToHex(envelope), creditUnits], [vector.id, vector.envelope, vector.credit_units]);
+    const narrow = sealEnvelope(network, trader, operations, { ...parameters, hasNarrowPadding: true });
+    assert.deepEqual(
+      [bytesToHex(narrow.envelope), narrow.creditUnits],
+      [vector.narrow_envelope, vector.narrow_credit_units],
+    );
   }
 });
 

@@ -1,0 +1,31 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func TestPaddingBecomesWideOnceARaisedEnvelopeHasExpired(t *testing.T) {
+	network := protocoltest.NewFixtureNetwork()
+	protocoltest.Amend(network, 1, protocol.SetParameters("rules_version", "3"))
+	h, timed := newHarnessInEpoch(t, Config{Network: network, Gateways: []int{0}, BundleInterval: -1, StallTimeout: time.Hour}), newPlaceOrder(1)
+	h.advanceTime(maxHeartbeatInterval)
+	h.grantAllSubkeys()
+	timed.Order.TimeInForce, timed.Order.ExpiryMS = protocol.GoodTillTime, 1
+	raised := h.submitOperations(1, timed, timed)
+	requireOpens(t, 1, raised)
+	require.EqualValues(t, 2, raised.SizeClass)
+
+	h.deliverMessages(newVerdictsUnder(h.newHeader(raised.ExpiryBatch-1, 1), protocol.VerdictAdmitted, raised))
+	narrow := h.submitOperations(2, newPlaceOrder(2), newPlaceOrder(3))
+	require.Len(t, narrow.Ciphertext, protocol.KeyCheckBytes+2*24)
+
+	h.deliverMessages(newVerdictsUnder(h.newHeader(raised.ExpiryBatch, 1), protocol.VerdictAdmitted, narrow))
+	require.Len(t, h.submitOperations(2, newPlaceOrder(4), newPlaceOrder(5)).Ciphertext, protocol.KeyCheckBytes+2*32)
+	require.EqualValues(t, 1, h.submitOperations(2, timed, timed).SizeClass)
+}

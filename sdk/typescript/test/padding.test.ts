@@ -1,0 +1,11 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { PaddingChoice } from "../src/padding.js";
+
+test("padding becomes wide only once the first raised envelope has expired", () => {
+  const padding = new PaddingChoice();
+  padding.observeSeal({ hasRaisedClass: false }, 5n);
+  padding.observeSeal({ hasRaisedClass: true }, 10n);
+  padding.observeSeal({ hasRaisedClass: true }, 20n);
+  assert.deepEqual([padding.isNarrow(9n), padding.isNarrow(10n)], [true, false]);
+});
