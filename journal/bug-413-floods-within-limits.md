@@ -57,6 +57,9 @@ No block's validity depends on a window, so it needs no rules version.
 | p99 in the other 10 s | Nearly nothing settled | 1.5, 1.5, 1.1 s |
 | Longest gap | 12.1, 9.3, 11.3 s | 1.6, 1.6, 2.0 s |
 
+Those runs had the gateways' previous flow control. One later run, with their paced window and all changes, was worse: 53% failed in the first 5 s at a p99 of 7.9 s, 23% in the other 10 s at 3.7 s, and nothing afterwards.
+Small traders lost 12% and 1.5%. Other work may have shared the cores, and the cause was not traced. The correct gateways probably lower their rates during the first late batches, and raise them slowly. That is bug 1640.
+
 A third of the traders start at the flooder and must fail over. The 15% were not traced. The p99 stays high there because the flooder's own process and the reading of its flood share those cores, and one chunk is many times what they can verify in a batch.
 
 **Cost.** If every batch becomes later than the target for another reason, such as a slow disk on two replicas, the windows fall until that is recognized. In the model, with 800 ms, nothing waits from 7 s on.

@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 )
 
 const (
@@ -176,14 +177,10 @@ func (s *Set) resizeWindows(settled *unsettledBatch, delay time.Duration) {
 
 // computeTarget returns how far a batch's delay may exceed the base delay.
 func (s *Set) computeTarget(parameters *protocol.Parameters, halvingCount int) time.Duration {
-	target := s.base.delay + targetFactor*computeGatewayTarget(parameters)>>halvingCount
+	var revealWindow time.Duration
 	if parameters.RevealMode != protocol.RevealEscrow {
-		target += parameters.RevealWindow()
+		revealWindow = parameters.RevealWindow()
 	}
-	return target
-}
-
-// computeGatewayTarget returns the delay, without the reveal window, above which a correct gateway lowers its rate.
-func computeGatewayTarget(parameters *protocol.Parameters) time.Duration {
-	return parameters.ViewTimeout() + max(150*time.Millisecond, parameters.BatchInterval()*3/4)
+	workTime := flow.ComputeTargetDelay(parameters) - revealWindow
+	return s.base.delay + revealWindow + targetFactor*workTime>>halvingCount
 }

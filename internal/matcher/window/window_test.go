@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -73,7 +74,7 @@ func runModels(t *testing.T, script func(t *testing.T, m *model)) {
 func (m *model) setCorrectRate(percent int) *modelGateway {
 	correct := m.senders[0]
 	correct.rate = m.capacity * percent / 100
-	correct.maxUnsettled = int(float64(correct.rate) * (m.interval + m.baseDelay + computeGatewayTarget(&m.network.Parameters)).Seconds())
+	correct.maxUnsettled = int(float64(correct.rate) * (m.interval + m.baseDelay + flow.ComputeTargetDelay(&m.network.Parameters)).Seconds())
 	return correct
 }
 

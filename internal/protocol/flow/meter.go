@@ -123,7 +123,7 @@ func (m *Meter) FinishBatch(batch uint64) {
 	isFirst := m.finishedAt == 0
 	busiest, busyTime, elapsed := m.advanceCheckpoint()
 	parameters, name := m.network.ParametersAt(batch), stageNames[busiest]
-	if isFirst || m.finishedAt < m.nextLogAt || busyTime < parameters.BatchInterval() && elapsed < parameters.BatchInterval()+computeTargetDelay(parameters) {
+	if isFirst || m.finishedAt < m.nextLogAt || busyTime < parameters.BatchInterval() && elapsed < parameters.BatchInterval()+ComputeTargetDelay(parameters) {
 		return
 	}
 	if 2*busyTime < elapsed-parameters.BatchInterval() {

@@ -78,9 +78,9 @@ func newWindow(now time.Duration, parameters *protocol.Parameters, ceilingUnits 
 	}
 }
 
-// computeTargetDelay returns how long a batch may take from its cut to its settlement. The view timeout is
+// ComputeTargetDelay returns how long a batch may take from its cut to its settlement. The view timeout is
 // the operators' statement of the network's distances.
-func computeTargetDelay(parameters *protocol.Parameters) time.Duration {
+func ComputeTargetDelay(parameters *protocol.Parameters) time.Duration {
 	delay := parameters.ViewTimeout() + max(time.Duration(workIntervals*float64(parameters.BatchInterval())), minWorkTime)
 	if parameters.RevealMode != protocol.RevealEscrow {
 		delay += parameters.RevealWindow()
@@ -95,7 +95,7 @@ func (w *window) setLargestTraderRate(rate float64) {
 }
 
 func (w *window) getTargetDelay() time.Duration {
-	return max(computeTargetDelay(w.parameters), min(baseDelayFactor*w.baseDelay, maxBaseTarget)) + w.targetOffset
+	return max(ComputeTargetDelay(w.parameters), min(baseDelayFactor*w.baseDelay, maxBaseTarget)) + w.targetOffset
 }
 
 func (w *window) getDuration() time.Duration {
@@ -157,7 +157,7 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 	delay := max(now-settled.FirstSentAt-w.parameters.BatchInterval(), time.Millisecond)
 	w.baseDelay, w.growth = min(w.baseDelay, delay), 1
 	target := w.getTargetDelay()
-	isFarTooLate := float64(delay) > delayTolerance*float64(max(target, computeTargetDelay(w.parameters)))
+	isFarTooLate := float64(delay) > delayTolerance*float64(max(target, ComputeTargetDelay(w.parameters)))
 	if w.late == nil {
 		w.late = &lateness{startedAt: now - w.parameters.BatchInterval()}
 	}
