@@ -100,3 +100,8 @@ No fault was injected. The wait for result signatures is the reverse case: the f
 5. **The matchers' own work per batch is twice the limit.** In C, admission, keys, decryption and clearing take 103 ms in series, against 45 for a perfectly parallel clearing.
 
 None of these has been acted on yet. Points 2 and 4 are inferences from these figures, and no experiment has isolated them.
+
+## The next question
+
+The paced window, three syncs in series, early shares, the nonce index and the chunk schedule have since replaced most of that path. One machine still saturates below 1,000,000/s.
+On the same machines, with six for the ledger, what rate settles now with each preset, do the gateways' and the matchers' windows limit a load below the capacity, and which phase is the longest?
