@@ -23,7 +23,7 @@ const (
 	// maxNoticeRequests bounds the requests for the lost notice of an included chunk.
 	maxNoticeRequests = 14
 	// maxExcludedCuts is the number of cuts in a row after which a chunk that none included counts as
-	// unacceptable to the matchers. It would block every later chunk. By default its envelopes have expired by then.
+	// unacceptable to the matchers. It would block every later chunk. A higher max_expiry_batches replaces it, so that its envelopes have expired.
 	maxExcludedCuts = 50
 )
 
@@ -180,7 +180,7 @@ func (c *chain) adoptHead(batch uint64, head protocol.ChainHead) (isOwn bool) {
 	if c.findExcludedChunk() == nil {
 		c.excludedCutCount = 0
 	}
-	if c.excludedCutCount > maxExcludedCuts {
+	if c.excludedCutCount > max(maxExcludedCuts, c.config.Network.Parameters.MaxExpiryBatches) {
 		c.environment.Logger().Warn("starting a new chain, because no cut includes a chunk", "sequence", c.includedSequence, "cut_count", c.excludedCutCount)
 		c.startIncarnation(c.next.Incarnation)
 		return false

@@ -53,9 +53,9 @@ func (c *Controller[Item]) computeLimit(now time.Duration, hasBacklog bool) Gran
 	if hasBacklog || grant.Share < maxShareFactor*rate {
 		c.limitingAt = now
 	}
-	// Bundling delays every small trader, so a flood of large envelopes must not cause it.
+	// Bundling delays every small trader, so a flood of large envelopes must not cause it. A low share hides the small ones.
 	maxEnvelopeRate := envelopeRateFraction * rate / protocol.EnvelopeCreditUnits
-	if c.demand.unbundledRate > maxEnvelopeRate {
+	if c.demand.unbundledRate > maxEnvelopeRate || envelopeRateFraction*grant.Share*unbundledSpacing.Seconds() < protocol.EnvelopeCreditUnits {
 		period := time.Duration(activeCount / maxEnvelopeRate * float64(time.Second))
 		grant.BundlePeriod = min(period, max(now-c.openAt, initialBundlePeriod), maxBundlePeriod)
 	}

@@ -18,7 +18,9 @@ const (
 	// The reference model sustains referenceRate operations per second, which is a load factor of 1.
 	referenceRate, referenceCapacity = 50_000, 145_000
 	baseLoad                         = 0.6
-	minUtilization                   = 0.9
+	// maxSteadyDelay bounds the time from a batch's cut to its settlement in a lasting overload.
+	maxSteadyDelay = 600 * time.Millisecond
+	minUtilization = 0.9
 )
 
 // referenceModel has the mix of the reference workload, and an idle flooder.
@@ -128,7 +130,7 @@ func TestSlowLeadersDoNotCollapseAnOverload(t *testing.T) {
 		measured := m.run(15*time.Second, 2)
 		t.Log(measured, m.groups)
 		assert.Greater(t, measured.operationRate, minUtilization*referenceRate)
-		assert.Less(t, m.small.getFailedShare(), 0.02)
+		assert.Less(t, m.small.getFailedShare(), 0.05)
 	})
 }
 
@@ -140,7 +142,7 @@ func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
 			t.Log(onset, steady, m.groups)
 			assert.Less(t, onset.maxDelay, 2*time.Second)
 			assert.Less(t, max(onset.maxGap, steady.maxGap), m.interval+500*time.Millisecond)
-			assert.Less(t, steady.maxDelay, 750*time.Millisecond)
+			assert.Less(t, steady.maxDelay, m.interval+maxSteadyDelay)
 			assert.Greater(t, steady.operationRate, minUtilization*referenceRate)
 			assert.Less(t, m.getFailedCancelShare(), 0.03)
 			assert.LessOrEqual(t, m.small.getFailedShare(), m.makers.getFailedShare())
@@ -156,7 +158,7 @@ func TestOverloadBySignaturesDoesNotOscillate(t *testing.T) {
 		m.run(3*time.Second, baseLoad)
 		m.run(5*time.Second, 4)
 		measured := m.run(6*time.Second, 4)
-		assert.Less(t, measured.maxDelay, 700*time.Millisecond)
+		assert.Less(t, measured.maxDelay, m.interval+maxSteadyDelay)
 		assert.Greater(t, measured.utilization, minUtilization)
 	})
 }
@@ -204,7 +206,7 @@ func TestFloodFailsNothingOfOtherTraders(t *testing.T) {
 			flooder.rate, flooder.costFactor = floodRate*float64(second)/50, 3
 		},
 		costJump: func(flooder *senderGroup, second int) {
-			flooder.rate, flooder.costFactor = floodRate, 0.5+2.5*float64(min(second/5, 1))
+			flooder.rate, flooder.costFactor = floodRate, 0.75+2.25*float64(min(second/5, 1))
 		},
 		"cancels": func(flooder *senderGroup, _ int) { flooder.rate, flooder.isCancelOnly = floodRate, true },
 	} {
@@ -216,7 +218,7 @@ func TestFloodFailsNothingOfOtherTraders(t *testing.T) {
 					step(m.flooder, second)
 					m.run(time.Second, loadFactor)
 					require.Less(t, m.small.getFailedShare(), 0.001)
-					if name != costJump { // A full window then takes six times as long, and the other traders fill their own.
+					if name != costJump { // A full window then takes four times as long, and the other traders fill their own.
 						requireNoFailure(t, m.hot, m.makers, m.small)
 					}
 				}

@@ -14,7 +14,8 @@ const (
 	// One batch multiplies the rate by a factor within these bounds.
 	minRateFactor, maxRateFactor = 0.5, 4
 	// After a decrease, the rate may grow with a power of the time: slowly at first, and to double within recoveryTime.
-	// A delay far below the target allows more.
+	// A delay far below the target allows a faster return to the usual rate, which counts as at least minUsualRate.
+	minUsualRate                   = initialRate / 2
 	recoveryTime, recoveryExponent = 1500 * time.Millisecond, 4
 	// The target delay allows workIntervals, and at least minWorkTime, for the work on a batch.
 	workIntervals, minWorkTime = 0.75, 150 * time.Millisecond
@@ -30,6 +31,8 @@ const (
 	delayTolerance = 1.25
 	// The target is baseDelayFactor times such a delay, up to maxBaseTarget.
 	baseDelayFactor, maxBaseTarget = 2, 3 * time.Second
+	// A shorter delay lowers it by 1/baseDelayDivisor of the difference, because the delays of a starved host vary widely.
+	baseDelayDivisor = 8
 	// A pause saves up to 1/burstDivisor of the window.
 	burstDivisor = 4
 )
@@ -40,14 +43,14 @@ type window struct {
 	rate, growth float64
 	parameters   *protocol.Parameters
 	targetOffset time.Duration
-	// baseDelay is the lowest delay since one that the load did not explain, or 0.
+	// baseDelay is 0, or the last delay that the load did not explain, lowered by each shorter one since.
 	baseDelay time.Duration
 	// decreasedRate is the result of the last decrease.
 	decreasedAt   time.Duration
 	decreasedRate float64
-	// usualRate averages what has settled in time without a limit. It is 0 after a long lateness.
-	usualRate float64
-	isLimited bool
+	// usualRate averages what has settled in time without a limit. A long lateness clears isUsualRateFloor.
+	usualRate                   float64
+	isLimited, isUsualRateFloor bool
 	// late is nil unless the last batch was late.
 	late *lateness
 
@@ -155,7 +158,7 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 		return
 	}
 	delay := max(now-settled.FirstSentAt-w.parameters.BatchInterval(), time.Millisecond)
-	w.baseDelay, w.growth = min(w.baseDelay, delay), 1
+	w.baseDelay, w.growth = w.baseDelay-max(w.baseDelay-delay, 0)/baseDelayDivisor, 1
 	target := w.getTargetDelay()
 	isFarTooLate := float64(delay) > delayTolerance*float64(max(target, ComputeTargetDelay(w.parameters)))
 	if w.late == nil {
@@ -166,10 +169,12 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 		// The square root damps the growth. A batch that spans less than an interval has a longer delay than its first envelope shows.
 		headroom := float64(target) / float64(max(delay, now-settled.LastSentAt))
 		factor := min(math.Sqrt(headroom), maxRateFactor)
-		maxRate := w.decreasedRate * max(1+math.Pow(float64(now-w.decreasedAt)/float64(recoveryTime), recoveryExponent), headroom)
+		recovery := 1 + math.Pow(float64(now-w.decreasedAt)/float64(recoveryTime), recoveryExponent)
+		maxRate := max(recovery*w.decreasedRate, min(headroom*w.decreasedRate, maxRateFactor*max(w.usualRate, minUsualRate)))
 		w.growth = max(min(factor*settled.usedRate, maxRate)/w.rate, 1)
 		w.rate, w.late = w.growth*w.rate, nil
 		if !w.isLimited {
+			w.isUsualRateFloor = true
 			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
 		}
 	case now-late.startedAt < minLateTime:
@@ -182,10 +187,12 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 		}
 		// A full window delivers factor times the rate.
 		factor := float64(w.getDuration()) / float64(now-settled.FirstSentAt)
-		if now-late.startedAt > usualRateLifetime {
-			w.usualRate = 0
+		factor = max(factor, minRateFactor)
+		w.isUsualRateFloor = w.isUsualRateFloor && now-late.startedAt <= usualRateLifetime
+		if w.isUsualRateFloor {
+			factor = max(factor, min(usualRateFactor*w.usualRate/w.rate, 1))
 		}
-		w.rate = max(max(factor, minRateFactor)*w.rate, min(usualRateFactor*w.usualRate, w.rate), minRate)
+		w.rate = max(factor*w.rate, minRate)
 		w.decreasedAt, w.decreasedRate = now, w.rate
 	}
 }

@@ -12,7 +12,8 @@ import (
 
 const (
 	// maxGapBatches is the part of expiryMarginBatches that a pause or a disconnection may use up.
-	maxGapBatches = 5
+	// A longer expiry allows 1/gapDivisor of it, which is a second by default under each preset.
+	maxGapBatches, gapDivisor = 5, 5
 	// idleStreamBatches is the longest silence of a settlement stream while batches settle.
 	idleStreamBatches = 10
 	// deliveryBatches is the part of a short expiry that is kept for the delivery, unless that exceeds two thirds of it.
@@ -232,5 +233,5 @@ func (v *chainView) isCutLagging(now time.Time) bool {
 // isCutStale reports whether cutBatch is too old to base an expiry on.
 func (v *chainView) isCutStale(now time.Time) bool {
 	// Round strips the monotonic reading, which does not count a suspension of the machine.
-	return now.Round(0).Sub(v.currentAt) > maxGapBatches*v.getBatchInterval() || v.isCutLagging(now)
+	return now.Round(0).Sub(v.currentAt) > time.Duration(max(maxGapBatches, v.expiryBatches/gapDivisor))*v.getBatchInterval() || v.isCutLagging(now)
 }

@@ -153,14 +153,17 @@ func TestLargeBacklogOfOrdersIsRefusedAfterASecondWithoutAConnection(t *testing.
 	require.NoError(t, small.Err)
 }
 
-func TestDefaultExpiryLastsFiveSecondsUnderEachPreset(t *testing.T) {
+func TestDefaultExpiryLastsFiveSecondsAndACutOneUnderEachPreset(t *testing.T) {
 	for _, preset := range []protocol.Preset{protocol.PresetSingleSite, protocol.PresetLowLatency} {
 		parameters, err := preset.BuildParameters()
 		require.NoError(t, err)
 		genesis := protocoltest.NewGenesis()
 		genesis.Parameters = parameters
-		batchCount := GetDefaultExpiryBatches(protocoltest.NewNetwork(genesis))
-		require.Equal(t, 5*time.Second, time.Duration(batchCount)*parameters.BatchInterval())
+		view := chainView{network: protocoltest.NewNetwork(genesis), currentAt: time.Unix(1, 0), probedAt: time.Unix(1, 0)}
+		view.expiryBatches = GetDefaultExpiryBatches(view.network)
+		require.Equal(t, 5*time.Second, time.Duration(view.expiryBatches)*parameters.BatchInterval())
+		require.False(t, view.isCutStale(view.currentAt.Add(900*time.Millisecond)))
+		require.True(t, view.isCutStale(view.currentAt.Add(1100*time.Millisecond)))
 	}
 }
 

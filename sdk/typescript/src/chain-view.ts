@@ -17,6 +17,8 @@ const HEADER_RETRY_MS = 5000;
 const MAX_STANDBY_LEAD_BATCHES = 2n;
 /** The part of an envelope's expiry margin that a pause or a disconnection may use up. */
 const MAX_GAP_BATCHES = 5;
+/** A longer expiry allows this part of it, which is a second by default under each preset. */
+const GAP_SHARE = 1 / 5;
 /** The part of the default expiry that the lag of `cutBatch` may use up. It covers the batches that an idle stream skips. */
 export const EXPIRY_MARGIN_BATCHES = 15;
 /** Keeps the time for a failover or a gateway's queue at short batch intervals. */
@@ -98,8 +100,10 @@ export class ChainView {
     const intervalMs = this.parameters.batch_interval_ms;
     const lagBatches = (nowMs - this.#probe.sentAtMs) / intervalMs - Number(this.cutBatch - this.#probe.cutBatch);
     const spareBatches = Math.max(this.expiryBatches - DELIVERY_BATCHES, Math.floor((this.expiryBatches - 1) / 3));
+    // A client without a trader has no expiry.
+    const gapBatches = Number.isFinite(this.expiryBatches) ? Math.floor(this.expiryBatches * GAP_SHARE) : 0;
     return (
-      nowMs - this.cutCurrentAtMs > MAX_GAP_BATCHES * intervalMs ||
+      nowMs - this.cutCurrentAtMs > Math.max(MAX_GAP_BATCHES, gapBatches) * intervalMs ||
       lagBatches > Math.min(spareBatches, EXPIRY_MARGIN_BATCHES)
     );
   }
