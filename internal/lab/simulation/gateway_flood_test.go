@@ -65,7 +65,11 @@ func (s *simulation) requireBoundedFloodDelay(t *testing.T, flooder *byzantine.C
 	steadyDelay := s.measureMaxDelay(t, 3*time.Second)
 	t.Log("longest delay: first", firstDelay, "steady", steadyDelay)
 	require.Less(t, firstDelay, 3*time.Second)
-	require.Less(t, steadyDelay, time.Second)
+	maxSteadyDelay := s.network.Parameters.BatchInterval() + 300*time.Millisecond
+	if s.network.Parameters.RevealMode != protocol.RevealEscrow {
+		maxSteadyDelay = time.Second // The flooder's target includes the reveal window.
+	}
+	require.Less(t, steadyDelay, maxSteadyDelay)
 	s.waitUntil("the status names the flooder", recoveryTimeout, func() bool {
 		details, _ := s.getMachine(node.Matcher(0)).getStatus().Details.(matcher.Details)
 		return slices.Equal(details.LimitedGateways, []int{flooder.Gateway})
