@@ -98,6 +98,60 @@ func TestBatchOpensWithoutAMessageThatFollowsItsFinalization(t *testing.T) {
 	require.Zero(t, traffic.plainCount+traffic.requestCount)
 }
 
+// The simulator's monitor checks when masks leave, and cannot see whether the shares need them.
+func TestEarlySharesAreReadableOnlyWithTheKeyThatTheMasksUnwrap(t *testing.T) {
+	t.Parallel()
+	c, _ := newSeededCluster(t)
+	parts, masks := map[int]escrow.VectorPart{}, map[protocol.Hash]map[int]escrow.Masks{}
+	c.Intercept = func(packet *nodetest.Packet) bool {
+		switch packet.Kind {
+		case peers.KindShares:
+			part, err := escrow.DecodeVectorPart(packet.Payload)
+			require.NoError(t, err)
+			parts[packet.From.Index] = part
+		case peers.KindMasks:
+			sent, err := escrow.DecodeMasks(packet.Payload)
+			require.NoError(t, err)
+			if masks[sent.Block] == nil {
+				masks[sent.Block] = map[int]escrow.Masks{}
+			}
+			masks[sent.Block][packet.From.Index] = sent
+		}
+		return true
+	}
+	order := c.gateways[0].placeOrder()
+	require.True(t, c.waitUntilSettled(order))
+
+	owners := []int{0, 1, 2}
+	var unwrappedKeys []crypto.Key
+	for _, owner := range owners {
+		ownerMasks := make([]*crypto.Key, len(c.matchers))
+		for sender, sent := range masks[parts[owner].Block] {
+			ownerMasks[sender] = &sent.ByMatcher[owner]
+		}
+		key, isUnwrapped := parts[owner].Key.Unwrap(ownerMasks, c.network.Quorum())
+		require.True(t, isUnwrapped, "matcher %d", owner)
+		require.NotContains(t, unwrappedKeys, key, "matcher %d", owner)
+		unwrappedKeys = append(unwrappedKeys, key)
+	}
+	combineShares := func(keys []crypto.Key) []byte {
+		var vectors []crypto.Vector
+		for index, owner := range owners {
+			vectors = append(vectors, parts[owner].ApplyKey(keys[index], peers.KindShares))
+		}
+		envelopeKey := make([]byte, crypto.KeyBytes)
+		crypto.NewKeyInterpolation(owners).Evaluate(vectors, envelopeKey)
+		return envelopeKey
+	}
+	expected := c.readLoggedKeys(0, order.verdict.Batch).Keys
+	require.Equal(t, expected, combineShares(unwrappedKeys))
+	for index := range owners {
+		keys := slices.Clone(unwrappedKeys)
+		keys[index][0] ^= 1
+		require.NotEqual(t, expected, combineShares(keys), "matcher %d", owners[index])
+	}
+}
+
 // Only two matchers learn of the notarization, so two faulty ones could add their masks and still lack one.
 func TestAbandonedBlockGetsOnlyTheMasksOfItsFinalizeVotes(t *testing.T) {
 	t.Parallel()

@@ -72,16 +72,20 @@ func TestRestartReusesTheStoredSignatureChecks(t *testing.T) {
 
 func TestTwoLyingOrSilentVerifiersChangeNoVerdict(t *testing.T) {
 	t.Parallel()
-	for _, isSilent := range []bool{false, true} {
+	// A verifier reads its peers' checks in the order of their indexes.
+	for _, test := range []struct {
+		faulty   []int
+		isSilent bool
+	}{{[]int{0, 1}, false}, {[]int{5, 6}, false}, {[]int{0, 1}, true}} {
 		c := newTestCluster(t)
 		c.dropPackets(func(packet *nodetest.Packet) bool {
-			if packet.Kind != peers.KindSignatureCheck || !isMatcherIn(packet.From, 0, 1) {
+			if packet.Kind != peers.KindSignatureCheck || !isMatcherIn(packet.From, test.faulty...) {
 				return false
 			}
 			check, err := chunks.DecodeSignatureCheck(packet.Payload)
 			require.NoError(t, err)
 			packet.Payload = chunks.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{1}}.Encode()
-			return isSilent
+			return test.isSilent
 		})
 		c.requireSignatureVerdicts()
 	}
