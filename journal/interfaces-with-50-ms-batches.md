@@ -78,3 +78,23 @@ The tables' writes (12%) and the JSON of requests (8%) are the largest items lef
 
 `-bench TraderRate/rest-keyed -duration 5m` with 200 ms batches, at 63422f51, on 8 of the VM's vCPUs beside the two other clusters: 5,000 orders/s, none failed, p50 134 ms and p99 226 ms.
 The ledger nodes used 0.090, 0.085, 0.087, 0.082 and 0.079 cores in the five minutes, and the bridge 0.75 cores and 143 MiB. It is one run.
+
+## The load generator
+
+A profile of one generator at the peak with 50 ms batches, on the VM, is flat:
+
+| Part | Share of its CPU time |
+|---|---|
+| System calls, two thirds of them writes | 22% |
+| Signing | 11% |
+| The callbacks, which update the model and record the history | 9% |
+| Allocation, within the other parts | 7% |
+| Verifying acknowledgments | 6% |
+| The scheduler | 5% |
+| The fault injector's decoding of each sent frame | 3% |
+
+So the number of messages sets its cost, and no change within the SDK saves more than a few percent.
+
+Most flushes sign one or two envelopes, and each pays for a field inversion and a whole vector of multiplications. A prototype collected the flushes of one millisecond's timers, across clients, and signed them in one call.
+With 400 connections at 12,000 operations/s on 4 busy vCPUs, signing fell from 11.6% and 11.1% of the profile to 8.3% and 8.4%. The generator used 0.58 and 0.57 cores before, and 0.59 and 0.60 after: each client is locked a second time, with colder caches, which may be why. It was not kept.
+Sharing goroutines between the clients' callbacks had no gain either (83d27c21).
