@@ -99,9 +99,4 @@ No fault was injected. The wait for result signatures is the reverse case: the f
 4. **Slow ledger machines show in the typical batch,** probably because two of them share shards. In D, 62 ms pass from the acknowledgment to the publication, of which the matchers' median phases explain 25. [A simulation](ledger-at-50-ms.md#the-tail) later showed another cause, the gateway's single source.
 5. **The matchers' own work per batch is twice the limit.** In C, admission, keys, decryption and clearing take 103 ms in series, against 45 for a perfectly parallel clearing.
 
-None of these has been acted on yet. Points 2 and 4 are inferences from these figures, and no experiment has isolated them.
-
-## The next question
-
-The paced window, three syncs in series, early shares, the nonce index and the chunk schedule have since replaced most of that path. One machine still saturates below 1,000,000/s.
-On the same machines, with six for the ledger, what rate settles now with each preset, do the gateways' and the matchers' windows limit a load below the capacity, and which phase is the longest?
+[The next run](where-the-time-goes-2.md) follows the changes that these led to. Points 2 and 4 are inferences from these figures, and no experiment has isolated them.
