@@ -67,6 +67,19 @@ func TestTwiceTheCapacityFailsNoCancel(t *testing.T) {
 	})
 }
 
+func TestOverloadBySmallTradersEndsInAShortQueue(t *testing.T) {
+	t.Parallel()
+	for _, loadFactor := range []float64{1.3, 2, 4} {
+		t.Run(fmt.Sprint("load ", loadFactor), func(t *testing.T) {
+			hot, makers, small := newMixedGroups()
+			m := newScenario(t, modelGatewayCount, 300_000, hot, makers, small)
+			m.run(3*time.Second, 0.5)
+			require.Less(t, m.run(7*time.Second, loadFactor).maxDelay, 2*time.Second)
+			require.Less(t, m.run(4*time.Second, loadFactor).maxDelay, shortQueueDelay)
+		})
+	}
+}
+
 func TestSuddenFloodOnSlowMatchersFailsNoSmallTraderAndNoCancel(t *testing.T) {
 	runWithAndWithoutCredit(t, func(t *testing.T, ignoresCredit bool) {
 		flooder, small, cancels := newOrderGroup(1, 128, 0), newOrderGroup(200, 1, 2000), newOrderGroup(20, 16, 2000)
