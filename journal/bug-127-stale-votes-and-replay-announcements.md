@@ -21,4 +21,4 @@
 **Cost.** A second sync per vote. With `workloads/smoke.json` at 5,000 operations/s on four CPUs of a loaded machine, the median of `sync_votes` was 2.2 ms instead of 1.6 ms in one pair of runs. In three alternating pairs, the median settlement was 139, 142 and 151 ms with the marker, and 142, 146 and 148 ms without.
 The third run with it had one gap of 780 ms, and a p99 of 206 ms in the syncs of chunks. Peak load was not measured. A file-by-file copy of a running matcher can now make it abstain after a restore; a file-system snapshot cannot.
 
-**Test.** `TestDamagedSyncIsReportedAsAGap` has moved to the matcher's store, and covers every sync. `TestPowerLossDuringASyncIsNoGap` covers the opposite mistake.
+**Later.** A [second copy of the log](syncs-in-series.md) has replaced the marker. `TestDamagedSyncLeavesItsRecordsInTheOtherCopy` covers every sync, `TestDamagedLastSyncOfRelease050IsAGap` the marker, and `TestPowerLossDuringASyncIsNoGap` the opposite mistake.

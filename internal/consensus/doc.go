@@ -39,7 +39,7 @@
 //
 // A voter votes nullify without waiting when f + 1 voters have voted nullify
 // or for another block, or when the leader has voted nullify instead of proposing, is
-// disconnected, has stopped voting, or recently proposed late or equivocated. Such views end in the idle time
+// disconnected, has stopped voting and shows no other activity, or recently proposed late or equivocated. Such views end in the idle time
 // between payloads. The host may also name up to f standby leaders, whose views
 // are skipped in the same way. After n views without a finalization, they and the
 // penalized leaders lead again.

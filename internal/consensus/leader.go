@@ -35,6 +35,8 @@ type voter struct {
 	// it has not voted in a newer view since.
 	lagging      bool
 	laggingSince time.Duration
+	// activeAt is the last argument of ObserveActivity.
+	activeAt time.Duration
 
 	penalty       time.Duration
 	penaltyEndsAt time.Duration
@@ -111,11 +113,14 @@ func (m *Machine) isLeaderSuspected(leader int) bool {
 	if leader == m.config.Self {
 		return false
 	}
-	if state := &m.voters[leader]; state.lagging {
-		m.hasReached(state.laggingSince + m.timer.timeout()) // This schedules the Step at which it becomes absent.
-	}
-	return m.isAbsent(leader) || m.isInFirstRotation() && m.isPenalized(leader)
+	state := &m.voters[leader]
+	// A proposal needs no sync, so a leader whose votes wait for a slow disk is still useful.
+	hasStopped := state.lagging && m.hasReached(max(state.laggingSince, state.activeAt)+m.timer.timeout())
+	return !state.connected || state.silent || hasStopped || m.isInFirstRotation() && m.isPenalized(leader)
 }
+
+// ObserveActivity records that peer has shown at time now, without a vote, that it follows the chain.
+func (m *Machine) ObserveActivity(peer int, now time.Duration) { m.voters[peer].activeAt = now }
 
 // isInFirstRotation is false after one rotation without a finalization. Penalties and standby
 // leaders are then ignored, because voters may disagree about them and together skip every leader.

@@ -105,7 +105,7 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		return m.orderer.HandleMessage(from.Index, message.Payload)
 	case peers.KindReport:
 		m.fetcher.ScheduleScan()
-		return m.reporter.HandleReport(from.Index, message.Payload)
+		return m.reporter.HandleReport(from.Index, message.Payload, m.orderer.ObserveActivity)
 	case peers.KindProbe:
 		return m.orderer.HandleProbe(from.Index, message.Payload)
 	case peers.KindBacklog:

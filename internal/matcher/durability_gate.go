@@ -1,7 +1,7 @@
 package matcher
 
 // durabilityGate holds whatever leaves a matcher or is stored because of a result, until a power loss would leave
-// that batch's finalization and envelope keys. Clearing continues meanwhile, so one slow sync delays no later batch's work.
+// that batch's finalization, chunks and envelope keys. Clearing continues meanwhile, so one slow sync delays no later batch's work.
 type durabilityGate struct {
 	isDurable func(batch uint64) bool
 	// held is in the order of hold.

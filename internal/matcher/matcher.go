@@ -160,9 +160,9 @@ func (m *Matcher) getSettledBatch() uint64 { return max(m.feed.Watermark(), m.ge
 // getDurableBatch returns the last cleared batch whose input is durable.
 func (m *Matcher) getDurableBatch() uint64 { return m.gate.limitBatch(m.pipeline.ClearedBatch()) }
 
-// isInputDurable requires the finalization, so that a recovery finds that of each settled batch on a quorum's disks.
+// isInputDurable holds if this matcher could replay batch after a power loss, so that a recovery finds each settled batch on a quorum's disks.
 func (m *Matcher) isInputDurable(batch uint64) bool {
-	return m.orderer.IsCloseDurable(batch) && !m.store.Keys.IsSyncing(batch)
+	return m.orderer.SyncInput(batch) && !m.store.Keys.IsSyncing(batch)
 }
 
 func (m *Matcher) isGateFull() bool {

@@ -158,7 +158,7 @@ func (m *Matcher) createChunkPath() {
 func (m *Matcher) createOrdering() {
 	network := m.config.Network
 	reports := sequencer.NewReportSet(network)
-	m.reporter = ordering.NewReporter(m.environment, network, m.peers, m.guard, m.store.Chunks, m.pool, reports)
+	m.reporter = ordering.NewReporter(m.environment, network, m.peers, m.guard, m.pool, reports)
 	m.orderer = ordering.NewOrderer(m.environment, network, m.peers, m.store, m.pool, reports, ordering.Callbacks{
 		OnFinalized: m.handleFinalized, OnEvidence: m.evidence.AddVotes, CoversLedger: m.guard.CoversLedger,
 		OnFinalizeVote: func(block *ordering.Block) { m.escrow.ReleaseMasks(block) },

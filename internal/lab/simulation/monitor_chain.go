@@ -31,6 +31,8 @@ type chainMonitor struct {
 	state                        sequencer.State
 	// closingHeights holds the height of the block that closed each batch.
 	closingHeights map[uint64]uint64
+	// batchChunks holds the finalized chunks of each batch.
+	batchChunks map[uint64][]sequencer.Reference
 	// checksEverySignature replaces the sampling of the durability checks.
 	checksEverySignature bool
 	signatureCount       int
@@ -51,7 +53,7 @@ func newChainMonitor(s *simulation) chainMonitor {
 	return chainMonitor{
 		simulation: s, blocks: map[consensus.BlockID]*consensus.Block{}, finalizers: map[consensus.BlockID]uint{}, finalizeVotes: map[finalizeVote]bool{},
 		votes: map[voteKey]consensus.BlockID{}, chunkSignatures: map[protocol.Hash][]byte{}, finalized: []consensus.BlockID{{}},
-		closingHeights: map[uint64]uint64{},
+		closingHeights: map[uint64]uint64{}, batchChunks: map[uint64][]sequencer.Reference{},
 	}
 }
 
@@ -144,8 +146,12 @@ func (c *chainMonitor) applyBlock(id consensus.BlockID) {
 	s, markers := c.simulation, c.decodeMarkers(id)
 	amended, _, err := c.state.ApplyAmendment(s.network, c.blocks[id].Payload)
 	s.requireNoError(errors.Join(err, amended.AdoptAmendments(s.network, math.MaxUint64)))
-	c.state, _, err = amended.Apply(s.network, markers)
+	var decisions []sequencer.Decision
+	c.state, decisions, err = amended.Apply(s.network, markers)
 	s.requireNoError(err)
+	for _, decision := range decisions {
+		c.batchChunks[decision.Batch] = append(c.batchChunks[decision.Batch], decision.Chunks...)
+	}
 	for _, marker := range markers {
 		s.logger.Info("finalized", "marker", marker.ID(), "view", id.View, "epoch", c.state.Epochs.GetCurrentAt(marker.ID().Batch))
 		if marker.ID().Phase == sequencer.PhaseCut {

@@ -68,7 +68,7 @@ func (c *chainMonitor) evaluateUnfinalized(id consensus.BlockID) (state sequence
 	return state, decisions, true
 }
 
-// checkInputDurability requires that the finalization and the envelope keys of a signed batch would survive a power loss.
+// checkInputDurability requires that the finalization, the chunks and the envelope keys of a signed batch would survive a power loss.
 func (c *chainMonitor) checkInputDurability(from *machine, signed headerKey) {
 	if from.bitFlip.before != nil {
 		return // The flipped bit may be in the bytes that identify those records.
@@ -83,6 +83,12 @@ func (c *chainMonitor) checkInputDurability(from *machine, signed headerKey) {
 	}
 	if !slices.ContainsFunc(c.finalized, hasFinalization) {
 		s.reportViolation("%v signed the %v of batch %d before its finalization was synced", from.id, signed.subject, signed.batch)
+	}
+	chunkLog := c.readDirectory(synced, "chunks")
+	for _, chunk := range c.batchChunks[signed.batch] {
+		if !bytes.Contains(chunkLog, c.chunkSignatures[chunk.Digest]) {
+			s.reportViolation("%v signed the %v of batch %d before chunk %v was synced", from.id, signed.subject, signed.batch, chunk.Digest)
+		}
 	}
 	const keyRecordVersion = 1
 	keyRecordPrefix := binary.BigEndian.AppendUint64([]byte{keyRecordVersion}, signed.batch)

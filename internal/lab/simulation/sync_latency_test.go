@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,8 +23,14 @@ type syncScenario struct {
 	measuringDuration time.Duration
 }
 
-// run returns the settlement latency of each envelope, and the syncs of matcher 0 per batch.
-func (c syncScenario) run(t testing.TB, seed uint64) (latencies []time.Duration, syncsPerBatch float64) {
+type syncMeasurement struct {
+	// envelopeLatencies start at the sealing and end at the client. batchLatencies start at the cut and end at the watermark.
+	envelopeLatencies, batchLatencies []time.Duration
+	// syncsPerBatch is that of matcher 0.
+	syncsPerBatch float64
+}
+
+func (c syncScenario) measure(t testing.TB, seed uint64) (measured syncMeasurement) {
 	result := runScenario(seed, getTraceWriter(), func(s *simulation) {
 		genesis := protocoltest.NewGenesis()
 		timing, err := protocol.PresetLowLatency.BuildParameters()
@@ -42,7 +50,12 @@ func (c syncScenario) run(t testing.TB, seed uint64) (latencies []time.Duration,
 		firstBatch, earlierSyncCount := s.monitor.watermark, disk.CountSyncs()
 		s.startLoad(50 * time.Millisecond)
 		s.runFor(c.measuringDuration)
-		syncsPerBatch = float64(disk.CountSyncs()-earlierSyncCount) / float64(s.monitor.watermark-firstBatch)
+		for _, settlement := range s.history.Settlements {
+			if settlement.Connection == math.MaxUint32 && settlement.Batch > firstBatch {
+				measured.batchLatencies = append(measured.batchLatencies, startTime.Add(settlement.ReceivedAt).Sub(time.UnixMilli(settlement.TimeMS)))
+			}
+		}
+		measured.syncsPerBatch = float64(disk.CountSyncs()-earlierSyncCount) / float64(s.monitor.watermark-firstBatch)
 		s.loadInterval = 0
 		s.runFor(time.Second)
 		for _, m := range s.machines {
@@ -50,11 +63,34 @@ func (c syncScenario) run(t testing.TB, seed uint64) (latencies []time.Duration,
 		}
 		s.finishRun()
 		for _, envelope := range s.history.Envelopes {
-			latencies = append(latencies, envelope.FinishedAt-envelope.SealedAt)
+			measured.envelopeLatencies = append(measured.envelopeLatencies, envelope.FinishedAt-envelope.SealedAt)
 		}
 	})
 	require.NoError(t, result.Err)
-	return latencies, syncsPerBatch
+	return measured
+}
+
+// measureConstantSyncs returns the median and the p95 of the batches with escrow, if every sync takes syncDuration except on the slow disks.
+func measureConstantSyncs(t *testing.T, syncDuration time.Duration, slowDiskCount int) (median, p95 time.Duration) {
+	const slowSync = 300 * time.Millisecond
+	scenario := syncScenario{
+		mode: protocol.RevealEscrow, latency: logNormalLatency{syncDuration, syncDuration},
+		slowDiskCount: slowDiskCount, slowDiskLatency: logNormalLatency{slowSync, slowSync}, measuringDuration: 3 * time.Second,
+	}
+	latencies := scenario.measure(t, *firstSeed).batchLatencies
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2], latencies[len(latencies)*95/100]
+}
+
+// Clearing takes no time here, so the sync of the keys adds to the three in series.
+func TestSettlementWaitsForFourSyncsAndNoSlowDisk(t *testing.T) {
+	t.Parallel()
+	const shortSync, longSync = time.Millisecond, 11 * time.Millisecond
+	shortMedian, _ := measureConstantSyncs(t, shortSync, 0)
+	longMedian, p95 := measureConstantSyncs(t, longSync, 0)
+	require.InDelta(t, 4, float64(longMedian-shortMedian)/float64(longSync-shortSync), 0.7)
+	_, slowP95 := measureConstantSyncs(t, longSync, faultyMatcherCount)
+	require.Less(t, slowP95, p95+longSync)
 }
 
 // BenchmarkSyncLatency reports the settlement latency in virtual time, with log-normal syncs on every node.
@@ -68,9 +104,9 @@ func BenchmarkSyncLatency(b *testing.B) {
 				b.Run(fmt.Sprintf("%s/p99=%s/slow=%d", mode, p99, slowDiskCount), func(b *testing.B) {
 					var allLatencies []time.Duration
 					for seed := *firstSeed; b.Loop(); seed++ {
-						latencies, syncsPerBatch := scenario.run(b, seed)
-						allLatencies = append(allLatencies, latencies...)
-						b.ReportMetric(syncsPerBatch, "syncs/batch")
+						measured := scenario.measure(b, seed)
+						allLatencies = append(allLatencies, measured.envelopeLatencies...)
+						b.ReportMetric(measured.syncsPerBatch, "syncs/batch")
 					}
 					reportLatencies(b, allLatencies, 0)
 				})

@@ -30,8 +30,7 @@ type Orderer struct {
 	machine   *consensus.Machine
 	timer     node.DeadlineTimer
 	finalized sequencer.State
-	// durableClosedBatch is the last batch whose close has a synced finalization. The sync of syncingClosedBatch has started.
-	durableClosedBatch, syncingClosedBatch uint64
+	inputs    inputSyncer
 	// cutHeight is at most the height of the block with the last finalized cut, and 0 before a first one is applied.
 	cutHeight uint64
 	// signedCuts holds the last cut whose header each matcher has signed.
@@ -68,7 +67,7 @@ type Callbacks struct {
 func NewOrderer(environment node.Environment, network *protocol.Network, group *peers.Group, logs *store.Store, pool *sequencer.Pool, reports *sequencer.ReportSet, callbacks Callbacks) *Orderer {
 	return &Orderer{
 		environment: environment, network: network, peers: group, store: logs, pool: pool, reports: reports, callbacks: callbacks,
-		distances: newDistanceMeter(environment, network, group), signedCuts: make([]uint64, len(network.Matchers)),
+		inputs: inputSyncer{store: logs}, distances: newDistanceMeter(environment, network, group), signedCuts: make([]uint64, len(network.Matchers)),
 	}
 }
 
@@ -126,6 +125,11 @@ func (o *Orderer) ListStandbyLeaders() (matchers []int) {
 // SetConnected records the state of the link to matcher.
 func (o *Orderer) SetConnected(matcher int, isConnected bool) {
 	o.machine.SetConnected(matcher, isConnected)
+}
+
+// ObserveActivity keeps matcher a leader although its votes are late.
+func (o *Orderer) ObserveActivity(matcher int) {
+	o.machine.ObserveActivity(matcher, o.environment.Now())
 }
 
 // Status returns the state of consensus.
@@ -214,30 +218,12 @@ func (o *Orderer) Step() {
 	if syncID := output.SyncID; syncID != 0 {
 		o.store.Votes.Sync(func() { o.machine.ConfirmSync(syncID) })
 	}
-	o.syncFinalization()
+	o.inputs.syncFinalization(o.finalized.ClosedBatch)
 	for i := range output.Evidence {
 		o.callbacks.OnEvidence(&output.Evidence[i])
 	}
 	o.timer.Schedule(o.environment, output.Deadline)
 }
-
-// syncFinalization syncs the finalization of a new close while its batch is opened and cleared.
-// The next marker is then furthest away, so the logs also start their new segments.
-func (o *Orderer) syncFinalization() {
-	closedBatch := o.finalized.ClosedBatch
-	if closedBatch <= o.syncingClosedBatch {
-		return
-	}
-	o.syncingClosedBatch = closedBatch
-	o.store.Chunks.RollOver()
-	o.store.Votes.SyncFirstCopy(func() {
-		o.durableClosedBatch = closedBatch
-		o.store.Votes.RollOver()
-	})
-}
-
-// IsCloseDurable reports whether the vote log would show after a power loss that batch is closed.
-func (o *Orderer) IsCloseDurable(batch uint64) bool { return batch <= o.durableClosedBatch }
 
 // evaluateCertified evaluates a notarized or finalized block. Correct matchers
 // have validated it, so it is invalid only if more than f matchers are faulty.
@@ -332,9 +318,13 @@ func (o *Orderer) ApplyFinalized(block *consensus.Block) {
 		}
 		o.setFinalized(evaluated.Position)
 		evaluated.finalization = o.machine.FindFinalization(block.BlockID)
+		o.inputs.addDecisions(evaluated.Decisions)
 		o.callbacks.OnFinalized(evaluated)
 	}
 }
+
+// SyncInput reports whether the finalization and the chunks of a cleared batch are durable, and starts any sync that they lack.
+func (o *Orderer) SyncInput(batch uint64) bool { return o.inputs.syncInput(batch) }
 
 // Proposal returns the valid block that consensus is voting on, or nil.
 func (o *Orderer) Proposal() *Block {

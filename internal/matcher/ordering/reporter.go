@@ -9,7 +9,6 @@ import (
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
-	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -33,7 +32,6 @@ type Reporter struct {
 	network     *protocol.Network
 	peers       *peers.Group
 	signer      Signer
-	store       *store.Chunks
 	pool        *sequencer.Pool
 	reports     *sequencer.ReportSet
 
@@ -84,15 +82,15 @@ type Signer interface {
 }
 
 // NewReporter returns a Reporter whose first cut is due after one batch interval.
-func NewReporter(environment node.Environment, network *protocol.Network, group *peers.Group, signer Signer, log *store.Chunks, pool *sequencer.Pool, reports *sequencer.ReportSet) *Reporter {
+func NewReporter(environment node.Environment, network *protocol.Network, group *peers.Group, signer Signer, pool *sequencer.Pool, reports *sequencer.ReportSet) *Reporter {
 	return &Reporter{
-		environment: environment, network: network, peers: group, signer: signer, store: log, pool: pool, reports: reports,
+		environment: environment, network: network, peers: group, signer: signer, pool: pool, reports: reports,
 		isInPhase: true, nextCutAt: environment.Now() + network.Parameters.BatchInterval(),
 	}
 }
 
-// HandleReport takes a peer's encoded report.
-func (r *Reporter) HandleReport(from int, payload []byte) error {
+// HandleReport takes a peer's encoded report. It calls onTimely if the report is valid and its marker is not finalized yet.
+func (r *Reporter) HandleReport(from int, payload []byte, onTimely func(matcher int)) error {
 	report, err := sequencer.DecodeReport(r.network, payload)
 	if err != nil || !r.reports.IsExpected(report.MarkerID) {
 		return err
@@ -104,6 +102,9 @@ func (r *Reporter) HandleReport(from int, payload []byte) error {
 		return err
 	}
 	r.reports.Add(report)
+	if !r.progress.Finalized.HasApplied(report.MarkerID) {
+		onTimely(from)
+	}
 	return nil
 }
 
@@ -185,8 +186,6 @@ func (r *Reporter) sendReport(id sequencer.MarkerID) {
 	report := sequencer.SignReport(r.network, r.signer.Key(), r.peers.Index(), content)
 	r.peers.Broadcast(peers.KindReport, report.Encoded)
 	r.reports.Add(report)
-	// The sync overlaps the exchange of reports, so that the vote need not wait for it.
-	r.store.Flush()
 }
 
 // scheduleCuts makes the next cut due only after the previous one was proposed,

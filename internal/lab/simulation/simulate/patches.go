@@ -145,7 +145,10 @@ var syncOrderBugs = []bug{
 		{"internal/matcher", " && !m.store.Keys.IsSyncing(batch)", ""},
 	}},
 	{"signing a result before its finalization is synced", "before its finalization was synced", []patch{
-		{"internal/matcher/ordering", "o.syncingClosedBatch = closedBatch", "o.syncingClosedBatch, o.durableClosedBatch = closedBatch, closedBatch"},
+		{"internal/matcher/ordering", "batch <= s.durableClosedBatch && ", ""},
+	}},
+	{"signing a result before its chunks are synced", "signed the .* before chunk .* was synced", []patch{
+		{"internal/matcher/ordering", "isDurable = false", ""},
 	}},
 }
 
