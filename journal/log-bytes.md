@@ -14,7 +14,8 @@ From one 40 s run of `peak` with a twentieth of its traders and rate, which keep
 | Blocks, votes and certificates, in two copies | 0.5 | Pruning no longer writes the blocks two more times |
 | Snapshots and checkpoints | The rest | |
 
-The chunks and their keys alone exceed 70.
+The chunks and their keys alone exceed 70. At the real peak, at d133adb3 and before the narrower slots, a matcher wrote 106 bytes per operation, of which the chunk log had about 80 with its rounding.
+The second copy of the vote log did not change that total, because the chunk log syncs less often.
 
 ## Options
 

@@ -62,6 +62,21 @@ Each change by itself, as the latency without it, from five seeds:
 
 The keys and the rollover gain only 1 to 4 ms. I had expected more of the keys, but the slowest two matchers do not count.
 
+### Real processes
+
+`peak` with `--preset low-latency --ledgers 6 --time-scale 0.2` on an idle 32-core machine, without PGO, in three alternating runs of 60731dde and d133adb3. None had a failed operation.
+For the second pair of columns, a temporary patch added a log-normal sleep to each file's sync on every node, with a median of 3 ms and a p99 of 30.
+
+| At 250,000/s | Before | After | Slow syncs, before | After |
+|---|---|---|---|---|
+| Settlement p50, ms | 66, 64, 65 | 62, 64, 65 | 132, 132, 129 | 94, 94, 95 |
+| Settlement p99, ms | 94, 92, 94 | 90, 92, 93 | 215, 200, 195 | 137, 142, 143 |
+| `order_cut` p50, ms | 7.3, 7.5, 7.3 | 6.0, 6.3, 6.8 | 48, 47, 47 | 28, 27, 27 |
+| Matcher cores | 10.2, 9.7, 10.2 | 9.9, 10.3, 10.3 | 9.6, 9.6, 9.7 | 10.1, 10.0, 10.0 |
+| Disk bytes per operation and matcher | 106 | 106 | 100 to 101 | 104 to 105 |
+
+With this machine's syncs of 1.2 ms, the gain is within the noise. Slow syncs used to stretch the batches, which saved CPU time and bytes.
+
 ### Slow disks
 
 I had assumed that a quorum of five hides two slow disks. With constant syncs of 11 ms and two disks of 300 ms, the p95 from the cut to the watermark shows that it did not:
