@@ -53,6 +53,12 @@ The capacity was not measured. Earlier runs suggest about 400,000/s with 50 ms b
 Since then a fast batch soon after a decrease raises the rate only to four times the usual load, and bundling stays on while the share is low. Neither has been run on that machine.
 Not built: serving envelopes that were signed before the limit ahead of the fair order, so that none expires.
 
+## A queue taken for a base delay (bug 1780)
+
+With several gateways, one halving barely shortens a long queue, so a gateway adopted it as its base delay, and the others followed. Now a delay above 700 ms needs two halvings, and each decrease halves the base delay.
+In the model, small traders' failures 7 to 12 s after a sixfold rise of a flood's cost fell from 15.7% to 0.11%, and four times the capacity keeps a short queue. One test of the bug still sees 850 ms, against a bound of 700.
+A threshold of 500 ms cost the hot trader 38 to 43% on a slow network. This change has not been run on real processes.
+
 ## Not kept
 
 | Attempt | Result |
@@ -64,13 +70,15 @@ Not built: serving envelopes that were signed before the limit ahead of the fair
 | Raising a limited gateway's rate from 1.5 times its use | No gain in fairness, and floods took 560 to 595 ms instead of 515 to 585 |
 | A target that scales `view_timeout_ms` with the largest trader | Not run: between distant sites it would fall below the network's delay |
 | A tolerance of 10% instead of 25% for an unchanged delay, or two halvings | Model, slow network: the hot trader lost 47 to 60%, and 11 to 16%, of 10 s of orders instead of none |
+| A base delay that also decays while the gateway is limited, a cap of 1.2 s on it, a factor of 1.5, or adopting a delay near the target | None fixed a test of bugs 1780 or 1781. Traces: the rule for an unchanged delay fires after one halving, while the queue still drains (1780), and the lowered target alone throttles at a delay below the default one (1781) |
 
 ## Limits
 
 - **A window must fill before it binds.** After a light load the rate is up to four times the load, so the first batches of a surge take 450 to 750 ms in the model.
 - **A flood raises the delay to the target,** because the delay is the only signal. The old bound of 60 ms more (bug 502) cannot be met by any controller that lets a flood fill the capacity: a batch's delay includes its clearing time.
-- **A flood whose cost per unit rises sixfold** makes its window outlast the stall timeout. In the model, 2.4% of small traders' operations failed in that second. A fourfold rise fails none.
+- **A flood whose cost per unit rises sixfold** makes its window outlast the stall timeout. In the model, up to 1.1% of small traders' operations failed in a second, and 0.1% 7 to 12 s later.
 - **Slow leaders during an overload** fail small traders. In the model, with 50 ms batches, two leaders that add 100 ms and twice the capacity, 0.2 to 3.9% of their operations failed.
+- **An overload by signatures** reaches a delay of 765 ms with 200 ms batches, against a bound of 700 ms. This and the two cases above are expected failures of bug 502 in `overload_test.go`.
 - **The model's tests hold their bounds for seed 0.** Other seeds miss some by up to 10%, and a pause of a second fails 5% of the hot trader's orders in two of three seeds.
 - **A step from idle needs about a second** at 200 ms batches, since each raise takes one settlement.
 - **Matchers that clear less than about a quarter of the gateways' initial rates** (30,000 units/s each) take longer than the stall timeout for the first windows of a flood through all gateways. In the model, at 10,000 units/s behind four gateways, 5.5% of small traders' operations failed.

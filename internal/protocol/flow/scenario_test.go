@@ -152,16 +152,22 @@ func TestFloodOfManyTradersLeavesSmallTradersTheirOrdersAndAShortQueue(t *testin
 	}
 }
 
-// runWithOneAndSeveralGateways requires that the check which test returns passes with one gateway. With several, each takes
-// the queue of the others for a delay that the load does not cause.
-func runWithOneAndSeveralGateways(t *testing.T, test func(t *testing.T, gatewayCount int) (check func(testing.TB))) {
+// runWithOneAndSeveralGateways requires that the check which test returns passes with one gateway. With several, each can take
+// the queue of the others for a delay that the load does not cause, which isKnownFailure expects.
+func runWithOneAndSeveralGateways(t *testing.T, isKnownFailure bool, test func(t *testing.T, gatewayCount int) (check func(testing.TB))) {
 	t.Parallel()
 	t.Run("one gateway", func(t *testing.T) { test(t, 1)(t) })
-	t.Run("several gateways", func(t *testing.T) { knownissue.ExpectFailure(t, 1780, test(t, modelGatewayCount)) })
+	t.Run("several gateways", func(t *testing.T) {
+		if check := test(t, modelGatewayCount); isKnownFailure {
+			knownissue.ExpectFailure(t, 1780, check)
+		} else {
+			check(t)
+		}
+	})
 }
 
 func TestFloodThatBecomesExpensiveEndsInAShortQueue(t *testing.T) {
-	runWithOneAndSeveralGateways(t, func(t *testing.T, gatewayCount int) func(testing.TB) {
+	runWithOneAndSeveralGateways(t, true, func(t *testing.T, gatewayCount int) func(testing.TB) {
 		failedCount, delay := runFlood(t, gatewayCount, 1, raiseFloodCost)
 		return func(t testing.TB) {
 			require.Less(t, delay, shortQueueDelay)
@@ -172,7 +178,7 @@ func TestFloodThatBecomesExpensiveEndsInAShortQueue(t *testing.T) {
 
 // The small traders alone exceed the capacity.
 func TestManySmallTradersKeepAShortQueue(t *testing.T) {
-	runWithOneAndSeveralGateways(t, func(t *testing.T, gatewayCount int) func(testing.TB) {
+	runWithOneAndSeveralGateways(t, false, func(t *testing.T, gatewayCount int) func(testing.TB) {
 		makers, small, cancels := newOrderGroup(10, 64, 20_000), newOrderGroup(1500, 1, 17_000), newOrderGroup(1500, 1, 3000)
 		cancels.isCancelOnly = true
 		m := newScenario(t, gatewayCount, 40_000, makers, small, cancels)

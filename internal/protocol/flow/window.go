@@ -29,6 +29,8 @@ const (
 	usualRateLifetime, usualRateTime, usualRateFactor = 3 * time.Second, 3 * time.Second, 1.25
 	// A delay far beyond the target that stays within delayTolerance while the rate halves does not depend on the load.
 	delayTolerance = 1.25
+	// Beyond maxNetworkDelay the rate must halve twice, because a long queue barely drains during one halving.
+	maxNetworkDelay = 700 * time.Millisecond
 	// The target is baseDelayFactor times such a delay, up to maxBaseTarget.
 	baseDelayFactor, maxBaseTarget = 2, 3 * time.Second
 	// A shorter delay lowers it by 1/baseDelayDivisor of the difference, because the delays of a starved host vary widely.
@@ -161,6 +163,10 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 	w.baseDelay, w.growth = w.baseDelay-max(w.baseDelay-delay, 0)/baseDelayDivisor, 1
 	target := w.getTargetDelay()
 	isFarTooLate := float64(delay) > delayTolerance*float64(max(target, ComputeTargetDelay(w.parameters)))
+	requiredDivisor := 2.0
+	if delay > maxNetworkDelay {
+		requiredDivisor = 4
+	}
 	if w.late == nil {
 		w.late = &lateness{startedAt: now - w.parameters.BatchInterval()}
 	}
@@ -178,7 +184,7 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
 		}
 	case now-late.startedAt < minLateTime:
-	case w.rate == minRate || w.rate <= late.rate/2 && isSimilar(delay, late.delay) && isFarTooLate:
+	case w.rate == minRate || w.rate <= late.rate/requiredDivisor && isSimilar(delay, late.delay) && isFarTooLate:
 		// A lower rate would not help, so the target adapts.
 		w.rate, w.decreasedRate, w.baseDelay, w.late = max(w.rate, late.rate), math.Inf(1), delay, nil
 	default:
@@ -194,6 +200,7 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 		}
 		w.rate = max(factor*w.rate, minRate)
 		w.decreasedAt, w.decreasedRate = now, w.rate
+		w.baseDelay /= 2 // A queue that was taken for a base delay would otherwise sustain itself.
 	}
 }
 
