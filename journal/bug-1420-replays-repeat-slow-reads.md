@@ -33,8 +33,9 @@ Four ledger nodes in virtual time, where a read takes 20 ms and each client repe
 On real processes with six busy loops, the drain timed out before the changes, in one run. After them every stream was current at the last expiry, about 4 s after the load, with and without the flood.
 With twelve busy loops and a loaded host, each ledger node had under 5% of a core. Batches kept settling and the slowest stream was 11 s behind, but the check timed out earlier, waiting for a moment at which no ledger node lacked a batch.
 
-Without busy loops and with escrow, the check passed three times with the flood, and two times of three without. In the other run, builds on the same cores stalled the matchers, and 0.4% of the envelopes were refused or expired.
-With trader reveals no stream lagged either, but 8% and 4% of the envelopes missed their reveal window, with and without the flood. Nobody paid a fee.
+Without busy loops and with escrow, the check passed three times with the flood, and two times of four without. In the other two the matchers stalled, once beside builds on their cores, and the old controller refused envelopes.
+With the paced window, at 8665809c, both passed three times of three.
+With trader reveals no stream lagged either, but 8% and 4% of the envelopes missed their reveal window, with and without the flood. Nobody paid a fee, and the code before these changes fails that check too.
 
 ## Wrong guesses and options that lost
 

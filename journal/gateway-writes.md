@@ -52,15 +52,42 @@ All anonymous clients were one owner with 8 ms of nominal time per batch, and ea
 That limit protected the traders' writes, which shared one queue with the subscribers'.
 
 - **Priority replaces the limit.** Anonymous connections, and a trader's beyond its first 32, wait in separate lists of the pacer and the run queue, which get what is left and at least an eighth.
-- **Anonymous streams have their own limit** of 70% of the interval, which bounds encoding and bytes. They no longer count against the traders' market data.
+- **Anonymous streams have their own limit** of a quarter of the interval, which bounds encoding, bytes and writes. They no longer count against the traders' market data.
 - **They may exceed the write rate** threefold while the host has dropped no packet for ten minutes. At the plain rate, 4,000 frames take 48 ms on seven threads. The traders' rate is unchanged, because [a higher one lost packets](many-connections.md) on separate machines.
 - `BenchmarkMarketBatch`, four runs each on a loaded host: 35 to 44 ms. Encoding the certificate once gave 28 to 31, and sorting integers instead of deliveries 24 to 29.
+
+`peak` with 20,000 subscribers on five gateways at c8fc35d9, where that limit was 70%, on an otherwise idle 32-core machine, in the last 10 s of each run. Market data counts from the batch's time. No checked batch had a violation.
+
+| Interval | Market data p50, p99, ms | Orders' p99, ms | Failed | Gateway cores | Generator cores |
+|---|---|---|---|---|---|
+| 200 ms | 121, 187 | 348 | 0 | 4.6 | 13.2 |
+| 200 ms, on a busy host | 244, 474 | 632 | 0 | 4.7 | 14.2 |
+| 50 ms | 16,613, 38,797 | 17,695 | **97%** | 10.8 | 12.5 |
+
+**The targets are missed.** Updates should arrive within 50 ms of the settlement, which is about 55 ms after the batch's time, and the orders' p99 of about 265 ms should rise by at most 10%.
+
+- A frame costs a gateway about 30 µs, twice the guess, and a generator about 90. So 400,000 frames a second, at 50 ms, need about 48 cores on one machine. Even the kernel's 11 µs per write and 4 per read are 6 cores.
+- The generators serve traders and subscribers from one queue, and took most of the machine. In the collapsed run the matchers used 2 cores, and the median batch was still published 20 ms after its cut. So the generators probably failed first, but that was not traced.
+- At 70%, anonymous clients could take three cores of a gateway. The limit is now one core, which still covers 6,000 subscribers per gateway at 200 ms, but only 1,500 at 50 ms. The others replay, and can fall behind without bound. **The table was not measured again with it.**
+- What remains is to run the subscribers in processes of their own, and to send the streams beyond the limit every second or third batch's frames together, from memory.
+
+## Three attempts at cheaper reads
+
+At c8fc35d9, with [five chunks per batch](chunk-schedule.md) and six ledger processes, the gateways use 2.2 to 2.5 cores. Commit 510fa1f8 has three variants, which took turns of 4 s within two runs. A third run was starved by the host and timed out. None is kept.
+
+| Variant | Gateway cores on a busier host | On a quiet one |
+|---|---|---|
+| None | 2.41, 2.47 | 2.20, 2.19 |
+| The poller runs the first 32 turns itself | 2.49, 2.43 | 2.22, 2.18 |
+| 256 events per poll instead of 64, and a worker per 96 instead of 32 | 2.41, 2.37 | 2.20, 2.16 |
+| `TCP_QUICKACK` off at each write, so that TCP's acknowledgments accompany the next settlement. The count of segments did not fall | 2.46, 2.55 | 2.25, 2.33 |
+
+The gateways thus stay at 1.6 times their floor. The time from a settlement until its last frame is queued is 3 ms, and 8 ms at p99.
 
 ## Not built
 
 | Idea | Why not |
 |---|---|
-| The poller runs the turns itself | It saves one wake-up per poll, an estimated 2 to 4%, and a slow receiver would stop all polling |
 | Ledger messages bypass the main loop | About 2% by estimate, and the main loop applies the membership |
 | Fewer empty batches for idle streams | One in ten is promised, and clients of 0.5.0 expect it. With 50 ms batches, 24,000 idle streams thus take the whole write rate of four cores. It needs an option in `Subscribe`, and longer idle timeouts in the SDKs |
 | Frames as lists of shared parts | Saves a copy and an allocation per subscriber, 7% of a gateway with only subscribers, and needs the socket's queue to keep groups of parts together |

@@ -23,10 +23,10 @@ const (
 	// maxOwnerExtraCost and maxExtraCost are for everything else, of one trader and of all.
 	maxOwnerExtraCost = 8 * time.Millisecond
 	maxExtraCost      = 96 * time.Millisecond
-	// All anonymous streams have anonymousTimeShare of the batch interval, up to maxAnonymousCost. That is about 100,000 frames
-	// of ten instruments a second.
-	anonymousTimeShare = 0.7
-	maxAnonymousCost   = 140 * time.Millisecond
+	// All anonymous streams have anonymousTimeShare of the batch interval, up to maxAnonymousCost. That is about 30,000 frames
+	// of ten instruments a second, whose writes take one core.
+	anonymousTimeShare = 0.25
+	maxAnonymousCost   = 50 * time.Millisecond
 	// guaranteedExtraCost is left to each owner beyond maxExtraCost.
 	guaranteedExtraCost = 20 * time.Microsecond
 	streamCost          = time.Microsecond

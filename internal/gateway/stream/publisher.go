@@ -19,6 +19,8 @@ const (
 	filterRebuildIntervalBatches = 16
 	settlementWorkerCount        = 4
 	marketWorkerCount            = 2
+	// newStreamCost puts a stream's first batch behind those of the cheap streams that are already live.
+	newStreamCost = maxOwnerExtraCost / 64
 	// maxQueuedMarketBatches is how far the market lane may lag before its streams must replay.
 	maxQueuedMarketBatches = 16
 )
@@ -91,9 +93,10 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 			Tickers:       request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
 		},
 		requestID: requestID, session: client, party: client.GetParty(), everyBatch: request.EveryBatch, lane: &p.settlements,
-		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), liveCost: maxOwnerExtraCost / 64, soleTrader: -1,
+		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), soleTrader: -1,
 		needsCertificates: request.Certificates,
 	}
+	opened.liveCost = newStreamCost + opened.selection.GetLookupCost()
 	if failure := p.registry.addStream(opened); failure != nil {
 		client.SendError(requestID, failure)
 		return
