@@ -48,7 +48,7 @@ At b70e4e00, with the resend schedule of 0.5.0: 2,000 traders on 200 connections
 | `low-latency` | **3.3**, 0.8 and 0.7 s | 1.5, 0.7 and 0.8 s |
 
 One run missed the target of 3 s. Its batches took 682 ms on average, against 273 and 294 in the other two, so the host probably gave the matchers less than their 8%. That was not measured.
-Three more throttled runs with `low-latency`, at 95f36a8c, gave 1.0, 0.7 and 2.1 s.
+Three more throttled runs with `low-latency`, at 95f36a8c, gave 1.0, 0.7 and 2.1 s. With the paced window, one run of each of the four cells gave 0.7 to 0.9 s.
 
 ## Options that lost
 
