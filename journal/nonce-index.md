@@ -39,3 +39,21 @@ Deciding each chunk on its arrival was not built. Keys, quotas and the order of 
 | Linking each entry to its trader's previous run | Not built. At the target a trader is in 45% of the runs, so it would only halve the search |
 | 8 bytes of the ID instead of 16 | Not built. A trader could find a collision, and get an acknowledgment for an envelope that is never applied |
 | Writing each run once, beside the checkpoint | Not built. An entry lives for 5 s, so it is in 1.2 checkpoints on average |
+
+## On real processes
+
+`peak` with `--preset low-latency` on one 32-core machine, 10 s per rate, three alternating runs without the build's profile. Both builds are d07a2323.
+The first has this page's changes reverted, and also the [chunk schedule](chunk-schedule.md), the [padding](narrow-padding.md) and the IFMA point addition. No run had a violation.
+The host delayed one run of each, which is in parentheses: by 75 s of vCPU time before, and 197 s after. That last run failed 21% at 500,000/s, and no other failed any.
+
+| | Before | After |
+|---|---|---|
+| 250,000/s: matcher cores | 10.46, 10.33 (10.65) | 8.14, 8.68 (9.47) |
+| Gateway cores | 2.90, 2.96 (3.00) | 2.33, 2.52 (2.64) |
+| Settlement p99, ms | 92, 91 (118) | 90, 94 (199) |
+| Verdicts p50, ms | 4.3, 3.8 (5.1) | 1.5, 1.6 (1.9) |
+| Held past a cut, % | 0.14, 0.08 (0.9) | 0.45, 0.49 (4.9) |
+| Disk bytes per operation and matcher | 127, 128 (126) | 99, 99 (98) |
+| 500,000/s: settled/s | 456,000, 455,000 (353,000) | 500,000, 499,000 (373,000) |
+| Settlement p99, ms | 1,827, 1,880 (5,030) | 188, 232 (3,199) |
+| Verdicts p50, ms | 11.3, 10.0 (13.2) | 2.5, 2.6 (4.0) |
