@@ -1,4 +1,4 @@
-# Bug 1760: an SDK refuses most of a burst on an idle network (open)
+# Bug 1760: an SDK refuses most of a burst on an idle network
 
 **Reproduction.** Start a network with escrow and default limits. From one TypeScript client, call `execute` with one order 50,000 times in one loop, and then await the results.
 A second trader sends ten operations a second. Every status matched the trader's history.
@@ -16,6 +16,11 @@ The Go SDK refused 14,853 orders in one of five such bursts, under the same cond
 **Cause,** from reading `queue.ts`. The loop alone took 0.9 to 1.2 s, and the default quota admits only 8,192 slots per batch. So every bundle is soon older than the hold timeout of one second.
 The first moment without credit then refuses all of them, although the gateway would have granted more in the next batch.
 
-**Not tried.** Counting the timeout from when the queue began to lack credit, instead of from the submission. That would let orders grow older in a real overload, so it needs the overload scenarios.
+The TypeScript test "concurrent orders beyond the trader's quota are spread over batches" also failed that way on a loaded machine. No release has the bug.
 
-There is no test. The manual recommends `HoldsDuringOverload` for bursts.
+**Fix.** In both SDKs the timeout counts from when the trader's bucket was last full with room in its window, if that is later than the call. A trader that is already shedding gets no such extension, so orders do not grow older in a lasting overload.
+Refusing only while `Credit.limited` is set was not chosen: a burst queues at the gateway too, which sets it.
+
+**Tests.** `TestTimeBeforeTheLackOfCreditIsNoWaitForCredit`, and "the time that a caller takes to queue a burst is no wait for credit". Both fail without the fix. The simulator's overload tests pass unchanged.
+
+**Limit.** A burst that needs over a second of the gateway's share is still refused in part, unless the client holds during overload.

@@ -29,6 +29,8 @@ var defaultCredit = &kiwarav1.Credit{OrderUnits: protocol.DefaultCreditUnits, Ca
 type creditAccount struct {
 	balance    float64
 	refilledAt time.Time
+	// fullAt is when the bucket was last full and the window had room, unless isShedding. Any earlier wait was not for credit.
+	fullAt time.Time
 	// queuedUnits is the cost of the trader's unsealed envelopes.
 	queuedUnits int
 	// reserveUnits is the cost of its unacknowledged cancels that were not charged to balance.
@@ -84,9 +86,20 @@ func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) {
 	capacity := share*max(l.view.getBatchInterval(), l.getBundlePeriod(now)).Seconds() + extraBurstUnits
 	account.balance = min(account.balance+share*max(now.Sub(account.refilledAt), 0).Seconds(), capacity)
 	account.refilledAt = now
-	if account.balance == capacity && float64(account.queuedUnits) < capacity && l.hasWindowRoom(trader) {
+	if account.balance < capacity || !l.hasWindowRoom(trader) {
+		return
+	}
+	if float64(account.queuedUnits) < capacity {
 		account.isShedding = false
 	}
+	if !account.isShedding {
+		account.fullAt = now
+	}
+}
+
+// hasWaitedTooLong reports whether the unsealed envelope has waited for credit for the hold timeout.
+func (l *creditLimiter) hasWaitedTooLong(envelope *Envelope, now time.Time) bool {
+	return min(now.Sub(envelope.queuedAt), now.Sub(envelope.sender.credit.fullAt)) >= l.getHoldTimeout(now)
 }
 
 // hasWindowRoom is true if nothing is unacknowledged, so that a trader can always send one envelope.

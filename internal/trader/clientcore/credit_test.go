@@ -99,6 +99,22 @@ func TestOrdersWaitForCreditForASecondAndThenNotUntilTheBucketIsFull(t *testing.
 	h.submitFullEnvelopes(4, newPlaceOrder(1))
 }
 
+func TestTimeBeforeTheLackOfCreditIsNoWaitForCredit(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
+	h.announceCut(&kiwarav1.Credit{UnitsPerSecond: 5 * fullEnvelopeUnits, OrderUnits: 1, ValidMs: 60_000})
+	envelopes := h.submitFullEnvelopes(5, newPlaceOrder(1))
+	require.Equal(t, 2, countSealed(envelopes))
+	// The process is paused, so every timer is late, and the bucket fills.
+	const pause = 1500 * time.Millisecond
+	for index := range h.timers {
+		h.timers[index].deadline = h.timers[index].deadline.Add(pause)
+	}
+	h.now = h.now.Add(pause)
+	h.advanceTime(500 * time.Millisecond)
+	require.Empty(t, h.finished)
+	require.Equal(t, len(envelopes), countSealed(envelopes))
+}
+
 func TestWindowBoundsTheUnacknowledgedOrdersAndTheReserveTheCancelsBeyondIt(t *testing.T) {
 	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
 	credit := &kiwarav1.Credit{UnitsPerSecond: 1000, OrderUnits: 1, WindowMs: 300, CancelUnits: 2 * fullEnvelopeUnits, ValidMs: 60_000}

@@ -282,9 +282,9 @@ func (q *queue) handleLackOfCredit(envelopes []*Envelope, now time.Time) {
 	for q.holdsDuringOverload && len(envelopes) > 0 && !envelopes[len(envelopes)-1].hasCancelSubmission() {
 		envelopes = envelopes[:len(envelopes)-1]
 	}
-	isStalled, holdTimeout := q.credit.isStalled(now), q.credit.getHoldTimeout(now)
+	isStalled := q.credit.isStalled(now)
 	for _, envelope := range envelopes {
-		if !isStalled && now.Sub(envelope.queuedAt) < holdTimeout {
+		if !isStalled && !q.credit.hasWaitedTooLong(envelope, now) {
 			return
 		}
 		if envelope.isWaiting() && !envelope.CancelOnly {

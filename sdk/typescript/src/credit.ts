@@ -2,6 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { createUnavailableError, GatewayError } from "./errors.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import { type Credit, CreditSchema } from "./generated/kiwara/v1/queries_pb.js";
+import { readElapsedMs } from "./timers.js";
 
 export const ENVELOPE_UNITS = 3;
 const DEFAULT_CREDIT = create(CreditSchema, { orderUnits: 12288, cancelUnits: 2048, validMs: 60_000 });
@@ -42,6 +43,8 @@ export class CreditAccount {
   #announced = DEFAULT_CREDIT;
   #expiresAtMs = 0;
   #refilledAtMs = 0;
+  /** When the bucket was last full and the window had room, unless `isShedding`. Any earlier wait was not for credit. */
+  #fullAtMs = -Infinity;
 
   /** `window` counts the trader's unacknowledged slots. */
   constructor(
@@ -93,9 +96,20 @@ export class CreditAccount {
     const earnedUnits = this.#sharePerMs * Math.max(0, Date.now() - this.#refilledAtMs);
     this.#balance = Math.min(this.#balance + earnedUnits, capacity);
     this.#refilledAtMs = Date.now();
-    if (this.#balance === capacity && this.queuedUnits < capacity && this.#hasWindowRoom) {
+    if (this.#balance < capacity || !this.#hasWindowRoom) {
+      return;
+    }
+    if (this.queuedUnits < capacity) {
       this.isShedding = false;
     }
+    if (!this.isShedding) {
+      this.#fullAtMs = readElapsedMs();
+    }
+  }
+
+  /** Whether a bundle that was queued at `queuedAtMs` has waited for credit for the hold timeout. */
+  hasWaitedTooLong(queuedAtMs: number): boolean {
+    return readElapsedMs() - Math.max(queuedAtMs, this.#fullAtMs) >= this.holdTimeoutMs;
   }
 
   /** Returns an error if a new order must not wait for credit. */

@@ -242,7 +242,7 @@ export class Queue {
       ? this.bundles.findLastIndex((bundle) => bundle.cancelParts.length > 0)
       : Infinity;
     this.bundles = this.bundles.flatMap((bundle, index) => {
-      const mayWait = !credit.isStalled && readElapsedMs() - bundle.queuedAtMs < credit.holdTimeoutMs;
+      const mayWait = !credit.isStalled && !credit.hasWaitedTooLong(bundle.queuedAtMs);
       if (mayWait || bundle.isCancelOnly || index > lastIndex) {
         return bundle;
       }

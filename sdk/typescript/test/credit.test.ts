@@ -72,6 +72,15 @@ test("a stall is named as the cause of a refusal, and allows cancels", async (co
   assert.deepEqual(sealed, [cancels]);
 });
 
+test("the time that a caller takes to queue a burst is no wait for credit", async (context) => {
+  const { queue, sealed, add, advanceTime } = createQueue(context, { unitsPerSecond: 5 * computeUnits(1024) });
+  queue.quota.applyAnnouncement(Infinity);
+  const bundles = Array.from({ length: 5 }, () => add(order, 1024));
+  context.mock.timers.setTime(Date.now() + 1500);
+  await advanceTime(700);
+  assert.deepEqual(sealed, bundles);
+});
+
 test("orders wait for credit for a second, and then not until the bucket is full", async (context) => {
   const { queue, sealed, add, advanceTime } = createQueue(context, {
     unitsPerSecond: 5 * computeUnits(1024),
