@@ -61,6 +61,8 @@ func TestRunningNetworkNamesItsSitesAndThenSurvivesTheLossOfOne(t *testing.T) {
 	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.RevealMode = 5, protocol.RevealEscrow
 	running, s := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 4}), clustertest.NewShell(t, executable)
 	require.NoError(t, keyfile.Write(filepath.Join(s.Directory, "1.key"), protocoltest.DeriveKey("trader", 1)))
+	// A ledger node that is slow with its first batches is unready until it has caught up.
+	require.NoError(t, running.WaitForBatch(t.Context(), genesis.Parameters.SnapshotIntervalBatches))
 	require.Contains(t, s.RequireSuccess("status %s", running.Directory()), "Losing site 127.0.0.1 stops the network: 0 of 7 matchers remain")
 
 	lostNodes := []node.ID{node.Matcher(0), node.Matcher(1), node.Ledger(0), node.Ledger(1), node.Gateway(1)}
