@@ -18,6 +18,8 @@ A delay of about 1.25 times the target lowers the rate by only a few percent per
 
 **Attempt that failed.** `baseDelay` decayed with a time constant of 3 s while the gateway was limited. The flood's delay then fell to 540 ms within 30 s. But with 350 ms more delay the utilization stayed at 1 to 3% to the end of the run.
 
+**Since then** a [trial](bug-1781-trial-of-a-base-delay.md) has fixed both scenarios of 1781, whose tests are now strict.
+
 **Not tried.** Only the load of all gateways can show whether a delay depends on it, so the cut notice would have to state each batch's units.
 
 **Tests.** Expected failures in `scenario_test.go`: `TestFloodThatBecomesExpensiveEndsInAShortQueue` and `TestManySmallTradersKeepAShortQueue` for 1780, and `TestHotTraderKeepsItsRateAtAFailoverThatAddsDelay` and `TestDistanceLimitsNobodyAfterAnOutage` for 1781.

@@ -59,6 +59,8 @@ With several gateways, one halving barely shortens a long queue, so a gateway ad
 In the model, small traders' failures 7 to 12 s after a sixfold rise of a flood's cost fell from 15.7% to 0.11%, and four times the capacity keeps a short queue. One test of the bug still sees 850 ms, against a bound of 700.
 A threshold of 500 ms cost the hot trader 38 to 43% on a slow network. This change has not been run on real processes.
 
+A [trial](bug-1781-trial-of-a-base-delay.md) has since replaced the single halving, and the limits below for a sixfold cost and for slow leaders no longer show in seeds 0 to 2.
+
 ## Not kept
 
 | Attempt | Result |

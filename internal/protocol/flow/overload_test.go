@@ -140,8 +140,7 @@ func TestSlowLeadersDoNotCollapseAnOverload(t *testing.T) {
 		measured := m.run(15*time.Second, 2)
 		t.Log(measured, m.groups)
 		assert.Greater(t, measured.operationRate, minUtilization*referenceRate)
-		assert.Less(t, m.small.getFailedShare(), 0.05)
-		checkExceptKnownCase(t, "low-latency/seed_0", func(t testing.TB) { assert.Less(t, m.small.getFailedShare(), 0.02) })
+		assert.Less(t, m.small.getFailedShare(), 0.02)
 	})
 }
 
@@ -212,7 +211,6 @@ func TestLossOfCapacityEndsInAShortQueue(t *testing.T) {
 
 func TestFloodFailsNothingOfOtherTraders(t *testing.T) {
 	const loadFactor, floodRate, costJump = 0.4, 20 * referenceRate, "cheap, then expensive"
-	const knownCase = "expensive/ignores_credit_false/low-latency/seed_0"
 	for name, step := range map[string]func(flooder *senderGroup, second int){
 		"sudden": func(flooder *senderGroup, _ int) { flooder.rate = floodRate },
 		"slow growth": func(flooder *senderGroup, second int) {
@@ -236,12 +234,10 @@ func TestFloodFailsNothingOfOtherTraders(t *testing.T) {
 						requireNoFailure(t, m.hot, m.makers, m.small)
 					}
 				}
-				assert.Less(t, maxFailedShare, 0.03)
-				checkExceptKnownCase(t, knownCase, func(t testing.TB) { assert.Less(t, maxFailedShare, 0.001) })
+				assert.Less(t, maxFailedShare, 0.001)
 				measured := m.run(5*time.Second, loadFactor)
 				t.Log(measured, m.groups)
-				assert.Less(t, m.small.getFailedShare(), 0.002)
-				checkExceptKnownCase(t, knownCase, func(t testing.TB) { require.Zero(t, m.small.failedCount) })
+				requireNoFailure(t, m.small)
 				assert.Less(t, measured.maxDelay, 700*time.Millisecond)
 				if name != costJump {
 					requireNoFailure(t, m.hot, m.makers)

@@ -203,7 +203,7 @@ func TestHotTraderKeepsItsRateAtAFailoverThatAddsDelay(t *testing.T) {
 	m.extraLatency, moved.rate, hot.rate = 150*time.Millisecond, hot.rate, 0
 	m.run(10*time.Second, loadFactor)
 	requireNoFailure(t, small)
-	knownissue.ExpectFailure(t, 1781, func(t testing.TB) { require.Zero(t, moved.failedCount+makers.failedCount) })
+	requireNoFailure(t, moved, makers)
 }
 
 // The load after the outage is under a fifth of the capacity.
@@ -217,7 +217,22 @@ func TestDistanceLimitsNobodyAfterAnOutage(t *testing.T) {
 	m.capacity = capacity
 	m.run(2*time.Second, 0.7) // The orders that the outage has held end meanwhile.
 	m.run(2*time.Second, 0.7)
-	knownissue.ExpectFailure(t, 1781, func(t testing.TB) { require.Zero(t, hot.failedCount+makers.failedCount+small.failedCount) })
+	requireNoFailure(t, hot, makers, small)
+}
+
+// The overload's decreases discard the base delay, and a gateway that stays limited starts no new trial.
+func TestDistanceLimitsNobodyAfterAnOverload(t *testing.T) {
+	hot, makers, small := newMixedGroups()
+	m := newScenario(t, modelGatewayCount, 300_000, hot, makers, small)
+	m.run(3*time.Second, 0.5)
+	m.extraLatency = 150 * time.Millisecond
+	m.run(3*time.Second, 0.5)
+	requireNoFailure(t, hot, makers, small)
+	m.run(10*time.Second, 2)
+	m.run(5*time.Second, 0.5)
+	m.run(3*time.Second, 0.5)
+	requireNoFailure(t, small)
+	knownissue.ExpectFailure(t, 1781, func(t testing.TB) { require.Zero(t, hot.failedCount+makers.failedCount) })
 }
 
 func TestRateFollowsARecoveryWithinTwoSeconds(t *testing.T) {

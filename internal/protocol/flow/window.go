@@ -27,11 +27,12 @@ const (
 	// For the first usualRateLifetime of a lateness, the rate stays usualRateFactor above the usual one, which has
 	// the time constant usualRateTime. So only the gateways whose load has grown yield.
 	usualRateLifetime, usualRateTime, usualRateFactor = 3 * time.Second, 3 * time.Second, 1.25
-	// A delay far beyond the target that stays within delayTolerance while the rate halves does not depend on the load.
-	delayTolerance = 1.25
-	// Beyond maxNetworkDelay the rate must halve twice, because a long queue barely drains during one halving.
-	maxNetworkDelay = 700 * time.Millisecond
-	// The target is baseDelayFactor times such a delay, up to maxBaseTarget.
+	// A queue grows until a gateway limits its load. So a delay of at most maxNetworkDelay that begins without a limit and stays
+	// within steadyTolerance of its minimum starts a trial, with trialFraction of it as the base delay.
+	maxNetworkDelay, steadyTolerance, trialFraction = 700 * time.Millisecond, 1.1, 0.75
+	// Any other delay is a base delay if it stays within delayTolerance while the rate falls by requiredDivisor.
+	delayTolerance, requiredDivisor = 1.25, 4
+	// The target is baseDelayFactor times the base delay, up to maxBaseTarget.
 	baseDelayFactor, maxBaseTarget = 2, 3 * time.Second
 	// A shorter delay lowers it by 1/baseDelayDivisor of the difference, because the delays of a starved host vary widely.
 	baseDelayDivisor = 8
@@ -53,6 +54,8 @@ type window struct {
 	// usualRate averages what has settled in time without a limit. A long lateness clears isUsualRateFloor.
 	usualRate                   float64
 	isLimited, isUsualRateFloor bool
+	// canStartTrial is set if the last timely batch had no limit, until a decrease or a trial.
+	canStartTrial bool
 	// late is nil unless the last batch was late.
 	late *lateness
 
@@ -66,8 +69,8 @@ type window struct {
 
 // lateness describes consecutive late batches. The delay has been about the same since rate applied.
 type lateness struct {
-	startedAt, delay time.Duration
-	rate             float64
+	startedAt, delay, minDelay time.Duration
+	rate                       float64
 }
 
 type unsettledBatch struct {
@@ -79,7 +82,7 @@ type unsettledBatch struct {
 func newWindow(now time.Duration, parameters *protocol.Parameters, ceilingUnits int) window {
 	return window{
 		rate: initialRate, growth: 1, parameters: parameters, ceilingUnits: ceilingUnits, balance: math.Inf(1), refilledAt: now,
-		decreasedRate: math.Inf(1),
+		decreasedRate: math.Inf(1), canStartTrial: true,
 	}
 }
 
@@ -162,14 +165,10 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 	delay := max(now-settled.FirstSentAt-w.parameters.BatchInterval(), time.Millisecond)
 	w.baseDelay, w.growth = w.baseDelay-max(w.baseDelay-delay, 0)/baseDelayDivisor, 1
 	target := w.getTargetDelay()
-	isFarTooLate := float64(delay) > delayTolerance*float64(max(target, ComputeTargetDelay(w.parameters)))
-	requiredDivisor := 2.0
-	if delay > maxNetworkDelay {
-		requiredDivisor = 4
-	}
 	if w.late == nil {
-		w.late = &lateness{startedAt: now - w.parameters.BatchInterval()}
+		w.late = &lateness{startedAt: now - w.parameters.BatchInterval(), minDelay: delay}
 	}
+	w.late.minDelay = min(w.late.minDelay, delay)
 	switch late := w.late; {
 	case delay <= target:
 		// The square root damps the growth. A batch that spans less than an interval has a longer delay than its first envelope shows.
@@ -178,13 +177,21 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 		recovery := 1 + math.Pow(float64(now-w.decreasedAt)/float64(recoveryTime), recoveryExponent)
 		maxRate := max(recovery*w.decreasedRate, min(headroom*w.decreasedRate, maxRateFactor*max(w.usualRate, minUsualRate)))
 		w.growth = max(min(factor*settled.usedRate, maxRate)/w.rate, 1)
-		w.rate, w.late = w.growth*w.rate, nil
+		w.rate, w.late, w.canStartTrial = w.growth*w.rate, nil, !w.isLimited
 		if !w.isLimited {
 			w.isUsualRateFloor = true
 			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
 		}
 	case now-late.startedAt < minLateTime:
-	case w.rate == minRate || w.rate <= late.rate/requiredDivisor && isSimilar(delay, late.delay) && isFarTooLate:
+	case w.canStartTrial && delay <= maxNetworkDelay && float64(delay) <= steadyTolerance*float64(late.minDelay):
+		// A queue follows the raised target, and the next decrease then ends the trial. A base delay stays below that target.
+		w.baseDelay, w.decreasedRate, w.late, w.canStartTrial = time.Duration(trialFraction*float64(delay)), math.Inf(1), nil, false
+		if w.isLimited && w.usualRate == 0 {
+			// No rate has served this gateway's load yet, and a long delay leaves few batches to find one.
+			w.growth = max(maxRateFactor*settled.usedRate/w.rate, 1)
+			w.rate *= w.growth
+		}
+	case w.rate == minRate || w.rate <= late.rate/requiredDivisor && isSimilar(delay, late.delay):
 		// A lower rate would not help, so the target adapts.
 		w.rate, w.decreasedRate, w.baseDelay, w.late = max(w.rate, late.rate), math.Inf(1), delay, nil
 	default:
@@ -199,7 +206,7 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 			factor = max(factor, min(usualRateFactor*w.usualRate/w.rate, 1))
 		}
 		w.rate = max(factor*w.rate, minRate)
-		w.decreasedAt, w.decreasedRate = now, w.rate
+		w.decreasedAt, w.decreasedRate, w.canStartTrial = now, w.rate, false
 		w.baseDelay /= 2 // A queue that was taken for a base delay would otherwise sustain itself.
 	}
 }
