@@ -37,7 +37,7 @@ func newScenario(t *testing.T, gatewayCount int, capacity float64, groups ...*se
 		t.Skip("slow under the race detector")
 	}
 	t.Parallel()
-	m, senderCount := newModel(t, 0, protocol.PresetSingleSite, capacity, groups...), 0
+	m, senderCount := newModel(t, *scenarioSeed, protocol.PresetSingleSite, capacity, groups...), 0
 	for _, group := range groups {
 		for _, s := range group.senders {
 			s.gateway = m.gateways[senderCount%gatewayCount]

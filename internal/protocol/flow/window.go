@@ -3,7 +3,9 @@ package flow
 import (
 	"fmt"
 	"math"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -39,6 +41,13 @@ const (
 	burstDivisor = 4
 )
 
+func hasVariant(name string) bool { return strings.Contains(os.Getenv("FLOW_VARIANT"), name) }
+
+var (
+	noOffset, windowedMin, trial, fastTrial = hasVariant("nooffset"), hasVariant("min"), hasVariant("trial"), hasVariant("fast")
+	stepOnly, nearTarget                    = hasVariant("step"), hasVariant("near")
+)
+
 // window admits envelopes at rate, while less than rate times getDuration is unsettled.
 type window struct {
 	// growth is the factor by which the last batch has raised rate.
@@ -54,7 +63,11 @@ type window struct {
 	usualRate                   float64
 	isLimited, isUsualRateFloor bool
 	// late is nil unless the last batch was late.
-	late *lateness
+	late         *lateness
+	hasDecreased bool
+	timelyDelay  time.Duration
+	minDelays    [2]time.Duration
+	minPeriod    time.Duration
 
 	// balance is the units that may be forwarded at refilledAt. The last envelope can make it negative.
 	balance    float64
@@ -66,8 +79,8 @@ type window struct {
 
 // lateness describes consecutive late batches. The delay has been about the same since rate applied.
 type lateness struct {
-	startedAt, delay time.Duration
-	rate             float64
+	startedAt, delay, firstDelay time.Duration
+	rate                         float64
 }
 
 type unsettledBatch struct {
@@ -97,9 +110,15 @@ func ComputeTargetDelay(parameters *protocol.Parameters) time.Duration {
 func (w *window) setLargestTraderRate(rate float64) {
 	doublings := math.Log2(min(max(rate, minTraderRate), maxTraderRate) / neutralTraderRate)
 	w.targetOffset = time.Duration(-doublings * float64(targetStep))
+	if noOffset {
+		w.targetOffset = 0
+	}
 }
 
 func (w *window) getTargetDelay() time.Duration {
+	if windowedMin {
+		return ComputeTargetDelay(w.parameters) + max(min(w.minDelays[0], w.minDelays[1])-w.parameters.ViewTimeout(), 0) + w.targetOffset
+	}
 	return max(ComputeTargetDelay(w.parameters), min(baseDelayFactor*w.baseDelay, maxBaseTarget)) + w.targetOffset
 }
 
@@ -161,26 +180,42 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 	}
 	delay := max(now-settled.FirstSentAt-w.parameters.BatchInterval(), time.Millisecond)
 	w.baseDelay, w.growth = w.baseDelay-max(w.baseDelay-delay, 0)/baseDelayDivisor, 1
+	if now/time.Second != w.minPeriod {
+		w.minPeriod, w.minDelays = now/time.Second, [2]time.Duration{delay, w.minDelays[0]}
+	}
+	w.minDelays[0] = min(w.minDelays[0], delay)
+	isFlat := w.late != nil && float64(delay) <= 1.1*float64(w.late.firstDelay)
+	if stepOnly {
+		isFlat = isFlat && !isSimilar(delay, w.timelyDelay)
+	}
+	if trial && !w.hasDecreased && isFlat && delay > w.getTargetDelay() && now-w.late.startedAt >= minLateTime {
+		w.baseDelay, w.hasDecreased, w.decreasedRate = delay, true, math.Inf(1)
+	}
 	target := w.getTargetDelay()
 	isFarTooLate := float64(delay) > delayTolerance*float64(max(target, ComputeTargetDelay(w.parameters)))
+	isFarTooLate = isFarTooLate || nearTarget
 	requiredDivisor := 2.0
 	if delay > maxNetworkDelay {
 		requiredDivisor = 4
 	}
 	if w.late == nil {
-		w.late = &lateness{startedAt: now - w.parameters.BatchInterval()}
+		w.late = &lateness{firstDelay: delay, startedAt: now - w.parameters.BatchInterval()}
 	}
 	switch late := w.late; {
 	case delay <= target:
 		// The square root damps the growth. A batch that spans less than an interval has a longer delay than its first envelope shows.
 		headroom := float64(target) / float64(max(delay, now-settled.LastSentAt))
 		factor := min(math.Sqrt(headroom), maxRateFactor)
+		if fastTrial && w.baseDelay > ComputeTargetDelay(w.parameters) {
+			factor = min(headroom, maxRateFactor)
+		}
+		w.timelyDelay = delay
 		recovery := 1 + math.Pow(float64(now-w.decreasedAt)/float64(recoveryTime), recoveryExponent)
 		maxRate := max(recovery*w.decreasedRate, min(headroom*w.decreasedRate, maxRateFactor*max(w.usualRate, minUsualRate)))
 		w.growth = max(min(factor*settled.usedRate, maxRate)/w.rate, 1)
 		w.rate, w.late = w.growth*w.rate, nil
 		if !w.isLimited {
-			w.isUsualRateFloor = true
+			w.isUsualRateFloor, w.hasDecreased = true, false
 			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
 		}
 	case now-late.startedAt < minLateTime:
@@ -200,6 +235,7 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 		}
 		w.rate = max(factor*w.rate, minRate)
 		w.decreasedAt, w.decreasedRate = now, w.rate
+		w.hasDecreased = true
 		w.baseDelay /= 2 // A queue that was taken for a base delay would otherwise sustain itself.
 	}
 }
