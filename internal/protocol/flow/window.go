@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -41,11 +42,20 @@ const (
 	burstDivisor = 4
 )
 
-func hasVariant(name string) bool { return strings.Contains(os.Getenv("FLOW_VARIANT"), name) }
+func getOption(name string, fallback float64) float64 {
+	for option := range strings.SplitSeq(os.Getenv("FLOW_VARIANT"), ",") {
+		if text, isFound := strings.CutPrefix(option, name+"="); isFound {
+			value, _ := strconv.ParseFloat(text, 64)
+			return value
+		}
+	}
+	return fallback
+}
 
 var (
-	noOffset, windowedMin, trial, fastTrial = hasVariant("nooffset"), hasVariant("min"), hasVariant("trial"), hasVariant("fast")
-	stepOnly, nearTarget                    = hasVariant("step"), hasVariant("near")
+	optionFactor, optionGrowth, optionFlat = getOption("factor", 1.5), getOption("growth", 2.5), getOption("flat", 1.1)
+	optionMax, optionReset, optionOld      = getOption("max", 700), getOption("reset", 0), getOption("old", 0)
+	optionTrace                            = getOption("trace", 0)
 )
 
 // window admits envelopes at rate, while less than rate times getDuration is unsettled.
@@ -65,9 +75,6 @@ type window struct {
 	// late is nil unless the last batch was late.
 	late         *lateness
 	hasDecreased bool
-	timelyDelay  time.Duration
-	minDelays    [2]time.Duration
-	minPeriod    time.Duration
 
 	// balance is the units that may be forwarded at refilledAt. The last envelope can make it negative.
 	balance    float64
@@ -79,8 +86,8 @@ type window struct {
 
 // lateness describes consecutive late batches. The delay has been about the same since rate applied.
 type lateness struct {
-	startedAt, delay, firstDelay time.Duration
-	rate                         float64
+	startedAt, delay, minDelay time.Duration
+	rate, firstRate            float64
 }
 
 type unsettledBatch struct {
@@ -110,16 +117,10 @@ func ComputeTargetDelay(parameters *protocol.Parameters) time.Duration {
 func (w *window) setLargestTraderRate(rate float64) {
 	doublings := math.Log2(min(max(rate, minTraderRate), maxTraderRate) / neutralTraderRate)
 	w.targetOffset = time.Duration(-doublings * float64(targetStep))
-	if noOffset {
-		w.targetOffset = 0
-	}
 }
 
 func (w *window) getTargetDelay() time.Duration {
-	if windowedMin {
-		return ComputeTargetDelay(w.parameters) + max(min(w.minDelays[0], w.minDelays[1])-w.parameters.ViewTimeout(), 0) + w.targetOffset
-	}
-	return max(ComputeTargetDelay(w.parameters), min(baseDelayFactor*w.baseDelay, maxBaseTarget)) + w.targetOffset
+	return max(ComputeTargetDelay(w.parameters), min(time.Duration(optionFactor*float64(w.baseDelay)), maxBaseTarget)) + w.targetOffset
 }
 
 func (w *window) getDuration() time.Duration {
@@ -180,36 +181,31 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 	}
 	delay := max(now-settled.FirstSentAt-w.parameters.BatchInterval(), time.Millisecond)
 	w.baseDelay, w.growth = w.baseDelay-max(w.baseDelay-delay, 0)/baseDelayDivisor, 1
-	if now/time.Second != w.minPeriod {
-		w.minPeriod, w.minDelays = now/time.Second, [2]time.Duration{delay, w.minDelays[0]}
-	}
-	w.minDelays[0] = min(w.minDelays[0], delay)
-	isFlat := w.late != nil && float64(delay) <= 1.1*float64(w.late.firstDelay)
-	if stepOnly {
-		isFlat = isFlat && !isSimilar(delay, w.timelyDelay)
-	}
-	if trial && !w.hasDecreased && isFlat && delay > w.getTargetDelay() && now-w.late.startedAt >= minLateTime {
+	if late := w.late; late != nil && delay > w.getTargetDelay() && now-late.startedAt >= minLateTime && float64(delay) <= optionFlat*float64(late.minDelay) &&
+		(!w.hasDecreased && float64(delay.Milliseconds()) <= optionMax || optionOld == 0 && w.rate <= late.firstRate/4) {
+		if optionTrace > 0 {
+			fmt.Println(now, "adopts", delay, "after", late.minDelay, "rate", int(w.rate), "used", int(settled.usedRate), "usual", int(w.usualRate), "fallback", w.hasDecreased, "limited", w.isLimited, "full", float64(w.unsettledUnits+settled.Units)/w.getLimit())
+		}
 		w.baseDelay, w.hasDecreased, w.decreasedRate = delay, true, math.Inf(1)
 	}
 	target := w.getTargetDelay()
 	isFarTooLate := float64(delay) > delayTolerance*float64(max(target, ComputeTargetDelay(w.parameters)))
-	isFarTooLate = isFarTooLate || nearTarget
 	requiredDivisor := 2.0
 	if delay > maxNetworkDelay {
 		requiredDivisor = 4
 	}
 	if w.late == nil {
-		w.late = &lateness{firstDelay: delay, startedAt: now - w.parameters.BatchInterval()}
+		w.late = &lateness{minDelay: delay, firstRate: w.rate, startedAt: now - w.parameters.BatchInterval()}
 	}
+	w.late.minDelay = min(w.late.minDelay, delay)
 	switch late := w.late; {
 	case delay <= target:
 		// The square root damps the growth. A batch that spans less than an interval has a longer delay than its first envelope shows.
 		headroom := float64(target) / float64(max(delay, now-settled.LastSentAt))
 		factor := min(math.Sqrt(headroom), maxRateFactor)
-		if fastTrial && w.baseDelay > ComputeTargetDelay(w.parameters) {
-			factor = min(headroom, maxRateFactor)
+		if w.baseDelay > 0 && target > ComputeTargetDelay(w.parameters) {
+			factor = max(factor, min(math.Sqrt(float64(target-w.baseDelay)/float64(max(delay-w.baseDelay, 1))), optionGrowth))
 		}
-		w.timelyDelay = delay
 		recovery := 1 + math.Pow(float64(now-w.decreasedAt)/float64(recoveryTime), recoveryExponent)
 		maxRate := max(recovery*w.decreasedRate, min(headroom*w.decreasedRate, maxRateFactor*max(w.usualRate, minUsualRate)))
 		w.growth = max(min(factor*settled.usedRate, maxRate)/w.rate, 1)
@@ -219,7 +215,7 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
 		}
 	case now-late.startedAt < minLateTime:
-	case w.rate == minRate || w.rate <= late.rate/requiredDivisor && isSimilar(delay, late.delay) && isFarTooLate:
+	case w.rate == minRate || optionOld > 0 && w.rate <= late.rate/requiredDivisor && isSimilar(delay, late.delay) && isFarTooLate:
 		// A lower rate would not help, so the target adapts.
 		w.rate, w.decreasedRate, w.baseDelay, w.late = max(w.rate, late.rate), math.Inf(1), delay, nil
 	default:
@@ -236,6 +232,9 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 		w.rate = max(factor*w.rate, minRate)
 		w.decreasedAt, w.decreasedRate = now, w.rate
 		w.hasDecreased = true
+		if optionReset > 0 {
+			w.baseDelay = 0
+		}
 		w.baseDelay /= 2 // A queue that was taken for a base delay would otherwise sustain itself.
 	}
 }
