@@ -55,6 +55,8 @@ func getOption(name string, fallback float64) float64 {
 var (
 	optionFactor, optionGrowth, optionFlat = getOption("factor", 1.5), getOption("growth", 2.5), getOption("flat", 1.1)
 	optionMax, optionReset, optionOld      = getOption("max", 700), getOption("reset", 0), getOption("old", 0)
+	optionOnce                             = getOption("once", 0)
+	optionArm                              = getOption("arm", 0)
 	optionTrace                            = getOption("trace", 0)
 )
 
@@ -203,13 +205,14 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 		// The square root damps the growth. A batch that spans less than an interval has a longer delay than its first envelope shows.
 		headroom := float64(target) / float64(max(delay, now-settled.LastSentAt))
 		factor := min(math.Sqrt(headroom), maxRateFactor)
-		if w.baseDelay > 0 && target > ComputeTargetDelay(w.parameters) {
+		if w.baseDelay > 0 && target > ComputeTargetDelay(w.parameters) && (optionOnce == 0 || delay == w.baseDelay && (optionOnce == 1 || w.isLimited)) {
 			factor = max(factor, min(math.Sqrt(float64(target-w.baseDelay)/float64(max(delay-w.baseDelay, 1))), optionGrowth))
 		}
 		recovery := 1 + math.Pow(float64(now-w.decreasedAt)/float64(recoveryTime), recoveryExponent)
 		maxRate := max(recovery*w.decreasedRate, min(headroom*w.decreasedRate, maxRateFactor*max(w.usualRate, minUsualRate)))
 		w.growth = max(min(factor*settled.usedRate, maxRate)/w.rate, 1)
 		w.rate, w.late = w.growth*w.rate, nil
+		w.hasDecreased = w.hasDecreased || optionArm > 0
 		if !w.isLimited {
 			w.isUsualRateFloor, w.hasDecreased = true, false
 			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
