@@ -5,7 +5,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -42,23 +41,7 @@ const (
 	burstDivisor = 4
 )
 
-func getOption(name string, fallback float64) float64 {
-	for option := range strings.SplitSeq(os.Getenv("FLOW_VARIANT"), ",") {
-		if text, isFound := strings.CutPrefix(option, name+"="); isFound {
-			value, _ := strconv.ParseFloat(text, 64)
-			return value
-		}
-	}
-	return fallback
-}
-
-var (
-	optionFactor, optionGrowth, optionFlat = getOption("factor", 1.5), getOption("growth", 2.5), getOption("flat", 1.1)
-	optionMax, optionReset, optionOld      = getOption("max", 700), getOption("reset", 0), getOption("old", 0)
-	optionOnce                             = getOption("once", 0)
-	optionArm                              = getOption("arm", 0)
-	optionTrace                            = getOption("trace", 0)
-)
+var optionFour, optionNear, optionKeep = strings.Contains(os.Getenv("FLOW_VARIANT"), "four"), strings.Contains(os.Getenv("FLOW_VARIANT"), "near"), strings.Contains(os.Getenv("FLOW_VARIANT"), "keep")
 
 // window admits envelopes at rate, while less than rate times getDuration is unsettled.
 type window struct {
@@ -74,9 +57,9 @@ type window struct {
 	// usualRate averages what has settled in time without a limit. A long lateness clears isUsualRateFloor.
 	usualRate                   float64
 	isLimited, isUsualRateFloor bool
+	canAdopt                    bool
 	// late is nil unless the last batch was late.
-	late         *lateness
-	hasDecreased bool
+	late *lateness
 
 	// balance is the units that may be forwarded at refilledAt. The last envelope can make it negative.
 	balance    float64
@@ -89,7 +72,7 @@ type window struct {
 // lateness describes consecutive late batches. The delay has been about the same since rate applied.
 type lateness struct {
 	startedAt, delay, minDelay time.Duration
-	rate, firstRate            float64
+	rate                       float64
 }
 
 type unsettledBatch struct {
@@ -101,7 +84,7 @@ type unsettledBatch struct {
 func newWindow(now time.Duration, parameters *protocol.Parameters, ceilingUnits int) window {
 	return window{
 		rate: initialRate, growth: 1, parameters: parameters, ceilingUnits: ceilingUnits, balance: math.Inf(1), refilledAt: now,
-		decreasedRate: math.Inf(1),
+		decreasedRate: math.Inf(1), canAdopt: true,
 	}
 }
 
@@ -122,7 +105,7 @@ func (w *window) setLargestTraderRate(rate float64) {
 }
 
 func (w *window) getTargetDelay() time.Duration {
-	return max(ComputeTargetDelay(w.parameters), min(time.Duration(optionFactor*float64(w.baseDelay)), maxBaseTarget)) + w.targetOffset
+	return max(ComputeTargetDelay(w.parameters), min(baseDelayFactor*w.baseDelay, maxBaseTarget)) + w.targetOffset
 }
 
 func (w *window) getDuration() time.Duration {
@@ -183,21 +166,15 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 	}
 	delay := max(now-settled.FirstSentAt-w.parameters.BatchInterval(), time.Millisecond)
 	w.baseDelay, w.growth = w.baseDelay-max(w.baseDelay-delay, 0)/baseDelayDivisor, 1
-	if late := w.late; late != nil && delay > w.getTargetDelay() && now-late.startedAt >= minLateTime && float64(delay) <= optionFlat*float64(late.minDelay) &&
-		(!w.hasDecreased && float64(delay.Milliseconds()) <= optionMax || optionOld == 0 && w.rate <= late.firstRate/4) {
-		if optionTrace > 0 {
-			fmt.Println(now, "adopts", delay, "after", late.minDelay, "rate", int(w.rate), "used", int(settled.usedRate), "usual", int(w.usualRate), "fallback", w.hasDecreased, "limited", w.isLimited, "full", float64(w.unsettledUnits+settled.Units)/w.getLimit())
-		}
-		w.baseDelay, w.hasDecreased, w.decreasedRate = delay, true, math.Inf(1)
-	}
 	target := w.getTargetDelay()
 	isFarTooLate := float64(delay) > delayTolerance*float64(max(target, ComputeTargetDelay(w.parameters)))
 	requiredDivisor := 2.0
-	if delay > maxNetworkDelay {
+	isFarTooLate = isFarTooLate || optionNear
+	if delay > maxNetworkDelay || optionFour {
 		requiredDivisor = 4
 	}
 	if w.late == nil {
-		w.late = &lateness{minDelay: delay, firstRate: w.rate, startedAt: now - w.parameters.BatchInterval()}
+		w.late = &lateness{startedAt: now - w.parameters.BatchInterval(), minDelay: delay}
 	}
 	w.late.minDelay = min(w.late.minDelay, delay)
 	switch late := w.late; {
@@ -205,20 +182,22 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 		// The square root damps the growth. A batch that spans less than an interval has a longer delay than its first envelope shows.
 		headroom := float64(target) / float64(max(delay, now-settled.LastSentAt))
 		factor := min(math.Sqrt(headroom), maxRateFactor)
-		if w.baseDelay > 0 && target > ComputeTargetDelay(w.parameters) && (optionOnce == 0 || delay == w.baseDelay && (optionOnce == 1 || w.isLimited)) {
-			factor = max(factor, min(math.Sqrt(float64(target-w.baseDelay)/float64(max(delay-w.baseDelay, 1))), optionGrowth))
-		}
 		recovery := 1 + math.Pow(float64(now-w.decreasedAt)/float64(recoveryTime), recoveryExponent)
 		maxRate := max(recovery*w.decreasedRate, min(headroom*w.decreasedRate, maxRateFactor*max(w.usualRate, minUsualRate)))
 		w.growth = max(min(factor*settled.usedRate, maxRate)/w.rate, 1)
-		w.rate, w.late = w.growth*w.rate, nil
-		w.hasDecreased = w.hasDecreased || optionArm > 0
+		w.rate, w.late, w.canAdopt = w.growth*w.rate, nil, !w.isLimited
 		if !w.isLimited {
-			w.isUsualRateFloor, w.hasDecreased = true, false
+			w.isUsualRateFloor = true
 			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
 		}
 	case now-late.startedAt < minLateTime:
-	case w.rate == minRate || optionOld > 0 && w.rate <= late.rate/requiredDivisor && isSimilar(delay, late.delay) && isFarTooLate:
+	case w.canAdopt && delay <= maxNetworkDelay && float64(delay) <= 1.1*float64(late.minDelay):
+		w.baseDelay, w.decreasedRate, w.late, w.canAdopt = delay*3/4, math.Inf(1), nil, false
+		if w.isLimited {
+			w.growth = max(maxRateFactor*settled.usedRate/w.rate, 1)
+			w.rate *= w.growth
+		}
+	case w.rate == minRate || w.rate <= late.rate/requiredDivisor && isSimilar(delay, late.delay) && isFarTooLate:
 		// A lower rate would not help, so the target adapts.
 		w.rate, w.decreasedRate, w.baseDelay, w.late = max(w.rate, late.rate), math.Inf(1), delay, nil
 	default:
@@ -233,11 +212,7 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 			factor = max(factor, min(usualRateFactor*w.usualRate/w.rate, 1))
 		}
 		w.rate = max(factor*w.rate, minRate)
-		w.decreasedAt, w.decreasedRate = now, w.rate
-		w.hasDecreased = true
-		if optionReset > 0 {
-			w.baseDelay = 0
-		}
+		w.decreasedAt, w.decreasedRate, w.canAdopt = now, w.rate, false
 		w.baseDelay /= 2 // A queue that was taken for a base delay would otherwise sustain itself.
 	}
 }
