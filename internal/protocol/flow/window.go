@@ -43,6 +43,8 @@ const (
 
 var optionFour, optionNear, optionKeep = strings.Contains(os.Getenv("FLOW_VARIANT"), "four"), strings.Contains(os.Getenv("FLOW_VARIANT"), "near"), strings.Contains(os.Getenv("FLOW_VARIANT"), "keep")
 
+var optionCold, optionLast = strings.Contains(os.Getenv("FLOW_VARIANT"), "cold"), strings.Contains(os.Getenv("FLOW_VARIANT"), "last")
+
 // window admits envelopes at rate, while less than rate times getDuration is unsettled.
 type window struct {
 	// growth is the factor by which the last batch has raised rate.
@@ -173,6 +175,10 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 	if delay > maxNetworkDelay || optionFour {
 		requiredDivisor = 4
 	}
+	upperDelay := delay
+	if optionLast {
+		upperDelay = max(delay, now-settled.LastSentAt)
+	}
 	if w.late == nil {
 		w.late = &lateness{startedAt: now - w.parameters.BatchInterval(), minDelay: delay}
 	}
@@ -191,9 +197,9 @@ func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
 			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
 		}
 	case now-late.startedAt < minLateTime:
-	case w.canAdopt && delay <= maxNetworkDelay && float64(delay) <= 1.1*float64(late.minDelay):
+	case w.canAdopt && delay <= maxNetworkDelay && float64(upperDelay) <= 1.1*float64(late.minDelay):
 		w.baseDelay, w.decreasedRate, w.late, w.canAdopt = delay*3/4, math.Inf(1), nil, false
-		if w.isLimited {
+		if w.isLimited && (!optionCold || w.usualRate == 0) {
 			w.growth = max(maxRateFactor*settled.usedRate/w.rate, 1)
 			w.rate *= w.growth
 		}
