@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/ingest"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/wspool"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -256,6 +257,7 @@ func (s *Session) checkSeenCut(seen *kiwarav1.SeenCut) {
 }
 
 func (s *Session) submitEnvelopes(submissions []ingest.Submission, previousGateway *uint32) {
+	wspool.StartVariants()
 	now, receivedCount := s.loop.Now(), len(submissions)
 	if s.SetStandby(false); !s.knowsEscrow {
 		submissions = s.gateway.ingest.RequireEscrow(s.Session, submissions)

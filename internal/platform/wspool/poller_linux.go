@@ -92,7 +92,11 @@ func (p *poller) pollPeriodically(instance *epoll, pool *Pool, eventCount int) {
 	defer timer.Stop()
 	for delay, isFull := minPollDelay, eventCount == maxPolledEvents; ; isFull = false {
 		if !isFull {
-			pool.dispatchQueue(delay)
+			if variant.Load() == 1 {
+				pool.serveQueue(delay)
+			} else {
+				pool.dispatchQueue(delay)
+			}
 			delay = sleepBeforePoll(timer, delay, pool.bulkTransfers)
 			pool.deferDispatch()
 		}
@@ -129,7 +133,7 @@ func computePollDelay(previous time.Duration, eventCount int, getMaxDelay func()
 	if getMaxDelay == nil || eventCount <= minBusyEvents {
 		return minPollDelay
 	}
-	return max(minPollDelay, min(previous*eventsPerPoll/time.Duration(eventCount), 2*previous, getMaxDelay()).Truncate(minPollDelay))
+	return max(minPollDelay, min(previous*getEventsPerPoll()/time.Duration(eventCount), 2*previous, getMaxDelay()).Truncate(minPollDelay))
 }
 
 // postEvents returns the number of sockets. An event may reach a later connection that has the same

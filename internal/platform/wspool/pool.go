@@ -87,7 +87,7 @@ func (p *Pool) scheduleTurn(connection *Connection) {
 	p.mutex.Lock()
 	p.queue.pushConnection(connection)
 	isUrgent := p.dispatchDelay == 0 || p.dispatchDelay > minPollDelay && p.workerCount == 0
-	p.unlockAndStartWorker(isUrgent && p.batchCount == 0 || p.queue.length%turnsPerWorker == 0)
+	p.unlockAndStartWorker(isUrgent && p.batchCount == 0 || p.queue.length%getTurnsPerWorker() == 0)
 }
 
 // RunBatch calls send, which must not block, and then writes the messages that it has queued on the calling
@@ -118,6 +118,17 @@ func (p *Pool) dispatchQueue(nextDelay time.Duration) {
 	p.mutex.Lock()
 	p.dispatchDelay = nextDelay
 	p.unlockAndStartWorker(p.queue.length > 0)
+}
+
+// serveQueue is dispatchQueue, but runs the first turns on the calling goroutine.
+func (p *Pool) serveQueue(nextDelay time.Duration) {
+	p.mutex.Lock()
+	p.dispatchDelay = nextDelay
+	isWorker := p.tryAddWorker(p.queue.length > 0)
+	p.mutex.Unlock()
+	if isWorker {
+		p.runTurns(turnsPerWorker)
+	}
 }
 
 // shortenPollDelay limits the current or next delay of the poller to minPollDelay.
@@ -166,6 +177,10 @@ func (p *Pool) takeConnection(unfinished *Connection) *Connection {
 
 func (p *Pool) runWorker() {
 	parallel.GrowStack()
+	p.runTurns(1 << 60)
+}
+
+func (p *Pool) runTurns(maxTurnCount int) {
 	buffers := workerBufferPool.Get().(*workerBuffers)
 	defer workerBufferPool.Put(buffers)
 	var unfinished *Connection
@@ -182,6 +197,13 @@ func (p *Pool) runWorker() {
 		// An unfinished connection may have had a long turn, so it also ends the group.
 		if unfinished != nil || turnCount%turnsPerWorker == 0 {
 			callHook(p.config.AfterTurns)
+		}
+		if unfinished == nil && turnCount >= maxTurnCount {
+			callHook(p.config.AfterTurns)
+			p.mutex.Lock()
+			p.workerCount--
+			p.unlockAndStartWorker(p.queue.length > 0 && p.workerCount == 0)
+			return
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -80,6 +81,10 @@ func (s *polledSocket) readBytes(buffer []byte) (int, error) {
 
 // writeBytes does not use SYS_SENDTO, which the metric of sent bytes would miss.
 func (s *polledSocket) writeBytes(data []byte) (int, error) {
+	if variant.Load() == 3 {
+		var zero int32
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&zero)), 4, 0)
+	}
 	return s.transferBytes("write", unix.SYS_WRITE, data)
 }
 
