@@ -45,6 +45,8 @@ type Client struct {
 	applied []*clientcore.Envelope
 	// isBacklogged is set while resumeAfterBacklog waits.
 	isBacklogged bool
+	// isInTimer is set while a timer of core runs.
+	isInTimer bool
 	// drained is not nil while a Drain waits.
 	drained chan struct{}
 }
@@ -168,13 +170,6 @@ func (c *Client) runLocked(action func()) {
 	c.signalIfDrained()
 }
 
-func (c *Client) offloadWork(work, done func()) {
-	go func() {
-		work()
-		c.runLocked(done)
-	}()
-}
-
 // routeCallbacks returns user with callbacks that update c and queue the user's own.
 func (c *Client) routeCallbacks(user clientcore.Config) clientcore.Config {
 	routed, markConnected := user, sync.OnceFunc(func() { close(c.connected) })
@@ -197,6 +192,6 @@ func (c *Client) routeCallbacks(user clientcore.Config) clientcore.Config {
 	if user.OnSettlement != nil {
 		routed.OnSettlement = func(settlement *clientcore.Settlement) { c.callbacks.push(func() { user.OnSettlement(settlement) }) }
 	}
-	routed.OnAcknowledged, routed.Offload = c.signalAcknowledged, c.offloadWork
+	routed.OnAcknowledged, routed.SignLater = c.signalAcknowledged, c.signLater
 	return routed
 }

@@ -16,7 +16,7 @@ import (
 // All clients of a process share a few goroutines for their sockets and timers.
 var (
 	sharedSockets = wspool.New(wspool.Config{MaxMessageBytes: kiwarav1.MaxServerFrameBytes, WritesPerSecond: wspool.GetDefaultWriteRate()})
-	sharedTimers  = newTimerBatches(sharedSockets.RunBatch)
+	sharedTimers  = newTimerBatches(sharedSockets.RunBatch, timerSignatures.signJobs)
 )
 
 // environment implements clientcore.Environment.
@@ -39,7 +39,13 @@ type connection struct {
 func (e *environment) Now() time.Time { return time.Now() }
 
 func (e *environment) After(delay time.Duration, callback func()) {
-	sharedTimers.scheduleTask(delay, func() { e.client.runLocked(callback) })
+	sharedTimers.scheduleTask(delay, func() {
+		e.client.runLocked(func() {
+			e.client.isInTimer = true
+			callback()
+			e.client.isInTimer = false
+		})
+	})
 }
 
 func (e *environment) FillRandom(buffer []byte) { rand.Read(buffer) }

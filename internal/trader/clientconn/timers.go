@@ -17,8 +17,8 @@ const (
 )
 
 // runBatch runs tasks in order. Those that have not started after maxTaskWait become two new batches,
-// so a task waits for at most log2(len(tasks)) blocked ones.
-func runBatch(tasks []func()) {
+// so a task waits for at most log2(len(tasks)) blocked ones. Each batch is followed by that of listFollowing, if that is not nil.
+func runBatch(tasks []func(), listFollowing func() []func()) {
 	parallel.GrowStack()
 	var startedCount atomic.Int64
 	takeTasks := func(count int) []func() {
@@ -29,8 +29,8 @@ func runBatch(tasks []func()) {
 	if len(tasks) > 1 {
 		timer = time.AfterFunc(maxTaskWait, func() {
 			remaining := takeTasks(len(tasks))
-			go runBatch(remaining[len(remaining)/2:])
-			runBatch(remaining[:len(remaining)/2])
+			go runBatch(remaining[len(remaining)/2:], listFollowing)
+			runBatch(remaining[:len(remaining)/2], listFollowing)
 		})
 	}
 	for next := takeTasks(1); len(next) > 0; next = takeTasks(1) {
@@ -38,6 +38,9 @@ func runBatch(tasks []func()) {
 	}
 	if timer != nil {
 		timer.Stop()
+	}
+	if listFollowing != nil {
+		runBatch(listFollowing(), nil)
 	}
 }
 
@@ -47,14 +50,16 @@ type timerBatches struct {
 	origin time.Time
 	// wrapBatch is called with each deadline's batch, and runs it.
 	wrapBatch func(run func())
+	// listFollowing is the argument of runBatch.
+	listFollowing func() []func()
 
 	mutex sync.Mutex
 	// tasksByDeadline is keyed by the time since origin.
 	tasksByDeadline map[time.Duration][]func()
 }
 
-func newTimerBatches(wrapBatch func(run func())) *timerBatches {
-	return &timerBatches{origin: time.Now(), wrapBatch: wrapBatch, tasksByDeadline: map[time.Duration][]func(){}}
+func newTimerBatches(wrapBatch func(run func()), listFollowing func() []func()) *timerBatches {
+	return &timerBatches{origin: time.Now(), wrapBatch: wrapBatch, listFollowing: listFollowing, tasksByDeadline: map[time.Duration][]func(){}}
 }
 
 func (b *timerBatches) scheduleTask(delay time.Duration, task func()) {
@@ -66,7 +71,7 @@ func (b *timerBatches) scheduleTask(delay time.Duration, task func()) {
 	b.mutex.Unlock()
 	if len(tasks) == 0 {
 		time.AfterFunc(deadline-now, func() {
-			b.wrapBatch(func() { runBatch(b.takeTasks(deadline)) })
+			b.wrapBatch(func() { runBatch(b.takeTasks(deadline), b.listFollowing) })
 		})
 	}
 }

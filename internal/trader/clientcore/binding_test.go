@@ -52,7 +52,12 @@ func TestEnvelopeIsSignedForEachGatewayUnderOneID(t *testing.T) {
 func TestEnvelopeThatIsSignedDuringAFailoverIsBoundToTheNewGateway(t *testing.T) {
 	h := newRules4Harness(t, startBatch)
 	var complete func()
-	h.core.signer.offload = func(work, done func()) { complete = func() { work(); done() } }
+	h.core.signer.signLater = func(requests []signature.Request, done func([]signature.Signature)) bool {
+		if len(requests) > 1 {
+			complete = func() { done(signature.SignBatch(requests)) }
+		}
+		return len(requests) > 1
+	}
 	for range 1 + flushEnvelopeCount {
 		h.submitOperations(1, newPlaceOrder(1))
 	}

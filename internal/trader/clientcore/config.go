@@ -71,9 +71,9 @@ type Config struct {
 	// OnAcknowledged is called once for each envelope, when it has its Acknowledgment or will get none.
 	// That may be after OnEnvelope.
 	OnAcknowledged func(*Envelope)
-	// Offload calls work on another thread, and then done serialized with the Core's methods. It lets
-	// one connection sign on several cores.
-	Offload func(work, done func())
+	// SignLater, unless it returns false, signs requests after it has returned, and then calls done serialized with the
+	// Core's methods. It lets one connection sign on several cores, and several connections together.
+	SignLater func(requests []signature.Request, done func([]signature.Signature)) bool
 }
 
 func (c *Config) applyDefaults(clock *clock) {

@@ -6,12 +6,8 @@ import (
 	"kiwara.example/kiwara/internal/crypto/signature"
 )
 
-const (
-	// minOffloadedSignatures is the count at which signing takes longer than a change of threads.
-	minOffloadedSignatures = 16
-	// maxOffloadedJobs is the backlog at which the submitter signs by itself again.
-	maxOffloadedJobs = 32
-)
+// maxDeferredJobs is the backlog at which the submitter signs by itself again.
+const maxDeferredJobs = 32
 
 // signingJob holds the envelopes of one flush.
 type signingJob struct {
@@ -20,12 +16,12 @@ type signingJob struct {
 	signatures []signature.Signature
 }
 
-// signer signs sealed envelopes, on other threads if there are many.
+// signer signs sealed envelopes, at once or through Config.SignLater.
 type signer struct {
 	view *chainView
 	// getGateway returns the gateway to which envelopes are sent now.
 	getGateway func() uint16
-	offload    func(work, done func())
+	signLater  func([]signature.Request, func([]signature.Signature)) bool
 	emit       func([]*Envelope)
 	// jobs is in nonce order.
 	jobs []*signingJob
@@ -38,12 +34,10 @@ func (s *signer) signEnvelopes(envelopes []*Envelope) {
 	}
 	job, requests := &signingJob{envelopes: envelopes}, s.prepareRequests(envelopes)
 	s.jobs = append(s.jobs, job)
-	if s.offload == nil || len(envelopes) < minOffloadedSignatures || len(s.jobs) > maxOffloadedJobs {
-		s.finishJob(job, signature.SignBatch(requests))
-		return
+	finish := func(signatures []signature.Signature) { s.finishJob(job, signatures) }
+	if s.signLater == nil || len(s.jobs) > maxDeferredJobs || !s.signLater(requests, finish) {
+		finish(signature.SignBatch(requests))
 	}
-	var signatures []signature.Signature
-	s.offload(func() { signatures = signature.SignBatch(requests) }, func() { s.finishJob(job, signatures) })
 }
 
 // prepareRequests sets the signedGateway of envelopes, and returns the requests for their signatures.

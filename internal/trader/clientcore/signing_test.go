@@ -14,7 +14,12 @@ import (
 // of each, and the functions that complete the offloaded ones.
 func startSigningJobs(t *testing.T) (h *harness, envelopes []*Envelope, completions []func()) {
 	h = newHarness(t, Config{MaxOperationsPerEnvelope: 1})
-	h.core.signer.offload = func(work, done func()) { completions = append(completions, func() { work(); done() }) }
+	h.core.signer.signLater = func(requests []signature.Request, done func([]signature.Signature)) bool {
+		if len(requests) > 1 {
+			completions = append(completions, func() { done(signature.SignBatch(requests)) })
+		}
+		return len(requests) > 1
+	}
 	h.submitOperations(1, newPlaceOrder(1))
 	for _, envelopeCount := range []int{flushEnvelopeCount, flushEnvelopeCount, 1} {
 		for range envelopeCount - 1 {
