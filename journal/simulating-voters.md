@@ -86,3 +86,11 @@ About 4% of the old seeds did not resume settlement or could not read the histor
 
 Two former entries of this list are now faults of the runs. A link that stays open after its peer was wiped found [bug 1700](bug-1700-wiped-replica-announced-more.md) in 5 of the first 100 seeds.
 Lies about ready configurations found nothing. Seed 309 showed that `can-stop --wipe` could wait 20 s for a node's [bound](bug-1463-stale-matchers-confirm-a-witness.md), because each poll asked only three matchers. It now asks all that have been silent.
+
+## 20,000 seeds
+
+| Commit | First seed | Seeds | Result |
+|---|---|---|---|
+| 580ba199 | 7000000 | At least 2,600, then stopped | Four timeouts of `can-stop`, which e55e6268 fixed |
+| e55e6268 | 8000000 | At least 15,000, until the machine ran out of memory through other work | No failure |
+| 7e91bd6e, with the paced window, the mirrored vote log and early shares | 9000000 | 20,000, in 11 minutes on 32 vCPUs | No failure |
