@@ -122,8 +122,14 @@ func (p *Pipeline) StartCommit() {
 			p.finishCommit(entries, indexInputs)
 		}
 	}
-	p.writeEntries(entries, finishStep)
-	p.validateAndPush(entries, indexInputs, finishStep)
+	p.writeEntries(entries, func() {
+		node.ObserveSince(p.environment, "ledger_sync", startedAt)
+		finishStep()
+	})
+	p.validateAndPush(entries, indexInputs, func() {
+		node.ObserveSince(p.environment, "ledger_validate", startedAt)
+		finishStep()
+	})
 }
 
 // writeEntries appends entries, and calls done once a sync has succeeded.

@@ -133,7 +133,7 @@ func (c *Cache) startDecoding(queued queuedChunk) {
 	from := queued.from
 	var decoded *verdict.CheckedChunk
 	var err error
-	prepare := c.callbacks.NewPreparer()
+	prepare, startedAt := c.callbacks.NewPreparer(), c.environment.Now()
 	c.intakes[from].queue.Run(func() {
 		if decoded, err = decodeChunk(c.network, queued.payload); err == nil {
 			err = decoded.Verify(c.network)
@@ -142,6 +142,7 @@ func (c *Cache) startDecoding(queued queuedChunk) {
 			prepare(decoded)
 		}
 	}, func() {
+		node.ObserveSince(c.environment, "decode_chunk", startedAt)
 		c.finishQueued(queued)
 		switch {
 		case err != nil && from.Role == node.RoleMatcher:

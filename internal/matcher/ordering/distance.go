@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
@@ -90,6 +91,7 @@ func (m *distanceMeter) handleProbe(from int, payload []byte) error {
 		m.peers.Send(from, peers.KindProbe, Probe{SentAtUS: probe.SentAtUS, IsReply: true, DistanceUS: m.measureDistance()}.Append(nil))
 	} else if link.isReplyAwaited && probe.SentAtUS == m.probedAtUS {
 		link.isReplyAwaited = false
+		m.environment.Metrics().ObserveStage("peer_round_trip", time.Duration(m.getTimeUS()-m.probedAtUS)*time.Microsecond)
 		link.roundTripsUS = append(slices.Delete(link.roundTripsUS, 0, len(link.roundTripsUS)/roundTripSampleCount), m.getTimeUS()-m.probedAtUS)
 	}
 	m.selectStandbyLeaders()

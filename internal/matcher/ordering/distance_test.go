@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -31,6 +32,7 @@ type clockEnvironment struct {
 
 func (e *clockEnvironment) Now() time.Duration       { return e.now }
 func (*clockEnvironment) Send(node.ID, node.Message) {}
+func (*clockEnvironment) Metrics() node.Metrics      { return &nodetest.Environment{} }
 
 func TestOnlyTheFirstReplyToTheLastProbeIsASample(t *testing.T) {
 	environment, network := &clockEnvironment{}, protocoltest.NewNetwork(protocoltest.NewGenesis())

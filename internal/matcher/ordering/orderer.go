@@ -41,6 +41,7 @@ type Orderer struct {
 	evaluated map[consensus.BlockID]*Block
 	// proposal is the last block that consensus asked about, until it is superseded.
 	proposal   *Block
+	voteTimer  voteTimer
 	amendments amendmentPool
 	distances  *distanceMeter
 }
@@ -67,7 +68,8 @@ type Callbacks struct {
 func NewOrderer(environment node.Environment, network *protocol.Network, group *peers.Group, logs *store.Store, pool *sequencer.Pool, reports *sequencer.ReportSet, callbacks Callbacks) *Orderer {
 	return &Orderer{
 		environment: environment, network: network, peers: group, store: logs, pool: pool, reports: reports, callbacks: callbacks,
-		inputs: inputSyncer{store: logs}, distances: newDistanceMeter(environment, network, group), signedCuts: make([]uint64, len(network.Matchers)),
+		voteTimer: voteTimer{environment: environment}, inputs: inputSyncer{store: logs},
+		distances: newDistanceMeter(environment, network, group), signedCuts: make([]uint64, len(network.Matchers)),
 	}
 }
 
@@ -275,11 +277,18 @@ func (o *Orderer) BuildPayload(ancestors []*consensus.Block) []byte {
 // pending until every chunk that it selects is stored, and unsynced until each is durable.
 func (o *Orderer) ValidatePayload(ancestors []*consensus.Block, block *consensus.Block) consensus.Validity {
 	if o.proposal == nil || o.proposal.BlockID != block.BlockID {
+		o.voteTimer.start()
 		o.evaluateProposal(ancestors, block)
 	}
 	if o.proposal.err != nil {
 		return consensus.Invalid
 	}
+	validity := o.syncProposedChunks()
+	o.voteTimer.recordValidity(validity)
+	return validity
+}
+
+func (o *Orderer) syncProposedChunks() consensus.Validity {
 	validity := consensus.Valid
 	for _, decision := range o.proposal.Decisions {
 		for _, chunk := range decision.Chunks {
@@ -315,6 +324,9 @@ func (o *Orderer) ApplyFinalized(block *consensus.Block) {
 	if evaluated := o.evaluateCertified(o.finalized, block); evaluated.err == nil {
 		if evaluated.State.CutBatch > o.finalized.CutBatch {
 			o.cutHeight = block.Height
+		}
+		if evaluated == o.proposal {
+			o.voteTimer.recordFinalization()
 		}
 		o.setFinalized(evaluated.Position)
 		evaluated.finalization = o.machine.FindFinalization(block.BlockID)

@@ -5,7 +5,9 @@
 package metrics
 
 import (
+	"context"
 	"net/http"
+	"runtime/trace"
 	"strings"
 	"sync"
 	"time"
@@ -53,8 +55,11 @@ func NewRegistry() *Registry {
 	return r
 }
 
-// ObserveStage implements node.Metrics.
+// ObserveStage implements node.Metrics. An execution trace gets each observation as a log event.
 func (r *Registry) ObserveStage(stage string, duration time.Duration) {
+	if trace.IsEnabled() {
+		trace.Log(context.Background(), stage, duration.String())
+	}
 	r.stages.get(stage).Observe(duration.Seconds())
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime/trace"
 	"sync"
 	"time"
 
@@ -85,10 +86,18 @@ func (t *Transport) readFrames(ctx context.Context, peer node.ID, c *connection)
 			return err
 		}
 		message.KeyEpoch = c.peerKeyEpoch
+		traceMessage("receive", peer, message)
 		t.config.Metrics.AddCounter("transport_received_bytes", uint64(len(message.Payload)))
 		if err := t.receiver.DeliverMessage(ctx, peer, message); err != nil {
 			return err
 		}
+	}
+}
+
+// traceMessage adds a log event to a running execution trace.
+func traceMessage(category string, peer node.ID, message node.Message) {
+	if trace.IsEnabled() {
+		trace.Logf(context.Background(), category, "%s kind %d bytes %d", peer, message.Kind, len(message.Payload))
 	}
 }
 

@@ -139,6 +139,7 @@ func (t *Transport) Send(to node.ID, message node.Message) {
 			"peer", to.String(), "kind", message.Kind, "payload_bytes", len(message.Payload))
 		return
 	}
+	traceMessage("send", to, message)
 	if selected := peerLink.selectConnection(peerLink.selectLane(message)); selected == nil {
 		t.config.Metrics.AddCounter("transport_disconnected_drops", 1)
 	} else if !selected.queue.push(message) {
