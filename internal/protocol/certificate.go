@@ -80,6 +80,12 @@ func (n *Network) SignAsMatcher(key *signature.PrivateKey, signer int, batch uin
 	return MatcherSignature{uint8(signer), key.Sign(bindEpoch(digest, n.MatcherAt(signer, batch).Epoch))}
 }
 
+// DescribeSignature returns the key and the message of signed, a signature of digest as of batch. Its signer must exist.
+func (n *Network) DescribeSignature(batch uint64, digest Hash, signed MatcherSignature) signature.Item {
+	matcher := n.MatcherAt(int(signed.Signer), batch)
+	return signature.Item{Key: matcher.Key, Digest: bindEpoch(digest, matcher.Epoch), Signature: signed.Signature}
+}
+
 // VerifySignatures returns an error unless each of signatures is a valid
 // signature of digest as of batch, and their signers are strictly increasing.
 func (n *Network) VerifySignatures(batch uint64, digest Hash, signatures ...MatcherSignature) error {
@@ -91,8 +97,7 @@ func (n *Network) VerifySignatures(batch uint64, digest Hash, signatures ...Matc
 		if i > 0 && signed.Signer <= signatures[i-1].Signer {
 			return fmt.Errorf("signer %d follows signer %d, expected distinct increasing signers", signed.Signer, signatures[i-1].Signer)
 		}
-		matcher := n.MatcherAt(int(signed.Signer), batch)
-		items = append(items, signature.Item{Key: matcher.Key, Digest: bindEpoch(digest, matcher.Epoch), Signature: signed.Signature})
+		items = append(items, n.DescribeSignature(batch, digest, signed))
 	}
 	verdicts := signature.VerifyBatch(items)
 	index := slices.Index(verdicts, false)

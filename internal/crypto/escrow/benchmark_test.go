@@ -1,6 +1,7 @@
 package escrow_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -85,26 +86,37 @@ func BenchmarkOpenCompact(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*envelopeCount), "ns/envelope")
 }
 
+// BenchmarkSubkeys serves 40 traders, on connections of one trader or of twenty.
 func BenchmarkSubkeys(b *testing.B) {
+	const traderCount = 40
 	network := protocoltest.NewFixtureNetwork()
-	request, keyring, nodeKey := &newCollector(network, 1).Request, escrowtest.NewKeyring(network, testEpoch, 0), protocoltest.DeriveKey("matcher", 0)
-	b.Run("grant", func(b *testing.B) {
-		for b.Loop() {
-			keyring.GrantSubkeys(network, nodeKey, 1, request)
+	requesters := listRequesters(traderCount)
+	for _, groupSize := range []int{1, 20} {
+		newCollectors := func() (collectors []*escrow.Collector) {
+			for group := range slices.Chunk(requesters, groupSize) {
+				collectors = append(collectors, escrow.NewCollectors(network, testEpoch, [32]byte{5: byte(group[0].Trader)}, group...)...)
+			}
+			return collectors
 		}
-	})
-	var responses []*escrow.SubkeyResponse
-	for matcher := range network.Quorum() {
-		responses = append(responses, grantSubkeys(network, matcher, testEpoch, request))
-	}
-	b.Run("collect", func(b *testing.B) {
-		for b.Loop() {
-			collector := newCollector(network, 1)
-			for _, response := range responses {
-				if err := collector.Add(network, 1, response); err != nil {
-					b.Fatal(err)
+		requests, keyring, nodeKey := listRequests(newCollectors()), escrowtest.NewKeyring(network, testEpoch, 0), protocoltest.DeriveKey("matcher", 0)
+		b.Run(fmt.Sprint("grant/", groupSize), func(b *testing.B) {
+			for b.Loop() {
+				keyring.GrantSubkeys(network, nodeKey, 1, requests...)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*traderCount), "ns/trader")
+		})
+		deliveries := listDeliveries(network, newCollectors())
+		b.Run(fmt.Sprint("collect/", groupSize), func(b *testing.B) {
+			for b.Loop() {
+				collectors := newCollectors()
+				for i := range deliveries {
+					deliveries[i].Collector = collectors[i/len(network.Matchers)]
+				}
+				for frame := range slices.Chunk(deliveries, groupSize*len(network.Matchers)) {
+					escrow.AddResponses(network, 1, frame)
 				}
 			}
-		}
-	})
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*traderCount), "ns/trader")
+		})
+	}
 }

@@ -36,8 +36,10 @@ func ListSets(network *protocol.Network) []Set {
 }
 
 // ListHeldSetIndexes returns the increasing indexes of the sets that matcher holds.
-func ListHeldSetIndexes(network *protocol.Network, matcher int) (setIndexes []int) {
-	for index, set := range ListSets(network) {
+func ListHeldSetIndexes(network *protocol.Network, matcher int) []int {
+	sets := ListSets(network)
+	setIndexes := make([]int, 0, len(sets))
+	for index, set := range sets {
 		if set.IsHeldBy(matcher) {
 			setIndexes = append(setIndexes, index)
 		}

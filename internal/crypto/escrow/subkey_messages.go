@@ -102,6 +102,10 @@ func (r *SubkeyResponse) computeDigest(network *protocol.Network) protocol.Hash 
 	return network.Digest(protocol.DomainEscrowResponse, r.RequestDigest[:], []byte{r.Matcher}, r.EncryptedKeys)
 }
 
+func (r *SubkeyResponse) getSignature() protocol.MatcherSignature {
+	return protocol.MatcherSignature{Signer: r.Matcher, Signature: r.Signature}
+}
+
 // Append appends the canonical bytes of r.
 func (r *SubkeyResponse) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, subkeyMessageVersion), uint32(r.Trader))
@@ -134,16 +138,30 @@ func DecodeSubkeyResponses(data []byte) ([]SubkeyResponse, error) {
 	return responses, nil
 }
 
-// GrantSubkeys answers request, whose epoch, signature and registration the caller has checked.
-// nodeKey is the matcher's key as of batch.
-func (k *Keyring) GrantSubkeys(network *protocol.Network, nodeKey *signature.PrivateKey, batch uint64, request *SubkeyRequest) SubkeyResponse {
-	response := SubkeyResponse{Trader: request.Trader, RequestDigest: request.Digest(network), Matcher: uint8(k.matcher)}
-	encrypted, err := EncryptKeys(request.Recipient, response.RequestDigest, DeriveSubkeys(network, k.epoch, k.masterKeys, request.Trader, request.Key))
-	if err != nil {
-		response.Status = SubkeysInvalidRequest
-		return response
+// GrantSubkeys answers requests, whose epoch, signature and registration the caller has checked. nodeKey is the
+// matcher's key as of batch. Each costs less among others, and least among those with the same recipient.
+func (k *Keyring) GrantSubkeys(network *protocol.Network, nodeKey *signature.PrivateKey, batch uint64, requests ...SubkeyRequest) []SubkeyResponse {
+	recipients := make([]RecipientKey, len(requests))
+	for i := range requests {
+		recipients[i] = requests[i].Recipient
 	}
-	response.EncryptedKeys = encrypted
-	response.Signature = network.SignAsMatcher(nodeKey, k.matcher, batch, response.computeDigest(network)).Signature
-	return response
+	sender := newEncrypter(recipients...)
+	responses, signed := make([]SubkeyResponse, len(requests)), make([]signature.Request, len(requests))
+	for i := range requests {
+		request, response := &requests[i], &responses[i]
+		*response = SubkeyResponse{Trader: request.Trader, RequestDigest: request.Digest(network), Matcher: uint8(k.matcher)}
+		subkeys := DeriveSubkeys(network, k.epoch, k.masterKeys, request.Trader, request.Key)
+		var err error
+		response.EncryptedKeys, err = sender.encryptKeys(request.Recipient, response.RequestDigest, subkeys)
+		if err != nil {
+			response.Status = SubkeysInvalidRequest
+		}
+		signed[i] = signature.Request{Key: nodeKey, Digest: network.DescribeSignature(batch, response.computeDigest(network), response.getSignature()).Digest}
+	}
+	for i, created := range signature.SignBatch(signed) {
+		if responses[i].Status == SubkeysGranted {
+			responses[i].Signature = created
+		}
+	}
+	return responses
 }

@@ -39,6 +39,8 @@ type route struct {
 	hasResponded []bool
 	// missingCount is the number of responses until the request is no longer outstanding.
 	missingCount int
+	// heldResponses wait while the request is outstanding. The client needs a quorum, and decrypts it fastest from one frame.
+	heldResponses []byte
 }
 
 type queuedRequest struct {
@@ -167,27 +169,31 @@ func (r *Relay) sendRequests(requests []queuedRequest, items []signature.Item, i
 func (r *Relay) refuseRequest(request *queuedRequest, digest protocol.Hash) {
 	r.outstandingCount--
 	for matcher := range r.network.Matchers {
-		r.addResponse(request.session, &escrow.SubkeyResponse{
-			Trader: request.Trader, RequestDigest: digest, Matcher: uint8(matcher), Status: escrow.SubkeysInvalidRequest,
-		})
+		refusal := escrow.SubkeyResponse{Trader: request.Trader, RequestDigest: digest, Matcher: uint8(matcher), Status: escrow.SubkeysInvalidRequest}
+		r.addResponses(request.session, refusal.Append(nil))
 	}
 }
 
+// countResponses releases the held responses of target, unless it is still outstanding after count more.
 func (r *Relay) countResponses(target *route, count int) {
-	if target.missingCount == 0 {
-		return
-	}
-	target.missingCount -= count
-	if target.missingCount == 0 {
+	if target.missingCount > 0 {
+		target.missingCount -= count
+		if target.missingCount > 0 {
+			return
+		}
 		r.outstandingCount--
 	}
+	if target.heldResponses != nil {
+		r.addResponses(target.session, target.heldResponses)
+		target.heldResponses = nil
+	}
 }
 
-func (r *Relay) addResponse(recipient *session.Session, response *escrow.SubkeyResponse) {
+func (r *Relay) addResponses(recipient *session.Session, encoded []byte) {
 	if r.responses[recipient] == nil {
 		r.recipients = append(r.recipients, recipient)
 	}
-	r.responses[recipient] = response.Append(r.responses[recipient])
+	r.responses[recipient] = append(r.responses[recipient], encoded...)
 }
 
 // HandleResponses takes the payload of a node.KindSubkeyResponses message.
@@ -208,8 +214,8 @@ func (r *Relay) HandleResponses(matcher int, payload []byte) {
 			// The client repeated the request before this answer, and repeats it again if it must.
 			delete(r.isQueued, target.queuedRequest)
 		}
+		target.heldResponses = responses[i].Append(target.heldResponses)
 		r.countResponses(target, 1)
-		r.addResponse(target.session, &responses[i])
 	}
 	r.scheduleFlush()
 }

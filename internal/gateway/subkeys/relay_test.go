@@ -36,10 +36,29 @@ func TestEachMatcherAnswersARequestOnce(t *testing.T) {
 	relay.HandleResponses(0, slices.Concat(encodeResponse(own, 1), encodeResponse(foreign, 0), encodeResponse(own, 0), encodeResponse(own, 0)))
 	relay.HandleResponses(1, encodeResponse(own, 1))
 	h.RunFor(flushInterval)
-	var frame kiwarav1.ServerFrame
-	require.NoError(t, frame.UnmarshalVT(connection.Frame))
-	require.Len(t, frame.Messages, 1)
-	require.Equal(t, slices.Concat(encodeResponse(own, 0), encodeResponse(own, 1)), frame.Messages[0].GetSubkeyResponses().Responses)
+	require.Empty(t, connection.Frame, "responses below a quorum wait")
+	requireFrame := func(expected ...[]byte) {
+		var frame kiwarav1.ServerFrame
+		require.NoError(t, frame.UnmarshalVT(connection.Frame))
+		require.Len(t, frame.Messages, 1)
+		require.Equal(t, slices.Concat(expected...), frame.Messages[0].GetSubkeyResponses().Responses)
+		connection.Frame = nil
+	}
+	h.RunFor(outstandingTimeout)
+	requireFrame(encodeResponse(own, 0), encodeResponse(own, 1))
+
+	relay.ForwardRequests(client, 0, own.Append(nil))
+	h.RunFor(flushInterval + nodetest.WorkDuration)
+	var quorum [][]byte
+	for matcher := range network.Quorum() {
+		quorum = append(quorum, encodeResponse(own, uint8(matcher)))
+		relay.HandleResponses(matcher, quorum[matcher])
+		h.RunFor(flushInterval)
+	}
+	requireFrame(quorum...)
+	relay.HandleResponses(network.Quorum(), encodeResponse(own, uint8(network.Quorum())))
+	h.RunFor(flushInterval)
+	requireFrame(encodeResponse(own, uint8(network.Quorum())))
 }
 
 func signRequest(network *protocol.Network, trader protocol.TraderID, epoch uint32) escrow.SubkeyRequest {

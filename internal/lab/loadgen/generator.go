@@ -36,7 +36,7 @@ const (
 	maxConcurrentDials = 32
 	setupPollInterval  = 50 * time.Millisecond
 	dialTimeout        = time.Minute
-	// setupTimePerTrader is four times what a matcher takes to answer a subkey request.
+	// setupTimePerTrader is the CPU time of all nodes and a client for one trader's subkeys, on a slow core.
 	setupTimePerTrader = time.Millisecond
 	// One in connectionsPerSlowSetup connections may start the load before its setup is complete.
 	connectionsPerSlowSetup = 100

@@ -38,7 +38,7 @@ func (f *keyFetcher) requestKeys(matcher int, references []escrow.KeyReference) 
 	if f.recipient == nil {
 		var secret [32]byte
 		f.Environment.FillRandom(secret[:])
-		f.recipient = new(escrow.NewRecipient(secret))
+		f.recipient = escrow.NewRecipient(secret)
 	}
 	request.Recipient = f.recipient.PublicKey()
 	request.Signature = f.Key.Sign(request.Digest(f.Network))

@@ -156,16 +156,23 @@ func (s *SubkeyService) answerRequests(jobs []subkeyJob, batch uint64) (response
 	items := make([]signature.Item, len(jobs))
 	for i := range jobs {
 		request := &jobs[i].request
-		items[i] = signature.Item{Key: request.Key, Digest: request.Digest(s.config.Network), Signature: request.Signature}
+		items[i] = signature.Item{Key: request.Key, Digest: request.Digest(s.config.Network), Signature: request.Signature, IsKeyRare: true}
 	}
+	// valid holds consecutive requests of one keyring.
+	var valid []escrow.SubkeyRequest
 	for i, isValid := range signature.VerifyBatch(items) {
-		if !isValid {
+		if isValid {
+			valid = append(valid, jobs[i].request)
+		} else {
 			responses = s.appendRefusal(responses, &jobs[i].request, escrow.SubkeysInvalidRequest)
-			continue
 		}
-		response := jobs[i].keyring.GrantSubkeys(s.config.Network, s.config.Key, batch, &jobs[i].request)
-		responses = response.Append(responses)
-		s.config.Environment.Metrics().AddCounter("served_subkey_requests", 1)
+		if len(valid) > 0 && (i+1 == len(jobs) || jobs[i+1].keyring != jobs[i].keyring) {
+			for _, response := range jobs[i].keyring.GrantSubkeys(s.config.Network, s.config.Key, batch, valid...) {
+				responses = response.Append(responses)
+			}
+			s.config.Environment.Metrics().AddCounter("served_subkey_requests", uint64(len(valid)))
+			valid = valid[:0]
+		}
 	}
 	return responses
 }

@@ -25,8 +25,8 @@ const (
 	headerRefreshAge = maxHeaderAge / 2
 	// headerRetryInterval spaces the requests for a newer header during an outage.
 	headerRetryInterval = 5 * time.Second
-	// previousEpochBatches is half of the time for which the matchers still admit the previous epoch.
-	previousEpochBatches = 150
+	// previousEpochBatches leaves an envelope 50 of the 300 batches for which the matchers still admit the previous epoch.
+	previousEpochBatches = 250
 	// maxStandbyLeadBatches is how far a cut usually is ahead of the settlement stream.
 	maxStandbyLeadBatches = 2
 )

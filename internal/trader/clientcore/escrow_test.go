@@ -40,7 +40,7 @@ func (h *harness) grantSubkeys(matchers ...int) {
 				if matcher < 2 {
 					keyring = escrow.NewKeyring(testNetwork, request.Epoch, matcher, make([]escrow.Key, len(escrow.ListHeldSetIndexes(testNetwork, matcher))))
 				}
-				response := keyring.GrantSubkeys(testNetwork, protocoltest.DeriveKey("matcher", matcher), startBatch, &request)
+				response := keyring.GrantSubkeys(testNetwork, protocoltest.DeriveKey("matcher", matcher), startBatch, request)[0]
 				encoded = response.Append(encoded)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -88,11 +89,14 @@ func (r *roster) authenticate(target *link, view *chainView, challenge protocol.
 	gatewayKey := view.network.GetGateway(target.gateway).Key
 	for ids := range slices.Chunk(r.listAcceptedIDs(), kiwarav1.MaxCredentials) {
 		request := &kiwarav1.Authenticate{ImmediateAcknowledgments: needsImmediateAcknowledgments}
-		for _, id := range ids {
+		signed := make([]signature.Request, len(ids))
+		for i, id := range ids {
 			trader := r.findTrader(protocol.TraderID(id))
-			key := trader.Key.PublicKey()
-			signed := trader.Key.Sign(protocol.AuthenticationDigest(view.network, gatewayKey, challenge, trader.ID, key))
-			request.Credentials = append(request.Credentials, &kiwarav1.Credential{Trader: id, Key: key[:], Signature: signed[:]})
+			signed[i] = signature.Request{Key: trader.Key, Digest: protocol.AuthenticationDigest(view.network, gatewayKey, challenge, trader.ID, trader.Key.PublicKey())}
+		}
+		for i, created := range signature.SignBatch(signed) {
+			key := signed[i].Key.PublicKey()
+			request.Credentials = append(request.Credentials, &kiwarav1.Credential{Trader: ids[i], Key: key[:], Signature: created[:]})
 		}
 		target.sendMessage(&kiwarav1.ClientMessage{MinBatch: view.settledBatch, Body: &kiwarav1.ClientMessage_Authenticate{Authenticate: request}})
 	}

@@ -14,7 +14,9 @@ const (
 	// maxPrefetchCount bounds the pending requests of traders that have no envelope waiting.
 	maxPrefetchCount = 64
 	// maxRenewalDelay spreads the requests that follow a change of epoch, while the previous one is still admitted.
-	maxRenewalDelay = 10 * time.Second
+	maxRenewalDelay = 40 * time.Second
+	// renewalBatches are left for a renewal before the client stops using the previous epoch.
+	renewalBatches = 50
 )
 
 var subkeyBackoff = backoff.Policy{Initial: 500 * time.Millisecond, Max: 2 * time.Second}
@@ -26,7 +28,8 @@ var errNoSubkeys = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "too few 
 
 // subkeyFetch is one trader's pending request.
 type subkeyFetch struct {
-	trader    *traderState
+	trader *traderState
+	// collector is nil until the request is first sent.
 	collector *escrow.Collector
 	sendCount int
 	retryAt   time.Time
@@ -64,6 +67,8 @@ func (f *subkeyFetcher) checkTrader(trader *traderState, now time.Time) error {
 			header.Batch, f.view.computeHeaderAge(header, now).Round(time.Second), maxHeaderAge)
 	}
 	f.followEpoch(now)
+	// The other traders' requests cost least together with this one.
+	f.prefetchAt = time.Time{}
 	f.startFetch(trader)
 	return trader.fetch.err
 }
@@ -77,7 +82,8 @@ func (f *subkeyFetcher) followEpoch(now time.Time) {
 		fetch.trader.fetch = nil
 	}
 	if f.epoch != 0 && f.view.header.Epoch != 0 {
-		f.prefetchAt = now.Add(f.clock.drawDuration(0, min(maxRenewalDelay, previousEpochBatches/3*f.view.getBatchInterval())))
+		spareBatches := max(int64(f.view.previousHeader.Batch+previousEpochBatches-renewalBatches)-int64(f.view.cutBatch), 0)
+		f.prefetchAt = now.Add(f.clock.drawDuration(0, min(maxRenewalDelay, time.Duration(spareBatches)*f.view.getBatchInterval())))
 	}
 	f.epoch, f.fetches, f.prefetchIndex = f.view.header.Epoch, nil, 0
 }
@@ -86,10 +92,25 @@ func (f *subkeyFetcher) startFetch(trader *traderState) {
 	if trader.fetch != nil {
 		return
 	}
+	trader.fetch = &subkeyFetch{trader: trader, err: errNoSubkeys}
+	f.fetches = append(f.fetches, trader.fetch)
+}
+
+// signRequests gives the new fetches, which are the last ones, their collectors.
+func (f *subkeyFetcher) signRequests() {
+	firstIndex := slices.IndexFunc(f.fetches, func(fetch *subkeyFetch) bool { return fetch.collector == nil })
+	if firstIndex < 0 {
+		return
+	}
+	var requesters []escrow.Requester
+	for _, fetch := range f.fetches[firstIndex:] {
+		requesters = append(requesters, escrow.Requester{Trader: fetch.trader.ID, Key: fetch.trader.Key})
+	}
 	var secret [32]byte
 	f.clock.FillRandom(secret[:])
-	trader.fetch = &subkeyFetch{trader: trader, collector: escrow.NewCollector(f.view.network, f.epoch, trader.ID, trader.Key, secret), err: errNoSubkeys}
-	f.fetches = append(f.fetches, trader.fetch)
+	for i, collector := range escrow.NewCollectors(f.view.network, f.epoch, secret, requesters...) {
+		f.fetches[firstIndex+i].collector = collector
+	}
 }
 
 // sendRequests starts further prefetches, and sends the requests that are due.
@@ -103,6 +124,7 @@ func (f *subkeyFetcher) sendRequests(now time.Time) {
 			f.startFetch(trader)
 		}
 	}
+	f.signRequests()
 	var encoded []byte
 	for _, fetch := range f.fetches {
 		if !now.Before(fetch.retryAt) {
@@ -130,15 +152,21 @@ func (f *subkeyFetcher) addResponses(encoded []byte) (hasNewSubkeys bool, err er
 	if err != nil {
 		return false, fmt.Errorf("subkey responses: %w", err)
 	}
+	var deliveries []escrow.Delivery
+	var fetches []*subkeyFetch
 	for i := range responses {
 		trader := f.roster.findTrader(responses[i].Trader)
-		if trader == nil || trader.fetch == nil || responses[i].RequestDigest != trader.fetch.collector.RequestDigest {
-			continue
+		if trader != nil && trader.fetch != nil && trader.fetch.collector != nil && responses[i].RequestDigest == trader.fetch.collector.RequestDigest {
+			deliveries = append(deliveries, escrow.Delivery{Collector: trader.fetch.collector, Response: &responses[i]})
+			fetches = append(fetches, trader.fetch)
 		}
-		if err := trader.fetch.collector.Add(f.view.network, f.view.header.Batch, &responses[i]); err != nil {
-			trader.fetch.err = newError(errNoSubkeys.Code, "%s: %v", errNoSubkeys.Message, err)
-		} else if subkeys := trader.fetch.collector.GetSubkeys(); subkeys != nil {
-			trader.subkeys, trader.fetch, hasNewSubkeys = subkeys, nil, true
+	}
+	escrow.AddResponses(f.view.network, f.view.header.Batch, deliveries)
+	for i, fetch := range fetches {
+		if subkeys := fetch.collector.GetSubkeys(); subkeys != nil {
+			fetch.trader.subkeys, fetch.trader.fetch, hasNewSubkeys = subkeys, nil, true
+		} else if deliveries[i].Err != nil {
+			fetch.err = newError(errNoSubkeys.Code, "%s: %v", errNoSubkeys.Message, deliveries[i].Err)
 		}
 	}
 	return hasNewSubkeys, nil

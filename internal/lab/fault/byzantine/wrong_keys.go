@@ -44,7 +44,7 @@ func (m *Matcher) answerKeyRequest(from node.ID, message node.Message) bool {
 		var responses []byte
 		for _, request := range requests {
 			zeroKeys := make([]escrow.Key, len(escrow.ListHeldSetIndexes(m.network, m.config.Index)))
-			response := escrow.NewKeyring(m.network, request.Epoch, m.config.Index, zeroKeys).GrantSubkeys(m.network, m.config.Key, m.Status().Batch, &request)
+			response := escrow.NewKeyring(m.network, request.Epoch, m.config.Index, zeroKeys).GrantSubkeys(m.network, m.config.Key, m.Status().Batch, request)[0]
 			responses = response.Append(responses)
 			m.countLie("forged_subkeys")
 		}

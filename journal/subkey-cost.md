@@ -1,0 +1,40 @@
+# The cost of a trader's subkeys
+
+## Problem
+
+`million_traders` was still connecting after nine minutes. A response cost each of seven matchers 140 µs, and a client 550 µs for five, so a million traders
+needed 1,600 core-seconds, and 140 s of each matcher's one thread. A new epoch repeats that within 60 s. Nearly all of it was X25519: `crypto/hpke` runs the ladder twice per message on each side.
+
+## Options
+
+| Option | µs per trader, all parties, with 1 and 20 traders per connection | |
+|---|---|---|
+| More threads | 1,600 | Takes the cores from clearing, and the total stays |
+| A new response for a group of traders, with one signature | 1,600 and 150, estimated | A second format beside the one that 0.5.0 needs, and no gain for a retail client or an old one |
+| A static X25519 key per matcher and epoch, without a signature | 500 and 80, estimated | The same, and the keys need announcing and erasing |
+| The same bytes, computed in batches | 350 and 180 | Chosen |
+
+## What changed
+
+- **X25519 on vector lanes.** The ladder uses the field arithmetic of signature verification. One secret multiplies eight points in 48 µs with IFMA, and in 125 with AVX2; the library takes 50 per point.
+- **One ephemeral key per task** of up to 32 responses, and **one recipient key per client** for the requests that it signs together. Each side then multiplies once per distinct peer key.
+- **Signatures are made and verified in batches,** and the traders' keys stay out of the key cache.
+- **The gateway holds responses until five have arrived,** so the client fills its lanes from one frame.
+- **A renewal is spread over 40 s instead of 10.** The Go SDK uses the previous epoch for 250 of its 300 batches instead of 150.
+
+`BenchmarkSubkeys` on a busy Zen 5, per trader. A matcher also verifies the request, for about 6 µs.
+
+| Traders per connection | A matcher | A client |
+|---|---|---|
+| Before | 140 | 550 |
+| 1 | 19 | 171 |
+| 20 | 11 | 53 |
+
+## Why a shared ephemeral key is safe
+
+RFC 9180 forbids reusing it, because equal `info` would then repeat the AEAD key and nonce for different plaintexts. Here `info` is the request's digest, which covers the epoch, the trader,
+its key and the recipient, and so determines the plaintext. Equal digests give equal ciphertexts, and different ones independent keys.
+Across recipients, the key derivation includes the recipient's key, so a recipient that chooses a key related to another's, or equal to it, learns nothing without that secret.
+That is the usual reuse of randomness in multi-recipient DHIES. The clamped secret is discarded after the task, and a recipient of small order is refused as before.
+
+`crypto/hpke` cannot share a key, so `escrow` has the key schedule, in 40 lines. Tests open its messages with `crypto/hpke`, and the reverse.
