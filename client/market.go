@@ -10,14 +10,22 @@ import (
 
 // GetDepth returns every price level of instrument at one batch. GetMarket has the best ten, at a far lower cost.
 func (c *Client) GetDepth(ctx context.Context, instrument InstrumentID) (*kiwarav1.Depth, error) {
+	return c.readDepth(ctx, instrument, nil, false)
+}
+
+// readDepth reads at readBatch, unless that is nil.
+func (c *Client) readDepth(ctx context.Context, instrument InstrumentID, readBatch *uint64, needsState bool) (*kiwarav1.Depth, error) {
 	return clientconn.Pager[kiwarav1.Depth]{
 		BuildRequest: func(previous *kiwarav1.Depth, batch *uint64) *kiwarav1.ClientMessage {
-			request := &kiwarav1.GetDepth{Instrument: uint32(instrument), Offset: previous.GetNextOffset(), Limit: clientconn.PageLimit, Batch: batch}
+			request := &kiwarav1.GetDepth{
+				Instrument: uint32(instrument), Offset: previous.GetNextOffset(), Limit: clientconn.PageLimit, Batch: cmp.Or(batch, readBatch), MarketState: needsState,
+			}
 			return &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetDepth{GetDepth: request}}
 		},
 		GetPage: (*kiwarav1.ServerMessage).GetDepth,
 		AppendPage: func(whole, page *kiwarav1.Depth) (uint64, bool) {
 			whole.Batch, whole.Bids, whole.Asks = page.Batch, append(whole.Bids, page.Bids...), append(whole.Asks, page.Asks...)
+			whole.Market = cmp.Or(whole.Market, page.Market)
 			return page.Batch, page.NextOffset != nil
 		},
 	}.ReadAll(ctx, c.connection)

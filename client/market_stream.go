@@ -30,14 +30,20 @@ type MarketQuery struct {
 // change: its stream is suspended and later resumed. An error ends the sequence.
 func (c *Client) WatchMarkets(ctx context.Context, query MarketQuery) iter.Seq2[*kiwarav1.SettledBatch, error] {
 	return func(yield func(*kiwarav1.SettledBatch, error) bool) {
-		// The core advances request.AfterBatch, so the same request resumes a suspended stream.
 		request := &kiwarav1.Subscribe{
 			Instruments: convertAll[uint32](query.Instruments), Tickers: query.Tickers,
 			EveryBatch: query.EveryBatch, AfterBatch: query.AfterBatch,
 		}
+		c.watchStream(ctx, request, cmp.Or(query.BufferBatches, defaultBufferBatches))(yield)
+	}
+}
+
+// watchStream returns a sequence for one use. The core advances request.AfterBatch, so the same request resumes a suspended stream.
+func (c *Client) watchStream(ctx context.Context, request *kiwarav1.Subscribe, bufferBatches uint16) iter.Seq2[*kiwarav1.SettledBatch, error] {
+	return func(yield func(*kiwarav1.SettledBatch, error) bool) {
 		for isSuspended := true; isSuspended; {
 			var err error
-			batches := make(chan *kiwarav1.SettledBatch, cmp.Or(query.BufferBatches, defaultBufferBatches))
+			batches := make(chan *kiwarav1.SettledBatch, bufferBatches)
 			if isSuspended, err = c.followStream(ctx, request, batches, yield); err != nil {
 				yield(nil, err)
 			}

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/auth"
+	"kiwara.example/kiwara/internal/gateway/books"
 	"kiwara.example/kiwara/internal/gateway/budget"
 	"kiwara.example/kiwara/internal/gateway/continuity"
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/gateway/query"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/gateway/stream"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -39,6 +41,7 @@ type readPath struct {
 	ledger        *ledgerclient.Reader
 	authenticator *auth.Authenticator
 	publisher     *stream.Publisher
+	books         *books.Publisher
 	queries       *query.Service
 	continuity    *continuity.Checker
 	recent        recentBatches
@@ -58,6 +61,7 @@ func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1
 	r.authenticator = auth.New(loop, config.Network, config.Key.PublicKey(), r.ledger, scheduler)
 	r.continuity = continuity.New(loop, config.Network, r.ledger, scheduler)
 	r.publisher = stream.NewPublisher(loop, config.Network, r.ledger, scheduler, r.handlePublication)
+	r.books = books.NewPublisher(loop, config.Network, r.ledger, scheduler)
 	r.queries = query.NewService(loop, r.ledger, scheduler, func() *kiwarav1.NetworkStatus {
 		status := describeNetwork()
 		if shard := r.getState().unreachableShard; shard >= 0 {
@@ -106,10 +110,30 @@ func (r *readPath) handlePublication(batch *ledgerclient.Batch) {
 		recent.recordSettlement(batch, r.loop.Now())
 		node.ObserveSince(r.loop, "acknowledgment_to_publication", recent.cutAt)
 	}
+	r.books.HandlePublication(batch)
 	r.authenticator.ApplyRevocations(batch.Number(), batch.Summary.Revocations)
 	r.authenticator.ObserveBatch(batch.Number(), batch.Summary.ChangesCatalog)
 	if batch.Summary.ChangesCatalog {
 		r.queries.HandleCatalogChange(batch.Number())
 	}
 	r.updateState()
+}
+
+// openStream replaces the stream that requestID names, whichever publisher has it.
+func (r *readPath) openStream(client *session.Session, requestID uint64, request *kiwarav1.Subscribe) {
+	r.closeStream(client, requestID)
+	if request.GetBooks() {
+		r.books.OpenStream(client, requestID, request)
+	} else {
+		r.publisher.OpenStream(client, requestID, request)
+	}
+}
+
+func (r *readPath) closeStream(client *session.Session, requestID uint64) {
+	r.publisher.CloseStream(client, requestID)
+	r.books.CloseStream(client, requestID)
+}
+
+func (r *readPath) hasStreams(client *session.Session) bool {
+	return r.publisher.HasStreams(client) || r.books.HasStreams(client)
 }

@@ -296,10 +296,10 @@ func (s *Session) handleReadRequest(message *kiwarav1.ClientMessage) {
 		reads.authenticator.AuthenticateSession(s.Session, message, s.gateway.ingest.GetLatestCut().Batch, func() { s.loop.Post(s.resumeInput) })
 	case *kiwarav1.ClientMessage_Subscribe:
 		s.SetStandby(false) // An earlier Unsubscribe may have been handled meanwhile.
-		reads.publisher.OpenStream(s.Session, message.RequestId, body.Subscribe)
+		reads.openStream(s.Session, message.RequestId, body.Subscribe)
 	case *kiwarav1.ClientMessage_Unsubscribe:
-		reads.publisher.CloseStream(s.Session, message.RequestId)
-		s.SetStandby(!reads.publisher.HasStreams(s.Session))
+		reads.closeStream(s.Session, message.RequestId)
+		s.SetStandby(!reads.hasStreams(s.Session))
 	default:
 		reads.queries.StartQuery(s.Session, message)
 	}

@@ -49,5 +49,5 @@ func (r *Reader) listAssignmentShards(replica node.ID) (shards []int) {
 }
 
 func readsState(query *ledgerrpc.Query) bool {
-	return !query.Kind.IsHistory() && query.Kind != ledgerrpc.QueryBalanceProof
+	return !query.Kind.IsHistory() && query.Kind != ledgerrpc.QueryBalanceProof && query.Kind != ledgerrpc.QueryLevelChanges
 }

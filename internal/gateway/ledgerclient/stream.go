@@ -31,6 +31,8 @@ type Batch struct {
 	// filter at FilterVersion and has stayed in it. A HistoryPage sets neither.
 	Summary       ledgerrpc.Summary
 	FilterVersion uint64
+	// Books is set only for book streams.
+	Books *BookChanges
 }
 
 // Number returns the batch number.

@@ -19,6 +19,8 @@ const (
 // subscriber holds the filter that the Reader's subscriptions carry.
 type subscriber struct {
 	filter ledgerrpc.Filter
+	// bookInstruments extends filter.
+	bookInstruments ledgerrpc.IDSet
 	// filterVersion rises with each change. Its first value is random, which identifies
 	// the excerpts that were selected for an earlier process.
 	firstFilterVersion, filterVersion uint64
@@ -40,6 +42,14 @@ func (r *Reader) UpdateFilter(update func(*ledgerrpc.Filter) bool) uint64 {
 		r.sendFilter()
 	}
 	return r.filterVersion
+}
+
+// SetBookInstruments replaces a second set of instruments, which UpdateFilter leaves alone, and returns the resulting version.
+func (r *Reader) SetBookInstruments(instruments ledgerrpc.IDSet) uint64 {
+	return r.UpdateFilter(func(*ledgerrpc.Filter) bool {
+		r.bookInstruments = instruments
+		return true
+	})
 }
 
 func (r *Reader) sendFilter() {
@@ -95,6 +105,7 @@ func (r *Reader) sendSubscription(host node.ID, batch uint64, shards []int) {
 	subscription := ledgerrpc.Subscription{Batch: batch, Shards: shards}
 	if len(shards) > 0 {
 		subscription.FilterVersion, subscription.Filter = r.filterVersion, r.filter
+		subscription.Filter.Instruments = r.filter.Instruments.Unite(r.bookInstruments)
 	}
 	r.environment.Send(host, subscription.Message())
 }

@@ -54,6 +54,8 @@ type depthRead struct {
 	ranks    [2]int64
 	levels   ledgerrpc.Depth
 	endRanks [2]int64
+	// market is nil unless the request has asked for it.
+	market *kiwarav1.MarketUpdate
 }
 
 func (q *query) planDepth(request *kiwarav1.GetDepth) plan {
@@ -69,7 +71,12 @@ func (q *query) planDepth(request *kiwarav1.GetDepth) plan {
 			read.readNextLevels()
 			return
 		}
-		q.service.ledger.ReadMarket(q.batch, read.instrument, onRead(q, read.addBestLevels))
+		q.service.ledger.ReadMarket(q.batch, read.instrument, onRead(q, func(listing ledgerrpc.Listing) {
+			if request.MarketState && request.Offset == 0 {
+				read.market = records.ConvertMarketState(&listing)
+			}
+			read.addBestLevels(listing)
+		}))
 	}}
 }
 
@@ -122,7 +129,7 @@ func (r *depthRead) readNextLevels() {
 }
 
 func (r *depthRead) replyWithPage() {
-	page := &kiwarav1.Depth{Batch: r.batch}
+	page := &kiwarav1.Depth{Batch: r.batch, Market: r.market}
 	if r.endRanks != [2]int64{endRank, endRank} {
 		page.NextOffset = new(uint32(r.end))
 		if r.end > protocol.MaxDepthLevels {

@@ -172,7 +172,7 @@ func (e *Encoder) appendMarkets() {
 		if changed := e.view.markets[instrument]; changed != nil {
 			if e.includesItem(e.offset) {
 				appendFields(changed.encodeUpdate(instrument))
-				e.fragment.Cost += convertedByteCost * time.Duration(len(changed.records))
+				e.fragment.Cost += convertedByteCost * time.Duration(changed.countBytes())
 			}
 			e.offset += len(changed.records)
 		}

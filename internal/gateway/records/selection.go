@@ -147,7 +147,7 @@ func (m *Meter) MeasureSelection(selected *Selection) (ownCost, extraCost time.D
 	}
 	for _, instrument := range selected.Instruments {
 		if changed := m.view.markets[instrument]; changed != nil {
-			extraCost += marketByteCost * time.Duration(len(changed.records))
+			extraCost += marketByteCost * time.Duration(changed.countBytes())
 		}
 	}
 	if selected.Tickers {

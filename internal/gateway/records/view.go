@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -39,6 +40,8 @@ type traderSection struct {
 
 type market struct {
 	records []byte
+	// book is nil unless the batch was read for book streams.
+	book *ledgerrpc.LevelChanges
 	// once guards field, an element of SettledBatch.markets, and err.
 	once  sync.Once
 	field []byte
@@ -60,7 +63,7 @@ func NewView(batch *ledgerclient.Batch) (*View, error) {
 		sections := protocol.NewSliceReader(slice)
 		for sections.Next() {
 			if sections.Kind == protocol.SectionInstrument {
-				view.markets[protocol.InstrumentID(sections.ID)] = &market{records: sections.Records}
+				view.markets[protocol.InstrumentID(sections.ID)] = &market{records: sections.Records, book: findBookChanges(batch, protocol.InstrumentID(sections.ID))}
 			} else if sections.Kind.IsTraderHistory() {
 				view.addTraderSection(&sections.Section, shard, len(batch.Slices))
 			}
@@ -136,7 +139,7 @@ func (m *market) visitRecords(visit func(*protocol.Record)) error {
 
 func (m *market) encodeUpdate(instrument protocol.InstrumentID) ([]byte, error) {
 	m.once.Do(func() {
-		update := &kiwarav1.MarketUpdate{Instrument: uint32(instrument)}
+		update := &kiwarav1.MarketUpdate{Instrument: uint32(instrument), Book: convertBookChanges(m.book)}
 		m.err = m.visitRecords(func(record *protocol.Record) {
 			switch record.Kind {
 			case protocol.RecordMarketData:

@@ -45,7 +45,7 @@ func checkBatches(record *Record, report *Report) {
 	}
 	readsByBatch := map[uint64][]readRecord{}
 	for _, session := range record.sessions {
-		for _, read := range session.reads {
+		for _, read := range slices.Concat(session.reads, session.books) {
 			readsByBatch[read.batch] = append(readsByBatch[read.batch], read)
 		}
 	}

@@ -182,6 +182,9 @@ var mutations = []struct {
 	{"P3 sum", editSettled(client.RecordPosting, func(r *protocol.Record) { r.Posting.Delta *= 2 })},
 	{"P3 postings", editSettled(client.RecordPosting, func(r *protocol.Record) { r.Kind = client.RecordAccountCreated })},
 	{"P4 order", repeatStream},
+	{"P4 read", func(r *Record) {
+		r.sessions[0].books = []readRecord{{reply: convertBook(&client.Book{Bids: []client.Level{{Price: minPrice, Quantity: 1}}})}}
+	}},
 	{"P4 stale read", func(r *Record) { r.sessions[0].reads[0].seenBatch = r.sessions[0].reads[0].batch + 1 }},
 	{"P4 read", func(r *Record) { r.sessions[0].reads[0] = readRecord{reply: &kiwarav1.Balances{}} }},
 	{"P4 read", func(r *Record) { r.sessions[0].reads[0] = readRecord{reply: &client.Proof{}} }},

@@ -50,7 +50,8 @@ type sessionRecord struct {
 	envelopes       envelopeLog
 	// compactCounts has the number of admitted compact envelopes by batch.
 	compactCounts map[uint64]int
-	reads         []readRecord
+	// books has the versions of one streamed book.
+	reads, books []readRecord
 	// stream arrived during the run. replay and histories were read after the final restart, and went through hashRecords.
 	stream, replay []*client.Settlement
 	histories      map[client.TraderID][]*client.Settlement

@@ -179,6 +179,7 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 		group.Go(func() {
 			cancel(s.sendOperations(ctx, random, float64(r.options.Rate)/sessionCount, r.options.TraderCount))
 		})
+		group.Go(func() { cancel(s.watchBook(ctx)) })
 		group.Go(func() {
 			for i := 0; waitForDuration(ctx, readInterval); i++ {
 				if err := s.readState(ctx, s.traders[i%len(s.traders)].ID); err != nil && ctx.Err() == nil {

@@ -29,6 +29,9 @@ type read struct {
 // AnswerQuery answers any query but those of history. Later batches do not modify the
 // reply. It keeps query.Batch readable for the next page.
 func (s *State) AnswerQuery(query *ledgerrpc.Query) ledgerrpc.Reply {
+	if query.Kind == ledgerrpc.QueryLevelChanges {
+		return s.readLevelChanges(query)
+	}
 	if query.Batch > s.batch || s.batch-query.Batch > uint64(len(s.undoLogs)) || !slices.Contains(s.shards, query.Shard) {
 		return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable, Cost: readCost}
 	}

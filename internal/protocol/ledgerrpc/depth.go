@@ -29,7 +29,7 @@ func (d *Depth) appendLevels(buffer []byte) []byte {
 		buffer = codec.AppendCount(buffer, len(levels))
 		var previousRank int64
 		for _, level := range levels {
-			buffer = binary.AppendUvarint(binary.AppendVarint(buffer, level.Rank-previousRank), uint64(level.Quantity))
+			buffer = binary.AppendVarint(binary.AppendVarint(buffer, level.Rank-previousRank), level.Quantity)
 			previousRank = level.Rank
 		}
 	}
@@ -41,10 +41,30 @@ func readDepth(decoder *codec.Decoder) (depth Depth) {
 		var rank int64
 		depth[side] = codec.ReadList(decoder, func(decoder *codec.Decoder) RankedLevel {
 			rank += decoder.Varint()
-			return RankedLevel{rank, int64(decoder.Uvarint())}
+			return RankedLevel{rank, decoder.Varint()}
 		})
 	}
 	return depth
+}
+
+// MaxLevelChanges bounds the changes of orders from which a ledger node sums one LevelChanges.
+const MaxLevelChanges = 1 << 16
+
+// LevelChanges holds the lots that one batch has added to the levels of one book. They may be negative.
+type LevelChanges struct {
+	Batch      uint64
+	Instrument protocol.InstrumentID
+	// IsOmitted replaces Levels beyond MaxLevelChanges, or beyond MaxReplyRows in the whole reply.
+	IsOmitted bool
+	Levels    Depth
+}
+
+func (c *LevelChanges) appendChanges(buffer []byte) []byte {
+	return c.Levels.appendLevels(codec.AppendBool(appendUvarints(buffer, c.Batch, uint64(c.Instrument)), c.IsOmitted))
+}
+
+func readLevelChanges(decoder *codec.Decoder) LevelChanges {
+	return LevelChanges{decoder.Uvarint(), protocol.InstrumentID(decoder.Uvarint32()), decoder.Bool(), readDepth(decoder)}
 }
 
 // MergeLevels returns the first maxCount levels of the sum of two increasing lists, without those whose quantities cancel.

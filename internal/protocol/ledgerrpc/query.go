@@ -69,6 +69,9 @@ const (
 	QueryLevels
 	// QueryOutcomeList scans like QueryHistory for Trader, and returns a signed protocol.OutcomeList as the Proof.
 	QueryOutcomeList
+	// QueryLevelChanges returns the LevelChanges of Instruments on Shard and ExtraShards, in the last ScannedCount batches from FirstBatch to Batch.
+	// The earlier ones are no longer kept.
+	QueryLevelChanges
 )
 
 // IsHistory reports whether k reads the history rather than the state.
@@ -110,7 +113,7 @@ type Query struct {
 	FirstBatch   uint64
 	// NewestFirst scans the history from Batch down.
 	NewestFirst bool
-	// ExtraShards extends a history scan or a QueryLevels to shards that have the same hosts as Shard.
+	// ExtraShards extends a history scan or a read of levels to shards that have the same hosts as Shard.
 	ExtraShards []int
 	// AllInstruments extends a history scan to every instrument.
 	AllInstruments bool
@@ -263,6 +266,8 @@ type Reply struct {
 	TimeMS      int64
 	Proof       []byte
 	Levels      Depth
+	// LevelChanges is in no order.
+	LevelChanges []LevelChanges
 }
 
 // Message returns r as a message.
@@ -278,7 +283,7 @@ func (r *Reply) Message() node.Message {
 	payload = appendUvarints(codec.AppendBool(payload, r.HasMore), uint64(r.NextBalance.Account), uint64(r.NextBalance.Asset))
 	payload = appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost), r.NextOrderID, uint64(r.TimeMS))
 	payload = codec.AppendBytes(payload, r.Proof)
-	payload = r.Levels.appendLevels(payload)
+	payload = codec.AppendList(r.Levels.appendLevels(payload), r.LevelChanges, (*LevelChanges).appendChanges)
 	return node.Message{Kind: KindReply, Payload: payload}
 }
 
@@ -304,6 +309,7 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		TimeMS:       int64(decoder.Uvarint()),
 		Proof:        append([]byte(nil), decoder.Bytes(math.MaxInt)...),
 		Levels:       readDepth(decoder),
+		LevelChanges: codec.ReadList(decoder, readLevelChanges),
 	}
 	return reply, decoder.Finish()
 }

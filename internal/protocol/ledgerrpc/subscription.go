@@ -31,6 +31,29 @@ func (s *IDSet) contains(id uint32) bool {
 	return index < len(*s) && (*s)[index]>>(id%8)&1 == 1
 }
 
+// ListIDs returns the lowest ID of each bit that is set, in increasing order.
+func (s IDSet) ListIDs() (ids []uint32) {
+	for id := range uint32(8 * len(s)) {
+		if s.contains(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Unite returns the IDs of s and other. It modifies neither.
+func (s IDSet) Unite(other IDSet) IDSet {
+	if len(other) == 0 {
+		return s
+	}
+	united := make(IDSet, max(len(s), len(other)))
+	copy(united, s)
+	for index, bits := range other {
+		united[index] |= bits
+	}
+	return united
+}
+
 // Filter selects at least the sections that a gateway's clients have subscribed to.
 type Filter struct {
 	Traders, Instruments IDSet

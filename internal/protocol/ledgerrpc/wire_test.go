@@ -40,8 +40,11 @@ func newExamples() map[string]encodable {
 			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true, ExtraShards: []int{12},
 			AllInstruments: true, Client: 13, FirstAsset: 14, MaxBytes: 15,
 		},
-		"level_query":     &Query{ID: 1, Kind: QueryLevels, Batch: 300, Instruments: []protocol.InstrumentID{8}, Limit: 10, FirstRanks: [2]int64{-100, 101}},
-		"level_reply":     &Reply{ID: 1, Levels: Depth{{{-100, 2}, {-98, 3}}, {{101, 4}}}},
+		"level_query": &Query{ID: 1, Kind: QueryLevels, Batch: 300, Instruments: []protocol.InstrumentID{8}, Limit: 10, FirstRanks: [2]int64{-100, 101}},
+		"level_reply": &Reply{ID: 1, Levels: Depth{{{-100, 2}, {-98, 3}}, {{101, 4}}}},
+		"changes_reply": &Reply{ID: 1, ScannedCount: 2, LevelChanges: []LevelChanges{
+			{Batch: 299, Instrument: 8, Levels: Depth{{{-100, -2}}, {{101, 4}}}}, {Batch: 300, Instrument: 9, IsOmitted: true},
+		}},
 		"withdrawn_reply": &Reply{ID: 1, Orders: []OpenOrder{{Order: protocol.Order{ClientOrderID: 5, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4, IsWithdrawn: true}}},
 		"reply": &Reply{
 			ID: 1, Status: StatusNotOwner, Entries: []Entry{entry}, ScannedCount: 12,

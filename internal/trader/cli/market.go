@@ -17,6 +17,7 @@ type MarketCommand struct {
 	Depth     depthCommand        `cmd:"" help:"Show a market's best price levels."`
 	Trades    tradesCommand       `cmd:"" help:"Show a market's latest auctions that traded."`
 	Watch     watchCommand        `cmd:"" help:"Print a market's state, then one line for each batch that changes it."`
+	Book      bookCommand         `cmd:"" help:"Print every price level of a market, then the levels that each batch changes."`
 	Show      showMarketCommand   `cmd:"" help:"Show a market's state, fee, limits and price band."`
 	Create    createMarketCommand `cmd:"" help:"Administrator: list a new instrument, with a price band of 10%."`
 	Halt      marketStateCommand  `cmd:"" help:"Administrator: stop accepting orders in a market."`

@@ -127,12 +127,11 @@ func streamMarketEvents(ctx context.Context, c *call, fields *marketCursorFields
 	if err != nil {
 		return err
 	}
-	select {
-	case c.marketStreams <- struct{}{}:
-		defer func() { <-c.marketStreams }()
-	default:
-		return unavailable.withMessage(fmt.Sprintf("%d streams of markets are open, which is the limit of one bridge", maxMarketStreams))
+	release, err := c.reserveMarketStream()
+	if err != nil {
+		return err
 	}
+	defer release()
 	var first event
 	var status trading.MarketStatus
 	if cursor != nil {

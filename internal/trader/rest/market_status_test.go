@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"net/http"
 	"path/filepath"
 	"testing"
 
@@ -36,4 +37,15 @@ func TestMarketStreamsReportAHaltAndItsEnd(t *testing.T) {
 	resumed := b.openStream(path + "?after_batch=" + cursor)
 	resumed.expectEvent(`"halted":true,"paused":null`)
 	resumed.expectEvent(`"halted":false,"paused":null`)
+}
+
+func TestBookStreamHasASnapshotAndEveryChange(t *testing.T) {
+	t.Parallel()
+	b := startBridge(t)
+	b.expectReply(`POST /v1/orders {"id": "1", "symbol": "AAA-USD", "side": "buy", "quantity": "3", "price": "99"}`, http.StatusOK, "")
+	stream := b.openStream("/v1/markets/AAA-USD/book/events")
+	stream.waitForEvent(`"snapshot":true,"price":null,"volume":"0","bids":\[{"price":"99.00","quantity":"3"}\],"asks":\[\],"batch":\d+,"halted":false`)
+	b.expectReply(`PUT /v1/orders/1 {"quantity": "2", "price": "98"}`, http.StatusOK, "")
+	stream.expectEvent(`"snapshot":false,.*"bids":\[{"price":"99.00","quantity":"0"},{"price":"98.00","quantity":"2"}\],"asks":\[\]`)
+	b.expectReply("GET /v1/markets/ZZZ/book/events", http.StatusBadRequest, "ZZZ")
 }

@@ -115,6 +115,7 @@ var routes = []*route{
 		return s.ListTrades(ctx, f.Symbol, f.getLimit(), f.LastBatch)
 	}),
 	newRoute("streamMarketEvents", "GET", "/v1/markets/{symbol}/events", "Stream a market's auctions, best levels, halts and pauses", formatEvents, streamMarketEvents, trading.BookUpdate{}, trading.MarketStatus{}),
+	newRoute("streamBookEvents", "GET", "/v1/markets/{symbol}/book/events", "Stream a snapshot of a market's whole book, then its changes", formatEvents, streamBookEvents, trading.BookChange{}),
 }
 
 // newRoute takes one value of each type of the reply's objects.

@@ -30,5 +30,6 @@ type Exchange interface {
 	GetMarket(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error)
 	GetDepth(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Depth, error)
 	GetTrades(ctx context.Context, instrument client.InstrumentID, lastBatch uint64, limit uint32) (*kiwarav1.Trades, error)
+	WatchBooks(ctx context.Context, instruments ...client.InstrumentID) iter.Seq2[*client.BookEvent, error]
 	WatchMarkets(ctx context.Context, query client.MarketQuery) iter.Seq2[*kiwarav1.SettledBatch, error]
 }

@@ -2058,7 +2058,9 @@ type Subscribe struct {
 	Proofs bool `protobuf:"varint,12,opt,name=proofs,proto3" json:"proofs,omitempty"`
 	// Adds SettledBatch.certificate to each live batch, unless the connection has been sent
 	// Acknowledgments of that batch, and to the last 64 batches of a replay. Either shows that the batch exists.
-	Certificates  bool `protobuf:"varint,13,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	Certificates bool `protobuf:"varint,13,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	// Adds MarketUpdate.book to each update of `instruments`. It excludes traders, tickers and proofs, and needs rules 3.
+	Books         bool `protobuf:"varint,21,opt,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2159,6 +2161,13 @@ func (x *Subscribe) GetProofs() bool {
 func (x *Subscribe) GetCertificates() bool {
 	if x != nil {
 		return x.Certificates
+	}
+	return false
+}
+
+func (x *Subscribe) GetBooks() bool {
+	if x != nil {
+		return x.Books
 	}
 	return false
 }
@@ -2388,7 +2397,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\"#\n" +
 	"\vRevealRetry\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\x04R\x05batch\"\xda\x02\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\"\xf0\x02\n" +
 	"\tSubscribe\x12$\n" +
 	"\vafter_batch\x18\x01 \x01(\x04H\x00R\n" +
 	"afterBatch\x88\x01\x01\x12\x18\n" +
@@ -2401,7 +2410,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\tfragments\x18\a \x01(\bR\tfragments\x12(\n" +
 	"\x10last_record_kind\x18\b \x01(\rR\x0elastRecordKind\x12\x16\n" +
 	"\x06proofs\x18\f \x01(\bR\x06proofs\x12\"\n" +
-	"\fcertificates\x18\r \x01(\bR\fcertificatesB\x0e\n" +
+	"\fcertificates\x18\r \x01(\bR\fcertificates\x12\x14\n" +
+	"\x05books\x18\x15 \x01(\bR\x05booksB\x0e\n" +
 	"\f_after_batch\"-\n" +
 	"\n" +
 	"Subscribed\x12\x1f\n" +

@@ -2421,8 +2421,10 @@ type GetDepth struct {
 	// The most levels of each side, at most 10,000; 0 means 1,000.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The number of best levels to skip on each side.
-	Offset        uint32  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Batch         *uint64 `protobuf:"varint,4,opt,name=batch,proto3,oneof" json:"batch,omitempty"`
+	Offset uint32  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Batch  *uint64 `protobuf:"varint,4,opt,name=batch,proto3,oneof" json:"batch,omitempty"`
+	// Asks for Depth.market.
+	MarketState   bool `protobuf:"varint,5,opt,name=market_state,json=marketState,proto3" json:"market_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2485,6 +2487,13 @@ func (x *GetDepth) GetBatch() uint64 {
 	return 0
 }
 
+func (x *GetDepth) GetMarketState() bool {
+	if x != nil {
+		return x.MarketState
+	}
+	return false
+}
+
 type Depth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -2492,7 +2501,9 @@ type Depth struct {
 	Bids []*Level `protobuf:"bytes,2,rep,name=bids,proto3" json:"bids,omitempty"`
 	Asks []*Level `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
 	// The next page's offset. Absent on the last page.
-	NextOffset    *uint32 `protobuf:"varint,4,opt,name=next_offset,json=nextOffset,proto3,oneof" json:"next_offset,omitempty"`
+	NextOffset *uint32 `protobuf:"varint,4,opt,name=next_offset,json=nextOffset,proto3,oneof" json:"next_offset,omitempty"`
+	// On request, if `offset` is 0: the sum of all updates up to `batch`. Its data has no volume, imbalance or curves.
+	Market        *MarketUpdate `protobuf:"bytes,5,opt,name=market,proto3" json:"market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2553,6 +2564,13 @@ func (x *Depth) GetNextOffset() uint32 {
 		return *x.NextOffset
 	}
 	return 0
+}
+
+func (x *Depth) GetMarket() *MarketUpdate {
+	if x != nil {
+		return x.Market
+	}
+	return nil
 }
 
 // Reads the auctions of an instrument that traded, newest first. Needs no authentication.
@@ -3166,21 +3184,23 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\n" +
 	"fill_count\x18\a \x01(\rH\x01R\tfillCount\x88\x01\x01B\x12\n" +
 	"\x10_operation_countB\r\n" +
-	"\v_fill_count\"}\n" +
+	"\v_fill_count\"\xa0\x01\n" +
 	"\bGetDepth\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x01 \x01(\rR\n" +
 	"instrument\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x19\n" +
-	"\x05batch\x18\x04 \x01(\x04H\x00R\x05batch\x88\x01\x01B\b\n" +
-	"\x06_batch\"\x9f\x01\n" +
+	"\x05batch\x18\x04 \x01(\x04H\x00R\x05batch\x88\x01\x01\x12!\n" +
+	"\fmarket_state\x18\x05 \x01(\bR\vmarketStateB\b\n" +
+	"\x06_batch\"\xd0\x01\n" +
 	"\x05Depth\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12$\n" +
 	"\x04bids\x18\x02 \x03(\v2\x10.kiwara.v1.LevelR\x04bids\x12$\n" +
 	"\x04asks\x18\x03 \x03(\v2\x10.kiwara.v1.LevelR\x04asks\x12$\n" +
 	"\vnext_offset\x18\x04 \x01(\rH\x00R\n" +
-	"nextOffset\x88\x01\x01B\x0e\n" +
+	"nextOffset\x88\x01\x01\x12/\n" +
+	"\x06market\x18\x05 \x01(\v2\x17.kiwara.v1.MarketUpdateR\x06marketB\x0e\n" +
 	"\f_next_offset\"`\n" +
 	"\tGetTrades\x12\x1e\n" +
 	"\n" +
@@ -3310,6 +3330,7 @@ var file_kiwara_v1_queries_proto_goTypes = []any{
 	(ResultCode)(0),          // 50: kiwara.v1.ResultCode
 	(*SettledBatch)(nil),     // 51: kiwara.v1.SettledBatch
 	(*Level)(nil),            // 52: kiwara.v1.Level
+	(*MarketUpdate)(nil),     // 53: kiwara.v1.MarketUpdate
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	3,  // 0: kiwara.v1.GetProgress.seen_cut:type_name -> kiwara.v1.SeenCut
@@ -3343,12 +3364,13 @@ var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	31, // 28: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
 	52, // 29: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
 	52, // 30: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	36, // 31: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	53, // 31: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
+	36, // 32: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }

@@ -2010,6 +2010,16 @@ func (m *GetDepth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarketState {
+		i--
+		if m.MarketState {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Batch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Batch))
 		i--
@@ -2062,6 +2072,16 @@ func (m *Depth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Market != nil {
+		size, err := m.Market.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.NextOffset != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NextOffset))
@@ -3218,6 +3238,9 @@ func (m *GetDepth) SizeVT() (n int) {
 	if m.Batch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Batch))
 	}
+	if m.MarketState {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3245,6 +3268,10 @@ func (m *Depth) SizeVT() (n int) {
 	}
 	if m.NextOffset != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NextOffset))
+	}
+	if m.Market != nil {
+		l = m.Market.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8422,6 +8449,26 @@ func (m *GetDepth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Batch = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarketState", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarketState = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8580,6 +8627,42 @@ func (m *Depth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NextOffset = &v
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Market", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Market == nil {
+				m.Market = &MarketUpdate{}
+			}
+			if err := m.Market.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2277,7 +2277,9 @@ type MarketUpdate struct {
 	// The instrument's entry in the catalog has changed.
 	SettingsChanged bool `protobuf:"varint,5,opt,name=settings_changed,json=settingsChanged,proto3" json:"settings_changed,omitempty"`
 	// Present with settings_changed.
-	Delisted      *bool `protobuf:"varint,6,opt,name=delisted,proto3,oneof" json:"delisted,omitempty"`
+	Delisted *bool `protobuf:"varint,6,opt,name=delisted,proto3,oneof" json:"delisted,omitempty"`
+	// Present exactly if the stream set Subscribe.books.
+	Book          *BookChanges `protobuf:"bytes,20,opt,name=book,proto3" json:"book,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2354,6 +2356,129 @@ func (x *MarketUpdate) GetDelisted() bool {
 	return false
 }
 
+func (x *MarketUpdate) GetBook() *BookChanges {
+	if x != nil {
+		return x.Book
+	}
+	return nil
+}
+
+// What one batch has added to each price level of a book, at any depth.
+type BookChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Best price first. A level whose quantity reaches 0 has left the book.
+	Bids []*LevelChange `protobuf:"bytes,1,rep,name=bids,proto3" json:"bids,omitempty"`
+	Asks []*LevelChange `protobuf:"bytes,2,rep,name=asks,proto3" json:"asks,omitempty"`
+	// The ledger no longer has the changes, or they are too many. Read the book again with GetDepth.
+	Omitted       bool `protobuf:"varint,3,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookChanges) Reset() {
+	*x = BookChanges{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookChanges) ProtoMessage() {}
+
+func (x *BookChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
+func (*BookChanges) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BookChanges) GetBids() []*LevelChange {
+	if x != nil {
+		return x.Bids
+	}
+	return nil
+}
+
+func (x *BookChanges) GetAsks() []*LevelChange {
+	if x != nil {
+		return x.Asks
+	}
+	return nil
+}
+
+func (x *BookChanges) GetOmitted() bool {
+	if x != nil {
+		return x.Omitted
+	}
+	return false
+}
+
+type LevelChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Price int64                  `protobuf:"varint,1,opt,name=price,proto3" json:"price,omitempty"`
+	// Never 0.
+	AddedQuantity int64 `protobuf:"zigzag64,2,opt,name=added_quantity,json=addedQuantity,proto3" json:"added_quantity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LevelChange) Reset() {
+	*x = LevelChange{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LevelChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LevelChange) ProtoMessage() {}
+
+func (x *LevelChange) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
+func (*LevelChange) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LevelChange) GetPrice() int64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *LevelChange) GetAddedQuantity() int64 {
+	if x != nil {
+		return x.AddedQuantity
+	}
+	return 0
+}
+
 // An instrument after a batch that changed its book. It replaces the previous depth.
 type MarketData struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2374,7 +2499,7 @@ type MarketData struct {
 
 func (x *MarketData) Reset() {
 	*x = MarketData{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2511,7 @@ func (x *MarketData) String() string {
 func (*MarketData) ProtoMessage() {}
 
 func (x *MarketData) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2524,7 @@ func (x *MarketData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketData.ProtoReflect.Descriptor instead.
 func (*MarketData) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarketData) GetPrice() int64 {
@@ -2461,7 +2586,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2598,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2611,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Level) GetPrice() int64 {
@@ -2515,7 +2640,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2652,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2665,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ticker) GetInstrument() uint32 {
@@ -2583,7 +2708,7 @@ type ExcusedMiss struct {
 
 func (x *ExcusedMiss) Reset() {
 	*x = ExcusedMiss{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2720,7 @@ func (x *ExcusedMiss) String() string {
 func (*ExcusedMiss) ProtoMessage() {}
 
 func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2733,7 @@ func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusedMiss.ProtoReflect.Descriptor instead.
 func (*ExcusedMiss) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExcusedMiss) GetNonce() uint64 {
@@ -2637,7 +2762,7 @@ type UsedOrderId struct {
 
 func (x *UsedOrderId) Reset() {
 	*x = UsedOrderId{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2774,7 @@ func (x *UsedOrderId) String() string {
 func (*UsedOrderId) ProtoMessage() {}
 
 func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2787,7 @@ func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedOrderId.ProtoReflect.Descriptor instead.
 func (*UsedOrderId) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UsedOrderId) GetClientOrderId() uint64 {
@@ -2692,7 +2817,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2829,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2842,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Session) GetId() uint64 {
@@ -2756,7 +2881,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2893,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2906,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SessionRequest) GetSessionId() uint64 {
@@ -2949,7 +3074,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\bdelisted\x18\x0e \x01(\bR\bdelisted\"P\n" +
 	"\x04Band\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\x03R\treference\x12*\n" +
-	"\x11reopening_time_ms\x18\x02 \x01(\x03R\x0freopeningTimeMs\"\xff\x01\n" +
+	"\x11reopening_time_ms\x18\x02 \x01(\x03R\x0freopeningTimeMs\"\xab\x02\n" +
 	"\fMarketUpdate\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x01 \x01(\rR\n" +
@@ -2958,9 +3083,17 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x06halted\x18\x03 \x01(\bH\x00R\x06halted\x88\x01\x01\x12#\n" +
 	"\x04band\x18\x04 \x01(\v2\x0f.kiwara.v1.BandR\x04band\x12)\n" +
 	"\x10settings_changed\x18\x05 \x01(\bR\x0fsettingsChanged\x12\x1f\n" +
-	"\bdelisted\x18\x06 \x01(\bH\x01R\bdelisted\x88\x01\x01B\t\n" +
+	"\bdelisted\x18\x06 \x01(\bH\x01R\bdelisted\x88\x01\x01\x12*\n" +
+	"\x04book\x18\x14 \x01(\v2\x16.kiwara.v1.BookChangesR\x04bookB\t\n" +
 	"\a_haltedB\v\n" +
-	"\t_delisted\"\xf8\x01\n" +
+	"\t_delisted\"\x7f\n" +
+	"\vBookChanges\x12*\n" +
+	"\x04bids\x18\x01 \x03(\v2\x16.kiwara.v1.LevelChangeR\x04bids\x12*\n" +
+	"\x04asks\x18\x02 \x03(\v2\x16.kiwara.v1.LevelChangeR\x04asks\x12\x18\n" +
+	"\aomitted\x18\x03 \x01(\bR\aomitted\"J\n" +
+	"\vLevelChange\x12\x14\n" +
+	"\x05price\x18\x01 \x01(\x03R\x05price\x12%\n" +
+	"\x0eadded_quantity\x18\x02 \x01(\x12R\raddedQuantity\"\xf8\x01\n" +
 	"\n" +
 	"MarketData\x12\x14\n" +
 	"\x05price\x18\x01 \x01(\x03R\x05price\x12\x16\n" +
@@ -3098,7 +3231,7 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -3128,18 +3261,20 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(*Instrument)(nil),        // 25: kiwara.v1.Instrument
 	(*Band)(nil),              // 26: kiwara.v1.Band
 	(*MarketUpdate)(nil),      // 27: kiwara.v1.MarketUpdate
-	(*MarketData)(nil),        // 28: kiwara.v1.MarketData
-	(*Level)(nil),             // 29: kiwara.v1.Level
-	(*Ticker)(nil),            // 30: kiwara.v1.Ticker
-	(*ExcusedMiss)(nil),       // 31: kiwara.v1.ExcusedMiss
-	(*UsedOrderId)(nil),       // 32: kiwara.v1.UsedOrderId
-	(*Session)(nil),           // 33: kiwara.v1.Session
-	(*SessionRequest)(nil),    // 34: kiwara.v1.SessionRequest
+	(*BookChanges)(nil),       // 28: kiwara.v1.BookChanges
+	(*LevelChange)(nil),       // 29: kiwara.v1.LevelChange
+	(*MarketData)(nil),        // 30: kiwara.v1.MarketData
+	(*Level)(nil),             // 31: kiwara.v1.Level
+	(*Ticker)(nil),            // 32: kiwara.v1.Ticker
+	(*ExcusedMiss)(nil),       // 33: kiwara.v1.ExcusedMiss
+	(*UsedOrderId)(nil),       // 34: kiwara.v1.UsedOrderId
+	(*Session)(nil),           // 35: kiwara.v1.Session
+	(*SessionRequest)(nil),    // 36: kiwara.v1.SessionRequest
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
 	10, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
 	27, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
-	30, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
+	32, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
 	11, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
 	12, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
 	14, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
@@ -3152,11 +3287,11 @@ var file_kiwara_v1_records_proto_depIdxs = []int32{
 	20, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
 	18, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
 	19, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
-	31, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
+	33, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
 	23, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
-	32, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
-	33, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
-	34, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
+	34, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
+	35, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
+	36, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
 	0,  // 20: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
 	1,  // 21: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
 	13, // 22: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
@@ -3168,17 +3303,20 @@ var file_kiwara_v1_records_proto_depIdxs = []int32{
 	2,  // 28: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
 	6,  // 29: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
 	7,  // 30: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
-	28, // 31: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	30, // 31: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
 	26, // 32: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
-	29, // 33: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	29, // 34: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	29, // 35: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	29, // 36: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 33: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
+	29, // 34: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
+	29, // 35: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
+	31, // 36: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	31, // 37: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	31, // 38: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	31, // 39: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -3212,7 +3350,7 @@ func file_kiwara_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

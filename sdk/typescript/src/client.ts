@@ -1,4 +1,5 @@
 import { checkNoExtraArguments, checkProperties } from "./arguments.js";
+import { type BookEvent, BookWatcher, readDepth } from "./book.js";
 import { checkRange, checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
 import { EXPIRY_MARGIN_BATCHES, MIN_EXPIRY_MARGIN_MS, minBatch } from "./chain-view.js";
@@ -45,6 +46,7 @@ import { type Stream, Subscription } from "./stream.js";
 import type { OrderResult, Result, Submission } from "./submission.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
+const MAX_STREAM_INSTRUMENTS = 1 << 16;
 const SNAPSHOT_POLL_INTERVAL_MS = 500;
 /** A read waits this long and this many intervals for the gateway's next settled batch. That outlasts a change of gateways. */
 const CATCH_UP_TIMEOUT_MS = 5000;
@@ -440,14 +442,7 @@ export class Client {
   async getDepth(instrument: number, ...extraArguments: never[]): Promise<Depth> {
     checkNoExtraArguments("getDepth", extraArguments);
     checkUint("instrument", instrument, 32);
-    const { pages, lastPage } = await readPages<Depth>(
-      (previous) => {
-        const value = { instrument, offset: previous?.nextOffset, limit: PAGE_LIMIT, batch: previous?.batch };
-        return runQuery(this.#session, { case: "getDepth", value }, "depth");
-      },
-      (page) => page.nextOffset,
-    );
-    return { ...lastPage, bids: pages.flatMap((page) => page.bids), asks: pages.flatMap((page) => page.asks) };
+    return readDepth(this.#session, { instrument });
   }
 
   /** Returns a page of the auctions that traded, newest first. Its `nextBatch`, unless 0, is the next `lastBatch`. */
@@ -494,6 +489,19 @@ export class Client {
       return true;
     };
     return new Subscription(this.#session, query, { deliverBatch }).stream;
+  }
+
+  /**
+   * Calls `onEvent` with a snapshot of the books of `instruments`, and then for each batch that changes a book or its
+   * state. The books are exact at every depth, across failovers. If the connection falls further behind than the
+   * ledger keeps changes, another snapshot follows.
+   */
+  watchBooks(instruments: number[], onEvent: (event: BookEvent) => void, ...extraArguments: never[]): Stream {
+    checkNoExtraArguments("watchBooks", extraArguments);
+    checkMarketQuery({ instruments });
+    checkRange("the length of instruments", instruments.length, 1, MAX_STREAM_INSTRUMENTS);
+    const sorted = [...new Set(instruments.map(Number))].sort((left, right) => left - right);
+    return new BookWatcher(this.#session, sorted, onEvent).stream;
   }
 
   /** The result's settled batch is not above the last certified cut. */

@@ -1,4 +1,5 @@
 export { type Acknowledgment, verifyAcknowledgment } from "./acknowledgment.js";
+export type { Book, BookEvent, BookLevel } from "./book.js";
 export type { Integer } from "./bytes.js";
 export type { Asset, Catalog, Instrument } from "./catalog.js";
 export { Client } from "./client.js";
