@@ -1,5 +1,5 @@
 # Build from the repository's root: docker build --file deploy/Dockerfile --tag kiwara .
-FROM golang:1.26 AS build
+FROM golang:1.27.3 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download

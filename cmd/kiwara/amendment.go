@@ -27,7 +27,7 @@ type amendmentCommand struct {
 
 type amendmentFlags struct {
 	File    string `arg:"" help:"The amendment file."`
-	Network string `required:"" placeholder:"FILE" help:"The network file."`
+	Network string `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file."`
 }
 
 func readLiveAmendment(path string) (*protocol.LiveAmendment, error) {
@@ -171,7 +171,7 @@ func (c *amendmentSignCommand) Run(ctx context.Context) error {
 
 type amendmentApplyCommand struct {
 	Files   []string `arg:"" help:"The submitted amendments that the network file lacks, in order."`
-	Network string   `required:"" placeholder:"FILE" help:"The network file."`
+	Network string   `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file."`
 	JSON    bool     `help:"Print the amended network as JSON."`
 }
 

@@ -222,7 +222,7 @@ func readPlan(directory string, network *protocol.Network) (*disaster.Plan, erro
 
 type recoverSignCommand struct {
 	Directory string        `arg:"" name:"plan-directory" type:"existingdir" help:"A directory with plan.json."`
-	Network   string        `required:"" placeholder:"FILE" help:"The network file."`
+	Network   string        `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file."`
 	Key       string        `required:"" placeholder:"FILE" help:"Your matcher's node.key."`
 	Digest    protocol.Hash `required:"" placeholder:"HEX" help:"The plan digest that your own run of 'kiwara recover plan' printed."`
 }

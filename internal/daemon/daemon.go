@@ -96,11 +96,20 @@ func RunProcess(ctx context.Context, role node.Role, configPath string, logOutpu
 	if !errors.Is(err, errRestartRequired) || ctx.Err() != nil {
 		return err
 	}
-	executable, execErr := os.Executable()
-	if execErr == nil {
-		execErr = syscall.Exec(executable, os.Args, os.Environ())
+	return errors.Join(err, syscall.Exec(findRunningExecutable(), os.Args, os.Environ()))
+}
+
+// findRunningExecutable returns a path of this process's program, even if an upgrade has replaced its file.
+// It prefers the ordinary path, from which the kernel takes the process's name.
+func findRunningExecutable() string {
+	const runningPath = "/proc/self/exe"
+	path, _ := os.Executable() // After an error, the comparison fails.
+	installed, _ := os.Stat(path)
+	running, _ := os.Stat(runningPath)
+	if os.SameFile(installed, running) {
+		return path
 	}
-	return errors.Join(err, execErr)
+	return runningPath
 }
 
 func runNode(ctx context.Context, role node.Role, configPath string, logOutput io.Writer, prepareProcess func(*daemon)) error {

@@ -15,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/platform/certfile"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
@@ -146,11 +147,11 @@ func (d *daemon) serveBrowsers(handler http.Handler, api *server.Handler) error 
 	}
 	listener = api.WrapListener(listener)
 	if path := d.configuration.BrowserCertificateFile; path != "" {
-		certificate, err := tls.LoadX509KeyPair(path, d.configuration.BrowserKeyFile)
+		source, err := certfile.Open(path, d.configuration.BrowserKeyFile, d.logger)
 		if err != nil {
-			return fmt.Errorf("browser_certificate_file %s: %w", path, err)
+			return fmt.Errorf("browser_certificate_file: %w", err)
 		}
-		tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}}
+		tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: source.GetCertificate}
 		listener = tls.NewListener(listener, server.LimitHandshakeRate(tlsConfig, parallel.CountWorkers()))
 	}
 	d.addHTTPService(listener, handler, api.TrackConnection)

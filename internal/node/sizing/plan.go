@@ -60,7 +60,7 @@ type Plan struct {
 // ComputePlan returns the settings of the node self in a network whose genesis has traderCount traders.
 func ComputePlan(machine Machine, network *protocol.Network, self node.ID, traderCount int) Plan {
 	weight, hostWeight := getWeight(network, self), sumHostWeights(network, self)
-	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher}
+	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher && !machine.HasFixedThreads}
 	plan.MemoryLimitBytes = machine.ContainerBytes - machine.ContainerBytes/headroomDivisor
 	plan.HasSpinningWorkers = self.Role == node.RoleMatcher && hostWeight == weight
 	if !machine.HasFixedThreads {

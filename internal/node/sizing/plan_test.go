@@ -66,6 +66,7 @@ func TestRuntimeSettingsOfTheOperatorAreKept(t *testing.T) {
 	network := newNetwork(t, func(int) string { return "localhost" })
 	machine := Machine{CPUCount: 12, MemoryBytes: 64 << 30, HasFixedThreads: true, HasFixedHeap: true}
 	require.Equal(t, Plan{WorkerCount: 12}, ComputePlan(machine, network, node.ID{Role: node.RoleLedger}, 40_000))
+	require.False(t, ComputePlan(machine, network, node.ID{Role: node.RoleMatcher}, 40_000).HasSpareThreads)
 }
 
 func TestMatcherOnItsOwnHostReservesMore(t *testing.T) {

@@ -34,8 +34,8 @@ type fieldChecker struct {
 	fieldsByType map[reflect.Type][]field
 }
 
-// checkFields reports what encoding/json accepts silently: a repeated field, and a missing
-// required one. text must have been decoded into targetType without an error.
+// checkFields reports what encoding/json accepts silently: a repeated field, a null number or
+// boolean, and a missing required field. text must have been decoded into targetType without an error.
 func checkFields(text []byte, targetType reflect.Type) error {
 	checker := &fieldChecker{text: text, fieldsByType: map[reflect.Type][]field{}}
 	return checker.checkValue(checker.readToken(), targetType)
@@ -160,8 +160,15 @@ func (c *fieldChecker) checkStruct(structType reflect.Type) error {
 		if fields[index].isRequired && (token == nil || string(token) == "null") {
 			return c.newError(fields[index].name, "is required")
 		}
+		if string(token) == "null" && isNumberOrBoolean(fields[index].valueType) {
+			return c.newError(fields[index].name, "is null, expected a value or no such field")
+		}
 	}
 	return nil
+}
+
+func isNumberOrBoolean(valueType reflect.Type) bool {
+	return valueType.Kind() >= reflect.Bool && valueType.Kind() <= reflect.Float64
 }
 
 func (c *fieldChecker) newError(fieldName, problem string) error {

@@ -30,7 +30,7 @@ func Read(path string, maxBytes int64, target any) error {
 
 // Decode decodes exactly one JSON value of at most maxBytes into target.
 // The text is UTF-8, or UTF-16 with a byte order mark. Unknown and repeated fields are
-// errors, and so is a missing or null field that has the tag `jsonfile:"required"`.
+// errors, and so are a null number or boolean, and a missing or null field that has the tag `jsonfile:"required"`.
 func Decode(reader io.Reader, maxBytes int64, target any) error {
 	utf8Reader := transform.NewReader(reader, unicode.BOMOverride(transform.Nop))
 	text, err := io.ReadAll(io.LimitReader(utf8Reader, maxBytes+1))

@@ -43,6 +43,7 @@ func TestDecodeNamesTheCause(t *testing.T) {
 		`{"assets": [{"decimals": 1, "Decimals": 2}]}`: `"decimals" is repeated`,
 		`{"extra": [{"a": 1, "\u0061": 2}]}`:           `"a" is repeated`,
 		`{"assets": [{"decimals": 1}, {}]}`:            `"decimals" is required`,
+		`{"rate": null}`:                               `"rate" is null, expected a value`,
 		`{"assets": [{"decimals": null}]}`:             `"decimals" is required`,
 		`{} {}`:                                        "after the JSON value",
 		``:                                             "ends before",

@@ -1,5 +1,5 @@
 // Package keyfile stores the Ed25519 private keys of nodes and traders as unencrypted PKCS #8 PEM
-// files, the format of `openssl genpkey -algorithm ed25519`. Only the owner may access a key file.
+// files, the format of `openssl genpkey -algorithm ed25519`. Only the owner may access a key file, unless root lends it.
 package keyfile
 
 import (
@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -59,7 +58,7 @@ func checkPermissions(file *os.File) error {
 	if err != nil {
 		return err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
+	if mode := info.Mode().Perm(); mode&getForbiddenBits(info) != 0 {
 		return fmt.Errorf("mode %04o gives other users access; run chmod 600 on it", mode)
 	}
 	return nil

@@ -14,11 +14,6 @@ import (
 	"kiwara.example/kiwara/internal/platform/storage"
 )
 
-const (
-	directoryMode = 0o770
-	objectMode    = 0o660
-)
-
 // directoryStore keeps its objects in the subdirectory namespace of root. The mount point of an unmounted volume
 // is an empty directory, so the store is unavailable without that subdirectory, which only CreateDirectory creates.
 type directoryStore struct {
@@ -33,7 +28,7 @@ func CreateDirectory(namespace, root, marker string) (string, error) {
 	if marker != "" && !markerPattern.MatchString(marker) {
 		return "", fmt.Errorf("marker is %q, expected 1 to 64 letters and digits", marker)
 	}
-	if err := storage.CreateSubdirectories(root, namespace, directoryMode); err != nil {
+	if err := storage.CreateSharedSubdirectories(root, namespace); err != nil {
 		return "", err
 	}
 	store := directoryStore{root: root, namespace: namespace}
@@ -87,9 +82,9 @@ func runMounted[T any](s directoryStore, access func() (T, error)) (T, error) {
 
 func (s directoryStore) Put(name string, content []byte) error {
 	_, err := runMounted(s, func() (struct{}, error) {
-		err := storage.CreateSubdirectories(s.getPath(""), path.Dir(name), directoryMode)
+		err := storage.CreateSharedSubdirectories(s.getPath(""), path.Dir(name))
 		if err == nil {
-			err = storage.ReplacePlainFile(s.getPath(name), content, objectMode)
+			err = storage.ReplaceSharedFile(s.getPath(name), content)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("a directory was removed during the write: %s", err.Error())

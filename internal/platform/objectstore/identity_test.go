@@ -60,7 +60,7 @@ func TestNoNodeOrReaderCreatesAStore(t *testing.T) {
 // The volume is unmounted between the check that precedes a write and that write.
 func TestWriteNeverCreatesTheNamespace(t *testing.T) {
 	root := t.TempDir()
-	require.ErrorIs(t, storage.CreateSubdirectories(filepath.Join(root, "network"), "a/b", directoryMode), fs.ErrNotExist)
+	require.ErrorIs(t, storage.CreateSharedSubdirectories(filepath.Join(root, "network"), "a/b"), fs.ErrNotExist)
 	requireEmptyDirectory(t, root)
 }
 

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -18,7 +19,12 @@ func OpenDirectory(path string) (FS, error) {
 	if err := CreateDirectories(path, 0o700); err != nil {
 		return nil, err
 	}
-	return osFS(path), osFS(filepath.Join(path, "..")).Sync()
+	// An earlier process may have created or renamed path, and crashed before its sync. That process had the same
+	// permissions, so it cannot have done so in a parent that it could not open.
+	if err := osFS(filepath.Join(path, "..")).Sync(); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return nil, err
+	}
+	return osFS(path), nil
 }
 
 func (d osFS) join(name string) string { return filepath.Join(string(d), name) }

@@ -26,22 +26,6 @@ func CreateDirectories(path string, mode fs.FileMode) error {
 	return osFS(parent).Sync()
 }
 
-// CreateSubdirectories durably creates each directory of the slash-separated relativePath below base. Unlike
-// CreateDirectories it never creates base, which may be on a volume that has been unmounted.
-func CreateSubdirectories(base, relativePath string, mode fs.FileMode) error {
-	for name := range strings.SplitSeq(relativePath, "/") {
-		err := os.Mkdir(filepath.Join(base, name), mode)
-		if err == nil {
-			err = osFS(base).Sync()
-		}
-		if err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		base = filepath.Join(base, name)
-	}
-	return nil
-}
-
 // CreatePlainFile durably creates the file at path. The error wraps fs.ErrExist if there is one.
 func CreatePlainFile(path string, content []byte, mode fs.FileMode) error {
 	if err := createSyncedFile(path, content, mode); err != nil {
@@ -79,12 +63,18 @@ func ReplacePlainFile(path string, content []byte, mode fs.FileMode) error {
 			return err
 		}
 	}
+	return replaceFile(path, content, mode, existing != nil)
+}
+
+// replaceFile applies the umask to mode, unless isModeExact.
+func replaceFile(path string, content []byte, mode fs.FileMode, isModeExact bool) error {
 	temporaryPath := path + "." + rand.Text() + ".tmp"
-	if err = createSyncedFile(temporaryPath, content, mode); err != nil {
+	err := createSyncedFile(temporaryPath, content, mode)
+	if err != nil {
 		return err
 	}
-	if existing != nil {
-		err = os.Chmod(temporaryPath, mode) // The umask may have cleared bits.
+	if isModeExact {
+		err = os.Chmod(temporaryPath, mode)
 	}
 	if err == nil {
 		err = os.Rename(temporaryPath, path)

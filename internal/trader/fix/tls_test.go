@@ -1,10 +1,7 @@
 package fix_test
 
 import (
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"io"
 	"net"
 	"os"
@@ -14,26 +11,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/certfile/certfiletest"
 	"kiwara.example/kiwara/internal/trader/fix"
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
 
-// writeCertificate writes a self-signed certificate for 127.0.0.1, and its key.
-func writeCertificate(t *testing.T) (certificatePath, keyPath string) {
-	key := client.NewKey([32]byte{1})
-	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: time.Unix(0, 0), NotAfter: time.Now().AddDate(1, 0, 0)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.StandardKey().Public(), key.StandardKey())
-	require.NoError(t, err)
-	certificatePath, keyPath = filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
-	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
-	require.NoError(t, client.WriteKey(keyPath, key))
-	return certificatePath, keyPath
-}
-
 func checkTLSListener(t *testing.T, executable, networkPath string, trader int) {
-	certificatePath, keyPath := writeCertificate(t)
+	certificatePath, keyPath := filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
+	certfiletest.WriteCertificate(t, certificatePath, keyPath)
 	bridge := fixtest.StartBridge(t, executable, networkPath, trader, "--tls-certificate", certificatePath, "--tls-key", keyPath)
+	// The initiator trusts only the renewed certificate.
+	certfiletest.WriteCertificate(t, certificatePath, keyPath)
 	initiator := bridge.Connect("SocketUseSSL=Y", "SocketCAFile="+certificatePath)
 	expectReplies(t, initiator, "35=D 11=A 55=AAA-USD 54=1 40=2 38=1 44=1 59=1", "11=A 150=0")
 

@@ -5,7 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+
+	"kiwara.example/kiwara/internal/platform/certfile"
 )
 
 // Endpoint is an address that is protected by a password, and by TLS unless it is on loopback.
@@ -30,11 +33,11 @@ func NewEndpoint(address, password, certificatePath, keyPath string) (*Endpoint,
 	if keyPath == "" {
 		return &Endpoint{address: address}, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	source, err := certfile.Open(certificatePath, keyPath, slog.Default())
 	if err != nil {
-		return nil, fmt.Errorf("load the TLS certificate %s and key %s: %w", certificatePath, keyPath, err)
+		return nil, err
 	}
-	return &Endpoint{address, &tls.Config{Certificates: []tls.Certificate{certificate}}}, nil
+	return &Endpoint{address, &tls.Config{GetCertificate: source.GetCertificate}}, nil
 }
 
 // Listen opens the endpoint.
