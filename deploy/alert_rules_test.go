@@ -1,6 +1,6 @@
 //go:build prometheus
 
-// Package deploy_test tests the alert rules with promtool and prometheus, which must be on PATH.
+// Package deploy_test tests the alert rules and the dashboard with promtool and prometheus, which must be on PATH.
 package deploy_test
 
 import (
