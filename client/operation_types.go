@@ -12,6 +12,9 @@ type Order struct {
 	Side Side
 	// TimeInForce is OneBatch, GoodTillCancelled or GoodTillTime.
 	TimeInForce TimeInForce
+	// PostOnly refuses the order with ResultWouldCross if it reaches the best published opposite limit. The exchange does
+	// not store it, so it is false in records, and each replacement needs its own. It needs rules version 5.
+	PostOnly bool `json:",omitempty"`
 	// Price is the limit in ticks.
 	Price int64
 	// Quantity is in lots.
@@ -56,6 +59,8 @@ type OrderRevision struct {
 	Price Decimal
 	// OpenQuantity, unless it is zero, fails the operation if the order has another open quantity.
 	OpenQuantity Decimal
+	// PostOnly is as in Order.
+	PostOnly bool
 }
 
 // Limit is one limit of one trader.

@@ -138,4 +138,5 @@ const (
 	ResultPriceOutsideBand   = protocol.ResultPriceOutsideBand
 	ResultInstrumentDelisted = protocol.ResultInstrumentDelisted
 	ResultTraderSuspended    = protocol.ResultTraderSuspended
+	ResultWouldCross         = protocol.ResultWouldCross
 )

@@ -166,6 +166,8 @@ type Operation struct {
 // GetMinRules returns the first rules version under which a body with o is well formed.
 func (o *Operation) GetMinRules() RulesVersion {
 	switch {
+	case o.Order.PostOnly:
+		return Rules5
 	case o.Kind <= OperationSetHalt && !o.isAnnotated() && !o.ReadOnly:
 		return Rules1
 	case o.Kind >= OperationAmendOrder, o.Kind == OperationSetLimit && o.Limit.Kind >= LimitUniqueOrderIDs:

@@ -160,12 +160,13 @@ func (o *Operation) appendMovement(buffer []byte) []byte {
 // read decodes into o, which must be zero.
 func (o *Operation) read(decoder *codec.Decoder) {
 	switch o.Kind = OperationKind(decoder.Uint8()); o.Kind {
-	case OperationPlaceOrder:
-		o.Order.read(decoder)
+	case OperationPlaceOrder, OperationPlaceUniqueOrder:
+		o.Order.read(decoder, postOnlyFlag)
 	case OperationCancelOrder:
 		o.TargetOrderID = decoder.Uvarint()
 	case OperationReplaceOrder:
-		o.TargetOrderID, o.TargetQuantity, o.Order = decoder.Uvarint(), int64(decoder.Uvarint()), ReadOrder(decoder)
+		o.TargetOrderID, o.TargetQuantity = decoder.Uvarint(), int64(decoder.Uvarint())
+		o.Order.read(decoder, postOnlyFlag)
 	case OperationCancelAll:
 		if o.FilterByAccount = decoder.Bool(); o.FilterByAccount {
 			o.Account = AccountID(decoder.Uvarint())
@@ -203,8 +204,6 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		o.Halted = decoder.Bool()
 	case OperationSetSuspension:
 		o.Trader, o.Suspended = TraderID(decoder.Uvarint32()), decoder.Bool()
-	case OperationPlaceUniqueOrder:
-		o.Order.read(decoder)
 	case OperationAmendOrder:
 		o.TargetOrderID, o.Revision = decoder.Uvarint(), new(readOrderRevision(decoder))
 	case OperationOpenSession:

@@ -45,6 +45,8 @@ const (
 	ResultPriceOutsideBand
 	ResultInstrumentDelisted
 	ResultTraderSuspended
+	// ResultWouldCross: a post-only order reaches the best opposite limit of the latest market data.
+	ResultWouldCross
 )
 
 var resultCodeNames = []string{
@@ -77,6 +79,7 @@ var resultCodeNames = []string{
 	ResultPriceOutsideBand:   "price_outside_band",
 	ResultInstrumentDelisted: "instrument_delisted",
 	ResultTraderSuspended:    "trader_suspended",
+	ResultWouldCross:         "would_cross",
 }
 
 func (c ResultCode) String() string { return formatEnum(c, resultCodeNames) }

@@ -70,6 +70,9 @@ type Order struct {
 	Instrument    InstrumentID
 	Side          Side
 	TimeInForce   TimeInForce
+	// PostOnly refuses the order if it reaches the best published opposite limit. It exists from rules 5 on, and only in an
+	// operation: no record or state has it.
+	PostOnly bool
 	// Price is the limit in ticks.
 	Price int64
 	// Quantity is in lots.
@@ -78,12 +81,29 @@ type Order struct {
 	ExpiryMS int64
 }
 
+// postOnlyFlag is added to the side of a post-only order.
+const postOnlyFlag = 2
+
+func (o *Order) getPostOnlyFlag() byte {
+	if o.PostOnly {
+		return postOnlyFlag
+	}
+	return 0
+}
+
+// GetOpened returns the order that the RecordOrderOpened of o has.
+func (o *Order) GetOpened() Order {
+	opened := *o
+	opened.PostOnly = false
+	return opened
+}
+
 // Append appends the canonical bytes of o.
 func (o *Order) Append(buffer []byte) []byte {
 	buffer = appendUvarint(buffer, o.ClientOrderID)
 	buffer = appendUvarint(buffer, o.Account)
 	buffer = appendUvarint(buffer, o.Instrument)
-	buffer = append(buffer, byte(o.Side), byte(o.TimeInForce))
+	buffer = append(buffer, byte(o.Side)|o.getPostOnlyFlag(), byte(o.TimeInForce))
 	buffer = appendUvarint(buffer, o.Price)
 	buffer = appendUvarint(buffer, o.Quantity)
 	if o.TimeInForce == GoodTillTime {
@@ -92,20 +112,22 @@ func (o *Order) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// ReadOrder reads what Order.Append wrote.
+// ReadOrder reads what Order.Append wrote for an opened order.
 func ReadOrder(decoder *codec.Decoder) (order Order) {
-	order.read(decoder)
+	order.read(decoder, 0)
 	return order
 }
 
 // read decodes in place, because copying a struct right after storing its narrow fields stalls the processor.
-func (o *Order) read(decoder *codec.Decoder) {
+// allowedFlags is 0 or postOnlyFlag.
+func (o *Order) read(decoder *codec.Decoder, allowedFlags uint64) {
 	var fields [7]uint64
 	decoder.Uvarints(fields[:])
 	o.ClientOrderID = fields[0]
 	o.Account = AccountID(fields[1])
 	o.Instrument = InstrumentID(decoder.CheckMaximum(fields[2], math.MaxUint32))
-	o.Side = checkEnum[Side](decoder, fields[3], "side", sideNames)
+	o.Side = checkEnum[Side](decoder, fields[3]&^allowedFlags, "side", sideNames)
+	o.PostOnly = fields[3]&allowedFlags != 0
 	o.TimeInForce = checkEnum[TimeInForce](decoder, fields[4], "time_in_force", timeInForceNames)
 	o.Price = int64(fields[5])
 	o.Quantity = int64(fields[6])

@@ -42,11 +42,13 @@ type OrderRevision struct {
 	Price Decimal
 	// OpenQuantity, unless its Mantissa is 0, must equal the target's open quantity.
 	OpenQuantity Decimal
+	// PostOnly is that of the new order, since the target does not store its own.
+	PostOnly bool
 }
 
-// Append appends the canonical bytes of r. They start with a byte of flags, none of which is defined.
+// Append appends the canonical bytes of r. They start with a byte of flags, of which only PostOnly is defined.
 func (r *OrderRevision) Append(buffer []byte) []byte {
-	buffer = append(buffer, 0)
+	buffer = codec.AppendBool(buffer, r.PostOnly)
 	for _, value := range [...]Decimal{r.Quantity, r.Price, r.OpenQuantity} {
 		buffer = append(binary.BigEndian.AppendUint64(buffer, value.Mantissa), value.Scale)
 	}
@@ -55,10 +57,10 @@ func (r *OrderRevision) Append(buffer []byte) []byte {
 
 func readOrderRevision(decoder *codec.Decoder) OrderRevision {
 	flags := decoder.Uint8()
-	if flags != 0 {
-		decoder.Failf("the flags of amend_order are %#x, expected 0", flags)
+	if flags > 1 {
+		decoder.Failf("the flags of amend_order are %#x, expected 0 or 1", flags)
 	}
-	return OrderRevision{readDecimal(decoder), readDecimal(decoder), readDecimal(decoder)}
+	return OrderRevision{readDecimal(decoder), readDecimal(decoder), readDecimal(decoder), flags == 1}
 }
 
 func readDecimal(decoder *codec.Decoder) Decimal { return Decimal{decoder.Uint64(), decoder.Uint8()} }

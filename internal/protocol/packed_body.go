@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"slices"
 )
@@ -28,6 +27,8 @@ const (
 	maxQuantityWidth    = 32
 	targetQuantityBytes = 5
 	sideShift           = 63
+	// postOnlyShift moves postOnlyFlag to the bit between the size and the side.
+	postOnlyShift = sizeBits - 1
 
 	packedCancelBytes = 1 + 8
 	packedOrderBytes  = 1 + 8 + 4 + instrumentBits/8 + 8
@@ -126,7 +127,8 @@ func (o *Order) appendPacked(buffer []byte, tag byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, tag|byte(width)), o.ClientOrderID)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(o.TimeInForce)<<accountBits|uint32(o.Account))
 	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(o.Instrument>>16)), uint16(o.Instrument))
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(o.Side)<<sideShift|uint64(o.Price-1)<<width|uint64(o.Quantity)&^(1<<width))
+	flags := uint64(o.Side)<<sideShift | uint64(o.getPostOnlyFlag())<<postOnlyShift
+	buffer = binary.BigEndian.AppendUint64(buffer, flags|uint64(o.Price-1)<<width|uint64(o.Quantity)&^(1<<width))
 	if o.TimeInForce == GoodTillTime {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(o.ExpiryMS))
 	}
@@ -139,6 +141,7 @@ func GetMaxUnpackedBytes(packedBytes int) int { return 1 + packedBytes + packedB
 // UnpackBody appends the body of a packed one, and reports whether that consists of whole entries.
 // The body may still be malformed.
 func UnpackBody(buffer, packed []byte) (body []byte, isValid bool) {
+	start, hasPostOnlyEntry := len(buffer), false
 	buffer = append(slices.Grow(buffer, GetMaxUnpackedBytes(len(packed))), BodyVersion)
 	for len(packed) > 0 {
 		if packed[0] == 0 {
@@ -150,9 +153,28 @@ func UnpackBody(buffer, packed []byte) (body []byte, isValid bool) {
 		if entryBytes == 0 {
 			return buffer, false
 		}
+		hasPostOnlyEntry = hasPostOnlyEntry || isPostOnlyEntry(packed)
 		packed = packed[entryBytes:]
 	}
-	return buffer, true
+	return buffer, !hasPostOnlyEntry || hasPostOnlyOrder(buffer[start:])
+}
+
+// isPostOnlyEntry takes the start of a valid entry.
+func isPostOnlyEntry(packed []byte) bool {
+	const sizeOffset, lowerBits = 16, 56
+	return packed[0] >= packedOrder && packed[sizeOffset]>>(sizeBits-lowerBits)&1 != 0
+}
+
+// hasPostOnlyOrder keeps a body with a post-only entry malformed before rules 5, where that entry was invalid. A literal
+// entry with an incomplete operation could otherwise take the order's bytes as its fields.
+func hasPostOnlyOrder(body []byte) bool {
+	var reader BodyReader
+	for reader.Reset(body); reader.Next(); {
+		if reader.Order.PostOnly {
+			return true
+		}
+	}
+	return false
 }
 
 // unpackEntry appends the operation of the first entry of packed, and returns the entry's length, or 0 if it is invalid.
@@ -196,9 +218,9 @@ func (o *Order) unpack(packed []byte) (byteCount int) {
 	o.ClientOrderID = binary.BigEndian.Uint64(packed[idOffset:])
 	o.TimeInForce, o.Account = TimeInForce(account>>accountBits), AccountID(account&(1<<accountBits-1))
 	o.Instrument = InstrumentID(binary.BigEndian.Uint32(packed[instrumentOffset:]) >> (32 - instrumentBits))
-	o.Side = Side(size >> sideShift)
-	o.Price, o.Quantity = int64(size&math.MaxInt64>>width)+1, int64(size&(1<<width-1)|1<<width)
-	if byteCount = o.getPackedBytes(); len(packed) < byteCount || size>>sizeBits&1 != 0 {
+	o.Side, o.PostOnly = Side(size>>sideShift), size>>sizeBits&1 != 0
+	o.Price, o.Quantity = int64(size&(1<<sizeBits-1)>>width)+1, int64(size&(1<<width-1)|1<<width)
+	if byteCount = o.getPackedBytes(); len(packed) < byteCount {
 		return 0
 	}
 	if o.TimeInForce == GoodTillTime {

@@ -265,7 +265,7 @@ func (r *RecordReader) Next() bool {
 	case RecordOutcome:
 		r.Outcome.read(decoder)
 	case RecordOrderOpened:
-		r.Order.read(decoder)
+		r.Order.read(decoder, 0)
 	case RecordOrderRejected:
 		r.Rejection = ReadOrderRejection(decoder)
 	case RecordOrderClosed:

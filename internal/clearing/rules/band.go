@@ -19,7 +19,6 @@ const (
 )
 
 // isOutsideBand reports whether the limit of request is too far beyond both the reference and the best opposite limit.
-// It reads that limit from the committed market data, because speculation may have changed the book.
 func (b *Batch) isOutsideBand(request *protocol.Order) bool {
 	settings, reference := b.Instruments[request.Instrument].Settings, b.Bands[request.Instrument].Reference
 	isWithin := func(price, bandCount int64) bool {
@@ -29,7 +28,7 @@ func (b *Batch) isOutsideBand(request *protocol.Order) bool {
 	if isWithin(reference, 1) && (provisional == reference || isWithin(provisional, 1)) {
 		return false
 	}
-	if opposite := protocol.ReadBestPrice(b.MarketData[request.Instrument].Latest.Payload, request.Side.Opposite()); opposite != 0 {
+	if opposite := b.getOppositeLimit(request); opposite != 0 {
 		return !isWithin(opposite, 1)
 	}
 	return reference != 0 && !isWithin(reference, emptySideBandCount) && !isWithin(provisional, emptySideBandCount)

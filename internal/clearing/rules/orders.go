@@ -20,8 +20,22 @@ func (b *Batch) ValidateOrder(request *protocol.Order, i *market.Instrument) pro
 		return protocol.ResultNotionalTooLarge
 	case settings.BandPPM != 0 && b.isOutsideBand(request):
 		return protocol.ResultPriceOutsideBand
+	case request.PostOnly && b.reachesOppositeLimit(request):
+		return protocol.ResultWouldCross
 	case request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= b.Header.TimeMS:
 		return protocol.ResultInvalidTime
 	}
 	return protocol.ResultOK
+}
+
+// reachesOppositeLimit reads only published data, so a refusal says nothing about the sealed orders of the batch.
+func (b *Batch) reachesOppositeLimit(request *protocol.Order) bool {
+	opposite := b.getOppositeLimit(request)
+	return opposite != 0 && market.ToRank(request.Side, request.Price-opposite) >= 0
+}
+
+// getOppositeLimit returns the best limit that opposes request, or 0. It reads the committed market data, because
+// speculation may have changed the book.
+func (b *Batch) getOppositeLimit(request *protocol.Order) int64 {
+	return protocol.ReadBestPrice(b.MarketData[request.Instrument].Latest.Payload, request.Side.Opposite())
 }

@@ -80,8 +80,11 @@ func (t *traderRun) placeOrder(operation *preparedOperation, body []byte) protoc
 	code := t.checkOrder(operation, nil)
 	if code == protocol.ResultOK {
 		t.openOrder(operation)
-		// The operation and the record have the same payload.
-		t.Records.Data = append(t.Records.StartRecord(protocol.RecordOrderOpened), container.GetSpan(body, operation.encoded)[1:]...)
+		if operation.order.PostOnly {
+			t.recordOpening(&operation.order)
+		} else { // The operation and the record have the same payload.
+			t.Records.Data = append(t.Records.StartRecord(protocol.RecordOrderOpened), container.GetSpan(body, operation.encoded)[1:]...)
+		}
 	}
 	return t.recordOrderResult(operation.kind, operation.order.ClientOrderID, code)
 }
@@ -102,9 +105,14 @@ func (t *traderRun) placeUniqueOrder(request *protocol.Order) protocol.ResultCod
 		t.addUsedID(portfolio.UniqueOrderIDs, id, batch)
 		t.recordUsedID(id, batch)
 		t.openOrder(operation)
-		t.Records.Data = request.Append(t.Records.StartRecord(protocol.RecordOrderOpened))
+		t.recordOpening(request)
 	}
 	return t.recordOrderResult(protocol.OperationPlaceOrder, id, code)
+}
+
+func (t *traderRun) recordOpening(request *protocol.Order) {
+	opened := request.GetOpened()
+	t.Records.Data = opened.Append(t.Records.StartRecord(protocol.RecordOrderOpened))
 }
 
 func (t *traderRun) recordUsedID(clientOrderID, firstBatch uint64) {
@@ -135,7 +143,7 @@ func (t *traderRun) replaceOrder(operation *preparedOperation) protocol.ResultCo
 	if code == protocol.ResultOK {
 		t.closeOrder(location, protocol.CloseReplaced)
 		t.openOrder(operation)
-		t.Records.Data = request.Append(t.Records.StartRecord(protocol.RecordOrderOpened))
+		t.recordOpening(request)
 	}
 	return code
 }
@@ -151,7 +159,7 @@ func (t *traderRun) amendOrder(clientOrderID uint64, revision *protocol.OrderRev
 	if revision.OpenQuantity.Mantissa != 0 && lot.ConvertDecimal(revision.OpenQuantity) != t.getOrder(location).Remaining {
 		return protocol.ResultReplaceMismatch
 	}
-	request.Quantity, request.Price = lot.ConvertDecimal(revision.Quantity), tick.ConvertDecimal(revision.Price)
+	request.Quantity, request.Price, request.PostOnly = lot.ConvertDecimal(revision.Quantity), tick.ConvertDecimal(revision.Price), revision.PostOnly
 	operation := t.singleOrder.prepareOrder(t.step, t.id, &request)
 	operation.targetOrderID = clientOrderID
 	return t.replaceOrder(operation)

@@ -127,6 +127,7 @@ func (g *bodyGroup) decodeBody(step *Step, envelope *protocol.BatchEnvelope, rea
 func copyOrder(target, source *protocol.Order) {
 	target.ClientOrderID, target.Account, target.Instrument, target.Side = source.ClientOrderID, source.Account, source.Instrument, source.Side
 	target.TimeInForce, target.Price, target.Quantity, target.ExpiryMS = source.TimeInForce, source.Price, source.Quantity, source.ExpiryMS
+	target.PostOnly = source.PostOnly
 }
 
 // addPlacement lists request, which belongs to the last operation, unless it names something that does not exist.

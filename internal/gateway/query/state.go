@@ -93,9 +93,6 @@ func (q *query) planOpenOrders(request *kiwarav1.GetOpenOrders) plan {
 
 func (q *query) readMarket(request *kiwarav1.GetMarket) {
 	q.service.ledger.ReadMarket(q.batch, protocol.InstrumentID(request.Instrument), replyOnRead(q, func(listing ledgerrpc.Listing) *kiwarav1.ServerMessage {
-		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Market{Market: &kiwarav1.Market{
-			Batch: q.batch, Instrument: request.Instrument, Data: records.ConvertMarketData(&listing.Latest.MarketData),
-			LastAuction: records.ConvertMarketData(&listing.Auction.MarketData), LastAuctionBatch: listing.Auction.Batch, Band: records.ConvertBand(&listing.Band),
-		}}}
+		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Market{Market: records.ConvertMarket(q.batch, &listing)}}
 	}))
 }

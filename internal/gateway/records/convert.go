@@ -169,6 +169,14 @@ func ConvertCatalog(batch uint64, catalog ledgerclient.Catalog) *kiwarav1.Catalo
 	return message
 }
 
+// ConvertMarket returns the API form of listing, which is as of batch.
+func ConvertMarket(batch uint64, listing *ledgerrpc.Listing) *kiwarav1.Market {
+	return &kiwarav1.Market{
+		Batch: batch, Instrument: uint32(listing.ID), Data: ConvertMarketData(&listing.Latest.MarketData), Listing: convertListing(listing),
+		LastAuction: ConvertMarketData(&listing.Auction.MarketData), LastAuctionBatch: listing.Auction.Batch, Band: ConvertBand(&listing.Band),
+	}
+}
+
 func convertListing(listing *ledgerrpc.Listing) *kiwarav1.Instrument {
 	settings := &listing.Settings
 	message := &kiwarav1.Instrument{

@@ -137,7 +137,7 @@ func (s *simulation) countRequestResults(envelope *clientcore.Envelope) {
 	for index, operation := range envelope.AppendOperations(nil) {
 		code := envelope.Results[index]
 		isDecidedByState := code == protocol.ResultOK || code == protocol.ResultAlreadyApplied || code == protocol.ResultNotAuthorized
-		if operation.Kind >= protocol.OperationAmendOrder && isDecidedByState {
+		if (operation.Kind >= protocol.OperationAmendOrder && isDecidedByState) || code == protocol.ResultWouldCross {
 			s.counters[operation.Kind.String()+"_"+code.String()]++
 		}
 	}

@@ -14,13 +14,17 @@ const generationBatches = 8
 func (s OperationSource) DrawRules5Operations(trader protocol.TraderID, batch uint64, timeMS int64) []protocol.Operation {
 	random := s.Random
 	generation := batch / generationBatches * generationBatches
-	switch share := random.IntN(20); {
+	switch share := random.IntN(22); {
 	case share == 0:
 		limit := protocol.Limit{Kind: protocol.LimitUniqueOrderIDs, Value: uint32(s.drawValue(0, 12))}
 		return []protocol.Operation{{Kind: protocol.OperationSetLimit, Trader: protocol.TraderID(s.drawID(TraderCount)), Limit: limit}}
-	case share < 4:
+	case share < 3:
+		operation := s.DrawOperation(trader, timeMS)
+		operation.Kind, operation.Order.PostOnly = []protocol.OperationKind{protocol.OperationPlaceOrder, protocol.OperationReplaceOrder}[share-1], true
+		return []protocol.Operation{operation}
+	case share < 6:
 		return []protocol.Operation{{Kind: protocol.OperationOpenSession, SessionID: random.Uint64N(3), Generation: generation + uint64(s.drawID(1))}}
-	case share < 12:
+	case share < 14:
 		request := protocol.Operation{
 			Kind: protocol.OperationSessionRequest, Generation: generation - min(generation, generationBatches*random.Uint64N(3)),
 			GuardedCount: 1 + random.IntN(3), Reference: fmt.Sprintf("\xff%0*d", random.IntN(protocol.MaxSessionReferenceBytes), trader),
@@ -40,6 +44,7 @@ func (s OperationSource) DrawRules5Operations(trader protocol.TraderID, batch ui
 // drawOrderOperation returns an operation that a session request can guard.
 func (s OperationSource) drawOrderOperation(trader protocol.TraderID, timeMS int64) protocol.Operation {
 	operation := s.DrawOperation(trader, timeMS)
+	operation.Order.PostOnly = s.Random.IntN(4) == 0
 	switch {
 	case s.Random.IntN(4) == 0:
 		return s.drawAmend(&operation.Order)
@@ -59,6 +64,7 @@ func (s OperationSource) drawAmend(target *protocol.Order) protocol.Operation {
 		return protocol.Decimal{Mantissa: step.Mantissa * uint64(count), Scale: step.Scale + uint8(s.drawID(1))}
 	}
 	revision := &protocol.OrderRevision{Quantity: drawMultiple(lot, s.drawValue(1, 6)), Price: drawMultiple(tick, s.drawValue(95, 10))}
+	revision.PostOnly = s.Random.IntN(4) == 0
 	if s.Random.IntN(3) == 0 {
 		revision.OpenQuantity = drawMultiple(lot, target.Quantity)
 	}

@@ -14,8 +14,8 @@ import (
 
 // OrderCommand is `kiwara order`.
 type OrderCommand struct {
-	Buy           placeCommand         `cmd:"" help:"Place a limit order to buy."`
-	Sell          placeCommand         `cmd:"" help:"Place a limit order to sell."`
+	Buy           placeCommand         `cmd:"" help:"Place a limit order or a market order to buy."`
+	Sell          placeCommand         `cmd:"" help:"Place a limit order or a market order to sell."`
 	Replace       replaceCommand       `cmd:"" help:"Atomically change an open order's quantity and price."`
 	Cancel        cancelCommand        `cmd:"" help:"Cancel open orders."`
 	CancelAll     cancelAllCommand     `cmd:"" help:"Cancel all open orders, or those of one account or market."`
@@ -24,20 +24,24 @@ type OrderCommand struct {
 	Status        orderStatusCommand   `cmd:"" help:"Show what became of an order."`
 }
 
-// limitArguments are the last positional arguments of a new order.
-type limitArguments struct {
-	Quantity string `arg:"" help:"A decimal amount of the base asset."`
-	Price    string `arg:"" help:"The decimal limit price."`
+// openingFlags serve the commands that open an order.
+type openingFlags struct {
+	PostOnly bool `help:"Fail with would_cross if the price reaches the best published opposite price."`
+	submitFlags
 }
 
 type placeCommand struct {
-	Symbol string `arg:"" help:"The market, such as ACME-USD."`
-	limitArguments
+	Symbol    string            `arg:"" help:"The market, such as ACME-USD."`
+	Quantity  string            `arg:"" help:"A decimal amount of the base asset."`
+	Price     string            `arg:"" optional:"" help:"The decimal limit price. Omit it with --market."`
+	Market    bool              `help:"Trade in the next auction, at most a collar beyond the best opposite price."`
+	CollarPPM *uint32           `placeholder:"N" help:"The collar of --market, in millionths of that price. Default: 10000."`
+	Notional  bool              `help:"For a buy: <quantity> is the most to spend of the quote asset, with the fee."`
 	Account   *client.AccountID `placeholder:"ID" help:"Default: your first account."`
 	ID        *uint64           `placeholder:"ID" help:"The client order ID. Default: a random ID."`
 	OneBatch  bool              `xor:"expiry" help:"Take part in one auction only. Default: good till cancelled."`
 	ExpiresIn *time.Duration    `xor:"expiry" placeholder:"DURATION" help:"Expire after this long, such as 90s."`
-	submitFlags
+	openingFlags
 }
 
 func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
@@ -45,9 +49,17 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := side.UnmarshalText([]byte(parsed.Selected().Name)); err != nil {
 		return err
 	}
-	return c.runOrder(ctx, &trading.PlaceRequest{
+	if c.Price == "" && !c.Market {
+		return errors.New(`expected "<price>" or --market`)
+	}
+	request := &trading.PlaceRequest{
 		Side: side, Symbol: c.Symbol, Quantity: c.Quantity, Price: c.Price, Account: c.Account, ID: c.ID, OneBatch: c.OneBatch, ExpiresIn: c.ExpiresIn,
-	})
+		Market: c.Market, CollarPPM: c.CollarPPM, PostOnly: c.PostOnly,
+	}
+	if c.Notional {
+		request.Quantity, request.Notional = "", c.Quantity
+	}
+	return c.runOrder(ctx, request)
 }
 
 // runOrder places or replaces an order, and prints its state after its first auction.
@@ -58,6 +70,10 @@ func (f *submitFlags) runOrder(ctx context.Context, request trading.Request) err
 			return err
 		}
 		id := trading.GetOrderID(&operation)
+		if placement, isPlacement := request.(*trading.PlaceRequest); isPlacement && placement.NeedsMarket() {
+			instrument, _ := s.FindInstrument(ctx, placement.Symbol) // BuildOperation has cached it.
+			reportProgress("sending %s at the limit %s", instrument.FormatQuantity(operation.Order.Quantity), instrument.FormatPrice(operation.Order.Price))
+		}
 		result, err := f.executeOperations(ctx, s, operation)
 		if err != nil {
 			return fmt.Errorf("order %d: %w", id, err)
@@ -71,14 +87,15 @@ func (f *submitFlags) runOrder(ctx context.Context, request trading.Request) err
 }
 
 type replaceCommand struct {
-	ID uint64 `arg:"" help:"The client order ID, which the replacement keeps."`
-	limitArguments
+	ID           uint64 `arg:"" help:"The client order ID, which the replacement keeps."`
+	Quantity     string `arg:"" help:"The new open quantity, a decimal amount of the base asset."`
+	Price        string `arg:"" help:"The decimal limit price."`
 	ExpectedOpen string `placeholder:"QUANTITY" help:"Fail with replace_mismatch if the order has another open quantity, such as after a fill."`
-	submitFlags
+	openingFlags
 }
 
 func (c *replaceCommand) Run(ctx context.Context) error {
-	return c.runOrder(ctx, &trading.ReplaceRequest{ID: c.ID, Quantity: c.Quantity, Price: c.Price, ExpectedOpen: c.ExpectedOpen})
+	return c.runOrder(ctx, &trading.ReplaceRequest{ID: c.ID, Quantity: c.Quantity, Price: c.Price, ExpectedOpen: c.ExpectedOpen, PostOnly: c.PostOnly})
 }
 
 type cancelCommand struct {

@@ -65,7 +65,7 @@ func readOpeningSequence(envelopes []*clientcore.Envelope) *openingSequence {
 func listOpenedOrders(envelope *clientcore.Envelope) (run openingRun) {
 	for index, operation := range envelope.AppendOperations(nil) {
 		if operation.Kind.OpensOrder() && envelope.Results[index] == protocol.ResultOK {
-			expected := expectedOpening{operation.Order, operation.Kind == protocol.OperationAmendOrder}
+			expected := expectedOpening{operation.Order.GetOpened(), operation.Kind == protocol.OperationAmendOrder}
 			expected.ClientOrderID = operation.GetOpenedOrderID()
 			run.orders, run.indexes = append(run.orders, expected), append(run.indexes, index)
 		}

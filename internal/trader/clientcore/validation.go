@@ -29,7 +29,7 @@ func validateOperations(operations []protocol.Operation, maxCount int, rules pro
 func validateOperation(operation *protocol.Operation, rules protocol.RulesVersion) error {
 	switch kind, order := operation.Kind, &operation.Order; {
 	case kind >= protocol.OperationPlaceOrder && kind <= protocol.OperationSetDeadManSwitch &&
-		order.Side <= protocol.SideSell && order.TimeInForce <= protocol.GoodTillTime:
+		order.Side <= protocol.SideSell && order.TimeInForce <= protocol.GoodTillTime && (!order.PostOnly || rules >= protocol.Rules5):
 		return nil
 	case operation.GetMinRules() > rules:
 		return fmt.Errorf("this %s needs rules version %d, but the network has version %d", kind, operation.GetMinRules(), rules)

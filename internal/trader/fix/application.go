@@ -10,6 +10,7 @@ import (
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/internal/trader/fixsession"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // application implements fixsession.Application.
@@ -17,6 +18,7 @@ type application struct {
 	*bridge
 	// stagedBundles are the requests that the next Flush submits.
 	stagedBundles []bundle
+	markets       trading.MarketCache
 }
 
 // PeekReports returns a builder that needs no lock, because a queued report never changes.
@@ -31,6 +33,7 @@ func (a *application) PeekReports(maxCount int) (int, fixsession.ReportBuilder) 
 func (a *application) HandleRequest(message fixsession.Message, arrivalTime time.Time) (rejection quickfix.MessageRejectError, err error) {
 	a.refreshCatalogIfNeeded(message)
 	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, arrivalMS: arrivalTime.UnixMilli()}
+	t.market = a.readMarketIfNeeded(message)
 	if message.GetType() == enum.MsgType_MASS_QUOTE {
 		_, t.cutTimeMS = a.client.GetCertifiedCut()
 	}

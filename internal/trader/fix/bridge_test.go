@@ -70,6 +70,9 @@ func TestBridge(t *testing.T) {
 	t.Run("orders during a stall", func(t *testing.T) {
 		checkOrdersDuringStall(t, fixtest.StartBridge(t, executable, started.NetworkPath(), 6), started.Network())
 	})
+	t.Run("order types", func(t *testing.T) {
+		checkOrderTypes(t, fixtest.StartBridge(t, executable, started.NetworkPath(), 5), sdk)
+	})
 	t.Run("TLS", func(t *testing.T) { checkTLSListener(t, executable, started.NetworkPath(), 4) })
 }
 

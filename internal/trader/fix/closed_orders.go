@@ -93,7 +93,10 @@ func (o *order) appendClosed(encoded []byte) []byte {
 	for _, text := range []string{o.ClOrdID, o.QuoteEntryID, string(o.Status), string(o.FilledValue.Bytes())} {
 		encoded = codec.AppendBytes(encoded, text)
 	}
-	return codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, o.IsDayOrder), o.IsRebuiltQuote), o.LacksTerms)
+	for _, flag := range [...]bool{o.IsDayOrder, o.IsMarket, o.IsRebuiltQuote, o.LacksTerms} {
+		encoded = codec.AppendBool(encoded, flag)
+	}
+	return encoded
 }
 
 func readClosedOrder(decoder *codec.Decoder, orderID uint64) *order {
@@ -109,7 +112,7 @@ func readClosedOrder(decoder *codec.Decoder, orderID uint64) *order {
 		o.Route = append(o.Route, fixsession.Field{Tag: quickfix.Tag(read()), Value: readText(decoder)})
 	}
 	o.ClOrdID, o.QuoteEntryID, o.Status = readText(decoder), readText(decoder), enum.OrdStatus(readText(decoder))
-	o.FilledValue, o.IsDayOrder = new(big.Int).SetBytes([]byte(readText(decoder))), decoder.Bool()
+	o.FilledValue, o.IsDayOrder, o.IsMarket = new(big.Int).SetBytes([]byte(readText(decoder))), decoder.Bool(), decoder.Bool()
 	o.IsRebuiltQuote, o.LacksTerms = decoder.Bool(), decoder.Bool()
 	return o
 }

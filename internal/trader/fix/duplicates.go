@@ -192,8 +192,11 @@ const (
 
 // compareTerms compares a NewOrderSingle, which may be invalid, with the request of earlier.
 func (t *translator) compareTerms(earlier receipt) termsComparison {
-	parsed, err := t.parseOrder(t.defaultAccount)
 	chain, terms := t.state.getChain(earlier.OrderID), earlier.Terms
+	if needsMarket(t.message) {
+		return t.comparePricedTerms(chain)
+	}
+	parsed, err := t.parseOrder(t.defaultAccount)
 	if err != nil {
 		// The size of a tick or a lot never changes, so an order that was placed stays valid while its instrument is listed.
 		if chain != nil && t.catalog.Instruments[chain.Instrument].Delisted {

@@ -183,7 +183,11 @@ func addOrderFields(message *fixsession.Message, o *order, catalog *client.Catal
 	message.AddField(tag.Account, strconv.FormatUint(uint64(o.Account), 10))
 	message.AddField(tag.Symbol, instrument.Symbol)
 	message.AddField(tag.Side, string(fixSides[o.Side]))
-	message.AddField(tag.OrdType, string(enum.OrdType_LIMIT))
+	if o.IsMarket {
+		message.AddField(tag.OrdType, string(enum.OrdType_MARKET))
+	} else {
+		message.AddField(tag.OrdType, string(enum.OrdType_LIMIT))
+	}
 	message.AddField(tag.Price, instrument.FormatPrice(o.Price))
 	message.AddField(tag.OrderQty, instrument.FormatQuantity(o.TotalLots))
 	message.AddField(tag.CumQty, instrument.FormatQuantity(o.FilledLots))

@@ -94,9 +94,15 @@ func (t *translator) parseOrder(defaultAccount client.AccountID) (parsed client.
 	if scope.account == nil {
 		scope.account = &defaultAccount
 	}
-	if parsed, err = scope.instrument.ParseOrder(*scope.account, *scope.side, t.getField(tag.OrderQty), t.getField(tag.Price)); err == nil {
+	if needsMarket(t.message) {
+		parsed, err = t.priceOrder(scope)
+	} else {
+		parsed, err = scope.instrument.ParseOrder(*scope.account, *scope.side, t.getField(tag.OrderQty), t.getField(tag.Price))
+	}
+	if err == nil && !isMarketOrder(t.message) {
 		parsed.TimeInForce, parsed.ExpiryMS, err = t.parseTimeInForce()
 	}
+	parsed.PostOnly = t.getField(tag.ExecInst) != ""
 	return parsed, err
 }
 
@@ -104,8 +110,10 @@ func (t *translator) checkOrderFields() error {
 	switch {
 	case t.getField(tag.Symbol) == "" || t.getField(tag.Side) == "":
 		return errors.New("fields Symbol (55) and Side (54) are required")
-	case t.getField(tag.OrdType) != string(enum.OrdType_LIMIT):
-		return fmt.Errorf("OrdType (40) is %.32q, expected 2 (limit)", t.getField(tag.OrdType))
+	case t.getField(tag.OrdType) != string(enum.OrdType_LIMIT) && !isMarketOrder(t.message):
+		return fmt.Errorf("OrdType (40) is %.32q, expected 1 (market) or 2 (limit)", t.getField(tag.OrdType))
+	case !slices.Contains([]string{"", "6"}, t.getField(tag.ExecInst)):
+		return fmt.Errorf("ExecInst (18) is %.32q, expected 6 (post-only)", t.getField(tag.ExecInst))
 	case !slices.Contains([]string{"", "1", "2"}, t.getField(tag.HandlInst)):
 		return fmt.Errorf("HandlInst (21) is %.32q, expected 1 or 2 (automated execution)", t.getField(tag.HandlInst))
 	case t.getField(tag.ExpireTime) != "" && t.getField(tag.TimeInForce) != string(enum.TimeInForce_GOOD_TILL_DATE):

@@ -36,6 +36,8 @@ type order struct {
 	AdoptedDepth int `json:",omitempty"`
 	// IsDayOrder tells TimeInForce 0 from 6.
 	IsDayOrder bool `json:",omitempty"`
+	// IsMarket is set if the bridge chose the limit.
+	IsMarket bool `json:",omitempty"`
 	// QuoteEntryID is set for one side of a MassQuote entry, or IsRebuiltQuote if that was rebuilt from the records.
 	QuoteEntryID   string `json:",omitempty"`
 	IsRebuiltQuote bool   `json:",omitempty"`

@@ -26,9 +26,11 @@ type schema struct {
 
 var (
 	// partyTags only describe the parties. The bridge does not read them.
-	partyTags      = []quickfix.Tag{tag.NoPartyIDs, tag.PartyID, tag.PartyIDSource, tag.PartyRole, tag.NoPartySubIDs, tag.PartySubID, tag.PartySubIDType}
-	commonTags     = append([]quickfix.Tag{tag.Account, tag.Symbol, tag.Side, tag.TransactTime, tag.Text}, partyTags...)
-	orderTags      = slices.Concat(commonTags, []quickfix.Tag{tag.OrdType, tag.OrderQty, tag.Price, tag.Currency, tag.TimeInForce, tag.ExpireTime, tag.HandlInst})
+	partyTags  = []quickfix.Tag{tag.NoPartyIDs, tag.PartyID, tag.PartyIDSource, tag.PartyRole, tag.NoPartySubIDs, tag.PartySubID, tag.PartySubIDType}
+	commonTags = append([]quickfix.Tag{tag.Account, tag.Symbol, tag.Side, tag.TransactTime, tag.Text}, partyTags...)
+	orderTags  = slices.Concat(commonTags, []quickfix.Tag{
+		tag.OrdType, tag.OrderQty, tag.CashOrderQty, tag.Price, tag.Currency, tag.TimeInForce, tag.ExpireTime, tag.HandlInst, tag.ExecInst,
+	})
 	quoteEntryTags = []quickfix.Tag{tag.Symbol, tag.BidPx, tag.OfferPx, tag.BidSize, tag.OfferSize, tag.ValidUntilTime, tag.Currency}
 	quoteTags      = slices.Concat(partyTags, quoteEntryTags, []quickfix.Tag{
 		tag.Account, tag.QuoteType, tag.QuoteResponseLevel, tag.NoQuoteSets, tag.QuoteSetID, tag.UnderlyingSymbol, tag.TotNoQuoteEntries,

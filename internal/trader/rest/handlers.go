@@ -17,22 +17,19 @@ func executeOrder[Request trading.Request](ctx context.Context, c *call, request
 	if err != nil {
 		return trading.OrderResult{}, fmt.Errorf("order %d: %w", id, err)
 	}
-	if result.Codes[0] == client.ResultAlreadyApplied {
-		result, err = c.readFirstResult(ctx, operation.Order, result.FirstBatches[id])
-	}
-	if err != nil {
-		return trading.OrderResult{}, err
-	}
 	return c.service.DescribeOrder(ctx, id, result)
 }
 
 func placeOrder(ctx context.Context, c *call, request *trading.PlaceRequest) (trading.OrderResult, error) {
 	hasKey, err := c.applyIdempotencyKey(&request.ID)
+	if err == nil {
+		err = c.readMarkets(ctx, request)
+	}
 	if err != nil {
 		return trading.OrderResult{}, err
 	}
 	if hasKey {
-		return executeOrder(ctx, c, uniqueOrderRequest{request})
+		return c.placeUniqueOrder(ctx, request)
 	}
 	return executeOrder(ctx, c, request)
 }
@@ -63,6 +60,9 @@ func transferAmount(ctx context.Context, c *call, request *trading.TransferReque
 
 // executeBundle sends one envelope, so that the operations apply in order in one batch. Each succeeds or fails by itself.
 func executeBundle(ctx context.Context, c *call, request *bundleRequest) ([]trading.BundleResult, error) {
+	if err := c.readMarkets(ctx, request.Operations...); err != nil {
+		return nil, err
+	}
 	operations, result, err := c.executeOperations(ctx, func(ctx context.Context, service *trading.Service) ([]client.Operation, error) {
 		return service.BuildBundle(ctx, request.Operations)
 	})

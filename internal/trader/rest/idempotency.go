@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -64,22 +65,47 @@ func (c *call) applyIdempotencyKey(id **uint64) (hasKey bool, err error) {
 }
 
 // uniqueOrderRequest is a placement that the exchange deduplicates by its ID.
-type uniqueOrderRequest struct{ *trading.PlaceRequest }
+type uniqueOrderRequest struct {
+	*trading.PlaceRequest
+	// pricingErr is set if the market now gives no order. An earlier copy may have opened one nevertheless, so the request
+	// is sent without its price or quantity: that can only repeat the earlier order or be rejected.
+	pricingErr error
+}
 
-func (r uniqueOrderRequest) BuildOperation(ctx context.Context, s *trading.Service) (client.Operation, error) {
+func (r *uniqueOrderRequest) BuildOperation(ctx context.Context, s *trading.Service) (client.Operation, error) {
 	operation, err := r.PlaceRequest.BuildOperation(ctx, s)
+	if _, isUnpriced := errors.AsType[trading.PricingError](err); isUnpriced {
+		r.pricingErr, err = err, nil
+	}
 	return client.NewPlaceUniqueOrder(operation.Order), err
 }
 
-// readFirstResult returns the result of the request that opened the ID of order in firstBatch, if that placed an equal order.
-func (c *call) readFirstResult(ctx context.Context, order client.Order, firstBatch uint64) (*client.Result, error) {
+// placeUniqueOrder answers a repetition with the result of the request that opened the order.
+func (c *call) placeUniqueOrder(ctx context.Context, request *trading.PlaceRequest) (trading.OrderResult, error) {
+	unique, id := &uniqueOrderRequest{PlaceRequest: request}, *request.ID
+	operation, result, err := c.executeRequest(ctx, unique)
+	switch {
+	case operation == nil:
+	case result != nil && result.Codes[0] == client.ResultAlreadyApplied:
+		result, err = c.readFirstResult(ctx, request, operation.Order, result.FirstBatches[id])
+	case result != nil && unique.pricingErr != nil:
+		err = unique.pricingErr
+	case err != nil:
+		err = fmt.Errorf("order %d: %w", id, err)
+	}
+	if err != nil {
+		return trading.OrderResult{}, err
+	}
+	return c.service.DescribeOrder(ctx, id, result)
+}
+
+// readFirstResult returns the result of the request that opened the ID of order in firstBatch, if that was equal to request.
+func (c *call) readFirstResult(ctx context.Context, request *trading.PlaceRequest, order client.Order, firstBatch uint64) (*client.Result, error) {
 	result, err := c.service.ReadFirstAuction(ctx, order.ClientOrderID, firstBatch)
 	if err != nil {
 		return nil, err
 	}
-	first := result.Orders[order.ClientOrderID]
-	order.ExpiryMS = first.ExpiryMS // It is relative to the request's arrival.
-	if order != first {
+	if !request.MatchesOpening(ctx, c.cachedService, order, result.Orders[order.ClientOrderID]) {
 		message := fmt.Sprintf("a different order used this key in batch %d", firstBatch)
 		return nil, &errorReply{status: http.StatusUnprocessableEntity, Code: "idempotency_key_conflict", Message: message}
 	}

@@ -70,7 +70,7 @@ func (f *limitFields) getLimit() int {
 }
 
 var routes = []*route{
-	newObjectRoute("placeOrder", "POST", "/v1/orders", "Place a limit order", placeOrder).withIdempotency(idempotentByKey),
+	newObjectRoute("placeOrder", "POST", "/v1/orders", "Place a limit order or a market order", placeOrder).withIdempotency(idempotentByKey),
 	newObjectRoute("replaceOrder", "PUT", "/v1/orders/{id}", "Replace an open order", executeOrder[*trading.ReplaceRequest]).withIdempotency(notIdempotent),
 	newObjectRoute("cancelOrder", "DELETE", "/v1/orders/{id}", "Cancel an open order", cancelOrder),
 	newObjectRoute("cancelAllOrders", "POST", "/v1/cancel-all", "Cancel all open orders, or those of one account or market", executeOperation[*trading.CancelAllRequest]),

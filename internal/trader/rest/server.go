@@ -213,7 +213,7 @@ func (r *route) serveCall(c *call) error {
 	}
 	if r.method != http.MethodGet {
 		c.ticket = c.tickets.takeTicket()
-		defer c.ticket.release() // This precedes the error's reply, which blocks while the client does not read.
+		defer func() { c.ticket.release() }() // This precedes the error's reply, which blocks while the client does not read.
 	}
 	values, err := r.readValues(c.request, body)
 	if err := cmp.Or(err, r.checkIdempotencyKey(c.request)); err != nil {

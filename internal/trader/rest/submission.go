@@ -54,6 +54,26 @@ func (t *ticket) release() {
 	}
 }
 
+// readMarkets reads the markets that price or size the orders among requests. Such a change arrives after that, so it takes a new ticket.
+func (c *call) readMarkets(ctx context.Context, requests ...trading.Request) error {
+	var hasRead bool
+	for _, request := range requests {
+		placement, isPlacement := request.(*trading.PlaceRequest)
+		if !isPlacement || !placement.NeedsMarket() {
+			continue
+		}
+		c.ticket.release()
+		if err := placement.ReadMarket(ctx, c.service); err != nil {
+			return err
+		}
+		hasRead = true
+	}
+	if hasRead {
+		c.ticket = c.tickets.takeTicket()
+	}
+	return nil
+}
+
 // buildFunc returns a request's operations. It blocks only in the queries of service.
 type buildFunc func(ctx context.Context, service *trading.Service) ([]client.Operation, error)
 

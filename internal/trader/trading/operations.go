@@ -12,52 +12,8 @@ import (
 
 // Request describes one operation.
 type Request interface {
-	// BuildOperation may read the catalog and the trader's accounts, but no order.
+	// BuildOperation may read the catalog, a market and the trader's accounts, but no order.
 	BuildOperation(ctx context.Context, s *Service) (client.Operation, error)
-}
-
-// PlaceRequest places a limit order, which is good till cancelled by default.
-type PlaceRequest struct {
-	Side      client.Side       `json:"side"`
-	Symbol    string            `json:"symbol"`
-	Quantity  string            `json:"quantity"`
-	Price     string            `json:"price"`
-	Account   *client.AccountID `json:"account,omitempty"`
-	ID        *uint64           `json:"id,string,omitempty"`
-	OneBatch  bool              `json:"one_batch,omitempty"`
-	ExpiresIn *time.Duration    `json:"expires_in,omitempty"`
-}
-
-// BuildOperation implements Request.
-func (r *PlaceRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
-	if r.ExpiresIn != nil && *r.ExpiresIn <= 0 {
-		return client.Operation{}, newFieldError("expires_in", "is %s, expected a positive duration", r.ExpiresIn)
-	} else if r.ExpiresIn != nil && r.OneBatch {
-		return client.Operation{}, newFieldError("expires_in", "cannot be used for an order of one batch")
-	}
-	id, err := parseOptionalID(r.ID)
-	if err != nil {
-		return client.Operation{}, err
-	}
-	instrument, err := s.FindInstrument(ctx, r.Symbol)
-	if err != nil {
-		return client.Operation{}, err
-	}
-	account, err := s.ResolveAccount(ctx, r.Account)
-	if err != nil {
-		return client.Operation{}, err
-	}
-	order, err := instrument.ParseOrder(account, r.Side, r.Quantity, r.Price)
-	order.ClientOrderID = id
-	if id == 0 {
-		order.ClientOrderID = s.Client.NewOrderID()
-	}
-	if r.OneBatch {
-		order.TimeInForce = client.OneBatch
-	} else if r.ExpiresIn != nil {
-		order.TimeInForce, order.ExpiryMS = client.GoodTillTime, time.Now().Add(*r.ExpiresIn).UnixMilli()
-	}
-	return client.NewPlaceOrder(order), err
 }
 
 // parseOptionalID returns 0 if id is nil.
@@ -77,6 +33,8 @@ type ReplaceRequest struct {
 	Price    string `json:"price"`
 	// ExpectedOpen fails the replacement with replace_mismatch if the order has another open quantity.
 	ExpectedOpen string `json:"expected_open,omitempty"`
+	// PostOnly applies to this replacement only.
+	PostOnly bool `json:"post_only,omitempty"`
 }
 
 // BuildOperation implements Request. The exchange checks the values against the order's market.
@@ -89,7 +47,7 @@ func (r *ReplaceRequest) BuildOperation(context.Context, *Service) (client.Opera
 	if err != nil {
 		return client.Operation{}, fmt.Errorf("price %w", err)
 	}
-	revision := client.OrderRevision{Quantity: quantity, Price: price}
+	revision := client.OrderRevision{Quantity: quantity, Price: price, PostOnly: r.PostOnly}
 	if r.ExpectedOpen != "" {
 		revision.OpenQuantity, err = client.ParseDecimal(r.ExpectedOpen)
 	}

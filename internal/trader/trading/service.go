@@ -28,13 +28,14 @@ type Service struct {
 	usesOnlyCache bool
 }
 
-// cache holds what never changes once it exists.
+// cache holds what never changes once it exists, and the latest markets.
 type cache struct {
 	// catalog may be old or empty. Symbols, decimals, lots and ticks never change, so it is loaded again only for an
 	// entry that it lacks, or to show settings.
 	catalog atomic.Pointer[client.Catalog]
 	// firstAccount is nil until a request has needed it.
 	firstAccount atomic.Pointer[client.AccountID]
+	markets      MarketCache
 }
 
 // NewService makes no request.

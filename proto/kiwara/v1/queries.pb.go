@@ -826,8 +826,10 @@ type Market struct {
 	LastAuction      *MarketData `protobuf:"bytes,4,opt,name=last_auction,json=lastAuction,proto3" json:"last_auction,omitempty"`
 	LastAuctionBatch uint64      `protobuf:"varint,5,opt,name=last_auction_batch,json=lastAuctionBatch,proto3" json:"last_auction_batch,omitempty"`
 	Band             *Band       `protobuf:"bytes,10,opt,name=band,proto3" json:"band,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The instrument's entry in the catalog at `batch`.
+	Listing       *Instrument `protobuf:"bytes,11,opt,name=listing,proto3" json:"listing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Market) Reset() {
@@ -898,6 +900,13 @@ func (x *Market) GetLastAuctionBatch() uint64 {
 func (x *Market) GetBand() *Band {
 	if x != nil {
 		return x.Band
+	}
+	return nil
+}
+
+func (x *Market) GetListing() *Instrument {
+	if x != nil {
+		return x.Listing
 	}
 	return nil
 }
@@ -3033,7 +3042,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\tGetMarket\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x01 \x01(\rR\n" +
-	"instrument\"\xf6\x01\n" +
+	"instrument\"\xa7\x02\n" +
 	"\x06Market\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x1e\n" +
 	"\n" +
@@ -3043,7 +3052,8 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\flast_auction\x18\x04 \x01(\v2\x15.kiwara.v1.MarketDataR\vlastAuction\x12,\n" +
 	"\x12last_auction_batch\x18\x05 \x01(\x04R\x10lastAuctionBatch\x12#\n" +
 	"\x04band\x18\n" +
-	" \x01(\v2\x0f.kiwara.v1.BandR\x04band\"\x83\x01\n" +
+	" \x01(\v2\x0f.kiwara.v1.BandR\x04band\x12/\n" +
+	"\alisting\x18\v \x01(\v2\x15.kiwara.v1.InstrumentR\alisting\"\x83\x01\n" +
 	"\tGetTrader\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12#\n" +
@@ -3342,35 +3352,36 @@ var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	43, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
 	43, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
 	44, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
-	45, // 9: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	17, // 10: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	46, // 11: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
-	47, // 12: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
-	16, // 13: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	45, // 14: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	46, // 15: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	19, // 16: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	21, // 17: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	19, // 18: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	24, // 19: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	48, // 20: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 21: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	48, // 22: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	49, // 23: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	50, // 24: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 25: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	51, // 26: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	5,  // 27: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	31, // 28: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	52, // 29: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	52, // 30: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	53, // 31: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
-	36, // 32: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	42, // 9: kiwara.v1.Market.listing:type_name -> kiwara.v1.Instrument
+	45, // 10: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	17, // 11: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	46, // 12: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	47, // 13: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
+	16, // 14: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	45, // 15: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	46, // 16: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	19, // 17: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	21, // 18: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	19, // 19: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	24, // 20: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	48, // 21: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 22: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	48, // 23: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	49, // 24: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	50, // 25: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 26: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	51, // 27: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	5,  // 28: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	31, // 29: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	52, // 30: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	52, // 31: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	53, // 32: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
+	36, // 33: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }

@@ -117,6 +117,7 @@ const (
 	ResultCode_RESULT_CODE_PRICE_OUTSIDE_BAND   ResultCode = 26
 	ResultCode_RESULT_CODE_INSTRUMENT_DELISTED  ResultCode = 27
 	ResultCode_RESULT_CODE_TRADER_SUSPENDED     ResultCode = 28
+	ResultCode_RESULT_CODE_WOULD_CROSS          ResultCode = 29
 )
 
 // Enum value maps for ResultCode.
@@ -151,6 +152,7 @@ var (
 		26: "RESULT_CODE_PRICE_OUTSIDE_BAND",
 		27: "RESULT_CODE_INSTRUMENT_DELISTED",
 		28: "RESULT_CODE_TRADER_SUSPENDED",
+		29: "RESULT_CODE_WOULD_CROSS",
 	}
 	ResultCode_value = map[string]int32{
 		"RESULT_CODE_OK":                   0,
@@ -182,6 +184,7 @@ var (
 		"RESULT_CODE_PRICE_OUTSIDE_BAND":   26,
 		"RESULT_CODE_INSTRUMENT_DELISTED":  27,
 		"RESULT_CODE_TRADER_SUSPENDED":     28,
+		"RESULT_CODE_WOULD_CROSS":          29,
 	}
 )
 
@@ -3139,7 +3142,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x18OUTCOME_STATUS_MALFORMED\x10\x03\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_KEY_REVOKED\x10\x04\x12\x1d\n" +
 	"\x19OUTCOME_STATUS_OVER_QUOTA\x10\x05\x12\x1f\n" +
-	"\x1bOUTCOME_STATUS_NONCE_REUSED\x10\x06*\xba\a\n" +
+	"\x1bOUTCOME_STATUS_NONCE_REUSED\x10\x06*\xd7\a\n" +
 	"\n" +
 	"ResultCode\x12\x12\n" +
 	"\x0eRESULT_CODE_OK\x10\x00\x12\x1e\n" +
@@ -3171,7 +3174,8 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x1aRESULT_CODE_UNKNOWN_TRADER\x10\x19\x12\"\n" +
 	"\x1eRESULT_CODE_PRICE_OUTSIDE_BAND\x10\x1a\x12#\n" +
 	"\x1fRESULT_CODE_INSTRUMENT_DELISTED\x10\x1b\x12 \n" +
-	"\x1cRESULT_CODE_TRADER_SUSPENDED\x10\x1c*#\n" +
+	"\x1cRESULT_CODE_TRADER_SUSPENDED\x10\x1c\x12\x1b\n" +
+	"\x17RESULT_CODE_WOULD_CROSS\x10\x1d*#\n" +
 	"\x04Side\x12\f\n" +
 	"\bSIDE_BUY\x10\x00\x12\r\n" +
 	"\tSIDE_SELL\x10\x01*s\n" +

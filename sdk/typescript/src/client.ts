@@ -26,6 +26,7 @@ import { type SettledBatch, TimeInForce, type Record as TraderRecord } from "./g
 import { buildResolution, findResolution, parseHandle, type Resolution } from "./handle.js";
 import { createOrderIdGenerator } from "./identifiers.js";
 import { LagMonitor } from "./lag-monitor.js";
+import { checkMarketOrderRequest, type MarketOrderRequest, priceMarketOrder } from "./market-order.js";
 import type { Network } from "./network.js";
 import { type LimitOrder, type Operation, ORDER_PROPERTIES } from "./operations.js";
 import {
@@ -161,6 +162,23 @@ export class Client {
       { kind: "placeOrder", order: this.buildOrder(request) },
     ]);
     return orders[0] as OrderResult;
+  }
+
+  /** Places the order of `buildMarketOrder`, and resolves when its batch has settled. */
+  async placeMarketOrder(request: MarketOrderRequest, ...extraArguments: never[]): Promise<OrderResult> {
+    checkNoExtraArguments("placeMarketOrder", extraArguments);
+    const { orders } = await this.execute({ kind: "placeOrder", order: await this.buildMarketOrder(request) });
+    return orders[0] as OrderResult;
+  }
+
+  /** Reads the market, and returns a limit order for one batch whose price is the collar beyond the market's. */
+  async buildMarketOrder(request: MarketOrderRequest, ...extraArguments: never[]): Promise<LimitOrder> {
+    checkNoExtraArguments("buildMarketOrder", extraArguments);
+    checkMarketOrderRequest(request);
+    const copy = { ...request };
+    const market = await this.getMarket(this.catalog.getInstrument(copy.instrument).id);
+    const order = priceMarketOrder(this.catalog, market, copy);
+    return { ...order, clientOrderId: copy.clientOrderId ?? this.#generateOrderId() };
   }
 
   async cancelOrder(clientOrderId: Integer, ...extraArguments: never[]): Promise<Result> {

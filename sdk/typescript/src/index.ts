@@ -49,6 +49,7 @@ export {
 } from "./generated/kiwara/v1/records_pb.js";
 export type { Resolution } from "./handle.js";
 export { PrivateKey } from "./key.js";
+export { countAffordableLots, type MarketOrderRequest } from "./market-order.js";
 export { Network, type NetworkFile, type Recovery } from "./network.js";
 export type { LimitOrder, Operation } from "./operations.js";
 export type { ClientOptions, HistoryQuery, MarketQuery, OrderRequest } from "./options.js";

@@ -8,6 +8,8 @@ const MAX_SYMBOL_BYTES = 24;
 const MAX_REFERENCE_BYTES = 48;
 /** Added to the kind of a movement that is followed by its ID and reference. */
 const ANNOTATED_KIND_FLAG = 0x80;
+/** Added to the side of a post-only order. */
+const POST_ONLY_FLAG = 2;
 const READ_ONLY_KEY_BYTE = 2;
 const MAX_SESSION_REFERENCE_BYTES = 84;
 const GENERATION_BITS = 40;
@@ -24,6 +26,11 @@ export interface LimitOrder {
   quantity: Integer;
   /** Unix milliseconds, for GOOD_TILL_TIME. */
   expiryMs?: Integer;
+  /**
+   * Fails with WOULD_CROSS if the price reaches the best published opposite limit. The exchange does not store it, so each
+   * replacement needs its own. It needs rules version 5.
+   */
+  postOnly?: boolean;
 }
 
 /** The optional properties of a transfer, an issuance or a redemption. */
@@ -75,7 +82,14 @@ export type Operation =
    */
   | { kind: "placeUniqueOrder"; order: LimitOrder }
   /** A replacement that keeps all other fields of its target. The values are decimal strings, as for `buildOrder`. */
-  | { kind: "amendOrder"; clientOrderId: Integer; quantity: string; price: string; openQuantity?: string }
+  | {
+      kind: "amendOrder";
+      clientOrderId: Integer;
+      quantity: string;
+      price: string;
+      openQuantity?: string;
+      postOnly?: boolean;
+    }
   /** Fences the session's earlier generations. `generation` is a batch above all that the trader has used. */
   | { kind: "openSession"; sessionId: Integer; generation: Integer }
   /**
@@ -121,6 +135,7 @@ export const ORDER_PROPERTIES: PropertySet<LimitOrder> = {
   price: true,
   quantity: true,
   expiryMs: true,
+  postOnly: true,
 };
 
 const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<Variant> } = {
@@ -154,7 +169,7 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   setSuspension: { kind: true, trader: true, suspended: true },
   cancelKeyReplacement: { kind: true },
   placeUniqueOrder: { kind: true, order: true },
-  amendOrder: { kind: true, clientOrderId: true, quantity: true, price: true, openQuantity: true },
+  amendOrder: { kind: true, clientOrderId: true, quantity: true, price: true, openQuantity: true, postOnly: true },
   openSession: { kind: true, sessionId: true, generation: true },
   sessionRequest: { kind: true, generation: true, operationCount: true, reference: true },
 };
@@ -203,7 +218,11 @@ export function getAnnotations(operation: Operation): MovementAnnotations | unde
 function getMinRules(operation: Operation): number {
   const { kind } = operation;
   const isLaterLimit = kind === "setLimit" && operation.limit >= LimitKind.UNIQUE_ORDER_IDS;
-  if (KIND_CODES[kind] >= KIND_CODES.amendOrder || isLaterLimit) {
+  if (
+    KIND_CODES[kind] >= KIND_CODES.amendOrder ||
+    isLaterLimit ||
+    ("order" in operation && operation.order?.postOnly)
+  ) {
     return 5;
   }
   return KIND_CODES[kind] >= KIND_CODES.setLimit || kind === "addReadOnlyKey" || getAnnotations(operation) ? 2 : 1;
@@ -268,10 +287,11 @@ export function writeOperation(writer: Writer, operation: Operation): Writer {
   return writer;
 }
 
-function writeRevision(writer: Writer, { quantity, price, openQuantity }: Operation & { kind: "amendOrder" }): Writer {
+function writeRevision(writer: Writer, revision: Operation & { kind: "amendOrder" }): Writer {
+  const { quantity, price, openQuantity, postOnly = false } = revision;
   const anyQuantity = { mantissa: 0n, scale: 0 };
   const expected = openQuantity === undefined ? anyQuantity : splitDecimal("openQuantity", openQuantity);
-  writer.writeRaw([0]); // No flag is defined.
+  writer.writeBool(checkBoolean("postOnly", postOnly));
   for (const { mantissa, scale } of [splitDecimal("quantity", quantity), splitDecimal("price", price), expected]) {
     writer.writeUint("mantissa", mantissa, 8).writeRaw([scale]);
   }
@@ -368,7 +388,17 @@ function writeFields(writer: Writer, operation: Operation): Writer {
 
 function writeOrder(writer: Writer, order: LimitOrder): Writer {
   checkProperties("order", order, ORDER_PROPERTIES);
-  const { clientOrderId, account, instrument, side, timeInForce, price, quantity, expiryMs = 0 } = order;
+  const {
+    clientOrderId,
+    account,
+    instrument,
+    side,
+    timeInForce,
+    price,
+    quantity,
+    expiryMs = 0,
+    postOnly = false,
+  } = order;
   checkRange("side", side, Side.BUY, Side.SELL);
   checkRange("timeInForce", timeInForce, TimeInForce.ONE_BATCH, TimeInForce.GOOD_TILL_TIME);
   if (Boolean(checkUint("expiryMs", expiryMs, 64)) !== isGoodTillTime(order)) {
@@ -377,6 +407,6 @@ function writeOrder(writer: Writer, order: LimitOrder): Writer {
   return writer
     .writeUvarints({ clientOrderId, account })
     .writeUvarints({ instrument }, 32)
-    .writeRaw([Number(side), Number(timeInForce)])
+    .writeRaw([Number(side) + (checkBoolean("postOnly", postOnly) ? POST_ONLY_FLAG : 0), Number(timeInForce)])
     .writeUvarints(expiryMs ? { price, quantity, expiryMs } : { price, quantity });
 }

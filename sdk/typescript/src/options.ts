@@ -47,6 +47,8 @@ export interface OrderRequest {
   /** The default is GOOD_TILL_TIME if `expiryMs` is given, and otherwise GOOD_TILL_CANCELLED. */
   timeInForce?: TimeInForce;
   expiryMs?: Integer;
+  /** As in a LimitOrder. */
+  postOnly?: boolean;
 }
 
 export interface HistoryQuery {

@@ -18,6 +18,7 @@ const REPLACEMENT_TAG = 0xc0;
 const ACCOUNT_BITS = 30n;
 const INSTRUMENT_BITS = 24n;
 const SIDE_SHIFT = 63n;
+const POST_ONLY_BIT = 1n << 62n;
 const MAX_ORDER_LOTS = 2n ** 32n;
 const MAX_ORDER_UNITS = 2n ** 62n;
 const CANCEL_BYTES = 9;
@@ -101,11 +102,12 @@ function isPackable(order: LimitOrder): boolean {
 function packOrder(tag: number, order: LimitOrder): Writer {
   const [price, quantity] = [BigInt(order.price), BigInt(order.quantity)];
   const width = BigInt(quantity.toString(2).length - 1);
+  const flags = (BigInt(order.side) << SIDE_SHIFT) | (order.postOnly ? POST_ONLY_BIT : 0n);
   const writer = new Writer()
     .writeRaw([tag + Number(width)])
     .writeUint("clientOrderId", order.clientOrderId, 8)
     .writeUint("account", (BigInt(order.timeInForce) << ACCOUNT_BITS) | BigInt(order.account), 4)
     .writeUint("instrument", order.instrument, 3)
-    .writeUint("price", (BigInt(order.side) << SIDE_SHIFT) | ((price - 1n) << width) | (quantity - (1n << width)), 8);
+    .writeUint("price", flags | ((price - 1n) << width) | (quantity - (1n << width)), 8);
   return isGoodTillTime(order) ? writer.writeUint("expiryMs", order.expiryMs ?? 0, 8) : writer;
 }

@@ -1,33 +1,15 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { Client, LimitKind, Network, type Operation, PrivateKey, ResultCode, Side, TimeInForce } from "../src/index.js";
+import { Client, LimitKind, Network, type Operation, PrivateKey, ResultCode, Side } from "../src/index.js";
 import { checkRules, encodeBody } from "../src/operations.js";
 import { packBody } from "../src/packed-body.js";
 import { decodeRecords } from "../src/records.js";
 import { startDemo } from "./demo.js";
-
-/** Reads a fixture of the Go tests. */
-function readFixture(name: string): string {
-  return readFileSync(new URL(`../../../internal/protocol/testdata/${name}.hex`, import.meta.url), "ascii").replaceAll(
-    "\n",
-    "",
-  );
-}
+import { readFixture, SAMPLE_ORDER } from "./fixtures.js";
 
 const sessionId = 0x0102030405060708n;
 const reference = Uint8Array.of(0, 0xff, 0x41);
-const order = {
-  clientOrderId: 300n,
-  account: 5,
-  instrument: 7,
-  side: Side.SELL,
-  timeInForce: TimeInForce.GOOD_TILL_TIME,
-  price: 10_050,
-  quantity: 12,
-  expiryMs: 1_800_000_000_000,
-};
 const request: Operation = { kind: "sessionRequest", generation: 300, operationCount: 2, reference };
 const amend: Operation = {
   kind: "amendOrder",
@@ -39,7 +21,7 @@ const amend: Operation = {
 const operations: Operation[] = [
   { kind: "openSession", sessionId, generation: 300 },
   request,
-  { kind: "placeUniqueOrder", order },
+  { kind: "placeUniqueOrder", order: SAMPLE_ORDER },
   amend,
   { kind: "setLimit", trader: 3, limit: LimitKind.UNIQUE_ORDER_IDS, value: 500 },
 ];

@@ -32,6 +32,13 @@ func (b *book) allowsLimit(side protocol.Side, limit int64) bool {
 	return isNear(opposite, 1) || (isNear(reference, 1) && isNear(provisional, 1))
 }
 
+func (b *book) crossesPublishedLimit(side protocol.Side, limit int64) bool {
+	if side == protocol.SideSell {
+		return limit <= b.bestLimits[protocol.SideBuy]
+	}
+	return b.bestLimits[protocol.SideSell] != 0 && limit >= b.bestLimits[protocol.SideSell]
+}
+
 // measureTick returns the demand and the supply at price.
 func (b *book) measureTick(price int64) candidate {
 	var totals [2]int64

@@ -100,6 +100,8 @@ func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.Re
 		return protocol.ResultNotionalTooLarge
 	case !b.allowsLimit(request.Side, request.Price):
 		return protocol.ResultPriceOutsideBand
+	case request.PostOnly && b.crossesPublishedLimit(request.Side, request.Price):
+		return protocol.ResultWouldCross
 	case request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= m.timeMS:
 		return protocol.ResultInvalidTime
 	}
@@ -152,7 +154,9 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	t.orders[o.ClientOrderID] = o
 	t.scheduleExpiry(o)
 	t.changedOrders = append(t.changedOrders, orderChange{o, o.Instrument})
-	t.records = request.Append(t.beginRecord(protocol.RecordOrderOpened))
+	opened := *request
+	opened.PostOnly = false
+	t.records = opened.Append(t.beginRecord(protocol.RecordOrderOpened))
 	return protocol.ResultOK
 }
 

@@ -53,6 +53,7 @@ func (m *Model) amendOrder(t *trader, clientOrderID uint64, revision *protocol.O
 		return protocol.ResultReplaceMismatch
 	}
 	request := target.Order
+	request.PostOnly = revision.PostOnly
 	request.Quantity, request.Price = countSteps(revision.Quantity, lotSize), countSteps(revision.Price, tickSize)
 	if request.ExpiryMS == math.MaxInt64 && m.network.RulesAt(target.batch) < protocol.Rules4 {
 		request.TimeInForce, request.ExpiryMS = protocol.GoodTillCancelled, 0

@@ -1,0 +1,106 @@
+package fix
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quickfixgo/enum"
+	"github.com/quickfixgo/tag"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/fixsession"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// marketReply is the result of the query that prices or sizes an order.
+type marketReply struct {
+	market *kiwarav1.Market
+	err    error
+}
+
+func isMarketOrder(message fixsession.Message) bool {
+	return message.GetValue(tag.OrdType) == string(enum.OrdType_MARKET)
+}
+
+// needsMarket reports whether the terms of a message's order depend on the state of its market.
+func needsMarket(message fixsession.Message) bool {
+	return isMarketOrder(message) || message.GetValue(tag.CashOrderQty) != ""
+}
+
+// readMarketIfNeeded delays the session's later requests, which keeps their order.
+func (a *application) readMarketIfNeeded(message fixsession.Message) (reply marketReply) {
+	if message.GetType() != enum.MsgType_ORDER_SINGLE || !needsMarket(message) {
+		return reply
+	}
+	instrument, err := a.catalog.Load().FindInstrument(message.GetValue(tag.Symbol))
+	if err != nil {
+		return marketReply{err: err}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+	defer cancel()
+	reply.market, reply.err = a.markets.GetMarket(ctx, a.client, instrument.ID)
+	return reply
+}
+
+func (t *translator) checkPricedOrderFields() error {
+	isMarket := isMarketOrder(t.message)
+	switch {
+	case t.message.GetType() != enum.MsgType_ORDER_SINGLE:
+		return errors.New("a replace must have OrdType (40) 2 and OrderQty (38)")
+	case t.getField(tag.CashOrderQty) != "" && t.getField(tag.OrderQty) != "":
+		return errors.New("the order has both OrderQty (38) and CashOrderQty (152), expected one of them")
+	case isMarket && (t.getField(tag.Price) != "" || t.getField(tag.ExecInst) != ""):
+		return errors.New("a market order cannot have Price (44) or ExecInst (18)")
+	case isMarket && !slices.Contains([]string{"", "0", "3"}, t.getField(tag.TimeInForce)):
+		return fmt.Errorf("TimeInForce (59) is %.32q, expected 0 or 3 for a market order", t.getField(tag.TimeInForce))
+	case t.market.err != nil:
+		return fmt.Errorf("the market could not be read: %w", t.market.err)
+	}
+	return nil
+}
+
+// priceOrder returns the order of a message for which needsMarket holds.
+func (t *translator) priceOrder(scope orderScope) (parsed client.Order, err error) {
+	request := client.MarketOrder{Account: *scope.account, Instrument: scope.instrument.ID, Side: *scope.side}
+	if err := t.checkPricedOrderFields(); err != nil {
+		return parsed, err
+	}
+	if text := t.getField(tag.CashOrderQty); text == "" {
+		request.Quantity, err = scope.instrument.ParseQuantity(t.getField(tag.OrderQty))
+	} else {
+		request.Notional, err = t.catalog.Assets[scope.instrument.Quote].ParseAmount(text)
+	}
+	switch {
+	case err != nil:
+		return parsed, fmt.Errorf("OrderQty (38) or CashOrderQty (152): %w", err)
+	case isMarketOrder(t.message):
+		return client.PriceMarketOrder(t.market.market, request)
+	}
+	parsed = client.Order{Account: request.Account, Instrument: request.Instrument, Side: request.Side}
+	parsed.Price, err = scope.instrument.ParsePrice(t.getField(tag.Price))
+	if err != nil {
+		return parsed, err
+	}
+	return client.SizeNotionalBuy(t.market.market, parsed, request.Notional)
+}
+
+// comparePricedTerms is compareTerms for a message for which needsMarket holds. The market may have changed since the
+// request of chain, so only the fields of the message count. No amount is stored, and no record shows a market order.
+func (t *translator) comparePricedTerms(chain *order) termsComparison {
+	scope, err := t.parseScope()
+	switch {
+	case chain == nil || chain.LacksTerms:
+		return termsUnknown
+	case err != nil || !scope.matchesOrder(chain):
+		return termsDifferent
+	case !chain.IsMarket || !isMarketOrder(t.message) || t.getField(tag.CashOrderQty) != "":
+		return termsUnknown
+	}
+	lots, err := scope.instrument.ParseQuantity(t.getField(tag.OrderQty))
+	if err != nil || lots != chain.TotalLots {
+		return termsDifferent
+	}
+	return termsEqual
+}

@@ -1,0 +1,31 @@
+package fix_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/fix/fixtest"
+)
+
+func checkOrderTypes(t *testing.T, bridge *fixtest.Bridge, sdk *client.Client) {
+	const buy = " 55=BBB-USD 54=1 "
+	initiator := bridge.Connect()
+	ask := client.Order{Account: counterpartyAccount, Instrument: 1, Side: client.Sell, TimeInForce: client.GoodTillCancelled, Quantity: 5, Price: 2000}
+	_, err := sdk.PlaceOrder(t.Context(), counterparty, ask)
+	require.NoError(t, err)
+	expectReplies(t, initiator, "35=D 11=A"+buy+"40=2 38=10 44=10 18=6", "11=A 150=8 58=would_cross")
+	expectReplies(t, initiator, "35=D 11=B"+buy+"40=2 38=10 44=9 18=6", "11=B 150=0")
+	expectReplies(t, initiator, "35=G 11=C 41=B"+buy+"40=2 38=10 44=10 18=6", "35=9 11=C 58=would_cross")
+	expectReplies(t, initiator, "35=G 11=D 41=B"+buy+"40=1 38=10", "35=9 11=D")
+
+	expectReplies(t, initiator, "35=D 11=E"+buy+"40=1 38=10", "11=E 150=0 40=1 44=10.100 59=3", "11=E 150=F 39=2 31=10.000")
+	expectReplies(t, initiator, "35=D 11=F"+buy+"40=1 152=303", "11=F 150=0 38=20", "11=F 150=F 39=2 32=20")
+	expectReplies(t, initiator, "35=D 11=G"+buy+"40=1 38=30", "11=G 150=0", "11=G 150=F 32=20 31=10.100", "11=G 150=4 40=1")
+	// The market's price has changed since the first copy.
+	expectReplies(t, initiator, "35=D 97=Y 11=E"+buy+"40=1 38=10", "11=E 150=8 103=6 39=2 14=10")
+	for _, fields := range []string{"11=H 40=1 38=10 44=10", "11=I 40=1 38=10 59=1", "11=J 40=1 38=10 152=500", "11=K 40=1 152=1", "11=L 40=2 38=10 44=1 18=G"} {
+		expectReplies(t, initiator, "35=D"+buy+fields, "150=8")
+	}
+}

@@ -1,0 +1,181 @@
+package trading
+
+import (
+	"context"
+	"time"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// PlaceRequest places a limit order, which is good till cancelled by default, or a market order.
+type PlaceRequest struct {
+	Side   client.Side `json:"side"`
+	Symbol string      `json:"symbol"`
+	// Notional replaces the Quantity of a buy. It is the most to spend, with the fee.
+	Quantity string `json:"quantity,omitempty"`
+	Notional string `json:"notional,omitempty"`
+	// Market replaces Price.
+	Price     string            `json:"price,omitempty"`
+	Market    bool              `json:"market,omitempty"`
+	CollarPPM *uint32           `json:"collar_ppm,omitempty"`
+	PostOnly  bool              `json:"post_only,omitempty"`
+	Account   *client.AccountID `json:"account,omitempty"`
+	ID        *uint64           `json:"id,string,omitempty"`
+	OneBatch  bool              `json:"one_batch,omitempty"`
+	ExpiresIn *time.Duration    `json:"expires_in,omitempty"`
+
+	// market is set by ReadMarket.
+	market *kiwarav1.Market
+}
+
+// PricingError reports a valid request for which the market's current state gives no order.
+type PricingError struct{ error }
+
+func (e PricingError) Unwrap() error { return e.error }
+
+// NeedsMarket reports whether the order's price or quantity depends on the state of its market.
+func (r *PlaceRequest) NeedsMarket() bool { return r.Market || r.Notional != "" }
+
+// ReadMarket makes the query that BuildOperation needs if NeedsMarket holds.
+func (r *PlaceRequest) ReadMarket(ctx context.Context, s *Service) error {
+	if err := r.validate(); err != nil {
+		return err
+	}
+	instrument, err := s.FindInstrument(ctx, r.Symbol)
+	if err == nil {
+		r.market, err = s.markets.GetMarket(ctx, s.Client, instrument.ID)
+	}
+	return err
+}
+
+func (r *PlaceRequest) validate() error {
+	switch {
+	case r.ExpiresIn != nil && *r.ExpiresIn <= 0:
+		return newFieldError("expires_in", "is %s, expected a positive duration", r.ExpiresIn)
+	case r.ExpiresIn != nil && (r.OneBatch || r.Market):
+		return newFieldError("expires_in", "cannot be used for an order of one batch")
+	case r.Quantity == "" && r.Notional == "":
+		return newFieldError("quantity", "is required, unless a buy has a notional")
+	case r.Notional != "" && (r.Quantity != "" || r.Side != client.Buy):
+		return newFieldError("notional", "can be used only for a buy, instead of its quantity")
+	case r.Price == "" && !r.Market:
+		return newFieldError("price", "is required, except for a market order")
+	case r.Market && r.Price != "":
+		return newFieldError("market", "cannot be used with the price %.64q", r.Price)
+	case r.Market && r.PostOnly:
+		return newFieldError("post_only", "cannot be used for a market order")
+	case r.CollarPPM != nil && (!r.Market || *r.CollarPPM > client.MaxCollarPPM):
+		return newFieldError("collar_ppm", "is %d, expected at most %d, and only for a market order", *r.CollarPPM, client.MaxCollarPPM)
+	}
+	_, err := parseOptionalID(r.ID)
+	return err
+}
+
+// BuildOperation implements Request. With a PricingError, the operation lacks only its price or its quantity.
+func (r *PlaceRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
+	err := r.validate()
+	if err == nil && r.NeedsMarket() && r.market == nil {
+		err = r.ReadMarket(ctx, s)
+	}
+	if err != nil {
+		return client.Operation{}, err
+	}
+	instrument, err := s.FindInstrument(ctx, r.Symbol)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	account, err := s.ResolveAccount(ctx, r.Account)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	var order client.Order
+	if r.NeedsMarket() {
+		order, err = r.priceOrder(ctx, s, client.Order{Account: account, Instrument: instrument.ID, Side: r.Side, TimeInForce: client.GoodTillCancelled})
+	} else {
+		order, err = instrument.ParseOrder(account, r.Side, r.Quantity, r.Price)
+	}
+	r.setOptions(s, &order)
+	return client.NewPlaceOrder(order), err
+}
+
+func (r *PlaceRequest) setOptions(s *Service, order *client.Order) {
+	order.PostOnly = r.PostOnly
+	if r.ID == nil {
+		order.ClientOrderID = s.Client.NewOrderID()
+	} else {
+		order.ClientOrderID = *r.ID
+	}
+	if r.OneBatch {
+		order.TimeInForce = client.OneBatch
+	} else if r.ExpiresIn != nil {
+		order.TimeInForce, order.ExpiryMS = client.GoodTillTime, time.Now().Add(*r.ExpiresIn).UnixMilli()
+	}
+}
+
+// priceOrder completes order from r.market.
+func (r *PlaceRequest) priceOrder(ctx context.Context, s *Service, order client.Order) (client.Order, error) {
+	instrument, err := s.getListing(ctx, order.Instrument)
+	if err != nil {
+		return order, err
+	}
+	var notional int64
+	if r.Notional == "" {
+		order.Quantity, err = instrument.ParseQuantity(r.Quantity)
+	} else {
+		notional, err = instrument.parseNotional(r.Notional)
+	}
+	if err == nil && !r.Market {
+		order.Price, err = instrument.ParsePrice(r.Price)
+	}
+	if err != nil {
+		return order, err
+	}
+	var priced client.Order
+	if r.Market {
+		priced, err = client.PriceMarketOrder(r.market, client.MarketOrder{
+			Account: order.Account, Instrument: order.Instrument, Side: order.Side, Quantity: order.Quantity, Notional: notional, CollarPPM: r.CollarPPM,
+		})
+	} else {
+		priced, err = client.SizeNotionalBuy(r.market, order, notional)
+	}
+	if err != nil {
+		return order, PricingError{err}
+	}
+	return priced, nil
+}
+
+func (l listing) parseNotional(text string) (int64, error) {
+	units, err := l.quote.ParseAmount(text)
+	if err != nil {
+		return 0, newFieldError("notional", "is invalid: %v", err)
+	}
+	return units, nil
+}
+
+// MatchesOpening reports whether an earlier copy of r can have opened first. order is that of this copy's BuildOperation.
+// What depends on a copy's arrival is not compared, and no record has PostOnly.
+func (r *PlaceRequest) MatchesOpening(ctx context.Context, s *Service, order, first client.Order) bool {
+	order.ExpiryMS, order.PostOnly = first.ExpiryMS, false
+	if r.Market && first.TimeInForce != client.GoodTillCancelled {
+		order.Price, order.TimeInForce = first.Price, first.TimeInForce
+	}
+	if r.Notional != "" && r.canBuyQuantity(ctx, s, &first) {
+		order.Quantity = first.Quantity
+	}
+	return order == first
+}
+
+// canBuyQuantity reports whether some fee rate makes r.Notional buy the quantity of first at its limit.
+func (r *PlaceRequest) canBuyQuantity(ctx context.Context, s *Service, first *client.Order) bool {
+	instrument, err := s.getListing(ctx, first.Instrument)
+	if err != nil || first.Price < 1 {
+		return false
+	}
+	notional, err := instrument.parseNotional(r.Notional)
+	countLots := func(feeRatePPM uint32) int64 {
+		return client.CountAffordableLots(notional, first.Price, instrument.TickUnits, feeRatePPM)
+	}
+	return err == nil && first.Quantity >= countLots(protocol.MaxFeeRatePPM) && first.Quantity <= countLots(0)
+}

@@ -1,0 +1,64 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { Client, Network, type Operation, PrivateKey, ResultCode, Side, TimeInForce } from "../src/index.js";
+import { checkRules, encodeBody } from "../src/operations.js";
+import { packBody } from "../src/packed-body.js";
+import { startDemo } from "./demo.js";
+import { readFixture, SAMPLE_ORDER } from "./fixtures.js";
+
+test("post-only orders have the bytes of the Go implementation", () => {
+  const order = { ...SAMPLE_ORDER, postOnly: true };
+  const operations: Operation[] = [
+    { kind: "placeOrder", order },
+    { kind: "replaceOrder", clientOrderId: 9, order },
+    { kind: "placeUniqueOrder", order },
+    { kind: "amendOrder", clientOrderId: 9, quantity: "2", price: "3", postOnly: true },
+  ];
+  assert.equal(bytesToHex(encodeBody(operations)), readFixture("body_post_only"));
+  assert.equal(bytesToHex(packBody(operations)), readFixture("packed_body_post_only"));
+  for (const operation of operations) {
+    assert.throws(() => checkRules([operation], 4), /need rules version 5/);
+  }
+  const invalid = { kind: "placeOrder", order: { ...order, postOnly: "false" } } as unknown as Operation;
+  assert.throws(() => encodeBody([invalid]), /postOnly/);
+});
+
+test("order types work on a network", async (context) => {
+  const demo = await startDemo();
+  const network = Network.fromJson(await demo.readText("network.json"));
+  const connect = async (id: number, keyFile: string) => {
+    const client = await Client.connect({
+      network,
+      trader: { id, key: PrivateKey.fromPem(await demo.readText(keyFile)) },
+    });
+    context.after(() => client.close());
+    return client;
+  };
+  const [administrator, client] = [await connect(0, "administrator.key"), await connect(1, "trader.key")];
+  const { base, quote } = client.catalog.getInstrument("ACME-USD");
+  const terms = { base, quote, lotUnits: 1, tickUnits: 1, feeRatePpm: 1000 };
+  await administrator.execute({ kind: "listInstrument", symbol: "NEW-USD", ...terms });
+  const { creations } = await client.execute({ kind: "createAccount" });
+  const seller = creations[0]?.account ?? 0n;
+  await client.execute({ kind: "transfer", source: 2n, destination: seller, asset: base, amount: 50 });
+  const { id } = (await client.refreshCatalog()).getInstrument("NEW-USD");
+  const buy = { account: 2n, instrument: id, side: Side.BUY };
+
+  await assert.rejects(client.placeMarketOrder({ ...buy, quantity: "1" }), /NEW-USD has no price/);
+  await client.placeOrder({ ...buy, account: seller, side: Side.SELL, quantity: "50", price: "100", postOnly: true });
+  await assert.rejects(client.placeOrder({ ...buy, quantity: "1", price: "100", postOnly: true }), {
+    code: ResultCode.WOULD_CROSS,
+  });
+  const sized = await client.placeMarketOrder({ ...buy, notional: "1011" });
+  assert.deepEqual([sized.order?.price, sized.fill?.price, sized.fill?.quantity], [10_100n, 10_000n, 9n]);
+  assert.equal(sized.order?.timeInForce, TimeInForce.ONE_BATCH);
+  const oversized = await client.placeMarketOrder({ ...buy, quantity: "80", collarPpm: 20_000 });
+  assert.deepEqual([oversized.fill?.price, oversized.fill?.quantity, oversized.openQuantity], [10_200n, 41n, 0n]);
+  assert.equal((await client.buildMarketOrder({ ...buy, side: Side.SELL, quantity: "1" })).price, 10_098n);
+
+  await assert.rejects(client.buildMarketOrder(buy), /expected exactly one/);
+  await assert.rejects(client.buildMarketOrder({ ...buy, notional: "1" }), /notional is 1, which buys no lot/);
+  await assert.rejects(client.buildMarketOrder({ ...buy, side: Side.SELL, notional: "1" }), /only a buy/);
+  await assert.rejects(client.buildMarketOrder({ ...buy, quantity: "1", collarPpm: -1 }), /collarPpm is -1/);
+});
