@@ -82,9 +82,9 @@ func TestAmendedOrderKeepsItsOtherFields(t *testing.T) {
 	h.expectResults("ok ok ok ok ok", 1,
 		amendOrder(1, "50", "0.505", "40"), setExpiry(8000, placeOrder(2, 2, buy, 1, 100)), amendOrder(2, "2", "0.99", ""), oneBatch, amendOrder(3, "3", "0.98", "1"))
 	require.Subset(t, h.observer.records[protocol.RecordOrderOpened], []string{
-		"order_opened {ClientOrderID:1 Account:3 Instrument:1 Side:sell TimeInForce:good_till_time Price:101 Quantity:5 ExpiryMS:9000}",
-		"order_opened {ClientOrderID:2 Account:2 Instrument:0 Side:buy TimeInForce:good_till_time Price:99 Quantity:2 ExpiryMS:8000}",
-		"order_opened {ClientOrderID:3 Account:2 Instrument:0 Side:buy TimeInForce:one_batch Price:98 Quantity:3 ExpiryMS:0}",
+		"order_opened {ClientOrderID:1 Account:3 Instrument:1 Side:sell TimeInForce:good_till_time PostOnly:false Price:101 Quantity:5 ExpiryMS:9000}",
+		"order_opened {ClientOrderID:2 Account:2 Instrument:0 Side:buy TimeInForce:good_till_time PostOnly:false Price:99 Quantity:2 ExpiryMS:8000}",
+		"order_opened {ClientOrderID:3 Account:2 Instrument:0 Side:buy TimeInForce:one_batch PostOnly:false Price:98 Quantity:3 ExpiryMS:0}",
 	})
 	h.expectResults("unknown_order replace_mismatch replace_mismatch invalid_quantity invalid_price", 1, amendOrder(3, "1", "1", ""),
 		amendOrder(1, "50", "0.5", "40"), amendOrder(1, "50", "0.5", "55"), amendOrder(1, "55", "0.5", ""), amendOrder(1, "50", "0.501", ""))

@@ -58,7 +58,7 @@ func TestJournalWithoutItsFirstSegmentIsRefused(t *testing.T) {
 
 func TestSentMessageIsReplayedFromItsRecord(t *testing.T) {
 	h := newHarness(t)
-	h.receiveMessage(newOrderA + "40=1")
+	h.receiveMessage(newOrderA + "40=3")
 	message := h.journal.state.Outbox[0].appendFields(nil, h.catalog).Encode()
 	require.NoError(t, h.journal.stageMessage(1, message))
 	require.NoError(t, h.journal.flush())

@@ -60,7 +60,7 @@ func TestUnsupportedInstructionsAreRejected(t *testing.T) {
 		newOrderA + "11=B": "35=8 150=8 39=8", newOrderA + "35=G 11=B 41=A": "35=9 39=A", "35=F 11=B 41=A": "35=9 39=A", "35=q 11=B 530=7": "35=r 531=0",
 	} {
 		for field := range strings.FieldsSeq(
-			"18=G 18=6 110=5 111=5 168=20300101-00:00:00 99=1 432=20300101 126=20300101-00:00:00 21=3 15=EUR 9001=Y 128=OTHER " +
+			"18=G 18=6,G 110=5 111=5 168=20300101-00:00:00 99=1 432=20300101 126=20300101-00:00:00 21=3 15=EUR 9001=Y 128=OTHER " +
 				"38=20/2|44=1 44=1/2 44=1e0 44=0x1 44=1_0 44=+1 1=0x0 1=+0 1=0_0") {
 			h := newHarness(t)
 			h.receiveMessage(newOrderA)

@@ -15,7 +15,7 @@ import (
 
 func TestInvalidRequestsAreRejectedWithTheirField(t *testing.T) {
 	for request, expected := range map[string]string{
-		newOrderA + "40=1":       "OrdType (40)",
+		newOrderA + "40=3":       "OrdType (40)",
 		newOrderA + "54=5":       "Side (54)",
 		newOrderA + "1=main":     "Account (1)",
 		newOrderA + "55=ZZZ":     `"ZZZ" is not listed`,

@@ -186,7 +186,7 @@ func TestInvalidRequestsPlaceNothing(t *testing.T) {
 	for line, pattern := range map[string]string{
 		order + `"side":"buy"}`:                                                                                              `price.* is required`,
 		order + `"side":"cancel-all","price":"1"}`:                                                                           `side is .*expected one of`,
-		order + `"side":"buy","price":"1","post_only":true}`:                                                                 `post_only.* is unknown`,
+		order + `"side":"buy","price":"1","reduce_only":true}`:                                                               `reduce_only.* is unknown`,
 		order + `"side":"buy","price":"1","save_acknowledgment":"saved"}`:                                                    `save_acknowledgment.* is unknown`,
 		order + `"side":"buy","price":"1","price":"2"}`:                                                                      `price.* is repeated`,
 		order + `"side":"buy","price":"1","account":null}`:                                                                   `account.* is null`,

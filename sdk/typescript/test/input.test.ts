@@ -12,7 +12,7 @@ const client = await Client.connect({ network, trader });
 after(() => client.close());
 const request = { account: 2, instrument: "ACME-USD", side: Side.BUY, quantity: "1", price: "1.00" };
 const order = client.buildOrder(request);
-const unsupported = { postOnly: true };
+const unsupported = { reduceOnly: true };
 const ignoreBatch = () => {};
 
 type Call = [method: keyof Client, ...parameters: unknown[]];
@@ -45,7 +45,7 @@ test("every method rejects an unknown option", async () => {
     ["getNetworkStatus", unsupported],
     ["watchMarkets", {}, ignoreBatch, unsupported],
   ] satisfies Call[]) {
-    await assert.rejects(callMethod(call), /RangeError: .*postOnly/, call[0]);
+    await assert.rejects(callMethod(call), /RangeError: .*reduceOnly/, call[0]);
   }
   assert.deepEqual((await client.getOpenOrders()).orders, []);
 });
