@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -19,7 +20,7 @@ const canStopInterval = 130 * time.Millisecond
 
 type canStopCommand struct {
 	Node       node.ID       `arg:"" help:"The node to stop, such as ledger:2."`
-	Targets    []string      `arg:"" help:"The nodes of the same role, and optionally others, as for kiwara status. One that is not listed counts as down."`
+	Targets    []string      `arg:"" help:"One node, as for kiwara status, which asks the others through its links. With several, only those are asked, and any other counts as down."`
 	Network    string        `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file, with every amendment applied."`
 	Wipe       bool          `help:"Check that the node's data can be deleted too."`
 	Generation *uint32       `placeholder:"N" help:"Check only the process with this key of a ledger node: 0 is its first key. By default, those of all of its keys."`
@@ -36,6 +37,10 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	hasOneTarget := len(reports) == 1
+	if hasOneTarget && reports[0].Status == nil {
+		return fmt.Errorf("%s is unreachable, so name a running node: %s", reports[0].Target, reports[0].Error)
+	}
 	// A target can exit after its status, as a retired process does. Each check below repeats the adoption.
 	adoptionErr := adoptLiveAmendments(ctx, network, reports)
 	if err := c.checkArguments(network); err != nil {
@@ -51,7 +56,11 @@ func (c *canStopCommand) Run(ctx context.Context) error {
 			return err
 		}
 		// An amendment that arrives during the wait can change the hosts of a shard.
-		if err = adoptLiveAmendments(ctx, network, reports); err == nil {
+		err = adoptLiveAmendments(ctx, network, reports)
+		if hasOneTarget && len(reports) == 1 {
+			reports = slices.DeleteFunc(fetchNetworkReports(ctx, reports[0], c.Timeout), c.isUntrusted)
+		}
+		if err == nil {
 			err = action.Check(network, listStatuses(reports))
 		}
 		if err == nil {
@@ -86,6 +95,15 @@ func (c *canStopCommand) fetchCurrentReports(ctx context.Context) ([]*statusRepo
 		return reports, err
 	}
 	return fetchStatusReports(ctx, addresses, c.Timeout)
+}
+
+// isUntrusted selects the reports of a survey with which a faulty matcher or gateway could endanger data.
+// A relayed status decides only a gateway's stop, and only ledger nodes decide that of a ledger node.
+func (c *canStopCommand) isUntrusted(report *statusReport) bool {
+	if c.Node.Role == node.RoleGateway || report.Status == nil {
+		return false
+	}
+	return report.Relay != nil || report.Node.Role != c.Node.Role && report.Node.Role != node.RoleLedger
 }
 
 func listStatuses(reports []*statusReport) (statuses []admin.Status) {

@@ -22,6 +22,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/datadir"
+	"kiwara.example/kiwara/internal/node/survey"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -58,6 +59,36 @@ func TestWipingEveryLedgerNodeInTurnLosesNoBatch(t *testing.T) {
 			batchCount++
 		}
 		require.GreaterOrEqual(t, batchCount, settledBatch)
+	}
+}
+
+func TestOneAdminListenerAnswersForTheWholeNetwork(t *testing.T) {
+	t.Parallel()
+	executable := clustertest.BuildExecutable(t)
+	running, s := clustertest.Start(t, cluster.Options{Executable: executable, LedgerCount: 3}), clustertest.NewShell(t, executable)
+	getArguments := func(id node.ID) string {
+		return fmt.Sprintf("%s %s --network %s", id, running.ConfigPath(id), running.NetworkPath())
+	}
+	for _, id := range []node.ID{node.Matcher(2), node.Ledger(1), node.Gateway(0)} {
+		s.RequireSuccess("can-stop %s --wipe --wait 1m", getArguments(id))
+	}
+	s.RequireFailure("--all has 12 nodes as targets, expected one", "status --all %s", running.Directory())
+
+	require.NoError(t, errors.Join(running.Kill(node.Ledger(0)), running.Kill(node.Gateway(1)), running.Kill(node.Matcher(6))))
+	s.RequireFailure("ledger:0 is unreachable", "can-stop %s --wait 0s", getArguments(node.Ledger(1)))
+	s.RequireFailure("gateway:1 is unreachable", "can-stop %s --wait 0s", getArguments(node.Gateway(0)))
+	s.RequireFailure("name a running node", "can-stop %s", getArguments(node.Matcher(6)))
+	s.RequireSuccess("can-stop %s --wait 1m", getArguments(node.Matcher(2)))
+	s.RequireFailure("of 12 nodes are not ready", "status --all %s", running.ConfigPath(node.Matcher(2)))
+}
+
+func TestSurveyRefusesAStatusThatNamesAnotherProcess(t *testing.T) {
+	status := json.RawMessage(`{"node": "ledger:1", "ready": true, "details": {"generation": 1}}`)
+	require.True(t, decodeAnswer(survey.Answer{Node: node.Ledger(1), Generation: 1, Status: status}).isReady())
+	for _, sender := range []node.ID{node.Ledger(1), node.Matcher(1)} {
+		report := decodeAnswer(survey.Answer{Node: sender, Status: status})
+		require.Nil(t, report.Status)
+		require.Equal(t, "sent an invalid status: it names ledger:1 (key generation 1)", report.Error)
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 
 type statusCommand struct {
 	Targets []string      `arg:"" help:"Each is an admin listener's HOST:PORT, a node's configuration file or directory, or a directory of node directories."`
+	All     bool          `help:"Report on every node of the network. The only target asks them through its links."`
 	Timeout time.Duration `default:"3s" help:"How long to wait for a node's response."`
 	JSON    bool          `help:"Print JSON, with each role's details and the reason for each disconnected peer."`
 }
@@ -30,13 +31,15 @@ type statusCommand struct {
 // statusReport is one node's status, or the error in requesting it.
 type statusReport struct {
 	Target  string `json:"target"`
-	Address string `json:"admin_address"`
-	Error   string `json:"error,omitempty"`
+	Address string `json:"admin_address,omitempty"`
+	// Relay is that of survey.Answer.
+	Relay *node.ID `json:"relay,omitempty"`
+	Error string   `json:"error,omitempty"`
 	*admin.Status
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	reports, err := fetchStatusReports(ctx, c.Targets, c.Timeout)
+	reports, err := c.fetchReports(ctx)
 	if err != nil {
 		return err
 	}
@@ -50,14 +53,35 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func fetchStatusReports(ctx context.Context, targets []string, timeout time.Duration) ([]*statusReport, error) {
-	var reports []*statusReport
+func (c *statusCommand) fetchReports(ctx context.Context) ([]*statusReport, error) {
+	if !c.All {
+		return fetchStatusReports(ctx, c.Targets, c.Timeout)
+	}
+	sources, err := resolveStatusTargets(c.Targets)
+	if err != nil {
+		return nil, err
+	}
+	if len(sources) != 1 {
+		return nil, fmt.Errorf("--all has %d nodes as targets, expected one", len(sources))
+	}
+	return fetchNetworkReports(ctx, sources[0], c.Timeout), nil
+}
+
+func resolveStatusTargets(targets []string) (reports []*statusReport, err error) {
 	for _, target := range targets {
 		resolved, err := resolveStatusTarget(target)
 		if err != nil {
 			return nil, err
 		}
 		reports = append(reports, resolved...)
+	}
+	return reports, nil
+}
+
+func fetchStatusReports(ctx context.Context, targets []string, timeout time.Duration) ([]*statusReport, error) {
+	reports, err := resolveStatusTargets(targets)
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -66,8 +90,12 @@ func fetchStatusReports(ctx context.Context, targets []string, timeout time.Dura
 		group.Go(func() { report.fetchStatus(ctx) })
 	}
 	group.Wait()
+	return sortStatusReports(reports), nil
+}
+
+func sortStatusReports(reports []*statusReport) []*statusReport {
 	slices.SortStableFunc(reports, compareStatusReports)
-	return reports, nil
+	return reports
 }
 
 func resolveStatusTarget(target string) ([]*statusReport, error) {
@@ -152,11 +180,18 @@ func (c *statusCommand) printReports(reports []*statusReport) error {
 			fmt.Fprintf(table, "-\t-\t-\t-\t-\t-\t%s is unreachable: %s\n", report.Target, report.Error)
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.getProcessID().Describe(), report.Name, report.Network, report.Batch,
-			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, describeState(report.Status))
+		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.getProcessID().Describe(), escapeText(report.Name), report.Network, report.Batch,
+			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, describeState(report.Status)+describeRelay(report))
 	}
 	fmt.Fprint(table, describeCurrentSiteLosses(reports), describeOutdatedRules(reports))
 	return table.Flush()
+}
+
+func describeRelay(report *statusReport) string {
+	if report.Relay == nil {
+		return ""
+	}
+	return ", as " + report.Relay.String() + " reports"
 }
 
 // describeOutdatedRules returns a paragraph if the rules at the highest reported batch are not the newest, and otherwise "".
@@ -177,7 +212,7 @@ func describeOutdatedRules(reports []*statusReport) string {
 func describeState(status *admin.Status) string {
 	state := "ready"
 	if !status.Ready {
-		state = "not ready: " + status.Reason
+		state = "not ready: " + escapeText(status.Reason)
 	}
 	if status.UpgradeRequired != "" {
 		state += "; " + escapeText(status.UpgradeRequired)

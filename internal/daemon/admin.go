@@ -36,7 +36,7 @@ func (d *daemon) createAdminServer() error {
 		return err
 	}
 	server := admin.Server{
-		GetStatus: d.getStatus, GetGovernance: d.getGovernance, SubmitAmendment: d.submitAmendment,
+		GetStatus: d.getStatus, GetNetworkStatus: d.getNetworkStatus, GetGovernance: d.getGovernance, SubmitAmendment: d.submitAmendment,
 		Metrics: d.metrics.NewHandler(), Profiling: d.configuration.Profiling,
 	}
 	if d.network.Parameters.TestNetwork {
@@ -47,26 +47,27 @@ func (d *daemon) createAdminServer() error {
 }
 
 func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
-	type loopState struct {
-		node.Status
-		faults     admin.Faults
-		siteLosses []protocol.SiteLoss
+	type result struct {
+		status admin.Status
+		err    error
 	}
-	disconnectedPeers := d.listDisconnectedPeers()
-	state, err := eventloop.Call(ctx, d.loop, func() loopState {
-		status := d.core.Status()
-		return loopState{status, d.faults, d.membership.ListSiteLosses(status, slices.Collect(maps.Keys(disconnectedPeers)))}
+	built, err := eventloop.Call(ctx, d.loop, func() result {
+		status, err := d.buildStatus()
+		return result{status, err}
 	})
-	if err != nil {
-		return admin.Status{}, err
-	}
+	return built.status, cmp.Or(err, built.err)
+}
+
+// buildStatus runs on the event loop.
+func (d *daemon) buildStatus() (_ admin.Status, err error) {
+	state, disconnectedPeers := d.core.Status(), d.listDisconnectedPeers()
 	status := admin.Status{
 		Node: d.id, Name: d.member.Name, Network: d.network.ID, AmendmentCount: len(d.network.Amendments),
 		Version: buildinfo.FormatVersion(protocol.Release), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: transport.ProtocolVersion,
-		Site: d.network.GetSiteAt(d.id, state.Batch), SiteLosses: state.siteLosses,
+		Site: d.network.GetSiteAt(d.id, state.Batch), SiteLosses: d.membership.ListSiteLosses(state, slices.Collect(maps.Keys(disconnectedPeers))),
 		RulesVersion: d.network.RulesAt(state.Batch), LatestRulesVersion: protocol.LatestRules,
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
-		PeerCount: len(*d.expectedPeers.Load()), Faults: state.faults, PreviousFailure: d.previousFailure,
+		PeerCount: len(*d.expectedPeers.Load()), Faults: d.faults, PreviousFailure: d.previousFailure,
 		DisconnectedPeers: formatErrors(disconnectedPeers), SuspendedPeers: formatErrors(d.limiter.ListSuspended()),
 	}
 	if err := d.network.CheckSupported(math.MaxUint64); err != nil {

@@ -30,6 +30,7 @@ import (
 	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/node/metrics"
 	"kiwara.example/kiwara/internal/node/sizing"
+	"kiwara.example/kiwara/internal/node/survey"
 	"kiwara.example/kiwara/internal/node/transport"
 	"kiwara.example/kiwara/internal/platform/buildinfo"
 	"kiwara.example/kiwara/internal/platform/rawsocket"
@@ -57,6 +58,7 @@ type daemon struct {
 
 	// environment and partition pass everything through until a test network injects a fault.
 	environment *netfault.DelayedEnvironment
+	survey      *survey.Core
 	partition   *netfault.Partition
 	// setBehavior makes the node lie or flood. It is nil unless the network is a test network.
 	setBehavior func(name string) error
@@ -126,7 +128,7 @@ func runNode(ctx context.Context, role node.Role, configPath string, logOutput i
 	d.partition = netfault.NewPartition(d.metrics)
 	defer d.close()
 	for _, step := range []func() error{
-		d.openStorage, d.loadFailure, d.checkAmendments, d.checkOtherProcess, d.createEnvironment, d.createCore, d.createMembership, d.createRelay, d.createAdminServer,
+		d.openStorage, d.loadFailure, d.checkAmendments, d.checkOtherProcess, d.createEnvironment, d.createCore, d.createMembership, d.createRelay, d.createSurvey, d.createAdminServer,
 	} {
 		if err := step(); err != nil {
 			return err

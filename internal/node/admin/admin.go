@@ -3,6 +3,7 @@
 //	GET /healthz       200 while the event loop responds
 //	GET /readyz        200 while the node is in service, otherwise 503 with the reason
 //	GET /status        Status as JSON
+//	GET /network       a survey.Answer for every node, as JSON
 //	GET /metrics       Prometheus text format
 //	GET /amendments    Governance as JSON
 //	POST /amendments   a protocol.LiveAmendment as JSON, which its signatures authenticate

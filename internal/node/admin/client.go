@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"kiwara.example/kiwara/internal/node/metrics"
+	"kiwara.example/kiwara/internal/node/survey"
 )
 
 const maxResponseBytes = 256 << 20
@@ -33,6 +34,11 @@ func NewClient(address string) *Client {
 // GetStatus returns the node's status.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return getJSON[Status](ctx, c, "/status")
+}
+
+// GetNetworkStatus returns what the node hears from every node. It takes up to survey.MaxDuration.
+func (c *Client) GetNetworkStatus(ctx context.Context) ([]survey.Answer, error) {
+	return getJSON[[]survey.Answer](ctx, c, "/network")
 }
 
 func getJSON[T any](ctx context.Context, c *Client, path string) (value T, err error) {

@@ -8,6 +8,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"kiwara.example/kiwara/internal/node/survey"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -21,6 +22,8 @@ const (
 type Server struct {
 	// GetStatus fails if the event loop does not respond before ctx ends.
 	GetStatus func(ctx context.Context) (Status, error)
+	// GetNetworkStatus asks the other nodes through their links.
+	GetNetworkStatus func(ctx context.Context) ([]survey.Answer, error)
 	// SetFaults replaces the injected faults. It is nil except on a test network.
 	SetFaults     func(ctx context.Context, faults Faults) error
 	GetGovernance func(ctx context.Context) (Governance, error)
@@ -36,6 +39,7 @@ func (s *Server) NewHandler() http.Handler {
 	mux.Handle("GET /healthz", s.newStatusHandler(writeHealth))
 	mux.Handle("GET /readyz", s.newStatusHandler(writeReadiness))
 	mux.Handle("GET /status", s.newStatusHandler(writeStatus))
+	mux.HandleFunc("GET /network", s.handleNetwork)
 	mux.Handle("GET /metrics", s.Metrics)
 	mux.HandleFunc("GET /amendments", s.handleGovernance)
 	mux.HandleFunc("POST /amendments", s.handleAmendment)
@@ -59,6 +63,17 @@ func (s *Server) newStatusHandler(respond func(http.ResponseWriter, Status)) htt
 		}
 		respond(writer, status)
 	}
+}
+
+func (s *Server) handleNetwork(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), eventLoopTimeout+survey.MaxDuration)
+	defer cancel()
+	answers, err := s.GetNetworkStatus(ctx)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	WriteJSON(writer, answers)
 }
 
 func writeHealth(writer http.ResponseWriter, _ Status) { fmt.Fprintln(writer, "ok") }

@@ -106,6 +106,7 @@ func NewTable(parameters *protocol.Parameters) Table {
 	table := Table{}
 	addRows := func(from, to node.Role, rows []Row) {
 		rows = append(rows, newRow(node.KindAmendments, 256*kiB, Rate{4, 32 * kiB}))
+		rows = append(rows, newRequest(node.KindStatusRequest, 64, 4, 64*kiB, node.KindStatusReply), newResponse(node.KindStatusReply, node.MaxStatusReplyBytes, node.KindStatusRequest))
 		if to == node.RoleMatcher {
 			rows = append(rows, newRow(node.KindAmendmentProposal, 32*kiB, Rate{1, 8 * kiB}))
 		}

@@ -16,6 +16,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/survey"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/bulk"
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -73,6 +74,8 @@ var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	peers.KindDealingSignature:     func(matcherTurn) []byte { return new(epoch.DealingSignature).Append(nil) },
 	peers.KindMasterKeyRequest:     func(matcherTurn) []byte { return new(epoch.KeyRequest).Append(nil) },
 	peers.KindMasterKeys:           func(matcherTurn) []byte { return new(epoch.KeyResponse).Append(nil) },
+	node.KindStatusRequest:         func(matcherTurn) []byte { return survey.Request{IsRelayed: true}.Encode() },
+	node.KindStatusReply:           func(matcherTurn) []byte { return survey.Reply{}.Encode() },
 	node.KindAmendments:            func(matcherTurn) []byte { return emptyAmendments },
 	node.KindAmendmentProposal:     func(matcherTurn) []byte { return buildAmendmentProposal() },
 	ledgerrpc.KindEntry:            buildEntry,

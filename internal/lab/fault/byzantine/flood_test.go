@@ -6,6 +6,7 @@ import (
 	"go/token"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -58,8 +59,8 @@ func runFlood(t *testing.T, behavior string) (largestBytes map[limits.Route]int,
 			route := limits.Route{From: node.RoleMatcher, To: packet.To.Role, Kind: packet.Kind}
 			largestBytes[route] = max(largestBytes[route], len(packet.Payload))
 		}
-		// This cluster lacks the transport and the governance.Relay, which take these kinds.
-		return packet.Kind != unknownKind && packet.Kind != node.KindAmendments
+		// This cluster lacks the transport, the governance.Relay and the survey.Core, which take these kinds.
+		return !slices.Contains([]node.Kind{unknownKind, node.KindAmendments, node.KindStatusRequest, node.KindStatusReply}, packet.Kind)
 	}
 	require.NoError(t, matchers[0].SetBehavior(behavior))
 	settledBatch := cluster.Ledgers[0].Status().Batch

@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/survey"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/bulk"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -36,6 +37,8 @@ type replayerTurn struct {
 // inventedMessages has a builder for each kind that a gateway or a ledger node may never have sent,
 // or whose last message may be cheap. Each request asks for the last batch of every shard.
 var inventedMessages = map[node.Kind]func(replayerTurn) []byte{
+	node.KindStatusRequest:     func(replayerTurn) []byte { return survey.Request{IsRelayed: true}.Encode() },
+	node.KindStatusReply:       func(replayerTurn) []byte { return survey.Reply{}.Encode() },
 	node.KindAmendments:        func(replayerTurn) []byte { return emptyAmendments },
 	node.KindAmendmentProposal: func(replayerTurn) []byte { return buildAmendmentProposal() },
 	node.KindCutNoticeRequest:  func(replayerTurn) []byte { return binary.BigEndian.AppendUint64(nil, 0) },
