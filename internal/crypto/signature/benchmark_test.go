@@ -2,6 +2,8 @@ package signature
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -32,6 +34,22 @@ func BenchmarkVerifyBatch(b *testing.B) {
 	}
 }
 
+// BenchmarkVerifyPopulation draws keys with the skew of the workloads' brokers. Run it with -benchtime 10000x, so that the cache fills.
+func BenchmarkVerifyPopulation(b *testing.B) {
+	const count = 256
+	for _, keyCount := range []int{40_000, 1_000_000} {
+		b.Run(fmt.Sprintf("keys=%d", keyCount), func(b *testing.B) {
+			population, items, random := newItems(keyCount, keyCount), make([]Item, count), rand.New(rand.NewPCG(1, 2))
+			measurePerSignature(b, count, func() {
+				for i := range items {
+					items[i] = population[int(math.Pow(random.Float64(), 2)*float64(keyCount))]
+				}
+				VerifyBatch(items)
+			})
+		})
+	}
+}
+
 func BenchmarkVerifyFrequentKeys(b *testing.B) {
 	for _, count := range []int{1, 5} {
 		items := newItems(count, count)
@@ -50,7 +68,7 @@ func measurePerSignature(b *testing.B, count int, run func()) {
 func newItems(count, keyCount int) []Item {
 	items := make([]Item, count)
 	for i := range items {
-		key := NewPrivateKey(Seed{byte(i % keyCount), byte(i % keyCount >> 8)})
+		key := NewPrivateKey(Seed{byte(i % keyCount), byte(i % keyCount >> 8), byte(i % keyCount >> 16)})
 		digest := [32]byte{byte(i), byte(i >> 8)}
 		items[i] = Item{Key: key.PublicKey(), Digest: digest, Signature: key.Sign(digest)}
 	}

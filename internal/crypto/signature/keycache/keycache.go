@@ -13,12 +13,17 @@ import (
 // wayCount makes a set as large as a cache line.
 const wayCount = 7
 
+// recentMissCount is about the number of later misses after which RecordMiss has forgotten a key.
+const recentMissCount = 1 << 15
+
 var seed = maphash.MakeSeed()
 
 // Cache is a set-associative cache of immutable values. It is safe for concurrent use.
 type Cache[Value any] struct {
 	getSets  func() []set[Value]
 	putMutex sync.Mutex
+	// recentMisses holds a part of the hash of keys, at an index that another part gives.
+	recentMisses [recentMissCount]atomic.Uint32
 }
 
 // New returns a Cache of at most capacity values, which allocates nothing until its first use.
@@ -73,6 +78,14 @@ func (c *Cache[Value]) Get(key *[32]byte) *Value {
 		}
 	}
 	return nil
+}
+
+// RecordMiss reports whether key has also missed recently, and so is worth a Put. Among many more
+// keys than the cache holds, most would be replaced before their next use.
+func (c *Cache[Value]) RecordMiss(key *[32]byte) (isRepeated bool) {
+	hash := maphash.Bytes(seed, key[:])
+	tag := uint32(hash >> 32)
+	return c.recentMisses[hash%recentMissCount].Swap(tag) == tag
 }
 
 // Put stores value in place of the oldest entry of its set, and returns the stored copy.

@@ -42,8 +42,21 @@ func DecodePoints(points []Point) {
 		}
 		d.decodeGroup(group)
 	}
-	for missing := range slices.Chunk(slices.DeleteFunc(keys, (*Point).loadMultiples), LaneCount) {
-		d.expandKeys(missing)
+	repeated, rare := keys[:0], others[:0]
+	for _, key := range keys {
+		switch {
+		case key.loadMultiples():
+		case keyCache.RecordMiss(&key.Encoding):
+			repeated = append(repeated, key)
+		default:
+			key.IsRecurring, rare = false, append(rare, key)
+		}
+	}
+	for group := range slices.Chunk(rare, interleavedCount*LaneCount) {
+		d.decodeGroup(group)
+	}
+	for vector := range slices.Chunk(repeated, LaneCount) {
+		d.expandKeys(vector)
 	}
 }
 

@@ -19,7 +19,7 @@ type Term struct {
 // Point is an encoding, which is decoded as ZIP-215 specifies.
 type Point struct {
 	Encoding [32]byte
-	// IsRecurring says that Encoding is a key that is worth caching.
+	// IsRecurring says that Encoding is a key that may be worth caching. DecodePoints clears it for one that it does not cache.
 	IsRecurring bool
 	// IsValid is set by DecodePoints.
 	IsValid bool
