@@ -78,6 +78,8 @@ func (d *daemon) wrapEnvironment() node.Environment {
 func (d *daemon) createGateway() error {
 	environment := d.wrapEnvironment()
 	loops, dispatchers := d.createGatewayLoops(environment)
+	// A gateway reads its traders from the ledger, so it need not keep their list.
+	d.genesis.Traders, d.genesis.Allocations = nil, nil
 	core := gateway.New(environment, gateway.Config{Network: d.network, Administrator: d.genesis.Administrator, Index: d.id.Index, Key: d.key, MaxSessions: getMaxSessions(), Loops: loops})
 	d.core, d.drain = core, core.Drain
 	mux := http.NewServeMux()

@@ -41,7 +41,7 @@ func BenchmarkMarketBatch(b *testing.B) {
 	deliveries := make([]delivery, streamCount)
 	for b.Loop() {
 		for index, current := range streams {
-			deliveries[index] = delivery{stream: current, soleTrader: -1, cost: current.liveCost}
+			deliveries[index] = delivery{stream: current, cost: current.liveCost}
 		}
 		if err := encodeDeliveries(batch, deliveries, maxAnonymousCost, 1); err != nil {
 			b.Fatal(err)

@@ -33,7 +33,7 @@ func newMovementSubscription() *kiwarav1.Subscribe {
 
 // getLag returns the number of batches that the last opened stream has not been sent in full.
 func (h *harness) getLag() uint64 {
-	streams := h.publisher.settlements.streams
+	streams := h.publisher.settlements.parked.wakeAll(h.publisher.settlements.streams)
 	return h.ledger.Watermark() - streams[len(streams)-1].position
 }
 

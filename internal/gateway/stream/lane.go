@@ -12,7 +12,6 @@ import (
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/parallel"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 // The nominal CPU time that the live frames of one batch may take. It also bounds their bytes,
@@ -23,20 +22,22 @@ const (
 	// maxOwnerExtraCost and maxExtraCost are for everything else, of one trader and of all.
 	maxOwnerExtraCost = 8 * time.Millisecond
 	maxExtraCost      = 96 * time.Millisecond
-	// All anonymous streams have anonymousTimeShare of the batch interval, up to maxAnonymousCost. That is about 30,000 frames
-	// of ten instruments a second, whose writes take one core.
-	anonymousTimeShare = 0.25
-	maxAnonymousCost   = 50 * time.Millisecond
+	// All anonymous streams have anonymousTimeShare of the batch interval, up to maxAnonymousCost. That covers
+	// maxAnonymousFramesPerSecond frames of ten instruments.
+	anonymousTimeShare = 0.5
+	maxAnonymousCost   = 100 * time.Millisecond
 	// guaranteedExtraCost is left to each owner beyond maxExtraCost.
 	guaranteedExtraCost = 20 * time.Microsecond
 	streamCost          = time.Microsecond
-	// frameCost is for a frame's write. The first ones with a trader's records are free.
+	// frameCost is for a frame's write. The first ones with a trader's records are free, and so are
+	// anonymous ones, whose number is limited and whose writes have a low priority.
 	frameCost = 10 * time.Microsecond
-	// anonymousFrameCost is only for queueing the frame, because its write has a low priority.
-	anonymousFrameCost = 2 * time.Microsecond
 )
 
 const deliveriesPerTask = 64
+
+// maxIdleFramesPerSecond is the rate of a lane's empty batches above which it uses Subscribe.max_idle_ms.
+const maxIdleFramesPerSecond = 2000
 
 // lane encodes one batch at a time for a set of live streams.
 type lane struct {
@@ -44,8 +45,9 @@ type lane struct {
 	queue       node.Queue
 	workerCount int
 	getInterval func(batch uint64) time.Duration
-	// streams is in opening order, and may hold closed ones.
+	// streams holds those that are not in parked, and may hold closed ones.
 	streams        []*stream
+	parked         parking
 	publishedBatch uint64
 	// deliveries belongs to the queue while isEncoding is set.
 	deliveries []delivery
@@ -55,8 +57,6 @@ type lane struct {
 // delivery is one live stream's part of a batch.
 type delivery struct {
 	stream *stream
-	// soleTrader repeats that of stream, which an idle trader's delivery then need not load.
-	soleTrader int64
 	// rank is session.Session.GetDeliveryRank.
 	rank uint32
 	// isDue makes a frame even of an empty batch.
@@ -72,16 +72,27 @@ type delivery struct {
 	frame                  []byte
 }
 
+func newLane(environment node.Environment, workerCount int, getInterval func(batch uint64) time.Duration, owners ownStreams) lane {
+	return lane{
+		environment: environment, queue: environment.NewQueue(), workerCount: workerCount, getInterval: getInterval,
+		parked: parking{owners: owners, byDueBatch: map[uint64][]*stream{}},
+	}
+}
+
+// wakeStream lets the next review see that a parked stream has closed. Its position is not used again.
+func (l *lane) wakeStream(closed *stream) { l.streams = l.parked.wakeStream(l.streams, closed) }
+
 // prepareBatch encodes the frames of the live streams that have no delivery of batch yet. If
 // there are any, it sets isEncoding until it calls done.
 func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 	preparedCount := len(l.deliveries)
+	l.streams = l.parked.wakeForBatch(l.streams, batch)
 	for _, candidate := range l.streams {
 		isLive := !candidate.isClosed && !candidate.isReplaying && candidate.position+1 == batch.Number() && candidate.offset == 0
 		if isLive && candidate.filterVersion <= batch.FilterVersion && candidate.preparedBatch < batch.Number() {
 			candidate.preparedBatch = batch.Number()
 			isDue := candidate.everyBatch || batch.Number() >= candidate.dueBatch
-			l.deliveries = append(l.deliveries, delivery{stream: candidate, soleTrader: candidate.soleTrader, isDue: isDue, isTrading: candidate.isTrading, cost: candidate.liveCost})
+			l.deliveries = append(l.deliveries, delivery{stream: candidate, isDue: isDue, isTrading: candidate.isTrading, cost: candidate.liveCost})
 		}
 	}
 	added := l.deliveries[preparedCount:]
@@ -102,7 +113,10 @@ func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 
 // deliverBatch sends the prepared frames.
 func (l *lane) deliverBatch(batch uint64) {
-	deferredCount := 0
+	l.streams = l.parked.passBatch(l.streams, batch)
+	deferredCount, interval := 0, l.getInterval(batch)
+	// Each stream would have to wait for idleTime to keep the lane within maxIdleFramesPerSecond.
+	idleTime := time.Duration(len(l.streams)+l.parked.streamCount) * time.Second / maxIdleFramesPerSecond
 	getRecipient := func(index int) *session.Session {
 		if l.deliveries[index].frame == nil {
 			return nil
@@ -119,7 +133,7 @@ func (l *lane) deliverBatch(batch uint64) {
 		}
 		target.position = batch
 		if current.frame != nil && !target.isClosed {
-			target.dueBatch = batch + progressIntervalBatches
+			target.dueBatch = batch + max(progressIntervalBatches, uint64(min(target.maxIdleTime, idleTime)/interval))
 			target.session.SendFrame(current.frame)
 		}
 	})
@@ -134,7 +148,6 @@ func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, anonymou
 	if err != nil {
 		return err
 	}
-	deliveries = skipIdleTraders(view, deliveries)
 	for i := range deliveries {
 		deliveries[i].rank = deliveries[i].stream.session.GetDeliveryRank(batch.Number())
 		deliveries[i].isTrading = deliveries[i].isTrading || deliveries[i].rank != math.MaxUint32
@@ -147,22 +160,9 @@ func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, anonymou
 	return errors.Join(errs...)
 }
 
-// skipIdleTraders admits the deliveries that certainly need no frame, and returns the others, which it moves to the front.
-func skipIdleTraders(view *records.View, deliveries []delivery) []delivery {
-	activeCount := 0
-	for i := range deliveries {
-		current := &deliveries[i]
-		if current.isAdmitted = current.soleTrader >= 0 && !current.isDue && !view.HasTrader(protocol.TraderID(current.soleTrader)); !current.isAdmitted {
-			deliveries[activeCount], deliveries[i] = deliveries[i], deliveries[activeCount]
-			activeCount++
-		}
-	}
-	return deliveries[:activeCount]
-}
-
 // getPriorityCost puts a trading stream of one trader first, since it has no extra cost that could displace another owner's.
 func (d *delivery) getPriorityCost() time.Duration {
-	if d.isTrading && d.soleTrader >= 0 {
+	if d.isTrading && d.stream.hasSoleTrader {
 		return 0
 	}
 	return d.cost
@@ -178,7 +178,7 @@ func sortForAdmission(deliveries []delivery) {
 	sortDeliveries(deliveries, getPriority)
 	sourceCosts := map[session.Source]time.Duration{}
 	for i := range deliveries {
-		if current := &deliveries[i]; current.soleTrader < 0 && current.stream.party.IsAnonymous {
+		if current := &deliveries[i]; current.stream.party.IsAnonymous {
 			sourceCosts[current.stream.party.Source] += current.priorityCost
 			current.priorityCost = sourceCosts[current.stream.party.Source]
 		}
@@ -216,7 +216,7 @@ func admitDeliveries(meter *records.Meter, deliveries []delivery, anonymousLimit
 		used, isAnonymous := ownerCosts[owner], current.stream.party.IsAnonymous
 		room, writeCost := min(maxOwnerExtraCost-used.extra, max(maxExtraCost-totalExtraCost, guaranteedExtraCost-used.extra))-fixedCost, frameCost
 		if isAnonymous {
-			room, writeCost = anonymousLimit-used.extra-fixedCost, anonymousFrameCost
+			room, writeCost = anonymousLimit-used.extra-fixedCost, 0
 		}
 		if room < 0 {
 			continue

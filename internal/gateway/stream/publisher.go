@@ -16,7 +16,9 @@ import (
 )
 
 const (
+	// The filter is rebuilt at most once in filterRebuildIntervalBatches, and for at most rebuiltIDsPerBatch on average.
 	filterRebuildIntervalBatches = 16
+	rebuiltIDsPerBatch           = 1024
 	settlementWorkerCount        = 4
 	marketWorkerCount            = 2
 	// newStreamCost puts a stream's first batch behind those of the cheap streams that are already live.
@@ -57,16 +59,20 @@ type Publisher struct {
 	marketBatches []*ledgerclient.Batch
 	// hasStaleFilter is set if the ledger filter may select sections for removed streams.
 	hasStaleFilter bool
+	// rebuiltBatch is the last batch after which the filter was rebuilt.
+	rebuiltBatch uint64
+	openedCount  uint64
 }
 
 // NewPublisher returns a Publisher that calls onPublish after it has sent a batch to its traders.
 func NewPublisher(environment node.Environment, network *protocol.Network, ledger Ledger, scheduler *budget.Scheduler, onPublish func(*ledgerclient.Batch)) *Publisher {
 	getInterval := func(batch uint64) time.Duration { return network.ParametersAt(batch).BatchInterval() }
+	owners := ownStreams{}
 	p := &Publisher{
 		environment: environment, ledger: ledger, onPublish: onPublish,
-		registry:    registry{sessionStreams: map[*session.Session][]*stream{}, partyWeights: map[session.Party]int{}, freeCopyCounts: map[*session.Trader]int{}},
-		settlements: lane{environment: environment, queue: environment.NewQueue(), workerCount: settlementWorkerCount, getInterval: getInterval},
-		markets:     lane{environment: environment, queue: environment.NewQueue(), workerCount: marketWorkerCount, getInterval: getInterval},
+		registry:    registry{sessionStreams: map[*session.Session][]*stream{}, partyWeights: map[session.Party]int{}, owners: owners},
+		settlements: newLane(environment, settlementWorkerCount, getInterval, owners),
+		markets:     newLane(environment, marketWorkerCount, getInterval, nil),
 	}
 	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream, getInterval: getInterval}
 	p.replayer.scan = scan{replayer: p.replayer, executor: environment.NewQueue()}
@@ -93,23 +99,23 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 			Tickers:       request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
 		},
 		requestID: requestID, session: client, party: client.GetParty(), everyBatch: request.EveryBatch, lane: &p.settlements,
-		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), soleTrader: -1,
-		needsCertificates: request.Certificates,
+		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(),
+		hasSoleTrader:     len(request.Traders) == 1 && len(request.Instruments) == 0 && !request.Tickers,
+		needsCertificates: request.Certificates, maxIdleTime: min(time.Duration(request.MaxIdleMs)*time.Millisecond, maxIdleTime),
 	}
 	opened.liveCost = newStreamCost + opened.selection.GetLookupCost()
-	if failure := p.registry.addStream(opened); failure != nil {
+	if failure := p.registry.addStream(opened, p.markets.getInterval(opened.position+1)); failure != nil {
+		p.environment.Metrics().AddCounter("refused_streams", 1)
 		client.SendError(requestID, failure)
 		return
-	}
-	if len(request.Traders) == 1 && len(request.Instruments) == 0 && !request.Tickers {
-		opened.soleTrader = int64(request.Traders[0])
 	}
 	if len(request.Traders) == 0 {
 		opened.lane = &p.markets
 	}
 	opened.filterVersion = p.ledger.UpdateFilter(opened.selection.AddToFilter)
 	// Streams that open together are due in different batches.
-	opened.dueBatch = opened.position + 1 + uint64(len(opened.lane.streams))%progressIntervalBatches
+	opened.dueBatch = opened.position + 1 + p.openedCount%progressIntervalBatches
+	p.openedCount++
 	if request.AfterBatch != nil {
 		opened.position = *request.AfterBatch
 	}
@@ -175,7 +181,8 @@ func (p *Publisher) publishBatch(batch *ledgerclient.Batch) {
 	p.onPublish(batch)
 	p.replayer.cache.AdvanceTo(batch.Number())
 	p.reviewStreams(&p.settlements)
-	if p.hasStaleFilter && batch.Number()%filterRebuildIntervalBatches == 0 {
+	if p.hasStaleFilter && batch.Number()-p.rebuiltBatch >= uint64(max(filterRebuildIntervalBatches, p.registry.idCount/rebuiltIDsPerBatch)) {
+		p.rebuiltBatch = batch.Number()
 		p.ledger.UpdateFilter(p.rebuildFilter)
 	}
 	p.marketBatches = append(slices.Delete(p.marketBatches, 0, len(p.marketBatches)/maxQueuedMarketBatches), batch)
@@ -200,9 +207,19 @@ func (p *Publisher) publishMarkets() {
 	}
 }
 
-// reviewStreams removes the closed streams of reviewed, and starts the replay of those that have missed a batch.
+// reviewStreams parks the idle streams of reviewed, removes the closed ones, and starts the replay of those that have missed a batch.
 func (p *Publisher) reviewStreams(reviewed *lane) {
+	now := p.environment.Now()
 	reviewed.streams = slices.DeleteFunc(reviewed.streams, func(current *stream) bool {
+		if current.party.IsAnonymous && !current.isClosed && current.isFallingBehind(now) {
+			p.environment.Metrics().AddCounter("ended_lagging_streams", 1)
+			current.session.SendError(current.requestID, session.NewOverloadedError(fullRetryDelay,
+				"the stream is %d batches behind and losing ground, because this gateway is at its limit for anonymous streams", reviewed.publishedBatch-current.position))
+			p.registry.closeStream(current)
+		}
+		if current.isOpen() && reviewed.parked.tryPark(current) {
+			return true
+		}
 		if current.isOpen() || current.isReplaying {
 			p.replayer.startIfBehind(current)
 			return false
@@ -220,6 +237,10 @@ func (p *Publisher) rebuildFilter(filter *ledgerrpc.Filter) (isChanged bool) {
 	*filter, p.hasStaleFilter = ledgerrpc.Filter{}, false
 	for _, open := range slices.Concat(p.settlements.streams, p.markets.streams) {
 		open.selection.AddToFilter(filter)
+	}
+	// These include the traders of the parked streams.
+	for trader := range p.registry.owners {
+		filter.Traders.Add(uint32(trader))
 	}
 	return !filter.Equal(&previous)
 }

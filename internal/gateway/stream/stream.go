@@ -4,7 +4,7 @@
 // with all others. A stream whose frame would exceed its owner's allowance, or whose client does
 // not read, gets none and so falls behind. It holds no memory, and catches up by replaying the
 // ledger's history within its owner's budget, in one scan with the others that lag. A batch that is too large to be sent live takes
-// the same path.
+// the same path. A trader's own live stream is parked between the batches that concern it.
 package stream
 
 import (
@@ -19,8 +19,16 @@ import (
 )
 
 const (
-	// progressIntervalBatches is the longest distance between a live stream's messages.
+	// progressIntervalBatches is the longest distance between a live stream's messages, unless it has a maxIdleTime.
 	progressIntervalBatches = 10
+	// maxIdleTime bounds Subscribe.max_idle_ms, and so the time for which a closed session's stream stays parked.
+	maxIdleTime = 10 * time.Second
+	// maxAnonymousFramesPerSecond bounds the anonymous streams by a frame for each in every batch. It takes about two cores.
+	maxAnonymousFramesPerSecond = 100_000
+	// fullRetryDelay keeps the requests of 20,000 refused streams to a tenth of the read loop's time.
+	fullRetryDelay = 5 * time.Second
+	// An anonymous stream is ended if its replay has lost ground for lagCheckPeriod.
+	lagCheckPeriod = 10 * time.Second
 	// A stream's memory counts as streamWeight IDs plus its own. One session.Party's streams may weigh
 	// maxOwnerWeight, and light sessions may add more, because the clients behind one proxy share a party.
 	// All anonymous sources together have maxLightOwnerWeight.
@@ -41,8 +49,10 @@ type stream struct {
 	everyBatch bool
 	// needsCertificates is Subscribe.certificates.
 	needsCertificates bool
-	// soleTrader is the trader of a selection that has nothing else, or -1.
-	soleTrader int64
+	// hasSoleTrader is set if selection has one trader and nothing else.
+	hasSoleTrader bool
+	// maxIdleTime is Subscribe.max_idle_ms.
+	maxIdleTime time.Duration
 	// party is the one that the stream's weight counts against.
 	party session.Party
 	// freeTraders holds the traders of selection if the stream is among the first records.FreeCopyCount of each, and is empty otherwise.
@@ -56,6 +66,8 @@ type stream struct {
 	// anonymousItem is the position of an anonymous stream in registry.anonymous.
 	anonymousItem *fairqueue.WeightedItem[session.Source, *stream]
 	// position is the last batch that was sent or skipped, and offset the part of the next one that was sent.
+	// While isParked is set, that of the lane's parking applies.
+	isParked bool
 	position uint64
 	offset   int
 	// isTrading is set once the session has been sent acknowledgments. The stream then precedes its owner's others.
@@ -69,6 +81,25 @@ type stream struct {
 	isReplaying, isClosed          bool
 	// isInScan is set while the stream follows the scan, which it then does however old its position becomes.
 	isInScan bool
+	// checkedLag is the stream's lag in batches at checkedAt, or 0 if the gateway has not caused all of it since then.
+	checkedLag uint64
+	checkedAt  time.Duration
+}
+
+// isFallingBehind takes each batch of an anonymous stream. It reports whether the lag has grown in
+// lagCheckPeriod, during which the stream has never been current and its client has always read.
+func (s *stream) isFallingBehind(now time.Duration) bool {
+	lag := s.lane.publishedBatch - min(s.position, s.lane.publishedBatch)
+	switch {
+	case lag <= progressIntervalBatches || !s.session.IsWritable():
+		s.checkedLag = 0
+	case s.checkedLag != 0 && now-s.checkedAt < lagCheckPeriod:
+	case s.checkedLag != 0 && lag > s.checkedLag+progressIntervalBatches:
+		return true
+	default:
+		s.checkedLag, s.checkedAt = lag, now
+	}
+	return false
 }
 
 func (s *stream) isOpen() bool { return !s.isClosed && !s.session.IsClosed() }
@@ -79,8 +110,9 @@ func (s *stream) getWeight() int { return streamWeight + s.selection.CountIDs() 
 type registry struct {
 	sessionStreams map[*session.Session][]*stream
 	partyWeights   map[session.Party]int
-	// freeCopyCounts counts the streams that have each trader in freeTraders.
-	freeCopyCounts map[*session.Trader]int
+	owners         ownStreams
+	// idCount is the sum of the IDs of the streams that have not been released.
+	idCount int
 	// anonymous holds the anonymous streams that have not been released or evicted.
 	anonymous fairqueue.WeightedSet[session.Source, *stream]
 }
@@ -108,13 +140,21 @@ func (r *registry) checkSubscription(client *session.Session, request *kiwarav1.
 	return failure
 }
 
-// addStream fails if the anonymous streams are at their limit, unless it can end those of a source that has more.
-func (r *registry) addStream(added *stream) *kiwarav1.Error {
+// addStream fails if the anonymous streams are at their limits for the batch interval, unless it can end those of a source that has more.
+func (r *registry) addStream(added *stream, interval time.Duration) *kiwarav1.Error {
 	if added.party.IsAnonymous {
-		for r.anonymous.GetTotalWeight()+added.getWeight() > maxLightOwnerWeight {
-			failure := session.NewOverloadedError(session.RetryDelay,
-				"the streams of all anonymous clients exceed %d identifiers, and no source has more than this one", maxLightOwnerWeight)
-			evicted, isEvicted := r.anonymous.EvictFor(added.party.Source, added.getWeight())
+		// A light stream counts as one of maxCount equal parts, so that one sum applies both limits.
+		maxCount := max(int(maxAnonymousFramesPerSecond*interval/time.Second), 1)
+		weight := added.getWeight()
+		// Every SDK client also has a stream that selects nothing, which is parked.
+		if added.selection.CountIDs() > 0 || added.selection.Tickers || added.everyBatch {
+			weight = max(weight, maxLightOwnerWeight/maxCount)
+		}
+		for r.anonymous.GetTotalWeight()+weight > maxLightOwnerWeight {
+			failure := session.NewOverloadedError(fullRetryDelay,
+				"the streams of all anonymous clients have reached this gateway's limit of %d streams or %d identifiers, and no source has more than this one",
+				maxCount, maxLightOwnerWeight)
+			evicted, isEvicted := r.anonymous.EvictFor(added.party.Source, weight)
 			if !isEvicted {
 				return failure
 			}
@@ -123,10 +163,11 @@ func (r *registry) addStream(added *stream) *kiwarav1.Error {
 				r.closeStream(evicted)
 			}
 		}
-		added.anonymousItem = r.anonymous.Add(added.party.Source, added, added.getWeight())
+		added.anonymousItem = r.anonymous.Add(added.party.Source, added, weight)
 	}
 	r.sessionStreams[added.session] = append(r.sessionStreams[added.session], added)
 	r.partyWeights[added.party] += added.getWeight()
+	r.idCount += added.selection.CountIDs()
 	r.assignFreeCopy(added)
 	return nil
 }
@@ -135,14 +176,26 @@ func (r *registry) assignFreeCopy(added *stream) {
 	traders := make([]*session.Trader, len(added.selection.Traders))
 	for i, id := range added.selection.Traders {
 		traders[i] = added.session.FindTrader(id)
-		if r.freeCopyCounts[traders[i]] >= records.FreeCopyCount {
+		// The trader is nil if the session has just closed.
+		if traders[i] == nil || r.countFreeCopies(traders[i]) >= records.FreeCopyCount {
 			return
 		}
 	}
-	for _, trader := range traders {
-		r.freeCopyCounts[trader]++
+	for _, id := range added.selection.Traders {
+		r.owners[id] = append(r.owners[id], added)
 	}
 	added.freeTraders = traders
+}
+
+// countFreeCopies leaves out the parked streams of closed sessions, which no review has seen yet.
+func (r *registry) countFreeCopies(trader *session.Trader) (count int) {
+	for _, other := range r.owners[trader.ID] {
+		index, _ := slices.BinarySearch(other.selection.Traders, trader.ID)
+		if other.freeTraders[index] == trader && (other.isOpen() || !other.isParked) {
+			count++
+		}
+	}
+	return count
 }
 
 // findStream returns the stream that requestID names, or nil.
@@ -157,6 +210,7 @@ func (r *registry) findStream(client *session.Session, requestID uint64) *stream
 // closeStream does nothing to a closed stream. Its weight counts until releaseWeight.
 func (r *registry) closeStream(closed *stream) {
 	closed.isClosed = true
+	closed.lane.wakeStream(closed)
 	if streams := slices.DeleteFunc(r.sessionStreams[closed.session], func(open *stream) bool { return open == closed }); len(streams) > 0 {
 		r.sessionStreams[closed.session] = streams
 	} else {
@@ -166,12 +220,13 @@ func (r *registry) closeStream(closed *stream) {
 
 // releaseWeight follows the removal of the last reference to a stream.
 func (r *registry) releaseWeight(removed *stream) {
-	for _, trader := range removed.freeTraders {
-		r.freeCopyCounts[trader]--
-		if r.freeCopyCounts[trader] == 0 {
-			delete(r.freeCopyCounts, trader)
+	for _, id := range removed.selection.Traders[:len(removed.freeTraders)] {
+		r.owners[id] = slices.DeleteFunc(r.owners[id], func(other *stream) bool { return other == removed })
+		if len(r.owners[id]) == 0 {
+			delete(r.owners, id)
 		}
 	}
+	r.idCount -= removed.selection.CountIDs()
 	r.anonymous.Remove(removed.anonymousItem)
 	r.partyWeights[removed.party] -= removed.getWeight()
 	if r.partyWeights[removed.party] == 0 {

@@ -17,7 +17,7 @@ func countDisruptorProcesses(load *workload.Workload) int { return min(len(load.
 // reportClientFaults describes each client fault on each gateway. Such a fault takes no node down, so none has to recover.
 func (r *run) reportClientFaults() (reports []FaultReport) {
 	for i, disruptor := range r.Workload.ListDisruptors() {
-		effect := r.pool.getUpdates()[r.GeneratorCount].DisruptorEffects[i]
+		effect := r.pool.getUpdates()[r.GeneratorCount+r.countSubscriberProcesses()].DisruptorEffects[i]
 		hasOccurred := effect.SettledOperations > 0
 		switch disruptor.Fault.Kind {
 		case workload.FaultQueryFlood, workload.FaultMarketDataFlood:

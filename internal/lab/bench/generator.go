@@ -72,7 +72,7 @@ func runAssignment(ctx context.Context, coordinator *link) (err error) {
 
 	memory.ReserveHeap(task.computeHeapBytes())
 	generator, err := connectTraders(ctx, loadgen.Options{
-		Workload: task.Workload, Network: network, Index: task.Index, Count: task.Count,
+		Workload: task.Workload, Network: network, Index: task.Index, Count: task.Count, SubscriberPartCount: task.SubscriberPartCount,
 	})
 	if err != nil {
 		return err
@@ -109,7 +109,7 @@ type loadSource interface {
 }
 
 func connectTraders(ctx context.Context, options loadgen.Options) (loadSource, error) {
-	if options.Index == options.Count {
+	if options.Index == options.Count+options.SubscriberPartCount {
 		return loadgen.ConnectDisruptors(ctx, options)
 	}
 	return loadgen.Connect(ctx, options)
@@ -119,12 +119,12 @@ func (a *assignment) computeHeapBytes() int64 {
 	if a.IsRemote {
 		return generatorHeapModel.computeDedicatedBytes(a.Workload)
 	}
-	return generatorHeapModel.computeReservedBytes(a.Workload, a.Count)
+	return generatorHeapModel.computeReservedBytes(a.Workload, a.Count+a.SubscriberPartCount)
 }
 
 // computeSpoolMemoryBytes divides the memory as if all generators were on this machine.
 func (a *assignment) computeSpoolMemoryBytes() int64 {
-	return int64(maxSpoolMemoryShare*readAvailableBytes()) / int64(a.Count)
+	return int64(maxSpoolMemoryShare*readAvailableBytes()) / int64(a.Count+a.SubscriberPartCount)
 }
 
 // readCommands forwards commandStart, commandStop and each commandSendPart, and returns when the link fails.

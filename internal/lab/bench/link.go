@@ -96,9 +96,15 @@ type assignment struct {
 	Workload     *workload.Workload
 	Network      protocol.NetworkFile
 	Index, Count int
+	// SubscriberPartCount is that of loadgen.Options. The disruptors' process follows those parts.
+	SubscriberPartCount int
 	// IsRemote is set unless the coordinator has started the generator on its own machine.
 	IsRemote   bool
 	IsProfiled bool
+}
+
+func (a *assignment) countProcesses() int {
+	return a.Count + a.SubscriberPartCount + countDisruptorProcesses(a.Workload)
 }
 
 type command uint8

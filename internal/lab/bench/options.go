@@ -84,7 +84,7 @@ func (o *Options) validate() error {
 // one gateway is no target, and the sites have equal numbers of gateways.
 func (o *Options) buildClusterOptions() cluster.Options {
 	options, load := o.Cluster, o.Workload
-	gatewayCount := max(countProcesses(load), countTargets(load, workload.TargetGateway)+1, minGatewayCount)
+	gatewayCount := max(countProcesses(load, load.EstimateConnections()), countTargets(load, workload.TargetGateway)+1, minGatewayCount)
 	gatewayCount = (gatewayCount + load.CountSites() - 1) / load.CountSites() * load.CountSites()
 	options.SiteRoundTripsMS = load.SiteRoundTripsMS
 	options.GatewayCount = cmp.Or(options.GatewayCount, min(gatewayCount, protocol.MaxGateways))
@@ -95,10 +95,19 @@ func (o *Options) buildClusterOptions() cluster.Options {
 	return options
 }
 
-// countProcesses returns the default number of generators, and of gateways.
-func countProcesses(load *workload.Workload) int {
+// countProcesses returns the default number of generators, or of gateways, for connectionCount.
+func countProcesses(load *workload.Workload, connectionCount int) int {
 	count := min(int(math.Ceil(math.Sqrt(load.MaxRate()/singleProcessRate))), runtime.GOMAXPROCS(0)/cpusPerProcess)
-	return min(max(count, (load.EstimateConnections()-1)/connectionsPerProcess+1), load.Connections)
+	return min(max(count, (connectionCount-1)/connectionsPerProcess+1), load.Connections)
+}
+
+// countSubscriberProcesses returns the number of local generators that have only market-data subscribers. In a
+// process with traders, their frames would delay the traders' callbacks, as those of real subscribers cannot.
+func (o *Options) countSubscriberProcesses() int {
+	if o.ListenAddress != "" {
+		return 0
+	}
+	return (o.Workload.MarketDataSubscribers + connectionsPerProcess - 1) / connectionsPerProcess
 }
 
 // countCheckerThreads gives the checker about twice the CPU time that it needs.

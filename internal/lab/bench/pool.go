@@ -62,7 +62,7 @@ func (p *generatorPool) spawnGenerators(ctx context.Context, executable, address
 // and reads their updates in the background until ctx is done.
 func (p *generatorPool) acceptGenerators(ctx context.Context, listener net.Listener, task assignment) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	processCount := task.Count + countDisruptorProcesses(task.Workload)
+	processCount := task.countProcesses()
 	p.latest = make([]*update, processCount)
 	for index := range processCount {
 		connection, err := listener.Accept()

@@ -15,6 +15,8 @@ type Report struct {
 	Seed        uint64              `json:"seed"`
 	RevealMode  protocol.RevealMode `json:"reveal_mode"`
 	Connections int                 `json:"connections"`
+	// SetupSeconds is the time until the load started.
+	SetupSeconds float64 `json:"setup_s"`
 	// Parameters and BandPPM are those of the genesis.
 	Parameters protocol.Parameters `json:"parameters"`
 	BandPPM    int64               `json:"band_ppm"`

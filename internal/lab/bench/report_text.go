@@ -93,7 +93,9 @@ func (t textTable) writeTrafficRows() {
 
 func (t textTable) writeResourceRows(total *Summary) {
 	for _, role := range slices.Sorted(maps.Keys(total.CPUCores)) {
-		t.writeRow(role+": cores / peak MiB", "%.2f / %d", func(s *Summary) []any { return []any{s.CPUCores[role], s.PeakRSSMB[role]} })
+		t.writeRow(role+": cores / peak MiB / in all", "%.2f / %d / %d", func(s *Summary) []any {
+			return []any{s.CPUCores[role], s.PeakRSSMB[role], s.TotalPeakRSSMB[role]}
+		})
 	}
 	for _, role := range slices.Sorted(maps.Keys(total.DiskBytesPerOperation)) {
 		t.writeRow(role+": bytes per operation, disk / sent", "%.0f / %.0f", func(s *Summary) []any {

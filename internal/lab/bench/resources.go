@@ -31,6 +31,8 @@ type Resources struct {
 	CPUCores map[string]float64 `json:"cpu_cores"`
 	// PeakRSSMB is the highest resident set, in MiB, that one process had reached by the end.
 	PeakRSSMB map[string]uint64 `json:"peak_rss_mb"`
+	// TotalPeakRSSMB is the sum of that figure over the role's processes.
+	TotalPeakRSSMB map[string]uint64 `json:"total_peak_rss_mb"`
 	// DiskBytesPerOperation and SentBytesPerOperation are sums over a role's nodes, per settled operation.
 	DiskBytesPerOperation map[string]float64 `json:"disk_bytes_per_operation"`
 	SentBytesPerOperation map[string]float64 `json:"sent_bytes_per_operation"`
@@ -142,7 +144,8 @@ func sumIncrease(before, after []metrics.Snapshot, counter string) (total float6
 func computeReportedUsage(before, after []metrics.Snapshot) cluster.Usage {
 	total := cluster.Usage{CPUSeconds: sumIncrease(before, after, "process_cpu_seconds")}
 	for _, snapshot := range after {
-		total.PeakRSSBytes = max(total.PeakRSSBytes, uint64(snapshot.Gauges["process_resident_memory_bytes"]))
+		residentBytes := uint64(snapshot.Gauges["process_resident_memory_bytes"])
+		total = total.Merge(cluster.Usage{PeakRSSBytes: residentBytes, TotalPeakRSSBytes: residentBytes})
 	}
 	return total
 }
@@ -153,7 +156,9 @@ func addLateCheckerUsage(samples []resourceSample, load *workload.Workload, fina
 	totalCount := max(countOperations(load.Phases), 1)
 	for index, sample := range samples {
 		late := cluster.Usage{CPUSeconds: lateSeconds * countOperations(load.Phases[:index]) / totalCount, PeakRSSBytes: final.PeakRSSBytes}
-		sample.usage[roleChecker] = sample.usage[roleChecker].Merge(late)
+		usage := sample.usage[roleChecker].Merge(late)
+		usage.TotalPeakRSSBytes = usage.PeakRSSBytes
+		sample.usage[roleChecker] = usage
 	}
 }
 
@@ -166,10 +171,11 @@ func countOperations(phases []workload.Phase) (count float64) {
 
 // summarizeResources describes the period between two samples, in which settledCount operations were due that settled.
 func summarizeResources(first, last resourceSample, settledCount uint64) Resources {
-	resources := Resources{map[string]float64{}, map[string]uint64{}, map[string]float64{}, map[string]float64{}, map[string]StageLatency{}}
+	resources := Resources{map[string]float64{}, map[string]uint64{}, map[string]uint64{}, map[string]float64{}, map[string]float64{}, map[string]StageLatency{}}
 	addRole := func(role string, usage cluster.Usage) {
 		resources.CPUCores[role] = computeRatio(usage.CPUSeconds, (last.at - first.at).Seconds(), 2)
 		resources.PeakRSSMB[role] = usage.PeakRSSBytes >> 20
+		resources.TotalPeakRSSMB[role] = usage.TotalPeakRSSBytes >> 20
 	}
 	for role, snapshots := range last.metrics {
 		addRole(role, computeReportedUsage(first.metrics[role], snapshots))

@@ -47,6 +47,7 @@ type run struct {
 	adminClients map[string][]*admin.Client
 	pool         generatorPool
 	analysis     analysis
+	startedAt    time.Time
 	clock        loadgen.Clock
 	// allowedCPUs is set if the run confines its processes.
 	allowedCPUs affinity.CPUs
@@ -60,12 +61,12 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	r := &run{Options: options}
+	r := &run{Options: options, startedAt: time.Now()}
 	r.analysis.evidence = evidence{parentDirectory: options.EvidenceDirectory, limitBytes: retainedHistoryBytes}
 	if err := r.assignCPUs(); err != nil {
 		return nil, err
 	}
-	r.GeneratorCount = cmp.Or(r.GeneratorCount, countProcesses(r.Workload))
+	r.GeneratorCount = cmp.Or(r.GeneratorCount, countProcesses(r.Workload, r.Workload.EstimateTraderConnections()))
 	if r.Cluster.Executable == "" {
 		if r.Cluster.Executable, err = os.Executable(); err != nil {
 			return nil, err
@@ -141,13 +142,14 @@ func (r *run) connectGenerators(ctx context.Context) error {
 	defer listener.Close()
 	r.Logger.Info("connecting the traders", "generators", r.GeneratorCount, "connections", r.Workload.Connections,
 		"gateways", len(r.network.Gateways), "ledgers", len(r.network.Ledgers), "coordinator", listener.Addr())
-	if r.ListenAddress == "" {
-		r.pool.spawnGenerators(ctx, r.Cluster.Executable, listener.Addr().String(), r.GeneratorCount+countDisruptorProcesses(r.Workload), r.GeneratorCPUs)
-	}
-	if err := r.pool.acceptGenerators(ctx, listener, assignment{
+	task := assignment{
 		Version: linkVersion, Workload: r.Workload, Network: r.network.NetworkFile,
-		Count: r.GeneratorCount, IsRemote: r.ListenAddress != "", IsProfiled: r.ProfileDirectory != "",
-	}); err != nil {
+		Count: r.GeneratorCount, SubscriberPartCount: r.countSubscriberProcesses(), IsRemote: r.ListenAddress != "", IsProfiled: r.ProfileDirectory != "",
+	}
+	if r.ListenAddress == "" {
+		r.pool.spawnGenerators(ctx, r.Cluster.Executable, listener.Addr().String(), task.countProcesses(), r.GeneratorCPUs)
+	}
+	if err := r.pool.acceptGenerators(ctx, listener, task); err != nil {
 		return err
 	}
 	r.analysis.checker, r.analysis.statistics = checker.New(r.genesis, r.network), newStatistics(r.Workload)
@@ -260,6 +262,7 @@ func (r *run) stopGenerators(ctx context.Context) (time.Duration, error) {
 func (r *run) buildReport(samples []resourceSample, faults []FaultReport, stoppedAt time.Duration) *Report {
 	report := r.analysis.buildReport(stoppedAt)
 	report.Parameters, report.BandPPM = r.genesis.Parameters, r.genesis.BandPPM
+	report.SetupSeconds = roundTo(r.clock.Start.Sub(r.startedAt).Seconds(), 1)
 	addLateCheckerUsage(samples, r.Workload, cluster.MeasureProcess(os.Getpid()))
 	report.Faults, report.Resources = append(faults, r.reportClientFaults()...), summarizeResources(samples[0], samples[len(samples)-1], report.SettledOperations)
 	report.UncheckedBatches = r.lastLoadedBatch - min(r.lastLoadedBatch, report.Checked.Batches)

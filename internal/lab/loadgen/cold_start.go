@@ -8,7 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// coldStart is the state of a connection that has one trader, and is dialed when that trader's first operation is due.
+// coldStart is the state of a connection that is dialed when the first operation of its traders is due.
 type coldStart struct {
 	mutex sync.Mutex
 	// isStarted is set by the first operation, and isFinished once the dial has ended and queue has been sent.
@@ -18,8 +18,8 @@ type coldStart struct {
 	dialErr error
 }
 
-func (g *Generator) addColdConnection(id protocol.TraderID) {
-	added := g.newConnection(int(g.indexes.firstCold)+int(id), id)
+func (g *Generator) addColdConnection(ids []protocol.TraderID) {
+	added := g.newConnection(int(g.indexes.firstCold)+int(ids[0]), ids...)
 	added.cold = &coldStart{}
 	added.seenBatch.Store(math.MaxUint64)
 	g.coldConnections = append(g.coldConnections, added)

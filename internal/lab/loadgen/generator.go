@@ -3,8 +3,8 @@
 //
 // The load is open-loop: each operation has an intended send time that no
 // response delays. Trader t uses connection t mod connections, and connection c
-// belongs to generator c mod Options.Count, as market-data subscriber c does. A cold trader
-// has a connection of its own. Generator 0 also connects the operator and watches every batch.
+// belongs to generator c mod Options.Count, as market-data subscriber c does unless those have
+// generators of their own. A cold trader has a connection of its own, unless there are too many. Generator 0 also connects the operator and watches every batch.
 package loadgen
 
 import (
@@ -48,6 +48,8 @@ type Options struct {
 	// Network must have the genesis of the workload's population.
 	Network      *protocol.Network
 	Index, Count int
+	// SubscriberPartCount is the number of further parts, from Index Count on, that have all subscribers and no trader.
+	SubscriberPartCount int
 }
 
 // Generator is a set of connected traders.
@@ -63,6 +65,7 @@ type Generator struct {
 	// traders is indexed by ID. Other generators' traders are zero.
 	traders  []trader
 	recorder *recorder
+	digester marketDigester
 	// sealers maps the ID of each pending duplicated envelope to its *connection.
 	sealers sync.Map
 
@@ -91,7 +94,7 @@ func newConnectionIndexes(options Options) (indexes connectionIndexes) {
 	const reservedCount = 2
 	load := options.Workload
 	indexes.firstObserver = uint32(load.Traders + len(load.ListDisruptors()) + reservedCount)
-	indexes.firstSubscriber = indexes.firstObserver + uint32(options.Count)
+	indexes.firstSubscriber = indexes.firstObserver + uint32(options.Count+options.SubscriberPartCount)
 	indexes.firstCold = indexes.firstSubscriber + uint32(load.MarketDataSubscribers)
 	return indexes
 }
@@ -102,7 +105,9 @@ func newGenerator(options Options) *Generator {
 		traders: make([]trader, options.Workload.Traders+1), recorder: newRecorder(),
 	}
 	g.lifetime, g.stop = context.WithCancel(context.Background())
-	g.assignTraders()
+	if options.Index < options.Count {
+		g.assignTraders()
+	}
 	if options.Index == 0 || len(g.connections) == 0 {
 		g.addObserver()
 	}
@@ -168,14 +173,17 @@ func (g *Generator) assignTraders() {
 		if protocol.TraderID(index) == workload.HotTrader {
 			sender = sharedSenderCount
 		}
-		var warmIDs []protocol.TraderID
+		var warmIDs, coldIDs []protocol.TraderID
 		for id := protocol.TraderID(index); int(id) < load.Traders; id += protocol.TraderID(load.Connections) {
 			tradersBySender[sender] = append(tradersBySender[sender], id)
 			if load.IsCold(id) {
-				g.addColdConnection(id)
+				coldIDs = append(coldIDs, id)
 			} else {
 				warmIDs = append(warmIDs, id)
 			}
+		}
+		for ids := range slices.Chunk(coldIDs, load.CountTradersPerColdConnection()) {
+			g.addColdConnection(ids)
 		}
 		if len(warmIDs) > 0 {
 			g.connections = append(g.connections, g.newConnection(index, warmIDs...))

@@ -42,7 +42,11 @@ func (g *Generator) addObserver() {
 }
 
 func (g *Generator) addSubscribers() {
-	for index := g.options.Index; index < g.options.Workload.MarketDataSubscribers; index += g.options.Count {
+	firstIndex, stride := g.options.Index, g.options.Count
+	if g.options.SubscriberPartCount > 0 {
+		firstIndex, stride = g.options.Index-g.options.Count, g.options.SubscriberPartCount
+	}
+	for index := firstIndex; index >= 0 && index < g.options.Workload.MarketDataSubscribers; index += stride {
 		g.streams = append(g.streams, &marketStream{
 			generator: g, route: index, index: g.indexes.firstSubscriber + uint32(index), instruments: g.population.ListSubscribedInstruments(index),
 		})
@@ -52,7 +56,11 @@ func (g *Generator) addSubscribers() {
 // dial connects s, and follows its instruments until the generator is closed.
 func (s *marketStream) dial(ctx context.Context) (err error) {
 	g, route := s.generator, &connection{generator: s.generator, index: uint32(s.route)}
-	ctx, cancel := context.WithTimeout(clientconn.WithInterceptor(ctx, route.delayFrames), dialTimeout)
+	ctx = clientconn.WithInterceptor(ctx, route.delayFrames)
+	if !s.isObserver {
+		ctx = clientconn.WithInterceptor(ctx, g.digester.interceptFrames)
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	s.client, err = clientconn.Dial(ctx, clientcore.Config{Network: g.options.Network, Gateways: route.listGateways()})
 	if err == nil {
@@ -105,15 +113,13 @@ func (s *marketStream) recordBatch(batch *kiwarav1.SettledBatch) bool {
 	record := history.MarketBatch{
 		Connection: s.index, AfterBatch: afterBatch, Batch: batch.Batch, TimeMS: batch.TimeMs, IsMeasured: !s.isObserver,
 		ReceivedAt: g.getClock().Elapsed(), Delay: time.Since(time.UnixMilli(batch.TimeMs)),
-		Markets: history.ConvertMarketUpdates(s.instruments, batch.Markets),
 	}
 	if s.isObserver {
+		record.Markets = history.ConvertMarketUpdates(s.instruments, batch.Markets)
 		settlement := history.Settlement{Connection: s.index, Batch: batch.Batch, TimeMS: batch.TimeMs, ReceivedAt: record.ReceivedAt}
 		g.recorder.addRecord(settlement.Append)
 	} else {
-		for i := range record.Markets {
-			record.Markets[i].Data = nil
-		}
+		record.Markets = convertDigested(s.instruments, batch.Markets)
 	}
 	g.recorder.addRecord(record.Append)
 	return true

@@ -13,6 +13,8 @@ const (
 	instrumentsPerSubscriber = 10
 	// subscriberSeedOffset separates the subscribers' random streams from the traders'.
 	subscriberSeedOffset = 1 << 32
+	// maxSingleColdTraders is the number of cold traders up to which each has a connection of its own.
+	maxSingleColdTraders = 1 << 16
 )
 
 // IsCold reports whether trader connects only when its first operation is due. Multiples
@@ -22,10 +24,29 @@ func (w *Workload) IsCold(trader protocol.TraderID) bool {
 	return int(trader) < w.Traders && fraction >= 1-w.ColdTraderShare
 }
 
-// EstimateConnections returns the number of connections, with those of the cold traders and the subscribers.
+func (w *Workload) countColdTraders() int { return int(w.ColdTraderShare * float64(w.Traders)) }
+
+// CountTradersPerColdConnection returns 1, unless there are too many cold traders. Those that would share one of Connections then share another.
+func (w *Workload) CountTradersPerColdConnection() int {
+	if w.countColdTraders() <= maxSingleColdTraders {
+		return 1
+	}
+	return (w.Traders-1)/w.Connections + 1
+}
+
+// EstimateTraderConnections returns the number of connections of the traders, with those of the cold ones.
+func (w *Workload) EstimateTraderConnections() int {
+	coldCount := w.countColdTraders()
+	warmCount := min(w.Connections, w.Traders-coldCount)
+	if w.CountTradersPerColdConnection() > 1 {
+		return warmCount + min(coldCount, w.Connections)
+	}
+	return warmCount + coldCount
+}
+
+// EstimateConnections adds the subscribers to EstimateTraderConnections.
 func (w *Workload) EstimateConnections() int {
-	coldCount := int(w.ColdTraderShare * float64(w.Traders))
-	return min(w.Connections, w.Traders-coldCount) + coldCount + w.MarketDataSubscribers
+	return w.EstimateTraderConnections() + w.MarketDataSubscribers
 }
 
 func (w *Workload) validateColdTraders() error {

@@ -13,11 +13,13 @@ type Usage struct {
 	CPUSeconds float64
 	// PeakRSSBytes is the highest resident set size that any one of them reached.
 	PeakRSSBytes uint64
+	// TotalPeakRSSBytes is the sum of each node's or generator's highest resident set size.
+	TotalPeakRSSBytes uint64
 }
 
 // Merge returns the usage of the union of two disjoint sets of processes.
 func (u Usage) Merge(other Usage) Usage {
-	return Usage{u.CPUSeconds + other.CPUSeconds, max(u.PeakRSSBytes, other.PeakRSSBytes)}
+	return Usage{u.CPUSeconds + other.CPUSeconds, max(u.PeakRSSBytes, other.PeakRSSBytes), u.TotalPeakRSSBytes + other.TotalPeakRSSBytes}
 }
 
 // GetNodeUsage returns a node's usage since Start, killed processes included.
@@ -33,7 +35,10 @@ func (n *localNode) measureUsage() Usage {
 	if n.process == nil {
 		return n.pastUsage
 	}
-	return n.pastUsage.Merge(MeasureProcess(n.process.command.Process.Pid))
+	usage := n.pastUsage.Merge(MeasureProcess(n.process.command.Process.Pid))
+	// The processes of one node never run together.
+	usage.TotalPeakRSSBytes = usage.PeakRSSBytes
+	return usage
 }
 
 // MeasureProcess returns the usage of the process with the given pid, or zero if it has exited.
@@ -46,7 +51,7 @@ func MeasureProcess(pid int) (usage Usage) {
 		usage.CPUSeconds = stat.CPUTime()
 	}
 	if status, err := entry.NewStatus(); err == nil {
-		usage.PeakRSSBytes = status.VmHWM
+		usage.PeakRSSBytes, usage.TotalPeakRSSBytes = status.VmHWM, status.VmHWM
 	}
 	return usage
 }

@@ -32,6 +32,8 @@ var helpByName = map[string]string{
 	"credit_share_units":           "The units per second that the gateway grants to each trader.",
 	"forwarding_rate_units":        "The units per second that the gateway may forward.",
 	"cut_batch":                    "The last batch whose cut is finalized.",
+	"ended_lagging_streams":        "Anonymous streams that were ended because their lag kept growing.",
+	"refused_streams":              "Anonymous streams that were refused at the gateway's limit.",
 	"deferred_stream_batches":      "Batches whose delivery to a stream was deferred.",
 	"discarded_messages":           "Messages that were discarded undecoded: unknown, unrequested or oversized.",
 	"disk_used_ratio":              "The part of the data directory's file system that is not available.",

@@ -21,6 +21,11 @@ const (
 	reservedMemoryDivisor = 3
 	// headroomDivisor gives the part of a container's memory that is left for sockets and for what Go does not count.
 	headroomDivisor = 10
+	// maxSizedTraders bounds the traders by which the load is estimated. They send about a million operations a
+	// second, and more traders each send fewer. Their state needs no reservation, because the heap grows with it.
+	maxSizedTraders = 1 << 16
+	// sizedGatewayCount is the number of gateways on a host that also runs other roles, beyond which they divide their heaps.
+	sizedGatewayCount = 3
 )
 
 var (
@@ -83,8 +88,10 @@ func estimateHeapBytes(network *protocol.Network, self node.ID, traderCount int)
 	bytesPerTrader := heapBytesPerTraderByRole[self.Role]
 	if sumHostWeights(network, self) == sumRoleWeights(network, self, self.Role) {
 		bytesPerTrader = dedicatedBytesPerTraderByRole[self.Role]
+	} else if self.Role == node.RoleGateway {
+		bytesPerTrader = bytesPerTrader * sizedGatewayCount / int64(max(len(listHostNodes(network, self, self.Role)), sizedGatewayCount))
 	}
-	heapBytes := bytesPerTrader * int64(traderCount)
+	heapBytes := bytesPerTrader * int64(min(traderCount, maxSizedTraders))
 	if self.Role != node.RoleLedger {
 		return heapBytes
 	}

@@ -93,3 +93,10 @@ func TestOnlyAMatcherOnItsOwnHostSpins(t *testing.T) {
 		require.Equal(t, expected, ComputePlan(Machine{CPUCount: 8}, network, node.Matcher(index), 1).HasSpinningWorkers)
 	}
 }
+
+func TestIdleTradersReserveNothing(t *testing.T) {
+	network, machine := newNetwork(t, func(int) string { return "localhost" }), Machine{CPUCount: 8, MemoryBytes: 1 << 40}
+	for _, id := range network.ListNodes() {
+		require.Equal(t, ComputePlan(machine, network, id, 100_000).HeapBytes, ComputePlan(machine, network, id, 1_000_000).HeapBytes, id)
+	}
+}

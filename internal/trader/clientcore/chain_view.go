@@ -14,7 +14,7 @@ const (
 	// maxGapBatches is the part of expiryMarginBatches that a pause or a disconnection may use up.
 	// A longer expiry allows 1/gapDivisor of it, which is a second by default under each preset.
 	maxGapBatches, gapDivisor = 5, 5
-	// idleStreamBatches is the longest silence of a settlement stream while batches settle.
+	// idleStreamBatches is the longest silence of a settlement stream while batches settle, without Subscribe.max_idle_ms.
 	idleStreamBatches = 10
 	// deliveryBatches is the part of a short expiry that is kept for the delivery, unless that exceeds two thirds of it.
 	deliveryBatches      = 10
@@ -49,6 +49,8 @@ type chainView struct {
 	streamedAt time.Time
 	// expiryBatches is the distance from cutBatch to a new envelope's expiry.
 	expiryBatches uint64
+	// extraIdleBatches is the number of batches beyond idleStreamBatches that the settlement stream may skip.
+	extraIdleBatches uint64
 	// certifiedBatch is the highest batch of a verified cut or result certificate.
 	certifiedBatch uint64
 	// settledBatch is the highest settled batch that any stream or reply has shown.
@@ -222,11 +224,11 @@ func (v *chainView) markProbed(sentAt time.Time) {
 // the stream is idle or replays old batches.
 func (v *chainView) isCutLagging(now time.Time) bool {
 	expiryBatches := int64(v.expiryBatches)
-	maxLagBatches := min(max(expiryBatches-deliveryBatches, (expiryBatches-1)/3), expiryMarginBatches)
+	maxLagBatches := min(max(expiryBatches-deliveryBatches, (expiryBatches-1)/3), expiryMarginBatches+int64(v.extraIdleBatches))
 	advancedBatches := int64(v.cutBatch - v.probedBatch)
 	interval := v.getBatchInterval()
 	// A longer silence of the stream means that no batch settles.
-	elapsed := min(now.Sub(v.probedAt), max(v.streamedAt.Sub(v.probedAt), 0)+idleStreamBatches*interval)
+	elapsed := min(now.Sub(v.probedAt), max(v.streamedAt.Sub(v.probedAt), 0)+time.Duration(idleStreamBatches+v.extraIdleBatches)*interval)
 	return float64(elapsed)/float64(interval) > float64(advancedBatches+maxLagBatches)
 }
 

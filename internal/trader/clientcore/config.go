@@ -3,6 +3,7 @@ package clientcore
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -103,6 +104,15 @@ func (c *Config) validate() error {
 		errs = append(errs, protocol.CheckRange("an entry of Gateways", gateway, 0, c.Network.CountGateways()-1))
 	}
 	return errors.Join(errs...)
+}
+
+// countExtraIdleBatches returns how many batches beyond idleStreamBatches the settlement stream may skip. They use up at most
+// half of the expiry's margin, and the lagMonitor's timeout does not expire. So there are none with the default 200 ms.
+func (c *Config) countExtraIdleBatches() uint64 {
+	parameters := c.Network.ParametersAt(math.MaxUint64)
+	marginBatches := c.ExpiryBatches - min(c.ExpiryBatches, parameters.MaxUnsettledBatches)
+	timeoutBatches := uint64(c.StallTimeout / parameters.BatchInterval())
+	return min(max(marginBatches/2, idleStreamBatches)-idleStreamBatches, max(timeoutBatches, maxIdleBatches)-maxIdleBatches)
 }
 
 // GetDefaultExpiryBatches returns the default of Config.ExpiryBatches.

@@ -25,6 +25,7 @@ package clientcore
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -88,6 +89,10 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	c.expiries = expiryChecker{clock: &c.clock, failover: &c.failover, requests: &c.requests, verifiesSettlements: config.VerifySettlements}
 	subscription := &kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true, LastRecordKind: uint32(protocol.GetLastRecordKind())}
 	subscription.Proofs = config.VerifySettlements
+	c.view.extraIdleBatches = config.countExtraIdleBatches()
+	if c.view.extraIdleBatches > 0 {
+		subscription.MaxIdleMs = uint32((idleStreamBatches + c.view.extraIdleBatches) * uint64(config.Network.ParametersAt(math.MaxUint64).BatchInterval().Milliseconds()))
+	}
 	c.settlements = c.requests.addStream(subscription, c.handleSettlement, c.Stop)
 	c.settlements.onOpen = c.markReady
 	c.lag = lagMonitor{view: &c.view, failover: &c.failover, stream: c.settlements}

@@ -233,9 +233,13 @@ func (t *requestTable) handleStreamMessage(stream *stream, message *kiwarav1.Ser
 	case *kiwarav1.ServerMessage_Subscribed:
 		stream.handleSubscribed(body.Subscribed.AfterBatch, t.view)
 	case *kiwarav1.ServerMessage_SettledBatch:
+		stream.refusalCount = 0
 		return stream.handleFragment(body.SettledBatch, t.view, t.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
 		// A credential failure ends the settlement stream too; handleCredentialFailures decides on it.
+		if stream.onOpen == nil && t.tryDeferStream(stream, body.Error) {
+			return nil
+		}
 		isUnauthenticated := body.Error.Code == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
 		if body.Error.IsTransient() || stream.onOpen != nil && isUnauthenticated {
 			return body.Error
@@ -244,6 +248,28 @@ func (t *requestTable) handleStreamMessage(stream *stream, message *kiwarav1.Ser
 		stream.end(body.Error)
 	}
 	return nil
+}
+
+// tryDeferStream keeps the link of a refused stream once every gateway has refused it, and subscribes again after the retry
+// delay. The handshakes of such clients would otherwise take the time of the gateways' own. It reports false if the client should move.
+func (t *requestTable) tryDeferStream(refused *stream, failure *kiwarav1.Error) bool {
+	const retriesPerGatewayRound, maxRetryDelay = 12, 10 * time.Second
+	if failure.Code != kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED || failure.RetryAfterMs == 0 {
+		return false
+	}
+	moveCount := len(t.failover.gateways.listUsable()) - 1
+	isMoveDue := refused.refusalCount%(moveCount+retriesPerGatewayRound) < moveCount
+	refused.refusalCount++
+	if isMoveDue {
+		return false
+	}
+	source, id, delay := t.failover.primary, refused.id, min(time.Duration(failure.RetryAfterMs)*time.Millisecond, maxRetryDelay)
+	t.clock.schedule(t.clock.drawDuration(delay, 2*delay), func() {
+		if t.failover.primary == source && t.findStream(id) == refused {
+			t.sendSubscribe(refused)
+		}
+	})
+	return true
 }
 
 // deliverBatches delivers the batches that have become certified, and reports whether others await that.

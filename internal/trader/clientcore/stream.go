@@ -20,6 +20,8 @@ type stream struct {
 	onOpen func()
 	// isPaused is set while Core.SetBacklogged keeps the stream closed, and wasPaused from then until the primary changes.
 	isPaused, wasPaused bool
+	// refusalCount counts the OVERLOADED answers since the last batch.
+	refusalCount int
 
 	// minBatch is what the client had seen settle when it opened the stream without a cursor. Only later batches are delivered.
 	minBatch uint64

@@ -2034,7 +2034,7 @@ func (x *RevealRetry) GetBatch() uint64 {
 // Opens the stream that request_id names, or replaces it. The reply is Subscribed,
 // followed by SettledBatch messages in strictly increasing order. Batches with
 // nothing to report are skipped, but never more than 10 in a row once the stream
-// has caught up. A connection has at most 64 streams.
+// has caught up, except as max_idle_ms allows. A connection has at most 64 streams.
 type Subscribe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Resumes after this batch. Absent means after the latest settled batch.
@@ -2059,6 +2059,9 @@ type Subscribe struct {
 	// Adds SettledBatch.certificate to each live batch, unless the connection has been sent
 	// Acknowledgments of that batch, and to the last 64 batches of a replay. Either shows that the batch exists.
 	Certificates bool `protobuf:"varint,13,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	// Lets a gateway with many streams skip empty batches for this long, if that is more than 10 batches.
+	// A value above 10,000 counts as 10,000.
+	MaxIdleMs uint32 `protobuf:"varint,20,opt,name=max_idle_ms,json=maxIdleMs,proto3" json:"max_idle_ms,omitempty"`
 	// Adds MarketUpdate.book to each update of `instruments`. It excludes traders, tickers and proofs, and needs rules 3.
 	Books         bool `protobuf:"varint,21,opt,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2163,6 +2166,13 @@ func (x *Subscribe) GetCertificates() bool {
 		return x.Certificates
 	}
 	return false
+}
+
+func (x *Subscribe) GetMaxIdleMs() uint32 {
+	if x != nil {
+		return x.MaxIdleMs
+	}
+	return 0
 }
 
 func (x *Subscribe) GetBooks() bool {
@@ -2397,7 +2407,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\"#\n" +
 	"\vRevealRetry\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\x04R\x05batch\"\xf0\x02\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\"\x90\x03\n" +
 	"\tSubscribe\x12$\n" +
 	"\vafter_batch\x18\x01 \x01(\x04H\x00R\n" +
 	"afterBatch\x88\x01\x01\x12\x18\n" +
@@ -2410,7 +2420,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\tfragments\x18\a \x01(\bR\tfragments\x12(\n" +
 	"\x10last_record_kind\x18\b \x01(\rR\x0elastRecordKind\x12\x16\n" +
 	"\x06proofs\x18\f \x01(\bR\x06proofs\x12\"\n" +
-	"\fcertificates\x18\r \x01(\bR\fcertificates\x12\x14\n" +
+	"\fcertificates\x18\r \x01(\bR\fcertificates\x12\x1e\n" +
+	"\vmax_idle_ms\x18\x14 \x01(\rR\tmaxIdleMs\x12\x14\n" +
 	"\x05books\x18\x15 \x01(\bR\x05booksB\x0e\n" +
 	"\f_after_batch\"-\n" +
 	"\n" +

@@ -1996,6 +1996,13 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
+	if m.MaxIdleMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxIdleMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Certificates {
 		i--
 		if m.Certificates {
@@ -3157,6 +3164,9 @@ func (m *Subscribe) SizeVT() (n int) {
 	}
 	if m.Certificates {
 		n += 2
+	}
+	if m.MaxIdleMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxIdleMs))
 	}
 	if m.Books {
 		n += 3
@@ -7886,6 +7896,25 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Certificates = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxIdleMs", wireType)
+			}
+			m.MaxIdleMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxIdleMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Books", wireType)

@@ -43,12 +43,12 @@ func DecodePoints(points []Point) {
 		d.decodeGroup(group)
 	}
 	repeated, rare := keys[:0], others[:0]
-	for _, key := range keys {
-		switch {
-		case key.loadMultiples():
-		case keyCache.RecordMiss(&key.Encoding):
+	missing := slices.DeleteFunc(keys, (*Point).loadMultiples)
+	for _, key := range missing {
+		// One vector of keys costs less to cache than the longer sum that any uncached key causes.
+		if len(missing) <= LaneCount || keyCache.RecordMiss(&key.Encoding) {
 			repeated = append(repeated, key)
-		default:
+		} else {
 			key.IsRecurring, rare = false, append(rare, key)
 		}
 	}
