@@ -17,7 +17,8 @@ func (r *registry) setSuspension(id protocol.TraderID, isSuspended bool) protoco
 		return protocol.ResultUnknownTrader
 	}
 	status := r.Traders[id].Status
-	status.Suspended, r.DueTimesMS[id] = isSuspended, 0
+	status.Suspended = isSuspended
+	r.DueTimes.SetTime(id, 0)
 	r.changeStatus(id, status)
 	return protocol.ResultOK
 }

@@ -26,7 +26,7 @@ func (s *State) InsertOrders(orders []OwnedOrder) {
 			if o := &group[i]; o.BookEntry != 0 || o.WithdrawalReason != 0 {
 				s.Traders[o.Trader].InsertOrder(&o.Order, &s.Instruments[o.Instrument])
 				if o.ExpiryMS != portfolio.NoExpiryMS {
-					s.DueTimesMS[o.Trader] = min(s.DueTimesMS[o.Trader], o.ExpiryMS)
+					s.DueTimes.SetTime(o.Trader, min(s.DueTimes.GetTime(o.Trader), o.ExpiryMS))
 				}
 			}
 		}

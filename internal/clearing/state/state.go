@@ -29,9 +29,7 @@ type State struct {
 	MarketData []market.Records
 	Bands      []protocol.BandState
 	Traders    []portfolio.Trader
-	// DueTimesMS holds, for each trader, a time before which none of its orders expires. It is separate from traders
-	// so that a batch scans it cheaply.
-	DueTimesMS []int64
+	DueTimes   DueTimes
 	// Owners is indexed by account. It is append-only, so snapshots share it.
 	Owners []protocol.TraderID
 	// BalanceCount is the number of non-zero balances.
@@ -127,7 +125,7 @@ func (s *State) AddInstrument(definition protocol.Instrument) protocol.Instrumen
 // AddTrader adds a trader without accounts, and retains keys.
 func (s *State) AddTrader(keys []protocol.TraderKey) protocol.TraderID {
 	s.Traders = append(s.Traders, portfolio.NewTrader(keys, s.HashSeed))
-	s.DueTimesMS = append(s.DueTimesMS, portfolio.NoDeadlineMS)
+	s.DueTimes.addTrader()
 	return protocol.TraderID(len(s.Traders) - 1)
 }
 
@@ -197,11 +195,11 @@ func (s *State) UpdateDueTime(id protocol.TraderID) {
 	trader := &s.Traders[id]
 	switch {
 	case len(trader.Orders.Withdrawn) > 0 || (trader.Status.Suspended && trader.Orders.CountOrders() > 0):
-		s.DueTimesMS[id] = 0
+		s.DueTimes.SetTime(id, 0)
 	case len(trader.Orders.Expiries) > 0:
-		s.DueTimesMS[id] = min(trader.DeadManDeadlineMS, int64(trader.Orders.Expiries[0].Key))
+		s.DueTimes.SetTime(id, min(trader.DeadManDeadlineMS, int64(trader.Orders.Expiries[0].Key)))
 	default:
-		s.DueTimesMS[id] = trader.DeadManDeadlineMS
+		s.DueTimes.SetTime(id, trader.DeadManDeadlineMS)
 	}
 }
 

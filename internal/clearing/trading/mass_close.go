@@ -139,7 +139,7 @@ func (t *traderRun) closeOldWithdrawnOrders() {
 
 func (t *traderRun) expireOrders() {
 	timeMS, orders := t.step.Header.TimeMS, &t.trader.Orders
-	if t.step.DueTimesMS[t.id] > timeMS {
+	if t.step.DueTimes.GetTime(t.id) > timeMS {
 		return
 	}
 	t.closeOldWithdrawnOrders()

@@ -135,7 +135,8 @@ func (s *Step) planDelisting(id protocol.InstrumentID) {
 	for index := range uint32(entries.GetLength()) {
 		entry := entries.At(index)
 		if planned := s.delistings[entry.Trader]; entry.Remaining > 0 && (planned == nil || planned[len(planned)-1] != id) {
-			s.delistings[entry.Trader], s.DueTimesMS[entry.Trader] = append(planned, id), 0
+			s.delistings[entry.Trader] = append(planned, id)
+			s.DueTimes.SetTime(entry.Trader, 0)
 		}
 	}
 }

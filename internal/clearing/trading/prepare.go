@@ -63,7 +63,7 @@ func (g *bodyGroup) prepare(step *Step, envelopeIndexes []uint32) {
 		container.PrefetchElement(envelopes, min(index+uint32(len(envelopeIndexes)), uint32(len(envelopes)-1)))
 		memory.PrefetchSlice(envelopes[index].Body)
 		container.PrefetchElement(step.Traders, uint32(envelopes[index].Trader))
-		memory.Prefetch(&step.DueTimesMS[envelopes[index].Trader])
+		step.DueTimes.PrefetchTime(envelopes[index].Trader)
 	}
 	g.bodies, g.operations, g.placements, g.targets = g.bodies[:0], g.operations[:0], g.placements[:0], g.targets[:0]
 	var reader protocol.BodyReader

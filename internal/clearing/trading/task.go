@@ -66,6 +66,8 @@ type Task struct {
 	staleInstruments []uint32
 	// createdHoldingOwners has one element for each holding that step 3 created.
 	createdHoldingOwners []protocol.TraderID
+	// dueTraders is the scratch space of listParticipants.
+	dueTraders []protocol.TraderID
 }
 
 func (t *Task) reset(ids routing.IDRange) {
@@ -83,16 +85,25 @@ func (t *Task) listParticipants() {
 	step, summaries := t.step, t.step.summaries
 	t.Participants = t.Participants[:0]
 	end := sort.Search(len(summaries), func(i int) bool { return int(summaries[i].trader) >= t.IDs.Start })
-	for id := protocol.TraderID(t.IDs.Start); int(id) < t.IDs.End; id++ {
+	t.dueTraders = step.DueTimes.AppendDue(t.dueTraders[:0], t.IDs.Start, t.IDs.End, step.Header.TimeMS)
+	for due := t.dueTraders; ; {
+		id := protocol.TraderID(t.IDs.End)
+		if end < len(summaries) {
+			id = min(id, summaries[end].trader)
+		}
+		if len(due) > 0 && due[0] <= id {
+			id, due = due[0], due[1:]
+		}
+		if int(id) == t.IDs.End {
+			return
+		}
 		start, weight := end, int32(0)
 		for ; end < len(summaries) && summaries[end].trader == id; end++ {
 			weight += summaries[end].weight
 		}
-		if end > start || step.DueTimesMS[id] <= step.Header.TimeMS {
-			p := container.AppendStale(&t.Participants)
-			*p = Participant{}
-			p.ID, p.envelopes, p.weight = id, container.NewSpan(start, end), weight
-		}
+		p := container.AppendStale(&t.Participants)
+		*p = Participant{}
+		p.ID, p.envelopes, p.weight = id, container.NewSpan(start, end), weight
 	}
 }
 
