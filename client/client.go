@@ -57,8 +57,11 @@ func (c *Client) Err() error { return c.connection.Err() }
 // Network returns Config.Network with the amendments that the client has verified since.
 func (c *Client) Network() *Network { return c.connection.Network() }
 
-// CountServingGateways returns the number of the network's gateways, without those whose addition is still pending.
-func (c *Client) CountServingGateways() int { return c.connection.CountServingGateways() }
+// ListServingGateways returns the indexes of the network's gateways, without those that are revoked or whose addition is still pending.
+func (c *Client) ListServingGateways() []int { return c.connection.ListServingGateways() }
+
+// CountServingGateways returns the length of ListServingGateways.
+func (c *Client) CountServingGateways() int { return len(c.ListServingGateways()) }
 
 // GetCertifiedCut returns the batch and the time of the latest cut whose certificate the client has verified.
 func (c *Client) GetCertifiedCut() (batch uint64, timeMS int64) {

@@ -79,9 +79,16 @@ type amendmentProposeCommand struct {
 	Node       node.ID `placeholder:"ROLE:INDEX" help:"The node to change. The next unused gateway index adds a gateway. Needs rules 3."`
 	Descriptor string  `required:"" xor:"change" placeholder:"FILE" help:"The descriptor of the new or replacement --node."`
 	Address    string  `required:"" xor:"change" placeholder:"HOST:PORT" help:"A new address for a --node that keeps its key."`
+	Revoke     bool    `required:"" xor:"change" help:"Make every node and client refuse the gateway --node for good."`
 }
 
 func (c *amendmentProposeCommand) Run(ctx context.Context) error {
+	if c.Revoke {
+		if c.Node.Role != node.RoleGateway {
+			return errors.New("--revoke needs a gateway as --node; for a ledger node, use 'amendment rebalance --revoke'")
+		}
+		c.Address = protocol.RevokedAddress
+	}
 	if changesNode := c.Descriptor != "" || c.Address != ""; changesNode != (c.Node != node.ID{}) {
 		return errors.New("pass --node together with --descriptor or --address, and only with those")
 	}

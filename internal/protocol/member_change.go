@@ -44,7 +44,8 @@ func applyMember(topology *Topology, next *Period, arguments map[string]string) 
 		return err
 	}
 	previous := next.getMember(topology, id)
-	if err := checkSuccessor(id, previous, member, len(topology.Gateways)+next.addedGatewayCount); err != nil {
+	gatewayCount := len(topology.Gateways) + next.addedGatewayCount
+	if err := cmp.Or(checkSuccessor(id, previous, member, gatewayCount), next.checkRevocation(id, member, gatewayCount)); err != nil {
 		return err
 	}
 	hasNewKey := member.Key != previous.Key
@@ -77,7 +78,7 @@ func checkSuccessor(id node.ID, previous, next Member, gatewayCount int) error {
 	case !exists && gatewayCount == MaxGateways:
 		return fmt.Errorf("node is %s, expected at most %d gateways", id, MaxGateways)
 	case exists && id.Role == node.RoleGateway && next.Key != previous.Key:
-		return errors.New("a gateway's key verifies its past chunks and cannot change; add a gateway instead")
+		return errors.New("a gateway's key verifies its past chunks and cannot change; add a gateway, and revoke this one")
 	case next.Epoch != expectedEpoch:
 		return fmt.Errorf("epoch is %d, expected %d", next.Epoch, expectedEpoch)
 	}

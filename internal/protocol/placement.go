@@ -113,7 +113,9 @@ func (n *Network) ListNodesAt(batch uint64) []node.ID {
 	counts := map[node.Role]int{
 		node.RoleMatcher: len(n.Matchers), node.RoleLedger: len(n.Ledgers) + len(placement.AddedLedgers), node.RoleGateway: n.GatewayCountAt(batch),
 	}
-	return slices.DeleteFunc(n.ListKnownNodes(), func(id node.ID) bool { return id.Index >= counts[id.Role] || placement.IsRevoked(id) })
+	return slices.DeleteFunc(n.ListKnownNodes(), func(id node.ID) bool {
+		return id.Index >= counts[id.Role] || placement.IsRevoked(id) || id.Role == node.RoleGateway && n.IsGatewayRevoked(id.Index, batch)
+	})
 }
 
 // ListNodes is ListNodesAt after every live amendment, pending ones included.

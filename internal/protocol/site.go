@@ -133,7 +133,7 @@ func (n *Network) listStopReasons(batch uint64, hosts [][]int, lostNodes []node.
 	if lostShardCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of %d shards lose their majority of replicas", lostShardCount, len(hosts)))
 	}
-	if lostCounts[node.RoleGateway] == n.GatewayCountAt(batch) {
+	if lostCounts[node.RoleGateway] == len(n.PeriodAt(batch).listUnrevokedGateways(n.GatewayCountAt(batch))) {
 		reasons = append(reasons, "no gateway remains")
 	}
 	return reasons

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/platform/keyfile"
@@ -147,6 +149,36 @@ func TestGatewaysAreAddedAndMovedWithoutRestartingOtherNodes(t *testing.T) {
 		c.placeOrder()
 	}
 	c.RequireSuccess("order cancel-all")
+	c.RequireSuccess("audit --genesis %s %s %s", c.GenesisPath(), c.DataDirectory(node.Matcher(0)), c.DataDirectory(node.Ledger(0)))
+}
+
+func TestRevokedGatewayExitsAndItsKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	c, revoked := startAmendedCluster(t), node.Gateway(0)
+	// The cluster would count the exit of its own process as a failure.
+	require.NoError(t, c.Terminate(revoked))
+	original, _ := c.StartCommand("gateway --config %s", c.ConfigPath(revoked))
+	effectiveBatch := c.submitChange("--node gateway:0 --revoke")
+	require.NoError(t, original.Wait())
+	require.NoError(t, c.WaitForBatch(t.Context(), effectiveBatch+amendmentLeadBatches/2, node.Gateway(1)))
+	c.placeOrder()
+	require.Equal(t, []int{1}, c.connected.ListServingGateways())
+	c.RequireSuccess("status --all %s", c.ConfigPath(node.Matcher(0)))
+
+	// A thief's process has no amendment, and would serve any trader's records if it had a link.
+	require.NoError(t, os.RemoveAll(c.DataDirectory(revoked)))
+	stolen, _ := c.StartCommand("gateway --config %s", c.ConfigPath(revoked))
+	t.Cleanup(func() { _ = stolen.Wait() })
+	configuration, err := config.ReadNode(c.ConfigPath(revoked))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		status, err := admin.NewClient(configuration.AdminListen).GetStatus(t.Context())
+		return err == nil && status.UptimeSeconds > 2 && status.Batch == 0 && len(status.DisconnectedPeers) == status.PeerCount
+	}, time.Minute, 100*time.Millisecond)
+
+	proposal := fmt.Sprintf("amendment propose 2.json --check-with %s --effective-batch %d", c.ConfigPath(node.Matcher(2)), 10*effectiveBatch)
+	c.RequireFailure("gateway:1 is the only gateway", "%s --node gateway:1 --revoke", proposal)
+	c.RequireFailure("gateway:0 is revoked", "%s --node gateway:0 --address 127.0.0.1:7000", proposal)
 	c.RequireSuccess("audit --genesis %s %s %s", c.GenesisPath(), c.DataDirectory(node.Matcher(0)), c.DataDirectory(node.Ledger(0)))
 }
 

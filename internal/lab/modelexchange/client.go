@@ -144,8 +144,8 @@ func (c *Client) Err() error {
 // Network returns the network of the genesis.
 func (c *Client) Network() *client.Network { return c.exchange.network }
 
-// CountServingGateways returns the number of the genesis's gateways, which all give the same answers.
-func (c *Client) CountServingGateways() int { return c.exchange.network.CountGateways() }
+// ListServingGateways returns the genesis's gateways, which all give the same answers.
+func (c *Client) ListServingGateways() []int { return c.exchange.network.ListServingGateways(0) }
 
 // SettledBatch returns the highest batch that the client has seen.
 func (c *Client) SettledBatch() uint64 {

@@ -118,10 +118,12 @@ func (s State) Apply(network *protocol.Network, markers []Marker) (State, []Deci
 	return s, decisions, nil
 }
 
-// removeUnregistered removes the chunks of gateways that join the network after batch.
+// removeUnregistered removes the chunks of gateways that join the network after batch, or are revoked in it.
 func removeUnregistered(network *protocol.Network, batch uint64, chunks []Reference) []Reference {
 	gatewayCount := network.GatewayCountAt(batch)
-	return slices.DeleteFunc(chunks, func(chunk Reference) bool { return int(chunk.Gateway) >= gatewayCount })
+	return slices.DeleteFunc(chunks, func(chunk Reference) bool {
+		return int(chunk.Gateway) >= gatewayCount || network.IsGatewayRevoked(int(chunk.Gateway), batch)
+	})
 }
 
 // selectChains returns the sorted candidates that extend each gateway's chain

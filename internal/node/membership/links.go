@@ -69,6 +69,10 @@ func (m *Core) listIdentities(peer node.ID) []protocol.Member {
 	if m.id.Role != node.RoleLedger && m.voters.IsRetired(peer) {
 		return nil
 	}
+	// The link outlasts the revocation, so that a correct gateway sees its last batch settle, and exits.
+	if peer.Role == node.RoleGateway && m.network.IsGatewayRevoked(peer.Index, batch-min(batch, m.network.Parameters.MaxUnsettledBatches)) {
+		return nil
+	}
 	if peer.Role == node.RoleMatcher {
 		batch = m.network.GetVoterBatch(peer.Index, batch, protocol.KeyRetirementBatches)
 	}

@@ -27,9 +27,12 @@ func (m *Core) describeUnusableKey(batch uint64) string {
 	return fmt.Sprintf("an amendment replaces this key by batch %d; the process exits once the others no longer need it", batch+1)
 }
 
-// checkOwnKey fails if another key has taken over this process's links, unless the other matchers
+// checkOwnKey fails for a revoked gateway, and if another key has taken over this process's links, unless the other matchers
 // still use this one for its votes until its handover, and for its unsettled batches.
 func (m *Core) checkOwnKey(status node.Status) error {
+	if m.id.Role == node.RoleGateway && m.network.IsGatewayRevoked(m.id.Index, m.progress.HighestBatch+1) {
+		return fmt.Errorf("%w: an amendment has revoked %s as of batch %d", node.ErrRetired, m.id, m.progress.HighestBatch+1)
+	}
 	details, _ := status.Details.(matcher.Details)
 	batch := max(status.Batch, details.CutBatch)
 	if m.id.Role == node.RoleMatcher {

@@ -12,10 +12,10 @@ import (
 // nextAddressDelay is the time without an answer after which a gateway's next address is dialed too.
 const nextAddressDelay = 250 * time.Millisecond
 
-// CountServingGateways is clientcore.Core.CountServingGateways.
-func (c *Client) CountServingGateways() (count int) {
-	c.runLocked(func() { count = c.core.CountServingGateways() })
-	return count
+// ListServingGateways is clientcore.Core.ListServingGateways.
+func (c *Client) ListServingGateways() (indexes []int) {
+	c.runLocked(func() { indexes = c.core.ListServingGateways() })
+	return indexes
 }
 
 // dialFirst dials addresses, which is not empty, in order, and returns the first connection that opens.

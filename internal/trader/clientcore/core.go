@@ -83,7 +83,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 		clock: &c.clock, handler: c, gateways: gatewayOrder{configured: slices.Clone(config.Gateways), getSite: getSite, isDefault: usesAllGateways},
 		stallTimeout: config.StallTimeout, allowsStandby: !config.DisableStandby, hasTraders: len(config.Traders) > 0,
 	}
-	c.failover.gateways.countServing = c.CountServingGateways
+	c.failover.gateways.listServing = c.ListServingGateways
 	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox, requests: &c.requests}
 	c.requests = newRequestTable(&c.clock, &c.view, &c.failover)
 	c.expiries = expiryChecker{clock: &c.clock, failover: &c.failover, requests: &c.requests, verifiesSettlements: config.VerifySettlements}

@@ -15,8 +15,8 @@ const failureMemory = 15 * time.Second
 type gatewayOrder struct {
 	configured []int
 	getSite    func(gateway int) string
-	// countServing, unless it is nil, returns the first index of the gateways whose addition is pending.
-	countServing func() int
+	// listServing is Core.ListServingGateways, or nil.
+	listServing func() []int
 	// isDefault is set if the order is random. Gateways that an amendment adds are then used too.
 	isDefault bool
 	// nearSites holds the sites of the first two links, in the order of their Hello.
@@ -32,23 +32,23 @@ func (o *gatewayOrder) extendTo(gatewayCount int) {
 	}
 }
 
-// listUsable returns a copy of configured without the pending gateways, unless all of them are.
+// listUsable returns a copy of configured without the pending and revoked gateways, unless all of them are.
 func (o *gatewayOrder) listUsable() []int {
-	usable := slices.Clone(o.configured)
-	if o.countServing == nil {
-		return usable
+	if o.listServing != nil {
+		serving := o.listServing()
+		usable := slices.DeleteFunc(slices.Clone(o.configured), func(gateway int) bool { return !slices.Contains(serving, gateway) })
+		if len(usable) > 0 {
+			return usable
+		}
 	}
-	servingCount := o.countServing()
-	if slices.Min(usable) >= servingCount {
-		return usable
-	}
-	return slices.DeleteFunc(usable, func(gateway int) bool { return gateway >= servingCount })
+	return slices.Clone(o.configured)
 }
 
 // listRacedGateways returns the gateways to dial first: one of each site, or the caller's first choice.
 func (o *gatewayOrder) listRacedGateways() []int {
-	raced := []int{o.configured[0]}
-	for _, gateway := range o.configured {
+	usable := o.listUsable()
+	raced := []int{usable[0]}
+	for _, gateway := range usable {
 		if o.isDefault && len(raced) < maxDialCount && !o.sharesSite(gateway, raced) {
 			raced = append(raced, gateway)
 		}

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/node"
@@ -17,11 +18,11 @@ func (c *Core) ListGatewayAddresses(gateway int) (addresses []string) {
 	return addresses
 }
 
-// CountServingGateways leaves out an added gateway only if a certified cut and the clock show that its
-// effective batch is still to come. So a gateway cannot pass for the only one by reporting an old batch.
-func (c *Core) CountServingGateways() int {
+// ListServingGateways leaves out every revoked gateway, and an added one only if a certified cut and the clock show that
+// its effective batch is still to come. So a gateway cannot pass for the only one by reporting an old batch.
+func (c *Core) ListServingGateways() []int {
 	if c.view.header.Batch == 0 {
-		return c.view.network.CountGateways()
+		return c.view.network.ListServingGateways(math.MaxUint64)
 	}
-	return c.view.network.GatewayCountAt(c.view.estimateLastCut(c.clock.Now()))
+	return c.view.network.ListServingGateways(c.view.estimateLastCut(c.clock.Now()))
 }

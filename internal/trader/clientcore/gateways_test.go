@@ -33,12 +33,12 @@ func TestAddedGatewayCountsOnceItsEffectiveBatchMayHavePassed(t *testing.T) {
 	added := protocol.Member{Name: "added", Key: protocoltest.DeriveKey("gateway", 9).PublicKey(), ClientAddress: "added.example:7000"}
 	network := amendMember(node.Gateway(2), added, startBatch+leadBatches)
 	h := newHarness(t, Config{Network: network, Gateways: []int{0, 2}})
-	require.Equal(t, 2, h.core.CountServingGateways())
+	require.Equal(t, []int{0, 1}, h.core.ListServingGateways())
 	require.False(t, h.core.failover.hasSecondGateway())
 
 	// The gateway reports no later batch.
 	h.now = h.now.Add(leadBatches * network.Parameters.BatchInterval())
-	require.Equal(t, 3, h.core.CountServingGateways())
+	require.Equal(t, []int{0, 1, 2}, h.core.ListServingGateways())
 	require.True(t, h.core.failover.hasSecondGateway())
 }
 

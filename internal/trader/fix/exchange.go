@@ -27,7 +27,7 @@ type exchange interface {
 	ProveRecords(ctx context.Context, trader client.TraderID, batch uint64, isSelected func(*client.Record) bool) (*client.Proof, error)
 
 	Network() *client.Network
-	CountServingGateways() int
+	ListServingGateways() []int
 	GetCertifiedCut() (batch uint64, timeMS int64)
 	GetSeenCut() client.SeenCut
 	SettledBatch() uint64

@@ -51,9 +51,9 @@ func (b *bridge) findRecordedRequestsTwice(ctx context.Context, env environment,
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	gatewayCount := b.client.CountServingGateways()
-	answers := make(chan map[uint64]bool, gatewayCount)
-	for gateway := range gatewayCount {
+	gateways := b.client.ListServingGateways()
+	answers := make(chan map[uint64]bool, len(gateways))
+	for _, gateway := range gateways {
 		config := client.Config{Network: b.client.Network(), Traders: []client.Trader{b.Trader}, Gateways: []int{gateway}}
 		workers.Go(func() {
 			_ = b.retryOperation(ctx, b.client, "search a gateway for the pending orders", func(ctx context.Context) error { // It fails once the search ends.
@@ -71,7 +71,7 @@ func (b *bridge) findRecordedRequestsTwice(ctx context.Context, env environment,
 		})
 	}
 	isRecorded := map[uint64]bool{}
-	for range min(searchedGatewayCount, gatewayCount) {
+	for range min(searchedGatewayCount, len(gateways)) {
 		select {
 		case answer := <-answers:
 			maps.Copy(isRecorded, answer)

@@ -80,9 +80,9 @@ export class ChainView {
     return Math.min(trader_quota_slots ?? Infinity, earlier.trader_quota_slots ?? Infinity);
   }
 
-  /** Leaves out an added gateway only if a certified cut and the clock show that its effective batch is still to come. */
-  get servingGatewayCount(): number {
-    return this.network.countGateways(this.header ? this.#estimateLastCut(this.header) : DISTANT_BATCH);
+  /** Leaves out a revoked gateway, and an added one only if a certified cut and the clock show that it is still to come. */
+  get servingGateways(): number[] {
+    return this.network.listServingGateways(this.header ? this.#estimateLastCut(this.header) : DISTANT_BATCH);
   }
 
   /** 0 under escrow. */

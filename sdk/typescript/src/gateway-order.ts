@@ -24,13 +24,13 @@ export class GatewayOrder {
   constructor(
     readonly endpoints: Endpoint[],
     private readonly isDefault: boolean,
-    private readonly view: Pick<ChainView, "certifiedBatch" | "servingGatewayCount">,
+    private readonly view: Pick<ChainView, "certifiedBatch" | "servingGateways">,
   ) {}
 
-  /** The endpoints without the gateways whose addition is pending, unless all of them are. */
+  /** The endpoints without the gateways that are revoked or whose addition is pending, unless all of them are. */
   get usableEndpoints(): Endpoint[] {
-    const { servingGatewayCount } = this.view;
-    const serving = this.endpoints.filter(({ index = 0 }) => index < servingGatewayCount);
+    const { servingGateways } = this.view;
+    const serving = this.endpoints.filter(({ index }) => index === undefined || servingGateways.includes(index));
     return serving.length > 0 ? serving : this.endpoints;
   }
 
@@ -54,9 +54,9 @@ export class GatewayOrder {
 
   /** Returns the gateways to dial first: one of each site, or the caller's first choice. */
   listRaced(): Endpoint[] {
-    const isFirstOfSite = (endpoint: Endpoint) =>
-      this.endpoints.find(({ site }) => site === endpoint.site) === endpoint;
-    return this.endpoints.filter(isFirstOfSite).slice(0, this.isDefault ? MAX_DIAL_COUNT : 1);
+    const usable = this.usableEndpoints;
+    const isFirstOfSite = (endpoint: Endpoint) => usable.find(({ site }) => site === endpoint.site) === endpoint;
+    return usable.filter(isFirstOfSite).slice(0, this.isDefault ? MAX_DIAL_COUNT : 1);
   }
 
   recordHello(greeted: Endpoint): void {

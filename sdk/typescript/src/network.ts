@@ -69,6 +69,8 @@ export interface Recovery {
   resumeBatch: bigint;
 }
 
+/** The address of a revoked gateway. */
+const REVOKED_ADDRESS = "revoked.invalid:1";
 const NEW_FILE_ADVICE = "connect again with a current network file";
 
 /** An amendment that a client cannot verify with its network file. */
@@ -189,11 +191,18 @@ export class Network {
     return [...new Set(all.map(({ client_address }) => String(client_address)))];
   }
 
-  /** Returns the number of gateways without those that a live amendment adds after `batch`. */
-  countGateways(batch: bigint | number): number {
+  /** Returns the indexes of the gateways, without those that a live amendment adds after `batch` or revokes. */
+  listServingGateways(batch: bigint | number): number[] {
     const members = this.#periods.findLast(({ firstBatch }) => firstBatch <= batch)?.members;
-    return this.gateways.filter((_, index) => index < this.file.gateways.length || members?.has(`gateway:${index}`))
-      .length;
+    const isAdded = (index: number) => index < this.file.gateways.length || members?.has(`gateway:${index}`);
+    return this.gateways.flatMap(({ client_address }, index) =>
+      isAdded(index) && client_address !== REVOKED_ADDRESS ? [index] : [],
+    );
+  }
+
+  /** Returns the length of `listServingGateways`. */
+  countGateways(batch: bigint | number): number {
+    return this.listServingGateways(batch).length;
   }
 
   /** Returns the key of each ledger node that has been added by `batch` and is not revoked in it. */

@@ -18,7 +18,7 @@ function createOrder(isDefault: boolean): { order: GatewayOrder; endpoints: Endp
     site: `${index % 3}`,
     listUrls: () => [new URL("ws://127.0.0.1")],
   }));
-  const view = { certifiedBatch: 0n, servingGatewayCount: endpoints.length };
+  const view = { certifiedBatch: 0n, servingGateways: [...endpoints.keys()] };
   return { order: new GatewayOrder([...endpoints], isDefault, view), endpoints };
 }
 

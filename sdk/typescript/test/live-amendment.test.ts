@@ -55,7 +55,7 @@ test("a gateway's future address is dialed only after its current one, and a pen
   file.gateways[0].client_address = "current.example:7000";
   const network = new Network({ ...file, live_amendments: amendments });
   const moveBatch = BigInt(amendments[2].effective_batch);
-  const view = { certifiedBatch: moveBatch - 1n, servingGatewayCount: network.countGateways(moveBatch) };
+  const view = { certifiedBatch: moveBatch - 1n, servingGateways: network.listServingGateways(moveBatch) };
   const order = new GatewayOrder(listEndpoints(network, [0, 1, 2], true), false, view);
   const moved = order.endpoints[0] as Endpoint;
   const selectHost = () => order.selectUrl(moved).host;
@@ -67,8 +67,19 @@ test("a gateway's future address is dialed only after its current one, and a pen
   assert.deepEqual([selectHost(), selectHost()], ["moved.example:7000", "moved.example:7000"]);
 
   assert.equal(order.selectEndpoint(order.endpoints.slice(0, 2)), undefined);
-  view.servingGatewayCount = network.countGateways(moveBatch + 1n);
+  view.servingGateways = network.listServingGateways(moveBatch + 1n);
   assert.equal(order.selectEndpoint(order.endpoints.slice(0, 2))?.index, 2);
+});
+
+test("a revoked gateway is neither dialed nor counted as a second gateway", () => {
+  const { network: file } = readFixture("trader/clientcore/testdata/vectors.json");
+  const amendments = readFixture("protocol/testdata/member_change.json").amendments.slice(0, 3);
+  amendments[2].change.arguments.address = "revoked.invalid:1";
+  const network = new Network({ ...file, live_amendments: amendments });
+  const view = { certifiedBatch: 0n, servingGateways: network.listServingGateways(0) };
+  const order = new GatewayOrder(listEndpoints(network, [0, 1], true), false, view);
+  assert.deepEqual([order.listRaced()[0]?.index, order.selectEndpoint([])?.index], [1, 1]);
+  assert.equal(order.hasSecondGateway, false);
 });
 
 test("an amendment cannot select keys that an earlier one has replaced", async () => {
