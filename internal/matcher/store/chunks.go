@@ -187,7 +187,7 @@ func (c *Chunks) FlushChunk(reference sequencer.Reference) {
 	}
 }
 
-// RollOver starts the log's next segment if it is due soon. That takes three syncs, which a vote would otherwise wait for.
+// RollOver starts the log's next segment if it is due soon. That takes a sync, which a vote would otherwise wait for.
 func (c *Chunks) RollOver() { c.writer.rollOver() }
 
 // Read passes the chunk with digest to process, off the event loop, and then

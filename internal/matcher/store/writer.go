@@ -22,9 +22,10 @@ type writer struct {
 	environment node.Environment
 	// name is the log's path, and stage the metric of its syncs.
 	name, stage string
-	// log is used only by work on queue, except for its Read method.
-	log   *storage.Log
-	queue node.Queue
+	// log is used only by work on queue, except for its Read method, and for Prune and Maintain, which run on maintenanceQueue.
+	log                     *storage.Log
+	queue, maintenanceQueue node.Queue
+	isMaintaining           bool
 
 	// next collects the records of the next sync.
 	next           writeGroup
@@ -72,7 +73,7 @@ func openWriter(environment node.Environment, root storage.FS, name string, opti
 		environment.Logger().Warn("skipped corrupt log records; peers will supply them", "log", name, "error", err)
 	}
 	stage := "sync_" + strings.ReplaceAll(name, "/", "_")
-	return &writer{environment: environment, name: name, stage: stage, log: log, queue: environment.NewQueue()}, nil
+	return &writer{environment: environment, name: name, stage: stage, log: log, queue: environment.NewQueue(), maintenanceQueue: environment.NewQueue()}, nil
 }
 
 // appendRecord buffers the concatenation of parts until the next flush.
@@ -125,6 +126,7 @@ func (w *writer) syncUntilDurable(appendGroup, onDurable func()) {
 		}
 		w.environment.Metrics().ObserveStage(w.stage, w.environment.Now()-startedAt)
 		onDurable()
+		w.maintainIfDue()
 	})
 }
 
@@ -158,6 +160,15 @@ func (w *writer) rollOver() {
 	w.queue.Run(func() { _ = w.log.RollOver() }, nil)
 }
 
+// maintainIfDue follows a successful sync, so a failure is retried after the next one.
+func (w *writer) maintainIfDue() {
+	if w.isMaintaining || !w.log.IsMaintenanceDue() {
+		return
+	}
+	w.isMaintaining = true
+	w.maintenanceQueue.Run(func() { _ = w.log.Maintain() }, func() { w.isMaintaining = false })
+}
+
 func countReadErrors(writers []*writer) (count uint64) {
 	for _, w := range writers {
 		count += w.log.CountReadErrors()
@@ -167,7 +178,7 @@ func countReadErrors(writers []*writer) (count uint64) {
 
 // prune discards the segments before position. After a failure they stay until the next call.
 func (w *writer) prune(position storage.Position) {
-	w.queue.Run(func() {
+	w.maintenanceQueue.Run(func() {
 		if err := w.log.Prune(position); err != nil {
 			w.environment.Logger().Warn("log pruning failed", "log", w.name, "error", err)
 		}

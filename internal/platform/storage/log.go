@@ -12,10 +12,6 @@ const (
 	maxBlockBytes = 256 << 20
 	// maxRetainedBufferBytes bounds the write buffer that is kept after a sync.
 	maxRetainedBufferBytes = 64 << 20
-	// maxSpareSegments bounds the pruned files kept for reuse. Overwriting one
-	// syncs faster than growing a new file, which also commits metadata.
-	maxSpareSegments = 16
-	spareSuffix      = ".spare"
 	// rolloverPercent of LogOptions.SegmentBytes is the length from which RollOver starts a new segment.
 	rolloverPercent = 75
 )
@@ -49,7 +45,7 @@ type LogOptions struct {
 	// ReuseRecords lets the scan overwrite each record once the visitor has returned.
 	ReuseRecords bool
 	// SummaryBytes, if not 0, is the prefix of a record that suffices for the visitor, which may get no more.
-	// OpenLog then reads only the last segment, so damage to an earlier one shows in Read. It excludes Truncate.
+	// OpenLog then reads only the segments that Maintain has not summarized, so damage to another shows in Read. It excludes Truncate.
 	SummaryBytes int
 	// BypassCache suits a log that is rarely read. Its writes then skip the page cache where the system permits.
 	BypassCache bool
@@ -64,14 +60,16 @@ type LogOptions struct {
 func (o *LogOptions) continuesAfterDamage() bool { return o.SkipDamage || o.OnGap != nil }
 
 // Log is an append-only sequence of checksummed records that owns the files
-// named *.log, *.summary and *.spare in one directory. Read is safe for concurrent use;
-// calls of the other methods must not overlap each other.
+// named *.log, *.summary and *.spare in one directory. Read is safe for concurrent use. Calls of Prune and Maintain
+// must not overlap each other, and may overlap Append, Sync and RollOver, which never wait for them. No other calls may overlap.
 type Log struct {
 	directory FS
 	options   LogOptions
 	// firstSegment to header.number are the segments that may exist.
 	firstSegment uint64
-	spares       []string
+	// renamedSpares belongs to Prune. They may be overwritten only once the directory is synced.
+	renamedSpares []string
+	handover      segmentHandover
 
 	header segmentHeader
 	file   File
@@ -83,8 +81,7 @@ type Log struct {
 	pending      []byte
 	// summaryEntries covers the records of file and of pending.
 	summaryEntries []byte
-	// directoryDirty is set while a rename is not durable. It must be before a
-	// record in file counts as synced, and before a spare is overwritten.
+	// directoryDirty is set while the name of file is not durable. It must be before a record in file counts as synced.
 	directoryDirty bool
 	corruption     error
 	readErrorCount atomic.Uint64
@@ -124,7 +121,7 @@ func (l *Log) Sync() error {
 		l.pending = nil
 	}
 	if l.syncedLength >= l.options.SegmentBytes {
-		// If the current segment stays in use, the next Sync retries. A missing summary only slows OpenLog.
+		// If the current segment stays in use, the next Sync retries.
 		_ = l.finishSegment()
 	}
 	return nil
@@ -145,7 +142,7 @@ func (l *Log) IsRolloverDue() bool {
 }
 
 // RollOver starts the next segment if the open one is nearly full. An owner calls it while no record
-// is urgent, because a Sync that fills a segment makes itself and the next one wait for two or three more syncs.
+// is urgent, because a Sync that fills a segment makes itself and the next one wait for up to two more syncs.
 func (l *Log) RollOver() error {
 	if !l.IsRolloverDue() {
 		return nil
@@ -188,35 +185,6 @@ func writeAndSync(file File, data []byte, offset int64) error {
 		return err
 	}
 	return file.Sync()
-}
-
-// startSegment switches to an empty segment. Its header is durable before it
-// gets its name, so a segment with an invalid header is always corrupt.
-func (l *Log) startSegment(number uint64) error {
-	name, open := "new"+spareSuffix, l.directory.Create
-	if len(l.spares) > 0 {
-		name, open = l.spares[0], l.directory.Open
-		l.spares = l.spares[1:]
-	}
-	file, err := open(name)
-	if err != nil {
-		return err
-	}
-	header := segmentHeader{number: number, previousLength: l.syncedLength}
-	l.options.FillRandom(header.salt[:])
-	if err = writeAndSync(file, header.encode(), 0); err == nil {
-		err = l.directory.Rename(name, formatSegmentName(number))
-	}
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	if l.file != nil {
-		err = l.file.Close()
-	}
-	l.header, l.file, l.syncedLength, l.directoryDirty = header, file, segmentHeaderBytes, true
-	l.summaryEntries = nil
-	l.selectWriter()
-	return err
 }
 
 // Read returns the synced record at position. The error wraps ErrCorrupt if the
@@ -269,6 +237,7 @@ func (l *Log) Truncate(position Position) error {
 		err = l.file.Close()
 	}
 	l.header, l.file, l.syncedLength, l.pending = header, file, position.Offset, nil
+	l.handover.openNumber = header.number
 	err = errors.Join(err, file.Truncate(position.Offset), file.Sync())
 	l.selectWriter()
 	return err

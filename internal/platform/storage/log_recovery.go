@@ -66,7 +66,7 @@ func (l *Log) prepareAppend(first uint64, end Position) error {
 		if l.isTailUncertain {
 			l.syncedLength = unknownLength
 		}
-		return l.startSegment(l.header.number + 1)
+		return l.startSegment(l.header.number+1, nil)
 	}
 	if end.Segment != 0 {
 		return l.Truncate(end)
@@ -77,7 +77,7 @@ func (l *Log) prepareAppend(first uint64, end Position) error {
 	if err := l.removeSegmentsFrom(first); err != nil {
 		return err
 	}
-	return l.startSegment(first)
+	return l.startSegment(first, nil)
 }
 
 // Corruption returns nil unless OpenLog found that synced records were lost.
@@ -85,7 +85,7 @@ func (l *Log) prepareAppend(first uint64, end Position) error {
 // reported, so a node must treat even an intact log as possibly out of date, or keep a second copy.
 func (l *Log) Corruption() error { return l.corruption }
 
-// listSegments sets firstSegment, header.number and spares from the directory. It skips the segments that an interrupted Prune has left.
+// listSegments sets firstSegment, header.number and the spares from the directory. It skips the segments that an interrupted Prune has left.
 func (l *Log) listSegments() error {
 	names, err := l.directory.List()
 	isAfterPrunedSegment := false
@@ -95,7 +95,7 @@ func (l *Log) listSegments() error {
 		switch {
 		case !isValid:
 		case isSpare:
-			l.spares = append(l.spares, name)
+			l.handover.spares = append(l.handover.spares, name)
 			isAfterPrunedSegment = isAfterPrunedSegment || number != l.header.number
 		default:
 			if l.firstSegment == 0 || isAfterPrunedSegment {

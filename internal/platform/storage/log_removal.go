@@ -3,21 +3,28 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 )
 
 // Unsynced changes of a directory may become durable in any order. Each removal of several
 // segments therefore orders them with syncs, so that a crash leaves nothing that looks like a lost segment.
 
+// The range of the limit on pruned files that are kept for reuse. Overwriting one syncs faster than growing a new file, which also commits metadata.
+const minSpareLimit, maxSpareLimit = 16, 128
+
 // Prune discards the segments that hold only records before position. It first renames the last of them durably,
 // because listSegments takes that spare as proof that every earlier segment is obsolete.
+//
+// It keeps one spare less than it has discarded segments. So a log that grows at a steady rate
+// allocates one file until the next call, and a full disk still gains space.
 func (l *Log) Prune(position Position) error {
-	end := min(position.Segment, l.header.number)
+	end := min(position.Segment, l.handover.getOpenNumber())
 	if end <= l.firstSegment {
 		return nil
 	}
-	last := end - 1
-	if err := l.discardSegment(last, true); err != nil {
+	last, discardedCount := end-1, int(end-l.firstSegment)
+	if err := l.renameToSpare(last); err != nil {
 		return err
 	}
 	if l.firstSegment < last {
@@ -26,28 +33,34 @@ func (l *Log) Prune(position Position) error {
 		}
 	}
 	for ; l.firstSegment < last; l.firstSegment++ {
-		if err := l.discardSegment(l.firstSegment, len(l.spares) < maxSpareSegments); err != nil {
+		if err := l.renameToSpare(l.firstSegment); err != nil {
 			return err
 		}
 	}
-	l.firstSegment = end
-	return nil
+	if err := l.directory.Sync(); err != nil {
+		return err
+	}
+	spareLimit := min(max(discardedCount-1, minSpareLimit), maxSpareLimit)
+	surplus := l.handover.addSpares(l.renamedSpares, spareLimit)
+	l.firstSegment, l.renamedSpares = end, nil
+	var err error
+	// A file system that discards the blocks of a removed file takes milliseconds for each, in which the disk serves no sync.
+	for name := range Pace(slices.Values(surplus)) {
+		err = errors.Join(err, ignoreNotExist(l.directory.Remove(name)))
+	}
+	return err
 }
 
-// discardSegment removes a segment, if it exists, or keeps its file as a spare.
-func (l *Log) discardSegment(number uint64, isReused bool) error {
+// renameToSpare does nothing if the segment does not exist.
+func (l *Log) renameToSpare(number uint64) error {
 	if err := l.removeSummary(number); err != nil {
 		return err
 	}
 	name := formatSegmentName(number)
-	l.directoryDirty = true
-	if !isReused {
-		return ignoreNotExist(l.directory.Remove(name))
-	}
 	if err := l.directory.Rename(name, name+spareSuffix); err != nil {
 		return ignoreNotExist(err)
 	}
-	l.spares = append(l.spares, name+spareSuffix)
+	l.renamedSpares = append(l.renamedSpares, name+spareSuffix)
 	return nil
 }
 

@@ -32,16 +32,27 @@ func (l *Log) addToSummary(offset int64, parts ...[]byte) {
 	l.summaryEntries = append(binary.BigEndian.AppendUint32(l.summaryEntries, uint32(len(prefix))), prefix...)
 }
 
-// finishSegment starts the next segment and stores the summary of the full one.
+// segmentSummary is the content of a summary that is not stored yet.
+type segmentSummary struct {
+	number uint64
+	parts  [][]byte
+}
+
+// finishSegment starts the next segment, and leaves the summary of the full one to Maintain.
 func (l *Log) finishSegment() error {
-	full, length, entries := l.header, l.syncedLength, l.summaryEntries
-	if err := l.startSegment(full.number + 1); err != nil || l.options.SummaryBytes == 0 {
-		return err
+	var summary *segmentSummary
+	if l.options.SummaryBytes != 0 {
+		salt := l.header.salt
+		summary = &segmentSummary{l.header.number, [][]byte{binary.BigEndian.AppendUint32(salt[:], uint32(l.syncedLength)), l.summaryEntries}}
 	}
-	header := binary.BigEndian.AppendUint32(full.salt[:], uint32(length))
-	err := OverwriteFile(l.directory, formatSummaryName(full.number), slices.Values([][]byte{header, entries}))
-	l.directoryDirty = err != nil // OverwriteFile syncs the directory.
-	return err
+	return l.startSegment(l.header.number+1, summary)
+}
+
+func (l *Log) writeSummary(summary *segmentSummary) error {
+	if summary.number < l.firstSegment {
+		return nil
+	}
+	return OverwriteFile(l.directory, formatSummaryName(summary.number), slices.Values(summary.parts))
 }
 
 func (l *Log) removeSummary(number uint64) error {

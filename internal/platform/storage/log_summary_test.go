@@ -40,6 +40,7 @@ func TestSummariesReplaceTheScanOfFullSegments(t *testing.T) {
 	disk := memoryfs.New()
 	log, _, _ := openSummarized(t, disk, newOptions(0))
 	positions := appendSynced(t, log, 0, 100)
+	require.NoError(t, log.Maintain())
 	fixture.CheckBytes(t, "summary", readRaw(t, disk, firstSegmentName+".summary"))
 	_, end, prefixCount := openSummarized(t, disk.Crash(nil), newOptions(1))
 	require.Equal(t, 100, end)
@@ -49,6 +50,7 @@ func TestSummariesReplaceTheScanOfFullSegments(t *testing.T) {
 	otherDisk := memoryfs.New()
 	otherLog, _, _ := openSummarized(t, otherDisk, newOptions(2))
 	appendSynced(t, otherLog, 50, 100)
+	require.NoError(t, otherLog.Maintain())
 	for _, content := range [][]byte{[]byte("damaged"), readRaw(t, otherDisk, firstSegmentName+".summary")} {
 		damaged := disk.Clone()
 		file, err := damaged.Root().Create(firstSegmentName + ".summary")
@@ -88,6 +90,7 @@ func TestSummariesHideNoSyncedRecordAfterPowerLossesAndWriteErrors(t *testing.T)
 				if log.Sync() == nil && crashed == nil {
 					syncedEnd = end
 				}
+				_ = log.Maintain() // Its errors are injected.
 			}
 			disk = crashed
 		}

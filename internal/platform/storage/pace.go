@@ -15,8 +15,8 @@ const (
 
 // Pace yields parts, and pauses in proportion to the time that their consumer takes to write them. A file that
 // can be recomputed then yields to the logs on the same disk, the more so the busier that disk is.
-func Pace(parts iter.Seq[[]byte]) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
+func Pace[T any](parts iter.Seq[T]) iter.Seq[T] {
+	return func(yield func(T) bool) {
 		var pause time.Duration
 		for part := range parts {
 			if pause >= minPause {
