@@ -33,3 +33,10 @@ I's p99 is probably that of two generator machines with 40 and 63% of steal time
 
 A matcher used 4.7 of its 8 vCPUs in H. The clearing took 34% of that, the signatures 18%, workers that spin at a barrier 9%, and decoding and decrypting 11%.
 So the clearing computes for about 10 ms of each batch on eight vCPUs and takes 36 ms, while a quarter of the machine is idle. The limit is the schedule, and not the work.
+
+## Two follow-up questions
+
+The 32-core machine reproduces neither effect, so each was put to three machines of the same kind as the matchers':
+
+1. Woken threads start 1 to 3 ms late while vCPUs idle. Which variant of the worker pool shortens a batch's clearing there?
+2. A vote's sync waits behind bulk writes. Does it gain if those yield, or if segments are written in advance?
