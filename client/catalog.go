@@ -42,8 +42,11 @@ type Instrument struct {
 	MaxOrderValue int64
 	BandPPM       uint32
 	// Pause is the time from a move beyond the band to the reopening auction.
-	Pause     time.Duration
-	tick, lot step
+	Pause time.Duration
+	// Phase lasts until the Unix time PhaseEndMS, unless that is 0.
+	Phase      Phase
+	PhaseEndMS int64
+	tick, lot  step
 }
 
 // NewCatalog validates and converts a gateway's reply.
@@ -63,21 +66,31 @@ func NewCatalog(message *kiwarav1.Catalog) (*Catalog, error) {
 			Symbol: instrument.Symbol, Base: AssetID(instrument.Base), Quote: AssetID(instrument.Quote),
 			LotUnits: instrument.LotUnits, TickUnits: instrument.TickUnits, FeeRatePPM: instrument.FeeRatePpm,
 		}
-		if err := (*protocol.Instrument)(&definition).Validate(len(catalog.Assets)); err != nil {
+		listed, err := catalog.NewInstrument(InstrumentID(id), definition)
+		if err != nil {
 			return nil, fmt.Errorf("instrument %d: %w", id, err)
 		}
-		lotSize := catalog.Assets[definition.Base].unit.multiply(definition.LotUnits)
-		tickValue := catalog.Assets[definition.Quote].unit.multiply(definition.TickUnits)
-		catalog.Instruments = append(catalog.Instruments, &Instrument{
-			ID: InstrumentID(id), InstrumentDefinition: definition, Halted: instrument.Halted, Delisted: instrument.Delisted,
-			FeeFirstBatch: instrument.FeeFirstBatch, PriceStep: max(1, instrument.PriceStep), MaxOrderValue: instrument.MaxOrderValue,
-			BandPPM: instrument.BandPpm, Pause: time.Duration(instrument.PauseMs) * time.Millisecond,
-			tick: newStep("price", "tick size of "+definition.Symbol, new(big.Rat).Quo(tickValue, lotSize)),
-			lot:  newStep("quantity", "lot size of "+definition.Symbol, lotSize),
-		})
-		catalog.instrumentsBySymbol[definition.Symbol] = catalog.Instruments[id]
+		listed.Halted, listed.Delisted, listed.FeeFirstBatch = instrument.Halted, instrument.Delisted, instrument.FeeFirstBatch
+		listed.PriceStep, listed.MaxOrderValue = max(1, instrument.PriceStep), instrument.MaxOrderValue
+		listed.BandPPM, listed.Pause = instrument.BandPpm, time.Duration(instrument.PauseMs)*time.Millisecond
+		listed.Phase, listed.PhaseEndMS = Phase(instrument.Phase.GetPhase()), instrument.Phase.GetEndMs()
+		catalog.Instruments, catalog.instrumentsBySymbol[definition.Symbol] = append(catalog.Instruments, listed), listed
 	}
 	return catalog, nil
+}
+
+// NewInstrument validates a definition on the assets of c, and returns its conversions. It does not add it to c.
+func (c *Catalog) NewInstrument(id InstrumentID, definition InstrumentDefinition) (*Instrument, error) {
+	if err := (*protocol.Instrument)(&definition).Validate(len(c.Assets)); err != nil {
+		return nil, err
+	}
+	lotSize := c.Assets[definition.Base].unit.multiply(definition.LotUnits)
+	tickValue := c.Assets[definition.Quote].unit.multiply(definition.TickUnits)
+	return &Instrument{
+		ID: id, InstrumentDefinition: definition, PriceStep: 1,
+		tick: newStep("price", "tick size of "+definition.Symbol, new(big.Rat).Quo(tickValue, lotSize)),
+		lot:  newStep("quantity", "lot size of "+definition.Symbol, lotSize),
+	}, nil
 }
 
 // FindAsset returns the asset with symbol.

@@ -30,19 +30,20 @@ func TestEndToEnd(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
-		"a large batch arrives in order":                    testLargeBatch,
-		"the exchange remembers requests":                   testRequests,
-		"balances of many accounts reflect one batch":       testBalancesOfManyAccounts,
-		"a result names the orders that its batch closed":   testClosures,
-		"a result has no fill of a later order with its ID": testReusedOrderID,
-		"another client resolves an unknown status":         testResolution,
-		"a delayed order does not open after its cancel":    testDelayedOrder,
-		"a refusal of orders spares their cancel":           testCancelBesideRefusedOrder,
-		"a stale gateway does not end a wait early":         testWaitThroughStaleGateway,
-		"a stale gateway does not end a history early":      testHistoryThroughStaleGateway,
-		"Close waits for callbacks, which may call Drain":   testDrainAndCloseWithCallbacks,
-		"no operation fails across mode and epoch switches": testModeSwitches,
-		"a callback calls the client during a backlog":      testCallbackWithBacklog,
+		"a large batch arrives in order":                     testLargeBatch,
+		"the exchange remembers requests":                    testRequests,
+		"the indicative price is that of the call's auction": testCall,
+		"balances of many accounts reflect one batch":        testBalancesOfManyAccounts,
+		"a result names the orders that its batch closed":    testClosures,
+		"a result has no fill of a later order with its ID":  testReusedOrderID,
+		"another client resolves an unknown status":          testResolution,
+		"a delayed order does not open after its cancel":     testDelayedOrder,
+		"a refusal of orders spares their cancel":            testCancelBesideRefusedOrder,
+		"a stale gateway does not end a wait early":          testWaitThroughStaleGateway,
+		"a stale gateway does not end a history early":       testHistoryThroughStaleGateway,
+		"Close waits for callbacks, which may call Drain":    testDrainAndCloseWithCallbacks,
+		"no operation fails across mode and epoch switches":  testModeSwitches,
+		"a callback calls the client during a backlog":       testCallbackWithBacklog,
 	})
 	t.Run("a killed gateway costs no order and no fee", func(t *testing.T) {
 		t.Parallel()

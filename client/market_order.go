@@ -45,12 +45,16 @@ func (c *Client) BuildMarketOrder(ctx context.Context, request MarketOrder) (Ord
 
 // PriceMarketOrder returns a OneBatch order without a ClientOrderID. Its limit is the best opposite limit of market, or
 // else the last price or the band's reference, plus the collar, rounded inward to the price step.
+// In a call, the order is that of ExpireAfterCall, and an indicative price precedes the other prices.
 func PriceMarketOrder(market *kiwarav1.Market, request MarketOrder) (order Order, err error) {
 	order = Order{Account: request.Account, Instrument: request.Instrument, Side: request.Side, TimeInForce: OneBatch, Quantity: request.Quantity}
 	if (request.Quantity == 0) == (request.Notional == 0) {
 		return Order{}, fmt.Errorf("quantity is %d and notional is %d, expected exactly one of them", request.Quantity, request.Notional)
 	}
 	order.Price, err = computeCollaredLimit(market, request.Side, *cmp.Or(request.CollarPPM, new(uint32(DefaultCollarPPM))))
+	if err == nil && market.Listing.Phase.GetPhase() == kiwarav1.Phase_PHASE_CALL {
+		order, err = ExpireAfterCall(market, order)
+	}
 	switch {
 	case err != nil:
 		return Order{}, err
@@ -81,6 +85,9 @@ func getMarketPrice(market *kiwarav1.Market, side Side) int64 {
 	opposite := market.Data.GetAsks()
 	if side == Sell {
 		opposite = market.Data.GetBids()
+	}
+	if market.Indicative != nil {
+		return market.Indicative.Price
 	}
 	if len(opposite) > 0 {
 		return opposite[0].Price

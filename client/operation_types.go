@@ -116,6 +116,8 @@ type Operation struct {
 	Key           PublicKey
 	NewAsset      *AssetDefinition
 	NewInstrument *InstrumentDefinition
+	// Transition is added to its calendar.
+	Transition *PhaseTransition
 }
 
 func (o *Operation) convert() protocol.Operation {
@@ -127,6 +129,7 @@ func (o *Operation) convert() protocol.Operation {
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: protocol.Limit(o.Limit),
 		Revision: (*protocol.OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
 		Key: o.Key, NewAsset: (*protocol.Asset)(o.NewAsset), NewInstrument: (*protocol.Instrument)(o.NewInstrument),
+		Transition: (*protocol.PhaseTransition)(o.Transition),
 	}
 }
 
@@ -139,6 +142,7 @@ func newOperation(o protocol.Operation) Operation {
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: Limit(o.Limit),
 		Revision: (*OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
 		Key: o.Key, NewAsset: (*AssetDefinition)(o.NewAsset), NewInstrument: (*InstrumentDefinition)(o.NewInstrument),
+		Transition: (*PhaseTransition)(o.Transition),
 	}
 }
 

@@ -58,6 +58,8 @@ type Record struct {
 	Session Session
 	// Request is set for RecordSessionRequest.
 	Request SessionRequest
+	// Transition is set for RecordPhaseScheduled.
+	Transition PhaseTransition
 }
 
 // UsedOrderID directly precedes the opening of a unique order, and is the only record of a repeated one.
@@ -222,6 +224,7 @@ func newRecord(source *protocol.Record) Record {
 		Fill: Fill(source.Fill), Charge: WithholdingCharge(source.Charge), Key: TraderKey(source.Key), Account: source.Account,
 		Posting: Posting(source.Posting), Movement: Movement(source.Movement), Limit: Limit(source.Limit), Miss: ExcusedMiss(source.Miss),
 		Status: TraderStatus(source.Status), UsedID: UsedOrderID(source.UsedID), Session: Session(source.Session), Request: SessionRequest(source.Request),
+		Transition: PhaseTransition(source.Transition),
 	}
 	if outcome := &source.Outcome; source.Kind == RecordOutcome {
 		record.Outcome = Outcome{outcome.Nonce, outcome.IDPrefix, Status(outcome.Status), outcome.Results, convertCreations(outcome.Creations)}

@@ -105,6 +105,7 @@ const (
 	RecordOrderIDUsed       = protocol.RecordOrderIDUsed
 	RecordSessionOpened     = protocol.RecordSessionOpened
 	RecordSessionRequest    = protocol.RecordSessionRequest
+	RecordPhaseScheduled    = protocol.RecordPhaseScheduled
 )
 
 // The result codes. An operation with any code but ResultOK has no effect.

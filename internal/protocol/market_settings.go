@@ -26,17 +26,22 @@ const (
 	SettingPauseMS
 	SettingBandReference
 	SettingDelisted
-	LastSettingKind = SettingDelisted
+	// SettingCalendar and the following kinds exist from rules 5 on.
+	SettingCalendar
+	SettingCallUntilMS
+	LastSettingKind = SettingCallUntilMS
 )
 
 var settingKindNames = []string{
 	SettingFeeRatePPM: "fee_rate_ppm", SettingPriceStep: "price_step", SettingMaxOrderValue: "max_order_value", SettingBandPPM: "band_ppm",
 	SettingPauseMS: "pause_ms", SettingBandReference: "band_reference", SettingDelisted: "delisted",
+	SettingCalendar: "calendar", SettingCallUntilMS: "call_until_ms",
 }
 
 var maxSettingValues = map[SettingKind]int64{
 	SettingFeeRatePPM: MaxFeeRatePPM, SettingPriceStep: 1 << 32, SettingMaxOrderValue: MaxOrderUnits, SettingBandPPM: 900_000,
 	SettingPauseMS: 60 * 60 * 1000, SettingBandReference: MaxOrderUnits, SettingDelisted: 1,
+	SettingCalendar: MaxCalendars, SettingCallUntilMS: MaxPhaseTimeMS,
 }
 
 func (k SettingKind) String() string { return formatEnum(k, settingKindNames) }
@@ -52,7 +57,7 @@ type FeeChange struct {
 	RatePPM    uint32
 }
 
-// MarketSettings holds what the administrator has set for one instrument. The zero value behaves as rules 1 do.
+// MarketSettings holds what the administrator has set for one instrument, and its phase. The zero value behaves as rules 1 do.
 type MarketSettings struct {
 	// FeeChanges is oldest first. Its elements are never modified.
 	FeeChanges []FeeChange
@@ -61,11 +66,16 @@ type MarketSettings struct {
 	Delisted                                   bool
 	// HaltedByAll is set while the instrument's halt is that of an OperationSetHaltAll.
 	HaltedByAll bool
+	PhaseSettings
 }
+
+// phaseSettingsFlag is added to the bool HaltedByAll if PhaseSettings follow, which they do unless they are zero.
+const phaseSettingsFlag = 2
 
 // IsZero reports whether nothing is set.
 func (s *MarketSettings) IsZero() bool {
-	return len(s.FeeChanges) == 0 && s.PriceStep|s.MaxOrderValue|s.BandPPM|s.PauseMS == 0 && !s.Delisted && !s.HaltedByAll
+	return len(s.FeeChanges) == 0 && s.PriceStep|s.MaxOrderValue|s.BandPPM|s.PauseMS == 0 && !s.Delisted && !s.HaltedByAll &&
+		s.PhaseSettings == PhaseSettings{}
 }
 
 // GetFeeRate returns the rate of an order that was opened in batch, given the rate of the instrument's definition.
@@ -84,13 +94,24 @@ func (s *MarketSettings) ComputeBandWidth(price int64) int64 {
 	return max(1, s.PriceStep, price/million*s.BandPPM+price%million*s.BandPPM/million)
 }
 
+// ClampToBand returns the price nearest to price in the band around center.
+func (s *MarketSettings) ClampToBand(center, price int64) int64 {
+	width := s.ComputeBandWidth(center)
+	return min(max(price, center-width), center+width)
+}
+
 // Append appends the canonical bytes of s.
 func (s *MarketSettings) Append(buffer []byte) []byte {
 	buffer = appendFeeChanges(buffer, s.FeeChanges)
 	for _, value := range [...]int64{s.PriceStep, s.MaxOrderValue, s.BandPPM, s.PauseMS} {
 		buffer = appendUvarint(buffer, value)
 	}
-	return codec.AppendBool(codec.AppendBool(buffer, s.Delisted), s.HaltedByAll)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, s.Delisted), s.HaltedByAll)
+	if s.PhaseSettings == (PhaseSettings{}) {
+		return buffer
+	}
+	buffer[len(buffer)-1] += phaseSettingsFlag
+	return s.appendFields(buffer)
 }
 
 // ReadMarketSettings reads what MarketSettings.Append wrote.
@@ -99,7 +120,12 @@ func ReadMarketSettings(decoder *codec.Decoder) (s MarketSettings) {
 	for _, value := range [...]*int64{&s.PriceStep, &s.MaxOrderValue, &s.BandPPM, &s.PauseMS} {
 		*value = int64(decoder.Uvarint())
 	}
-	s.Delisted, s.HaltedByAll = decoder.Bool(), decoder.Bool()
+	s.Delisted = decoder.Bool()
+	flags := decoder.Int(phaseSettingsFlag + 1)
+	s.HaltedByAll = flags%phaseSettingsFlag == 1
+	if flags >= phaseSettingsFlag {
+		s.PhaseSettings = readPhaseSettings(decoder)
+	}
 	return s
 }
 

@@ -63,12 +63,14 @@ const (
 	// OperationCancelKeyReplacement objects to the sender's pending KeyReplacement. Any trader may send it.
 	OperationCancelKeyReplacement
 	// OperationAmendOrder replaces the open order TargetOrderID by one that differs only in what Revision sets.
-	// This kind and the following ones exist from rules 5 on, and any trader may send them.
+	// This kind and the following ones exist from rules 5 on. Any trader may send the first three.
 	OperationAmendOrder
 	// OperationOpenSession gives the session SessionID the new Generation, which fences the requests of its earlier ones.
 	OperationOpenSession
 	// OperationSessionRequest runs the next GuardedCount operations only if a session has Generation, and records Reference.
 	OperationSessionRequest
+	// OperationSchedulePhase drops the transitions of a calendar from the time of Transition on, and adds that. Only the administrator may send it.
+	OperationSchedulePhase
 
 	// OperationPlaceUniqueOrder opens Order, unless its ID opened a unique order within UniqueOrderIDRetentionMS.
 	OperationPlaceUniqueOrder = OperationPlaceOrder + annotatedKindFlag
@@ -99,6 +101,7 @@ var operationKindNames = []string{
 	OperationAmendOrder:           "amend_order",
 	OperationOpenSession:          "open_session",
 	OperationSessionRequest:       "session_request",
+	OperationSchedulePhase:        "schedule_phase",
 	OperationPlaceUniqueOrder:     "place_unique_order",
 }
 
@@ -161,6 +164,7 @@ type Operation struct {
 	Key           PublicKey
 	NewAsset      *Asset
 	NewInstrument *Instrument
+	Transition    *PhaseTransition
 }
 
 // GetMinRules returns the first rules version under which a body with o is well formed.
@@ -170,7 +174,8 @@ func (o *Operation) GetMinRules() RulesVersion {
 		return Rules5
 	case o.Kind <= OperationSetHalt && !o.isAnnotated() && !o.ReadOnly:
 		return Rules1
-	case o.Kind >= OperationAmendOrder, o.Kind == OperationSetLimit && o.Limit.Kind >= LimitUniqueOrderIDs:
+	case o.Kind >= OperationAmendOrder, o.Kind == OperationSetLimit && o.Limit.Kind >= LimitUniqueOrderIDs,
+		o.Kind == OperationSetMarket && o.Setting >= SettingCalendar:
 		return Rules5
 	}
 	return Rules2

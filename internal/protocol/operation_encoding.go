@@ -139,6 +139,8 @@ func (o *Operation) Append(buffer []byte) []byte {
 		return codec.AppendBool(appendUvarint(buffer, o.Trader), o.Suspended)
 	case OperationAmendOrder:
 		return o.Revision.Append(appendUvarint(buffer, o.TargetOrderID))
+	case OperationSchedulePhase:
+		return o.Transition.Append(buffer)
 	case OperationOpenSession:
 		return appendUvarint(binary.BigEndian.AppendUint64(buffer, o.SessionID), o.Generation)
 	case OperationSessionRequest:
@@ -206,6 +208,8 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		o.Trader, o.Suspended = TraderID(decoder.Uvarint32()), decoder.Bool()
 	case OperationAmendOrder:
 		o.TargetOrderID, o.Revision = decoder.Uvarint(), new(readOrderRevision(decoder))
+	case OperationSchedulePhase:
+		o.Transition = new(ReadPhaseTransition(decoder))
 	case OperationOpenSession:
 		o.SessionID, o.Generation = decoder.Uint64(), readGeneration(decoder)
 	case OperationSessionRequest:

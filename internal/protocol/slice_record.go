@@ -69,6 +69,10 @@ const (
 	RecordSessionOpened
 	// RecordSessionRequest has Request. It directly precedes the records of the guarded operations.
 	RecordSessionRequest
+	// RecordCallEnded has CallEnd, and is an instrument's.
+	RecordCallEnded RecordKind = 28
+	// RecordPhaseScheduled has Transition, and is the sender's.
+	RecordPhaseScheduled RecordKind = 32
 )
 
 var recordKindNames = []string{
@@ -98,16 +102,18 @@ var recordKindNames = []string{
 	RecordOrderIDUsed:       "order_id_used",
 	RecordSessionOpened:     "session_opened",
 	RecordSessionRequest:    "session_request",
+	RecordCallEnded:         "call_ended",
+	RecordPhaseScheduled:    "phase_scheduled",
 }
 
 // GetLastRecordKind returns the highest kind that a client decodes.
-func GetLastRecordKind() RecordKind { return RecordSessionRequest }
+func GetLastRecordKind() RecordKind { return RecordPhaseScheduled }
 
 func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
 
 func (k RecordKind) sectionKind() SectionKind {
 	switch {
-	case k == RecordSettingsChanged || k == RecordBandChanged:
+	case k == RecordSettingsChanged || k == RecordBandChanged || k == RecordCallEnded:
 		return SectionInstrument
 	case k < RecordAssetRegistered || k > RecordMarketData:
 		return SectionTrader
@@ -146,6 +152,8 @@ type Record struct {
 	UsedID     UsedOrderID
 	Session    Session
 	Request    SessionRequest
+	CallEnd    CallEnd
+	Transition PhaseTransition
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -200,6 +208,10 @@ func (r *Record) payload() recordPayload {
 		return &r.Session
 	case RecordSessionRequest:
 		return &r.Request
+	case RecordCallEnded:
+		return &r.CallEnd
+	case RecordPhaseScheduled:
+		return &r.Transition
 	default:
 		return nil
 	}
@@ -312,6 +324,10 @@ func (r *RecordReader) Next() bool {
 		r.Session = ReadSession(decoder)
 	case RecordSessionRequest:
 		r.Request = readSessionRequest(decoder)
+	case RecordCallEnded:
+		r.CallEnd = readCallEnd(decoder)
+	case RecordPhaseScheduled:
+		r.Transition = ReadPhaseTransition(decoder)
 	}
 	return decoder.Err() == nil
 }

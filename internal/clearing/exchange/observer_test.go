@@ -45,6 +45,9 @@ type observer struct {
 	// hasHadBand marks the instruments whose price a band may set, and isSweep those that the fill limit of rules 2 restricts.
 	// Only the model checks such a price or volume.
 	hasHadBand, isSweep map[protocol.InstrumentID]bool
+	// phases holds those after the last batch. isCollecting marks the instruments that may have held no auction in it.
+	phases       map[protocol.InstrumentID]protocol.Phase
+	isCollecting map[protocol.InstrumentID]bool
 	// outcomes is keyed by nonce, and records holds the last batch's formatted records.
 	outcomes map[uint64]protocol.Outcome
 	records  map[protocol.RecordKind][]string
@@ -54,7 +57,7 @@ func newObserver(t testing.TB, genesis *protocol.Genesis) *observer {
 	o := &observer{
 		t: t, balances: map[portfolio.HoldingKey]int64{}, orders: map[orderKey]*observedOrder{}, shardOrders: map[orderKey]observedOrder{},
 		markets: map[protocol.InstrumentID]protocol.MarketData{}, outcomes: map[uint64]protocol.Outcome{},
-		hasHadBand: map[protocol.InstrumentID]bool{}, isSweep: map[protocol.InstrumentID]bool{},
+		hasHadBand: map[protocol.InstrumentID]bool{}, isSweep: map[protocol.InstrumentID]bool{}, phases: map[protocol.InstrumentID]protocol.Phase{},
 	}
 	for posting := range genesis.Postings() {
 		o.balances[portfolio.NewHoldingKey(posting.Account, posting.Asset)] += posting.Amount
@@ -84,7 +87,18 @@ func (o *observer) observeSections(result *Result) {
 		o.visitRecords(&section, func(record *protocol.Record) {
 			o.records[record.Kind] = append(o.records[record.Kind], record.String())
 			o.observeRecord(result.Header.Batch, section.ID, record)
+			o.observePhase(protocol.InstrumentID(section.ID), record)
 		})
+	}
+}
+
+func (o *observer) observePhase(instrument protocol.InstrumentID, record *protocol.Record) {
+	switch record.Kind {
+	case protocol.RecordCallEnded:
+		o.isCollecting[instrument], o.phases[instrument] = false, protocol.PhaseCall
+	case protocol.RecordSettingsChanged:
+		startsCall := o.phases[instrument] != protocol.PhaseCall && record.Settings.Phase == protocol.PhaseCall
+		o.isCollecting[instrument], o.phases[instrument] = o.isCollecting[instrument] || startsCall, record.Settings.Phase
 	}
 }
 
@@ -128,6 +142,10 @@ func (o *observer) reduceShardOrder(key orderKey, quantity int64) {
 
 func (o *observer) observeResult(result *Result, isWithdrawn func(orderKey) bool) {
 	o.records = map[protocol.RecordKind][]string{}
+	o.isCollecting = map[protocol.InstrumentID]bool{}
+	for instrument, phase := range o.phases {
+		o.isCollecting[instrument] = phase == protocol.PhaseCall
+	}
 	o.observeSections(result)
 	sums := map[protocol.AssetID]int64{}
 	for key, balance := range o.balances {
@@ -214,6 +232,9 @@ func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.I
 	var tradedPrice int64
 	for _, order := range orders {
 		tradedPrice = cmp.Or(tradedPrice, order.fill.Price)
+	}
+	if o.isCollecting[instrument] && tradedPrice == 0 {
+		clear(filled)
 	}
 	isSetByBand := o.hasHadBand[instrument] && (tradedPrice != clearing.Price || o.rules < protocol.Rules3)
 	if o.rules >= protocol.Rules3 && tradedPrice != 0 {

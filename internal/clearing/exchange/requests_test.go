@@ -195,6 +195,7 @@ func TestRebuiltStateHasTheOrderIDsAndSessions(t *testing.T) {
 		rebuilt, err := Restore(h.genesis, h.exchange.batch.Network, state.Append(nil), seed)
 		require.NoError(t, err)
 		rebuilt.batch.ExpireUsedIDs(header.TimeMS) // The next batch would start with this.
+		require.Equal(t, h.exchange.batch.Calendars.Append(nil), rebuilt.batch.Calendars.Append(nil), "seed %d", seed)
 		for id := range h.exchange.batch.Traders {
 			expected, actual := &h.exchange.batch.Traders[id], &rebuilt.batch.Traders[id]
 			require.Equal(t, expected.Sessions, actual.Sessions, "seed %d", seed)
@@ -214,7 +215,7 @@ func listUniqueOrders(trader *portfolio.Trader) (used []portfolio.UsedID) {
 func TestRules5SnapshotFixture(t *testing.T) {
 	h := newHarness(t)
 	h.exchange.batch.Network = newFixtureNetwork(t, h.genesis)
-	h.expectResults("ok", 0, setLimit(1, protocol.LimitUniqueOrderIDs, 300))
+	h.expectResults("ok ok", 0, setLimit(1, protocol.LimitUniqueOrderIDs, 300), schedulePhase(9, protocol.PhaseCall))
 	h.expectResults("ok ok ok", 1, openSession(9, 2), guardOperations(2, 1), placeUniqueOrder(7, 1))
 	h.expectResults("ok", 1, placeUniqueOrder(8, 1))
 	fixture.CheckBytes(t, "rules5_snapshot", h.exchange.Snapshot().Append(nil))

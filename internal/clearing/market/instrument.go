@@ -18,6 +18,9 @@ type Instrument struct {
 // EmptySettings is never modified.
 var EmptySettings protocol.MarketSettings
 
+// IsStopped reports whether a halt or the phase refuses orders and stops trades.
+func (i *Instrument) IsStopped() bool { return i.IsHalted || i.Settings.Phase == protocol.PhaseClosed }
+
 // GetTerms returns what a ledger node needs to compute reservations.
 func (i *Instrument) GetTerms() protocol.Terms {
 	return protocol.Terms{Instrument: i.Instrument, FeeChanges: i.Settings.FeeChanges}

@@ -149,6 +149,10 @@ func (t *task) clearBook(id protocol.InstrumentID, changes []book.Change) {
 
 // findClearing also sets t.marketData and the instrument's next band. It may be repeated.
 func (t *task) findClearing(id protocol.InstrumentID) auction.Clearing {
+	if t.step.IsCollecting(id) { // A price would cost each of the call's batches all crossed levels.
+		t.marketData.Demand, t.marketData.Supply = t.marketData.Demand[:0], t.marketData.Supply[:0]
+		return auction.Clearing{}
+	}
 	return t.step.RestrictToBand(id, t.findPrice(&t.step.Books[id]), &t.marketData)
 }
 
@@ -165,6 +169,9 @@ func (t *task) finishAuction(a *pendingAuction, clearing auction.Clearing, maxOr
 		if t.step.Instruments[a.id].Settings.BandPPM != 0 {
 			t.step.UpdateReference(a.id, clearing.Price, t.countLotsBetweenTraders(b))
 		}
+	}
+	if end := t.step.CallEnds[a.id]; end != nil {
+		*end = protocol.CallEnd{Price: clearing.Price, Volume: clearing.Volume, LotsBetweenTraders: t.countLotsBetweenTraders(b)}
 	}
 	t.removeOneBatchOrders(b, &a.oneBatchOrders)
 	for i := range a.insertedOrders {

@@ -41,6 +41,9 @@ func (r *registry) recordTerms() {
 }
 
 func (r *registry) setMarket(id protocol.InstrumentID, kind protocol.SettingKind, value int64) protocol.ResultCode {
+	if id == protocol.NewestInstrument && r.Version >= protocol.Rules5 {
+		id = r.newestInstrument
+	}
 	switch {
 	case !r.HasInstrument(id):
 		return protocol.ResultUnknownInstrument
@@ -65,6 +68,10 @@ func (r *registry) setMarket(id protocol.InstrumentID, kind protocol.SettingKind
 		band.Reference, band.Drift, band.ProvisionalReference = value, 0, 0
 	case protocol.SettingDelisted:
 		r.useSettings(id).Delisted = value == 1
+	case protocol.SettingCalendar:
+		r.useSettings(id).Calendar, r.hasStalePhases = uint8(value), true
+	case protocol.SettingCallUntilMS:
+		r.useSettings(id).CallUntilMS, r.hasStalePhases = value, true
 	}
 	return protocol.ResultOK
 }

@@ -45,11 +45,14 @@ type registry struct {
 	*Changes
 	hasNewSettings, hasNewTerms map[protocol.InstrumentID]bool
 	haltAllCount                int
+	// newestInstrument is what protocol.NewestInstrument names. It has that value unless the latest listing has succeeded.
+	newestInstrument protocol.InstrumentID
+	hasStalePhases   bool
 }
 
 // HasWork reports whether Apply may change anything.
 func HasWork(batch *rules.Batch, effects []*trading.Effects) bool {
-	return batch.IsAmended() || (&registry{Batch: batch}).listDueKeyReplacements() != nil ||
+	return batch.IsAmended() || len(batch.CallEnds)+len(batch.RephasedInstruments) > 0 || (&registry{Batch: batch}).listDueKeyReplacements() != nil ||
 		slices.ContainsFunc(effects, func(effect *trading.Effects) bool { return len(effect.RegistryOperations) > 0 })
 }
 
@@ -57,6 +60,8 @@ func HasWork(batch *rules.Batch, effects []*trading.Effects) bool {
 func Apply(batch *rules.Batch, effects []*trading.Effects) *Changes {
 	changes := &Changes{instrumentRecords: make([][]byte, len(batch.Instruments))}
 	r := registry{Batch: batch, Changes: changes, hasNewSettings: map[protocol.InstrumentID]bool{}, hasNewTerms: map[protocol.InstrumentID]bool{}}
+	r.newestInstrument = protocol.NewestInstrument
+	r.endCalls()
 	for _, effect := range effects {
 		for i := range effect.RegistryOperations {
 			operation := &effect.RegistryOperations[i]
@@ -67,6 +72,7 @@ func Apply(batch *rules.Batch, effects []*trading.Effects) *Changes {
 	if r.IsAmended() {
 		r.applyAmendedLimits()
 	}
+	r.publishPhases()
 	r.recordSettings()
 	r.recordTerms()
 	r.RegisteredTraders = slices.Sorted(maps.Keys(r.Registrations))
@@ -95,6 +101,8 @@ func (r *registry) applyOperation(operation *trading.RegistryOperation) protocol
 		return r.setLimit(operation.Trader, operation.Limit)
 	case kind == protocol.OperationSetMarket:
 		return r.setMarket(operation.Instrument, operation.Setting, operation.Amount)
+	case kind == protocol.OperationSchedulePhase:
+		return r.schedulePhase(operation.Sender, operation.Transition)
 	case kind == protocol.OperationSetHaltAll:
 		return r.setHaltAll(operation.Halted)
 	case kind == protocol.OperationSetSuspension:
@@ -251,6 +259,7 @@ func (r *registry) registerAsset(operation *trading.RegistryOperation) protocol.
 }
 
 func (r *registry) listInstrument(operation *trading.RegistryOperation) protocol.ResultCode {
+	r.newestInstrument = protocol.NewestInstrument
 	switch {
 	case operation.NewInstrument.Validate(len(r.Assets)) != nil:
 		return protocol.ResultInvalidDefinition
@@ -260,7 +269,7 @@ func (r *registry) listInstrument(operation *trading.RegistryOperation) protocol
 	id := r.AddInstrument(*operation.NewInstrument)
 	record := protocol.Record{Kind: protocol.RecordInstrumentListed, Instrument: *operation.NewInstrument}
 	r.instrumentRecords = append(r.instrumentRecords, record.Append(nil))
-	r.NextBands, r.hasNewTerms[id] = append(r.NextBands, protocol.BandState{}), true
+	r.NextBands, r.hasNewTerms[id], r.newestInstrument = append(r.NextBands, protocol.BandState{}), true, id
 	if r.Version >= protocol.Rules2 {
 		r.useSettings(id).BandPPM = protocol.DefaultBandPPM
 	}

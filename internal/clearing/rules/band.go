@@ -28,21 +28,26 @@ func (b *Batch) isOutsideBand(request *protocol.Order) bool {
 	if isWithin(reference, 1) && (provisional == reference || isWithin(provisional, 1)) {
 		return false
 	}
-	if opposite := b.getOppositeLimit(request); opposite != 0 {
+	// In a call, one order far from the reference would otherwise refuse every opposite one.
+	if opposite := b.getOppositeLimit(request); opposite != 0 && settings.Phase != protocol.PhaseCall {
 		return !isWithin(opposite, 1)
 	}
 	return reference != 0 && !isWithin(reference, emptySideBandCount) && !isWithin(provisional, emptySideBandCount)
 }
 
-// isReopening reports whether the running batch ends a pause of id. It must not be called after step 2.
+// isReopening reports whether the running batch ends a pause or a call of id. It must not be called after step 2.
 func (b *Batch) isReopening(id int) bool {
+	if b.Instruments[id].Settings.Phase != protocol.PhaseContinuous {
+		return b.CallEnds[protocol.InstrumentID(id)] != nil
+	}
 	timeMS := b.Bands[id].ReopeningTimeMS
 	return timeMS != 0 && timeMS <= b.Header.TimeMS && !b.Instruments[id].IsHalted
 }
 
 // IsAuctionDue reports whether id needs an auction even if its book has no change. It must not be called after step 2.
 func (b *Batch) IsAuctionDue(id int) bool {
-	return b.isReopening(id) || (b.Instruments[id].IsCrossed && b.Bands[id].ReopeningTimeMS == 0 && !b.Instruments[id].IsHalted)
+	i := &b.Instruments[id]
+	return b.isReopening(id) || (i.IsCrossed && b.Bands[id].ReopeningTimeMS == 0 && !i.IsHalted && i.Settings.Phase == protocol.PhaseContinuous)
 }
 
 // RestrictToBand returns what the band of id allows of clearing, and starts or ends a pause in b.NextBands.
@@ -51,14 +56,11 @@ func (b *Batch) RestrictToBand(id protocol.InstrumentID, clearing auction.Cleari
 	band, maxVolume := &b.NextBands[id], clearing.Volume
 	*band = b.Bands[id]
 	settings := b.Instruments[id].Settings
-	switch banded := b.clampClearing(id, clearing, data); {
+	crossed := auction.BandedBook{Bids: data.Demand, Asks: data.Supply, Settings: settings, Band: &b.Bands[id], Rules: b.Version}
+	switch banded := crossed.ClampClearing(clearing); {
 	case b.isReopening(int(id)):
-		band.ReopeningTimeMS = 0
-		if banded.Price != clearing.Price {
-			lowest, highest := auction.FindMarginalPrice(data.Supply, maxVolume), auction.FindMarginalPrice(data.Demand, maxVolume)
-			clearing = auction.ClearAtPrice(data.Demand, data.Supply, min(max(banded.Price, lowest), highest))
-		}
-	case b.Instruments[id].IsHalted, band.ReopeningTimeMS != 0 && b.Version == protocol.Rules2:
+		clearing, band.ReopeningTimeMS = crossed.FindReopening(clearing), 0
+	case b.Instruments[id].IsStopped(), band.ReopeningTimeMS != 0 && b.Version == protocol.Rules2:
 		clearing = auction.Clearing{}
 	case banded.Volume == maxVolume:
 		clearing, band.ReopeningTimeMS = banded, 0
@@ -71,27 +73,6 @@ func (b *Batch) RestrictToBand(id protocol.InstrumentID, clearing auction.Cleari
 		return auction.Clearing{}
 	}
 	return clearing
-}
-
-// clampClearing returns the price that the band gives instead of that of clearing, and what crosses there.
-func (b *Batch) clampClearing(id protocol.InstrumentID, clearing auction.Clearing, data *protocol.MarketData) auction.Clearing {
-	settings, band := b.Instruments[id].Settings, &b.Bands[id]
-	if settings.BandPPM == 0 || band.Reference == 0 || clearing.Volume == 0 || clampToBand(settings, band.Reference, clearing.Price) == clearing.Price {
-		return clearing
-	}
-	clearAround := func(center int64) auction.Clearing {
-		price := clampToBand(settings, center, clearing.Price)
-		clamped := auction.ClearAtPrice(data.Demand, data.Supply, price)
-		clamped.Price = price
-		return clamped
-	}
-	provisional := clearAround(cmp.Or(band.ProvisionalReference, band.Reference))
-	if b.Version >= protocol.Rules3 {
-		if lasting := clearAround(band.Reference); lasting.Volume > provisional.Volume {
-			return lasting
-		}
-	}
-	return provisional
 }
 
 // UpdateReference follows an auction of id, which has a band, in which lots changed hands between traders at price.
@@ -110,21 +91,16 @@ func (b *Batch) UpdateReference(id protocol.InstrumentID, price, lots int64) {
 	case isReopening:
 		addedLots = min(addedLots, -1)
 	default:
-		distance := clampToBand(settings, band.Reference, price) - band.Reference
+		distance := settings.ClampToBand(band.Reference, price) - band.Reference
 		high, low := bits.Mul64(uint64(max(distance, -distance)), uint64(min(lots, typicalLots)))
 		weightedDistance, _ := bits.Div64(high, low, uint64(typicalLots))
 		drift := band.Drift + int64(cmp.Compare(distance, 0))*int64(weightedDistance)
 		band.Reference, band.Drift, addedLots = band.Reference+drift/referenceDivisor, drift%referenceDivisor, max(addedLots, -lots)
 	}
 	band.TypicalLots = typicalLots + addedLots
-	if clampToBand(settings, band.Reference, price) == price && clampToBand(settings, band.ProvisionalReference, price) != price {
+	if settings.ClampToBand(band.Reference, price) == price && settings.ClampToBand(band.ProvisionalReference, price) != price {
 		band.ProvisionalReference = 0
 	}
-}
-
-func clampToBand(settings *protocol.MarketSettings, center, price int64) int64 {
-	width := settings.ComputeBandWidth(center)
-	return min(max(price, center-width), center+width)
 }
 
 // AppendBandRecord appends a record if the running batch has changed the band of id.

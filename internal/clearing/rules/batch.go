@@ -16,6 +16,8 @@ type Batch struct {
 	Thresholds Thresholds
 	// NextBands is indexed by instrument, and holds the bands after the running batch.
 	NextBands []protocol.BandState
+	// nextPhaseCheckMS is a time before which only a calendar's transition or step 4 changes a phase.
+	nextPhaseCheckMS int64
 	Running
 }
 
@@ -29,6 +31,10 @@ type Running struct {
 	StateBytes    int64
 	// SaltSecret gives the salt keys of the slices.
 	SaltSecret protocol.Hash
+	// CallEnds has an entry for each instrument whose call ends. Only the task of that instrument's auction writes to it.
+	CallEnds map[protocol.InstrumentID]*protocol.CallEnd
+	// RephasedInstruments lists those whose phase the start of the batch has changed.
+	RephasedInstruments []protocol.InstrumentID
 	// IsFinal is set once the input is final, after which nothing is rolled back.
 	IsFinal bool
 }
@@ -62,6 +68,7 @@ func (b *Batch) Start(input *protocol.BatchInput) {
 		b.ExpireUsedIDs(input.TimeMS)
 		b.applyStateLimit()
 	}
+	b.startPhases()
 }
 
 // SelectParameters sets the parameters, the rules version and the default limits to those of batch.

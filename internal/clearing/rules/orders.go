@@ -10,7 +10,7 @@ func (b *Batch) ValidateOrder(request *protocol.Order, i *market.Instrument) pro
 	switch settings, code := i.Settings, i.CheckOrderSize(request.Price, request.Quantity); {
 	case settings.Delisted:
 		return protocol.ResultInstrumentDelisted
-	case i.IsHalted:
+	case i.IsStopped():
 		return protocol.ResultInstrumentHalted
 	case code != protocol.ResultOK:
 		return code

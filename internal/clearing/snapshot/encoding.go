@@ -62,6 +62,9 @@ func (s *Snapshot) appendMarkets(buffer []byte) []byte {
 			buffer = codec.AppendBytes(appendUvarints(buffer, record.Batch), record.Payload)
 		}
 	}
+	if s.version > rules2SnapshotVersion {
+		buffer = s.calendars.Append(buffer)
+	}
 	return buffer
 }
 

@@ -41,6 +41,9 @@ type orderedSection struct {
 // After an error, r must be discarded.
 func (r *Rebuilder) ApplyResult(header protocol.ResultHeader, shardSlices [][]byte) error {
 	r.setLastHeader(header)
+	if r.current.Network.FindRecovery(header.Batch) == nil {
+		r.current.Calendars.Advance(header.TimeMS)
+	}
 	r.sequence = 0
 	clear(r.sponsors)
 	sections, err := sortSections(shardSlices)
@@ -122,6 +125,8 @@ func (r *Rebuilder) applyRegistryRecord(id uint32, record *protocol.Record) {
 		current.Instruments[id].Settings = &settings
 	case protocol.RecordBandChanged:
 		current.Bands[id] = record.Band
+	case protocol.RecordPhaseScheduled:
+		current.Calendars.Schedule(record.Transition)
 	case protocol.RecordStatusChanged:
 		current.SetStatus(protocol.TraderID(id), record.Status)
 	case protocol.RecordKeyAdded:

@@ -95,6 +95,9 @@ func (r *restorer) readMarkets() {
 			r.Instruments[id].IsCrossed = r.MarketData[id].Latest.IsCrossed()
 		}
 	}
+	if r.hasRules5State {
+		r.Calendars = market.ReadCalendars(decoder)
+	}
 }
 
 func (r *restorer) readMarketRecord() market.Record {

@@ -33,6 +33,7 @@ type Snapshot struct {
 	referencePrices   []int64
 	marketData        []market.Records
 	bands             []protocol.BandState
+	calendars         market.Calendars
 	owners            []protocol.TraderID
 	defaultQuotaSlots uint32
 
@@ -69,7 +70,7 @@ func Take(current *state.State) *Snapshot {
 	s := &Snapshot{
 		version: getSnapshotVersion(current.Network.RulesAt(current.LastHeader.Batch)), header: current.LastHeader, assets: current.Assets, owners: current.Owners,
 		instruments: slices.Clone(current.Instruments), referencePrices: make([]int64, len(current.Books)), marketData: slices.Clone(current.MarketData),
-		defaultQuotaSlots: current.Network.Parameters.TraderQuotaSlots, bands: slices.Clone(current.Bands),
+		defaultQuotaSlots: current.Network.Parameters.TraderQuotaSlots, bands: slices.Clone(current.Bands), calendars: slices.Clone(current.Calendars),
 		rules: current.GetLastRules(), lastClearedRules: current.LastClearedRules,
 		liveTraders: current.Traders, pages: make([]atomic.Pointer[snapshotPage], len(current.Traders)/snapshotPageTraders+1),
 	}

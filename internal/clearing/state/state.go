@@ -28,6 +28,7 @@ type State struct {
 	Books      []book.Book
 	MarketData []market.Records
 	Bands      []protocol.BandState
+	Calendars  market.Calendars
 	Traders    []portfolio.Trader
 	DueTimes   DueTimes
 	// Owners is indexed by account. It is append-only, so snapshots share it.

@@ -53,15 +53,16 @@ type Service struct {
 	Administrator protocol.TraderID
 	Network       *protocol.Network
 
-	environment     node.Environment
-	ledger          *ledgerclient.Reader
-	scheduler       *budget.Scheduler
-	getStatus       func() *kiwarav1.NetworkStatus
-	catalog         catalogCache
-	depthCursors    depthCursors
-	outcomes        *batchcache.Cache
-	scans           scanLimiter
-	outcomeListTime tokenbucket.Bucket
+	environment      node.Environment
+	ledger           *ledgerclient.Reader
+	scheduler        *budget.Scheduler
+	getStatus        func() *kiwarav1.NetworkStatus
+	catalog          catalogCache
+	depthCursors     depthCursors
+	indicativePrices indicativePrices
+	outcomes         *batchcache.Cache
+	scans            scanLimiter
+	outcomeListTime  tokenbucket.Bucket
 
 	// publishedBatch is the last batch whose revocations have been applied.
 	publishedBatch uint64

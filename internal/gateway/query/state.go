@@ -90,9 +90,3 @@ func (q *query) planOpenOrders(request *kiwarav1.GetOpenOrders) plan {
 		q.service.ledger.ReadOpenOrders(q.batch, protocol.TraderID(request.Trader), request.FirstOrderId, limit+1, replyOnRead(q, buildPage))
 	}}
 }
-
-func (q *query) readMarket(request *kiwarav1.GetMarket) {
-	q.service.ledger.ReadMarket(q.batch, protocol.InstrumentID(request.Instrument), replyOnRead(q, func(listing ledgerrpc.Listing) *kiwarav1.ServerMessage {
-		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Market{Market: records.ConvertMarket(q.batch, &listing)}}
-	}))
-}

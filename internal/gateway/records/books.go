@@ -53,5 +53,6 @@ func ConvertMarketState(listing *ledgerrpc.Listing) *kiwarav1.MarketUpdate {
 	return &kiwarav1.MarketUpdate{
 		Instrument: uint32(listing.ID), Data: ConvertMarketData(&protocol.MarketData{Price: latest.Price, Bids: latest.Bids, Asks: latest.Asks}),
 		Halted: new(listing.Halted), Band: ConvertBand(&listing.Band), Delisted: new(listing.Settings.Delisted),
+		Phase: convertPhase(&listing.Settings.MarketPhase),
 	}
 }

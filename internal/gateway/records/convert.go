@@ -72,6 +72,8 @@ func convertRecord(record *protocol.Record) *kiwarav1.Record {
 		message.Record = &kiwarav1.Record_StatusChanged{StatusChanged: ConvertStatus(&record.Status)}
 	case protocol.RecordOrderIDUsed:
 		message.Record = &kiwarav1.Record_OrderIdUsed{OrderIdUsed: &kiwarav1.UsedOrderId{ClientOrderId: record.UsedID.ClientOrderID, FirstBatch: record.UsedID.FirstBatch}}
+	case protocol.RecordPhaseScheduled:
+		message.Record = &kiwarav1.Record_PhaseScheduled{PhaseScheduled: convertTransition(&record.Transition)}
 	case protocol.RecordSessionOpened:
 		session := &record.Session
 		message.Record = &kiwarav1.Record_SessionOpened{SessionOpened: &kiwarav1.Session{Id: session.ID, Generation: session.Generation, RequestCount: session.RequestCount}}
@@ -184,6 +186,10 @@ func convertListing(listing *ledgerrpc.Listing) *kiwarav1.Instrument {
 		LotUnits: listing.LotUnits, TickUnits: listing.TickUnits, FeeRatePpm: listing.FeeRatePPM, Halted: listing.Halted,
 		PriceStep: max(1, settings.PriceStep), MaxOrderValue: settings.MaxOrderValue, BandPpm: uint32(settings.BandPPM),
 		PauseMs: uint32(cmp.Or(settings.PauseMS, protocol.DefaultPauseMS)), Delisted: settings.Delisted,
+		Calendar: uint32(settings.Calendar), ClosePrice: settings.ClosePrice, CloseBatch: settings.CloseBatch,
+	}
+	if settings.MarketPhase != (protocol.MarketPhase{}) {
+		message.Phase = convertPhase(&settings.MarketPhase)
 	}
 	for _, change := range settings.FeeChanges {
 		message.FeeRatePpm, message.FeeFirstBatch = change.RatePPM, change.FirstBatch

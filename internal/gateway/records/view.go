@@ -149,7 +149,9 @@ func (m *market) encodeUpdate(instrument protocol.InstrumentID) ([]byte, error) 
 			case protocol.RecordBandChanged:
 				update.Band = ConvertBand(&record.Band)
 			case protocol.RecordSettingsChanged:
-				update.SettingsChanged, update.Delisted = true, new(record.Settings.Delisted)
+				update.SettingsChanged, update.Delisted, update.Phase = true, new(record.Settings.Delisted), convertPhase(&record.Settings.MarketPhase)
+			case protocol.RecordCallEnded:
+				update.CallEnded = convertCallEnd(&record.CallEnd)
 			default:
 			}
 		})

@@ -26,7 +26,7 @@ func findGroup(kind protocol.RecordKind) recordGroup {
 		return groupOutcomes
 	case protocol.RecordMovement:
 		return groupMovements
-	case protocol.RecordKeyAdded, protocol.RecordKeyRevoked, protocol.RecordLimitChanged, protocol.RecordStatusChanged:
+	case protocol.RecordKeyAdded, protocol.RecordKeyRevoked, protocol.RecordLimitChanged, protocol.RecordStatusChanged, protocol.RecordPhaseScheduled:
 		return groupRegistryChanges
 	case protocol.RecordPosting:
 		return groupPostings

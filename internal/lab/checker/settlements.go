@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -103,7 +104,11 @@ func (c *Checker) checkMarketData(batch *observedBatch, previousControls map[uin
 func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section, controls, expectedControls controlRecords) {
 	expected := c.model.MarketData(protocol.InstrumentID(section.ID))
 	var reader protocol.RecordReader
+	var callEnd *protocol.CallEnd
 	for reader.Reset(section); reader.Next(); {
+		if reader.Kind == protocol.RecordCallEnded {
+			callEnd = new(reader.CallEnd)
+		}
 		if index := slices.Index(controlRecordKinds[:], reader.Kind); index >= 0 {
 			controls[index] = reader.Append(nil)
 		}
@@ -114,6 +119,9 @@ func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section
 			c.addViolation(PromiseClearingRule, batch, "instrument %d has %v, expected %+v", section.ID, &reader.Record, expected)
 		}
 		expected = nil
+	}
+	if expectedEnd := c.model.GetCallEnd(protocol.InstrumentID(section.ID)); !reflect.DeepEqual(callEnd, expectedEnd) {
+		c.addViolation(PromiseClearingRule, batch, "instrument %d has the call_ended %+v, expected %+v", section.ID, callEnd, expectedEnd)
 	}
 	for index, kind := range controlRecordKinds {
 		if !slices.Equal(controls[index], expectedControls[index]) {

@@ -78,7 +78,7 @@ func (s OperationSource) DrawControl() protocol.Operation {
 	case 5, 6:
 		return protocol.Operation{Kind: protocol.OperationSetMarket, Instrument: protocol.InstrumentID(random.IntN(2)), Setting: protocol.SettingBandPPM, Amount: 20_000}
 	}
-	setting := protocol.SettingKind(1 + random.IntN(int(protocol.LastSettingKind)))
+	setting := protocol.SettingKind(1 + random.IntN(int(protocol.SettingDelisted)))
 	values := [...][2]int64{{}, {0, 100_000}, {0, 3}, {400, 2000}, {0, 50_000}, {1, 1000}, {90, 20}, {0, 1}}[setting]
 	operation := protocol.Operation{
 		Kind: protocol.OperationSetMarket, Instrument: protocol.InstrumentID(s.drawID(2)), Setting: setting, Amount: s.drawValue(values[0], values[1]),

@@ -13,6 +13,9 @@ const generationBatches = 8
 // batch and timeMS approximate those of the batch that applies them.
 func (s OperationSource) DrawRules5Operations(trader protocol.TraderID, batch uint64, timeMS int64) []protocol.Operation {
 	random := s.Random
+	if trader == 0 && random.IntN(2) == 0 {
+		return s.drawPhaseOperations(timeMS)
+	}
 	generation := batch / generationBatches * generationBatches
 	switch share := random.IntN(22); {
 	case share == 0:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -32,7 +33,7 @@ type updateMarketCommand struct {
 	MaxOrderValue string `placeholder:"AMOUNT" help:"The largest notional of an order, in the quote asset, or 0 for no limit."`
 	BandPPM       string `placeholder:"N" help:"The price band in millionths of its reference, or 0 for none."`
 	Pause         string `placeholder:"DURATION" help:"The length of the pause after a move beyond the band."`
-	BandReference string `placeholder:"PRICE" help:"Move the band's center."`
+	openingSettings
 	submitFlags
 }
 
@@ -63,18 +64,51 @@ func (c *updateMarketCommand) buildOperations(catalog *client.Catalog) (operatio
 	if err != nil {
 		return nil, err
 	}
-	for _, flag := range []struct {
-		name, text string
-		kind       client.SettingKind
-		parse      func(string) (int64, error)
-	}{
+	operations, err = buildSettings(instrument.ID, append([]settingFlag{
 		{"fee-ppm", c.FeePPM, client.SettingFeeRatePPM, parseInteger},
 		{"tick-size", c.TickSize, client.SettingPriceStep, instrument.ParsePrice},
 		{"max-order-value", c.MaxOrderValue, client.SettingMaxOrderValue, catalog.Assets[instrument.Quote].ParseAmount},
 		{"band-ppm", c.BandPPM, client.SettingBandPPM, parseInteger},
 		{"pause", c.Pause, client.SettingPauseMS, parseMilliseconds},
-		{"band-reference", c.BandReference, client.SettingBandReference, instrument.ParsePrice},
-	} {
+	}, c.listFlags(instrument)...))
+	if err == nil && len(operations) == 0 {
+		err = errors.New("expected at least one of --fee-ppm, --tick-size, --max-order-value, --band-ppm, --pause, --band-reference, --calendar and --call-for")
+	}
+	return operations, err
+}
+
+// openingSettings serve both a new and an existing market.
+type openingSettings struct {
+	BandReference string `placeholder:"PRICE" help:"The center of the price band."`
+	Calendar      string `placeholder:"N" help:"The calendar whose phases the market follows, from 1 to 255, or 0 for none."`
+	CallFor       string `placeholder:"DURATION" help:"Collect orders from now on, and trade them in one auction after this long. 0 ends such a call."`
+}
+
+func (s *openingSettings) listFlags(instrument *client.Instrument) []settingFlag {
+	return []settingFlag{
+		{"band-reference", s.BandReference, client.SettingBandReference, instrument.ParsePrice},
+		{"calendar", s.Calendar, client.SettingCalendar, parseInteger},
+		{"call-for", s.CallFor, client.SettingCallUntilMS, parseCallEnd},
+	}
+}
+
+func parseCallEnd(text string) (int64, error) {
+	durationMS, err := parseMilliseconds(text)
+	if err == nil && durationMS < 0 {
+		err = fmt.Errorf("got %q, expected a duration that is not negative", text)
+	}
+	return time.Now().UnixMilli() + durationMS, err
+}
+
+// settingFlag is absent if text is empty.
+type settingFlag struct {
+	name, text string
+	kind       client.SettingKind
+	parse      func(string) (int64, error)
+}
+
+func buildSettings(instrument client.InstrumentID, flags []settingFlag) (operations []client.Operation, err error) {
+	for _, flag := range flags {
 		var value int64
 		if flag.text == "" {
 			continue
@@ -84,10 +118,7 @@ func (c *updateMarketCommand) buildOperations(catalog *client.Catalog) (operatio
 		if err := errors.Join(err, flag.kind.CheckValue(value)); err != nil {
 			return nil, fmt.Errorf("--%s: %w", flag.name, err)
 		}
-		operations = append(operations, client.NewSetMarket(instrument.ID, flag.kind, value))
-	}
-	if len(operations) == 0 {
-		return nil, errors.New("expected at least one of --fee-ppm, --tick-size, --max-order-value, --band-ppm, --pause and --band-reference")
+		operations = append(operations, client.NewSetMarket(instrument, flag.kind, value))
 	}
 	return operations, nil
 }

@@ -22,7 +22,8 @@ type MarketCommand struct {
 	Create    createMarketCommand `cmd:"" help:"Administrator: list a new instrument, with a price band of 10%."`
 	Halt      marketStateCommand  `cmd:"" help:"Administrator: stop accepting orders in a market."`
 	Resume    marketStateCommand  `cmd:"" help:"Administrator: end a halt."`
-	Update    updateMarketCommand `cmd:"" help:"Administrator: change a market's fee, tick size, limits or price band."`
+	Update    updateMarketCommand `cmd:"" help:"Administrator: change a market's fee, tick size, limits, price band or phase."`
+	Schedule  scheduleCommand     `cmd:"" help:"Administrator: schedule the phases of a calendar."`
 	Delist    marketStateCommand  `cmd:"" help:"Administrator: close a market and release its orders."`
 	Relist    marketStateCommand  `cmd:"" help:"Administrator: reopen a delisted market."`
 	HaltAll   haltAllCommand      `cmd:"" help:"Administrator: halt every market in one batch."`
@@ -79,22 +80,51 @@ type createMarketCommand struct {
 	LotSize   string `required:"" placeholder:"AMOUNT" help:"The amount of the base asset in one lot."`
 	TickValue string `required:"" placeholder:"AMOUNT" help:"The amount of the quote asset that one lot costs at one tick: the tick size times the lot size."`
 	FeePPM    uint32 `placeholder:"N" help:"Each side's fee in millionths of the notional. Default: 0."`
+	openingSettings
 	submitFlags
 }
 
 func (c *createMarketCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(ctx context.Context, s *trading.Service) (client.Operation, error) {
-		base, lotUnits, err := s.ParseAmount(ctx, c.Base, c.LotSize)
+	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		operations, err := c.buildOperations(ctx, s)
 		if err != nil {
-			return client.Operation{}, fmt.Errorf("--base or --lot-size: %w", err)
+			return err
 		}
-		quote, tickUnits, err := s.ParseAmount(ctx, c.Quote, c.TickValue)
+		result, err := c.executeOperations(ctx, s, operations...)
 		if err != nil {
-			return client.Operation{}, fmt.Errorf("--quote or --tick-value: %w", err)
+			return err
 		}
-		definition := client.InstrumentDefinition{Symbol: c.Symbol, Base: base, Quote: quote, LotUnits: lotUnits, TickUnits: tickUnits, FeeRatePPM: c.FeePPM}
-		return client.NewListInstrument(definition), (*protocol.Instrument)(&definition).Validate(int(max(base, quote)) + 1)
+		if c.CallFor == "" && c.BandReference == "" {
+			reportProgress("without --call-for or --band-reference, the market's first orders decide its price band")
+		}
+		return printObject(&c.outputFlags, trading.DescribeOperation(operations[0].Kind, result))
 	})
+}
+
+// buildOperations returns the listing and its settings, which apply before the market accepts any order.
+func (c *createMarketCommand) buildOperations(ctx context.Context, s *session) ([]client.Operation, error) {
+	base, lotUnits, err := s.ParseAmount(ctx, c.Base, c.LotSize)
+	if err != nil {
+		return nil, fmt.Errorf("--base or --lot-size: %w", err)
+	}
+	quote, tickUnits, err := s.ParseAmount(ctx, c.Quote, c.TickValue)
+	if err != nil {
+		return nil, fmt.Errorf("--quote or --tick-value: %w", err)
+	}
+	catalog, err := s.LoadCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	definition := client.InstrumentDefinition{Symbol: c.Symbol, Base: base, Quote: quote, LotUnits: lotUnits, TickUnits: tickUnits, FeeRatePPM: c.FeePPM}
+	instrument, err := catalog.NewInstrument(client.NewestInstrument, definition)
+	if err != nil {
+		return nil, err
+	}
+	settings, err := buildSettings(instrument.ID, c.listFlags(instrument))
+	if rules := s.Client.Network().RulesAt(catalog.Batch + 1); err == nil && len(settings) > 0 && rules < protocol.Rules5 {
+		err = fmt.Errorf("--band-reference, --calendar and --call-for need rules version %d here, but the network has version %d", protocol.Rules5, rules)
+	}
+	return append([]client.Operation{client.NewListInstrument(definition)}, settings...), err
 }
 
 type marketStateCommand struct {

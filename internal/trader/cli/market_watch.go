@@ -29,6 +29,9 @@ func (r *watchRow) applyEvent(instrument *client.Instrument, event trading.Marke
 	}
 	if event.Status != nil {
 		r.State, r.Reopens = event.Status.GetState(), event.Status.Reopens
+		if r.State == client.PhaseCall.String() || r.State == client.PhaseClosed.String() {
+			r.Reopens = event.Status.PhaseEnds
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ type placeCommand struct {
 	ID        *uint64           `placeholder:"ID" help:"The client order ID. Default: a random ID."`
 	OneBatch  bool              `xor:"expiry" help:"Take part in one auction only. Default: good till cancelled."`
 	ExpiresIn *time.Duration    `xor:"expiry" placeholder:"DURATION" help:"Expire after this long, such as 90s."`
+	CallOnly  bool              `xor:"expiry" help:"Take part in the auction that ends the market's current call, and expire 2s later."`
 	openingFlags
 }
 
@@ -54,7 +55,7 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	}
 	request := &trading.PlaceRequest{
 		Side: side, Symbol: c.Symbol, Quantity: c.Quantity, Price: c.Price, Account: c.Account, ID: c.ID, OneBatch: c.OneBatch, ExpiresIn: c.ExpiresIn,
-		Market: c.Market, CollarPPM: c.CollarPPM, PostOnly: c.PostOnly,
+		Market: c.Market, CollarPPM: c.CollarPPM, PostOnly: c.PostOnly, CallOnly: c.CallOnly,
 	}
 	if c.Notional {
 		request.Quantity, request.Notional = "", c.Quantity

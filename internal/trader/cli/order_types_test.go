@@ -15,6 +15,9 @@ func TestVenueFeatures(t *testing.T) {
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
 	root.startCluster(t, genesis)
 	t.Run("order types", func(t *testing.T) { checkOrderTypes(root.switchTrader(t, 1), root.switchTrader(t, 2)) })
+	t.Run("phases", func(t *testing.T) {
+		checkPhases(root.switchTrader(t, 0), root.switchTrader(t, 3), root.switchTrader(t, 4))
+	})
 }
 
 func checkOrderTypes(maker, taker *shell) {
@@ -41,4 +44,27 @@ func checkOrderTypes(maker, taker *shell) {
 	} {
 		taker.expectFailure(line, message)
 	}
+}
+
+func checkPhases(administrator, buyer, seller *shell) {
+	const terms = " --base AAA --quote USD --lot-size 1 --tick-value 0.01"
+	administrator.expectOutput("market create PRICED --band-reference 100"+terms, `list_instrument ok`)
+	seller.expectFailure("order sell PRICED 1 0.01", "price_outside_band")
+	buyer.expectFailure("order buy PRICED 1 100 --call-only", "the phase of PRICED is continuous")
+
+	administrator.expectOutput("market create NEW --call-for 1h --calendar 7"+terms, `list_instrument ok`)
+	seller.expectOutput("order sell NEW 1 0.01", ` open `)
+	seller.expectOutput("order sell NEW 99 100", ` open `)
+	buyer.expectOutput("order buy NEW 60 101 --call-only", ` open `)
+	buyer.expectOutput("order buy NEW 10 --market --id 3", `limit 101.00 .* open `)
+	buyer.expectOutput("market show NEW --json", `"calendar":7,.*"indicative_imbalance":"-30","indicative_price":"100.00","indicative_volume":"70".*"state":"call"`)
+	buyer.expectOutput("market list", `NEW .* call$`)
+
+	administrator.expectOutput("market schedule 7 +2s=closed +2h=call --json", `"phase":"closed","result":"ok".*"phase":"call","result":"ok"`)
+	administrator.expectOutput("market update NEW --call-for 3s", `call_until_ms ok`)
+	buyer.waitForOutput("market show NEW", "closed")
+	buyer.expectOutput("market show NEW --json", `"band_reference":"100.00".*"next_phase":"call","official_close":"100.00"`)
+	buyer.expectOutput("order status 3", "filled")
+	buyer.expectFailure("order buy NEW 1 100", "instrument_halted")
+	administrator.expectFailure("market update NEW --call-for=-1s", "--call-for")
 }

@@ -39,6 +39,8 @@ func validateOperation(operation *protocol.Operation, rules protocol.RulesVersio
 		return errors.New("NewInstrument is nil")
 	case kind == protocol.OperationAmendOrder && operation.Revision == nil:
 		return errors.New("an amend_order has no Revision")
+	case kind == protocol.OperationSchedulePhase && operation.Transition == nil:
+		return errors.New("a schedule_phase has no Transition")
 	case kind == protocol.OperationSessionRequest:
 		return nil // Its encoding is valid only together with its operations.
 	}

@@ -57,7 +57,7 @@ func TestBridge(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: executable, LedgerCount: 3})
 	sdk, err := client.Dial(t.Context(), client.Config{Network: started.Network(), Traders: []client.Trader{
-		{ID: 3, Key: protocoltest.DeriveKey("trader", 3)}, {ID: counterparty, Key: protocoltest.DeriveKey("trader", counterparty)},
+		{ID: 0, Key: protocoltest.DeriveKey("trader", 0)}, {ID: 3, Key: protocoltest.DeriveKey("trader", 3)}, {ID: counterparty, Key: protocoltest.DeriveKey("trader", counterparty)},
 	}})
 	require.NoError(t, err)
 	t.Cleanup(sdk.Close)

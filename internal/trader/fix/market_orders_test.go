@@ -2,6 +2,7 @@ package fix_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +29,23 @@ func checkOrderTypes(t *testing.T, bridge *fixtest.Bridge, sdk *client.Client) {
 	for _, fields := range []string{"11=H 40=1 38=10 44=10", "11=I 40=1 38=10 59=1", "11=J 40=1 38=10 152=500", "11=K 40=1 152=1", "11=L 40=2 38=10 44=1 18=G"} {
 		expectReplies(t, initiator, "35=D"+buy+fields, "150=8")
 	}
+	checkCallOrders(t, initiator, sdk)
+}
+
+func checkCallOrders(t *testing.T, initiator *fixtest.Initiator, sdk *client.Client) {
+	const buy = " 55=BBB-USD 54=1 38=10 "
+	setCallEnd := func(endMS int64) {
+		_, err := sdk.Execute(t.Context(), 0, client.NewSetMarket(1, client.SettingCallUntilMS, endMS))
+		require.NoError(t, err)
+	}
+	expectReplies(t, initiator, "35=D 11=M"+buy+"40=2 44=10 59=2", "11=M 150=8")
+	setCallEnd(time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
+	// The answer to this order shows that the bridge has seen the call's batch.
+	expectReplies(t, initiator, "35=F 11=N 41=B", "11=N 150=4")
+	expectReplies(t, initiator, "35=D 11=O"+buy+"40=2 44=10 59=7", "11=O 150=8")
+	expectReplies(t, initiator, "35=D 11=P"+buy+"40=2 44=10 59=2", "11=P 150=0 59=6 126=22000101-00:00:02.000")
+	expectReplies(t, initiator, "35=D 11=Q"+buy+"40=1", "11=Q 150=0 40=1 59=6")
+	expectReplies(t, initiator, "35=D 11=R"+buy+"40=1 59=3", "11=R 150=0 59=3", "11=R 150=4")
+	expectReplies(t, initiator, "35=q 11=S 530=7", "35=r 533=2", "150=4", "150=4")
+	setCallEnd(0)
 }

@@ -94,12 +94,14 @@ func (t *translator) parseOrder(defaultAccount client.AccountID) (parsed client.
 	if scope.account == nil {
 		scope.account = &defaultAccount
 	}
-	if needsMarket(t.message) {
+	if needsPricing(t.message) {
 		parsed, err = t.priceOrder(scope)
 	} else {
 		parsed, err = scope.instrument.ParseOrder(*scope.account, *scope.side, t.getField(tag.OrderQty), t.getField(tag.Price))
 	}
-	if err == nil && !isMarketOrder(t.message) {
+	if err == nil && isCallOrder(t.message) {
+		parsed, err = t.expireAfterCall(parsed)
+	} else if err == nil && !isMarketOrder(t.message) {
 		parsed.TimeInForce, parsed.ExpiryMS, err = t.parseTimeInForce()
 	}
 	parsed.PostOnly = t.getField(tag.ExecInst) != ""
@@ -137,7 +139,7 @@ func (t *translator) parseTimeInForce() (timeInForce client.TimeInForce, expiryM
 		}
 		return client.GoodTillTime, expiry.UnixMilli(), nil
 	default:
-		return 0, 0, fmt.Errorf("TimeInForce (59) is %.32q, expected 0, 1, 3 or 6", value)
+		return 0, 0, fmt.Errorf("TimeInForce (59) is %.32q, expected 0, 1, 2, 3, 6 or 7", value)
 	}
 }
 

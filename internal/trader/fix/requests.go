@@ -40,7 +40,7 @@ type translator struct {
 	nextID uint64
 	// cutTimeMS is the time of the latest certified cut. Only a MassQuote needs it.
 	cutTimeMS int64
-	// market is set for a NewOrderSingle for which needsMarket holds.
+	// market is set for a message for which needsMarket holds.
 	market marketReply
 
 	entry entry
@@ -174,7 +174,8 @@ func (t *translator) addOrder(target *order) error {
 		return errStarting
 	}
 	o := t.newOrder(t.getField(tag.ClOrdID), parsed)
-	o.IsDayOrder, o.IsMarket = parsed.TimeInForce == client.GoodTillTime && t.getField(tag.ExpireTime) == "", isMarketOrder(t.message)
+	o.IsMarket = isMarketOrder(t.message)
+	o.IsDayOrder = parsed.TimeInForce == client.GoodTillTime && t.getField(tag.ExpireTime) == "" && !o.IsMarket && !isCallOrder(t.message)
 	if target == nil {
 		t.addRequest(o.ClOrdID, &request{Order: o})
 		return nil

@@ -68,7 +68,7 @@ func (c *call) applyIdempotencyKey(id **uint64) (hasKey bool, err error) {
 type uniqueOrderRequest struct {
 	*trading.PlaceRequest
 	// pricingErr is set if the market now gives no order. An earlier copy may have opened one nevertheless, so the request
-	// is sent without its price or quantity: that can only repeat the earlier order or be rejected.
+	// is sent without a quantity: that can only repeat the earlier order or be rejected.
 	pricingErr error
 }
 

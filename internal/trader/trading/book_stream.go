@@ -34,7 +34,7 @@ func (s *Service) WatchBook(ctx context.Context, instrument *client.Instrument, 
 			return err
 		}
 		book := event.Books[0]
-		status.applyUpdate(event.Batch, book.Update)
+		status.applyUpdate(instrument, event.Batch, book.Update)
 		if !visit(BookChange{
 			IsSnapshot: event.IsSnapshot, Price: formatUnlessZero(book.LastPrice, instrument.FormatPrice), Volume: instrument.FormatQuantity(book.Update.Data.GetVolume()),
 			Bids: format(book.ChangedBids), Asks: format(book.ChangedAsks), MarketStatus: status,

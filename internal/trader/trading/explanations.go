@@ -24,6 +24,7 @@ var explanations = map[client.ResultCode]string{
 	client.ResultReplaceMismatch:    "the order no longer has the expected open quantity",
 	client.ResultLastKey:            "add another full key first",
 	client.ResultMovementIDConflict: "a different transfer, issuance or redemption used that ID in the last 24 hours",
+	client.ResultInstrumentHalted:   "the market is halted, or closed by its calendar",
 	client.ResultWouldCross:         "a post-only order must not reach the best published opposite price; choose a less aggressive one",
 	client.ResultPriceOutsideBand:   "the price is too far from the market's reference price and best quote; check it",
 }

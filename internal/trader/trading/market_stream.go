@@ -51,11 +51,36 @@ type MarketStatus struct {
 	Delisted *bool  `json:"delisted"`
 	// Reopens is the end of the pause. It is set exactly if Paused is true.
 	Reopens *string `json:"reopens"`
+	Phase   *string `json:"phase"`
+	PhaseSchedule
+	// CallEnded is set only in the batch of that auction.
+	CallEnded *CallEnd `json:"call_ended,omitempty"`
+}
+
+// PhaseSchedule is set if the end of a market's phase is scheduled.
+type PhaseSchedule struct {
+	PhaseEnds *string `json:"phase_ends,omitempty"`
+	NextPhase *string `json:"next_phase,omitempty"`
+}
+
+// CallEnd is the auction that ended a call.
+type CallEnd struct {
+	Price         *string `json:"price"`
+	Volume        string  `json:"volume"`
+	OfficialClose bool    `json:"official_close"`
+}
+
+func (s *MarketStatus) setPhase(phase *kiwarav1.MarketPhase) {
+	s.Phase, s.PhaseSchedule = new(client.Phase(phase.GetPhase()).String()), PhaseSchedule{}
+	if phase.GetEndMs() != 0 {
+		s.PhaseSchedule = PhaseSchedule{new(batchrange.FormatTime(phase.EndMs)), new(client.Phase(phase.Next).String())}
+	}
 }
 
 func newMarketStatus(instrument *client.Instrument, market *kiwarav1.Market) MarketStatus {
 	status := MarketStatus{Batch: market.Batch, Halted: new(instrument.Halted), Delisted: new(instrument.Delisted)}
 	status.setPause(market.Band)
+	status.setPhase(market.Listing.GetPhase())
 	return status
 }
 
@@ -71,6 +96,8 @@ func (s *MarketStatus) GetState() string {
 		return "delisted"
 	case *s.Halted:
 		return "halted"
+	case *s.Phase != client.PhaseContinuous.String():
+		return *s.Phase
 	case *s.Paused:
 		return "paused"
 	default:
@@ -79,13 +106,21 @@ func (s *MarketStatus) GetState() string {
 }
 
 // applyUpdate reports whether update has changed a condition of s, or set a nil one.
-func (s *MarketStatus) applyUpdate(batch uint64, update *kiwarav1.MarketUpdate) (hasChanged bool) {
+func (s *MarketStatus) applyUpdate(instrument *client.Instrument, batch uint64, update *kiwarav1.MarketUpdate) (hasChanged bool) {
 	previous := *s
 	s.Batch, s.Halted, s.Delisted = batch, cmp.Or(update.Halted, s.Halted), cmp.Or(update.Delisted, s.Delisted)
 	if update.Band != nil {
 		s.setPause(update.Band)
 	}
-	return !isEqual(s.Halted, previous.Halted) || !isEqual(s.Delisted, previous.Delisted) || !isEqual(s.Paused, previous.Paused) || !isEqual(s.Reopens, previous.Reopens)
+	if update.Phase != nil {
+		s.setPhase(update.Phase)
+	}
+	s.CallEnded = nil
+	if end := update.CallEnded; end != nil {
+		s.CallEnded = &CallEnd{formatUnlessZero(end.Price, instrument.FormatPrice), instrument.FormatQuantity(end.Volume), end.OfficialClose}
+	}
+	hasNewPhase := s.CallEnded != nil || !isEqual(s.Phase, previous.Phase) || !isEqual(s.PhaseEnds, previous.PhaseEnds) || !isEqual(s.NextPhase, previous.NextPhase)
+	return hasNewPhase || !isEqual(s.Halted, previous.Halted) || !isEqual(s.Delisted, previous.Delisted) || !isEqual(s.Paused, previous.Paused) || !isEqual(s.Reopens, previous.Reopens)
 }
 
 func isEqual[T comparable](left, right *T) bool {
@@ -127,7 +162,7 @@ func (s *Service) WatchMarket(ctx context.Context, instrument *client.Instrument
 		if update.Data != nil {
 			event.Book = new(newBookUpdate(instrument, batch.Batch, update.Data))
 		}
-		if status.applyUpdate(batch.Batch, update) {
+		if status.applyUpdate(instrument, batch.Batch, update) {
 			event.Status = new(status)
 		}
 		if (event.Book != nil || event.Status != nil) && !visit(event) {

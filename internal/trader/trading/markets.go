@@ -47,6 +47,7 @@ type Market struct {
 	FeePPM   uint32              `json:"fee_ppm"`
 	Halted   bool                `json:"halted"`
 	Delisted bool                `json:"delisted"`
+	Phase    string              `json:"phase"`
 	Batch    uint64              `json:"batch" table:"-"`
 }
 
@@ -61,13 +62,13 @@ func (s *Service) ListMarkets(ctx context.Context) (list List[Market], err error
 		list.Rows = append(list.Rows, Market{
 			Symbol: instrument.Symbol, ID: instrument.ID, Base: catalog.Assets[instrument.Base].Symbol, Quote: catalog.Assets[instrument.Quote].Symbol,
 			LotSize: instrument.FormatQuantity(1), TickSize: instrument.FormatPrice(instrument.PriceStep), FeePPM: instrument.FeeRatePPM,
-			Halted: instrument.Halted, Delisted: instrument.Delisted, Batch: catalog.Batch,
+			Halted: instrument.Halted, Delisted: instrument.Delisted, Phase: instrument.Phase.String(), Batch: catalog.Batch,
 		})
 	}
 	return list, nil
 }
 
-// MarketSettings is a market's state, fee, limits and price band.
+// MarketSettings is a market's state, fee, limits, price band and phase.
 type MarketSettings struct {
 	State         string  `json:"state"`
 	FeePPM        uint32  `json:"fee_ppm"`
@@ -78,7 +79,15 @@ type MarketSettings struct {
 	BandReference *string `json:"band_reference"`
 	Pause         string  `json:"pause"`
 	Reopens       *string `json:"reopens"`
-	Batch         uint64  `json:"batch" table:"-"`
+	Calendar      *uint32 `json:"calendar,omitempty"`
+	PhaseSchedule
+	// The indicative values are those of the auction that would end a call now.
+	IndicativePrice     *string `json:"indicative_price,omitempty"`
+	IndicativeVolume    *string `json:"indicative_volume,omitempty"`
+	IndicativeImbalance *string `json:"indicative_imbalance,omitempty"`
+	OfficialClose       *string `json:"official_close,omitempty"`
+	CloseBatch          *uint64 `json:"close_batch,omitempty"`
+	Batch               uint64  `json:"batch" table:"-"`
 }
 
 // readAtOneBatch sends both queries together, so that they rarely need a repetition, however long the round trip is.
@@ -110,12 +119,27 @@ func (s *Service) GetMarketSettings(ctx context.Context, symbol string) (MarketS
 		return MarketSettings{}, err
 	}
 	status := newMarketStatus(instrument, market)
-	return MarketSettings{
+	settings := MarketSettings{
 		State: status.GetState(), FeePPM: instrument.FeeRatePPM, FeeFromBatch: instrument.FeeFirstBatch, TickSize: instrument.FormatPrice(instrument.PriceStep),
 		MaxOrderValue: formatUnlessZero(instrument.MaxOrderValue, catalog.Assets[instrument.Quote].FormatAmount),
 		BandPPM:       instrument.BandPPM, BandReference: formatUnlessZero(market.Band.GetReference(), instrument.FormatPrice),
-		Pause: instrument.Pause.String(), Reopens: status.Reopens, Batch: market.Batch,
-	}, nil
+		Pause: instrument.Pause.String(), Reopens: status.Reopens, PhaseSchedule: status.PhaseSchedule, Batch: market.Batch,
+	}
+	settings.describeCalls(instrument, market)
+	return settings, nil
+}
+
+func (s *MarketSettings) describeCalls(instrument *client.Instrument, market *kiwarav1.Market) {
+	if listing := market.Listing; listing.GetCalendar() != 0 {
+		s.Calendar = &listing.Calendar
+	}
+	if listing := market.Listing; listing.GetCloseBatch() != 0 {
+		s.OfficialClose, s.CloseBatch = new(instrument.FormatPrice(listing.ClosePrice)), &listing.CloseBatch
+	}
+	if indicative := market.Indicative; indicative != nil {
+		s.IndicativePrice = new(instrument.FormatPrice(indicative.Price))
+		s.IndicativeVolume, s.IndicativeImbalance = new(instrument.FormatQuantity(indicative.Volume)), new(instrument.FormatQuantity(indicative.Imbalance))
+	}
 }
 
 // Level is the open quantity at one price.

@@ -25,6 +25,8 @@ type PlaceRequest struct {
 	ID        *uint64           `json:"id,string,omitempty"`
 	OneBatch  bool              `json:"one_batch,omitempty"`
 	ExpiresIn *time.Duration    `json:"expires_in,omitempty"`
+	// CallOnly needs a market in a call, and expires the order after that.
+	CallOnly bool `json:"call_only,omitempty"`
 
 	// market is set by ReadMarket.
 	market *kiwarav1.Market
@@ -35,8 +37,8 @@ type PricingError struct{ error }
 
 func (e PricingError) Unwrap() error { return e.error }
 
-// NeedsMarket reports whether the order's price or quantity depends on the state of its market.
-func (r *PlaceRequest) NeedsMarket() bool { return r.Market || r.Notional != "" }
+// NeedsMarket reports whether the order's price, quantity or expiry depends on the state of its market.
+func (r *PlaceRequest) NeedsMarket() bool { return r.Market || r.Notional != "" || r.CallOnly }
 
 // ReadMarket makes the query that BuildOperation needs if NeedsMarket holds.
 func (r *PlaceRequest) ReadMarket(ctx context.Context, s *Service) error {
@@ -56,6 +58,8 @@ func (r *PlaceRequest) validate() error {
 		return newFieldError("expires_in", "is %s, expected a positive duration", r.ExpiresIn)
 	case r.ExpiresIn != nil && (r.OneBatch || r.Market):
 		return newFieldError("expires_in", "cannot be used for an order of one batch")
+	case r.CallOnly && (r.OneBatch || r.ExpiresIn != nil):
+		return newFieldError("call_only", "cannot be used with another expiry")
 	case r.Quantity == "" && r.Notional == "":
 		return newFieldError("quantity", "is required, unless a buy has a notional")
 	case r.Notional != "" && (r.Quantity != "" || r.Side != client.Buy):
@@ -73,7 +77,7 @@ func (r *PlaceRequest) validate() error {
 	return err
 }
 
-// BuildOperation implements Request. With a PricingError, the operation lacks only its price or its quantity.
+// BuildOperation implements Request. With a PricingError, the operation has no quantity.
 func (r *PlaceRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
 	err := r.validate()
 	if err == nil && r.NeedsMarket() && r.market == nil {
@@ -132,15 +136,19 @@ func (r *PlaceRequest) priceOrder(ctx context.Context, s *Service, order client.
 	if err != nil {
 		return order, err
 	}
-	var priced client.Order
+	priced := order
 	if r.Market {
 		priced, err = client.PriceMarketOrder(r.market, client.MarketOrder{
 			Account: order.Account, Instrument: order.Instrument, Side: order.Side, Quantity: order.Quantity, Notional: notional, CollarPPM: r.CollarPPM,
 		})
-	} else {
+	} else if notional != 0 {
 		priced, err = client.SizeNotionalBuy(r.market, order, notional)
 	}
+	if err == nil && r.CallOnly {
+		priced, err = client.ExpireAfterCall(r.market, priced)
+	}
 	if err != nil {
+		order.Quantity = 0
 		return order, PricingError{err}
 	}
 	return priced, nil
@@ -161,17 +169,22 @@ func (r *PlaceRequest) MatchesOpening(ctx context.Context, s *Service, order, fi
 	if r.Market && first.TimeInForce != client.GoodTillCancelled {
 		order.Price, order.TimeInForce = first.Price, first.TimeInForce
 	}
-	if r.Notional != "" && r.canBuyQuantity(ctx, s, &first) {
-		order.Quantity = first.Quantity
+	if r.CallOnly {
+		order.TimeInForce = client.GoodTillTime
 	}
-	return order == first
+	order.Quantity = first.Quantity
+	return order == first && r.matchesQuantity(ctx, s, &first)
 }
 
-// canBuyQuantity reports whether some fee rate makes r.Notional buy the quantity of first at its limit.
-func (r *PlaceRequest) canBuyQuantity(ctx context.Context, s *Service, first *client.Order) bool {
+// matchesQuantity accepts a notional if some fee rate makes it buy the quantity of first at its limit.
+func (r *PlaceRequest) matchesQuantity(ctx context.Context, s *Service, first *client.Order) bool {
 	instrument, err := s.getListing(ctx, first.Instrument)
 	if err != nil || first.Price < 1 {
 		return false
+	}
+	if r.Notional == "" {
+		lots, err := instrument.ParseQuantity(r.Quantity)
+		return err == nil && lots == first.Quantity
 	}
 	notional, err := instrument.parseNotional(r.Notional)
 	countLots := func(feeRatePPM uint32) int64 {

@@ -107,6 +107,7 @@ const (
 	RecordKind_RECORD_KIND_ORDER_ID_USED      RecordKind = 24
 	RecordKind_RECORD_KIND_SESSION_OPENED     RecordKind = 25
 	RecordKind_RECORD_KIND_SESSION_REQUEST    RecordKind = 26
+	RecordKind_RECORD_KIND_PHASE_SCHEDULED    RecordKind = 32
 )
 
 // Enum value maps for RecordKind.
@@ -130,6 +131,7 @@ var (
 		24: "RECORD_KIND_ORDER_ID_USED",
 		25: "RECORD_KIND_SESSION_OPENED",
 		26: "RECORD_KIND_SESSION_REQUEST",
+		32: "RECORD_KIND_PHASE_SCHEDULED",
 	}
 	RecordKind_value = map[string]int32{
 		"RECORD_KIND_UNSPECIFIED":        0,
@@ -150,6 +152,7 @@ var (
 		"RECORD_KIND_ORDER_ID_USED":      24,
 		"RECORD_KIND_SESSION_OPENED":     25,
 		"RECORD_KIND_SESSION_REQUEST":    26,
+		"RECORD_KIND_PHASE_SCHEDULED":    32,
 	}
 )
 
@@ -827,7 +830,9 @@ type Market struct {
 	LastAuctionBatch uint64      `protobuf:"varint,5,opt,name=last_auction_batch,json=lastAuctionBatch,proto3" json:"last_auction_batch,omitempty"`
 	Band             *Band       `protobuf:"bytes,10,opt,name=band,proto3" json:"band,omitempty"`
 	// The instrument's entry in the catalog at `batch`.
-	Listing       *Instrument `protobuf:"bytes,11,opt,name=listing,proto3" json:"listing,omitempty"`
+	Listing *Instrument `protobuf:"bytes,11,opt,name=listing,proto3" json:"listing,omitempty"`
+	// Present in a call whose book is crossed.
+	Indicative    *IndicativePrice `protobuf:"bytes,12,opt,name=indicative,proto3" json:"indicative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +916,75 @@ func (x *Market) GetListing() *Instrument {
 	return nil
 }
 
+func (x *Market) GetIndicative() *IndicativePrice {
+	if x != nil {
+		return x.Indicative
+	}
+	return nil
+}
+
+// The auction that would end a call if the book stayed as it is. It binds nobody.
+type IndicativePrice struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Price  int64                  `protobuf:"varint,1,opt,name=price,proto3" json:"price,omitempty"`
+	Volume int64                  `protobuf:"varint,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	// Demand minus supply at `price`.
+	Imbalance     int64 `protobuf:"zigzag64,3,opt,name=imbalance,proto3" json:"imbalance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndicativePrice) Reset() {
+	*x = IndicativePrice{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndicativePrice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndicativePrice) ProtoMessage() {}
+
+func (x *IndicativePrice) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndicativePrice.ProtoReflect.Descriptor instead.
+func (*IndicativePrice) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *IndicativePrice) GetPrice() int64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *IndicativePrice) GetVolume() int64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *IndicativePrice) GetImbalance() int64 {
+	if x != nil {
+		return x.Imbalance
+	}
+	return 0
+}
+
 type GetTrader struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Trader uint32                 `protobuf:"varint,1,opt,name=trader,proto3" json:"trader,omitempty"`
@@ -925,7 +999,7 @@ type GetTrader struct {
 
 func (x *GetTrader) Reset() {
 	*x = GetTrader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1011,7 @@ func (x *GetTrader) String() string {
 func (*GetTrader) ProtoMessage() {}
 
 func (x *GetTrader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1024,7 @@ func (x *GetTrader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrader.ProtoReflect.Descriptor instead.
 func (*GetTrader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetTrader) GetTrader() uint32 {
@@ -997,7 +1071,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1083,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1096,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trader) GetBatch() uint64 {
@@ -1078,7 +1152,7 @@ type ListTraders struct {
 
 func (x *ListTraders) Reset() {
 	*x = ListTraders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1164,7 @@ func (x *ListTraders) String() string {
 func (*ListTraders) ProtoMessage() {}
 
 func (x *ListTraders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1177,7 @@ func (x *ListTraders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTraders.ProtoReflect.Descriptor instead.
 func (*ListTraders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListTraders) GetFirstId() uint32 {
@@ -1132,7 +1206,7 @@ type TraderList struct {
 
 func (x *TraderList) Reset() {
 	*x = TraderList{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1218,7 @@ func (x *TraderList) String() string {
 func (*TraderList) ProtoMessage() {}
 
 func (x *TraderList) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1231,7 @@ func (x *TraderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderList.ProtoReflect.Descriptor instead.
 func (*TraderList) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TraderList) GetBatch() uint64 {
@@ -1194,7 +1268,7 @@ type TraderSummary struct {
 
 func (x *TraderSummary) Reset() {
 	*x = TraderSummary{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1280,7 @@ func (x *TraderSummary) String() string {
 func (*TraderSummary) ProtoMessage() {}
 
 func (x *TraderSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1293,7 @@ func (x *TraderSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderSummary.ProtoReflect.Descriptor instead.
 func (*TraderSummary) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TraderSummary) GetId() uint32 {
@@ -1267,7 +1341,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1353,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1366,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1325,7 +1399,7 @@ type GetBalances struct {
 
 func (x *GetBalances) Reset() {
 	*x = GetBalances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1411,7 @@ func (x *GetBalances) String() string {
 func (*GetBalances) ProtoMessage() {}
 
 func (x *GetBalances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1424,7 @@ func (x *GetBalances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalances.ProtoReflect.Descriptor instead.
 func (*GetBalances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBalances) GetTrader() uint32 {
@@ -1398,7 +1472,7 @@ type BalanceKey struct {
 
 func (x *BalanceKey) Reset() {
 	*x = BalanceKey{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1484,7 @@ func (x *BalanceKey) String() string {
 func (*BalanceKey) ProtoMessage() {}
 
 func (x *BalanceKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1497,7 @@ func (x *BalanceKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceKey.ProtoReflect.Descriptor instead.
 func (*BalanceKey) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BalanceKey) GetAccount() uint64 {
@@ -1453,7 +1527,7 @@ type Balances struct {
 
 func (x *Balances) Reset() {
 	*x = Balances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1539,7 @@ func (x *Balances) String() string {
 func (*Balances) ProtoMessage() {}
 
 func (x *Balances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1552,7 @@ func (x *Balances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balances.ProtoReflect.Descriptor instead.
 func (*Balances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Balances) GetBatch() uint64 {
@@ -1518,7 +1592,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1604,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1617,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Balance) GetAccount() uint64 {
@@ -1596,7 +1670,7 @@ type GetOpenOrders struct {
 
 func (x *GetOpenOrders) Reset() {
 	*x = GetOpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1682,7 @@ func (x *GetOpenOrders) String() string {
 func (*GetOpenOrders) ProtoMessage() {}
 
 func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1695,7 @@ func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrders.ProtoReflect.Descriptor instead.
 func (*GetOpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetOpenOrders) GetTrader() uint32 {
@@ -1665,7 +1739,7 @@ type OpenOrders struct {
 
 func (x *OpenOrders) Reset() {
 	*x = OpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1751,7 @@ func (x *OpenOrders) String() string {
 func (*OpenOrders) ProtoMessage() {}
 
 func (x *OpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1764,7 @@ func (x *OpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrders.ProtoReflect.Descriptor instead.
 func (*OpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenOrders) GetBatch() uint64 {
@@ -1725,7 +1799,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1811,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1824,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenOrder) GetOrder() *Order {
@@ -1787,7 +1861,7 @@ type GetOrderStatus struct {
 
 func (x *GetOrderStatus) Reset() {
 	*x = GetOrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1873,7 @@ func (x *GetOrderStatus) String() string {
 func (*GetOrderStatus) ProtoMessage() {}
 
 func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1886,7 @@ func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderStatus.ProtoReflect.Descriptor instead.
 func (*GetOrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetOrderStatus) GetTrader() uint32 {
@@ -1857,7 +1931,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1943,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1956,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OrderStatus) GetBatch() uint64 {
@@ -1974,7 +2048,7 @@ type GetHistory struct {
 
 func (x *GetHistory) Reset() {
 	*x = GetHistory{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2060,7 @@ func (x *GetHistory) String() string {
 func (*GetHistory) ProtoMessage() {}
 
 func (x *GetHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2073,7 @@ func (x *GetHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistory.ProtoReflect.Descriptor instead.
 func (*GetHistory) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHistory) GetTrader() uint32 {
@@ -2110,7 +2184,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2196,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2209,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *History) GetBatch() uint64 {
@@ -2182,7 +2256,7 @@ type GetNetworkStatus struct {
 
 func (x *GetNetworkStatus) Reset() {
 	*x = GetNetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2268,7 @@ func (x *GetNetworkStatus) String() string {
 func (*GetNetworkStatus) ProtoMessage() {}
 
 func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2281,7 @@ func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatus.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
 }
 
 type NetworkStatus struct {
@@ -2236,7 +2310,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2322,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2335,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NetworkStatus) GetProgress() *Progress {
@@ -2346,7 +2420,7 @@ type BatchStatus struct {
 
 func (x *BatchStatus) Reset() {
 	*x = BatchStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2432,7 @@ func (x *BatchStatus) String() string {
 func (*BatchStatus) ProtoMessage() {}
 
 func (x *BatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2445,7 @@ func (x *BatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchStatus.ProtoReflect.Descriptor instead.
 func (*BatchStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BatchStatus) GetBatch() uint64 {
@@ -2440,7 +2514,7 @@ type GetDepth struct {
 
 func (x *GetDepth) Reset() {
 	*x = GetDepth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2526,7 @@ func (x *GetDepth) String() string {
 func (*GetDepth) ProtoMessage() {}
 
 func (x *GetDepth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2539,7 @@ func (x *GetDepth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepth.ProtoReflect.Descriptor instead.
 func (*GetDepth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetDepth) GetInstrument() uint32 {
@@ -2519,7 +2593,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2605,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2618,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Depth) GetBatch() uint64 {
@@ -2596,7 +2670,7 @@ type GetTrades struct {
 
 func (x *GetTrades) Reset() {
 	*x = GetTrades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2682,7 @@ func (x *GetTrades) String() string {
 func (*GetTrades) ProtoMessage() {}
 
 func (x *GetTrades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2695,7 @@ func (x *GetTrades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrades.ProtoReflect.Descriptor instead.
 func (*GetTrades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetTrades) GetInstrument() uint32 {
@@ -2658,7 +2732,7 @@ type Trades struct {
 
 func (x *Trades) Reset() {
 	*x = Trades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2744,7 @@ func (x *Trades) String() string {
 func (*Trades) ProtoMessage() {}
 
 func (x *Trades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2757,7 @@ func (x *Trades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trades.ProtoReflect.Descriptor instead.
 func (*Trades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Trades) GetBatch() uint64 {
@@ -2720,7 +2794,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2806,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2819,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Trade) GetBatch() uint64 {
@@ -2787,7 +2861,7 @@ type FindBatch struct {
 
 func (x *FindBatch) Reset() {
 	*x = FindBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2873,7 @@ func (x *FindBatch) String() string {
 func (*FindBatch) ProtoMessage() {}
 
 func (x *FindBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2886,7 @@ func (x *FindBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatch.ProtoReflect.Descriptor instead.
 func (*FindBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindBatch) GetTimeMs() uint64 {
@@ -2833,7 +2907,7 @@ type FoundBatch struct {
 
 func (x *FoundBatch) Reset() {
 	*x = FoundBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2919,7 @@ func (x *FoundBatch) String() string {
 func (*FoundBatch) ProtoMessage() {}
 
 func (x *FoundBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2932,7 @@ func (x *FoundBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundBatch.ProtoReflect.Descriptor instead.
 func (*FoundBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FoundBatch) GetBatch() uint64 {
@@ -2888,7 +2962,7 @@ type GetBalanceProof struct {
 
 func (x *GetBalanceProof) Reset() {
 	*x = GetBalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2974,7 @@ func (x *GetBalanceProof) String() string {
 func (*GetBalanceProof) ProtoMessage() {}
 
 func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2987,7 @@ func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceProof.ProtoReflect.Descriptor instead.
 func (*GetBalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBalanceProof) GetTrader() uint32 {
@@ -2947,7 +3021,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3033,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3046,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BalanceProof) GetProof() []byte {
@@ -3042,7 +3116,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\tGetMarket\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x01 \x01(\rR\n" +
-	"instrument\"\xa7\x02\n" +
+	"instrument\"\xe3\x02\n" +
 	"\x06Market\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x1e\n" +
 	"\n" +
@@ -3053,7 +3127,14 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x12last_auction_batch\x18\x05 \x01(\x04R\x10lastAuctionBatch\x12#\n" +
 	"\x04band\x18\n" +
 	" \x01(\v2\x0f.kiwara.v1.BandR\x04band\x12/\n" +
-	"\alisting\x18\v \x01(\v2\x15.kiwara.v1.InstrumentR\alisting\"\x83\x01\n" +
+	"\alisting\x18\v \x01(\v2\x15.kiwara.v1.InstrumentR\alisting\x12:\n" +
+	"\n" +
+	"indicative\x18\f \x01(\v2\x1a.kiwara.v1.IndicativePriceR\n" +
+	"indicative\"]\n" +
+	"\x0fIndicativePrice\x12\x14\n" +
+	"\x05price\x18\x01 \x01(\x03R\x05price\x12\x16\n" +
+	"\x06volume\x18\x02 \x01(\x03R\x06volume\x12\x1c\n" +
+	"\timbalance\x18\x03 \x01(\x12R\timbalance\"\x83\x01\n" +
 	"\tGetTrader\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12#\n" +
@@ -3249,7 +3330,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x10ORDER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12ORDER_STATE_FILLED\x10\x02\x12\x16\n" +
 	"\x12ORDER_STATE_CLOSED\x10\x03\x12\x18\n" +
-	"\x14ORDER_STATE_REJECTED\x10\x04*\xa1\x04\n" +
+	"\x14ORDER_STATE_REJECTED\x10\x04*\xc2\x04\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -3270,7 +3351,8 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x1aRECORD_KIND_STATUS_CHANGED\x10\x14\x12\x1d\n" +
 	"\x19RECORD_KIND_ORDER_ID_USED\x10\x18\x12\x1e\n" +
 	"\x1aRECORD_KIND_SESSION_OPENED\x10\x19\x12\x1f\n" +
-	"\x1bRECORD_KIND_SESSION_REQUEST\x10\x1aB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x1bRECORD_KIND_SESSION_REQUEST\x10\x1a\x12\x1f\n" +
+	"\x1bRECORD_KIND_PHASE_SCHEDULED\x10 B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_queries_proto_rawDescOnce sync.Once
@@ -3285,7 +3367,7 @@ func file_kiwara_v1_queries_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_queries_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_kiwara_v1_queries_proto_goTypes = []any{
 	(OrderState)(0),          // 0: kiwara.v1.OrderState
 	(RecordKind)(0),          // 1: kiwara.v1.RecordKind
@@ -3299,89 +3381,91 @@ var file_kiwara_v1_queries_proto_goTypes = []any{
 	(*Catalog)(nil),          // 9: kiwara.v1.Catalog
 	(*GetMarket)(nil),        // 10: kiwara.v1.GetMarket
 	(*Market)(nil),           // 11: kiwara.v1.Market
-	(*GetTrader)(nil),        // 12: kiwara.v1.GetTrader
-	(*Trader)(nil),           // 13: kiwara.v1.Trader
-	(*ListTraders)(nil),      // 14: kiwara.v1.ListTraders
-	(*TraderList)(nil),       // 15: kiwara.v1.TraderList
-	(*TraderSummary)(nil),    // 16: kiwara.v1.TraderSummary
-	(*AccountRange)(nil),     // 17: kiwara.v1.AccountRange
-	(*GetBalances)(nil),      // 18: kiwara.v1.GetBalances
-	(*BalanceKey)(nil),       // 19: kiwara.v1.BalanceKey
-	(*Balances)(nil),         // 20: kiwara.v1.Balances
-	(*Balance)(nil),          // 21: kiwara.v1.Balance
-	(*GetOpenOrders)(nil),    // 22: kiwara.v1.GetOpenOrders
-	(*OpenOrders)(nil),       // 23: kiwara.v1.OpenOrders
-	(*OpenOrder)(nil),        // 24: kiwara.v1.OpenOrder
-	(*GetOrderStatus)(nil),   // 25: kiwara.v1.GetOrderStatus
-	(*OrderStatus)(nil),      // 26: kiwara.v1.OrderStatus
-	(*GetHistory)(nil),       // 27: kiwara.v1.GetHistory
-	(*History)(nil),          // 28: kiwara.v1.History
-	(*GetNetworkStatus)(nil), // 29: kiwara.v1.GetNetworkStatus
-	(*NetworkStatus)(nil),    // 30: kiwara.v1.NetworkStatus
-	(*BatchStatus)(nil),      // 31: kiwara.v1.BatchStatus
-	(*GetDepth)(nil),         // 32: kiwara.v1.GetDepth
-	(*Depth)(nil),            // 33: kiwara.v1.Depth
-	(*GetTrades)(nil),        // 34: kiwara.v1.GetTrades
-	(*Trades)(nil),           // 35: kiwara.v1.Trades
-	(*Trade)(nil),            // 36: kiwara.v1.Trade
-	(*FindBatch)(nil),        // 37: kiwara.v1.FindBatch
-	(*FoundBatch)(nil),       // 38: kiwara.v1.FoundBatch
-	(*GetBalanceProof)(nil),  // 39: kiwara.v1.GetBalanceProof
-	(*BalanceProof)(nil),     // 40: kiwara.v1.BalanceProof
-	(*Asset)(nil),            // 41: kiwara.v1.Asset
-	(*Instrument)(nil),       // 42: kiwara.v1.Instrument
-	(*MarketData)(nil),       // 43: kiwara.v1.MarketData
-	(*Band)(nil),             // 44: kiwara.v1.Band
-	(*TraderKey)(nil),        // 45: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),     // 46: kiwara.v1.TraderStatus
-	(*Limit)(nil),            // 47: kiwara.v1.Limit
-	(*Order)(nil),            // 48: kiwara.v1.Order
-	(CloseReason)(0),         // 49: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 50: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 51: kiwara.v1.SettledBatch
-	(*Level)(nil),            // 52: kiwara.v1.Level
-	(*MarketUpdate)(nil),     // 53: kiwara.v1.MarketUpdate
+	(*IndicativePrice)(nil),  // 12: kiwara.v1.IndicativePrice
+	(*GetTrader)(nil),        // 13: kiwara.v1.GetTrader
+	(*Trader)(nil),           // 14: kiwara.v1.Trader
+	(*ListTraders)(nil),      // 15: kiwara.v1.ListTraders
+	(*TraderList)(nil),       // 16: kiwara.v1.TraderList
+	(*TraderSummary)(nil),    // 17: kiwara.v1.TraderSummary
+	(*AccountRange)(nil),     // 18: kiwara.v1.AccountRange
+	(*GetBalances)(nil),      // 19: kiwara.v1.GetBalances
+	(*BalanceKey)(nil),       // 20: kiwara.v1.BalanceKey
+	(*Balances)(nil),         // 21: kiwara.v1.Balances
+	(*Balance)(nil),          // 22: kiwara.v1.Balance
+	(*GetOpenOrders)(nil),    // 23: kiwara.v1.GetOpenOrders
+	(*OpenOrders)(nil),       // 24: kiwara.v1.OpenOrders
+	(*OpenOrder)(nil),        // 25: kiwara.v1.OpenOrder
+	(*GetOrderStatus)(nil),   // 26: kiwara.v1.GetOrderStatus
+	(*OrderStatus)(nil),      // 27: kiwara.v1.OrderStatus
+	(*GetHistory)(nil),       // 28: kiwara.v1.GetHistory
+	(*History)(nil),          // 29: kiwara.v1.History
+	(*GetNetworkStatus)(nil), // 30: kiwara.v1.GetNetworkStatus
+	(*NetworkStatus)(nil),    // 31: kiwara.v1.NetworkStatus
+	(*BatchStatus)(nil),      // 32: kiwara.v1.BatchStatus
+	(*GetDepth)(nil),         // 33: kiwara.v1.GetDepth
+	(*Depth)(nil),            // 34: kiwara.v1.Depth
+	(*GetTrades)(nil),        // 35: kiwara.v1.GetTrades
+	(*Trades)(nil),           // 36: kiwara.v1.Trades
+	(*Trade)(nil),            // 37: kiwara.v1.Trade
+	(*FindBatch)(nil),        // 38: kiwara.v1.FindBatch
+	(*FoundBatch)(nil),       // 39: kiwara.v1.FoundBatch
+	(*GetBalanceProof)(nil),  // 40: kiwara.v1.GetBalanceProof
+	(*BalanceProof)(nil),     // 41: kiwara.v1.BalanceProof
+	(*Asset)(nil),            // 42: kiwara.v1.Asset
+	(*Instrument)(nil),       // 43: kiwara.v1.Instrument
+	(*MarketData)(nil),       // 44: kiwara.v1.MarketData
+	(*Band)(nil),             // 45: kiwara.v1.Band
+	(*TraderKey)(nil),        // 46: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),     // 47: kiwara.v1.TraderStatus
+	(*Limit)(nil),            // 48: kiwara.v1.Limit
+	(*Order)(nil),            // 49: kiwara.v1.Order
+	(CloseReason)(0),         // 50: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 51: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 52: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 53: kiwara.v1.Level
+	(*MarketUpdate)(nil),     // 54: kiwara.v1.MarketUpdate
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	3,  // 0: kiwara.v1.GetProgress.seen_cut:type_name -> kiwara.v1.SeenCut
 	6,  // 1: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
 	7,  // 2: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
 	4,  // 3: kiwara.v1.Progress.own_cut:type_name -> kiwara.v1.OwnCut
-	41, // 4: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
-	42, // 5: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
-	43, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	43, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
-	44, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
-	42, // 9: kiwara.v1.Market.listing:type_name -> kiwara.v1.Instrument
-	45, // 10: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	17, // 11: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	46, // 12: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
-	47, // 13: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
-	16, // 14: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	45, // 15: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	46, // 16: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	19, // 17: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	21, // 18: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	19, // 19: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	24, // 20: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	48, // 21: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 22: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	48, // 23: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	49, // 24: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	50, // 25: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 26: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	51, // 27: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	5,  // 28: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	31, // 29: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	52, // 30: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	52, // 31: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	53, // 32: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
-	36, // 33: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	42, // 4: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
+	43, // 5: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
+	44, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
+	44, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	45, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
+	43, // 9: kiwara.v1.Market.listing:type_name -> kiwara.v1.Instrument
+	12, // 10: kiwara.v1.Market.indicative:type_name -> kiwara.v1.IndicativePrice
+	46, // 11: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	18, // 12: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	47, // 13: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	48, // 14: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
+	17, // 15: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	46, // 16: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	47, // 17: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	20, // 18: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	22, // 19: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	20, // 20: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	25, // 21: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	49, // 22: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 23: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	49, // 24: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	50, // 25: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	51, // 26: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 27: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	52, // 28: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	5,  // 29: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	32, // 30: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	53, // 31: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	53, // 32: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	54, // 33: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
+	37, // 34: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }
@@ -3392,25 +3476,25 @@ func file_kiwara_v1_queries_proto_init() {
 	file_kiwara_v1_records_proto_init()
 	file_kiwara_v1_queries_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[7].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[10].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[11].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[12].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[13].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[16].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[17].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[21].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[25].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[28].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[22].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[26].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[29].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[30].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[31].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_queries_proto_rawDesc), len(file_kiwara_v1_queries_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

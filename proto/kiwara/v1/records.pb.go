@@ -545,6 +545,57 @@ func (LimitKind) EnumDescriptor() ([]byte, []int) {
 	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
+type Phase int32
+
+const (
+	Phase_PHASE_CONTINUOUS Phase = 0
+	// Orders are accepted, and trade in one auction at the end.
+	Phase_PHASE_CALL Phase = 1
+	// As a halt.
+	Phase_PHASE_CLOSED Phase = 2
+)
+
+// Enum value maps for Phase.
+var (
+	Phase_name = map[int32]string{
+		0: "PHASE_CONTINUOUS",
+		1: "PHASE_CALL",
+		2: "PHASE_CLOSED",
+	}
+	Phase_value = map[string]int32{
+		"PHASE_CONTINUOUS": 0,
+		"PHASE_CALL":       1,
+		"PHASE_CLOSED":     2,
+	}
+)
+
+func (x Phase) Enum() *Phase {
+	p := new(Phase)
+	*p = x
+	return p
+}
+
+func (x Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_kiwara_v1_records_proto_enumTypes[8].Descriptor()
+}
+
+func (Phase) Type() protoreflect.EnumType {
+	return &file_kiwara_v1_records_proto_enumTypes[8]
+}
+
+func (x Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Phase.Descriptor instead.
+func (Phase) EnumDescriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{8}
+}
+
 type SettingKind int32
 
 const (
@@ -556,6 +607,8 @@ const (
 	SettingKind_SETTING_KIND_PAUSE_MS        SettingKind = 5
 	SettingKind_SETTING_KIND_BAND_REFERENCE  SettingKind = 6
 	SettingKind_SETTING_KIND_DELISTED        SettingKind = 7
+	SettingKind_SETTING_KIND_CALENDAR        SettingKind = 8
+	SettingKind_SETTING_KIND_CALL_UNTIL_MS   SettingKind = 9
 )
 
 // Enum value maps for SettingKind.
@@ -569,6 +622,8 @@ var (
 		5: "SETTING_KIND_PAUSE_MS",
 		6: "SETTING_KIND_BAND_REFERENCE",
 		7: "SETTING_KIND_DELISTED",
+		8: "SETTING_KIND_CALENDAR",
+		9: "SETTING_KIND_CALL_UNTIL_MS",
 	}
 	SettingKind_value = map[string]int32{
 		"SETTING_KIND_UNSPECIFIED":     0,
@@ -579,6 +634,8 @@ var (
 		"SETTING_KIND_PAUSE_MS":        5,
 		"SETTING_KIND_BAND_REFERENCE":  6,
 		"SETTING_KIND_DELISTED":        7,
+		"SETTING_KIND_CALENDAR":        8,
+		"SETTING_KIND_CALL_UNTIL_MS":   9,
 	}
 )
 
@@ -593,11 +650,11 @@ func (x SettingKind) String() string {
 }
 
 func (SettingKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_kiwara_v1_records_proto_enumTypes[8].Descriptor()
+	return file_kiwara_v1_records_proto_enumTypes[9].Descriptor()
 }
 
 func (SettingKind) Type() protoreflect.EnumType {
-	return &file_kiwara_v1_records_proto_enumTypes[8]
+	return &file_kiwara_v1_records_proto_enumTypes[9]
 }
 
 func (x SettingKind) Number() protoreflect.EnumNumber {
@@ -606,7 +663,7 @@ func (x SettingKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SettingKind.Descriptor instead.
 func (SettingKind) EnumDescriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 // The requested part of one settled batch.
@@ -806,6 +863,7 @@ type Record struct {
 	//	*Record_OrderIdUsed
 	//	*Record_SessionOpened
 	//	*Record_SessionRequest
+	//	*Record_PhaseScheduled
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1001,6 +1059,15 @@ func (x *Record) GetSessionRequest() *SessionRequest {
 	return nil
 }
 
+func (x *Record) GetPhaseScheduled() *PhaseTransition {
+	if x != nil {
+		if x, ok := x.Record.(*Record_PhaseScheduled); ok {
+			return x.PhaseScheduled
+		}
+	}
+	return nil
+}
+
 type isRecord_Record interface {
 	isRecord_Record()
 }
@@ -1074,6 +1141,10 @@ type Record_SessionRequest struct {
 	SessionRequest *SessionRequest `protobuf:"bytes,26,opt,name=session_request,json=sessionRequest,proto3,oneof"`
 }
 
+type Record_PhaseScheduled struct {
+	PhaseScheduled *PhaseTransition `protobuf:"bytes,32,opt,name=phase_scheduled,json=phaseScheduled,proto3,oneof"`
+}
+
 func (*Record_Outcome) isRecord_Record() {}
 
 func (*Record_OrderOpened) isRecord_Record() {}
@@ -1107,6 +1178,8 @@ func (*Record_OrderIdUsed) isRecord_Record() {}
 func (*Record_SessionOpened) isRecord_Record() {}
 
 func (*Record_SessionRequest) isRecord_Record() {}
+
+func (*Record_PhaseScheduled) isRecord_Record() {}
 
 // The final answer to one envelope.
 type Outcome struct {
@@ -2080,9 +2153,16 @@ type Instrument struct {
 	// In units of `quote`. 0 for no limit.
 	MaxOrderValue int64 `protobuf:"varint,11,opt,name=max_order_value,json=maxOrderValue,proto3" json:"max_order_value,omitempty"`
 	// 0 for no price band.
-	BandPpm       uint32 `protobuf:"varint,12,opt,name=band_ppm,json=bandPpm,proto3" json:"band_ppm,omitempty"`
-	PauseMs       uint32 `protobuf:"varint,13,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
-	Delisted      bool   `protobuf:"varint,14,opt,name=delisted,proto3" json:"delisted,omitempty"`
+	BandPpm  uint32 `protobuf:"varint,12,opt,name=band_ppm,json=bandPpm,proto3" json:"band_ppm,omitempty"`
+	PauseMs  uint32 `protobuf:"varint,13,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	Delisted bool   `protobuf:"varint,14,opt,name=delisted,proto3" json:"delisted,omitempty"`
+	// Absent for a continuous market without a scheduled end.
+	Phase *MarketPhase `protobuf:"bytes,15,opt,name=phase,proto3" json:"phase,omitempty"`
+	// 0 for none.
+	Calendar uint32 `protobuf:"varint,16,opt,name=calendar,proto3" json:"calendar,omitempty"`
+	// The latest official close, and its batch. 0 for none.
+	ClosePrice    int64  `protobuf:"varint,17,opt,name=close_price,json=closePrice,proto3" json:"close_price,omitempty"`
+	CloseBatch    uint64 `protobuf:"varint,18,opt,name=close_batch,json=closeBatch,proto3" json:"close_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2215,6 +2295,228 @@ func (x *Instrument) GetDelisted() bool {
 	return false
 }
 
+func (x *Instrument) GetPhase() *MarketPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return nil
+}
+
+func (x *Instrument) GetCalendar() uint32 {
+	if x != nil {
+		return x.Calendar
+	}
+	return 0
+}
+
+func (x *Instrument) GetClosePrice() int64 {
+	if x != nil {
+		return x.ClosePrice
+	}
+	return 0
+}
+
+func (x *Instrument) GetCloseBatch() uint64 {
+	if x != nil {
+		return x.CloseBatch
+	}
+	return 0
+}
+
+type MarketPhase struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Phase Phase                  `protobuf:"varint,1,opt,name=phase,proto3,enum=kiwara.v1.Phase" json:"phase,omitempty"`
+	// Unix milliseconds, or 0 if no end is scheduled. A halt prolongs a call beyond it.
+	EndMs int64 `protobuf:"varint,2,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
+	// The phase after end_ms.
+	Next          Phase `protobuf:"varint,3,opt,name=next,proto3,enum=kiwara.v1.Phase" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarketPhase) Reset() {
+	*x = MarketPhase{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarketPhase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarketPhase) ProtoMessage() {}
+
+func (x *MarketPhase) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarketPhase.ProtoReflect.Descriptor instead.
+func (*MarketPhase) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MarketPhase) GetPhase() Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Phase_PHASE_CONTINUOUS
+}
+
+func (x *MarketPhase) GetEndMs() int64 {
+	if x != nil {
+		return x.EndMs
+	}
+	return 0
+}
+
+func (x *MarketPhase) GetNext() Phase {
+	if x != nil {
+		return x.Next
+	}
+	return Phase_PHASE_CONTINUOUS
+}
+
+type PhaseTransition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calendar      uint32                 `protobuf:"varint,1,opt,name=calendar,proto3" json:"calendar,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Phase         Phase                  `protobuf:"varint,3,opt,name=phase,proto3,enum=kiwara.v1.Phase" json:"phase,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PhaseTransition) Reset() {
+	*x = PhaseTransition{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PhaseTransition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PhaseTransition) ProtoMessage() {}
+
+func (x *PhaseTransition) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PhaseTransition.ProtoReflect.Descriptor instead.
+func (*PhaseTransition) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PhaseTransition) GetCalendar() uint32 {
+	if x != nil {
+		return x.Calendar
+	}
+	return 0
+}
+
+func (x *PhaseTransition) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *PhaseTransition) GetPhase() Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Phase_PHASE_CONTINUOUS
+}
+
+// The auction that ended a call.
+type CallEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if `volume` is.
+	Price  int64 `protobuf:"varint,1,opt,name=price,proto3" json:"price,omitempty"`
+	Volume int64 `protobuf:"varint,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	// The part of `volume` that is not a trader's cross with itself.
+	LotsBetweenTraders int64 `protobuf:"varint,3,opt,name=lots_between_traders,json=lotsBetweenTraders,proto3" json:"lots_between_traders,omitempty"`
+	// Set if that is positive, and the market closes.
+	OfficialClose bool `protobuf:"varint,4,opt,name=official_close,json=officialClose,proto3" json:"official_close,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallEnd) Reset() {
+	*x = CallEnd{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallEnd) ProtoMessage() {}
+
+func (x *CallEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallEnd.ProtoReflect.Descriptor instead.
+func (*CallEnd) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CallEnd) GetPrice() int64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *CallEnd) GetVolume() int64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *CallEnd) GetLotsBetweenTraders() int64 {
+	if x != nil {
+		return x.LotsBetweenTraders
+	}
+	return 0
+}
+
+func (x *CallEnd) GetOfficialClose() bool {
+	if x != nil {
+		return x.OfficialClose
+	}
+	return false
+}
+
 // The state of an instrument's price band.
 type Band struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2228,7 +2530,7 @@ type Band struct {
 
 func (x *Band) Reset() {
 	*x = Band{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2542,7 @@ func (x *Band) String() string {
 func (*Band) ProtoMessage() {}
 
 func (x *Band) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2555,7 @@ func (x *Band) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Band.ProtoReflect.Descriptor instead.
 func (*Band) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Band) GetReference() int64 {
@@ -2281,6 +2583,9 @@ type MarketUpdate struct {
 	SettingsChanged bool `protobuf:"varint,5,opt,name=settings_changed,json=settingsChanged,proto3" json:"settings_changed,omitempty"`
 	// Present with settings_changed.
 	Delisted *bool `protobuf:"varint,6,opt,name=delisted,proto3,oneof" json:"delisted,omitempty"`
+	// Present with settings_changed.
+	Phase     *MarketPhase `protobuf:"bytes,22,opt,name=phase,proto3" json:"phase,omitempty"`
+	CallEnded *CallEnd     `protobuf:"bytes,23,opt,name=call_ended,json=callEnded,proto3" json:"call_ended,omitempty"`
 	// Present exactly if the stream set Subscribe.books.
 	Book          *BookChanges `protobuf:"bytes,20,opt,name=book,proto3" json:"book,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2289,7 +2594,7 @@ type MarketUpdate struct {
 
 func (x *MarketUpdate) Reset() {
 	*x = MarketUpdate{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2606,7 @@ func (x *MarketUpdate) String() string {
 func (*MarketUpdate) ProtoMessage() {}
 
 func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2619,7 @@ func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketUpdate.ProtoReflect.Descriptor instead.
 func (*MarketUpdate) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarketUpdate) GetInstrument() uint32 {
@@ -2359,6 +2664,20 @@ func (x *MarketUpdate) GetDelisted() bool {
 	return false
 }
 
+func (x *MarketUpdate) GetPhase() *MarketPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return nil
+}
+
+func (x *MarketUpdate) GetCallEnded() *CallEnd {
+	if x != nil {
+		return x.CallEnded
+	}
+	return nil
+}
+
 func (x *MarketUpdate) GetBook() *BookChanges {
 	if x != nil {
 		return x.Book
@@ -2380,7 +2699,7 @@ type BookChanges struct {
 
 func (x *BookChanges) Reset() {
 	*x = BookChanges{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2711,7 @@ func (x *BookChanges) String() string {
 func (*BookChanges) ProtoMessage() {}
 
 func (x *BookChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2724,7 @@ func (x *BookChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
 func (*BookChanges) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BookChanges) GetBids() []*LevelChange {
@@ -2440,7 +2759,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2771,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2784,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LevelChange) GetPrice() int64 {
@@ -2502,7 +2821,7 @@ type MarketData struct {
 
 func (x *MarketData) Reset() {
 	*x = MarketData{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2833,7 @@ func (x *MarketData) String() string {
 func (*MarketData) ProtoMessage() {}
 
 func (x *MarketData) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2846,7 @@ func (x *MarketData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketData.ProtoReflect.Descriptor instead.
 func (*MarketData) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MarketData) GetPrice() int64 {
@@ -2589,7 +2908,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2920,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2933,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Level) GetPrice() int64 {
@@ -2643,7 +2962,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2974,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2987,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ticker) GetInstrument() uint32 {
@@ -2711,7 +3030,7 @@ type ExcusedMiss struct {
 
 func (x *ExcusedMiss) Reset() {
 	*x = ExcusedMiss{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +3042,7 @@ func (x *ExcusedMiss) String() string {
 func (*ExcusedMiss) ProtoMessage() {}
 
 func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +3055,7 @@ func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusedMiss.ProtoReflect.Descriptor instead.
 func (*ExcusedMiss) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExcusedMiss) GetNonce() uint64 {
@@ -2765,7 +3084,7 @@ type UsedOrderId struct {
 
 func (x *UsedOrderId) Reset() {
 	*x = UsedOrderId{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +3096,7 @@ func (x *UsedOrderId) String() string {
 func (*UsedOrderId) ProtoMessage() {}
 
 func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +3109,7 @@ func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedOrderId.ProtoReflect.Descriptor instead.
 func (*UsedOrderId) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UsedOrderId) GetClientOrderId() uint64 {
@@ -2820,7 +3139,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +3151,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +3164,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Session) GetId() uint64 {
@@ -2884,7 +3203,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3215,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3228,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SessionRequest) GetSessionId() uint64 {
@@ -2957,7 +3276,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +
 	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\x12'\n" +
-	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xe6\a\n" +
+	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xad\b\n" +
 	"\x06Record\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.kiwara.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\forder_opened\x18\x02 \x01(\v2\x10.kiwara.v1.OrderH\x00R\vorderOpened\x12B\n" +
@@ -2977,7 +3296,8 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x0estatus_changed\x18\x14 \x01(\v2\x17.kiwara.v1.TraderStatusH\x00R\rstatusChanged\x12<\n" +
 	"\rorder_id_used\x18\x18 \x01(\v2\x16.kiwara.v1.UsedOrderIdH\x00R\vorderIdUsed\x12;\n" +
 	"\x0esession_opened\x18\x19 \x01(\v2\x12.kiwara.v1.SessionH\x00R\rsessionOpened\x12D\n" +
-	"\x0fsession_request\x18\x1a \x01(\v2\x19.kiwara.v1.SessionRequestH\x00R\x0esessionRequestB\b\n" +
+	"\x0fsession_request\x18\x1a \x01(\v2\x19.kiwara.v1.SessionRequestH\x00R\x0esessionRequest\x12E\n" +
+	"\x0fphase_scheduled\x18  \x01(\v2\x1a.kiwara.v1.PhaseTransitionH\x00R\x0ephaseScheduledB\b\n" +
 	"\x06record\"\xe3\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12,\n" +
@@ -3054,7 +3374,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +
 	"\bdecimals\x18\x03 \x01(\rR\bdecimals\x12%\n" +
-	"\x0eissuer_account\x18\x04 \x01(\x04R\rissuerAccount\"\x95\x03\n" +
+	"\x0eissuer_account\x18\x04 \x01(\x04R\rissuerAccount\"\xa1\x04\n" +
 	"\n" +
 	"Instrument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
@@ -3074,10 +3394,29 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x0fmax_order_value\x18\v \x01(\x03R\rmaxOrderValue\x12\x19\n" +
 	"\bband_ppm\x18\f \x01(\rR\abandPpm\x12\x19\n" +
 	"\bpause_ms\x18\r \x01(\rR\apauseMs\x12\x1a\n" +
-	"\bdelisted\x18\x0e \x01(\bR\bdelisted\"P\n" +
+	"\bdelisted\x18\x0e \x01(\bR\bdelisted\x12,\n" +
+	"\x05phase\x18\x0f \x01(\v2\x16.kiwara.v1.MarketPhaseR\x05phase\x12\x1a\n" +
+	"\bcalendar\x18\x10 \x01(\rR\bcalendar\x12\x1f\n" +
+	"\vclose_price\x18\x11 \x01(\x03R\n" +
+	"closePrice\x12\x1f\n" +
+	"\vclose_batch\x18\x12 \x01(\x04R\n" +
+	"closeBatch\"r\n" +
+	"\vMarketPhase\x12&\n" +
+	"\x05phase\x18\x01 \x01(\x0e2\x10.kiwara.v1.PhaseR\x05phase\x12\x15\n" +
+	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\x12$\n" +
+	"\x04next\x18\x03 \x01(\x0e2\x10.kiwara.v1.PhaseR\x04next\"n\n" +
+	"\x0fPhaseTransition\x12\x1a\n" +
+	"\bcalendar\x18\x01 \x01(\rR\bcalendar\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12&\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x10.kiwara.v1.PhaseR\x05phase\"\x90\x01\n" +
+	"\aCallEnd\x12\x14\n" +
+	"\x05price\x18\x01 \x01(\x03R\x05price\x12\x16\n" +
+	"\x06volume\x18\x02 \x01(\x03R\x06volume\x120\n" +
+	"\x14lots_between_traders\x18\x03 \x01(\x03R\x12lotsBetweenTraders\x12%\n" +
+	"\x0eofficial_close\x18\x04 \x01(\bR\rofficialClose\"P\n" +
 	"\x04Band\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\x03R\treference\x12*\n" +
-	"\x11reopening_time_ms\x18\x02 \x01(\x03R\x0freopeningTimeMs\"\xab\x02\n" +
+	"\x11reopening_time_ms\x18\x02 \x01(\x03R\x0freopeningTimeMs\"\x8c\x03\n" +
 	"\fMarketUpdate\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x01 \x01(\rR\n" +
@@ -3086,7 +3425,10 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x06halted\x18\x03 \x01(\bH\x00R\x06halted\x88\x01\x01\x12#\n" +
 	"\x04band\x18\x04 \x01(\v2\x0f.kiwara.v1.BandR\x04band\x12)\n" +
 	"\x10settings_changed\x18\x05 \x01(\bR\x0fsettingsChanged\x12\x1f\n" +
-	"\bdelisted\x18\x06 \x01(\bH\x01R\bdelisted\x88\x01\x01\x12*\n" +
+	"\bdelisted\x18\x06 \x01(\bH\x01R\bdelisted\x88\x01\x01\x12,\n" +
+	"\x05phase\x18\x16 \x01(\v2\x16.kiwara.v1.MarketPhaseR\x05phase\x121\n" +
+	"\n" +
+	"call_ended\x18\x17 \x01(\v2\x12.kiwara.v1.CallEndR\tcallEnded\x12*\n" +
 	"\x04book\x18\x14 \x01(\v2\x16.kiwara.v1.BookChangesR\x04bookB\t\n" +
 	"\a_haltedB\v\n" +
 	"\t_delisted\"\x7f\n" +
@@ -3211,7 +3553,12 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x1dLIMIT_KIND_SPONSORED_BALANCES\x10\x05\x12\x1b\n" +
 	"\x17LIMIT_KIND_MOVEMENT_IDS\x10\x06\x12\x1b\n" +
 	"\x17LIMIT_KIND_HISTORY_RATE\x10\a\x12\x1f\n" +
-	"\x1bLIMIT_KIND_UNIQUE_ORDER_IDS\x10\b*\xfb\x01\n" +
+	"\x1bLIMIT_KIND_UNIQUE_ORDER_IDS\x10\b*?\n" +
+	"\x05Phase\x12\x14\n" +
+	"\x10PHASE_CONTINUOUS\x10\x00\x12\x0e\n" +
+	"\n" +
+	"PHASE_CALL\x10\x01\x12\x10\n" +
+	"\fPHASE_CLOSED\x10\x02*\xb6\x02\n" +
 	"\vSettingKind\x12\x1c\n" +
 	"\x18SETTING_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19SETTING_KIND_FEE_RATE_PPM\x10\x01\x12\x1b\n" +
@@ -3220,7 +3567,9 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x15SETTING_KIND_BAND_PPM\x10\x04\x12\x19\n" +
 	"\x15SETTING_KIND_PAUSE_MS\x10\x05\x12\x1f\n" +
 	"\x1bSETTING_KIND_BAND_REFERENCE\x10\x06\x12\x19\n" +
-	"\x15SETTING_KIND_DELISTED\x10\aB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x15SETTING_KIND_DELISTED\x10\a\x12\x19\n" +
+	"\x15SETTING_KIND_CALENDAR\x10\b\x12\x1e\n" +
+	"\x1aSETTING_KIND_CALL_UNTIL_MS\x10\tB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_records_proto_rawDescOnce sync.Once
@@ -3234,8 +3583,8 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 	return file_kiwara_v1_records_proto_rawDescData
 }
 
-var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -3245,82 +3594,93 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(CloseReason)(0),          // 5: kiwara.v1.CloseReason
 	(MovementKind)(0),         // 6: kiwara.v1.MovementKind
 	(LimitKind)(0),            // 7: kiwara.v1.LimitKind
-	(SettingKind)(0),          // 8: kiwara.v1.SettingKind
-	(*SettledBatch)(nil),      // 9: kiwara.v1.SettledBatch
-	(*TraderRecords)(nil),     // 10: kiwara.v1.TraderRecords
-	(*Record)(nil),            // 11: kiwara.v1.Record
-	(*Outcome)(nil),           // 12: kiwara.v1.Outcome
-	(*Creation)(nil),          // 13: kiwara.v1.Creation
-	(*Order)(nil),             // 14: kiwara.v1.Order
-	(*OrderRejection)(nil),    // 15: kiwara.v1.OrderRejection
-	(*OrderClosure)(nil),      // 16: kiwara.v1.OrderClosure
-	(*Fill)(nil),              // 17: kiwara.v1.Fill
-	(*Movement)(nil),          // 18: kiwara.v1.Movement
-	(*Limit)(nil),             // 19: kiwara.v1.Limit
-	(*Posting)(nil),           // 20: kiwara.v1.Posting
-	(*WithholdingCharge)(nil), // 21: kiwara.v1.WithholdingCharge
-	(*TraderKey)(nil),         // 22: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),      // 23: kiwara.v1.TraderStatus
-	(*Asset)(nil),             // 24: kiwara.v1.Asset
-	(*Instrument)(nil),        // 25: kiwara.v1.Instrument
-	(*Band)(nil),              // 26: kiwara.v1.Band
-	(*MarketUpdate)(nil),      // 27: kiwara.v1.MarketUpdate
-	(*BookChanges)(nil),       // 28: kiwara.v1.BookChanges
-	(*LevelChange)(nil),       // 29: kiwara.v1.LevelChange
-	(*MarketData)(nil),        // 30: kiwara.v1.MarketData
-	(*Level)(nil),             // 31: kiwara.v1.Level
-	(*Ticker)(nil),            // 32: kiwara.v1.Ticker
-	(*ExcusedMiss)(nil),       // 33: kiwara.v1.ExcusedMiss
-	(*UsedOrderId)(nil),       // 34: kiwara.v1.UsedOrderId
-	(*Session)(nil),           // 35: kiwara.v1.Session
-	(*SessionRequest)(nil),    // 36: kiwara.v1.SessionRequest
+	(Phase)(0),                // 8: kiwara.v1.Phase
+	(SettingKind)(0),          // 9: kiwara.v1.SettingKind
+	(*SettledBatch)(nil),      // 10: kiwara.v1.SettledBatch
+	(*TraderRecords)(nil),     // 11: kiwara.v1.TraderRecords
+	(*Record)(nil),            // 12: kiwara.v1.Record
+	(*Outcome)(nil),           // 13: kiwara.v1.Outcome
+	(*Creation)(nil),          // 14: kiwara.v1.Creation
+	(*Order)(nil),             // 15: kiwara.v1.Order
+	(*OrderRejection)(nil),    // 16: kiwara.v1.OrderRejection
+	(*OrderClosure)(nil),      // 17: kiwara.v1.OrderClosure
+	(*Fill)(nil),              // 18: kiwara.v1.Fill
+	(*Movement)(nil),          // 19: kiwara.v1.Movement
+	(*Limit)(nil),             // 20: kiwara.v1.Limit
+	(*Posting)(nil),           // 21: kiwara.v1.Posting
+	(*WithholdingCharge)(nil), // 22: kiwara.v1.WithholdingCharge
+	(*TraderKey)(nil),         // 23: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),      // 24: kiwara.v1.TraderStatus
+	(*Asset)(nil),             // 25: kiwara.v1.Asset
+	(*Instrument)(nil),        // 26: kiwara.v1.Instrument
+	(*MarketPhase)(nil),       // 27: kiwara.v1.MarketPhase
+	(*PhaseTransition)(nil),   // 28: kiwara.v1.PhaseTransition
+	(*CallEnd)(nil),           // 29: kiwara.v1.CallEnd
+	(*Band)(nil),              // 30: kiwara.v1.Band
+	(*MarketUpdate)(nil),      // 31: kiwara.v1.MarketUpdate
+	(*BookChanges)(nil),       // 32: kiwara.v1.BookChanges
+	(*LevelChange)(nil),       // 33: kiwara.v1.LevelChange
+	(*MarketData)(nil),        // 34: kiwara.v1.MarketData
+	(*Level)(nil),             // 35: kiwara.v1.Level
+	(*Ticker)(nil),            // 36: kiwara.v1.Ticker
+	(*ExcusedMiss)(nil),       // 37: kiwara.v1.ExcusedMiss
+	(*UsedOrderId)(nil),       // 38: kiwara.v1.UsedOrderId
+	(*Session)(nil),           // 39: kiwara.v1.Session
+	(*SessionRequest)(nil),    // 40: kiwara.v1.SessionRequest
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
-	10, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
-	27, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
-	32, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
-	11, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
-	12, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
-	14, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
-	15, // 6: kiwara.v1.Record.order_rejected:type_name -> kiwara.v1.OrderRejection
-	16, // 7: kiwara.v1.Record.order_closed:type_name -> kiwara.v1.OrderClosure
-	17, // 8: kiwara.v1.Record.fill:type_name -> kiwara.v1.Fill
-	21, // 9: kiwara.v1.Record.withholding_charge:type_name -> kiwara.v1.WithholdingCharge
-	22, // 10: kiwara.v1.Record.key_added:type_name -> kiwara.v1.TraderKey
-	22, // 11: kiwara.v1.Record.key_revoked:type_name -> kiwara.v1.TraderKey
-	20, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
-	18, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
-	19, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
-	33, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
-	23, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
-	34, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
-	35, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
-	36, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
-	0,  // 20: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
-	1,  // 21: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
-	13, // 22: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
-	2,  // 23: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
-	3,  // 24: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
-	4,  // 25: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
-	1,  // 26: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
-	5,  // 27: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
-	2,  // 28: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
-	6,  // 29: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
-	7,  // 30: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
-	30, // 31: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
-	26, // 32: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
-	28, // 33: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
-	29, // 34: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
-	29, // 35: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
-	31, // 36: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	31, // 37: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	31, // 38: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	31, // 39: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	11, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
+	31, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
+	36, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
+	12, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
+	13, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
+	15, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
+	16, // 6: kiwara.v1.Record.order_rejected:type_name -> kiwara.v1.OrderRejection
+	17, // 7: kiwara.v1.Record.order_closed:type_name -> kiwara.v1.OrderClosure
+	18, // 8: kiwara.v1.Record.fill:type_name -> kiwara.v1.Fill
+	22, // 9: kiwara.v1.Record.withholding_charge:type_name -> kiwara.v1.WithholdingCharge
+	23, // 10: kiwara.v1.Record.key_added:type_name -> kiwara.v1.TraderKey
+	23, // 11: kiwara.v1.Record.key_revoked:type_name -> kiwara.v1.TraderKey
+	21, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
+	19, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
+	20, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
+	37, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
+	24, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
+	38, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
+	39, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
+	40, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
+	28, // 20: kiwara.v1.Record.phase_scheduled:type_name -> kiwara.v1.PhaseTransition
+	0,  // 21: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
+	1,  // 22: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
+	14, // 23: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
+	2,  // 24: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
+	3,  // 25: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
+	4,  // 26: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
+	1,  // 27: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
+	5,  // 28: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
+	2,  // 29: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
+	6,  // 30: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
+	7,  // 31: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
+	27, // 32: kiwara.v1.Instrument.phase:type_name -> kiwara.v1.MarketPhase
+	8,  // 33: kiwara.v1.MarketPhase.phase:type_name -> kiwara.v1.Phase
+	8,  // 34: kiwara.v1.MarketPhase.next:type_name -> kiwara.v1.Phase
+	8,  // 35: kiwara.v1.PhaseTransition.phase:type_name -> kiwara.v1.Phase
+	34, // 36: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	30, // 37: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
+	27, // 38: kiwara.v1.MarketUpdate.phase:type_name -> kiwara.v1.MarketPhase
+	29, // 39: kiwara.v1.MarketUpdate.call_ended:type_name -> kiwara.v1.CallEnd
+	32, // 40: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
+	33, // 41: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
+	33, // 42: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
+	35, // 43: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	35, // 44: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	35, // 45: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	35, // 46: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -3346,15 +3706,16 @@ func file_kiwara_v1_records_proto_init() {
 		(*Record_OrderIdUsed)(nil),
 		(*Record_SessionOpened)(nil),
 		(*Record_SessionRequest)(nil),
+		(*Record_PhaseScheduled)(nil),
 	}
-	file_kiwara_v1_records_proto_msgTypes[18].OneofWrappers = []any{}
+	file_kiwara_v1_records_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
-			NumEnums:      9,
-			NumMessages:   28,
+			NumEnums:      10,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

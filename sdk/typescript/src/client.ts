@@ -171,7 +171,7 @@ export class Client {
     return orders[0] as OrderResult;
   }
 
-  /** Reads the market, and returns a limit order for one batch whose price is the collar beyond the market's. */
+  /** Reads the market, and returns a limit order for one batch, or for a call, whose price is the collar beyond the market's. */
   async buildMarketOrder(request: MarketOrderRequest, ...extraArguments: never[]): Promise<LimitOrder> {
     checkNoExtraArguments("buildMarketOrder", extraArguments);
     checkMarketOrderRequest(request);

@@ -13,6 +13,7 @@ export type {
   Balances,
   BatchStatus,
   Depth,
+  IndicativePrice,
   Market,
   NetworkStatus,
   OpenOrder,
@@ -24,10 +25,12 @@ export type {
 } from "./generated/kiwara/v1/queries_pb.js";
 export { OrderState, RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 export type {
+  CallEnd,
   Fill,
   Level,
   Limit,
   MarketData,
+  MarketPhase,
   Movement,
   Order,
   Posting,
@@ -42,6 +45,7 @@ export {
   CloseReason,
   LimitKind,
   MovementKind,
+  Phase,
   ResultCode,
   SettingKind,
   Side,
@@ -49,9 +53,9 @@ export {
 } from "./generated/kiwara/v1/records_pb.js";
 export type { Resolution } from "./handle.js";
 export { PrivateKey } from "./key.js";
-export { countAffordableLots, type MarketOrderRequest } from "./market-order.js";
+export { countAffordableLots, getCallExpiry, type MarketOrderRequest } from "./market-order.js";
 export { Network, type NetworkFile, type Recovery } from "./network.js";
-export type { LimitOrder, Operation } from "./operations.js";
+export { type LimitOrder, NEWEST_INSTRUMENT, type Operation } from "./operations.js";
 export type { ClientOptions, HistoryQuery, MarketQuery, OrderRequest } from "./options.js";
 export type { SeenCut } from "./seen-cut.js";
 export { type Proof, verifyProof } from "./proof.js";

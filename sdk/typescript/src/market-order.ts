@@ -4,12 +4,14 @@ import { checkProperties } from "./arguments.js";
 import { checkRange, type Integer } from "./bytes.js";
 import type { Catalog } from "./catalog.js";
 import type { Market } from "./generated/kiwara/v1/queries_pb.js";
-import { type Instrument, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import { type Instrument, Phase, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 import type { LimitOrder } from "./operations.js";
 
 const MILLION = 1_000_000n;
 const DEFAULT_COLLAR_PPM = 10_000;
 const MAX_COLLAR_PPM = 900_000;
+/** Keeps an order open for the batch that ends its call, whose time is a little after the call's end. */
+const CALL_GRACE_MS = 2000n;
 
 /** An order at the market's price. One that exceeds the quantity within its collar trades at its worst price. */
 export interface MarketOrderRequest {
@@ -70,7 +72,20 @@ export function priceMarketOrder(
       `notional is ${notional}, which buys no lot at ${instrument.price.format(price)} with the fee`,
     );
   }
-  return { account, instrument: instrument.id, side, timeInForce: TimeInForce.ONE_BATCH, price, quantity: lots };
+  const order = { account, instrument: instrument.id, side, price, quantity: lots };
+  return market.listing?.phase?.phase === Phase.CALL
+    ? { ...order, timeInForce: TimeInForce.GOOD_TILL_TIME, expiryMs: getCallExpiry(market) }
+    : { ...order, timeInForce: TimeInForce.ONE_BATCH };
+}
+
+/** Returns the `expiryMs` of an order for the call that `market` is in: 2 s after its end. */
+export function getCallExpiry(market: Market): bigint {
+  const { symbol, phase } = getListing(market);
+  if (phase?.phase !== Phase.CALL || !phase.endMs) {
+    const name = Phase[phase?.phase ?? Phase.CONTINUOUS];
+    throw new RangeError(`the phase of ${symbol} is ${name} as of batch ${market.batch}, expected a call with an end`);
+  }
+  return phase.endMs + CALL_GRACE_MS;
 }
 
 /** Returns the most lots at `price` ticks that reserve at most `notional` units, at the latest fee rate of `market`. */
@@ -79,11 +94,13 @@ export function countAffordableLots(market: Market, price: Integer, notional: In
   return (BigInt(notional) * MILLION) / (MILLION + BigInt(feeRatePpm)) / tickUnits / BigInt(price);
 }
 
-/** Adds the collar to the best opposite limit, or else the last price or the reference, and rounds inward. */
+/** Adds the collar to the indicative price, the best opposite limit, the last price or the reference, and rounds inward. */
 function computeCollaredLimit(market: Market, side: Side, collarPpm: number): bigint {
   const { symbol, bandPpm, priceStep } = getListing(market);
   const opposite = isBuy(side) ? market.data?.asks : market.data?.bids;
-  const price = [opposite?.[0]?.price, market.data?.price, market.band?.reference].find(Boolean);
+  const price = [market.indicative?.price, opposite?.[0]?.price, market.data?.price, market.band?.reference].find(
+    Boolean,
+  );
   if (price === undefined) {
     throw new RangeError(
       `${symbol} has no price as of batch ${market.batch}: a market order needs an opposite order, an earlier trade or a band reference`,

@@ -1,7 +1,7 @@
 import { checkBoolean, checkProperties, type PropertySet } from "./arguments.js";
 import { checkRange, checkUint, type Integer, KEY_BYTES, Writer } from "./bytes.js";
 import { splitDecimal } from "./decimal.js";
-import { LimitKind, SettingKind, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import { LimitKind, Phase, SettingKind, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 
 export const MAX_BODY_OPERATIONS = 1024;
 const MAX_SYMBOL_BYTES = 24;
@@ -12,6 +12,7 @@ const ANNOTATED_KIND_FLAG = 0x80;
 const POST_ONLY_FLAG = 2;
 const READ_ONLY_KEY_BYTE = 2;
 const MAX_SESSION_REFERENCE_BYTES = 84;
+const MAX_CALENDARS = 255;
 const GENERATION_BITS = 40;
 
 /** A limit order in ticks and lots. `Client.buildOrder` converts decimal strings to it. */
@@ -96,7 +97,12 @@ export type Operation =
    * Runs the next `operationCount` orders or cancels of its submission only if a session has `generation`, and records
    * up to 84 bytes of `reference` before them.
    */
-  | { kind: "sessionRequest"; generation: Integer; operationCount: number; reference: Uint8Array };
+  | { kind: "sessionRequest"; generation: Integer; operationCount: number; reference: Uint8Array }
+  /** Drops the transitions of `calendar` (1 to 255) from the future Unix time `timeMs` on, and adds this one. */
+  | { kind: "schedulePhase"; calendar: number; timeMs: Integer; phase: Phase };
+
+/** In `setMarket`, names the market that a preceding `listInstrument` of the same submission created. It needs rules 5. */
+export const NEWEST_INSTRUMENT = 2 ** 32 - 1;
 
 const KIND_CODES: Record<Operation["kind"], number> = {
   placeOrder: 1,
@@ -123,6 +129,7 @@ const KIND_CODES: Record<Operation["kind"], number> = {
   amendOrder: 21,
   openSession: 22,
   sessionRequest: 23,
+  schedulePhase: 24,
   placeUniqueOrder: 129,
 };
 
@@ -172,6 +179,7 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   amendOrder: { kind: true, clientOrderId: true, quantity: true, price: true, openQuantity: true, postOnly: true },
   openSession: { kind: true, sessionId: true, generation: true },
   sessionRequest: { kind: true, generation: true, operationCount: true, reference: true },
+  schedulePhase: { kind: true, calendar: true, timeMs: true, phase: true },
 };
 
 /** Reports whether a cancel-only envelope may hold the operation. */
@@ -218,9 +226,11 @@ export function getAnnotations(operation: Operation): MovementAnnotations | unde
 function getMinRules(operation: Operation): number {
   const { kind } = operation;
   const isLaterLimit = kind === "setLimit" && operation.limit >= LimitKind.UNIQUE_ORDER_IDS;
+  const isLaterSetting = kind === "setMarket" && operation.setting >= SettingKind.CALENDAR;
   if (
     KIND_CODES[kind] >= KIND_CODES.amendOrder ||
     isLaterLimit ||
+    isLaterSetting ||
     ("order" in operation && operation.order?.postOnly)
   ) {
     return 5;
@@ -373,10 +383,16 @@ function writeFields(writer: Writer, operation: Operation): Writer {
       checkRange("limit", operation.limit, LimitKind.QUOTA_SLOTS, LimitKind.UNIQUE_ORDER_IDS);
       return writer.writeUvarints({ trader: operation.trader, limit: operation.limit, value: operation.value }, 32);
     case "setMarket":
-      checkRange("setting", operation.setting, SettingKind.FEE_RATE_PPM, SettingKind.DELISTED);
+      checkRange("setting", operation.setting, SettingKind.FEE_RATE_PPM, SettingKind.CALL_UNTIL_MS);
       return writer
         .writeUvarints({ instrument: operation.instrument, setting: operation.setting }, 32)
         .writeUvarints({ value: operation.value });
+    case "schedulePhase":
+      checkRange("calendar", operation.calendar, 1, MAX_CALENDARS);
+      checkRange("phase", operation.phase, Phase.CONTINUOUS, Phase.CLOSED);
+      return writer
+        .writeRaw([Number(operation.calendar)])
+        .writeUvarints({ timeMs: operation.timeMs, phase: operation.phase });
     case "setHaltAll":
       return writer.writeBool(checkBoolean("halted", operation.halted));
     case "setSuspension":

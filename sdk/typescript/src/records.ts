@@ -99,6 +99,11 @@ function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<type
         value: { ...head, operationCount: readNumber(), reference: reader.readBytes() },
       };
     }
+    case RecordKind.PHASE_SCHEDULED:
+      return {
+        case: "phaseScheduled",
+        value: { calendar: Number(reader.readBigUint(1)), timeMs: readBig(), phase: readNumber() },
+      };
     default:
       throw new RangeError(`record kind is ${kind}, expected one that this release knows`);
   }

@@ -1,9 +1,21 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bytesToHex } from "@noble/hashes/utils.js";
-import { Client, Network, type Operation, PrivateKey, ResultCode, Side, TimeInForce } from "../src/index.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import {
+  Client,
+  NEWEST_INSTRUMENT,
+  Network,
+  type Operation,
+  Phase,
+  PrivateKey,
+  ResultCode,
+  SettingKind,
+  Side,
+  TimeInForce,
+} from "../src/index.js";
 import { checkRules, encodeBody } from "../src/operations.js";
 import { packBody } from "../src/packed-body.js";
+import { decodeRecords } from "../src/records.js";
 import { startDemo } from "./demo.js";
 import { readFixture, SAMPLE_ORDER } from "./fixtures.js";
 
@@ -22,6 +34,21 @@ test("post-only orders have the bytes of the Go implementation", () => {
   }
   const invalid = { kind: "placeOrder", order: { ...order, postOnly: "false" } } as unknown as Operation;
   assert.throws(() => encodeBody([invalid]), /postOnly/);
+});
+
+test("phases have the bytes of the Go implementation", () => {
+  const transition = { calendar: 200, timeMs: 1_800_000_000_000n, phase: Phase.CLOSED };
+  const operations: Operation[] = [
+    { kind: "schedulePhase", ...transition },
+    { kind: "setMarket", instrument: 7, setting: SettingKind.CALENDAR, value: 200 },
+    { kind: "setMarket", instrument: NEWEST_INSTRUMENT, setting: SettingKind.CALL_UNTIL_MS, value: transition.timeMs },
+  ];
+  assert.equal(bytesToHex(encodeBody(operations)), readFixture("body_phases"));
+  for (const operation of operations) {
+    assert.throws(() => checkRules([operation], 4), /need rules version 5/);
+  }
+  const [decoded] = decodeRecords(7n, 0, hexToBytes(readFixture("record_phase_scheduled")));
+  assert.deepEqual(decoded?.record.value, { $typeName: "kiwara.v1.PhaseTransition", ...transition });
 });
 
 test("order types work on a network", async (context) => {
@@ -56,6 +83,15 @@ test("order types work on a network", async (context) => {
   const oversized = await client.placeMarketOrder({ ...buy, quantity: "80", collarPpm: 20_000 });
   assert.deepEqual([oversized.fill?.price, oversized.fill?.quantity, oversized.openQuantity], [10_200n, 41n, 0n]);
   assert.equal((await client.buildMarketOrder({ ...buy, side: Side.SELL, quantity: "1" })).price, 10_098n);
+
+  const endMs = BigInt(Date.now() + 3_600_000);
+  await administrator.execute(
+    { kind: "schedulePhase", calendar: 200, timeMs: endMs, phase: Phase.CLOSED },
+    { kind: "setMarket", instrument: id, setting: SettingKind.CALL_UNTIL_MS, value: endMs },
+  );
+  await client.placeOrder({ ...buy, quantity: "1", price: "103" });
+  const inCall = await client.buildMarketOrder({ ...buy, quantity: "1" });
+  assert.deepEqual([inCall.timeInForce, inCall.expiryMs], [TimeInForce.GOOD_TILL_TIME, endMs + 2000n]);
 
   await assert.rejects(client.buildMarketOrder(buy), /expected exactly one/);
   await assert.rejects(client.buildMarketOrder({ ...buy, notional: "1" }), /notional is 1, which buys no lot/);

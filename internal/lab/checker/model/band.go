@@ -24,9 +24,9 @@ func (b *book) allowsLimit(side protocol.Side, limit int64) bool {
 		return price != 0 && rankPrice(side, limit-price) <= widthCount*min(b.computeWidth(price), math.MaxInt64/widthCount)
 	}
 	switch {
-	case !b.hasBand() || (reference == 0 && opposite == 0):
+	case !b.hasBand() || (reference == 0 && (opposite == 0 || b.isInCall())):
 		return true
-	case opposite == 0:
+	case opposite == 0 || b.isInCall():
 		return isNear(reference, 5) || isNear(provisional, 5)
 	}
 	return isNear(opposite, 1) || (isNear(reference, 1) && isNear(provisional, 1))
@@ -83,7 +83,7 @@ func (b *book) findBandedPrice(m *Model) {
 	}
 }
 
-func (b *book) updateReference(reopens bool, owners []protocol.TraderID) {
+func (b *book) countLotsBetweenTraders(owners []protocol.TraderID) int64 {
 	totals, lots := map[protocol.TraderID][2]int64{}, b.volume
 	for _, f := range b.fills {
 		total := totals[owners[f.order.Account]]
@@ -93,6 +93,11 @@ func (b *book) updateReference(reopens bool, owners []protocol.TraderID) {
 	for _, total := range totals {
 		lots -= min(total[0], total[1])
 	}
+	return lots
+}
+
+func (b *book) updateReference(reopens bool, owners []protocol.TraderID) {
+	lots := b.countLotsBetweenTraders(owners)
 	if lots == 0 {
 		return
 	}

@@ -17,6 +17,7 @@ type book struct {
 	id     protocol.InstrumentID
 	halted bool
 	controls
+	phaseState
 	// sides holds the levels of each side, best last.
 	sides [2][]*level
 	// addedLevels holds, by rank, the levels that are not yet in sides.
@@ -44,10 +45,11 @@ type fill struct {
 
 // startAuction finds the price and the whole volume.
 func (b *book) startAuction(m *Model) {
-	b.reopens, b.isSweep, b.fillLimit = m.isDue(b.band.ReopeningTimeMS) && !b.halted, false, 4
+	trades := b.callEnd != nil || !b.isStopped() && !b.isInCall()
+	b.reopens, b.isSweep, b.fillLimit = b.callEnd != nil || m.isDue(b.band.ReopeningTimeMS) && trades, false, 4
 	b.fills, b.volume, b.imbalance, b.curves = b.fills[:0], 0, 0, [2][]protocol.Level{b.curves[0][:0], b.curves[1][:0]}
 	isCrossed := b.bestLimits[protocol.SideSell] != 0 && b.bestLimits[protocol.SideBuy] >= b.bestLimits[protocol.SideSell]
-	if b.hasMarketData = b.reopens || (isCrossed && b.band.ReopeningTimeMS == 0 && !b.halted); len(b.changedOrders) == 0 && !b.hasMarketData {
+	if b.hasMarketData = b.reopens || (isCrossed && b.band.ReopeningTimeMS == 0 && trades); len(b.changedOrders) == 0 && !b.hasMarketData {
 		return
 	}
 	for index, o := range b.changedOrders {
@@ -59,7 +61,7 @@ func (b *book) startAuction(m *Model) {
 		b.setBookedQuantity(o, o.getTradableQuantity())
 	}
 	b.updateSides()
-	if !b.halted && b.hasMarketData {
+	if trades && b.hasMarketData {
 		b.findBandedPrice(m)
 	}
 	for side := protocol.Side(0); side < 2 && m.rules == protocol.Rules2 && b.volume > int64(b.fillLimit); side++ {
@@ -96,6 +98,9 @@ func (b *book) finishAuction(m *Model, sweepCount int) {
 	}
 	if b.volume > 0 && b.hasBand() {
 		b.updateReference(b.reopens, m.owners)
+	}
+	if b.callEnd != nil {
+		b.endCall(m)
 	}
 	for _, f := range b.fills {
 		b.setBookedQuantity(f.order, f.order.bookedQuantity-f.quantity)

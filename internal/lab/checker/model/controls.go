@@ -27,6 +27,7 @@ func (m *Model) GetControlRecord(instrument protocol.InstrumentID, kind protocol
 	return &protocol.Record{Kind: kind, Band: b.band, Halted: b.halted, Settings: protocol.MarketSettings{
 		FeeChanges: b.feeChanges, PriceStep: b.settings[protocol.SettingPriceStep], MaxOrderValue: b.settings[protocol.SettingMaxOrderValue],
 		BandPPM: b.settings[protocol.SettingBandPPM], PauseMS: b.settings[protocol.SettingPauseMS], Delisted: b.isDelisted(), HaltedByAll: b.haltedByAll,
+		PhaseSettings: b.getPhaseSettings(),
 	}}
 }
 
@@ -44,7 +45,7 @@ func (b *book) getFeeRate(batch uint64) int64 {
 
 func (m *Model) setMarket(b *book, kind protocol.SettingKind, value int64) protocol.ResultCode {
 	switch {
-	case value < 0 || value > [...]int64{0, 100_000, 1 << 32, 1 << 62, 900_000, 3_600_000, 1 << 62, 1}[kind]:
+	case value < 0 || value > [...]int64{0, 100_000, 1 << 32, 1 << 62, 900_000, 3_600_000, 1 << 62, 1, 255, 253_402_300_799_999}[kind]:
 		return protocol.ResultInvalidAmount
 	case kind == protocol.SettingFeeRatePPM:
 		return m.setFeeRate(b, value)

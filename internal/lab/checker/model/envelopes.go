@@ -98,7 +98,8 @@ func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protoc
 	for index := len(*buffer); index < len(extended); index++ {
 		operation := &extended[index]
 		needsRules2 := operation.Kind >= protocol.OperationSetLimit || operation.ReadOnly || operation.MovementID != 0 || operation.Reference != ""
-		needsRules5 := operation.Kind > protocol.OperationCancelKeyReplacement || operation.Limit.Kind >= protocol.LimitUniqueOrderIDs || operation.Order.PostOnly
+		needsRules5 := operation.Kind > protocol.OperationCancelKeyReplacement || operation.Limit.Kind >= protocol.LimitUniqueOrderIDs ||
+			operation.Order.PostOnly || operation.Setting > protocol.SettingDelisted
 		if (envelope.CancelOnly && !operation.Kind.IsCancel()) || (needsRules2 && rules < protocol.Rules2) || (needsRules5 && rules < protocol.Rules5) {
 			return protocol.OutcomeMalformed
 		}

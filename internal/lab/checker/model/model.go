@@ -25,9 +25,12 @@ type Model struct {
 	// registeredTraders has those that rules 2 created, by their first key.
 	registeredTraders map[protocol.PublicKey]*trader
 	// owners is indexed by account.
-	owners []protocol.TraderID
-	assets []asset
-	books  []*book
+	owners    []protocol.TraderID
+	assets    []asset
+	books     []*book
+	calendars [256]calendar
+	// newestBook is that of the batch's latest listing, or nil.
+	newestBook *book
 	// hasDelisted is set once any instrument has been delisted.
 	hasDelisted bool
 	// balanceCount is the number of non-zero balances. It changes only at the end of a batch.
@@ -193,6 +196,9 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	for _, t := range senders {
 		m.applyRegistrations(t)
 	}
+	for _, b := range m.books {
+		m.updatePhase(b)
+	}
 	m.applyKeyReplacements()
 	m.applyDefaultQuota()
 	affected := m.listActiveTraders()
@@ -233,6 +239,7 @@ func (m *Model) beginBatch(input *protocol.BatchInput) {
 		}
 		t.active = m.isDue(t.nextExpiryMS) || m.isDue(t.deadManDeadlineMS) || len(t.withdrawnOrders) > 0 || t.status.Suspended || m.hasDelisted
 	}
+	m.startPhases()
 	tag := m.network.Tag(protocol.DomainInput)
 	hasher := sha256.New()
 	hasher.Write(tag[:])

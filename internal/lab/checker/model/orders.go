@@ -86,7 +86,7 @@ func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.Re
 		return protocol.ResultUnknownAccount
 	case b.isDelisted():
 		return protocol.ResultInstrumentDelisted
-	case b.halted:
+	case b.isStopped():
 		return protocol.ResultInstrumentHalted
 	case request.Quantity < 1 || request.Quantity > min(maxLots, maxUnits/b.LotUnits):
 		return protocol.ResultInvalidQuantity

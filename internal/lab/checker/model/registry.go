@@ -50,6 +50,10 @@ func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCod
 		return m.setHaltAll(t, r.Halted)
 	case r.Kind == protocol.OperationSetSuspension:
 		return m.setSuspension(r)
+	case r.Kind == protocol.OperationSchedulePhase:
+		return m.schedulePhase(t, r.Transition)
+	case r.Kind == protocol.OperationSetMarket && r.Instrument == 1<<32-1 && m.newestBook != nil && m.hasRules5():
+		return m.setMarket(m.newestBook, r.Setting, r.Amount)
 	case int(r.Instrument) >= len(m.books):
 		return protocol.ResultUnknownInstrument
 	case r.Kind == protocol.OperationSetMarket:
@@ -134,6 +138,7 @@ func (m *Model) registerAsset(r *registration) protocol.ResultCode {
 }
 
 func (m *Model) listInstrument(r *registration) protocol.ResultCode {
+	m.newestBook = nil
 	if r.NewInstrument.Validate(len(m.assets)) != nil {
 		return protocol.ResultInvalidDefinition
 	}
@@ -142,5 +147,6 @@ func (m *Model) listInstrument(r *registration) protocol.ResultCode {
 	}
 	r.addCreation(len(m.books), 0)
 	m.addBook(*r.NewInstrument, 100_000)
+	m.newestBook = m.books[len(m.books)-1]
 	return protocol.ResultOK
 }

@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/queries.proto.
  */
 export const file_kiwara_v1_queries: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIlkKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgSJAoIc2Vlbl9jdXQYAyABKAsyEi5raXdhcmEudjEuU2VlbkN1dCIpCgdTZWVuQ3V0Eg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCLIAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEhgKEHVuaXRzX3Blcl9zZWNvbmQYByABKA0SEQoJYnVuZGxlX21zGAggASgNEhEKCXdpbmRvd19tcxgJIAEoDRIPCgdsaW1pdGVkGAogASgISgQIBhAHIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0i4AEKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kEiYKB2xpc3RpbmcYCyABKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudCJfCglHZXRUcmFkZXISDgoGdHJhZGVyGAEgASgNEg0KBWxpbWl0GAIgASgNEhUKDWZpcnN0X2FjY291bnQYAyABKAQSEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gi3QEKBlRyYWRlchINCgViYXRjaBgBIAEoBBIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIpCghhY2NvdW50cxgDIAMoCzIXLmtpd2FyYS52MS5BY2NvdW50UmFuZ2USGQoMbmV4dF9hY2NvdW50GAQgASgESACIAQESJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cxIgCgZsaW1pdHMYBiADKAsyEC5raXdhcmEudjEuTGltaXRCDwoNX25leHRfYWNjb3VudCI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiXgoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEhIQCghyZXNlcnZlZBgEIAEoEhIRCglhdmFpbGFibGUYBSABKBIiZAoNR2V0T3Blbk9yZGVycxIOCgZ0cmFkZXIYASABKA0SFgoOZmlyc3Rfb3JkZXJfaWQYAiABKAQSDQoFbGltaXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gibwoKT3Blbk9yZGVycxINCgViYXRjaBgBIAEoBBIkCgZvcmRlcnMYAiADKAsyFC5raXdhcmEudjEuT3Blbk9yZGVyEhoKDW5leHRfb3JkZXJfaWQYAyABKARIAIgBAUIQCg5fbmV4dF9vcmRlcl9pZCJVCglPcGVuT3JkZXISHwoFb3JkZXIYASABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAIgASgDEhQKDG9wZW5lZF9iYXRjaBgDIAEoBCJNCg5HZXRPcmRlclN0YXR1cxIOCgZ0cmFkZXIYASABKA0SFwoPY2xpZW50X29yZGVyX2lkGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQi+QEKC09yZGVyU3RhdHVzEg0KBWJhdGNoGAEgASgEEiQKBXN0YXRlGAIgASgOMhUua2l3YXJhLnYxLk9yZGVyU3RhdGUSEwoLc3RhdGVfYmF0Y2gYAyABKAQSHwoFb3JkZXIYBCABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAUgASgDEiwKDGNsb3NlX3JlYXNvbhgGIAEoDjIWLmtpd2FyYS52MS5DbG9zZVJlYXNvbhIqCgtyZWplY3RfY29kZRgHIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlEhIKCm5leHRfYmF0Y2gYCCABKAQizgIKCkdldEhpc3RvcnkSDgoGdHJhZGVyGAEgASgNEhMKC2ZpcnN0X2JhdGNoGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIEiQKBWtpbmRzGAUgAygOMhUua2l3YXJhLnYxLlJlY29yZEtpbmQSEQoJY2Fub25pY2FsGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCBIOCgZvZmZzZXQYCCABKAQSHAoPY2xpZW50X29yZGVyX2lkGAkgASgESACIAQESGAoQbGFzdF9yZWNvcmRfa2luZBgKIAEoDRIUCgdhY2NvdW50GAwgASgESAGIAQESDgoGcHJvb2ZzGA0gASgIEhcKD3NpZ25lZF9vdXRjb21lcxgOIAEoCEISChBfY2xpZW50X29yZGVyX2lkQgoKCF9hY2NvdW50IoIBCgdIaXN0b3J5Eg0KBWJhdGNoGAEgASgEEigKB2JhdGNoZXMYAiADKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoEhIKCm5leHRfYmF0Y2gYAyABKAQSEwoLbmV4dF9vZmZzZXQYBCABKAQSFQoNb3V0Y29tZV9saXN0cxgFIAMoDCISChBHZXROZXR3b3JrU3RhdHVzIrcCCg1OZXR3b3JrU3RhdHVzEiUKCHByb2dyZXNzGAEgASgLMhMua2l3YXJhLnYxLlByb2dyZXNzEicKB2JhdGNoZXMYAiADKAsyFi5raXdhcmEudjEuQmF0Y2hTdGF0dXMSFQoNc2hhcmRfYmF0Y2hlcxgDIAMoBBIaChJtYXRjaGVyc19jb25uZWN0ZWQYBCADKAgSGQoRcGVuZGluZ19lbnZlbG9wZXMYBSABKA0SGAoQY29ubmVjdGlvbl9jb3VudBgGIAEoDRIeChF1bnJlYWNoYWJsZV9zaGFyZBgHIAEoDUgAiAEBEhwKFGRpc2FncmVlaW5nX21hdGNoZXJzGAggAygNEhoKEnN1c3BlbmRlZF9tYXRjaGVycxgJIAMoDUIUChJfdW5yZWFjaGFibGVfc2hhcmQixwEKC0JhdGNoU3RhdHVzEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSEwoLY3V0X3NpZ25lcnMYAyADKA0SFgoOcmVzdWx0X3NpZ25lcnMYBCADKA0SEQoJc2V0dGxlX21zGAUgASgNEhwKD29wZXJhdGlvbl9jb3VudBgGIAEoDUgAiAEBEhcKCmZpbGxfY291bnQYByABKA1IAYgBAUISChBfb3BlcmF0aW9uX2NvdW50Qg0KC19maWxsX2NvdW50InEKCEdldERlcHRoEhIKCmluc3RydW1lbnQYASABKA0SDQoFbGltaXQYAiABKA0SDgoGb2Zmc2V0GAMgASgNEhIKBWJhdGNoGAQgASgESACIAQESFAoMbWFya2V0X3N0YXRlGAUgASgIQggKBl9iYXRjaCKpAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQESJwoGbWFya2V0GAUgASgLMhcua2l3YXJhLnYxLk1hcmtldFVwZGF0ZUIOCgxfbmV4dF9vZmZzZXQiQgoJR2V0VHJhZGVzEhIKCmluc3RydW1lbnQYASABKA0SDQoFbGltaXQYAiABKA0SEgoKbGFzdF9iYXRjaBgDIAEoBCJNCgZUcmFkZXMSDQoFYmF0Y2gYASABKAQSIAoGdHJhZGVzGAIgAygLMhAua2l3YXJhLnYxLlRyYWRlEhIKCm5leHRfYmF0Y2gYAyABKAQiRgoFVHJhZGUSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxINCgVwcmljZRgDIAEoAxIOCgZ2b2x1bWUYBCABKAMiHAoJRmluZEJhdGNoEg8KB3RpbWVfbXMYASABKAQiMAoKRm91bmRCYXRjaBINCgViYXRjaBgBIAEoBBITCgtmaXJzdF9iYXRjaBgCIAEoBCJHCg9HZXRCYWxhbmNlUHJvb2YSDgoGdHJhZGVyGAEgASgNEg8KB2FjY291bnQYAiABKAQSEwoLZmlyc3RfYmF0Y2gYAyABKAQiHQoMQmFsYW5jZVByb29mEg0KBXByb29mGAEgASgMKoUBCgpPcmRlclN0YXRlEhcKE09SREVSX1NUQVRFX1VOS05PV04QABIUChBPUkRFUl9TVEFURV9PUEVOEAESFgoST1JERVJfU1RBVEVfRklMTEVEEAISFgoST1JERVJfU1RBVEVfQ0xPU0VEEAMSGAoUT1JERVJfU1RBVEVfUkVKRUNURUQQBCqhBAoKUmVjb3JkS2luZBIbChdSRUNPUkRfS0lORF9VTlNQRUNJRklFRBAAEhcKE1JFQ09SRF9LSU5EX09VVENPTUUQARIcChhSRUNPUkRfS0lORF9PUkRFUl9PUEVORUQQAhIeChpSRUNPUkRfS0lORF9PUkRFUl9SRUpFQ1RFRBADEhwKGFJFQ09SRF9LSU5EX09SREVSX0NMT1NFRBAEEhQKEFJFQ09SRF9LSU5EX0ZJTEwQBRIiCh5SRUNPUkRfS0lORF9XSVRISE9MRElOR19DSEFSR0UQBhIZChVSRUNPUkRfS0lORF9LRVlfQURERUQQBxIbChdSRUNPUkRfS0lORF9LRVlfUkVWT0tFRBAIEh8KG1JFQ09SRF9LSU5EX0FDQ09VTlRfQ1JFQVRFRBAJEhcKE1JFQ09SRF9LSU5EX1BPU1RJTkcQChIYChRSRUNPUkRfS0lORF9NT1ZFTUVOVBAPEh0KGVJFQ09SRF9LSU5EX0xJTUlUX0NIQU5HRUQQEBIcChhSRUNPUkRfS0lORF9FWENVU0VEX01JU1MQERIeChpSRUNPUkRfS0lORF9TVEFUVVNfQ0hBTkdFRBAUEh0KGVJFQ09SRF9LSU5EX09SREVSX0lEX1VTRUQQGBIeChpSRUNPUkRfS0lORF9TRVNTSU9OX09QRU5FRBAZEh8KG1JFQ09SRF9LSU5EX1NFU1NJT05fUkVRVUVTVBAaQjBaLmtpd2FyYS5leGFtcGxlL2tpd2FyYS9wcm90by9raXdhcmEvdjE7a2l3YXJhdjFiBnByb3RvMw", [file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIlkKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgSJAoIc2Vlbl9jdXQYAyABKAsyEi5raXdhcmEudjEuU2VlbkN1dCIpCgdTZWVuQ3V0Eg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCLIAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEhgKEHVuaXRzX3Blcl9zZWNvbmQYByABKA0SEQoJYnVuZGxlX21zGAggASgNEhEKCXdpbmRvd19tcxgJIAEoDRIPCgdsaW1pdGVkGAogASgISgQIBhAHIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0ikAIKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kEiYKB2xpc3RpbmcYCyABKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIuCgppbmRpY2F0aXZlGAwgASgLMhoua2l3YXJhLnYxLkluZGljYXRpdmVQcmljZSJDCg9JbmRpY2F0aXZlUHJpY2USDQoFcHJpY2UYASABKAMSDgoGdm9sdW1lGAIgASgDEhEKCWltYmFsYW5jZRgDIAEoEiJfCglHZXRUcmFkZXISDgoGdHJhZGVyGAEgASgNEg0KBWxpbWl0GAIgASgNEhUKDWZpcnN0X2FjY291bnQYAyABKAQSEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gi3QEKBlRyYWRlchINCgViYXRjaBgBIAEoBBIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIpCghhY2NvdW50cxgDIAMoCzIXLmtpd2FyYS52MS5BY2NvdW50UmFuZ2USGQoMbmV4dF9hY2NvdW50GAQgASgESACIAQESJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cxIgCgZsaW1pdHMYBiADKAsyEC5raXdhcmEudjEuTGltaXRCDwoNX25leHRfYWNjb3VudCI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiXgoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEhIQCghyZXNlcnZlZBgEIAEoEhIRCglhdmFpbGFibGUYBSABKBIiZAoNR2V0T3Blbk9yZGVycxIOCgZ0cmFkZXIYASABKA0SFgoOZmlyc3Rfb3JkZXJfaWQYAiABKAQSDQoFbGltaXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gibwoKT3Blbk9yZGVycxINCgViYXRjaBgBIAEoBBIkCgZvcmRlcnMYAiADKAsyFC5raXdhcmEudjEuT3Blbk9yZGVyEhoKDW5leHRfb3JkZXJfaWQYAyABKARIAIgBAUIQCg5fbmV4dF9vcmRlcl9pZCJVCglPcGVuT3JkZXISHwoFb3JkZXIYASABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAIgASgDEhQKDG9wZW5lZF9iYXRjaBgDIAEoBCJNCg5HZXRPcmRlclN0YXR1cxIOCgZ0cmFkZXIYASABKA0SFwoPY2xpZW50X29yZGVyX2lkGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQi+QEKC09yZGVyU3RhdHVzEg0KBWJhdGNoGAEgASgEEiQKBXN0YXRlGAIgASgOMhUua2l3YXJhLnYxLk9yZGVyU3RhdGUSEwoLc3RhdGVfYmF0Y2gYAyABKAQSHwoFb3JkZXIYBCABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAUgASgDEiwKDGNsb3NlX3JlYXNvbhgGIAEoDjIWLmtpd2FyYS52MS5DbG9zZVJlYXNvbhIqCgtyZWplY3RfY29kZRgHIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlEhIKCm5leHRfYmF0Y2gYCCABKAQizgIKCkdldEhpc3RvcnkSDgoGdHJhZGVyGAEgASgNEhMKC2ZpcnN0X2JhdGNoGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIEiQKBWtpbmRzGAUgAygOMhUua2l3YXJhLnYxLlJlY29yZEtpbmQSEQoJY2Fub25pY2FsGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCBIOCgZvZmZzZXQYCCABKAQSHAoPY2xpZW50X29yZGVyX2lkGAkgASgESACIAQESGAoQbGFzdF9yZWNvcmRfa2luZBgKIAEoDRIUCgdhY2NvdW50GAwgASgESAGIAQESDgoGcHJvb2ZzGA0gASgIEhcKD3NpZ25lZF9vdXRjb21lcxgOIAEoCEISChBfY2xpZW50X29yZGVyX2lkQgoKCF9hY2NvdW50IoIBCgdIaXN0b3J5Eg0KBWJhdGNoGAEgASgEEigKB2JhdGNoZXMYAiADKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoEhIKCm5leHRfYmF0Y2gYAyABKAQSEwoLbmV4dF9vZmZzZXQYBCABKAQSFQoNb3V0Y29tZV9saXN0cxgFIAMoDCISChBHZXROZXR3b3JrU3RhdHVzIrcCCg1OZXR3b3JrU3RhdHVzEiUKCHByb2dyZXNzGAEgASgLMhMua2l3YXJhLnYxLlByb2dyZXNzEicKB2JhdGNoZXMYAiADKAsyFi5raXdhcmEudjEuQmF0Y2hTdGF0dXMSFQoNc2hhcmRfYmF0Y2hlcxgDIAMoBBIaChJtYXRjaGVyc19jb25uZWN0ZWQYBCADKAgSGQoRcGVuZGluZ19lbnZlbG9wZXMYBSABKA0SGAoQY29ubmVjdGlvbl9jb3VudBgGIAEoDRIeChF1bnJlYWNoYWJsZV9zaGFyZBgHIAEoDUgAiAEBEhwKFGRpc2FncmVlaW5nX21hdGNoZXJzGAggAygNEhoKEnN1c3BlbmRlZF9tYXRjaGVycxgJIAMoDUIUChJfdW5yZWFjaGFibGVfc2hhcmQixwEKC0JhdGNoU3RhdHVzEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSEwoLY3V0X3NpZ25lcnMYAyADKA0SFgoOcmVzdWx0X3NpZ25lcnMYBCADKA0SEQoJc2V0dGxlX21zGAUgASgNEhwKD29wZXJhdGlvbl9jb3VudBgGIAEoDUgAiAEBEhcKCmZpbGxfY291bnQYByABKA1IAYgBAUISChBfb3BlcmF0aW9uX2NvdW50Qg0KC19maWxsX2NvdW50InEKCEdldERlcHRoEhIKCmluc3RydW1lbnQYASABKA0SDQoFbGltaXQYAiABKA0SDgoGb2Zmc2V0GAMgASgNEhIKBWJhdGNoGAQgASgESACIAQESFAoMbWFya2V0X3N0YXRlGAUgASgIQggKBl9iYXRjaCKpAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQESJwoGbWFya2V0GAUgASgLMhcua2l3YXJhLnYxLk1hcmtldFVwZGF0ZUIOCgxfbmV4dF9vZmZzZXQiQgoJR2V0VHJhZGVzEhIKCmluc3RydW1lbnQYASABKA0SDQoFbGltaXQYAiABKA0SEgoKbGFzdF9iYXRjaBgDIAEoBCJNCgZUcmFkZXMSDQoFYmF0Y2gYASABKAQSIAoGdHJhZGVzGAIgAygLMhAua2l3YXJhLnYxLlRyYWRlEhIKCm5leHRfYmF0Y2gYAyABKAQiRgoFVHJhZGUSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxINCgVwcmljZRgDIAEoAxIOCgZ2b2x1bWUYBCABKAMiHAoJRmluZEJhdGNoEg8KB3RpbWVfbXMYASABKAQiMAoKRm91bmRCYXRjaBINCgViYXRjaBgBIAEoBBITCgtmaXJzdF9iYXRjaBgCIAEoBCJHCg9HZXRCYWxhbmNlUHJvb2YSDgoGdHJhZGVyGAEgASgNEg8KB2FjY291bnQYAiABKAQSEwoLZmlyc3RfYmF0Y2gYAyABKAQiHQoMQmFsYW5jZVByb29mEg0KBXByb29mGAEgASgMKoUBCgpPcmRlclN0YXRlEhcKE09SREVSX1NUQVRFX1VOS05PV04QABIUChBPUkRFUl9TVEFURV9PUEVOEAESFgoST1JERVJfU1RBVEVfRklMTEVEEAISFgoST1JERVJfU1RBVEVfQ0xPU0VEEAMSGAoUT1JERVJfU1RBVEVfUkVKRUNURUQQBCrCBAoKUmVjb3JkS2luZBIbChdSRUNPUkRfS0lORF9VTlNQRUNJRklFRBAAEhcKE1JFQ09SRF9LSU5EX09VVENPTUUQARIcChhSRUNPUkRfS0lORF9PUkRFUl9PUEVORUQQAhIeChpSRUNPUkRfS0lORF9PUkRFUl9SRUpFQ1RFRBADEhwKGFJFQ09SRF9LSU5EX09SREVSX0NMT1NFRBAEEhQKEFJFQ09SRF9LSU5EX0ZJTEwQBRIiCh5SRUNPUkRfS0lORF9XSVRISE9MRElOR19DSEFSR0UQBhIZChVSRUNPUkRfS0lORF9LRVlfQURERUQQBxIbChdSRUNPUkRfS0lORF9LRVlfUkVWT0tFRBAIEh8KG1JFQ09SRF9LSU5EX0FDQ09VTlRfQ1JFQVRFRBAJEhcKE1JFQ09SRF9LSU5EX1BPU1RJTkcQChIYChRSRUNPUkRfS0lORF9NT1ZFTUVOVBAPEh0KGVJFQ09SRF9LSU5EX0xJTUlUX0NIQU5HRUQQEBIcChhSRUNPUkRfS0lORF9FWENVU0VEX01JU1MQERIeChpSRUNPUkRfS0lORF9TVEFUVVNfQ0hBTkdFRBAUEh0KGVJFQ09SRF9LSU5EX09SREVSX0lEX1VTRUQQGBIeChpSRUNPUkRfS0lORF9TRVNTSU9OX09QRU5FRBAZEh8KG1JFQ09SRF9LSU5EX1NFU1NJT05fUkVRVUVTVBAaEh8KG1JFQ09SRF9LSU5EX1BIQVNFX1NDSEVEVUxFRBAgQjBaLmtpd2FyYS5leGFtcGxlL2tpd2FyYS9wcm90by9raXdhcmEvdjE7a2l3YXJhdjFiBnByb3RvMw", [file_kiwara_v1_records]);
 
 /**
  * Answered at once, so it also serves as a heartbeat.
@@ -415,6 +415,13 @@ export type Market = Message<"kiwara.v1.Market"> & {
    * @generated from field: kiwara.v1.Instrument listing = 11;
    */
   listing?: Instrument | undefined;
+
+  /**
+   * Present in a call whose book is crossed.
+   *
+   * @generated from field: kiwara.v1.IndicativePrice indicative = 12;
+   */
+  indicative?: IndicativePrice | undefined;
 };
 
 /**
@@ -423,6 +430,37 @@ export type Market = Message<"kiwara.v1.Market"> & {
  */
 export const MarketSchema: GenMessage<Market> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 9);
+
+/**
+ * The auction that would end a call if the book stayed as it is. It binds nobody.
+ *
+ * @generated from message kiwara.v1.IndicativePrice
+ */
+export type IndicativePrice = Message<"kiwara.v1.IndicativePrice"> & {
+  /**
+   * @generated from field: int64 price = 1;
+   */
+  price: bigint;
+
+  /**
+   * @generated from field: int64 volume = 2;
+   */
+  volume: bigint;
+
+  /**
+   * Demand minus supply at `price`.
+   *
+   * @generated from field: sint64 imbalance = 3;
+   */
+  imbalance: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.IndicativePrice.
+ * Use `create(IndicativePriceSchema)` to create a new message.
+ */
+export const IndicativePriceSchema: GenMessage<IndicativePrice> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 10);
 
 /**
  * @generated from message kiwara.v1.GetTrader
@@ -458,7 +496,7 @@ export type GetTrader = Message<"kiwara.v1.GetTrader"> & {
  * Use `create(GetTraderSchema)` to create a new message.
  */
 export const GetTraderSchema: GenMessage<GetTrader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 10);
+  messageDesc(file_kiwara_v1_queries, 11);
 
 /**
  * @generated from message kiwara.v1.Trader
@@ -504,7 +542,7 @@ export type Trader = Message<"kiwara.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 11);
+  messageDesc(file_kiwara_v1_queries, 12);
 
 /**
  * Only a connection on which the administrator has authenticated may send this.
@@ -528,7 +566,7 @@ export type ListTraders = Message<"kiwara.v1.ListTraders"> & {
  * Use `create(ListTradersSchema)` to create a new message.
  */
 export const ListTradersSchema: GenMessage<ListTraders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 12);
+  messageDesc(file_kiwara_v1_queries, 13);
 
 /**
  * @generated from message kiwara.v1.TraderList
@@ -557,7 +595,7 @@ export type TraderList = Message<"kiwara.v1.TraderList"> & {
  * Use `create(TraderListSchema)` to create a new message.
  */
 export const TraderListSchema: GenMessage<TraderList> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 13);
+  messageDesc(file_kiwara_v1_queries, 14);
 
 /**
  * @generated from message kiwara.v1.TraderSummary
@@ -594,7 +632,7 @@ export type TraderSummary = Message<"kiwara.v1.TraderSummary"> & {
  * Use `create(TraderSummarySchema)` to create a new message.
  */
 export const TraderSummarySchema: GenMessage<TraderSummary> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 14);
+  messageDesc(file_kiwara_v1_queries, 15);
 
 /**
  * @generated from message kiwara.v1.AccountRange
@@ -616,7 +654,7 @@ export type AccountRange = Message<"kiwara.v1.AccountRange"> & {
  * Use `create(AccountRangeSchema)` to create a new message.
  */
 export const AccountRangeSchema: GenMessage<AccountRange> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 15);
+  messageDesc(file_kiwara_v1_queries, 16);
 
 /**
  * @generated from message kiwara.v1.GetBalances
@@ -659,7 +697,7 @@ export type GetBalances = Message<"kiwara.v1.GetBalances"> & {
  * Use `create(GetBalancesSchema)` to create a new message.
  */
 export const GetBalancesSchema: GenMessage<GetBalances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 16);
+  messageDesc(file_kiwara_v1_queries, 17);
 
 /**
  * @generated from message kiwara.v1.BalanceKey
@@ -681,7 +719,7 @@ export type BalanceKey = Message<"kiwara.v1.BalanceKey"> & {
  * Use `create(BalanceKeySchema)` to create a new message.
  */
 export const BalanceKeySchema: GenMessage<BalanceKey> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 17);
+  messageDesc(file_kiwara_v1_queries, 18);
 
 /**
  * @generated from message kiwara.v1.Balances
@@ -712,7 +750,7 @@ export type Balances = Message<"kiwara.v1.Balances"> & {
  * Use `create(BalancesSchema)` to create a new message.
  */
 export const BalancesSchema: GenMessage<Balances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 18);
+  messageDesc(file_kiwara_v1_queries, 19);
 
 /**
  * @generated from message kiwara.v1.Balance
@@ -755,7 +793,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
  * Use `create(BalanceSchema)` to create a new message.
  */
 export const BalanceSchema: GenMessage<Balance> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 19);
+  messageDesc(file_kiwara_v1_queries, 20);
 
 /**
  * @generated from message kiwara.v1.GetOpenOrders
@@ -793,7 +831,7 @@ export type GetOpenOrders = Message<"kiwara.v1.GetOpenOrders"> & {
  * Use `create(GetOpenOrdersSchema)` to create a new message.
  */
 export const GetOpenOrdersSchema: GenMessage<GetOpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 20);
+  messageDesc(file_kiwara_v1_queries, 21);
 
 /**
  * @generated from message kiwara.v1.OpenOrders
@@ -824,7 +862,7 @@ export type OpenOrders = Message<"kiwara.v1.OpenOrders"> & {
  * Use `create(OpenOrdersSchema)` to create a new message.
  */
 export const OpenOrdersSchema: GenMessage<OpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 21);
+  messageDesc(file_kiwara_v1_queries, 22);
 
 /**
  * @generated from message kiwara.v1.OpenOrder
@@ -851,7 +889,7 @@ export type OpenOrder = Message<"kiwara.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 22);
+  messageDesc(file_kiwara_v1_queries, 23);
 
 /**
  * Finds the latest order with a client order ID. A replacement of an unknown order counts only if no order has had the ID.
@@ -882,7 +920,7 @@ export type GetOrderStatus = Message<"kiwara.v1.GetOrderStatus"> & {
  * Use `create(GetOrderStatusSchema)` to create a new message.
  */
 export const GetOrderStatusSchema: GenMessage<GetOrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 23);
+  messageDesc(file_kiwara_v1_queries, 24);
 
 /**
  * @generated from message kiwara.v1.OrderStatus
@@ -943,7 +981,7 @@ export type OrderStatus = Message<"kiwara.v1.OrderStatus"> & {
  * Use `create(OrderStatusSchema)` to create a new message.
  */
 export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 24);
+  messageDesc(file_kiwara_v1_queries, 25);
 
 /**
  * Reads a page of a trader's fills, balance changes, outcomes or other records.
@@ -1043,7 +1081,7 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
  * Use `create(GetHistorySchema)` to create a new message.
  */
 export const GetHistorySchema: GenMessage<GetHistory> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 25);
+  messageDesc(file_kiwara_v1_queries, 26);
 
 /**
  * @generated from message kiwara.v1.History
@@ -1088,7 +1126,7 @@ export type History = Message<"kiwara.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 26);
+  messageDesc(file_kiwara_v1_queries, 27);
 
 /**
  * Describes the pipeline as this gateway sees it. Needs no authentication.
@@ -1103,7 +1141,7 @@ export type GetNetworkStatus = Message<"kiwara.v1.GetNetworkStatus"> & {
  * Use `create(GetNetworkStatusSchema)` to create a new message.
  */
 export const GetNetworkStatusSchema: GenMessage<GetNetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 27);
+  messageDesc(file_kiwara_v1_queries, 28);
 
 /**
  * @generated from message kiwara.v1.NetworkStatus
@@ -1176,7 +1214,7 @@ export type NetworkStatus = Message<"kiwara.v1.NetworkStatus"> & {
  * Use `create(NetworkStatusSchema)` to create a new message.
  */
 export const NetworkStatusSchema: GenMessage<NetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 28);
+  messageDesc(file_kiwara_v1_queries, 29);
 
 /**
  * @generated from message kiwara.v1.BatchStatus
@@ -1230,7 +1268,7 @@ export type BatchStatus = Message<"kiwara.v1.BatchStatus"> & {
  * Use `create(BatchStatusSchema)` to create a new message.
  */
 export const BatchStatusSchema: GenMessage<BatchStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 29);
+  messageDesc(file_kiwara_v1_queries, 30);
 
 /**
  * Reads every price level of a book. Needs no authentication. It costs far more than GetMarket.
@@ -1275,7 +1313,7 @@ export type GetDepth = Message<"kiwara.v1.GetDepth"> & {
  * Use `create(GetDepthSchema)` to create a new message.
  */
 export const GetDepthSchema: GenMessage<GetDepth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 30);
+  messageDesc(file_kiwara_v1_queries, 31);
 
 /**
  * @generated from message kiwara.v1.Depth
@@ -1318,7 +1356,7 @@ export type Depth = Message<"kiwara.v1.Depth"> & {
  * Use `create(DepthSchema)` to create a new message.
  */
 export const DepthSchema: GenMessage<Depth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 31);
+  messageDesc(file_kiwara_v1_queries, 32);
 
 /**
  * Reads the auctions of an instrument that traded, newest first. Needs no authentication.
@@ -1351,7 +1389,7 @@ export type GetTrades = Message<"kiwara.v1.GetTrades"> & {
  * Use `create(GetTradesSchema)` to create a new message.
  */
 export const GetTradesSchema: GenMessage<GetTrades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 32);
+  messageDesc(file_kiwara_v1_queries, 33);
 
 /**
  * @generated from message kiwara.v1.Trades
@@ -1382,7 +1420,7 @@ export type Trades = Message<"kiwara.v1.Trades"> & {
  * Use `create(TradesSchema)` to create a new message.
  */
 export const TradesSchema: GenMessage<Trades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 33);
+  messageDesc(file_kiwara_v1_queries, 34);
 
 /**
  * All fills of one instrument in one batch.
@@ -1416,7 +1454,7 @@ export type Trade = Message<"kiwara.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 34);
+  messageDesc(file_kiwara_v1_queries, 35);
 
 /**
  * Converts a time to a batch number. Needs no authentication.
@@ -1437,7 +1475,7 @@ export type FindBatch = Message<"kiwara.v1.FindBatch"> & {
  * Use `create(FindBatchSchema)` to create a new message.
  */
 export const FindBatchSchema: GenMessage<FindBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 35);
+  messageDesc(file_kiwara_v1_queries, 36);
 
 /**
  * @generated from message kiwara.v1.FoundBatch
@@ -1461,7 +1499,7 @@ export type FoundBatch = Message<"kiwara.v1.FoundBatch"> & {
  * Use `create(FoundBatchSchema)` to create a new message.
  */
 export const FoundBatchSchema: GenMessage<FoundBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 36);
+  messageDesc(file_kiwara_v1_queries, 37);
 
 /**
  * Proves the balances of an account after the latest settled snapshot batch that is certified.
@@ -1492,7 +1530,7 @@ export type GetBalanceProof = Message<"kiwara.v1.GetBalanceProof"> & {
  * Use `create(GetBalanceProofSchema)` to create a new message.
  */
 export const GetBalanceProofSchema: GenMessage<GetBalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 37);
+  messageDesc(file_kiwara_v1_queries, 38);
 
 /**
  * @generated from message kiwara.v1.BalanceProof
@@ -1511,7 +1549,7 @@ export type BalanceProof = Message<"kiwara.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 38);
+  messageDesc(file_kiwara_v1_queries, 39);
 
 /**
  * @generated from enum kiwara.v1.OrderState
@@ -1648,6 +1686,11 @@ export enum RecordKind {
    * @generated from enum value: RECORD_KIND_SESSION_REQUEST = 26;
    */
   SESSION_REQUEST = 26,
+
+  /**
+   * @generated from enum value: RECORD_KIND_PHASE_SCHEDULED = 32;
+   */
+  PHASE_SCHEDULED = 32,
 }
 
 /**

@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/records.proto.
  */
 export const file_kiwara_v1_records: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcmVjb3Jkcy5wcm90bxIJa2l3YXJhLnYxIs4BCgxTZXR0bGVkQmF0Y2gSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxIpCgd0cmFkZXJzGAMgAygLMhgua2l3YXJhLnYxLlRyYWRlclJlY29yZHMSKAoHbWFya2V0cxgEIAMoCzIXLmtpd2FyYS52MS5NYXJrZXRVcGRhdGUSIgoHdGlja2VycxgFIAMoCzIRLmtpd2FyYS52MS5UaWNrZXISEAoIaGFzX21vcmUYBiABKAgSEwoLY2VydGlmaWNhdGUYByABKAwidwoNVHJhZGVyUmVjb3JkcxIOCgZ0cmFkZXIYASABKA0SIgoHcmVjb3JkcxgCIAMoCzIRLmtpd2FyYS52MS5SZWNvcmQSGQoRY2Fub25pY2FsX3JlY29yZHMYAyABKAwSFwoPcHJvdmVuX3NlY3Rpb25zGAQgASgMIowGCgZSZWNvcmQSJQoHb3V0Y29tZRgBIAEoCzISLmtpd2FyYS52MS5PdXRjb21lSAASKAoMb3JkZXJfb3BlbmVkGAIgASgLMhAua2l3YXJhLnYxLk9yZGVySAASMwoOb3JkZXJfcmVqZWN0ZWQYAyABKAsyGS5raXdhcmEudjEuT3JkZXJSZWplY3Rpb25IABIvCgxvcmRlcl9jbG9zZWQYBCABKAsyFy5raXdhcmEudjEuT3JkZXJDbG9zdXJlSAASHwoEZmlsbBgFIAEoCzIPLmtpd2FyYS52MS5GaWxsSAASOgoSd2l0aGhvbGRpbmdfY2hhcmdlGAYgASgLMhwua2l3YXJhLnYxLldpdGhob2xkaW5nQ2hhcmdlSAASKQoJa2V5X2FkZGVkGAcgASgLMhQua2l3YXJhLnYxLlRyYWRlcktleUgAEisKC2tleV9yZXZva2VkGAggASgLMhQua2l3YXJhLnYxLlRyYWRlcktleUgAEhkKD2FjY291bnRfY3JlYXRlZBgJIAEoBEgAEiUKB3Bvc3RpbmcYCiABKAsyEi5raXdhcmEudjEuUG9zdGluZ0gAEicKCG1vdmVtZW50GA8gASgLMhMua2l3YXJhLnYxLk1vdmVtZW50SAASKQoNbGltaXRfY2hhbmdlZBgQIAEoCzIQLmtpd2FyYS52MS5MaW1pdEgAEi4KDGV4Y3VzZWRfbWlzcxgRIAEoCzIWLmtpd2FyYS52MS5FeGN1c2VkTWlzc0gAEjEKDnN0YXR1c19jaGFuZ2VkGBQgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1c0gAEi8KDW9yZGVyX2lkX3VzZWQYGCABKAsyFi5raXdhcmEudjEuVXNlZE9yZGVySWRIABIsCg5zZXNzaW9uX29wZW5lZBgZIAEoCzISLmtpd2FyYS52MS5TZXNzaW9uSAASNAoPc2Vzc2lvbl9yZXF1ZXN0GBogASgLMhkua2l3YXJhLnYxLlNlc3Npb25SZXF1ZXN0SABCCAoGcmVjb3JkIq4BCgdPdXRjb21lEg0KBW5vbmNlGAEgASgEEhoKEmVudmVsb3BlX2lkX3ByZWZpeBgCIAEoDBIoCgZzdGF0dXMYAyABKA4yGC5raXdhcmEudjEuT3V0Y29tZVN0YXR1cxImCgdyZXN1bHRzGAQgAygOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSJgoJY3JlYXRpb25zGAUgAygLMhMua2l3YXJhLnYxLkNyZWF0aW9uIjYKCENyZWF0aW9uEg0KBWluZGV4GAEgASgNEgoKAmlkGAIgASgEEg8KB2FjY291bnQYAyABKAQixwEKBU9yZGVyEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIPCgdhY2NvdW50GAIgASgEEhIKCmluc3RydW1lbnQYAyABKA0SHQoEc2lkZRgEIAEoDjIPLmtpd2FyYS52MS5TaWRlEi0KDXRpbWVfaW5fZm9yY2UYBSABKA4yFi5raXdhcmEudjEuVGltZUluRm9yY2USDQoFcHJpY2UYBiABKAMSEAoIcXVhbnRpdHkYByABKAMSEQoJZXhwaXJ5X21zGAggASgDInwKDk9yZGVyUmVqZWN0aW9uEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIsCglvcGVyYXRpb24YAiABKA4yGS5raXdhcmEudjEuT3JkZXJPcGVyYXRpb24SIwoEY29kZRgDIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlImIKDE9yZGVyQ2xvc3VyZRIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSJgoGcmVhc29uGAIgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEhEKCXJlbWFpbmluZxgDIAEoAyKwAQoERmlsbBIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSDwoHYWNjb3VudBgCIAEoBBISCgppbnN0cnVtZW50GAMgASgNEh0KBHNpZGUYBCABKA4yDy5raXdhcmEudjEuU2lkZRINCgVwcmljZRgFIAEoAxIQCghxdWFudGl0eRgGIAEoAxIRCglyZW1haW5pbmcYByABKAMSCwoDZmVlGAggASgDEgoKAmlkGAkgASgJIpYBCghNb3ZlbWVudBIlCgRraW5kGAEgASgOMhcua2l3YXJhLnYxLk1vdmVtZW50S2luZBIPCgdhY2NvdW50GAIgASgEEhQKDGNvdW50ZXJwYXJ0eRgDIAEoBBINCgVhc3NldBgEIAEoDRIOCgZhbW91bnQYBSABKBISCgoCaWQYBiABKAQSEQoJcmVmZXJlbmNlGAcgASgJIjoKBUxpbWl0EiIKBGtpbmQYASABKA4yFC5raXdhcmEudjEuTGltaXRLaW5kEg0KBXZhbHVlGAIgASgNIkkKB1Bvc3RpbmcSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDRINCgVkZWx0YRgDIAEoEhIPCgdiYWxhbmNlGAQgASgSIkMKEVdpdGhob2xkaW5nQ2hhcmdlEgsKA2R1ZRgBIAEoAxIMCgRwYWlkGAIgASgDEhMKC3F1b3RhX3Nsb3RzGAMgASgNIj8KCVRyYWRlcktleRILCgNrZXkYASABKAwSEgoKdHJhZGVfb25seRgCIAEoCBIRCglyZWFkX29ubHkYAyABKAgiVwoMVHJhZGVyU3RhdHVzEhEKCXN1c3BlbmRlZBgBIAEoCBIXCg9yZXBsYWNlbWVudF9rZXkYAiABKAwSGwoTcmVwbGFjZW1lbnRfdGltZV9tcxgDIAEoAyJNCgVBc3NldBIKCgJpZBgBIAEoDRIOCgZzeW1ib2wYAiABKAkSEAoIZGVjaW1hbHMYAyABKA0SFgoOaXNzdWVyX2FjY291bnQYBCABKAQijgIKCkluc3RydW1lbnQSCgoCaWQYASABKA0SDgoGc3ltYm9sGAIgASgJEgwKBGJhc2UYAyABKA0SDQoFcXVvdGUYBCABKA0SEQoJbG90X3VuaXRzGAUgASgDEhIKCnRpY2tfdW5pdHMYBiABKAMSFAoMZmVlX3JhdGVfcHBtGAcgASgNEg4KBmhhbHRlZBgIIAEoCBIXCg9mZWVfZmlyc3RfYmF0Y2gYCSABKAQSEgoKcHJpY2Vfc3RlcBgKIAEoAxIXCg9tYXhfb3JkZXJfdmFsdWUYCyABKAMSEAoIYmFuZF9wcG0YDCABKA0SEAoIcGF1c2VfbXMYDSABKA0SEAoIZGVsaXN0ZWQYDiABKAgiNAoEQmFuZBIRCglyZWZlcmVuY2UYASABKAMSGQoRcmVvcGVuaW5nX3RpbWVfbXMYAiABKAMi6gEKDE1hcmtldFVwZGF0ZRISCgppbnN0cnVtZW50GAEgASgNEiMKBGRhdGEYAiABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRITCgZoYWx0ZWQYAyABKAhIAIgBARIdCgRiYW5kGAQgASgLMg8ua2l3YXJhLnYxLkJhbmQSGAoQc2V0dGluZ3NfY2hhbmdlZBgFIAEoCBIVCghkZWxpc3RlZBgGIAEoCEgBiAEBEiQKBGJvb2sYFCABKAsyFi5raXdhcmEudjEuQm9va0NoYW5nZXNCCQoHX2hhbHRlZEILCglfZGVsaXN0ZWQiagoLQm9va0NoYW5nZXMSJAoEYmlkcxgBIAMoCzIWLmtpd2FyYS52MS5MZXZlbENoYW5nZRIkCgRhc2tzGAIgAygLMhYua2l3YXJhLnYxLkxldmVsQ2hhbmdlEg8KB29taXR0ZWQYAyABKAgiNAoLTGV2ZWxDaGFuZ2USDQoFcHJpY2UYASABKAMSFgoOYWRkZWRfcXVhbnRpdHkYAiABKBIiwgEKCk1hcmtldERhdGESDQoFcHJpY2UYASABKAMSDgoGdm9sdW1lGAIgASgDEhEKCWltYmFsYW5jZRgDIAEoEhIeCgRiaWRzGAQgAygLMhAua2l3YXJhLnYxLkxldmVsEh4KBGFza3MYBSADKAsyEC5raXdhcmEudjEuTGV2ZWwSIAoGZGVtYW5kGAYgAygLMhAua2l3YXJhLnYxLkxldmVsEiAKBnN1cHBseRgHIAMoCzIQLmtpd2FyYS52MS5MZXZlbCIoCgVMZXZlbBINCgVwcmljZRgBIAEoAxIQCghxdWFudGl0eRgCIAEoAyJOCgZUaWNrZXISEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVwcmljZRgCIAEoAxIOCgZ2b2x1bWUYAyABKAMSEQoJaW1iYWxhbmNlGAQgASgSIi0KC0V4Y3VzZWRNaXNzEg0KBW5vbmNlGAEgASgEEg8KB2dhdGV3YXkYAiABKA0iOwoLVXNlZE9yZGVySWQSFwoPY2xpZW50X29yZGVyX2lkGAEgASgEEhMKC2ZpcnN0X2JhdGNoGAIgASgEIkAKB1Nlc3Npb24SCgoCaWQYASABKAYSEgoKZ2VuZXJhdGlvbhgCIAEoBBIVCg1yZXF1ZXN0X2NvdW50GAMgASgEImcKDlNlc3Npb25SZXF1ZXN0EhIKCnNlc3Npb25faWQYASABKAYSFQoNcmVxdWVzdF9jb3VudBgCIAEoBBIXCg9vcGVyYXRpb25fY291bnQYAyABKA0SEQoJcmVmZXJlbmNlGAQgASgMKugBCg1PdXRjb21lU3RhdHVzEh4KGk9VVENPTUVfU1RBVFVTX1VOU1BFQ0lGSUVEEAASGgoWT1VUQ09NRV9TVEFUVVNfQVBQTElFRBABEh0KGU9VVENPTUVfU1RBVFVTX1VOUkVWRUFMRUQQAhIcChhPVVRDT01FX1NUQVRVU19NQUxGT1JNRUQQAxIeChpPVVRDT01FX1NUQVRVU19LRVlfUkVWT0tFRBAEEh0KGU9VVENPTUVfU1RBVFVTX09WRVJfUVVPVEEQBRIfChtPVVRDT01FX1NUQVRVU19OT05DRV9SRVVTRUQQBirXBwoKUmVzdWx0Q29kZRISCg5SRVNVTFRfQ09ERV9PSxAAEh4KGlJFU1VMVF9DT0RFX05PVF9BVVRIT1JJWkVEEAESHwobUkVTVUxUX0NPREVfVU5LTk9XTl9BQ0NPVU5UEAISHQoZUkVTVUxUX0NPREVfVU5LTk9XTl9BU1NFVBADEiIKHlJFU1VMVF9DT0RFX1VOS05PV05fSU5TVFJVTUVOVBAEEh0KGVJFU1VMVF9DT0RFX1VOS05PV05fT1JERVIQBRIbChdSRVNVTFRfQ09ERV9VTktOT1dOX0tFWRAGEiEKHVJFU1VMVF9DT0RFX0lOU1RSVU1FTlRfSEFMVEVEEAcSIAocUkVTVUxUX0NPREVfSU5WQUxJRF9RVUFOVElUWRAIEh0KGVJFU1VMVF9DT0RFX0lOVkFMSURfUFJJQ0UQCRIiCh5SRVNVTFRfQ09ERV9OT1RJT05BTF9UT09fTEFSR0UQChIcChhSRVNVTFRfQ09ERV9JTlZBTElEX1RJTUUQCxIeChpSRVNVTFRfQ09ERV9JTlZBTElEX0FNT1VOVBAMEhsKF1JFU1VMVF9DT0RFX0lOVkFMSURfS0VZEA0SIgoeUkVTVUxUX0NPREVfSU5WQUxJRF9ERUZJTklUSU9OEA4SIgoeUkVTVUxUX0NPREVfRFVQTElDQVRFX09SREVSX0lEEA8SHQoZUkVTVUxUX0NPREVfRFVQTElDQVRFX0tFWRAQEiAKHFJFU1VMVF9DT0RFX0RVUExJQ0FURV9TWU1CT0wQERIeChpSRVNVTFRfQ09ERV9MSU1JVF9FWENFRURFRBASEhoKFlJFU1VMVF9DT0RFX1NFTEZfVFJBREUQExIiCh5SRVNVTFRfQ09ERV9JTlNVRkZJQ0lFTlRfRlVORFMQFBIgChxSRVNVTFRfQ09ERV9SRVBMQUNFX01JU01BVENIEBUSGAoUUkVTVUxUX0NPREVfTEFTVF9LRVkQFhIfChtSRVNVTFRfQ09ERV9BTFJFQURZX0FQUExJRUQQFxIkCiBSRVNVTFRfQ09ERV9NT1ZFTUVOVF9JRF9DT05GTElDVBAYEh4KGlJFU1VMVF9DT0RFX1VOS05PV05fVFJBREVSEBkSIgoeUkVTVUxUX0NPREVfUFJJQ0VfT1VUU0lERV9CQU5EEBoSIwofUkVTVUxUX0NPREVfSU5TVFJVTUVOVF9ERUxJU1RFRBAbEiAKHFJFU1VMVF9DT0RFX1RSQURFUl9TVVNQRU5ERUQQHBIbChdSRVNVTFRfQ09ERV9XT1VMRF9DUk9TUxAdKiMKBFNpZGUSDAoIU0lERV9CVVkQABINCglTSURFX1NFTEwQASpzCgtUaW1lSW5Gb3JjZRIbChdUSU1FX0lOX0ZPUkNFX09ORV9CQVRDSBAAEiUKIVRJTUVfSU5fRk9SQ0VfR09PRF9USUxMX0NBTkNFTExFRBABEiAKHFRJTUVfSU5fRk9SQ0VfR09PRF9USUxMX1RJTUUQAiqFAQoOT3JkZXJPcGVyYXRpb24SHwobT1JERVJfT1BFUkFUSU9OX1VOU1BFQ0lGSUVEEAASGQoVT1JERVJfT1BFUkFUSU9OX1BMQUNFEAESGgoWT1JERVJfT1BFUkFUSU9OX0NBTkNFTBACEhsKF09SREVSX09QRVJBVElPTl9SRVBMQUNFEAMq1QEKC0Nsb3NlUmVhc29uEhwKGENMT1NFX1JFQVNPTl9VTlNQRUNJRklFRBAAEhoKFkNMT1NFX1JFQVNPTl9DQU5DRUxMRUQQARIZChVDTE9TRV9SRUFTT05fUkVQTEFDRUQQAhIYChRDTE9TRV9SRUFTT05fRVhQSVJFRBADEiAKHENMT1NFX1JFQVNPTl9ERUFEX01BTl9TV0lUQ0gQBBIZChVDTE9TRV9SRUFTT05fREVMSVNURUQQBRIaChZDTE9TRV9SRUFTT05fU1VTUEVOREVEEAYqngEKDE1vdmVtZW50S2luZBIdChlNT1ZFTUVOVF9LSU5EX1VOU1BFQ0lGSUVEEAASGgoWTU9WRU1FTlRfS0lORF9UUkFOU0ZFUhABEhoKFk1PVkVNRU5UX0tJTkRfSVNTVUFOQ0UQAhIcChhNT1ZFTUVOVF9LSU5EX1JFREVNUFRJT04QAxIZChVNT1ZFTUVOVF9LSU5EX1BFTkFMVFkQBCqPAgoJTGltaXRLaW5kEhoKFkxJTUlUX0tJTkRfVU5TUEVDSUZJRUQQABIaChZMSU1JVF9LSU5EX1FVT1RBX1NMT1RTEAESGgoWTElNSVRfS0lORF9PUEVOX09SREVSUxACEhcKE0xJTUlUX0tJTkRfQUNDT1VOVFMQAxIXChNMSU1JVF9LSU5EX0JBTEFOQ0VTEAQSIQodTElNSVRfS0lORF9TUE9OU09SRURfQkFMQU5DRVMQBRIbChdMSU1JVF9LSU5EX01PVkVNRU5UX0lEUxAGEhsKF0xJTUlUX0tJTkRfSElTVE9SWV9SQVRFEAcSHwobTElNSVRfS0lORF9VTklRVUVfT1JERVJfSURTEAgq+wEKC1NldHRpbmdLaW5kEhwKGFNFVFRJTkdfS0lORF9VTlNQRUNJRklFRBAAEh0KGVNFVFRJTkdfS0lORF9GRUVfUkFURV9QUE0QARIbChdTRVRUSU5HX0tJTkRfUFJJQ0VfU1RFUBACEiAKHFNFVFRJTkdfS0lORF9NQVhfT1JERVJfVkFMVUUQAxIZChVTRVRUSU5HX0tJTkRfQkFORF9QUE0QBBIZChVTRVRUSU5HX0tJTkRfUEFVU0VfTVMQBRIfChtTRVRUSU5HX0tJTkRfQkFORF9SRUZFUkVOQ0UQBhIZChVTRVRUSU5HX0tJTkRfREVMSVNURUQQB0IwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM");
+  fileDesc("ChdraXdhcmEvdjEvcmVjb3Jkcy5wcm90bxIJa2l3YXJhLnYxIs4BCgxTZXR0bGVkQmF0Y2gSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxIpCgd0cmFkZXJzGAMgAygLMhgua2l3YXJhLnYxLlRyYWRlclJlY29yZHMSKAoHbWFya2V0cxgEIAMoCzIXLmtpd2FyYS52MS5NYXJrZXRVcGRhdGUSIgoHdGlja2VycxgFIAMoCzIRLmtpd2FyYS52MS5UaWNrZXISEAoIaGFzX21vcmUYBiABKAgSEwoLY2VydGlmaWNhdGUYByABKAwidwoNVHJhZGVyUmVjb3JkcxIOCgZ0cmFkZXIYASABKA0SIgoHcmVjb3JkcxgCIAMoCzIRLmtpd2FyYS52MS5SZWNvcmQSGQoRY2Fub25pY2FsX3JlY29yZHMYAyABKAwSFwoPcHJvdmVuX3NlY3Rpb25zGAQgASgMIsMGCgZSZWNvcmQSJQoHb3V0Y29tZRgBIAEoCzISLmtpd2FyYS52MS5PdXRjb21lSAASKAoMb3JkZXJfb3BlbmVkGAIgASgLMhAua2l3YXJhLnYxLk9yZGVySAASMwoOb3JkZXJfcmVqZWN0ZWQYAyABKAsyGS5raXdhcmEudjEuT3JkZXJSZWplY3Rpb25IABIvCgxvcmRlcl9jbG9zZWQYBCABKAsyFy5raXdhcmEudjEuT3JkZXJDbG9zdXJlSAASHwoEZmlsbBgFIAEoCzIPLmtpd2FyYS52MS5GaWxsSAASOgoSd2l0aGhvbGRpbmdfY2hhcmdlGAYgASgLMhwua2l3YXJhLnYxLldpdGhob2xkaW5nQ2hhcmdlSAASKQoJa2V5X2FkZGVkGAcgASgLMhQua2l3YXJhLnYxLlRyYWRlcktleUgAEisKC2tleV9yZXZva2VkGAggASgLMhQua2l3YXJhLnYxLlRyYWRlcktleUgAEhkKD2FjY291bnRfY3JlYXRlZBgJIAEoBEgAEiUKB3Bvc3RpbmcYCiABKAsyEi5raXdhcmEudjEuUG9zdGluZ0gAEicKCG1vdmVtZW50GA8gASgLMhMua2l3YXJhLnYxLk1vdmVtZW50SAASKQoNbGltaXRfY2hhbmdlZBgQIAEoCzIQLmtpd2FyYS52MS5MaW1pdEgAEi4KDGV4Y3VzZWRfbWlzcxgRIAEoCzIWLmtpd2FyYS52MS5FeGN1c2VkTWlzc0gAEjEKDnN0YXR1c19jaGFuZ2VkGBQgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1c0gAEi8KDW9yZGVyX2lkX3VzZWQYGCABKAsyFi5raXdhcmEudjEuVXNlZE9yZGVySWRIABIsCg5zZXNzaW9uX29wZW5lZBgZIAEoCzISLmtpd2FyYS52MS5TZXNzaW9uSAASNAoPc2Vzc2lvbl9yZXF1ZXN0GBogASgLMhkua2l3YXJhLnYxLlNlc3Npb25SZXF1ZXN0SAASNQoPcGhhc2Vfc2NoZWR1bGVkGCAgASgLMhoua2l3YXJhLnYxLlBoYXNlVHJhbnNpdGlvbkgAQggKBnJlY29yZCKuAQoHT3V0Y29tZRINCgVub25jZRgBIAEoBBIaChJlbnZlbG9wZV9pZF9wcmVmaXgYAiABKAwSKAoGc3RhdHVzGAMgASgOMhgua2l3YXJhLnYxLk91dGNvbWVTdGF0dXMSJgoHcmVzdWx0cxgEIAMoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlEiYKCWNyZWF0aW9ucxgFIAMoCzITLmtpd2FyYS52MS5DcmVhdGlvbiI2CghDcmVhdGlvbhINCgVpbmRleBgBIAEoDRIKCgJpZBgCIAEoBBIPCgdhY2NvdW50GAMgASgEIscBCgVPcmRlchIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSDwoHYWNjb3VudBgCIAEoBBISCgppbnN0cnVtZW50GAMgASgNEh0KBHNpZGUYBCABKA4yDy5raXdhcmEudjEuU2lkZRItCg10aW1lX2luX2ZvcmNlGAUgASgOMhYua2l3YXJhLnYxLlRpbWVJbkZvcmNlEg0KBXByaWNlGAYgASgDEhAKCHF1YW50aXR5GAcgASgDEhEKCWV4cGlyeV9tcxgIIAEoAyJ8Cg5PcmRlclJlamVjdGlvbhIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSLAoJb3BlcmF0aW9uGAIgASgOMhkua2l3YXJhLnYxLk9yZGVyT3BlcmF0aW9uEiMKBGNvZGUYAyABKA4yFS5raXdhcmEudjEuUmVzdWx0Q29kZSJiCgxPcmRlckNsb3N1cmUSFwoPY2xpZW50X29yZGVyX2lkGAEgASgEEiYKBnJlYXNvbhgCIAEoDjIWLmtpd2FyYS52MS5DbG9zZVJlYXNvbhIRCglyZW1haW5pbmcYAyABKAMisAEKBEZpbGwSFwoPY2xpZW50X29yZGVyX2lkGAEgASgEEg8KB2FjY291bnQYAiABKAQSEgoKaW5zdHJ1bWVudBgDIAEoDRIdCgRzaWRlGAQgASgOMg8ua2l3YXJhLnYxLlNpZGUSDQoFcHJpY2UYBSABKAMSEAoIcXVhbnRpdHkYBiABKAMSEQoJcmVtYWluaW5nGAcgASgDEgsKA2ZlZRgIIAEoAxIKCgJpZBgJIAEoCSKWAQoITW92ZW1lbnQSJQoEa2luZBgBIAEoDjIXLmtpd2FyYS52MS5Nb3ZlbWVudEtpbmQSDwoHYWNjb3VudBgCIAEoBBIUCgxjb3VudGVycGFydHkYAyABKAQSDQoFYXNzZXQYBCABKA0SDgoGYW1vdW50GAUgASgSEgoKAmlkGAYgASgEEhEKCXJlZmVyZW5jZRgHIAEoCSI6CgVMaW1pdBIiCgRraW5kGAEgASgOMhQua2l3YXJhLnYxLkxpbWl0S2luZBINCgV2YWx1ZRgCIAEoDSJJCgdQb3N0aW5nEg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0SDQoFZGVsdGEYAyABKBISDwoHYmFsYW5jZRgEIAEoEiJDChFXaXRoaG9sZGluZ0NoYXJnZRILCgNkdWUYASABKAMSDAoEcGFpZBgCIAEoAxITCgtxdW90YV9zbG90cxgDIAEoDSI/CglUcmFkZXJLZXkSCwoDa2V5GAEgASgMEhIKCnRyYWRlX29ubHkYAiABKAgSEQoJcmVhZF9vbmx5GAMgASgIIlcKDFRyYWRlclN0YXR1cxIRCglzdXNwZW5kZWQYASABKAgSFwoPcmVwbGFjZW1lbnRfa2V5GAIgASgMEhsKE3JlcGxhY2VtZW50X3RpbWVfbXMYAyABKAMiTQoFQXNzZXQSCgoCaWQYASABKA0SDgoGc3ltYm9sGAIgASgJEhAKCGRlY2ltYWxzGAMgASgNEhYKDmlzc3Vlcl9hY2NvdW50GAQgASgEIvECCgpJbnN0cnVtZW50EgoKAmlkGAEgASgNEg4KBnN5bWJvbBgCIAEoCRIMCgRiYXNlGAMgASgNEg0KBXF1b3RlGAQgASgNEhEKCWxvdF91bml0cxgFIAEoAxISCgp0aWNrX3VuaXRzGAYgASgDEhQKDGZlZV9yYXRlX3BwbRgHIAEoDRIOCgZoYWx0ZWQYCCABKAgSFwoPZmVlX2ZpcnN0X2JhdGNoGAkgASgEEhIKCnByaWNlX3N0ZXAYCiABKAMSFwoPbWF4X29yZGVyX3ZhbHVlGAsgASgDEhAKCGJhbmRfcHBtGAwgASgNEhAKCHBhdXNlX21zGA0gASgNEhAKCGRlbGlzdGVkGA4gASgIEiUKBXBoYXNlGA8gASgLMhYua2l3YXJhLnYxLk1hcmtldFBoYXNlEhAKCGNhbGVuZGFyGBAgASgNEhMKC2Nsb3NlX3ByaWNlGBEgASgDEhMKC2Nsb3NlX2JhdGNoGBIgASgEIl4KC01hcmtldFBoYXNlEh8KBXBoYXNlGAEgASgOMhAua2l3YXJhLnYxLlBoYXNlEg4KBmVuZF9tcxgCIAEoAxIeCgRuZXh0GAMgASgOMhAua2l3YXJhLnYxLlBoYXNlIlUKD1BoYXNlVHJhbnNpdGlvbhIQCghjYWxlbmRhchgBIAEoDRIPCgd0aW1lX21zGAIgASgDEh8KBXBoYXNlGAMgASgOMhAua2l3YXJhLnYxLlBoYXNlIl4KB0NhbGxFbmQSDQoFcHJpY2UYASABKAMSDgoGdm9sdW1lGAIgASgDEhwKFGxvdHNfYmV0d2Vlbl90cmFkZXJzGAMgASgDEhYKDm9mZmljaWFsX2Nsb3NlGAQgASgIIjQKBEJhbmQSEQoJcmVmZXJlbmNlGAEgASgDEhkKEXJlb3BlbmluZ190aW1lX21zGAIgASgDIrkCCgxNYXJrZXRVcGRhdGUSEgoKaW5zdHJ1bWVudBgBIAEoDRIjCgRkYXRhGAIgASgLMhUua2l3YXJhLnYxLk1hcmtldERhdGESEwoGaGFsdGVkGAMgASgISACIAQESHQoEYmFuZBgEIAEoCzIPLmtpd2FyYS52MS5CYW5kEhgKEHNldHRpbmdzX2NoYW5nZWQYBSABKAgSFQoIZGVsaXN0ZWQYBiABKAhIAYgBARIlCgVwaGFzZRgWIAEoCzIWLmtpd2FyYS52MS5NYXJrZXRQaGFzZRImCgpjYWxsX2VuZGVkGBcgASgLMhIua2l3YXJhLnYxLkNhbGxFbmQSJAoEYm9vaxgUIAEoCzIWLmtpd2FyYS52MS5Cb29rQ2hhbmdlc0IJCgdfaGFsdGVkQgsKCV9kZWxpc3RlZCJqCgtCb29rQ2hhbmdlcxIkCgRiaWRzGAEgAygLMhYua2l3YXJhLnYxLkxldmVsQ2hhbmdlEiQKBGFza3MYAiADKAsyFi5raXdhcmEudjEuTGV2ZWxDaGFuZ2USDwoHb21pdHRlZBgDIAEoCCI0CgtMZXZlbENoYW5nZRINCgVwcmljZRgBIAEoAxIWCg5hZGRlZF9xdWFudGl0eRgCIAEoEiLCAQoKTWFya2V0RGF0YRINCgVwcmljZRgBIAEoAxIOCgZ2b2x1bWUYAiABKAMSEQoJaW1iYWxhbmNlGAMgASgSEh4KBGJpZHMYBCADKAsyEC5raXdhcmEudjEuTGV2ZWwSHgoEYXNrcxgFIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIgCgZkZW1hbmQYBiADKAsyEC5raXdhcmEudjEuTGV2ZWwSIAoGc3VwcGx5GAcgAygLMhAua2l3YXJhLnYxLkxldmVsIigKBUxldmVsEg0KBXByaWNlGAEgASgDEhAKCHF1YW50aXR5GAIgASgDIk4KBlRpY2tlchISCgppbnN0cnVtZW50GAEgASgNEg0KBXByaWNlGAIgASgDEg4KBnZvbHVtZRgDIAEoAxIRCglpbWJhbGFuY2UYBCABKBIiLQoLRXhjdXNlZE1pc3MSDQoFbm9uY2UYASABKAQSDwoHZ2F0ZXdheRgCIAEoDSI7CgtVc2VkT3JkZXJJZBIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSEwoLZmlyc3RfYmF0Y2gYAiABKAQiQAoHU2Vzc2lvbhIKCgJpZBgBIAEoBhISCgpnZW5lcmF0aW9uGAIgASgEEhUKDXJlcXVlc3RfY291bnQYAyABKAQiZwoOU2Vzc2lvblJlcXVlc3QSEgoKc2Vzc2lvbl9pZBgBIAEoBhIVCg1yZXF1ZXN0X2NvdW50GAIgASgEEhcKD29wZXJhdGlvbl9jb3VudBgDIAEoDRIRCglyZWZlcmVuY2UYBCABKAwq6AEKDU91dGNvbWVTdGF0dXMSHgoaT1VUQ09NRV9TVEFUVVNfVU5TUEVDSUZJRUQQABIaChZPVVRDT01FX1NUQVRVU19BUFBMSUVEEAESHQoZT1VUQ09NRV9TVEFUVVNfVU5SRVZFQUxFRBACEhwKGE9VVENPTUVfU1RBVFVTX01BTEZPUk1FRBADEh4KGk9VVENPTUVfU1RBVFVTX0tFWV9SRVZPS0VEEAQSHQoZT1VUQ09NRV9TVEFUVVNfT1ZFUl9RVU9UQRAFEh8KG09VVENPTUVfU1RBVFVTX05PTkNFX1JFVVNFRBAGKtcHCgpSZXN1bHRDb2RlEhIKDlJFU1VMVF9DT0RFX09LEAASHgoaUkVTVUxUX0NPREVfTk9UX0FVVEhPUklaRUQQARIfChtSRVNVTFRfQ09ERV9VTktOT1dOX0FDQ09VTlQQAhIdChlSRVNVTFRfQ09ERV9VTktOT1dOX0FTU0VUEAMSIgoeUkVTVUxUX0NPREVfVU5LTk9XTl9JTlNUUlVNRU5UEAQSHQoZUkVTVUxUX0NPREVfVU5LTk9XTl9PUkRFUhAFEhsKF1JFU1VMVF9DT0RFX1VOS05PV05fS0VZEAYSIQodUkVTVUxUX0NPREVfSU5TVFJVTUVOVF9IQUxURUQQBxIgChxSRVNVTFRfQ09ERV9JTlZBTElEX1FVQU5USVRZEAgSHQoZUkVTVUxUX0NPREVfSU5WQUxJRF9QUklDRRAJEiIKHlJFU1VMVF9DT0RFX05PVElPTkFMX1RPT19MQVJHRRAKEhwKGFJFU1VMVF9DT0RFX0lOVkFMSURfVElNRRALEh4KGlJFU1VMVF9DT0RFX0lOVkFMSURfQU1PVU5UEAwSGwoXUkVTVUxUX0NPREVfSU5WQUxJRF9LRVkQDRIiCh5SRVNVTFRfQ09ERV9JTlZBTElEX0RFRklOSVRJT04QDhIiCh5SRVNVTFRfQ09ERV9EVVBMSUNBVEVfT1JERVJfSUQQDxIdChlSRVNVTFRfQ09ERV9EVVBMSUNBVEVfS0VZEBASIAocUkVTVUxUX0NPREVfRFVQTElDQVRFX1NZTUJPTBAREh4KGlJFU1VMVF9DT0RFX0xJTUlUX0VYQ0VFREVEEBISGgoWUkVTVUxUX0NPREVfU0VMRl9UUkFERRATEiIKHlJFU1VMVF9DT0RFX0lOU1VGRklDSUVOVF9GVU5EUxAUEiAKHFJFU1VMVF9DT0RFX1JFUExBQ0VfTUlTTUFUQ0gQFRIYChRSRVNVTFRfQ09ERV9MQVNUX0tFWRAWEh8KG1JFU1VMVF9DT0RFX0FMUkVBRFlfQVBQTElFRBAXEiQKIFJFU1VMVF9DT0RFX01PVkVNRU5UX0lEX0NPTkZMSUNUEBgSHgoaUkVTVUxUX0NPREVfVU5LTk9XTl9UUkFERVIQGRIiCh5SRVNVTFRfQ09ERV9QUklDRV9PVVRTSURFX0JBTkQQGhIjCh9SRVNVTFRfQ09ERV9JTlNUUlVNRU5UX0RFTElTVEVEEBsSIAocUkVTVUxUX0NPREVfVFJBREVSX1NVU1BFTkRFRBAcEhsKF1JFU1VMVF9DT0RFX1dPVUxEX0NST1NTEB0qIwoEU2lkZRIMCghTSURFX0JVWRAAEg0KCVNJREVfU0VMTBABKnMKC1RpbWVJbkZvcmNlEhsKF1RJTUVfSU5fRk9SQ0VfT05FX0JBVENIEAASJQohVElNRV9JTl9GT1JDRV9HT09EX1RJTExfQ0FOQ0VMTEVEEAESIAocVElNRV9JTl9GT1JDRV9HT09EX1RJTExfVElNRRACKoUBCg5PcmRlck9wZXJhdGlvbhIfChtPUkRFUl9PUEVSQVRJT05fVU5TUEVDSUZJRUQQABIZChVPUkRFUl9PUEVSQVRJT05fUExBQ0UQARIaChZPUkRFUl9PUEVSQVRJT05fQ0FOQ0VMEAISGwoXT1JERVJfT1BFUkFUSU9OX1JFUExBQ0UQAyrVAQoLQ2xvc2VSZWFzb24SHAoYQ0xPU0VfUkVBU09OX1VOU1BFQ0lGSUVEEAASGgoWQ0xPU0VfUkVBU09OX0NBTkNFTExFRBABEhkKFUNMT1NFX1JFQVNPTl9SRVBMQUNFRBACEhgKFENMT1NFX1JFQVNPTl9FWFBJUkVEEAMSIAocQ0xPU0VfUkVBU09OX0RFQURfTUFOX1NXSVRDSBAEEhkKFUNMT1NFX1JFQVNPTl9ERUxJU1RFRBAFEhoKFkNMT1NFX1JFQVNPTl9TVVNQRU5ERUQQBiqeAQoMTW92ZW1lbnRLaW5kEh0KGU1PVkVNRU5UX0tJTkRfVU5TUEVDSUZJRUQQABIaChZNT1ZFTUVOVF9LSU5EX1RSQU5TRkVSEAESGgoWTU9WRU1FTlRfS0lORF9JU1NVQU5DRRACEhwKGE1PVkVNRU5UX0tJTkRfUkVERU1QVElPThADEhkKFU1PVkVNRU5UX0tJTkRfUEVOQUxUWRAEKo8CCglMaW1pdEtpbmQSGgoWTElNSVRfS0lORF9VTlNQRUNJRklFRBAAEhoKFkxJTUlUX0tJTkRfUVVPVEFfU0xPVFMQARIaChZMSU1JVF9LSU5EX09QRU5fT1JERVJTEAISFwoTTElNSVRfS0lORF9BQ0NPVU5UUxADEhcKE0xJTUlUX0tJTkRfQkFMQU5DRVMQBBIhCh1MSU1JVF9LSU5EX1NQT05TT1JFRF9CQUxBTkNFUxAFEhsKF0xJTUlUX0tJTkRfTU9WRU1FTlRfSURTEAYSGwoXTElNSVRfS0lORF9ISVNUT1JZX1JBVEUQBxIfChtMSU1JVF9LSU5EX1VOSVFVRV9PUkRFUl9JRFMQCCo/CgVQaGFzZRIUChBQSEFTRV9DT05USU5VT1VTEAASDgoKUEhBU0VfQ0FMTBABEhAKDFBIQVNFX0NMT1NFRBACKrYCCgtTZXR0aW5nS2luZBIcChhTRVRUSU5HX0tJTkRfVU5TUEVDSUZJRUQQABIdChlTRVRUSU5HX0tJTkRfRkVFX1JBVEVfUFBNEAESGwoXU0VUVElOR19LSU5EX1BSSUNFX1NURVAQAhIgChxTRVRUSU5HX0tJTkRfTUFYX09SREVSX1ZBTFVFEAMSGQoVU0VUVElOR19LSU5EX0JBTkRfUFBNEAQSGQoVU0VUVElOR19LSU5EX1BBVVNFX01TEAUSHwobU0VUVElOR19LSU5EX0JBTkRfUkVGRVJFTkNFEAYSGQoVU0VUVElOR19LSU5EX0RFTElTVEVEEAcSGQoVU0VUVElOR19LSU5EX0NBTEVOREFSEAgSHgoaU0VUVElOR19LSU5EX0NBTExfVU5USUxfTVMQCUIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM");
 
 /**
  * The requested part of one settled batch.
@@ -232,6 +232,12 @@ export type Record = Message<"kiwara.v1.Record"> & {
      */
     value: SessionRequest;
     case: "sessionRequest";
+  } | {
+    /**
+     * @generated from field: kiwara.v1.PhaseTransition phase_scheduled = 32;
+     */
+    value: PhaseTransition;
+    case: "phaseScheduled";
   } | { case: undefined; value?: undefined };
 };
 
@@ -825,6 +831,32 @@ export type Instrument = Message<"kiwara.v1.Instrument"> & {
    * @generated from field: bool delisted = 14;
    */
   delisted: boolean;
+
+  /**
+   * Absent for a continuous market without a scheduled end.
+   *
+   * @generated from field: kiwara.v1.MarketPhase phase = 15;
+   */
+  phase?: MarketPhase | undefined;
+
+  /**
+   * 0 for none.
+   *
+   * @generated from field: uint32 calendar = 16;
+   */
+  calendar: number;
+
+  /**
+   * The latest official close, and its batch. 0 for none.
+   *
+   * @generated from field: int64 close_price = 17;
+   */
+  closePrice: bigint;
+
+  /**
+   * @generated from field: uint64 close_batch = 18;
+   */
+  closeBatch: bigint;
 };
 
 /**
@@ -833,6 +865,104 @@ export type Instrument = Message<"kiwara.v1.Instrument"> & {
  */
 export const InstrumentSchema: GenMessage<Instrument> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_records, 16);
+
+/**
+ * @generated from message kiwara.v1.MarketPhase
+ */
+export type MarketPhase = Message<"kiwara.v1.MarketPhase"> & {
+  /**
+   * @generated from field: kiwara.v1.Phase phase = 1;
+   */
+  phase: Phase;
+
+  /**
+   * Unix milliseconds, or 0 if no end is scheduled. A halt prolongs a call beyond it.
+   *
+   * @generated from field: int64 end_ms = 2;
+   */
+  endMs: bigint;
+
+  /**
+   * The phase after end_ms.
+   *
+   * @generated from field: kiwara.v1.Phase next = 3;
+   */
+  next: Phase;
+};
+
+/**
+ * Describes the message kiwara.v1.MarketPhase.
+ * Use `create(MarketPhaseSchema)` to create a new message.
+ */
+export const MarketPhaseSchema: GenMessage<MarketPhase> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_records, 17);
+
+/**
+ * @generated from message kiwara.v1.PhaseTransition
+ */
+export type PhaseTransition = Message<"kiwara.v1.PhaseTransition"> & {
+  /**
+   * @generated from field: uint32 calendar = 1;
+   */
+  calendar: number;
+
+  /**
+   * @generated from field: int64 time_ms = 2;
+   */
+  timeMs: bigint;
+
+  /**
+   * @generated from field: kiwara.v1.Phase phase = 3;
+   */
+  phase: Phase;
+};
+
+/**
+ * Describes the message kiwara.v1.PhaseTransition.
+ * Use `create(PhaseTransitionSchema)` to create a new message.
+ */
+export const PhaseTransitionSchema: GenMessage<PhaseTransition> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_records, 18);
+
+/**
+ * The auction that ended a call.
+ *
+ * @generated from message kiwara.v1.CallEnd
+ */
+export type CallEnd = Message<"kiwara.v1.CallEnd"> & {
+  /**
+   * 0 if `volume` is.
+   *
+   * @generated from field: int64 price = 1;
+   */
+  price: bigint;
+
+  /**
+   * @generated from field: int64 volume = 2;
+   */
+  volume: bigint;
+
+  /**
+   * The part of `volume` that is not a trader's cross with itself.
+   *
+   * @generated from field: int64 lots_between_traders = 3;
+   */
+  lotsBetweenTraders: bigint;
+
+  /**
+   * Set if that is positive, and the market closes.
+   *
+   * @generated from field: bool official_close = 4;
+   */
+  officialClose: boolean;
+};
+
+/**
+ * Describes the message kiwara.v1.CallEnd.
+ * Use `create(CallEndSchema)` to create a new message.
+ */
+export const CallEndSchema: GenMessage<CallEnd> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_records, 19);
 
 /**
  * The state of an instrument's price band.
@@ -860,7 +990,7 @@ export type Band = Message<"kiwara.v1.Band"> & {
  * Use `create(BandSchema)` to create a new message.
  */
 export const BandSchema: GenMessage<Band> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 17);
+  messageDesc(file_kiwara_v1_records, 20);
 
 /**
  * The changes of one instrument in one batch. An absent field did not change.
@@ -903,6 +1033,18 @@ export type MarketUpdate = Message<"kiwara.v1.MarketUpdate"> & {
   delisted?: boolean | undefined;
 
   /**
+   * Present with settings_changed.
+   *
+   * @generated from field: kiwara.v1.MarketPhase phase = 22;
+   */
+  phase?: MarketPhase | undefined;
+
+  /**
+   * @generated from field: kiwara.v1.CallEnd call_ended = 23;
+   */
+  callEnded?: CallEnd | undefined;
+
+  /**
    * Present exactly if the stream set Subscribe.books.
    *
    * @generated from field: kiwara.v1.BookChanges book = 20;
@@ -915,7 +1057,7 @@ export type MarketUpdate = Message<"kiwara.v1.MarketUpdate"> & {
  * Use `create(MarketUpdateSchema)` to create a new message.
  */
 export const MarketUpdateSchema: GenMessage<MarketUpdate> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 18);
+  messageDesc(file_kiwara_v1_records, 21);
 
 /**
  * What one batch has added to each price level of a book, at any depth.
@@ -948,7 +1090,7 @@ export type BookChanges = Message<"kiwara.v1.BookChanges"> & {
  * Use `create(BookChangesSchema)` to create a new message.
  */
 export const BookChangesSchema: GenMessage<BookChanges> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 19);
+  messageDesc(file_kiwara_v1_records, 22);
 
 /**
  * @generated from message kiwara.v1.LevelChange
@@ -972,7 +1114,7 @@ export type LevelChange = Message<"kiwara.v1.LevelChange"> & {
  * Use `create(LevelChangeSchema)` to create a new message.
  */
 export const LevelChangeSchema: GenMessage<LevelChange> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 20);
+  messageDesc(file_kiwara_v1_records, 23);
 
 /**
  * An instrument after a batch that changed its book. It replaces the previous depth.
@@ -1029,7 +1171,7 @@ export type MarketData = Message<"kiwara.v1.MarketData"> & {
  * Use `create(MarketDataSchema)` to create a new message.
  */
 export const MarketDataSchema: GenMessage<MarketData> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 21);
+  messageDesc(file_kiwara_v1_records, 24);
 
 /**
  * @generated from message kiwara.v1.Level
@@ -1051,7 +1193,7 @@ export type Level = Message<"kiwara.v1.Level"> & {
  * Use `create(LevelSchema)` to create a new message.
  */
 export const LevelSchema: GenMessage<Level> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 22);
+  messageDesc(file_kiwara_v1_records, 25);
 
 /**
  * @generated from message kiwara.v1.Ticker
@@ -1083,7 +1225,7 @@ export type Ticker = Message<"kiwara.v1.Ticker"> & {
  * Use `create(TickerSchema)` to create a new message.
  */
 export const TickerSchema: GenMessage<Ticker> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 23);
+  messageDesc(file_kiwara_v1_records, 26);
 
 /**
  * The unrevealed envelope with this nonce costs its trader nothing, because the gateway
@@ -1108,7 +1250,7 @@ export type ExcusedMiss = Message<"kiwara.v1.ExcusedMiss"> & {
  * Use `create(ExcusedMissSchema)` to create a new message.
  */
 export const ExcusedMissSchema: GenMessage<ExcusedMiss> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 24);
+  messageDesc(file_kiwara_v1_records, 27);
 
 /**
  * Directly precedes the opening of a unique order, and is the only record of a repeated one.
@@ -1134,7 +1276,7 @@ export type UsedOrderId = Message<"kiwara.v1.UsedOrderId"> & {
  * Use `create(UsedOrderIdSchema)` to create a new message.
  */
 export const UsedOrderIdSchema: GenMessage<UsedOrderId> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 25);
+  messageDesc(file_kiwara_v1_records, 28);
 
 /**
  * From this record on, no request of the session's earlier generations takes effect.
@@ -1165,7 +1307,7 @@ export type Session = Message<"kiwara.v1.Session"> & {
  * Use `create(SessionSchema)` to create a new message.
  */
 export const SessionSchema: GenMessage<Session> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 26);
+  messageDesc(file_kiwara_v1_records, 29);
 
 /**
  * Directly precedes the records of the operations that a session request guards.
@@ -1203,7 +1345,7 @@ export type SessionRequest = Message<"kiwara.v1.SessionRequest"> & {
  * Use `create(SessionRequestSchema)` to create a new message.
  */
 export const SessionRequestSchema: GenMessage<SessionRequest> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 27);
+  messageDesc(file_kiwara_v1_records, 30);
 
 /**
  * @generated from enum kiwara.v1.OutcomeStatus
@@ -1629,6 +1771,36 @@ export const LimitKindSchema: GenEnum<LimitKind> = /*@__PURE__*/
   enumDesc(file_kiwara_v1_records, 7);
 
 /**
+ * @generated from enum kiwara.v1.Phase
+ */
+export enum Phase {
+  /**
+   * @generated from enum value: PHASE_CONTINUOUS = 0;
+   */
+  CONTINUOUS = 0,
+
+  /**
+   * Orders are accepted, and trade in one auction at the end.
+   *
+   * @generated from enum value: PHASE_CALL = 1;
+   */
+  CALL = 1,
+
+  /**
+   * As a halt.
+   *
+   * @generated from enum value: PHASE_CLOSED = 2;
+   */
+  CLOSED = 2,
+}
+
+/**
+ * Describes the enum kiwara.v1.Phase.
+ */
+export const PhaseSchema: GenEnum<Phase> = /*@__PURE__*/
+  enumDesc(file_kiwara_v1_records, 8);
+
+/**
  * @generated from enum kiwara.v1.SettingKind
  */
 export enum SettingKind {
@@ -1671,11 +1843,21 @@ export enum SettingKind {
    * @generated from enum value: SETTING_KIND_DELISTED = 7;
    */
   DELISTED = 7,
+
+  /**
+   * @generated from enum value: SETTING_KIND_CALENDAR = 8;
+   */
+  CALENDAR = 8,
+
+  /**
+   * @generated from enum value: SETTING_KIND_CALL_UNTIL_MS = 9;
+   */
+  CALL_UNTIL_MS = 9,
 }
 
 /**
  * Describes the enum kiwara.v1.SettingKind.
  */
 export const SettingKindSchema: GenEnum<SettingKind> = /*@__PURE__*/
-  enumDesc(file_kiwara_v1_records, 8);
+  enumDesc(file_kiwara_v1_records, 9);
 
