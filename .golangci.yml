@@ -66,6 +66,8 @@ linters:
             - kiwara.example/kiwara/internal/node$
             - kiwara.example/kiwara/internal/platform
             - kiwara.example/kiwara/internal/gateway
+            # The indicative price of a call uses the pure price rule.
+            - kiwara.example/kiwara/internal/clearing/auction$
             - kiwara.example/kiwara/proto
         # Only matchers order and clear.
         matcher:

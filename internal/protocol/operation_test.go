@@ -92,7 +92,7 @@ func TestDecodeBodyRejectsInvalidStructure(t *testing.T) {
 		"format version is 2":            {2, byte(protocol.OperationCreateAccount)},
 		"expected 1 bytes":               protocol.AppendBody(nil),
 		"operation kind 99 is undefined": {protocol.BodyVersion, 99},
-		"side 2 is undefined":            protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{Side: 2}}),
+		"side 4 is undefined":            protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{Side: 4}}),
 		"neither an ID nor a reference":  {protocol.BodyVersion, 0x80 + byte(protocol.OperationIssue), 1, 1, 1, 0, 0},
 		"without control characters":     protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationIssue, Reference: "a\nb"}),
 		"bytes of UTF-8":                 protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationIssue, Reference: "\xff"}),

@@ -73,8 +73,8 @@ func TestLaterLimitsFixture(t *testing.T) {
 
 func TestDecodeBodyRejectsInvalidRequests(t *testing.T) {
 	cancel, request := protocol.Operation{Kind: protocol.OperationCancelOrder}, protocol.Operation{Kind: protocol.OperationSessionRequest, GuardedCount: 1}
-	postOnly := protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationAmendOrder, Revision: &protocol.OrderRevision{}})
-	postOnly[3] = 1
+	unknownFlag := protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationAmendOrder, Revision: &protocol.OrderRevision{}})
+	unknownFlag[3] = 2
 	for expected, body := range map[string][]byte{
 		"guards operation 2, but there are 2": protocol.AppendBody(nil, cancel, request),
 		"operation 1 is session_request":      protocol.AppendBody(nil, request, request, cancel),
@@ -83,7 +83,7 @@ func TestDecodeBodyRejectsInvalidRequests(t *testing.T) {
 		"count of a session_request is 0":     protocol.AppendBody(nil, protocol.Operation{Kind: request.Kind}, cancel),
 		"has 85 bytes, expected at most 84":   protocol.AppendBody(nil, protocol.Operation{Kind: request.Kind, GuardedCount: 1, Reference: strings.Repeat("A", 85)}, cancel),
 		"generation is 1099511627776":         protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationOpenSession, Generation: 1 << 40}),
-		"flags of amend_order are 0x1":        postOnly,
+		"flags of amend_order are 0x2":        unknownFlag,
 	} {
 		_, err := protocol.DecodeBody(nil, body)
 		require.ErrorContains(t, err, expected)

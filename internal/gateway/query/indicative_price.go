@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/clearing/auction"
@@ -109,7 +110,7 @@ func (c *crossedLevels) readRemaining(isComplete [2]bool, limit int) {
 // appendLevels does not write to the array of levels, which may be a listing's.
 func appendLevels(levels []protocol.Level, side protocol.Side, ranked []ledgerrpc.RankedLevel) []protocol.Level {
 	if len(levels) <= protocol.MaxDepthLevels {
-		levels = levels[:len(levels):len(levels)]
+		levels = slices.Clip(levels)
 	}
 	for _, level := range ranked {
 		levels = append(levels, protocol.Level{Price: ledgerrpc.ComputeRank(side, level.Rank), Quantity: level.Quantity})

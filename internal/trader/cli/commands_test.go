@@ -254,7 +254,7 @@ func checkAdministration(t *testing.T, administrator, issuer *shell) {
 	issuer.expectOutput("asset list", `GOLD 3 3 \d+$`)
 
 	administrator.expectOutput("market halt GOLD-USD", `set_halt ok`)
-	administrator.expectOutput("market list", `GOLD-USD 2 GOLD USD 0.1 0.1 0 true false$`)
+	administrator.expectOutput("market list", `GOLD-USD 2 GOLD USD 0.1 0.1 0 true false continuous$`)
 	administrator.expectFailure("order sell GOLD-USD 1 2000 --account 1", "instrument_halted")
 	administrator.expectOutput("market resume GOLD-USD", `set_halt ok`)
 	administrator.expectOutput("order sell GOLD-USD 1 2000 --account 1", `open`)

@@ -130,7 +130,7 @@ func checkSettings(administrator, buyer, seller *shell) {
 	administrator.expectOutput("market delist AAA-USD", `ok`)
 	seller.expectFailure("order sell AAA-USD 1 100", "instrument_delisted")
 	buyer.expectOutput("order status 1", `1 delisted`)
-	buyer.expectOutput("market list", `AAA-USD 0 AAA USD 1 0.05 0 false true BBB`)
+	buyer.expectOutput("market list", `AAA-USD 0 AAA USD 1 0.05 0 false true continuous BBB`)
 	administrator.expectOutput("market relist AAA-USD", `ok`)
 	seller.expectOutput("order sell AAA-USD 1 100", `open`)
 }

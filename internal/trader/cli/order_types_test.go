@@ -60,9 +60,9 @@ func checkPhases(administrator, buyer, seller *shell) {
 	buyer.expectOutput("market show NEW --json", `"calendar":7,.*"indicative_imbalance":"-30","indicative_price":"100.00","indicative_volume":"70".*"state":"call"`)
 	buyer.expectOutput("market list", `NEW .* call$`)
 
-	administrator.expectOutput("market schedule 7 +2s=closed +2h=call --json", `"phase":"closed","result":"ok".*"phase":"call","result":"ok"`)
-	administrator.expectOutput("market update NEW --call-for 3s", `call_until_ms ok`)
-	buyer.waitForOutput("market show NEW", "closed")
+	administrator.expectOutput("market schedule 7 +5s=closed +2h=call --json", `"phase":"closed","result":"ok".*"phase":"call","result":"ok"`)
+	administrator.expectOutput("market update NEW --call-for 5s", `call_until_ms ok`)
+	buyer.waitForOutput("market show NEW", "OFFICIAL_CLOSE")
 	buyer.expectOutput("market show NEW --json", `"band_reference":"100.00".*"next_phase":"call","official_close":"100.00"`)
 	buyer.expectOutput("order status 3", "filled")
 	buyer.expectFailure("order buy NEW 1 100", "instrument_halted")

@@ -31,6 +31,8 @@ func validateOperation(operation *protocol.Operation, rules protocol.RulesVersio
 	case kind >= protocol.OperationPlaceOrder && kind <= protocol.OperationSetDeadManSwitch &&
 		order.Side <= protocol.SideSell && order.TimeInForce <= protocol.GoodTillTime && (!order.PostOnly || rules >= protocol.Rules5):
 		return nil
+	case order.Side > protocol.SideSell: // Its encoding could be that of a post-only order.
+		return fmt.Errorf("side %d is undefined", order.Side)
 	case operation.GetMinRules() > rules:
 		return fmt.Errorf("this %s needs rules version %d, but the network has version %d", kind, operation.GetMinRules(), rules)
 	case kind == protocol.OperationRegisterAsset && operation.NewAsset == nil:

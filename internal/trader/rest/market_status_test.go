@@ -24,7 +24,7 @@ func TestMarketStreamsReportAHaltAndItsEnd(t *testing.T) {
 	cursor := early.lastID
 
 	changeMarket("halt")
-	const halted = `^\[{"batch":\d+,"halted":true,"paused":false,"delisted":false,"reopens":null}\]$`
+	const halted = `^\[{"batch":\d+,"halted":true,"paused":false,"delisted":false,"reopens":null,"phase":"continuous"}\]$`
 	early.expectEvent(halted)
 	late := b.openStream(path)
 	late.expectEvent(halted)

@@ -24,7 +24,7 @@ func TestClosingCall(t *testing.T) {
 		require.NoError(t, err)
 	}
 	market := b.openStream("/v1/markets/AAA-USD/events")
-	execute(0, client.NewSetMarket(0, client.SettingCalendar, 1), client.NewSchedulePhase(1, time.Now().Add(3*time.Second), client.PhaseClosed),
+	execute(0, client.NewSetMarket(0, client.SettingCalendar, 1), client.NewSchedulePhase(1, time.Now().Add(5*time.Second), client.PhaseClosed),
 		client.NewSetMarket(0, client.SettingCallUntilMS, time.Now().Add(time.Hour).UnixMilli()))
 	execute(2, client.NewPlaceOrder(client.Order{Account: 4, Side: client.Sell, TimeInForce: client.GoodTillCancelled, Quantity: 5, Price: 100}))
 	market.waitForEvent(`"phase":"call","phase_ends":"\S+","next_phase":"closed"`)
@@ -34,7 +34,7 @@ func TestClosingCall(t *testing.T) {
 	b.idempotencyKey = "close"
 	first := b.expectReply(order, http.StatusOK, `"state":"open"`)
 	b.expectReply("GET /v1/markets/AAA-USD", http.StatusOK, `"state":"call".*"indicative_price":"1.00","indicative_volume":"2"`)
-	execute(0, client.NewSetMarket(0, client.SettingCallUntilMS, time.Now().Add(3*time.Second).UnixMilli()))
+	execute(0, client.NewSetMarket(0, client.SettingCallUntilMS, time.Now().Add(5*time.Second).UnixMilli()))
 	market.waitForEvent(`"phase":"closed","call_ended":{"price":"1.00","volume":"2","official_close":true}`)
 	b.expectReply("GET /v1/markets/AAA-USD", http.StatusOK, `"state":"closed".*"official_close":"1.00"`)
 	require.Equal(t, first, b.expectReply(order, http.StatusOK, ""))
