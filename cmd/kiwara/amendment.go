@@ -19,9 +19,10 @@ import (
 type amendmentCommand struct {
 	Propose   amendmentProposeCommand   `cmd:"" help:"Write an unsigned amendment that changes parameters, the rules version, the reveal mode, a trader's key or a node."`
 	Rebalance amendmentRebalanceCommand `cmd:"" help:"Write an unsigned live amendment that adds or removes ledger nodes and spreads the shards over the sites and nodes."`
+	Cancel    amendmentCancelCommand    `cmd:"" help:"Write an unsigned amendment that changes nothing, and so voids the scheduled ones."`
 	Sign      amendmentSignCommand      `cmd:"" help:"Add a matcher operator's signature to an amendment."`
 	Submit    amendmentSubmitCommand    `cmd:"" help:"Hand a signed live amendment to the running network."`
-	List      amendmentListCommand      `cmd:"" help:"Show a running network's rules version, reveal mode and live amendments."`
+	List      amendmentListCommand      `cmd:"" help:"Show a running network's rules version, reveal mode, and confirmed and scheduled amendments."`
 	Apply     amendmentApplyCommand     `cmd:"" help:"Add confirmed changes of nodes to the network file that new clients load."`
 }
 
@@ -112,6 +113,7 @@ func (f *amendmentFlags) writeProposal(network *protocol.Network, state admin.Go
 	if err := amendment.ValidateProposal(network, state.Amendments, state.Batch); err != nil {
 		return err
 	}
+	warnOfCompetitors(state, amendment)
 	return f.writeAmendment(jsonfile.Create, network, amendment)
 }
 
@@ -169,6 +171,7 @@ func (c *amendmentSignCommand) Run(ctx context.Context) error {
 		if err = cmp.Or(err, amendment.ValidateProposal(network, state.Amendments, state.Batch)); err != nil {
 			return err
 		}
+		warnOfCompetitors(state, amendment)
 	}
 	if err := amendment.Sign(network, key); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
@@ -189,6 +192,11 @@ func (c *amendmentApplyCommand) Run() error {
 	}
 	if network, err = config.ApplyAmendmentFiles(network, c.Files); err != nil {
 		return err
+	}
+	for _, path := range c.Files {
+		if amendment, err := config.ReadAmendment(path); err == nil && amendment.IsScheduled() {
+			fmt.Fprintf(os.Stderr, "warning: %s has no confirmations, so it was not added to %s. Pass it again after 'kiwara amendment submit' has added them.\n", path, c.Network)
+		}
 	}
 	file := network.BuildFile()
 	if err := jsonfile.Write(c.Network, file); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -41,10 +42,29 @@ func describeLiveAmendment(amendment *protocol.LiveAmendment) string {
 	return fmt.Sprintf("Live amendment %d: from batch %d, %s.", amendment.Sequence, amendment.EffectiveBatch, escapeText(amendment.Change.String()))
 }
 
+func describeScheduled(amendment *protocol.LiveAmendment) string {
+	return fmt.Sprintf("Scheduled amendment %d: from batch %d, %s.", amendment.Sequence, amendment.EffectiveBatch, escapeText(amendment.Change.String()))
+}
+
+// warnOfCompetitors names the scheduled amendments that amendment would void, or that would void it.
+func warnOfCompetitors(state admin.Governance, amendment *protocol.LiveAmendment) {
+	for i := range state.Scheduled {
+		other := &state.Scheduled[i].Amendment
+		switch {
+		case other.HasSameContent(amendment):
+		case other.EffectiveBatch <= amendment.EffectiveBatch:
+			fmt.Fprintf(os.Stderr, "warning: this amendment is void if the following is confirmed first. %s\n", describeScheduled(other))
+		default:
+			fmt.Fprintf(os.Stderr, "warning: this amendment voids the following, which then needs new signatures. %s\n", describeScheduled(other))
+		}
+	}
+}
+
 type amendmentSubmitCommand struct {
 	File    string        `arg:"" help:"The signed live amendment. The matchers' confirmations are added to it."`
 	Target  string        `arg:"" help:"Any running node: an admin listener's HOST:PORT, or a node's configuration file or directory."`
-	Timeout time.Duration `default:"1m" help:"How long to wait for the confirmations."`
+	Timeout time.Duration `default:"1m" help:"How long to wait until the amendment is confirmed or scheduled."`
+	Wait    bool          `help:"If the amendment is scheduled, wait until it is confirmed. Fails if it is voided."`
 }
 
 func (c *amendmentSubmitCommand) Run(ctx context.Context) error {
@@ -56,15 +76,46 @@ func (c *amendmentSubmitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
 	fmt.Fprintln(os.Stderr, "Waiting for the matchers to confirm the amendment...")
-	confirmed, err := client.SubmitAmendment(ctx, amendment)
+	submitContext, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	accepted, err := client.SubmitAmendment(submitContext, amendment)
+	if err == nil && len(accepted.Confirmations) == 0 {
+		_, err = fmt.Printf("%s\nThe matchers have stored it, and confirm it shortly before that batch unless it is cancelled or overtaken.\n", describeScheduled(accepted))
+		if !c.Wait {
+			return err
+		}
+		accepted, err = client.WaitForConfirmation(ctx, amendment)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	_, err = fmt.Printf("%s\nConfirmed by %d matchers.\n", describeLiveAmendment(confirmed), len(confirmed.Confirmations))
-	return errors.Join(err, jsonfile.Write(c.File, confirmed))
+	_, err = fmt.Printf("%s\nConfirmed by %d matchers.\n", describeLiveAmendment(accepted), len(accepted.Confirmations))
+	return errors.Join(err, jsonfile.Write(c.File, accepted))
+}
+
+type amendmentCancelCommand struct {
+	amendmentFlags
+	CheckWith      string `required:"" placeholder:"TARGET" help:"A running node that holds the scheduled amendment: an admin listener's HOST:PORT, or a node's configuration file or directory."`
+	EffectiveBatch uint64 `required:"" help:"A batch that leaves enough time to sign and submit the cancellation, and that precedes those of the scheduled amendments."`
+}
+
+func (c *amendmentCancelCommand) Run(ctx context.Context) error {
+	network, err := config.ReadNetwork(c.Network)
+	if err != nil {
+		return err
+	}
+	state, err := (&progressFlags{c.CheckWith}).syncNetwork(ctx, network)
+	if err != nil {
+		return err
+	}
+	if len(state.Scheduled) == 0 {
+		return fmt.Errorf("%s holds no scheduled amendment; a confirmed one cannot be cancelled", state.Node)
+	}
+	if firstBatch := state.Scheduled[0].Amendment.EffectiveBatch; c.EffectiveBatch >= firstBatch {
+		return fmt.Errorf("--effective-batch is %d, expected less than %d, the batch of the scheduled amendment", c.EffectiveBatch, firstBatch)
+	}
+	return c.writeProposal(network, state, network.NewEmptyChange(), c.EffectiveBatch)
 }
 
 type amendmentListCommand struct {
@@ -83,6 +134,10 @@ func (c *amendmentListCommand) Run(ctx context.Context) error {
 	fmt.Fprintf(&stdout, "Batch %d has rules_version %d and reveal_mode %s.\n", state.Batch, state.Parameters.RulesVersion, state.Parameters.RevealMode)
 	for i := range state.Amendments {
 		fmt.Fprintln(&stdout, describeLiveAmendment(&state.Amendments[i]))
+	}
+	for i := range state.Scheduled {
+		scheduled := &state.Scheduled[i]
+		fmt.Fprintf(&stdout, "%s It can be cancelled until batch %d.\n", describeScheduled(&scheduled.Amendment), scheduled.EntryBatch)
 	}
 	return nil
 }

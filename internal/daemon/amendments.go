@@ -183,7 +183,8 @@ func (d *daemon) getGovernance(ctx context.Context) (admin.Governance, error) {
 	return eventloop.Call(ctx, d.loop, func() admin.Governance {
 		batch := d.core.Status().Batch
 		return admin.Governance{
-			Node: d.id, Network: d.network.ID, Batch: batch, Parameters: *d.network.ParametersAt(batch), Amendments: d.relay.ListConfirmed(),
+			Node: d.id, Network: d.network.ID, Batch: batch, Parameters: *d.network.ParametersAt(batch),
+			Amendments: d.relay.ListConfirmed(), Scheduled: d.relay.ListScheduled(),
 		}
 	})
 }

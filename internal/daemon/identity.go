@@ -62,7 +62,8 @@ func readIdentity(configuration *config.Node) (*identity, error) {
 	}
 	id, member, found := findMember(network, key.PublicKey())
 	if !found {
-		return nil, fmt.Errorf("key_file %s: public key %s is not a member of network %q (%s); amendment_files must list the amendment that added it, if any",
+		return nil, fmt.Errorf("key_file %s: public key %s is not a member of network %q (%s); amendment_files must list the amendment that added it, if any, "+
+			"with the confirmations that 'kiwara amendment submit --wait' adds",
 			configuration.KeyFile, key.PublicKey(), network.Name, network.ID)
 	}
 	return &identity{cached.Genesis, network, key, id, member, cached.WriteCache}, nil

@@ -6,4 +6,6 @@ const (
 	KindAmendmentProposal Kind = iota + 24
 	// KindAmendments carries finalized amendments to any node.
 	KindAmendments
+	// KindScheduledAmendments carries to any node an amendment that no block may carry yet.
+	KindScheduledAmendments
 )

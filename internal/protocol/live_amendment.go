@@ -160,7 +160,7 @@ func (a *LiveAmendment) HasReplacedSigner(network *Network) bool {
 	})
 }
 
-// maxLeadDays bounds the time for which a mistyped effective batch delays every later amendment.
+// maxLeadDays bounds the time for which an amendment is scheduled.
 const maxLeadDays = 30
 
 // maxEffectiveBatch is the largest integer that every JSON parser reads exactly.

@@ -59,6 +59,8 @@ type Parameters struct {
 	RevealMode   RevealMode   `json:"reveal_mode,omitzero" amendable:"true"`
 	// KeyReplacementDelayMS is 0 for seven days. It protects traders from the operators, so it is not amendable.
 	KeyReplacementDelayMS int64 `json:"key_replacement_delay_ms,omitzero"`
+	// AmendmentWindowMS is 0 for five minutes. It bounds the time for which a finalized amendment delays the next: see GetEntryBatch.
+	AmendmentWindowMS int64 `json:"amendment_window_ms,omitzero"`
 }
 
 // DefaultParameters returns the parameters for a network within one site.
@@ -128,6 +130,7 @@ func (p *Parameters) Validate() error {
 		CheckRange("withholding_window_batches", p.WithholdingWindowBatches, 1, 1<<32),
 		CheckRange("withholding_fee_per_slot", p.WithholdingFeePerSlot, 0, 1<<32),
 		CheckRange("key_replacement_delay_ms", p.KeyReplacementDelayMS, 0, 365*24*60*60*1000),
+		CheckRange("amendment_window_ms", p.AmendmentWindowMS, 0, 7*24*time.Hour.Milliseconds()),
 		p.validateRules(),
 	)
 }

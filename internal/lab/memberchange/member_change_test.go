@@ -37,8 +37,11 @@ type amendedCluster struct {
 	amendmentPaths    []string
 }
 
-func startAmendedCluster(t *testing.T) *amendedCluster {
+func startAmendedCluster(t *testing.T) *amendedCluster { return startClusterWithWindow(t, 0) }
+
+func startClusterWithWindow(t *testing.T, amendmentWindowMS int64) *amendedCluster {
 	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
+	genesis.Parameters.AmendmentWindowMS = amendmentWindowMS
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealMode, genesis.Parameters.RulesVersion = 100, protocol.RevealEscrow, protocol.LatestRules
 	c := &amendedCluster{t: t, Shell: clustertest.NewShell(t, executable)}
 	c.Cluster = clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3})

@@ -26,7 +26,7 @@ func (c *amendedCluster) submitDistantChange(verb, changeFlags string) {
 
 func TestPendingAmendmentsChangeNothing(t *testing.T) {
 	t.Parallel()
-	c := startAmendedCluster(t)
+	c := startClusterWithWindow(t, 48*time.Hour.Milliseconds())
 	targets, networkFlag := c.Cluster.Directory(), "--network "+c.NetworkPath()
 	readSiteLosses := func() []protocol.SiteLoss {
 		status, err := c.Admin(node.Gateway(0)).GetStatus(t.Context())

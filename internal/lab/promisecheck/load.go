@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
@@ -51,6 +52,7 @@ func BuildGenesis(options Options) *protocol.Genesis {
 		Topology: protocol.Topology{Name: "promise-check", Parameters: protocol.DefaultParameters()},
 	}
 	genesis.Parameters.TestNetwork, genesis.Parameters.ShardCount, genesis.Parameters.SnapshotIntervalBatches = true, 8, 20
+	genesis.Parameters.AmendmentWindowMS = 48 * time.Hour.Milliseconds() // scheduleMove needs a finalized amendment that stays pending.
 	if genesis.Parameters.RevealMode = options.RevealMode; options.Amend {
 		genesis.Parameters.RulesVersion = protocol.Rules1
 	}

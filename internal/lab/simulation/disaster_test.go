@@ -32,6 +32,7 @@ func runDisasterSeed(seed uint64, log io.Writer) Result {
 	return runScenario(seed, log, func(s *simulation) {
 		genesis, losses := protocoltest.NewGenesis(), []disaster.Loss{disaster.LostMatchers, disaster.LostLedger, disaster.LostEverything}
 		genesis.Parameters.SnapshotIntervalBatches = 6 + s.random.Uint64N(20)
+		genesis.Parameters.AmendmentWindowMS = 24 * time.Hour.Milliseconds() // tradeUntilDisaster needs a finalized amendment that stays pending.
 		if seed%2 == 0 {
 			genesis.Parameters.RevealMode = protocol.RevealEscrow
 		} else if s.drawChance(0.3) {

@@ -40,6 +40,7 @@ func (s *simulation) finishRun() {
 	s.heal()
 	s.waitForNextSettlement()
 	s.waitUntil("every amendment is in force", recoveryTimeout, s.areChangesInForce)
+	s.checkAmendments()
 	s.waitUntil("every envelope has a final status", recoveryTimeout, func() bool {
 		return !slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.pending) > 0 })
 	})

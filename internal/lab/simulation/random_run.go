@@ -128,6 +128,7 @@ func (v variant) drawGenesis(s *simulation, isMasked bool) *protocol.Genesis {
 	parameters := &genesis.Parameters
 	parameters.RulesVersion, parameters.RevealMode = v.rules, v.mode
 	parameters.SnapshotIntervalBatches = 2 + s.random.Uint64N(8)
+	parameters.AmendmentWindowMS = int64(amendmentWindowBatches * parameters.BatchIntervalMS)
 	parameters.TraderQuotaSlots, parameters.FreeWithholdingIncidents = 4<<s.random.IntN(3), s.random.IntN(2)
 	if !isMasked {
 		parameters.MaxUnsettledBatches = 2 + s.random.Uint64N(6)

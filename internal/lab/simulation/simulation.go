@@ -53,6 +53,8 @@ type simulation struct {
 	genesis *protocol.Genesis
 	// network has the finalized amendments. Each process and client starts from a copy of genesisNetwork.
 	network, genesisNetwork *protocol.Network
+	// scheduledAmendment is the latest that the operators have left to the nodes to propose, or nil.
+	scheduledAmendment *protocol.LiveAmendment
 	// changes lists what the operators have decided to amend.
 	changes      []protocol.Change
 	nodeIDs      []node.ID

@@ -23,6 +23,9 @@ func (p *amendmentPool) addProposal(network *protocol.Network, finalized sequenc
 	if err := amendment.CheckKeyReplacementGap(network, finalized.Amendments); err != nil {
 		return err
 	}
+	if err := amendment.CheckDue(network, finalized.Amendments, finalized.CutBatch); err != nil {
+		return err
+	}
 	p.pending = &amendment
 	return nil
 }

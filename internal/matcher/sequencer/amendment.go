@@ -72,6 +72,9 @@ func (s State) ApplyAmendment(network *protocol.Network, payload []byte) (State,
 func (s State) CheckAmendment(network *protocol.Network, amendment *protocol.LiveAmendment) error {
 	err := errors.Join(protocol.CheckRange("confirmation count", len(amendment.Confirmations), 0, 0), amendment.VerifyApproval(network, s.CutBatch))
 	if err == nil {
+		err = amendment.CheckBlockDue(network, s.Amendments, s.CutBatch)
+	}
+	if err == nil {
 		err = amendment.Validate(network, s.Amendments, s.CutBatch)
 	}
 	if err != nil && !errors.Is(err, protocol.ErrUnsupported) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -26,6 +27,8 @@ type Governance struct {
 	Parameters protocol.Parameters `json:"parameters"`
 	// Amendments lists the confirmed live amendments, pending ones included.
 	Amendments []protocol.LiveAmendment `json:"amendments"`
+	// Scheduled lists the amendments that compete for the next sequence number, the earliest first.
+	Scheduled []governance.Scheduled `json:"scheduled"`
 }
 
 func (s *Server) handleGovernance(writer http.ResponseWriter, request *http.Request) {
@@ -53,8 +56,8 @@ func (c *Client) GetGovernance(ctx context.Context) (Governance, error) {
 	return getJSON[Governance](ctx, c, "/amendments")
 }
 
-// SubmitAmendment submits a signed amendment until the node has it confirmed, and returns it with
-// its confirmations. Calling it again for the same amendment is harmless.
+// SubmitAmendment submits a signed amendment until the node has it confirmed, and returns it with its confirmations, or until
+// it is durably scheduled, and returns it without. Calling it again for the same amendment is harmless.
 func (c *Client) SubmitAmendment(ctx context.Context, amendment *protocol.LiveAmendment) (*protocol.LiveAmendment, error) {
 	body, err := json.Marshal(amendment)
 	if err != nil {
@@ -76,7 +79,21 @@ func (c *Client) SubmitAmendment(ctx context.Context, amendment *protocol.LiveAm
 	}
 }
 
-// findOutcome returns neither an amendment nor an error while submitted may still be confirmed.
+// WaitForConfirmation returns a scheduled amendment with its confirmations. It outlasts restarts of the node, and fails if the amendment is void.
+func (c *Client) WaitForConfirmation(ctx context.Context, amendment *protocol.LiveAmendment) (*protocol.LiveAmendment, error) {
+	for ticks := time.Tick(resubmitInterval); ctx.Err() == nil; <-ticks {
+		state, err := c.GetGovernance(ctx)
+		if err != nil {
+			continue
+		}
+		if outcome, err := state.findOutcome(amendment); err != nil || outcome != nil && len(outcome.Confirmations) > 0 {
+			return outcome, err
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// findOutcome returns neither an amendment nor an error while submitted may still be confirmed or scheduled.
 func (g *Governance) findOutcome(submitted *protocol.LiveAmendment) (*protocol.LiveAmendment, error) {
 	for i := range g.Amendments {
 		switch confirmed := &g.Amendments[i]; {
@@ -84,6 +101,11 @@ func (g *Governance) findOutcome(submitted *protocol.LiveAmendment) (*protocol.L
 			return confirmed, nil
 		case confirmed.Sequence == submitted.Sequence:
 			return nil, fmt.Errorf("another amendment has taken sequence %d; propose this one again", submitted.Sequence)
+		}
+	}
+	for i := range g.Scheduled {
+		if scheduled := &g.Scheduled[i]; scheduled.IsDurable && g.Batch < scheduled.EntryBatch && scheduled.Amendment.HasSameContent(submitted) {
+			return &scheduled.Amendment, nil
 		}
 	}
 	if g.Batch > submitted.EffectiveBatch+g.Parameters.MaxExpiryBatches {

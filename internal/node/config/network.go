@@ -22,12 +22,15 @@ func ReadGenesis(path string, amendmentPaths ...string) (*protocol.Genesis, *pro
 	return &genesis, network, err
 }
 
-// ApplyAmendmentFiles returns network after the amendments at amendmentPaths.
+// ApplyAmendmentFiles returns network after the amendments at amendmentPaths. It skips one that IsScheduled.
 func ApplyAmendmentFiles(network *protocol.Network, amendmentPaths []string) (*protocol.Network, error) {
 	for _, amendmentPath := range amendmentPaths {
 		amendment, err := ReadAmendment(amendmentPath)
 		if err != nil {
 			return nil, err
+		}
+		if amendment.IsScheduled() {
+			continue
 		}
 		if network, err = amendment.apply(network); err != nil {
 			return nil, fmt.Errorf("%s: %w", amendmentPath, err)
@@ -55,6 +58,9 @@ func ReadAmendment(path string) (file AmendmentFile, err error) {
 	file.Node = &protocol.Amendment{}
 	return file, readJSONFile("an amendment", path, maxNodeFileBytes, file.Node)
 }
+
+// IsScheduled reports whether f is a live amendment without confirmations. It may yet be voided, so it changes nothing.
+func (f AmendmentFile) IsScheduled() bool { return f.Live != nil && len(f.Live.Confirmations) == 0 }
 
 func (f AmendmentFile) apply(network *protocol.Network) (*protocol.Network, error) {
 	if f.Live != nil {

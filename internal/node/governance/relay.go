@@ -1,4 +1,4 @@
-// Package governance spreads live amendments to the nodes that do not follow consensus.
+// Package governance holds scheduled amendments, and spreads finalized ones to the nodes that do not follow consensus.
 //
 // A matcher adopts an amendment from a finalized block. Its Relay then signs a confirmation and
 // exchanges it with the other matchers. With f + 1 confirmations the amendment proves itself: every
@@ -45,6 +45,7 @@ type Relay struct {
 	config      Config
 	environment node.Environment
 	store       store
+	scheduler   scheduler
 	// amendments mirrors those of the network, with the confirmations collected so far.
 	amendments []protocol.LiveAmendment
 	// confirmedCount is the length of the prefix of amendments that have f + 1 confirmations.
@@ -82,7 +83,9 @@ type peer struct {
 
 // NewRelay wraps core.
 func NewRelay(environment node.Environment, config Config, core node.Core) *Relay {
-	return &Relay{Core: core, config: config, environment: environment, store: store{environment: environment, root: config.FS}}
+	relay := &Relay{Core: core, config: config, environment: environment, store: store{environment: environment, root: config.FS}}
+	relay.scheduler = scheduler{config: config, environment: environment, store: &relay.store}
+	return relay
 }
 
 // Start implements node.Core. An unreadable file only delays the amendments until a peer connects.
@@ -102,6 +105,9 @@ func (r *Relay) Start() {
 	}
 	r.environment.Metrics().SetGauge("upgrade_required", 0)
 	r.Core.Start()
+	if err := r.scheduler.load(); err != nil {
+		r.environment.Logger().Warn("skipped the stored scheduled amendments", "error", err)
+	}
 	r.environment.After(tickInterval, r.handleTick)
 }
 
@@ -112,6 +118,7 @@ func (r *Relay) HandleConnection(id node.ID, connected bool) {
 }
 
 func (r *Relay) updatePeer(id node.ID, connected bool) {
+	r.scheduler.updatePeer(id, connected)
 	r.peers = slices.DeleteFunc(r.peers, func(other peer) bool { return other.id == id })
 	if connected {
 		r.peers = append(r.peers, peer{id: id, connectedAt: r.environment.Now(), recoveryDigests: map[uint32]protocol.Hash{}})
@@ -125,13 +132,18 @@ func (r *Relay) HandleMessage(from node.ID, message node.Message) {
 	if r.voidErr != nil {
 		return
 	}
-	if message.Kind != node.KindAmendments {
+	var err error
+	switch message.Kind {
+	case node.KindAmendments:
+		err = r.handleUpdate(from, message.Payload)
+	case node.KindScheduledAmendments:
+		err = r.scheduler.handleMessage(from, message.Payload)
+	default:
 		if sender := r.findPeer(from); sender == nil || !sender.isDiverged && !r.isCatchingUpWith(sender) {
 			r.Core.HandleMessage(from, message)
 		}
-		return
 	}
-	if err := r.handleUpdate(from, message.Payload); err != nil {
+	if err != nil {
 		r.environment.Metrics().AddCounter("rejected_amendment_updates", 1)
 		r.environment.Logger().Debug("rejected live amendments", "peer", from, "error", err)
 	}
@@ -190,12 +202,30 @@ func (r *Relay) handleTick() {
 		r.sendMissing(peer)
 	}
 	r.store.writeIfChanged(r.amendments[:r.confirmedCount])
+	r.proposeDue()
 	if network := r.config.Network; network.CheckSupported(math.MaxUint64) != nil {
 		r.environment.Metrics().SetGauge("upgrade_required", 1)
 		if err := network.CheckSupported(r.Status().Batch + network.Parameters.MaxUnsettledBatches + 1); err != nil {
 			r.environment.Fail(err)
 		}
 	}
+}
+
+// proposeDue gives a matcher's core the scheduled amendments that a block may carry. The core keeps the last valid one, which is the earliest.
+func (r *Relay) proposeDue() {
+	if r.scheduler.isIdle() {
+		return
+	}
+	for _, amendment := range slices.Backward(r.scheduler.advance(r.Status().Batch)) {
+		if r.config.ID.Role == node.RoleMatcher {
+			r.Core.HandleMessage(r.config.ID, encodeProposal(amendment))
+		}
+	}
+}
+
+func encodeProposal(amendment protocol.LiveAmendment) node.Message {
+	amendment.Confirmations = nil
+	return node.Message{Kind: node.KindAmendmentProposal, Payload: amendment.Append(nil)}
 }
 
 // followNetwork copies the amendments that the network has adopted, and counts the confirmed ones.
@@ -306,8 +336,11 @@ func (r *Relay) ListConfirmed() []protocol.LiveAmendment {
 	return append([]protocol.LiveAmendment{}, r.amendments[:r.confirmedCount]...)
 }
 
-// Submit checks amendment and asks every matcher once to put it in a block. The caller repeats
-// that until ListConfirmed has it.
+// ListScheduled returns the amendments that wait for their entry batch, the earliest first.
+func (r *Relay) ListScheduled() []Scheduled { return r.scheduler.list() }
+
+// Submit checks amendment, and schedules it or, from its entry batch on, asks every matcher once to put it in a block.
+// The caller repeats that until ListConfirmed has it, or ListScheduled has it as durable.
 func (r *Relay) Submit(amendment protocol.LiveAmendment) error {
 	network, batch := r.config.Network, r.Status().Batch
 	if slices.ContainsFunc(network.LiveAmendments(), func(held protocol.LiveAmendment) bool { return held.HasSameContent(&amendment) }) {
@@ -319,8 +352,10 @@ func (r *Relay) Submit(amendment protocol.LiveAmendment) error {
 	if err := amendment.CheckRemainingSigners(network, network, math.MaxUint64); err != nil {
 		return fmt.Errorf("live amendment %d: clients would refuse it, because %w; add the signatures of other operators, or propose it again after that batch", amendment.Sequence, err)
 	}
-	amendment.Confirmations = nil
-	message := node.Message{Kind: node.KindAmendmentProposal, Payload: amendment.Append(nil)}
+	if batch < amendment.GetEntryBatch(network, network.LiveAmendments()) {
+		return r.scheduler.add(amendment)
+	}
+	message := encodeProposal(amendment)
 	for index := range network.Matchers {
 		if id := node.Matcher(index); id == r.config.ID {
 			r.Core.HandleMessage(id, message)

@@ -33,8 +33,14 @@ type testCluster struct {
 	keys map[node.ID]*signature.PrivateKey
 }
 
+// startCluster returns a cluster whose amendments are due a day ahead.
 func startCluster(t *testing.T) *testCluster {
+	return startClusterWithWindow(t, 24*time.Hour.Milliseconds())
+}
+
+func startClusterWithWindow(t *testing.T, amendmentWindowMS int64) *testCluster {
 	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.AmendmentWindowMS = amendmentWindowMS
 	genesis.Parameters.RulesVersion, genesis.Parameters.SnapshotIntervalBatches = protocol.Rules1, 20
 	c := &testCluster{nodetest.NewCluster(t), t, genesis, protocoltest.NewNetwork(genesis), map[node.ID]*Relay{}, map[node.ID]error{}, map[node.ID]*signature.PrivateKey{}}
 	for _, id := range c.listNodes() {

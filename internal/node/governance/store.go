@@ -17,7 +17,7 @@ const (
 	writeRetryDelay = 5 * time.Second
 )
 
-// store keeps the confirmed amendments in one file.
+// store writes one file at a time.
 type store struct {
 	environment node.Environment
 	root        storage.FS
@@ -27,12 +27,6 @@ type store struct {
 
 // load passes the stored amendments to add, also those of an earlier file that was unreadable. listConfirmed returns their union.
 func (s *store) load(add func([]protocol.LiveAmendment) error, listConfirmed func() []protocol.LiveAmendment) error {
-	directory, err := s.root.OpenSub(directoryName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	merge := func(content []byte) error {
 		stored, err := decodeUpdate(content, len(content))
 		if err != nil {
@@ -40,35 +34,53 @@ func (s *store) load(add func([]protocol.LiveAmendment) error, listConfirmed fun
 		}
 		return add(stored.amendments)
 	}
-	return storage.LoadFile(directory, fileName, merge, func() []byte {
+	return s.loadFile(fileName, merge, func() []byte {
 		confirmed := listConfirmed()
 		return update{len(confirmed), confirmed}.encode()
 	})
 }
 
+func (s *store) loadFile(name string, merge func(content []byte) error, encode func() []byte) error {
+	directory, err := s.root.OpenSub(directoryName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return storage.LoadFile(directory, name, merge, encode)
+}
+
 func (s *store) writeIfChanged(amendments []protocol.LiveAmendment) {
-	if s.isBusy || s.storedCount == len(amendments) {
+	if s.storedCount != len(amendments) {
+		s.startWrite(fileName, update{len(amendments), amendments}.encode, func() { s.storedCount = len(amendments) })
+	}
+}
+
+// startWrite does nothing during another write, or shortly after a failed one. It calls encode at once.
+func (s *store) startWrite(name string, encode func() []byte, onStored func()) {
+	if s.isBusy {
 		return
 	}
 	s.isBusy = true
-	content := update{len(amendments), amendments}.encode()
+	content := encode()
 	var err error
-	s.environment.Run(func() { err = s.writeFile(content) }, func() {
+	s.environment.Run(func() { err = s.writeFile(name, content) }, func() {
 		if err == nil {
-			s.storedCount, s.isBusy = len(amendments), false
+			s.isBusy = false
+			onStored()
 			return
 		}
-		s.environment.Logger().Warn("storing the live amendments failed", "error", err)
+		s.environment.Logger().Warn("storing the live amendments failed", "file", name, "error", err)
 		s.environment.After(writeRetryDelay, func() { s.isBusy = false })
 	})
 }
 
-func (s *store) writeFile(content []byte) error {
+func (s *store) writeFile(name string, content []byte) error {
 	directory, err := s.root.Sub(directoryName)
 	if err != nil {
 		return err
 	}
-	return storage.WriteFile(directory, fileName, content)
+	return storage.WriteFile(directory, name, content)
 }
 
 // ReadStored returns the unverified amendments in a node's files, including those that only a retained file adds.
@@ -121,5 +133,5 @@ func AdoptStored(network *protocol.Network, root storage.FS) error {
 
 // WriteStored replaces the amendments in a stopped node's files.
 func WriteStored(root storage.FS, confirmed []protocol.LiveAmendment) error {
-	return (&store{root: root}).writeFile(update{len(confirmed), confirmed}.encode())
+	return (&store{root: root}).writeFile(fileName, update{len(confirmed), confirmed}.encode())
 }

@@ -105,7 +105,7 @@ type Table map[Route]Row
 func NewTable(parameters *protocol.Parameters) Table {
 	table := Table{}
 	addRows := func(from, to node.Role, rows []Row) {
-		rows = append(rows, newRow(node.KindAmendments, 256*kiB, Rate{4, 32 * kiB}))
+		rows = append(rows, newRow(node.KindAmendments, 256*kiB, Rate{4, 32 * kiB}), newRow(node.KindScheduledAmendments, 32*kiB, Rate{4, 8 * kiB}))
 		rows = append(rows, newRequest(node.KindStatusRequest, 64, 4, 64*kiB, node.KindStatusReply), newResponse(node.KindStatusReply, node.MaxStatusReplyBytes, node.KindStatusRequest))
 		if to == node.RoleMatcher {
 			rows = append(rows, newRow(node.KindAmendmentProposal, 32*kiB, Rate{1, 8 * kiB}))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/consensus"
@@ -77,6 +78,7 @@ var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	node.KindStatusRequest:         func(matcherTurn) []byte { return survey.Request{IsRelayed: true}.Encode() },
 	node.KindStatusReply:           func(matcherTurn) []byte { return survey.Reply{}.Encode() },
 	node.KindAmendments:            func(matcherTurn) []byte { return emptyAmendments },
+	node.KindScheduledAmendments:   func(matcherTurn) []byte { return buildScheduledAmendment() },
 	node.KindAmendmentProposal:     func(matcherTurn) []byte { return buildAmendmentProposal() },
 	ledgerrpc.KindEntry:            buildEntry,
 	ledgerrpc.KindFetch:            func(matcherTurn) []byte { return ledgerrpc.Fetch{}.Message().Payload },
@@ -251,6 +253,11 @@ func buildPart(t matcherTurn) []byte {
 
 func buildAmendmentProposal() []byte {
 	return (&protocol.LiveAmendment{Change: protocol.Change{Kind: protocol.ChangeEscrowEpoch}}).Append(nil)
+}
+
+// buildScheduledAmendment returns a version, a zero predecessor, no digests and one amendment without signatures.
+func buildScheduledAmendment() []byte {
+	return slices.Concat([]byte{1}, make([]byte, len(protocol.Hash{})), []byte{0, 1}, buildAmendmentProposal())
 }
 
 func buildEntry(t matcherTurn) []byte {

@@ -60,7 +60,7 @@ func runFlood(t *testing.T, behavior string) (largestBytes map[limits.Route]int,
 			largestBytes[route] = max(largestBytes[route], len(packet.Payload))
 		}
 		// This cluster lacks the transport, the governance.Relay and the survey.Core, which take these kinds.
-		return !slices.Contains([]node.Kind{unknownKind, node.KindAmendments, node.KindStatusRequest, node.KindStatusReply}, packet.Kind)
+		return !slices.Contains([]node.Kind{unknownKind, node.KindAmendments, node.KindScheduledAmendments, node.KindStatusRequest, node.KindStatusReply}, packet.Kind)
 	}
 	require.NoError(t, matchers[0].SetBehavior(behavior))
 	settledBatch := cluster.Ledgers[0].Status().Batch

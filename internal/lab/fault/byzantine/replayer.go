@@ -37,12 +37,13 @@ type replayerTurn struct {
 // inventedMessages has a builder for each kind that a gateway or a ledger node may never have sent,
 // or whose last message may be cheap. Each request asks for the last batch of every shard.
 var inventedMessages = map[node.Kind]func(replayerTurn) []byte{
-	node.KindStatusRequest:     func(replayerTurn) []byte { return survey.Request{IsRelayed: true}.Encode() },
-	node.KindStatusReply:       func(replayerTurn) []byte { return survey.Reply{}.Encode() },
-	node.KindAmendments:        func(replayerTurn) []byte { return emptyAmendments },
-	node.KindAmendmentProposal: func(replayerTurn) []byte { return buildAmendmentProposal() },
-	node.KindCutNoticeRequest:  func(replayerTurn) []byte { return binary.BigEndian.AppendUint64(nil, 0) },
-	node.KindAdmissionsRequest: func(t replayerTurn) []byte { return binary.BigEndian.AppendUint64(nil, t.getBatch()) },
+	node.KindStatusRequest:       func(replayerTurn) []byte { return survey.Request{IsRelayed: true}.Encode() },
+	node.KindStatusReply:         func(replayerTurn) []byte { return survey.Reply{}.Encode() },
+	node.KindAmendments:          func(replayerTurn) []byte { return emptyAmendments },
+	node.KindAmendmentProposal:   func(replayerTurn) []byte { return buildAmendmentProposal() },
+	node.KindScheduledAmendments: func(replayerTurn) []byte { return buildScheduledAmendment() },
+	node.KindCutNoticeRequest:    func(replayerTurn) []byte { return binary.BigEndian.AppendUint64(nil, 0) },
+	node.KindAdmissionsRequest:   func(t replayerTurn) []byte { return binary.BigEndian.AppendUint64(nil, t.getBatch()) },
 	node.KindCutLeavesRequest: func(t replayerTurn) []byte {
 		return protocol.CutLeavesKey{Batch: t.getBatch(), Gateway: uint16(t.round % len(t.network.Gateways))}.Append(nil)
 	},
