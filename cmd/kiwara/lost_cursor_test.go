@@ -22,7 +22,7 @@ import (
 
 const restToken = "0123456789abcdef"
 
-func sendGet(t *testing.T, url string, header ...string) (*http.Response, error) {
+func sendGet(t testing.TB, url string, header ...string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+restToken)
@@ -43,8 +43,13 @@ func TestEveryInterfaceRefusesALostCursor(t *testing.T) {
 	require.NoError(t, os.CopyFS(backup, os.DirFS(d.stores[0])))
 	d.controlNodes(d.cluster.Resume)
 
-	var lost struct{ Batch uint64 }
+	index, indexAddress := newIndexDrill(t, d.Shell, d.cluster.NetworkPath()), clustertest.FindFreeAddress(t)
+	indexProcess := index.startIndex(indexAddress, "")
+	var lost, lostFill, lastFill struct{ Batch uint64 }
 	require.NoError(t, json.Unmarshal([]byte(d.runAs(1, "asset transfer NEW 1 --to 4 --json")), &lost))
+	require.NoError(t, json.Unmarshal([]byte(d.runAs(2, "order buy NEW-USD 0.5 7.30 --json")), &lostFill))
+	index.waitForBatch(lostFill.Batch)
+	index.killIndex(indexProcess)
 	fixBridge := fixtest.StartBridge(t, d.Executable, d.cluster.NetworkPath(), 1)
 	fixBridge.ConnectRaw().RunScript("> " + fixtest.Logon + "; < 35=A; > 35=D 11=A 55=AAA-USD 54=1 40=2 38=1 44=1 59=1; < 11=A 150=0")
 	fixBridge.Kill()
@@ -62,6 +67,9 @@ func TestEveryInterfaceRefusesALostCursor(t *testing.T) {
 	d.RequireFailure("batch_lost", "proof balance --output balance.proof --first-batch %d %s", lost.Batch, flags)
 	d.RequireFailure("batch_lost", "market trades NEW-USD --last-batch %d --network %s", lost.Batch, d.cluster.NetworkPath())
 	d.RequireFailure("use a new directory", "%s", fixBridge.FormatCommand())
+
+	d.RequireFailure("--delete-lost-batches", "%s", index.formatCommand(indexAddress, ""))
+	index.startIndex(indexAddress, "--delete-lost-batches")
 
 	address := clustertest.FindFreeAddress(t)
 	restBridge, _ := d.StartCommand("rest --token %s --listen %s %s", restToken, address, flags)
@@ -90,6 +98,8 @@ func TestEveryInterfaceRefusesALostCursor(t *testing.T) {
 	requireLost(rest+"events", "Last-Event-ID", fmt.Sprint(lost.Batch))
 
 	d.runAs(1, "order sell NEW-USD 0.5 7.10")
-	d.runAs(2, "order buy NEW-USD 0.5 7.10")
+	require.NoError(t, json.Unmarshal([]byte(d.runAs(2, "order buy NEW-USD 0.5 7.10 --json")), &lastFill))
+	index.waitForBatch(lastFill.Batch)
+	require.Equal(t, 2, index.requireExchangeData(indexAddress, "NEW-USD"))
 	require.Regexp(t, `(?s) 7\.10* .* 7\.30* `, d.RequireSuccess("market trades NEW-USD --network %s", d.cluster.NetworkPath()), "pages cross the lost batches")
 }

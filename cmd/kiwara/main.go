@@ -44,6 +44,7 @@ type commandLine struct {
 	Acknowledgment cli.AcknowledgmentCommand `cmd:"" group:"trading" help:"Verify a saved acknowledgment offline."`
 	Fix            fixCommand                `cmd:"" group:"trading" help:"Run a FIX 4.4 bridge beside your key."`
 	Rest           restCommand               `cmd:"" group:"trading" help:"Run an HTTP and JSON bridge beside your key."`
+	Index          indexCommand              `cmd:"" group:"trading" help:"Copy your fills, or every market's candles, into PostgreSQL or SQLite."`
 	Clear          clearCommand              `cmd:"" group:"trading" help:"Run one auction offline with the production code."`
 
 	// Nodes.

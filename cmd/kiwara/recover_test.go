@@ -164,6 +164,9 @@ func TestRecoverMatchersFromTheLedgerAlone(t *testing.T) {
 	t.Parallel()
 	runInBothModes(t, false, func(d *recoveryDrill) {
 		statement := d.runAs(2, "statement")
+		index, indexAddress := newIndexDrill(d.t, d.Shell, d.cluster.NetworkPath()), clustertest.FindFreeAddress(d.t)
+		index.startIndex(indexAddress, "")
+		index.waitForBatch(1)
 		d.RequireFailure("another process is using it", "recover plan early --lost matchers %s", d.formatSources(node.RoleLedger))
 		d.controlNodes(d.cluster.Wipe, node.RoleMatcher)
 		d.controlNodes(d.cluster.Kill)
@@ -172,6 +175,10 @@ func TestRecoverMatchersFromTheLedgerAlone(t *testing.T) {
 		require.Contains(d.t, report, "No settled batch is missing")
 		require.NotContains(d.t, d.runAs(1, "order list"), "NEW-USD")
 		d.checkTrading(statement)
+		status, err := d.cluster.Admin(node.Matcher(0)).GetStatus(d.t.Context())
+		require.NoError(d.t, err)
+		index.waitForBatch(status.Batch)
+		require.Equal(d.t, 2, index.requireExchangeData(indexAddress, "NEW-USD"), "the index has run through the recovery")
 	})
 }
 

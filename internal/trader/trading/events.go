@@ -96,6 +96,6 @@ func (s *Service) formatEvent(ctx context.Context, settlement *client.Settlement
 		status := newTraderStatus(record.Status.Suspended, record.Status.ReplacementKey[:], record.Status.ReplacementTimeMS, settlement.Batch)
 		return StatusEvent{Time: header.Time, Type: header.Type, TraderStatus: status}, nil
 	default:
-		return s.formatStatementRow(ctx, settlement, record)
+		return s.FormatStatementRow(ctx, settlement, record)
 	}
 }

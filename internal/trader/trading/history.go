@@ -12,7 +12,10 @@ import (
 	"kiwara.example/kiwara/internal/platform/batchrange"
 )
 
-var statementKinds = []client.RecordKind{client.RecordFill, client.RecordMovement, client.RecordPosting}
+// TransactionKinds has the records that change a balance. Each posting sums those of its batch.
+var TransactionKinds = []client.RecordKind{client.RecordFill, client.RecordMovement}
+
+var statementKinds = slices.Concat(TransactionKinds, []client.RecordKind{client.RecordPosting})
 
 // noTimeout leaves only the deadline of the context.
 const noTimeout time.Duration = math.MaxInt64
@@ -117,7 +120,8 @@ type StatementRow struct {
 	Reference    *string           `json:"reference"`
 }
 
-func (s *Service) formatStatementRow(ctx context.Context, settlement *client.Settlement, record *client.Record) (StatementRow, error) {
+// FormatStatementRow takes a posting, or a record of one of TransactionKinds.
+func (s *Service) FormatStatementRow(ctx context.Context, settlement *client.Settlement, record *client.Record) (StatementRow, error) {
 	row := StatementRow{Time: batchrange.FormatTime(settlement.TimeMS), Batch: settlement.Batch, Type: record.Kind.String()}
 	switch record.Kind {
 	case client.RecordFill:
@@ -188,7 +192,7 @@ func (s *Service) VisitStatement(ctx context.Context, statement Statement, reply
 	return s.visitHistory(ctx, query, replyTimeout, func(settlement *client.Settlement, record *client.Record) (bool, error) {
 		rowContext, cancel := context.WithTimeout(ctx, replyTimeout) // A row may load the catalog.
 		defer cancel()
-		row, err := s.formatStatementRow(rowContext, settlement, record)
+		row, err := s.FormatStatementRow(rowContext, settlement, record)
 		if err != nil {
 			return false, err
 		}
