@@ -29,18 +29,18 @@ const (
 	SettingDelisted = protocol.SettingDelisted
 )
 
-// NewSetMarket changes one setting of instrument. Only the administrator may send it.
+// NewSetMarket changes one setting of instrument. It needs RoleListing.
 func NewSetMarket(instrument InstrumentID, setting SettingKind, value int64) Operation {
 	return Operation{Kind: protocol.OperationSetMarket, Instrument: instrument, Setting: setting, Amount: value}
 }
 
-// NewSetHaltAll halts every instrument, or resumes those that it halted. Only the administrator may send it.
+// NewSetHaltAll halts every instrument, or resumes those that it halted. It needs RoleOperations.
 func NewSetHaltAll(halted bool) Operation {
 	return Operation{Kind: protocol.OperationSetHaltAll, Halted: halted}
 }
 
 // NewSetSuspension suspends or reinstates trader. A suspension closes its orders, and refuses its new orders and its
-// movements. Only the administrator may send it.
+// movements. It needs RoleCompliance.
 func NewSetSuspension(trader TraderID, suspended bool) Operation {
 	return Operation{Kind: protocol.OperationSetSuspension, Trader: trader, Suspended: suspended}
 }
@@ -55,7 +55,7 @@ func NewAddReadOnlyKey(key PublicKey) Operation {
 	return Operation{Kind: protocol.OperationAddKey, Key: key, ReadOnly: true}
 }
 
-// ListTraders returns every trader at one batch. The administrator must be among Config.Traders.
+// ListTraders returns every trader at one batch. The administrator or a holder of a role must be among Config.Traders.
 func (c *Client) ListTraders(ctx context.Context) (*kiwarav1.TraderList, error) {
 	return clientconn.Pager[kiwarav1.TraderList]{
 		BuildRequest: func(previous *kiwarav1.TraderList, batch *uint64) *kiwarav1.ClientMessage {

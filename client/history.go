@@ -36,6 +36,9 @@ type HistoryQuery struct {
 	ClientOrderID *uint64
 	// Account, if set, selects only the openings, fills, movements and postings of that account.
 	Account *AccountID
+	// AdminActions selects the administrator's records of kind RecordAdminAction instead of those of Trader, and excludes the
+	// three fields above. A holder of a role or the administrator must be among Config.Traders.
+	AdminActions bool
 }
 
 // HistoryPage is a run of whole batches that have a selected record. Any page may be empty.
@@ -137,6 +140,7 @@ func (c *Client) readWholeBatches(ctx context.Context, query HistoryQuery, needs
 			Trader: uint32(query.Trader), FirstBatch: query.FirstBatch, LastBatch: query.LastBatch, NewestFirst: query.NewestFirst,
 			Kinds: convertAll[kiwarav1.RecordKind](query.Kinds), Canonical: true, Fragments: true, Offset: whole.NextOffset,
 			LastRecordKind: uint32(protocol.GetLastRecordKind()), ClientOrderId: query.ClientOrderID, Account: (*uint64)(query.Account), Proofs: needsProofs,
+			AdminActions: query.AdminActions,
 		}}
 		page, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetHistory)
 		if err != nil {

@@ -112,6 +112,12 @@ type Operation struct {
 	Trader TraderID
 	Limit  Limit
 
+	// Role is given to Trader if Enabled is set, or gets the threshold Amount.
+	Role    Role
+	Enabled bool
+	// DeadlineMS ends the approvals of the next GuardedCount operations.
+	DeadlineMS int64
+
 	// Key is the key to add or revoke, or that of a new trader.
 	Key           PublicKey
 	NewAsset      *AssetDefinition
@@ -128,6 +134,7 @@ func (o *Operation) convert() protocol.Operation {
 		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: protocol.Limit(o.Limit),
 		Revision: (*protocol.OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
+		Role: o.Role, Enabled: o.Enabled, DeadlineMS: o.DeadlineMS,
 		Key: o.Key, NewAsset: (*protocol.Asset)(o.NewAsset), NewInstrument: (*protocol.Instrument)(o.NewInstrument),
 		Transition: (*protocol.PhaseTransition)(o.Transition),
 	}
@@ -141,6 +148,7 @@ func newOperation(o protocol.Operation) Operation {
 		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: Limit(o.Limit),
 		Revision: (*OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
+		Role: o.Role, Enabled: o.Enabled, DeadlineMS: o.DeadlineMS,
 		Key: o.Key, NewAsset: (*AssetDefinition)(o.NewAsset), NewInstrument: (*InstrumentDefinition)(o.NewInstrument),
 		Transition: (*PhaseTransition)(o.Transition),
 	}

@@ -115,27 +115,27 @@ func NewRedeem(source AccountID, asset AssetID, amount int64) Operation {
 	return Operation{Kind: protocol.OperationRedeem, Account: source, Asset: asset, Amount: amount}
 }
 
-// NewRegisterTrader creates a trader with key and one account. Only the administrator may send it.
+// NewRegisterTrader creates a trader with key and one account. It needs RoleListing.
 func NewRegisterTrader(key PublicKey) Operation {
 	return Operation{Kind: protocol.OperationRegisterTrader, Key: key}
 }
 
-// NewRegisterAsset creates an asset. Only the administrator may send it.
+// NewRegisterAsset creates an asset. It needs RoleListing.
 func NewRegisterAsset(definition AssetDefinition) Operation {
 	return Operation{Kind: protocol.OperationRegisterAsset, NewAsset: &definition}
 }
 
-// NewListInstrument creates an instrument. Only the administrator may send it.
+// NewListInstrument creates an instrument. It needs RoleListing.
 func NewListInstrument(definition InstrumentDefinition) Operation {
 	return Operation{Kind: protocol.OperationListInstrument, NewInstrument: &definition}
 }
 
-// NewSetHalt halts or resumes instrument. Only the administrator may send it.
+// NewSetHalt halts or resumes instrument. It needs RoleOperations.
 func NewSetHalt(instrument InstrumentID, halted bool) Operation {
 	return Operation{Kind: protocol.OperationSetHalt, Instrument: instrument, Halted: halted}
 }
 
-// NewSetLimit sets one limit of trader. Only the administrator may send it.
+// NewSetLimit sets one limit of trader. It needs RoleListing.
 func NewSetLimit(trader TraderID, limit Limit) Operation {
 	return Operation{Kind: protocol.OperationSetLimit, Trader: trader, Limit: limit}
 }

@@ -40,7 +40,7 @@ type PhaseTransition struct {
 }
 
 // NewSchedulePhase drops the transitions of calendar from the future time start on, and adds one to phase. A calendar holds
-// 256. Only the administrator may send it. It needs rules version 5.
+// 256. It needs RoleOperations. It needs rules version 5.
 func NewSchedulePhase(calendar uint8, start time.Time, phase Phase) Operation {
 	return Operation{Kind: protocol.OperationSchedulePhase, Transition: &PhaseTransition{start.UnixMilli(), calendar, phase}}
 }

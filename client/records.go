@@ -60,6 +60,8 @@ type Record struct {
 	Request SessionRequest
 	// Transition is set for RecordPhaseScheduled.
 	Transition PhaseTransition
+	// Action is set for RecordAdminAction.
+	Action AdminAction
 }
 
 // UsedOrderID directly precedes the opening of a unique order, and is the only record of a repeated one.
@@ -228,6 +230,9 @@ func newRecord(source *protocol.Record) Record {
 	}
 	if outcome := &source.Outcome; source.Kind == RecordOutcome {
 		record.Outcome = Outcome{outcome.Nonce, outcome.IDPrefix, Status(outcome.Status), outcome.Results, convertCreations(outcome.Creations)}
+	}
+	if source.Kind == RecordAdminAction {
+		record.Action = newAdminAction(&source.Action)
 	}
 	return record
 }

@@ -43,8 +43,8 @@ const (
 	OperationAddKey
 	// OperationRevokeKey revokes Key.
 	OperationRevokeKey
-	// OperationRegisterTrader creates a trader with Key and one account. Only the administrator may send this kind
-	// and the following ones.
+	// OperationRegisterTrader creates a trader with Key and one account. This kind and the following ones
+	// need the role of GetRole.
 	OperationRegisterTrader
 	// OperationRegisterAsset creates NewAsset.
 	OperationRegisterAsset
@@ -69,7 +69,7 @@ const (
 	OperationOpenSession
 	// OperationSessionRequest runs the next GuardedCount operations only if a session has Generation, and records Reference.
 	OperationSessionRequest
-	// OperationSchedulePhase drops the transitions of a calendar from the time of Transition on, and adds that. Only the administrator may send it.
+	// OperationSchedulePhase drops the transitions of a calendar from the time of Transition on, and adds that.
 	OperationSchedulePhase
 
 	// OperationPlaceUniqueOrder opens Order, unless its ID opened a unique order within UniqueOrderIDRetentionMS.
@@ -103,6 +103,10 @@ var operationKindNames = []string{
 	OperationSessionRequest:       "session_request",
 	OperationSchedulePhase:        "schedule_phase",
 	OperationPlaceUniqueOrder:     "place_unique_order",
+
+	OperationSetRole:      "set_role",
+	OperationSetThreshold: "set_threshold",
+	OperationApprove:      "approve",
 }
 
 func (k OperationKind) String() string { return formatEnum(k, operationKindNames) }
@@ -146,6 +150,7 @@ type Operation struct {
 
 	SessionID, Generation uint64
 	GuardedCount          int
+	DeadlineMS            int64
 
 	Instrument  InstrumentID
 	Asset       AssetID
@@ -160,6 +165,10 @@ type Operation struct {
 
 	Trader TraderID
 	Limit  Limit
+
+	Role Role
+	// Enabled is the new value of what the operation sets.
+	Enabled bool
 
 	Key           PublicKey
 	NewAsset      *Asset

@@ -35,12 +35,16 @@ type BodyReader struct {
 	readCount int
 	// guardedUntil is the readCount of the last operation that the latest session request guards.
 	guardedUntil int
-	decoder      codec.Decoder
+	// proposedUntil is the same for the latest approve, and proposalRole is the role of its first operation.
+	proposedUntil int
+	proposalRole  Role
+	decoder       codec.Decoder
 }
 
 // Reset positions r before the first operation of body.
 func (r *BodyReader) Reset(body []byte) {
 	r.readCount, r.guardedUntil, r.decoder = 0, 0, *codec.NewDecoder(body)
+	r.proposedUntil = 0
 	r.decoder.Version(BodyVersion)
 }
 
@@ -52,19 +56,24 @@ func (r *BodyReader) Next() bool {
 	r.readCount++
 	r.Operation = Operation{}
 	r.read(&r.decoder)
-	if r.Kind > OperationSetDeadManSwitch {
+	if r.Kind > OperationSetDeadManSwitch || r.readCount <= r.proposedUntil {
 		r.checkGuard()
 	}
 	return r.decoder.Err() == nil
 }
 
-// checkGuard follows each operation that may be a session request, or one that no request can guard.
+// checkGuard follows each operation that may guard others, that no request can guard, or that an approve guards.
 func (r *BodyReader) checkGuard() {
 	if r.readCount <= r.guardedUntil && !r.Kind.OpensOrder() {
 		r.decoder.Failf("operation %d is %s, but a session_request guards only orders and cancels", r.readCount-1, r.Kind)
 	}
 	if r.Kind == OperationSessionRequest {
 		r.guardedUntil = r.readCount + r.GuardedCount
+	}
+	if r.readCount <= r.proposedUntil {
+		r.checkProposed()
+	} else if r.Kind == OperationApprove {
+		r.proposedUntil, r.proposalRole = r.readCount+r.GuardedCount, 0
 	}
 }
 
@@ -75,6 +84,9 @@ func (r *BodyReader) Offset() int { return r.decoder.Offset() }
 func (r *BodyReader) Finish() error {
 	if r.readCount < r.guardedUntil {
 		r.decoder.Failf("a session_request guards operation %d, but there are %d operations", r.guardedUntil-1, r.readCount)
+	}
+	if r.readCount < r.proposedUntil {
+		r.decoder.Failf("an approve guards operation %d, but there are %d operations", r.proposedUntil-1, r.readCount)
 	}
 	return finishDecoding("body", &r.decoder)
 }
@@ -137,6 +149,12 @@ func (o *Operation) Append(buffer []byte) []byte {
 		return codec.AppendBool(buffer, o.Halted)
 	case OperationSetSuspension:
 		return codec.AppendBool(appendUvarint(buffer, o.Trader), o.Suspended)
+	case OperationSetRole:
+		return codec.AppendBool(append(appendUvarint(buffer, o.Trader), byte(o.Role)), o.Enabled)
+	case OperationSetThreshold:
+		return appendUvarint(append(buffer, byte(o.Role)), o.Amount)
+	case OperationApprove:
+		return codec.AppendCount(appendUvarint(buffer, o.DeadlineMS), o.GuardedCount)
 	case OperationAmendOrder:
 		return o.Revision.Append(appendUvarint(buffer, o.TargetOrderID))
 	case OperationSchedulePhase:
@@ -206,6 +224,12 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		o.Halted = decoder.Bool()
 	case OperationSetSuspension:
 		o.Trader, o.Suspended = TraderID(decoder.Uvarint32()), decoder.Bool()
+	case OperationSetRole:
+		o.Trader, o.Role, o.Enabled = TraderID(decoder.Uvarint32()), readRole(decoder), decoder.Bool()
+	case OperationSetThreshold:
+		o.Role, o.Amount = readRole(decoder), int64(decoder.Uvarint())
+	case OperationApprove:
+		o.DeadlineMS, o.GuardedCount = int64(decoder.Uvarint()), readGuardedCount(decoder, "an approve")
 	case OperationAmendOrder:
 		o.TargetOrderID, o.Revision = decoder.Uvarint(), new(readOrderRevision(decoder))
 	case OperationSchedulePhase:
@@ -213,7 +237,7 @@ func (o *Operation) read(decoder *codec.Decoder) {
 	case OperationOpenSession:
 		o.SessionID, o.Generation = decoder.Uint64(), readGeneration(decoder)
 	case OperationSessionRequest:
-		o.Generation, o.GuardedCount, o.Reference = readGeneration(decoder), readGuardedCount(decoder), readSessionReference(decoder)
+		o.Generation, o.GuardedCount, o.Reference = readGeneration(decoder), readGuardedCount(decoder, "a session_request"), readSessionReference(decoder)
 	default:
 		decoder.Failf("operation kind %d is undefined", uint8(o.Kind))
 	}

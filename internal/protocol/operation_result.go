@@ -6,7 +6,7 @@ type ResultCode uint8
 // The result codes. docs/market-rules.md gives the order in which each operation's conditions are checked.
 const (
 	ResultOK ResultCode = iota
-	// ResultNotAuthorized: the key is trade-only, the sender is not the issuer or the administrator, or no session has the generation.
+	// ResultNotAuthorized: the key is trade-only, the sender is not the issuer, lacks the role or its approvals, or no session has the generation.
 	ResultNotAuthorized
 	// ResultUnknownAccount: the account does not exist, or must belong to the sender and does not.
 	ResultUnknownAccount
@@ -80,6 +80,8 @@ var resultCodeNames = []string{
 	ResultInstrumentDelisted: "instrument_delisted",
 	ResultTraderSuspended:    "trader_suspended",
 	ResultWouldCross:         "would_cross",
+
+	ResultApprovalPending: "approval_pending",
 }
 
 func (c ResultCode) String() string { return formatEnum(c, resultCodeNames) }

@@ -51,7 +51,7 @@ func (r *SessionRequest) Append(buffer []byte) []byte {
 }
 
 func readSessionRequest(decoder *codec.Decoder) SessionRequest {
-	return SessionRequest{decoder.Uint64(), decoder.Uvarint(), readGuardedCount(decoder), readSessionReference(decoder)}
+	return SessionRequest{decoder.Uint64(), decoder.Uvarint(), readGuardedCount(decoder, "a session_request"), readSessionReference(decoder)}
 }
 
 func readGeneration(decoder *codec.Decoder) uint64 {
@@ -62,10 +62,11 @@ func readGeneration(decoder *codec.Decoder) uint64 {
 	return generation
 }
 
-func readGuardedCount(decoder *codec.Decoder) int {
+// readGuardedCount names the guarding operation in its error with guard.
+func readGuardedCount(decoder *codec.Decoder, guard string) int {
 	count := decoder.Uvarint()
 	if count < 1 || count >= MaxBodyOperations {
-		decoder.Failf("the operation count of a session_request is %d, expected 1 to %d", count, MaxBodyOperations-1)
+		decoder.Failf("the operation count of %s is %d, expected 1 to %d", guard, count, MaxBodyOperations-1)
 		return 0
 	}
 	return int(count)

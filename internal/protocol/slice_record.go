@@ -104,6 +104,8 @@ var recordKindNames = []string{
 	RecordSessionRequest:    "session_request",
 	RecordCallEnded:         "call_ended",
 	RecordPhaseScheduled:    "phase_scheduled",
+
+	RecordAdminAction: "admin_action",
 }
 
 // GetLastRecordKind returns the highest kind that a client decodes.
@@ -154,6 +156,7 @@ type Record struct {
 	Request    SessionRequest
 	CallEnd    CallEnd
 	Transition PhaseTransition
+	Action     AdminAction
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -202,6 +205,8 @@ func (r *Record) payload() recordPayload {
 		return &r.Sweep
 	case RecordTermsChanged:
 		return &r.Terms
+	case RecordAdminAction:
+		return &r.Action
 	case RecordOrderIDUsed:
 		return &r.UsedID
 	case RecordSessionOpened:
@@ -318,6 +323,8 @@ func (r *RecordReader) Next() bool {
 		r.Sweep = readSweep(decoder)
 	case RecordTermsChanged:
 		r.Terms = ReadTerms(decoder)
+	case RecordAdminAction:
+		r.Action = readAdminAction(decoder)
 	case RecordOrderIDUsed:
 		r.UsedID = readUsedOrderID(decoder)
 	case RecordSessionOpened:

@@ -48,6 +48,8 @@ type registry struct {
 	// newestInstrument is what protocol.NewestInstrument names. It has that value unless the latest listing has succeeded.
 	newestInstrument protocol.InstrumentID
 	hasStalePhases   bool
+	// approvalCounts is nil until getApprovalCounts computes it.
+	approvalCounts map[protocol.TraderID]int
 }
 
 // HasWork reports whether Apply may change anything.
@@ -63,10 +65,7 @@ func Apply(batch *rules.Batch, effects []*trading.Effects) *Changes {
 	r.newestInstrument = protocol.NewestInstrument
 	r.endCalls()
 	for _, effect := range effects {
-		for i := range effect.RegistryOperations {
-			operation := &effect.RegistryOperations[i]
-			operation.Outcome.Results[operation.Index] = r.applyOperation(operation)
-		}
+		r.applyOperations(effect.RegistryOperations)
 	}
 	r.applyKeyReplacements()
 	if r.IsAmended() {
@@ -79,33 +78,36 @@ func Apply(batch *rules.Batch, effects []*trading.Effects) *Changes {
 	return changes
 }
 
+// applyOperation takes an operation whose sender is authorized. recordAction applies a change of the roles.
 func (r *registry) applyOperation(operation *trading.RegistryOperation) protocol.ResultCode {
-	switch kind := operation.Kind; {
-	case kind == protocol.OperationCreateAccount:
+	switch operation.Kind {
+	case protocol.OperationCreateAccount:
 		return r.createAccount(operation)
-	case kind == protocol.OperationAddKey:
+	case protocol.OperationAddKey:
 		return r.addKey(operation.Sender, operation.GetTraderKey())
-	case kind == protocol.OperationRevokeKey:
+	case protocol.OperationRevokeKey:
 		return r.revokeKey(operation.Sender, operation.Key)
-	case kind == protocol.OperationCancelKeyReplacement:
+	case protocol.OperationCancelKeyReplacement:
 		return r.cancelKeyReplacement(operation.Sender)
-	case operation.Sender != r.Administrator:
-		return protocol.ResultNotAuthorized
-	case kind == protocol.OperationRegisterTrader:
+	case protocol.OperationSetRole:
+		return r.checkRoleChange(&operation.Operation)
+	case protocol.OperationSetThreshold:
+		return r.checkThreshold(operation.Role, operation.Amount)
+	case protocol.OperationRegisterTrader:
 		return r.registerTrader(operation)
-	case kind == protocol.OperationRegisterAsset:
+	case protocol.OperationRegisterAsset:
 		return r.registerAsset(operation)
-	case kind == protocol.OperationListInstrument:
+	case protocol.OperationListInstrument:
 		return r.listInstrument(operation)
-	case kind == protocol.OperationSetLimit:
+	case protocol.OperationSetLimit:
 		return r.setLimit(operation.Trader, operation.Limit)
-	case kind == protocol.OperationSetMarket:
+	case protocol.OperationSetMarket:
 		return r.setMarket(operation.Instrument, operation.Setting, operation.Amount)
-	case kind == protocol.OperationSchedulePhase:
+	case protocol.OperationSchedulePhase:
 		return r.schedulePhase(operation.Sender, operation.Transition)
-	case kind == protocol.OperationSetHaltAll:
+	case protocol.OperationSetHaltAll:
 		return r.setHaltAll(operation.Halted)
-	case kind == protocol.OperationSetSuspension:
+	case protocol.OperationSetSuspension:
 		return r.setSuspension(operation.Trader, operation.Suspended)
 	default:
 		return r.setHalt(operation.Instrument, operation.Halted)

@@ -53,6 +53,7 @@ func (r *registry) listDueKeyReplacements() (ids []protocol.TraderID) {
 func (r *registry) applyKeyReplacements() {
 	if replacement := r.findNewKeyReplacement(); replacement != nil && replacement.Trader == r.Administrator {
 		r.replaceKeys(replacement.Trader, replacement.Key)
+		r.resetRoles()
 	} else if replacement != nil && r.HasTrader(replacement.Trader) {
 		status := r.Traders[replacement.Trader].Status
 		status.ReplacementKey, status.ReplacementTimeMS = replacement.Key, r.Header.TimeMS+r.Parameters.GetKeyReplacementDelayMS()

@@ -88,7 +88,11 @@ const (
 func (s *Snapshot) Encode(write func(section int, piece []byte)) {
 	traderCount := protocol.TraderID(len(s.liveTraders))
 	defer s.requireUnreleased()
-	buffer := codec.AppendCount(s.appendMarkets(s.encodePrefix()), len(s.liveTraders))
+	buffer := s.appendMarkets(s.encodePrefix())
+	if s.version > rules2SnapshotVersion {
+		buffer = s.appendRoles(buffer)
+	}
+	buffer = codec.AppendCount(buffer, len(s.liveTraders))
 	write(sectionMarkets, buffer)
 	for id := range traderCount {
 		buffer = s.appendSettings(buffer[:0], s.getTrader(id))

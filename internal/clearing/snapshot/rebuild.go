@@ -133,6 +133,8 @@ func (r *Rebuilder) applyRegistryRecord(id uint32, record *protocol.Record) {
 		r.addKey(protocol.TraderID(id), record.Key)
 	case protocol.RecordKeyRevoked:
 		current.Traders[id].Keys = slices.DeleteFunc(slices.Clone(current.Traders[id].Keys), func(key protocol.TraderKey) bool { return key.Key == record.Key.Key })
+	case protocol.RecordAdminAction:
+		current.ApplyAdminAction(&record.Action)
 	case protocol.RecordLimitChanged:
 		current.SetLimit(protocol.TraderID(id), record.Limit)
 	default:

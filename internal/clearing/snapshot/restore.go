@@ -44,6 +44,9 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, 
 	version := r.decoder.VersionUpTo(snapshotVersion)
 	r.hasRules2State, r.hasRules5State = version > rules1SnapshotVersion, version > rules2SnapshotVersion
 	r.readMarkets()
+	if r.hasRules5State {
+		r.readRoles()
+	}
 	traderCount := r.decoder.Count(minSettingsBytes)
 	r.Traders = slices.Grow(r.Traders, traderCount)
 	for range traderCount {

@@ -42,6 +42,10 @@ func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
 		if s.rules >= protocol.Rules3 {
 			row.Limits = trader.settings.Limits
 		}
+		row.Roles = nil
+		if id == s.administrator {
+			row.SetRoles(id, s.roles)
+		}
 		visitor.VisitTrader(id, &row)
 		orders.scanOrders(visitor, id, &trader.orders)
 	}

@@ -42,6 +42,8 @@ type State struct {
 	KeyReplacementTimesMS map[protocol.TraderID]int64
 	// ProvisionedTraders has the administrator, and the traders with any limit other than the default.
 	ProvisionedTraders map[protocol.TraderID]struct{}
+	Roles              *protocol.RoleTable
+	Proposals          Proposals
 	// ReservesFullFee is set if reservations ignore the orders' fee credits, as rules 2 require.
 	ReservesFullFee bool
 	// PendingCopies have not yet copied every trader.
@@ -90,6 +92,9 @@ func NewEmpty(genesis *protocol.Genesis, network *protocol.Network, hashSeed uin
 		TradersByRegistrationKey: map[protocol.PublicKey]protocol.TraderID{},
 		KeyReplacementTimesMS:    map[protocol.TraderID]int64{},
 		ProvisionedTraders:       map[protocol.TraderID]struct{}{genesis.Administrator: {}},
+
+		Roles:     protocol.NewRoleTable(genesis.Administrator),
+		Proposals: Proposals{},
 	}
 }
 

@@ -13,6 +13,9 @@ type RegistryOperation struct {
 	Index   int
 }
 
+// SetResult writes the result of o to its outcome.
+func (o *RegistryOperation) SetResult(code protocol.ResultCode) { o.Outcome.Results[o.Index] = code }
+
 // ReportCreation adds the assigned IDs to the outcome of o.
 func (o *RegistryOperation) ReportCreation(id uint64, account protocol.AccountID) {
 	o.Outcome.Creations = append(o.Outcome.Creations, protocol.Creation{Index: o.Index, ID: id, Account: account})

@@ -37,6 +37,15 @@ func getNextBatch(page *ledgerclient.HistoryPage, newestFirst bool) uint64 {
 }
 
 func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
+	if request.AdminActions {
+		return q.planAdminLog(request)
+	}
+	planned := q.planAuthorizedHistory(request)
+	planned.failure = cmp.Or(q.session.CheckTrader(request.Trader), planned.failure)
+	return planned
+}
+
+func (q *query) planAuthorizedHistory(request *kiwarav1.GetHistory) plan {
 	trader := protocol.TraderID(request.Trader)
 	excludedKinds, failure := getExcludedKinds(request.Kinds, request.LastRecordKind)
 	selected := records.Selection{
@@ -46,7 +55,7 @@ func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 	if request.Proofs && (len(request.Kinds) > 0 || request.ClientOrderId != nil || request.Account != nil) {
 		failure = session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "proofs excludes kinds, client_order_id and account")
 	}
-	failure = cmp.Or(q.session.CheckTrader(request.Trader), failure, session.CheckArgument("offset", request.Offset, 0, math.MaxUint32))
+	failure = cmp.Or(failure, session.CheckArgument("offset", request.Offset, 0, math.MaxUint32))
 	return plan{failure, historyEstimate, func() {
 		history := ledgerclient.HistoryQuery{
 			Traders: selected.Traders, FirstBatch: request.FirstBatch, LastBatch: min(cmp.Or(request.LastBatch, q.batch), q.batch),

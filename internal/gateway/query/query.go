@@ -49,7 +49,7 @@ const (
 
 // Service answers the queries of all sessions. One event loop must make all calls.
 type Service struct {
-	// Administrator may list the traders.
+	// Administrator has the roles in its row, and their log in its history.
 	Administrator protocol.TraderID
 	Network       *protocol.Network
 
@@ -177,6 +177,8 @@ func (q *query) makePlan() plan {
 		return q.planTrader(body.GetTrader)
 	case *kiwarav1.ClientMessage_ListTraders:
 		return q.planTraderList(body.ListTraders)
+	case *kiwarav1.ClientMessage_GetRoles:
+		return q.planRoles()
 	case *kiwarav1.ClientMessage_GetBalances:
 		return q.planBalances(body.GetBalances)
 	case *kiwarav1.ClientMessage_GetOpenOrders:

@@ -18,11 +18,8 @@ import (
 const traderPageLength = 64
 
 func (q *query) planTraderList(request *kiwarav1.ListTraders) plan {
-	if q.session.FindTrader(q.service.Administrator) == nil {
-		return plan{failure: session.NewError(kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "only the administrator may list traders")}
-	}
 	failure := session.CheckArgument("first_id", request.FirstId, 0, math.MaxUint32-traderPageLength)
-	return plan{failure, traderPageLength * shardCost, func() {
+	readPage := func(*protocol.RoleTable) {
 		q.selectBatch(request.Batch)
 		q.cost += traderPageLength * shardCost
 		q.readTraders(request.FirstId, replyOnRead(q, func(traders []*kiwarav1.TraderSummary) *kiwarav1.ServerMessage {
@@ -32,7 +29,8 @@ func (q *query) planTraderList(request *kiwarav1.ListTraders) plan {
 			}
 			return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_TraderList{TraderList: page}}
 		}))
-	}}
+	}
+	return plan{failure, traderPageLength * shardCost, func() { q.requireRole(readPage) }}
 }
 
 func (q *query) readTraders(firstID uint32, done func([]*kiwarav1.TraderSummary, error)) {

@@ -70,6 +70,8 @@ func convertRecord(record *protocol.Record) *kiwarav1.Record {
 		message.Record = &kiwarav1.Record_LimitChanged{LimitChanged: ConvertLimit(&record.Limit)}
 	case protocol.RecordStatusChanged:
 		message.Record = &kiwarav1.Record_StatusChanged{StatusChanged: ConvertStatus(&record.Status)}
+	case protocol.RecordAdminAction:
+		message.Record = &kiwarav1.Record_AdminAction{AdminAction: convertAdminAction(&record.Action)}
 	case protocol.RecordOrderIDUsed:
 		message.Record = &kiwarav1.Record_OrderIdUsed{OrderIdUsed: &kiwarav1.UsedOrderId{ClientOrderId: record.UsedID.ClientOrderID, FirstBatch: record.UsedID.FirstBatch}}
 	case protocol.RecordPhaseScheduled:

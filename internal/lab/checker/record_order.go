@@ -26,7 +26,8 @@ func findGroup(kind protocol.RecordKind) recordGroup {
 		return groupOutcomes
 	case protocol.RecordMovement:
 		return groupMovements
-	case protocol.RecordKeyAdded, protocol.RecordKeyRevoked, protocol.RecordLimitChanged, protocol.RecordStatusChanged, protocol.RecordPhaseScheduled:
+	case protocol.RecordKeyAdded, protocol.RecordKeyRevoked, protocol.RecordLimitChanged, protocol.RecordStatusChanged, protocol.RecordPhaseScheduled,
+		protocol.RecordAdminAction:
 		return groupRegistryChanges
 	case protocol.RecordPosting:
 		return groupPostings

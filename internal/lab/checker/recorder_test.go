@@ -27,6 +27,7 @@ type recorder struct {
 	exchange                 *exchange.Exchange
 	source                   protocoltest.OperationSource
 	drawsRules2, drawsRules5 bool
+	drawsAdministration      bool
 	nonce                    uint64
 	// timeOffset is added to the time of the following batches.
 	timeOffset time.Duration
@@ -150,6 +151,9 @@ func (r *recorder) drawEnvelope(trader protocol.TraderID) history.Envelope {
 		if random.IntN(20) == 0 { // This may break the guard of a request.
 			random.Shuffle(len(operations), func(i, j int) { operations[i], operations[j] = operations[j], operations[i] })
 		}
+	}
+	if r.drawsAdministration && trader < 4 && random.IntN(3) > 0 {
+		operations = append(operations[1:], r.source.DrawAdministration(r.nextBatchTime().Milliseconds())...)
 	}
 	envelope := r.sealEnvelope(trader, operations)
 	switch random.IntN(30) {

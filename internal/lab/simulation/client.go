@@ -137,7 +137,7 @@ func (s *simulation) countRequestResults(envelope *clientcore.Envelope) {
 	for index, operation := range envelope.AppendOperations(nil) {
 		code := envelope.Results[index]
 		isDecidedByState := code == protocol.ResultOK || code == protocol.ResultAlreadyApplied || code == protocol.ResultNotAuthorized
-		if (operation.Kind >= protocol.OperationAmendOrder && isDecidedByState) || code == protocol.ResultWouldCross {
+		if (operation.Kind >= protocol.OperationAmendOrder && isDecidedByState) || code == protocol.ResultWouldCross || code == protocol.ResultApprovalPending {
 			s.counters[operation.Kind.String()+"_"+code.String()]++
 		}
 	}
@@ -193,8 +193,14 @@ func (c *client) generateLoad() {
 	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && s.drawChance(0.3) {
 		operations = c.drawRequests(source, trader)
 	}
+	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && trader < administeringTraderCount && s.drawChance(0.3) {
+		operations = source.DrawAdministration(c.Now().UnixMilli())
+	}
 	c.submit(trader, operations...)
 }
+
+// administeringTraderCount is the number of traders, from 0 on, that send the operations of roles.
+const administeringTraderCount = 4
 
 // drawRequests gives most session requests the trader's latest generation, because a run has too few openings to guess one.
 func (c *client) drawRequests(source protocoltest.OperationSource, trader protocol.TraderID) []protocol.Operation {

@@ -36,6 +36,10 @@ func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record 
 	switch record.Kind {
 	case protocol.RecordAccountCreated, protocol.RecordKeyAdded, protocol.RecordKeyRevoked, protocol.RecordStatusChanged:
 		s.applyRegistration(undo, shard, protocol.TraderID(id), record)
+	case protocol.RecordAdminAction:
+		if record.Action.ChangesRoles() {
+			s.applyRegistration(undo, shard, protocol.TraderID(id), record)
+		}
 	case protocol.RecordAssetRegistered:
 		// Every shard's slice repeats the record.
 		if int(id) == len(s.assets) {
@@ -90,6 +94,8 @@ func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID
 		trader.Status = record.Status
 	case protocol.RecordLimitChanged:
 		trader.Limits[record.Limit.Kind] = record.Limit.Value
+	case protocol.RecordAdminAction:
+		trader.SetRoles(id, trader.GetRoles(id).ApplyChange(record.Action.Operation))
 	default:
 		trader.AddAccount(record.Account)
 	}

@@ -22,6 +22,8 @@ type Trader struct {
 	Status   protocol.TraderStatus
 	// Limits has 0 for a default, and for every limit before rules 3.
 	Limits protocol.Limits
+	// Roles is nil except in the administrator's row, while the table differs from the initial one.
+	Roles *protocol.RoleTable
 }
 
 // These flags mark the parts of a row that later rules added. A row without them has the bytes of rules 1.
@@ -29,6 +31,8 @@ const (
 	// traderLimitsFlag and traderStatusFlag are added to the number of keys.
 	traderLimitsFlag = 32
 	traderStatusFlag = 64
+	// traderRolesTag and the roles precede the number of keys. It differs from every flagged number.
+	traderRolesTag = 30
 	// listingControlsFlag is added to the bool Halted.
 	listingControlsFlag = 2
 )
@@ -47,8 +51,27 @@ func (t *Trader) HasKey(key protocol.PublicKey) bool {
 	return slices.ContainsFunc(t.Keys, func(traderKey protocol.TraderKey) bool { return traderKey.Key == key })
 }
 
+// GetRoles returns the table of a network whose administrator has the row t.
+func (t *Trader) GetRoles(administrator protocol.TraderID) *protocol.RoleTable {
+	if t.Roles == nil {
+		return protocol.NewRoleTable(administrator)
+	}
+	return t.Roles
+}
+
+// SetRoles is the inverse of GetRoles.
+func (t *Trader) SetRoles(administrator protocol.TraderID, roles *protocol.RoleTable) {
+	t.Roles = nil
+	if !roles.IsInitial(administrator) {
+		t.Roles = roles
+	}
+}
+
 // Append appends the canonical bytes of t.
 func (t *Trader) Append(buffer []byte) []byte {
+	if t.Roles != nil {
+		buffer = t.Roles.Append(append(buffer, traderRolesTag))
+	}
 	countIndex := len(buffer)
 	if buffer = codec.AppendList(buffer, t.Keys, (*protocol.TraderKey).Append); t.Status != (protocol.TraderStatus{}) {
 		buffer[countIndex] += traderStatusFlag
@@ -65,6 +88,9 @@ func (t *Trader) Append(buffer []byte) []byte {
 
 // ReadTrader reads what Trader.Append wrote.
 func ReadTrader(decoder *codec.Decoder) (trader Trader) {
+	if decoder.SkipByte(traderRolesTag) {
+		trader.Roles = protocol.ReadRoleTable(decoder)
+	}
 	readRange := func(decoder *codec.Decoder) AccountRange {
 		return AccountRange{protocol.AccountID(decoder.Uvarint()), decoder.Uvarint32()}
 	}

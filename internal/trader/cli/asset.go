@@ -14,7 +14,7 @@ type AssetCommand struct {
 	Transfer transferCommand      `cmd:"" help:"Move an amount to any account."`
 	Redeem   redeemCommand        `cmd:"" help:"Return an amount to the asset's issuer."`
 	Issue    issueCommand         `cmd:"" help:"Issuer: credit an account with new units."`
-	Register registerAssetCommand `cmd:"" help:"Administrator: create an asset."`
+	Register registerAssetCommand `cmd:"" help:"Listing: create an asset."`
 }
 
 type listAssetsCommand struct{ publicFlags }
@@ -81,7 +81,7 @@ type registerAssetCommand struct {
 	Symbol        string           `arg:"" help:"The new asset's symbol."`
 	Decimals      uint8            `required:"" placeholder:"N" help:"The number of fractional digits."`
 	IssuerAccount client.AccountID `required:"" placeholder:"ACCOUNT" help:"The account whose owner may issue the asset."`
-	submitFlags
+	adminFlags
 }
 
 func (c *registerAssetCommand) Run(ctx context.Context) error {

@@ -34,7 +34,7 @@ type updateMarketCommand struct {
 	BandPPM       string `placeholder:"N" help:"The price band in millionths of its reference, or 0 for none."`
 	Pause         string `placeholder:"DURATION" help:"The length of the pause after a move beyond the band."`
 	openingSettings
-	submitFlags
+	adminFlags
 }
 
 func (c *updateMarketCommand) Run(ctx context.Context) error {
@@ -123,7 +123,7 @@ func buildSettings(instrument client.InstrumentID, flags []settingFlag) (operati
 	return operations, nil
 }
 
-type haltAllCommand struct{ submitFlags }
+type haltAllCommand struct{ adminFlags }
 
 func (c *haltAllCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.runFixedOperation(ctx, client.NewSetHaltAll(parsed.Selected().Name == "halt-all"))
@@ -131,7 +131,7 @@ func (c *haltAllCommand) Run(ctx context.Context, parsed *kong.Context) error {
 
 type suspendCommand struct {
 	Target client.TraderID `arg:"" name:"trader-id" help:"The trader."`
-	submitFlags
+	adminFlags
 }
 
 func (c *suspendCommand) Run(ctx context.Context, parsed *kong.Context) error {

@@ -19,15 +19,15 @@ type MarketCommand struct {
 	Watch     watchCommand        `cmd:"" help:"Print a market's state, then one line for each batch that changes it."`
 	Book      bookCommand         `cmd:"" help:"Print every price level of a market, then the levels that each batch changes."`
 	Show      showMarketCommand   `cmd:"" help:"Show a market's state, fee, limits and price band."`
-	Create    createMarketCommand `cmd:"" help:"Administrator: list a new instrument, with a price band of 10%."`
-	Halt      marketStateCommand  `cmd:"" help:"Administrator: stop accepting orders in a market."`
-	Resume    marketStateCommand  `cmd:"" help:"Administrator: end a halt."`
-	Update    updateMarketCommand `cmd:"" help:"Administrator: change a market's fee, tick size, limits, price band or phase."`
-	Schedule  scheduleCommand     `cmd:"" help:"Administrator: schedule the phases of a calendar."`
-	Delist    marketStateCommand  `cmd:"" help:"Administrator: close a market and release its orders."`
-	Relist    marketStateCommand  `cmd:"" help:"Administrator: reopen a delisted market."`
-	HaltAll   haltAllCommand      `cmd:"" help:"Administrator: halt every market in one batch."`
-	ResumeAll haltAllCommand      `cmd:"" help:"Administrator: resume the markets that halt-all halted."`
+	Create    createMarketCommand `cmd:"" help:"Listing: list a new instrument, with a price band of 10%."`
+	Halt      marketStateCommand  `cmd:"" help:"Operations: stop accepting orders in a market."`
+	Resume    marketStateCommand  `cmd:"" help:"Operations: end a halt."`
+	Update    updateMarketCommand `cmd:"" help:"Listing: change a market's fee, tick size, limits, price band or phase."`
+	Schedule  scheduleCommand     `cmd:"" help:"Operations: schedule the phases of a calendar."`
+	Delist    marketStateCommand  `cmd:"" help:"Listing: close a market and release its orders."`
+	Relist    marketStateCommand  `cmd:"" help:"Listing: reopen a delisted market."`
+	HaltAll   haltAllCommand      `cmd:"" help:"Operations: halt every market in one batch."`
+	ResumeAll haltAllCommand      `cmd:"" help:"Operations: resume the markets that halt-all halted."`
 }
 
 type listMarketsCommand struct{ publicFlags }
@@ -81,7 +81,7 @@ type createMarketCommand struct {
 	TickValue string `required:"" placeholder:"AMOUNT" help:"The amount of the quote asset that one lot costs at one tick: the tick size times the lot size."`
 	FeePPM    uint32 `placeholder:"N" help:"Each side's fee in millionths of the notional. Default: 0."`
 	openingSettings
-	submitFlags
+	adminFlags
 }
 
 func (c *createMarketCommand) Run(ctx context.Context) error {
@@ -129,7 +129,7 @@ func (c *createMarketCommand) buildOperations(ctx context.Context, s *session) (
 
 type marketStateCommand struct {
 	Symbol string `arg:"" help:"The market, such as ACME-USD."`
-	submitFlags
+	adminFlags
 }
 
 func (c *marketStateCommand) Run(ctx context.Context, parsed *kong.Context) error {

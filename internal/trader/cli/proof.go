@@ -22,6 +22,7 @@ type ProofCommand struct {
 	Fill     proveFillCommand     `cmd:"" help:"Save the proof of a fill."`
 	Transfer proveTransferCommand `cmd:"" help:"Save the proof of your transfers and other movements in one batch."`
 	Balance  proveBalanceCommand  `cmd:"" help:"Save the proof of an account's balances at the latest certified snapshot."`
+	Admin    proveAdminCommand    `cmd:"" help:"With a key of the administrator, which may be read-only: save the proof of one batch of 'kiwara admin log'."`
 	Verify   verifyProofCommand   `cmd:"" help:"Check a saved proof against the matchers' keys, without a connection."`
 }
 
@@ -178,6 +179,9 @@ func describeRecord(record *client.Record) (kind any, details proofDetails) {
 			[]string{"account", "asset", "change_units", "balance_units"},
 			[]any{posting.Account, posting.Asset, exactInteger(posting.Delta), exactInteger(posting.Balance)},
 		}
+	case client.RecordAdminAction:
+		action := &record.Action
+		return record.Kind, proofDetails{[]string{"sender", "role", "result", "operation"}, []any{action.Sender, action.Role, action.Result, action.Operation.Describe()}}
 	case client.RecordOrderIDUsed:
 		return record.Kind, proofDetails{[]string{"order", "first_batch"}, []any{orderID(record.UsedID.ClientOrderID), record.UsedID.FirstBatch}}
 	case client.RecordSessionOpened:

@@ -21,7 +21,7 @@ type scheduleCommand struct {
 	Days        int      `default:"28" help:"The number of days, from today, that get the daily transitions. A calendar holds 256 transitions."`
 	Weekends    bool     `help:"Give Saturdays and Sundays the daily transitions too."`
 	Holiday     []string `placeholder:"DATE" help:"A day without the daily transitions, such as 2030-12-25."`
-	submitFlags
+	adminFlags
 }
 
 func (c *scheduleCommand) Run(ctx context.Context) error {

@@ -38,6 +38,8 @@ type traderFlags struct {
 type submitFlags struct {
 	traderFlags
 	SaveAcknowledgment string `placeholder:"FILE" help:"Write the matchers' acknowledgment to this file, which must not exist."`
+	// proposalLifetime is 0 unless the operations are sent as a proposal.
+	proposalLifetime time.Duration
 }
 
 // session is one command's connection.
@@ -74,6 +76,9 @@ func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader,
 
 // explainError names the flag or the command that err calls for.
 func (f *publicFlags) explainError(err error) error {
+	if errors.Is(err, errApprovalPending) {
+		return nil
+	}
 	if invalid, isInvalid := errors.AsType[*trading.FieldError](err); isInvalid {
 		return fmt.Errorf("--%s %s", strings.ReplaceAll(invalid.Field, "_", "-"), invalid.Problem)
 	}
@@ -94,8 +99,16 @@ func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc) err
 	return f.runSessionAs(ctx, []client.Trader{{ID: f.Trader, Key: key}}, run)
 }
 
-// executeOperations sends operations in one envelope, and prints its progress until it has settled.
+// executeOperations is executeEnvelope, or executeProposal if --propose is set.
 func (f *submitFlags) executeOperations(ctx context.Context, s *session, operations ...client.Operation) (*client.Result, error) {
+	if f.proposalLifetime == 0 {
+		return f.executeEnvelope(ctx, s, operations...)
+	}
+	return f.executeProposal(ctx, s, client.NewProposal(time.Now().Add(f.proposalLifetime), operations...))
+}
+
+// executeEnvelope sends operations in one envelope, and prints its progress until it has settled.
+func (f *submitFlags) executeEnvelope(ctx context.Context, s *session, operations ...client.Operation) (*client.Result, error) {
 	if f.SaveAcknowledgment != "" {
 		release, err := reserveFile(f.SaveAcknowledgment)
 		if err != nil {

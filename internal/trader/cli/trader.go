@@ -15,11 +15,11 @@ type TraderCommand struct {
 	Keys          listKeysCommand       `cmd:"" help:"List your keys."`
 	AddKey        addKeyCommand         `cmd:"" help:"Register another key."`
 	RevokeKey     revokeKeyCommand      `cmd:"" help:"Revoke a key."`
-	Register      registerTraderCommand `cmd:"" help:"Administrator: create a trader with one account."`
-	SetLimit      setLimitCommand       `cmd:"" help:"Administrator: set one limit of a trader."`
-	List          listTradersCommand    `cmd:"" help:"Administrator: list the traders."`
-	Suspend       suspendCommand        `cmd:"" help:"Administrator: cancel a trader's orders, and refuse its new orders and transfers."`
-	Reinstate     suspendCommand        `cmd:"" help:"Administrator: end a suspension."`
+	Register      registerTraderCommand `cmd:"" help:"Listing: create a trader with one account."`
+	SetLimit      setLimitCommand       `cmd:"" help:"Listing: set one limit of a trader."`
+	List          listTradersCommand    `cmd:"" help:"Any role: list the traders."`
+	Suspend       suspendCommand        `cmd:"" help:"Compliance: cancel a trader's orders, and refuse its new orders and transfers."`
+	Reinstate     suspendCommand        `cmd:"" help:"Compliance: end a suspension."`
 	Status        traderStatusCommand   `cmd:"" help:"Show whether you are suspended, and any pending replacement of your keys."`
 
 	CancelKeyReplacement cancelKeyReplacementCommand `cmd:"" help:"Object to the operators' pending replacement of your keys."`
@@ -94,7 +94,10 @@ func (c *revokeKeyCommand) Run(ctx context.Context) error {
 	return c.runFixedOperation(ctx, client.NewRevokeKey(c.PublicKey))
 }
 
-type registerTraderCommand struct{ publicKeyFlags }
+type registerTraderCommand struct {
+	PublicKey client.PublicKey `arg:"" help:"The new trader's first key, as printed by 'kiwara key generate'."`
+	adminFlags
+}
 
 func (c *registerTraderCommand) Run(ctx context.Context) error {
 	return c.runFixedOperation(ctx, client.NewRegisterTrader(c.PublicKey))
@@ -104,7 +107,7 @@ type setLimitCommand struct {
 	Target client.TraderID  `arg:"" name:"trader-id" help:"The trader whose limit changes."`
 	Limit  client.LimitKind `arg:"" help:"quota_slots, open_orders, accounts, balances, sponsored_balances, movement_ids, history_rate or unique_order_ids."`
 	Value  uint32           `arg:"" help:"The new limit, or 0 for the default."`
-	submitFlags
+	adminFlags
 }
 
 func (c *setLimitCommand) Run(ctx context.Context) error {

@@ -217,7 +217,7 @@ func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage, 
 		reply.GetProgress().GetSettledBatch(), reply.GetCatalog().GetBatch(), reply.GetMarket().GetBatch(),
 		reply.GetTrader().GetBatch(), reply.GetBalances().GetBatch(), reply.GetOpenOrders().GetBatch(),
 		reply.GetOrderStatus().GetBatch(), reply.GetHistory().GetBatch(), reply.GetDepth().GetBatch(), reply.GetTrades().GetBatch(), reply.GetFoundBatch().GetBatch(),
-		reply.GetTraderList().GetBatch(), reply.GetNetworkStatus().GetProgress().GetSettledBatch(),
+		reply.GetTraderList().GetBatch(), reply.GetRoles().GetBatch(), reply.GetNetworkStatus().GetProgress().GetSettledBatch(),
 	)
 	if err := t.view.checkSettledClaim(batch, t.clock.Now()); err != nil {
 		return err

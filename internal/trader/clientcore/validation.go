@@ -11,18 +11,18 @@ import (
 // validateOperations checks that operations have a decodable encoding, since one malformed
 // operation would fail every other operation that is bundled with it.
 func validateOperations(operations []protocol.Operation, maxCount int, rules protocol.RulesVersion) error {
-	hasSessionRequest := false
+	hasGuard := false
 	for i := range operations {
 		if err := validateOperation(&operations[i], rules); err != nil {
 			return fmt.Errorf("operations[%d]: %w", i, err)
 		}
-		hasSessionRequest = hasSessionRequest || operations[i].Kind == protocol.OperationSessionRequest
+		hasGuard = hasGuard || operations[i].Kind == protocol.OperationSessionRequest || operations[i].Kind == protocol.OperationApprove
 	}
 	err := protocol.CheckRange("the number of operations", len(operations), 1, maxCount)
-	if err != nil || !hasSessionRequest {
+	if err != nil || !hasGuard {
 		return err
 	}
-	// A request that guarded more than its submission would also guard another caller's operations.
+	// A request or an approval that guarded more than its submission would also guard another caller's operations.
 	return checkEncoding(operations...)
 }
 
@@ -43,7 +43,7 @@ func validateOperation(operation *protocol.Operation, rules protocol.RulesVersio
 		return errors.New("an amend_order has no Revision")
 	case kind == protocol.OperationSchedulePhase && operation.Transition == nil:
 		return errors.New("a schedule_phase has no Transition")
-	case kind == protocol.OperationSessionRequest:
+	case kind == protocol.OperationSessionRequest, kind == protocol.OperationApprove:
 		return nil // Its encoding is valid only together with its operations.
 	}
 	return cmp.Or(protocol.ValidateReference(operation.Reference), checkEncoding(*operation))

@@ -1,15 +1,17 @@
 package trading
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // explanations has the result codes whose names do not say what to do.
 var explanations = map[client.ResultCode]string{
-	client.ResultNotAuthorized:      "it needs the administrator, the asset's issuer or a key that is not trade-only",
+	client.ResultNotAuthorized:      "it needs a role, that role's approvals (--propose), the asset's issuer or a key that is not trade-only",
 	client.ResultUnknownAccount:     "an account does not exist, or the debited or trading account is not yours",
 	client.ResultUnknownOrder:       "no open order has that ID; it may have filled or closed",
 	client.ResultInvalidPrice:       "the price is not a multiple of the market's current tick size",
@@ -29,10 +31,28 @@ var explanations = map[client.ResultCode]string{
 	client.ResultPriceOutsideBand:   "the price is too far from the market's reference price and best quote; check it",
 }
 
+type rejectedKind struct {
+	kind client.OperationKind
+	code client.ResultCode
+}
+
+// kindExplanations takes precedence over explanations.
+var kindExplanations = map[rejectedKind]string{
+	{protocol.OperationApprove, client.ResultInvalidTime}:        "the deadline has passed, or is over 24 hours after the batch time; check your clock",
+	{protocol.OperationApprove, client.ResultNotAuthorized}:      "you do not hold the role, or your key is trade-only",
+	{protocol.OperationApprove, client.ResultLimitExceeded}:      "you have approved 1,024 proposals whose deadline has not passed, or sent too many operations in one batch",
+	{protocol.OperationSetRole, client.ResultLimitExceeded}:      "a role has at most 32 holders, and at least as many as its threshold",
+	{protocol.OperationSetThreshold, client.ResultInvalidAmount}: "the role has fewer holders than that",
+}
+
 // ExplainRejection adds to a submission's error what the user can do next.
 func ExplainRejection(err error) error {
-	if rejection, isRejection := errors.AsType[*client.OperationError](err); isRejection && explanations[rejection.Code] != "" {
-		return fmt.Errorf("%w: %s", err, explanations[rejection.Code])
+	rejection, isRejection := errors.AsType[*client.OperationError](err)
+	if !isRejection {
+		return err
+	}
+	if explanation := cmp.Or(kindExplanations[rejectedKind{rejection.Kind, rejection.Code}], explanations[rejection.Code]); explanation != "" {
+		return fmt.Errorf("%w: %s", err, explanation)
 	}
 	return err
 }

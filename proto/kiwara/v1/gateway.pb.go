@@ -295,6 +295,7 @@ type ClientMessage struct {
 	//	*ClientMessage_GetNetworkStatus
 	//	*ClientMessage_RequestSubkeys
 	//	*ClientMessage_ListTraders
+	//	*ClientMessage_GetRoles
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -531,6 +532,15 @@ func (x *ClientMessage) GetListTraders() *ListTraders {
 	return nil
 }
 
+func (x *ClientMessage) GetGetRoles() *GetRoles {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_GetRoles); ok {
+			return x.GetRoles
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -615,6 +625,10 @@ type ClientMessage_ListTraders struct {
 	ListTraders *ListTraders `protobuf:"bytes,25,opt,name=list_traders,json=listTraders,proto3,oneof"`
 }
 
+type ClientMessage_GetRoles struct {
+	GetRoles *GetRoles `protobuf:"bytes,60,opt,name=get_roles,json=getRoles,proto3,oneof"`
+}
+
 func (*ClientMessage_Authenticate) isClientMessage_Body() {}
 
 func (*ClientMessage_Submit) isClientMessage_Body() {}
@@ -655,6 +669,8 @@ func (*ClientMessage_RequestSubkeys) isClientMessage_Body() {}
 
 func (*ClientMessage_ListTraders) isClientMessage_Body() {}
 
+func (*ClientMessage_GetRoles) isClientMessage_Body() {}
+
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for Hello, Acknowledgments, Refusal and RevealRetry.
@@ -683,6 +699,7 @@ type ServerMessage struct {
 	//	*ServerMessage_NetworkStatus
 	//	*ServerMessage_SubkeyResponses
 	//	*ServerMessage_TraderList
+	//	*ServerMessage_Roles
 	//	*ServerMessage_LiveAmendments
 	//	*ServerMessage_RevealRetry
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
@@ -932,6 +949,15 @@ func (x *ServerMessage) GetTraderList() *TraderList {
 	return nil
 }
 
+func (x *ServerMessage) GetRoles() *Roles {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Roles); ok {
+			return x.Roles
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetLiveAmendments() *LiveAmendments {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_LiveAmendments); ok {
@@ -1042,6 +1068,10 @@ type ServerMessage_TraderList struct {
 	TraderList *TraderList `protobuf:"bytes,25,opt,name=trader_list,json=traderList,proto3,oneof"`
 }
 
+type ServerMessage_Roles struct {
+	Roles *Roles `protobuf:"bytes,60,opt,name=roles,proto3,oneof"`
+}
+
 type ServerMessage_LiveAmendments struct {
 	LiveAmendments *LiveAmendments `protobuf:"bytes,30,opt,name=live_amendments,json=liveAmendments,proto3,oneof"`
 }
@@ -1093,6 +1123,8 @@ func (*ServerMessage_NetworkStatus) isServerMessage_Body() {}
 func (*ServerMessage_SubkeyResponses) isServerMessage_Body() {}
 
 func (*ServerMessage_TraderList) isServerMessage_Body() {}
+
+func (*ServerMessage_Roles) isServerMessage_Body() {}
 
 func (*ServerMessage_LiveAmendments) isServerMessage_Body() {}
 
@@ -2273,7 +2305,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\vClientFrame\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ClientMessageR\bmessages\"C\n" +
 	"\vServerFrame\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\x81\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\xb5\n" +
 	"\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
@@ -2305,9 +2337,9 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"getHistory\x12K\n" +
 	"\x12get_network_status\x18\x10 \x01(\v2\x1b.kiwara.v1.GetNetworkStatusH\x00R\x10getNetworkStatus\x12D\n" +
 	"\x0frequest_subkeys\x18\x14 \x01(\v2\x19.kiwara.v1.RequestSubkeysH\x00R\x0erequestSubkeys\x12;\n" +
-	"\flist_traders\x18\x19 \x01(\v2\x16.kiwara.v1.ListTradersH\x00R\vlistTradersB\x06\n" +
-	"\x04body\"\xee\n" +
-	"\n" +
+	"\flist_traders\x18\x19 \x01(\v2\x16.kiwara.v1.ListTradersH\x00R\vlistTraders\x122\n" +
+	"\tget_roles\x18< \x01(\v2\x13.kiwara.v1.GetRolesH\x00R\bgetRolesB\x06\n" +
+	"\x04body\"\x98\v\n" +
 	"\rServerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12(\n" +
@@ -2338,7 +2370,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x0enetwork_status\x18\x11 \x01(\v2\x18.kiwara.v1.NetworkStatusH\x00R\rnetworkStatus\x12G\n" +
 	"\x10subkey_responses\x18\x14 \x01(\v2\x1a.kiwara.v1.SubkeyResponsesH\x00R\x0fsubkeyResponses\x128\n" +
 	"\vtrader_list\x18\x19 \x01(\v2\x15.kiwara.v1.TraderListH\x00R\n" +
-	"traderList\x12D\n" +
+	"traderList\x12(\n" +
+	"\x05roles\x18< \x01(\v2\x10.kiwara.v1.RolesH\x00R\x05roles\x12D\n" +
 	"\x0flive_amendments\x18\x1e \x01(\v2\x19.kiwara.v1.LiveAmendmentsH\x00R\x0eliveAmendments\x12;\n" +
 	"\freveal_retry\x18, \x01(\v2\x16.kiwara.v1.RevealRetryH\x00R\vrevealRetryB\x06\n" +
 	"\x04body\"\x93\x01\n" +
@@ -2506,23 +2539,25 @@ var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(*GetHistory)(nil),        // 35: kiwara.v1.GetHistory
 	(*GetNetworkStatus)(nil),  // 36: kiwara.v1.GetNetworkStatus
 	(*ListTraders)(nil),       // 37: kiwara.v1.ListTraders
-	(*SettledBatch)(nil),      // 38: kiwara.v1.SettledBatch
-	(*Progress)(nil),          // 39: kiwara.v1.Progress
-	(*Depth)(nil),             // 40: kiwara.v1.Depth
-	(*Trades)(nil),            // 41: kiwara.v1.Trades
-	(*FoundBatch)(nil),        // 42: kiwara.v1.FoundBatch
-	(*BalanceProof)(nil),      // 43: kiwara.v1.BalanceProof
-	(*Catalog)(nil),           // 44: kiwara.v1.Catalog
-	(*Market)(nil),            // 45: kiwara.v1.Market
-	(*Trader)(nil),            // 46: kiwara.v1.Trader
-	(*Balances)(nil),          // 47: kiwara.v1.Balances
-	(*OpenOrders)(nil),        // 48: kiwara.v1.OpenOrders
-	(*OrderStatus)(nil),       // 49: kiwara.v1.OrderStatus
-	(*History)(nil),           // 50: kiwara.v1.History
-	(*NetworkStatus)(nil),     // 51: kiwara.v1.NetworkStatus
-	(*TraderList)(nil),        // 52: kiwara.v1.TraderList
-	(*Credit)(nil),            // 53: kiwara.v1.Credit
-	(*NextCut)(nil),           // 54: kiwara.v1.NextCut
+	(*GetRoles)(nil),          // 38: kiwara.v1.GetRoles
+	(*SettledBatch)(nil),      // 39: kiwara.v1.SettledBatch
+	(*Progress)(nil),          // 40: kiwara.v1.Progress
+	(*Depth)(nil),             // 41: kiwara.v1.Depth
+	(*Trades)(nil),            // 42: kiwara.v1.Trades
+	(*FoundBatch)(nil),        // 43: kiwara.v1.FoundBatch
+	(*BalanceProof)(nil),      // 44: kiwara.v1.BalanceProof
+	(*Catalog)(nil),           // 45: kiwara.v1.Catalog
+	(*Market)(nil),            // 46: kiwara.v1.Market
+	(*Trader)(nil),            // 47: kiwara.v1.Trader
+	(*Balances)(nil),          // 48: kiwara.v1.Balances
+	(*OpenOrders)(nil),        // 49: kiwara.v1.OpenOrders
+	(*OrderStatus)(nil),       // 50: kiwara.v1.OrderStatus
+	(*History)(nil),           // 51: kiwara.v1.History
+	(*NetworkStatus)(nil),     // 52: kiwara.v1.NetworkStatus
+	(*TraderList)(nil),        // 53: kiwara.v1.TraderList
+	(*Roles)(nil),             // 54: kiwara.v1.Roles
+	(*Credit)(nil),            // 55: kiwara.v1.Credit
+	(*NextCut)(nil),           // 56: kiwara.v1.NextCut
 }
 var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.ClientFrame.messages:type_name -> kiwara.v1.ClientMessage
@@ -2547,46 +2582,48 @@ var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	36, // 19: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
 	17, // 20: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
 	37, // 21: kiwara.v1.ClientMessage.list_traders:type_name -> kiwara.v1.ListTraders
-	6,  // 22: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
-	7,  // 23: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
-	11, // 24: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
-	16, // 25: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
-	15, // 26: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
-	22, // 27: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
-	38, // 28: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
-	39, // 29: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
-	40, // 30: kiwara.v1.ServerMessage.depth:type_name -> kiwara.v1.Depth
-	41, // 31: kiwara.v1.ServerMessage.trades:type_name -> kiwara.v1.Trades
-	42, // 32: kiwara.v1.ServerMessage.found_batch:type_name -> kiwara.v1.FoundBatch
-	43, // 33: kiwara.v1.ServerMessage.balance_proof:type_name -> kiwara.v1.BalanceProof
-	44, // 34: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
-	45, // 35: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
-	46, // 36: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
-	47, // 37: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
-	48, // 38: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
-	49, // 39: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
-	50, // 40: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
-	51, // 41: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
-	18, // 42: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
-	52, // 43: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
-	8,  // 44: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
-	20, // 45: kiwara.v1.ServerMessage.reveal_retry:type_name -> kiwara.v1.RevealRetry
-	0,  // 46: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
-	39, // 47: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
-	10, // 48: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
-	13, // 49: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
-	12, // 50: kiwara.v1.Authenticated.quotas:type_name -> kiwara.v1.TraderQuota
-	6,  // 51: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
-	6,  // 52: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
-	53, // 53: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
-	1,  // 54: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
-	53, // 55: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
-	54, // 56: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	38, // 22: kiwara.v1.ClientMessage.get_roles:type_name -> kiwara.v1.GetRoles
+	6,  // 23: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
+	7,  // 24: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
+	11, // 25: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
+	16, // 26: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
+	15, // 27: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
+	22, // 28: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
+	39, // 29: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
+	40, // 30: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
+	41, // 31: kiwara.v1.ServerMessage.depth:type_name -> kiwara.v1.Depth
+	42, // 32: kiwara.v1.ServerMessage.trades:type_name -> kiwara.v1.Trades
+	43, // 33: kiwara.v1.ServerMessage.found_batch:type_name -> kiwara.v1.FoundBatch
+	44, // 34: kiwara.v1.ServerMessage.balance_proof:type_name -> kiwara.v1.BalanceProof
+	45, // 35: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
+	46, // 36: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
+	47, // 37: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
+	48, // 38: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
+	49, // 39: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
+	50, // 40: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
+	51, // 41: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
+	52, // 42: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
+	18, // 43: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
+	53, // 44: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
+	54, // 45: kiwara.v1.ServerMessage.roles:type_name -> kiwara.v1.Roles
+	8,  // 46: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
+	20, // 47: kiwara.v1.ServerMessage.reveal_retry:type_name -> kiwara.v1.RevealRetry
+	0,  // 48: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
+	40, // 49: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
+	10, // 50: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
+	13, // 51: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
+	12, // 52: kiwara.v1.Authenticated.quotas:type_name -> kiwara.v1.TraderQuota
+	6,  // 53: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
+	6,  // 54: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
+	55, // 55: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
+	1,  // 56: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
+	55, // 57: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
+	56, // 58: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_gateway_proto_init() }
@@ -2617,6 +2654,7 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ClientMessage_GetNetworkStatus)(nil),
 		(*ClientMessage_RequestSubkeys)(nil),
 		(*ClientMessage_ListTraders)(nil),
+		(*ClientMessage_GetRoles)(nil),
 	}
 	file_kiwara_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Error)(nil),
@@ -2641,6 +2679,7 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ServerMessage_NetworkStatus)(nil),
 		(*ServerMessage_SubkeyResponses)(nil),
 		(*ServerMessage_TraderList)(nil),
+		(*ServerMessage_Roles)(nil),
 		(*ServerMessage_LiveAmendments)(nil),
 		(*ServerMessage_RevealRetry)(nil),
 	}

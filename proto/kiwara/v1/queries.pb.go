@@ -108,6 +108,7 @@ const (
 	RecordKind_RECORD_KIND_SESSION_OPENED     RecordKind = 25
 	RecordKind_RECORD_KIND_SESSION_REQUEST    RecordKind = 26
 	RecordKind_RECORD_KIND_PHASE_SCHEDULED    RecordKind = 32
+	RecordKind_RECORD_KIND_ADMIN_ACTION       RecordKind = 31
 )
 
 // Enum value maps for RecordKind.
@@ -132,6 +133,7 @@ var (
 		25: "RECORD_KIND_SESSION_OPENED",
 		26: "RECORD_KIND_SESSION_REQUEST",
 		32: "RECORD_KIND_PHASE_SCHEDULED",
+		31: "RECORD_KIND_ADMIN_ACTION",
 	}
 	RecordKind_value = map[string]int32{
 		"RECORD_KIND_UNSPECIFIED":        0,
@@ -153,6 +155,7 @@ var (
 		"RECORD_KIND_SESSION_OPENED":     25,
 		"RECORD_KIND_SESSION_REQUEST":    26,
 		"RECORD_KIND_PHASE_SCHEDULED":    32,
+		"RECORD_KIND_ADMIN_ACTION":       31,
 	}
 )
 
@@ -1141,7 +1144,165 @@ func (x *Trader) GetLimits() []*Limit {
 	return nil
 }
 
-// Only a connection on which the administrator has authenticated may send this.
+// Only a connection on which the administrator or a holder of a role has authenticated may send this.
+type GetRoles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRoles) Reset() {
+	*x = GetRoles{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRoles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRoles) ProtoMessage() {}
+
+func (x *GetRoles) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRoles.ProtoReflect.Descriptor instead.
+func (*GetRoles) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
+}
+
+type Roles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Administrator uint32                 `protobuf:"varint,2,opt,name=administrator,proto3" json:"administrator,omitempty"`
+	Roles         []*RoleHolders         `protobuf:"bytes,3,rep,name=roles,proto3" json:"roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roles) Reset() {
+	*x = Roles{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roles) ProtoMessage() {}
+
+func (x *Roles) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roles.ProtoReflect.Descriptor instead.
+func (*Roles) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Roles) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Roles) GetAdministrator() uint32 {
+	if x != nil {
+		return x.Administrator
+	}
+	return 0
+}
+
+func (x *Roles) GetRoles() []*RoleHolders {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+type RoleHolders struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  Role                   `protobuf:"varint,1,opt,name=role,proto3,enum=kiwara.v1.Role" json:"role,omitempty"`
+	// The number of holders that must approve a proposal.
+	Threshold     uint32   `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Traders       []uint32 `protobuf:"varint,3,rep,packed,name=traders,proto3" json:"traders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoleHolders) Reset() {
+	*x = RoleHolders{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoleHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoleHolders) ProtoMessage() {}
+
+func (x *RoleHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoleHolders.ProtoReflect.Descriptor instead.
+func (*RoleHolders) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RoleHolders) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
+func (x *RoleHolders) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *RoleHolders) GetTraders() []uint32 {
+	if x != nil {
+		return x.Traders
+	}
+	return nil
+}
+
+// It needs the authentication of GetRoles.
 type ListTraders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstId       uint32                 `protobuf:"varint,1,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
@@ -1152,7 +1313,7 @@ type ListTraders struct {
 
 func (x *ListTraders) Reset() {
 	*x = ListTraders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1325,7 @@ func (x *ListTraders) String() string {
 func (*ListTraders) ProtoMessage() {}
 
 func (x *ListTraders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1338,7 @@ func (x *ListTraders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTraders.ProtoReflect.Descriptor instead.
 func (*ListTraders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListTraders) GetFirstId() uint32 {
@@ -1206,7 +1367,7 @@ type TraderList struct {
 
 func (x *TraderList) Reset() {
 	*x = TraderList{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1379,7 @@ func (x *TraderList) String() string {
 func (*TraderList) ProtoMessage() {}
 
 func (x *TraderList) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1392,7 @@ func (x *TraderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderList.ProtoReflect.Descriptor instead.
 func (*TraderList) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TraderList) GetBatch() uint64 {
@@ -1268,7 +1429,7 @@ type TraderSummary struct {
 
 func (x *TraderSummary) Reset() {
 	*x = TraderSummary{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1441,7 @@ func (x *TraderSummary) String() string {
 func (*TraderSummary) ProtoMessage() {}
 
 func (x *TraderSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1454,7 @@ func (x *TraderSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderSummary.ProtoReflect.Descriptor instead.
 func (*TraderSummary) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TraderSummary) GetId() uint32 {
@@ -1341,7 +1502,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1514,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1527,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1399,7 +1560,7 @@ type GetBalances struct {
 
 func (x *GetBalances) Reset() {
 	*x = GetBalances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1572,7 @@ func (x *GetBalances) String() string {
 func (*GetBalances) ProtoMessage() {}
 
 func (x *GetBalances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1585,7 @@ func (x *GetBalances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalances.ProtoReflect.Descriptor instead.
 func (*GetBalances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetBalances) GetTrader() uint32 {
@@ -1472,7 +1633,7 @@ type BalanceKey struct {
 
 func (x *BalanceKey) Reset() {
 	*x = BalanceKey{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1645,7 @@ func (x *BalanceKey) String() string {
 func (*BalanceKey) ProtoMessage() {}
 
 func (x *BalanceKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1658,7 @@ func (x *BalanceKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceKey.ProtoReflect.Descriptor instead.
 func (*BalanceKey) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BalanceKey) GetAccount() uint64 {
@@ -1527,7 +1688,7 @@ type Balances struct {
 
 func (x *Balances) Reset() {
 	*x = Balances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1700,7 @@ func (x *Balances) String() string {
 func (*Balances) ProtoMessage() {}
 
 func (x *Balances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1713,7 @@ func (x *Balances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balances.ProtoReflect.Descriptor instead.
 func (*Balances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Balances) GetBatch() uint64 {
@@ -1592,7 +1753,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1765,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1778,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Balance) GetAccount() uint64 {
@@ -1670,7 +1831,7 @@ type GetOpenOrders struct {
 
 func (x *GetOpenOrders) Reset() {
 	*x = GetOpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1843,7 @@ func (x *GetOpenOrders) String() string {
 func (*GetOpenOrders) ProtoMessage() {}
 
 func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1856,7 @@ func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrders.ProtoReflect.Descriptor instead.
 func (*GetOpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetOpenOrders) GetTrader() uint32 {
@@ -1739,7 +1900,7 @@ type OpenOrders struct {
 
 func (x *OpenOrders) Reset() {
 	*x = OpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1912,7 @@ func (x *OpenOrders) String() string {
 func (*OpenOrders) ProtoMessage() {}
 
 func (x *OpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1925,7 @@ func (x *OpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrders.ProtoReflect.Descriptor instead.
 func (*OpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OpenOrders) GetBatch() uint64 {
@@ -1799,7 +1960,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1972,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1985,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenOrder) GetOrder() *Order {
@@ -1861,7 +2022,7 @@ type GetOrderStatus struct {
 
 func (x *GetOrderStatus) Reset() {
 	*x = GetOrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2034,7 @@ func (x *GetOrderStatus) String() string {
 func (*GetOrderStatus) ProtoMessage() {}
 
 func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2047,7 @@ func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderStatus.ProtoReflect.Descriptor instead.
 func (*GetOrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetOrderStatus) GetTrader() uint32 {
@@ -1931,7 +2092,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2104,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2117,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OrderStatus) GetBatch() uint64 {
@@ -2042,13 +2203,16 @@ type GetHistory struct {
 	Proofs bool `protobuf:"varint,13,opt,name=proofs,proto3" json:"proofs,omitempty"`
 	// Selects History.outcome_lists instead of batches. Only trader, first_batch and last_batch then apply.
 	SignedOutcomes bool `protobuf:"varint,14,opt,name=signed_outcomes,json=signedOutcomes,proto3" json:"signed_outcomes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Selects the administrator's ADMIN_ACTION records instead of those of `trader`, with the authentication of GetRoles.
+	// It excludes kinds, client_order_id, account, proofs and signed_outcomes.
+	AdminActions  bool `protobuf:"varint,20,opt,name=admin_actions,json=adminActions,proto3" json:"admin_actions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHistory) Reset() {
 	*x = GetHistory{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2224,7 @@ func (x *GetHistory) String() string {
 func (*GetHistory) ProtoMessage() {}
 
 func (x *GetHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2237,7 @@ func (x *GetHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistory.ProtoReflect.Descriptor instead.
 func (*GetHistory) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetHistory) GetTrader() uint32 {
@@ -2167,6 +2331,13 @@ func (x *GetHistory) GetSignedOutcomes() bool {
 	return false
 }
 
+func (x *GetHistory) GetAdminActions() bool {
+	if x != nil {
+		return x.AdminActions
+	}
+	return false
+}
+
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -2184,7 +2355,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2367,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2380,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *History) GetBatch() uint64 {
@@ -2256,7 +2427,7 @@ type GetNetworkStatus struct {
 
 func (x *GetNetworkStatus) Reset() {
 	*x = GetNetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2439,7 @@ func (x *GetNetworkStatus) String() string {
 func (*GetNetworkStatus) ProtoMessage() {}
 
 func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2452,7 @@ func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatus.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
 }
 
 type NetworkStatus struct {
@@ -2310,7 +2481,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2493,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2506,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NetworkStatus) GetProgress() *Progress {
@@ -2420,7 +2591,7 @@ type BatchStatus struct {
 
 func (x *BatchStatus) Reset() {
 	*x = BatchStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2603,7 @@ func (x *BatchStatus) String() string {
 func (*BatchStatus) ProtoMessage() {}
 
 func (x *BatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2616,7 @@ func (x *BatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchStatus.ProtoReflect.Descriptor instead.
 func (*BatchStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BatchStatus) GetBatch() uint64 {
@@ -2514,7 +2685,7 @@ type GetDepth struct {
 
 func (x *GetDepth) Reset() {
 	*x = GetDepth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2697,7 @@ func (x *GetDepth) String() string {
 func (*GetDepth) ProtoMessage() {}
 
 func (x *GetDepth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2710,7 @@ func (x *GetDepth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepth.ProtoReflect.Descriptor instead.
 func (*GetDepth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetDepth) GetInstrument() uint32 {
@@ -2593,7 +2764,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2776,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2789,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Depth) GetBatch() uint64 {
@@ -2670,7 +2841,7 @@ type GetTrades struct {
 
 func (x *GetTrades) Reset() {
 	*x = GetTrades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2853,7 @@ func (x *GetTrades) String() string {
 func (*GetTrades) ProtoMessage() {}
 
 func (x *GetTrades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2866,7 @@ func (x *GetTrades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrades.ProtoReflect.Descriptor instead.
 func (*GetTrades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetTrades) GetInstrument() uint32 {
@@ -2732,7 +2903,7 @@ type Trades struct {
 
 func (x *Trades) Reset() {
 	*x = Trades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2915,7 @@ func (x *Trades) String() string {
 func (*Trades) ProtoMessage() {}
 
 func (x *Trades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2928,7 @@ func (x *Trades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trades.ProtoReflect.Descriptor instead.
 func (*Trades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Trades) GetBatch() uint64 {
@@ -2794,7 +2965,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2977,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2990,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Trade) GetBatch() uint64 {
@@ -2861,7 +3032,7 @@ type FindBatch struct {
 
 func (x *FindBatch) Reset() {
 	*x = FindBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3044,7 @@ func (x *FindBatch) String() string {
 func (*FindBatch) ProtoMessage() {}
 
 func (x *FindBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3057,7 @@ func (x *FindBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatch.ProtoReflect.Descriptor instead.
 func (*FindBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FindBatch) GetTimeMs() uint64 {
@@ -2907,7 +3078,7 @@ type FoundBatch struct {
 
 func (x *FoundBatch) Reset() {
 	*x = FoundBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3090,7 @@ func (x *FoundBatch) String() string {
 func (*FoundBatch) ProtoMessage() {}
 
 func (x *FoundBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3103,7 @@ func (x *FoundBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundBatch.ProtoReflect.Descriptor instead.
 func (*FoundBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FoundBatch) GetBatch() uint64 {
@@ -2962,7 +3133,7 @@ type GetBalanceProof struct {
 
 func (x *GetBalanceProof) Reset() {
 	*x = GetBalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3145,7 @@ func (x *GetBalanceProof) String() string {
 func (*GetBalanceProof) ProtoMessage() {}
 
 func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3158,7 @@ func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceProof.ProtoReflect.Descriptor instead.
 func (*GetBalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetBalanceProof) GetTrader() uint32 {
@@ -3021,7 +3192,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3204,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3217,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{39}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BalanceProof) GetProof() []byte {
@@ -3148,7 +3319,17 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\fnext_account\x18\x04 \x01(\x04H\x00R\vnextAccount\x88\x01\x01\x12/\n" +
 	"\x06status\x18\x05 \x01(\v2\x17.kiwara.v1.TraderStatusR\x06status\x12(\n" +
 	"\x06limits\x18\x06 \x03(\v2\x10.kiwara.v1.LimitR\x06limitsB\x0f\n" +
-	"\r_next_account\"M\n" +
+	"\r_next_account\"\n" +
+	"\n" +
+	"\bGetRoles\"q\n" +
+	"\x05Roles\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12$\n" +
+	"\radministrator\x18\x02 \x01(\rR\radministrator\x12,\n" +
+	"\x05roles\x18\x03 \x03(\v2\x16.kiwara.v1.RoleHoldersR\x05roles\"j\n" +
+	"\vRoleHolders\x12#\n" +
+	"\x04role\x18\x01 \x01(\x0e2\x0f.kiwara.v1.RoleR\x04role\x12\x1c\n" +
+	"\tthreshold\x18\x02 \x01(\rR\tthreshold\x12\x18\n" +
+	"\atraders\x18\x03 \x03(\rR\atraders\"M\n" +
 	"\vListTraders\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12\x19\n" +
 	"\x05batch\x18\x02 \x01(\x04H\x00R\x05batch\x88\x01\x01B\b\n" +
@@ -3222,7 +3403,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\vreject_code\x18\a \x01(\x0e2\x15.kiwara.v1.ResultCodeR\n" +
 	"rejectCode\x12\x1d\n" +
 	"\n" +
-	"next_batch\x18\b \x01(\x04R\tnextBatch\"\xdf\x03\n" +
+	"next_batch\x18\b \x01(\x04R\tnextBatch\"\x84\x04\n" +
 	"\n" +
 	"GetHistory\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x1f\n" +
@@ -3240,7 +3421,8 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	" \x01(\rR\x0elastRecordKind\x12\x1d\n" +
 	"\aaccount\x18\f \x01(\x04H\x01R\aaccount\x88\x01\x01\x12\x16\n" +
 	"\x06proofs\x18\r \x01(\bR\x06proofs\x12'\n" +
-	"\x0fsigned_outcomes\x18\x0e \x01(\bR\x0esignedOutcomesB\x12\n" +
+	"\x0fsigned_outcomes\x18\x0e \x01(\bR\x0esignedOutcomes\x12#\n" +
+	"\radmin_actions\x18\x14 \x01(\bR\fadminActionsB\x12\n" +
 	"\x10_client_order_idB\n" +
 	"\n" +
 	"\b_account\"\xb7\x01\n" +
@@ -3330,7 +3512,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x10ORDER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12ORDER_STATE_FILLED\x10\x02\x12\x16\n" +
 	"\x12ORDER_STATE_CLOSED\x10\x03\x12\x18\n" +
-	"\x14ORDER_STATE_REJECTED\x10\x04*\xc2\x04\n" +
+	"\x14ORDER_STATE_REJECTED\x10\x04*\xe0\x04\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -3352,7 +3534,8 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x19RECORD_KIND_ORDER_ID_USED\x10\x18\x12\x1e\n" +
 	"\x1aRECORD_KIND_SESSION_OPENED\x10\x19\x12\x1f\n" +
 	"\x1bRECORD_KIND_SESSION_REQUEST\x10\x1a\x12\x1f\n" +
-	"\x1bRECORD_KIND_PHASE_SCHEDULED\x10 B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x1bRECORD_KIND_PHASE_SCHEDULED\x10 \x12\x1c\n" +
+	"\x18RECORD_KIND_ADMIN_ACTION\x10\x1fB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_queries_proto_rawDescOnce sync.Once
@@ -3367,7 +3550,7 @@ func file_kiwara_v1_queries_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_queries_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_kiwara_v1_queries_proto_goTypes = []any{
 	(OrderState)(0),          // 0: kiwara.v1.OrderState
 	(RecordKind)(0),          // 1: kiwara.v1.RecordKind
@@ -3384,88 +3567,94 @@ var file_kiwara_v1_queries_proto_goTypes = []any{
 	(*IndicativePrice)(nil),  // 12: kiwara.v1.IndicativePrice
 	(*GetTrader)(nil),        // 13: kiwara.v1.GetTrader
 	(*Trader)(nil),           // 14: kiwara.v1.Trader
-	(*ListTraders)(nil),      // 15: kiwara.v1.ListTraders
-	(*TraderList)(nil),       // 16: kiwara.v1.TraderList
-	(*TraderSummary)(nil),    // 17: kiwara.v1.TraderSummary
-	(*AccountRange)(nil),     // 18: kiwara.v1.AccountRange
-	(*GetBalances)(nil),      // 19: kiwara.v1.GetBalances
-	(*BalanceKey)(nil),       // 20: kiwara.v1.BalanceKey
-	(*Balances)(nil),         // 21: kiwara.v1.Balances
-	(*Balance)(nil),          // 22: kiwara.v1.Balance
-	(*GetOpenOrders)(nil),    // 23: kiwara.v1.GetOpenOrders
-	(*OpenOrders)(nil),       // 24: kiwara.v1.OpenOrders
-	(*OpenOrder)(nil),        // 25: kiwara.v1.OpenOrder
-	(*GetOrderStatus)(nil),   // 26: kiwara.v1.GetOrderStatus
-	(*OrderStatus)(nil),      // 27: kiwara.v1.OrderStatus
-	(*GetHistory)(nil),       // 28: kiwara.v1.GetHistory
-	(*History)(nil),          // 29: kiwara.v1.History
-	(*GetNetworkStatus)(nil), // 30: kiwara.v1.GetNetworkStatus
-	(*NetworkStatus)(nil),    // 31: kiwara.v1.NetworkStatus
-	(*BatchStatus)(nil),      // 32: kiwara.v1.BatchStatus
-	(*GetDepth)(nil),         // 33: kiwara.v1.GetDepth
-	(*Depth)(nil),            // 34: kiwara.v1.Depth
-	(*GetTrades)(nil),        // 35: kiwara.v1.GetTrades
-	(*Trades)(nil),           // 36: kiwara.v1.Trades
-	(*Trade)(nil),            // 37: kiwara.v1.Trade
-	(*FindBatch)(nil),        // 38: kiwara.v1.FindBatch
-	(*FoundBatch)(nil),       // 39: kiwara.v1.FoundBatch
-	(*GetBalanceProof)(nil),  // 40: kiwara.v1.GetBalanceProof
-	(*BalanceProof)(nil),     // 41: kiwara.v1.BalanceProof
-	(*Asset)(nil),            // 42: kiwara.v1.Asset
-	(*Instrument)(nil),       // 43: kiwara.v1.Instrument
-	(*MarketData)(nil),       // 44: kiwara.v1.MarketData
-	(*Band)(nil),             // 45: kiwara.v1.Band
-	(*TraderKey)(nil),        // 46: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),     // 47: kiwara.v1.TraderStatus
-	(*Limit)(nil),            // 48: kiwara.v1.Limit
-	(*Order)(nil),            // 49: kiwara.v1.Order
-	(CloseReason)(0),         // 50: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 51: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 52: kiwara.v1.SettledBatch
-	(*Level)(nil),            // 53: kiwara.v1.Level
-	(*MarketUpdate)(nil),     // 54: kiwara.v1.MarketUpdate
+	(*GetRoles)(nil),         // 15: kiwara.v1.GetRoles
+	(*Roles)(nil),            // 16: kiwara.v1.Roles
+	(*RoleHolders)(nil),      // 17: kiwara.v1.RoleHolders
+	(*ListTraders)(nil),      // 18: kiwara.v1.ListTraders
+	(*TraderList)(nil),       // 19: kiwara.v1.TraderList
+	(*TraderSummary)(nil),    // 20: kiwara.v1.TraderSummary
+	(*AccountRange)(nil),     // 21: kiwara.v1.AccountRange
+	(*GetBalances)(nil),      // 22: kiwara.v1.GetBalances
+	(*BalanceKey)(nil),       // 23: kiwara.v1.BalanceKey
+	(*Balances)(nil),         // 24: kiwara.v1.Balances
+	(*Balance)(nil),          // 25: kiwara.v1.Balance
+	(*GetOpenOrders)(nil),    // 26: kiwara.v1.GetOpenOrders
+	(*OpenOrders)(nil),       // 27: kiwara.v1.OpenOrders
+	(*OpenOrder)(nil),        // 28: kiwara.v1.OpenOrder
+	(*GetOrderStatus)(nil),   // 29: kiwara.v1.GetOrderStatus
+	(*OrderStatus)(nil),      // 30: kiwara.v1.OrderStatus
+	(*GetHistory)(nil),       // 31: kiwara.v1.GetHistory
+	(*History)(nil),          // 32: kiwara.v1.History
+	(*GetNetworkStatus)(nil), // 33: kiwara.v1.GetNetworkStatus
+	(*NetworkStatus)(nil),    // 34: kiwara.v1.NetworkStatus
+	(*BatchStatus)(nil),      // 35: kiwara.v1.BatchStatus
+	(*GetDepth)(nil),         // 36: kiwara.v1.GetDepth
+	(*Depth)(nil),            // 37: kiwara.v1.Depth
+	(*GetTrades)(nil),        // 38: kiwara.v1.GetTrades
+	(*Trades)(nil),           // 39: kiwara.v1.Trades
+	(*Trade)(nil),            // 40: kiwara.v1.Trade
+	(*FindBatch)(nil),        // 41: kiwara.v1.FindBatch
+	(*FoundBatch)(nil),       // 42: kiwara.v1.FoundBatch
+	(*GetBalanceProof)(nil),  // 43: kiwara.v1.GetBalanceProof
+	(*BalanceProof)(nil),     // 44: kiwara.v1.BalanceProof
+	(*Asset)(nil),            // 45: kiwara.v1.Asset
+	(*Instrument)(nil),       // 46: kiwara.v1.Instrument
+	(*MarketData)(nil),       // 47: kiwara.v1.MarketData
+	(*Band)(nil),             // 48: kiwara.v1.Band
+	(*TraderKey)(nil),        // 49: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),     // 50: kiwara.v1.TraderStatus
+	(*Limit)(nil),            // 51: kiwara.v1.Limit
+	(Role)(0),                // 52: kiwara.v1.Role
+	(*Order)(nil),            // 53: kiwara.v1.Order
+	(CloseReason)(0),         // 54: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 55: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 56: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 57: kiwara.v1.Level
+	(*MarketUpdate)(nil),     // 58: kiwara.v1.MarketUpdate
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	3,  // 0: kiwara.v1.GetProgress.seen_cut:type_name -> kiwara.v1.SeenCut
 	6,  // 1: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
 	7,  // 2: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
 	4,  // 3: kiwara.v1.Progress.own_cut:type_name -> kiwara.v1.OwnCut
-	42, // 4: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
-	43, // 5: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
-	44, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	44, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
-	45, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
-	43, // 9: kiwara.v1.Market.listing:type_name -> kiwara.v1.Instrument
+	45, // 4: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
+	46, // 5: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
+	47, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
+	47, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	48, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
+	46, // 9: kiwara.v1.Market.listing:type_name -> kiwara.v1.Instrument
 	12, // 10: kiwara.v1.Market.indicative:type_name -> kiwara.v1.IndicativePrice
-	46, // 11: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	18, // 12: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	47, // 13: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
-	48, // 14: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
-	17, // 15: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	46, // 16: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	47, // 17: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	20, // 18: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	22, // 19: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	20, // 20: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	25, // 21: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	49, // 22: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 23: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	49, // 24: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	50, // 25: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	51, // 26: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 27: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	52, // 28: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	5,  // 29: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	32, // 30: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	53, // 31: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	53, // 32: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	54, // 33: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
-	37, // 34: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	49, // 11: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	21, // 12: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	50, // 13: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	51, // 14: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
+	17, // 15: kiwara.v1.Roles.roles:type_name -> kiwara.v1.RoleHolders
+	52, // 16: kiwara.v1.RoleHolders.role:type_name -> kiwara.v1.Role
+	20, // 17: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	49, // 18: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	50, // 19: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	23, // 20: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	25, // 21: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	23, // 22: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	28, // 23: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	53, // 24: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 25: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	53, // 26: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	54, // 27: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	55, // 28: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 29: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	56, // 30: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	5,  // 31: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	35, // 32: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	57, // 33: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	57, // 34: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	58, // 35: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
+	40, // 36: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }
@@ -3478,23 +3667,23 @@ func file_kiwara_v1_queries_proto_init() {
 	file_kiwara_v1_queries_proto_msgTypes[7].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[11].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[12].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[13].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[16].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[17].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[21].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[26].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[24].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[25].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[29].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[30].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[31].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[32].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[33].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[34].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_queries_proto_rawDesc), len(file_kiwara_v1_queries_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -118,6 +118,7 @@ const (
 	ResultCode_RESULT_CODE_INSTRUMENT_DELISTED  ResultCode = 27
 	ResultCode_RESULT_CODE_TRADER_SUSPENDED     ResultCode = 28
 	ResultCode_RESULT_CODE_WOULD_CROSS          ResultCode = 29
+	ResultCode_RESULT_CODE_APPROVAL_PENDING     ResultCode = 30
 )
 
 // Enum value maps for ResultCode.
@@ -153,6 +154,7 @@ var (
 		27: "RESULT_CODE_INSTRUMENT_DELISTED",
 		28: "RESULT_CODE_TRADER_SUSPENDED",
 		29: "RESULT_CODE_WOULD_CROSS",
+		30: "RESULT_CODE_APPROVAL_PENDING",
 	}
 	ResultCode_value = map[string]int32{
 		"RESULT_CODE_OK":                   0,
@@ -185,6 +187,7 @@ var (
 		"RESULT_CODE_INSTRUMENT_DELISTED":  27,
 		"RESULT_CODE_TRADER_SUSPENDED":     28,
 		"RESULT_CODE_WOULD_CROSS":          29,
+		"RESULT_CODE_APPROVAL_PENDING":     30,
 	}
 )
 
@@ -545,6 +548,61 @@ func (LimitKind) EnumDescriptor() ([]byte, []int) {
 	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
+type Role int32
+
+const (
+	Role_ROLE_UNSPECIFIED Role = 0
+	Role_ROLE_OPERATIONS  Role = 1
+	Role_ROLE_LISTING     Role = 2
+	Role_ROLE_COMPLIANCE  Role = 3
+	Role_ROLE_GOVERNANCE  Role = 4
+)
+
+// Enum value maps for Role.
+var (
+	Role_name = map[int32]string{
+		0: "ROLE_UNSPECIFIED",
+		1: "ROLE_OPERATIONS",
+		2: "ROLE_LISTING",
+		3: "ROLE_COMPLIANCE",
+		4: "ROLE_GOVERNANCE",
+	}
+	Role_value = map[string]int32{
+		"ROLE_UNSPECIFIED": 0,
+		"ROLE_OPERATIONS":  1,
+		"ROLE_LISTING":     2,
+		"ROLE_COMPLIANCE":  3,
+		"ROLE_GOVERNANCE":  4,
+	}
+)
+
+func (x Role) Enum() *Role {
+	p := new(Role)
+	*p = x
+	return p
+}
+
+func (x Role) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Role) Descriptor() protoreflect.EnumDescriptor {
+	return file_kiwara_v1_records_proto_enumTypes[8].Descriptor()
+}
+
+func (Role) Type() protoreflect.EnumType {
+	return &file_kiwara_v1_records_proto_enumTypes[8]
+}
+
+func (x Role) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Role.Descriptor instead.
+func (Role) EnumDescriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{8}
+}
+
 type Phase int32
 
 const (
@@ -580,11 +638,11 @@ func (x Phase) String() string {
 }
 
 func (Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_kiwara_v1_records_proto_enumTypes[8].Descriptor()
+	return file_kiwara_v1_records_proto_enumTypes[9].Descriptor()
 }
 
 func (Phase) Type() protoreflect.EnumType {
-	return &file_kiwara_v1_records_proto_enumTypes[8]
+	return &file_kiwara_v1_records_proto_enumTypes[9]
 }
 
 func (x Phase) Number() protoreflect.EnumNumber {
@@ -593,7 +651,7 @@ func (x Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Phase.Descriptor instead.
 func (Phase) EnumDescriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 type SettingKind int32
@@ -650,11 +708,11 @@ func (x SettingKind) String() string {
 }
 
 func (SettingKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_kiwara_v1_records_proto_enumTypes[9].Descriptor()
+	return file_kiwara_v1_records_proto_enumTypes[10].Descriptor()
 }
 
 func (SettingKind) Type() protoreflect.EnumType {
-	return &file_kiwara_v1_records_proto_enumTypes[9]
+	return &file_kiwara_v1_records_proto_enumTypes[10]
 }
 
 func (x SettingKind) Number() protoreflect.EnumNumber {
@@ -663,7 +721,7 @@ func (x SettingKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SettingKind.Descriptor instead.
 func (SettingKind) EnumDescriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 // The requested part of one settled batch.
@@ -864,6 +922,7 @@ type Record struct {
 	//	*Record_SessionOpened
 	//	*Record_SessionRequest
 	//	*Record_PhaseScheduled
+	//	*Record_AdminAction
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1068,6 +1127,15 @@ func (x *Record) GetPhaseScheduled() *PhaseTransition {
 	return nil
 }
 
+func (x *Record) GetAdminAction() *AdminAction {
+	if x != nil {
+		if x, ok := x.Record.(*Record_AdminAction); ok {
+			return x.AdminAction
+		}
+	}
+	return nil
+}
+
 type isRecord_Record interface {
 	isRecord_Record()
 }
@@ -1145,6 +1213,10 @@ type Record_PhaseScheduled struct {
 	PhaseScheduled *PhaseTransition `protobuf:"bytes,32,opt,name=phase_scheduled,json=phaseScheduled,proto3,oneof"`
 }
 
+type Record_AdminAction struct {
+	AdminAction *AdminAction `protobuf:"bytes,31,opt,name=admin_action,json=adminAction,proto3,oneof"`
+}
+
 func (*Record_Outcome) isRecord_Record() {}
 
 func (*Record_OrderOpened) isRecord_Record() {}
@@ -1180,6 +1252,8 @@ func (*Record_SessionOpened) isRecord_Record() {}
 func (*Record_SessionRequest) isRecord_Record() {}
 
 func (*Record_PhaseScheduled) isRecord_Record() {}
+
+func (*Record_AdminAction) isRecord_Record() {}
 
 // The final answer to one envelope.
 type Outcome struct {
@@ -2065,6 +2139,95 @@ func (x *TraderStatus) GetReplacementTimeMs() int64 {
 	return 0
 }
 
+// An operation that a holder of its role has sent. It is in the administrator's records.
+type AdminAction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 2^32 - 1 for a change by an amendment of the administrator's key.
+	Sender uint32     `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Role   Role       `protobuf:"varint,2,opt,name=role,proto3,enum=kiwara.v1.Role" json:"role,omitempty"`
+	Result ResultCode `protobuf:"varint,3,opt,name=result,proto3,enum=kiwara.v1.ResultCode" json:"result,omitempty"`
+	// Empty unless the operation is part of a proposal.
+	ProposalId []byte `protobuf:"bytes,4,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
+	// The number of traders that have approved that proposal.
+	ApprovalCount uint32 `protobuf:"varint,5,opt,name=approval_count,json=approvalCount,proto3" json:"approval_count,omitempty"`
+	// The canonical bytes of the operation, as in a body.
+	Operation     []byte `protobuf:"bytes,6,opt,name=operation,proto3" json:"operation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminAction) Reset() {
+	*x = AdminAction{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminAction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminAction) ProtoMessage() {}
+
+func (x *AdminAction) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminAction.ProtoReflect.Descriptor instead.
+func (*AdminAction) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AdminAction) GetSender() uint32 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *AdminAction) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
+func (x *AdminAction) GetResult() ResultCode {
+	if x != nil {
+		return x.Result
+	}
+	return ResultCode_RESULT_CODE_OK
+}
+
+func (x *AdminAction) GetProposalId() []byte {
+	if x != nil {
+		return x.ProposalId
+	}
+	return nil
+}
+
+func (x *AdminAction) GetApprovalCount() uint32 {
+	if x != nil {
+		return x.ApprovalCount
+	}
+	return 0
+}
+
+func (x *AdminAction) GetOperation() []byte {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
 type Asset struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2078,7 +2241,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2253,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2266,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Asset) GetId() uint32 {
@@ -2169,7 +2332,7 @@ type Instrument struct {
 
 func (x *Instrument) Reset() {
 	*x = Instrument{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2344,7 @@ func (x *Instrument) String() string {
 func (*Instrument) ProtoMessage() {}
 
 func (x *Instrument) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2357,7 @@ func (x *Instrument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instrument.ProtoReflect.Descriptor instead.
 func (*Instrument) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Instrument) GetId() uint32 {
@@ -2336,7 +2499,7 @@ type MarketPhase struct {
 
 func (x *MarketPhase) Reset() {
 	*x = MarketPhase{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2511,7 @@ func (x *MarketPhase) String() string {
 func (*MarketPhase) ProtoMessage() {}
 
 func (x *MarketPhase) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2524,7 @@ func (x *MarketPhase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketPhase.ProtoReflect.Descriptor instead.
 func (*MarketPhase) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarketPhase) GetPhase() Phase {
@@ -2396,7 +2559,7 @@ type PhaseTransition struct {
 
 func (x *PhaseTransition) Reset() {
 	*x = PhaseTransition{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2571,7 @@ func (x *PhaseTransition) String() string {
 func (*PhaseTransition) ProtoMessage() {}
 
 func (x *PhaseTransition) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2584,7 @@ func (x *PhaseTransition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseTransition.ProtoReflect.Descriptor instead.
 func (*PhaseTransition) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PhaseTransition) GetCalendar() uint32 {
@@ -2461,7 +2624,7 @@ type CallEnd struct {
 
 func (x *CallEnd) Reset() {
 	*x = CallEnd{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2636,7 @@ func (x *CallEnd) String() string {
 func (*CallEnd) ProtoMessage() {}
 
 func (x *CallEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2649,7 @@ func (x *CallEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallEnd.ProtoReflect.Descriptor instead.
 func (*CallEnd) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CallEnd) GetPrice() int64 {
@@ -2530,7 +2693,7 @@ type Band struct {
 
 func (x *Band) Reset() {
 	*x = Band{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2705,7 @@ func (x *Band) String() string {
 func (*Band) ProtoMessage() {}
 
 func (x *Band) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2718,7 @@ func (x *Band) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Band.ProtoReflect.Descriptor instead.
 func (*Band) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Band) GetReference() int64 {
@@ -2594,7 +2757,7 @@ type MarketUpdate struct {
 
 func (x *MarketUpdate) Reset() {
 	*x = MarketUpdate{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2769,7 @@ func (x *MarketUpdate) String() string {
 func (*MarketUpdate) ProtoMessage() {}
 
 func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2782,7 @@ func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketUpdate.ProtoReflect.Descriptor instead.
 func (*MarketUpdate) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MarketUpdate) GetInstrument() uint32 {
@@ -2699,7 +2862,7 @@ type BookChanges struct {
 
 func (x *BookChanges) Reset() {
 	*x = BookChanges{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2874,7 @@ func (x *BookChanges) String() string {
 func (*BookChanges) ProtoMessage() {}
 
 func (x *BookChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2887,7 @@ func (x *BookChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
 func (*BookChanges) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BookChanges) GetBids() []*LevelChange {
@@ -2759,7 +2922,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2934,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2947,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LevelChange) GetPrice() int64 {
@@ -2821,7 +2984,7 @@ type MarketData struct {
 
 func (x *MarketData) Reset() {
 	*x = MarketData{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2996,7 @@ func (x *MarketData) String() string {
 func (*MarketData) ProtoMessage() {}
 
 func (x *MarketData) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3009,7 @@ func (x *MarketData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketData.ProtoReflect.Descriptor instead.
 func (*MarketData) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarketData) GetPrice() int64 {
@@ -2908,7 +3071,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3083,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3096,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Level) GetPrice() int64 {
@@ -2962,7 +3125,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3137,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3150,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ticker) GetInstrument() uint32 {
@@ -3030,7 +3193,7 @@ type ExcusedMiss struct {
 
 func (x *ExcusedMiss) Reset() {
 	*x = ExcusedMiss{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3205,7 @@ func (x *ExcusedMiss) String() string {
 func (*ExcusedMiss) ProtoMessage() {}
 
 func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3218,7 @@ func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusedMiss.ProtoReflect.Descriptor instead.
 func (*ExcusedMiss) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExcusedMiss) GetNonce() uint64 {
@@ -3084,7 +3247,7 @@ type UsedOrderId struct {
 
 func (x *UsedOrderId) Reset() {
 	*x = UsedOrderId{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[28]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3259,7 @@ func (x *UsedOrderId) String() string {
 func (*UsedOrderId) ProtoMessage() {}
 
 func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[28]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3272,7 @@ func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedOrderId.ProtoReflect.Descriptor instead.
 func (*UsedOrderId) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UsedOrderId) GetClientOrderId() uint64 {
@@ -3139,7 +3302,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[29]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3314,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[29]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3327,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Session) GetId() uint64 {
@@ -3203,7 +3366,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[30]
+	mi := &file_kiwara_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3378,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[30]
+	mi := &file_kiwara_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3391,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SessionRequest) GetSessionId() uint64 {
@@ -3276,7 +3439,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +
 	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\x12'\n" +
-	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xad\b\n" +
+	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xea\b\n" +
 	"\x06Record\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.kiwara.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\forder_opened\x18\x02 \x01(\v2\x10.kiwara.v1.OrderH\x00R\vorderOpened\x12B\n" +
@@ -3297,7 +3460,8 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\rorder_id_used\x18\x18 \x01(\v2\x16.kiwara.v1.UsedOrderIdH\x00R\vorderIdUsed\x12;\n" +
 	"\x0esession_opened\x18\x19 \x01(\v2\x12.kiwara.v1.SessionH\x00R\rsessionOpened\x12D\n" +
 	"\x0fsession_request\x18\x1a \x01(\v2\x19.kiwara.v1.SessionRequestH\x00R\x0esessionRequest\x12E\n" +
-	"\x0fphase_scheduled\x18  \x01(\v2\x1a.kiwara.v1.PhaseTransitionH\x00R\x0ephaseScheduledB\b\n" +
+	"\x0fphase_scheduled\x18  \x01(\v2\x1a.kiwara.v1.PhaseTransitionH\x00R\x0ephaseScheduled\x12;\n" +
+	"\fadmin_action\x18\x1f \x01(\v2\x16.kiwara.v1.AdminActionH\x00R\vadminActionB\b\n" +
 	"\x06record\"\xe3\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12,\n" +
@@ -3369,7 +3533,15 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\fTraderStatus\x12\x1c\n" +
 	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12'\n" +
 	"\x0freplacement_key\x18\x02 \x01(\fR\x0ereplacementKey\x12.\n" +
-	"\x13replacement_time_ms\x18\x03 \x01(\x03R\x11replacementTimeMs\"r\n" +
+	"\x13replacement_time_ms\x18\x03 \x01(\x03R\x11replacementTimeMs\"\xdf\x01\n" +
+	"\vAdminAction\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\rR\x06sender\x12#\n" +
+	"\x04role\x18\x02 \x01(\x0e2\x0f.kiwara.v1.RoleR\x04role\x12-\n" +
+	"\x06result\x18\x03 \x01(\x0e2\x15.kiwara.v1.ResultCodeR\x06result\x12\x1f\n" +
+	"\vproposal_id\x18\x04 \x01(\fR\n" +
+	"proposalId\x12%\n" +
+	"\x0eapproval_count\x18\x05 \x01(\rR\rapprovalCount\x12\x1c\n" +
+	"\toperation\x18\x06 \x01(\fR\toperation\"r\n" +
 	"\x05Asset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +
@@ -3484,7 +3656,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x18OUTCOME_STATUS_MALFORMED\x10\x03\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_KEY_REVOKED\x10\x04\x12\x1d\n" +
 	"\x19OUTCOME_STATUS_OVER_QUOTA\x10\x05\x12\x1f\n" +
-	"\x1bOUTCOME_STATUS_NONCE_REUSED\x10\x06*\xd7\a\n" +
+	"\x1bOUTCOME_STATUS_NONCE_REUSED\x10\x06*\xf9\a\n" +
 	"\n" +
 	"ResultCode\x12\x12\n" +
 	"\x0eRESULT_CODE_OK\x10\x00\x12\x1e\n" +
@@ -3517,7 +3689,8 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x1eRESULT_CODE_PRICE_OUTSIDE_BAND\x10\x1a\x12#\n" +
 	"\x1fRESULT_CODE_INSTRUMENT_DELISTED\x10\x1b\x12 \n" +
 	"\x1cRESULT_CODE_TRADER_SUSPENDED\x10\x1c\x12\x1b\n" +
-	"\x17RESULT_CODE_WOULD_CROSS\x10\x1d*#\n" +
+	"\x17RESULT_CODE_WOULD_CROSS\x10\x1d\x12 \n" +
+	"\x1cRESULT_CODE_APPROVAL_PENDING\x10\x1e*#\n" +
 	"\x04Side\x12\f\n" +
 	"\bSIDE_BUY\x10\x00\x12\r\n" +
 	"\tSIDE_SELL\x10\x01*s\n" +
@@ -3553,7 +3726,13 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x1dLIMIT_KIND_SPONSORED_BALANCES\x10\x05\x12\x1b\n" +
 	"\x17LIMIT_KIND_MOVEMENT_IDS\x10\x06\x12\x1b\n" +
 	"\x17LIMIT_KIND_HISTORY_RATE\x10\a\x12\x1f\n" +
-	"\x1bLIMIT_KIND_UNIQUE_ORDER_IDS\x10\b*?\n" +
+	"\x1bLIMIT_KIND_UNIQUE_ORDER_IDS\x10\b*m\n" +
+	"\x04Role\x12\x14\n" +
+	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fROLE_OPERATIONS\x10\x01\x12\x10\n" +
+	"\fROLE_LISTING\x10\x02\x12\x13\n" +
+	"\x0fROLE_COMPLIANCE\x10\x03\x12\x13\n" +
+	"\x0fROLE_GOVERNANCE\x10\x04*?\n" +
 	"\x05Phase\x12\x14\n" +
 	"\x10PHASE_CONTINUOUS\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3583,8 +3762,8 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 	return file_kiwara_v1_records_proto_rawDescData
 }
 
-var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -3594,93 +3773,98 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(CloseReason)(0),          // 5: kiwara.v1.CloseReason
 	(MovementKind)(0),         // 6: kiwara.v1.MovementKind
 	(LimitKind)(0),            // 7: kiwara.v1.LimitKind
-	(Phase)(0),                // 8: kiwara.v1.Phase
-	(SettingKind)(0),          // 9: kiwara.v1.SettingKind
-	(*SettledBatch)(nil),      // 10: kiwara.v1.SettledBatch
-	(*TraderRecords)(nil),     // 11: kiwara.v1.TraderRecords
-	(*Record)(nil),            // 12: kiwara.v1.Record
-	(*Outcome)(nil),           // 13: kiwara.v1.Outcome
-	(*Creation)(nil),          // 14: kiwara.v1.Creation
-	(*Order)(nil),             // 15: kiwara.v1.Order
-	(*OrderRejection)(nil),    // 16: kiwara.v1.OrderRejection
-	(*OrderClosure)(nil),      // 17: kiwara.v1.OrderClosure
-	(*Fill)(nil),              // 18: kiwara.v1.Fill
-	(*Movement)(nil),          // 19: kiwara.v1.Movement
-	(*Limit)(nil),             // 20: kiwara.v1.Limit
-	(*Posting)(nil),           // 21: kiwara.v1.Posting
-	(*WithholdingCharge)(nil), // 22: kiwara.v1.WithholdingCharge
-	(*TraderKey)(nil),         // 23: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),      // 24: kiwara.v1.TraderStatus
-	(*Asset)(nil),             // 25: kiwara.v1.Asset
-	(*Instrument)(nil),        // 26: kiwara.v1.Instrument
-	(*MarketPhase)(nil),       // 27: kiwara.v1.MarketPhase
-	(*PhaseTransition)(nil),   // 28: kiwara.v1.PhaseTransition
-	(*CallEnd)(nil),           // 29: kiwara.v1.CallEnd
-	(*Band)(nil),              // 30: kiwara.v1.Band
-	(*MarketUpdate)(nil),      // 31: kiwara.v1.MarketUpdate
-	(*BookChanges)(nil),       // 32: kiwara.v1.BookChanges
-	(*LevelChange)(nil),       // 33: kiwara.v1.LevelChange
-	(*MarketData)(nil),        // 34: kiwara.v1.MarketData
-	(*Level)(nil),             // 35: kiwara.v1.Level
-	(*Ticker)(nil),            // 36: kiwara.v1.Ticker
-	(*ExcusedMiss)(nil),       // 37: kiwara.v1.ExcusedMiss
-	(*UsedOrderId)(nil),       // 38: kiwara.v1.UsedOrderId
-	(*Session)(nil),           // 39: kiwara.v1.Session
-	(*SessionRequest)(nil),    // 40: kiwara.v1.SessionRequest
+	(Role)(0),                 // 8: kiwara.v1.Role
+	(Phase)(0),                // 9: kiwara.v1.Phase
+	(SettingKind)(0),          // 10: kiwara.v1.SettingKind
+	(*SettledBatch)(nil),      // 11: kiwara.v1.SettledBatch
+	(*TraderRecords)(nil),     // 12: kiwara.v1.TraderRecords
+	(*Record)(nil),            // 13: kiwara.v1.Record
+	(*Outcome)(nil),           // 14: kiwara.v1.Outcome
+	(*Creation)(nil),          // 15: kiwara.v1.Creation
+	(*Order)(nil),             // 16: kiwara.v1.Order
+	(*OrderRejection)(nil),    // 17: kiwara.v1.OrderRejection
+	(*OrderClosure)(nil),      // 18: kiwara.v1.OrderClosure
+	(*Fill)(nil),              // 19: kiwara.v1.Fill
+	(*Movement)(nil),          // 20: kiwara.v1.Movement
+	(*Limit)(nil),             // 21: kiwara.v1.Limit
+	(*Posting)(nil),           // 22: kiwara.v1.Posting
+	(*WithholdingCharge)(nil), // 23: kiwara.v1.WithholdingCharge
+	(*TraderKey)(nil),         // 24: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),      // 25: kiwara.v1.TraderStatus
+	(*AdminAction)(nil),       // 26: kiwara.v1.AdminAction
+	(*Asset)(nil),             // 27: kiwara.v1.Asset
+	(*Instrument)(nil),        // 28: kiwara.v1.Instrument
+	(*MarketPhase)(nil),       // 29: kiwara.v1.MarketPhase
+	(*PhaseTransition)(nil),   // 30: kiwara.v1.PhaseTransition
+	(*CallEnd)(nil),           // 31: kiwara.v1.CallEnd
+	(*Band)(nil),              // 32: kiwara.v1.Band
+	(*MarketUpdate)(nil),      // 33: kiwara.v1.MarketUpdate
+	(*BookChanges)(nil),       // 34: kiwara.v1.BookChanges
+	(*LevelChange)(nil),       // 35: kiwara.v1.LevelChange
+	(*MarketData)(nil),        // 36: kiwara.v1.MarketData
+	(*Level)(nil),             // 37: kiwara.v1.Level
+	(*Ticker)(nil),            // 38: kiwara.v1.Ticker
+	(*ExcusedMiss)(nil),       // 39: kiwara.v1.ExcusedMiss
+	(*UsedOrderId)(nil),       // 40: kiwara.v1.UsedOrderId
+	(*Session)(nil),           // 41: kiwara.v1.Session
+	(*SessionRequest)(nil),    // 42: kiwara.v1.SessionRequest
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
-	11, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
-	31, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
-	36, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
-	12, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
-	13, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
-	15, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
-	16, // 6: kiwara.v1.Record.order_rejected:type_name -> kiwara.v1.OrderRejection
-	17, // 7: kiwara.v1.Record.order_closed:type_name -> kiwara.v1.OrderClosure
-	18, // 8: kiwara.v1.Record.fill:type_name -> kiwara.v1.Fill
-	22, // 9: kiwara.v1.Record.withholding_charge:type_name -> kiwara.v1.WithholdingCharge
-	23, // 10: kiwara.v1.Record.key_added:type_name -> kiwara.v1.TraderKey
-	23, // 11: kiwara.v1.Record.key_revoked:type_name -> kiwara.v1.TraderKey
-	21, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
-	19, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
-	20, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
-	37, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
-	24, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
-	38, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
-	39, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
-	40, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
-	28, // 20: kiwara.v1.Record.phase_scheduled:type_name -> kiwara.v1.PhaseTransition
-	0,  // 21: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
-	1,  // 22: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
-	14, // 23: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
-	2,  // 24: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
-	3,  // 25: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
-	4,  // 26: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
-	1,  // 27: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
-	5,  // 28: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
-	2,  // 29: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
-	6,  // 30: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
-	7,  // 31: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
-	27, // 32: kiwara.v1.Instrument.phase:type_name -> kiwara.v1.MarketPhase
-	8,  // 33: kiwara.v1.MarketPhase.phase:type_name -> kiwara.v1.Phase
-	8,  // 34: kiwara.v1.MarketPhase.next:type_name -> kiwara.v1.Phase
-	8,  // 35: kiwara.v1.PhaseTransition.phase:type_name -> kiwara.v1.Phase
-	34, // 36: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
-	30, // 37: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
-	27, // 38: kiwara.v1.MarketUpdate.phase:type_name -> kiwara.v1.MarketPhase
-	29, // 39: kiwara.v1.MarketUpdate.call_ended:type_name -> kiwara.v1.CallEnd
-	32, // 40: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
-	33, // 41: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
-	33, // 42: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
-	35, // 43: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	35, // 44: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	35, // 45: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	35, // 46: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
+	33, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
+	38, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
+	13, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
+	14, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
+	16, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
+	17, // 6: kiwara.v1.Record.order_rejected:type_name -> kiwara.v1.OrderRejection
+	18, // 7: kiwara.v1.Record.order_closed:type_name -> kiwara.v1.OrderClosure
+	19, // 8: kiwara.v1.Record.fill:type_name -> kiwara.v1.Fill
+	23, // 9: kiwara.v1.Record.withholding_charge:type_name -> kiwara.v1.WithholdingCharge
+	24, // 10: kiwara.v1.Record.key_added:type_name -> kiwara.v1.TraderKey
+	24, // 11: kiwara.v1.Record.key_revoked:type_name -> kiwara.v1.TraderKey
+	22, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
+	20, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
+	21, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
+	39, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
+	25, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
+	40, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
+	41, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
+	42, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
+	30, // 20: kiwara.v1.Record.phase_scheduled:type_name -> kiwara.v1.PhaseTransition
+	26, // 21: kiwara.v1.Record.admin_action:type_name -> kiwara.v1.AdminAction
+	0,  // 22: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
+	1,  // 23: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
+	15, // 24: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
+	2,  // 25: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
+	3,  // 26: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
+	4,  // 27: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
+	1,  // 28: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
+	5,  // 29: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
+	2,  // 30: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
+	6,  // 31: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
+	7,  // 32: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
+	8,  // 33: kiwara.v1.AdminAction.role:type_name -> kiwara.v1.Role
+	1,  // 34: kiwara.v1.AdminAction.result:type_name -> kiwara.v1.ResultCode
+	29, // 35: kiwara.v1.Instrument.phase:type_name -> kiwara.v1.MarketPhase
+	9,  // 36: kiwara.v1.MarketPhase.phase:type_name -> kiwara.v1.Phase
+	9,  // 37: kiwara.v1.MarketPhase.next:type_name -> kiwara.v1.Phase
+	9,  // 38: kiwara.v1.PhaseTransition.phase:type_name -> kiwara.v1.Phase
+	36, // 39: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	32, // 40: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
+	29, // 41: kiwara.v1.MarketUpdate.phase:type_name -> kiwara.v1.MarketPhase
+	31, // 42: kiwara.v1.MarketUpdate.call_ended:type_name -> kiwara.v1.CallEnd
+	34, // 43: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
+	35, // 44: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
+	35, // 45: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
+	37, // 46: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	37, // 47: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	37, // 48: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	37, // 49: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -3707,15 +3891,16 @@ func file_kiwara_v1_records_proto_init() {
 		(*Record_SessionOpened)(nil),
 		(*Record_SessionRequest)(nil),
 		(*Record_PhaseScheduled)(nil),
+		(*Record_AdminAction)(nil),
 	}
-	file_kiwara_v1_records_proto_msgTypes[21].OneofWrappers = []any{}
+	file_kiwara_v1_records_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
-			NumEnums:      10,
-			NumMessages:   31,
+			NumEnums:      11,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,7 @@ import {
   RecordKind,
   type Trader,
   type Trades,
+  type Roles,
   type TraderList,
 } from "./generated/kiwara/v1/queries_pb.js";
 import { type SettledBatch, TimeInForce, type Record as TraderRecord } from "./generated/kiwara/v1/records_pb.js";
@@ -315,7 +316,13 @@ export class Client {
     return { ...lastPage, accounts: pages.flatMap((page) => page.accounts) };
   }
 
-  /** Returns every trader at one batch. Only the administrator may call it. */
+  /** Returns the holders and the threshold of each role. Only a holder or the administrator may call it. */
+  async getRoles(...extraArguments: never[]): Promise<Roles> {
+    checkNoExtraArguments("getRoles", extraArguments);
+    return await runQuery(this.#session, { case: "getRoles", value: {} }, "roles");
+  }
+
+  /** Returns every trader at one batch. Only the administrator or a holder of a role may call it. */
   async listTraders(...extraArguments: never[]): Promise<TraderList> {
     checkNoExtraArguments("listTraders", extraArguments);
     const { pages, lastPage } = await readPages<TraderList>(

@@ -19,6 +19,7 @@ export type {
   OpenOrder,
   OpenOrders,
   OrderStatus,
+  Roles,
   Trader,
   Trades,
   TraderList,
@@ -26,6 +27,7 @@ export type {
 export { OrderState, RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 export type {
   CallEnd,
+  AdminAction,
   Fill,
   Level,
   Limit,
@@ -47,6 +49,7 @@ export {
   MovementKind,
   Phase,
   ResultCode,
+  Role,
   SettingKind,
   Side,
   TimeInForce,
@@ -59,5 +62,6 @@ export { type LimitOrder, NEWEST_INSTRUMENT, type Operation } from "./operations
 export type { ClientOptions, HistoryQuery, MarketQuery, OrderRequest } from "./options.js";
 export type { SeenCut } from "./seen-cut.js";
 export { type Proof, verifyProof } from "./proof.js";
+export { buildProposal, computeProposalId, decodeAdminOperation } from "./proposal.js";
 export type { Stream } from "./stream.js";
 export type { OrderResult, Result, Submission } from "./submission.js";

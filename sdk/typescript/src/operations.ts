@@ -1,7 +1,7 @@
 import { checkBoolean, checkProperties, type PropertySet } from "./arguments.js";
 import { checkRange, checkUint, type Integer, KEY_BYTES, Writer } from "./bytes.js";
 import { splitDecimal } from "./decimal.js";
-import { LimitKind, Phase, SettingKind, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import { LimitKind, Phase, Role, SettingKind, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 
 export const MAX_BODY_OPERATIONS = 1024;
 const MAX_SYMBOL_BYTES = 24;
@@ -75,6 +75,11 @@ export type Operation =
   /** `halted: false` resumes only the instruments that this operation halted. */
   | { kind: "setHaltAll"; halted: boolean }
   | { kind: "setSuspension"; trader: number; suspended: boolean }
+  /** Losing a role also withdraws the trader's pending approvals. */
+  | { kind: "setRole"; trader: number; role: Role; held: boolean }
+  | { kind: "setThreshold"; role: Role; threshold: Integer }
+  /** Approves the next `operationCount` operations of its submission. See `buildProposal`. */
+  | { kind: "approve"; deadlineMs: Integer; operationCount: number }
   /** Objects to the operators' pending replacement of the trader's keys. */
   | { kind: "cancelKeyReplacement" }
   /**
@@ -104,7 +109,7 @@ export type Operation =
 /** In `setMarket`, names the market that a preceding `listInstrument` of the same submission created. It needs rules 5. */
 export const NEWEST_INSTRUMENT = 2 ** 32 - 1;
 
-const KIND_CODES: Record<Operation["kind"], number> = {
+export const KIND_CODES: Record<Operation["kind"], number> = {
   placeOrder: 1,
   cancelOrder: 2,
   replaceOrder: 3,
@@ -130,7 +135,24 @@ const KIND_CODES: Record<Operation["kind"], number> = {
   openSession: 22,
   sessionRequest: 23,
   schedulePhase: 24,
+  setRole: 28,
+  setThreshold: 29,
+  approve: 30,
   placeUniqueOrder: 129,
+};
+
+const KIND_ROLES: Partial<Record<Operation["kind"], Role>> = {
+  setHalt: Role.OPERATIONS,
+  setHaltAll: Role.OPERATIONS,
+  schedulePhase: Role.OPERATIONS,
+  registerTrader: Role.LISTING,
+  registerAsset: Role.LISTING,
+  listInstrument: Role.LISTING,
+  setLimit: Role.LISTING,
+  setMarket: Role.LISTING,
+  setSuspension: Role.COMPLIANCE,
+  setRole: Role.GOVERNANCE,
+  setThreshold: Role.GOVERNANCE,
 };
 
 export const ORDER_PROPERTIES: PropertySet<LimitOrder> = {
@@ -174,6 +196,9 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   setMarket: { kind: true, instrument: true, setting: true, value: true },
   setHaltAll: { kind: true, halted: true },
   setSuspension: { kind: true, trader: true, suspended: true },
+  setRole: { kind: true, trader: true, role: true, held: true },
+  setThreshold: { kind: true, role: true, threshold: true },
+  approve: { kind: true, deadlineMs: true, operationCount: true },
   cancelKeyReplacement: { kind: true },
   placeUniqueOrder: { kind: true, order: true },
   amendOrder: { kind: true, clientOrderId: true, quantity: true, price: true, openQuantity: true, postOnly: true },
@@ -260,6 +285,23 @@ function checkGuard(operations: Operation[], index: number, operationCount: numb
   }
 }
 
+/** Throws a RangeError unless the approval at `index` guards only operations of one role among `operations`. */
+function checkProposal(operations: Operation[], index: number, operationCount: number): void {
+  checkRange("operationCount", operationCount, 1, operations.length - 1 - index);
+  let firstRole: Role | undefined;
+  for (const { kind } of operations.slice(index + 1, index + 1 + Number(operationCount))) {
+    firstRole ??= KIND_ROLES[kind];
+    if (firstRole === undefined || KIND_ROLES[kind] !== firstRole) {
+      throw new RangeError(`an approve guards ${kind}, expected only the operations of one role`);
+    }
+  }
+}
+
+function writeRole(writer: Writer, role: Role): Writer {
+  checkRange("role", role, Role.OPERATIONS, Role.GOVERNANCE);
+  return writer.writeRaw([Number(role)]);
+}
+
 function writeAnnotations(writer: Writer, { id, reference = "" }: MovementAnnotations): void {
   if (id !== undefined && !checkUint("id", id, 64)) {
     throw new RangeError("id is 0, expected a positive integer");
@@ -278,6 +320,8 @@ export function encodeBody(operations: Operation[]): Uint8Array {
     writeOperation(writer, operation);
     if (operation.kind === "sessionRequest") {
       checkGuard(operations, index, operation.operationCount);
+    } else if (operation.kind === "approve") {
+      checkProposal(operations, index, operation.operationCount);
     }
   }
   return writer.toBytes();
@@ -393,6 +437,13 @@ function writeFields(writer: Writer, operation: Operation): Writer {
       return writer
         .writeRaw([Number(operation.calendar)])
         .writeUvarints({ timeMs: operation.timeMs, phase: operation.phase });
+    case "setRole":
+      writeRole(writer.writeUvarints({ trader: operation.trader }, 32), operation.role);
+      return writer.writeBool(checkBoolean("held", operation.held));
+    case "setThreshold":
+      return writeRole(writer, operation.role).writeUvarints({ threshold: operation.threshold });
+    case "approve":
+      return writer.writeUvarints({ deadlineMs: operation.deadlineMs, operationCount: operation.operationCount });
     case "setHaltAll":
       return writer.writeBool(checkBoolean("halted", operation.halted));
     case "setSuspension":

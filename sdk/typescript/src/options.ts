@@ -60,6 +60,8 @@ export interface HistoryQuery {
   kinds?: RecordKind[];
   /** Selects only the openings, fills, movements and postings of this account. */
   account?: bigint;
+  /** For a holder of a role or the administrator: selects the log of administrative actions instead. */
+  adminActions?: boolean;
 }
 
 export interface MarketQuery {
@@ -104,7 +106,15 @@ export function checkClientOptions(options: ClientOptions): void {
 }
 
 export function checkHistoryQuery(query: HistoryQuery): void {
-  checkProperties("query", query, { firstBatch: true, lastBatch: true, newestFirst: true, kinds: true, account: true });
+  checkProperties("query", query, {
+    firstBatch: true,
+    lastBatch: true,
+    newestFirst: true,
+    kinds: true,
+    account: true,
+    adminActions: true,
+  });
+  checkBoolean("adminActions", query.adminActions ?? false);
   checkUint("account", query.account ?? 0, 64);
   checkUint("firstBatch", query.firstBatch ?? 0, 64);
   checkUint("lastBatch", query.lastBatch ?? 0, 64);

@@ -6,6 +6,7 @@ import { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 import { RecordSchema, TimeInForce, type Record as TraderRecord } from "./generated/kiwara/v1/records_pb.js";
 
 const ID_PREFIX_BYTES = 16;
+const PROPOSAL_ID_BYTES = 32;
 const SESSION_ID_BYTES = 8;
 
 export function decodeRecords(batch: bigint, trader: number, encoded: Uint8Array): TraderRecord[] {
@@ -84,6 +85,12 @@ function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<type
         case: "statusChanged",
         value: { ...status, replacementKey: reader.readRaw(status.replacementTimeMs ? KEY_BYTES : 0) },
       };
+    }
+    case RecordKind.ADMIN_ACTION: {
+      const head = { sender: readNumber(), role: readNumber(), result: readNumber() };
+      const isProposed = readNumber() === 1;
+      const proposal = isProposed ? { proposalId: reader.readRaw(PROPOSAL_ID_BYTES), approvalCount: readNumber() } : {};
+      return { case: "adminAction", value: { ...head, ...proposal, operation: reader.readBytes() } };
     }
     case RecordKind.ORDER_ID_USED:
       return { case: "orderIdUsed", value: { clientOrderId: readBig(), firstBatch: readBig() } };

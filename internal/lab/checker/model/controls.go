@@ -73,8 +73,8 @@ func (m *Model) setFeeRate(b *book, rate int64) protocol.ResultCode {
 	return protocol.ResultOK
 }
 
-func (m *Model) setHaltAll(administrator *trader, halted bool) protocol.ResultCode {
-	if administrator.haltAllCount++; administrator.haltAllCount > 4 {
+func (m *Model) setHaltAll(halted bool) protocol.ResultCode {
+	if m.haltAllCount++; m.haltAllCount > 4 {
 		return protocol.ResultLimitExceeded
 	}
 	for _, b := range m.books {
@@ -123,6 +123,7 @@ func (m *Model) applyKeyReplacements() {
 	case started.Batch != m.batch || int(started.Trader) >= len(m.traders):
 	case started.Trader == m.genesis.Administrator:
 		m.traders[started.Trader].replaceKeys(started.Key)
+		m.restoreRoles()
 	default:
 		t := m.traders[started.Trader]
 		t.status.ReplacementKey, t.status.ReplacementTimeMS = started.Key, m.timeMS+cmp.Or(m.network.Parameters.KeyReplacementDelayMS, 604_800_000)

@@ -37,6 +37,11 @@ type Model struct {
 	balanceCount int
 	// freeStateSteps is the number of whole 24ths of the state limit that are free at the start of the batch.
 	freeStateSteps int64
+	// roles is indexed by protocol.Role.
+	roles     [protocol.LastRole + 1]role
+	proposals map[protocol.Hash]*proposal
+	// haltAllCount is for the latest batch.
+	haltAllCount int
 }
 
 // trader is accessed by one goroutine at a time, together with its orders and balances.
@@ -88,7 +93,7 @@ type traderBatch struct {
 	// keyChangeSigners has the index of the key that signed each key change.
 	keyChangeSigners []int
 
-	massCloseCount, nonOrderCount, restingAllowance, sponsoringCreditCount, haltAllCount int
+	massCloseCount, nonOrderCount, restingAllowance, sponsoringCreditCount int
 }
 
 // orderChange repeats the order's instrument, so that passing it to its book does not read the order.
@@ -120,6 +125,7 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
 		}
 	}
 	m.countGenesisBalances()
+	m.initializeRoles()
 	return m
 }
 
@@ -220,6 +226,7 @@ func (m *Model) runAuctions() {
 
 func (m *Model) beginBatch(input *protocol.BatchInput) {
 	previousRules := m.rules
+	m.haltAllCount = 0
 	m.batch, m.timeMS, m.rules = input.Batch, input.TimeMS, m.network.RulesAt(input.Batch)
 	if m.hasRules3() {
 		limitBytes := m.getStateLimitBytes()

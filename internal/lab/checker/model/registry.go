@@ -20,9 +20,12 @@ func (r *registration) addCreation(id int, account protocol.AccountID) {
 }
 
 func (m *Model) applyRegistrations(t *trader) {
-	for index := range t.registrations {
-		r := &t.registrations[index]
-		r.outcome.Results[r.index] = m.applyRegistration(t, r)
+	for index := 0; index < len(t.registrations); index++ {
+		if r := &t.registrations[index]; r.Kind == protocol.OperationApprove {
+			index += m.applyProposal(t, t.registrations[index:]) - 1
+		} else {
+			r.outcome.Results[r.index] = m.applyAlone(t, r)
+		}
 	}
 }
 
@@ -36,8 +39,10 @@ func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCod
 		return t.revokeKey(r.Key)
 	case r.Kind == protocol.OperationCancelKeyReplacement:
 		return t.cancelKeyReplacement()
-	case t.id != m.genesis.Administrator:
-		return protocol.ResultNotAuthorized
+	case r.Kind == protocol.OperationSetRole:
+		return m.setRole(r)
+	case r.Kind == protocol.OperationSetThreshold:
+		return m.setThreshold(r)
 	case r.Kind == protocol.OperationRegisterTrader:
 		return m.registerTrader(r)
 	case r.Kind == protocol.OperationRegisterAsset:
@@ -47,7 +52,7 @@ func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCod
 	case r.Kind == protocol.OperationSetLimit:
 		return m.setLimit(r)
 	case r.Kind == protocol.OperationSetHaltAll:
-		return m.setHaltAll(t, r.Halted)
+		return m.setHaltAll(r.Halted)
 	case r.Kind == protocol.OperationSetSuspension:
 		return m.setSuspension(r)
 	case r.Kind == protocol.OperationSchedulePhase:

@@ -11,7 +11,7 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Asset, Band, CloseReason, Instrument, Level, Limit, MarketData, MarketUpdate, Order, ResultCode, SettledBatch, TraderKey, TraderStatus } from "./records_pb.js";
+import type { Asset, Band, CloseReason, Instrument, Level, Limit, MarketData, MarketUpdate, Order, ResultCode, Role, SettledBatch, TraderKey, TraderStatus } from "./records_pb.js";
 import { file_kiwara_v1_records } from "./records_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/queries.proto.
  */
 export const file_kiwara_v1_queries: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIlkKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgSJAoIc2Vlbl9jdXQYAyABKAsyEi5raXdhcmEudjEuU2VlbkN1dCIpCgdTZWVuQ3V0Eg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCLIAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEhgKEHVuaXRzX3Blcl9zZWNvbmQYByABKA0SEQoJYnVuZGxlX21zGAggASgNEhEKCXdpbmRvd19tcxgJIAEoDRIPCgdsaW1pdGVkGAogASgISgQIBhAHIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0ikAIKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kEiYKB2xpc3RpbmcYCyABKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIuCgppbmRpY2F0aXZlGAwgASgLMhoua2l3YXJhLnYxLkluZGljYXRpdmVQcmljZSJDCg9JbmRpY2F0aXZlUHJpY2USDQoFcHJpY2UYASABKAMSDgoGdm9sdW1lGAIgASgDEhEKCWltYmFsYW5jZRgDIAEoEiJfCglHZXRUcmFkZXISDgoGdHJhZGVyGAEgASgNEg0KBWxpbWl0GAIgASgNEhUKDWZpcnN0X2FjY291bnQYAyABKAQSEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gi3QEKBlRyYWRlchINCgViYXRjaBgBIAEoBBIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIpCghhY2NvdW50cxgDIAMoCzIXLmtpd2FyYS52MS5BY2NvdW50UmFuZ2USGQoMbmV4dF9hY2NvdW50GAQgASgESACIAQESJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cxIgCgZsaW1pdHMYBiADKAsyEC5raXdhcmEudjEuTGltaXRCDwoNX25leHRfYWNjb3VudCI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiXgoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEhIQCghyZXNlcnZlZBgEIAEoEhIRCglhdmFpbGFibGUYBSABKBIiZAoNR2V0T3Blbk9yZGVycxIOCgZ0cmFkZXIYASABKA0SFgoOZmlyc3Rfb3JkZXJfaWQYAiABKAQSDQoFbGltaXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gibwoKT3Blbk9yZGVycxINCgViYXRjaBgBIAEoBBIkCgZvcmRlcnMYAiADKAsyFC5raXdhcmEudjEuT3Blbk9yZGVyEhoKDW5leHRfb3JkZXJfaWQYAyABKARIAIgBAUIQCg5fbmV4dF9vcmRlcl9pZCJVCglPcGVuT3JkZXISHwoFb3JkZXIYASABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAIgASgDEhQKDG9wZW5lZF9iYXRjaBgDIAEoBCJNCg5HZXRPcmRlclN0YXR1cxIOCgZ0cmFkZXIYASABKA0SFwoPY2xpZW50X29yZGVyX2lkGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQi+QEKC09yZGVyU3RhdHVzEg0KBWJhdGNoGAEgASgEEiQKBXN0YXRlGAIgASgOMhUua2l3YXJhLnYxLk9yZGVyU3RhdGUSEwoLc3RhdGVfYmF0Y2gYAyABKAQSHwoFb3JkZXIYBCABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAUgASgDEiwKDGNsb3NlX3JlYXNvbhgGIAEoDjIWLmtpd2FyYS52MS5DbG9zZVJlYXNvbhIqCgtyZWplY3RfY29kZRgHIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlEhIKCm5leHRfYmF0Y2gYCCABKAQizgIKCkdldEhpc3RvcnkSDgoGdHJhZGVyGAEgASgNEhMKC2ZpcnN0X2JhdGNoGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIEiQKBWtpbmRzGAUgAygOMhUua2l3YXJhLnYxLlJlY29yZEtpbmQSEQoJY2Fub25pY2FsGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCBIOCgZvZmZzZXQYCCABKAQSHAoPY2xpZW50X29yZGVyX2lkGAkgASgESACIAQESGAoQbGFzdF9yZWNvcmRfa2luZBgKIAEoDRIUCgdhY2NvdW50GAwgASgESAGIAQESDgoGcHJvb2ZzGA0gASgIEhcKD3NpZ25lZF9vdXRjb21lcxgOIAEoCEISChBfY2xpZW50X29yZGVyX2lkQgoKCF9hY2NvdW50IoIBCgdIaXN0b3J5Eg0KBWJhdGNoGAEgASgEEigKB2JhdGNoZXMYAiADKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoEhIKCm5leHRfYmF0Y2gYAyABKAQSEwoLbmV4dF9vZmZzZXQYBCABKAQSFQoNb3V0Y29tZV9saXN0cxgFIAMoDCISChBHZXROZXR3b3JrU3RhdHVzIrcCCg1OZXR3b3JrU3RhdHVzEiUKCHByb2dyZXNzGAEgASgLMhMua2l3YXJhLnYxLlByb2dyZXNzEicKB2JhdGNoZXMYAiADKAsyFi5raXdhcmEudjEuQmF0Y2hTdGF0dXMSFQoNc2hhcmRfYmF0Y2hlcxgDIAMoBBIaChJtYXRjaGVyc19jb25uZWN0ZWQYBCADKAgSGQoRcGVuZGluZ19lbnZlbG9wZXMYBSABKA0SGAoQY29ubmVjdGlvbl9jb3VudBgGIAEoDRIeChF1bnJlYWNoYWJsZV9zaGFyZBgHIAEoDUgAiAEBEhwKFGRpc2FncmVlaW5nX21hdGNoZXJzGAggAygNEhoKEnN1c3BlbmRlZF9tYXRjaGVycxgJIAMoDUIUChJfdW5yZWFjaGFibGVfc2hhcmQixwEKC0JhdGNoU3RhdHVzEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSEwoLY3V0X3NpZ25lcnMYAyADKA0SFgoOcmVzdWx0X3NpZ25lcnMYBCADKA0SEQoJc2V0dGxlX21zGAUgASgNEhwKD29wZXJhdGlvbl9jb3VudBgGIAEoDUgAiAEBEhcKCmZpbGxfY291bnQYByABKA1IAYgBAUISChBfb3BlcmF0aW9uX2NvdW50Qg0KC19maWxsX2NvdW50InEKCEdldERlcHRoEhIKCmluc3RydW1lbnQYASABKA0SDQoFbGltaXQYAiABKA0SDgoGb2Zmc2V0GAMgASgNEhIKBWJhdGNoGAQgASgESACIAQESFAoMbWFya2V0X3N0YXRlGAUgASgIQggKBl9iYXRjaCKpAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQESJwoGbWFya2V0GAUgASgLMhcua2l3YXJhLnYxLk1hcmtldFVwZGF0ZUIOCgxfbmV4dF9vZmZzZXQiQgoJR2V0VHJhZGVzEhIKCmluc3RydW1lbnQYASABKA0SDQoFbGltaXQYAiABKA0SEgoKbGFzdF9iYXRjaBgDIAEoBCJNCgZUcmFkZXMSDQoFYmF0Y2gYASABKAQSIAoGdHJhZGVzGAIgAygLMhAua2l3YXJhLnYxLlRyYWRlEhIKCm5leHRfYmF0Y2gYAyABKAQiRgoFVHJhZGUSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxINCgVwcmljZRgDIAEoAxIOCgZ2b2x1bWUYBCABKAMiHAoJRmluZEJhdGNoEg8KB3RpbWVfbXMYASABKAQiMAoKRm91bmRCYXRjaBINCgViYXRjaBgBIAEoBBITCgtmaXJzdF9iYXRjaBgCIAEoBCJHCg9HZXRCYWxhbmNlUHJvb2YSDgoGdHJhZGVyGAEgASgNEg8KB2FjY291bnQYAiABKAQSEwoLZmlyc3RfYmF0Y2gYAyABKAQiHQoMQmFsYW5jZVByb29mEg0KBXByb29mGAEgASgMKoUBCgpPcmRlclN0YXRlEhcKE09SREVSX1NUQVRFX1VOS05PV04QABIUChBPUkRFUl9TVEFURV9PUEVOEAESFgoST1JERVJfU1RBVEVfRklMTEVEEAISFgoST1JERVJfU1RBVEVfQ0xPU0VEEAMSGAoUT1JERVJfU1RBVEVfUkVKRUNURUQQBCrCBAoKUmVjb3JkS2luZBIbChdSRUNPUkRfS0lORF9VTlNQRUNJRklFRBAAEhcKE1JFQ09SRF9LSU5EX09VVENPTUUQARIcChhSRUNPUkRfS0lORF9PUkRFUl9PUEVORUQQAhIeChpSRUNPUkRfS0lORF9PUkRFUl9SRUpFQ1RFRBADEhwKGFJFQ09SRF9LSU5EX09SREVSX0NMT1NFRBAEEhQKEFJFQ09SRF9LSU5EX0ZJTEwQBRIiCh5SRUNPUkRfS0lORF9XSVRISE9MRElOR19DSEFSR0UQBhIZChVSRUNPUkRfS0lORF9LRVlfQURERUQQBxIbChdSRUNPUkRfS0lORF9LRVlfUkVWT0tFRBAIEh8KG1JFQ09SRF9LSU5EX0FDQ09VTlRfQ1JFQVRFRBAJEhcKE1JFQ09SRF9LSU5EX1BPU1RJTkcQChIYChRSRUNPUkRfS0lORF9NT1ZFTUVOVBAPEh0KGVJFQ09SRF9LSU5EX0xJTUlUX0NIQU5HRUQQEBIcChhSRUNPUkRfS0lORF9FWENVU0VEX01JU1MQERIeChpSRUNPUkRfS0lORF9TVEFUVVNfQ0hBTkdFRBAUEh0KGVJFQ09SRF9LSU5EX09SREVSX0lEX1VTRUQQGBIeChpSRUNPUkRfS0lORF9TRVNTSU9OX09QRU5FRBAZEh8KG1JFQ09SRF9LSU5EX1NFU1NJT05fUkVRVUVTVBAaEh8KG1JFQ09SRF9LSU5EX1BIQVNFX1NDSEVEVUxFRBAgQjBaLmtpd2FyYS5leGFtcGxlL2tpd2FyYS9wcm90by9raXdhcmEvdjE7a2l3YXJhdjFiBnByb3RvMw", [file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIlkKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgSJAoIc2Vlbl9jdXQYAyABKAsyEi5raXdhcmEudjEuU2VlbkN1dCIpCgdTZWVuQ3V0Eg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCLIAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEhgKEHVuaXRzX3Blcl9zZWNvbmQYByABKA0SEQoJYnVuZGxlX21zGAggASgNEhEKCXdpbmRvd19tcxgJIAEoDRIPCgdsaW1pdGVkGAogASgISgQIBhAHIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0ikAIKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kEiYKB2xpc3RpbmcYCyABKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIuCgppbmRpY2F0aXZlGAwgASgLMhoua2l3YXJhLnYxLkluZGljYXRpdmVQcmljZSJDCg9JbmRpY2F0aXZlUHJpY2USDQoFcHJpY2UYASABKAMSDgoGdm9sdW1lGAIgASgDEhEKCWltYmFsYW5jZRgDIAEoEiJfCglHZXRUcmFkZXISDgoGdHJhZGVyGAEgASgNEg0KBWxpbWl0GAIgASgNEhUKDWZpcnN0X2FjY291bnQYAyABKAQSEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gi3QEKBlRyYWRlchINCgViYXRjaBgBIAEoBBIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIpCghhY2NvdW50cxgDIAMoCzIXLmtpd2FyYS52MS5BY2NvdW50UmFuZ2USGQoMbmV4dF9hY2NvdW50GAQgASgESACIAQESJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cxIgCgZsaW1pdHMYBiADKAsyEC5raXdhcmEudjEuTGltaXRCDwoNX25leHRfYWNjb3VudCIKCghHZXRSb2xlcyJUCgVSb2xlcxINCgViYXRjaBgBIAEoBBIVCg1hZG1pbmlzdHJhdG9yGAIgASgNEiUKBXJvbGVzGAMgAygLMhYua2l3YXJhLnYxLlJvbGVIb2xkZXJzIlAKC1JvbGVIb2xkZXJzEh0KBHJvbGUYASABKA4yDy5raXdhcmEudjEuUm9sZRIRCgl0aHJlc2hvbGQYAiABKA0SDwoHdHJhZGVycxgDIAMoDSI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiXgoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEhIQCghyZXNlcnZlZBgEIAEoEhIRCglhdmFpbGFibGUYBSABKBIiZAoNR2V0T3Blbk9yZGVycxIOCgZ0cmFkZXIYASABKA0SFgoOZmlyc3Rfb3JkZXJfaWQYAiABKAQSDQoFbGltaXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gibwoKT3Blbk9yZGVycxINCgViYXRjaBgBIAEoBBIkCgZvcmRlcnMYAiADKAsyFC5raXdhcmEudjEuT3Blbk9yZGVyEhoKDW5leHRfb3JkZXJfaWQYAyABKARIAIgBAUIQCg5fbmV4dF9vcmRlcl9pZCJVCglPcGVuT3JkZXISHwoFb3JkZXIYASABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAIgASgDEhQKDG9wZW5lZF9iYXRjaBgDIAEoBCJNCg5HZXRPcmRlclN0YXR1cxIOCgZ0cmFkZXIYASABKA0SFwoPY2xpZW50X29yZGVyX2lkGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQi+QEKC09yZGVyU3RhdHVzEg0KBWJhdGNoGAEgASgEEiQKBXN0YXRlGAIgASgOMhUua2l3YXJhLnYxLk9yZGVyU3RhdGUSEwoLc3RhdGVfYmF0Y2gYAyABKAQSHwoFb3JkZXIYBCABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAUgASgDEiwKDGNsb3NlX3JlYXNvbhgGIAEoDjIWLmtpd2FyYS52MS5DbG9zZVJlYXNvbhIqCgtyZWplY3RfY29kZRgHIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlEhIKCm5leHRfYmF0Y2gYCCABKAQi5QIKCkdldEhpc3RvcnkSDgoGdHJhZGVyGAEgASgNEhMKC2ZpcnN0X2JhdGNoGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIEiQKBWtpbmRzGAUgAygOMhUua2l3YXJhLnYxLlJlY29yZEtpbmQSEQoJY2Fub25pY2FsGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCBIOCgZvZmZzZXQYCCABKAQSHAoPY2xpZW50X29yZGVyX2lkGAkgASgESACIAQESGAoQbGFzdF9yZWNvcmRfa2luZBgKIAEoDRIUCgdhY2NvdW50GAwgASgESAGIAQESDgoGcHJvb2ZzGA0gASgIEhcKD3NpZ25lZF9vdXRjb21lcxgOIAEoCBIVCg1hZG1pbl9hY3Rpb25zGBQgASgIQhIKEF9jbGllbnRfb3JkZXJfaWRCCgoIX2FjY291bnQiggEKB0hpc3RvcnkSDQoFYmF0Y2gYASABKAQSKAoHYmF0Y2hlcxgCIAMoCzIXLmtpd2FyYS52MS5TZXR0bGVkQmF0Y2gSEgoKbmV4dF9iYXRjaBgDIAEoBBITCgtuZXh0X29mZnNldBgEIAEoBBIVCg1vdXRjb21lX2xpc3RzGAUgAygMIhIKEEdldE5ldHdvcmtTdGF0dXMitwIKDU5ldHdvcmtTdGF0dXMSJQoIcHJvZ3Jlc3MYASABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3MSJwoHYmF0Y2hlcxgCIAMoCzIWLmtpd2FyYS52MS5CYXRjaFN0YXR1cxIVCg1zaGFyZF9iYXRjaGVzGAMgAygEEhoKEm1hdGNoZXJzX2Nvbm5lY3RlZBgEIAMoCBIZChFwZW5kaW5nX2VudmVsb3BlcxgFIAEoDRIYChBjb25uZWN0aW9uX2NvdW50GAYgASgNEh4KEXVucmVhY2hhYmxlX3NoYXJkGAcgASgNSACIAQESHAoUZGlzYWdyZWVpbmdfbWF0Y2hlcnMYCCADKA0SGgoSc3VzcGVuZGVkX21hdGNoZXJzGAkgAygNQhQKEl91bnJlYWNoYWJsZV9zaGFyZCLHAQoLQmF0Y2hTdGF0dXMSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxITCgtjdXRfc2lnbmVycxgDIAMoDRIWCg5yZXN1bHRfc2lnbmVycxgEIAMoDRIRCglzZXR0bGVfbXMYBSABKA0SHAoPb3BlcmF0aW9uX2NvdW50GAYgASgNSACIAQESFwoKZmlsbF9jb3VudBgHIAEoDUgBiAEBQhIKEF9vcGVyYXRpb25fY291bnRCDQoLX2ZpbGxfY291bnQicQoIR2V0RGVwdGgSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRIOCgZvZmZzZXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBARIUCgxtYXJrZXRfc3RhdGUYBSABKAhCCAoGX2JhdGNoIqkBCgVEZXB0aBINCgViYXRjaBgBIAEoBBIeCgRiaWRzGAIgAygLMhAua2l3YXJhLnYxLkxldmVsEh4KBGFza3MYAyADKAsyEC5raXdhcmEudjEuTGV2ZWwSGAoLbmV4dF9vZmZzZXQYBCABKA1IAIgBARInCgZtYXJrZXQYBSABKAsyFy5raXdhcmEudjEuTWFya2V0VXBkYXRlQg4KDF9uZXh0X29mZnNldCJCCglHZXRUcmFkZXMSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRISCgpsYXN0X2JhdGNoGAMgASgEIk0KBlRyYWRlcxINCgViYXRjaBgBIAEoBBIgCgZ0cmFkZXMYAiADKAsyEC5raXdhcmEudjEuVHJhZGUSEgoKbmV4dF9iYXRjaBgDIAEoBCJGCgVUcmFkZRINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEg0KBXByaWNlGAMgASgDEg4KBnZvbHVtZRgEIAEoAyIcCglGaW5kQmF0Y2gSDwoHdGltZV9tcxgBIAEoBCIwCgpGb3VuZEJhdGNoEg0KBWJhdGNoGAEgASgEEhMKC2ZpcnN0X2JhdGNoGAIgASgEIkcKD0dldEJhbGFuY2VQcm9vZhIOCgZ0cmFkZXIYASABKA0SDwoHYWNjb3VudBgCIAEoBBITCgtmaXJzdF9iYXRjaBgDIAEoBCIdCgxCYWxhbmNlUHJvb2YSDQoFcHJvb2YYASABKAwqhQEKCk9yZGVyU3RhdGUSFwoTT1JERVJfU1RBVEVfVU5LTk9XThAAEhQKEE9SREVSX1NUQVRFX09QRU4QARIWChJPUkRFUl9TVEFURV9GSUxMRUQQAhIWChJPUkRFUl9TVEFURV9DTE9TRUQQAxIYChRPUkRFUl9TVEFURV9SRUpFQ1RFRBAEKuAECgpSZWNvcmRLaW5kEhsKF1JFQ09SRF9LSU5EX1VOU1BFQ0lGSUVEEAASFwoTUkVDT1JEX0tJTkRfT1VUQ09NRRABEhwKGFJFQ09SRF9LSU5EX09SREVSX09QRU5FRBACEh4KGlJFQ09SRF9LSU5EX09SREVSX1JFSkVDVEVEEAMSHAoYUkVDT1JEX0tJTkRfT1JERVJfQ0xPU0VEEAQSFAoQUkVDT1JEX0tJTkRfRklMTBAFEiIKHlJFQ09SRF9LSU5EX1dJVEhIT0xESU5HX0NIQVJHRRAGEhkKFVJFQ09SRF9LSU5EX0tFWV9BRERFRBAHEhsKF1JFQ09SRF9LSU5EX0tFWV9SRVZPS0VEEAgSHwobUkVDT1JEX0tJTkRfQUNDT1VOVF9DUkVBVEVEEAkSFwoTUkVDT1JEX0tJTkRfUE9TVElORxAKEhgKFFJFQ09SRF9LSU5EX01PVkVNRU5UEA8SHQoZUkVDT1JEX0tJTkRfTElNSVRfQ0hBTkdFRBAQEhwKGFJFQ09SRF9LSU5EX0VYQ1VTRURfTUlTUxAREh4KGlJFQ09SRF9LSU5EX1NUQVRVU19DSEFOR0VEEBQSHQoZUkVDT1JEX0tJTkRfT1JERVJfSURfVVNFRBAYEh4KGlJFQ09SRF9LSU5EX1NFU1NJT05fT1BFTkVEEBkSHwobUkVDT1JEX0tJTkRfU0VTU0lPTl9SRVFVRVNUEBoSHwobUkVDT1JEX0tJTkRfUEhBU0VfU0NIRURVTEVEECASHAoYUkVDT1JEX0tJTkRfQURNSU5fQUNUSU9OEB9CMFoua2l3YXJhLmV4YW1wbGUva2l3YXJhL3Byb3RvL2tpd2FyYS92MTtraXdhcmF2MWIGcHJvdG8z", [file_kiwara_v1_records]);
 
 /**
  * Answered at once, so it also serves as a heartbeat.
@@ -545,7 +545,78 @@ export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 12);
 
 /**
- * Only a connection on which the administrator has authenticated may send this.
+ * Only a connection on which the administrator or a holder of a role has authenticated may send this.
+ *
+ * @generated from message kiwara.v1.GetRoles
+ */
+export type GetRoles = Message<"kiwara.v1.GetRoles"> & {
+};
+
+/**
+ * Describes the message kiwara.v1.GetRoles.
+ * Use `create(GetRolesSchema)` to create a new message.
+ */
+export const GetRolesSchema: GenMessage<GetRoles> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 13);
+
+/**
+ * @generated from message kiwara.v1.Roles
+ */
+export type Roles = Message<"kiwara.v1.Roles"> & {
+  /**
+   * @generated from field: uint64 batch = 1;
+   */
+  batch: bigint;
+
+  /**
+   * @generated from field: uint32 administrator = 2;
+   */
+  administrator: number;
+
+  /**
+   * @generated from field: repeated kiwara.v1.RoleHolders roles = 3;
+   */
+  roles: RoleHolders[];
+};
+
+/**
+ * Describes the message kiwara.v1.Roles.
+ * Use `create(RolesSchema)` to create a new message.
+ */
+export const RolesSchema: GenMessage<Roles> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 14);
+
+/**
+ * @generated from message kiwara.v1.RoleHolders
+ */
+export type RoleHolders = Message<"kiwara.v1.RoleHolders"> & {
+  /**
+   * @generated from field: kiwara.v1.Role role = 1;
+   */
+  role: Role;
+
+  /**
+   * The number of holders that must approve a proposal.
+   *
+   * @generated from field: uint32 threshold = 2;
+   */
+  threshold: number;
+
+  /**
+   * @generated from field: repeated uint32 traders = 3;
+   */
+  traders: number[];
+};
+
+/**
+ * Describes the message kiwara.v1.RoleHolders.
+ * Use `create(RoleHoldersSchema)` to create a new message.
+ */
+export const RoleHoldersSchema: GenMessage<RoleHolders> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 15);
+
+/**
+ * It needs the authentication of GetRoles.
  *
  * @generated from message kiwara.v1.ListTraders
  */
@@ -566,7 +637,7 @@ export type ListTraders = Message<"kiwara.v1.ListTraders"> & {
  * Use `create(ListTradersSchema)` to create a new message.
  */
 export const ListTradersSchema: GenMessage<ListTraders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 13);
+  messageDesc(file_kiwara_v1_queries, 16);
 
 /**
  * @generated from message kiwara.v1.TraderList
@@ -595,7 +666,7 @@ export type TraderList = Message<"kiwara.v1.TraderList"> & {
  * Use `create(TraderListSchema)` to create a new message.
  */
 export const TraderListSchema: GenMessage<TraderList> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 14);
+  messageDesc(file_kiwara_v1_queries, 17);
 
 /**
  * @generated from message kiwara.v1.TraderSummary
@@ -632,7 +703,7 @@ export type TraderSummary = Message<"kiwara.v1.TraderSummary"> & {
  * Use `create(TraderSummarySchema)` to create a new message.
  */
 export const TraderSummarySchema: GenMessage<TraderSummary> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 15);
+  messageDesc(file_kiwara_v1_queries, 18);
 
 /**
  * @generated from message kiwara.v1.AccountRange
@@ -654,7 +725,7 @@ export type AccountRange = Message<"kiwara.v1.AccountRange"> & {
  * Use `create(AccountRangeSchema)` to create a new message.
  */
 export const AccountRangeSchema: GenMessage<AccountRange> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 16);
+  messageDesc(file_kiwara_v1_queries, 19);
 
 /**
  * @generated from message kiwara.v1.GetBalances
@@ -697,7 +768,7 @@ export type GetBalances = Message<"kiwara.v1.GetBalances"> & {
  * Use `create(GetBalancesSchema)` to create a new message.
  */
 export const GetBalancesSchema: GenMessage<GetBalances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 17);
+  messageDesc(file_kiwara_v1_queries, 20);
 
 /**
  * @generated from message kiwara.v1.BalanceKey
@@ -719,7 +790,7 @@ export type BalanceKey = Message<"kiwara.v1.BalanceKey"> & {
  * Use `create(BalanceKeySchema)` to create a new message.
  */
 export const BalanceKeySchema: GenMessage<BalanceKey> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 18);
+  messageDesc(file_kiwara_v1_queries, 21);
 
 /**
  * @generated from message kiwara.v1.Balances
@@ -750,7 +821,7 @@ export type Balances = Message<"kiwara.v1.Balances"> & {
  * Use `create(BalancesSchema)` to create a new message.
  */
 export const BalancesSchema: GenMessage<Balances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 19);
+  messageDesc(file_kiwara_v1_queries, 22);
 
 /**
  * @generated from message kiwara.v1.Balance
@@ -793,7 +864,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
  * Use `create(BalanceSchema)` to create a new message.
  */
 export const BalanceSchema: GenMessage<Balance> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 20);
+  messageDesc(file_kiwara_v1_queries, 23);
 
 /**
  * @generated from message kiwara.v1.GetOpenOrders
@@ -831,7 +902,7 @@ export type GetOpenOrders = Message<"kiwara.v1.GetOpenOrders"> & {
  * Use `create(GetOpenOrdersSchema)` to create a new message.
  */
 export const GetOpenOrdersSchema: GenMessage<GetOpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 21);
+  messageDesc(file_kiwara_v1_queries, 24);
 
 /**
  * @generated from message kiwara.v1.OpenOrders
@@ -862,7 +933,7 @@ export type OpenOrders = Message<"kiwara.v1.OpenOrders"> & {
  * Use `create(OpenOrdersSchema)` to create a new message.
  */
 export const OpenOrdersSchema: GenMessage<OpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 22);
+  messageDesc(file_kiwara_v1_queries, 25);
 
 /**
  * @generated from message kiwara.v1.OpenOrder
@@ -889,7 +960,7 @@ export type OpenOrder = Message<"kiwara.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 23);
+  messageDesc(file_kiwara_v1_queries, 26);
 
 /**
  * Finds the latest order with a client order ID. A replacement of an unknown order counts only if no order has had the ID.
@@ -920,7 +991,7 @@ export type GetOrderStatus = Message<"kiwara.v1.GetOrderStatus"> & {
  * Use `create(GetOrderStatusSchema)` to create a new message.
  */
 export const GetOrderStatusSchema: GenMessage<GetOrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 24);
+  messageDesc(file_kiwara_v1_queries, 27);
 
 /**
  * @generated from message kiwara.v1.OrderStatus
@@ -981,7 +1052,7 @@ export type OrderStatus = Message<"kiwara.v1.OrderStatus"> & {
  * Use `create(OrderStatusSchema)` to create a new message.
  */
 export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 25);
+  messageDesc(file_kiwara_v1_queries, 28);
 
 /**
  * Reads a page of a trader's fills, balance changes, outcomes or other records.
@@ -1074,6 +1145,14 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
    * @generated from field: bool signed_outcomes = 14;
    */
   signedOutcomes: boolean;
+
+  /**
+   * Selects the administrator's ADMIN_ACTION records instead of those of `trader`, with the authentication of GetRoles.
+   * It excludes kinds, client_order_id, account, proofs and signed_outcomes.
+   *
+   * @generated from field: bool admin_actions = 20;
+   */
+  adminActions: boolean;
 };
 
 /**
@@ -1081,7 +1160,7 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
  * Use `create(GetHistorySchema)` to create a new message.
  */
 export const GetHistorySchema: GenMessage<GetHistory> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 26);
+  messageDesc(file_kiwara_v1_queries, 29);
 
 /**
  * @generated from message kiwara.v1.History
@@ -1126,7 +1205,7 @@ export type History = Message<"kiwara.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 27);
+  messageDesc(file_kiwara_v1_queries, 30);
 
 /**
  * Describes the pipeline as this gateway sees it. Needs no authentication.
@@ -1141,7 +1220,7 @@ export type GetNetworkStatus = Message<"kiwara.v1.GetNetworkStatus"> & {
  * Use `create(GetNetworkStatusSchema)` to create a new message.
  */
 export const GetNetworkStatusSchema: GenMessage<GetNetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 28);
+  messageDesc(file_kiwara_v1_queries, 31);
 
 /**
  * @generated from message kiwara.v1.NetworkStatus
@@ -1214,7 +1293,7 @@ export type NetworkStatus = Message<"kiwara.v1.NetworkStatus"> & {
  * Use `create(NetworkStatusSchema)` to create a new message.
  */
 export const NetworkStatusSchema: GenMessage<NetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 29);
+  messageDesc(file_kiwara_v1_queries, 32);
 
 /**
  * @generated from message kiwara.v1.BatchStatus
@@ -1268,7 +1347,7 @@ export type BatchStatus = Message<"kiwara.v1.BatchStatus"> & {
  * Use `create(BatchStatusSchema)` to create a new message.
  */
 export const BatchStatusSchema: GenMessage<BatchStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 30);
+  messageDesc(file_kiwara_v1_queries, 33);
 
 /**
  * Reads every price level of a book. Needs no authentication. It costs far more than GetMarket.
@@ -1313,7 +1392,7 @@ export type GetDepth = Message<"kiwara.v1.GetDepth"> & {
  * Use `create(GetDepthSchema)` to create a new message.
  */
 export const GetDepthSchema: GenMessage<GetDepth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 31);
+  messageDesc(file_kiwara_v1_queries, 34);
 
 /**
  * @generated from message kiwara.v1.Depth
@@ -1356,7 +1435,7 @@ export type Depth = Message<"kiwara.v1.Depth"> & {
  * Use `create(DepthSchema)` to create a new message.
  */
 export const DepthSchema: GenMessage<Depth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 32);
+  messageDesc(file_kiwara_v1_queries, 35);
 
 /**
  * Reads the auctions of an instrument that traded, newest first. Needs no authentication.
@@ -1389,7 +1468,7 @@ export type GetTrades = Message<"kiwara.v1.GetTrades"> & {
  * Use `create(GetTradesSchema)` to create a new message.
  */
 export const GetTradesSchema: GenMessage<GetTrades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 33);
+  messageDesc(file_kiwara_v1_queries, 36);
 
 /**
  * @generated from message kiwara.v1.Trades
@@ -1420,7 +1499,7 @@ export type Trades = Message<"kiwara.v1.Trades"> & {
  * Use `create(TradesSchema)` to create a new message.
  */
 export const TradesSchema: GenMessage<Trades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 34);
+  messageDesc(file_kiwara_v1_queries, 37);
 
 /**
  * All fills of one instrument in one batch.
@@ -1454,7 +1533,7 @@ export type Trade = Message<"kiwara.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 35);
+  messageDesc(file_kiwara_v1_queries, 38);
 
 /**
  * Converts a time to a batch number. Needs no authentication.
@@ -1475,7 +1554,7 @@ export type FindBatch = Message<"kiwara.v1.FindBatch"> & {
  * Use `create(FindBatchSchema)` to create a new message.
  */
 export const FindBatchSchema: GenMessage<FindBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 36);
+  messageDesc(file_kiwara_v1_queries, 39);
 
 /**
  * @generated from message kiwara.v1.FoundBatch
@@ -1499,7 +1578,7 @@ export type FoundBatch = Message<"kiwara.v1.FoundBatch"> & {
  * Use `create(FoundBatchSchema)` to create a new message.
  */
 export const FoundBatchSchema: GenMessage<FoundBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 37);
+  messageDesc(file_kiwara_v1_queries, 40);
 
 /**
  * Proves the balances of an account after the latest settled snapshot batch that is certified.
@@ -1530,7 +1609,7 @@ export type GetBalanceProof = Message<"kiwara.v1.GetBalanceProof"> & {
  * Use `create(GetBalanceProofSchema)` to create a new message.
  */
 export const GetBalanceProofSchema: GenMessage<GetBalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 38);
+  messageDesc(file_kiwara_v1_queries, 41);
 
 /**
  * @generated from message kiwara.v1.BalanceProof
@@ -1549,7 +1628,7 @@ export type BalanceProof = Message<"kiwara.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 39);
+  messageDesc(file_kiwara_v1_queries, 42);
 
 /**
  * @generated from enum kiwara.v1.OrderState
@@ -1691,6 +1770,11 @@ export enum RecordKind {
    * @generated from enum value: RECORD_KIND_PHASE_SCHEDULED = 32;
    */
   PHASE_SCHEDULED = 32,
+
+  /**
+   * @generated from enum value: RECORD_KIND_ADMIN_ACTION = 31;
+   */
+  ADMIN_ACTION = 31,
 }
 
 /**
