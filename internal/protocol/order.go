@@ -100,12 +100,8 @@ func (o *Order) GetOpened() Order {
 
 // Append appends the canonical bytes of o.
 func (o *Order) Append(buffer []byte) []byte {
-	buffer = appendUvarint(buffer, o.ClientOrderID)
-	buffer = appendUvarint(buffer, o.Account)
-	buffer = appendUvarint(buffer, o.Instrument)
-	buffer = append(buffer, byte(o.Side)|o.getPostOnlyFlag(), byte(o.TimeInForce))
-	buffer = appendUvarint(buffer, o.Price)
-	buffer = appendUvarint(buffer, o.Quantity)
+	buffer = codec.AppendUvarints(buffer, o.ClientOrderID, uint64(o.Account), uint64(o.Instrument),
+		uint64(byte(o.Side)|o.getPostOnlyFlag()), uint64(o.TimeInForce), uint64(o.Price), uint64(o.Quantity))
 	if o.TimeInForce == GoodTillTime {
 		buffer = appendUvarint(buffer, o.ExpiryMS)
 	}

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"encoding/binary"
 
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -34,16 +33,17 @@ type MarketData struct {
 
 // Append appends the canonical bytes of m.
 func (m *MarketData) Append(buffer []byte) []byte {
-	buffer = binary.AppendVarint(appendUvarint(appendUvarint(buffer, m.Price), m.Volume), m.Imbalance)
+	const maxFields = 3 + 4 + 4*(MaxDepthLevels+MaxCurvePoints)
+	fields := append(make([]uint64, 0, maxFields), uint64(m.Price), uint64(m.Volume), codec.EncodeZigzag(m.Imbalance))
 	for _, levels := range [...][]Level{m.Bids, m.Asks, m.Demand, m.Supply} {
-		buffer = codec.AppendCount(buffer, len(levels))
+		fields = append(fields, uint64(len(levels)))
 		previousPrice := m.Price
 		for _, level := range levels {
-			buffer = appendUvarint(binary.AppendVarint(buffer, level.Price-previousPrice), level.Quantity)
+			fields = append(fields, codec.EncodeZigzag(level.Price-previousPrice), uint64(level.Quantity))
 			previousPrice = level.Price
 		}
 	}
-	return buffer
+	return codec.AppendUvarints(buffer, fields...)
 }
 
 // ReadMarketData reads what MarketData.Append wrote.

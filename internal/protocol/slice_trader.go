@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -82,7 +81,7 @@ type OrderClosure struct {
 
 // Append appends the canonical bytes of c.
 func (c *OrderClosure) Append(buffer []byte) []byte {
-	return appendUvarint(append(appendUvarint(buffer, c.ClientOrderID), byte(c.Reason)), c.Remaining)
+	return codec.AppendUvarints(buffer, c.ClientOrderID, uint64(c.Reason), uint64(c.Remaining))
 }
 
 // ReadOrderClosure reads what OrderClosure.Append wrote.
@@ -109,10 +108,8 @@ type Fill struct {
 
 // Append appends the canonical bytes of f.
 func (f *Fill) Append(buffer []byte) []byte {
-	buffer = appendUvarint(appendUvarint(buffer, f.ClientOrderID), f.Account)
-	buffer = append(appendUvarint(buffer, f.Instrument), byte(f.Side))
-	buffer = appendUvarint(appendUvarint(buffer, f.Price), f.Quantity)
-	return appendUvarint(appendUvarint(buffer, f.Remaining), f.Fee)
+	return codec.AppendUvarints(buffer, f.ClientOrderID, uint64(f.Account), uint64(f.Instrument), uint64(f.Side),
+		uint64(f.Price), uint64(f.Quantity), uint64(f.Remaining), uint64(f.Fee))
 }
 
 // FormatFillID returns the ID of a fill, which is unique in its network: an order fills at most once in a batch.
@@ -148,8 +145,7 @@ type Posting struct {
 
 // Append appends the canonical bytes of p.
 func (p *Posting) Append(buffer []byte) []byte {
-	buffer = appendUvarint(appendUvarint(buffer, p.Account), p.Asset)
-	return binary.AppendVarint(binary.AppendVarint(buffer, p.Delta), p.Balance)
+	return codec.AppendUvarints(buffer, uint64(p.Account), uint64(p.Asset), codec.EncodeZigzag(p.Delta), codec.EncodeZigzag(p.Balance))
 }
 
 // ReadPosting reads what Posting.Append wrote.

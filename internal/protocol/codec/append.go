@@ -18,6 +18,21 @@ func AppendCount(buffer []byte, count int) []byte {
 	return binary.AppendUvarint(buffer, uint64(count))
 }
 
+// AppendUvarints appends each of values. For fields of unpredictable lengths it is faster than binary.AppendUvarint.
+// It may overwrite the spare capacity after its result.
+func AppendUvarints(buffer []byte, values ...uint64) []byte {
+	if spare := buffer[len(buffer):cap(buffer)]; hasFastBitExtract && len(values) > 0 && len(spare) >= len(values)*binary.MaxVarintLen64 {
+		return buffer[:len(buffer)+encodeVarints(&spare[0], values)]
+	}
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+// EncodeZigzag returns the unsigned value that binary.AppendVarint writes for value.
+func EncodeZigzag(value int64) uint64 { return uint64(value<<1 ^ value>>63) }
+
 // AppendBool appends 1 for true and 0 for false.
 func AppendBool(buffer []byte, value bool) []byte {
 	if value {

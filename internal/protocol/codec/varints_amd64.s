@@ -61,3 +61,49 @@ next:
 refuse:
 	MOVQ $0, byteCount+48(FP)
 	RET
+
+// func encodeVarints(output *byte, values []uint64) (byteCount int)
+TEXT ·encodeVarints(SB), NOSPLIT, $0-40
+	MOVQ output+0(FP), DI
+	MOVQ values_base+8(FP), SI
+	MOVQ values_len+16(FP), CX
+	MOVQ $0x8080808080808080, R9
+	MOVQ $0x7f7f7f7f7f7f7f7f, R10
+
+next:
+	MOVQ  (SI), AX
+	PDEPQ R10, AX, DX
+	SHRQ  $56, AX
+	JNZ   continued
+
+	// BX gets the index of the highest bit of DX. The bytes below its byte get a continuation bit.
+	MOVQ   DX, BX
+	ORQ    $1, BX
+	LZCNTQ BX, BX
+	XORL   $63, BX
+	BZHIQ  BX, R9, AX
+	ORQ    AX, DX
+	MOVQ   DX, (DI)
+	SHRL   $3, BX
+	LEAQ   1(DI)(BX*1), DI
+	ADDQ   $8, SI
+	DECQ   CX
+	JNZ    next
+
+finish:
+	SUBQ output+0(FP), DI
+	MOVQ DI, byteCount+32(FP)
+	RET
+
+	// AX has the highest 8 bits of the value, which take one byte or two.
+continued:
+	ORQ  R9, DX
+	MOVQ DX, (DI)
+	MOVB AX, 8(DI)
+	MOVB $1, 9(DI)
+	SHRL $7, AX
+	LEAQ 9(DI)(AX*1), DI
+	ADDQ $8, SI
+	DECQ CX
+	JNZ  next
+	JMP  finish

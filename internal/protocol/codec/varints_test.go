@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -32,5 +34,31 @@ func TestUvarintsAgreesWithUvarint(t *testing.T) {
 	}
 	if validCount < 50_000 {
 		t.Fatalf("%d inputs are valid, expected at least 50000", validCount)
+	}
+}
+
+// The capacities are around the one from which the assembly runs, and the bytes after them must stay zero.
+func TestAppendUvarintsAgreesWithTheStandardLibrary(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 50_000 {
+		values, expected := make([]uint64, random.IntN(5)), []byte{1}
+		for i := range values {
+			power := uint64(1) << random.IntN(64)
+			values[i] = []uint64{power, power - 1, random.Uint64() >> random.IntN(64), EncodeZigzag(-int64(power))}[random.IntN(4)]
+			expected = binary.AppendUvarint(expected, values[i])
+		}
+		memory, capacity := make([]byte, 64), max(1, len(values)*binary.MaxVarintLen64+random.IntN(3))
+		actual := AppendUvarints(append(memory[:0:capacity], 1), values...)
+		if !slices.Equal(expected, actual) || slices.Max(memory[capacity:]) != 0 {
+			t.Fatalf("%d give %x in %x, expected %x within %d bytes", values, actual, memory, expected, capacity)
+		}
+	}
+}
+
+func TestEncodeZigzagAgreesWithTheStandardLibrary(t *testing.T) {
+	for _, value := range []int64{0, 1, -1, 64, -65, math.MaxInt64, math.MinInt64} {
+		if actual, expected := AppendUvarints(nil, EncodeZigzag(value)), binary.AppendVarint(nil, value); !slices.Equal(expected, actual) {
+			t.Fatalf("%d gives %x, expected %x", value, actual, expected)
+		}
 	}
 }
