@@ -148,9 +148,22 @@ func (e *Envelope) ComputeSignedDigest(network *Network, id Hash, gateway uint16
 	if !e.IsGatewayBound {
 		return id
 	}
-	var index [2]byte
-	binary.BigEndian.PutUint16(index[:], gateway)
-	return network.Digest(DomainGatewayBinding, id[:], index[:])
+	var buffer [codec.HashBytes + 2]byte
+	return network.Digest(DomainGatewayBinding, appendGatewayBinding(buffer[:0], &id, gateway))
+}
+
+// ComputeSignedDigests sets each of digests to ComputeSignedDigest of the envelope and the ID at its index, in less time.
+func ComputeSignedDigests(network *Network, digests []Hash, envelopes []Envelope, ids []Hash, gateway uint16) {
+	network.DigestEach(DomainGatewayBinding, digests, func(buffer []byte, i int) []byte { return appendGatewayBinding(buffer, &ids[i], gateway) })
+	for i := range digests {
+		if !envelopes[i].IsGatewayBound {
+			digests[i] = ids[i]
+		}
+	}
+}
+
+func appendGatewayBinding(buffer []byte, id *Hash, gateway uint16) []byte {
+	return binary.BigEndian.AppendUint16(id.Append(buffer), gateway)
 }
 
 // appendUnsigned appends every field but Signature. An escrowed envelope ends with

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/clearing/routing"
 	"kiwara.example/kiwara/internal/clearing/trading"
 	"kiwara.example/kiwara/internal/crypto/merkle"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -210,6 +211,9 @@ func (s *Step) assembleSlice(shard int) []byte {
 
 func (s *Step) appendInstrumentSections(sections []byte, shard int) []byte {
 	var band []byte
+	for id := shard; id < len(s.Instruments); id += s.Network.Parameters.ShardCount {
+		memory.PrefetchSlice(s.auctionStep.GetMarketData(id))
+	}
 	for id := shard; id < len(s.Instruments); id += s.Network.Parameters.ShardCount {
 		band = s.AppendBandRecord(band[:0], id)
 		var kind []byte

@@ -143,6 +143,7 @@ func (g *bodyGroup) addPlacement(step *Step, sender protocol.TraderID, request *
 	p := container.AppendStale(&g.placements)
 	p.sender, p.senderID, p.index, p.clientOrderID = &step.Traders[sender], sender, uint32(len(g.operations)-1), request.ClientOrderID
 	memory.Prefetch(&step.Instruments[request.Instrument])
+	memory.PrefetchValue(&step.Bands[request.Instrument])
 	p.positionKey = portfolio.NewPositionKey(uint32(request.Account), request.Instrument)
 	return protocol.ResultOK
 }

@@ -62,16 +62,21 @@ func (c *CheckedChunk) VerifySignatures() {
 	})
 }
 
-var itemBuffers = sync.Pool{New: func() any { return new([maxVerifiedPartEnvelopes]signature.Item) }}
+// verificationBuffers is the working memory of verifyEnvelopes.
+type verificationBuffers struct {
+	digests [maxVerifiedPartEnvelopes]protocol.Hash
+	items   [maxVerifiedPartEnvelopes]signature.Item
+}
+
+var verificationBufferPool = sync.Pool{New: func() any { return new(verificationBuffers) }}
 
 func (c *CheckedChunk) verifyEnvelopes(start, end int) {
-	buffer := itemBuffers.Get().(*[maxVerifiedPartEnvelopes]signature.Item)
-	defer itemBuffers.Put(buffer)
-	items := buffer[:0]
-	for i := start; i < end; i++ {
-		envelope := &c.Envelopes[i]
-		digest := envelope.ComputeSignedDigest(c.network, c.Digests[i], c.Gateway)
-		items = append(items, signature.Item{Key: envelope.Key, Digest: digest, Signature: envelope.Signature})
+	buffers := verificationBufferPool.Get().(*verificationBuffers)
+	defer verificationBufferPool.Put(buffers)
+	envelopes, digests, items := c.Envelopes[start:end], buffers.digests[:end-start], buffers.items[:end-start]
+	protocol.ComputeSignedDigests(c.network, digests, envelopes, c.Digests[start:end], c.Gateway)
+	for i := range items {
+		items[i].Key, items[i].Digest, items[i].Signature = envelopes[i].Key, digests[i], envelopes[i].Signature
 	}
 	copy(c.validSignatures[start:], signature.VerifyBatch(items))
 }

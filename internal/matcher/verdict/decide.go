@@ -123,11 +123,30 @@ func runTasks(tasks []func(), envelopeCount int) {
 	parallel.Run(len(tasks), min(parallel.CountWorkers(), envelopeCount/taskEnvelopes), func(index int) { tasks[index]() })
 }
 
+// prefetchKeys makes one pass for each level of indirection, so that the misses of a level overlap.
 func (s *State) prefetchKeys(envelopes []protocol.Envelope) {
 	for i := range envelopes {
 		memory.PrefetchValue(&envelopes[min(i+prefetchDistance, len(envelopes)-1)])
 		if trader := int(envelopes[i].Trader); trader < len(s.traders) {
+			memory.Prefetch(&s.traders[trader])
+		}
+	}
+	for i := range envelopes {
+		if trader := int(envelopes[i].Trader); trader < len(s.traders) {
 			memory.PrefetchSlice(s.traders[trader].keys)
+		}
+	}
+}
+
+// prefetchTrader prefetches what deciding a candidate of id reads.
+func (s *State) prefetchTrader(id protocol.TraderID) {
+	memory.Prefetch(&s.traders[id])
+	if int(id) < len(s.clients.latest) {
+		memory.Prefetch(&s.clients.latest[id])
+	}
+	for i := range s.nonces.index.generations {
+		if highestNonces := s.nonces.index.generations[i].highestNonces; int(id) < len(highestNonces) {
+			memory.Prefetch(&highestNonces[id])
 		}
 	}
 }
@@ -190,6 +209,7 @@ func (s *State) decideTraders(candidates []candidate) {
 		sameNonce := sameTrader && first.nonce == current.nonce
 		if !sameTrader {
 			traderStart = i
+			s.prefetchTrader(candidates[min(i+prefetchDistance, len(candidates)-1)].trader)
 			quota.startTrader(s.traders[current.trader].quotaSlots)
 		}
 		if sameNonce && *cut.getID(first.Source) == *cut.getID(current.Source) {
