@@ -67,26 +67,28 @@ type routedPart[T any] struct {
 	cursors []int32
 }
 
-const unselected = -1
+const (
+	unselected = -1
+	// Counting a message takes a tenth of the time of copying it.
+	copiedMessagesPerWorker  = 1 << 14
+	countedMessagesPerWorker = 10 * copiedMessagesPerWorker
+)
 
 // Route copies the messages of outboxes. Each destination's keep the order of outboxes, and their order within each.
 // If isSelected is not nil, only the destinations at which it is set get any.
 func (r *Router[T]) Route(destinationCount int, outboxes []Outbox[T], isSelected []bool) {
-	// Counting a message takes a tenth of the time of copying it.
-	const countedMessagesPerWorker = 1 << 15
 	total := r.divideOutboxes(destinationCount, outboxes)
-	parallel.Run(len(r.parts), min(CountWorkersForWeight(total), total/countedMessagesPerWorker), func(i int) { r.parts[i].countMessages() })
+	parallel.Run(len(r.parts), parallel.CountWorkersFor(total, countedMessagesPerWorker), func(i int) { r.parts[i].countMessages() })
 	r.assignOffsets(destinationCount, isSelected)
-	parallel.Run(len(r.parts), CountWorkersForWeight(total), func(i int) { r.parts[i].copyMessages(r.messages) })
+	parallel.Run(len(r.parts), len(r.parts), func(i int) { r.parts[i].copyMessages(r.messages) })
 }
 
 // divideOutboxes sets r.parts, and returns the number of messages.
 func (r *Router[T]) divideOutboxes(destinationCount int, outboxes []Outbox[T]) (total int) {
-	const minPartMessages = 4096
 	for i := range outboxes {
 		total += len(outboxes[i].Destinations)
 	}
-	partMessages := max(minPartMessages, 1+total/CountWorkersForWeight(total))
+	partMessages := 1 + total/min(CountWorkersForWeight(total), parallel.CountWorkersFor(total, copiedMessagesPerWorker))
 	r.parts, r.cursors = r.parts[:0], container.ResizeZeroed(r.cursors, destinationCount*((total+partMessages-1)/partMessages))
 	for end, dividedMessages := 0, 0; dividedMessages < total; {
 		start := end

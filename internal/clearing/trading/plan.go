@@ -39,11 +39,11 @@ func (s *Step) summarizeEnvelopes(envelopes []protocol.BatchEnvelope, start, end
 
 // ValidateInput also sets the summaries of the envelopes.
 func (s *Step) ValidateInput(input *protocol.BatchInput) error {
-	const partEnvelopes = 4096
+	const partEnvelopes, workerEnvelopes = 4096, 16_384
 	count := len(input.Envelopes)
 	s.summaries = slices.Grow(s.summaries[:0], count)[:count]
 	partErrors := make([]error, (count+partEnvelopes-1)/partEnvelopes)
-	parallel.Run(len(partErrors), routing.CountWorkers(), func(part int) {
+	parallel.Run(len(partErrors), parallel.CountWorkersFor(count, workerEnvelopes), func(part int) {
 		partErrors[part] = s.summarizeEnvelopes(input.Envelopes, part*partEnvelopes, min((part+1)*partEnvelopes, count))
 	})
 	return errors.Join(

@@ -12,6 +12,9 @@ import (
 // so that a task's leaves form a subtree.
 const taskEnvelopes = 1024
 
+// workerEnvelopes is the number of envelopes that pays for a further worker.
+const workerEnvelopes = 4 * taskEnvelopes
+
 // Terms are the properties of a batch that its cut marker fixes.
 type Terms struct {
 	TimeMS     int64
@@ -120,7 +123,7 @@ func (s *State) authenticateChunk(chunkIndex int, candidates []candidate, trader
 
 // runTasks runs tasks that cover envelopeCount envelopes, in parallel if those are many.
 func runTasks(tasks []func(), envelopeCount int) {
-	parallel.Run(len(tasks), min(parallel.CountWorkers(), envelopeCount/taskEnvelopes), func(index int) { tasks[index]() })
+	parallel.Run(len(tasks), parallel.CountWorkersFor(envelopeCount, workerEnvelopes), func(index int) { tasks[index]() })
 }
 
 // prefetchKeys makes one pass for each level of indirection, so that the misses of a level overlap.

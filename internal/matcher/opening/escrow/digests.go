@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
-	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -24,7 +23,7 @@ var rangeBuffers = sync.Pool{New: func() any { return new([rangeBytes]byte) }}
 // getRange is called concurrently, and may return buffer, which has the length of the range.
 func hashRanges(byteCount int, getRange func(index int, buffer []byte) []byte) protocol.Hash {
 	digests := make([]byte, countRanges(byteCount)*sha256.Size)
-	parallel.Run(countRanges(byteCount), parallel.CountWorkers(), func(index int) {
+	forEachRange(byteCount, func(index int) {
 		buffer := rangeBuffers.Get().(*[rangeBytes]byte)
 		defer rangeBuffers.Put(buffer)
 		*(*protocol.Hash)(digests[index*sha256.Size:]) = sha256.Sum256(getRange(index, buffer[:min(rangeBytes, byteCount-index*rangeBytes)]))
@@ -70,7 +69,7 @@ func (t trial) combineWithDigests(maxFaulty int) crypto.Vector {
 	for basis := range candidates.iterateSubsets(maxFaulty + 1) {
 		if t.predictsDigests(basis, maxFaulty) {
 			keys, interpolation := make(crypto.Vector, t.byteCount), crypto.NewKeyInterpolation(listSenders(basis))
-			parallel.Run(countRanges(t.byteCount), parallel.CountWorkers(), func(index int) {
+			forEachRange(t.byteCount, func(index int) {
 				ranges := listRanges(basis, index)
 				interpolation.Evaluate(ranges, keys[index*rangeBytes:][:len(ranges[0])])
 			})

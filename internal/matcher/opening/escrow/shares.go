@@ -45,7 +45,7 @@ func (c *chunkShares) computeShares(network *protocol.Network, keyrings []*crypt
 
 // assembleShares returns the shares of the admitted envelopes, whose epochs keyrings must cover. chunks has those of the cut.
 func (a *admittedEnvelopes) assembleShares(network *protocol.Network, keyrings []*crypto.Keyring, chunks []*chunkShares) crypto.Vector {
-	vectors, workerCount := make([]crypto.Vector, len(chunks)), min(parallel.CountWorkers(), a.count/partEnvelopes+1)
+	vectors, workerCount := make([]crypto.Vector, len(chunks)), parallel.CountWorkersFor(a.count, keysPerWorker)
 	parallel.Run(len(chunks), workerCount, func(i int) { vectors[i] = chunks[i].computeShares(network, keyrings) })
 	shares := make(crypto.Vector, a.count*crypto.KeyBytes)
 	parallel.Run(len(a.tasks), workerCount, func(index int) {

@@ -19,7 +19,15 @@ const (
 	rangeBytes     = rangeEnvelopes * crypto.KeyBytes
 )
 
+// keysPerWorker is the number of keys or shares that one worker copies, hashes or combines.
+const keysPerWorker = 1 << 15
+
 func countRanges(byteCount int) int { return (byteCount + rangeBytes - 1) / rangeBytes }
+
+// forEachRange calls run, perhaps concurrently, for each range of a vector of byteCount bytes.
+func forEachRange(byteCount int, run func(index int)) {
+	parallel.Run(countRanges(byteCount), parallel.CountWorkersFor(byteCount/crypto.KeyBytes, keysPerWorker), run)
+}
 
 // vector is what one matcher sent. Once no part is missing, only trials use it.
 type vector struct {
@@ -158,7 +166,7 @@ func (t trial) combineShares(maxFaulty int) crypto.Vector {
 		if slices.ContainsFunc(failedRanges, isInconsistent) {
 			continue
 		}
-		failedRange := findInParallel(countRanges(t.byteCount), isInconsistent)
+		failedRange := findRange(t.byteCount, isInconsistent)
 		if failedRange < 0 {
 			return keys
 		}
@@ -172,11 +180,11 @@ func combineRange(subset []*vector, index int, keys crypto.Vector) (isConsistent
 	return crypto.Combine(listSenders(subset), ranges, keys[index*rangeBytes:][:len(ranges[0])])
 }
 
-// findInParallel returns some index below count that satisfies isMatch, or -1 after testing all.
-func findInParallel(count int, isMatch func(index int) bool) int {
+// findRange returns the index of some range of a vector of byteCount bytes that satisfies isMatch, or -1 after testing all.
+func findRange(byteCount int, isMatch func(index int) bool) int {
 	var found atomic.Int64
 	found.Store(-1)
-	parallel.Run(count, parallel.CountWorkers(), func(index int) {
+	forEachRange(byteCount, func(index int) {
 		if found.Load() < 0 && isMatch(index) {
 			found.Store(int64(index))
 		}
