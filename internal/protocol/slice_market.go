@@ -1,7 +1,6 @@
 package protocol
 
 import (
-
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
