@@ -24,5 +24,5 @@ func TestRecordHasEveryFieldOfATraderRecord(t *testing.T) {
 			missingFields = append(missingFields, field.Name)
 		}
 	}
-	require.ElementsMatch(t, []string{"Asset", "Instrument", "Halted", "MarketData", "Settings", "Band", "Withdrawal", "Sweep", "Terms"}, missingFields)
+	require.ElementsMatch(t, []string{"Asset", "Instrument", "Halted", "MarketData", "Settings", "Band", "Withdrawal", "Sweep", "Terms", "CallEnd"}, missingFields)
 }

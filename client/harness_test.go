@@ -31,6 +31,7 @@ func TestEndToEnd(t *testing.T) {
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
 		"a large batch arrives in order":                     testLargeBatch,
+		"a scoped key trades and reads only its accounts":    testScopedKeys,
 		"the exchange remembers requests":                    testRequests,
 		"the indicative price is that of the call's auction": testCall,
 		"balances of many accounts reflect one batch":        testBalancesOfManyAccounts,

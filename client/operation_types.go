@@ -119,7 +119,9 @@ type Operation struct {
 	DeadlineMS int64
 
 	// Key is the key to add or revoke, or that of a new trader.
-	Key           PublicKey
+	Key PublicKey
+	// Scope restricts an added Key.
+	Scope         *KeyScope
 	NewAsset      *AssetDefinition
 	NewInstrument *InstrumentDefinition
 	// Transition is added to its calendar.
@@ -135,7 +137,7 @@ func (o *Operation) convert() protocol.Operation {
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: protocol.Limit(o.Limit),
 		Revision: (*protocol.OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
 		Role: o.Role, Enabled: o.Enabled, DeadlineMS: o.DeadlineMS,
-		Key: o.Key, NewAsset: (*protocol.Asset)(o.NewAsset), NewInstrument: (*protocol.Instrument)(o.NewInstrument),
+		Key: o.Key, Scope: (*protocol.KeyScope)(o.Scope), NewAsset: (*protocol.Asset)(o.NewAsset), NewInstrument: (*protocol.Instrument)(o.NewInstrument),
 		Transition: (*protocol.PhaseTransition)(o.Transition),
 	}
 }
@@ -149,7 +151,7 @@ func newOperation(o protocol.Operation) Operation {
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: Limit(o.Limit),
 		Revision: (*OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
 		Role: o.Role, Enabled: o.Enabled, DeadlineMS: o.DeadlineMS,
-		Key: o.Key, NewAsset: (*AssetDefinition)(o.NewAsset), NewInstrument: (*InstrumentDefinition)(o.NewInstrument),
+		Key: o.Key, Scope: (*KeyScope)(o.Scope), NewAsset: (*AssetDefinition)(o.NewAsset), NewInstrument: (*InstrumentDefinition)(o.NewInstrument),
 		Transition: (*PhaseTransition)(o.Transition),
 	}
 }

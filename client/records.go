@@ -174,6 +174,8 @@ type TraderKey struct {
 	Key PublicKey
 	// TradeOnly restricts the key to placing and cancelling orders, and ReadOnly to queries.
 	TradeOnly, ReadOnly bool
+	// Scope is nil unless it restricts the key further.
+	Scope *KeyScope
 }
 
 // Posting is the net change of one balance in one batch.
@@ -223,7 +225,7 @@ func (r TraderRecords) All() iter.Seq[*Record] {
 func newRecord(source *protocol.Record) Record {
 	record := Record{
 		Kind: source.Kind, Order: Order(source.Order), Rejection: OrderRejection(source.Rejection), Closure: OrderClosure(source.Closure),
-		Fill: Fill(source.Fill), Charge: WithholdingCharge(source.Charge), Key: TraderKey(source.Key), Account: source.Account,
+		Fill: Fill(source.Fill), Charge: WithholdingCharge(source.Charge), Key: newTraderKey(source.Key), Account: source.Account,
 		Posting: Posting(source.Posting), Movement: Movement(source.Movement), Limit: Limit(source.Limit), Miss: ExcusedMiss(source.Miss),
 		Status: TraderStatus(source.Status), UsedID: UsedOrderID(source.UsedID), Session: Session(source.Session), Request: SessionRequest(source.Request),
 		Transition: PhaseTransition(source.Transition),

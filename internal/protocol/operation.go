@@ -3,8 +3,9 @@ package protocol
 // Limits that operations are checked against.
 const (
 	MaxDeadManTimeoutMS = 24 * 60 * 60 * 1000
-	// MaxKeysPerTrader bounds a trader's unrevoked keys.
-	MaxKeysPerTrader = 16
+	// MaxKeysPerTrader bounds a trader's unrevoked keys, and MaxKeysBeforeRules5 did.
+	MaxKeysPerTrader    = 64
+	MaxKeysBeforeRules5 = 16
 	// MaxAccountsPerTrader is the default of LimitAccounts. A genesis may assign more.
 	MaxAccountsPerTrader = 1 << 16
 	// MovementIDRetentionMS is the batch time for which a used Operation.MovementID is refused.
@@ -39,7 +40,7 @@ const (
 	OperationRedeem
 	// OperationCreateAccount gives the sender another account.
 	OperationCreateAccount
-	// OperationAddKey registers Key, restricted to trading if TradeOnly is set, and to reading if ReadOnly is.
+	// OperationAddKey registers Key, restricted to trading if TradeOnly is set, to reading if ReadOnly is, and by any Scope.
 	OperationAddKey
 	// OperationRevokeKey revokes Key.
 	OperationRevokeKey
@@ -171,6 +172,7 @@ type Operation struct {
 	Enabled bool
 
 	Key           PublicKey
+	Scope         *KeyScope
 	NewAsset      *Asset
 	NewInstrument *Instrument
 	Transition    *PhaseTransition
@@ -179,7 +181,7 @@ type Operation struct {
 // GetMinRules returns the first rules version under which a body with o is well formed.
 func (o *Operation) GetMinRules() RulesVersion {
 	switch {
-	case o.Order.PostOnly:
+	case o.Scope != nil, o.Order.PostOnly:
 		return Rules5
 	case o.Kind <= OperationSetHalt && !o.isAnnotated() && !o.ReadOnly:
 		return Rules1
@@ -199,4 +201,6 @@ func (o *Operation) GetOpenedOrderID() uint64 {
 }
 
 // GetTraderKey returns the key that an OperationAddKey registers.
-func (o *Operation) GetTraderKey() TraderKey { return TraderKey{o.Key, o.TradeOnly, o.ReadOnly} }
+func (o *Operation) GetTraderKey() TraderKey {
+	return TraderKey{o.Key, o.TradeOnly, o.ReadOnly, o.Scope}
+}

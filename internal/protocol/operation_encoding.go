@@ -207,7 +207,7 @@ func (o *Operation) read(decoder *codec.Decoder) {
 	case OperationCreateAccount, OperationCancelKeyReplacement:
 	case OperationAddKey:
 		key := ReadTraderKey(decoder)
-		o.Key, o.TradeOnly, o.ReadOnly = key.Key, key.TradeOnly, key.ReadOnly
+		o.Key, o.TradeOnly, o.ReadOnly, o.Scope = key.Key, key.TradeOnly, key.ReadOnly, key.Scope
 	case OperationRevokeKey, OperationRegisterTrader:
 		decoder.Fill(o.Key[:])
 	case OperationRegisterAsset:

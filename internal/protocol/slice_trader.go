@@ -195,23 +195,39 @@ type TraderKey struct {
 	TradeOnly bool
 	// ReadOnly, which overrides TradeOnly, lets the key authenticate at a gateway and sign no envelope.
 	ReadOnly bool
+	// Scope is nil unless it restricts the key further. A key with one is trade-only unless it is read-only.
+	Scope *KeyScope
 }
 
-// readOnlyKeyByte takes the position of the bool TradeOnly.
-const readOnlyKeyByte = 2
+// The byte that follows a key. scopedKeyOffset is added to either restriction if a scope follows.
+const (
+	tradeOnlyKeyByte = 1
+	readOnlyKeyByte  = 2
+	scopedKeyOffset  = 2
+)
 
 // Append appends the canonical bytes of k.
 func (k *TraderKey) Append(buffer []byte) []byte {
+	var restriction byte
 	if k.ReadOnly {
-		return append(append(buffer, k.Key[:]...), readOnlyKeyByte)
+		restriction = readOnlyKeyByte
+	} else if k.TradeOnly || k.Scope != nil {
+		restriction = tradeOnlyKeyByte
 	}
-	return codec.AppendBool(append(buffer, k.Key[:]...), k.TradeOnly)
+	buffer = append(buffer, k.Key[:]...)
+	if k.Scope == nil {
+		return append(buffer, restriction)
+	}
+	return k.Scope.appendFields(append(buffer, restriction+scopedKeyOffset))
 }
 
 // ReadTraderKey reads what TraderKey.Append wrote.
 func ReadTraderKey(decoder *codec.Decoder) (key TraderKey) {
 	decoder.Fill(key.Key[:])
-	restriction := decoder.Int(readOnlyKeyByte)
-	key.TradeOnly, key.ReadOnly = restriction == 1, restriction == readOnlyKeyByte
+	restriction := decoder.Int(readOnlyKeyByte + scopedKeyOffset)
+	if restriction > readOnlyKeyByte {
+		restriction, key.Scope = restriction-scopedKeyOffset, readKeyScope(decoder)
+	}
+	key.TradeOnly, key.ReadOnly = restriction == tradeOnlyKeyByte, restriction == readOnlyKeyByte
 	return key
 }

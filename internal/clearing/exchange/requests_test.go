@@ -144,6 +144,11 @@ func (h *harness) submitRules5Batch(random *rand.Rand) {
 		trader := protocol.TraderID(random.IntN(protocoltest.TraderCount))
 		h.submit(trader, source.DrawRules5Operations(trader, header.Batch+1, header.TimeMS)...)
 	}
+	for _, envelope := range h.pending {
+		if keys := h.exchange.batch.Traders[envelope.Trader].Keys; keys[len(keys)-1].Scope != nil && random.IntN(3) == 0 {
+			envelope.Key = keys[len(keys)-1].Key
+		}
+	}
 	if random.IntN(8) == 0 {
 		h.skippedMS += protocol.UniqueOrderIDRetentionMS / 2
 	}

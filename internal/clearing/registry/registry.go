@@ -54,7 +54,8 @@ type registry struct {
 
 // HasWork reports whether Apply may change anything.
 func HasWork(batch *rules.Batch, effects []*trading.Effects) bool {
-	return batch.IsAmended() || len(batch.CallEnds)+len(batch.RephasedInstruments) > 0 || (&registry{Batch: batch}).listDueKeyReplacements() != nil ||
+	return batch.IsAmended() || batch.KeyExpiries.MayBeDue(batch.Header.TimeMS) ||
+		len(batch.CallEnds)+len(batch.RephasedInstruments) > 0 || (&registry{Batch: batch}).listDueKeyReplacements() != nil ||
 		slices.ContainsFunc(effects, func(effect *trading.Effects) bool { return len(effect.RegistryOperations) > 0 })
 }
 
@@ -64,6 +65,7 @@ func Apply(batch *rules.Batch, effects []*trading.Effects) *Changes {
 	r := registry{Batch: batch, Changes: changes, hasNewSettings: map[protocol.InstrumentID]bool{}, hasNewTerms: map[protocol.InstrumentID]bool{}}
 	r.newestInstrument = protocol.NewestInstrument
 	r.endCalls()
+	r.revokeExpiredKeys()
 	for _, effect := range effects {
 		r.applyOperations(effect.RegistryOperations)
 	}
@@ -155,9 +157,12 @@ func (r *registry) addKey(id protocol.TraderID, key protocol.TraderKey) protocol
 		return protocol.ResultInvalidKey
 	case trader.FindKey(key.Key) >= 0:
 		return protocol.ResultDuplicateKey
-	case len(trader.Keys) >= protocol.MaxKeysPerTrader:
+	case key.IsExpired(r.Header.TimeMS):
+		return protocol.ResultInvalidTime
+	case len(trader.Keys) >= r.getMaxKeyCount():
 		return protocol.ResultLimitExceeded
 	}
+	r.KeyExpiries.TrackKeys(id, key)
 	trader.Keys = append(slices.Clip(trader.Keys), key)
 	r.recordKeyChange(id, key, protocol.RecordKeyAdded, protocol.AdmissionAddKey)
 	return protocol.ResultOK

@@ -40,6 +40,7 @@ type State struct {
 	TradersByRegistrationKey map[protocol.PublicKey]protocol.TraderID
 	// KeyReplacementTimesMS has the traders with a pending key replacement.
 	KeyReplacementTimesMS map[protocol.TraderID]int64
+	KeyExpiries           KeyExpiries
 	// ProvisionedTraders has the administrator, and the traders with any limit other than the default.
 	ProvisionedTraders map[protocol.TraderID]struct{}
 	Roles              *protocol.RoleTable
@@ -130,6 +131,7 @@ func (s *State) AddInstrument(definition protocol.Instrument) protocol.Instrumen
 
 // AddTrader adds a trader without accounts, and retains keys.
 func (s *State) AddTrader(keys []protocol.TraderKey) protocol.TraderID {
+	s.KeyExpiries.TrackKeys(protocol.TraderID(len(s.Traders)), keys...)
 	s.Traders = append(s.Traders, portfolio.NewTrader(keys, s.HashSeed))
 	s.DueTimes.addTrader()
 	return protocol.TraderID(len(s.Traders) - 1)

@@ -22,6 +22,8 @@ type batchUsage struct {
 	newIDs [portfolio.IDKindCount]map[uint64]uint64
 	// ownsSessions is set once the trader's sessions are a copy, which no rollback or snapshot shares.
 	ownsSessions bool
+	// hasScopedKey is set if the key of an applied envelope has a scope.
+	hasScopedKey bool
 }
 
 // startRestingAllowance must precede any change of the current trader's orders. Repeating it in a batch changes nothing,

@@ -148,21 +148,27 @@ func (t *traderRun) replaceOrder(operation *preparedOperation) protocol.ResultCo
 	return code
 }
 
-// amendOrder builds a replacement from its target. A quantity or a price that does not convert becomes 0, which is invalid.
 func (t *traderRun) amendOrder(clientOrderID uint64, revision *protocol.OrderRevision) protocol.ResultCode {
 	location := t.findTarget(clientOrderID)
 	if location.slot == 0 {
 		return protocol.ResultUnknownOrder
 	}
-	request := t.getRequest(location)
-	lot, tick := market.NewSteps(&t.step.Instruments[request.Instrument].Instrument, t.step.Assets)
+	request := t.buildAmendedOrder(location, revision)
+	lot, _ := market.NewSteps(&t.step.Instruments[request.Instrument].Instrument, t.step.Assets)
 	if revision.OpenQuantity.Mantissa != 0 && lot.ConvertDecimal(revision.OpenQuantity) != t.getOrder(location).Remaining {
 		return protocol.ResultReplaceMismatch
 	}
-	request.Quantity, request.Price, request.PostOnly = lot.ConvertDecimal(revision.Quantity), tick.ConvertDecimal(revision.Price), revision.PostOnly
 	operation := t.singleOrder.prepareOrder(t.step, t.id, &request)
 	operation.targetOrderID = clientOrderID
 	return t.replaceOrder(operation)
+}
+
+// buildAmendedOrder returns the replacement of the order at location. A quantity or a price that does not convert becomes 0, which is invalid.
+func (t *traderRun) buildAmendedOrder(location orderLocation, revision *protocol.OrderRevision) protocol.Order {
+	request := t.getRequest(location)
+	lot, tick := market.NewSteps(&t.step.Instruments[request.Instrument].Instrument, t.step.Assets)
+	request.Quantity, request.Price, request.PostOnly = lot.ConvertDecimal(revision.Quantity), tick.ConvertDecimal(revision.Price), revision.PostOnly
+	return request
 }
 
 // getRequest returns the order at location with its time in force and its expiry, which the set of new orders lacks.

@@ -85,15 +85,18 @@ func (t *traderRun) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
 
 // classifyEnvelope returns the status of envelope, assuming that its body is well formed.
 func (t *traderRun) classifyEnvelope(envelope *protocol.BatchEnvelope) protocol.OutcomeStatus {
-	switch keyIndex := t.trader.FindKey(envelope.Key); {
+	keyIndex := t.trader.FindKey(envelope.Key)
+	switch {
 	case envelope.Verdict == protocol.VerdictOverQuota:
 		return protocol.OutcomeOverQuota
 	case envelope.Verdict == protocol.VerdictNonceReused:
 		return protocol.OutcomeNonceReused
-	case keyIndex < 0 || t.trader.Keys[keyIndex].ReadOnly:
+	case keyIndex < 0 || t.trader.Keys[keyIndex].ReadOnly || t.trader.Keys[keyIndex].IsExpired(t.step.Header.TimeMS):
 		return protocol.OutcomeKeyRevoked
 	case !envelope.Revealed:
 		return protocol.OutcomeUnrevealed
+	case t.trader.Keys[keyIndex].Scope != nil:
+		t.usage.hasScopedKey = true
 	}
 	return protocol.OutcomeApplied
 }
@@ -103,10 +106,16 @@ func (t *traderRun) applyBody(operations []preparedOperation, envelope *protocol
 		outcome.Status = protocol.OutcomeMalformed
 		return
 	}
-	firstResult := len(t.results)
+	firstResult, scope := len(t.results), t.findScope(envelope)
 	for index := 0; index < len(operations); index++ {
 		if upcoming := index + operationPrefetchDistance; upcoming < cap(operations) && t.participant.weight > groupWeight {
 			t.prefetchOrderCheck(&operations[:upcoming+1][upcoming])
+		}
+		if scope != nil {
+			if refusedCount := t.refuseOutsideScope(scope, new(operations[index].decode(envelope.Body))); refusedCount > 0 {
+				index += refusedCount - 1
+				continue
+			}
 		}
 		var code protocol.ResultCode
 		switch operation := &operations[index]; operation.kind {

@@ -115,12 +115,12 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 		case err != nil && !errors.Is(err, ledgerclient.ErrNotFound):
 			done(false, records.ConvertError(err))
 		case err == nil && record.HasKey(key):
-			kind := getKeyKind(record.Keys[slices.IndexFunc(record.Keys, func(other protocol.TraderKey) bool { return other.Key == key })])
-			isAdded, failure := a.authenticator.addLogin(a.session, trader, key, kind, batch)
+			registered := record.Keys[slices.IndexFunc(record.Keys, func(other protocol.TraderKey) bool { return other.Key == key })]
+			isAdded, failure := a.authenticator.addLogin(a.session, trader, registered, batch)
 			if failure.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED && a.session.GetFirstTrader() == nil {
 				a.postponed, failure = append(a.postponed, credential), nil
 			}
-			if kind == readOnlyKey && isAdded {
+			if registered.ReadOnly && isAdded {
 				a.readOnlyTraders = append(a.readOnlyTraders, credential.Trader)
 			}
 			if added := a.session.FindTrader(trader); added != nil {

@@ -143,9 +143,9 @@ func newLoginLimitError(id protocol.TraderID) *kiwarav1.Error {
 	return session.NewOverloadedError(session.RetryDelay, "trader %d has %d connections with this kind of key", id, maxTraderLogins)
 }
 
-// addLogin adds the trader id to client, given that key was registered as of batch.
-func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, key protocol.PublicKey, kind keyKind, batch uint64) (isAdded bool, failure *kiwarav1.Error) {
-	trader := a.getTrader(id)
+// addLogin adds the trader id to client, given that it had the key registered as of batch.
+func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, registered protocol.TraderKey, batch uint64) (isAdded bool, failure *kiwarav1.Error) {
+	trader, key, kind := a.getTrader(id), registered.Key, getKeyKind(registered)
 	trader.logins = slices.DeleteFunc(trader.logins, func(old login) bool { return old.session.IsClosed() })
 	switch {
 	case client.IsClosed() || slices.Contains(trader.logins, login{client, key, kind}):
@@ -155,6 +155,7 @@ func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, 
 	case !trader.canAddLogin(client, id, kind):
 		return false, newLoginLimitError(id)
 	}
+	client.RestrictReads(id, registered)
 	if failure = client.AddTrader(a.useShared(id, kind)); failure != nil {
 		return false, failure
 	}

@@ -40,18 +40,20 @@ func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 	if request.AdminActions {
 		return q.planAdminLog(request)
 	}
-	planned := q.planAuthorizedHistory(request)
-	planned.failure = cmp.Or(q.session.CheckTrader(request.Trader), planned.failure)
+	restriction, failure := q.session.GetReadAccess(request.Trader)
+	planned := q.planAuthorizedHistory(request, restriction)
+	planned.failure = cmp.Or(failure, checkHistory(request, restriction), planned.failure)
 	return planned
 }
 
-func (q *query) planAuthorizedHistory(request *kiwarav1.GetHistory) plan {
+func (q *query) planAuthorizedHistory(request *kiwarav1.GetHistory, restriction *protocol.TraderKey) plan {
 	trader := protocol.TraderID(request.Trader)
 	excludedKinds, failure := getExcludedKinds(request.Kinds, request.LastRecordKind)
 	selected := records.Selection{
 		Traders: []protocol.TraderID{trader}, ExcludedKinds: excludedKinds, Canonical: request.Canonical, Fragments: request.Fragments,
 		Proofs: request.Proofs, Account: (*protocol.AccountID)(request.Account),
 	}
+	selected.Restrict(trader, restriction)
 	if request.Proofs && (len(request.Kinds) > 0 || request.ClientOrderId != nil || request.Account != nil) {
 		failure = session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "proofs excludes kinds, client_order_id and account")
 	}

@@ -19,7 +19,12 @@ const (
 
 func (q *query) planOrderStatus(request *kiwarav1.GetOrderStatus) plan {
 	search := &orderSearch{query: q, trader: protocol.TraderID(request.Trader), id: request.ClientOrderId}
+	restriction, failure := q.session.GetReadAccess(request.Trader)
 	handleOpenOrders := func(orders []ledgerrpc.OpenOrder) {
+		if failure := checkOrderStatus(search.id, orders, restriction); failure != nil {
+			q.fail(failure)
+			return
+		}
 		if len(orders) == 0 {
 			search.readPage(min(cmp.Or(request.LastBatch, q.batch), q.batch))
 			return
@@ -29,7 +34,7 @@ func (q *query) planOrderStatus(request *kiwarav1.GetOrderStatus) plan {
 			State: kiwarav1.OrderState_ORDER_STATE_OPEN, StateBatch: open.Batch, Order: records.ConvertOrder(&open.Order), Remaining: open.Remaining,
 		})
 	}
-	return plan{q.session.CheckTrader(request.Trader), historyEstimate / 4, func() {
+	return plan{failure, historyEstimate / 4, func() {
 		q.service.ledger.ReadOpenOrder(q.batch, search.trader, search.id, onRead(q, handleOpenOrders))
 	}}
 }

@@ -46,7 +46,7 @@ func (q *query) planAdminLog(request *kiwarav1.GetHistory) plan {
 		Trader: uint32(q.service.Administrator), Kinds: []kiwarav1.RecordKind{kiwarav1.RecordKind_RECORD_KIND_ADMIN_ACTION},
 		FirstBatch: request.FirstBatch, LastBatch: request.LastBatch, NewestFirst: request.NewestFirst,
 		Canonical: request.Canonical, Fragments: request.Fragments, Offset: request.Offset,
-	})
+	}, nil)
 	readLog := planned.run
 	planned.run = func() { q.requireRole(func(*protocol.RoleTable) { readLog() }) }
 	return planned

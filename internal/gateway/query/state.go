@@ -24,8 +24,10 @@ func checkPageLimit(limit uint32) *kiwarav1.Error {
 }
 
 func (q *query) planTrader(request *kiwarav1.GetTrader) plan {
+	restriction, failure := q.session.GetReadAccess(request.Trader)
 	buildPage := func(trader ledgerrpc.Trader) *kiwarav1.ServerMessage {
 		q.cost += rowCost * time.Duration(len(trader.Keys)+len(trader.Accounts))
+		trader = restrictTrader(trader, restriction)
 		page := &kiwarav1.Trader{Batch: q.batch, Keys: records.ConvertEach(trader.Keys, records.ConvertKey), Status: records.ConvertStatus(&trader.Status)}
 		page.Limits = records.ConvertEach(trader.Limits.ListSet(), records.ConvertLimit)
 		ranges := trader.Accounts[sort.Search(len(trader.Accounts), func(i int) bool { return uint64(trader.Accounts[i].First) >= request.FirstAccount }):]
@@ -35,15 +37,16 @@ func (q *query) planTrader(request *kiwarav1.GetTrader) plan {
 		page.Accounts = records.ConvertEach(ranges, records.ConvertAccountRange)
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Trader{Trader: page}}
 	}
-	return plan{failure: cmp.Or(q.session.CheckTrader(request.Trader), checkPageLimit(request.Limit)), run: func() {
+	return plan{failure: cmp.Or(failure, checkPageLimit(request.Limit)), run: func() {
 		q.selectBatch(request.Batch)
 		q.service.ledger.ReadTrader(q.batch, protocol.TraderID(request.Trader), replyOnRead(q, buildPage))
 	}}
 }
 
 func (q *query) planBalances(request *kiwarav1.GetBalances) plan {
-	failure := cmp.Or(
-		q.session.CheckTrader(request.Trader), checkPageLimit(request.Limit),
+	restriction, failure := q.session.GetReadAccess(request.Trader)
+	failure = cmp.Or(
+		failure, checkAccounts(request.Accounts, restriction), checkPageLimit(request.Limit),
 		session.CheckArgument("the length of accounts", len(request.Accounts), 1, kiwarav1.MaxBalanceAccounts),
 	)
 	return plan{failure, rowCost * estimatedAccountBalances * time.Duration(len(request.Accounts)), func() { q.readBalances(request) }}
@@ -76,15 +79,16 @@ func (q *query) readBalances(request *kiwarav1.GetBalances) {
 
 func (q *query) planOpenOrders(request *kiwarav1.GetOpenOrders) plan {
 	limit := int(cmp.Or(request.Limit, defaultOpenOrdersLimit))
+	restriction, failure := q.session.GetReadAccess(request.Trader)
 	buildPage := func(orders []ledgerrpc.OpenOrder) *kiwarav1.ServerMessage {
 		q.cost += rowCost * time.Duration(len(orders))
-		page := &kiwarav1.OpenOrders{Batch: q.batch, Orders: records.ConvertEach(orders[:min(len(orders), limit)], records.ConvertOpenOrder)}
+		page := &kiwarav1.OpenOrders{Batch: q.batch, Orders: records.ConvertEach(restrictOrders(orders[:min(len(orders), limit)], restriction), records.ConvertOpenOrder)}
 		if len(orders) > limit {
 			page.NextOrderId = &orders[limit].ClientOrderID
 		}
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_OpenOrders{OpenOrders: page}}
 	}
-	return plan{cmp.Or(q.session.CheckTrader(request.Trader), checkPageLimit(request.Limit)), rowCost * time.Duration(limit) / 2, func() {
+	return plan{cmp.Or(failure, checkPageLimit(request.Limit)), rowCost * time.Duration(limit) / 2, func() {
 		q.selectBatch(request.Batch)
 		// One more order than the page holds tells where the next page starts.
 		q.service.ledger.ReadOpenOrders(q.batch, protocol.TraderID(request.Trader), request.FirstOrderId, limit+1, replyOnRead(q, buildPage))

@@ -122,7 +122,14 @@ func convertFill(fill *protocol.Fill) *kiwarav1.Fill {
 
 // ConvertKey returns the API form of key.
 func ConvertKey(key *protocol.TraderKey) *kiwarav1.TraderKey {
-	return &kiwarav1.TraderKey{Key: bytes.Clone(key.Key[:]), TradeOnly: key.TradeOnly, ReadOnly: key.ReadOnly}
+	message := &kiwarav1.TraderKey{Key: bytes.Clone(key.Key[:]), TradeOnly: key.TradeOnly, ReadOnly: key.ReadOnly}
+	if scope := key.Scope; scope != nil {
+		message.Scope = &kiwarav1.KeyScope{
+			FirstAccount: uint64(scope.FirstAccount), LastAccount: uint64(scope.LastAccount), MaxOrderValue: scope.MaxOrderValue, ExpiryMs: scope.ExpiryMS,
+			Instruments: ConvertEach(scope.Instruments, func(id *protocol.InstrumentID) uint32 { return uint32(*id) }),
+		}
+	}
+	return message
 }
 
 // ConvertLimit returns the API form of limit.

@@ -135,14 +135,14 @@ func (e *Encoder) appendSection(section *traderSection) {
 
 // appendRecords reads section from its beginning, so that any offset gives whole records.
 func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
-	reader := &e.reader
+	reader, restriction := &e.reader, e.selected.Restrictions[section.trader]
 	reader.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: section.records})
 	for offset := 0; e.err == nil && e.fragment.NextOffset == 0 && reader.Next(); offset = reader.Offset() {
 		if reader.Kind != protocol.RecordOutcome && e.selected.HasOnlyOutcomes() {
 			break // Outcomes precede the other records of a section.
 		}
 		byteCost := filteredByteCost
-		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selected.selectsAccount(&reader.Record) {
+		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selected.selectsAccount(&reader.Record, restriction) {
 			if e.selected.Canonical {
 				e.traderRecords = append(e.traderRecords, section.records[offset:reader.Offset()]...)
 			} else {

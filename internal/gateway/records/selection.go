@@ -54,6 +54,8 @@ type Selection struct {
 	Certificate bool
 	// Account, if set, omits the records that do not name it.
 	Account *protocol.AccountID
+	// Restrictions has the key of each trader whose records are limited to a scope. It must be empty with Proofs.
+	Restrictions map[protocol.TraderID]*protocol.TraderKey
 }
 
 // SortIDs returns a strictly increasing copy of ids.
@@ -89,21 +91,7 @@ func (s *Selection) HasOnlyOutcomes() bool {
 }
 
 func (s *Selection) copiesSections() bool {
-	return s.Canonical && s.ExcludedKinds == 0 && s.Account == nil
-}
-
-func (s *Selection) selectsAccount(record *protocol.Record) bool {
-	switch {
-	case s.Account == nil:
-		return true
-	case record.Kind == protocol.RecordOrderOpened:
-		return record.Order.Account == *s.Account
-	case record.Kind == protocol.RecordFill:
-		return record.Fill.Account == *s.Account
-	case record.Kind == protocol.RecordMovement:
-		return record.Movement.Account == *s.Account
-	}
-	return record.Kind == protocol.RecordPosting && record.Posting.Account == *s.Account
+	return s.Canonical && s.ExcludedKinds == 0 && s.Account == nil && len(s.Restrictions) == 0
 }
 
 func (s *Selection) getRecordByteCost() time.Duration {

@@ -107,7 +107,9 @@ type Session struct {
 	// mutex guards the remaining fields, and orders Send before Close.
 	mutex   sync.Mutex
 	traders traderList
-	element *list.Element
+	// restrictedKeys is nil unless RestrictReads has had a key that does not read all accounts.
+	restrictedKeys map[protocol.TraderID]*protocol.TraderKey
+	element        *list.Element
 	// deferred precedes the next frame.
 	deferred deferredMessage
 }
@@ -185,14 +187,6 @@ func (s *Session) RecordUncheckedCredential(trader protocol.TraderID) {
 func (s *Session) CheckCredentials() *kiwarav1.Error {
 	if trader := s.uncheckedTrader.Load(); trader != nil && s.FindTrader(*trader) == nil {
 		return NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the credential of trader %d could not be checked; authenticate again and resend", *trader)
-	}
-	return nil
-}
-
-// CheckTrader returns an error unless trader has authenticated on s.
-func (s *Session) CheckTrader(trader uint32) *kiwarav1.Error {
-	if s.FindTrader(protocol.TraderID(trader)) == nil {
-		return NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "trader %d has not authenticated on this connection", trader)
 	}
 	return nil
 }

@@ -103,6 +103,10 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 		hasSoleTrader:     len(request.Traders) == 1 && len(request.Instruments) == 0 && !request.Tickers,
 		needsCertificates: request.Certificates, maxIdleTime: min(time.Duration(request.MaxIdleMs)*time.Millisecond, maxIdleTime),
 	}
+	for _, trader := range opened.selection.Traders {
+		restriction, _ := client.GetReadAccess(uint32(trader)) // It fails only for a closed session, which receives nothing.
+		opened.selection.Restrict(trader, restriction)
+	}
 	opened.liveCost = newStreamCost + opened.selection.GetLookupCost()
 	if failure := p.registry.addStream(opened, p.markets.getInterval(opened.position+1)); failure != nil {
 		p.environment.Metrics().AddCounter("refused_streams", 1)

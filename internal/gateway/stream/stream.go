@@ -128,7 +128,11 @@ func (r *registry) checkSubscription(client *session.Session, request *kiwarav1.
 		session.CheckArgument("the connection's count of subscribed traders and instruments", idCount, 0, kiwarav1.MaxConnectionTraders),
 	)
 	for i := 0; i < len(request.Traders) && failure == nil; i++ {
-		failure = client.CheckTrader(request.Traders[i])
+		if request.Proofs { // A proof has whole sections.
+			failure = client.CheckTrader(request.Traders[i])
+		} else {
+			_, failure = client.GetReadAccess(request.Traders[i])
+		}
 	}
 	maxWeight := maxOwnerWeight
 	if len(streams)*streamWeight+idCount <= lightSessionWeight {

@@ -156,6 +156,9 @@ func (r *recorder) drawEnvelope(trader protocol.TraderID) history.Envelope {
 		operations = append(operations[1:], r.source.DrawAdministration(r.nextBatchTime().Milliseconds())...)
 	}
 	envelope := r.sealEnvelope(trader, operations)
+	if r.drawsRules5 && random.IntN(4) == 0 { // The key often has a scope.
+		envelope.Key = protocoltest.DeriveKey("spare", random.IntN(protocoltest.SpareKeyCount)).PublicKey()
+	}
 	switch random.IntN(30) {
 	case 0:
 		envelope.Status = protocol.OutcomeUnrevealed

@@ -33,6 +33,8 @@ const (
 	traderStatusFlag = 64
 	// traderRolesTag and the roles precede the number of keys. It differs from every flagged number.
 	traderRolesTag = 30
+	// manyKeysCount replaces a number of keys above protocol.MaxKeysBeforeRules5, which follows.
+	manyKeysCount = 31
 	// listingControlsFlag is added to the bool Halted.
 	listingControlsFlag = 2
 )
@@ -73,6 +75,9 @@ func (t *Trader) Append(buffer []byte) []byte {
 		buffer = t.Roles.Append(append(buffer, traderRolesTag))
 	}
 	countIndex := len(buffer)
+	if len(t.Keys) > protocol.MaxKeysBeforeRules5 {
+		buffer = append(buffer, manyKeysCount)
+	}
 	if buffer = codec.AppendList(buffer, t.Keys, (*protocol.TraderKey).Append); t.Status != (protocol.TraderStatus{}) {
 		buffer[countIndex] += traderStatusFlag
 		buffer = t.Status.Append(buffer)
@@ -94,8 +99,15 @@ func ReadTrader(decoder *codec.Decoder) (trader Trader) {
 	readRange := func(decoder *codec.Decoder) AccountRange {
 		return AccountRange{protocol.AccountID(decoder.Uvarint()), decoder.Uvarint32()}
 	}
-	flaggedCount := decoder.Int(traderStatusFlag + traderLimitsFlag + protocol.MaxKeysPerTrader)
-	for range flaggedCount % traderLimitsFlag {
+	flaggedCount := decoder.Int(traderStatusFlag + traderLimitsFlag + manyKeysCount)
+	keyCount := flaggedCount % traderLimitsFlag
+	if keyCount == manyKeysCount {
+		keyCount = decoder.Int(protocol.MaxKeysPerTrader)
+	}
+	if (keyCount > protocol.MaxKeysBeforeRules5) != (flaggedCount%traderLimitsFlag == manyKeysCount) {
+		decoder.Failf("the trader's %d keys have the flagged count %d", keyCount, flaggedCount)
+	}
+	for range keyCount {
 		trader.Keys = append(trader.Keys, protocol.ReadTraderKey(decoder))
 	}
 	if flaggedCount >= traderStatusFlag {

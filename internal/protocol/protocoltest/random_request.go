@@ -16,6 +16,9 @@ func (s OperationSource) DrawRules5Operations(trader protocol.TraderID, batch ui
 	if trader == 0 && random.IntN(2) == 0 {
 		return s.drawPhaseOperations(timeMS)
 	}
+	if random.IntN(12) == 0 {
+		return []protocol.Operation{s.drawScopedKey(trader, timeMS)}
+	}
 	generation := batch / generationBatches * generationBatches
 	switch share := random.IntN(22); {
 	case share == 0:

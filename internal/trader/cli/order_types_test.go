@@ -15,6 +15,7 @@ func TestVenueFeatures(t *testing.T) {
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
 	root.startCluster(t, genesis)
 	t.Run("order types", func(t *testing.T) { checkOrderTypes(root.switchTrader(t, 1), root.switchTrader(t, 2)) })
+	t.Run("scoped key", func(t *testing.T) { checkScopedKey(root.switchTrader(t, 5)) })
 	t.Run("phases", func(t *testing.T) {
 		checkPhases(root.switchTrader(t, 0), root.switchTrader(t, 3), root.switchTrader(t, 4))
 	})
@@ -44,6 +45,28 @@ func checkOrderTypes(maker, taker *shell) {
 	} {
 		taker.expectFailure(line, message)
 	}
+}
+
+func checkScopedKey(s *shell) {
+	addKey := "trader add-key " + s.expectOutput("key generate desk.key", `^[0-9a-f]{64}$`)
+	for flags, message := range map[string]string{
+		"--accounts 11": "need --trade-only or --read-only", "--read-only --symbol BBB-USD": "need --trade-only",
+		"--trade-only --accounts 12-11": `--accounts is "12-11"`, "--trade-only --symbol NONE": "--symbol", "--trade-only --expires-in 0s": "--expires-in is 0s",
+		"--trade-only --symbol BBB-USD --max-order-value 0": "--max-order-value",
+	} {
+		s.expectFailure(addKey+" "+flags, message)
+	}
+	s.expectOutput(addKey+" --trade-only --accounts 11 --symbol BBB-USD --max-order-value 100 --expires-in 1h", `ok`)
+	s.expectOutput("trader keys", `true false 11-11 BBB-USD 100.00 20\d\d-`)
+	s.expectOutput("order buy BBB-USD 10 5 --id 1", ` open `)
+	s.expectOutput("order buy BBB-USD 20 5 --id 2 --key desk.key", ` open `)
+	for _, line := range []string{"order buy BBB-USD 30 5", "order buy AAA-USD 1 50", "order cancel 1", "order cancel-all"} {
+		s.expectFailure(line+" --key desk.key", "outside the key's scope")
+	}
+	s.expectFailure("order status 1 --key desk.key", "reads only the accounts 11 to 11")
+	s.expectOutput("order status 2 --key desk.key", "open")
+	s.expectOutput("balances --json --key desk.key", `\[({"account":11,[^}]+},?)+\]$`)
+	s.expectOutput("order cancel 2 --key desk.key", `ok`)
 }
 
 func checkPhases(administrator, buyer, seller *shell) {

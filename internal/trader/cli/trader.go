@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
@@ -54,38 +53,9 @@ func (c *createAccountCommand) Run(ctx context.Context) error {
 	return c.runFixedOperation(ctx, client.NewCreateAccount())
 }
 
-type listKeysCommand struct{ traderFlags }
-
-func (c *listKeysCommand) Run(ctx context.Context) error {
-	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		trader, err := s.Client.GetTrader(ctx, s.Trader)
-		if err != nil {
-			return err
-		}
-		keys := newTable("public_key", "trade_only", "read_only")
-		for _, key := range trader.Keys {
-			keys.addRow(fmt.Sprintf("%x", key.Key), key.TradeOnly, key.ReadOnly)
-		}
-		return c.printState(keys, trader.Batch)
-	})
-}
-
 type publicKeyFlags struct {
 	PublicKey client.PublicKey `arg:"" help:"64 hexadecimal digits, as printed by 'kiwara key generate'."`
 	submitFlags
-}
-
-type addKeyCommand struct {
-	ReadOnly  bool `xor:"restriction" help:"Allow the key to read balances, orders and history, and nothing else."`
-	TradeOnly bool `xor:"restriction" help:"Allow the key to place and cancel orders, but not to move assets or change keys."`
-	publicKeyFlags
-}
-
-func (c *addKeyCommand) Run(ctx context.Context) error {
-	if c.ReadOnly {
-		return c.runFixedOperation(ctx, client.NewAddReadOnlyKey(c.PublicKey))
-	}
-	return c.runFixedOperation(ctx, client.NewAddKey(c.PublicKey, c.TradeOnly))
 }
 
 type revokeKeyCommand struct{ publicKeyFlags }

@@ -43,6 +43,8 @@ func validateOperation(operation *protocol.Operation, rules protocol.RulesVersio
 		return errors.New("an amend_order has no Revision")
 	case kind == protocol.OperationSchedulePhase && operation.Transition == nil:
 		return errors.New("a schedule_phase has no Transition")
+	case operation.Scope != nil && operation.Scope.Validate() != nil:
+		return operation.Scope.Validate()
 	case kind == protocol.OperationSessionRequest, kind == protocol.OperationApprove:
 		return nil // Its encoding is valid only together with its operations.
 	}

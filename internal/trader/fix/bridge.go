@@ -223,6 +223,9 @@ func (b *bridge) loadTrader(ctx context.Context) (settledBatch uint64, err error
 	if err != nil {
 		return 0, err
 	}
+	if trading.HasPartialScope(trader, b.Trader.Key.PublicKey()) {
+		return 0, errors.New("the key is limited to some accounts or markets, so it cannot open a session")
+	}
 	if trading.IsReadOnly(trader, b.Trader.Key.PublicKey()) {
 		return 0, errors.New("the key is read-only, expected one that can trade")
 	}

@@ -178,6 +178,21 @@ func TestReadOnlyKeyIsForbiddenToSend(t *testing.T) {
 		clustertest.FindFreeAddress(t), b.cluster.NetworkPath())
 }
 
+func TestScopedKeyServesOnlyItsAccount(t *testing.T) {
+	t.Parallel()
+	b, key := startBridge(t), protocoltest.DeriveKey("desk", 1)
+	require.NoError(t, client.WriteKey(filepath.Join(b.shell.Directory, "desk.key"), key))
+	b.shell.RequireSuccess("trader add-key --trade-only --accounts 3 %s --trader 1 --key trader.key --network %s", key.PublicKey(), b.cluster.NetworkPath())
+	b.restartProcess("desk.key")
+	const order = `POST /v1/orders {"symbol":"AAA-USD","side":"buy","quantity":"1","price":"1"`
+	b.expectReply(order+`}`, 200, `"state":"open"`)
+	b.expectReply(order+`,"account":2}`, 422, `"not_authorized"`)
+	b.expectReply(`GET /v1/orders`, 200, `"account":3`)
+	b.expectReply(`GET /v1/balances?account=2`, 403, `"permission_denied".*accounts 3 to 3`)
+	b.shell.RequireFailure("limited to some accounts", "fix --directory fix --password secret --listen %s --trader 1 --key desk.key --network %s",
+		clustertest.FindFreeAddress(t), b.cluster.NetworkPath())
+}
+
 func TestInvalidRequestsPlaceNothing(t *testing.T) {
 	t.Parallel()
 	b := startBridge(t)

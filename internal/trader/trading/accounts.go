@@ -111,3 +111,11 @@ func (s *Service) GetTraderStatus(ctx context.Context) (TraderStatus, error) {
 func IsReadOnly(trader *kiwarav1.Trader, key client.PublicKey) bool {
 	return slices.ContainsFunc(trader.Keys, func(other *kiwarav1.TraderKey) bool { return other.ReadOnly && bytes.Equal(other.Key, key[:]) })
 }
+
+// HasPartialScope reports whether key is one of the keys of trader that cannot trade all accounts and markets.
+func HasPartialScope(trader *kiwarav1.Trader, key client.PublicKey) bool {
+	return slices.ContainsFunc(trader.Keys, func(other *kiwarav1.TraderKey) bool {
+		scope := other.Scope
+		return scope != nil && bytes.Equal(other.Key, key[:]) && (scope.FirstAccount != 0 || client.AccountID(scope.LastAccount) != client.LastAccountID || len(scope.Instruments) > 0)
+	})
+}

@@ -11,7 +11,7 @@ import (
 
 // explanations has the result codes whose names do not say what to do.
 var explanations = map[client.ResultCode]string{
-	client.ResultNotAuthorized:      "it needs a role, that role's approvals (--propose), the asset's issuer or a key that is not trade-only",
+	client.ResultNotAuthorized:      "it needs a role, that role's approvals (--propose), the asset's issuer or a key that is not trade-only, or it is outside the key's scope",
 	client.ResultUnknownAccount:     "an account does not exist, or the debited or trading account is not yours",
 	client.ResultUnknownOrder:       "no open order has that ID; it may have filled or closed",
 	client.ResultInvalidPrice:       "the price is not a multiple of the market's current tick size",

@@ -2020,9 +2020,10 @@ func (x *WithholdingCharge) GetQuotaSlots() uint32 {
 type TraderKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An Ed25519 public key.
-	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	TradeOnly     bool   `protobuf:"varint,2,opt,name=trade_only,json=tradeOnly,proto3" json:"trade_only,omitempty"`
-	ReadOnly      bool   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	Key           []byte    `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	TradeOnly     bool      `protobuf:"varint,2,opt,name=trade_only,json=tradeOnly,proto3" json:"trade_only,omitempty"`
+	ReadOnly      bool      `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	Scope         *KeyScope `protobuf:"bytes,4,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2078,6 +2079,94 @@ func (x *TraderKey) GetReadOnly() bool {
 	return false
 }
 
+func (x *TraderKey) GetScope() *KeyScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// What restricts a trade-only or read-only key further.
+type KeyScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The accounts that it trades and reads, inclusively.
+	FirstAccount uint64 `protobuf:"varint,1,opt,name=first_account,json=firstAccount,proto3" json:"first_account,omitempty"`
+	LastAccount  uint64 `protobuf:"varint,2,opt,name=last_account,json=lastAccount,proto3" json:"last_account,omitempty"`
+	// The markets that it trades. Empty for all.
+	Instruments []uint32 `protobuf:"varint,3,rep,packed,name=instruments,proto3" json:"instruments,omitempty"`
+	// The largest notional of an order, in units of its quote asset. 0 for any.
+	MaxOrderValue int64 `protobuf:"varint,4,opt,name=max_order_value,json=maxOrderValue,proto3" json:"max_order_value,omitempty"`
+	// The Unix time at which it is revoked. 0 for never.
+	ExpiryMs      int64 `protobuf:"varint,5,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyScope) Reset() {
+	*x = KeyScope{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyScope) ProtoMessage() {}
+
+func (x *KeyScope) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyScope.ProtoReflect.Descriptor instead.
+func (*KeyScope) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *KeyScope) GetFirstAccount() uint64 {
+	if x != nil {
+		return x.FirstAccount
+	}
+	return 0
+}
+
+func (x *KeyScope) GetLastAccount() uint64 {
+	if x != nil {
+		return x.LastAccount
+	}
+	return 0
+}
+
+func (x *KeyScope) GetInstruments() []uint32 {
+	if x != nil {
+		return x.Instruments
+	}
+	return nil
+}
+
+func (x *KeyScope) GetMaxOrderValue() int64 {
+	if x != nil {
+		return x.MaxOrderValue
+	}
+	return 0
+}
+
+func (x *KeyScope) GetExpiryMs() int64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
+}
+
 type TraderStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Suspended bool                   `protobuf:"varint,1,opt,name=suspended,proto3" json:"suspended,omitempty"`
@@ -2090,7 +2179,7 @@ type TraderStatus struct {
 
 func (x *TraderStatus) Reset() {
 	*x = TraderStatus{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2191,7 @@ func (x *TraderStatus) String() string {
 func (*TraderStatus) ProtoMessage() {}
 
 func (x *TraderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2204,7 @@ func (x *TraderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderStatus.ProtoReflect.Descriptor instead.
 func (*TraderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TraderStatus) GetSuspended() bool {
@@ -2158,7 +2247,7 @@ type AdminAction struct {
 
 func (x *AdminAction) Reset() {
 	*x = AdminAction{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2259,7 @@ func (x *AdminAction) String() string {
 func (*AdminAction) ProtoMessage() {}
 
 func (x *AdminAction) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2272,7 @@ func (x *AdminAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminAction.ProtoReflect.Descriptor instead.
 func (*AdminAction) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminAction) GetSender() uint32 {
@@ -2241,7 +2330,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2342,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2355,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Asset) GetId() uint32 {
@@ -2332,7 +2421,7 @@ type Instrument struct {
 
 func (x *Instrument) Reset() {
 	*x = Instrument{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2433,7 @@ func (x *Instrument) String() string {
 func (*Instrument) ProtoMessage() {}
 
 func (x *Instrument) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2446,7 @@ func (x *Instrument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instrument.ProtoReflect.Descriptor instead.
 func (*Instrument) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Instrument) GetId() uint32 {
@@ -2499,7 +2588,7 @@ type MarketPhase struct {
 
 func (x *MarketPhase) Reset() {
 	*x = MarketPhase{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2600,7 @@ func (x *MarketPhase) String() string {
 func (*MarketPhase) ProtoMessage() {}
 
 func (x *MarketPhase) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2613,7 @@ func (x *MarketPhase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketPhase.ProtoReflect.Descriptor instead.
 func (*MarketPhase) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarketPhase) GetPhase() Phase {
@@ -2559,7 +2648,7 @@ type PhaseTransition struct {
 
 func (x *PhaseTransition) Reset() {
 	*x = PhaseTransition{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2660,7 @@ func (x *PhaseTransition) String() string {
 func (*PhaseTransition) ProtoMessage() {}
 
 func (x *PhaseTransition) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2673,7 @@ func (x *PhaseTransition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseTransition.ProtoReflect.Descriptor instead.
 func (*PhaseTransition) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PhaseTransition) GetCalendar() uint32 {
@@ -2624,7 +2713,7 @@ type CallEnd struct {
 
 func (x *CallEnd) Reset() {
 	*x = CallEnd{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2725,7 @@ func (x *CallEnd) String() string {
 func (*CallEnd) ProtoMessage() {}
 
 func (x *CallEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2738,7 @@ func (x *CallEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallEnd.ProtoReflect.Descriptor instead.
 func (*CallEnd) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CallEnd) GetPrice() int64 {
@@ -2693,7 +2782,7 @@ type Band struct {
 
 func (x *Band) Reset() {
 	*x = Band{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2794,7 @@ func (x *Band) String() string {
 func (*Band) ProtoMessage() {}
 
 func (x *Band) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2807,7 @@ func (x *Band) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Band.ProtoReflect.Descriptor instead.
 func (*Band) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Band) GetReference() int64 {
@@ -2757,7 +2846,7 @@ type MarketUpdate struct {
 
 func (x *MarketUpdate) Reset() {
 	*x = MarketUpdate{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2858,7 @@ func (x *MarketUpdate) String() string {
 func (*MarketUpdate) ProtoMessage() {}
 
 func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2871,7 @@ func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketUpdate.ProtoReflect.Descriptor instead.
 func (*MarketUpdate) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MarketUpdate) GetInstrument() uint32 {
@@ -2862,7 +2951,7 @@ type BookChanges struct {
 
 func (x *BookChanges) Reset() {
 	*x = BookChanges{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2963,7 @@ func (x *BookChanges) String() string {
 func (*BookChanges) ProtoMessage() {}
 
 func (x *BookChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2976,7 @@ func (x *BookChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
 func (*BookChanges) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BookChanges) GetBids() []*LevelChange {
@@ -2922,7 +3011,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3023,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3036,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LevelChange) GetPrice() int64 {
@@ -2984,7 +3073,7 @@ type MarketData struct {
 
 func (x *MarketData) Reset() {
 	*x = MarketData{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3085,7 @@ func (x *MarketData) String() string {
 func (*MarketData) ProtoMessage() {}
 
 func (x *MarketData) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3098,7 @@ func (x *MarketData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketData.ProtoReflect.Descriptor instead.
 func (*MarketData) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MarketData) GetPrice() int64 {
@@ -3071,7 +3160,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3172,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3185,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Level) GetPrice() int64 {
@@ -3125,7 +3214,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3226,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3239,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ticker) GetInstrument() uint32 {
@@ -3193,7 +3282,7 @@ type ExcusedMiss struct {
 
 func (x *ExcusedMiss) Reset() {
 	*x = ExcusedMiss{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[28]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3294,7 @@ func (x *ExcusedMiss) String() string {
 func (*ExcusedMiss) ProtoMessage() {}
 
 func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[28]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3307,7 @@ func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusedMiss.ProtoReflect.Descriptor instead.
 func (*ExcusedMiss) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExcusedMiss) GetNonce() uint64 {
@@ -3247,7 +3336,7 @@ type UsedOrderId struct {
 
 func (x *UsedOrderId) Reset() {
 	*x = UsedOrderId{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[29]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3348,7 @@ func (x *UsedOrderId) String() string {
 func (*UsedOrderId) ProtoMessage() {}
 
 func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[29]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3361,7 @@ func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedOrderId.ProtoReflect.Descriptor instead.
 func (*UsedOrderId) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UsedOrderId) GetClientOrderId() uint64 {
@@ -3302,7 +3391,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[30]
+	mi := &file_kiwara_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3403,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[30]
+	mi := &file_kiwara_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3416,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Session) GetId() uint64 {
@@ -3366,7 +3455,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[31]
+	mi := &file_kiwara_v1_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3467,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[31]
+	mi := &file_kiwara_v1_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3480,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SessionRequest) GetSessionId() uint64 {
@@ -3524,12 +3613,19 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x12\n" +
 	"\x04paid\x18\x02 \x01(\x03R\x04paid\x12\x1f\n" +
 	"\vquota_slots\x18\x03 \x01(\rR\n" +
-	"quotaSlots\"Y\n" +
+	"quotaSlots\"\x84\x01\n" +
 	"\tTraderKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"trade_only\x18\x02 \x01(\bR\ttradeOnly\x12\x1b\n" +
-	"\tread_only\x18\x03 \x01(\bR\breadOnly\"\x85\x01\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12)\n" +
+	"\x05scope\x18\x04 \x01(\v2\x13.kiwara.v1.KeyScopeR\x05scope\"\xb9\x01\n" +
+	"\bKeyScope\x12#\n" +
+	"\rfirst_account\x18\x01 \x01(\x04R\ffirstAccount\x12!\n" +
+	"\flast_account\x18\x02 \x01(\x04R\vlastAccount\x12 \n" +
+	"\vinstruments\x18\x03 \x03(\rR\vinstruments\x12&\n" +
+	"\x0fmax_order_value\x18\x04 \x01(\x03R\rmaxOrderValue\x12\x1b\n" +
+	"\texpiry_ms\x18\x05 \x01(\x03R\bexpiryMs\"\x85\x01\n" +
 	"\fTraderStatus\x12\x1c\n" +
 	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12'\n" +
 	"\x0freplacement_key\x18\x02 \x01(\fR\x0ereplacementKey\x12.\n" +
@@ -3763,7 +3859,7 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -3790,29 +3886,30 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(*Posting)(nil),           // 22: kiwara.v1.Posting
 	(*WithholdingCharge)(nil), // 23: kiwara.v1.WithholdingCharge
 	(*TraderKey)(nil),         // 24: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),      // 25: kiwara.v1.TraderStatus
-	(*AdminAction)(nil),       // 26: kiwara.v1.AdminAction
-	(*Asset)(nil),             // 27: kiwara.v1.Asset
-	(*Instrument)(nil),        // 28: kiwara.v1.Instrument
-	(*MarketPhase)(nil),       // 29: kiwara.v1.MarketPhase
-	(*PhaseTransition)(nil),   // 30: kiwara.v1.PhaseTransition
-	(*CallEnd)(nil),           // 31: kiwara.v1.CallEnd
-	(*Band)(nil),              // 32: kiwara.v1.Band
-	(*MarketUpdate)(nil),      // 33: kiwara.v1.MarketUpdate
-	(*BookChanges)(nil),       // 34: kiwara.v1.BookChanges
-	(*LevelChange)(nil),       // 35: kiwara.v1.LevelChange
-	(*MarketData)(nil),        // 36: kiwara.v1.MarketData
-	(*Level)(nil),             // 37: kiwara.v1.Level
-	(*Ticker)(nil),            // 38: kiwara.v1.Ticker
-	(*ExcusedMiss)(nil),       // 39: kiwara.v1.ExcusedMiss
-	(*UsedOrderId)(nil),       // 40: kiwara.v1.UsedOrderId
-	(*Session)(nil),           // 41: kiwara.v1.Session
-	(*SessionRequest)(nil),    // 42: kiwara.v1.SessionRequest
+	(*KeyScope)(nil),          // 25: kiwara.v1.KeyScope
+	(*TraderStatus)(nil),      // 26: kiwara.v1.TraderStatus
+	(*AdminAction)(nil),       // 27: kiwara.v1.AdminAction
+	(*Asset)(nil),             // 28: kiwara.v1.Asset
+	(*Instrument)(nil),        // 29: kiwara.v1.Instrument
+	(*MarketPhase)(nil),       // 30: kiwara.v1.MarketPhase
+	(*PhaseTransition)(nil),   // 31: kiwara.v1.PhaseTransition
+	(*CallEnd)(nil),           // 32: kiwara.v1.CallEnd
+	(*Band)(nil),              // 33: kiwara.v1.Band
+	(*MarketUpdate)(nil),      // 34: kiwara.v1.MarketUpdate
+	(*BookChanges)(nil),       // 35: kiwara.v1.BookChanges
+	(*LevelChange)(nil),       // 36: kiwara.v1.LevelChange
+	(*MarketData)(nil),        // 37: kiwara.v1.MarketData
+	(*Level)(nil),             // 38: kiwara.v1.Level
+	(*Ticker)(nil),            // 39: kiwara.v1.Ticker
+	(*ExcusedMiss)(nil),       // 40: kiwara.v1.ExcusedMiss
+	(*UsedOrderId)(nil),       // 41: kiwara.v1.UsedOrderId
+	(*Session)(nil),           // 42: kiwara.v1.Session
+	(*SessionRequest)(nil),    // 43: kiwara.v1.SessionRequest
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
 	12, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
-	33, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
-	38, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
+	34, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
+	39, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
 	13, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
 	14, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
 	16, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
@@ -3825,13 +3922,13 @@ var file_kiwara_v1_records_proto_depIdxs = []int32{
 	22, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
 	20, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
 	21, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
-	39, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
-	25, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
-	40, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
-	41, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
-	42, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
-	30, // 20: kiwara.v1.Record.phase_scheduled:type_name -> kiwara.v1.PhaseTransition
-	26, // 21: kiwara.v1.Record.admin_action:type_name -> kiwara.v1.AdminAction
+	40, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
+	26, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
+	41, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
+	42, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
+	43, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
+	31, // 20: kiwara.v1.Record.phase_scheduled:type_name -> kiwara.v1.PhaseTransition
+	27, // 21: kiwara.v1.Record.admin_action:type_name -> kiwara.v1.AdminAction
 	0,  // 22: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
 	1,  // 23: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
 	15, // 24: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
@@ -3843,28 +3940,29 @@ var file_kiwara_v1_records_proto_depIdxs = []int32{
 	2,  // 30: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
 	6,  // 31: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
 	7,  // 32: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
-	8,  // 33: kiwara.v1.AdminAction.role:type_name -> kiwara.v1.Role
-	1,  // 34: kiwara.v1.AdminAction.result:type_name -> kiwara.v1.ResultCode
-	29, // 35: kiwara.v1.Instrument.phase:type_name -> kiwara.v1.MarketPhase
-	9,  // 36: kiwara.v1.MarketPhase.phase:type_name -> kiwara.v1.Phase
-	9,  // 37: kiwara.v1.MarketPhase.next:type_name -> kiwara.v1.Phase
-	9,  // 38: kiwara.v1.PhaseTransition.phase:type_name -> kiwara.v1.Phase
-	36, // 39: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
-	32, // 40: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
-	29, // 41: kiwara.v1.MarketUpdate.phase:type_name -> kiwara.v1.MarketPhase
-	31, // 42: kiwara.v1.MarketUpdate.call_ended:type_name -> kiwara.v1.CallEnd
-	34, // 43: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
-	35, // 44: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
-	35, // 45: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
-	37, // 46: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	37, // 47: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	37, // 48: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	37, // 49: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	25, // 33: kiwara.v1.TraderKey.scope:type_name -> kiwara.v1.KeyScope
+	8,  // 34: kiwara.v1.AdminAction.role:type_name -> kiwara.v1.Role
+	1,  // 35: kiwara.v1.AdminAction.result:type_name -> kiwara.v1.ResultCode
+	30, // 36: kiwara.v1.Instrument.phase:type_name -> kiwara.v1.MarketPhase
+	9,  // 37: kiwara.v1.MarketPhase.phase:type_name -> kiwara.v1.Phase
+	9,  // 38: kiwara.v1.MarketPhase.next:type_name -> kiwara.v1.Phase
+	9,  // 39: kiwara.v1.PhaseTransition.phase:type_name -> kiwara.v1.Phase
+	37, // 40: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	33, // 41: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
+	30, // 42: kiwara.v1.MarketUpdate.phase:type_name -> kiwara.v1.MarketPhase
+	32, // 43: kiwara.v1.MarketUpdate.call_ended:type_name -> kiwara.v1.CallEnd
+	35, // 44: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
+	36, // 45: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
+	36, // 46: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
+	38, // 47: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	38, // 48: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	38, // 49: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	38, // 50: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -3893,14 +3991,14 @@ func file_kiwara_v1_records_proto_init() {
 		(*Record_PhaseScheduled)(nil),
 		(*Record_AdminAction)(nil),
 	}
-	file_kiwara_v1_records_proto_msgTypes[22].OneofWrappers = []any{}
+	file_kiwara_v1_records_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

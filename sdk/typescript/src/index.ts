@@ -56,6 +56,7 @@ export {
 } from "./generated/kiwara/v1/records_pb.js";
 export type { Resolution } from "./handle.js";
 export { PrivateKey } from "./key.js";
+export type { KeyScope } from "./key-scope.js";
 export { countAffordableLots, getCallExpiry, type MarketOrderRequest } from "./market-order.js";
 export { Network, type NetworkFile, type Recovery } from "./network.js";
 export { type LimitOrder, NEWEST_INSTRUMENT, type Operation } from "./operations.js";

@@ -2,6 +2,7 @@ import { checkBoolean, checkProperties, type PropertySet } from "./arguments.js"
 import { checkRange, checkUint, type Integer, KEY_BYTES, Writer } from "./bytes.js";
 import { splitDecimal } from "./decimal.js";
 import { LimitKind, Phase, Role, SettingKind, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import { type KeyScope, writeKeyScope } from "./key-scope.js";
 
 export const MAX_BODY_OPERATIONS = 1024;
 const MAX_SYMBOL_BYTES = 24;
@@ -11,6 +12,8 @@ const ANNOTATED_KIND_FLAG = 0x80;
 /** Added to the side of a post-only order. */
 const POST_ONLY_FLAG = 2;
 const READ_ONLY_KEY_BYTE = 2;
+/** Added to the restriction of a key that a scope follows. */
+const SCOPED_KEY_OFFSET = 2;
 const MAX_SESSION_REFERENCE_BYTES = 84;
 const MAX_CALENDARS = 255;
 const GENERATION_BITS = 40;
@@ -55,8 +58,8 @@ export type Operation =
   | ({ kind: "issue"; destination: Integer; asset: number; amount: Integer } & MovementAnnotations)
   | ({ kind: "redeem"; source: Integer; asset: number; amount: Integer } & MovementAnnotations)
   | { kind: "createAccount" }
-  | { kind: "addKey"; key: string; tradeOnly: boolean }
-  | { kind: "addReadOnlyKey"; key: string }
+  | { kind: "addKey"; key: string; tradeOnly: boolean; scope?: KeyScope }
+  | { kind: "addReadOnlyKey"; key: string; scope?: KeyScope }
   | { kind: "revokeKey" | "registerTrader"; key: string }
   | { kind: "registerAsset"; symbol: string; decimals: number; issuerAccount: Integer }
   | {
@@ -177,8 +180,8 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   issue: { kind: true, destination: true, asset: true, amount: true, id: true, reference: true },
   redeem: { kind: true, source: true, asset: true, amount: true, id: true, reference: true },
   createAccount: { kind: true },
-  addKey: { kind: true, key: true, tradeOnly: true },
-  addReadOnlyKey: { kind: true, key: true },
+  addKey: { kind: true, key: true, tradeOnly: true, scope: true },
+  addReadOnlyKey: { kind: true, key: true, scope: true },
   revokeKey: { kind: true, key: true },
   registerTrader: { kind: true, key: true },
   registerAsset: { kind: true, symbol: true, decimals: true, issuerAccount: true },
@@ -232,10 +235,13 @@ export function isGoodTillTime({ timeInForce }: LimitOrder): boolean {
   return BigInt(timeInForce) === BigInt(TimeInForce.GOOD_TILL_TIME);
 }
 
-/** Protects a queued operation from changes by its caller. Only an order and a request's reference are nested. */
+/** Protects a queued operation from changes by its caller. Only an order, a scope and a request's reference are nested. */
 export function copyOperation(operation: Operation): Operation {
   if (operation.kind === "sessionRequest" && operation.reference instanceof Uint8Array) {
     return { ...operation, reference: Uint8Array.from(operation.reference) };
+  }
+  if ("scope" in operation && operation.scope) {
+    return { ...operation, scope: structuredClone(operation.scope) };
   }
   const { order } = operation as { order?: LimitOrder };
   return (order && typeof order === "object" ? { ...operation, order: { ...order } } : { ...operation }) as Operation;
@@ -256,6 +262,7 @@ function getMinRules(operation: Operation): number {
     KIND_CODES[kind] >= KIND_CODES.amendOrder ||
     isLaterLimit ||
     isLaterSetting ||
+    ("scope" in operation && operation.scope) ||
     ("order" in operation && operation.order?.postOnly)
   ) {
     return 5;
@@ -402,9 +409,9 @@ function writeFields(writer: Writer, operation: Operation): Writer {
     case "cancelKeyReplacement":
       return writer;
     case "addKey":
-      return writer.writeHex("key", operation.key, KEY_BYTES).writeBool(checkBoolean("tradeOnly", operation.tradeOnly));
+      return writeKey(writer, operation, Number(checkBoolean("tradeOnly", operation.tradeOnly)));
     case "addReadOnlyKey":
-      return writer.writeHex("key", operation.key, KEY_BYTES).writeRaw([READ_ONLY_KEY_BYTE]);
+      return writeKey(writer, operation, READ_ONLY_KEY_BYTE);
     case "revokeKey":
     case "registerTrader":
       return writer.writeHex("key", operation.key, KEY_BYTES);
@@ -451,6 +458,17 @@ function writeFields(writer: Writer, operation: Operation): Writer {
         .writeUvarints({ trader: operation.trader }, 32)
         .writeBool(checkBoolean("suspended", operation.suspended));
   }
+}
+
+function writeKey(writer: Writer, { key, scope }: { key: string; scope?: KeyScope }, restriction: number): Writer {
+  writer.writeHex("key", key, KEY_BYTES);
+  if (scope === undefined) {
+    return writer.writeRaw([restriction]);
+  }
+  if (!restriction) {
+    throw new RangeError("tradeOnly is false, but a full key cannot have a scope");
+  }
+  return writeKeyScope(writer.writeRaw([restriction + SCOPED_KEY_OFFSET]), scope);
 }
 
 function writeOrder(writer: Writer, order: LimitOrder): Writer {

@@ -4,6 +4,7 @@ import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { KEY_BYTES, Reader } from "./bytes.js";
 import { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 import { RecordSchema, TimeInForce, type Record as TraderRecord } from "./generated/kiwara/v1/records_pb.js";
+import { readKeyScope } from "./key-scope.js";
 
 const ID_PREFIX_BYTES = 16;
 const PROPOSAL_ID_BYTES = 32;
@@ -59,7 +60,8 @@ function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<type
     case RecordKind.KEY_ADDED:
     case RecordKind.KEY_REVOKED: {
       const [key, restriction] = [reader.readRaw(KEY_BYTES), readNumber()];
-      const value = { key, tradeOnly: restriction === 1, readOnly: restriction === 2 };
+      const scope = restriction > 2 ? { scope: readKeyScope(reader) } : {};
+      const value = { key, tradeOnly: [1, 3].includes(restriction), readOnly: [2, 4].includes(restriction), ...scope };
       return { case: kind === RecordKind.KEY_ADDED ? "keyAdded" : "keyRevoked", value };
     }
     case RecordKind.ACCOUNT_CREATED:

@@ -51,6 +51,30 @@ test("phases have the bytes of the Go implementation", () => {
   assert.deepEqual(decoded?.record.value, { $typeName: "kiwara.v1.PhaseTransition", ...transition });
 });
 
+test("scoped keys have the bytes of the Go implementation", () => {
+  const key = "07".padEnd(64, "0");
+  const scope = { firstAccount: 100n, lastAccount: 199n, maxOrderValue: 5000n, expiryMs: 1_800_000_000_000n };
+  const operations: Operation[] = [
+    { kind: "addKey", key, tradeOnly: true, scope: { ...scope, instruments: [300, 1] } },
+    { kind: "addReadOnlyKey", key, scope: {} },
+  ];
+  assert.equal(bytesToHex(encodeBody(operations)), readFixture("body_scoped_keys"));
+  assert.throws(() => checkRules(operations, 4), /need rules version 5/);
+  const [decoded] = decodeRecords(7n, 0, hexToBytes(readFixture("record_scoped_key_added")));
+  assert.ok(decoded?.record.case === "keyAdded" && decoded.record.value.tradeOnly);
+  assert.deepEqual(decoded.record.value.scope, { $typeName: "kiwara.v1.KeyScope", ...scope, instruments: [1, 300] });
+  assert.throws(() => encodeBody([{ kind: "addKey", key, tradeOnly: false, scope }]), /a full key cannot have a scope/);
+  for (const invalid of [
+    { instruments: [] },
+    { maxOrderValue: 0 },
+    { expiryMs: 0 },
+    { firstAccount: 2, lastAccount: 1 },
+  ]) {
+    const pattern = new RegExp(Object.keys(invalid).at(-1) ?? "");
+    assert.throws(() => encodeBody([{ kind: "addReadOnlyKey", key, scope: invalid }]), pattern);
+  }
+});
+
 test("order types work on a network", async (context) => {
   const demo = await startDemo();
   const network = Network.fromJson(await demo.readText("network.json"));
@@ -92,6 +116,16 @@ test("order types work on a network", async (context) => {
   await client.placeOrder({ ...buy, quantity: "1", price: "103" });
   const inCall = await client.buildMarketOrder({ ...buy, quantity: "1" });
   assert.deepEqual([inCall.timeInForce, inCall.expiryMs], [TimeInForce.GOOD_TILL_TIME, endMs + 2000n]);
+
+  const key = PrivateKey.generate();
+  const scope = { firstAccount: 2n, lastAccount: 2n };
+  await client.execute({ kind: "addKey", key: key.publicKey, tradeOnly: true, scope });
+  const desk = await Client.connect({ network, trader: { id: 1, key } });
+  context.after(() => desk.close());
+  await desk.placeOrder({ ...buy, quantity: "1", price: "103" });
+  await assert.rejects(desk.placeOrder({ ...buy, account: seller, quantity: "1", price: "103" }), {
+    code: ResultCode.NOT_AUTHORIZED,
+  });
 
   await assert.rejects(client.buildMarketOrder(buy), /expected exactly one/);
   await assert.rejects(client.buildMarketOrder({ ...buy, notional: "1" }), /notional is 1, which buys no lot/);

@@ -122,7 +122,7 @@ func (m *Model) applyKeyReplacements() {
 	switch started := m.network.PeriodAt(m.batch).KeyReplacement; {
 	case started.Batch != m.batch || int(started.Trader) >= len(m.traders):
 	case started.Trader == m.genesis.Administrator:
-		m.traders[started.Trader].replaceKeys(started.Key)
+		m.replaceKeys(m.traders[started.Trader], started.Key)
 		m.restoreRoles()
 	default:
 		t := m.traders[started.Trader]
@@ -131,16 +131,16 @@ func (m *Model) applyKeyReplacements() {
 	}
 	for _, t := range m.traders {
 		if m.isDue(t.status.ReplacementTimeMS) {
-			t.replaceKeys(t.status.ReplacementKey)
+			m.replaceKeys(t, t.status.ReplacementKey)
 			t.cancelKeyReplacement()
 		}
 	}
 }
 
-func (t *trader) replaceKeys(key protocol.PublicKey) {
+func (m *Model) replaceKeys(t *trader, key protocol.PublicKey) {
 	for _, revoked := range t.keys {
 		t.records = revoked.Append(t.beginRecord(protocol.RecordKeyRevoked))
 	}
 	t.active, t.keys = true, nil
-	t.addKey(protocol.TraderKey{Key: key})
+	m.addKey(t, protocol.TraderKey{Key: key})
 }

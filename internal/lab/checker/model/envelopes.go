@@ -20,7 +20,7 @@ func (m *Model) applyEnvelopes(t *trader) {
 			memory.PrefetchSlice(upcoming.Body)
 		}
 		envelope, start := &t.envelopes[index], len(*buffer)
-		status := t.openEnvelope(envelope, buffer, m.rules)
+		status := m.openEnvelope(t, envelope, buffer)
 		t.outcomes = append(t.outcomes, protocol.Outcome{
 			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]),
 			Status: status, Results: make([]protocol.ResultCode, len(*buffer)-start),
@@ -46,12 +46,12 @@ func (m *Model) applyEnvelopes(t *trader) {
 				outcome.Results[index] = protocol.ResultLimitExceeded
 			case operation.Kind == protocol.OperationSessionRequest:
 				end := index + 1 + operation.GuardedCount
-				m.applyRequest(t, operations[index:end], outcome.Results[index:end])
+				m.applyRequest(t, t.keys[keyIndex].Scope, operations[index:end], outcome.Results[index:end])
 				index = end - 1
 			case operation.Kind >= protocol.OperationCreateAccount && !operation.Kind.IsTrading():
 				t.registrations = append(t.registrations, registration{*operation, outcome, index})
 			default:
-				outcome.Results[index] = m.applyOperation(t, operation)
+				outcome.Results[index] = m.applyScopedOperation(t, t.keys[keyIndex].Scope, operation)
 			}
 		}
 		for index, result := range outcome.Results {
@@ -80,13 +80,14 @@ func (t *trader) findKey(key protocol.PublicKey) int {
 
 // openEnvelope returns the envelope's status and, if it is applied, appends its
 // operations to buffer.
-func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protocol.Operation, rules protocol.RulesVersion) protocol.OutcomeStatus {
+func (m *Model) openEnvelope(t *trader, envelope *protocol.BatchEnvelope, buffer *[]protocol.Operation) protocol.OutcomeStatus {
+	rules := m.rules
 	switch {
 	case envelope.Verdict == protocol.VerdictOverQuota:
 		return protocol.OutcomeOverQuota
 	case envelope.Verdict == protocol.VerdictNonceReused:
 		return protocol.OutcomeNonceReused
-	case t.findKey(envelope.Key) < 0 || t.keys[t.findKey(envelope.Key)].ReadOnly:
+	case t.findKey(envelope.Key) < 0 || t.keys[t.findKey(envelope.Key)].ReadOnly || m.hasExpired(t.keys[t.findKey(envelope.Key)]):
 		return protocol.OutcomeKeyRevoked
 	case !envelope.Revealed:
 		return protocol.OutcomeUnrevealed
@@ -99,7 +100,7 @@ func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protoc
 		operation := &extended[index]
 		needsRules2 := operation.Kind >= protocol.OperationSetLimit || operation.ReadOnly || operation.MovementID != 0 || operation.Reference != ""
 		needsRules5 := operation.Kind > protocol.OperationCancelKeyReplacement || operation.Limit.Kind >= protocol.LimitUniqueOrderIDs ||
-			operation.Order.PostOnly || operation.Setting > protocol.SettingDelisted
+			operation.Order.PostOnly || operation.Scope != nil || operation.Setting > protocol.SettingDelisted
 		if (envelope.CancelOnly && !operation.Kind.IsCancel()) || (needsRules2 && rules < protocol.Rules2) || (needsRules5 && rules < protocol.Rules5) {
 			return protocol.OutcomeMalformed
 		}

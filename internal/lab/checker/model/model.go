@@ -199,6 +199,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	for _, t := range participants {
 		m.postCredits(t)
 	}
+	m.revokeExpiredKeys()
 	for _, t := range senders {
 		m.applyRegistrations(t)
 	}

@@ -34,7 +34,7 @@ func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCod
 	case r.Kind == protocol.OperationCreateAccount:
 		return m.createAccount(t, r)
 	case r.Kind == protocol.OperationAddKey:
-		return t.addKey(protocol.TraderKey{Key: r.Key, TradeOnly: r.TradeOnly, ReadOnly: r.ReadOnly})
+		return m.addKey(t, protocol.TraderKey{Key: r.Key, TradeOnly: r.TradeOnly, ReadOnly: r.ReadOnly, Scope: r.Scope})
 	case r.Kind == protocol.OperationRevokeKey:
 		return t.revokeKey(r.Key)
 	case r.Kind == protocol.OperationCancelKeyReplacement:
@@ -79,13 +79,15 @@ func (m *Model) createAccount(t *trader, r *registration) protocol.ResultCode {
 	return protocol.ResultOK
 }
 
-func (t *trader) addKey(key protocol.TraderKey) protocol.ResultCode {
+func (m *Model) addKey(t *trader, key protocol.TraderKey) protocol.ResultCode {
 	switch {
 	case key.Key.Validate() != nil:
 		return protocol.ResultInvalidKey
 	case t.findKey(key.Key) >= 0:
 		return protocol.ResultDuplicateKey
-	case len(t.keys) >= protocol.MaxKeysPerTrader:
+	case m.hasExpired(key):
+		return protocol.ResultInvalidTime
+	case len(t.keys) >= 64, len(t.keys) >= 16 && !m.hasRules5():
 		return protocol.ResultLimitExceeded
 	}
 	t.keys = append(t.keys, key)

@@ -46,19 +46,25 @@ func (m *Model) amendOrder(t *trader, clientOrderID uint64, revision *protocol.O
 	if target == nil || target.withdrawalReason != 0 {
 		return protocol.ResultUnknownOrder
 	}
+	request, isMatch := m.reviseOrder(target, revision)
+	if !isMatch {
+		return protocol.ResultReplaceMismatch
+	}
+	return m.placeOrder(t, &request, target)
+}
+
+// reviseOrder returns the replacement of target, and whether that has the open quantity that revision expects.
+func (m *Model) reviseOrder(target *order, revision *protocol.OrderRevision) (request protocol.Order, isMatch bool) {
 	b := m.books[target.Instrument]
 	lotSize := divideByPowerOfTen(big.NewInt(b.LotUnits), m.assets[b.Base].Decimals)
 	tickSize := new(big.Rat).Quo(divideByPowerOfTen(big.NewInt(b.TickUnits), m.assets[b.Quote].Decimals), lotSize)
-	if revision.OpenQuantity.Mantissa != 0 && countSteps(revision.OpenQuantity, lotSize) != target.Quantity {
-		return protocol.ResultReplaceMismatch
-	}
-	request := target.Order
+	request = target.Order
 	request.PostOnly = revision.PostOnly
 	request.Quantity, request.Price = countSteps(revision.Quantity, lotSize), countSteps(revision.Price, tickSize)
 	if request.ExpiryMS == math.MaxInt64 && m.network.RulesAt(target.batch) < protocol.Rules4 {
 		request.TimeInForce, request.ExpiryMS = protocol.GoodTillCancelled, 0
 	}
-	return m.placeOrder(t, &request, target)
+	return request, revision.OpenQuantity.Mantissa == 0 || countSteps(revision.OpenQuantity, lotSize) == target.Quantity
 }
 
 func divideByPowerOfTen(value *big.Int, exponent uint8) *big.Rat {
@@ -131,7 +137,7 @@ func (m *Model) openSession(t *trader, id, generation uint64) protocol.ResultCod
 }
 
 // applyRequest takes a session request with the operations that it guards, and sets their results.
-func (m *Model) applyRequest(t *trader, operations []protocol.Operation, results []protocol.ResultCode) {
+func (m *Model) applyRequest(t *trader, scope *protocol.KeyScope, operations []protocol.Operation, results []protocol.ResultCode) {
 	request := &operations[0]
 	var current *session
 	for _, candidate := range t.sessions.byID {
@@ -139,7 +145,7 @@ func (m *Model) applyRequest(t *trader, operations []protocol.Operation, results
 			current = candidate
 		}
 	}
-	if current == nil {
+	if current == nil || m.isOutsideScope(t, scope, request) {
 		for index := range results {
 			results[index] = protocol.ResultNotAuthorized
 		}
@@ -150,7 +156,7 @@ func (m *Model) applyRequest(t *trader, operations []protocol.Operation, results
 	record := protocol.SessionRequest{SessionID: current.ID, RequestCount: current.RequestCount, OperationCount: len(operations) - 1, Reference: request.Reference}
 	t.records = record.Append(t.beginRecord(protocol.RecordSessionRequest))
 	for index := 1; index < len(operations); index++ {
-		results[index] = m.applyOperation(t, &operations[index])
+		results[index] = m.applyScopedOperation(t, scope, &operations[index])
 		if index == 1 || results[index] == protocol.ResultOK {
 			results[0] = results[index]
 		}
