@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
@@ -22,6 +23,7 @@ type amendmentCommand struct {
 	Cancel    amendmentCancelCommand    `cmd:"" help:"Write an unsigned amendment that changes nothing, and so voids the scheduled ones."`
 	Sign      amendmentSignCommand      `cmd:"" help:"Add a matcher operator's signature to an amendment."`
 	Submit    amendmentSubmitCommand    `cmd:"" help:"Hand a signed live amendment to the running network."`
+	Status    amendmentStatusCommand    `cmd:"" help:"Say what an amendment still lacks, and from whom. Fails until it is in force and every node is ready."`
 	List      amendmentListCommand      `cmd:"" help:"Show a running network's rules version, reveal mode, and confirmed and scheduled amendments."`
 	Apply     amendmentApplyCommand     `cmd:"" help:"Add confirmed changes of nodes to the network file that new clients load."`
 }
@@ -44,8 +46,11 @@ func (f *amendmentFlags) writeAmendment(writeFile func(string, any) error, netwo
 	if err := writeFile(f.File, amendment); err != nil {
 		return err
 	}
-	_, err := fmt.Printf("%s\nSignatures: %d of the required %d.\n", describeLiveAmendment(amendment), len(amendment.Signatures), network.Quorum())
-	return err
+	fmt.Fprintf(&stdout, "%s\nSignatures: %d of the required %d.\n", describeLiveAmendment(amendment), len(amendment.Signatures), network.Quorum())
+	if count, indexes := listMissingSigners(network, amendment); count > 0 {
+		fmt.Fprintln(&stdout, "Missing: "+describeMissingSigners(network, count, indexes, amendment.KeyBatch))
+	}
+	return nil
 }
 
 // progressFlags name a running node that knows the current batch.
@@ -58,20 +63,38 @@ func (f *progressFlags) syncNetwork(ctx context.Context, network *protocol.Netwo
 	if f.CheckWith == "" {
 		return admin.Governance{}, errors.New("a live amendment needs --check-with, a running node that knows the batch and the earlier amendments")
 	}
-	state, err := fetchGovernance(ctx, f.CheckWith)
+	state, err := syncNetwork(ctx, network, f.CheckWith)
+	if err != nil {
+		return state, fmt.Errorf("--check-with %w", err)
+	}
+	return state, nil
+}
+
+func syncNetwork(ctx context.Context, network *protocol.Network, target string) (admin.Governance, error) {
+	state, err := fetchGovernance(ctx, target)
 	switch {
 	case err != nil:
-		return state, fmt.Errorf("--check-with %w", err)
+		return state, err
 	case state.Network != network.ID:
-		return state, fmt.Errorf("--check-with %s belongs to network %s, expected %s", f.CheckWith, state.Network, network.ID)
+		return state, fmt.Errorf("%s belongs to network %s, expected %s", target, state.Network, network.ID)
 	}
 	return state, adoptAmendments(network, state.Amendments)
+}
+
+// timingFlags select an amendment's effective batch.
+type timingFlags struct {
+	EffectiveBatch uint64        `required:"" xor:"timing" help:"The first batch with the change."`
+	In             time.Duration `required:"" xor:"timing" placeholder:"DURATION" help:"The time from now until the change, such as 1h. It must cover the signing and the submission."`
+}
+
+func (f *timingFlags) computeBatch(state admin.Governance) uint64 {
+	return cmp.Or(f.EffectiveBatch, state.Batch+uint64(max(0, f.In/state.Parameters.BatchInterval())))
 }
 
 type amendmentProposeCommand struct {
 	amendmentFlags
 	progressFlags
-	EffectiveBatch uint64 `required:"" help:"The first batch with the change."`
+	timingFlags
 
 	Set         map[string]string `required:"" xor:"change" placeholder:"NAME=VALUE" help:"Set a parameter, such as rules_version=2 or reveal_mode=escrow. May be repeated."`
 	EscrowEpoch bool              `required:"" xor:"change" help:"Replace the escrow keys."`
@@ -105,16 +128,24 @@ func (c *amendmentProposeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.writeProposal(network, state, change, c.EffectiveBatch)
+	return c.writeProposal(network, state, change, c.computeBatch(state))
 }
 
 func (f *amendmentFlags) writeProposal(network *protocol.Network, state admin.Governance, change protocol.Change, effectiveBatch uint64) error {
-	amendment := network.ProposeLiveAmendment(state.Amendments, state.Batch, change, effectiveBatch)
-	if err := amendment.ValidateProposal(network, state.Amendments, state.Batch); err != nil {
+	amendment, err := buildProposal(network, state, change, effectiveBatch)
+	if err != nil {
 		return err
 	}
-	warnOfCompetitors(state, amendment)
 	return f.writeAmendment(jsonfile.Create, network, amendment)
+}
+
+func buildProposal(network *protocol.Network, state admin.Governance, change protocol.Change, effectiveBatch uint64) (*protocol.LiveAmendment, error) {
+	amendment := network.ProposeLiveAmendment(state.Amendments, state.Batch, change, effectiveBatch)
+	if err := amendment.ValidateProposal(network, state.Amendments, state.Batch); err != nil {
+		return nil, err
+	}
+	warnOfCompetitors(state, amendment)
+	return amendment, nil
 }
 
 func (c *amendmentProposeCommand) buildChange(network *protocol.Network) (protocol.Change, error) {

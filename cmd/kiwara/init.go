@@ -22,11 +22,9 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run() error {
-	configuration := config.Node{Listen: c.Listen, AdminListen: c.AdminListen, DataDirectory: c.DataDirectory}
-	if c.Role == node.RoleGateway {
-		configuration.Listen, configuration.ClientListen = "", c.Listen
-	}
-	descriptor, err := setup.CreateNode(c.Directory, setup.NodeOptions{Role: c.Role, Name: c.Name, Address: c.Address, Site: c.Site, Config: configuration})
+	options := setup.NodeOptions{Role: c.Role, Name: c.Name, Address: c.Address, Site: c.Site, Config: config.Node{DataDirectory: c.DataDirectory}}
+	options.SetListeners(c.Listen, c.AdminListen)
+	descriptor, err := setup.CreateNode(c.Directory, options)
 	if err != nil {
 		return err
 	}

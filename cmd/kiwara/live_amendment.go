@@ -60,11 +60,15 @@ func warnOfCompetitors(state admin.Governance, amendment *protocol.LiveAmendment
 	}
 }
 
-type amendmentSubmitCommand struct {
-	File    string        `arg:"" help:"The signed live amendment. The matchers' confirmations are added to it."`
+type submissionFlags struct {
 	Target  string        `arg:"" help:"Any running node: an admin listener's HOST:PORT, or a node's configuration file or directory."`
 	Timeout time.Duration `default:"1m" help:"How long to wait until the amendment is confirmed or scheduled."`
-	Wait    bool          `help:"If the amendment is scheduled, wait until it is confirmed. Fails if it is voided."`
+}
+
+type amendmentSubmitCommand struct {
+	File string `arg:"" help:"The signed live amendment. The matchers' confirmations are added to it."`
+	submissionFlags
+	Wait bool `help:"If the amendment is scheduled, wait until it is confirmed. Fails if it is voided."`
 }
 
 func (c *amendmentSubmitCommand) Run(ctx context.Context) error {
@@ -96,8 +100,8 @@ func (c *amendmentSubmitCommand) Run(ctx context.Context) error {
 
 type amendmentCancelCommand struct {
 	amendmentFlags
-	CheckWith      string `required:"" placeholder:"TARGET" help:"A running node that holds the scheduled amendment: an admin listener's HOST:PORT, or a node's configuration file or directory."`
-	EffectiveBatch uint64 `required:"" help:"A batch that leaves enough time to sign and submit the cancellation, and that precedes those of the scheduled amendments."`
+	CheckWith string `required:"" placeholder:"TARGET" help:"A running node that holds the scheduled amendment: an admin listener's HOST:PORT, or a node's configuration file or directory."`
+	timingFlags
 }
 
 func (c *amendmentCancelCommand) Run(ctx context.Context) error {
@@ -112,6 +116,7 @@ func (c *amendmentCancelCommand) Run(ctx context.Context) error {
 	if len(state.Scheduled) == 0 {
 		return fmt.Errorf("%s holds no scheduled amendment; a confirmed one cannot be cancelled", state.Node)
 	}
+	c.EffectiveBatch = c.computeBatch(state)
 	if firstBatch := state.Scheduled[0].Amendment.EffectiveBatch; c.EffectiveBatch >= firstBatch {
 		return fmt.Errorf("--effective-batch is %d, expected less than %d, the batch of the scheduled amendment", c.EffectiveBatch, firstBatch)
 	}

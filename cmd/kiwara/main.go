@@ -58,6 +58,7 @@ type commandLine struct {
 	Init         initCommand         `cmd:"" group:"operations" help:"Create a node's key, public descriptor and configuration."`
 	Genesis      genesisCommand      `cmd:"" group:"operations" help:"Assemble or verify a network's genesis."`
 	Amendment    amendmentCommand    `cmd:"" group:"operations" help:"Change a network's rules, parameters or nodes with a quorum of operators."`
+	Rotate       rotateCommand       `cmd:"" group:"operations" help:"Replace your node's key."`
 	Status       statusCommand       `cmd:"" group:"operations" help:"Show the state of running nodes. Fails unless all are ready."`
 	CanStop      canStopCommand      `cmd:"" group:"operations" help:"Check that a node can safely be stopped or wiped now. Fails otherwise."`
 	Archive      archiveCommand      `cmd:"" group:"operations" help:"Create a directory store for the archive."`

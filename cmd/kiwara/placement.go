@@ -15,12 +15,12 @@ import (
 
 type amendmentRebalanceCommand struct {
 	amendmentFlags
-	CheckWith      string            `required:"" placeholder:"TARGET" help:"A running node that knows the batch and the earlier amendments: an admin listener's HOST:PORT, or a node's configuration file or directory."`
-	EffectiveBatch uint64            `required:"" help:"The first batch in which a node may give up a shard. The new hosts can copy once the amendment is confirmed."`
-	Add            []string          `placeholder:"FILE" help:"The descriptor of a new ledger node. May be repeated."`
-	Remove         []node.ID         `placeholder:"ledger:N" help:"Move every shard off this node. May be repeated."`
-	Revoke         []node.ID         `placeholder:"ledger:N" help:"Stop accepting the key of a node that was removed earlier. May be repeated."`
-	Site           map[string]string `placeholder:"ROLE:N=NAME" help:"Set the site of a node of any role. May be repeated."`
+	CheckWith string `required:"" placeholder:"TARGET" help:"A running node that knows the batch and the earlier amendments: an admin listener's HOST:PORT, or a node's configuration file or directory."`
+	timingFlags
+	Add    []string          `placeholder:"FILE" help:"The descriptor of a new ledger node. May be repeated."`
+	Remove []node.ID         `placeholder:"ledger:N" help:"Move every shard off this node. May be repeated."`
+	Revoke []node.ID         `placeholder:"ledger:N" help:"Stop accepting the key of a node that was removed earlier. May be repeated."`
+	Site   map[string]string `placeholder:"ROLE:N=NAME" help:"Set the site of a node of any role. May be repeated."`
 }
 
 func (c *amendmentRebalanceCommand) Run(ctx context.Context) error {
@@ -32,6 +32,7 @@ func (c *amendmentRebalanceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.EffectiveBatch = c.computeBatch(state)
 	change, err := c.planChange(network)
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ func TestInstallKeepsTheInitialFilesOfAPendingLedgerKey(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, witnessfile.RecordUnusedKey(initialFiles, member.Key))
 
-	require.NoError(t, (&recoverInstallCommand{Directory: directory, Config: getPath("config.json")}).Run(t.Context()))
+	require.NoError(t, (&recoverInstallCommand{Directory: directory, Config: []string{getPath("config.json")}}).Run(t.Context()))
 	_, filesPath, err := datadir.Find(getPath("data"), network.ID)
 	require.NoError(t, err)
 	files, err := storage.OpenDirectory(filesPath)

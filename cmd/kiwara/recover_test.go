@@ -105,19 +105,30 @@ func (d *recoveryDrill) recoverNetwork(loss disaster.Loss, sources string) (repo
 	sign := fmt.Sprintf("recover sign %s --network %s", loss, d.cluster.NetworkPath())
 	d.RequireFailure("nothing was signed", "%s --key 0.key --digest %s", sign, protocol.Hash{})
 	d.RequireFailure("belongs to no matcher", "%s --key 0.key --digest %s", sign, digest)
-	for signer := range 5 {
+	status := fmt.Sprintf("recover status %s --network %s", loss, d.cluster.NetworkPath())
+	getKeyPath := func(matcher int) string {
+		return filepath.Join(filepath.Dir(d.cluster.ConfigPath(node.Matcher(matcher))), "node.key")
+	}
+	d.RequireFailure("pass the --stopped-at", "recover plan %s --lost %[1]s --sign %s %s", loss, getKeyPath(0), sources)
+	if loss != disaster.LostLedger {
+		d.RequireFailure("nothing was signed", "recover plan %s --lost %[1]s --sign %s --stopped-at %s %s", loss, getKeyPath(0), time.Now().Add(time.Hour).Format(time.RFC3339), sources)
+	}
+	for signer := range 4 {
 		d.RequireFailure("signatures", "recover install %s --config %s", loss, d.cluster.ConfigPath(node.Ledger(0)))
-		d.RequireSuccess("%s --key %s/node.key --digest %s", sign, filepath.Dir(d.cluster.ConfigPath(node.Matcher(2+signer))), digest)
+		d.RequireSuccess("%s --key %s --digest %s", sign, getKeyPath(2+signer), digest)
 	}
-	for _, id := range append(d.cluster.NodeIDs(), node.Ledger(0)) {
-		d.RequireSuccess("recover install %s --config %s", loss, d.cluster.ConfigPath(id))
-	}
+	d.RequireFailure("signatures", "recover install %s --config %s", loss, d.cluster.ConfigPath(node.Ledger(0)))
+	d.RequireFailure("not complete", "%s", status)
+	d.RequireSuccess("recover plan %s --lost %[1]s --sign %s %s %s", loss, getKeyPath(6), stopFlag, sources)
+	d.RequireSuccess("recover install %s --config %s --config %s", loss, d.cluster.Directory(), d.cluster.ConfigPath(node.Ledger(0)))
 	plan, err := readPlan(filepath.Join(d.Directory, string(loss)), d.cluster.Network())
 	require.NoError(d.t, err)
 	d.controlNodes(d.cluster.Restart)
 	// The ledger compares its state with the matchers' at the next snapshot.
 	d.waitForLedgers(func(details ledger.Details) bool { return details.VerifiedBatch >= plan.GetResumeBatch() })
 	require.NoError(d.t, d.cluster.WaitUntilReady(d.t.Context()))
+	require.NoError(d.t, d.cluster.WaitForBatch(d.t.Context(), plan.GetResumeBatch()))
+	d.RequireSuccess("%s %s", status, d.cluster.ConfigPath(node.Matcher(0)))
 	return report, plan.GetResumeBatch()
 }
 

@@ -129,3 +129,16 @@ func (n *Network) VerifyQuorum(batch uint64, digest Hash, signatures Signatures)
 	}
 	return n.VerifySignatures(batch, digest, signatures...)
 }
+
+// ListNonSigners returns the indexes of the matchers of which signatures has no valid one of digest, with the keys of keyBatch.
+func (n *Network) ListNonSigners(keyBatch uint64, digest Hash, signatures Signatures) (indexes []int) {
+	for index := range n.Matchers {
+		isValid := func(signed MatcherSignature) bool {
+			return int(signed.Signer) == index && n.VerifySignatures(keyBatch, digest, signed) == nil
+		}
+		if !slices.ContainsFunc(signatures, isValid) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}

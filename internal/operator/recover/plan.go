@@ -194,6 +194,18 @@ func (p *Plan) CountMissingSignatures(network *protocol.Network) (count int) {
 	return count
 }
 
+// ListMissingSigners returns CountMissingSignatures, and the matchers that have not signed a statement that lacks so many.
+func (p *Plan) ListMissingSigners(network *protocol.Network) (count int, indexes []int) {
+	count = p.CountMissingSignatures(network)
+	amended, _ := p.amendNetwork(network) // Validate has succeeded.
+	for _, s := range p.selectCertifiedResults(network).listStatements(network) {
+		if count > 0 && s.requiredCount-len(*s.signatures) == count {
+			return count, amended.ListNonSigners(s.keyBatch, s.digest, *s.signatures)
+		}
+	}
+	return count, nil
+}
+
 func (p *Plan) verifySignatures(network *protocol.Network) error {
 	network, err := p.amendNetwork(network)
 	if err != nil {

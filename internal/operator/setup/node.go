@@ -44,6 +44,14 @@ type NodeOptions struct {
 	Config config.Node
 }
 
+// SetListeners takes the local addresses behind Address and of the admin listener. Role must be set.
+func (o *NodeOptions) SetListeners(listen, adminListen string) {
+	o.Config.Listen, o.Config.AdminListen = listen, adminListen
+	if o.Role == node.RoleGateway {
+		o.Config.Listen, o.Config.ClientListen = "", listen
+	}
+}
+
 // CreateNode generates a key in directory, and writes the node's descriptor and configuration
 // beside it. A matcher also gets its vote log, and a ledger node the record of its unused key. It replaces no file.
 func CreateNode(directory string, options NodeOptions) (*protocol.Descriptor, error) {

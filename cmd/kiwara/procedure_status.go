@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/node/governance"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// errIncomplete ends a status command that has printed what is missing.
+var errIncomplete = errors.New("the procedure is not complete")
+
+func reportMissing(format string, arguments ...any) error {
+	fmt.Fprintf(&stdout, "Missing: "+format+"\n", arguments...)
+	return errIncomplete
+}
+
+// describeMissingSigners names the operators of the matchers at indexes, as of batch.
+func describeMissingSigners(network *protocol.Network, count int, indexes []int, batch uint64) string {
+	var names []string
+	for _, index := range indexes {
+		names = append(names, fmt.Sprintf("%s (%s)", node.Matcher(index), escapeText(network.MatcherAt(index, batch).Name)))
+	}
+	return fmt.Sprintf("%d more signatures, from any of %s.", count, strings.Join(names, ", "))
+}
+
+// checkNodesInService reports each node that target does not see ready at or after batch.
+func checkNodesInService(ctx context.Context, target string, batch uint64) error {
+	sources, err := resolveStatusTarget(target)
+	if err != nil {
+		return err
+	}
+	for _, report := range fetchNetworkReports(ctx, sources[0], adminRequestTimeout) {
+		switch {
+		case report.Status == nil:
+			err = reportMissing("%s is unreachable: %s", report.Target, report.Error)
+		case !report.Ready || report.Batch < batch:
+			err = reportMissing("%s (%s) is at batch %d, expected %d, and %s", report.Target, escapeText(report.Name), report.Batch, batch, describeState(report.Status))
+		}
+	}
+	if err == nil {
+		fmt.Fprintf(&stdout, "Nothing is missing: every node is ready, at batch %d or later.\n", batch)
+	}
+	return err
+}
+
+type amendmentStatusCommand struct {
+	amendmentFlags
+	Target string `arg:"" help:"Any running node: an admin listener's HOST:PORT, or a node's configuration file or directory."`
+}
+
+func (c *amendmentStatusCommand) Run(ctx context.Context) error {
+	network, networkErr := config.ReadNetwork(c.Network)
+	amendment, amendmentErr := readLiveAmendment(c.File)
+	if err := errors.Join(networkErr, amendmentErr); err != nil {
+		return err
+	}
+	state, err := syncNetwork(ctx, network, c.Target)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(&stdout, describeLiveAmendment(amendment))
+	isSame := func(other protocol.LiveAmendment) bool { return other.HasSameContent(amendment) }
+	switch index := slices.IndexFunc(state.Scheduled, func(other governance.Scheduled) bool { return isSame(other.Amendment) }); {
+	case index >= 0:
+		return reportMissing("its confirmation. It is scheduled until %s.", describeFutureBatch(state, state.Scheduled[index].EntryBatch))
+	case !slices.ContainsFunc(state.Amendments, isSame):
+		return reportUnsubmitted(network, state, amendment)
+	case state.Batch < amendment.EffectiveBatch:
+		return reportMissing("%s. It is confirmed, so start any new process that it names.", describeFutureBatch(state, amendment.EffectiveBatch))
+	}
+	return checkNodesInService(ctx, c.Target, amendment.EffectiveBatch)
+}
+
+func describeFutureBatch(state admin.Governance, batch uint64) string {
+	delay := time.Duration(batch-min(batch, state.Batch)) * state.Parameters.BatchInterval()
+	return fmt.Sprintf("batch %d, in about %s", batch, delay.Round(time.Second))
+}
+
+func reportUnsubmitted(network *protocol.Network, state admin.Governance, amendment *protocol.LiveAmendment) error {
+	if err := amendment.ValidateProposal(network, state.Amendments, state.Batch); err != nil {
+		return reportMissing("a new proposal, because this one can no longer be submitted: %s", err)
+	}
+	if count, indexes := listMissingSigners(network, amendment); count > 0 {
+		return reportMissing("%s", describeMissingSigners(network, count, indexes, amendment.KeyBatch))
+	}
+	return reportMissing("its submission, by anyone, well before %s.", describeFutureBatch(state, amendment.EffectiveBatch))
+}
+
+// listMissingSigners returns how many valid signatures amendment lacks, and the matchers that can still give one.
+func listMissingSigners(network *protocol.Network, amendment *protocol.LiveAmendment) (count int, indexes []int) {
+	indexes = network.ListNonSigners(amendment.KeyBatch, amendment.Digest(network), amendment.Signatures)
+	return max(0, network.Quorum()-(len(network.Matchers)-len(indexes))), indexes
+}
+
+type recoverStatusCommand struct {
+	Directory string `arg:"" name:"plan-directory" type:"existingdir" help:"A directory with plan.json."`
+	Target    string `arg:"" optional:"" help:"Your node, once it is started: an admin listener's HOST:PORT, or its configuration file or directory."`
+	Network   string `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file."`
+}
+
+func (c *recoverStatusCommand) Run(ctx context.Context) error {
+	network, err := config.ReadNetwork(c.Network)
+	if err != nil {
+		return err
+	}
+	plan, err := readPlan(c.Directory, network)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(&stdout, "Plan digest: %s\n", plan.ComputeDigest(network))
+	if count, indexes := plan.ListMissingSigners(network); count > 0 {
+		return reportMissing("%s", describeMissingSigners(network, count, indexes, plan.LastBatch))
+	}
+	if c.Target == "" {
+		return reportMissing("each node's 'kiwara recover install' and start, unless done. Name your started node to see which are not in service.")
+	}
+	return checkNodesInService(ctx, c.Target, plan.GetResumeBatch())
+}
