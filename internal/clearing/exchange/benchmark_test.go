@@ -17,7 +17,6 @@ import (
 	"kiwara.example/kiwara/internal/clearing/speculation"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/platform/memory"
-	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -30,7 +29,6 @@ const (
 // configureProcess does what a matcher with a host of its own does.
 var configureProcess = sync.OnceFunc(func() {
 	memory.EnableHugePages()
-	parallel.EnableSpinning()
 })
 
 // batchGenerator turns the simulated traders of a workload into batches, and feeds the results back to them.

@@ -63,7 +63,6 @@ func BenchmarkMatcher(b *testing.B) {
 	if *isPaced {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 		parallel.AddSpareThreads()
-		parallel.EnableSpinning()
 	}
 	var total measurement
 	for b.Loop() {

@@ -54,8 +54,6 @@ type Plan struct {
 	WorkerCount int
 	// HasSpareThreads selects parallel.AddSpareThreads.
 	HasSpareThreads bool
-	// HasSpinningWorkers selects parallel.EnableSpinning.
-	HasSpinningWorkers bool
 	// HeapBytes is the argument of memory.ReserveHeapLazily, or 0.
 	HeapBytes int64
 	// MemoryLimitBytes is the argument of debug.SetMemoryLimit, or 0.
@@ -67,7 +65,6 @@ func ComputePlan(machine Machine, network *protocol.Network, self node.ID, trade
 	weight, hostWeight := getWeight(network, self), sumHostWeights(network, self)
 	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher && !machine.HasFixedThreads}
 	plan.MemoryLimitBytes = machine.ContainerBytes - machine.ContainerBytes/headroomDivisor
-	plan.HasSpinningWorkers = self.Role == node.RoleMatcher && hostWeight == weight
 	if !machine.HasFixedThreads {
 		workerCount := cpuOversubscription * machine.CPUCount * weight / hostWeight
 		if self.Role == node.RoleMatcher {

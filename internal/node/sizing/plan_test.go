@@ -87,13 +87,6 @@ func TestLedgerNodesWithoutOtherRolesOnTheirHostReserveMore(t *testing.T) {
 	require.Greater(t, ComputePlan(machine, separate, node.Ledger(0), 40_000).HeapBytes, 4*ComputePlan(machine, shared, node.Ledger(0), 40_000).HeapBytes)
 }
 
-func TestOnlyAMatcherOnItsOwnHostSpins(t *testing.T) {
-	network := newNetwork(t, func(index int) string { return fmt.Sprintf("host%d.example", min(index, 1)) })
-	for index, expected := range []bool{true, false} {
-		require.Equal(t, expected, ComputePlan(Machine{CPUCount: 8}, network, node.Matcher(index), 1).HasSpinningWorkers)
-	}
-}
-
 func TestIdleTradersReserveNothing(t *testing.T) {
 	network, machine := newNetwork(t, func(int) string { return "localhost" }), Machine{CPUCount: 8, MemoryBytes: 1 << 40}
 	for _, id := range network.ListNodes() {

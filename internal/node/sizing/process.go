@@ -36,9 +36,6 @@ func (p Plan) Apply() (populateHeap func()) {
 	if p.HasSpareThreads {
 		parallel.AddSpareThreads()
 	}
-	if p.HasSpinningWorkers {
-		parallel.EnableSpinning()
-	}
 	if p.MemoryLimitBytes > 0 {
 		debug.SetMemoryLimit(p.MemoryLimitBytes)
 	}
