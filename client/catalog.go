@@ -56,7 +56,7 @@ func NewCatalog(message *kiwarav1.Catalog) (*Catalog, error) {
 		if err := protocol.CheckRange("decimals", asset.Decimals, 0, protocol.MaxDecimals); err != nil {
 			return nil, fmt.Errorf("asset %d: %w", id, err)
 		}
-		definition := AssetDefinition{Symbol: asset.Symbol, Decimals: uint8(asset.Decimals), IssuerAccount: AccountID(asset.IssuerAccount)}
+		definition := AssetDefinition{Symbol: asset.Symbol, Decimals: uint8(asset.Decimals), IssuerAccount: AccountID(asset.IssuerAccount), Restricted: asset.Restricted}
 		scale := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(asset.Decimals)), nil)
 		unit := newStep("amount", "unit of "+asset.Symbol, new(big.Rat).SetFrac(big.NewInt(1), scale))
 		catalog.Assets = append(catalog.Assets, &Asset{AssetID(id), definition, unit})

@@ -30,6 +30,8 @@ type AssetDefinition struct {
 	Decimals uint8 `json:"decimals"`
 	// IssuerAccount's owner issues the asset, and redemptions return to it.
 	IssuerAccount AccountID `json:"issuer_account"`
+	// Restricted limits buys and credits to the accounts of NewSetHolder, and permits NewForceTransfer.
+	Restricted bool `json:"restricted,omitzero"`
 }
 
 // InstrumentDefinition describes a market in which Base is bought with Quote.
@@ -113,7 +115,9 @@ type Operation struct {
 	Limit  Limit
 
 	// Role is given to Trader if Enabled is set, or gets the threshold Amount.
-	Role    Role
+	Role Role
+	// Flag of Account becomes Enabled.
+	Flag    AccountFlag
 	Enabled bool
 	// DeadlineMS ends the approvals of the next GuardedCount operations.
 	DeadlineMS int64
@@ -136,7 +140,7 @@ func (o *Operation) convert() protocol.Operation {
 		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: protocol.Limit(o.Limit),
 		Revision: (*protocol.OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
-		Role: o.Role, Enabled: o.Enabled, DeadlineMS: o.DeadlineMS,
+		Role: o.Role, Flag: o.Flag, Enabled: o.Enabled, DeadlineMS: o.DeadlineMS,
 		Key: o.Key, Scope: (*protocol.KeyScope)(o.Scope), NewAsset: (*protocol.Asset)(o.NewAsset), NewInstrument: (*protocol.Instrument)(o.NewInstrument),
 		Transition: (*protocol.PhaseTransition)(o.Transition),
 	}
@@ -150,7 +154,7 @@ func newOperation(o protocol.Operation) Operation {
 		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: Limit(o.Limit),
 		Revision: (*OrderRevision)(o.Revision), SessionID: o.SessionID, Generation: o.Generation, GuardedCount: o.GuardedCount,
-		Role: o.Role, Enabled: o.Enabled, DeadlineMS: o.DeadlineMS,
+		Role: o.Role, Flag: o.Flag, Enabled: o.Enabled, DeadlineMS: o.DeadlineMS,
 		Key: o.Key, Scope: (*KeyScope)(o.Scope), NewAsset: (*AssetDefinition)(o.NewAsset), NewInstrument: (*InstrumentDefinition)(o.NewInstrument),
 		Transition: (*PhaseTransition)(o.Transition),
 	}

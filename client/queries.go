@@ -25,6 +25,7 @@ func (c *Client) GetTrader(ctx context.Context, trader TraderID) (*kiwarav1.Trad
 		AppendPage: func(whole, page *kiwarav1.Trader) (uint64, bool) {
 			whole.Batch, whole.Keys, whole.Status, whole.Limits = page.Batch, page.Keys, page.Status, page.Limits
 			whole.Accounts = append(whole.Accounts, page.Accounts...)
+			whole.AccountStatuses, whole.Holders = append(whole.AccountStatuses, page.AccountStatuses...), append(whole.Holders, page.Holders...)
 			return page.Batch, page.NextAccount != nil
 		},
 	}.ReadAll(ctx, c.connection)

@@ -60,6 +60,10 @@ type Record struct {
 	Request SessionRequest
 	// Transition is set for RecordPhaseScheduled.
 	Transition PhaseTransition
+	// AccountStatus is set for RecordAccountStatusChanged.
+	AccountStatus AccountStatus
+	// Holder is set for RecordHolderChanged.
+	Holder HolderChange
 	// Action is set for RecordAdminAction.
 	Action AdminAction
 }
@@ -228,7 +232,8 @@ func newRecord(source *protocol.Record) Record {
 		Fill: Fill(source.Fill), Charge: WithholdingCharge(source.Charge), Key: newTraderKey(source.Key), Account: source.Account,
 		Posting: Posting(source.Posting), Movement: Movement(source.Movement), Limit: Limit(source.Limit), Miss: ExcusedMiss(source.Miss),
 		Status: TraderStatus(source.Status), UsedID: UsedOrderID(source.UsedID), Session: Session(source.Session), Request: SessionRequest(source.Request),
-		Transition: PhaseTransition(source.Transition),
+		Transition:    PhaseTransition(source.Transition),
+		AccountStatus: AccountStatus(source.AccountStatus), Holder: HolderChange(source.Holder),
 	}
 	if outcome := &source.Outcome; source.Kind == RecordOutcome {
 		record.Outcome = Outcome{outcome.Nonce, outcome.IDPrefix, Status(outcome.Status), outcome.Results, convertCreations(outcome.Creations)}

@@ -19,7 +19,7 @@ const (
 	RoleOperations = protocol.RoleOperations
 	// RoleListing creates assets, markets and traders, and changes settings and limits.
 	RoleListing = protocol.RoleListing
-	// RoleCompliance suspends traders.
+	// RoleCompliance suspends traders, freezes accounts and forces transfers of restricted assets.
 	RoleCompliance = protocol.RoleCompliance
 	// RoleGovernance changes the holders and the thresholds of the roles.
 	RoleGovernance = protocol.RoleGovernance

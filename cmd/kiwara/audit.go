@@ -29,6 +29,8 @@ func (c *auditCommand) Validate() error {
 		return errors.New("expected either data directories or --archive")
 	case !hasArchive && (c.From != audit.Bound{} || c.To != audit.Bound{} || c.Export != "" || c.Jobs != 0):
 		return errors.New("--from, --to, --export and --jobs require --archive")
+	case (c.Export == audit.Holders) != (c.Asset != ""), c.Export == audit.Holders && c.From != audit.Bound{}:
+		return errors.New("--export holders and --asset need each other, and exclude --from")
 	case c.JSON && c.Export != "":
 		return errors.New("--export prints CSV, so it excludes --json")
 	}

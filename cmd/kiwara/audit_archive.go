@@ -28,7 +28,8 @@ type archiveAuditFlags struct {
 	Archive []string    `sep:"none" placeholder:"STORE" help:"A directory or a bucket's URL. Repeat it to fall back on another copy."`
 	From    audit.Bound `placeholder:"BATCH|DATE|TIME" help:"The first batch, such as 1500, 2030-01-31 (UTC) or 2030-01-31T09:30:00Z. Default: 1."`
 	To      audit.Bound `placeholder:"BATCH|DATE|TIME" help:"The last batch. A date includes that whole day, and a time the whole of its last digit. Default: the last archived batch."`
-	Export  audit.Table `enum:",trades,transfers" default:"" placeholder:"trades|transfers" help:"Print the range's certified trades or transfers as CSV, instead of recomputing it."`
+	Export  audit.Table `enum:",trades,transfers,holders" default:"" placeholder:"TABLE" help:"Print certified results as CSV, instead of recomputing them: trades, transfers, or the holders of --asset at --to."`
+	Asset   string      `placeholder:"SYMBOL" help:"The asset of --export holders."`
 	Jobs    int         `placeholder:"N" help:"Parallel replays, each of which needs a matcher's memory. Default: one per 6 cores."`
 }
 
@@ -40,6 +41,13 @@ func (c *auditCommand) auditArchive(ctx context.Context, genesis *protocol.Genes
 	archive := audit.Archive{Genesis: genesis, Network: network, Stores: &objectstore.Group{Stores: stores, OnFault: newStoreWarner()}}
 	batches, err := archive.SelectRange(c.From, c.To)
 	if err != nil {
+		return err
+	}
+	if c.Export == audit.Holders {
+		supply, err := archive.ExportHolders(ctx, c.Asset, batches.LastBatch, os.Stdout)
+		if err == nil {
+			fmt.Fprintf(os.Stderr, "the balances after batch %d sum to the supply of %s\n", batches.LastBatch, supply)
+		}
 		return err
 	}
 	if archive.OnBatch = startProgress(batches); c.Export != "" {

@@ -39,6 +39,7 @@ type commandLine struct {
 	Market         cli.MarketCommand         `cmd:"" group:"trading" help:"List, watch and administer markets."`
 	Asset          cli.AssetCommand          `cmd:"" group:"trading" help:"List, transfer, issue and register assets."`
 	Trader         cli.TraderCommand         `cmd:"" group:"trading" help:"Manage accounts and keys, and register traders."`
+	Account        cli.AccountCommand        `cmd:"" group:"trading" help:"Block, freeze and inspect accounts."`
 	Admin          cli.AdminCommand          `cmd:"" group:"trading" help:"Manage roles, approve proposals and read the log of administrative actions."`
 	Proof          cli.ProofCommand          `cmd:"" group:"trading" help:"Save the proof of a fill, a transfer or a balance, and verify one offline."`
 	Resolve        cli.ResolveCommand        `cmd:"" group:"trading" help:"Find out whether a command with an unknown status was applied, rejected or expired."`

@@ -70,7 +70,12 @@ func (o *Operation) describeFields() string {
 	case OperationRegisterTrader:
 		return fmt.Sprintf("key=%s", o.Key)
 	case OperationRegisterAsset:
-		return fmt.Sprintf("symbol=%q decimals=%d issuer_account=%d", o.NewAsset.Symbol, o.NewAsset.Decimals, o.NewAsset.IssuerAccount)
+		asset := o.NewAsset
+		return fmt.Sprintf("symbol=%q decimals=%d issuer_account=%d restricted=%t", asset.Symbol, asset.Decimals, asset.IssuerAccount, asset.Restricted)
+	case OperationSetAccountStatus:
+		return fmt.Sprintf("account=%d %s=%t", o.Account, o.Flag, o.Enabled)
+	case OperationForceTransfer:
+		return fmt.Sprintf("from_account=%d to_account=%d asset=%d units=%d reference=%q", o.Account, o.Destination, o.Asset, o.Amount, o.Reference)
 	case OperationListInstrument:
 		listed := o.NewInstrument
 		return fmt.Sprintf("symbol=%q base=%d quote=%d lot_units=%d tick_units=%d fee_rate_ppm=%d",

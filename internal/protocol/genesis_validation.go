@@ -28,6 +28,9 @@ func (g *Genesis) validateState() error {
 		CheckRange("fee_account", g.FeeAccount, 0, accountCount-1),
 		CheckRange("withholding_fee_asset", int(g.WithholdingFeeAsset), 0, len(g.Assets)-1),
 		validateEach("assets", g.Assets, func(asset *Asset) error {
+			if asset.Restricted {
+				return errors.New("restricted is true, but a genesis has no allowlist; register that asset once the network runs")
+			}
 			return errors.Join(asset.Validate(accountCount), assetSymbols.add(asset.Symbol))
 		}),
 		validateEach("instruments", g.Instruments, func(instrument *Instrument) error {

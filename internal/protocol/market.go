@@ -28,6 +28,8 @@ type Asset struct {
 	// IssuerAccount is the only account whose balance may be negative. Its
 	// owner issues the asset, and redemptions return to it.
 	IssuerAccount AccountID `json:"issuer_account"`
+	// Restricted limits buys and credits to the accounts that the issuer has listed, and permits forced transfers. A genesis cannot set it.
+	Restricted bool `json:"restricted,omitzero"`
 }
 
 // Validate checks a on a network with accountCount accounts.
@@ -76,13 +78,29 @@ func validateSymbol(symbol string) error {
 	return nil
 }
 
-// Append appends the canonical bytes of a.
+// restrictedAssetFlag is added to the decimals of a valid asset. An operation, whose decimals may be invalid, has it in its kind.
+const restrictedAssetFlag = 0x80
+
+// Append appends the canonical bytes of a, which is valid.
 func (a *Asset) Append(buffer []byte) []byte {
-	return appendUvarint(append(codec.AppendBytes(buffer, a.Symbol), a.Decimals), a.IssuerAccount)
+	if a.Restricted {
+		return a.appendFields(buffer, a.Decimals+restrictedAssetFlag)
+	}
+	return a.appendFields(buffer, a.Decimals)
+}
+
+func (a *Asset) appendFields(buffer []byte, decimals uint8) []byte {
+	return appendUvarint(append(codec.AppendBytes(buffer, a.Symbol), decimals), a.IssuerAccount)
 }
 
 // ReadAsset reads what Asset.Append wrote.
 func ReadAsset(decoder *codec.Decoder) Asset {
+	asset := readAssetFields(decoder)
+	asset.Restricted, asset.Decimals = asset.Decimals >= restrictedAssetFlag, asset.Decimals%restrictedAssetFlag
+	return asset
+}
+
+func readAssetFields(decoder *codec.Decoder) Asset {
 	return Asset{Symbol: string(decoder.Bytes(MaxSymbolBytes)), Decimals: decoder.Uint8(), IssuerAccount: AccountID(decoder.Uvarint())}
 }
 

@@ -105,9 +105,12 @@ var operationKindNames = []string{
 	OperationSchedulePhase:        "schedule_phase",
 	OperationPlaceUniqueOrder:     "place_unique_order",
 
-	OperationSetRole:      "set_role",
-	OperationSetThreshold: "set_threshold",
-	OperationApprove:      "approve",
+	OperationSetAccountStatus: "set_account_status",
+	OperationSetHolder:        "set_holder",
+	OperationForceTransfer:    "force_transfer",
+	OperationSetRole:          "set_role",
+	OperationSetThreshold:     "set_threshold",
+	OperationApprove:          "approve",
 }
 
 func (k OperationKind) String() string { return formatEnum(k, operationKindNames) }
@@ -168,6 +171,7 @@ type Operation struct {
 	Limit  Limit
 
 	Role Role
+	Flag AccountFlag
 	// Enabled is the new value of what the operation sets.
 	Enabled bool
 
@@ -181,7 +185,7 @@ type Operation struct {
 // GetMinRules returns the first rules version under which a body with o is well formed.
 func (o *Operation) GetMinRules() RulesVersion {
 	switch {
-	case o.Scope != nil, o.Order.PostOnly:
+	case o.Scope != nil, o.Order.PostOnly, o.Kind == OperationRegisterAsset && o.NewAsset != nil && o.NewAsset.Restricted:
 		return Rules5
 	case o.Kind <= OperationSetHalt && !o.isAnnotated() && !o.ReadOnly:
 		return Rules1

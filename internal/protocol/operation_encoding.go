@@ -9,7 +9,7 @@ import (
 // MaxBodyOperations bounds the number of operations in a body.
 const MaxBodyOperations = 1 << MaxSizeClass
 
-// annotatedKindFlag is added to the kind of a movement that is followed by its ID and reference, and to that of a unique order.
+// annotatedKindFlag is added to the kind of a movement that is followed by its ID and reference, and to that of a unique order or a restricted asset.
 const annotatedKindFlag = 0x80
 
 func (k OperationKind) isMovement() bool { return k >= OperationTransfer && k <= OperationRedeem }
@@ -136,7 +136,10 @@ func (o *Operation) Append(buffer []byte) []byte {
 	case OperationRevokeKey, OperationRegisterTrader:
 		return append(buffer, o.Key[:]...)
 	case OperationRegisterAsset:
-		return o.NewAsset.Append(buffer)
+		if o.NewAsset.Restricted {
+			buffer[len(buffer)-1] += annotatedKindFlag
+		}
+		return o.NewAsset.appendFields(buffer, o.NewAsset.Decimals)
 	case OperationListInstrument:
 		return o.NewInstrument.Append(buffer)
 	case OperationSetHalt:
@@ -149,6 +152,12 @@ func (o *Operation) Append(buffer []byte) []byte {
 		return codec.AppendBool(buffer, o.Halted)
 	case OperationSetSuspension:
 		return codec.AppendBool(appendUvarint(buffer, o.Trader), o.Suspended)
+	case OperationSetAccountStatus:
+		return codec.AppendBool(append(appendUvarint(buffer, o.Account), byte(o.Flag)), o.Enabled)
+	case OperationSetHolder:
+		return codec.AppendBool(appendUvarint(appendUvarint(buffer, o.Asset), o.Account), o.Enabled)
+	case OperationForceTransfer:
+		return codec.AppendBytes(o.appendMovement(buffer), o.Reference)
 	case OperationSetRole:
 		return codec.AppendBool(append(appendUvarint(buffer, o.Trader), byte(o.Role)), o.Enabled)
 	case OperationSetThreshold:
@@ -210,8 +219,9 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		o.Key, o.TradeOnly, o.ReadOnly, o.Scope = key.Key, key.TradeOnly, key.ReadOnly, key.Scope
 	case OperationRevokeKey, OperationRegisterTrader:
 		decoder.Fill(o.Key[:])
-	case OperationRegisterAsset:
-		o.NewAsset = new(ReadAsset(decoder))
+	case OperationRegisterAsset, OperationRegisterAsset + annotatedKindFlag:
+		o.NewAsset = new(readAssetFields(decoder))
+		o.Kind, o.NewAsset.Restricted = OperationRegisterAsset, o.Kind != OperationRegisterAsset
 	case OperationListInstrument:
 		o.NewInstrument = new(ReadInstrument(decoder))
 	case OperationSetHalt:
@@ -224,6 +234,16 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		o.Halted = decoder.Bool()
 	case OperationSetSuspension:
 		o.Trader, o.Suspended = TraderID(decoder.Uvarint32()), decoder.Bool()
+	case OperationSetAccountStatus:
+		o.Account, o.Flag, o.Enabled = AccountID(decoder.Uvarint()), readEnum[AccountFlag](decoder, "account flag", accountFlagNames), decoder.Bool()
+	case OperationSetHolder:
+		o.Asset, o.Account, o.Enabled = AssetID(decoder.Uvarint32()), AccountID(decoder.Uvarint()), decoder.Bool()
+	case OperationForceTransfer:
+		o.readMovement(decoder)
+		o.Reference = readReference(decoder)
+		if o.Reference == "" {
+			decoder.Failf("the reference of a force_transfer is empty")
+		}
 	case OperationSetRole:
 		o.Trader, o.Role, o.Enabled = TraderID(decoder.Uvarint32()), readRole(decoder), decoder.Bool()
 	case OperationSetThreshold:

@@ -45,8 +45,12 @@ func (o *Operation) GetRole() Role {
 		return RoleOperations
 	case OperationRegisterTrader, OperationRegisterAsset, OperationListInstrument, OperationSetLimit, OperationSetMarket:
 		return RoleListing
-	case OperationSetSuspension:
+	case OperationSetSuspension, OperationForceTransfer:
 		return RoleCompliance
+	case OperationSetAccountStatus:
+		if o.Flag == AccountFrozen {
+			return RoleCompliance
+		}
 	case OperationSetRole, OperationSetThreshold:
 		return RoleGovernance
 	}
@@ -60,6 +64,8 @@ func (o *Operation) IsProtective() bool {
 		return o.Halted
 	case OperationSetSuspension:
 		return o.Suspended
+	case OperationSetAccountStatus:
+		return o.Enabled
 	}
 	return false
 }

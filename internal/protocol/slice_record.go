@@ -105,7 +105,9 @@ var recordKindNames = []string{
 	RecordCallEnded:         "call_ended",
 	RecordPhaseScheduled:    "phase_scheduled",
 
-	RecordAdminAction: "admin_action",
+	RecordAccountStatusChanged: "account_status_changed",
+	RecordHolderChanged:        "holder_changed",
+	RecordAdminAction:          "admin_action",
 }
 
 // GetLastRecordKind returns the highest kind that a client decodes.
@@ -157,6 +159,9 @@ type Record struct {
 	CallEnd    CallEnd
 	Transition PhaseTransition
 	Action     AdminAction
+
+	AccountStatus AccountStatus
+	Holder        HolderChange
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -205,6 +210,10 @@ func (r *Record) payload() recordPayload {
 		return &r.Sweep
 	case RecordTermsChanged:
 		return &r.Terms
+	case RecordAccountStatusChanged:
+		return &r.AccountStatus
+	case RecordHolderChanged:
+		return &r.Holder
 	case RecordAdminAction:
 		return &r.Action
 	case RecordOrderIDUsed:
@@ -323,6 +332,10 @@ func (r *RecordReader) Next() bool {
 		r.Sweep = readSweep(decoder)
 	case RecordTermsChanged:
 		r.Terms = ReadTerms(decoder)
+	case RecordAccountStatusChanged:
+		r.AccountStatus = readAccountStatus(decoder)
+	case RecordHolderChanged:
+		r.Holder = readHolderChange(decoder)
 	case RecordAdminAction:
 		r.Action = readAdminAction(decoder)
 	case RecordOrderIDUsed:

@@ -18,7 +18,7 @@ const REJECTIONS: Partial<Record<ResultCode, string>> = {
   [ResultCode.INSTRUMENT_DELISTED]: "The market is delisted and accepts no orders.",
   [ResultCode.PRICE_OUTSIDE_BAND]: "Its price is too far from the market. Check it, and choose a closer one.",
   [ResultCode.INVALID_PRICE]: "Its price is not a multiple of the market's tick size. Round it.",
-  [ResultCode.TRADER_SUSPENDED]: "You are suspended. Ask the administrator.",
+  [ResultCode.TRADER_SUSPENDED]: "You are suspended, or the account is blocked or frozen. Ask the administrator.",
   [ResultCode.UNKNOWN_ORDER]: "The order had already filled or closed.",
   [ResultCode.LIMIT_EXCEEDED]: "You have reached one of your limits. Cancel open orders or ask the administrator.",
   [ResultCode.INVALID_QUANTITY]: "The quantity is too large. Lower it.",

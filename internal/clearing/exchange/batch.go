@@ -52,7 +52,7 @@ func (e *Exchange) ComputeResult(input *protocol.BatchInput) (*Result, error) {
 	e.traderStep.Run(selectEveryTrader)
 	if e.result == nil || e.traderStep.HasNewOutput() {
 		e.auctionStep.Run()
-		// Step 4 touches no balance or order. Running it before step 3 lets a task encode a trader as soon as it has posted.
+		// Step 4 changes no balance or order, and leaves forced transfers to step 3. Running it before step 3 lets a task encode a trader as soon as it has posted.
 		effects := e.traderStep.CollectEffects()
 		if err := e.buildResult(effects, registry.Apply(e.batch, effects)); err != nil {
 			return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/snapshot"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -151,20 +152,30 @@ func TestRolesAgreeUnderSpeculationRestartsAndRebuilding(t *testing.T) {
 		for range 60 {
 			h.submitRandomBatch(random)
 			h.submitAdministration(random)
-			restored, input := h.restoreReplica(seed), h.clearBatch()
-			speculateRandomly(t, speculating, input, random)
-			for _, replica := range []*Exchange{speculating, restored} {
-				_, err := replica.ApplyBatch(input)
-				require.NoError(t, err)
-				require.Equal(t, h.exchange.Snapshot().Append(nil), replica.Snapshot().Append(nil), "seed %d, batch %d", seed, input.Batch)
-			}
-			require.NoError(t, rebuilder.ApplyResult(h.result.Header, h.result.Slices))
+			h.clearOnReplicas(speculating, rebuilder, random)
 		}
-		state, _ := rebuilder.Finish(h.exchange.Header())
-		rebuilt, err := Restore(h.genesis, h.exchange.batch.Network, state.Append(nil), seed)
-		require.NoError(t, err)
+		rebuilt := h.finishRebuilding(rebuilder)
 		expected := h.restoreReplica(seed).batch
 		require.Equal(t, expected.Roles, rebuilt.batch.Roles, "seed %d", seed)
 		require.Equal(t, expected.Proposals, rebuilt.batch.Proposals, "seed %d", seed)
 	}
+}
+
+// clearOnReplicas clears the pending envelopes, and requires the same snapshot of speculating and of a restored replica.
+func (h *harness) clearOnReplicas(speculating *Exchange, rebuilder *snapshot.Rebuilder, random *rand.Rand) {
+	restored, input := h.restoreReplica(random.Uint64()), h.clearBatch()
+	speculateRandomly(h.t.(*testing.T), speculating, input, random)
+	for _, replica := range []*Exchange{speculating, restored} {
+		_, err := replica.ApplyBatch(input)
+		require.NoError(h.t, err)
+		require.Equal(h.t, h.exchange.Snapshot().Append(nil), replica.Snapshot().Append(nil), "batch %d", input.Batch)
+	}
+	require.NoError(h.t, rebuilder.ApplyResult(h.result.Header, h.result.Slices))
+}
+
+func (h *harness) finishRebuilding(rebuilder *snapshot.Rebuilder) *Exchange {
+	state, _ := rebuilder.Finish(h.exchange.Header())
+	rebuilt, err := Restore(h.genesis, h.exchange.batch.Network, state.Append(nil), 1)
+	require.NoError(h.t, err)
+	return rebuilt
 }

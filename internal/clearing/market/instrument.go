@@ -13,6 +13,8 @@ type Instrument struct {
 	IsCrossed bool
 	// ReservesFullFee is a copy of state.State.ReservesFullFee.
 	ReservesFullFee bool
+	// IsRestricted is set if the base asset is.
+	IsRestricted bool
 }
 
 // EmptySettings is never modified.

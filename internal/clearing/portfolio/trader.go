@@ -66,6 +66,8 @@ type LimitState struct {
 	HistoryDebt, VolumeDebt, HistoryBatch uint64
 	IsThrottled                           bool
 	Status                                protocol.TraderStatus
+	// Controls is nil if there are none.
+	Controls *protocol.AccountControls
 }
 
 // DefaultLimitState is never modified.

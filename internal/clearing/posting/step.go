@@ -70,15 +70,21 @@ func (s *Step) routeExecutions() {
 	s.executions.Route(len(s.traderStep.Ranges), s.executionOutboxes, nil)
 }
 
-// routeMovements groups the movements of effects by the tasks of their owners.
+// routeMovements groups the movements of effects and of step 4 by the tasks of their owners.
 func (s *Step) routeMovements(effects []*trading.Effects) {
 	var outboxes []routing.Outbox[trading.Movement]
-	for _, effect := range effects {
-		destinations := make([]uint32, len(effect.Movements))
+	addOutbox := func(movements []trading.Movement) {
+		destinations := make([]uint32, len(movements))
 		for i := range destinations {
-			destinations[i] = s.traderStep.FindTaskIndex(effect.Movements[i].Owner)
+			destinations[i] = s.traderStep.FindTaskIndex(movements[i].Owner)
 		}
-		outboxes = append(outboxes, routing.Outbox[trading.Movement]{Destinations: destinations, Messages: effect.Movements})
+		outboxes = append(outboxes, routing.Outbox[trading.Movement]{Destinations: destinations, Messages: movements})
+	}
+	for _, effect := range effects {
+		addOutbox(effect.Movements)
+	}
+	if len(s.changes.Movements) > 0 {
+		addOutbox(s.changes.Movements)
 	}
 	s.movements.Route(len(s.traderStep.Ranges), outboxes, nil)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/clearing/rules"
 	"kiwara.example/kiwara/internal/clearing/trading"
 	"kiwara.example/kiwara/internal/protocol"
@@ -27,6 +28,8 @@ type Changes struct {
 	Registrations     map[protocol.TraderID]*Registrations
 	// RegisteredTraders has the keys of registrations in ascending order.
 	RegisteredTraders []protocol.TraderID
+	// Movements has a debit and a credit for each forced transfer, which step 3 posts after those of step 1.
+	Movements []trading.Movement
 	// KeyUpdates precede the quota updates of step 1, and LimitQuotaUpdates follow them.
 	KeyUpdates, LimitQuotaUpdates []protocol.AdmissionUpdate
 }
@@ -50,6 +53,9 @@ type registry struct {
 	hasStalePhases   bool
 	// approvalCounts is nil until getApprovalCounts computes it.
 	approvalCounts map[protocol.TraderID]int
+	// startControls has, as of the batch's start, the account controls that have changed since.
+	startControls map[protocol.TraderID]*protocol.AccountControls
+	forcedAmounts map[portfolio.HoldingKey]int64
 }
 
 // HasWork reports whether Apply may change anything.
@@ -91,6 +97,12 @@ func (r *registry) applyOperation(operation *trading.RegistryOperation) protocol
 		return r.revokeKey(operation.Sender, operation.Key)
 	case protocol.OperationCancelKeyReplacement:
 		return r.cancelKeyReplacement(operation.Sender)
+	case protocol.OperationSetAccountStatus:
+		return r.setAccountStatus(operation)
+	case protocol.OperationSetHolder:
+		return r.setHolder(operation)
+	case protocol.OperationForceTransfer:
+		return r.forceTransfer(&operation.Operation)
 	case protocol.OperationSetRole:
 		return r.checkRoleChange(&operation.Operation)
 	case protocol.OperationSetThreshold:
@@ -268,7 +280,7 @@ func (r *registry) registerAsset(operation *trading.RegistryOperation) protocol.
 func (r *registry) listInstrument(operation *trading.RegistryOperation) protocol.ResultCode {
 	r.newestInstrument = protocol.NewestInstrument
 	switch {
-	case operation.NewInstrument.Validate(len(r.Assets)) != nil:
+	case operation.NewInstrument.Validate(len(r.Assets)) != nil || r.Assets[operation.NewInstrument.Quote].Restricted:
 		return protocol.ResultInvalidDefinition
 	case r.InstrumentSymbols[operation.NewInstrument.Symbol]:
 		return protocol.ResultDuplicateSymbol

@@ -4,6 +4,7 @@ package rules
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/routing"
 	"kiwara.example/kiwara/internal/clearing/state"
@@ -35,6 +36,8 @@ type Running struct {
 	CallEnds map[protocol.InstrumentID]*protocol.CallEnd
 	// RephasedInstruments lists those whose phase the start of the batch has changed.
 	RephasedInstruments []protocol.InstrumentID
+	// NextBarredAccounts becomes State.BarredAccounts.
+	NextBarredAccounts []protocol.Holder
 	// IsFinal is set once the input is final, after which nothing is rolled back.
 	IsFinal bool
 }
@@ -80,6 +83,8 @@ func (b *Batch) SelectParameters(batch uint64) {
 // Finish makes the running batch the last committed one.
 func (b *Batch) Finish() {
 	copy(b.Bands, b.NextBands)
+	slices.SortFunc(b.NextBarredAccounts, protocol.CompareHolders)
+	b.BarredAccounts = slices.Compact(b.NextBarredAccounts)
 	b.LastHeader, b.LastClearedRules, b.Running = b.Header, 0, Running{}
 	b.CompactSparseStores()
 	b.FreeIdleEmptyHoldings()

@@ -90,7 +90,7 @@ func (s *Snapshot) Encode(write func(section int, piece []byte)) {
 	defer s.requireUnreleased()
 	buffer := s.appendMarkets(s.encodePrefix())
 	if s.version > rules2SnapshotVersion {
-		buffer = s.appendRoles(buffer)
+		buffer = codec.AppendList(s.appendRoles(buffer), s.barredAccounts, (*protocol.Holder).Append)
 	}
 	buffer = codec.AppendCount(buffer, len(s.liveTraders))
 	write(sectionMarkets, buffer)
@@ -131,7 +131,7 @@ func (s *Snapshot) appendSettings(buffer []byte, trader *traderSnapshot) []byte 
 	if s.version == rules2SnapshotVersion {
 		return buffer
 	}
-	return trader.appendRules5State(buffer)
+	return appendControls(trader.appendRules5State(buffer), settings.Controls)
 }
 
 func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {

@@ -69,6 +69,7 @@ func (r *Rebuilder) setLastHeader(header protocol.ResultHeader) {
 	current, network := r.current, r.current.Network
 	lastRules, nextRules := current.GetLastRules(), network.RulesAt(header.Batch)
 	current.LastHeader, current.LastClearedRules = header, 0
+	current.BarredAccounts = nil // The batch after Finish closes every order.
 	if network.FindRecovery(header.Batch) != nil && nextRules >= protocol.Rules3 && lastRules < nextRules {
 		current.LastClearedRules = lastRules
 	}
@@ -163,6 +164,12 @@ func (r *Rebuilder) applyTradingRecord(id uint32, record *protocol.Record) error
 		r.applyMovement(protocol.TraderID(id), &record.Movement)
 	case protocol.RecordPosting:
 		return r.applyPosting(&current.Traders[id].Balances, record.Posting)
+	case protocol.RecordAccountStatusChanged:
+		current.ApplyAccountStatus(current.LastHeader.Batch, record.AccountStatus)
+	case protocol.RecordHolderChanged:
+		if record.Holder.OwnAccount {
+			current.ApplyHolderChange(current.LastHeader.Batch, record.Holder)
+		}
 	case protocol.RecordOrderIDUsed:
 		r.applyUsedOrderID(&current.Traders[id], record.UsedID)
 	case protocol.RecordSessionOpened:

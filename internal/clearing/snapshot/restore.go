@@ -46,6 +46,7 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, 
 	r.readMarkets()
 	if r.hasRules5State {
 		r.readRoles()
+		r.BarredAccounts = codec.ReadList(r.decoder, protocol.ReadHolder)
 	}
 	traderCount := r.decoder.Count(minSettingsBytes)
 	r.Traders = slices.Grow(r.Traders, traderCount)
@@ -54,6 +55,7 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, 
 	}
 	r.readOwners()
 	r.checkReferences()
+	r.countHolders()
 	orders, err := r.readPortfolios(data)
 	if err != nil {
 		return nil, fmt.Errorf("decode exchange snapshot: %w", err)
@@ -151,6 +153,7 @@ func (r *restorer) readRules2State(id protocol.TraderID) {
 	}
 	if r.hasRules5State {
 		r.readRules5State(trader)
+		r.readControls(id)
 	}
 	r.TrackIDLogs(id)
 }

@@ -42,7 +42,7 @@ func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
 		if s.rules >= protocol.Rules3 {
 			row.Limits = trader.settings.Limits
 		}
-		row.Roles = nil
+		row.Roles, row.Controls = nil, trader.settings.Controls
 		if id == s.administrator {
 			row.SetRoles(id, s.roles)
 		}

@@ -39,6 +39,7 @@ type Snapshot struct {
 	administrator     protocol.TraderID
 	roles             *protocol.RoleTable
 	proposals         state.Proposals
+	barredAccounts    []protocol.Holder
 
 	// liveTraders belongs to the State. An element is unchanged until it has been copied to pages.
 	liveTraders []portfolio.Trader
@@ -75,7 +76,7 @@ func Take(current *state.State) *Snapshot {
 		instruments: slices.Clone(current.Instruments), referencePrices: make([]int64, len(current.Books)), marketData: slices.Clone(current.MarketData),
 		defaultQuotaSlots: current.Network.Parameters.TraderQuotaSlots, bands: slices.Clone(current.Bands), calendars: slices.Clone(current.Calendars),
 		rules: current.GetLastRules(), lastClearedRules: current.LastClearedRules,
-		administrator: current.Administrator, roles: current.Roles, proposals: copyProposals(current),
+		administrator: current.Administrator, roles: current.Roles, proposals: copyProposals(current), barredAccounts: current.BarredAccounts,
 		liveTraders: current.Traders, pages: make([]atomic.Pointer[snapshotPage], len(current.Traders)/snapshotPageTraders+1),
 	}
 	for id := range current.Books {

@@ -45,6 +45,13 @@ type State struct {
 	ProvisionedTraders map[protocol.TraderID]struct{}
 	Roles              *protocol.RoleTable
 	Proposals          Proposals
+	// ControlsByTrader repeats the traders' Controls for the tasks of other traders, since step 1 replaces the LimitState.
+	ControlsByTrader map[protocol.TraderID]*protocol.AccountControls
+	// HolderCounts has each issuer's number of allowlist entries.
+	HolderCounts map[protocol.TraderID]int
+	// BarredAccounts has the accounts whose orders the next batch closes, each with the base asset of those markets or AnyAsset.
+	// It is in the order of protocol.CompareHolders, and is replaced instead of modified.
+	BarredAccounts []protocol.Holder
 	// ReservesFullFee is set if reservations ignore the orders' fee credits, as rules 2 require.
 	ReservesFullFee bool
 	// PendingCopies have not yet copied every trader.
@@ -96,6 +103,9 @@ func NewEmpty(genesis *protocol.Genesis, network *protocol.Network, hashSeed uin
 
 		Roles:     protocol.NewRoleTable(genesis.Administrator),
 		Proposals: Proposals{},
+
+		ControlsByTrader: map[protocol.TraderID]*protocol.AccountControls{},
+		HolderCounts:     map[protocol.TraderID]int{},
 	}
 }
 
@@ -123,7 +133,8 @@ func (s *State) AddAsset(asset protocol.Asset) protocol.AssetID {
 
 // AddInstrument appends an instrument with an empty book and no settings.
 func (s *State) AddInstrument(definition protocol.Instrument) protocol.InstrumentID {
-	s.Instruments = append(s.Instruments, market.Instrument{Instrument: definition, Settings: &market.EmptySettings, ReservesFullFee: s.ReservesFullFee})
+	isRestricted := uint64(definition.Base) < uint64(len(s.Assets)) && s.Assets[definition.Base].Restricted
+	s.Instruments = append(s.Instruments, market.Instrument{Instrument: definition, Settings: &market.EmptySettings, ReservesFullFee: s.ReservesFullFee, IsRestricted: isRestricted})
 	s.Books, s.MarketData, s.Bands = append(s.Books, book.New()), append(s.MarketData, market.Records{}), append(s.Bands, protocol.BandState{})
 	s.InstrumentSymbols[definition.Symbol] = true
 	return protocol.InstrumentID(len(s.Instruments) - 1)

@@ -154,12 +154,15 @@ func (t *traderRun) expireOrders() {
 	}
 }
 
-// closeBarredOrders closes the orders that a suspension or a delisting has ended.
+// closeBarredOrders closes the orders that a suspension, a delisting, an account flag or an allowlist has ended.
 func (t *traderRun) closeBarredOrders() {
 	if t.trader.Status.Suspended {
 		t.closeMatchingOrders(portfolio.AnyOrder, protocol.CloseSuspended)
 	}
 	for _, id := range t.step.delistings[t.id] {
 		t.closeMatchingOrders(portfolio.AnyAccount|portfolio.NewOrderFilter(0, id), protocol.CloseDelisted)
+	}
+	for _, filter := range t.step.barredFilters[t.id] {
+		t.closeMatchingOrders(filter, protocol.CloseSuspended)
 	}
 }

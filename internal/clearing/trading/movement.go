@@ -23,9 +23,15 @@ type movementUsage struct {
 
 // addMovement queues debit, which is the current trader's, and the matching credit.
 func (t *traderRun) addMovement(debit protocol.Movement, sponsor portfolio.SponsorID) {
-	credit, effects := debit, t.useEffects()
+	effects := t.useEffects()
+	effects.Movements = AppendMovement(effects.Movements, t.step.Owners, debit, sponsor)
+}
+
+// AppendMovement appends debit and the matching credit. owners is indexed by account.
+func AppendMovement(movements []Movement, owners []protocol.TraderID, debit protocol.Movement, sponsor portfolio.SponsorID) []Movement {
+	credit := debit
 	credit.Account, credit.Counterparty, credit.Amount = debit.Counterparty, debit.Account, -debit.Amount
-	effects.Movements = append(effects.Movements, Movement{debit, t.id, 0}, Movement{credit, t.step.Owners[credit.Account], sponsor})
+	return append(movements, Movement{debit, owners[debit.Account], 0}, Movement{credit, owners[credit.Account], sponsor})
 }
 
 // moveAsset applies a transfer, an issuance or a redemption.
@@ -44,8 +50,14 @@ func (t *traderRun) moveAsset(operation *protocol.Operation) protocol.ResultCode
 		return protocol.ResultUnknownAsset
 	}
 	debit := step.newDebit(operation)
+	if t.trader.Controls.GetStatus(debit.Account).Frozen {
+		return protocol.ResultTraderSuspended
+	}
 	if code := t.checkDebit(&debit); code != protocol.ResultOK {
 		return code
+	}
+	if step.isUnlisted(&debit) {
+		return protocol.ResultNotAuthorized
 	}
 	sponsor, isAllowed := t.checkCreditedBalance(&debit)
 	if !isAllowed || (debit.ID != 0 && t.countUsedIDs(portfolio.MovementIDs) >= step.GetLimit(t.id, protocol.LimitMovementIDs)) {

@@ -132,8 +132,8 @@ func copyOrder(target, source *protocol.Order) {
 
 // addPlacement lists request, which belongs to the last operation, unless it names something that does not exist.
 func (g *bodyGroup) addPlacement(step *Step, sender protocol.TraderID, request *protocol.Order) protocol.ResultCode {
-	switch {
-	case step.Traders[sender].Status.Suspended:
+	switch limits := step.Traders[sender].LimitState; {
+	case limits.Status.Suspended, limits.Controls != nil && limits.Controls.HasFlag(request.Account):
 		return protocol.ResultTraderSuspended
 	case !step.HasInstrument(request.Instrument):
 		return protocol.ResultUnknownInstrument
@@ -158,6 +158,10 @@ func (o *preparedOperation) readState(step *Step, p *placement) {
 	// A holding shows that the account is the sender's, which saves a cache miss.
 	if o.holding == 0 && !step.IsOwner(p.senderID, request.Account) {
 		o.code = protocol.ResultUnknownAccount
+		return
+	}
+	if instrument.IsRestricted && request.Side == protocol.SideBuy && !p.sender.Controls.IsHolder(request.Account, instrument.Base) {
+		o.code = protocol.ResultNotAuthorized
 		return
 	}
 	if o.code = step.ValidateOrder(request, instrument); o.code != protocol.ResultOK {

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"kiwara.example/kiwara/internal/clearing/container"
+	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/clearing/routing"
 	"kiwara.example/kiwara/internal/clearing/rules"
 	"kiwara.example/kiwara/internal/platform/parallel"
@@ -25,6 +26,8 @@ type Step struct {
 	revealStates []revealState
 	// delistings has, for each trader, the delisted instruments in whose books it still has orders.
 	delistings map[protocol.TraderID][]protocol.InstrumentID
+	// barredFilters selects, for each trader, the orders of State.BarredAccounts.
+	barredFilters map[protocol.TraderID][]portfolio.OrderFilter
 
 	// Tasks is indexed by routing.IDRange.index, and taskStarts has the first trader of each. The other two lists have the
 	// heaviest task first, so that a large trader finds large buffers in each batch.
@@ -40,6 +43,7 @@ func (s *Step) Plan() {
 	s.revealStates = container.ResizeZeroed(s.revealStates, len(s.Input.Envelopes))
 	s.planTraderTasks()
 	s.planDelistings()
+	s.planBarredAccounts()
 }
 
 // HasNewOutput reports whether the step has run for a trader since the last result was built.

@@ -27,6 +27,7 @@ func (q *query) planTrader(request *kiwarav1.GetTrader) plan {
 	restriction, failure := q.session.GetReadAccess(request.Trader)
 	buildPage := func(trader ledgerrpc.Trader) *kiwarav1.ServerMessage {
 		q.cost += rowCost * time.Duration(len(trader.Keys)+len(trader.Accounts))
+		controls := trader.Controls
 		trader = restrictTrader(trader, restriction)
 		page := &kiwarav1.Trader{Batch: q.batch, Keys: records.ConvertEach(trader.Keys, records.ConvertKey), Status: records.ConvertStatus(&trader.Status)}
 		page.Limits = records.ConvertEach(trader.Limits.ListSet(), records.ConvertLimit)
@@ -35,12 +36,35 @@ func (q *query) planTrader(request *kiwarav1.GetTrader) plan {
 			ranges, page.NextAccount = ranges[:limit], new(uint64(ranges[limit].First))
 		}
 		page.Accounts = records.ConvertEach(ranges, records.ConvertAccountRange)
+		q.addAccountControls(page, controls, request.FirstAccount, restriction)
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Trader{Trader: page}}
 	}
 	return plan{failure: cmp.Or(failure, checkPageLimit(request.Limit)), run: func() {
 		q.selectBatch(request.Batch)
 		q.service.ledger.ReadTrader(q.batch, protocol.TraderID(request.Trader), replyOnRead(q, buildPage))
 	}}
+}
+
+// addAccountControls adds those of the accounts from firstAccount to the end of page that restriction, which may be nil, permits.
+func (q *query) addAccountControls(page *kiwarav1.Trader, controls *protocol.AccountControls, firstAccount uint64, restriction *protocol.TraderKey) {
+	if controls == nil {
+		return
+	}
+	isOnPage := func(account protocol.AccountID) bool {
+		isInScope := restriction == nil || restriction.Scope.HasAccount(account)
+		return isInScope && uint64(account) >= firstAccount && (page.NextAccount == nil || uint64(account) < *page.NextAccount)
+	}
+	q.cost += rowCost * time.Duration(len(controls.Statuses)+len(controls.Holders))
+	for _, status := range controls.Statuses {
+		if isOnPage(status.Account) {
+			page.AccountStatuses = append(page.AccountStatuses, records.ConvertAccountStatus(&status))
+		}
+	}
+	for _, holder := range controls.Holders {
+		if isOnPage(holder.Account) {
+			page.Holders = append(page.Holders, &kiwarav1.BalanceKey{Account: uint64(holder.Account), Asset: uint32(holder.Asset)})
+		}
+	}
 }
 
 func (q *query) planBalances(request *kiwarav1.GetBalances) plan {

@@ -40,6 +40,10 @@ func findAccount(record *protocol.Record) (account protocol.AccountID, hasAccoun
 		return record.Fill.Account, true
 	case protocol.RecordMovement:
 		return record.Movement.Account, true
+	case protocol.RecordAccountStatusChanged:
+		return record.AccountStatus.Account, true
+	case protocol.RecordHolderChanged:
+		return record.Holder.Account, true
 	case protocol.RecordPosting:
 		return record.Posting.Account, true
 	}

@@ -70,6 +70,13 @@ func convertRecord(record *protocol.Record) *kiwarav1.Record {
 		message.Record = &kiwarav1.Record_LimitChanged{LimitChanged: ConvertLimit(&record.Limit)}
 	case protocol.RecordStatusChanged:
 		message.Record = &kiwarav1.Record_StatusChanged{StatusChanged: ConvertStatus(&record.Status)}
+	case protocol.RecordAccountStatusChanged:
+		message.Record = &kiwarav1.Record_AccountStatusChanged{AccountStatusChanged: ConvertAccountStatus(&record.AccountStatus)}
+	case protocol.RecordHolderChanged:
+		change := &record.Holder
+		message.Record = &kiwarav1.Record_HolderChanged{HolderChanged: &kiwarav1.HolderChange{
+			Account: uint64(change.Account), Asset: uint32(change.Asset), Allowed: change.Allowed, OwnAccount: change.OwnAccount,
+		}}
 	case protocol.RecordAdminAction:
 		message.Record = &kiwarav1.Record_AdminAction{AdminAction: convertAdminAction(&record.Action)}
 	case protocol.RecordOrderIDUsed:
@@ -146,6 +153,11 @@ func ConvertStatus(status *protocol.TraderStatus) *kiwarav1.TraderStatus {
 	return message
 }
 
+// ConvertAccountStatus returns the API form of status.
+func ConvertAccountStatus(status *protocol.AccountStatus) *kiwarav1.AccountStatus {
+	return &kiwarav1.AccountStatus{Account: uint64(status.Account), Blocked: status.Blocked, Frozen: status.Frozen}
+}
+
 // ConvertBand returns the API form of band.
 func ConvertBand(band *protocol.BandState) *kiwarav1.Band {
 	return &kiwarav1.Band{Reference: band.Reference, ReopeningTimeMs: band.ReopeningTimeMS}
@@ -174,7 +186,7 @@ func ConvertCatalog(batch uint64, catalog ledgerclient.Catalog) *kiwarav1.Catalo
 	message := &kiwarav1.Catalog{Batch: batch, Instruments: ConvertEach(catalog.Listings, convertListing)}
 	for id, asset := range catalog.Assets {
 		message.Assets = append(message.Assets, &kiwarav1.Asset{
-			Id: uint32(id), Symbol: asset.Symbol, Decimals: uint32(asset.Decimals), IssuerAccount: uint64(asset.IssuerAccount),
+			Id: uint32(id), Symbol: asset.Symbol, Decimals: uint32(asset.Decimals), IssuerAccount: uint64(asset.IssuerAccount), Restricted: asset.Restricted,
 		})
 	}
 	return message

@@ -44,6 +44,9 @@ var failuresByOperation = map[protocol.OperationKind]string{
 	protocol.OperationCancelKeyReplacement: "not_authorized unknown_key",
 	protocol.OperationPlaceUniqueOrder:     orderFailures + " already_applied limit_exceeded not_authorized trader_suspended",
 	protocol.OperationAmendOrder:           "unknown_order replace_mismatch invalid_quantity invalid_price notional_too_large self_trade insufficient_funds not_authorized",
+	protocol.OperationSetAccountStatus:     "unknown_account not_authorized approval_pending",
+	protocol.OperationSetHolder:            "unknown_asset not_authorized unknown_account limit_exceeded",
+	protocol.OperationForceTransfer:        "unknown_asset not_authorized unknown_account invalid_amount insufficient_funds",
 	protocol.OperationSetRole:              "not_authorized unknown_trader limit_exceeded approval_pending",
 	protocol.OperationSetThreshold:         "not_authorized invalid_amount already_applied",
 	protocol.OperationApprove:              "not_authorized invalid_time already_applied approval_pending",
@@ -83,6 +86,7 @@ func TestEachResultOfEachOperationIsChecked(t *testing.T) {
 		falsifyResults(t, recordControlledHistory(t, seed), unchecked)
 		falsifyResults(t, recordRequestHistory(t, seed), unchecked)
 		falsifyResults(t, recordAdministeredHistory(t, seed), unchecked)
+		falsifyResults(t, recordRestrictedHistory(t, seed), unchecked)
 	}
 	require.Empty(t, unchecked)
 }

@@ -28,6 +28,7 @@ type recorder struct {
 	source                   protocoltest.OperationSource
 	drawsRules2, drawsRules5 bool
 	drawsAdministration      bool
+	drawsAccountControls     bool
 	nonce                    uint64
 	// timeOffset is added to the time of the following batches.
 	timeOffset time.Duration
@@ -154,6 +155,11 @@ func (r *recorder) drawEnvelope(trader protocol.TraderID) history.Envelope {
 	}
 	if r.drawsAdministration && trader < 4 && random.IntN(3) > 0 {
 		operations = append(operations[1:], r.source.DrawAdministration(r.nextBatchTime().Milliseconds())...)
+	}
+	for index := 0; r.drawsAccountControls && trader < 4 && index < len(operations); index++ {
+		if random.IntN(8) > 0 {
+			operations[index] = r.source.DrawAccountControl(trader, r.nextBatchTime().Milliseconds())
+		}
 	}
 	envelope := r.sealEnvelope(trader, operations)
 	if r.drawsRules5 && random.IntN(4) == 0 { // The key often has a scope.

@@ -193,14 +193,28 @@ func (c *client) generateLoad() {
 	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && s.drawChance(0.3) {
 		operations = c.drawRequests(source, trader)
 	}
-	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && trader < administeringTraderCount && s.drawChance(0.3) {
-		operations = source.DrawAdministration(c.Now().UnixMilli())
+	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && trader < administeringTraderCount && s.drawChance(0.4) {
+		operations = c.drawAdministration(source, trader)
 	}
 	c.submit(trader, operations...)
 }
 
 // administeringTraderCount is the number of traders, from 0 on, that send the operations of roles.
 const administeringTraderCount = 4
+
+// drawAdministration repeats the listing of the restricted asset, since any envelope may be lost.
+func (c *client) drawAdministration(source protocoltest.OperationSource, trader protocol.TraderID) (operations []protocol.Operation) {
+	if c.simulation.drawChance(0.4) {
+		return source.DrawAdministration(c.Now().UnixMilli())
+	}
+	if trader == 0 && c.simulation.drawChance(0.3) {
+		return protocoltest.ListRestrictedAsset()
+	}
+	for range 1 + c.simulation.random.IntN(4) {
+		operations = append(operations, source.DrawAccountControl(trader, c.Now().UnixMilli()))
+	}
+	return operations
+}
 
 // drawRequests gives most session requests the trader's latest generation, because a run has too few openings to guess one.
 func (c *client) drawRequests(source protocoltest.OperationSource, trader protocol.TraderID) []protocol.Operation {

@@ -34,10 +34,14 @@ func (s *State) Apply(entry *ledgerrpc.Entry) error {
 // applyRegistryRecord may overtake queued updates, because it changes no balance or order.
 func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record *protocol.Record) {
 	switch record.Kind {
-	case protocol.RecordAccountCreated, protocol.RecordKeyAdded, protocol.RecordKeyRevoked, protocol.RecordStatusChanged:
+	case protocol.RecordAccountCreated, protocol.RecordKeyAdded, protocol.RecordKeyRevoked, protocol.RecordStatusChanged, protocol.RecordAccountStatusChanged:
 		s.applyRegistration(undo, shard, protocol.TraderID(id), record)
 	case protocol.RecordAdminAction:
 		if record.Action.ChangesRoles() {
+			s.applyRegistration(undo, shard, protocol.TraderID(id), record)
+		}
+	case protocol.RecordHolderChanged:
+		if record.Holder.OwnAccount {
 			s.applyRegistration(undo, shard, protocol.TraderID(id), record)
 		}
 	case protocol.RecordAssetRegistered:
@@ -96,6 +100,10 @@ func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID
 		trader.Limits[record.Limit.Kind] = record.Limit.Value
 	case protocol.RecordAdminAction:
 		trader.SetRoles(id, trader.GetRoles(id).ApplyChange(record.Action.Operation))
+	case protocol.RecordAccountStatusChanged:
+		trader.Controls = trader.Controls.ApplyStatus(s.batch, record.AccountStatus)
+	case protocol.RecordHolderChanged:
+		trader.Controls = trader.Controls.ApplyHolderChange(s.batch, record.Holder)
 	default:
 		trader.AddAccount(record.Account)
 	}

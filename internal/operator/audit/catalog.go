@@ -10,6 +10,7 @@ import (
 
 // catalogBuilder collects assets and instruments. It is a shardstate.Visitor.
 type catalogBuilder struct {
+	ignoredRows
 	assets      map[int]protocol.Asset
 	instruments map[int]protocol.Instrument
 	// built is nil after a change.
@@ -35,13 +36,18 @@ func (b *catalogBuilder) VisitListing(listing *ledgerrpc.Listing) {
 	b.instruments[int(listing.ID)] = listing.Instrument
 }
 
-func (*catalogBuilder) VisitTerms([]protocol.Terms)                        {}
-func (*catalogBuilder) VisitAccount(*shardstate.Account)                   {}
-func (*catalogBuilder) VisitTrader(protocol.TraderID, *ledgerrpc.Trader)   {}
-func (*catalogBuilder) VisitOrder(protocol.TraderID, *ledgerrpc.OpenOrder) {}
+// ignoredRows is a shardstate.Visitor that does nothing.
+type ignoredRows struct{}
 
-// addBatch takes a certified batch, and returns the catalog after it.
-func (b *catalogBuilder) addBatch(entry *ledgerrpc.Entry) (catalog *client.Catalog, err error) {
+func (ignoredRows) VisitAssets([]protocol.Asset)                       {}
+func (ignoredRows) VisitListing(*ledgerrpc.Listing)                    {}
+func (ignoredRows) VisitTerms([]protocol.Terms)                        {}
+func (ignoredRows) VisitAccount(*shardstate.Account)                   {}
+func (ignoredRows) VisitTrader(protocol.TraderID, *ledgerrpc.Trader)   {}
+func (ignoredRows) VisitOrder(protocol.TraderID, *ledgerrpc.OpenOrder) {}
+
+// addBatch takes a certified batch.
+func (b *catalogBuilder) addBatch(entry *ledgerrpc.Entry) {
 	var records protocol.RecordReader
 	for _, slice := range entry.Slices {
 		for sections := protocol.NewSliceReader(slice.Data); sections.Next() && sections.Kind < protocol.SectionTrader; {
@@ -55,6 +61,9 @@ func (b *catalogBuilder) addBatch(entry *ledgerrpc.Entry) (catalog *client.Catal
 			}
 		}
 	}
+}
+
+func (b *catalogBuilder) getCatalog() (catalog *client.Catalog, err error) {
 	if b.built == nil {
 		b.built, err = client.NewCatalog(b.buildMessage())
 	}
@@ -65,7 +74,9 @@ func (b *catalogBuilder) buildMessage() *kiwarav1.Catalog {
 	message := &kiwarav1.Catalog{}
 	for id := range len(b.assets) {
 		asset := b.assets[id]
-		message.Assets = append(message.Assets, &kiwarav1.Asset{Symbol: asset.Symbol, Decimals: uint32(asset.Decimals), IssuerAccount: uint64(asset.IssuerAccount)})
+		message.Assets = append(message.Assets, &kiwarav1.Asset{
+			Symbol: asset.Symbol, Decimals: uint32(asset.Decimals), IssuerAccount: uint64(asset.IssuerAccount), Restricted: asset.Restricted,
+		})
 	}
 	for id := range len(b.instruments) {
 		listed := b.instruments[id]

@@ -5,17 +5,14 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
-	"fmt"
 	"io"
 	"strconv"
 	"strings"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/csvtext"
 	"kiwara.example/kiwara/internal/platform/parallel"
-	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -38,65 +35,38 @@ var tableColumns = map[Table][]string{
 
 // Export writes table as CSV, from the certified results of batches, in batch order.
 func (a *Archive) Export(ctx context.Context, table Table, batches Range, output io.Writer) error {
-	err := a.writeTable(ctx, table, batches, output)
-	if err == nil || ctx.Err() != nil || storage.IsUnavailable(err) {
-		return err
+	results, err := a.openResults(batches.FirstBatch)
+	if err == nil {
+		err = (&exporter{table: table, results: results}).writeTable(ctx, batches, output)
 	}
-	if keyErr := a.checkNewestSnapshotKeys(); keyErr != nil {
-		return fmt.Errorf("%w; an unknown disaster recovery may have skipped that batch; %s: %w", err, missingAmendmentAdvice, keyErr)
-	}
-	return err
-}
-
-func (a *Archive) writeTable(ctx context.Context, table Table, batches Range, output io.Writer) error {
-	spans, err := a.splitRange(batches)
-	if err != nil {
-		return err
-	}
-	exporter := &exporter{table: table, batches: batches, output: output, catalog: newCatalogBuilder(a.Genesis)}
-	exporter.rules1 = rules1Movements{archive: a, batches: span{batches, spans[0].snapshotBatch}}
-	if batch := spans[0].snapshotBatch; batch > 0 {
-		state, err := replay.RestoreArchived(a.Genesis, a.newInputReader(), batch)
-		if err != nil {
-			return err
-		}
-		rows := state.Exchange.Snapshot()
-		rows.ScanShardState(exporter.catalog)
-		rows.Release()
-	}
-	_, err = io.WriteString(output, strings.Join(tableColumns[table], ",")+"\n")
-	results, chain := a.newResultReader(), hashChain{network: a.Network}
-	for batch := spans[0].snapshotBatch + 1; batch <= batches.LastBatch && err == nil; batch++ {
-		var entry *ledgerrpc.Entry
-		if recovery := a.Network.FindRecovery(batch); recovery != nil {
-			exporter.rules1 = rules1Movements{archive: a, batches: span{batches, batch}}
-			chain.previousDigest = &recovery.ResultDigest
-		} else if entry, err = results.ReadBatch(batch); err == nil {
-			if err = chain.appendHeader(&entry.Certificate.Header); err == nil {
-				err = errors.Join(exporter.addBatch(entry), ctx.Err())
-			}
-		}
-		if batches.Contains(batch) {
-			a.reportBatch()
-		}
-	}
-	return err
+	return a.explainExportError(ctx, err)
 }
 
 type exporter struct {
 	table   Table
-	batches Range
-	output  io.Writer
-	catalog *catalogBuilder
+	results *resultCursor
 	rules1  rules1Movements
 }
 
-// addBatch only updates the catalog for a batch before the range.
-func (e *exporter) addBatch(entry *ledgerrpc.Entry) error {
-	catalog, err := e.catalog.addBatch(entry)
-	if err != nil || !e.batches.Contains(entry.Batch()) {
+// writeTable takes batches that the cursor has not passed.
+func (e *exporter) writeTable(ctx context.Context, batches Range, output io.Writer) error {
+	if _, err := io.WriteString(output, strings.Join(tableColumns[e.table], ",")+"\n"); err != nil {
 		return err
 	}
+	return e.results.visitBatches(ctx, batches.LastBatch, func(entry *ledgerrpc.Entry) error {
+		if !batches.Contains(entry.Batch()) {
+			return nil
+		}
+		if replayed := (span{batches, e.results.snapshotBatch}); e.rules1.batches != replayed {
+			e.rules1 = rules1Movements{archive: e.results.archive, batches: replayed}
+		}
+		defer e.results.archive.reportBatch()
+		return e.writeBatch(entry, output)
+	})
+}
+
+func (e *exporter) writeBatch(entry *ledgerrpc.Entry, output io.Writer) (err error) {
+	catalog := e.results.catalog
 	if isRules1 := entry.Slices[0].Data[0] != protocol.ProvableSliceVersion; isRules1 && e.table == Transfers {
 		if entry, err = e.rules1.deriveMovements(entry, catalog); err != nil {
 			return err
@@ -105,7 +75,7 @@ func (e *exporter) addBatch(entry *ledgerrpc.Entry) error {
 	formatter := rowFormatter{e.table, catalog, entry.Batch(), batchrange.FormatTime(entry.Certificate.Header.TimeMS)}
 	texts, failures := make([][]byte, len(entry.Slices)), make([]error, len(entry.Slices))
 	parallel.Run(len(texts), len(texts), func(i int) { texts[i], failures[i] = formatter.formatSlice(entry.Slices[i].Data) })
-	_, err = e.output.Write(bytes.Join(texts, nil))
+	_, err = output.Write(bytes.Join(texts, nil))
 	return errors.Join(append(failures, err)...)
 }
 

@@ -24,6 +24,8 @@ type Trader struct {
 	Limits protocol.Limits
 	// Roles is nil except in the administrator's row, while the table differs from the initial one.
 	Roles *protocol.RoleTable
+	// Controls is nil if there are none.
+	Controls *protocol.AccountControls
 }
 
 // These flags mark the parts of a row that later rules added. A row without them has the bytes of rules 1.
@@ -31,10 +33,11 @@ const (
 	// traderLimitsFlag and traderStatusFlag are added to the number of keys.
 	traderLimitsFlag = 32
 	traderStatusFlag = 64
-	// traderRolesTag and the roles precede the number of keys. It differs from every flagged number.
-	traderRolesTag = 30
 	// manyKeysCount replaces a number of keys above protocol.MaxKeysBeforeRules5, which follows.
 	manyKeysCount = 31
+	// traderRolesTag and the roles, and then traderControlsTag and the controls, precede the number of keys. Each differs from every flagged number.
+	traderControlsTag = 29
+	traderRolesTag    = 30
 	// listingControlsFlag is added to the bool Halted.
 	listingControlsFlag = 2
 )
@@ -74,6 +77,9 @@ func (t *Trader) Append(buffer []byte) []byte {
 	if t.Roles != nil {
 		buffer = t.Roles.Append(append(buffer, traderRolesTag))
 	}
+	if t.Controls != nil {
+		buffer = t.Controls.Append(append(buffer, traderControlsTag))
+	}
 	countIndex := len(buffer)
 	if len(t.Keys) > protocol.MaxKeysBeforeRules5 {
 		buffer = append(buffer, manyKeysCount)
@@ -95,6 +101,9 @@ func (t *Trader) Append(buffer []byte) []byte {
 func ReadTrader(decoder *codec.Decoder) (trader Trader) {
 	if decoder.SkipByte(traderRolesTag) {
 		trader.Roles = protocol.ReadRoleTable(decoder)
+	}
+	if decoder.SkipByte(traderControlsTag) {
+		trader.Controls = protocol.ReadAccountControls(decoder)
 	}
 	readRange := func(decoder *codec.Decoder) AccountRange {
 		return AccountRange{protocol.AccountID(decoder.Uvarint()), decoder.Uvarint32()}

@@ -15,6 +15,10 @@ type AssetCommand struct {
 	Redeem   redeemCommand        `cmd:"" help:"Return an amount to the asset's issuer."`
 	Issue    issueCommand         `cmd:"" help:"Issuer: credit an account with new units."`
 	Register registerAssetCommand `cmd:"" help:"Listing: create an asset."`
+
+	Allow         setHoldersCommand    `cmd:"" help:"Issuer: let accounts buy and receive a restricted asset."`
+	Disallow      setHoldersCommand    `cmd:"" help:"Issuer: end that, and close their orders in its markets. They may sell again."`
+	ForceTransfer forceTransferCommand `cmd:"" help:"Compliance: move a restricted asset out of a frozen account."`
 }
 
 type listAssetsCommand struct{ publicFlags }
@@ -81,11 +85,12 @@ type registerAssetCommand struct {
 	Symbol        string           `arg:"" help:"The new asset's symbol."`
 	Decimals      uint8            `required:"" placeholder:"N" help:"The number of fractional digits."`
 	IssuerAccount client.AccountID `required:"" placeholder:"ACCOUNT" help:"The account whose owner may issue the asset."`
+	Restricted    bool             `help:"Only the accounts that the issuer allows can buy or receive it, and compliance can force its transfer. This never changes."`
 	adminFlags
 }
 
 func (c *registerAssetCommand) Run(ctx context.Context) error {
-	definition := client.AssetDefinition{Symbol: c.Symbol, Decimals: c.Decimals, IssuerAccount: c.IssuerAccount}
+	definition := client.AssetDefinition{Symbol: c.Symbol, Decimals: c.Decimals, IssuerAccount: c.IssuerAccount, Restricted: c.Restricted}
 	if err := (*protocol.Asset)(&definition).Validate(protocol.MaxAccounts); err != nil {
 		return err
 	}

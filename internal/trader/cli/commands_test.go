@@ -251,7 +251,7 @@ func checkAdministration(t *testing.T, administrator, issuer *shell) {
 	issuer.expectOutput("balances --json", `"asset":"GOLD","available":"0[.0]*","balance":"-2.50*"`)
 	administrator.expectOutput("asset redeem GOLD 1 --from 1", `redeem ok`)
 	issuer.expectOutput("balances", `GOLD -1.500`)
-	issuer.expectOutput("asset list", `GOLD 3 3 \d+$`)
+	issuer.expectOutput("asset list", `GOLD 3 3 \d+ false$`)
 
 	administrator.expectOutput("market halt GOLD-USD", `set_halt ok`)
 	administrator.expectOutput("market list", `GOLD-USD 2 GOLD USD 0.1 0.1 0 true false continuous$`)

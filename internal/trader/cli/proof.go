@@ -179,6 +179,11 @@ func describeRecord(record *client.Record) (kind any, details proofDetails) {
 			[]string{"account", "asset", "change_units", "balance_units"},
 			[]any{posting.Account, posting.Asset, exactInteger(posting.Delta), exactInteger(posting.Balance)},
 		}
+	case client.RecordAccountStatusChanged:
+		status := &record.AccountStatus
+		return record.Kind, proofDetails{[]string{"account", "blocked", "frozen"}, []any{status.Account, status.Blocked, status.Frozen}}
+	case client.RecordHolderChanged:
+		return record.Kind, proofDetails{[]string{"account", "asset", "allowed"}, []any{record.Holder.Account, record.Holder.Asset, record.Holder.Allowed}}
 	case client.RecordAdminAction:
 		action := &record.Action
 		return record.Kind, proofDetails{[]string{"sender", "role", "result", "operation"}, []any{action.Sender, action.Role, action.Result, action.Operation.Describe()}}

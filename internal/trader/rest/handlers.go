@@ -3,6 +3,7 @@ package rest
 import (
 	"context"
 	"fmt"
+	"net/http"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/trader/trading"
@@ -56,6 +57,20 @@ func transferAmount(ctx context.Context, c *call, request *trading.TransferReque
 		return trading.OperationResult{}, err
 	}
 	return executeOperation(ctx, c, request)
+}
+
+func setBlock(ctx context.Context, c *call, fields *accountFields) (trading.OperationResult, error) {
+	operations, result, err := c.executeOperations(ctx, func(context.Context, *trading.Service) ([]client.Operation, error) {
+		return trading.BuildBlock(fields.Account, c.request.Method == http.MethodPut), nil
+	})
+	if err != nil {
+		return trading.OperationResult{}, err
+	}
+	return trading.DescribeOperation(operations[0].Kind, result), nil
+}
+
+func listAccountStatuses(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.AccountStatus], error) {
+	return s.ListAccountStatuses(ctx)
 }
 
 // executeBundle sends one envelope, so that the operations apply in order in one batch. Each succeeds or fails by itself.

@@ -42,6 +42,9 @@ type (
 	handleFields struct {
 		Handle client.Handle `json:"handle"`
 	}
+	accountFields struct {
+		Account client.AccountID `json:"account"`
+	}
 	balanceFields struct {
 		Account *client.AccountID `json:"account,omitempty"`
 	}
@@ -77,6 +80,8 @@ var routes = []*route{
 	newObjectRoute("setDeadManSwitch", "PUT", "/v1/dead-man-switch", "Cancel all open orders after a delay, such as 30s", executeOperation[*trading.DeadManSwitchRequest]),
 	newObjectRoute("transferAmount", "POST", "/v1/transfers", "Move an amount to any account", transferAmount).withIdempotency(idempotentByKey),
 	newObjectRoute("executeOperations", "POST", "/v1/operations", "Apply several operations in order in one batch", executeBundle).withIdempotency(notIdempotent).withBodyLimit(maxBundleBodyBytes),
+	newObjectRoute("blockAccount", "PUT", "/v1/accounts/{account}/block", "Cancel an account's orders, and refuse its new ones", setBlock),
+	newObjectRoute("unblockAccount", "DELETE", "/v1/accounts/{account}/block", "End the block of an account", setBlock),
 	newObjectRoute("cancelKeyReplacement", "DELETE", "/v1/key-replacement", "Object to the pending replacement of the trader's keys", executeOperation[*trading.CancelKeyReplacementRequest]),
 
 	newListRoute("listOrders", "/v1/orders", "List the open orders", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.OpenOrder], error) {
@@ -91,6 +96,7 @@ var routes = []*route{
 	newListRoute("listAccounts", "/v1/accounts", "List the accounts", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Account], error) {
 		return s.ListAccounts(ctx)
 	}),
+	newListRoute("listAccountStatuses", "/v1/account-statuses", "List the accounts that are blocked, frozen or on an allowlist", listAccountStatuses),
 	newListRoute("listBalances", "/v1/balances", "List the non-zero balances", listBalances),
 	newListRoute("listFills", "/v1/fills", "List the latest fills", func(ctx context.Context, s *trading.Service, f *limitFields) (trading.List[trading.Fill], error) {
 		return s.ListFills(ctx, f.getLimit())

@@ -63,7 +63,7 @@ func TestEveryRouteRepliesAsOpenAPIDescribes(t *testing.T) {
 	events.waitForEvent(`"type":"status_changed".*"replacement_key":"` + replacementKey)
 	b.expectReply("GET /v1/status", 200, `"suspended":false,"replacement_key":"`+replacementKey+`","replacement_time":"\d`)
 
-	replacer := strings.NewReplacer("{symbol}/trades", "AAA-USD/trades", "{id}", "18446744073709551615", "{symbol}", "BBB-USD", "{handle}", string(unknown.Handle))
+	replacer := strings.NewReplacer("{symbol}/trades", "AAA-USD/trades", "{id}", "18446744073709551615", "{symbol}", "BBB-USD", "{account}", "3", "{handle}", string(unknown.Handle))
 	cases := map[string]struct{ body, pattern string }{
 		"POST /v1/orders":              {`{"side":"buy","symbol":"AAA-USD","quantity":"10","price":"100","id":18446744073709551615}`, `"filled":"4"`},
 		"PUT /v1/orders/{id}":          {`{"quantity":"5","price":"99","expected_open":"6"}`, `"open":"5"`},
@@ -76,6 +76,11 @@ func TestEveryRouteRepliesAsOpenAPIDescribes(t *testing.T) {
 		"GET /v1/resolutions/{handle}": {``, `"applied"`},
 	}
 	for _, r := range routes {
+		if r.name == "listAccountStatuses" {
+			b.expectReply("PUT /v1/accounts/3/block", 200, `"ok"`)
+			b.expectReply(`POST /v1/orders {"side":"buy","symbol":"BBB-USD","quantity":10,"price":1,"account":3}`, 422, `trader_suspended`)
+			b.expectReply("GET "+r.path, 200, `^\[{"account":3,"blocked":true,"frozen":false,"allowed_assets":null,[^{]*$`)
+		}
 		if test := cases[r.method+" "+r.path]; r.format != formatEvents {
 			require.Contains(t, b.expectReply(r.method+" "+replacer.Replace(r.path)+" "+test.body, 200, test.pattern), "{", r.path)
 		}

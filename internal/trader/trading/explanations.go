@@ -24,6 +24,7 @@ var explanations = map[client.ResultCode]string{
 	client.ResultSelfTrade:          "it would trade with an open order of the same account; cancel that order or change the price",
 	client.ResultInsufficientFunds:  "the available balance, which excludes what open orders reserve, does not cover it and any fee",
 	client.ResultReplaceMismatch:    "the order no longer has the expected open quantity",
+	client.ResultTraderSuspended:    "you are suspended, or the account is blocked or frozen",
 	client.ResultLastKey:            "add another full key first",
 	client.ResultMovementIDConflict: "a different transfer, issuance or redemption used that ID in the last 24 hours",
 	client.ResultInstrumentHalted:   "the market is halted, or closed by its calendar",
@@ -38,11 +39,17 @@ type rejectedKind struct {
 
 // kindExplanations takes precedence over explanations.
 var kindExplanations = map[rejectedKind]string{
-	{protocol.OperationApprove, client.ResultInvalidTime}:        "the deadline has passed, or is over 24 hours after the batch time; check your clock",
-	{protocol.OperationApprove, client.ResultNotAuthorized}:      "you do not hold the role, or your key is trade-only",
-	{protocol.OperationApprove, client.ResultLimitExceeded}:      "you have approved 1,024 proposals whose deadline has not passed, or sent too many operations in one batch",
-	{protocol.OperationSetRole, client.ResultLimitExceeded}:      "a role has at most 32 holders, and at least as many as its threshold",
-	{protocol.OperationSetThreshold, client.ResultInvalidAmount}: "the role has fewer holders than that",
+	{protocol.OperationApprove, client.ResultInvalidTime}:              "the deadline has passed, or is over 24 hours after the batch time; check your clock",
+	{protocol.OperationApprove, client.ResultNotAuthorized}:            "you do not hold the role, or your key is trade-only",
+	{protocol.OperationApprove, client.ResultLimitExceeded}:            "you have approved 1,024 proposals whose deadline has not passed, or sent too many operations in one batch",
+	{protocol.OperationPlaceOrder, client.ResultNotAuthorized}:         "the account is not on the allowlist of this restricted asset, or the order is outside your key's or session's rights",
+	{protocol.OperationTransfer, client.ResultNotAuthorized}:           "the credited account is not on the allowlist of this restricted asset, or your key is trade-only",
+	{protocol.OperationIssue, client.ResultNotAuthorized}:              "it needs the issuer's full key, and for a restricted asset an account on its allowlist",
+	{protocol.OperationSetHolder, client.ResultNotAuthorized}:          "it needs a restricted asset, and its issuer's full key",
+	{protocol.OperationForceTransfer, client.ResultNotAuthorized}:      "it needs the compliance role's approvals, a restricted asset, a source that was frozen and a destination that was allowed before this batch",
+	{protocol.OperationListInstrument, client.ResultInvalidDefinition}: "check that the assets exist, and that the quote asset is not restricted",
+	{protocol.OperationSetRole, client.ResultLimitExceeded}:            "a role has at most 32 holders, and at least as many as its threshold",
+	{protocol.OperationSetThreshold, client.ResultInvalidAmount}:       "the role has fewer holders than that",
 }
 
 // ExplainRejection adds to a submission's error what the user can do next.

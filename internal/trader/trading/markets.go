@@ -20,6 +20,7 @@ type Asset struct {
 	ID            client.AssetID   `json:"id"`
 	Decimals      uint8            `json:"decimals"`
 	IssuerAccount client.AccountID `json:"issuer_account"`
+	Restricted    bool             `json:"restricted"`
 	Batch         uint64           `json:"batch" table:"-"`
 }
 
@@ -31,7 +32,7 @@ func (s *Service) ListAssets(ctx context.Context) (list List[Asset], err error) 
 	}
 	list.Batch = catalog.Batch
 	for _, asset := range catalog.Assets {
-		list.Rows = append(list.Rows, Asset{asset.Symbol, asset.ID, asset.Decimals, asset.IssuerAccount, catalog.Batch})
+		list.Rows = append(list.Rows, Asset{asset.Symbol, asset.ID, asset.Decimals, asset.IssuerAccount, asset.Restricted, catalog.Batch})
 	}
 	return list, nil
 }

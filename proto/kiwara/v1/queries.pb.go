@@ -89,26 +89,28 @@ func (OrderState) EnumDescriptor() ([]byte, []int) {
 type RecordKind int32
 
 const (
-	RecordKind_RECORD_KIND_UNSPECIFIED        RecordKind = 0
-	RecordKind_RECORD_KIND_OUTCOME            RecordKind = 1
-	RecordKind_RECORD_KIND_ORDER_OPENED       RecordKind = 2
-	RecordKind_RECORD_KIND_ORDER_REJECTED     RecordKind = 3
-	RecordKind_RECORD_KIND_ORDER_CLOSED       RecordKind = 4
-	RecordKind_RECORD_KIND_FILL               RecordKind = 5
-	RecordKind_RECORD_KIND_WITHHOLDING_CHARGE RecordKind = 6
-	RecordKind_RECORD_KIND_KEY_ADDED          RecordKind = 7
-	RecordKind_RECORD_KIND_KEY_REVOKED        RecordKind = 8
-	RecordKind_RECORD_KIND_ACCOUNT_CREATED    RecordKind = 9
-	RecordKind_RECORD_KIND_POSTING            RecordKind = 10
-	RecordKind_RECORD_KIND_MOVEMENT           RecordKind = 15
-	RecordKind_RECORD_KIND_LIMIT_CHANGED      RecordKind = 16
-	RecordKind_RECORD_KIND_EXCUSED_MISS       RecordKind = 17
-	RecordKind_RECORD_KIND_STATUS_CHANGED     RecordKind = 20
-	RecordKind_RECORD_KIND_ORDER_ID_USED      RecordKind = 24
-	RecordKind_RECORD_KIND_SESSION_OPENED     RecordKind = 25
-	RecordKind_RECORD_KIND_SESSION_REQUEST    RecordKind = 26
-	RecordKind_RECORD_KIND_PHASE_SCHEDULED    RecordKind = 32
-	RecordKind_RECORD_KIND_ADMIN_ACTION       RecordKind = 31
+	RecordKind_RECORD_KIND_UNSPECIFIED            RecordKind = 0
+	RecordKind_RECORD_KIND_OUTCOME                RecordKind = 1
+	RecordKind_RECORD_KIND_ORDER_OPENED           RecordKind = 2
+	RecordKind_RECORD_KIND_ORDER_REJECTED         RecordKind = 3
+	RecordKind_RECORD_KIND_ORDER_CLOSED           RecordKind = 4
+	RecordKind_RECORD_KIND_FILL                   RecordKind = 5
+	RecordKind_RECORD_KIND_WITHHOLDING_CHARGE     RecordKind = 6
+	RecordKind_RECORD_KIND_KEY_ADDED              RecordKind = 7
+	RecordKind_RECORD_KIND_KEY_REVOKED            RecordKind = 8
+	RecordKind_RECORD_KIND_ACCOUNT_CREATED        RecordKind = 9
+	RecordKind_RECORD_KIND_POSTING                RecordKind = 10
+	RecordKind_RECORD_KIND_MOVEMENT               RecordKind = 15
+	RecordKind_RECORD_KIND_LIMIT_CHANGED          RecordKind = 16
+	RecordKind_RECORD_KIND_EXCUSED_MISS           RecordKind = 17
+	RecordKind_RECORD_KIND_STATUS_CHANGED         RecordKind = 20
+	RecordKind_RECORD_KIND_ORDER_ID_USED          RecordKind = 24
+	RecordKind_RECORD_KIND_SESSION_OPENED         RecordKind = 25
+	RecordKind_RECORD_KIND_SESSION_REQUEST        RecordKind = 26
+	RecordKind_RECORD_KIND_PHASE_SCHEDULED        RecordKind = 32
+	RecordKind_RECORD_KIND_ACCOUNT_STATUS_CHANGED RecordKind = 29
+	RecordKind_RECORD_KIND_HOLDER_CHANGED         RecordKind = 30
+	RecordKind_RECORD_KIND_ADMIN_ACTION           RecordKind = 31
 )
 
 // Enum value maps for RecordKind.
@@ -133,29 +135,33 @@ var (
 		25: "RECORD_KIND_SESSION_OPENED",
 		26: "RECORD_KIND_SESSION_REQUEST",
 		32: "RECORD_KIND_PHASE_SCHEDULED",
+		29: "RECORD_KIND_ACCOUNT_STATUS_CHANGED",
+		30: "RECORD_KIND_HOLDER_CHANGED",
 		31: "RECORD_KIND_ADMIN_ACTION",
 	}
 	RecordKind_value = map[string]int32{
-		"RECORD_KIND_UNSPECIFIED":        0,
-		"RECORD_KIND_OUTCOME":            1,
-		"RECORD_KIND_ORDER_OPENED":       2,
-		"RECORD_KIND_ORDER_REJECTED":     3,
-		"RECORD_KIND_ORDER_CLOSED":       4,
-		"RECORD_KIND_FILL":               5,
-		"RECORD_KIND_WITHHOLDING_CHARGE": 6,
-		"RECORD_KIND_KEY_ADDED":          7,
-		"RECORD_KIND_KEY_REVOKED":        8,
-		"RECORD_KIND_ACCOUNT_CREATED":    9,
-		"RECORD_KIND_POSTING":            10,
-		"RECORD_KIND_MOVEMENT":           15,
-		"RECORD_KIND_LIMIT_CHANGED":      16,
-		"RECORD_KIND_EXCUSED_MISS":       17,
-		"RECORD_KIND_STATUS_CHANGED":     20,
-		"RECORD_KIND_ORDER_ID_USED":      24,
-		"RECORD_KIND_SESSION_OPENED":     25,
-		"RECORD_KIND_SESSION_REQUEST":    26,
-		"RECORD_KIND_PHASE_SCHEDULED":    32,
-		"RECORD_KIND_ADMIN_ACTION":       31,
+		"RECORD_KIND_UNSPECIFIED":            0,
+		"RECORD_KIND_OUTCOME":                1,
+		"RECORD_KIND_ORDER_OPENED":           2,
+		"RECORD_KIND_ORDER_REJECTED":         3,
+		"RECORD_KIND_ORDER_CLOSED":           4,
+		"RECORD_KIND_FILL":                   5,
+		"RECORD_KIND_WITHHOLDING_CHARGE":     6,
+		"RECORD_KIND_KEY_ADDED":              7,
+		"RECORD_KIND_KEY_REVOKED":            8,
+		"RECORD_KIND_ACCOUNT_CREATED":        9,
+		"RECORD_KIND_POSTING":                10,
+		"RECORD_KIND_MOVEMENT":               15,
+		"RECORD_KIND_LIMIT_CHANGED":          16,
+		"RECORD_KIND_EXCUSED_MISS":           17,
+		"RECORD_KIND_STATUS_CHANGED":         20,
+		"RECORD_KIND_ORDER_ID_USED":          24,
+		"RECORD_KIND_SESSION_OPENED":         25,
+		"RECORD_KIND_SESSION_REQUEST":        26,
+		"RECORD_KIND_PHASE_SCHEDULED":        32,
+		"RECORD_KIND_ACCOUNT_STATUS_CHANGED": 29,
+		"RECORD_KIND_HOLDER_CHANGED":         30,
+		"RECORD_KIND_ADMIN_ACTION":           31,
 	}
 )
 
@@ -1067,9 +1073,12 @@ type Trader struct {
 	NextAccount *uint64       `protobuf:"varint,4,opt,name=next_account,json=nextAccount,proto3,oneof" json:"next_account,omitempty"`
 	Status      *TraderStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	// The limits that the genesis or the administrator has set. Empty before rules version 3.
-	Limits        []*Limit `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limits []*Limit `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The accounts of this page that have a flag, and their entries in the allowlists of restricted assets.
+	AccountStatuses []*AccountStatus `protobuf:"bytes,20,rep,name=account_statuses,json=accountStatuses,proto3" json:"account_statuses,omitempty"`
+	Holders         []*BalanceKey    `protobuf:"bytes,21,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Trader) Reset() {
@@ -1140,6 +1149,20 @@ func (x *Trader) GetStatus() *TraderStatus {
 func (x *Trader) GetLimits() []*Limit {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *Trader) GetAccountStatuses() []*AccountStatus {
+	if x != nil {
+		return x.AccountStatuses
+	}
+	return nil
+}
+
+func (x *Trader) GetHolders() []*BalanceKey {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -2197,7 +2220,7 @@ type GetHistory struct {
 	// The highest RecordKind that the client knows. Higher ones are omitted, unless `kinds`
 	// lists them. 0 means POSTING.
 	LastRecordKind uint32 `protobuf:"varint,10,opt,name=last_record_kind,json=lastRecordKind,proto3" json:"last_record_kind,omitempty"`
-	// Selects only the records that name this account: openings, fills, movements and postings.
+	// Selects only the records that name this account: openings, fills, movements, postings, flags and allowlist entries.
 	Account *uint64 `protobuf:"varint,12,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// Selects TraderRecords.proven_sections. It excludes kinds, client_order_id and account.
 	Proofs bool `protobuf:"varint,13,opt,name=proofs,proto3" json:"proofs,omitempty"`
@@ -3311,14 +3334,16 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12#\n" +
 	"\rfirst_account\x18\x03 \x01(\x04R\ffirstAccount\x12\x19\n" +
 	"\x05batch\x18\x04 \x01(\x04H\x00R\x05batch\x88\x01\x01B\b\n" +
-	"\x06_batch\"\x91\x02\n" +
+	"\x06_batch\"\x87\x03\n" +
 	"\x06Trader\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12(\n" +
 	"\x04keys\x18\x02 \x03(\v2\x14.kiwara.v1.TraderKeyR\x04keys\x123\n" +
 	"\baccounts\x18\x03 \x03(\v2\x17.kiwara.v1.AccountRangeR\baccounts\x12&\n" +
 	"\fnext_account\x18\x04 \x01(\x04H\x00R\vnextAccount\x88\x01\x01\x12/\n" +
 	"\x06status\x18\x05 \x01(\v2\x17.kiwara.v1.TraderStatusR\x06status\x12(\n" +
-	"\x06limits\x18\x06 \x03(\v2\x10.kiwara.v1.LimitR\x06limitsB\x0f\n" +
+	"\x06limits\x18\x06 \x03(\v2\x10.kiwara.v1.LimitR\x06limits\x12C\n" +
+	"\x10account_statuses\x18\x14 \x03(\v2\x18.kiwara.v1.AccountStatusR\x0faccountStatuses\x12/\n" +
+	"\aholders\x18\x15 \x03(\v2\x15.kiwara.v1.BalanceKeyR\aholdersB\x0f\n" +
 	"\r_next_account\"\n" +
 	"\n" +
 	"\bGetRoles\"q\n" +
@@ -3512,7 +3537,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x10ORDER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12ORDER_STATE_FILLED\x10\x02\x12\x16\n" +
 	"\x12ORDER_STATE_CLOSED\x10\x03\x12\x18\n" +
-	"\x14ORDER_STATE_REJECTED\x10\x04*\xe0\x04\n" +
+	"\x14ORDER_STATE_REJECTED\x10\x04*\xa8\x05\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -3534,7 +3559,9 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x19RECORD_KIND_ORDER_ID_USED\x10\x18\x12\x1e\n" +
 	"\x1aRECORD_KIND_SESSION_OPENED\x10\x19\x12\x1f\n" +
 	"\x1bRECORD_KIND_SESSION_REQUEST\x10\x1a\x12\x1f\n" +
-	"\x1bRECORD_KIND_PHASE_SCHEDULED\x10 \x12\x1c\n" +
+	"\x1bRECORD_KIND_PHASE_SCHEDULED\x10 \x12&\n" +
+	"\"RECORD_KIND_ACCOUNT_STATUS_CHANGED\x10\x1d\x12\x1e\n" +
+	"\x1aRECORD_KIND_HOLDER_CHANGED\x10\x1e\x12\x1c\n" +
 	"\x18RECORD_KIND_ADMIN_ACTION\x10\x1fB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
@@ -3604,13 +3631,14 @@ var file_kiwara_v1_queries_proto_goTypes = []any{
 	(*TraderKey)(nil),        // 49: kiwara.v1.TraderKey
 	(*TraderStatus)(nil),     // 50: kiwara.v1.TraderStatus
 	(*Limit)(nil),            // 51: kiwara.v1.Limit
-	(Role)(0),                // 52: kiwara.v1.Role
-	(*Order)(nil),            // 53: kiwara.v1.Order
-	(CloseReason)(0),         // 54: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 55: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 56: kiwara.v1.SettledBatch
-	(*Level)(nil),            // 57: kiwara.v1.Level
-	(*MarketUpdate)(nil),     // 58: kiwara.v1.MarketUpdate
+	(*AccountStatus)(nil),    // 52: kiwara.v1.AccountStatus
+	(Role)(0),                // 53: kiwara.v1.Role
+	(*Order)(nil),            // 54: kiwara.v1.Order
+	(CloseReason)(0),         // 55: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 56: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 57: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 58: kiwara.v1.Level
+	(*MarketUpdate)(nil),     // 59: kiwara.v1.MarketUpdate
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	3,  // 0: kiwara.v1.GetProgress.seen_cut:type_name -> kiwara.v1.SeenCut
@@ -3628,33 +3656,35 @@ var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	21, // 12: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
 	50, // 13: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
 	51, // 14: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
-	17, // 15: kiwara.v1.Roles.roles:type_name -> kiwara.v1.RoleHolders
-	52, // 16: kiwara.v1.RoleHolders.role:type_name -> kiwara.v1.Role
-	20, // 17: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	49, // 18: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	50, // 19: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	23, // 20: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	25, // 21: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	23, // 22: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	28, // 23: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	53, // 24: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 25: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	53, // 26: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	54, // 27: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	55, // 28: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 29: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	56, // 30: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	5,  // 31: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	35, // 32: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	57, // 33: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	57, // 34: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	58, // 35: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
-	40, // 36: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	52, // 15: kiwara.v1.Trader.account_statuses:type_name -> kiwara.v1.AccountStatus
+	23, // 16: kiwara.v1.Trader.holders:type_name -> kiwara.v1.BalanceKey
+	17, // 17: kiwara.v1.Roles.roles:type_name -> kiwara.v1.RoleHolders
+	53, // 18: kiwara.v1.RoleHolders.role:type_name -> kiwara.v1.Role
+	20, // 19: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	49, // 20: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	50, // 21: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	23, // 22: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	25, // 23: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	23, // 24: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	28, // 25: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	54, // 26: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 27: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	54, // 28: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	55, // 29: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	56, // 30: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 31: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	57, // 32: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	5,  // 33: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	35, // 34: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	58, // 35: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	58, // 36: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	59, // 37: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
+	40, // 38: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }

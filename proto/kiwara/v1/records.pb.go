@@ -922,6 +922,8 @@ type Record struct {
 	//	*Record_SessionOpened
 	//	*Record_SessionRequest
 	//	*Record_PhaseScheduled
+	//	*Record_AccountStatusChanged
+	//	*Record_HolderChanged
 	//	*Record_AdminAction
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
@@ -1127,6 +1129,24 @@ func (x *Record) GetPhaseScheduled() *PhaseTransition {
 	return nil
 }
 
+func (x *Record) GetAccountStatusChanged() *AccountStatus {
+	if x != nil {
+		if x, ok := x.Record.(*Record_AccountStatusChanged); ok {
+			return x.AccountStatusChanged
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetHolderChanged() *HolderChange {
+	if x != nil {
+		if x, ok := x.Record.(*Record_HolderChanged); ok {
+			return x.HolderChanged
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetAdminAction() *AdminAction {
 	if x != nil {
 		if x, ok := x.Record.(*Record_AdminAction); ok {
@@ -1213,6 +1233,14 @@ type Record_PhaseScheduled struct {
 	PhaseScheduled *PhaseTransition `protobuf:"bytes,32,opt,name=phase_scheduled,json=phaseScheduled,proto3,oneof"`
 }
 
+type Record_AccountStatusChanged struct {
+	AccountStatusChanged *AccountStatus `protobuf:"bytes,29,opt,name=account_status_changed,json=accountStatusChanged,proto3,oneof"`
+}
+
+type Record_HolderChanged struct {
+	HolderChanged *HolderChange `protobuf:"bytes,30,opt,name=holder_changed,json=holderChanged,proto3,oneof"`
+}
+
 type Record_AdminAction struct {
 	AdminAction *AdminAction `protobuf:"bytes,31,opt,name=admin_action,json=adminAction,proto3,oneof"`
 }
@@ -1252,6 +1280,10 @@ func (*Record_SessionOpened) isRecord_Record() {}
 func (*Record_SessionRequest) isRecord_Record() {}
 
 func (*Record_PhaseScheduled) isRecord_Record() {}
+
+func (*Record_AccountStatusChanged) isRecord_Record() {}
+
+func (*Record_HolderChanged) isRecord_Record() {}
 
 func (*Record_AdminAction) isRecord_Record() {}
 
@@ -2228,6 +2260,139 @@ func (x *TraderStatus) GetReplacementTimeMs() int64 {
 	return 0
 }
 
+// Either flag refuses the account's orders.
+type AccountStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// Set by the owner.
+	Blocked bool `protobuf:"varint,2,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// Set by the compliance role. It also refuses debits.
+	Frozen        bool `protobuf:"varint,3,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountStatus) Reset() {
+	*x = AccountStatus{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountStatus) ProtoMessage() {}
+
+func (x *AccountStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountStatus.ProtoReflect.Descriptor instead.
+func (*AccountStatus) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AccountStatus) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *AccountStatus) GetBlocked() bool {
+	if x != nil {
+		return x.Blocked
+	}
+	return false
+}
+
+func (x *AccountStatus) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+// An addition to the allowlist of a restricted asset, or a removal from it.
+type HolderChange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Asset   uint32                 `protobuf:"varint,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	Allowed bool                   `protobuf:"varint,3,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	// False in the issuer's record of another trader's account.
+	OwnAccount    bool `protobuf:"varint,4,opt,name=own_account,json=ownAccount,proto3" json:"own_account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderChange) Reset() {
+	*x = HolderChange{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderChange) ProtoMessage() {}
+
+func (x *HolderChange) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderChange.ProtoReflect.Descriptor instead.
+func (*HolderChange) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *HolderChange) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *HolderChange) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *HolderChange) GetAllowed() bool {
+	if x != nil {
+		return x.Allowed
+	}
+	return false
+}
+
+func (x *HolderChange) GetOwnAccount() bool {
+	if x != nil {
+		return x.OwnAccount
+	}
+	return false
+}
+
 // An operation that a holder of its role has sent. It is in the administrator's records.
 type AdminAction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2247,7 +2412,7 @@ type AdminAction struct {
 
 func (x *AdminAction) Reset() {
 	*x = AdminAction{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2424,7 @@ func (x *AdminAction) String() string {
 func (*AdminAction) ProtoMessage() {}
 
 func (x *AdminAction) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2437,7 @@ func (x *AdminAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminAction.ProtoReflect.Descriptor instead.
 func (*AdminAction) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdminAction) GetSender() uint32 {
@@ -2324,13 +2489,15 @@ type Asset struct {
 	// One unit is 10^-decimals.
 	Decimals      uint32 `protobuf:"varint,3,opt,name=decimals,proto3" json:"decimals,omitempty"`
 	IssuerAccount uint64 `protobuf:"varint,4,opt,name=issuer_account,json=issuerAccount,proto3" json:"issuer_account,omitempty"`
+	// Only the accounts that the issuer has listed can buy or receive it.
+	Restricted    bool `protobuf:"varint,5,opt,name=restricted,proto3" json:"restricted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2509,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2522,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Asset) GetId() uint32 {
@@ -2384,6 +2551,13 @@ func (x *Asset) GetIssuerAccount() uint64 {
 		return x.IssuerAccount
 	}
 	return 0
+}
+
+func (x *Asset) GetRestricted() bool {
+	if x != nil {
+		return x.Restricted
+	}
+	return false
 }
 
 // A fill of q lots at p ticks moves q * lot_units of `base` and
@@ -2421,7 +2595,7 @@ type Instrument struct {
 
 func (x *Instrument) Reset() {
 	*x = Instrument{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2607,7 @@ func (x *Instrument) String() string {
 func (*Instrument) ProtoMessage() {}
 
 func (x *Instrument) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2620,7 @@ func (x *Instrument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instrument.ProtoReflect.Descriptor instead.
 func (*Instrument) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Instrument) GetId() uint32 {
@@ -2588,7 +2762,7 @@ type MarketPhase struct {
 
 func (x *MarketPhase) Reset() {
 	*x = MarketPhase{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2774,7 @@ func (x *MarketPhase) String() string {
 func (*MarketPhase) ProtoMessage() {}
 
 func (x *MarketPhase) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2787,7 @@ func (x *MarketPhase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketPhase.ProtoReflect.Descriptor instead.
 func (*MarketPhase) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarketPhase) GetPhase() Phase {
@@ -2648,7 +2822,7 @@ type PhaseTransition struct {
 
 func (x *PhaseTransition) Reset() {
 	*x = PhaseTransition{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2834,7 @@ func (x *PhaseTransition) String() string {
 func (*PhaseTransition) ProtoMessage() {}
 
 func (x *PhaseTransition) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2847,7 @@ func (x *PhaseTransition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseTransition.ProtoReflect.Descriptor instead.
 func (*PhaseTransition) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PhaseTransition) GetCalendar() uint32 {
@@ -2713,7 +2887,7 @@ type CallEnd struct {
 
 func (x *CallEnd) Reset() {
 	*x = CallEnd{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2899,7 @@ func (x *CallEnd) String() string {
 func (*CallEnd) ProtoMessage() {}
 
 func (x *CallEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2912,7 @@ func (x *CallEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallEnd.ProtoReflect.Descriptor instead.
 func (*CallEnd) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CallEnd) GetPrice() int64 {
@@ -2782,7 +2956,7 @@ type Band struct {
 
 func (x *Band) Reset() {
 	*x = Band{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2968,7 @@ func (x *Band) String() string {
 func (*Band) ProtoMessage() {}
 
 func (x *Band) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2981,7 @@ func (x *Band) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Band.ProtoReflect.Descriptor instead.
 func (*Band) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Band) GetReference() int64 {
@@ -2846,7 +3020,7 @@ type MarketUpdate struct {
 
 func (x *MarketUpdate) Reset() {
 	*x = MarketUpdate{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3032,7 @@ func (x *MarketUpdate) String() string {
 func (*MarketUpdate) ProtoMessage() {}
 
 func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3045,7 @@ func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketUpdate.ProtoReflect.Descriptor instead.
 func (*MarketUpdate) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarketUpdate) GetInstrument() uint32 {
@@ -2951,7 +3125,7 @@ type BookChanges struct {
 
 func (x *BookChanges) Reset() {
 	*x = BookChanges{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3137,7 @@ func (x *BookChanges) String() string {
 func (*BookChanges) ProtoMessage() {}
 
 func (x *BookChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3150,7 @@ func (x *BookChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
 func (*BookChanges) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BookChanges) GetBids() []*LevelChange {
@@ -3011,7 +3185,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3197,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3210,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LevelChange) GetPrice() int64 {
@@ -3073,7 +3247,7 @@ type MarketData struct {
 
 func (x *MarketData) Reset() {
 	*x = MarketData{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3259,7 @@ func (x *MarketData) String() string {
 func (*MarketData) ProtoMessage() {}
 
 func (x *MarketData) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3272,7 @@ func (x *MarketData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketData.ProtoReflect.Descriptor instead.
 func (*MarketData) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MarketData) GetPrice() int64 {
@@ -3160,7 +3334,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3346,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3359,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Level) GetPrice() int64 {
@@ -3214,7 +3388,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[28]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3400,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[28]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3413,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ticker) GetInstrument() uint32 {
@@ -3282,7 +3456,7 @@ type ExcusedMiss struct {
 
 func (x *ExcusedMiss) Reset() {
 	*x = ExcusedMiss{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[29]
+	mi := &file_kiwara_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3468,7 @@ func (x *ExcusedMiss) String() string {
 func (*ExcusedMiss) ProtoMessage() {}
 
 func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[29]
+	mi := &file_kiwara_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3481,7 @@ func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusedMiss.ProtoReflect.Descriptor instead.
 func (*ExcusedMiss) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExcusedMiss) GetNonce() uint64 {
@@ -3336,7 +3510,7 @@ type UsedOrderId struct {
 
 func (x *UsedOrderId) Reset() {
 	*x = UsedOrderId{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[30]
+	mi := &file_kiwara_v1_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3522,7 @@ func (x *UsedOrderId) String() string {
 func (*UsedOrderId) ProtoMessage() {}
 
 func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[30]
+	mi := &file_kiwara_v1_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3535,7 @@ func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedOrderId.ProtoReflect.Descriptor instead.
 func (*UsedOrderId) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UsedOrderId) GetClientOrderId() uint64 {
@@ -3391,7 +3565,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[31]
+	mi := &file_kiwara_v1_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3577,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[31]
+	mi := &file_kiwara_v1_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3590,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Session) GetId() uint64 {
@@ -3455,7 +3629,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[32]
+	mi := &file_kiwara_v1_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3641,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[32]
+	mi := &file_kiwara_v1_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3654,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{32}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SessionRequest) GetSessionId() uint64 {
@@ -3528,7 +3702,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +
 	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\x12'\n" +
-	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xea\b\n" +
+	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xfe\t\n" +
 	"\x06Record\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.kiwara.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\forder_opened\x18\x02 \x01(\v2\x10.kiwara.v1.OrderH\x00R\vorderOpened\x12B\n" +
@@ -3549,7 +3723,9 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\rorder_id_used\x18\x18 \x01(\v2\x16.kiwara.v1.UsedOrderIdH\x00R\vorderIdUsed\x12;\n" +
 	"\x0esession_opened\x18\x19 \x01(\v2\x12.kiwara.v1.SessionH\x00R\rsessionOpened\x12D\n" +
 	"\x0fsession_request\x18\x1a \x01(\v2\x19.kiwara.v1.SessionRequestH\x00R\x0esessionRequest\x12E\n" +
-	"\x0fphase_scheduled\x18  \x01(\v2\x1a.kiwara.v1.PhaseTransitionH\x00R\x0ephaseScheduled\x12;\n" +
+	"\x0fphase_scheduled\x18  \x01(\v2\x1a.kiwara.v1.PhaseTransitionH\x00R\x0ephaseScheduled\x12P\n" +
+	"\x16account_status_changed\x18\x1d \x01(\v2\x18.kiwara.v1.AccountStatusH\x00R\x14accountStatusChanged\x12@\n" +
+	"\x0eholder_changed\x18\x1e \x01(\v2\x17.kiwara.v1.HolderChangeH\x00R\rholderChanged\x12;\n" +
 	"\fadmin_action\x18\x1f \x01(\v2\x16.kiwara.v1.AdminActionH\x00R\vadminActionB\b\n" +
 	"\x06record\"\xe3\x01\n" +
 	"\aOutcome\x12\x14\n" +
@@ -3629,7 +3805,17 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\fTraderStatus\x12\x1c\n" +
 	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12'\n" +
 	"\x0freplacement_key\x18\x02 \x01(\fR\x0ereplacementKey\x12.\n" +
-	"\x13replacement_time_ms\x18\x03 \x01(\x03R\x11replacementTimeMs\"\xdf\x01\n" +
+	"\x13replacement_time_ms\x18\x03 \x01(\x03R\x11replacementTimeMs\"[\n" +
+	"\rAccountStatus\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x18\n" +
+	"\ablocked\x18\x02 \x01(\bR\ablocked\x12\x16\n" +
+	"\x06frozen\x18\x03 \x01(\bR\x06frozen\"y\n" +
+	"\fHolderChange\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
+	"\x05asset\x18\x02 \x01(\rR\x05asset\x12\x18\n" +
+	"\aallowed\x18\x03 \x01(\bR\aallowed\x12\x1f\n" +
+	"\vown_account\x18\x04 \x01(\bR\n" +
+	"ownAccount\"\xdf\x01\n" +
 	"\vAdminAction\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12#\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x0f.kiwara.v1.RoleR\x04role\x12-\n" +
@@ -3637,12 +3823,15 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\vproposal_id\x18\x04 \x01(\fR\n" +
 	"proposalId\x12%\n" +
 	"\x0eapproval_count\x18\x05 \x01(\rR\rapprovalCount\x12\x1c\n" +
-	"\toperation\x18\x06 \x01(\fR\toperation\"r\n" +
+	"\toperation\x18\x06 \x01(\fR\toperation\"\x92\x01\n" +
 	"\x05Asset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +
 	"\bdecimals\x18\x03 \x01(\rR\bdecimals\x12%\n" +
-	"\x0eissuer_account\x18\x04 \x01(\x04R\rissuerAccount\"\xa1\x04\n" +
+	"\x0eissuer_account\x18\x04 \x01(\x04R\rissuerAccount\x12\x1e\n" +
+	"\n" +
+	"restricted\x18\x05 \x01(\bR\n" +
+	"restricted\"\xa1\x04\n" +
 	"\n" +
 	"Instrument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
@@ -3859,7 +4048,7 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -3888,28 +4077,30 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(*TraderKey)(nil),         // 24: kiwara.v1.TraderKey
 	(*KeyScope)(nil),          // 25: kiwara.v1.KeyScope
 	(*TraderStatus)(nil),      // 26: kiwara.v1.TraderStatus
-	(*AdminAction)(nil),       // 27: kiwara.v1.AdminAction
-	(*Asset)(nil),             // 28: kiwara.v1.Asset
-	(*Instrument)(nil),        // 29: kiwara.v1.Instrument
-	(*MarketPhase)(nil),       // 30: kiwara.v1.MarketPhase
-	(*PhaseTransition)(nil),   // 31: kiwara.v1.PhaseTransition
-	(*CallEnd)(nil),           // 32: kiwara.v1.CallEnd
-	(*Band)(nil),              // 33: kiwara.v1.Band
-	(*MarketUpdate)(nil),      // 34: kiwara.v1.MarketUpdate
-	(*BookChanges)(nil),       // 35: kiwara.v1.BookChanges
-	(*LevelChange)(nil),       // 36: kiwara.v1.LevelChange
-	(*MarketData)(nil),        // 37: kiwara.v1.MarketData
-	(*Level)(nil),             // 38: kiwara.v1.Level
-	(*Ticker)(nil),            // 39: kiwara.v1.Ticker
-	(*ExcusedMiss)(nil),       // 40: kiwara.v1.ExcusedMiss
-	(*UsedOrderId)(nil),       // 41: kiwara.v1.UsedOrderId
-	(*Session)(nil),           // 42: kiwara.v1.Session
-	(*SessionRequest)(nil),    // 43: kiwara.v1.SessionRequest
+	(*AccountStatus)(nil),     // 27: kiwara.v1.AccountStatus
+	(*HolderChange)(nil),      // 28: kiwara.v1.HolderChange
+	(*AdminAction)(nil),       // 29: kiwara.v1.AdminAction
+	(*Asset)(nil),             // 30: kiwara.v1.Asset
+	(*Instrument)(nil),        // 31: kiwara.v1.Instrument
+	(*MarketPhase)(nil),       // 32: kiwara.v1.MarketPhase
+	(*PhaseTransition)(nil),   // 33: kiwara.v1.PhaseTransition
+	(*CallEnd)(nil),           // 34: kiwara.v1.CallEnd
+	(*Band)(nil),              // 35: kiwara.v1.Band
+	(*MarketUpdate)(nil),      // 36: kiwara.v1.MarketUpdate
+	(*BookChanges)(nil),       // 37: kiwara.v1.BookChanges
+	(*LevelChange)(nil),       // 38: kiwara.v1.LevelChange
+	(*MarketData)(nil),        // 39: kiwara.v1.MarketData
+	(*Level)(nil),             // 40: kiwara.v1.Level
+	(*Ticker)(nil),            // 41: kiwara.v1.Ticker
+	(*ExcusedMiss)(nil),       // 42: kiwara.v1.ExcusedMiss
+	(*UsedOrderId)(nil),       // 43: kiwara.v1.UsedOrderId
+	(*Session)(nil),           // 44: kiwara.v1.Session
+	(*SessionRequest)(nil),    // 45: kiwara.v1.SessionRequest
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
 	12, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
-	34, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
-	39, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
+	36, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
+	41, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
 	13, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
 	14, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
 	16, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
@@ -3922,47 +4113,49 @@ var file_kiwara_v1_records_proto_depIdxs = []int32{
 	22, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
 	20, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
 	21, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
-	40, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
+	42, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
 	26, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
-	41, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
-	42, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
-	43, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
-	31, // 20: kiwara.v1.Record.phase_scheduled:type_name -> kiwara.v1.PhaseTransition
-	27, // 21: kiwara.v1.Record.admin_action:type_name -> kiwara.v1.AdminAction
-	0,  // 22: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
-	1,  // 23: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
-	15, // 24: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
-	2,  // 25: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
-	3,  // 26: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
-	4,  // 27: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
-	1,  // 28: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
-	5,  // 29: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
-	2,  // 30: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
-	6,  // 31: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
-	7,  // 32: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
-	25, // 33: kiwara.v1.TraderKey.scope:type_name -> kiwara.v1.KeyScope
-	8,  // 34: kiwara.v1.AdminAction.role:type_name -> kiwara.v1.Role
-	1,  // 35: kiwara.v1.AdminAction.result:type_name -> kiwara.v1.ResultCode
-	30, // 36: kiwara.v1.Instrument.phase:type_name -> kiwara.v1.MarketPhase
-	9,  // 37: kiwara.v1.MarketPhase.phase:type_name -> kiwara.v1.Phase
-	9,  // 38: kiwara.v1.MarketPhase.next:type_name -> kiwara.v1.Phase
-	9,  // 39: kiwara.v1.PhaseTransition.phase:type_name -> kiwara.v1.Phase
-	37, // 40: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
-	33, // 41: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
-	30, // 42: kiwara.v1.MarketUpdate.phase:type_name -> kiwara.v1.MarketPhase
-	32, // 43: kiwara.v1.MarketUpdate.call_ended:type_name -> kiwara.v1.CallEnd
-	35, // 44: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
-	36, // 45: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
-	36, // 46: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
-	38, // 47: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	38, // 48: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	38, // 49: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	38, // 50: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	43, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
+	44, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
+	45, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
+	33, // 20: kiwara.v1.Record.phase_scheduled:type_name -> kiwara.v1.PhaseTransition
+	27, // 21: kiwara.v1.Record.account_status_changed:type_name -> kiwara.v1.AccountStatus
+	28, // 22: kiwara.v1.Record.holder_changed:type_name -> kiwara.v1.HolderChange
+	29, // 23: kiwara.v1.Record.admin_action:type_name -> kiwara.v1.AdminAction
+	0,  // 24: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
+	1,  // 25: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
+	15, // 26: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
+	2,  // 27: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
+	3,  // 28: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
+	4,  // 29: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
+	1,  // 30: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
+	5,  // 31: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
+	2,  // 32: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
+	6,  // 33: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
+	7,  // 34: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
+	25, // 35: kiwara.v1.TraderKey.scope:type_name -> kiwara.v1.KeyScope
+	8,  // 36: kiwara.v1.AdminAction.role:type_name -> kiwara.v1.Role
+	1,  // 37: kiwara.v1.AdminAction.result:type_name -> kiwara.v1.ResultCode
+	32, // 38: kiwara.v1.Instrument.phase:type_name -> kiwara.v1.MarketPhase
+	9,  // 39: kiwara.v1.MarketPhase.phase:type_name -> kiwara.v1.Phase
+	9,  // 40: kiwara.v1.MarketPhase.next:type_name -> kiwara.v1.Phase
+	9,  // 41: kiwara.v1.PhaseTransition.phase:type_name -> kiwara.v1.Phase
+	39, // 42: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	35, // 43: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
+	32, // 44: kiwara.v1.MarketUpdate.phase:type_name -> kiwara.v1.MarketPhase
+	34, // 45: kiwara.v1.MarketUpdate.call_ended:type_name -> kiwara.v1.CallEnd
+	37, // 46: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
+	38, // 47: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
+	38, // 48: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
+	40, // 49: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	40, // 50: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	40, // 51: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	40, // 52: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -3989,16 +4182,18 @@ func file_kiwara_v1_records_proto_init() {
 		(*Record_SessionOpened)(nil),
 		(*Record_SessionRequest)(nil),
 		(*Record_PhaseScheduled)(nil),
+		(*Record_AccountStatusChanged)(nil),
+		(*Record_HolderChanged)(nil),
 		(*Record_AdminAction)(nil),
 	}
-	file_kiwara_v1_records_proto_msgTypes[23].OneofWrappers = []any{}
+	file_kiwara_v1_records_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

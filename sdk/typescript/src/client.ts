@@ -313,7 +313,12 @@ export class Client {
       },
       (page) => page.nextAccount,
     );
-    return { ...lastPage, accounts: pages.flatMap((page) => page.accounts) };
+    return {
+      ...lastPage,
+      accounts: pages.flatMap((page) => page.accounts),
+      accountStatuses: pages.flatMap((page) => page.accountStatuses),
+      holders: pages.flatMap((page) => page.holders),
+    };
   }
 
   /** Returns the holders and the threshold of each role. Only a holder or the administrator may call it. */

@@ -27,8 +27,10 @@ export type {
 export { OrderState, RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 export type {
   CallEnd,
+  AccountStatus,
   AdminAction,
   Fill,
+  HolderChange,
   Level,
   Limit,
   MarketData,
@@ -59,7 +61,13 @@ export { PrivateKey } from "./key.js";
 export type { KeyScope } from "./key-scope.js";
 export { countAffordableLots, getCallExpiry, type MarketOrderRequest } from "./market-order.js";
 export { Network, type NetworkFile, type Recovery } from "./network.js";
-export { type LimitOrder, NEWEST_INSTRUMENT, type Operation } from "./operations.js";
+export {
+  type AccountFlag,
+  buildAccountBlock,
+  type LimitOrder,
+  NEWEST_INSTRUMENT,
+  type Operation,
+} from "./operations.js";
 export type { ClientOptions, HistoryQuery, MarketQuery, OrderRequest } from "./options.js";
 export type { SeenCut } from "./seen-cut.js";
 export { type Proof, verifyProof } from "./proof.js";

@@ -7,8 +7,8 @@ import { type KeyScope, writeKeyScope } from "./key-scope.js";
 export const MAX_BODY_OPERATIONS = 1024;
 const MAX_SYMBOL_BYTES = 24;
 const MAX_REFERENCE_BYTES = 48;
-/** Added to the kind of a movement that is followed by its ID and reference. */
-const ANNOTATED_KIND_FLAG = 0x80;
+/** Added to the kind of a movement that is followed by its ID and reference, and to that of a restricted asset. */
+export const ANNOTATED_KIND_FLAG = 0x80;
 /** Added to the side of a post-only order. */
 const POST_ONLY_FLAG = 2;
 const READ_ONLY_KEY_BYTE = 2;
@@ -45,6 +45,10 @@ export interface MovementAnnotations {
   reference?: string;
 }
 
+/** In the order of their bytes, from 1. */
+export const ACCOUNT_FLAGS = ["blocked", "frozen"] as const;
+export type AccountFlag = (typeof ACCOUNT_FLAGS)[number];
+
 /** An order, a cancel or an account action. Amounts are in units and keys are hexadecimal. */
 export type Operation =
   | { kind: "placeOrder"; order: LimitOrder }
@@ -61,7 +65,8 @@ export type Operation =
   | { kind: "addKey"; key: string; tradeOnly: boolean; scope?: KeyScope }
   | { kind: "addReadOnlyKey"; key: string; scope?: KeyScope }
   | { kind: "revokeKey" | "registerTrader"; key: string }
-  | { kind: "registerAsset"; symbol: string; decimals: number; issuerAccount: Integer }
+  /** Only the accounts of `setHolder` can buy or receive a `restricted` asset. */
+  | { kind: "registerAsset"; symbol: string; decimals: number; issuerAccount: Integer; restricted?: boolean }
   | {
       kind: "listInstrument";
       symbol: string;
@@ -78,6 +83,12 @@ export type Operation =
   /** `halted: false` resumes only the instruments that this operation halted. */
   | { kind: "setHaltAll"; halted: boolean }
   | { kind: "setSuspension"; trader: number; suspended: boolean }
+  /** The owner sets `blocked`, preferably with `buildAccountBlock`, and the compliance role `frozen`. */
+  | { kind: "setAccountStatus"; account: Integer; flag: AccountFlag; enabled: boolean }
+  /** The issuer adds an account to the allowlist of a restricted asset, or removes it. */
+  | { kind: "setHolder"; asset: number; account: Integer; allowed: boolean }
+  /** The compliance role moves a restricted asset from a frozen account to a listed one. `reference` has 1 to 48 bytes. */
+  | { kind: "forceTransfer"; source: Integer; destination: Integer; asset: number; amount: Integer; reference: string }
   /** Losing a role also withdraws the trader's pending approvals. */
   | { kind: "setRole"; trader: number; role: Role; held: boolean }
   | { kind: "setThreshold"; role: Role; threshold: Integer }
@@ -138,6 +149,9 @@ export const KIND_CODES: Record<Operation["kind"], number> = {
   openSession: 22,
   sessionRequest: 23,
   schedulePhase: 24,
+  setAccountStatus: 25,
+  setHolder: 26,
+  forceTransfer: 27,
   setRole: 28,
   setThreshold: 29,
   approve: 30,
@@ -154,6 +168,7 @@ const KIND_ROLES: Partial<Record<Operation["kind"], Role>> = {
   setLimit: Role.LISTING,
   setMarket: Role.LISTING,
   setSuspension: Role.COMPLIANCE,
+  forceTransfer: Role.COMPLIANCE,
   setRole: Role.GOVERNANCE,
   setThreshold: Role.GOVERNANCE,
 };
@@ -184,7 +199,7 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   addReadOnlyKey: { kind: true, key: true, scope: true },
   revokeKey: { kind: true, key: true },
   registerTrader: { kind: true, key: true },
-  registerAsset: { kind: true, symbol: true, decimals: true, issuerAccount: true },
+  registerAsset: { kind: true, symbol: true, decimals: true, issuerAccount: true, restricted: true },
   listInstrument: {
     kind: true,
     symbol: true,
@@ -199,6 +214,9 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   setMarket: { kind: true, instrument: true, setting: true, value: true },
   setHaltAll: { kind: true, halted: true },
   setSuspension: { kind: true, trader: true, suspended: true },
+  setAccountStatus: { kind: true, account: true, flag: true, enabled: true },
+  setHolder: { kind: true, asset: true, account: true, allowed: true },
+  forceTransfer: { kind: true, source: true, destination: true, asset: true, amount: true, reference: true },
   setRole: { kind: true, trader: true, role: true, held: true },
   setThreshold: { kind: true, role: true, threshold: true },
   approve: { kind: true, deadlineMs: true, operationCount: true },
@@ -254,7 +272,25 @@ export function getAnnotations(operation: Operation): MovementAnnotations | unde
   return operation.id !== undefined || (operation.reference ?? "") !== "" ? operation : undefined;
 }
 
+function isRestrictedAsset(operation: Operation): boolean {
+  return operation.kind === "registerAsset" && checkBoolean("restricted", operation.restricted ?? false);
+}
+
+/**
+ * Returns the kill switch of one of the trader's accounts. It cancels the account's orders before this batch's auction,
+ * and refuses its orders from the next batch on, under any key. It needs a full key.
+ */
+export function buildAccountBlock(account: Integer): Operation[] {
+  return [
+    { kind: "setAccountStatus", account, flag: "blocked", enabled: true },
+    { kind: "cancelAll", account },
+  ];
+}
+
 function getMinRules(operation: Operation): number {
+  if (isRestrictedAsset(operation)) {
+    return 5;
+  }
   const { kind } = operation;
   const isLaterLimit = kind === "setLimit" && operation.limit >= LimitKind.UNIQUE_ORDER_IDS;
   const isLaterSetting = kind === "setMarket" && operation.setting >= SettingKind.CALENDAR;
@@ -296,10 +332,12 @@ function checkGuard(operations: Operation[], index: number, operationCount: numb
 function checkProposal(operations: Operation[], index: number, operationCount: number): void {
   checkRange("operationCount", operationCount, 1, operations.length - 1 - index);
   let firstRole: Role | undefined;
-  for (const { kind } of operations.slice(index + 1, index + 1 + Number(operationCount))) {
-    firstRole ??= KIND_ROLES[kind];
-    if (firstRole === undefined || KIND_ROLES[kind] !== firstRole) {
-      throw new RangeError(`an approve guards ${kind}, expected only the operations of one role`);
+  for (const guarded of operations.slice(index + 1, index + 1 + Number(operationCount))) {
+    const isFreeze = guarded.kind === "setAccountStatus" && guarded.flag === "frozen";
+    const role = isFreeze ? Role.COMPLIANCE : KIND_ROLES[guarded.kind];
+    firstRole ??= role;
+    if (role === undefined || role !== firstRole) {
+      throw new RangeError(`an approve guards ${guarded.kind}, expected only the operations of one role`);
     }
   }
 }
@@ -313,10 +351,14 @@ function writeAnnotations(writer: Writer, { id, reference = "" }: MovementAnnota
   if (id !== undefined && !checkUint("id", id, 64)) {
     throw new RangeError("id is 0, expected a positive integer");
   }
+  writeReference(writer.writeUvarints({ id: id ?? 0 }), reference);
+}
+
+function writeReference(writer: Writer, reference: string): Writer {
   if (typeof reference !== "string" || /[\p{Cc}\p{Cs}]/u.test(reference)) {
     throw new RangeError(`reference is ${JSON.stringify(reference)}, expected text without control characters`);
   }
-  writer.writeUvarints({ id: id ?? 0 }).writeText("reference", reference, MAX_REFERENCE_BYTES);
+  return writer.writeText("reference", reference, MAX_REFERENCE_BYTES);
 }
 
 /** Returns the canonical body of `operations`, or throws a RangeError that names the invalid field. */
@@ -341,7 +383,12 @@ export function writeOperation(writer: Writer, operation: Operation): Writer {
   }
   checkProperties<object>(operation.kind, operation, KIND_PROPERTIES[operation.kind]);
   const annotations = getAnnotations(operation);
-  writeFields(writer.writeRaw([KIND_CODES[operation.kind] + (annotations ? ANNOTATED_KIND_FLAG : 0)]), operation);
+  writeFields(
+    writer.writeRaw([
+      KIND_CODES[operation.kind] + (annotations || isRestrictedAsset(operation) ? ANNOTATED_KIND_FLAG : 0),
+    ]),
+    operation,
+  );
   if (annotations) {
     writeAnnotations(writer, annotations);
   }
@@ -365,6 +412,17 @@ function writeSessionReference(writer: Writer, reference: Uint8Array): Writer {
   }
   checkRange("the length of reference", reference.length, 0, MAX_SESSION_REFERENCE_BYTES);
   return writer.writeBytes(reference);
+}
+
+function writeMovement(
+  writer: Writer,
+  operation: Operation & { kind: "transfer" | "issue" | "redeem" | "forceTransfer" },
+): Writer {
+  return writer
+    .writeUvarints(operation.kind === "issue" ? {} : { source: operation.source })
+    .writeUvarints(operation.kind === "redeem" ? {} : { destination: operation.destination })
+    .writeUvarints({ asset: operation.asset }, 32)
+    .writeUvarints({ amount: operation.amount });
 }
 
 function writeFields(writer: Writer, operation: Operation): Writer {
@@ -400,11 +458,7 @@ function writeFields(writer: Writer, operation: Operation): Writer {
     case "transfer":
     case "issue":
     case "redeem":
-      return writer
-        .writeUvarints(operation.kind === "issue" ? {} : { source: operation.source })
-        .writeUvarints(operation.kind === "redeem" ? {} : { destination: operation.destination })
-        .writeUvarints({ asset: operation.asset }, 32)
-        .writeUvarints({ amount: operation.amount });
+      return writeMovement(writer, operation);
     case "createAccount":
     case "cancelKeyReplacement":
       return writer;
@@ -444,6 +498,23 @@ function writeFields(writer: Writer, operation: Operation): Writer {
       return writer
         .writeRaw([Number(operation.calendar)])
         .writeUvarints({ timeMs: operation.timeMs, phase: operation.phase });
+    case "setAccountStatus":
+      if (!ACCOUNT_FLAGS.includes(operation.flag)) {
+        throw new RangeError(`flag is ${operation.flag}, expected blocked or frozen`);
+      }
+      return writer
+        .writeUvarints({ account: operation.account, flag: ACCOUNT_FLAGS.indexOf(operation.flag) + 1 })
+        .writeBool(checkBoolean("enabled", operation.enabled));
+    case "setHolder":
+      return writer
+        .writeUvarints({ asset: operation.asset }, 32)
+        .writeUvarints({ account: operation.account })
+        .writeBool(checkBoolean("allowed", operation.allowed));
+    case "forceTransfer":
+      if (operation.reference === "") {
+        throw new RangeError(`reference is empty, expected 1 to ${MAX_REFERENCE_BYTES} bytes`);
+      }
+      return writeReference(writeMovement(writer, operation), operation.reference);
     case "setRole":
       writeRole(writer.writeUvarints({ trader: operation.trader }, 32), operation.role);
       return writer.writeBool(checkBoolean("held", operation.held));

@@ -3,7 +3,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { type Integer, KEY_BYTES, Reader } from "./bytes.js";
-import { encodeBody, KIND_CODES, type Operation } from "./operations.js";
+import { ACCOUNT_FLAGS, ANNOTATED_KIND_FLAG, encodeBody, KIND_CODES, type Operation } from "./operations.js";
 
 /**
  * Returns an approval followed by `operations`, which must all need one role. They run once, when enough holders have
@@ -39,7 +39,21 @@ function readOperation(reader: Reader): Operation {
     case KIND_CODES.registerTrader:
       return { kind: "registerTrader", key: bytesToHex(reader.readRaw(KEY_BYTES)) };
     case KIND_CODES.registerAsset:
-      return { kind: "registerAsset", symbol: readText(), decimals: readByte(), issuerAccount: readBig() };
+    case KIND_CODES.registerAsset + ANNOTATED_KIND_FLAG: {
+      const restricted = code !== KIND_CODES.registerAsset;
+      return { kind: "registerAsset", symbol: readText(), decimals: readByte(), issuerAccount: readBig(), restricted };
+    }
+    case KIND_CODES.setAccountStatus: {
+      const [account, flag] = [readBig(), ACCOUNT_FLAGS[readByte() - 1]];
+      if (flag === undefined) {
+        throw new RangeError("the flag of a setAccountStatus is undefined");
+      }
+      return { kind: "setAccountStatus", account, flag, enabled: readBoolean() };
+    }
+    case KIND_CODES.forceTransfer: {
+      const head = { source: readBig(), destination: readBig(), asset: readNumber() };
+      return { kind: "forceTransfer", ...head, amount: readBig(), reference: readText() };
+    }
     case KIND_CODES.listInstrument: {
       const head = { symbol: readText(), base: readNumber(), quote: readNumber() };
       return { kind: "listInstrument", ...head, lotUnits: readBig(), tickUnits: readBig(), feeRatePpm: readNumber() };

@@ -88,6 +88,15 @@ function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<type
         value: { ...status, replacementKey: reader.readRaw(status.replacementTimeMs ? KEY_BYTES : 0) },
       };
     }
+    case RecordKind.ACCOUNT_STATUS_CHANGED:
+      return {
+        case: "accountStatusChanged",
+        value: { account: readBig(), blocked: readNumber() === 1, frozen: readNumber() === 1 },
+      };
+    case RecordKind.HOLDER_CHANGED: {
+      const head = { account: readBig(), asset: readNumber() };
+      return { case: "holderChanged", value: { ...head, allowed: readNumber() === 1, ownAccount: readNumber() === 1 } };
+    }
     case RecordKind.ADMIN_ACTION: {
       const head = { sender: readNumber(), role: readNumber(), result: readNumber() };
       const isProposed = readNumber() === 1;

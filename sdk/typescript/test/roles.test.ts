@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import {
+  buildAccountBlock,
   buildProposal,
   Client,
   computeProposalId,
@@ -16,8 +17,9 @@ import {
   ResultCode,
   Role,
   SettingKind,
+  Side,
 } from "../src/index.js";
-import { encodeBody } from "../src/operations.js";
+import { checkRules, encodeBody } from "../src/operations.js";
 import { decodeRecords } from "../src/records.js";
 import { startDemo } from "./demo.js";
 
@@ -34,6 +36,28 @@ const proposal = buildProposal(
   { kind: "setRole", trader: 300, role: Role.COMPLIANCE, held: true },
   { kind: "setThreshold", role: Role.COMPLIANCE, threshold: 2n },
 );
+
+const controls: Operation[] = [
+  { kind: "registerAsset", symbol: "SHARE", decimals: 2, issuerAccount: 300n, restricted: true },
+  { kind: "setAccountStatus", account: 300n, flag: "frozen", enabled: true },
+  { kind: "setHolder", asset: 7, account: 301n, allowed: true },
+  { kind: "forceTransfer", source: 300n, destination: 301n, asset: 7, amount: 500n, reference: "order 12" },
+];
+
+test("the account controls have the bytes of the Go implementation", () => {
+  assert.equal(bytesToHex(encodeBody(controls)), readFixture("body_account_controls"));
+  for (const operation of controls) {
+    assert.throws(() => checkRules([operation], 4), /need rules version 5/);
+  }
+  assert.deepEqual(
+    decodeRecords(7n, 0, hexToBytes(readFixture("records_account_controls"))).map(({ record }) => record.value),
+    [
+      { $typeName: "kiwara.v1.AccountStatus", account: 300n, blocked: false, frozen: true },
+      { $typeName: "kiwara.v1.HolderChange", account: 301n, asset: 7, allowed: true, ownAccount: false },
+    ],
+  );
+  assert.throws(() => encodeBody(buildProposal(1, ...buildAccountBlock(2))), /guards setAccountStatus/);
+});
 
 test("a proposal and its log have the bytes of the Go implementation", () => {
   assert.equal(bytesToHex(encodeBody(proposal)), readFixture("body_proposal"));
@@ -52,7 +76,8 @@ test("a proposal and its log have the bytes of the Go implementation", () => {
 test("each administrative operation decodes to itself", () => {
   const operations: Operation[] = [
     { kind: "registerTrader", key: "ab".repeat(32) },
-    { kind: "registerAsset", symbol: "A", decimals: 200, issuerAccount: 300n },
+    { kind: "registerAsset", symbol: "A", decimals: 200, issuerAccount: 300n, restricted: false },
+    ...controls.filter(({ kind }) => kind !== "setHolder"),
     { kind: "listInstrument", symbol: "A-B", base: 1, quote: 2, lotUnits: 3n, tickUnits: 4n, feeRatePpm: 500 },
     { kind: "setHalt", instrument: 300, halted: true },
     { kind: "setLimit", trader: 1, limit: LimitKind.ACCOUNTS, value: 300 },
@@ -74,7 +99,7 @@ test("a proposal that would make its envelope malformed is refused", () => {
   );
 });
 
-test("a second holder approves a proposal from the log", async (context) => {
+test("a second holder approves a proposal from the log, and blocks its account", async (context) => {
   const connectClient = async (id: number, keyFile: string): Promise<Client> => {
     const key = PrivateKey.fromPem(await demo.readText(keyFile));
     const client = await Client.connect({ network, trader: { id, key } });
@@ -105,4 +130,12 @@ test("a second holder approves a proposal from the log", async (context) => {
     }
   }
   assert.deepEqual((await administrator.execute(...logged)).codes, [ResultCode.OK, ResultCode.OK]);
+
+  const order = holder.buildOrder({ account: 2, instrument: "ACME-USD", side: Side.BUY, quantity: "1", price: "1.00" });
+  await holder.execute(...buildAccountBlock(2));
+  await assert.rejects(holder.execute({ kind: "placeOrder", order }), { code: ResultCode.TRADER_SUSPENDED });
+  assert.deepEqual(
+    (await holder.getTrader()).accountStatuses.map(({ account, blocked }) => [account, blocked]),
+    [[2n, true]],
+  );
 });

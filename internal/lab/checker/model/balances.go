@@ -120,8 +120,8 @@ func (t *trader) addFee(account protocol.AccountID, assetID protocol.AssetID, am
 	t.addCredit(account, assetID, amount)
 }
 
-func (m *Model) postCredits(sender *trader) {
-	for _, c := range sender.credits {
+func (m *Model) postCredits(sender *trader, credits []credit) {
+	for _, c := range credits {
 		owner := m.traders[m.owners[c.account]]
 		b := m.loadBalance(owner, c.account, c.asset)
 		if m.changeBalance(owner, b, c.amount); c.record == nil {

@@ -94,6 +94,7 @@ func (m *Model) closeBarredOrders(t *trader) {
 			m.closeSelected(t, protocol.CloseDelisted, func(o *order) bool { return o.Instrument == b.id })
 		}
 	}
+	m.closeOrdersOfAccounts(t)
 }
 
 func (t *trader) recordStatus() {

@@ -100,7 +100,7 @@ func (m *Model) openEnvelope(t *trader, envelope *protocol.BatchEnvelope, buffer
 		operation := &extended[index]
 		needsRules2 := operation.Kind >= protocol.OperationSetLimit || operation.ReadOnly || operation.MovementID != 0 || operation.Reference != ""
 		needsRules5 := operation.Kind > protocol.OperationCancelKeyReplacement || operation.Limit.Kind >= protocol.LimitUniqueOrderIDs ||
-			operation.Order.PostOnly || operation.Scope != nil || operation.Setting > protocol.SettingDelisted
+			operation.Order.PostOnly || operation.Scope != nil || operation.Setting > protocol.SettingDelisted || operation.NewAsset != nil && operation.NewAsset.Restricted
 		if (envelope.CancelOnly && !operation.Kind.IsCancel()) || (needsRules2 && rules < protocol.Rules2) || (needsRules5 && rules < protocol.Rules5) {
 			return protocol.OutcomeMalformed
 		}

@@ -38,8 +38,10 @@ type Model struct {
 	// freeStateSteps is the number of whole 24ths of the state limit that are free at the start of the batch.
 	freeStateSteps int64
 	// roles is indexed by protocol.Role.
-	roles     [protocol.LastRole + 1]role
-	proposals map[protocol.Hash]*proposal
+	roles         [protocol.LastRole + 1]role
+	proposals     map[protocol.Hash]*proposal
+	accounts      accountControls
+	controlsBatch controlsBatch
 	// haltAllCount is for the latest batch.
 	haltAllCount int
 }
@@ -87,6 +89,8 @@ type traderBatch struct {
 	credits         []credit
 	registrations   []registration
 	changedBalances []*balance
+	// closures holds the trader's part of the previous batch's controlsBatch.closures.
+	closures []balanceKey
 	// isSerial is set if the trader sends a movement, which reads the balances of another trader.
 	isSerial bool
 
@@ -126,6 +130,7 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
 	}
 	m.countGenesisBalances()
 	m.initializeRoles()
+	m.accounts = accountControls{map[protocol.AccountID]bool{}, map[protocol.AccountID]bool{}, map[balanceKey]bool{}}
 	return m
 }
 
@@ -197,7 +202,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	forEachTrader(participants, m.postFills)
 
 	for _, t := range participants {
-		m.postCredits(t)
+		m.postCredits(t, t.credits)
 	}
 	m.revokeExpiredKeys()
 	for _, t := range senders {
@@ -248,6 +253,7 @@ func (m *Model) beginBatch(input *protocol.BatchInput) {
 		t.active = m.isDue(t.nextExpiryMS) || m.isDue(t.deadManDeadlineMS) || len(t.withdrawnOrders) > 0 || t.status.Suspended || m.hasDelisted
 	}
 	m.startPhases()
+	m.beginControls()
 	tag := m.network.Tag(protocol.DomainInput)
 	hasher := sha256.New()
 	hasher.Write(tag[:])

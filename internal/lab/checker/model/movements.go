@@ -62,8 +62,14 @@ func (m *Model) moveAssets(t *trader, operation *protocol.Operation) protocol.Re
 	case protocol.OperationRedeem:
 		debit.Kind, debit.Counterparty = protocol.MovementRedemption, m.assets[operation.Asset].IssuerAccount
 	}
+	if m.accounts.frozen[debit.Account] && m.ownsAccount(t, debit.Account) {
+		return protocol.ResultTraderSuspended
+	}
 	if code := m.checkDebit(t, &debit, operation.Amount); code != protocol.ResultOK {
 		return code
+	}
+	if operation.Kind != protocol.OperationRedeem && !m.mayReceive(debit.Counterparty, debit.Asset) {
+		return protocol.ResultNotAuthorized
 	}
 	if debit.ID != 0 && len(t.movementIDs.uses) >= m.getLimit(t, protocol.LimitMovementIDs) {
 		return protocol.ResultLimitExceeded

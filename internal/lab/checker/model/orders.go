@@ -75,7 +75,7 @@ func (m *Model) updateReservation(o *order) {
 
 func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.ResultCode {
 	const maxLots, maxUnits = 1 << 32, 1 << 62
-	if t.status.Suspended {
+	if t.status.Suspended || m.isBarred(t, request.Account) {
 		return protocol.ResultTraderSuspended
 	}
 	if int(request.Instrument) >= len(m.books) {
@@ -84,6 +84,8 @@ func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.Re
 	switch b := m.books[request.Instrument]; {
 	case !m.ownsAccount(t, request.Account):
 		return protocol.ResultUnknownAccount
+	case request.Side == protocol.SideBuy && !m.mayReceive(request.Account, b.Base):
+		return protocol.ResultNotAuthorized
 	case b.isDelisted():
 		return protocol.ResultInstrumentDelisted
 	case b.isStopped():

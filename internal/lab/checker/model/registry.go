@@ -39,6 +39,12 @@ func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCod
 		return t.revokeKey(r.Key)
 	case r.Kind == protocol.OperationCancelKeyReplacement:
 		return t.cancelKeyReplacement()
+	case r.Kind == protocol.OperationSetAccountStatus:
+		return m.setAccountStatus(t, r)
+	case r.Kind == protocol.OperationSetHolder:
+		return m.setHolder(t, r)
+	case r.Kind == protocol.OperationForceTransfer:
+		return m.forceTransfer(r)
 	case r.Kind == protocol.OperationSetRole:
 		return m.setRole(r)
 	case r.Kind == protocol.OperationSetThreshold:
@@ -146,7 +152,7 @@ func (m *Model) registerAsset(r *registration) protocol.ResultCode {
 
 func (m *Model) listInstrument(r *registration) protocol.ResultCode {
 	m.newestBook = nil
-	if r.NewInstrument.Validate(len(m.assets)) != nil {
+	if r.NewInstrument.Validate(len(m.assets)) != nil || m.assets[r.NewInstrument.Quote].Restricted {
 		return protocol.ResultInvalidDefinition
 	}
 	if slices.ContainsFunc(m.books, func(b *book) bool { return b.Symbol == r.NewInstrument.Symbol }) {

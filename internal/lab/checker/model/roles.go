@@ -26,13 +26,20 @@ var rolesByKind = map[protocol.OperationKind]protocol.Role{
 	protocol.OperationSetHalt: protocol.RoleOperations, protocol.OperationSetHaltAll: protocol.RoleOperations, protocol.OperationSchedulePhase: protocol.RoleOperations,
 	protocol.OperationRegisterTrader: protocol.RoleListing, protocol.OperationRegisterAsset: protocol.RoleListing,
 	protocol.OperationListInstrument: protocol.RoleListing, protocol.OperationSetLimit: protocol.RoleListing, protocol.OperationSetMarket: protocol.RoleListing,
-	protocol.OperationSetSuspension: protocol.RoleCompliance,
-	protocol.OperationSetRole:       protocol.RoleGovernance, protocol.OperationSetThreshold: protocol.RoleGovernance,
+	protocol.OperationSetSuspension: protocol.RoleCompliance, protocol.OperationForceTransfer: protocol.RoleCompliance,
+	protocol.OperationSetRole: protocol.RoleGovernance, protocol.OperationSetThreshold: protocol.RoleGovernance,
 }
 
-func (r *registration) findRole() protocol.Role { return rolesByKind[r.Kind] }
+func (r *registration) findRole() protocol.Role {
+	if r.Flag == protocol.AccountFrozen {
+		return protocol.RoleCompliance
+	}
+	return rolesByKind[r.Kind]
+}
 
-func (r *registration) needsOneHolder() bool { return r.Halted || r.Suspended }
+func (r *registration) needsOneHolder() bool {
+	return r.Halted || r.Suspended || r.Flag == protocol.AccountFrozen && r.Enabled
+}
 
 func (m *Model) initializeRoles() {
 	m.proposals = map[protocol.Hash]*proposal{}

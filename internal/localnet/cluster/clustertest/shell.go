@@ -31,7 +31,8 @@ func (s *Shell) newCommand(format string, arguments ...any) *exec.Cmd {
 	return command
 }
 
-func (s *Shell) runCommand(format string, arguments ...any) (stdout, stderr string, err error) {
+// RunCommand returns the error of a command that may fail.
+func (s *Shell) RunCommand(format string, arguments ...any) (stdout, stderr string, err error) {
 	command := s.newCommand(format, arguments...)
 	var output, progress strings.Builder
 	command.Stdout, command.Stderr = &output, &progress
@@ -53,7 +54,7 @@ func (s *Shell) StartCommand(format string, arguments ...any) (*exec.Cmd, *bufio
 // CaptureOutput runs a command that must succeed. stdout has no leading or trailing white space.
 func (s *Shell) CaptureOutput(format string, arguments ...any) (stdout, stderr string) {
 	s.t.Helper()
-	stdout, stderr, err := s.runCommand(format, arguments...)
+	stdout, stderr, err := s.RunCommand(format, arguments...)
 	require.NoError(s.t, err, stderr+stdout)
 	return stdout, stderr
 }
@@ -68,7 +69,7 @@ func (s *Shell) RequireSuccess(format string, arguments ...any) (stdout string) 
 // RequireFailure runs a command that must fail and print expected to stderr.
 func (s *Shell) RequireFailure(expected, format string, arguments ...any) (stdout string) {
 	s.t.Helper()
-	stdout, stderr, err := s.runCommand(format, arguments...)
+	stdout, stderr, err := s.RunCommand(format, arguments...)
 	require.Errorf(s.t, err, format, arguments...)
 	require.Contains(s.t, stderr, expected)
 	return stdout
