@@ -64,6 +64,8 @@ type Config struct {
 	// a network in which more than f logs were lost, and is off by default because
 	// the matcher may contradict a forgotten vote (journal/sequencing.md).
 	TrustVoteLog bool
+	// CPUShare is the matcher's part of its host's CPUs, or 0 if that is unknown.
+	CPUShare float64
 	// Checkpoints is the default policy when it is the zero value.
 	Checkpoints snapshot.CheckpointPolicy
 	Archive     archive.Policy
@@ -75,6 +77,7 @@ type Matcher struct {
 	environment *observedEnvironment
 	peers       *peers.Group
 	meter       *flow.Meter
+	estimator   *flow.Estimator
 
 	// Start creates the components.
 	store *store.Store
@@ -114,6 +117,7 @@ func New(config Config, environment node.Environment) *Matcher {
 	m.gate.isDurable = m.isInputDurable
 	m.environment = &observedEnvironment{environment, m.advance}
 	m.meter = flow.NewMeter(m.environment, config.Network)
+	m.estimator = flow.NewEstimator(config.CPUShare)
 	return m
 }
 
@@ -204,6 +208,7 @@ func (m *Matcher) handleFinalized(block *ordering.Block) {
 	for _, decision := range block.Decisions {
 		if decision.Phase == sequencer.PhaseCut {
 			m.windows.RecordCut(decision.Batch, decision.Chunks)
+			m.estimator.RecordCut(m.environment.Now(), decision.Batch)
 		}
 	}
 	m.pipeline.AddBlock(block)
@@ -217,6 +222,7 @@ func (m *Matcher) handleAdmitted(cut *verdict.Cut) {
 	if cut.Header.Batch <= m.getProvenSettledBatch() {
 		return
 	}
+	m.recordUnits(cut)
 	m.certifiers[certify.SubjectCut].SignHeader(cut.Header.Append(nil), func(certificate *certify.Attestation) {
 		m.notifier.sendNotices(cut, certificate.Signatures)
 		m.notifier.admissions.addCut(m.notifier.environment, cut, m.orderer.Finalized().ClosedBatch)
@@ -237,7 +243,7 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 	m.gate.hold(header.Batch, func() { m.signResult(header) })
 	// The slices need not wait, because a ledger node stores them only with a certificate.
 	m.feed.AddResult(header, result.Slices, result.SliceTree)
-	m.meter.FinishBatch(header.Batch)
+	m.sendLoads(header.Batch)
 }
 
 func (m *Matcher) signResult(header protocol.ResultHeader) {

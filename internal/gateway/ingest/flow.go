@@ -2,10 +2,13 @@ package ingest
 
 import (
 	"bytes"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -96,9 +99,19 @@ func (i *Ingest) recordCut(batch uint64, chunks []*pendingChunk) {
 		cut.Units += chunk.units
 	}
 	if len(chunks) > 0 {
-		cut.FirstSentAt, cut.LastSentAt = chunks[0].sentAt, chunks[len(chunks)-1].sentAt
+		cut.FirstSentAt = chunks[0].sentAt
 	}
 	i.control.RecordCut(i.loop.Now(), cut, i.getParameters())
+}
+
+func (i *Ingest) handleLoad(matcher int, payload []byte) {
+	load, err := flow.DecodeLoad(payload)
+	if err != nil {
+		node.RejectMessage(i.loop, node.Matcher(matcher), err)
+		return
+	}
+	i.loads[matcher] = load
+	i.control.RecordLoads(slices.Collect(maps.Values(i.loads)), i.config.Network.MaxFaulty())
 }
 
 func (i *Ingest) describeOverload() *kiwarav1.Error {

@@ -65,8 +65,8 @@ func TestMatchersOfOneHostDoNotOversubscribeIt(t *testing.T) {
 func TestRuntimeSettingsOfTheOperatorAreKept(t *testing.T) {
 	network := newNetwork(t, func(int) string { return "localhost" })
 	machine := Machine{CPUCount: 12, MemoryBytes: 64 << 30, HasFixedThreads: true, HasFixedHeap: true}
-	require.Equal(t, Plan{WorkerCount: 12}, ComputePlan(machine, network, node.ID{Role: node.RoleLedger}, 40_000))
 	require.False(t, ComputePlan(machine, network, node.ID{Role: node.RoleMatcher}, 40_000).HasSpareThreads)
+	require.Equal(t, Plan{WorkerCount: 12, CPUShare: 12.0 / float64(len(network.Ledgers))}, ComputePlan(machine, network, node.ID{Role: node.RoleLedger}, 40_000))
 }
 
 func TestMatcherOnItsOwnHostReservesMore(t *testing.T) {

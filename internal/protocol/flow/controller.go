@@ -1,26 +1,32 @@
-// Package flow is a gateway's overload control. It uses only the gateway's clock and the settlements that it publishes.
+// Package flow is the overload control of the gateways.
 //
-//   - A window paces the forwarded envelopes, and bounds those that have not settled. Its rate follows their delay.
+//   - After each batch, a matcher's Estimator tells each gateway its part of the capacity, and how long the matcher's own work took.
+//   - A window paces the forwarded envelopes, and bounds those that have not settled. Its rate is that part, corrected by the
+//     difference between the delay and its target. It depends only on the latest Loads and settlement.
 //   - Envelopes that the window does not admit wait in a fair queue.
 //   - The Grant tells clients each trader's fair share of the rate, so that the excess waits in them, unsigned.
 //     While envelopes use too much of the rate, it also tells them to bundle.
 //   - The Gate refuses envelopes beyond a quota or the queue's memory, and while batches do not settle.
 //
 // Amounts are in the units of protocol.Envelope.CreditUnits, and rates are per second.
-// journal/paced-window.md has the measurements behind the constants.
+// journal/reported-capacity.md and paced-window.md have the measurements behind the constants.
 package flow
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
-	// grantPeriod is the time between two Grants. A long queue starts a limit after minGrantPeriod.
-	grantPeriod, minGrantPeriod = 100 * time.Millisecond, 20 * time.Millisecond
+	// grantPeriod is the time between two Grants. A queue of longQueueTime starts a limit after minGrantPeriod.
+	grantPeriod, minGrantPeriod, longQueueTime = 100 * time.Millisecond, 20 * time.Millisecond, 120 * time.Millisecond
 	// A trader's cancels may use cancelRateFraction of the rate beyond its share.
 	cancelRateFraction = 1.0 / 32
+	// Its envelopes from before an overload may use backlogRateFraction. Clients learn of a Grant late, so the queue keeps shareDecay of the previous share.
+	backlogRateFraction, shareDecay = 1.0 / 8, 0.5
 	// Orders are refused for the last 1/cancelStallDivisor of the time in which a stall accepts cancels.
 	cancelStallDivisor = 5
 )
@@ -45,7 +51,8 @@ type Controller[Item any] struct {
 // NewController returns a Controller without load. ceilingUnits bounds the forwarded envelopes that await a cut.
 func NewController[Item any](now time.Duration, parameters *protocol.Parameters, ceilingUnits int) *Controller[Item] {
 	c := &Controller[Item]{
-		Gate: &Gate{}, window: newWindow(now, parameters, ceilingUnits), queue: newFairQueue[Item](),
+		Gate: &Gate{}, window: newWindow(now, parameters, ceilingUnits),
+		queue:      fairQueue[Item]{byAccount: map[*Account]*traderQueue[Item]{}, orderShare: initialRate, cancelShare: initialRate},
 		progressAt: now, limitingAt: now - limitLifetime, openAt: now, demand: demand{startedAt: now},
 	}
 	c.issueGrant(now, Grant{Share: maxShareFactor * initialRate})
@@ -58,7 +65,8 @@ func (c *Controller[Item]) TryForward(now time.Duration, charge Charge) bool {
 	if c.HasQueue() || !c.window.canForward(now, charge.Units) {
 		return false
 	}
-	c.queue.advanceTags(charge, c.queue.computeStartTag(charge))
+	entry := c.queue.newEntry(charge, *new(Item))
+	c.queue.recordService(entry, c.queue.computeStartTag(entry))
 	c.recordForwarding(charge)
 	return true
 }
@@ -110,9 +118,9 @@ func (c *Controller[Item]) GetRate() float64 { return c.window.rate }
 
 // Cut is the forwarded envelopes that one batch includes.
 type Cut struct {
-	Batch                   uint64
-	EnvelopeCount, Units    int
-	FirstSentAt, LastSentAt time.Duration
+	Batch                uint64
+	EnvelopeCount, Units int
+	FirstSentAt          time.Duration
 }
 
 // RecordCut takes every cut, and the parameters of the batch after the latest one.
@@ -125,6 +133,17 @@ func (c *Controller[Item]) RecordCut(now time.Duration, cut Cut, parameters *pro
 	c.window.recordCut(cut)
 	c.window.recordSettlement(now, c.settledBatch) // A settlement can overtake the notice of its cut.
 	c.issueGrant(now, *c.GetGrant())
+}
+
+// RecordLoads takes the latest Load of each connected matcher, and reorders them. Up to maxFaulty of the worst values do not count,
+// so that no faulty matcher lowers the rate. With a quorum of them, none raises it beyond a correct matcher's value either.
+func (c *Controller[Item]) RecordLoads(loads []Load, maxFaulty int) {
+	index := min(maxFaulty, len(loads)-1)
+	slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(a.Rate, b.Rate) })
+	c.window.load.Rate = loads[index].Rate
+	slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(b.WorkDelay, a.WorkDelay) })
+	c.window.load.WorkDelay = loads[index].WorkDelay
+	c.window.updateRate()
 }
 
 // RecordLoss takes forwarded envelopes that will be in no Cut.
@@ -144,7 +163,7 @@ func (c *Controller[Item]) RecordSettlement(now time.Duration, batch uint64) {
 
 // UpdateGrant must be called at least twice per batch interval. It reports whether it has issued a Grant.
 func (c *Controller[Item]) UpdateGrant(now time.Duration) bool {
-	elapsed, hasLongQueue := now-c.demand.startedAt, c.window.exceedsBurst(float64(c.queue.units))
+	elapsed, hasLongQueue := now-c.demand.startedAt, float64(c.queue.units) > c.window.rate*longQueueTime.Seconds()
 	if elapsed < grantPeriod && (c.GetGrant().IsLimited || !hasLongQueue || elapsed < minGrantPeriod) {
 		return false
 	}
@@ -154,8 +173,9 @@ func (c *Controller[Item]) UpdateGrant(now time.Duration) bool {
 		c.queue.endBusyPeriod()
 	}
 	c.window.setLargestTraderRate(min(c.demand.findMaxUnits()/elapsed.Seconds(), grant.Share))
+	c.queue.orderShare = max(min(grant.Share, backlogRateFraction*c.window.rate), shareDecay*c.queue.orderShare)
+	c.queue.cancelShare = max(c.queue.orderShare, cancelRateFraction*c.window.rate)
 	c.window.isLimited = grant.IsLimited
-	c.queue.cancelWeight = max(cancelRateFraction*c.window.rate/grant.Share, 1)
 	c.demand.restart(now)
 	c.hasEmptied = !c.HasQueue()
 	c.issueGrant(now, grant)

@@ -52,7 +52,7 @@ func (g *testGateway) forwardCharge(charge Charge) {
 		g.uncut.FirstSentAt = g.now
 	}
 	g.forwarded[charge.Account] += charge.Units
-	g.uncut.EnvelopeCount, g.uncut.Units, g.uncut.LastSentAt = g.uncut.EnvelopeCount+1, g.uncut.Units+charge.Units, g.now
+	g.uncut.EnvelopeCount, g.uncut.Units = g.uncut.EnvelopeCount+1, g.uncut.Units+charge.Units
 }
 
 func (g *testGateway) advanceTime(duration time.Duration) {
@@ -81,6 +81,8 @@ func TestInvariantsHoldUnderRandomEvents(t *testing.T) {
 			case event < 60:
 				envelope := &protocol.Envelope{SizeClass: uint8(random.IntN(protocol.MaxSizeClass + 1)), CancelOnly: random.IntN(4) == 0}
 				g.trySubmit(&accounts[random.IntN(1+random.IntN(len(accounts)))], envelope)
+			case event < 63:
+				g.RecordLoads([]Load{{float64(random.IntN(200_000)), time.Duration(random.IntN(1000)) * time.Millisecond}}, 2)
 			case event < 88:
 				g.advanceTime(time.Duration(random.IntN(60)) * time.Millisecond)
 			case event < 94:
@@ -120,6 +122,9 @@ func TestBackloggedTradersGetEqualUnitsWhateverTheirEnvelopes(t *testing.T) {
 			}
 		}
 		g.advanceTime(testInterval / 10)
+		if step == 100 {
+			clear(g.forwarded) // The first trader has had the initial burst.
+		}
 		if step%10 == 0 {
 			g.settleBatches()
 			g.cutBatch()
@@ -154,7 +159,7 @@ func TestLongestQueuesReachTheMemoryLimitFirstAndCancelsLast(t *testing.T) {
 	require.True(t, g.trySubmit(&flooders[len(flooders)-1], &protocol.Envelope{CancelOnly: true}))
 }
 
-func TestOutageLowersTheRateAtMostByHalf(t *testing.T) {
+func TestOutageLowersTheRateOnlyUntilABatchIsTimely(t *testing.T) {
 	g := newTestGateway(modelCeilingUnits)
 	for range 5 {
 		g.trySubmit(&Account{}, &protocol.Envelope{})
@@ -163,12 +168,41 @@ func TestOutageLowersTheRateAtMostByHalf(t *testing.T) {
 	}
 	g.advanceTime(time.Minute)
 	require.True(t, g.GetGrant().RefusesCancels)
-	for batch := range uint64(5) {
-		g.advanceTime(testInterval)
-		g.RecordSettlement(g.now, batch+1)
-	}
-	require.EqualValues(t, initialRate/2, g.GetRate())
+	g.settleBatches()
 	require.False(t, g.GetGrant().RefusesOrders)
+	require.True(t, g.trySubmit(&Account{}, &protocol.Envelope{}))
+	g.advanceTime(testInterval)
+	g.cutBatch()
+	g.settleBatches()
+	require.GreaterOrEqual(t, g.GetRate(), float64(initialRate))
+}
+
+func TestFaultyMatchersKeepTheRateWithinTheRangeOfTheCorrectOnes(t *testing.T) {
+	const maxFaulty = 2
+	computeRate := func(loads ...Load) float64 {
+		g := newTestGateway(modelCeilingUnits)
+		g.RecordLoads(loads, maxFaulty)
+		return g.GetRate()
+	}
+	slow, fast := Load{100_000, 300 * time.Millisecond}, Load{200_000, 100 * time.Millisecond}
+	for _, lie := range []Load{{}, {WorkDelay: time.Hour}, {Rate: 1e9}, {1e9, time.Hour}} {
+		for _, correct := range [][]Load{{slow, slow, fast}, {slow, fast, fast, fast}, {slow, slow, slow, fast, fast}} {
+			rate := computeRate(append(correct, lie, lie)...)
+			require.GreaterOrEqual(t, rate, computeRate(slow))
+			require.LessOrEqual(t, rate, computeRate(fast))
+		}
+		require.GreaterOrEqual(t, computeRate(slow, lie, lie), computeRate(slow))
+	}
+}
+
+func TestLoadKeepsItsBytes(t *testing.T) {
+	load, encoded := Load{0x01020304, 0x0506 * time.Microsecond}, []byte{1, 2, 3, 4, 0, 0, 5, 6}
+	require.Equal(t, encoded, load.Encode())
+	decoded, err := DecodeLoad(encoded)
+	require.NoError(t, err)
+	require.Equal(t, load, decoded)
+	_, err = DecodeLoad(encoded[1:])
+	require.Error(t, err)
 }
 
 func countAcceptedSlots(g *testGateway, batch int, account *Account, envelope *protocol.Envelope) (slotCount int) {

@@ -52,9 +52,9 @@ type Account struct {
 	recentSlots int
 
 	// The Controller owns the remaining fields.
-	orderTag, cancelTag    float64
-	arrivedAt, announcedAt time.Duration
-	demandIndex            int
+	lastOrders, lastCancels service
+	arrivedAt, announcedAt  time.Duration
+	demandIndex             int
 }
 
 // Charge is what the Gate has charged for one envelope.
@@ -67,6 +67,13 @@ type Charge struct {
 // NewCharge returns the Charge of envelope.
 func NewCharge(account *Account, envelope *protocol.Envelope) Charge {
 	return Charge{account, envelope.CreditUnits(), envelope.CancelOnly}
+}
+
+func (c Charge) getLastService() *service {
+	if c.IsCancelOnly {
+		return &c.Account.lastCancels
+	}
+	return &c.Account.lastOrders
 }
 
 // Gate accepts envelopes for a Controller. Its methods are safe for concurrent use.

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -25,7 +26,7 @@ var stageNames = [...]string{"verify", "store", "open", "clear", "commit", "appl
 // lateLogInterval is the least time between two log lines about late batches.
 const lateLogInterval = 10 * time.Second
 
-// Meter measures for how long each Stage of one event loop has work queued or running, to log the cause of a late batch.
+// Meter measures for how long each Stage of one event loop has work queued or running.
 type Meter struct {
 	environment node.Environment
 	network     *protocol.Network
@@ -104,31 +105,24 @@ func (m *Meter) computeBusyTime(stage Stage) time.Duration {
 	return clock.busyTime + period
 }
 
-// advanceCheckpoint returns the busiest stage since its last call.
-func (m *Meter) advanceCheckpoint() (busiest Stage, busyTime, elapsed time.Duration) {
+// FinishBatch returns the time since its last call, and for how much of that the busiest of a matcher's computing stages had work.
+// It logs the slow stage if batch is late. That is "peers" if the node mostly waited.
+func (m *Meter) FinishBatch(batch uint64) (computingTime, elapsed time.Duration) {
+	var busyTimes [len(stageNames)]time.Duration
 	for stage := range Stage(len(stageNames)) {
-		clock, total := &m.stages[stage], m.computeBusyTime(stage)
-		if total-clock.finishedBusyTime > busyTime {
-			busiest, busyTime = stage, total-clock.finishedBusyTime
+		busyTimes[stage] = m.computeBusyTime(stage) - m.stages[stage].finishedBusyTime
+		m.stages[stage].finishedBusyTime += busyTimes[stage]
+	}
+	isFirst, busyTime, parameters := m.finishedAt == 0, slices.Max(busyTimes[:]), m.network.ParametersAt(batch)
+	elapsed, m.finishedAt = max(m.environment.Now()-m.finishedAt, busyTime), m.environment.Now()
+	isLate := busyTime >= parameters.BatchInterval() || elapsed >= parameters.BatchInterval()+ComputeTargetDelay(parameters)
+	if isLate && !isFirst && m.finishedAt >= m.nextLogAt {
+		name := stageNames[slices.Index(busyTimes[:], busyTime)]
+		if 2*busyTime < elapsed-parameters.BatchInterval() {
+			name = "peers"
 		}
-		clock.finishedBusyTime = total
+		m.nextLogAt = m.finishedAt + lateLogInterval
+		m.environment.Logger().Warn("late batch", "batch", batch, "slow_stage", name, "since_previous", elapsed, "busiest_stage_time", busyTime)
 	}
-	elapsed = m.environment.Now() - m.finishedAt
-	m.finishedAt += elapsed
-	return busiest, busyTime, max(elapsed, busyTime)
-}
-
-// FinishBatch logs the slow stage if batch follows the previous one late. That is "peers" if the node mostly waited.
-func (m *Meter) FinishBatch(batch uint64) {
-	isFirst := m.finishedAt == 0
-	busiest, busyTime, elapsed := m.advanceCheckpoint()
-	parameters, name := m.network.ParametersAt(batch), stageNames[busiest]
-	if isFirst || m.finishedAt < m.nextLogAt || busyTime < parameters.BatchInterval() && elapsed < parameters.BatchInterval()+ComputeTargetDelay(parameters) {
-		return
-	}
-	if 2*busyTime < elapsed-parameters.BatchInterval() {
-		name = "peers"
-	}
-	m.nextLogAt = m.finishedAt + lateLogInterval
-	m.environment.Logger().Warn("late batch", "batch", batch, "slow_stage", name, "since_previous", elapsed, "busiest_stage_time", busyTime)
+	return max(busyTimes[StageVerify], busyTimes[StageOpen], busyTimes[StageClear]), elapsed
 }

@@ -5,19 +5,25 @@ import (
 	"slices"
 )
 
-// fairQueue keeps one FIFO per trader, and serves them by start-time fair queueing: each envelope advances
-// its trader's tag by its units, and the lowest tag is next. Cancels have a tag of their own, which advances slower.
+// fairQueue keeps one FIFO per trader, and serves them by start-time fair queueing: each envelope advances its trader's tag
+// by the seconds of share that it costs, and the lowest tag is next. Cancels have a tag of their own.
+//
+// An envelope keeps the share with which it arrived. So those that were signed before an overload lowered the share do not
+// wait until they expire, with their traders' cancels behind them.
 type fairQueue[Item any] struct {
 	traders   traderHeap[Item]
 	byAccount map[*Account]*traderQueue[Item]
 	units     int
 	// virtualTime is the start tag of the last envelope that had to wait.
 	virtualTime, maxFinishTag float64
-	// cancelWeight divides the units of a cancel-only envelope.
-	cancelWeight float64
+	// orderShare and cancelShare are for the envelopes that arrive.
+	orderShare, cancelShare float64
 	// pushCount orders equal tags by arrival.
 	pushCount uint64
 }
+
+// service describes a trader's last envelope of orders, or of cancels.
+type service struct{ startTag, units, share float64 }
 
 type traderQueue[Item any] struct {
 	// entries is not empty. startTag is that of the first.
@@ -28,28 +34,28 @@ type traderQueue[Item any] struct {
 type queueEntry[Item any] struct {
 	Charge
 	item     Item
+	share    float64
 	sequence uint64
 }
 
-func newFairQueue[Item any]() fairQueue[Item] {
-	return fairQueue[Item]{byAccount: map[*Account]*traderQueue[Item]{}, cancelWeight: 1}
+func (q *fairQueue[Item]) newEntry(charge Charge, item Item) queueEntry[Item] {
+	q.pushCount++
+	if charge.IsCancelOnly {
+		return queueEntry[Item]{charge, item, q.cancelShare, q.pushCount}
+	}
+	return queueEntry[Item]{charge, item, q.orderShare, q.pushCount}
 }
 
-func (q *fairQueue[Item]) computeStartTag(charge Charge) float64 {
-	if charge.IsCancelOnly {
-		return max(charge.Account.cancelTag, q.virtualTime)
-	}
-	return max(charge.Account.orderTag, q.virtualTime)
+// computeStartTag prices the previous envelope at the higher of the two shares, as a client repays its debt.
+func (q *fairQueue[Item]) computeStartTag(entry queueEntry[Item]) float64 {
+	last := entry.getLastService()
+	return max(last.startTag+last.units/max(last.share, entry.share), q.virtualTime)
 }
 
-// advanceTags records the service of an envelope, whether or not it was queued.
-func (q *fairQueue[Item]) advanceTags(charge Charge, startTag float64) {
-	tag, cost := &charge.Account.orderTag, float64(charge.Units)
-	if charge.IsCancelOnly {
-		tag, cost = &charge.Account.cancelTag, cost/q.cancelWeight
-	}
-	*tag = startTag + cost
-	q.maxFinishTag = max(q.maxFinishTag, *tag)
+// recordService takes an envelope that is forwarded, whether or not it was queued.
+func (q *fairQueue[Item]) recordService(entry queueEntry[Item], startTag float64) {
+	*entry.getLastService() = service{startTag, float64(entry.Units), entry.share}
+	q.maxFinishTag = max(q.maxFinishTag, startTag+float64(entry.Units)/entry.share)
 }
 
 // endBusyPeriod forgets what each trader has used. The queue must be empty.
@@ -57,14 +63,13 @@ func (q *fairQueue[Item]) endBusyPeriod() { q.virtualTime = q.maxFinishTag }
 
 // pushItem reports whether its trader has no earlier item.
 func (q *fairQueue[Item]) pushItem(charge Charge, item Item) (isFirst bool) {
-	q.pushCount++
 	q.units += charge.Units
-	entry := queueEntry[Item]{charge, item, q.pushCount}
+	entry := q.newEntry(charge, item)
 	if trader := q.byAccount[charge.Account]; trader != nil {
 		trader.entries = append(trader.entries, entry)
 		return false
 	}
-	trader := &traderQueue[Item]{[]queueEntry[Item]{entry}, q.computeStartTag(charge)}
+	trader := &traderQueue[Item]{[]queueEntry[Item]{entry}, q.computeStartTag(entry)}
 	q.byAccount[charge.Account] = trader
 	heap.Push(&q.traders, trader)
 	return true
@@ -76,7 +81,7 @@ func (q *fairQueue[Item]) popItem() (Charge, Item) {
 	trader := q.traders[0]
 	entry := trader.entries[0]
 	q.virtualTime = max(q.virtualTime, trader.startTag)
-	q.advanceTags(entry.Charge, trader.startTag)
+	q.recordService(entry, trader.startTag)
 	if q.removeFirstEntry(trader) {
 		heap.Pop(&q.traders)
 	} else {
@@ -95,7 +100,7 @@ func (q *fairQueue[Item]) removeFirstEntry(trader *traderQueue[Item]) (isEmpty b
 		delete(q.byAccount, account)
 		return true
 	}
-	trader.startTag = q.computeStartTag(trader.entries[0].Charge)
+	trader.startTag = q.computeStartTag(trader.entries[0])
 	return false
 }
 
