@@ -31,9 +31,10 @@ func (l *matcherLinks) sendChunk(matcher int, encoded []byte) {
 	l.environment.Send(node.Matcher(matcher), node.Message{Kind: node.KindChunk, Payload: encoded})
 }
 
+// broadcastChunk includes a suspended matcher. That would otherwise fetch every chunk from its peers, and delay them.
 func (l *matcherLinks) broadcastChunk(encoded []byte) {
 	for matcher, isConnected := range *l.connected.Load() {
-		if isConnected {
+		if isConnected || l.environment.PeerLimits().IsPeerSuspended(node.Matcher(matcher)) {
 			l.sendChunk(matcher, encoded)
 		}
 	}
