@@ -24,7 +24,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// maxReadyLagBatches is how far a ready node may be behind the certificates.
+// maxReadyLagBatches is how far a ready node may be behind the certificates, before protocol.Parameters.ScaleBatchCount.
 const maxReadyLagBatches = 3
 
 // maxBackgroundDelay bounds how long indexing and scrubbing wait for the first new batch. After a restart of every
@@ -261,7 +261,7 @@ func (g *group) findUnreadyReason() string {
 		return "waiting for a result certificate"
 	case stall != "":
 		return fmt.Sprintf("stalled at batch %d of %d: %s", durableBatch, certifiedBatch, stall)
-	case durableBatch+maxReadyLagBatches < certifiedBatch:
+	case durableBatch+g.network.ParametersAt(certifiedBatch).ScaleBatchCount(maxReadyLagBatches) < certifiedBatch:
 		return fmt.Sprintf("catching up: batch %d of %d", durableBatch, certifiedBatch)
 	}
 	return ""

@@ -66,7 +66,7 @@ type Parameters struct {
 // DefaultParameters returns the parameters for a network within one site.
 func DefaultParameters() Parameters {
 	return Parameters{
-		BatchIntervalMS:          200,
+		BatchIntervalMS:          defaultBatchIntervalMS,
 		RevealWindowMS:           150,
 		ViewTimeoutMS:            100,
 		MaxUnsettledBatches:      10,

@@ -15,7 +15,7 @@ const (
 	PresetLowLatency Preset = "low-latency"
 )
 
-const lowLatencyIntervalMS = 50
+const defaultBatchIntervalMS, lowLatencyIntervalMS = 200, 50
 
 // BuildParameters returns DefaultParameters with the timing of p.
 func (p Preset) BuildParameters() (Parameters, error) {
@@ -30,6 +30,11 @@ func (p Preset) BuildParameters() (Parameters, error) {
 		return parameters, fmt.Errorf("preset is %q, expected %s, %s or %s", string(p), PresetSingleSite, PresetMultiSite, PresetLowLatency)
 	}
 	return parameters, nil
+}
+
+// ScaleBatchCount returns count, or more batches if it takes more to last as long as count batches of the default interval.
+func (p *Parameters) ScaleBatchCount(count uint64) uint64 {
+	return max(count, count*defaultBatchIntervalMS/uint64(p.BatchIntervalMS))
 }
 
 // shortenBatchInterval keeps the duration of each parameter that counts batches. intervalMS must divide p.BatchIntervalMS.

@@ -7,6 +7,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
+// Both constants are arguments of protocol.Parameters.ScaleBatchCount.
 const (
 	// leaseRenewalBatches is the age from which a read renews its batch, and the least distance between two renewals.
 	leaseRenewalBatches = 4
@@ -17,12 +18,12 @@ const (
 // renewLease keeps the state of query.Batch readable on every ledger node. A node keeps an old state only while
 // it is read there, but the next page may need another shard, or another replica.
 func (r *Reader) renewLease(query *ledgerrpc.Query) {
-	watermark := r.watermark.Batch()
-	if !readsState(query) || watermark < max(query.Batch, r.renewedBatches[query.Batch])+leaseRenewalBatches {
+	watermark, renewalBatches := r.watermark.Batch(), r.network.Parameters.ScaleBatchCount(leaseRenewalBatches)
+	if !readsState(query) || watermark < max(query.Batch, r.renewedBatches[query.Batch])+renewalBatches {
 		return
 	}
-	maps.DeleteFunc(r.renewedBatches, func(_, renewedAt uint64) bool { return renewedAt+leaseRenewalBatches <= watermark })
-	if len(r.renewedBatches) == maxRenewedBatches {
+	maps.DeleteFunc(r.renewedBatches, func(_, renewedAt uint64) bool { return renewedAt+renewalBatches <= watermark })
+	if uint64(len(r.renewedBatches)) == r.network.Parameters.ScaleBatchCount(maxRenewedBatches) {
 		return
 	}
 	r.renewedBatches[query.Batch] = watermark

@@ -195,7 +195,7 @@ func (r *Reader) acceptExpiry(ledger node.ID, request *request, reply *ledgerrpc
 // mayHaveExpired reports whether query reads a state that no replica has to keep. A replica never regains
 // one, so waiting for it would only hold the query's part of the gateway's budget.
 func (r *Reader) mayHaveExpired(query *ledgerrpc.Query) bool {
-	return readsState(query) && query.Batch+ledgerrpc.ReadableBatches < r.watermark.Batch()
+	return readsState(query) && query.Batch+r.network.Parameters.ScaleBatchCount(ledgerrpc.ReadableBatches) < r.watermark.Batch()
 }
 
 func (r *Reader) finishRequest(request *request, reply *ledgerrpc.Reply) {

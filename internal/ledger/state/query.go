@@ -36,7 +36,7 @@ func (s *State) AnswerQuery(query *ledgerrpc.Query) ledgerrpc.Reply {
 		return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable, Cost: readCost}
 	}
 	if later := s.getLaterLogs(query.Batch); len(later) > 0 {
-		later[0].leaseEndBatch = s.batch + settledVersionCount
+		later[0].leaseEndBatch = s.batch + s.leaseBatches
 	}
 	r := &read{Query: query, state: s}
 	reply := r.buildReply()

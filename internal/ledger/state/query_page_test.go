@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +46,21 @@ func TestPagesOfOneBatchAgreeWithTheModelWhileBatchesAreApplied(t *testing.T) {
 			query.FirstOrderID = reply.Orders[0].ClientOrderID + 1
 		}
 		require.Equal(t, generator.ComputeOpenOrders(query.Batch, trader), orders)
+	}
+}
+
+func TestStateStaysReadableForTheSameTimeWithShorterBatches(t *testing.T) {
+	const pageInterval, pageCount = 4800 * time.Millisecond, 12
+	for _, intervalMS := range []int{200, 50} {
+		genesis := protocoltest.NewGenesis()
+		genesis.Parameters.BatchIntervalMS = intervalMS
+		generator, state := ledgertest.NewGenerator(t, genesis, 4), New(Config{Genesis: genesis, Shards: allShards})
+		for page := range pageCount {
+			for range pageInterval / genesis.Parameters.BatchInterval() {
+				require.NoError(t, state.Apply(generator.GenerateBatch()))
+			}
+			require.Equal(t, ledgerrpc.StatusOK, state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryTrader}).Status, "page %d with batches of %d ms", page, intervalMS)
+		}
 	}
 }
 

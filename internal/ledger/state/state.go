@@ -36,9 +36,10 @@ func (c Config) CheckStoredShards(shards []int) error {
 
 // State is the state of a set of shards after one batch.
 type State struct {
-	shards          []int
-	minVersionCount int
-	hashSeed        uint64
+	shards                           []int
+	minVersionCount, maxVersionCount int
+	leaseBatches                     uint64
+	hashSeed                         uint64
 
 	batch uint64
 	// accounts[shard][i] is account shard + i * len(accounts). It is nil for a
@@ -96,7 +97,9 @@ func newEmptyState(config Config) *State {
 		shards:          shards,
 		hashSeed:        config.HashSeed,
 		opened:          newOrders{hashSeed: config.HashSeed},
-		minVersionCount: int(parameters.MaxUnsettledBatches) + settledVersionCount,
+		minVersionCount: int(parameters.MaxUnsettledBatches + parameters.ScaleBatchCount(settledVersionCount)),
+		maxVersionCount: int(parameters.ScaleBatchCount(maxLeasedVersionCount)),
+		leaseBatches:    parameters.ScaleBatchCount(settledVersionCount),
 		accounts:        make([][]account, parameters.ShardCount),
 		orders:          make(orderSets, parameters.ShardCount),
 		books:           make([]bookTable, parameters.ShardCount),

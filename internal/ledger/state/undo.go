@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
+// A State scales the counts of batches with protocol.Parameters.ScaleBatchCount.
 const (
 	// settledVersionCount is the least number of batches below the watermark that stay
 	// readable, and the number of batches for which a read extends that.
@@ -115,7 +116,7 @@ func (s *State) startUndoLog() *undoLog {
 	}
 	for len(s.undoLogs) >= s.minVersionCount {
 		oldest, newest := s.undoLogs[0], s.undoLogs[len(s.undoLogs)-1]
-		if oldest.leaseEndBatch >= s.batch && len(s.undoLogs) < maxLeasedVersionCount && entryCount < maxLeasedUndoEntries {
+		if oldest.leaseEndBatch >= s.batch && len(s.undoLogs) < s.maxVersionCount && entryCount < maxLeasedUndoEntries {
 			break
 		}
 		undo.balances, undo.orders = oldest.balances, oldest.orders

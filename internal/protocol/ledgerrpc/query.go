@@ -79,7 +79,7 @@ func (k QueryKind) IsHistory() bool {
 	return k == QueryHistory || k == QueryOrderEnd || k == QueryOrderEvents || k == QueryProvenHistory || k == QueryBatchTime || k == QueryOutcomeList
 }
 
-// ReadableBatches is the least number of batches below the watermark whose state a replica can read.
+// ReadableBatches is the least number of batches below the watermark whose state a replica can read, before protocol.Parameters.ScaleBatchCount.
 const ReadableBatches = 25
 
 // ClientID names the party that a read is charged to. A ledger node shares its time equally between them.
