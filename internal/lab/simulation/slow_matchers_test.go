@@ -41,14 +41,17 @@ var matcherFaults = []matcherFault{
 	{"wrong_shares", func(m *machine) { m.setBehavior(byzantine.WrongShares) }},
 }
 
-// runWithFaultyMatchers returns the settlement latencies of a network with 50 ms batches, from the start of fault on.
-func (s *simulation) runWithFaultyMatchers(fault matcherFault) (latencies []time.Duration, maxGap time.Duration) {
+func (s *simulation) setLowLatencyTiming(parameters *protocol.Parameters, mode protocol.RevealMode) {
 	preset, err := protocol.PresetLowLatency.BuildParameters()
 	s.requireNoError(err)
-	genesis := protocoltest.NewGenesis()
-	parameters := &genesis.Parameters
-	parameters.RevealMode, parameters.BatchIntervalMS = protocol.RevealEscrow, preset.BatchIntervalMS
+	parameters.RevealMode, parameters.BatchIntervalMS = mode, preset.BatchIntervalMS
 	parameters.MaxUnsettledBatches, parameters.MaxExpiryBatches, parameters.SnapshotIntervalBatches = preset.MaxUnsettledBatches, preset.MaxExpiryBatches, preset.SnapshotIntervalBatches
+}
+
+// runWithFaultyMatchers returns the settlement latencies of a network with 50 ms batches, from the start of fault on.
+func (s *simulation) runWithFaultyMatchers(fault matcherFault) (latencies []time.Duration, maxGap time.Duration) {
+	genesis := protocoltest.NewGenesis()
+	s.setLowLatencyTiming(&genesis.Parameters, protocol.RevealEscrow)
 	s.startScriptedNetwork(genesis)
 	s.startLoad(20 * time.Millisecond)
 	s.runFor(2*time.Second + s.drawDuration(time.Second))

@@ -33,11 +33,7 @@ type syncMeasurement struct {
 func (c syncScenario) measure(t testing.TB, seed uint64) (measured syncMeasurement) {
 	result := runScenario(seed, getTraceWriter(), func(s *simulation) {
 		genesis := protocoltest.NewGenesis()
-		timing, err := protocol.PresetLowLatency.BuildParameters()
-		s.requireNoError(err)
-		parameters := &genesis.Parameters
-		parameters.RevealMode, parameters.BatchIntervalMS, parameters.SnapshotIntervalBatches = c.mode, timing.BatchIntervalMS, timing.SnapshotIntervalBatches
-		parameters.MaxUnsettledBatches, parameters.MaxExpiryBatches = timing.MaxUnsettledBatches, timing.MaxExpiryBatches
+		s.setLowLatencyTiming(&genesis.Parameters, c.mode)
 		s.startScriptedNetwork(genesis)
 		for _, m := range s.machines {
 			m.syncLatency = c.latency
