@@ -9,7 +9,10 @@ import (
 	"kiwara.example/kiwara/internal/platform/storage"
 )
 
-const voteSegmentBytes = 2 << 20
+const (
+	voteSegmentBytes = 2 << 20
+	voteGrowthBytes  = 512 << 10
+)
 
 // Votes is the log of consensus records, in two copies that are synced side by side.
 type Votes struct {
@@ -92,7 +95,7 @@ func openVotes(environment node.Environment, root storage.FS, verifier Verifier)
 func (v *Votes) openCopy(environment node.Environment, root storage.FS, path string, verifier Verifier) (lastPosition storage.Position, err error) {
 	var records consensus.LogCopy
 	options := storage.LogOptions{
-		SegmentBytes: voteSegmentBytes, BypassCache: true, AcceptCorrection: verifier.IsValidVoteRecord,
+		SegmentBytes: voteSegmentBytes, BypassCache: true, GrowthBytes: voteGrowthBytes, AcceptCorrection: verifier.IsValidVoteRecord,
 		OnGap: func() { records = append(records, nil) },
 	}
 	opened := &voteCopy{blockHeights: map[uint64]uint64{}}

@@ -11,11 +11,14 @@ type directWriter struct {
 	file osFile
 	// buffer is aligned, and starts with the file's bytes in the block that holds the end of the last append.
 	buffer []byte
+	// An append beyond fileBytes adds growthBytes of zeros.
+	fileBytes   int64
+	growthBytes int
 }
 
 // newDirectWriter returns a writer that appends from offset, or nil if file does not support direct writes.
 // It takes over the buffer of previous, which may be nil. Until stop, file must not be read or written.
-func newDirectWriter(file File, offset int64, previous *directWriter) *directWriter {
+func newDirectWriter(file File, offset int64, growthBytes int, previous *directWriter) *directWriter {
 	if monitored, isMonitored := file.(*monitoredFile); isMonitored {
 		file = monitored.File
 	}
@@ -23,7 +26,11 @@ func newDirectWriter(file File, offset int64, previous *directWriter) *directWri
 	if !isNative {
 		return nil
 	}
-	w := &directWriter{file: native}
+	fileBytes, err := native.Size()
+	if err != nil {
+		return nil
+	}
+	w := &directWriter{file: native, fileBytes: fileBytes, growthBytes: growthBytes}
 	if previous != nil {
 		w.buffer = previous.buffer
 	}
@@ -51,6 +58,10 @@ func (w *directWriter) appendAndSync(data []byte, offset int64) error {
 	headBytes := int(offset % directBlockBytes)
 	end := headBytes + len(data)
 	paddedEnd := (end + directBlockBytes - 1) / directBlockBytes * directBlockBytes
+	if blockOffset := offset - int64(headBytes); blockOffset+int64(paddedEnd) > w.fileBytes {
+		paddedEnd += w.growthBytes
+		w.fileBytes = blockOffset + int64(paddedEnd)
+	}
 	w.growBuffer(paddedEnd)
 	copy(w.buffer[headBytes:], data)
 	clear(w.buffer[end:paddedEnd])

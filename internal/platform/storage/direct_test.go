@@ -11,9 +11,10 @@ import (
 // directTestLog is a log on the operating system's disk, with the records that it must hold.
 type directTestLog struct {
 	*Log
-	t        *testing.T
-	random   *mathrand.ChaCha8
-	expected map[Position][]byte
+	t           *testing.T
+	random      *mathrand.ChaCha8
+	expected    map[Position][]byte
+	growthBytes int
 }
 
 func openDirectTestLog(t *testing.T) *directTestLog {
@@ -33,7 +34,7 @@ func (l *directTestLog) reopen() {
 		require.NoError(l.t, l.Close())
 	}
 	visited := map[Position][]byte{}
-	options := LogOptions{SegmentBytes: 16 * directBlockBytes, BypassCache: true, FillRandom: func(salt []byte) { rand.Read(salt) }}
+	options := LogOptions{SegmentBytes: 16 * directBlockBytes, BypassCache: true, GrowthBytes: l.growthBytes, FillRandom: func(salt []byte) { rand.Read(salt) }}
 	log, err := OpenLog(l.directory, options, func(position Position, record []byte) error {
 		visited[position] = record
 		return nil
@@ -73,6 +74,23 @@ func TestDirectWritesSurviveReopeningAndTheReuseOfSegments(t *testing.T) {
 			}
 		}
 	}
+	l.reopen()
+}
+
+func TestFileWithGrowthBytesRarelyChangesItsLength(t *testing.T) {
+	l := openDirectTestLog(t)
+	l.growthBytes = 4 * directBlockBytes
+	l.reopen()
+	sizes := map[int64]bool{}
+	for range 14 {
+		l.appendAndRead(directBlockBytes - blockHeaderBytes)
+		size, err := l.file.Size()
+		require.NoError(t, err)
+		sizes[size] = true
+	}
+	require.Len(t, sizes, 3)
+	l.reopen()
+	l.appendAndRead(100)
 	l.reopen()
 }
 

@@ -49,6 +49,9 @@ type LogOptions struct {
 	SummaryBytes int
 	// BypassCache suits a log that is rarely read. Its writes then skip the page cache where the system permits.
 	BypassCache bool
+	// GrowthBytes, a multiple of 4 KiB, suits small records with BypassCache. A file then grows by that many zeros
+	// at a time, because a sync that changes its length also commits the file system's journal.
+	GrowthBytes int
 	// RefuseDamage makes OpenLog fail, and discard nothing, if synced records were lost.
 	RefuseDamage bool
 	// AcceptCorrection, if set, enables the correction of one flipped bit per header
@@ -170,7 +173,7 @@ func (l *Log) writePending() error {
 // selectWriter must follow each change of file.
 func (l *Log) selectWriter() {
 	if l.options.BypassCache {
-		l.direct = newDirectWriter(l.file, l.syncedLength, l.direct)
+		l.direct = newDirectWriter(l.file, l.syncedLength, l.options.GrowthBytes, l.direct)
 	}
 }
 
