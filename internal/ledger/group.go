@@ -106,6 +106,7 @@ func openGroup(config groupConfig) (*group, error) {
 func (c *groupConfig) openHistory() (*history.Store, error) {
 	options := history.Options{FillRandom: c.environment.FillRandom, SegmentBytes: c.archivePolicy.LogSegmentBytes}
 	options.FindPlaceholder = func(batch uint64) *ledgerrpc.Entry { return ledgerrpc.FindPlaceholder(c.network, batch) }
+	options.RecentBatchCount = int(c.network.Parameters.MaxExpiryBatches + c.network.Parameters.MaxUnsettledBatches)
 	options.FindRecovery = c.network.FindRecovery
 	if len(c.archivePolicy.Stores) > 0 {
 		options.Archive = archive.NewReader(c.network, c.archivePolicy.NewStoreGroup(c.environment))

@@ -135,7 +135,7 @@ func (s *Store) ReadShards(batch uint64, shards []int) (*ledgerrpc.Entry, error)
 		}
 		return entry, err
 	}
-	entry, err := s.Read(batch)
+	entry, err := s.readCached(new([]byte), batch)
 	if err != nil {
 		return nil, err
 	}

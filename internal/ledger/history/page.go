@@ -95,7 +95,7 @@ func (p *pageScan) scanLog(maxBatchCount uint64) error {
 		if p.isFull() {
 			break
 		}
-		entry, err := p.store.readInto(buffer, batch)
+		entry, err := p.store.readCached(buffer, batch)
 		if err == nil {
 			err = CheckSlices(entry, p.shards)
 		}

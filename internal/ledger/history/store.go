@@ -60,6 +60,8 @@ type Options struct {
 	Archive Archive
 	// SegmentBytes, if not 0, replaces the size of a log file, which is the unit of deletion.
 	SegmentBytes int64
+	// RecentBatchCount bounds the appended batches that stay in memory for ScanHistory and ReadShards.
+	RecentBatchCount int
 	// FindPlaceholder, if not nil, is ledgerrpc.FindPlaceholder. Reads then return no void result.
 	FindPlaceholder func(batch uint64) *ledgerrpc.Entry
 	// FindRecovery, if not nil, is protocol.Network.FindRecovery. ScanHistory then reads no skipped batch.
@@ -75,12 +77,13 @@ type Store struct {
 	unverifiedBatch atomic.Uint64
 	// volumes points to an immutable list in batch order.
 	volumes atomic.Pointer[[]*volume]
+	recent  recentBatches
 }
 
 // Open opens or creates the store in directory. It keeps every intact record:
 // one that follows a damaged record may be the last copy of its batch.
 func Open(directory storage.FS, options Options) (*Store, error) {
-	store := &Store{directory: directory, options: options}
+	store := &Store{directory: directory, options: options, recent: recentBatches{maxCount: options.RecentBatchCount}}
 	store.volumes.Store(&[]*volume{})
 	firstBatches, firstRetainedBatch, err := listRetainedVolumes(directory)
 	if err != nil {
@@ -112,6 +115,8 @@ func (s *Store) addVolume(firstBatch uint64) error {
 		return err
 	}
 	options := storage.LogOptions{SegmentBytes: cmp.Or(s.options.SegmentBytes, segmentBytes), FillRandom: s.options.FillRandom, SkipDamage: true}
+	// An archiver reads every batch back.
+	options.BypassCache = s.options.RecentBatchCount > 0 && s.options.Archive == nil
 	opened := &volume{directory: directory, firstBatch: firstBatch, options: options}
 	if err = opened.open(s.FirstBatch()); err == nil {
 		volumes := append(slices.Clone(s.getVolumes()), opened)
@@ -177,8 +182,11 @@ func (s *Store) ListGaps() (gaps []Gap) {
 	return gaps
 }
 
-// Append buffers the next batch until Sync.
-func (s *Store) Append(entry *ledgerrpc.Entry) { s.findVolume(entry.Batch()).appendEntry(entry) }
+// Append buffers the next batch until Sync. It may retain entry, which must not be modified.
+func (s *Store) Append(entry *ledgerrpc.Entry) {
+	s.findVolume(entry.Batch()).appendEntry(entry)
+	s.recent.addEntry(entry)
+}
 
 // Sync makes the appended batches durable. It may be retried after an error.
 func (s *Store) Sync() error { return s.getLastVolume().syncLog() }

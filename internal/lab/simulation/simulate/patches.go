@@ -49,6 +49,7 @@ var smallLimitPatches = []patch{
 	overrideConstant("internal/ledger/history", "blockBatches", 4),
 	overrideConstant("internal/ledger/history", "cachedBlockCount", 1),
 	overrideConstant("internal/ledger/history", "maxPageBytes", 512),
+	overrideConstant("internal/ledger/history", "maxRecentBytes", 2048),
 	overrideConstant("internal/protocol/ledgerrpc", "RecentHistoryBatches", 2),
 	overrideConstant("internal/ledger/commit", "maxInlineValidationBytes", 64),
 	overrideConstant("internal/ledger/recovery", "maxReplayIntervals", 0),
