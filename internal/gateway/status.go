@@ -121,7 +121,7 @@ func (g *Gateway) describeNetwork() *kiwarav1.NetworkStatus {
 	status := &kiwarav1.NetworkStatus{
 		Progress: g.describeProgress(g.loops.Read.Now(), false), ShardBatches: g.reads.ledger.ShardBatches(), MatchersConnected: g.ingest.GetMatchersConnected(),
 		PendingEnvelopes: uint32(g.ingest.CountPendingEnvelopes()), ConnectionCount: uint32(g.sessions.CountSessions()),
-		DisagreeingMatchers: g.ingest.ListDissenters(g.loops.Read.Now()),
+		DisagreeingMatchers: g.ingest.ListDissenters(g.loops.Read.Now()), FaultyMatchers: g.ingest.ListFaultyMatchers(g.loops.Read.Now()),
 	}
 	for matcher := range g.config.Network.Matchers {
 		if g.loops.Read.PeerLimits().IsPeerSuspended(node.Matcher(matcher)) {

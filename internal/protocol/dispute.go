@@ -7,19 +7,23 @@ import (
 const disputeVersion = 1
 
 // Dispute is a matcher's report, from Rules3 on, that a cut or a result lacks its certificate because signatures differ.
-// It serves only the network status.
+// With IsProven, it reports conflicting signatures instead. It serves only the network status.
 type Dispute struct {
 	// Dissenters has the index of each matcher that signed another header than the sender.
 	Dissenters []uint8
+	// IsProven is set if the sender has just seen each of Dissenters contradict itself or a certificate.
+	IsProven bool
 }
 
 // Encode returns the payload of a node.KindDispute message.
-func (d Dispute) Encode() []byte { return codec.AppendBytes([]byte{disputeVersion}, d.Dissenters) }
+func (d Dispute) Encode() []byte {
+	return codec.AppendBool(codec.AppendBytes([]byte{disputeVersion}, d.Dissenters), d.IsProven)
+}
 
 // DecodeDispute decodes what Dispute.Encode returned. The result refers to payload.
 func DecodeDispute(payload []byte) (Dispute, error) {
 	decoder := codec.NewDecoder(payload)
 	decoder.Version(disputeVersion)
-	dispute := Dispute{decoder.Bytes(MaxMatchers)}
+	dispute := Dispute{decoder.Bytes(MaxMatchers), decoder.Bool()}
 	return dispute, decoder.Finish()
 }

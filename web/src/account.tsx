@@ -1,8 +1,9 @@
 import { type Balance, type Client, type Fill, type Order, RecordKind, Side } from "@kiwara/sdk";
-import { useRef } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { useCancels } from "./cancels.js";
 import { useClickGuard } from "./click-guard.js";
 import { usePolling } from "./polling.js";
+import { RepriceForm } from "./reprice.js";
 import { ErrorMessage, Panel, Table } from "./widgets.js";
 
 const POLL_INTERVAL_MS = 400;
@@ -27,6 +28,8 @@ export function AccountPanel({ client, networkId, account }: { client: Client; n
   );
   const { cancelOrder, isCancelling, cancelError } = useCancels(client, `pending-cancels-${networkId}`);
   const guardClick = useClickGuard();
+  const [repricedId, setRepricedId] = useState<bigint>();
+  const repriced = view?.openOrders.find(({ clientOrderId }) => clientOrderId === repricedId);
   const { catalog } = client;
   const renderSide = ({ side, instrument }: Order | Fill) => (
     <span class={side === Side.BUY ? "positive" : "negative"}>
@@ -61,12 +64,25 @@ export function AccountPanel({ client, networkId, account }: { client: Client; n
             isCancelling(order) ? (
               <span class="warning">Cancelling…</span>
             ) : (
-              <button type="button" class="compact" {...guardClick(() => cancelOrder(order))}>
-                Cancel
-              </button>
+              <>
+                <button type="button" class="compact" {...guardClick(() => cancelOrder(order))}>
+                  Cancel
+                </button>{" "}
+                <button type="button" class="compact" {...guardClick(() => setRepricedId(order.clientOrderId))}>
+                  Reprice
+                </button>
+              </>
             ),
         }}
       />
+      {repriced && (
+        <RepriceForm
+          key={`${repricedId}`}
+          client={client}
+          order={repriced}
+          onClose={() => setRepricedId((current) => (current === repricedId ? undefined : current))}
+        />
+      )}
       <ErrorMessage error={cancelError} />
       <Table
         label="Fills"

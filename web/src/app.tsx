@@ -15,8 +15,14 @@ const CATALOG_INTERVAL_MS = 10_000;
 export function App({ client, network, demo }: { client: Client; network: Network; demo?: DemoState }) {
   const { status, resumedBatch, intervalMs, stopReason, isConnected, isReplaced } = useSettlement(client, network);
   const { value: catalog = client.catalog } = usePolling(() => client.refreshCatalog(), CATALOG_INTERVAL_MS);
-  const [instrumentId, setInstrumentId] = useState(0);
-  const instrument = catalog.instruments[instrumentId];
+  const [symbol, setSymbol] = useState(() => new URLSearchParams(location.hash.slice(1)).get("market"));
+  const instrument = catalog.instruments.find((listed) => listed.symbol === symbol) ?? catalog.instruments[0];
+  // The address keeps the choice for a reload or a bookmark.
+  const selectInstrument = (id: number) => {
+    const market = catalog.getInstrument(id).symbol;
+    history.replaceState(null, "", `#${new URLSearchParams({ market })}`);
+    setSymbol(market);
+  };
   const banner = stopReason && (
     <p class="banner negative" role="alert">
       {stopReason}
@@ -48,7 +54,7 @@ export function App({ client, network, demo }: { client: Client; network: Networ
               catalog={catalog}
               instrument={instrument}
               resumedBatch={resumedBatch}
-              onSelect={setInstrumentId}
+              onSelect={selectInstrument}
             />
           ) : (
             <Panel title="Markets">None is listed yet. The administrator lists one with kiwara market create.</Panel>

@@ -1,6 +1,7 @@
-import { type Client, EnvelopeError, type Order, type Resolution } from "@kiwara/sdk";
+import type { Client, Order } from "@kiwara/sdk";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
-import { describeOrder, explainError, explainRejection, isUnknownStatus } from "./explanations.js";
+import { describeOrder, explainError } from "./explanations.js";
+import { executeOperation } from "./operations.js";
 import { retryQuery } from "./polling.js";
 
 const ERROR_DISPLAY_MS = 10_000;
@@ -31,7 +32,7 @@ export function useCancels(client: Client, storageKey: string) {
     setCancelError(undefined);
     setMarkedKeys((keys) => [...keys, key]);
     try {
-      await executeCancel(client, order);
+      await executeOperation(client, { kind: "cancelOrder", clientOrderId: order.clientOrderId });
       setTimeout(unmarkOrder, CANCELLED_MARK_MS);
     } catch (error) {
       unmarkOrder();
@@ -39,26 +40,4 @@ export function useCancels(client: Client, storageKey: string) {
     }
   };
   return { cancelOrder, cancelError, isCancelling: (order: Order) => markedKeys.includes(`${order.clientOrderId}`) };
-}
-
-/** Resolves an unknown status, so that the cancel ends with a definite outcome once the gateway answers. */
-async function executeCancel(client: Client, order: Order): Promise<void> {
-  let failure: unknown = await client.cancelOrder(order.clientOrderId).then(
-    () => undefined,
-    (error) => error,
-  );
-  while (isUnknownStatus(failure)) {
-    const { handle } = failure;
-    failure = await retryQuery(() => client.resolve(handle)).then(describeFailure, (error) => error);
-  }
-  if (failure) {
-    throw failure;
-  }
-}
-
-function describeFailure({ state, status, batch, codes }: Resolution): Error | undefined {
-  if (status !== "applied") {
-    return new EnvelopeError(status, batch);
-  }
-  return state === "rejected" && codes[0] !== undefined ? new Error(explainRejection(codes[0])) : undefined;
 }

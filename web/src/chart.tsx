@@ -1,9 +1,9 @@
-const WIDTH = 480;
-const HEIGHT = 240;
-const PLOT = { left: 52, right: WIDTH - 20, top: 10, bottom: HEIGHT - 22 };
+export const WIDTH = 480;
+export const HEIGHT = 240;
+export const PLOT = { left: 52, right: WIDTH - 20, top: 10, bottom: HEIGHT - 22 };
 const MAX_TICK_INTERVALS = 6;
 
-/** Both coordinates are integers: batches, ticks or lots. */
+/** Both coordinates are integers: ticks or lots. */
 export type Point = [x: number, y: number];
 
 export interface Series {
@@ -38,14 +38,7 @@ export function Chart({ label, series, marker, formatX, formatY }: ChartProps) {
     `M${points.map(([x, y]) => `${xAxis.toPixel(x)},${yAxis.toPixel(y)}`).join("L")}`;
   return (
     <svg class="chart" viewBox={`0 0 ${WIDTH} ${HEIGHT}`} role="img" aria-label={label}>
-      {yAxis.ticks.map((tick) => (
-        <g key={tick} transform={`translate(0 ${yAxis.toPixel(tick)})`}>
-          <line x1={PLOT.left} x2={PLOT.right} />
-          <text x={PLOT.left - 6} y={4} text-anchor="end">
-            {formatY(tick)}
-          </text>
-        </g>
-      ))}
+      <ValueGrid axis={yAxis} format={formatY} />
       {xAxis.ticks.map((tick) => (
         <text key={tick} x={xAxis.toPixel(tick)} y={HEIGHT - 4} text-anchor="middle">
           {formatX(tick)}
@@ -59,8 +52,24 @@ export function Chart({ label, series, marker, formatX, formatY }: ChartProps) {
   );
 }
 
+/** The horizontal lines of a chart, with their labels. */
+export function ValueGrid({ axis, format }: { axis: ReturnType<typeof fitAxis>; format(value: number): string }) {
+  return (
+    <>
+      {axis.ticks.map((tick) => (
+        <g key={tick} transform={`translate(0 ${axis.toPixel(tick)})`}>
+          <line x1={PLOT.left} x2={PLOT.right} />
+          <text x={PLOT.left - 6} y={4} text-anchor="end">
+            {format(tick)}
+          </text>
+        </g>
+      ))}
+    </>
+  );
+}
+
 /** Maps the range of `values` to pixels, with ticks at multiples of 1, 2 or 5 times a power of ten. */
-function fitAxis(values: number[], firstPixel: number, lastPixel: number) {
+export function fitAxis(values: number[], firstPixel: number, lastPixel: number) {
   const minimum = Math.min(...values);
   const span = Math.max(Math.max(...values) - minimum, 1);
   const magnitude = 10 ** Math.max(Math.floor(Math.log10(span / MAX_TICK_INTERVALS)), 0);

@@ -4,7 +4,9 @@ import {
   type Catalog,
   CloseReason,
   EnvelopeError,
+  ErrorCode,
   type FailureStatus,
+  GatewayError,
   OperationError,
   ResultCode,
   type LimitOrder,
@@ -20,6 +22,7 @@ const REJECTIONS: Partial<Record<ResultCode, string>> = {
   [ResultCode.INVALID_PRICE]: "Its price is not a multiple of the market's tick size. Round it.",
   [ResultCode.TRADER_SUSPENDED]: "You are suspended, or the account is blocked or frozen. Ask the administrator.",
   [ResultCode.UNKNOWN_ORDER]: "The order had already filled or closed.",
+  [ResultCode.REPLACE_MISMATCH]: "Part of the order has filled meanwhile. Check what is open, and send it again.",
   [ResultCode.LIMIT_EXCEEDED]: "You have reached one of your limits. Cancel open orders or ask the administrator.",
   [ResultCode.INVALID_QUANTITY]: "The quantity is too large. Lower it.",
   [ResultCode.NOTIONAL_TOO_LARGE]: "Its value is too large. Lower the quantity or the price.",
@@ -61,6 +64,10 @@ export function explainError(error: Error): string {
     return explainRejection(error.code);
   }
   if (error instanceof EnvelopeError) {
+    // A gateway gives no credit both in an overload and while settlement has stopped.
+    if (error.cause instanceof GatewayError && error.cause.code === ErrorCode.OVERLOADED) {
+      return `${FAILURES[error.status]} The exchange was not accepting new orders.`;
+    }
     return FAILURES[error.status] + (error.cause instanceof Error ? ` (${error.cause.message})` : "");
   }
   return error.message;

@@ -1,21 +1,30 @@
-import type { Catalog, Client, Instrument, Level, MarketData, Network } from "@kiwara/sdk";
+import type { Catalog, Client, Instrument, Level, MarketData, Network, SettledBatch } from "@kiwara/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
+import { BookPanel, useBook } from "./book.js";
+import { CandleChart } from "./candle-chart.js";
+import { type CandleSeries, convertAuction, INTERVALS_MS, joinSeries, readCandles, selectCandles } from "./candles.js";
 import { Chart, type Point } from "./chart.js";
 import { RETRY_INTERVAL_MS, usePolling } from "./polling.js";
 import { ErrorMessage, Panel, Statistics } from "./widgets.js";
 
-/** Both the number of batches that are replayed at first and the number of prices that are kept. */
+/** The number of batches that are replayed at first. */
 const HISTORY_LENGTH = 300;
 const PAUSE_POLL_INTERVAL_MS = 1000;
 
 interface MarketView {
-  /** Batch and clearing price of the recent auctions that traded. */
-  prices: Point[];
+  /** The auctions before the stream's first batch, and those of the stream. */
+  earlier: CandleSeries;
+  streamed: CandleSeries;
   /** The newest market data, which a replayed batch does not replace. */
   book?: { batch: bigint; data?: MarketData };
   auction?: { batch: bigint; data: MarketData };
   error?: Error;
 }
+
+const EMPTY_VIEW: MarketView = {
+  earlier: { candles: [], isComplete: false },
+  streamed: { candles: [], isComplete: true },
+};
 
 interface MarketProps {
   client: Client;
@@ -28,7 +37,10 @@ interface MarketProps {
 }
 
 export function MarketPanels({ client, network, catalog, instrument, resumedBatch, onSelect }: MarketProps) {
-  const { prices, book, auction, error } = useMarket(client, network, instrument.id, resumedBatch);
+  const { earlier, streamed, book, auction, error } = useMarket(client, network, instrument.id, resumedBatch);
+  const bookView = useBook(client, instrument.id);
+  const [intervalMs, setIntervalMs] = useState(INTERVALS_MS["5 s"]);
+  const candles = selectCandles(streamed.isComplete ? joinSeries(earlier, streamed.candles) : streamed, intervalMs);
   const options = useMemo(
     () =>
       catalog.instruments.map(({ id, symbol, halted, delisted }) => (
@@ -39,12 +51,28 @@ export function MarketPanels({ client, network, catalog, instrument, resumedBatc
     [catalog],
   );
   const selector = (
-    <select aria-label="Instrument" onChange={(event) => onSelect(Number(event.currentTarget.value))}>
-      {options}
-    </select>
+    <>
+      <select
+        aria-label="Candle interval"
+        value={intervalMs}
+        onChange={(event) => setIntervalMs(Number(event.currentTarget.value))}
+      >
+        {Object.entries(INTERVALS_MS).map(([label, lengthMs]) => (
+          <option key={label} value={lengthMs}>
+            {label}
+          </option>
+        ))}
+      </select>{" "}
+      <select
+        aria-label="Instrument"
+        value={instrument.id}
+        onChange={(event) => onSelect(Number(event.currentTarget.value))}
+      >
+        {options}
+      </select>
+    </>
   );
   const formatPrice = (ticks?: bigint) => (ticks ? instrument.price.format(ticks) : undefined);
-  const lastPrice = prices.at(-1);
   return (
     <>
       <Panel title="Clearing price" detail={selector}>
@@ -57,16 +85,9 @@ export function MarketPanels({ client, network, catalog, instrument, resumedBatc
         />
         <MarketState key={instrument.id} client={client} instrument={instrument} />
         <ErrorMessage error={error} />
-        {lastPrice && (
-          <Chart
-            label="Clearing price by batch"
-            series={[{ style: "accent", points: prices }]}
-            marker={lastPrice}
-            formatX={String}
-            formatY={(ticks) => instrument.price.format(ticks)}
-          />
-        )}
+        {candles.length > 0 && <CandleChart instrument={instrument} candles={candles} />}
       </Panel>
+      <BookPanel instrument={instrument} {...bookView} />
       <Panel
         title="Last auction"
         detail={
@@ -137,12 +158,12 @@ function buildStepCurve(levels: Level[], endPrice: number): Point[] {
 }
 
 function useMarket(client: Client, network: Network, instrumentId: number, resumedBatch: bigint): MarketView {
-  const [view, setView] = useState<MarketView>({ prices: [] });
+  const [view, setView] = useState<MarketView>(EMPTY_VIEW);
   const [attempt, setAttempt] = useState(0);
   useEffect(() => {
     let isSelected = true;
     const updateView = (update: (previous: MarketView) => MarketView) => isSelected && setView(update);
-    setView({ prices: [] });
+    setView(EMPTY_VIEW);
     const oldestBatch = BigInt(
       Math.max(Number(client.settledBatch) - HISTORY_LENGTH, Number(resumedBatch) - HISTORY_LENGTH, 0),
     );
@@ -156,10 +177,18 @@ function useMarket(client: Client, network: Network, instrumentId: number, resum
         book: previous.book && previous.book.batch > batch ? previous.book : { batch, data },
       })),
     );
-    const stream = client.watchMarkets({ instruments: [instrumentId], afterBatch }, ({ batch, markets }) => {
-      updateView((previous) => applyMarketData(previous, batch, markets[0]?.data));
+    const stream = client.watchMarkets({ instruments: [instrumentId], afterBatch }, (settled) => {
+      updateView((previous) => applyBatch(previous, settled));
     });
-    Promise.all([loaded, stream.closed]).catch((error) => {
+    const loadCandles = async () => {
+      for await (const earlier of readCandles(client, instrumentId, afterBatch)) {
+        updateView((previous) => ({ ...previous, earlier }));
+        if (!isSelected) {
+          return;
+        }
+      }
+    };
+    Promise.all([loaded, loadCandles(), stream.closed]).catch((error) => {
       updateView((previous) => ({ ...previous, error }));
       setTimeout(() => isSelected && setAttempt(attempt + 1), RETRY_INTERVAL_MS);
     });
@@ -171,11 +200,16 @@ function useMarket(client: Client, network: Network, instrumentId: number, resum
   return view;
 }
 
-function applyMarketData(view: MarketView, batch: bigint, data?: MarketData): MarketView {
+function applyBatch(view: MarketView, { batch, timeMs, markets }: SettledBatch): MarketView {
+  const data = markets[0]?.data;
   const book = data && batch > (view.book?.batch ?? 0n) ? { batch, data } : view.book;
   if (!data?.volume) {
     return data ? { ...view, book } : view;
   }
-  const price: Point = [Number(batch), Number(data.price)];
-  return { book, auction: { batch, data }, prices: [...view.prices, price].slice(-HISTORY_LENGTH) };
+  return {
+    ...view,
+    book,
+    auction: { batch, data },
+    streamed: joinSeries(view.streamed, [convertAuction(timeMs, data)]),
+  };
 }

@@ -31,7 +31,7 @@ export function NodesPanel({ network, status, isStopped, isConnected, isDemo }: 
         rows={[...matchers.keys()]}
         columns={{
           Matcher: (matcher) => matchers[matcher]?.name,
-          Link: (matcher) =>
+          State: (matcher) =>
             isConnected ? <LinkState status={status} matcher={matcher} /> : <span class="muted">unknown</span>,
           "In recent results": (matcher) => <SignerShare status={status} matcher={matcher} />,
           ...(states &&
@@ -56,7 +56,8 @@ export function NodesPanel({ network, status, isStopped, isConnected, isDemo }: 
 
 function LinkState({ status, matcher }: { status: NetworkStatus; matcher: number }) {
   if (status.matchersConnected[matcher]) {
-    return <span class="positive">up</span>;
+    const isLying = status.faultyMatchers.includes(matcher);
+    return <span class={isLying ? "negative" : "positive"}>{isLying ? "lying" : "up"}</span>;
   }
   return <span class="negative">{status.suspendedMatchers.includes(matcher) ? "suspended" : "down"}</span>;
 }

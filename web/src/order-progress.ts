@@ -82,9 +82,10 @@ export function useOrderProgress(client: Client, storageKey: string) {
       });
     }
   }, [client, storageKey]);
-  const placeOrder = (request: OrderRequest) =>
+  /** An error of `buildRequest` is shown like any other. */
+  const placeOrder = (buildRequest: () => OrderRequest) =>
     followOrder(async (reportStep) => {
-      const order = client.buildOrder(request);
+      const order = client.buildOrder(buildRequest());
       const pending: PendingOrder = {
         clientOrderId: `${order.clientOrderId}`,
         instrument: order.instrument,

@@ -1,6 +1,7 @@
-import { type Client, type Instrument, Side, TimeInForce } from "@kiwara/sdk";
+import { type Client, EnvelopeError, type Instrument, Side, TimeInForce } from "@kiwara/sdk";
 import { useLayoutEffect, useState } from "preact/hooks";
 import { useClickGuard } from "./click-guard.js";
+import { checkInput } from "./inputs.js";
 import { useOrderProgress } from "./order-progress.js";
 import { ErrorMessage, Panel } from "./widgets.js";
 
@@ -31,6 +32,7 @@ export function TicketPanel({
           <p class="warning">The order waits, and can still execute. {stopReason}</p>
         )}
         <ErrorMessage error={progress.error} />
+        {progress.error instanceof EnvelopeError && stopReason && <p class="warning">{stopReason}</p>}
       </div>
     </Panel>
   );
@@ -65,14 +67,14 @@ function TicketForm({
     type: side === enterSide ? ("submit" as const) : ("button" as const),
     ...guardClick(() => {
       setEnterSide(side);
-      progress.placeOrder({
+      progress.placeOrder(() => ({
         account,
         instrument: instrument.id,
         side,
-        quantity: quantity.trim(),
-        price: price.trim(),
+        quantity: checkInput(instrument, "quantity", quantity),
+        price: checkInput(instrument, "price", price),
         timeInForce,
-      });
+      }));
     }),
   });
   return (

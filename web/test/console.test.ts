@@ -83,7 +83,7 @@ test("batches, shards and charts show live data", async () => {
   await settledRow.waitFor();
   await settledRow.locator(".signed").nth(9).waitFor();
   assert.equal(await page.getByLabel("Shard lag").getByRole("listitem").count(), 32);
-  await page.getByRole("img", { name: "Clearing price by batch" }).waitFor();
+  await page.getByRole("img", { name: "Candles and volumes" }).waitFor();
   await page.getByRole("img", { name: "Supply and demand curves" }).waitFor();
 });
 
@@ -95,7 +95,7 @@ test("an order fills and changes the balance", async () => {
 });
 
 test("an invalid price names the tick size", async () => {
-  assert.match(await placeOrder("Buy", "10", "100.005"), /price 100.005 is not a multiple of 0.01, the tick size/);
+  assert.match(await placeOrder("Buy", "10", "100.005"), /^The price must be a multiple of 0.01, the tick size/);
 });
 
 test("a resting order on another instrument is listed and cancelled", async () => {
@@ -107,6 +107,43 @@ test("a resting order on another instrument is listed and cancelled", async () =
   await page.getByRole("status").getByText("no fill; now 5 cancelled").waitFor();
   assert.doesNotMatch(await page.getByRole("status").innerText(), /still open/);
   await page.getByLabel("Instrument").selectOption("ACME-USD");
+});
+
+test("a resting bid appears in the book, and moves when it is repriced", async () => {
+  const findBid = (price: string) => findRows("Bids").filter({ hasText: price });
+  await placeOrder("Buy", "777", "95.01");
+  assert.match(await findBid("95.01").innerText(), /^95.01\s+777$/);
+  await page.getByRole("button", { name: "Reprice" }).click();
+  const input = page.getByLabel("New price for Buy 777 ACME-USD at 95.01");
+  await input.fill("95.015");
+  await input.press("Enter");
+  await page.getByRole("alert").getByText("The price must be a multiple of 0.01").waitFor();
+  await input.fill("9000");
+  await input.press("Enter");
+  await page.getByRole("alert").getByText("Its price is too far from the market").waitFor();
+  await saveScreenshot(page, "reprice");
+  await input.fill("95.02");
+  await page.getByRole("button", { name: "Move order" }).click();
+  await findBid("95.01").waitFor({ state: "detached" });
+  assert.match(await findBid("95.02").innerText(), /^95.02\s+777$/);
+  await findRows("Open orders").filter({ hasText: "95.02" }).waitFor();
+  await cancelOpenOrder();
+  await findBid("95.02").waitFor({ state: "detached" });
+});
+
+test("the instrument survives a reload", async () => {
+  await page.getByLabel("Instrument").selectOption("CORAL-USD");
+  await page.reload();
+  await page.getByLabel("Order ticket").getByText("CORAL-USD").waitFor();
+  assert.equal(await page.getByLabel("Instrument").inputValue(), "2");
+  await page.getByLabel("Instrument").selectOption("ACME-USD");
+});
+
+test("an equivocating matcher is marked, and no other", async () => {
+  await setBehaviour(6, "equivocate");
+  await findRows("Matchers").nth(6).getByText("lying").waitFor();
+  assert.equal(await findRows("Matchers").getByText("lying").count(), 1);
+  await setBehaviour(6, "running");
 });
 
 test("a cancel shows its progress, and its error names it and clears", async () => {
@@ -305,8 +342,10 @@ test("a matcher that is down is told apart from a suspended one", async (context
 });
 
 test("a fraction is not a quantity or a price", async () => {
-  assert.match(await placeOrder("Sell", "20/2", "500.00"), /quantity is "20\/2", expected a positive decimal/);
-  assert.match(await placeOrder("Sell", "10", "1/2"), /price is "1\/2", expected a positive decimal/);
+  assert.match(await placeOrder("Sell", "20/2", "500.00"), /^Enter the quantity as a number above zero/);
+  assert.match(await placeOrder("Sell", "10", "1/2"), /^Enter the price as a number above zero, such as 12.50/);
+  assert.match(await placeOrder("Sell", "", "1"), /^Enter the quantity as a number above zero/);
+  assert.match(await placeOrder("Sell", "9".repeat(30), "1"), /^The quantity is too large/);
 });
 
 test("a double click places one order and cancels one order", async () => {
@@ -326,9 +365,9 @@ test("a double click places one order and cancels one order", async () => {
   await finishDoubleClick();
   assert.deepEqual(await listPricesAfterOrder("1.02"), ["1.01", "1.02"]);
 
-  await rows.first().getByRole("button").click();
+  await rows.first().getByRole("button", { name: "Cancel" }).click();
   await rows.filter({ hasText: "1.01" }).waitFor({ state: "detached" });
-  await rows.getByRole("button", { disabled: false }).waitFor();
+  await rows.getByRole("button", { name: "Cancel", disabled: false }).waitFor();
   await finishDoubleClick();
   assert.deepEqual(await listPricesAfterOrder("1.03"), ["1.02", "1.03"]);
 
@@ -464,6 +503,9 @@ test("an order that is sent during a stop gets its outcome without a reload", as
   await page.getByLabel("Limit price").fill("3.02");
   await page.getByRole("button", { name: "Buy" }).click();
   await page.waitForTimeout(5000);
+  await saveScreenshot(page, "order-during-stop");
+  assert.match(await page.getByRole("status").innerText(), /Settlement has stopped/);
+  assert.doesNotMatch(await page.locator("body").innerText(), /overload/i);
   for (const matcher of [0, 1, 2]) {
     await setBehaviour(matcher, "running");
   }
@@ -525,6 +567,28 @@ test("an ordinary gateway serves the console without the demo's controls", async
   await findRows("Matchers").first().waitFor();
   assert.equal(await page.getByRole("button").count(), 0);
   assert.equal(await page.getByLabel("Behaviour of matcher").count(), 0);
+  await findRows("Asks").first().waitFor();
+  await saveScreenshot(page, "ordinary-gateway");
+
+  // The first candle precedes the replayed batches, and equals the sum of the gateway's trades.
+  await page.getByLabel("Candle interval").selectOption("1 min");
+  const trades: Record<"timeMs" | "price" | "volume", string>[] = [];
+  for (let lastBatch = "0"; trades.length === 0 || lastBatch !== "0";) {
+    const reply = await page.request.get(new URL(`/v1/trades?instrument=0&last_batch=${lastBatch}`, page.url()).href);
+    const tradePage = await reply.json();
+    trades.unshift(...(tradePage.trades ?? []).reverse());
+    lastBatch = tradePage.nextBatch ?? "0";
+  }
+  const getMinute = (timeMs?: string) => Math.floor(Number(timeMs) / 60_000);
+  const firstMinute = trades.filter(({ timeMs }) => getMinute(timeMs) === getMinute(trades[0]?.timeMs));
+  const prices = firstMinute.map(({ price }) => Number(price) / 100);
+  const [open, high, low, close] = [prices[0], Math.max(...prices), Math.min(...prices), prices.at(-1)].map((price) =>
+    price?.toFixed(2),
+  );
+  const volume = firstMinute.reduce((sum, trade) => sum + Number(trade.volume), 0);
+  const hasText = `:00: open ${open}, high ${high}, low ${low}, close ${close}, volume ${volume}`;
+  await page.locator(".candle").first().filter({ hasText }).waitFor();
+
   await page.getByLabel("Instrument").selectOption("BOLT-USD (delisted)");
   await page.getByText("BOLT-USD is delisted").waitFor();
 });

@@ -74,6 +74,8 @@ type Ingest struct {
 	resends   *resendTracker
 	schedule  cutSchedule
 	disputes  disputeLog
+	// provenDisputes has those with IsProven.
+	provenDisputes disputeLog
 	// loads has the latest flow.Load of each connected matcher.
 	loads map[int]flow.Load
 	// publishedBatch is the argument of the last HandleSettlement.

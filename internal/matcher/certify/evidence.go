@@ -133,6 +133,7 @@ type EvidenceLog struct {
 	// fileQueue serializes the writes to files.
 	fileQueue node.Queue
 	entries   []Evidence
+	accuser   accuser
 }
 
 // OpenEvidenceLog reads the stored evidence, and skips what is damaged. It blocks.
@@ -187,6 +188,9 @@ func (l *EvidenceLog) hasCapacity(accused node.ID) bool {
 
 func (l *EvidenceLog) addProof(accused node.ID, proof []byte) {
 	l.environment.Metrics().AddCounter("conflicting_signatures", 1)
+	if accused.Role == node.RoleMatcher {
+		l.accuser.accuseMatcher(l.environment, l.network, accused.Index)
+	}
 	if !l.hasCapacity(accused) || l.hasProof(proof) {
 		return
 	}

@@ -2498,8 +2498,10 @@ type NetworkStatus struct {
 	// The matchers that this gateway reaches but does not use for now, after an
 	// invalid message or too many messages. matchers_connected is false for them.
 	SuspendedMatchers []uint32 `protobuf:"varint,9,rep,packed,name=suspended_matchers,json=suspendedMatchers,proto3" json:"suspended_matchers,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The matchers that more than f others have seen contradict themselves or a certificate, within 50 batch intervals.
+	FaultyMatchers []uint32 `protobuf:"varint,20,rep,packed,name=faulty_matchers,json=faultyMatchers,proto3" json:"faulty_matchers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NetworkStatus) Reset() {
@@ -2591,6 +2593,13 @@ func (x *NetworkStatus) GetDisagreeingMatchers() []uint32 {
 func (x *NetworkStatus) GetSuspendedMatchers() []uint32 {
 	if x != nil {
 		return x.SuspendedMatchers
+	}
+	return nil
+}
+
+func (x *NetworkStatus) GetFaultyMatchers() []uint32 {
+	if x != nil {
+		return x.FaultyMatchers
 	}
 	return nil
 }
@@ -3459,7 +3468,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
 	"nextOffset\x12#\n" +
 	"\routcome_lists\x18\x05 \x03(\fR\foutcomeLists\"\x12\n" +
-	"\x10GetNetworkStatus\"\xc8\x03\n" +
+	"\x10GetNetworkStatus\"\xf1\x03\n" +
 	"\rNetworkStatus\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.kiwara.v1.ProgressR\bprogress\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.kiwara.v1.BatchStatusR\abatches\x12#\n" +
@@ -3469,7 +3478,8 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x120\n" +
 	"\x11unreachable_shard\x18\a \x01(\rH\x00R\x10unreachableShard\x88\x01\x01\x121\n" +
 	"\x14disagreeing_matchers\x18\b \x03(\rR\x13disagreeingMatchers\x12-\n" +
-	"\x12suspended_matchers\x18\t \x03(\rR\x11suspendedMatchersB\x14\n" +
+	"\x12suspended_matchers\x18\t \x03(\rR\x11suspendedMatchers\x12'\n" +
+	"\x0ffaulty_matchers\x18\x14 \x03(\rR\x0efaultyMatchersB\x14\n" +
 	"\x12_unreachable_shard\"\x96\x02\n" +
 	"\vBatchStatus\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x17\n" +
