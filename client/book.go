@@ -24,6 +24,9 @@ type Book struct {
 	Halted, Delisted bool
 	// Band has the band's reference and the end of a pause.
 	Band *kiwarav1.Band
+	// Phase lasts until the Unix time PhaseEndMS, unless that is 0. In a call, Bids and Asks can cross.
+	Phase      Phase
+	PhaseEndMS int64
 
 	// ChangedBids and ChangedAsks hold the levels that Batch has changed, with a quantity of 0 for a removed one. In a snapshot they are Bids and Asks.
 	ChangedBids, ChangedAsks []Level
@@ -51,6 +54,9 @@ func newBook(instrument InstrumentID, depth *kiwarav1.Depth) (*Book, error) {
 func (b *Book) setState(update *kiwarav1.MarketUpdate) {
 	b.Update, b.Band = update, cmp.Or(update.Band, b.Band)
 	b.Halted, b.Delisted = *cmp.Or(update.Halted, &b.Halted), *cmp.Or(update.Delisted, &b.Delisted)
+	if update.Phase != nil {
+		b.Phase, b.PhaseEndMS = Phase(update.Phase.Phase), update.Phase.EndMs
+	}
 	if update.Data != nil {
 		b.LastPrice = update.Data.Price
 	}

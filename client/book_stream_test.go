@@ -3,6 +3,7 @@ package client_test
 import (
 	"iter"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,12 +57,17 @@ func TestBooksStayExactAcrossAFailoverAndAMassCancel(t *testing.T) {
 
 	require.Zero(t, requireBook(c.mustExecute(t, sdk, 1, client.NewCancelAll(client.OrderFilter{})).Batch))
 	require.Len(t, book.Bids, 2)
+	callEndMS := time.Now().Add(time.Hour).UnixMilli()
+	require.Zero(t, requireBook(c.mustExecute(t, sdk, 0, client.NewSetMarket(0, client.SettingCallUntilMS, callEndMS)).Batch))
+	require.Zero(t, requireBook(placeOrder(4, client.Sell, 1, 60)))
+	require.Zero(t, requireBook(c.mustExecute(t, sdk, 1, client.NewPlaceOrder(newOrder(1, 1, client.Buy, 2, 61))).Batch))
+	require.Equal(t, []any{client.PhaseCall, callEndMS, int64(61)}, []any{book.Phase, book.PhaseEndMS, book.Bids[0].Price})
 	require.Zero(t, requireBook(c.mustExecute(t, sdk, 0, client.NewSetHalt(0, true)).Batch))
 	require.True(t, book.Halted)
 
 	for event, err := range watcher.WatchBooks(c.ctx, 0) {
 		require.NoError(t, err)
-		require.Equal(t, []any{true, int64(49)}, []any{event.Books[0].Halted, event.Books[0].LastPrice})
+		require.Equal(t, []any{true, int64(49), client.PhaseCall}, []any{event.Books[0].Halted, event.Books[0].LastPrice, event.Books[0].Phase})
 		break
 	}
 	for _, err := range watcher.WatchBooks(c.ctx, 0, 99) {

@@ -19,7 +19,7 @@ type indexCommand struct {
 	Database          string           `default:"kiwara-index.db" env:"KIWARA_DATABASE" help:"A postgres:// URL, or the path of an SQLite file."`
 	Trader            *client.TraderID `and:"trader" placeholder:"ID" help:"Copy this trader's fills and movements."`
 	Key               string           `and:"trader" placeholder:"FILE" help:"That trader's private key file. A read-only key is sufficient."`
-	Markets           bool             `help:"Store the candles of every market, and serve them and 24-hour tickers."`
+	Markets           bool             `help:"Store the candles and official closes of every market, and serve them and 24-hour tickers."`
 	Listen            string           `default:"127.0.0.1:8790" help:"The address that serves the markets, without TLS or authentication."`
 	AfterBatch        uint64           `placeholder:"N" help:"Start after this batch, if the database has no cursor yet. Default: the whole history."`
 	DeleteLostBatches bool             `help:"Delete the rows of batches that a disaster recovery has lost, and continue."`

@@ -22,14 +22,16 @@ func TestQuotesFollowTradesAndAreWithdrawn(t *testing.T) {
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	taker, err := client.Dial(ctx, client.Config{Network: started.Network(), Traders: []client.Trader{{ID: 2, Key: protocoltest.DeriveKey("trader", 2)}}})
+	taker, err := client.Dial(ctx, client.Config{Network: started.Network(), Traders: []client.Trader{{ID: 0, Key: protocoltest.DeriveKey("trader", 0)}, {ID: 2, Key: protocoltest.DeriveKey("trader", 2)}}})
 	require.NoError(t, err)
 	defer taker.Close()
 	waitForQuotes := func(bid, ask int64) {
-		for batch, err := range taker.WatchMarkets(ctx, client.MarketQuery{Instruments: []client.InstrumentID{0}, AfterBatch: new(uint64)}) {
-			require.NoError(t, err)
-			if len(batch.Markets) > 0 && len(batch.Markets[0].Data.Bids) == 1 && batch.Markets[0].Data.Bids[0].Price == bid {
-				require.Equal(t, ask, batch.Markets[0].Data.Asks[0].Price)
+		getBest := func(levels []client.Level) int64 {
+			return append(levels[:len(levels):len(levels)], client.Level{})[0].Price
+		}
+		for event, err := range taker.WatchBooks(ctx, 0) {
+			require.NoError(t, err, "expected the bid %d and the ask %d", bid, ask)
+			if book := event.Books[0]; getBest(book.Bids) == bid && getBest(book.Asks) == ask {
 				return
 			}
 		}
@@ -48,6 +50,16 @@ func TestQuotesFollowTradesAndAreWithdrawn(t *testing.T) {
 	_, err = taker.PlaceOrder(ctx, 2, client.Order{Account: 4, Side: client.Sell, Quantity: 10, Price: 98, TimeInForce: client.GoodTillCancelled})
 	require.NoError(t, err)
 	waitForQuotes(95, 99)
+
+	// The maker leaves during a call. Its next bid would take the ask that arrives meanwhile, and so stays below it.
+	_, err = taker.Execute(ctx, 0, client.NewSetMarket(0, client.SettingCallUntilMS, time.Now().Add(time.Hour).UnixMilli()))
+	require.NoError(t, err)
+	waitForQuotes(0, 0)
+	_, err = taker.PlaceOrder(ctx, 2, client.Order{Account: 4, Side: client.Sell, Quantity: 10, Price: 93, TimeInForce: client.GoodTillCancelled})
+	require.NoError(t, err)
+	_, err = taker.Execute(ctx, 0, client.NewSetMarket(0, client.SettingCallUntilMS, 0))
+	require.NoError(t, err)
+	waitForQuotes(92, 93)
 
 	stopMaker()
 	require.NoError(t, <-stopped)

@@ -34,12 +34,14 @@ export function BookPanel({ instrument, book, error }: BookView & { instrument: 
   return (
     <Panel title="Order book" detail={book && `After batch ${book.batch}`}>
       <ErrorMessage error={error} />
-      {book && (
-        <div class="book">
-          <Levels name="Bid" instrument={instrument} levels={book.bids} maxQuantity={maxQuantity} />
-          <Levels name="Ask" instrument={instrument} levels={book.asks} maxQuantity={maxQuantity} />
-        </div>
-      )}
+      <div class="book">
+        {book && (
+          <>
+            <Levels name="Bid" instrument={instrument} levels={book.bids} maxQuantity={maxQuantity} />
+            <Levels name="Ask" instrument={instrument} levels={book.asks} maxQuantity={maxQuantity} />
+          </>
+        )}
+      </div>
     </Panel>
   );
 }

@@ -16,7 +16,7 @@ import {
 const REJECTIONS: Partial<Record<ResultCode, string>> = {
   [ResultCode.SELF_TRADE]: "It would trade with one of your own open orders. Cancel that order or change the price.",
   [ResultCode.INSUFFICIENT_FUNDS]: "Your available funds do not cover it. Lower the quantity or cancel open orders.",
-  [ResultCode.INSTRUMENT_HALTED]: "The market is halted. Send it again after trading resumes.",
+  [ResultCode.INSTRUMENT_HALTED]: "The market is halted or closed. Send it again after trading resumes.",
   [ResultCode.INSTRUMENT_DELISTED]: "The market is delisted and accepts no orders.",
   [ResultCode.PRICE_OUTSIDE_BAND]: "Its price is too far from the market. Check it, and choose a closer one.",
   [ResultCode.INVALID_PRICE]: "Its price is not a multiple of the market's tick size. Round it.",

@@ -1,4 +1,14 @@
-import type { Catalog, Client, Instrument, Level, MarketData, Network, SettledBatch } from "@kiwara/sdk";
+import {
+  type Catalog,
+  type Client,
+  type Instrument,
+  type Level,
+  type Market,
+  type MarketData,
+  type Network,
+  Phase,
+  type SettledBatch,
+} from "@kiwara/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { BookPanel, useBook } from "./book.js";
 import { CandleChart } from "./candle-chart.js";
@@ -9,7 +19,7 @@ import { ErrorMessage, Panel, Statistics } from "./widgets.js";
 
 /** The number of batches that are replayed at first. */
 const HISTORY_LENGTH = 300;
-const PAUSE_POLL_INTERVAL_MS = 1000;
+const STATE_POLL_INTERVAL_MS = 1000;
 
 interface MarketView {
   /** The auctions before the stream's first batch, and those of the stream. */
@@ -106,16 +116,29 @@ export function MarketPanels({ client, network, catalog, instrument, resumedBatc
   );
 }
 
-function MarketState({
-  client,
-  instrument: { id, symbol, halted, delisted },
-}: Pick<MarketProps, "client" | "instrument">) {
-  const reopeningTimeMs = usePolling(() => client.getMarket(id), PAUSE_POLL_INTERVAL_MS).value?.band?.reopeningTimeMs;
-  const pause = reopeningTimeMs
-    ? `paused until ${new Date(Number(reopeningTimeMs)).toLocaleTimeString()}, because its price left the band`
-    : "";
-  const state = (delisted && "delisted") || (halted && "halted") || pause;
-  return state ? <p class="warning">{`${symbol} is ${state}.`}</p> : null;
+function MarketState({ client, instrument }: Pick<MarketProps, "client" | "instrument">) {
+  const market = usePolling(() => client.getMarket(instrument.id), STATE_POLL_INTERVAL_MS).value;
+  const state =
+    (instrument.delisted && "delisted") ||
+    (instrument.halted && "halted") ||
+    (market && describeState(instrument, market));
+  return state ? <p class="warning">{`${instrument.symbol} is ${state}.`}</p> : null;
+}
+
+/** Returns an empty text in continuous trading. */
+function describeState({ price, quantity }: Instrument, { band, listing, indicative }: Market): string {
+  const formatEnd = (timeMs?: bigint) => (timeMs ? ` until ${new Date(Number(timeMs)).toLocaleString()}` : "");
+  if (listing?.phase?.phase === Phase.CALL) {
+    const auction = indicative
+      ? `${quantity.format(indicative.volume)} would trade at ${price.format(indicative.price)}`
+      : "nothing would trade";
+    return `in a call${formatEnd(listing.phase.endMs)}. As the book stands, ${auction}`;
+  }
+  if (listing?.phase?.phase === Phase.CLOSED) {
+    const close = listing.closePrice ? `. Its official close is ${price.format(listing.closePrice)}` : "";
+    return `closed${formatEnd(listing.phase.endMs)}${close}`;
+  }
+  return band?.reopeningTimeMs ? `paused${formatEnd(band.reopeningTimeMs)}, because its price left the band` : "";
 }
 
 function Auction({ instrument, batch, data }: { instrument: Instrument; batch: bigint; data: MarketData }) {

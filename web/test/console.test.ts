@@ -47,6 +47,7 @@ async function setBehaviour(matcher: number, state: string): Promise<void> {
   await page.getByLabel(`Behaviour of matcher ${matcher}`).selectOption(state);
   await findRows("Matchers").nth(matcher).getByRole("button", { name: "Apply" }).click();
   assert((await applied).ok());
+  await findRows("Matchers").nth(matcher).getByRole("button", { name: "Apply" }).waitFor({ state: "detached" });
 }
 
 /** Opens a tab whose connection the test can interrupt, and whose messages from the gateway it can edit. */
@@ -515,11 +516,14 @@ test("an order that is sent during a stop gets its outcome without a reload", as
   assert.match(text, /Settled after|had no effect|could not be sent/);
 });
 
-test("a paused, halted or delisted market is marked", async () => {
+test("a market that is in a call, paused, halted or delisted is marked", async () => {
   const flags = ["--network", "network.json", "--trader", "0", "--key", "administrator.key"];
   const changeMarket = (...command: string[]) =>
     runCommand(demo.executable, ["market", ...command, "BOLT-USD", ...flags], { cwd: demo.directory });
   await page.getByLabel("Instrument").selectOption("BOLT-USD");
+  await changeMarket("update", "--call-for=4s");
+  await page.getByText(/BOLT-USD is in a call until .* would trade/).waitFor();
+  await page.getByText("BOLT-USD is in a call").waitFor({ state: "detached" });
   await changeMarket("update", "--band-reference=1.00", "--pause=5m");
   await page.getByText("BOLT-USD is paused until").waitFor();
   await changeMarket("halt");
@@ -572,15 +576,15 @@ test("an ordinary gateway serves the console without the demo's controls", async
 
   // The first candle precedes the replayed batches, and equals the sum of the gateway's trades.
   await page.getByLabel("Candle interval").selectOption("1 min");
-  const trades: Record<"timeMs" | "price" | "volume", string>[] = [];
+  const trades: Record<"time_ms" | "price" | "volume", string>[] = [];
   for (let lastBatch = "0"; trades.length === 0 || lastBatch !== "0";) {
     const reply = await page.request.get(new URL(`/v1/trades?instrument=0&last_batch=${lastBatch}`, page.url()).href);
     const tradePage = await reply.json();
     trades.unshift(...(tradePage.trades ?? []).reverse());
-    lastBatch = tradePage.nextBatch ?? "0";
+    lastBatch = tradePage.next_batch ?? "0";
   }
   const getMinute = (timeMs?: string) => Math.floor(Number(timeMs) / 60_000);
-  const firstMinute = trades.filter(({ timeMs }) => getMinute(timeMs) === getMinute(trades[0]?.timeMs));
+  const firstMinute = trades.filter((trade) => getMinute(trade.time_ms) === getMinute(trades[0]?.time_ms));
   const prices = firstMinute.map(({ price }) => Number(price) / 100);
   const [open, high, low, close] = [prices[0], Math.max(...prices), Math.min(...prices), prices.at(-1)].map((price) =>
     price?.toFixed(2),

@@ -69,12 +69,20 @@ func generateAuctions(random *rand.Rand, batchCount, marketCount int, maxGapMS i
 		for id := range marketCount {
 			data := &kiwarav1.MarketData{Price: 100 + random.Int64N(10_000), Volume: random.Int64N(3) << random.IntN(61)}
 			if id < marketCount-1 || index < batchCount/10 {
-				batch.Markets = append(batch.Markets, &kiwarav1.MarketUpdate{Instrument: uint32(id), Data: data})
+				batch.Markets = append(batch.Markets, &kiwarav1.MarketUpdate{Instrument: uint32(id), Data: data, CallEnded: drawCallEnd(random, data)})
 			}
 		}
 		exchange.batches = append(exchange.batches, batch)
 	}
 	return exchange
+}
+
+// drawCallEnd returns nil for most auctions.
+func drawCallEnd(random *rand.Rand, data *kiwarav1.MarketData) *kiwarav1.CallEnd {
+	if random.IntN(10) > 0 {
+		return nil
+	}
+	return &kiwarav1.CallEnd{Price: data.Price, Volume: data.Volume, OfficialClose: data.Volume > 0 && random.IntN(2) == 0}
 }
 
 type testIndex struct {

@@ -25,7 +25,7 @@ const (
 // errNewListing ends a subscription that lacks a market.
 var errNewListing = errors.New("a market has been listed")
 
-// marketFollower writes the candles of every market.
+// marketFollower writes the candles and the official closes of every market.
 type marketFollower struct{ database *database }
 
 func (m *marketFollower) getCursorName() string { return marketCursorName }
@@ -34,8 +34,16 @@ func (m *marketFollower) followBatches(ctx context.Context, exchange exchange, o
 	return (&candleBuilder{database: m.database, exchange: exchange, onCommit: onCommit}).followBatches(ctx)
 }
 
-// deleteRowsAfter deletes every candle from the first hour that has a later batch, because a candle cannot lose an auction.
 func (m *marketFollower) deleteRowsAfter(ctx context.Context, t *transaction, lastBatch uint64) (uint64, error) {
+	completeBatch, err := deleteCandlesAfter(ctx, t, lastBatch)
+	if err == nil {
+		_, err = t.ExecContext(ctx, "DELETE FROM closes WHERE batch > $1", int64(completeBatch))
+	}
+	return completeBatch, err
+}
+
+// deleteCandlesAfter deletes every candle from the first hour that has a later batch, because a candle cannot lose an auction.
+func deleteCandlesAfter(ctx context.Context, t *transaction, lastBatch uint64) (uint64, error) {
 	var startMS sql.NullInt64
 	err := t.QueryRowContext(ctx, "SELECT MIN(start_ms) FROM candles WHERE minutes = $1 AND last_batch > $2", hourMS/minuteMS, int64(lastBatch)).Scan(&startMS)
 	if err != nil || !startMS.Valid {
@@ -60,6 +68,8 @@ type candleBuilder struct {
 	storedBatch uint64
 	position    cursor
 	candles     map[candleKey]*candle
+	// closes has those after storedBatch.
+	closes rowSet
 }
 
 func (b *candleBuilder) followBatches(ctx context.Context) error {
@@ -79,7 +89,7 @@ func (b *candleBuilder) followBatches(ctx context.Context) error {
 // loadCandles reads the cursor, and the candles of the latest stored hour and minute.
 func (b *candleBuilder) loadCandles(ctx context.Context) error {
 	return b.database.runRead(ctx, func(t *transaction) (err error) {
-		b.candles = map[candleKey]*candle{}
+		b.candles, b.closes = map[candleKey]*candle{}, rowSet{table: closeTable}
 		b.position, err = t.readCursor(ctx, marketCursorName)
 		b.storedBatch = b.position.batch
 		for i := 0; i < len(storedLengthsMS) && err == nil; i++ {
@@ -173,6 +183,9 @@ func (b *candleBuilder) addBatch(batch *kiwarav1.SettledBatch) error {
 		if err != nil {
 			return fmt.Errorf("the auction of %s in batch %d: %w", instrument.Symbol, batch.Batch, err)
 		}
+		if end := update.CallEnded; end.GetOfficialClose() {
+			b.closes.addRow(instrument.Symbol, int64(batch.Batch), batch.TimeMs, instrument.FormatPrice(end.Price), instrument.FormatQuantity(end.Volume))
+		}
 		for _, lengthMS := range storedLengthsMS {
 			key := candleKey{lengthMS, truncateTime(batch.TimeMs, lengthMS), instrument.Symbol}
 			if b.candles[key] == nil {
@@ -196,7 +209,7 @@ func (b *candleBuilder) convertAuction(instrument *client.Instrument, batch uint
 	}, errors.Join(priceErr, volumeErr)
 }
 
-// flushCandles stores the changed candles, and forgets those that have ended: a batch's time never decreases.
+// flushCandles stores the changed candles and the closes, and forgets the candles that have ended: a batch's time never decreases.
 func (b *candleBuilder) flushCandles(ctx context.Context) error {
 	if b.position.batch == b.storedBatch {
 		return nil
@@ -208,10 +221,10 @@ func (b *candleBuilder) flushCandles(ctx context.Context) error {
 		}
 	}
 	b.position.seenCut = b.exchange.GetSeenCut()
-	if err := b.database.commitRows(ctx, b.storedBatch, b.position, changed); err != nil {
+	if err := b.database.commitRows(ctx, b.storedBatch, b.position, changed, b.closes); err != nil {
 		return err
 	}
-	b.storedBatch = b.position.batch
+	b.storedBatch, b.closes.values = b.position.batch, nil
 	maps.DeleteFunc(b.candles, func(key candleKey, _ *candle) bool { return key.startMS+key.lengthMS <= b.position.timeMS })
 	b.onCommit()
 	return nil

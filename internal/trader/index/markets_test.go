@@ -43,6 +43,19 @@ func sumAuctions(batches []*kiwarav1.SettledBatch, id int, firstMS, endMS int64)
 	}
 }
 
+func listCloses(batches []*kiwarav1.SettledBatch, id int, beforeMS int64) []any {
+	closes := []any{}
+	for _, batch := range batches {
+		if id < len(batch.Markets) && batch.Markets[id].CallEnded.GetOfficialClose() && batch.TimeMs < beforeMS {
+			end := batch.Markets[id].CallEnded
+			closes = append(closes, map[string]any{
+				"time": batchrange.FormatTime(batch.TimeMs), "batch": float64(batch.Batch), "price": formatCents(big.NewInt(end.Price)), "volume": fmt.Sprint(end.Volume),
+			})
+		}
+	}
+	return closes
+}
+
 func (i *testIndex) requireTickers(batches []*kiwarav1.SettledBatch, marketCount int) {
 	endMS := batches[len(batches)-1].TimeMs/minuteMS*minuteMS + minuteMS
 	var expected []any
@@ -53,6 +66,10 @@ func (i *testIndex) requireTickers(batches []*kiwarav1.SettledBatch, marketCount
 		}
 		row["symbol"], row["last"] = formatSymbol(id), sumAuctions(batches, id, 0, endMS)["close"]
 		delete(row, "close")
+		row["official_close"] = nil
+		for _, official := range listCloses(batches, id, endMS) {
+			row["official_close"] = official.(map[string]any)["price"]
+		}
 		expected = append(expected, row)
 	}
 	reply := i.getReply("/v1/tickers", http.StatusOK)
@@ -61,6 +78,9 @@ func (i *testIndex) requireTickers(batches []*kiwarav1.SettledBatch, marketCount
 }
 
 func (i *testIndex) requireCandles(batches []*kiwarav1.SettledBatch, id, limit int, beforeMS int64) {
+	closes := listCloses(batches, id, beforeMS)
+	reply := i.getReply(fmt.Sprintf("/v1/closes?symbol=%s&limit=%d&before=%s", formatSymbol(id), limit, batchrange.FormatTime(beforeMS)), http.StatusOK)
+	require.Equal(i.t, closes[max(0, len(closes)-limit):], reply["closes"])
 	for interval, lengthMS := range intervalLengthsMS {
 		expected := []any{}
 		for startMS := batches[0].TimeMs / lengthMS * lengthMS; startMS < beforeMS; startMS += lengthMS {
@@ -117,6 +137,7 @@ func TestDeletedBatchesLeaveNoTraceInCandles(t *testing.T) {
 	}))
 	for _, batch := range exchange.batches[restoredBatch:] {
 		batch.Markets[0].Data.Price, batch.Markets[1].Data.Volume = 7, 0
+		batch.Markets[0].CallEnded, batch.Markets[1].CallEnded = nil, nil
 	}
 	require.NoError(t, index.buildCandles(exchange, batchCount-1).flushCandles(t.Context()))
 	index.requireTickers(exchange.batches[:batchCount-1], 3)

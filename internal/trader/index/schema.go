@@ -55,8 +55,11 @@ var (
 		{"open", decimalColumn}, {"high", decimalColumn}, {"low", decimalColumn}, {"close", decimalColumn}, {"volume", decimalColumn}, {"turnover", decimalColumn},
 		{"auction_count", integerColumn}, {"first_batch", integerColumn}, {"last_batch", integerColumn},
 	}}
+	closeTable = &table{"closes", 2, failOnConflict, []column{
+		{"symbol", textColumn}, {"batch", integerColumn}, {"time_ms", integerColumn}, {"price", decimalColumn}, {"volume", decimalColumn},
+	}}
 
-	tables = []*table{sourceTable, cursorTable, fillTable, movementTable, marketTable, candleTable}
+	tables = []*table{sourceTable, cursorTable, fillTable, movementTable, marketTable, candleTable, closeTable}
 )
 
 const candleIndex = "CREATE INDEX IF NOT EXISTS candles_by_symbol ON candles (symbol, minutes, start_ms)"

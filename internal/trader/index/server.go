@@ -56,6 +56,7 @@ var routes = map[string]route{
 	"/v1/status":  {nil, (*server).getStatus},
 	"/v1/tickers": {nil, (*server).listTickers},
 	"/v1/candles": {[]string{"symbol", "interval", "limit", "before"}, (*server).listCandles},
+	"/v1/closes":  {[]string{"symbol", "limit", "before"}, (*server).listCloses},
 }
 
 func newHTTPServer(source *database, logger *slog.Logger) *http.Server {
@@ -91,7 +92,7 @@ func (s *server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 func (s *server) answerRequest(request *http.Request) (any, error) {
 	selected, exists := routes[request.URL.Path]
 	if !exists || request.Method != http.MethodGet && request.Method != http.MethodHead {
-		return nil, newNotFound("the request is %.16s %.128q, expected a GET of /v1/status, /v1/tickers or /v1/candles", request.Method, request.URL.Path)
+		return nil, newNotFound("the request is %.16s %.128q, expected a GET of /v1/status, /v1/tickers, /v1/candles or /v1/closes", request.Method, request.URL.Path)
 	}
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {

@@ -9,17 +9,18 @@ import (
 	"kiwara.example/kiwara/internal/platform/batchrange"
 )
 
-// ticker describes a market in the current minute and the 1,439 before it. Without an auction in those, only Last can be set.
+// ticker describes a market in the current minute and the 1,439 before it. Without an auction in those, only Last and OfficialClose can be set.
 type ticker struct {
-	Symbol       string  `json:"symbol"`
-	Last         *amount `json:"last"`
-	Open         *amount `json:"open"`
-	High         *amount `json:"high"`
-	Low          *amount `json:"low"`
-	Change       *amount `json:"change"`
-	Volume       amount  `json:"volume"`
-	Turnover     amount  `json:"turnover"`
-	AuctionCount int64   `json:"auction_count"`
+	Symbol        string  `json:"symbol"`
+	Last          *amount `json:"last"`
+	OfficialClose *amount `json:"official_close"`
+	Open          *amount `json:"open"`
+	High          *amount `json:"high"`
+	Low           *amount `json:"low"`
+	Change        *amount `json:"change"`
+	Volume        amount  `json:"volume"`
+	Turnover      amount  `json:"turnover"`
+	AuctionCount  int64   `json:"auction_count"`
 }
 
 // progress starts each reply. The reply reflects exactly the batches up to Batch.
@@ -83,10 +84,11 @@ func (c *tickerCache) readTickers(ctx context.Context, t *transaction, timeMS in
 		return nil, err
 	}
 	tickers := []ticker{}
-	const query = `SELECT symbol, (SELECT close FROM candles WHERE symbol = markets.symbol AND minutes = $1 ORDER BY start_ms DESC LIMIT 1) FROM markets ORDER BY symbol`
+	const query = `SELECT symbol, (SELECT close FROM candles WHERE symbol = markets.symbol AND minutes = $1 ORDER BY start_ms DESC LIMIT 1),
+		(SELECT price FROM closes WHERE symbol = markets.symbol ORDER BY batch DESC LIMIT 1) FROM markets ORDER BY symbol`
 	err := t.readRows(ctx, query, []any{hourMS / minuteMS}, func(rows *sql.Rows) error {
 		var row ticker
-		if err := rows.Scan(&row.Symbol, &row.Last); err != nil {
+		if err := rows.Scan(&row.Symbol, &row.Last, &row.OfficialClose); err != nil {
 			return err
 		}
 		day := c.earlier[row.Symbol]

@@ -4,7 +4,7 @@ import { Deferred } from "./deferred.js";
 import { GatewayError } from "./errors.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import type { Depth } from "./generated/kiwara/v1/queries_pb.js";
-import type { Band, LevelChange, MarketUpdate, SettledBatch } from "./generated/kiwara/v1/records_pb.js";
+import type { Band, LevelChange, MarketPhase, MarketUpdate, SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import { PAGE_LIMIT, readPages, runQuery } from "./requests.js";
 import type { Session } from "./session.js";
 import { type Stream, Subscription } from "./stream.js";
@@ -31,6 +31,8 @@ export interface Book {
   readonly delisted: boolean;
   /** The band's reference and the end of a pause. */
   readonly band?: Band;
+  /** The phase and its end. In a call, `bids` and `asks` can cross. */
+  readonly phase?: MarketPhase;
   /** The levels that `batch` has changed, with a quantity of 0 for a removed one. In a snapshot, every level. */
   readonly changedBids: readonly BookLevel[];
   readonly changedAsks: readonly BookLevel[];
@@ -71,6 +73,7 @@ function mergeState(update: MarketUpdate, previous?: Book) {
     halted: update.halted ?? previous?.halted ?? false,
     delisted: update.delisted ?? previous?.delisted ?? false,
     band: update.band ?? previous?.band,
+    phase: update.phase ?? previous?.phase,
   };
 }
 
