@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestQuotesFollowTradesAndAreWithdrawn(t *testing.T) {
 	defer taker.Close()
 	waitForQuotes := func(bid, ask int64) {
 		getBest := func(levels []client.Level) int64 {
-			return append(levels[:len(levels):len(levels)], client.Level{})[0].Price
+			return append(slices.Clip(levels), client.Level{})[0].Price
 		}
 		for event, err := range taker.WatchBooks(ctx, 0) {
 			require.NoError(t, err, "expected the bid %d and the ask %d", bid, ask)

@@ -29,7 +29,7 @@ export function CandleChart({ instrument, candles }: { instrument: Instrument; c
         {quantity.format(maxVolume)}
       </text>
       <text x={PLOT.left - 6} y={PLOT.bottom} text-anchor="end">
-        Volume
+        Vol.
       </text>
       {candles.map(({ startMs, open, high, low, close, volume }, index) => {
         const barHeight = (VOLUME_HEIGHT * Number(volume)) / Number(maxVolume);

@@ -342,6 +342,19 @@ test("a matcher that is down is told apart from a suspended one", async (context
   await rows.nth(1).getByText("suspended", { exact: true }).waitFor();
 });
 
+test("an order without credit is not blamed on an overload", async (context) => {
+  const { tab, proxy } = await openProxiedTab(context);
+  proxy.editReply = ({ body }) => {
+    const progress = body.case === "hello" ? body.value.progress : body.case === "progress" ? body.value : undefined;
+    Object.assign(progress?.credit ?? {}, { orderUnits: 0, unitsPerSecond: 0, validMs: 60_000 });
+  };
+  await tab.reload();
+  await tab.getByLabel("Limit price").fill("1.00");
+  await tab.getByRole("button", { name: "Buy" }).click();
+  await tab.getByRole("status").getByText("The exchange was not accepting new orders.").waitFor();
+  assert.doesNotMatch(await tab.getByRole("status").innerText(), /overload/i);
+});
+
 test("a fraction is not a quantity or a price", async () => {
   assert.match(await placeOrder("Sell", "20/2", "500.00"), /^Enter the quantity as a number above zero/);
   assert.match(await placeOrder("Sell", "10", "1/2"), /^Enter the price as a number above zero, such as 12.50/);
