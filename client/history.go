@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -34,7 +36,7 @@ type HistoryQuery struct {
 	Kinds []RecordKind
 	// ClientOrderID, if set, selects only the records of the orders with that ID.
 	ClientOrderID *uint64
-	// Account, if set, selects only the openings, fills, movements and postings of that account.
+	// Account, if set, selects only the openings, fills, refunds, movements and postings of that account.
 	Account *AccountID
 	// AdminActions selects the administrator's records of kind RecordAdminAction instead of those of Trader, and excludes the
 	// three fields above. A holder of a role or the administrator must be among Config.Traders.
@@ -135,6 +137,9 @@ func (c *Client) readHistoryPage(ctx context.Context, query HistoryQuery) (page 
 func (c *Client) readWholeBatches(ctx context.Context, query HistoryQuery, needsProofs bool) (*kiwarav1.History, error) {
 	whole := &kiwarav1.History{}
 	var partial *kiwarav1.SettledBatch
+	if len(query.Kinds) > 1 && c.Network().RulesAt(math.MaxUint64) < protocol.Rules5 { // A gateway of release 0.5.0 refuses that kind.
+		query.Kinds = slices.DeleteFunc(slices.Clone(query.Kinds), func(kind RecordKind) bool { return kind == RecordFeeRefund })
+	}
 	for {
 		body := &kiwarav1.ClientMessage_GetHistory{GetHistory: &kiwarav1.GetHistory{
 			Trader: uint32(query.Trader), FirstBatch: query.FirstBatch, LastBatch: query.LastBatch, NewestFirst: query.NewestFirst,

@@ -36,6 +36,8 @@ type Record struct {
 	Closure OrderClosure
 	// Fill is set for RecordFill.
 	Fill Fill
+	// Refund is set for RecordFeeRefund.
+	Refund FeeRefund
 	// Charge is set for RecordWithholdingCharge.
 	Charge WithholdingCharge
 	// Miss is set for RecordExcusedMiss.
@@ -150,8 +152,18 @@ type Fill struct {
 	Quantity int64
 	// Remaining is the order's open quantity after this fill. At 0 the order is closed.
 	Remaining int64
-	// Fee is in units of the instrument's quote asset.
+	// Fee is in units of the instrument's quote asset, before any FeeRefund.
 	Fee int64
+}
+
+// FeeRefund directly follows a Fill of a trader with a fee tier. The account's Posting includes it.
+type FeeRefund struct {
+	ClientOrderID uint64
+	Account       AccountID
+	// Asset is the quote asset of the fill.
+	Asset AssetID
+	// Amount is positive, and can exceed the fill's fee. MakerAmount is its part under the maker discount.
+	Amount, MakerAmount int64
 }
 
 // FormatID returns the fill's ID, which is unique in its network, given its Settlement.Batch and its trader.
@@ -232,7 +244,7 @@ func newRecord(source *protocol.Record) Record {
 		Fill: Fill(source.Fill), Charge: WithholdingCharge(source.Charge), Key: newTraderKey(source.Key), Account: source.Account,
 		Posting: Posting(source.Posting), Movement: Movement(source.Movement), Limit: Limit(source.Limit), Miss: ExcusedMiss(source.Miss),
 		Status: TraderStatus(source.Status), UsedID: UsedOrderID(source.UsedID), Session: Session(source.Session), Request: SessionRequest(source.Request),
-		Transition:    PhaseTransition(source.Transition),
+		Transition: PhaseTransition(source.Transition), Refund: FeeRefund(source.Refund),
 		AccountStatus: AccountStatus(source.AccountStatus), Holder: HolderChange(source.Holder),
 	}
 	if outcome := &source.Outcome; source.Kind == RecordOutcome {

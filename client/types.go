@@ -105,6 +105,7 @@ const (
 	RecordOrderIDUsed       = protocol.RecordOrderIDUsed
 	RecordSessionOpened     = protocol.RecordSessionOpened
 	RecordSessionRequest    = protocol.RecordSessionRequest
+	RecordFeeRefund         = protocol.RecordFeeRefund
 	RecordPhaseScheduled    = protocol.RecordPhaseScheduled
 )
 

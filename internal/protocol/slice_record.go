@@ -105,6 +105,7 @@ var recordKindNames = []string{
 	RecordCallEnded:         "call_ended",
 	RecordPhaseScheduled:    "phase_scheduled",
 
+	RecordFeeRefund:            "fee_refund",
 	RecordAccountStatusChanged: "account_status_changed",
 	RecordHolderChanged:        "holder_changed",
 	RecordAdminAction:          "admin_action",
@@ -138,6 +139,7 @@ type Record struct {
 	Rejection  OrderRejection
 	Closure    OrderClosure
 	Fill       Fill
+	Refund     FeeRefund
 	Charge     WithholdingCharge
 	Account    AccountID
 	Posting    Posting
@@ -180,6 +182,8 @@ func (r *Record) payload() recordPayload {
 		return &r.Closure
 	case RecordFill:
 		return &r.Fill
+	case RecordFeeRefund:
+		return &r.Refund
 	case RecordWithholdingCharge:
 		return &r.Charge
 	case RecordKeyAdded, RecordKeyRevoked:
@@ -298,6 +302,8 @@ func (r *RecordReader) Next() bool {
 		r.Closure = ReadOrderClosure(decoder)
 	case RecordFill:
 		r.Fill = ReadFill(decoder)
+	case RecordFeeRefund:
+		r.Refund = ReadFeeRefund(decoder)
 	case RecordWithholdingCharge:
 		r.Charge = readWithholdingCharge(decoder)
 	case RecordKeyAdded, RecordKeyRevoked:

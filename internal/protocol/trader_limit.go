@@ -26,7 +26,12 @@ const (
 	LimitHistoryRate
 	// LimitUniqueOrderIDs bounds the IDs of the trader's unique orders within UniqueOrderIDRetentionMS, from rules 5 on.
 	LimitUniqueOrderIDs
-	LastLimitKind = LimitUniqueOrderIDs
+	// LimitSelfTradeScope is 1 if the self-trade check covers all of the trader's accounts, and not only that of the order.
+	LimitSelfTradeScope
+	// LimitFeeDiscountPPM is the refunded share of each fee, and LimitMakerDiscountPPM a further share for maker fills.
+	LimitFeeDiscountPPM
+	LimitMakerDiscountPPM
+	LastLimitKind = LimitMakerDiscountPPM
 )
 
 var limitKindNames = []string{
@@ -38,6 +43,9 @@ var limitKindNames = []string{
 	LimitMovementIDs:       "movement_ids",
 	LimitHistoryRate:       "history_rate",
 	LimitUniqueOrderIDs:    "unique_order_ids",
+	LimitSelfTradeScope:    "self_trade_scope",
+	LimitFeeDiscountPPM:    "fee_discount_ppm",
+	LimitMakerDiscountPPM:  "maker_discount_ppm",
 }
 
 func (k LimitKind) String() string { return formatEnum(k, limitKindNames) }
@@ -54,6 +62,19 @@ func (k *LimitKind) UnmarshalText(text []byte) error {
 
 // MaxLimitValue bounds Limit.Value.
 const MaxLimitValue = 1 << 28
+
+// GetMaxValue returns the highest Limit.Value of k.
+func (k LimitKind) GetMaxValue() uint32 {
+	switch k {
+	case LimitSelfTradeScope:
+		return 1
+	case LimitFeeDiscountPPM: // With more, the takers' fees would not cover the makers' rebates.
+		return FeeRateDenominator / 2
+	case LimitMakerDiscountPPM:
+		return FeeRateDenominator
+	}
+	return MaxLimitValue
+}
 
 // Limit is one limit of one trader.
 type Limit struct {
@@ -112,8 +133,8 @@ func ReadLimits(decoder *codec.Decoder) (limits Limits) {
 func (l *Limits) readLater(decoder *codec.Decoder) {
 	previous := LimitUniqueOrderIDs - 1
 	for _, limit := range codec.ReadList(decoder, readLimit) {
-		if limit.Kind <= previous || limit.Value == 0 || limit.Value > MaxLimitValue {
-			decoder.Failf("limit %s is %d after %s, expected increasing kinds and a value from 1 to %d", limit.Kind, limit.Value, previous, MaxLimitValue)
+		if limit.Kind <= previous || limit.Value == 0 || limit.Value > limit.Kind.GetMaxValue() {
+			decoder.Failf("limit %s is %d after %s, expected increasing kinds and a value from 1 to %d", limit.Kind, limit.Value, previous, limit.Kind.GetMaxValue())
 		}
 		l[limit.Kind], previous = limit.Value, limit.Kind
 	}

@@ -27,8 +27,10 @@ type ChangeKind uint8
 // The change kinds.
 const (
 	ChangeRemove ChangeKind = iota
-	ChangeInsertResting
-	ChangeInsertOneBatch
+	changeInsertResting
+	changeInsertOneBatch
+	// changePostOnly is added to either insertion.
+	changePostOnly ChangeKind = 4
 )
 
 // Change removes the entry at Index, or inserts Order. A resting order is at Index in the RestingOrders of the
@@ -44,11 +46,17 @@ type Change struct {
 // SetInsertion writes in place, because copying a struct right after storing its narrow fields stalls the processor.
 func (c *Change) SetInsertion(trader protocol.TraderID, request *protocol.Order) {
 	c.Rank, c.Remaining, c.ClientOrderID = market.ToRank(request.Side, request.Price), request.Quantity, request.ClientOrderID
-	c.Trader, c.Account, c.Side, c.Kind = trader, uint32(request.Account), request.Side, ChangeInsertResting
+	c.Trader, c.Account, c.Side, c.Kind = trader, uint32(request.Account), request.Side, changeInsertResting
 	if request.TimeInForce == protocol.OneBatch {
-		c.Kind = ChangeInsertOneBatch
+		c.Kind = changeInsertOneBatch
+	}
+	if request.PostOnly {
+		c.Kind |= changePostOnly
 	}
 }
+
+// IsOneBatch reports whether c inserts a one-batch order.
+func (c *Change) IsOneBatch() bool { return c.Kind&changeInsertOneBatch != 0 }
 
 // Entry is a node of its level's list, and fills one cache line. It is free if Remaining is 0.
 type Entry struct {
@@ -60,10 +68,15 @@ type Entry struct {
 	IsOneBatch     bool
 	// HasTraded matters for one-batch orders only.
 	HasTraded bool
+	// isPostOnly matters only in the batch of the order, so a snapshot lacks it.
+	isPostOnly bool
 	// ahead is an entry that may come a few steps later in the list, or 0. It is only prefetched.
 	ahead uint32
 	_     [4]byte
 }
+
+// IsMaker reports whether a fill of e in batch is a maker fill.
+func (e *Entry) IsMaker(batch uint64) bool { return e.Batch != batch || e.isPostOnly }
 
 // Book holds one instrument's open orders. An auction that trades the whole volume leaves no buy at or above a sell. So
 // only a book that changed, reopens or continues a sweep needs an auction.
@@ -132,7 +145,7 @@ func (b *Book) InsertEntry(l *Level, change *Change, batch uint64) uint32 {
 	entry := b.Entries.At(index)
 	entry.Order = change.Order
 	entry.Batch, entry.previous, entry.Next, entry.FeeCredit, entry.ahead = batch, l.tail, 0, 0, 0
-	entry.Side, entry.IsOneBatch, entry.HasTraded = change.Side, change.Kind == ChangeInsertOneBatch, false
+	entry.Side, entry.IsOneBatch, entry.HasTraded, entry.isPostOnly = change.Side, change.IsOneBatch(), false, change.Kind&changePostOnly != 0
 	if l.tail == 0 {
 		l.Head = index
 	} else {

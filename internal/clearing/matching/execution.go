@@ -32,7 +32,7 @@ type executedEntry struct {
 // hot trader's task most of the work for its fills.
 type Execution struct {
 	// The amounts are those of account. They may include its fills in the records of the auction's later executions.
-	// Paid includes Fee, or Received excludes it. All are 0 if nothing traded.
+	// Paid includes Fee less the refunds, or Received excludes that. All are 0 if nothing traded.
 	Paid, Received, Fee                int64
 	paidAsset, receivedAsset, FeeAsset protocol.AssetID
 	Trader                             protocol.TraderID
@@ -41,7 +41,7 @@ type Execution struct {
 	records      container.Span
 	taskIndex    uint16
 	encoderIndex uint8
-	// IsLasting is set if records has only fills of orders that are open before or after the batch.
+	// IsLasting is set if records has only fills, and their refunds, of orders that are open before or after the batch.
 	IsLasting bool
 }
 
@@ -58,7 +58,7 @@ func (x *Execution) GetReceivedKey() portfolio.HoldingKey {
 // CountRecordBytes returns the length of the records of x.
 func (x *Execution) CountRecordBytes() int { return x.records.GetLength() }
 
-// GetExecutionRecords returns the encoded fills and closures of x.
+// GetExecutionRecords returns the encoded fills, refunds and closures of x.
 func (s *Step) GetExecutionRecords(x *Execution) []byte {
 	return container.GetSpan(s.tasks[x.taskIndex].encoders[x.encoderIndex].records, x.records)
 }
@@ -72,32 +72,37 @@ type executionEncoder struct {
 	executions routing.Outbox[Execution]
 	// accountExecutions guesses, by the low bits of an account, the index of its execution in the current auction.
 	accountExecutions *[guessedAccountCount]uint32
+	// refundedUnits belongs to the last encodeEntries.
+	refundedUnits int64
 }
 
 // encodeExecutions consumes t.executedEntries, which belong to the book of id. Their records are in reverse order.
 func (t *task) encodeExecutions(id protocol.InstrumentID, output *AuctionOutput) {
 	const minEncoderEntries = 1 << 14
 	entries, encoderCount := t.executedEntries, min(len(t.encoders), len(t.executedEntries)/minEncoderEntries)
+	terms := t.computeRefundTerms(id)
 	t.executedEntries, output.LaterExecutions = entries[:0], nil
 	if encoderCount <= 1 {
-		output.Executions, output.fillCount = t.encoders[0].encodeEntries(id, entries)
+		output.Executions, output.fillCount = t.encoders[0].encodeEntries(id, entries, terms)
+		output.RefundedUnits = t.encoders[0].refundedUnits
 		return
 	}
 	outboxes, fillCounts := make([]routing.Outbox[Execution], encoderCount), make([]int, encoderCount)
 	parallel.RunPooled(encoderCount, routing.CountWorkers(), func(i int) {
 		start, end := len(entries)*(encoderCount-1-i)/encoderCount, len(entries)*(encoderCount-i)/encoderCount
-		outboxes[i], fillCounts[i] = t.encoders[i].encodeEntries(id, entries[start:end])
+		outboxes[i], fillCounts[i] = t.encoders[i].encodeEntries(id, entries[start:end], terms)
 	})
-	output.Executions, output.LaterExecutions, output.fillCount = outboxes[0], outboxes[1:], 0
-	for _, count := range fillCounts {
-		output.fillCount += count
+	output.Executions, output.LaterExecutions, output.fillCount, output.RefundedUnits = outboxes[0], outboxes[1:], 0, 0
+	for i, count := range fillCounts {
+		output.fillCount, output.RefundedUnits = output.fillCount+count, output.RefundedUnits+t.encoders[i].refundedUnits
 	}
 }
 
-func (e *executionEncoder) encodeEntries(id protocol.InstrumentID, entries []executedEntry) (_ routing.Outbox[Execution], fillCount int) {
+func (e *executionEncoder) encodeEntries(id protocol.InstrumentID, entries []executedEntry, terms *refundTerms) (_ routing.Outbox[Execution], fillCount int) {
 	step, first := e.step, len(e.executions.Messages)
 	b, instrument := &step.Books[id], &step.Instruments[id]
 	records := container.Reserve(e.records, typicalFillBytes*len(entries))
+	e.refundedUnits = 0
 	// x takes the records, and payer the amounts.
 	var x, payer *Execution
 	fill := protocol.Fill{Instrument: id, Price: b.ReferencePrice}
@@ -130,6 +135,9 @@ func (e *executionEncoder) encodeEntries(id protocol.InstrumentID, entries []exe
 			fillCount++
 			fill.Fee = payer.addFill(instrument, entry, b.ReferencePrice, executed.quantity)
 			records = fill.Append(append(records, byte(protocol.RecordFill)))
+			if terms != nil {
+				records = e.appendRefund(records, terms, entry, &fill, payer)
+			}
 		}
 		if entry.IsOneBatch && executed.remaining > 0 {
 			closure := protocol.OrderClosure{ClientOrderID: entry.ClientOrderID, Reason: protocol.CloseExpired, Remaining: executed.remaining}

@@ -28,7 +28,9 @@ type AuctionOutput struct {
 	// marketData is an encoded protocol.MarketData.
 	marketData []byte
 	fillCount  int
-	IsSweep    bool
+	// RefundedUnits is what the fee account returns of the quote asset. Execution.Fee includes it.
+	RefundedUnits int64
+	IsSweep       bool
 	// These fields revert a speculative auction.
 	savedEntries  []book.SavedEntry
 	previousPrice int64
@@ -50,6 +52,7 @@ type task struct {
 	claimedEntries  []uint32
 	executedEntries []executedEntry
 	trades          []tradedLots
+	refundTerms     refundTerms
 	marketData      protocol.MarketData
 
 	levels         book.LevelCache
@@ -286,7 +289,7 @@ func (t *task) applyChange(b *book.Book, change *book.Change) {
 			listIndex = 0
 		}
 	}
-	if change.Kind == book.ChangeInsertOneBatch {
+	if change.IsOneBatch() {
 		t.oneBatchOrders[listIndex] = append(t.oneBatchOrders[listIndex], change)
 	}
 }
@@ -303,7 +306,7 @@ func (t *task) insertOrder(b *book.Book, l *book.Level, change *book.Change) {
 	if t.lookahead != nil {
 		t.lookahead.AddEntry(b, change.Rank, entry)
 	}
-	if change.Kind == book.ChangeInsertOneBatch {
+	if change.IsOneBatch() {
 		change.Index = entry
 	} else {
 		t.insertedOrders = append(t.insertedOrders, insertedOrder{change, entry})

@@ -210,6 +210,7 @@ func (s *OrderStore) WithdrawOrders(slots []uint32, reason protocol.CloseReason,
 // Compact frees the unused slots and table space of s.
 func (s *OrderStore) Compact() {
 	compacted := OrderStore{OrderSet: NewOrderSet(s.Positions.seed)}
+	compacted.Positions.MergedAccountBits = s.Positions.MergedAccountBits
 	for _, slot := range s.listOpenSlots() {
 		compacted.insert(s.Slots.At(slot))
 	}

@@ -11,13 +11,16 @@ import (
 // PositionKey packs an account and an instrument, and is never 0.
 type PositionKey uint64
 
-// NewPositionKey packs account and instrument.
-func NewPositionKey(account uint32, instrument protocol.InstrumentID) PositionKey {
-	return 1<<63 | PositionKey(account)<<32 | PositionKey(instrument)
+// NewKey packs account and instrument.
+func (t *PositionTable) NewKey(account uint32, instrument protocol.InstrumentID) PositionKey {
+	return 1<<63 | PositionKey(account|t.MergedAccountBits)<<32 | PositionKey(instrument)
 }
 
-// GetPositionKey returns the position that o belongs to.
-func (o *Order) GetPositionKey() PositionKey { return NewPositionKey(o.Account, o.Instrument) }
+// GetKey returns the position that o belongs to.
+func (t *PositionTable) GetKey(o *Order) PositionKey { return t.NewKey(o.Account, o.Instrument) }
+
+// PrefetchOrder prefetches the position of o.
+func (t *PositionTable) PrefetchOrder(o *Order) { t.Prefetch(t.Hash(t.GetKey(o))) }
 
 // Position describes one account's orders in one instrument, in half a cache line. Its arrays are indexed by side.
 // An unused one is zero.
@@ -50,6 +53,8 @@ type PositionTable struct {
 	Entries []Position
 	Count   int32
 	seed    uint32
+	// MergedAccountBits is 0, or has every bit if all accounts share their positions. It changes only in an empty table.
+	MergedAccountBits uint32
 }
 
 // noPositions is shared by the empty tables, and never modified.

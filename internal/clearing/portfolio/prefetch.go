@@ -10,7 +10,7 @@ func (t *Trader) PrefetchRemoval(slot uint32) {
 		memory.Prefetch(t.Orders.ByFilter.entries.At(slot))
 		t.Orders.ByFilter.PrefetchHead(o)
 	}
-	t.Orders.Positions.Prefetch(t.Orders.Positions.Hash(o.GetPositionKey()))
+	t.Orders.Positions.PrefetchOrder(o)
 	// Substituting slot for a missing neighbor saves an unpredictable branch.
 	for _, neighbor := range [...]uint32{o.previous, o.sibling} {
 		memory.Prefetch(&t.Orders.Slots.At(neighbor + slot&uint32((int64(neighbor)-1)>>63)).HeapLinks)

@@ -1,6 +1,8 @@
 package portfolio
 
 import (
+	"math"
+
 	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -14,9 +16,9 @@ type HeapLinks struct {
 	previous uint32
 }
 
-// CrossesOwnOrder reports whether request would cross an order of the same account in s. It may restructure the heaps.
+// CrossesOwnOrder reports whether request would cross an order of the same position in s. It may restructure the heaps.
 func (s *OrderSet) CrossesOwnOrder(request *protocol.Order) bool {
-	p, side := s.Positions.Find(NewPositionKey(uint32(request.Account), request.Instrument)), request.Side.Opposite()
+	p, side := s.Positions.Find(s.Positions.NewKey(uint32(request.Account), request.Instrument)), request.Side.Opposite()
 	if p.MayCross(request) {
 		p.Heads[side] = s.meldSiblings(p.Heads[side])
 		p.rankBounds[side] = toRankBound(side, s.Slots.At(p.Heads[side]).Price)
@@ -24,9 +26,24 @@ func (s *OrderSet) CrossesOwnOrder(request *protocol.Order) bool {
 	return p.MayCross(request)
 }
 
+// SetSelfTradeScope makes all accounts share their positions, or not. A change visits every order, and keeps its slot.
+func (s *OrderSet) SetSelfTradeScope(mergesAccounts bool) {
+	if mergesAccounts == (s.Positions.MergedAccountBits != 0) {
+		return
+	}
+	if s.Positions = NewPositionTable(s.Positions.seed); mergesAccounts {
+		s.Positions.MergedAccountBits = math.MaxUint32
+	}
+	for _, slot := range s.listOpenSlots() {
+		s.Slots.At(slot).HeapLinks, s.Slots.At(slot).heapRun = HeapLinks{}, heapRun{}
+		s.pushHeap(slot)
+	}
+}
+
 func (s *OrderSet) pushHeap(slot uint32) {
 	o := s.Slots.At(slot)
-	p := s.Positions.FindOrCreate(o.GetPositionKey(), s.Positions.Hash(o.GetPositionKey()))
+	key := s.Positions.GetKey(o)
+	p := s.Positions.FindOrCreate(key, s.Positions.Hash(key))
 	s.setLink(slot, &o.sibling, p.Heads[o.Side])
 	p.Heads[o.Side] = slot
 	p.AddPrice(o.Side, o.Price)
@@ -74,7 +91,7 @@ func (s *OrderSet) removeFromHeap(slot uint32) {
 		s.setLink(replacement, &s.Slots.At(replacement).sibling, o.sibling)
 	}
 	if o.previous == 0 {
-		if s.Positions.setHead(o.GetPositionKey(), o.Side, replacement); replacement != 0 {
+		if s.Positions.setHead(s.Positions.GetKey(o), o.Side, replacement); replacement != 0 {
 			s.Slots.At(replacement).previous = 0
 		}
 		return

@@ -102,7 +102,10 @@ func (t *task) queueFills(group *fillGroup, owner *portfolio.Trader, keys []uint
 			continue
 		}
 		for decoder := codec.NewDecoder(t.step.auctionStep.GetExecutionRecords(x)); decoder.Remaining() > 0; {
-			decoder.Uint8() // The kind of record.
+			if protocol.RecordKind(decoder.Uint8()) == protocol.RecordFeeRefund {
+				protocol.ReadFeeRefund(decoder)
+				continue
+			}
 			fill, target := &group.fills[group.count], &group.targets[group.count]
 			*fill = protocol.ReadFill(decoder)
 			target.Owner, target.ClientOrderID = owner, fill.ClientOrderID

@@ -42,6 +42,9 @@ func (t *task) encodeSweeps(keys []uint64) (records []byte) {
 		}
 		reader.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: t.executionRecords[i]})
 		for reader.Next() {
+			if reader.Kind != protocol.RecordFill {
+				continue
+			}
 			if records == nil || fill.Instrument != sweep.Instrument || fill.Side != sweep.Side {
 				sweep = t.step.describeSweep(fill.Instrument, fill.Side)
 				records = sweep.Append(append(records, byte(protocol.RecordOrdersSwept)))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/matching"
+	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/clearing/registry"
 	"kiwara.example/kiwara/internal/clearing/routing"
 	"kiwara.example/kiwara/internal/clearing/rules"
@@ -105,6 +106,12 @@ func (s *Step) encodeSections() {
 	for _, task := range tasks {
 		for _, fee := range task.fees {
 			feeTask.post(fee.key, fee.amount)
+		}
+	}
+	for id := 0; s.MayHaveFeeTiers() && id < len(s.auctionStep.Auctions); id++ {
+		// The auction's fees have already created the holding.
+		if units := s.auctionStep.Auctions[id].RefundedUnits; units > 0 {
+			feeTask.post(portfolio.NewHoldingKey(s.FeeAccount, s.Instruments[id].Quote), -units)
 		}
 	}
 	feeTask.encodeTrader(feeOwner, feeTask.takeParticipant(feeOwner))

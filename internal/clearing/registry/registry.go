@@ -225,7 +225,7 @@ func (r *registry) setLimit(id protocol.TraderID, limit protocol.Limit) protocol
 	switch {
 	case !r.HasTrader(id):
 		return protocol.ResultUnknownTrader
-	case limit.Value > protocol.MaxLimitValue:
+	case limit.Value > limit.Kind.GetMaxValue():
 		return protocol.ResultInvalidAmount
 	}
 	r.SetLimit(id, limit)

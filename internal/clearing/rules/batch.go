@@ -64,6 +64,7 @@ func (b *Batch) Start(input *protocol.BatchInput) {
 	b.SelectParameters(input.Batch)
 	b.NextBands = append(b.NextBands[:0], b.Bands...)
 	b.RemoveReleasedCopies()
+	b.ApplySelfTradeScopes()
 	if b.Version >= protocol.Rules2 && !b.ReservesFullFee {
 		b.ReserveFullFees()
 	}

@@ -45,7 +45,7 @@ func (s *State) prefetchInsertions(group []OwnedOrder) {
 			memory.Prefetch(&owner.Balances.Holdings[o.Holding])
 			memory.Prefetch(&s.Instruments[o.Instrument])
 			owner.Orders.ByClientOrderID.Prefetch(o.ClientOrderID)
-			if owner.Orders.Positions.Prefetch(owner.Orders.Positions.Hash(o.GetPositionKey())); owner.Orders.ByFilter != nil {
+			if owner.Orders.Positions.PrefetchOrder(&o.Order); owner.Orders.ByFilter != nil {
 				owner.Orders.ByFilter.PrefetchHead(&o.Order)
 			}
 			if i == 0 || o.Trader != group[i-1].Trader {
@@ -55,7 +55,7 @@ func (s *State) prefetchInsertions(group []OwnedOrder) {
 	}
 	for i := range group {
 		if o, orders := &group[i], &s.Traders[group[i].Trader].Orders; o.BookEntry != 0 {
-			if head := orders.Positions.Find(o.GetPositionKey()).Heads[o.Side]; head != 0 {
+			if head := orders.Positions.Find(orders.Positions.GetKey(&o.Order)).Heads[o.Side]; head != 0 {
 				memory.Prefetch(&orders.Slots.At(head).HeapLinks)
 			}
 		}

@@ -41,6 +41,10 @@ type State struct {
 	// KeyReplacementTimesMS has the traders with a pending key replacement.
 	KeyReplacementTimesMS map[protocol.TraderID]int64
 	KeyExpiries           KeyExpiries
+	// feeTiers is indexed by trader, and may lack the last ones.
+	feeTiers []FeeTier
+	// rescopedTraders lists those whose self-trade scope was set after the last ApplySelfTradeScopes.
+	rescopedTraders []protocol.TraderID
 	// ProvisionedTraders has the administrator, and the traders with any limit other than the default.
 	ProvisionedTraders map[protocol.TraderID]struct{}
 	Roles              *protocol.RoleTable
@@ -197,11 +201,24 @@ func (s *State) SetLimit(id protocol.TraderID, limit protocol.Limit) {
 	trader := s.GetWritableTrader(id)
 	trader.ReplaceLimitState().Limits[limit.Kind] = limit.Value
 	trader.BalanceLimit = trader.Limits[protocol.LimitBalances]
+	s.updateFeeTier(id)
+	if limit.Kind == protocol.LimitSelfTradeScope {
+		s.rescopedTraders = append(s.rescopedTraders, id)
+	}
 	if trader.Limits == (protocol.Limits{}) && id != s.Administrator {
 		delete(s.ProvisionedTraders, id)
 	} else {
 		s.ProvisionedTraders[id] = struct{}{}
 	}
+}
+
+// ApplySelfTradeScopes must precede step 1. It indexes a trader's orders again at most once, however often its scope was set.
+func (s *State) ApplySelfTradeScopes() {
+	for _, id := range s.rescopedTraders {
+		trader := s.GetWritableTrader(id)
+		trader.Orders.SetSelfTradeScope(trader.Limits[protocol.LimitSelfTradeScope] != 0)
+	}
+	s.rescopedTraders = nil
 }
 
 // SetRegistrationKey records that id was registered with key.

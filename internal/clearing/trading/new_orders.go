@@ -30,6 +30,7 @@ func (t *traderRun) resetNewOrders() {
 	n := &t.newOrders
 	n.count, n.firstChange, n.minOrderID, n.maxOrderID, n.isIndexed = 0, len(t.BookChanges.Messages), math.MaxUint64, 0, false
 	n.positions.Reset(int(t.participant.weight))
+	n.positions.MergedAccountBits = t.trader.Orders.Positions.MergedAccountBits
 }
 
 // useNewOrderSet returns the current trader's new orders that are open.
@@ -38,6 +39,7 @@ func (t *traderRun) useNewOrderSet() *portfolio.OrderSet {
 	if !n.isIndexed {
 		n.isIndexed = true
 		n.set.Reset(int(t.participant.weight))
+		n.set.Positions.MergedAccountBits = n.positions.MergedAccountBits
 		for index := n.firstChange; index < len(t.BookChanges.Messages); index++ {
 			if t.BookChanges.Messages[index].Kind != book.ChangeRemove {
 				t.indexNewOrder(index)
@@ -65,10 +67,10 @@ func (t *traderRun) findNewOrder(clientOrderID uint64) uint32 {
 	return t.useNewOrderSet().Find(clientOrderID)
 }
 
-// crossesNewOrder reports whether request would cross a new order of its account. It may assume that request is opened.
+// crossesNewOrder reports whether request would cross a new order of its position. It may assume that request is opened.
 func (t *traderRun) crossesNewOrder(request *protocol.Order, positionHash uint32) bool {
 	if !t.newOrders.isIndexed {
-		p := t.newOrders.positions.FindOrCreate(portfolio.NewPositionKey(uint32(request.Account), request.Instrument), positionHash)
+		p := t.newOrders.positions.FindOrCreate(t.newOrders.positions.NewKey(uint32(request.Account), request.Instrument), positionHash)
 		if p.AddPrice(request.Side, request.Price); !p.MayCross(request) {
 			return false
 		}
@@ -80,7 +82,7 @@ func (t *traderRun) crossesNewOrder(request *protocol.Order, positionHash uint32
 func (t *traderRun) openOrder(operation *preparedOperation) {
 	request, n := &operation.order, &t.newOrders
 	change := t.BookChanges.Allocate(uint32(request.Instrument))
-	if change.SetInsertion(t.id, request); change.Kind == book.ChangeInsertResting {
+	if change.SetInsertion(t.id, request); !change.IsOneBatch() {
 		change.TaskIndex, change.Index = uint16(t.IDs.Index), uint32(len(t.RestingOrders))
 		t.addRestingOrder(request, operation.holding)
 		t.usage.restingAllowance--

@@ -178,7 +178,7 @@ func (t *traderRun) getRequest(location orderLocation) protocol.Order {
 		return o.GetRequest()
 	}
 	change := &t.BookChanges.Messages[o.BookEntry]
-	if change.Kind == book.ChangeInsertResting {
+	if !change.IsOneBatch() {
 		return t.RestingOrders[change.Index].GetRequest()
 	}
 	request := o.GetRequest()

@@ -144,7 +144,7 @@ func (g *bodyGroup) addPlacement(step *Step, sender protocol.TraderID, request *
 	p.sender, p.senderID, p.index, p.clientOrderID = &step.Traders[sender], sender, uint32(len(g.operations)-1), request.ClientOrderID
 	memory.Prefetch(&step.Instruments[request.Instrument])
 	memory.PrefetchValue(&step.Bands[request.Instrument])
-	p.positionKey = portfolio.NewPositionKey(uint32(request.Account), request.Instrument)
+	p.positionKey = p.sender.Orders.Positions.NewKey(uint32(request.Account), request.Instrument)
 	return protocol.ResultOK
 }
 

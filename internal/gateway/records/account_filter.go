@@ -38,6 +38,8 @@ func findAccount(record *protocol.Record) (account protocol.AccountID, hasAccoun
 		return record.Order.Account, true
 	case protocol.RecordFill:
 		return record.Fill.Account, true
+	case protocol.RecordFeeRefund:
+		return record.Refund.Account, true
 	case protocol.RecordMovement:
 		return record.Movement.Account, true
 	case protocol.RecordAccountStatusChanged:

@@ -43,6 +43,11 @@ func convertRecord(record *protocol.Record) *kiwarav1.Record {
 		}}
 	case protocol.RecordFill:
 		message.Record = &kiwarav1.Record_Fill{Fill: convertFill(&record.Fill)}
+	case protocol.RecordFeeRefund:
+		refund := &record.Refund
+		message.Record = &kiwarav1.Record_FeeRefund{FeeRefund: &kiwarav1.FeeRefund{
+			ClientOrderId: refund.ClientOrderID, Account: uint64(refund.Account), Asset: uint32(refund.Asset), Amount: refund.Amount, MakerAmount: refund.MakerAmount,
+		}}
 	case protocol.RecordWithholdingCharge:
 		message.Record = &kiwarav1.Record_WithholdingCharge{WithholdingCharge: &kiwarav1.WithholdingCharge{
 			Due: record.Charge.Due, Paid: record.Charge.Paid, QuotaSlots: record.Charge.QuotaSlots,

@@ -44,6 +44,9 @@ type recordOrder struct {
 	digests [groupCount]uint64
 
 	lastGroup recordGroup
+	// lastFillID is the order of the previous record if followsFill is set.
+	lastFillID  uint64
+	followsFill bool
 	// closedIDs holds the orders that were closed and not opened again.
 	closedIDs map[uint64]bool
 	// misplacement describes a record that no valid order allows at its position.
@@ -55,7 +58,7 @@ func (o *recordOrder) addHash(kind protocol.RecordKind, hash uint64) {
 	// An odd weight loses no bit of the hash.
 	o.digests[group] += hash * (2*o.positions[group] + 1)
 	switch kind {
-	case protocol.RecordFill, protocol.RecordOrderClosed, protocol.RecordMovement, protocol.RecordPosting:
+	case protocol.RecordFill, protocol.RecordFeeRefund, protocol.RecordOrderClosed, protocol.RecordMovement, protocol.RecordPosting:
 	default:
 		o.positions[group]++
 	}
@@ -69,6 +72,8 @@ func (o *recordOrder) checkPosition(record *protocol.Record) {
 		o.misplacement = fmt.Sprintf("received %v after its %s", record, groupNames[o.lastGroup])
 	case record.Kind == protocol.RecordFill && o.closedIDs[record.Fill.ClientOrderID]:
 		o.misplacement = fmt.Sprintf("received %v after the closure of its order", record)
+	case record.Kind == protocol.RecordFeeRefund && (!o.followsFill || o.lastFillID != record.Refund.ClientOrderID):
+		o.misplacement = fmt.Sprintf("received %v apart from its fill", record)
 	case record.Kind == protocol.RecordOrderOpened:
 		delete(o.closedIDs, record.Order.ClientOrderID)
 	case record.Kind == protocol.RecordOrderClosed:
@@ -77,7 +82,7 @@ func (o *recordOrder) checkPosition(record *protocol.Record) {
 		}
 		o.closedIDs[record.Closure.ClientOrderID] = true
 	}
-	o.lastGroup = group
+	o.lastGroup, o.followsFill, o.lastFillID = group, record.Kind == protocol.RecordFill, record.Fill.ClientOrderID
 }
 
 // describeDifference takes the order of the same records in the model, which interleaves the groups. It returns "" if they agree.

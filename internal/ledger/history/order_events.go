@@ -5,13 +5,15 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// getOrderID returns the order that an opening, fill, closure or rejection names.
+// getOrderID returns the order that an opening, fill, refund, closure or rejection names.
 func getOrderID(record *protocol.Record) (clientOrderID uint64, isOrderEvent bool) {
 	switch record.Kind {
 	case protocol.RecordOrderOpened:
 		return record.Order.ClientOrderID, true
 	case protocol.RecordFill:
 		return record.Fill.ClientOrderID, true
+	case protocol.RecordFeeRefund:
+		return record.Refund.ClientOrderID, true
 	case protocol.RecordOrderClosed:
 		return record.Closure.ClientOrderID, true
 	case protocol.RecordOrderRejected:

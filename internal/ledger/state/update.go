@@ -70,7 +70,7 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 	for start := 0; a.records.Next(); start = a.records.Offset() {
 		var err error
 		switch record := &a.records.Record; record.Kind {
-		case protocol.RecordOutcome:
+		case protocol.RecordOutcome, protocol.RecordFeeRefund:
 		case protocol.RecordPosting:
 			a.queuePosting(trader, &record.Posting)
 		case protocol.RecordOrderOpened:

@@ -24,7 +24,7 @@ type Table string
 const (
 	// Trades has one row per fill.
 	Trades Table = "trades"
-	// Transfers has one row per transfer, issuance and redemption, and from rules 2 on per paid penalty.
+	// Transfers has one row per transfer, issuance and redemption, and from rules 2 on per paid penalty and fee refund.
 	Transfers Table = "transfers"
 )
 
@@ -72,7 +72,7 @@ func (e *exporter) writeBatch(entry *ledgerrpc.Entry, output io.Writer) (err err
 			return err
 		}
 	}
-	formatter := rowFormatter{e.table, catalog, entry.Batch(), batchrange.FormatTime(entry.Certificate.Header.TimeMS)}
+	formatter := rowFormatter{e.table, catalog, entry.Batch(), batchrange.FormatTime(entry.Certificate.Header.TimeMS), e.results.archive.Genesis.FeeAccount}
 	texts, failures := make([][]byte, len(entry.Slices)), make([]error, len(entry.Slices))
 	parallel.Run(len(texts), len(texts), func(i int) { texts[i], failures[i] = formatter.formatSlice(entry.Slices[i].Data) })
 	_, err = output.Write(bytes.Join(texts, nil))
@@ -81,10 +81,11 @@ func (e *exporter) writeBatch(entry *ledgerrpc.Entry, output io.Writer) (err err
 
 // rowFormatter formats the records of one batch.
 type rowFormatter struct {
-	table   Table
-	catalog *client.Catalog
-	batch   uint64
-	time    string
+	table      Table
+	catalog    *client.Catalog
+	batch      uint64
+	time       string
+	feeAccount protocol.AccountID
 }
 
 func (f *rowFormatter) formatSlice(slice []byte) ([]byte, error) {
@@ -96,6 +97,8 @@ func (f *rowFormatter) formatSlice(slice []byte) ([]byte, error) {
 			rows = append(rows, f.formatFill(trader, &record.Fill))
 		case f.table == Transfers && record.Kind == protocol.RecordMovement && record.Movement.Amount < 0:
 			rows = append(rows, f.formatDebit(trader, &record.Movement))
+		case f.table == Transfers && record.Kind == protocol.RecordFeeRefund:
+			rows = append(rows, f.formatRefund(trader, &record.Refund))
 		}
 	})
 	err = errors.Join(err, csv.NewWriter(&text).WriteAll(rows))
@@ -110,6 +113,14 @@ func (f *rowFormatter) formatFill(trader protocol.TraderID, fill *protocol.Fill)
 		f.time, formatNumber(f.batch), protocol.FormatFillID(f.batch, trader, fill.ClientOrderID), formatNumber(trader), formatNumber(fill.Account),
 		instrument.Symbol, fill.Side.String(), instrument.FormatQuantity(fill.Quantity), instrument.FormatPrice(fill.Price),
 		f.catalog.Assets[instrument.Quote].FormatAmount(fill.Fee),
+	}
+}
+
+func (f *rowFormatter) formatRefund(trader protocol.TraderID, refund *protocol.FeeRefund) []string {
+	asset := f.catalog.Assets[refund.Asset]
+	return []string{
+		f.time, formatNumber(f.batch), protocol.RecordFeeRefund.String(), formatNumber(trader), formatNumber(f.feeAccount), formatNumber(refund.Account),
+		asset.Symbol, asset.FormatAmount(refund.Amount), protocol.FormatFillID(f.batch, trader, refund.ClientOrderID), "",
 	}
 }
 

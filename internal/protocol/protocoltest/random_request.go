@@ -16,6 +16,9 @@ func (s OperationSource) DrawRules5Operations(trader protocol.TraderID, batch ui
 	if trader == 0 && random.IntN(2) == 0 {
 		return s.drawPhaseOperations(timeMS)
 	}
+	if trader == 0 && random.IntN(2) == 0 {
+		return s.drawTierOperations()
+	}
 	if random.IntN(12) == 0 {
 		return []protocol.Operation{s.drawScopedKey(trader, timeMS)}
 	}
@@ -75,4 +78,15 @@ func (s OperationSource) drawAmend(target *protocol.Order) protocol.Operation {
 		revision.OpenQuantity = drawMultiple(lot, target.Quantity)
 	}
 	return protocol.Operation{Kind: protocol.OperationAmendOrder, TargetOrderID: target.ClientOrderID, Revision: revision}
+}
+
+// drawTierOperations sets fee tiers and self-trade scopes, some to invalid values.
+func (s OperationSource) drawTierOperations() (operations []protocol.Operation) {
+	for range 1 + s.Random.IntN(6) {
+		kind := protocol.LimitSelfTradeScope + protocol.LimitKind(s.Random.IntN(3))
+		values := []uint32{0, kind.GetMaxValue(), kind.GetMaxValue(), kind.GetMaxValue() + 1, s.Random.Uint32N(kind.GetMaxValue())}
+		limit := protocol.Limit{Kind: kind, Value: values[s.Random.IntN(len(values))]}
+		operations = append(operations, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: protocol.TraderID(s.drawID(TraderCount)), Limit: limit})
+	}
+	return operations
 }

@@ -16,6 +16,9 @@ func TestVenueFeatures(t *testing.T) {
 	root.startCluster(t, genesis)
 	t.Run("order types", func(t *testing.T) { checkOrderTypes(root.switchTrader(t, 1), root.switchTrader(t, 2)) })
 	t.Run("scoped key", func(t *testing.T) { checkScopedKey(root.switchTrader(t, 5)) })
+	t.Run("fee tier", func(t *testing.T) {
+		checkFeeTier(root.switchTrader(t, 0), root.switchTrader(t, 6), root.switchTrader(t, 7))
+	})
 	t.Run("phases", func(t *testing.T) {
 		checkPhases(root.switchTrader(t, 0), root.switchTrader(t, 3), root.switchTrader(t, 4))
 	})
@@ -67,6 +70,19 @@ func checkScopedKey(s *shell) {
 	s.expectOutput("order status 2 --key desk.key", "open")
 	s.expectOutput("balances --json --key desk.key", `\[({"account":11,[^}]+},?)+\]$`)
 	s.expectOutput("order cancel 2 --key desk.key", `ok`)
+}
+
+func checkFeeTier(administrator, maker, taker *shell) {
+	administrator.expectOutput("market create TIER --band-reference 100 --base AAA --quote USD --lot-size 1 --tick-value 0.01 --fee-ppm 1000", `ok`)
+	administrator.expectFailure("trader set-limit 6 fee_discount_ppm 500001", "expected 0 to 500000")
+	for _, limit := range []string{"fee_discount_ppm 200000", "maker_discount_ppm 1000000", "self_trade_scope 1"} {
+		administrator.expectOutput("trader set-limit 6 "+limit, `ok`)
+	}
+	maker.expectOutput("order sell TIER 100 100 --id 9", ` open `)
+	maker.expectFailure("order buy TIER 1 100 --account 13", "self_trade")
+	taker.expectOutput("order buy TIER 100 100", ` filled \d+ 100 100.00 10.00 0$`)
+	maker.expectOutput("order status 9", "filled")
+	maker.expectOutput("statement --account 12", `,10.00,fill,.*,12,9,,,,,,fee_refund,USD,,,\d+-6-9,12.00,.*,posting,USD,10002.00,`)
 }
 
 func checkPhases(administrator, buyer, seller *shell) {

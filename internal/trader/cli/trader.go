@@ -75,13 +75,13 @@ func (c *registerTraderCommand) Run(ctx context.Context) error {
 
 type setLimitCommand struct {
 	Target client.TraderID  `arg:"" name:"trader-id" help:"The trader whose limit changes."`
-	Limit  client.LimitKind `arg:"" help:"quota_slots, open_orders, accounts, balances, sponsored_balances, movement_ids, history_rate or unique_order_ids."`
+	Limit  client.LimitKind `arg:"" help:"quota_slots, open_orders, accounts, balances, sponsored_balances, movement_ids, history_rate, unique_order_ids, self_trade_scope, fee_discount_ppm or maker_discount_ppm."`
 	Value  uint32           `arg:"" help:"The new limit, or 0 for the default."`
 	adminFlags
 }
 
 func (c *setLimitCommand) Run(ctx context.Context) error {
-	if err := protocol.CheckRange("value", c.Value, 0, protocol.MaxLimitValue); err != nil {
+	if err := protocol.CheckRange("value", c.Value, 0, c.Limit.GetMaxValue()); err != nil {
 		return err
 	}
 	return c.runFixedOperation(ctx, client.NewSetLimit(c.Target, client.Limit{Kind: c.Limit, Value: c.Value}))

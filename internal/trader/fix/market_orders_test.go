@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
 
@@ -30,6 +31,18 @@ func checkOrderTypes(t *testing.T, bridge *fixtest.Bridge, sdk *client.Client) {
 		expectReplies(t, initiator, "35=D"+buy+fields, "150=8")
 	}
 	checkCallOrders(t, initiator, sdk)
+	checkRebate(t, initiator, sdk)
+}
+
+// The fee is 0.25, and the refund 0.30.
+func checkRebate(t *testing.T, initiator *fixtest.Initiator, sdk *client.Client) {
+	_, err := sdk.Execute(t.Context(), 0, client.NewSetLimit(5, client.Limit{Kind: protocol.LimitFeeDiscountPPM, Value: 200_000}),
+		client.NewSetLimit(5, client.Limit{Kind: protocol.LimitMakerDiscountPPM, Value: 1_000_000}))
+	require.NoError(t, err)
+	expectReplies(t, initiator, "35=D 11=T 55=BBB-USD 54=1 40=2 38=100 44=10 59=1", "11=T 150=0")
+	_, err = sdk.PlaceOrder(t.Context(), counterparty, client.Order{Account: counterpartyAccount, Instrument: 1, Side: client.Sell, Quantity: 10, Price: 2000})
+	require.NoError(t, err)
+	expectReplies(t, initiator, "", "11=T 150=F 39=2 137=-0.05")
 }
 
 func checkCallOrders(t *testing.T, initiator *fixtest.Initiator, sdk *client.Client) {

@@ -35,6 +35,8 @@ func (s *state) applySettlement(e *entry) {
 			s.applySessionRecord(client.Session(record.Session))
 		case record.Kind == client.RecordFill:
 			event.applyFill(client.Fill(record.Fill))
+		case record.Kind == client.RecordFeeRefund:
+			event.applyRefund(client.FeeRefund(record.Refund))
 		case record.Kind == client.RecordOrderClosed:
 			o := s.findOpenVersion(record.Closure.ClientOrderID)
 			if replacement, isListed := replacements[index]; isListed && s.canAdopt(o, replacement.ClientOrderID) {
@@ -114,6 +116,14 @@ func (e orderEvent) applyFill(fill client.Fill) {
 	}
 	r := e.addReport(o, enum.ExecType_TRADE)
 	r.Fill, r.FillID = &fill, fill.FormatID(*e.Batch, e.Identity.Trader)
+}
+
+// applyRefund lowers the fee in the report of the preceding fill, if that has one.
+func (e orderEvent) applyRefund(refund client.FeeRefund) {
+	fill := client.Fill{ClientOrderID: refund.ClientOrderID}
+	if last := len(e.Outbox) - 1; last >= 0 && e.Outbox[last].FillID == fill.FormatID(*e.Batch, e.Identity.Trader) {
+		e.Outbox[last].Fill.Fee -= refund.Amount
+	}
 }
 
 // applyClosure takes a closure that no recorded request has caused. It also answers a pending cancel.

@@ -10,10 +10,11 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/platform/batchrange"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // TransactionKinds has the records that change a balance. Each posting sums those of its batch.
-var TransactionKinds = []client.RecordKind{client.RecordFill, client.RecordMovement}
+var TransactionKinds = []client.RecordKind{client.RecordFill, client.RecordFeeRefund, client.RecordMovement}
 
 var statementKinds = slices.Concat(TransactionKinds, []client.RecordKind{client.RecordPosting})
 
@@ -99,7 +100,7 @@ func (s *Service) ListFills(ctx context.Context, limit int) (list List[Fill], er
 	return list, err
 }
 
-// StatementRow is a fill, a movement or a posting. Reference is another trader's text.
+// StatementRow is a fill, a fee refund, a movement or a posting. Reference is another trader's text.
 type StatementRow struct {
 	Time         string            `json:"time"`
 	Batch        uint64            `json:"batch"`
@@ -129,6 +130,15 @@ func (s *Service) FormatStatementRow(ctx context.Context, settlement *client.Set
 		row.Account, row.Order, row.Symbol, row.Side = fill.Account, &fill.Order, &fill.Symbol, &fill.Side
 		row.Quantity, row.Price, row.Fee, row.ID = &fill.Quantity, &fill.Price, &fill.Fee, &fill.ID
 		return row, err
+	case client.RecordFeeRefund:
+		refund := record.Refund
+		asset, err := s.getAsset(ctx, refund.Asset)
+		if err != nil {
+			return row, err
+		}
+		row.Account, row.Order, row.Asset, row.Amount = refund.Account, &refund.ClientOrderID, &asset.Symbol, new(asset.FormatAmount(refund.Amount))
+		row.ID = new(protocol.FormatFillID(settlement.Batch, s.Trader, refund.ClientOrderID))
+		return row, nil
 	case client.RecordMovement:
 		moved := record.Movement
 		asset, err := s.getAsset(ctx, moved.Asset)

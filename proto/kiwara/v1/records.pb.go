@@ -493,20 +493,26 @@ const (
 	LimitKind_LIMIT_KIND_MOVEMENT_IDS       LimitKind = 6
 	LimitKind_LIMIT_KIND_HISTORY_RATE       LimitKind = 7
 	LimitKind_LIMIT_KIND_UNIQUE_ORDER_IDS   LimitKind = 8
+	LimitKind_LIMIT_KIND_SELF_TRADE_SCOPE   LimitKind = 9
+	LimitKind_LIMIT_KIND_FEE_DISCOUNT_PPM   LimitKind = 10
+	LimitKind_LIMIT_KIND_MAKER_DISCOUNT_PPM LimitKind = 11
 )
 
 // Enum value maps for LimitKind.
 var (
 	LimitKind_name = map[int32]string{
-		0: "LIMIT_KIND_UNSPECIFIED",
-		1: "LIMIT_KIND_QUOTA_SLOTS",
-		2: "LIMIT_KIND_OPEN_ORDERS",
-		3: "LIMIT_KIND_ACCOUNTS",
-		4: "LIMIT_KIND_BALANCES",
-		5: "LIMIT_KIND_SPONSORED_BALANCES",
-		6: "LIMIT_KIND_MOVEMENT_IDS",
-		7: "LIMIT_KIND_HISTORY_RATE",
-		8: "LIMIT_KIND_UNIQUE_ORDER_IDS",
+		0:  "LIMIT_KIND_UNSPECIFIED",
+		1:  "LIMIT_KIND_QUOTA_SLOTS",
+		2:  "LIMIT_KIND_OPEN_ORDERS",
+		3:  "LIMIT_KIND_ACCOUNTS",
+		4:  "LIMIT_KIND_BALANCES",
+		5:  "LIMIT_KIND_SPONSORED_BALANCES",
+		6:  "LIMIT_KIND_MOVEMENT_IDS",
+		7:  "LIMIT_KIND_HISTORY_RATE",
+		8:  "LIMIT_KIND_UNIQUE_ORDER_IDS",
+		9:  "LIMIT_KIND_SELF_TRADE_SCOPE",
+		10: "LIMIT_KIND_FEE_DISCOUNT_PPM",
+		11: "LIMIT_KIND_MAKER_DISCOUNT_PPM",
 	}
 	LimitKind_value = map[string]int32{
 		"LIMIT_KIND_UNSPECIFIED":        0,
@@ -518,6 +524,9 @@ var (
 		"LIMIT_KIND_MOVEMENT_IDS":       6,
 		"LIMIT_KIND_HISTORY_RATE":       7,
 		"LIMIT_KIND_UNIQUE_ORDER_IDS":   8,
+		"LIMIT_KIND_SELF_TRADE_SCOPE":   9,
+		"LIMIT_KIND_FEE_DISCOUNT_PPM":   10,
+		"LIMIT_KIND_MAKER_DISCOUNT_PPM": 11,
 	}
 )
 
@@ -921,6 +930,7 @@ type Record struct {
 	//	*Record_OrderIdUsed
 	//	*Record_SessionOpened
 	//	*Record_SessionRequest
+	//	*Record_FeeRefund
 	//	*Record_PhaseScheduled
 	//	*Record_AccountStatusChanged
 	//	*Record_HolderChanged
@@ -1120,6 +1130,15 @@ func (x *Record) GetSessionRequest() *SessionRequest {
 	return nil
 }
 
+func (x *Record) GetFeeRefund() *FeeRefund {
+	if x != nil {
+		if x, ok := x.Record.(*Record_FeeRefund); ok {
+			return x.FeeRefund
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetPhaseScheduled() *PhaseTransition {
 	if x != nil {
 		if x, ok := x.Record.(*Record_PhaseScheduled); ok {
@@ -1229,6 +1248,10 @@ type Record_SessionRequest struct {
 	SessionRequest *SessionRequest `protobuf:"bytes,26,opt,name=session_request,json=sessionRequest,proto3,oneof"`
 }
 
+type Record_FeeRefund struct {
+	FeeRefund *FeeRefund `protobuf:"bytes,27,opt,name=fee_refund,json=feeRefund,proto3,oneof"`
+}
+
 type Record_PhaseScheduled struct {
 	PhaseScheduled *PhaseTransition `protobuf:"bytes,32,opt,name=phase_scheduled,json=phaseScheduled,proto3,oneof"`
 }
@@ -1278,6 +1301,8 @@ func (*Record_OrderIdUsed) isRecord_Record() {}
 func (*Record_SessionOpened) isRecord_Record() {}
 
 func (*Record_SessionRequest) isRecord_Record() {}
+
+func (*Record_FeeRefund) isRecord_Record() {}
 
 func (*Record_PhaseScheduled) isRecord_Record() {}
 
@@ -2118,6 +2143,86 @@ func (x *TraderKey) GetScope() *KeyScope {
 	return nil
 }
 
+// What the fee account returns for the preceding fill, under its trader's fee tier.
+type FeeRefund struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClientOrderId uint64                 `protobuf:"varint,1,opt,name=client_order_id,json=clientOrderId,proto3" json:"client_order_id,omitempty"`
+	Account       uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The fill's quote asset.
+	Asset uint32 `protobuf:"varint,3,opt,name=asset,proto3" json:"asset,omitempty"`
+	// Positive. It can exceed the fill's fee.
+	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The part of amount under the maker discount.
+	MakerAmount   int64 `protobuf:"varint,5,opt,name=maker_amount,json=makerAmount,proto3" json:"maker_amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeeRefund) Reset() {
+	*x = FeeRefund{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeeRefund) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeeRefund) ProtoMessage() {}
+
+func (x *FeeRefund) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeeRefund.ProtoReflect.Descriptor instead.
+func (*FeeRefund) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FeeRefund) GetClientOrderId() uint64 {
+	if x != nil {
+		return x.ClientOrderId
+	}
+	return 0
+}
+
+func (x *FeeRefund) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *FeeRefund) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *FeeRefund) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *FeeRefund) GetMakerAmount() int64 {
+	if x != nil {
+		return x.MakerAmount
+	}
+	return 0
+}
+
 // What restricts a trade-only or read-only key further.
 type KeyScope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2136,7 +2241,7 @@ type KeyScope struct {
 
 func (x *KeyScope) Reset() {
 	*x = KeyScope{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2253,7 @@ func (x *KeyScope) String() string {
 func (*KeyScope) ProtoMessage() {}
 
 func (x *KeyScope) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2266,7 @@ func (x *KeyScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyScope.ProtoReflect.Descriptor instead.
 func (*KeyScope) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyScope) GetFirstAccount() uint64 {
@@ -2211,7 +2316,7 @@ type TraderStatus struct {
 
 func (x *TraderStatus) Reset() {
 	*x = TraderStatus{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2328,7 @@ func (x *TraderStatus) String() string {
 func (*TraderStatus) ProtoMessage() {}
 
 func (x *TraderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2341,7 @@ func (x *TraderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderStatus.ProtoReflect.Descriptor instead.
 func (*TraderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TraderStatus) GetSuspended() bool {
@@ -2274,7 +2379,7 @@ type AccountStatus struct {
 
 func (x *AccountStatus) Reset() {
 	*x = AccountStatus{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2391,7 @@ func (x *AccountStatus) String() string {
 func (*AccountStatus) ProtoMessage() {}
 
 func (x *AccountStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2404,7 @@ func (x *AccountStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountStatus.ProtoReflect.Descriptor instead.
 func (*AccountStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccountStatus) GetAccount() uint64 {
@@ -2337,7 +2442,7 @@ type HolderChange struct {
 
 func (x *HolderChange) Reset() {
 	*x = HolderChange{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2454,7 @@ func (x *HolderChange) String() string {
 func (*HolderChange) ProtoMessage() {}
 
 func (x *HolderChange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2467,7 @@ func (x *HolderChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderChange.ProtoReflect.Descriptor instead.
 func (*HolderChange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HolderChange) GetAccount() uint64 {
@@ -2412,7 +2517,7 @@ type AdminAction struct {
 
 func (x *AdminAction) Reset() {
 	*x = AdminAction{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2529,7 @@ func (x *AdminAction) String() string {
 func (*AdminAction) ProtoMessage() {}
 
 func (x *AdminAction) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2542,7 @@ func (x *AdminAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminAction.ProtoReflect.Descriptor instead.
 func (*AdminAction) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdminAction) GetSender() uint32 {
@@ -2497,7 +2602,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2614,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2627,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Asset) GetId() uint32 {
@@ -2595,7 +2700,7 @@ type Instrument struct {
 
 func (x *Instrument) Reset() {
 	*x = Instrument{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2712,7 @@ func (x *Instrument) String() string {
 func (*Instrument) ProtoMessage() {}
 
 func (x *Instrument) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2725,7 @@ func (x *Instrument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instrument.ProtoReflect.Descriptor instead.
 func (*Instrument) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Instrument) GetId() uint32 {
@@ -2762,7 +2867,7 @@ type MarketPhase struct {
 
 func (x *MarketPhase) Reset() {
 	*x = MarketPhase{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2879,7 @@ func (x *MarketPhase) String() string {
 func (*MarketPhase) ProtoMessage() {}
 
 func (x *MarketPhase) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[21]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2892,7 @@ func (x *MarketPhase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketPhase.ProtoReflect.Descriptor instead.
 func (*MarketPhase) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MarketPhase) GetPhase() Phase {
@@ -2822,7 +2927,7 @@ type PhaseTransition struct {
 
 func (x *PhaseTransition) Reset() {
 	*x = PhaseTransition{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2939,7 @@ func (x *PhaseTransition) String() string {
 func (*PhaseTransition) ProtoMessage() {}
 
 func (x *PhaseTransition) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[22]
+	mi := &file_kiwara_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2952,7 @@ func (x *PhaseTransition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseTransition.ProtoReflect.Descriptor instead.
 func (*PhaseTransition) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PhaseTransition) GetCalendar() uint32 {
@@ -2887,7 +2992,7 @@ type CallEnd struct {
 
 func (x *CallEnd) Reset() {
 	*x = CallEnd{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3004,7 @@ func (x *CallEnd) String() string {
 func (*CallEnd) ProtoMessage() {}
 
 func (x *CallEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[23]
+	mi := &file_kiwara_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3017,7 @@ func (x *CallEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallEnd.ProtoReflect.Descriptor instead.
 func (*CallEnd) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CallEnd) GetPrice() int64 {
@@ -2956,7 +3061,7 @@ type Band struct {
 
 func (x *Band) Reset() {
 	*x = Band{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3073,7 @@ func (x *Band) String() string {
 func (*Band) ProtoMessage() {}
 
 func (x *Band) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[24]
+	mi := &file_kiwara_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3086,7 @@ func (x *Band) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Band.ProtoReflect.Descriptor instead.
 func (*Band) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Band) GetReference() int64 {
@@ -3020,7 +3125,7 @@ type MarketUpdate struct {
 
 func (x *MarketUpdate) Reset() {
 	*x = MarketUpdate{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3137,7 @@ func (x *MarketUpdate) String() string {
 func (*MarketUpdate) ProtoMessage() {}
 
 func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[25]
+	mi := &file_kiwara_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3150,7 @@ func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketUpdate.ProtoReflect.Descriptor instead.
 func (*MarketUpdate) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MarketUpdate) GetInstrument() uint32 {
@@ -3125,7 +3230,7 @@ type BookChanges struct {
 
 func (x *BookChanges) Reset() {
 	*x = BookChanges{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3242,7 @@ func (x *BookChanges) String() string {
 func (*BookChanges) ProtoMessage() {}
 
 func (x *BookChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[26]
+	mi := &file_kiwara_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3255,7 @@ func (x *BookChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookChanges.ProtoReflect.Descriptor instead.
 func (*BookChanges) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BookChanges) GetBids() []*LevelChange {
@@ -3185,7 +3290,7 @@ type LevelChange struct {
 
 func (x *LevelChange) Reset() {
 	*x = LevelChange{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3302,7 @@ func (x *LevelChange) String() string {
 func (*LevelChange) ProtoMessage() {}
 
 func (x *LevelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[27]
+	mi := &file_kiwara_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3315,7 @@ func (x *LevelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelChange.ProtoReflect.Descriptor instead.
 func (*LevelChange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LevelChange) GetPrice() int64 {
@@ -3247,7 +3352,7 @@ type MarketData struct {
 
 func (x *MarketData) Reset() {
 	*x = MarketData{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[28]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3364,7 @@ func (x *MarketData) String() string {
 func (*MarketData) ProtoMessage() {}
 
 func (x *MarketData) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[28]
+	mi := &file_kiwara_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3377,7 @@ func (x *MarketData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketData.ProtoReflect.Descriptor instead.
 func (*MarketData) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MarketData) GetPrice() int64 {
@@ -3334,7 +3439,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[29]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3451,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[29]
+	mi := &file_kiwara_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3464,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Level) GetPrice() int64 {
@@ -3388,7 +3493,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[30]
+	mi := &file_kiwara_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3505,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[30]
+	mi := &file_kiwara_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3518,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ticker) GetInstrument() uint32 {
@@ -3456,7 +3561,7 @@ type ExcusedMiss struct {
 
 func (x *ExcusedMiss) Reset() {
 	*x = ExcusedMiss{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[31]
+	mi := &file_kiwara_v1_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3573,7 @@ func (x *ExcusedMiss) String() string {
 func (*ExcusedMiss) ProtoMessage() {}
 
 func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[31]
+	mi := &file_kiwara_v1_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3586,7 @@ func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusedMiss.ProtoReflect.Descriptor instead.
 func (*ExcusedMiss) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExcusedMiss) GetNonce() uint64 {
@@ -3510,7 +3615,7 @@ type UsedOrderId struct {
 
 func (x *UsedOrderId) Reset() {
 	*x = UsedOrderId{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[32]
+	mi := &file_kiwara_v1_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3627,7 @@ func (x *UsedOrderId) String() string {
 func (*UsedOrderId) ProtoMessage() {}
 
 func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[32]
+	mi := &file_kiwara_v1_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3640,7 @@ func (x *UsedOrderId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedOrderId.ProtoReflect.Descriptor instead.
 func (*UsedOrderId) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{32}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UsedOrderId) GetClientOrderId() uint64 {
@@ -3565,7 +3670,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[33]
+	mi := &file_kiwara_v1_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3682,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[33]
+	mi := &file_kiwara_v1_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3695,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{33}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Session) GetId() uint64 {
@@ -3629,7 +3734,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[34]
+	mi := &file_kiwara_v1_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3746,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[34]
+	mi := &file_kiwara_v1_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3759,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{34}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SessionRequest) GetSessionId() uint64 {
@@ -3702,7 +3807,8 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +
 	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\x12'\n" +
-	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xfe\t\n" +
+	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xb5\n" +
+	"\n" +
 	"\x06Record\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.kiwara.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\forder_opened\x18\x02 \x01(\v2\x10.kiwara.v1.OrderH\x00R\vorderOpened\x12B\n" +
@@ -3722,7 +3828,9 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x0estatus_changed\x18\x14 \x01(\v2\x17.kiwara.v1.TraderStatusH\x00R\rstatusChanged\x12<\n" +
 	"\rorder_id_used\x18\x18 \x01(\v2\x16.kiwara.v1.UsedOrderIdH\x00R\vorderIdUsed\x12;\n" +
 	"\x0esession_opened\x18\x19 \x01(\v2\x12.kiwara.v1.SessionH\x00R\rsessionOpened\x12D\n" +
-	"\x0fsession_request\x18\x1a \x01(\v2\x19.kiwara.v1.SessionRequestH\x00R\x0esessionRequest\x12E\n" +
+	"\x0fsession_request\x18\x1a \x01(\v2\x19.kiwara.v1.SessionRequestH\x00R\x0esessionRequest\x125\n" +
+	"\n" +
+	"fee_refund\x18\x1b \x01(\v2\x14.kiwara.v1.FeeRefundH\x00R\tfeeRefund\x12E\n" +
 	"\x0fphase_scheduled\x18  \x01(\v2\x1a.kiwara.v1.PhaseTransitionH\x00R\x0ephaseScheduled\x12P\n" +
 	"\x16account_status_changed\x18\x1d \x01(\v2\x18.kiwara.v1.AccountStatusH\x00R\x14accountStatusChanged\x12@\n" +
 	"\x0eholder_changed\x18\x1e \x01(\v2\x17.kiwara.v1.HolderChangeH\x00R\rholderChanged\x12;\n" +
@@ -3795,7 +3903,13 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"trade_only\x18\x02 \x01(\bR\ttradeOnly\x12\x1b\n" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12)\n" +
-	"\x05scope\x18\x04 \x01(\v2\x13.kiwara.v1.KeyScopeR\x05scope\"\xb9\x01\n" +
+	"\x05scope\x18\x04 \x01(\v2\x13.kiwara.v1.KeyScopeR\x05scope\"\x9e\x01\n" +
+	"\tFeeRefund\x12&\n" +
+	"\x0fclient_order_id\x18\x01 \x01(\x04R\rclientOrderId\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x14\n" +
+	"\x05asset\x18\x03 \x01(\rR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12!\n" +
+	"\fmaker_amount\x18\x05 \x01(\x03R\vmakerAmount\"\xb9\x01\n" +
 	"\bKeyScope\x12#\n" +
 	"\rfirst_account\x18\x01 \x01(\x04R\ffirstAccount\x12!\n" +
 	"\flast_account\x18\x02 \x01(\x04R\vlastAccount\x12 \n" +
@@ -4001,7 +4115,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x16MOVEMENT_KIND_TRANSFER\x10\x01\x12\x1a\n" +
 	"\x16MOVEMENT_KIND_ISSUANCE\x10\x02\x12\x1c\n" +
 	"\x18MOVEMENT_KIND_REDEMPTION\x10\x03\x12\x19\n" +
-	"\x15MOVEMENT_KIND_PENALTY\x10\x04*\x8f\x02\n" +
+	"\x15MOVEMENT_KIND_PENALTY\x10\x04*\xf4\x02\n" +
 	"\tLimitKind\x12\x1a\n" +
 	"\x16LIMIT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16LIMIT_KIND_QUOTA_SLOTS\x10\x01\x12\x1a\n" +
@@ -4011,7 +4125,11 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x1dLIMIT_KIND_SPONSORED_BALANCES\x10\x05\x12\x1b\n" +
 	"\x17LIMIT_KIND_MOVEMENT_IDS\x10\x06\x12\x1b\n" +
 	"\x17LIMIT_KIND_HISTORY_RATE\x10\a\x12\x1f\n" +
-	"\x1bLIMIT_KIND_UNIQUE_ORDER_IDS\x10\b*m\n" +
+	"\x1bLIMIT_KIND_UNIQUE_ORDER_IDS\x10\b\x12\x1f\n" +
+	"\x1bLIMIT_KIND_SELF_TRADE_SCOPE\x10\t\x12\x1f\n" +
+	"\x1bLIMIT_KIND_FEE_DISCOUNT_PPM\x10\n" +
+	"\x12!\n" +
+	"\x1dLIMIT_KIND_MAKER_DISCOUNT_PPM\x10\v*m\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_OPERATIONS\x10\x01\x12\x10\n" +
@@ -4048,7 +4166,7 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -4075,32 +4193,33 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(*Posting)(nil),           // 22: kiwara.v1.Posting
 	(*WithholdingCharge)(nil), // 23: kiwara.v1.WithholdingCharge
 	(*TraderKey)(nil),         // 24: kiwara.v1.TraderKey
-	(*KeyScope)(nil),          // 25: kiwara.v1.KeyScope
-	(*TraderStatus)(nil),      // 26: kiwara.v1.TraderStatus
-	(*AccountStatus)(nil),     // 27: kiwara.v1.AccountStatus
-	(*HolderChange)(nil),      // 28: kiwara.v1.HolderChange
-	(*AdminAction)(nil),       // 29: kiwara.v1.AdminAction
-	(*Asset)(nil),             // 30: kiwara.v1.Asset
-	(*Instrument)(nil),        // 31: kiwara.v1.Instrument
-	(*MarketPhase)(nil),       // 32: kiwara.v1.MarketPhase
-	(*PhaseTransition)(nil),   // 33: kiwara.v1.PhaseTransition
-	(*CallEnd)(nil),           // 34: kiwara.v1.CallEnd
-	(*Band)(nil),              // 35: kiwara.v1.Band
-	(*MarketUpdate)(nil),      // 36: kiwara.v1.MarketUpdate
-	(*BookChanges)(nil),       // 37: kiwara.v1.BookChanges
-	(*LevelChange)(nil),       // 38: kiwara.v1.LevelChange
-	(*MarketData)(nil),        // 39: kiwara.v1.MarketData
-	(*Level)(nil),             // 40: kiwara.v1.Level
-	(*Ticker)(nil),            // 41: kiwara.v1.Ticker
-	(*ExcusedMiss)(nil),       // 42: kiwara.v1.ExcusedMiss
-	(*UsedOrderId)(nil),       // 43: kiwara.v1.UsedOrderId
-	(*Session)(nil),           // 44: kiwara.v1.Session
-	(*SessionRequest)(nil),    // 45: kiwara.v1.SessionRequest
+	(*FeeRefund)(nil),         // 25: kiwara.v1.FeeRefund
+	(*KeyScope)(nil),          // 26: kiwara.v1.KeyScope
+	(*TraderStatus)(nil),      // 27: kiwara.v1.TraderStatus
+	(*AccountStatus)(nil),     // 28: kiwara.v1.AccountStatus
+	(*HolderChange)(nil),      // 29: kiwara.v1.HolderChange
+	(*AdminAction)(nil),       // 30: kiwara.v1.AdminAction
+	(*Asset)(nil),             // 31: kiwara.v1.Asset
+	(*Instrument)(nil),        // 32: kiwara.v1.Instrument
+	(*MarketPhase)(nil),       // 33: kiwara.v1.MarketPhase
+	(*PhaseTransition)(nil),   // 34: kiwara.v1.PhaseTransition
+	(*CallEnd)(nil),           // 35: kiwara.v1.CallEnd
+	(*Band)(nil),              // 36: kiwara.v1.Band
+	(*MarketUpdate)(nil),      // 37: kiwara.v1.MarketUpdate
+	(*BookChanges)(nil),       // 38: kiwara.v1.BookChanges
+	(*LevelChange)(nil),       // 39: kiwara.v1.LevelChange
+	(*MarketData)(nil),        // 40: kiwara.v1.MarketData
+	(*Level)(nil),             // 41: kiwara.v1.Level
+	(*Ticker)(nil),            // 42: kiwara.v1.Ticker
+	(*ExcusedMiss)(nil),       // 43: kiwara.v1.ExcusedMiss
+	(*UsedOrderId)(nil),       // 44: kiwara.v1.UsedOrderId
+	(*Session)(nil),           // 45: kiwara.v1.Session
+	(*SessionRequest)(nil),    // 46: kiwara.v1.SessionRequest
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
 	12, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
-	36, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
-	41, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
+	37, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
+	42, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
 	13, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
 	14, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
 	16, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
@@ -4113,49 +4232,50 @@ var file_kiwara_v1_records_proto_depIdxs = []int32{
 	22, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
 	20, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
 	21, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
-	42, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
-	26, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
-	43, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
-	44, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
-	45, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
-	33, // 20: kiwara.v1.Record.phase_scheduled:type_name -> kiwara.v1.PhaseTransition
-	27, // 21: kiwara.v1.Record.account_status_changed:type_name -> kiwara.v1.AccountStatus
-	28, // 22: kiwara.v1.Record.holder_changed:type_name -> kiwara.v1.HolderChange
-	29, // 23: kiwara.v1.Record.admin_action:type_name -> kiwara.v1.AdminAction
-	0,  // 24: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
-	1,  // 25: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
-	15, // 26: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
-	2,  // 27: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
-	3,  // 28: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
-	4,  // 29: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
-	1,  // 30: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
-	5,  // 31: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
-	2,  // 32: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
-	6,  // 33: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
-	7,  // 34: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
-	25, // 35: kiwara.v1.TraderKey.scope:type_name -> kiwara.v1.KeyScope
-	8,  // 36: kiwara.v1.AdminAction.role:type_name -> kiwara.v1.Role
-	1,  // 37: kiwara.v1.AdminAction.result:type_name -> kiwara.v1.ResultCode
-	32, // 38: kiwara.v1.Instrument.phase:type_name -> kiwara.v1.MarketPhase
-	9,  // 39: kiwara.v1.MarketPhase.phase:type_name -> kiwara.v1.Phase
-	9,  // 40: kiwara.v1.MarketPhase.next:type_name -> kiwara.v1.Phase
-	9,  // 41: kiwara.v1.PhaseTransition.phase:type_name -> kiwara.v1.Phase
-	39, // 42: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
-	35, // 43: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
-	32, // 44: kiwara.v1.MarketUpdate.phase:type_name -> kiwara.v1.MarketPhase
-	34, // 45: kiwara.v1.MarketUpdate.call_ended:type_name -> kiwara.v1.CallEnd
-	37, // 46: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
-	38, // 47: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
-	38, // 48: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
-	40, // 49: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	40, // 50: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	40, // 51: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	40, // 52: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	43, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
+	27, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
+	44, // 17: kiwara.v1.Record.order_id_used:type_name -> kiwara.v1.UsedOrderId
+	45, // 18: kiwara.v1.Record.session_opened:type_name -> kiwara.v1.Session
+	46, // 19: kiwara.v1.Record.session_request:type_name -> kiwara.v1.SessionRequest
+	25, // 20: kiwara.v1.Record.fee_refund:type_name -> kiwara.v1.FeeRefund
+	34, // 21: kiwara.v1.Record.phase_scheduled:type_name -> kiwara.v1.PhaseTransition
+	28, // 22: kiwara.v1.Record.account_status_changed:type_name -> kiwara.v1.AccountStatus
+	29, // 23: kiwara.v1.Record.holder_changed:type_name -> kiwara.v1.HolderChange
+	30, // 24: kiwara.v1.Record.admin_action:type_name -> kiwara.v1.AdminAction
+	0,  // 25: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
+	1,  // 26: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
+	15, // 27: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
+	2,  // 28: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
+	3,  // 29: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
+	4,  // 30: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
+	1,  // 31: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
+	5,  // 32: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
+	2,  // 33: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
+	6,  // 34: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
+	7,  // 35: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
+	26, // 36: kiwara.v1.TraderKey.scope:type_name -> kiwara.v1.KeyScope
+	8,  // 37: kiwara.v1.AdminAction.role:type_name -> kiwara.v1.Role
+	1,  // 38: kiwara.v1.AdminAction.result:type_name -> kiwara.v1.ResultCode
+	33, // 39: kiwara.v1.Instrument.phase:type_name -> kiwara.v1.MarketPhase
+	9,  // 40: kiwara.v1.MarketPhase.phase:type_name -> kiwara.v1.Phase
+	9,  // 41: kiwara.v1.MarketPhase.next:type_name -> kiwara.v1.Phase
+	9,  // 42: kiwara.v1.PhaseTransition.phase:type_name -> kiwara.v1.Phase
+	40, // 43: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	36, // 44: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
+	33, // 45: kiwara.v1.MarketUpdate.phase:type_name -> kiwara.v1.MarketPhase
+	35, // 46: kiwara.v1.MarketUpdate.call_ended:type_name -> kiwara.v1.CallEnd
+	38, // 47: kiwara.v1.MarketUpdate.book:type_name -> kiwara.v1.BookChanges
+	39, // 48: kiwara.v1.BookChanges.bids:type_name -> kiwara.v1.LevelChange
+	39, // 49: kiwara.v1.BookChanges.asks:type_name -> kiwara.v1.LevelChange
+	41, // 50: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	41, // 51: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	41, // 52: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	41, // 53: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -4181,19 +4301,20 @@ func file_kiwara_v1_records_proto_init() {
 		(*Record_OrderIdUsed)(nil),
 		(*Record_SessionOpened)(nil),
 		(*Record_SessionRequest)(nil),
+		(*Record_FeeRefund)(nil),
 		(*Record_PhaseScheduled)(nil),
 		(*Record_AccountStatusChanged)(nil),
 		(*Record_HolderChanged)(nil),
 		(*Record_AdminAction)(nil),
 	}
-	file_kiwara_v1_records_proto_msgTypes[25].OneofWrappers = []any{}
+	file_kiwara_v1_records_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -485,7 +485,7 @@ function writeFields(writer: Writer, operation: Operation): Writer {
         .writeUvarints({ instrument: operation.instrument }, 32)
         .writeBool(checkBoolean("halted", operation.halted));
     case "setLimit":
-      checkRange("limit", operation.limit, LimitKind.QUOTA_SLOTS, LimitKind.UNIQUE_ORDER_IDS);
+      checkRange("limit", operation.limit, LimitKind.QUOTA_SLOTS, LimitKind.MAKER_DISCOUNT_PPM);
       return writer.writeUvarints({ trader: operation.trader, limit: operation.limit, value: operation.value }, 32);
     case "setMarket":
       checkRange("setting", operation.setting, SettingKind.FEE_RATE_PPM, SettingKind.CALL_UNTIL_MS);

@@ -55,6 +55,10 @@ function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<type
       const fill = { ...readOrderHead(), price: readBig(), quantity: readBig(), remaining: readBig(), fee: readBig() };
       return { case: "fill", value: { ...fill, id: `${fillIdPrefix}-${fill.clientOrderId}` } };
     }
+    case RecordKind.FEE_REFUND: {
+      const head = { clientOrderId: readBig(), account: readBig(), asset: readNumber() };
+      return { case: "feeRefund", value: { ...head, amount: readBig(), makerAmount: readBig() } };
+    }
     case RecordKind.WITHHOLDING_CHARGE:
       return { case: "withholdingCharge", value: { due: readBig(), paid: readBig(), quotaSlots: readNumber() } };
     case RecordKind.KEY_ADDED:

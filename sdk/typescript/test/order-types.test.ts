@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import {
   Client,
+  LimitKind,
   NEWEST_INSTRUMENT,
   Network,
   type Operation,
@@ -75,6 +76,12 @@ test("scoped keys have the bytes of the Go implementation", () => {
   }
 });
 
+test("a fee refund has the bytes of the Go implementation", () => {
+  const [decoded] = decodeRecords(7n, 0, hexToBytes(readFixture("record_fee_refund")));
+  const refund = { clientOrderId: 300n, account: 2n, asset: 1, amount: 1200n, makerAmount: 1000n };
+  assert.deepEqual(decoded?.record.value, { $typeName: "kiwara.v1.FeeRefund", ...refund });
+});
+
 test("order types work on a network", async (context) => {
   const demo = await startDemo();
   const network = Network.fromJson(await demo.readText("network.json"));
@@ -89,6 +96,7 @@ test("order types work on a network", async (context) => {
   const [administrator, client] = [await connect(0, "administrator.key"), await connect(1, "trader.key")];
   const { base, quote } = client.catalog.getInstrument("ACME-USD");
   const terms = { base, quote, lotUnits: 1, tickUnits: 1, feeRatePpm: 1000 };
+  await administrator.execute({ kind: "setLimit", trader: 1, limit: LimitKind.MAKER_DISCOUNT_PPM, value: 500_000 });
   await administrator.execute({ kind: "listInstrument", symbol: "NEW-USD", ...terms });
   const { creations } = await client.execute({ kind: "createAccount" });
   const seller = creations[0]?.account ?? 0n;

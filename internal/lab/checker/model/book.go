@@ -28,6 +28,7 @@ type book struct {
 	// The remaining fields concern the latest batch only.
 	changedOrders     []*order
 	fills             []fill
+	makerLots         [2]int64
 	volume, imbalance int64
 	fillLimit         int
 	hasMarketData     bool

@@ -83,7 +83,7 @@ func (m *Model) setLimit(r *registration) protocol.ResultCode {
 	if int(r.Trader) >= len(m.traders) {
 		return protocol.ResultUnknownTrader
 	}
-	if r.Limit.Value > 1<<28 {
+	if r.Limit.Value > cmp.Or(maxTierValues[r.Limit.Kind], 1<<28) {
 		return protocol.ResultInvalidAmount
 	}
 	t := m.traders[r.Trader]

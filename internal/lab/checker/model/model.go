@@ -193,6 +193,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	m.runAuctions()
 
 	for _, b := range m.books {
+		m.countMakerLots(b)
 		for _, f := range b.fills {
 			owner := m.traders[f.owner]
 			owner.active, owner.fills = true, append(owner.fills, f)

@@ -130,7 +130,7 @@ func (m *Model) checkOrder(t *trader, request *protocol.Order, replaced *order) 
 		request.TimeInForce != protocol.OneBatch && t.restingAllowance <= 0 && m.hasRules2(),
 		m.startedAtZero(p.funding[request.Side.Opposite()]) && m.isAtOwnBalanceLimit(t):
 		return protocol.ResultLimitExceeded
-	case len(opposite) > 0 && rank+opposite[len(opposite)-1].rank >= 0:
+	case len(opposite) > 0 && rank+opposite[len(opposite)-1].rank >= 0, t.crossesOtherAccount(request):
 		return protocol.ResultSelfTrade
 	case available < reservation:
 		return protocol.ResultInsufficientFunds
@@ -266,6 +266,7 @@ func (m *Model) postFills(t *trader) {
 			Price: b.lastPrice, Quantity: f.quantity, Remaining: o.Quantity, Fee: fee,
 		}
 		t.records = record.Append(t.beginRecord(protocol.RecordFill))
+		m.refundFee(t, o, notional, fee)
 		if o.Quantity == 0 {
 			t.removeOrder(o)
 		}
