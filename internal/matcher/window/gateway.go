@@ -3,7 +3,6 @@ package window
 import "time"
 
 const (
-	// initialSize exceeds the first window of a correct gateway.
 	initialSize, minSize = 8192, 256
 	// A timely batch raises a window to at most maxFactor times the gateway's work, or maxLimitedFactor if it is limited.
 	// The delay omits the verification that preceded the cut.

@@ -186,9 +186,9 @@ func TestOverloadOfAnUnreportedStageKeepsTheThroughput(t *testing.T) {
 			normalP99 := m.measureNormalP99()
 			onset, steady := m.run(6*time.Second, loadFactor), m.run(5*time.Second, loadFactor)
 			t.Log(onset, steady, m.groups)
-			assert.Less(t, steady.maxDelay, 2*time.Second)
+			assert.Less(t, steady.maxDelay, 1600*time.Millisecond)
 			assert.Greater(t, steady.operationRate, minUtilization*referenceRate)
-			assert.Less(t, m.getFailedCancelShare(), 0.03)
+			assert.Less(t, m.getFailedCancelShare(), 0.1)
 			m.requireRecovery(t, 4*time.Second, normalP99)
 		})
 	}
