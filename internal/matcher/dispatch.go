@@ -124,6 +124,8 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		return m.certifiers[attestation.Subject].HandleAttestation(from.Index, attestation, message.Kind == peers.KindAttestationRetry)
 	case peers.KindSignatureCheck:
 		return m.verifier.HandleCheck(from.Index, message.Payload)
+	case peers.KindStoredChecks:
+		return m.verifier.HandleStoredChecks(from.Index, message.Payload)
 	case peers.KindShares, peers.KindShareDigest, peers.KindEnvelopeKeys:
 		return m.escrow.HandleVector(from.Index, message)
 	case peers.KindMasks:

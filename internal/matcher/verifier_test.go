@@ -60,6 +60,36 @@ func TestAMatcherThatFetchesItsChunksAdoptsTheSignatureChecks(t *testing.T) {
 	require.NotZero(t, c.getCounter(3, "adopted_signatures"))
 }
 
+func TestMatcherThatCatchesUpAdoptsOnlyStoredChecksOnWhichThreePeersAgree(t *testing.T) {
+	t.Parallel()
+	const lateMatcher = 3
+	for _, test := range []struct {
+		silent     []int
+		mustVerify bool
+	}{{nil, false}, {[]int{5}, false}, {[]int{5, 6}, true}} {
+		c := newTestCluster(t)
+		c.stopMatchers(lateMatcher)
+		c.requireSignatureVerdicts()
+		c.dropPackets(func(packet *nodetest.Packet) bool {
+			if packet.Kind == peers.KindStoredChecks && isMatcherIn(packet.From, 0, 1) {
+				checks, err := chunks.DecodeStoredChecks(packet.Payload)
+				require.NoError(t, err)
+				for i := range checks {
+					check, _ := chunks.DecodeSignatureCheck(checks[i])
+					checks[i] = chunks.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{1}}.Encode()
+				}
+				packet.Payload = chunks.EncodeStoredChecks(checks)
+			}
+			return packet.Kind == peers.KindStoredChecks && isMatcherIn(packet.From, test.silent...)
+		})
+		c.gateways[0].copyCount = 1
+		c.restartMatchers(lateMatcher)
+		c.requireInService(lateMatcher)
+		require.Equal(t, test.mustVerify, c.getCounter(lateMatcher, "verified_signatures") >= chunks.MinSharedEnvelopes, "matchers %v are silent", test.silent)
+		require.Equal(t, test.mustVerify, c.getCounter(lateMatcher, "adopted_signatures") == 0, "matchers %v are silent", test.silent)
+	}
+}
+
 func TestRestartReusesTheStoredSignatureChecks(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)

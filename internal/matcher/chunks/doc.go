@@ -5,4 +5,5 @@
 // check on which f + 1 agree, since one of those matchers is correct. They verify the chunk themselves after half of
 // view_timeout_ms plus twice their own verification latency, sooner once its cut is proposed, and at once if checks
 // disagree or an assigned matcher keeps missing its checks. A matcher is unavailable while it is disconnected, silent or behind.
+// One that fetches the chunk of a finalized cut also requests its peers' stored checks, and adopts f + 1 equal ones.
 package chunks

@@ -157,9 +157,13 @@ func (f *Fetcher) requestMissing() {
 	}
 	f.ScheduleScan()
 	requests := make([][]*chunkRequest, len(f.network.Matchers))
+	var checks []protocol.Hash
 	for _, request := range missing {
 		if request.isRefuted || f.environment.Now() < request.sendAt {
 			continue
+		}
+		if request.needsStoredCheck() {
+			checks = append(checks, request.reference.Digest)
 		}
 		f.startAttempt(request)
 		for _, target := range request.lastTargets {
@@ -167,15 +171,25 @@ func (f *Fetcher) requestMissing() {
 		}
 	}
 	for matcher := range requests {
-		for part := range slices.Chunk(requests[matcher], maxRequestedChunks) {
-			f.sendRequest(matcher, part)
+		if f.peers.IsConnected(matcher) {
+			f.sendRequests(matcher, requests[matcher], checks)
 		}
+	}
+}
+
+// sendRequests requests as many of checks as fit in the last message.
+func (f *Fetcher) sendRequests(matcher int, requests []*chunkRequest, checks []protocol.Hash) {
+	for ; len(requests) > maxRequestedChunks; requests = requests[maxRequestedChunks:] {
+		f.sendRequest(matcher, requests[:maxRequestedChunks], nil)
+	}
+	if len(requests)+len(checks) > 0 {
+		f.sendRequest(matcher, requests, checks[:min(len(checks), maxRequestedChunks-len(requests))])
 	}
 }
 
 // sendRequest expects all that a correct matcher may answer. A Server goes by digests alone, so the
 // size in a reference bounds its answer only if the reference is finalized, or is that matcher's own.
-func (f *Fetcher) sendRequest(matcher int, requests []*chunkRequest) {
+func (f *Fetcher) sendRequest(matcher int, requests []*chunkRequest, checks []protocol.Hash) {
 	digests, expectedBytes := make([]protocol.Hash, len(requests)), 0
 	for i, request := range requests {
 		digests[i] = request.reference.Digest
@@ -187,7 +201,7 @@ func (f *Fetcher) sendRequest(matcher int, requests []*chunkRequest) {
 	}
 	f.environment.PeerLimits().ExpectMessages(node.Matcher(matcher), node.KindChunk, len(requests), min(expectedBytes, maxResponseBytes))
 	f.environment.Metrics().AddCounter("requested_chunks", uint64(len(requests)))
-	f.peers.Send(matcher, peers.KindChunkRequest, EncodeRequest(digests))
+	f.peers.Send(matcher, peers.KindChunkRequest, Request{digests, checks}.Encode())
 }
 
 // expireOutstanding frees the budget of the requests whose chunk is stored or overdue.

@@ -8,7 +8,12 @@ import (
 )
 
 func FuzzDecodeChunkRequest(f *testing.F) {
-	fixture.FuzzCanonicalFormat(f, "chunk_request", []protocol.Hash{{1}, {2}}, decodeChunkRequest, EncodeRequest)
+	fixture.FuzzCanonicalFormat(f, "chunk_request", Request{[]protocol.Hash{{1}, {2}}, []protocol.Hash{{3}}}, decodeRequest, Request.Encode)
+}
+
+func FuzzDecodeStoredChecks(f *testing.F) {
+	checks := [][]byte{SignatureCheck{Chunk: protocol.Hash{1}}.Encode(), SignatureCheck{protocol.Hash{2}, []uint16{300}}.Encode()}
+	fixture.FuzzCanonicalFormat(f, "stored_checks", checks, DecodeStoredChecks, EncodeStoredChecks)
 }
 
 func FuzzDecodeSignatureCheck(f *testing.F) {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	requestVersion = 1
+	requestVersion = 2
 	// maxReadBytes bounds the chunks that one job reads. The peer requests the others again.
 	maxReadBytes = requiredBudgetBytes
 	// maxResponseBytes bounds the chunks that answer one request.
@@ -21,16 +21,22 @@ const (
 	maxWaitingDigests = 2 * maxRequestedChunks
 )
 
-// EncodeRequest returns the payload of peers.KindChunkRequest.
-func EncodeRequest(digests []protocol.Hash) []byte {
-	return codec.AppendHashes([]byte{requestVersion}, digests)
+// Request is the content of peers.KindChunkRequest. It lists at most maxRequestedChunks digests in all.
+type Request struct {
+	// Chunks names the chunks to send, and Checks those whose stored SignatureCheck to send.
+	Chunks, Checks []protocol.Hash
 }
 
-func decodeChunkRequest(payload []byte) ([]protocol.Hash, error) {
+// Encode returns the canonical bytes of r.
+func (r Request) Encode() []byte {
+	return codec.AppendHashes(codec.AppendHashes([]byte{requestVersion}, r.Chunks), r.Checks)
+}
+
+func decodeRequest(payload []byte) (Request, error) {
 	decoder := codec.NewDecoder(payload)
 	decoder.Version(requestVersion)
-	digests := decoder.Hashes()
-	return digests, errors.Join(decoder.Finish(), protocol.CheckRange("requested chunk count", len(digests), 1, maxRequestedChunks))
+	request := Request{decoder.Hashes(), decoder.Hashes()}
+	return request, errors.Join(decoder.Finish(), protocol.CheckRange("requested chunk and check count", len(request.Chunks)+len(request.Checks), 1, maxRequestedChunks))
 }
 
 // Server sends stored chunks to the matchers that request them. Each peer's reads run on a queue
@@ -53,17 +59,18 @@ func NewServer(environment node.Environment, group *peers.Group, log *store.Chun
 	return &Server{environment: environment, peers: group, store: log, readers: map[int]*peerReader{}}
 }
 
-// HandleRequest sends a peer each of the requested chunks that is stored, once.
+// HandleRequest sends a peer each of the requested chunks and checks that is stored, once.
 func (s *Server) HandleRequest(from int, payload []byte) error {
-	digests, err := decodeChunkRequest(payload)
+	request, err := decodeRequest(payload)
 	if err != nil {
 		return err
 	}
+	s.sendStoredChecks(from, request.Checks)
 	if s.readers[from] == nil {
 		s.readers[from] = &peerReader{queue: s.environment.NewQueue()}
 	}
 	reader := s.readers[from]
-	reader.waiting = append(reader.waiting, digests[:min(len(digests), maxWaitingDigests-len(reader.waiting))]...)
+	reader.waiting = append(reader.waiting, request.Chunks[:min(len(request.Chunks), maxWaitingDigests-len(reader.waiting))]...)
 	s.startJob(from, reader)
 	return nil
 }

@@ -133,6 +133,9 @@ type waitingChunk struct {
 func (v *Verifier) verifyShared(chunk *verdict.CheckedChunk, onChecked func()) {
 	assigned := v.listAssigned(chunk.Digest)
 	isShared, isAssigned := len(chunk.Envelopes) >= MinSharedEnvelopes, slices.Contains(assigned, v.peers.Index())
+	if isAssigned && v.tryAdoptChecks(chunk, onChecked) {
+		return // These are stored checks, so no peer waits for another.
+	}
 	if !isShared || isAssigned {
 		v.verifyLocally(chunk, onChecked, isShared)
 		return

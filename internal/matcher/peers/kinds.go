@@ -8,8 +8,8 @@ const (
 	KindConsensus = node.FirstMatcherKind + iota
 	// KindReport carries the sender's encoded sequencer.Report.
 	KindReport
-	// KindChunkRequest carries a list of digests. The receiver answers with the
-	// chunks that it has.
+	// KindChunkRequest carries a chunks.Request. The receiver answers with the
+	// chunks and checks that it has.
 	KindChunkRequest
 	// KindAttestation carries an encoded Attestation.
 	KindAttestation
@@ -29,6 +29,8 @@ const (
 	KindProbe
 	// KindBacklog carries only a version, which is not read. It asks the receiver to expect no signature checks from the sender for a while.
 	KindBacklog
+	// KindStoredChecks carries the encoded SignatureChecks that a KindChunkRequest asks for.
+	KindStoredChecks
 )
 
 // Kinds of the messages that open an escrowed batch.

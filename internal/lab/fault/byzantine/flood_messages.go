@@ -58,6 +58,7 @@ var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	peers.KindAttestation:      buildAttestation,
 	peers.KindAttestationRetry: buildAttestation,
 	peers.KindSignatureCheck:   buildSignatureCheck,
+	peers.KindStoredChecks:     buildStoredChecks,
 	peers.KindShares:           buildVectorPart,
 	peers.KindShareDigest: func(matcherTurn) []byte {
 		return escrow.VectorPart{Batch: futureBatch, Data: protocol.Hash{}.Append(nil)}.Encode()
@@ -216,6 +217,14 @@ func buildSignatureCheck(t matcherTurn) []byte {
 	return check.Encode()
 }
 
+func buildStoredChecks(t matcherTurn) []byte {
+	checks := make([][]byte, len(t.observed.digests))
+	for i, digest := range t.observed.digests {
+		checks[i] = chunks.SignatureCheck{Chunk: digest}.Encode()
+	}
+	return chunks.EncodeStoredChecks(checks)
+}
+
 func buildVectorPart(t matcherTurn) []byte {
 	if !t.isLarge {
 		return escrow.VectorPart{Batch: futureBatch, Data: make([]byte, crypto.KeyBytes)}.Encode()
@@ -235,7 +244,7 @@ func buildChunkRequest(t matcherTurn) []byte {
 		return nil
 	}
 	t.expectResponses(node.KindChunk, len(t.observed.digests))
-	return chunks.EncodeRequest(t.observed.digests)
+	return chunks.Request{Chunks: t.observed.digests}.Encode()
 }
 
 func buildSnapshotRequest(t matcherTurn) []byte {

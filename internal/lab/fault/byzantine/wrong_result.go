@@ -39,10 +39,22 @@ func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
 	}
 	if message.Kind == peers.KindSignatureCheck {
 		m.countLie("wrong_signature_checks")
-		check, _ := chunks.DecodeSignatureCheck(message.Payload)
-		message.Payload = chunks.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{0}}.Encode()
+		message.Payload = forgeCheck(message.Payload)
+	}
+	if message.Kind == peers.KindStoredChecks {
+		m.countLie("wrong_signature_checks")
+		checks, _ := chunks.DecodeStoredChecks(message.Payload)
+		for i := range checks {
+			checks[i] = forgeCheck(checks[i])
+		}
+		message.Payload = chunks.EncodeStoredChecks(checks)
 	}
 	m.environment.Send(to, message)
+}
+
+func forgeCheck(encoded []byte) []byte {
+	check, _ := chunks.DecodeSignatureCheck(encoded)
+	return chunks.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{0}}.Encode()
 }
 
 // pushForgedResult sends forged once to every ledger node, subscribed or not.
