@@ -40,3 +40,11 @@ The 32-core machine reproduces neither effect, so each was put to three machines
 
 1. Woken threads start 1 to 3 ms late while vCPUs idle. Which variant of the worker pool shortens a batch's clearing there?
 2. A vote's sync waits behind bulk writes. Does it gain if those yield, or if segments are written in advance?
+
+## The next questions
+
+The worker pool, the flow control, the ledger's write path and the cost of an idle trader have changed since. One machine can answer none of these:
+
+1. What do 2,000,000/s and 1,000,000/s now give with 50 ms batches, and which stage is the longest?
+2. Do the logs' new segments and direct writes survive a real power loss of the matchers and the ledger under load?
+3. `million_traders` needs about 39 cores with its generators. Does it hold its targets when those run elsewhere?
