@@ -31,6 +31,8 @@ func (c *auditCommand) Validate() error {
 		return errors.New("--from, --to, --export and --jobs require --archive")
 	case (c.Export == audit.Holders) != (c.Asset != ""), c.Export == audit.Holders && c.From != audit.Bound{}:
 		return errors.New("--export holders and --asset need each other, and exclude --from")
+	case c.Follow != "" && (c.Export == "" || c.Export == audit.Holders || c.To != audit.Bound{}):
+		return errors.New("--follow needs --export of another table than holders, and excludes --to")
 	case c.JSON && c.Export != "":
 		return errors.New("--export prints CSV, so it excludes --json")
 	}

@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	coresPerAuditJob = 6
-	maxAuditJobs     = 1024
-	progressInterval = 2 * time.Second
+	coresPerAuditJob   = 6
+	maxAuditJobs       = 1024
+	progressInterval   = 2 * time.Second
+	followPollInterval = time.Second
 )
 
 // archiveAuditFlags selects an audit of the archive.
@@ -28,8 +29,9 @@ type archiveAuditFlags struct {
 	Archive []string    `sep:"none" placeholder:"STORE" help:"A directory or a bucket's URL. Repeat it to fall back on another copy."`
 	From    audit.Bound `placeholder:"BATCH|DATE|TIME" help:"The first batch, such as 1500, 2030-01-31 (UTC) or 2030-01-31T09:30:00Z. Default: 1."`
 	To      audit.Bound `placeholder:"BATCH|DATE|TIME" help:"The last batch. A date includes that whole day, and a time the whole of its last digit. Default: the last archived batch."`
-	Export  audit.Table `enum:",trades,transfers,holders" default:"" placeholder:"TABLE" help:"Print certified results as CSV, instead of recomputing them: trades, transfers, or the holders of --asset at --to."`
+	Export  audit.Table `enum:",trades,transfers,orders,admin,holders" default:"" placeholder:"TABLE" help:"Print certified results as CSV, instead of recomputing them: trades, transfers, orders, admin (the log of the roles), or the holders of --asset at --to."`
 	Asset   string      `placeholder:"SYMBOL" help:"The asset of --export holders."`
+	Follow  string      `placeholder:"DIRECTORY" help:"Write --export to one file per archive segment in this directory, and wait for further ones. A later run continues there."`
 	Jobs    int         `placeholder:"N" help:"Parallel replays, each of which needs a matcher's memory. Default: one per 6 cores."`
 }
 
@@ -39,6 +41,9 @@ func (c *auditCommand) auditArchive(ctx context.Context, genesis *protocol.Genes
 		return err
 	}
 	archive := audit.Archive{Genesis: genesis, Network: network, Stores: &objectstore.Group{Stores: stores, OnFault: newStoreWarner()}}
+	if c.Follow != "" {
+		return c.followArchive(ctx, &archive)
+	}
 	batches, err := archive.SelectRange(c.From, c.To)
 	if err != nil {
 		return err
@@ -58,6 +63,15 @@ func (c *auditCommand) auditArchive(ctx context.Context, genesis *protocol.Genes
 		return err
 	}
 	return c.printReport(report, report.Findings)
+}
+
+func (c *auditCommand) followArchive(ctx context.Context, archive *audit.Archive) error {
+	follower := &audit.Follower{
+		Archive: archive, Table: c.Export, OutputDirectory: c.Follow, From: c.From, PollInterval: followPollInterval,
+		OnFile:  func(path string) { fmt.Println(path) },
+		OnRetry: func(err error) { fmt.Fprintf(os.Stderr, "warning: retrying, because %s\n", escapeText(err.Error())) },
+	}
+	return follower.Run(ctx)
 }
 
 // newStoreWarner returns the function that prints each distinct fault of one store to stderr, up to a limit.

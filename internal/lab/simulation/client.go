@@ -45,6 +45,8 @@ type client struct {
 	settledBatch uint64
 	// generations has, for each trader, the last generation that drawRequests tried to open.
 	generations [tradersPerClient]uint64
+	// scriptedStepCount is the number of forcedTransferSteps that it has submitted.
+	scriptedStepCount int
 }
 
 func (s *simulation) addClient() {
@@ -193,7 +195,7 @@ func (c *client) generateLoad() {
 	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && s.drawChance(0.3) {
 		operations = c.drawRequests(source, trader)
 	}
-	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && trader < administeringTraderCount && s.drawChance(0.4) {
+	if s.network.RulesAt(c.settledBatch) >= protocol.Rules5 && trader < administeringTraderCount && (s.drawChance(0.4) || trader == 0 && s.drawChance(0.4)) {
 		operations = c.drawAdministration(source, trader)
 	}
 	c.submit(trader, operations...)
@@ -202,13 +204,31 @@ func (c *client) generateLoad() {
 // administeringTraderCount is the number of traders, from 0 on, that send the operations of roles.
 const administeringTraderCount = 4
 
-// drawAdministration repeats the listing of the restricted asset, since any envelope may be lost.
+// forcedTransferSteps are the administrator's submissions that lead to a forced transfer. A run has too few random ones for that.
+var forcedTransferSteps = [][]protocol.Operation{
+	protocoltest.ListRestrictedAsset()[:2],
+	{
+		{Kind: protocol.OperationSetHolder, Asset: protocoltest.RestrictedAsset, Account: 2, Enabled: true},
+		{Kind: protocol.OperationSetHolder, Asset: protocoltest.RestrictedAsset, Account: 4, Enabled: true},
+	},
+	{
+		{Kind: protocol.OperationIssue, Asset: protocoltest.RestrictedAsset, Destination: 2, Amount: 20},
+		{Kind: protocol.OperationSetAccountStatus, Account: 2, Flag: protocol.AccountFrozen, Enabled: true},
+	},
+	{
+		{Kind: protocol.OperationForceTransfer, Asset: protocoltest.RestrictedAsset, Account: 2, Destination: 4, Amount: 5, Reference: "court order"},
+		{Kind: protocol.OperationSetAccountStatus, Account: 2, Flag: protocol.AccountFrozen},
+	},
+}
+
+// drawAdministration repeats forcedTransferSteps, since any envelope may be lost.
 func (c *client) drawAdministration(source protocoltest.OperationSource, trader protocol.TraderID) (operations []protocol.Operation) {
-	if c.simulation.drawChance(0.4) {
-		return source.DrawAdministration(c.Now().UnixMilli())
+	if trader == 0 && c.simulation.drawChance(0.6) {
+		c.scriptedStepCount++
+		return forcedTransferSteps[(c.scriptedStepCount-1)%len(forcedTransferSteps)]
 	}
-	if trader == 0 && c.simulation.drawChance(0.3) {
-		return protocoltest.ListRestrictedAsset()
+	if c.simulation.drawChance(0.5) {
+		return source.DrawAdministration(c.Now().UnixMilli())
 	}
 	for range 1 + c.simulation.random.IntN(4) {
 		operations = append(operations, source.DrawAccountControl(trader, c.Now().UnixMilli()))

@@ -26,18 +26,26 @@ const (
 	Trades Table = "trades"
 	// Transfers has one row per transfer, issuance and redemption, and from rules 2 on per paid penalty and fee refund.
 	Transfers Table = "transfers"
+	// Orders has one row per opening, rejection, closure and fill.
+	Orders Table = "orders"
+	// AdminActions has one row per entry of the role holders' log.
+	AdminActions Table = "admin"
 )
 
 var tableColumns = map[Table][]string{
 	Trades:    {"time", "batch", "fill_id", "trader", "account", "instrument", "side", "quantity", "price", "fee"},
 	Transfers: {"time", "batch", "type", "trader", "from_account", "to_account", "asset", "amount", "id", "reference"},
+	Orders: {
+		"time", "batch", "trader", "event", "order", "account", "instrument", "side", "price", "quantity", "remaining", "fee", "time_in_force", "expiry", "operation", "reason",
+	},
+	AdminActions: {"time", "batch", "sender", "role", "result", "operation", "proposal", "approvals"},
 }
 
 // Export writes table as CSV, from the certified results of batches, in batch order.
 func (a *Archive) Export(ctx context.Context, table Table, batches Range, output io.Writer) error {
-	results, err := a.openResults(batches.FirstBatch)
+	exporter, err := a.newExporter(table, batches.FirstBatch)
 	if err == nil {
-		err = (&exporter{table: table, results: results}).writeTable(ctx, batches, output)
+		err = exporter.writeTable(ctx, batches, output)
 	}
 	return a.explainExportError(ctx, err)
 }
@@ -46,6 +54,23 @@ type exporter struct {
 	table   Table
 	results *resultCursor
 	rules1  rules1Movements
+	// orders is nil for another table than Orders.
+	orders *orderFormatter
+}
+
+func (a *Archive) newExporter(table Table, firstBatch uint64) (*exporter, error) {
+	results, err := a.openResults(firstBatch)
+	if err != nil {
+		return nil, err
+	}
+	e := &exporter{table: table, results: results}
+	if table == Orders {
+		e.orders = newOrderFormatter(a.Network.Parameters.ShardCount)
+		if results.snapshotBatch > 0 {
+			results.scanStart(e.orders)
+		}
+	}
+	return e, nil
 }
 
 // writeTable takes batches that the cursor has not passed.
@@ -54,29 +79,38 @@ func (e *exporter) writeTable(ctx context.Context, batches Range, output io.Writ
 		return err
 	}
 	return e.results.visitBatches(ctx, batches.LastBatch, func(entry *ledgerrpc.Entry) error {
-		if !batches.Contains(entry.Batch()) {
+		isSelected := batches.Contains(entry.Batch())
+		if !isSelected && e.orders == nil {
 			return nil
 		}
-		if replayed := (span{batches, e.results.snapshotBatch}); e.rules1.batches != replayed {
-			e.rules1 = rules1Movements{archive: e.results.archive, batches: replayed}
+		texts, err := e.formatBatch(entry, batches)
+		for index := 0; isSelected && err == nil && index < len(texts); index++ {
+			_, err = output.Write(texts[index])
 		}
-		defer e.results.archive.reportBatch()
-		return e.writeBatch(entry, output)
+		if isSelected {
+			e.results.archive.reportBatch()
+		}
+		return err
 	})
 }
 
-func (e *exporter) writeBatch(entry *ledgerrpc.Entry, output io.Writer) (err error) {
+func (e *exporter) formatBatch(entry *ledgerrpc.Entry, batches Range) (texts [][]byte, err error) {
+	if e.orders != nil {
+		return e.orders.formatBatch(entry, e.results.catalog)
+	}
+	if replayed := (span{batches, e.results.snapshotBatch}); e.rules1.batches != replayed {
+		e.rules1 = rules1Movements{archive: e.results.archive, batches: replayed}
+	}
 	catalog := e.results.catalog
 	if isRules1 := entry.Slices[0].Data[0] != protocol.ProvableSliceVersion; isRules1 && e.table == Transfers {
 		if entry, err = e.rules1.deriveMovements(entry, catalog); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	formatter := rowFormatter{e.table, catalog, entry.Batch(), batchrange.FormatTime(entry.Certificate.Header.TimeMS), e.results.archive.Genesis.FeeAccount}
 	texts, failures := make([][]byte, len(entry.Slices)), make([]error, len(entry.Slices))
 	parallel.Run(len(texts), len(texts), func(i int) { texts[i], failures[i] = formatter.formatSlice(entry.Slices[i].Data) })
-	_, err = output.Write(bytes.Join(texts, nil))
-	return errors.Join(append(failures, err)...)
+	return texts, errors.Join(failures...)
 }
 
 // rowFormatter formats the records of one batch.
@@ -99,6 +133,8 @@ func (f *rowFormatter) formatSlice(slice []byte) ([]byte, error) {
 			rows = append(rows, f.formatDebit(trader, &record.Movement))
 		case f.table == Transfers && record.Kind == protocol.RecordFeeRefund:
 			rows = append(rows, f.formatRefund(trader, &record.Refund))
+		case f.table == AdminActions && record.Kind == protocol.RecordAdminAction:
+			rows = append(rows, f.formatAction(&record.Action))
 		}
 	})
 	err = errors.Join(err, csv.NewWriter(&text).WriteAll(rows))
@@ -133,4 +169,15 @@ func (f *rowFormatter) formatDebit(trader protocol.TraderID, debit *protocol.Mov
 		f.time, formatNumber(f.batch), debit.Kind.String(), formatNumber(trader), formatNumber(debit.Account), formatNumber(debit.Counterparty),
 		asset.Symbol, asset.FormatAmount(-debit.Amount), id, csvtext.EscapeFormula(debit.Reference),
 	}
+}
+
+func (f *rowFormatter) formatAction(action *protocol.AdminAction) []string {
+	var sender, id, approvalCount string
+	if action.Sender != protocol.AmendmentSender {
+		sender = formatNumber(action.Sender)
+	}
+	if action.ProposalID != (protocol.Hash{}) {
+		id, approvalCount = action.ProposalID.String(), strconv.Itoa(action.ApprovalCount)
+	}
+	return []string{f.time, formatNumber(f.batch), sender, action.Role.String(), action.Result.String(), action.Operation.Describe(), id, approvalCount}
 }

@@ -10,6 +10,7 @@ import (
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/shardstate"
 )
@@ -20,8 +21,9 @@ type resultCursor struct {
 	reader  *resultarchive.Reader
 	chain   hashChain
 	builder *catalogBuilder
-	// catalog is that after the last batch that was read.
-	catalog *client.Catalog
+	// lastHeader and catalog are those of the last batch that was read.
+	lastHeader protocol.ResultHeader
+	catalog    *client.Catalog
 	// snapshotBatch is that of the snapshot, or the last skipped batch that the cursor has passed.
 	snapshotBatch, nextBatch uint64
 	// start is the state of the snapshot. It is nil for the genesis, and from the first call of visitBatches on.
@@ -74,6 +76,7 @@ func (c *resultCursor) visitBatches(ctx context.Context, lastBatch uint64, visit
 		if err := c.chain.appendHeader(&entry.Certificate.Header); err != nil {
 			return err
 		}
+		c.lastHeader = entry.Certificate.Header
 		c.builder.addBatch(entry)
 		if c.catalog, err = c.builder.getCatalog(); err != nil {
 			return err

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"bufio"
 	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -77,6 +79,29 @@ func replaceFile(path string, content []byte, mode fs.FileMode, isModeExact bool
 		err = os.Chmod(temporaryPath, mode)
 	}
 	if err == nil {
+		err = os.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return osFS(filepath.Dir(path)).Sync()
+}
+
+// StreamPlainFile atomically and durably creates or replaces the file at path with what write writes, which may exceed the memory.
+// Its temporary file is hidden and has a fixed name, so a later call overwrites one that a crash has left.
+func StreamPlainFile(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	directory, name := filepath.Split(path)
+	temporaryPath := filepath.Join(directory, "."+name+".tmp")
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriter(file)
+	err = write(buffered)
+	if err == nil {
+		err = errors.Join(buffered.Flush(), file.Sync())
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
 		err = os.Rename(temporaryPath, path)
 	}
 	if err != nil {

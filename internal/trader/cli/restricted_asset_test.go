@@ -3,6 +3,7 @@ package cli_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -110,6 +111,13 @@ func TestRestrictedAssetFromListingToRegister(t *testing.T) {
 	require.Equal(t, []string{"9,4,200,true,false", "10,5,350,true,true", "12,6,400,true,false", "13,6,250,true,false"}, readRegister(forceBatch))
 	otherHolder.expectOutput("balances", `12 SHARE 400 .* 13 SHARE 250 `)
 	require.Contains(t, root.exportArchive(started, fmt.Sprint("--export holders --asset USD --to ", forceBatch)), ",USD,2,1,10000000.00,true,false\n")
+	require.Contains(t, root.exportArchive(started, fmt.Sprint("--export admin --to ", forceBatch)), ",1,compliance,ok,set_account_status account=10 frozen=true,,\n")
+	require.Contains(t, root.exportArchive(started, fmt.Sprint("--export orders --to ", forceBatch)), ",5,closure,2,10,SHARE-USD,sell,12.00,600,0,,,,,suspended")
+	follower, paths := root.StartCommand("audit --genesis %s --archive %s --export orders --follow export", started.GenesisPath(), started.ListArchiveDirectories()[0])
+	require.True(t, paths.Scan())
+	require.Equal(t, "export/orders-000000000001-000000000040.csv", paths.Text())
+	require.NoError(t, follower.Process.Signal(os.Interrupt))
+	require.NoError(t, follower.Wait())
 	require.NotContains(t, root.exportArchive(started, fmt.Sprint("--to ", forceBatch)), "FINDING")
 	root.expectFailure(fmt.Sprintf("audit --genesis %s --archive %s --export holders --asset SHARE --to 1", started.GenesisPath(), started.ListArchiveDirectories()[0]), "is not registered")
 }
