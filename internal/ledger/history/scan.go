@@ -11,14 +11,21 @@ import (
 
 var errScanStopped = errors.New("the consumer stopped the scan")
 
-// ScanEntries yields the batches in root, from the first that is not pruned to the first error. A gap is an error.
+// GapError reports the missing batches at which a scan ended.
+type GapError ledgerrpc.BatchRange
+
+func (e GapError) Error() string {
+	return fmt.Sprintf("batches %d to %d are missing until the node has backfilled them, so the later ones were not read", e.First, e.Last)
+}
+
+// ScanEntries yields the batches in root, from the first that is not pruned to the first error. A gap is a GapError.
 // It changes no file, so a running node may be using the directory.
 func ScanEntries(root storage.FS) iter.Seq2[*ledgerrpc.Entry, error] {
 	return func(yield func(*ledgerrpc.Entry, error) bool) {
 		firstBatches, nextBatch, err := listRetainedVolumes(root)
 		for _, firstBatch := range firstBatches {
 			if err == nil && firstBatch > nextBatch {
-				err = fmt.Errorf("batches %d to %d are missing until the node has backfilled them, so the later ones were not read", nextBatch, firstBatch-1)
+				err = GapError{First: nextBatch, Last: firstBatch - 1}
 			} else if err == nil {
 				nextBatch, err = scanVolume(root, firstBatch, nextBatch, yield)
 			}

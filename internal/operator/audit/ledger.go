@@ -152,9 +152,13 @@ func (a *ledgerAudit) readNextBatch() (merged *ledgerrpc.Entry, endedNodes []nod
 		if err == nil {
 			err = a.mergeEntry(merged, entry, log.hostedShards)
 		}
+		var gap history.GapError
 		switch {
 		case err == nil:
 			return false
+		case errors.As(err, &gap) && len(log.hostedShards) == 0 && ledger.IsHandedOver(log.directory):
+			a.report.addUnchecked("a log of %s from batch %d on: the node handed its shards over before it had backfilled batches %d to %d",
+				log.node, gap.First, gap.First, gap.Last)
 		case errors.Is(err, errPruned):
 			prunedErr = err
 		case err != io.EOF: //nolint:errorlint // Damage may wrap it.

@@ -92,6 +92,29 @@ func TestAuditContinuesAfterAHandover(t *testing.T) {
 	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), "FINDING: ledger:0: slice of shard 1 in batch 25")
 }
 
+func TestGapInAHandedOverLogIsNoFinding(t *testing.T) {
+	t.Parallel()
+	cluster := runCluster(t, newHonestMatcher)
+	rewriteLedger(t, cluster, func(*ledgerrpc.Entry) {})
+	directory := cluster.Directories[node.Ledger(0)]
+	_, err := directory.Create("000000000029.volume")
+	require.NoError(t, err)
+	require.NoError(t, storage.WriteFile(directory, "handed-over"))
+	const finding = "FINDING: ledger:0: batches 26 to 28 are missing"
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), finding, "no amendment takes the shards from the node")
+
+	cluster.Network = cluster.Network.Clone()
+	hosts := slices.Repeat([][]int{{1, 2, 3}}, cluster.Network.Parameters.ShardCount)
+	protocoltest.Amend(cluster.Network, 30, cluster.Network.NewPlacementChange(hosts, []protocol.Member{protocoltest.NewLedgerMember(3)}, nil))
+	report := auditNodes(t, cluster, node.Ledger(0), node.Ledger(1))
+	require.Empty(t, report.Findings)
+	require.Contains(t, report.String(), "not checked: a log of ledger:0 from batch 26 on")
+	require.Greater(t, report.LastBatch, uint64(28))
+
+	require.NoError(t, directory.Remove("handed-over"))
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), finding, "the node still backfills")
+}
+
 // listingFS calls onList after each listing.
 type listingFS struct {
 	storage.FS
