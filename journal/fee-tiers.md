@@ -18,6 +18,18 @@ Every trader paid a market's one rate, so a venue could not pay for liquidity. A
 
 Without a tier in the state, an auction pays one branch per fill. With any, it reads its executed entries once more.
 
+## Measurements
+
+On one core of a busy machine, as medians of alternating runs that each vary by 15%:
+
+| Batch of the peak workload | ms |
+|---|---|
+| `BenchmarkApplyBatch/peak` before and after this change, 6 runs | 41.1, 41.1 |
+| That benchmark and `BenchmarkFeeTiers`, where every trader has a tier, 8 runs | 34.3, 38.9 |
+
+The second took 54 ms at first. A tier is a limit, so it put its trader in `ProvisionedTraders`, which the state limit visits in each batch. It no longer does.
+The first comparison also showed no change for order types (41.0, 40.5), phases (39.0, 40.4) or scoped keys (39.8, 39.5).
+
 ## Limits
 
 - `fee` in fills, order results and `trades` is before the refund. Statements, REST events, the drop copy and `transfers` list refunds as rows. FIX has no such message, so it reports the net fee.

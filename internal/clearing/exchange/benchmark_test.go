@@ -188,6 +188,16 @@ func BenchmarkPriceBands(b *testing.B) {
 	g.measureBatches(peakBatchOperations, func(*protocol.BatchInput) {})
 }
 
+// BenchmarkFeeTiers is the peak scenario in which every fill gets a refund.
+func BenchmarkFeeTiers(b *testing.B) {
+	g := newBatchGenerator(b, peakBatchOperations, nil)
+	for id := range protocol.TraderID(len(g.traders)) {
+		g.exchange.batch.SetLimit(id, protocol.Limit{Kind: protocol.LimitFeeDiscountPPM, Value: 200_000})
+		g.exchange.batch.SetLimit(id, protocol.Limit{Kind: protocol.LimitMakerDiscountPPM, Value: 1_000_000})
+	}
+	g.measureBatches(peakBatchOperations, func(*protocol.BatchInput) {})
+}
+
 // BenchmarkSpeculation reveals each trader's envelopes in one of the first rounds, except for a late share. Its
 // result-ms is the time from the close to the result.
 func BenchmarkSpeculation(b *testing.B) {

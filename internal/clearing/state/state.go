@@ -2,6 +2,8 @@
 package state
 
 import (
+	"slices"
+
 	"kiwara.example/kiwara/internal/clearing/book"
 	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/clearing/portfolio"
@@ -45,7 +47,8 @@ type State struct {
 	feeTiers []FeeTier
 	// rescopedTraders lists those whose self-trade scope was set after the last ApplySelfTradeScopes.
 	rescopedTraders []protocol.TraderID
-	// ProvisionedTraders has the administrator, and the traders with any limit other than the default.
+	// ProvisionedTraders has the administrator, and the traders with any limit other than the default. Each batch visits
+	// them, so a fee tier or a self-trade scope does not count.
 	ProvisionedTraders map[protocol.TraderID]struct{}
 	Roles              *protocol.RoleTable
 	Proposals          Proposals
@@ -205,7 +208,7 @@ func (s *State) SetLimit(id protocol.TraderID, limit protocol.Limit) {
 	if limit.Kind == protocol.LimitSelfTradeScope {
 		s.rescopedTraders = append(s.rescopedTraders, id)
 	}
-	if trader.Limits == (protocol.Limits{}) && id != s.Administrator {
+	if slices.Max(trader.Limits[:protocol.LimitSelfTradeScope]) == 0 && id != s.Administrator {
 		delete(s.ProvisionedTraders, id)
 	} else {
 		s.ProvisionedTraders[id] = struct{}{}
