@@ -19,10 +19,9 @@ func TestSaturatedGatewayRefusesNewClientsAndServesItsOwn(t *testing.T) {
 
 	cluster.RunFor(cluster.Network.Parameters.BatchInterval())
 	isSaturated = true
-	standby.sendRequest(&kiwarav1.GetProgress{})
-	for _, refused := range []*testClient{standby, connectClient(t, cluster, 0)} {
-		require.True(t, refused.closed)
-		failure := refused.replies[0][len(refused.replies[0])-1].GetError()
+	probeFailure, refused := standby.callGateway(&kiwarav1.GetProgress{}).GetError(), connectClient(t, cluster, 0)
+	require.True(t, refused.closed)
+	for _, failure := range []*kiwarav1.Error{probeFailure, refused.replies[0][len(refused.replies[0])-1].GetError()} {
 		require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, failure.GetCode())
 		require.Positive(t, failure.RetryAfterMs)
 	}
@@ -35,6 +34,7 @@ func TestSaturatedGatewayRefusesNewClientsAndServesItsOwn(t *testing.T) {
 	}
 
 	isSaturated = false
+	require.NotNil(t, standby.callGateway(&kiwarav1.GetProgress{}).GetProgress(), "the standby needs no new handshake")
 	require.False(t, connectClient(t, cluster, 0, 2).closed)
 }
 

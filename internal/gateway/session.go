@@ -220,8 +220,12 @@ func (s *Session) handleRequest(request *request) {
 			return
 		}
 		// A standby is as much new load as a new session. Only its probe is refused, because a client that has failed over has no other link.
-		if s.IsStandby() && s.failIfSaturated() {
-			return
+		// It stays open, because its client would soon repeat the handshake, which costs as much as fifty messages.
+		if s.IsStandby() {
+			if failure := g.checkSaturation(); failure != nil {
+				s.SendError(message.RequestId, failure)
+				return
+			}
 		}
 		s.knowsEscrow = s.knowsEscrow || body.GetProgress.GetCertificate()
 		progress := s.describeProgress(body.GetProgress.GetCertificate())

@@ -4,6 +4,9 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/lab/history"
@@ -93,22 +96,32 @@ func (g *Generator) dialForwarders(ctx context.Context) error {
 		gateway := (connection.listGateways()[0] + 1) % gatewayCount
 		credentialsByGateway[gateway] = append(credentialsByGateway[gateway], connection.credentials...)
 	}
+	var mutex sync.Mutex
+	dials, ctx := errgroup.WithContext(ctx)
+	// A gateway must check each forwarder's thousands of credentials within the SDK's handshake timeout.
+	const maxConcurrentForwarderDials = 3
+	dials.SetLimit(maxConcurrentForwarderDials)
 	for gateway, allCredentials := range credentialsByGateway {
 		// These traders are at the site of their first choice, the previous gateway.
-		sender := connection{generator: g, index: uint32((gateway + gatewayCount - 1) % gatewayCount)}
+		sender := &connection{generator: g, index: uint32((gateway + gatewayCount - 1) % gatewayCount)}
 		for credentials := range slices.Chunk(allCredentials, kiwarav1.MaxCredentials) {
-			ctx, cancel := context.WithTimeout(clientconn.WithInterceptor(ctx, sender.delayFrames), dialTimeout)
-			config := clientcore.Config{Network: g.options.Network, Traders: credentials, Gateways: []int{gateway}}
-			forwarder, err := traderfault.DialForwarder(ctx, config, g.relayAcknowledgments)
-			cancel()
-			if err != nil {
-				return err
-			}
-			g.forwarders = append(g.forwarders, forwarder)
-			for _, credential := range credentials {
-				g.traders[credential.ID].forwarder = forwarder
-			}
+			dials.Go(func() error {
+				ctx, cancel := context.WithTimeout(clientconn.WithInterceptor(ctx, sender.delayFrames), dialTimeout)
+				defer cancel()
+				config := clientcore.Config{Network: g.options.Network, Traders: credentials, Gateways: []int{gateway}}
+				forwarder, err := traderfault.DialForwarder(ctx, config, g.relayAcknowledgments)
+				if err != nil {
+					return err
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				g.forwarders = append(g.forwarders, forwarder)
+				for _, credential := range credentials {
+					g.traders[credential.ID].forwarder = forwarder
+				}
+				return nil
+			})
 		}
 	}
-	return nil
+	return dials.Wait()
 }

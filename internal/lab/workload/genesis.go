@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -47,14 +48,16 @@ func (p *Population) BuildGenesis() *protocol.Genesis {
 			LotUnits: 1, TickUnits: 1, FeeRatePPM: feeRatePPM,
 		})
 	}
-	for trader := range p.Operator() + 1 {
+	genesis.Traders = make([]protocol.GenesisTrader, p.Operator()+1)
+	parallel.ForEach(len(genesis.Traders), func(index int) {
+		trader := protocol.TraderID(index)
 		_, accountCount := p.AccountRange(trader)
 		entry := protocol.GenesisTrader{Key: DeriveTraderKey(trader).PublicKey(), AccountCount: uint32(accountCount)}
 		if p.IsMarketMaker(trader) || trader == HotTrader {
 			entry.QuotaSlots, entry.OpenOrders = makerQuotaSlots, makerOpenOrders
 		}
-		genesis.Traders = append(genesis.Traders, entry)
-	}
+		genesis.Traders[index] = entry
+	})
 	p.addDisruptors(genesis)
 	return genesis
 }

@@ -187,6 +187,10 @@ func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) err
 		}
 	}
 	if progress == nil {
+		// A saturated gateway's standby stays, unless the client needs one that can replace its primary.
+		if primary := c.failover.primary; reply.GetError() != nil && source == c.failover.standby && primary != nil && primary.isStalled {
+			return reply.GetError()
+		}
 		return nil
 	}
 	c.view.markProbed(sentAt)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/platform/backoff"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -34,6 +35,9 @@ const (
 	// After maxStallTimeouts even a slow standby replaces a silent primary.
 	maxStallTimeouts = 10
 )
+
+// requiredDialBackoff spaces the dials for an expiryChecker. Envelopes expire in an overload, which the handshakes of all its clients would prolong.
+var requiredDialBackoff = backoff.Policy{Initial: hedgeDelay, Max: 30 * time.Second}
 
 // linkHandler takes the events of a failover's links.
 type linkHandler interface {
@@ -69,6 +73,9 @@ type failover struct {
 	isStandbyEvicted bool
 	// needsSecondLink keeps a standby for an expiryChecker, even if the client has none otherwise.
 	needsSecondLink bool
+	// That has caused requiredDialCount dials, and the next may start at requiredDialAt.
+	requiredDialCount int
+	requiredDialAt    time.Time
 	// isLagSuspected does the same for a lagMonitor.
 	isLagSuspected bool
 	// standbyProbeInterval is random, so that clients return to a gateway gradually.
@@ -240,7 +247,12 @@ func (f *failover) hasSecondGateway() bool { return len(f.gateways.listUsable())
 
 func (f *failover) requireSecondLink(isRequired bool) {
 	f.needsSecondLink = isRequired
-	if isRequired {
+	switch now := f.clock.Now(); {
+	case !isRequired:
+		f.requiredDialCount = 0
+	case f.standby == nil && len(f.dialing) == 0 && !now.Before(f.requiredDialAt):
+		f.requiredDialAt = now.Add(requiredDialBackoff.DrawDelay(f.requiredDialCount, f.clock))
+		f.requiredDialCount++
 		f.dialSecondLink()
 	}
 	f.closeUnneededStandby()

@@ -56,7 +56,7 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
         );
       }
       if (hasSecondGateway) {
-        failover.dialSecondLink();
+        failover.dialRequiredLink();
       }
       const link = [failover.standby, failover.primary].find(
         (link) => link && !witnesses.has(link.endpoint.index ?? 0),

@@ -1,4 +1,4 @@
-import { TimeoutBackoff } from "./backoff.js";
+import { drawRetryDelayMs, TimeoutBackoff } from "./backoff.js";
 import { DialPacer } from "./dial-pacer.js";
 import type { Endpoint } from "./endpoints.js";
 import { GatewayError } from "./errors.js";
@@ -9,6 +9,7 @@ import { drawBetween, Timers } from "./timers.js";
 
 /** Exceeds the three round trips of a handshake across a continent. */
 const HEDGE_DELAY_MS = 400;
+const REQUIRED_DIAL_BACKOFF = { initialMs: HEDGE_DELAY_MS, maxMs: 30_000 };
 /** A standby connects after a random delay, which spreads the handshakes that follow the loss of a gateway. */
 const MIN_STANDBY_DELAY_MS = 500;
 const MAX_FIRST_STANDBY_DELAY_MS = 1500;
@@ -57,6 +58,9 @@ export class Failover {
   /** Set while a full gateway's retry delay runs. */
   #isStandbyEvicted = false;
   #secondLinkUserCount = 0;
+  /** Those users have caused this many dials, and the next may start at `#requiredDialAtMs`. */
+  #requiredDialCount = 0;
+  #requiredDialAtMs = 0;
 
   constructor(
     readonly gateways: GatewayOrder,
@@ -152,11 +156,23 @@ export class Failover {
     }
   }
 
+  /** `dialSecondLink` with a backoff. Envelopes expire in an overload, which all its clients' handshakes would prolong. */
+  dialRequiredLink(): void {
+    if (!this.standby && this.#dialing.length === 0 && performance.now() >= this.#requiredDialAtMs) {
+      this.#requiredDialAtMs = performance.now() + drawRetryDelayMs(REQUIRED_DIAL_BACKOFF, this.#requiredDialCount);
+      this.#requiredDialCount++;
+      this.dialSecondLink();
+    }
+  }
+
   /** Keeps a standby, even if the client has none otherwise, until the result is called. */
   retainSecondLink(): () => void {
     this.#secondLinkUserCount++;
     return () => {
       this.#secondLinkUserCount--;
+      if (this.#secondLinkUserCount === 0) {
+        this.#requiredDialCount = 0;
+      }
       this.closeUnneededStandby();
     };
   }

@@ -236,6 +236,9 @@ export class Session implements FailoverHandler {
       this.view.markProbed(sentAtElapsedMs);
       this.overdueMonitor.observeProbeReply(link);
       await this.channels.get(0n)?.handleMessage(body, link);
+    } else if (body.case === "error" && link !== this.primary && this.primary?.stallError) {
+      // A saturated gateway's standby stays, unless the client needs one that can replace its primary.
+      throw new GatewayError(body.value);
     }
     link.answeredProbeAtMs = sentAtMs;
   }

@@ -4,11 +4,14 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { maxBatch, minBatch } from "./chain-view.js";
 import { Deferred } from "./deferred.js";
 import { GatewayError } from "./errors.js";
-import type { ServerMessage, SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
+import { ErrorCode, type ServerMessage, type SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import type { Link } from "./link.js";
 import { joinFragment, RECORD_FEATURES } from "./requests.js";
 import type { Channel, Session } from "./session.js";
+
+const RETRIES_PER_GATEWAY_ROUND = 12;
+const MAX_RETRY_DELAY_MS = 10_000;
 
 /** A stream of settled batches in strictly increasing order. */
 export interface Stream {
@@ -43,6 +46,8 @@ export class Subscription implements Channel {
   #requestId = 0n;
   #isSubscribed = false;
   #subscriptionCount = 0;
+  /** The OVERLOADED answers since the last batch. */
+  #refusalCount = 0;
   #partial?: SettledBatch;
   /** The received batches that await a certificate, oldest first. */
   #uncertified: { batch: SettledBatch; receivedAtMs: number }[] = [];
@@ -102,15 +107,43 @@ export class Subscription implements Channel {
     if (body.case === "subscribed") {
       this.#handleSubscribed(body.value.afterBatch);
     } else if (body.case === "settledBatch" && this.#isSubscribed) {
+      this.#refusalCount = 0;
       await this.#handleFragment(body.value);
     } else if (body.case === "error") {
       const error = new GatewayError(body.value);
+      if (this.#tryDefer(error)) {
+        return;
+      }
       if (error.isTransient) {
         throw error;
       }
       this.session.channels.delete(this.#requestId);
       this.abort(error);
     }
+  }
+
+  /**
+   * Keeps the link of a market stream once every gateway has refused it, and subscribes again after the retry delay.
+   * The handshakes of such clients would otherwise take the time of the gateways' own.
+   */
+  #tryDefer(error: GatewayError): boolean {
+    if (error.code !== ErrorCode.OVERLOADED || !error.retryAfterMs || this.#request.traders?.length) {
+      return false;
+    }
+    const { failover, channels } = this.session;
+    const moveCount = failover.gateways.usableEndpoints.length - 1;
+    const isMoveDue = this.#refusalCount % (moveCount + RETRIES_PER_GATEWAY_ROUND) < moveCount;
+    this.#refusalCount++;
+    if (isMoveDue) {
+      return false;
+    }
+    const subscriptionCount = this.#subscriptionCount;
+    failover.timers.schedule(Math.min(error.retryAfterMs, MAX_RETRY_DELAY_MS) * (1 + Math.random()), () => {
+      if (subscriptionCount === this.#subscriptionCount && channels.get(this.#requestId) === this) {
+        this.resend();
+      }
+    });
+    return true;
   }
 
   deliverBatches(): number | undefined {

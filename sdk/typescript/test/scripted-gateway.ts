@@ -77,6 +77,8 @@ export interface Script {
   /** Delays every message to the client. Infinity makes the gateway silent. */
   delayMs?: number;
   onMessage?(message: ClientMessage): void;
+  /** Replaces the usual reply to a message, unless it returns undefined. */
+  overrideReply?(message: ClientMessage): Reply | undefined;
 }
 
 /** Starts a gateway of the fixture network that answers queries with empty replies. It reads `script` on every message. */
@@ -124,7 +126,7 @@ export async function startScriptedGateway(
         if (script.contradiction && body.case === "getProgress" && body.value.seenCut) {
           sendReply(0n, { case: "error", value: { code: ErrorCode.BATCH_LOST, certificate: script.contradiction } });
         }
-        sendReply(message.requestId, buildReply(body.case));
+        sendReply(message.requestId, script.overrideReply?.(message) ?? buildReply(body.case));
       }
     });
   });

@@ -98,3 +98,24 @@ test("a stream that opens after a network status resumes after that batch", asyn
   await subscription.stream.opened;
   assert.equal(subscription.deliveredBatch, 102n);
 });
+
+test("a market stream that every gateway refuses waits on its link", async (context) => {
+  const refusingGateways: number[] = [];
+  const startGateway = (index: number) =>
+    startScriptedGateway(context, {
+      index,
+      overrideReply({ body }) {
+        if (body.case !== "subscribe" || !body.value.tickers || refusingGateways.length === 4) {
+          return undefined;
+        }
+        refusingGateways.push(index);
+        return { case: "error", value: { code: ErrorCode.OVERLOADED, retryAfterMs: 20 } };
+      },
+    });
+  const gateways = [await startGateway(0), await startGateway(1)];
+  const client = await Client.connect({ network: createFixtureNetwork(), gateways });
+  context.after(() => client.close());
+  await client.watchMarkets({ tickers: true }, () => {}).opened;
+  const [first, ...later] = refusingGateways;
+  assert.deepEqual(later, Array(3).fill(1 - Number(first)));
+});
