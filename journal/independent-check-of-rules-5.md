@@ -12,17 +12,19 @@ git archive 8234127b independent-check | tar -x -C /tmp && cd /tmp/independent-c
 
 For 60fd7702 itself, add `--admin-log=false` to each line of the plan.
 
-**Result.** In 58 runs of 41 scenarios, no client saw a lost, repeated or wrong result, and no time bound was missed. One promise is broken: an audit reports a false finding. Four runs failed through faults of the checker.
+**Result.** In 58 runs of 41 scenarios, no client saw a lost, repeated or wrong result, and no time bound was missed. One promise was broken: an audit reported a false finding. Four runs failed through faults of the checker.
 
 ## Bug 1980: an audit reports the gap of a released log
 
-In `shard-moves-archive` (seed 138), every ledger node was ready with `missing_count` 0, and each replica alone had replayed the whole history. `kiwara audit` of their data directories still exited with 1:
+In `shard-moves-archive` (seed 138), every ledger node was ready with `missing_count` 0, and the whole history had been replayed three times, each with two nodes stopped. `kiwara audit` of their data directories still exited with 1:
 
     FINDING: ledger:0: batches 1 to 420 are missing until the node has backfilled them, so the later ones were not read
 
 Two nodes had been wiped, had installed snapshots, and then released the shards of `placement-3/` before its backfill ended. The release is correct, because the voters have every batch that the log has.
 But such a log is never backfilled, and `history.ScanEntries` makes each gap an error. `operator/audit` never calls `ledger.IsHandedOver`, as `recover` and `check-upgrade` do.
-So the finding is permanent, against docs/audit.md, where a handed-over shard is `not checked`. On a copy without the two released directories, the audit passes. No data is lost. It is not fixed here. `shard-moves-random` (seed 159), which has no archive, did not reproduce it.
+So the finding is permanent, against docs/audit.md, where a handed-over shard is `not checked`. On a copy without the two released directories, the audit passes. No data is lost. `shard-moves-random` (seed 159), which has no archive, did not reproduce it.
+
+Commit 3235b139 fixes it. With that fix, the audit of the same ledger directories lists both gaps as `not checked`, and exits with 0. That build cannot decode the run's matcher snapshot, which has the unreleased rules 5 of 60fd7702.
 
 ## Promises and their checks
 
