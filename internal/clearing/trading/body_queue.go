@@ -2,9 +2,7 @@ package trading
 
 import (
 	"kiwara.example/kiwara/internal/clearing/container"
-	"kiwara.example/kiwara/internal/clearing/routing"
 	"kiwara.example/kiwara/internal/platform/memory"
-	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 // groupWeight is the weight of the envelopes whose cache misses overlap.
@@ -43,21 +41,23 @@ func (q *bodyQueue) addEnvelopes(envelopes container.Span, summaries []envelopeS
 	}
 }
 
-// prepareAll prepares every group, on all workers.
-func (q *bodyQueue) prepareAll(step *Step) {
+// planPreparation returns the number of parts, at least one, that preparePart must get before any envelope is taken.
+func (q *bodyQueue) planPreparation(maxPartCount int) (partCount int) {
 	q.groups, q.isPrepared = append(q.groups, make([]bodyGroup, max(0, len(q.groupSpans)-len(q.groups)))...), true
-	const rangeGroups = 8
-	parallel.RunPooled((len(q.groupSpans)+rangeGroups-1)/rangeGroups, routing.CountWorkersFor(step.Ranges), func(index int) {
-		scratch := step.takeWorkerScratch()
-		for i := index * rangeGroups; i < min((index+1)*rangeGroups, len(q.groupSpans)); i++ {
-			// The range shares one list of placements, which only preparation reads.
-			group := &q.groups[i]
-			group.placements = scratch.group.placements
-			group.prepare(step, container.GetSpan(q.envelopeIndexes, q.groupSpans[i]))
-			scratch.group.placements, group.placements = group.placements, nil
-		}
-		step.workerScratches.Put(scratch)
-	})
+	return max(1, min(len(q.groupSpans), maxPartCount))
+}
+
+// preparePart prepares some of the groups. Calls for different parts may be concurrent.
+func (q *bodyQueue) preparePart(step *Step, part, partCount int) {
+	scratch := step.takeWorkerScratch()
+	for i := part * len(q.groupSpans) / partCount; i < (part+1)*len(q.groupSpans)/partCount; i++ {
+		// The part shares one list of placements, which only preparation reads.
+		group := &q.groups[i]
+		group.placements = scratch.group.placements
+		group.prepare(step, container.GetSpan(q.envelopeIndexes, q.groupSpans[i]))
+		scratch.group.placements, group.placements = group.placements, nil
+	}
+	step.workerScratches.Put(scratch)
 }
 
 // takeNext returns the operations of the next envelope, or none if it is unrevealed or malformed. They are valid until

@@ -59,37 +59,45 @@ func (s *Step) HasDeferredParticipant() bool {
 // Run runs step 1 for the selected participants, unless it has run for their current reveals. Every rollback
 // precedes every run, so a transfer may read the balances of another task.
 func (s *Step) Run(isSelected func(protocol.TraderID) bool) {
-	if s.Header.InputDigest != (protocol.Hash{}) {
-		s.RunTasks(func(task *Task) { task.selectParticipants(isSelected) })
-		for _, task := range s.listHeavyTasks() {
-			task.bodies.prepareAll(s)
-		}
-		s.RunTasks((*Task).applyParticipants)
-		return
-	}
 	// The first call has no rollback, which saves a phase.
-	heavyTasks := s.listHeavyTasks()
-	for _, task := range heavyTasks {
-		task.listParticipants()
-		task.selectParticipants(isSelected)
-		task.bodies.prepareAll(s)
+	isFirstCall := s.Header.InputDigest == protocol.Hash{}
+	if !isFirstCall {
+		s.RunTasks(func(task *Task) { task.selectParticipants(isSelected) })
 	}
-	s.RunTasksWith(s.HashInput, func(task *Task) {
-		if !slices.Contains(heavyTasks, task) {
+	startTask := func(task *Task) {
+		if isFirstCall {
 			task.listParticipants()
 			task.selectParticipants(isSelected)
 		}
-		task.applyParticipants()
-	})
+	}
+	var jobs []func()
+	heavyCount, workerCount := s.countHeavyTasks(), routing.CountWorkersFor(s.Ranges)
+	for _, task := range s.TasksByWeight[:heavyCount] {
+		startTask(task)
+		jobs = task.appendSharedJobs(jobs, workerCount)
+	}
+	if isFirstCall {
+		jobs = append(jobs, s.HashInput)
+	}
+	for _, task := range s.TasksByWeight[heavyCount:len(s.Ranges)] {
+		jobs = append(jobs, func() {
+			startTask(task)
+			task.applyParticipants()
+		})
+	}
+	parallel.RunPooled(len(jobs), workerCount, func(i int) { jobs[i]() })
 }
 
-// listHeavyTasks returns the tasks that would finish last unless all workers prepared their operations.
-func (s *Step) listHeavyTasks() []*Task {
-	ranges, count := s.Ranges, 0
-	for maxWeight := max(s.Thresholds.SharedPreparationWeight, routing.SumWeights(ranges)/routing.CountWorkersFor(ranges)); count < len(ranges) && ranges[count].Weight > maxWeight; {
+// countHeavyTasks returns the number of tasks that might finish last unless all workers prepared their operations.
+func (s *Step) countHeavyTasks() (count int) {
+	// maxSharePercent is relative to the mean weight of a worker.
+	const maxSharePercent = 75
+	workerWeight := routing.SumWeights(s.Ranges) / routing.CountWorkersFor(s.Ranges)
+	maxWeight := max(s.Thresholds.SharedPreparationWeight, workerWeight*maxSharePercent/100)
+	for count < len(s.Ranges) && s.Ranges[count].Weight > maxWeight {
 		count++
 	}
-	return s.TasksByWeight[:count]
+	return count
 }
 
 // RunTasks calls run for each task in parallel, the heaviest first.

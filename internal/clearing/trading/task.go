@@ -2,6 +2,7 @@ package trading
 
 import (
 	"sort"
+	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/clearing/book"
 	"kiwara.example/kiwara/internal/clearing/container"
@@ -121,6 +122,23 @@ func (t *Task) selectParticipants(isSelected func(protocol.TraderID) bool) {
 			t.bodies.addEnvelopes(p.envelopes, t.step.summaries)
 		}
 	}
+}
+
+// appendSharedJobs divides applyParticipants into jobs that each prepare some envelopes. The one that finishes last
+// applies all of them, so the other workers need not wait.
+func (t *Task) appendSharedJobs(jobs []func(), workerCount int) []func() {
+	const partsPerWorker = 2
+	partCount := t.bodies.planPreparation(partsPerWorker * workerCount)
+	var preparedCount atomic.Int64
+	for part := range partCount {
+		jobs = append(jobs, func() {
+			t.bodies.preparePart(t.step, part, partCount)
+			if preparedCount.Add(1) == int64(partCount) {
+				t.applyParticipants()
+			}
+		})
+	}
+	return jobs
 }
 
 func (t *Task) applyParticipants() {
