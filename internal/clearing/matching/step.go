@@ -76,16 +76,24 @@ func (s *Step) Run() {
 	s.hasRunAuctions = true
 	s.withdrawals.Route(len(s.Instruments), withdrawals, nil)
 	s.changes.Route(len(s.Instruments), outboxes, s.isBookStale)
-	weights := slices.Clone(s.changes.Counts)
-	for id, count := range s.withdrawals.Counts {
-		weights[id] += count
-	}
-	ranges := routing.PartitionIDs(weights)
+	ranges := routing.PartitionIDs(s.listBookWeights())
 	for len(s.tasks) < len(ranges) {
 		s.tasks = append(s.tasks, newTask(s, len(s.tasks)))
 	}
 	parallel.RunPooled(len(ranges), routing.CountWorkersFor(ranges), func(i int) { s.tasks[i].clearBooks(ranges[i]) })
 	s.finishSweeps(s.tasks[:len(ranges)])
+}
+
+// listBookWeights estimates the time of each instrument's auction, in book changes.
+func (s *Step) listBookWeights() []int32 {
+	// auctionWeight covers the cache misses on a book, and its market data.
+	const auctionWeight = 10
+	weights := slices.Clone(s.changes.Counts)
+	for id, count := range s.withdrawals.Counts {
+		weights[id] += count
+		weights[id] += auctionWeight * min(1, weights[id])
+	}
+	return weights
 }
 
 // CommitMarketData stores the running batch's market data in the state.

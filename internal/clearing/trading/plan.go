@@ -85,16 +85,18 @@ func (s *Step) planTraderTasks() {
 
 // partitionTraders gives the owner of the fee account a range of its own, which is never the last.
 func (s *Step) partitionTraders() []routing.IDRange {
+	// envelopeOverheadWeight covers the cache misses on a small trader's state, and its records.
+	const envelopeOverheadWeight = 3
 	summaries, feeOwner, total := s.summaries, int(s.Owners[s.FeeAccount]), 0
 	for _, summary := range summaries {
-		total += int(summary.weight)
+		total += envelopeOverheadWeight + int(summary.weight)
 	}
 	p := routing.NewPartitioner(total)
 	addTradersBelow := func(end int) {
 		for len(summaries) > 0 && int(summaries[0].trader) < end {
 			id, weight := summaries[0].trader, 0
 			for ; len(summaries) > 0 && summaries[0].trader == id; summaries = summaries[1:] {
-				weight += int(summaries[0].weight)
+				weight += envelopeOverheadWeight + int(summaries[0].weight)
 			}
 			p.AddID(int(id), weight)
 		}
