@@ -17,7 +17,9 @@ import (
 
 // Commit applies the last Run to the orders and the balances. An error means that an invariant is violated.
 func (s *Step) Commit() error {
-	s.traderStep.RunTasksWith(s.auctionStep.CommitMarketData, func(source *trading.Task) { s.tasksByWeight[source.Rank].commit() })
+	if !s.hasCommittedTasks {
+		s.traderStep.RunTasksWith(s.auctionStep.CommitMarketData, func(source *trading.Task) { s.tasksByWeight[source.Rank].commit() })
+	}
 	for _, task := range s.tasks {
 		s.BalanceCount += task.addedBalanceCount
 		for _, change := range task.sponsorshipChanges {

@@ -154,7 +154,7 @@ func (t *task) encodePostings() {
 			changed.sponsor = 0 // The owner has kept some of its own balance.
 		}
 		if changed.delta != 0 || changed.sponsor != 0 {
-			t.postings = append(t.postings, netPosting{changed.delta, t.id, changed.holding, changed.sponsor})
+			t.postings = append(t.postings, netPosting{changed.delta, t.id, changed.holding, changed.key.Asset(), changed.sponsor})
 		}
 		if changed.delta == 0 {
 			continue

@@ -28,6 +28,8 @@ type Step struct {
 	executionOutboxes []routing.Outbox[matching.Execution]
 	// instrumentSections is indexed by shard.
 	instrumentSections [][]byte
+	// hasCommittedTasks is set if the last Run has committed each task and the market data.
+	hasCommittedTasks bool
 }
 
 // NewStep returns the step that takes the outputs of traderStep and auctionStep.
@@ -36,10 +38,11 @@ func NewStep(traderStep *trading.Step, auctionStep *matching.Step) *Step {
 	return &Step{Batch: batch, traderStep: traderStep, auctionStep: auctionStep, instrumentSections: make([][]byte, batch.Network.Parameters.ShardCount)}
 }
 
-// Run computes the records and the postings. It leaves the orders and the balances to Commit, so it can be repeated.
+// Run computes the records and the postings. Until the input is final, it leaves the orders and the balances to Commit, so it can
+// be repeated. Afterwards each task commits as soon as it has posted, which saves a phase and finds its traders in the cache.
 // An error means that an invariant is violated.
 func (s *Step) Run(effects []*trading.Effects, changes *registry.Changes) error {
-	s.changes = changes
+	s.changes, s.hasCommittedTasks = changes, s.IsFinal
 	s.assignTasks()
 	s.routeExecutions()
 	s.routeMovements(effects)
@@ -94,13 +97,21 @@ func (s *Step) routeMovements(effects []*trading.Effects) {
 func (s *Step) encodeSections() {
 	feeOwner, tasks := s.Owners[s.FeeAccount], s.tasks
 	feeTask := tasks[s.traderStep.FindTaskIndex(feeOwner)]
-	s.traderStep.RunTasks(func(source *trading.Task) {
+	commitMarketData := func() {
+		if s.IsFinal {
+			s.auctionStep.CommitMarketData()
+		}
+	}
+	s.traderStep.RunTasksWith(commitMarketData, func(source *trading.Task) {
 		task := s.tasksByWeight[source.Rank]
 		task.startPosting()
 		if task == feeTask {
 			task.postTrader(feeOwner)
-		} else {
-			task.postAndEncodeTraders()
+			return
+		}
+		task.postAndEncodeTraders()
+		if s.IsFinal {
+			task.commit()
 		}
 	})
 	for _, task := range tasks {
@@ -115,6 +126,9 @@ func (s *Step) encodeSections() {
 		}
 	}
 	feeTask.encodeTrader(feeOwner, feeTask.takeParticipant(feeOwner))
+	if s.IsFinal {
+		feeTask.commit()
+	}
 }
 
 // checkAssetSums returns an error unless each asset's postings sum to zero.
@@ -129,7 +143,7 @@ func (s *Step) checkAssetSums() error {
 	sums := make([]int64, len(s.Assets))
 	for _, task := range s.tasks {
 		for _, posted := range task.postings {
-			sums[s.Traders[posted.trader].Balances.Holdings[posted.holding].Key.Asset()] += posted.delta
+			sums[posted.asset] += posted.delta
 		}
 	}
 	if asset := slices.IndexFunc(sums, func(sum int64) bool { return sum != 0 }); asset >= 0 {

@@ -66,6 +66,7 @@ type netPosting struct {
 	delta   int64
 	trader  protocol.TraderID
 	holding uint32
+	asset   protocol.AssetID
 	sponsor portfolio.SponsorID
 }
 
