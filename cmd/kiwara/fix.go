@@ -7,13 +7,17 @@ import (
 	"kiwara.example/kiwara/internal/trader/fix"
 )
 
-type fixCommand struct {
-	bridgeFlags
-	Directory    string `required:"" placeholder:"DIRECTORY" help:"Where the session and its orders are stored."`
-	Listen       string `default:"127.0.0.1:9878" help:"The acceptor's address. Beyond loopback it requires TLS."`
+type fixSessionFlags struct {
 	SenderCompID string `default:"KIWARA" help:"The bridge's CompID."`
 	TargetCompID string `default:"BROKER" help:"The initiator's CompID."`
 	Password     string `required:"" env:"KIWARA_FIX_PASSWORD" placeholder:"TEXT" help:"The Password (554) of each logon."`
+}
+
+type fixCommand struct {
+	bridgeFlags
+	Directory string `required:"" placeholder:"DIRECTORY" help:"Where the session and its orders are stored."`
+	Listen    string `default:"127.0.0.1:9878" help:"The acceptor's address. Beyond loopback it requires TLS."`
+	fixSessionFlags
 
 	CancelOnDisconnect bool `help:"Cancel the session's orders when its connection ends."`
 }

@@ -8,21 +8,17 @@ import (
 	"math"
 	"net"
 
-	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/index"
 )
 
-// indexCommand takes no trader from the environment, which would add a drop copy to the database of a public index.
 type indexCommand struct {
-	Network           string           `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file that the operators publish."`
-	Database          string           `default:"kiwara-index.db" env:"KIWARA_DATABASE" help:"A postgres:// URL, or the path of an SQLite file."`
-	Trader            *client.TraderID `and:"trader" placeholder:"ID" help:"Copy this trader's fills and movements."`
-	Key               string           `and:"trader" placeholder:"FILE" help:"That trader's private key file. A read-only key is sufficient."`
-	Markets           bool             `help:"Store the candles and official closes of every market, and serve them and 24-hour tickers."`
-	Listen            string           `default:"127.0.0.1:8790" help:"The address that serves the markets, without TLS or authentication."`
-	AfterBatch        uint64           `placeholder:"N" help:"Start after this batch, if the database has no cursor yet. Default: the whole history."`
-	DeleteLostBatches bool             `help:"Delete the rows of batches that a disaster recovery has lost, and continue."`
+	readerFlags
+	Database          string `default:"kiwara-index.db" env:"KIWARA_DATABASE" help:"A postgres:// URL, or the path of an SQLite file."`
+	Markets           bool   `help:"Store the candles and official closes of every market, and serve them and 24-hour tickers."`
+	Listen            string `default:"127.0.0.1:8790" help:"The address that serves the markets, without TLS or authentication."`
+	AfterBatch        uint64 `placeholder:"N" help:"Start after this batch, if the database has no cursor yet. Default: the whole history."`
+	DeleteLostBatches bool   `help:"Delete the rows of batches that a disaster recovery has lost, and continue."`
 }
 
 func (c *indexCommand) Run(ctx context.Context) (err error) {
@@ -35,16 +31,9 @@ func (c *indexCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	options := index.Options{Database: c.Database, AfterBatch: c.AfterBatch, DeletesLostBatches: c.DeleteLostBatches, Logger: slog.Default()}
-	options.Network, err = client.ReadNetwork(c.Network)
+	options.Network, options.Trader, err = c.readCredentials()
 	if err != nil {
 		return err
-	}
-	if c.Trader != nil {
-		options.Trader = &client.Trader{ID: *c.Trader}
-		options.Trader.Key, err = client.ReadKey(c.Key)
-		if err != nil {
-			return err
-		}
 	}
 	if c.Markets {
 		options.Listener, err = net.Listen("tcp", c.Listen)

@@ -45,6 +45,7 @@ type commandLine struct {
 	Resolve        cli.ResolveCommand        `cmd:"" group:"trading" help:"Find out whether a command with an unknown status was applied, rejected or expired."`
 	Acknowledgment cli.AcknowledgmentCommand `cmd:"" group:"trading" help:"Verify a saved acknowledgment offline."`
 	Fix            fixCommand                `cmd:"" group:"trading" help:"Run a FIX 4.4 bridge beside your key."`
+	FixFeed        fixFeedCommand            `cmd:"" group:"trading" help:"Serve market data and a drop copy of your fills over FIX 4.4."`
 	Rest           restCommand               `cmd:"" group:"trading" help:"Run an HTTP and JSON bridge beside your key."`
 	Index          indexCommand              `cmd:"" group:"trading" help:"Copy your fills, or every market's candles, into PostgreSQL or SQLite."`
 	Clear          clearCommand              `cmd:"" group:"trading" help:"Run one auction offline with the production code."`

@@ -145,8 +145,9 @@ func requireSameColumns(t *testing.T, expected, actual, command string) {
 	expectedRows, actualRows := strings.Split(expected, "\n"), strings.Split(actual, "\n")
 	require.Len(t, actualRows, len(expectedRows), command)
 	if strings.HasPrefix(command, "order status") && strings.HasSuffix(expectedRows[0], " BATCH") {
-		// The last column names the batch that the read reflects.
-		expectedRows[1], actualRows[1] = strings.TrimRight(expectedRows[1], "0123456789"), strings.TrimRight(actualRows[1], "0123456789")
+		// That column names the batch that the read reflects.
+		batchOffset := len(expectedRows[0]) - len("BATCH")
+		expectedRows[1], actualRows[1] = expectedRows[1][:batchOffset], actualRows[1][:batchOffset]
 	}
 	for i, row := range expectedRows {
 		hasAppendedCells := strings.HasPrefix(actualRows[i], row+",") || strings.HasPrefix(actualRows[i], row+"  ")

@@ -117,6 +117,15 @@ func FormatFillID(batch uint64, trader TraderID, clientOrderID uint64) string {
 	return fmt.Sprintf("%d-%d-%d", batch, trader, clientOrderID)
 }
 
+// ParseFillID accepts only what FormatFillID returns for trader.
+func ParseFillID(id string, trader TraderID) (batch, clientOrderID uint64, err error) {
+	var parsedTrader uint64
+	if _, err := fmt.Sscanf(id, "%d-%d-%d", &batch, &parsedTrader, &clientOrderID); err != nil || batch == 0 || FormatFillID(batch, trader, clientOrderID) != id {
+		return 0, 0, fmt.Errorf("the fill ID is %.64q, expected BATCH-%d-ORDER", id, trader)
+	}
+	return batch, clientOrderID, nil
+}
+
 // ReadFill reads what Fill.Append wrote.
 func ReadFill(decoder *codec.Decoder) Fill {
 	var fields [8]uint64

@@ -138,7 +138,7 @@ func checkTrade(t *testing.T, buyer, seller *shell) {
 	seller.expectOutput("order sell AAA-USD 1 105 --id 1", `1 open`)
 	seller.expectOutput("market depth AAA-USD", `QUANTITY sell 105.00 1 buy 100.00 5$`)
 	buyer.expectOutput("order cancel 7", `7 ok \d+$`)
-	buyer.expectOutput("order status 7", `7 cancelled \d+ - AAA-USD 4 5 \d+$`)
+	buyer.expectOutput("order status 7", `7 cancelled \d+ - AAA-USD 4 5 \d+ 2 buy 100.00 101.50 0.41$`)
 	seller.expectOutput("order cancel-all --symbol BBB-USD", `cancel_all ok`)
 	buyer.expectOutput("market watch AAA-USD --count 1", `REOPENS \d+ 101.50 0 0 - 105.00 open -$`)
 	buyer.expectOutput("market book AAA-USD --count 1", `QUANTITY \d+ open snapshot - - .*\d+ open sell 105.00 \d+$`)
@@ -181,9 +181,9 @@ func checkOutcomes(buyer, seller *shell) {
 	require.Equal(seller.t, proof, seller.expectOutput("acknowledgment verify proof.json", `true`))
 
 	buyer.expectOutput("order buy AAA-USD 1006 100 --one-batch --id 18446744073709551615 --json", `"order":"18446744073709551615"`)
-	buyer.expectOutput("order status 18446744073709551615", `expired \d+ - AAA-USD 1005 1 \d+$`)
+	buyer.expectOutput("order status 18446744073709551615", `expired \d+ - AAA-USD 1005 1 \d+ `)
 	buyer.expectOutput("order buy AAA-USD 2 100 --one-batch --id 18446744073709551615", `expired`)
-	buyer.expectOutput("order status 18446744073709551615", `expired \d+ - AAA-USD 0 2 \d+$`)
+	buyer.expectOutput("order status 18446744073709551615", `expired \d+ - AAA-USD 0 2 \d+ 2 \w+ \S+ - 0.00$`)
 
 	for _, read := range []string{"order list", "balances", "fills", "statement", "market list", "market depth AAA-USD", "asset list", "trader accounts", "trader keys"} {
 		buyer.expectOutput(read, `^as of batch [1-9]`)

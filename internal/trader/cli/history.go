@@ -16,14 +16,15 @@ import (
 
 // FillsCommand is `kiwara fills`.
 type FillsCommand struct {
-	Limit int `default:"20" help:"The number of fills to show."`
+	Limit   int               `default:"20" help:"The number of fills to show."`
+	Account *client.AccountID `placeholder:"ID" help:"Default: all of your accounts."`
 	traderFlags
 }
 
 // Run prints the latest fills.
 func (c *FillsCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		list, err := s.ListFills(ctx, c.Limit)
+		list, err := s.ListFills(ctx, c.Limit, c.Account)
 		return printList(&c.outputFlags, list, err)
 	})
 }
@@ -35,6 +36,7 @@ type StatementCommand struct {
 	FirstBatch uint64            `xor:"first" placeholder:"N" help:"Like --from N."`
 	LastBatch  uint64            `xor:"last" placeholder:"N" help:"Like --to N."`
 	Account    *client.AccountID `placeholder:"ID" help:"Default: all of your accounts."`
+	Balances   bool              `help:"Add the opening and closing balances. That reads every later balance change too."`
 	traderFlags
 }
 
@@ -45,7 +47,7 @@ func (c *StatementCommand) Run(ctx context.Context) error {
 	}
 	c.From.Batch, c.To.Batch = cmp.Or(c.From.Batch, c.FirstBatch), cmp.Or(c.To.Batch, c.LastBatch)
 	return c.runTraderSession(ctx, func(queryContext context.Context, s *session) error {
-		statement, err := s.SelectStatement(queryContext, &trading.StatementRequest{From: c.From, To: c.To, Account: c.Account})
+		statement, err := s.SelectStatement(queryContext, &trading.StatementRequest{From: c.From, To: c.To, Account: c.Account, Balances: c.Balances})
 		if err != nil {
 			return err
 		}

@@ -13,21 +13,22 @@ import (
 
 // MarketCommand is `kiwara market`.
 type MarketCommand struct {
-	List      listMarketsCommand  `cmd:"" help:"List the markets with their lot and tick sizes."`
-	Depth     depthCommand        `cmd:"" help:"Show a market's best price levels."`
-	Trades    tradesCommand       `cmd:"" help:"Show a market's latest auctions that traded."`
-	Watch     watchCommand        `cmd:"" help:"Print a market's state, then one line for each batch that changes it."`
-	Book      bookCommand         `cmd:"" help:"Print every price level of a market, then the levels that each batch changes."`
-	Show      showMarketCommand   `cmd:"" help:"Show a market's state, fee, limits and price band."`
-	Create    createMarketCommand `cmd:"" help:"Listing: list a new instrument, with a price band of 10%."`
-	Halt      marketStateCommand  `cmd:"" help:"Operations: stop accepting orders in a market."`
-	Resume    marketStateCommand  `cmd:"" help:"Operations: end a halt."`
-	Update    updateMarketCommand `cmd:"" help:"Listing: change a market's fee, tick size, limits, price band or phase."`
-	Schedule  scheduleCommand     `cmd:"" help:"Operations: schedule the phases of a calendar."`
-	Delist    marketStateCommand  `cmd:"" help:"Listing: close a market and release its orders."`
-	Relist    marketStateCommand  `cmd:"" help:"Listing: reopen a delisted market."`
-	HaltAll   haltAllCommand      `cmd:"" help:"Operations: halt every market in one batch."`
-	ResumeAll haltAllCommand      `cmd:"" help:"Operations: resume the markets that halt-all halted."`
+	List      listMarketsCommand   `cmd:"" help:"List the markets with their lot and tick sizes."`
+	Depth     depthCommand         `cmd:"" help:"Show a market's best price levels."`
+	Trades    tradesCommand        `cmd:"" help:"Show a market's latest auctions that traded."`
+	Watch     watchCommand         `cmd:"" help:"Print a market's state, then one line for each batch that changes it."`
+	Book      bookCommand          `cmd:"" help:"Print every price level of a market, then the levels that each batch changes."`
+	Show      showMarketCommand    `cmd:"" help:"Show a market's state, fee, limits and price band."`
+	Create    createMarketCommand  `cmd:"" help:"Listing: list a new instrument, with a price band of 10%."`
+	Import    importMarketsCommand `cmd:"" help:"Listing: list the markets of a CSV file."`
+	Halt      marketStateCommand   `cmd:"" help:"Operations: stop accepting orders in a market."`
+	Resume    marketStateCommand   `cmd:"" help:"Operations: end a halt."`
+	Update    updateMarketCommand  `cmd:"" help:"Listing: change a market's fee, tick size, limits, price band or phase."`
+	Schedule  scheduleCommand      `cmd:"" help:"Operations: schedule the phases of a calendar."`
+	Delist    marketStateCommand   `cmd:"" help:"Listing: close a market and release its orders."`
+	Relist    marketStateCommand   `cmd:"" help:"Listing: reopen a delisted market."`
+	HaltAll   haltAllCommand       `cmd:"" help:"Operations: halt every market in one batch."`
+	ResumeAll haltAllCommand       `cmd:"" help:"Operations: resume the markets that halt-all halted."`
 }
 
 type listMarketsCommand struct{ publicFlags }
@@ -73,7 +74,8 @@ func (c *tradesCommand) Run(ctx context.Context) error {
 	})
 }
 
-type createMarketCommand struct {
+// marketDefinition is the arguments of one listing.
+type marketDefinition struct {
 	Symbol    string `arg:"" help:"The new market's symbol."`
 	Base      string `required:"" placeholder:"ASSET" help:"The asset that is traded."`
 	Quote     string `required:"" placeholder:"ASSET" help:"The asset that prices are in."`
@@ -81,12 +83,20 @@ type createMarketCommand struct {
 	TickValue string `required:"" placeholder:"AMOUNT" help:"The amount of the quote asset that one lot costs at one tick: the tick size times the lot size."`
 	FeePPM    uint32 `placeholder:"N" help:"Each side's fee in millionths of the notional. Default: 0."`
 	openingSettings
+}
+
+type createMarketCommand struct {
+	marketDefinition
 	adminFlags
 }
 
 func (c *createMarketCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		operations, err := c.buildOperations(ctx, s)
+		catalog, err := s.LoadCatalog(ctx)
+		if err != nil {
+			return err
+		}
+		_, operations, err := c.buildOperations(ctx, s, catalog)
 		if err != nil {
 			return err
 		}
@@ -102,29 +112,25 @@ func (c *createMarketCommand) Run(ctx context.Context) error {
 }
 
 // buildOperations returns the listing and its settings, which apply before the market accepts any order.
-func (c *createMarketCommand) buildOperations(ctx context.Context, s *session) ([]client.Operation, error) {
+func (c *marketDefinition) buildOperations(ctx context.Context, s *session, catalog *client.Catalog) (definition client.InstrumentDefinition, operations []client.Operation, err error) {
 	base, lotUnits, err := s.ParseAmount(ctx, c.Base, c.LotSize)
 	if err != nil {
-		return nil, fmt.Errorf("--base or --lot-size: %w", err)
+		return definition, nil, fmt.Errorf("--base or --lot-size: %w", err)
 	}
 	quote, tickUnits, err := s.ParseAmount(ctx, c.Quote, c.TickValue)
 	if err != nil {
-		return nil, fmt.Errorf("--quote or --tick-value: %w", err)
+		return definition, nil, fmt.Errorf("--quote or --tick-value: %w", err)
 	}
-	catalog, err := s.LoadCatalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	definition := client.InstrumentDefinition{Symbol: c.Symbol, Base: base, Quote: quote, LotUnits: lotUnits, TickUnits: tickUnits, FeeRatePPM: c.FeePPM}
+	definition = client.InstrumentDefinition{Symbol: c.Symbol, Base: base, Quote: quote, LotUnits: lotUnits, TickUnits: tickUnits, FeeRatePPM: c.FeePPM}
 	instrument, err := catalog.NewInstrument(client.NewestInstrument, definition)
 	if err != nil {
-		return nil, err
+		return definition, nil, err
 	}
 	settings, err := buildSettings(instrument.ID, c.listFlags(instrument))
 	if rules := s.Client.Network().RulesAt(catalog.Batch + 1); err == nil && len(settings) > 0 && rules < protocol.Rules5 {
 		err = fmt.Errorf("--band-reference, --calendar and --call-for need rules version %d here, but the network has version %d", protocol.Rules5, rules)
 	}
-	return append([]client.Operation{client.NewListInstrument(definition)}, settings...), err
+	return definition, append([]client.Operation{client.NewListInstrument(definition)}, settings...), err
 }
 
 type marketStateCommand struct {

@@ -137,11 +137,14 @@ func (c *deadManSwitchCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, (&trading.DeadManSwitchRequest{Delay: c.Delay}).BuildOperation)
 }
 
-type listOrdersCommand struct{ traderFlags }
+type listOrdersCommand struct {
+	Account *client.AccountID `placeholder:"ID" help:"Default: all of your accounts."`
+	traderFlags
+}
 
 func (c *listOrdersCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		list, err := s.ListOrders(ctx)
+		list, err := s.ListOrders(ctx, c.Account)
 		return printList(&c.outputFlags, list, err)
 	})
 }

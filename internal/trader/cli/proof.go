@@ -62,9 +62,9 @@ type proveFillCommand struct {
 }
 
 func (c *proveFillCommand) Run(ctx context.Context) error {
-	var batch, trader, order uint64
-	if _, err := fmt.Sscanf(c.ID, "%d-%d-%d", &batch, &trader, &order); err != nil || protocol.FormatFillID(batch, c.Trader, order) != c.ID {
-		return fmt.Errorf("fill-id is %.64q, expected BATCH-%d-ORDER", c.ID, c.Trader)
+	batch, order, err := protocol.ParseFillID(c.ID, c.Trader)
+	if err != nil {
+		return err
 	}
 	return c.saveRecords(ctx, batch, func(record *client.Record) bool {
 		return record.Kind == client.RecordFill && record.Fill.ClientOrderID == order

@@ -2,9 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // TraderCommand is `kiwara trader`.
@@ -47,10 +51,31 @@ func (c *listAccountsCommand) Run(ctx context.Context) error {
 	})
 }
 
-type createAccountCommand struct{ submitFlags }
+type createAccountCommand struct {
+	Count *int `placeholder:"N" help:"Create this many, at most 8,192, and print a line for each."`
+	submitFlags
+}
 
 func (c *createAccountCommand) Run(ctx context.Context) error {
-	return c.runFixedOperation(ctx, client.NewCreateAccount())
+	if c.Count == nil {
+		return c.runFixedOperation(ctx, client.NewCreateAccount())
+	}
+	if c.SaveAcknowledgment != "" {
+		return errors.New("--save-acknowledgment takes one envelope, and so excludes --count")
+	}
+	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		rows, err := trading.CreateAccounts(ctx, *c.Count, func(ctx context.Context, operations []client.Operation) (*client.Result, error) {
+			return c.executeOperations(ctx, s, operations...)
+		})
+		if err == nil {
+			err = c.printTable(convertRows(&c.outputFlags, rows...))
+		}
+		failed := slices.DeleteFunc(rows, func(row trading.CreatedAccount) bool { return row.Account != nil })
+		if err == nil && len(failed) > 0 {
+			return fmt.Errorf("%d of %d accounts were not created: %s", len(failed), *c.Count, failed[0].Result)
+		}
+		return err
+	})
 }
 
 type publicKeyFlags struct {

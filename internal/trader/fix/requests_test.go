@@ -70,6 +70,15 @@ func TestUnsupportedInstructionsAreRejected(t *testing.T) {
 	}
 }
 
+func TestDescriptiveTagsAreIgnoredButSelectNoOrders(t *testing.T) {
+	const description = " 22=4 48=US0378331005 100=XKIW 528=A 207=XKIW 167=CS"
+	h := newHarness(t)
+	require.Len(t, h.receiveMessage(newOrderA+description), 1)
+	require.Empty(t, h.receiveMessage("35=q 11=B 530=7"+description))
+	h.expectReports("35=r 531=0")
+	require.Len(t, h.receiveMessage("35=q 11=C 530=1 55=AAA-USD"+description), 1)
+}
+
 func TestValuesThatNoReportCanRepeatGetASessionReject(t *testing.T) {
 	for request, field := range map[string]quickfix.Tag{
 		newOrderA + "54=Z": tag.Side, newOrderA + "54=12": tag.Side, newOrderA + "1=": tag.Account, "35=q 11=B 530=9": tag.MassCancelRequestType,

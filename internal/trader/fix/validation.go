@@ -26,15 +26,21 @@ type schema struct {
 
 var (
 	// partyTags only describe the parties. The bridge does not read them.
-	partyTags  = []quickfix.Tag{tag.NoPartyIDs, tag.PartyID, tag.PartyIDSource, tag.PartyRole, tag.NoPartySubIDs, tag.PartySubID, tag.PartySubIDType}
-	commonTags = append([]quickfix.Tag{tag.Account, tag.Symbol, tag.Side, tag.TransactTime, tag.Text}, partyTags...)
+	partyTags = []quickfix.Tag{tag.NoPartyIDs, tag.PartyID, tag.PartyIDSource, tag.PartyRole, tag.NoPartySubIDs, tag.PartySubID, tag.PartySubIDType}
+	// descriptiveTags describe the instrument that Symbol selects, the only venue, or the sender's regulatory status. The bridge does not read them.
+	descriptiveTags = []quickfix.Tag{
+		tag.SecurityID, tag.SecurityIDSource, tag.NoSecurityAltID, tag.SecurityAltID, tag.SecurityAltIDSource, tag.Product, tag.CFICode, tag.SecurityType,
+		tag.SecurityExchange, tag.SecurityDesc, tag.Issuer, tag.ExDestination, tag.OrderCapacity, tag.Rule80A, tag.OrderRestrictions, tag.CustOrderCapacity,
+		tag.AccountType, tag.AcctIDSource, tag.ComplianceID, tag.SolicitedFlag,
+	}
+	commonTags = slices.Concat([]quickfix.Tag{tag.Account, tag.Symbol, tag.Side, tag.TransactTime, tag.Text}, partyTags, descriptiveTags)
 	orderTags  = slices.Concat(commonTags, []quickfix.Tag{
 		tag.OrdType, tag.OrderQty, tag.CashOrderQty, tag.Price, tag.Currency, tag.TimeInForce, tag.ExpireTime, tag.HandlInst, tag.ExecInst,
 	})
 	quoteEntryTags = []quickfix.Tag{tag.Symbol, tag.BidPx, tag.OfferPx, tag.BidSize, tag.OfferSize, tag.ValidUntilTime, tag.Currency}
 	quoteTags      = slices.Concat(partyTags, quoteEntryTags, []quickfix.Tag{
 		tag.Account, tag.QuoteType, tag.QuoteResponseLevel, tag.NoQuoteSets, tag.QuoteSetID, tag.UnderlyingSymbol, tag.TotNoQuoteEntries,
-		tag.LastFragment, tag.NoQuoteEntries, tag.QuoteEntryID, tag.TransactTime,
+		tag.LastFragment, tag.NoQuoteEntries, tag.QuoteEntryID, tag.TransactTime, tag.SecurityID, tag.SecurityIDSource,
 	})
 
 	schemas = map[enum.MsgType]*schema{
@@ -91,6 +97,14 @@ func (s *schema) hasField(field quickfix.Tag) bool {
 
 // checkSupport fails if message has a field that the bridge would ignore.
 func (s *schema) checkSupport(message fixsession.Message) error {
+	// A mass request with such a filter would otherwise act on every order.
+	if isMass := message.GetValue(tag.MassCancelRequestType)+message.GetValue(tag.MassStatusReqType) != ""; isMass && message.GetValue(tag.Symbol) == "" {
+		for _, field := range message {
+			if slices.Contains(descriptiveTags, field.Tag) {
+				return fmt.Errorf("tag %d with value %.32q selects no orders, expected it only with Symbol (55)", field.Tag, field.Value)
+			}
+		}
+	}
 	for _, field := range message {
 		isBody := !field.Tag.IsHeader() && !field.Tag.IsTrailer()
 		if isBody && !s.hasField(field.Tag) || slices.Contains(unsupportedHeaderTags, field.Tag) {

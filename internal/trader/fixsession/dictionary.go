@@ -69,6 +69,8 @@ var (
 			tag.QuoteEntryID, tag.Symbol, tag.SecurityID, tag.SecurityIDSource, tag.BidPx, tag.OfferPx, tag.BidSize, tag.OfferSize,
 			tag.ValidUntilTime, tag.TransactTime, tag.OrdType, tag.Currency,
 		},
+		tag.NoMDEntryTypes: {tag.MDEntryType},
+		tag.NoRelatedSym:   {tag.Symbol, tag.SecurityID, tag.SecurityIDSource, tag.SecurityExchange, tag.SecurityType},
 		tag.NoStipulations: {tag.StipulationType, tag.StipulationValue},
 	}
 

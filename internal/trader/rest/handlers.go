@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -69,6 +70,19 @@ func setBlock(ctx context.Context, c *call, fields *accountFields) (trading.Oper
 	return trading.DescribeOperation(operations[0].Kind, result), nil
 }
 
+// createAccounts counts each envelope after the first as a change that arrives when the previous one has settled.
+func createAccounts(ctx context.Context, c *call, fields *creationFields) ([]trading.CreatedAccount, error) {
+	isFirst := true
+	return trading.CreateAccounts(ctx, int(*cmp.Or(fields.Count, new(uint32(1)))), func(ctx context.Context, operations []client.Operation) (*client.Result, error) {
+		if !isFirst {
+			c.ticket = c.tickets.takeTicket()
+		}
+		isFirst = false
+		_, result, err := c.executeOperations(ctx, func(context.Context, *trading.Service) ([]client.Operation, error) { return operations, nil })
+		return result, err
+	})
+}
+
 func listAccountStatuses(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.AccountStatus], error) {
 	return s.ListAccountStatuses(ctx)
 }
@@ -87,7 +101,7 @@ func executeBundle(ctx context.Context, c *call, request *bundleRequest) ([]trad
 	return c.service.DescribeBundle(ctx, operations, result)
 }
 
-func listBalances(ctx context.Context, s *trading.Service, fields *balanceFields) (trading.List[trading.Balance], error) {
+func listBalances(ctx context.Context, s *trading.Service, fields *accountFilter) (trading.List[trading.Balance], error) {
 	if fields.Account == nil {
 		return s.ListBalances(ctx, nil)
 	}

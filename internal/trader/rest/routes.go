@@ -45,11 +45,18 @@ type (
 	accountFields struct {
 		Account client.AccountID `json:"account"`
 	}
-	balanceFields struct {
+	accountFilter struct {
 		Account *client.AccountID `json:"account,omitempty"`
 	}
 	limitFields struct {
 		Limit *uint32 `json:"limit,omitempty"`
+	}
+	fillsFields struct {
+		limitFields
+		accountFilter
+	}
+	creationFields struct {
+		Count *uint32 `json:"count,omitempty"`
 	}
 	marketFields struct {
 		Symbol string `json:"symbol"`
@@ -80,12 +87,13 @@ var routes = []*route{
 	newObjectRoute("setDeadManSwitch", "PUT", "/v1/dead-man-switch", "Cancel all open orders after a delay, such as 30s", executeOperation[*trading.DeadManSwitchRequest]),
 	newObjectRoute("transferAmount", "POST", "/v1/transfers", "Move an amount to any account", transferAmount).withIdempotency(idempotentByKey),
 	newObjectRoute("executeOperations", "POST", "/v1/operations", "Apply several operations in order in one batch", executeBundle).withIdempotency(notIdempotent).withBodyLimit(maxBundleBodyBytes),
+	newObjectRoute("createAccounts", "POST", "/v1/accounts", "Create one account, or up to 8,192", createAccounts).withIdempotency(notIdempotent),
 	newObjectRoute("blockAccount", "PUT", "/v1/accounts/{account}/block", "Cancel an account's orders, and refuse its new ones", setBlock),
 	newObjectRoute("unblockAccount", "DELETE", "/v1/accounts/{account}/block", "End the block of an account", setBlock),
 	newObjectRoute("cancelKeyReplacement", "DELETE", "/v1/key-replacement", "Object to the pending replacement of the trader's keys", executeOperation[*trading.CancelKeyReplacementRequest]),
 
-	newListRoute("listOrders", "/v1/orders", "List the open orders", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.OpenOrder], error) {
-		return s.ListOrders(ctx)
+	newListRoute("listOrders", "/v1/orders", "List the open orders", func(ctx context.Context, s *trading.Service, f *accountFilter) (trading.List[trading.OpenOrder], error) {
+		return s.ListOrders(ctx, f.Account)
 	}),
 	newObjectRoute("getOrderStatus", "GET", "/v1/orders/{id}", "Show what became of an order", func(ctx context.Context, c *call, f *orderFields) (trading.OrderStatus, error) {
 		return c.service.GetOrderStatus(ctx, f.ID)
@@ -98,8 +106,8 @@ var routes = []*route{
 	}),
 	newListRoute("listAccountStatuses", "/v1/account-statuses", "List the accounts that are blocked, frozen or on an allowlist", listAccountStatuses),
 	newListRoute("listBalances", "/v1/balances", "List the non-zero balances", listBalances),
-	newListRoute("listFills", "/v1/fills", "List the latest fills", func(ctx context.Context, s *trading.Service, f *limitFields) (trading.List[trading.Fill], error) {
-		return s.ListFills(ctx, f.getLimit())
+	newListRoute("listFills", "/v1/fills", "List the latest fills", func(ctx context.Context, s *trading.Service, f *fillsFields) (trading.List[trading.Fill], error) {
+		return s.ListFills(ctx, f.getLimit(), f.Account)
 	}),
 	newRoute("getStatement", "GET", "/v1/statement", "Export fills, movements and balance changes", formatLines, writeStatement, trading.StatementRow{}),
 	newObjectRoute("resolveHandle", "GET", "/v1/resolutions/{handle}", "Resolve a request whose outcome was unknown", func(ctx context.Context, c *call, f *handleFields) (trading.Resolution, error) {

@@ -44,3 +44,10 @@ func (s *Service) WatchBook(ctx context.Context, instrument *client.Instrument, 
 	}
 	return nil
 }
+
+// GetBookState is MarketStatus.GetState for book.
+func GetBookState(book *client.Book) string {
+	status := MarketStatus{Halted: &book.Halted, Delisted: &book.Delisted, Phase: new(book.Phase.String())}
+	status.setPause(book.Band)
+	return status.GetState()
+}

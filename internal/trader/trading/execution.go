@@ -4,6 +4,9 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
+
+	"github.com/shopspring/decimal"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
@@ -12,10 +15,36 @@ import (
 
 // execution sums the fills of an order and of the orders that it replaced under the same ID.
 type execution struct {
-	instrument client.InstrumentID
-	filledLots int64
-	// hasOpening is set once the latest of those orders is found.
+	fillSum
+	// order is the latest of those orders, once hasOpening is set.
+	order      client.Order
 	hasOpening bool
+}
+
+type fillSum struct {
+	// feeUnits is net of refunds.
+	filledLots, feeUnits int64
+	// tickLots sums each fill's price times its quantity, which can exceed 64 bits.
+	tickLots decimal.Decimal
+}
+
+func (f *fillSum) addFill(fill *client.Fill) {
+	f.filledLots, f.feeUnits = f.filledLots+fill.Quantity, f.feeUnits+fill.Fee
+	f.tickLots = f.tickLots.Add(decimal.NewFromInt(fill.Price).Mul(decimal.NewFromInt(fill.Quantity)))
+}
+
+// formatAveragePrice has the digits of a price, and up to averageDigits more. f has a fill.
+func (f *fillSum) formatAveragePrice(instrument listing, base *client.Asset) string {
+	const averageDigits = 4
+	_, fraction, _ := strings.Cut(instrument.FormatPrice(1), ".")
+	priceDigits := int32(len(fraction))
+	quoteAmount := f.tickLots.Mul(decimal.New(instrument.TickUnits, -int32(instrument.quote.Decimals)))
+	baseAmount := decimal.NewFromInt(f.filledLots).Mul(decimal.New(instrument.LotUnits, -int32(base.Decimals)))
+	average := quoteAmount.DivRound(baseAmount, priceDigits+averageDigits)
+	if average.Equal(average.Round(priceDigits)) {
+		return average.StringFixed(priceDigits)
+	}
+	return average.String()
 }
 
 // isReplacement reports whether the opening records[index] directly follows the replacement of an order with its ID.
@@ -37,14 +66,14 @@ type historyReader interface {
 
 // readExecution leaves hasOpening unset unless the history has the first of the orders.
 func (s *Service) readExecution(ctx context.Context, reader historyReader, id uint64, status *kiwarav1.OrderStatus) (result execution, err error) {
-	query := client.HistoryQuery{Trader: s.Trader, LastBatch: status.StateBatch, NewestFirst: true, ClientOrderID: &id, Kinds: orderEventKinds}
+	query := client.HistoryQuery{Trader: s.Trader, LastBatch: status.StateBatch, NewestFirst: true, ClientOrderID: &id, Kinds: append(slices.Clip(orderEventKinds), client.RecordFeeRefund)}
 	if status.Order != nil {
 		query.LastBatch = status.Batch
 	}
 	// batches have apparent replacements, newest first. Only the first checkCount follow a fill, and need a check.
 	var batches []uint64
 	checkCount, hasFirstOrder := 0, false
-	filledLotsSince := map[uint64]int64{}
+	sumsSince := map[uint64]fillSum{}
 scan:
 	for settlement, readErr := range reader.ReadHistory(ctx, query) {
 		if err = readErr; err != nil {
@@ -54,15 +83,18 @@ scan:
 		for index, record := range slices.Backward(records) {
 			switch record.Kind {
 			case client.RecordFill:
-				result.filledLots, checkCount = result.filledLots+record.Fill.Quantity, len(batches)
+				result.addFill(&record.Fill)
+				checkCount = len(batches)
+			case client.RecordFeeRefund:
+				result.feeUnits -= record.Refund.Amount
 			case client.RecordOrderOpened:
 				if !result.hasOpening {
-					result.instrument, result.hasOpening = record.Order.Instrument, true
+					result.order, result.hasOpening = record.Order, true
 				}
 				if hasFirstOrder = !isReplacement(records, index); hasFirstOrder {
 					break scan
 				}
-				batches, filledLotsSince[settlement.Batch] = append(batches, settlement.Batch), result.filledLots
+				batches, sumsSince[settlement.Batch] = append(batches, settlement.Batch), result.fillSum
 			}
 		}
 	}
@@ -71,7 +103,7 @@ scan:
 	case checkErr != nil:
 		return result, checkErr
 	case reuseBatch != 0: // The history before reuseBatch, and an error in reading it, concern another order.
-		result.filledLots = filledLotsSince[reuseBatch]
+		result.fillSum = sumsSince[reuseBatch]
 		return result, nil
 	case !hasFirstOrder:
 		return execution{}, err

@@ -53,6 +53,6 @@ func TestExecutionNeedsNoQueryPerReplacement(t *testing.T) {
 	reader := &countingReader{Client: sdk}
 	result, err := NewService(sdk, 1).readExecution(t.Context(), reader, 7, &kiwarav1.OrderStatus{})
 	require.NoError(t, err)
-	require.Equal(t, execution{filledLots: replaceCount, hasOpening: true}, result)
+	require.Equal(t, []any{int64(replaceCount), "600", bid, true}, []any{result.filledLots, result.tickLots.String(), result.order, result.hasOpening})
 	require.Less(t, reader.queryCount, replaceCount)
 }

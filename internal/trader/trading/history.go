@@ -1,6 +1,7 @@
 package trading
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -82,16 +83,64 @@ func (s *Service) formatFill(ctx context.Context, settlement *client.Settlement,
 	}, nil
 }
 
-// ListFills lists the latest limit fills, newest first.
-func (s *Service) ListFills(ctx context.Context, limit int) (list List[Fill], err error) {
-	if err := checkLimit(limit, math.MaxInt32); err != nil {
+// VisitNetFills calls visit for each fill of the inclusive range, oldest first, until it fails. Each Fee is net of its refund.
+func (s *Service) VisitNetFills(ctx context.Context, firstBatch, lastBatch uint64, visit func(Fill) error) error {
+	if lastBatch < max(firstBatch, 1) {
+		return nil
+	}
+	query := client.HistoryQuery{Trader: s.Trader, FirstBatch: firstBatch, LastBatch: lastBatch, Kinds: []client.RecordKind{client.RecordFill, client.RecordFeeRefund}}
+	for settlement, err := range s.Client.ReadHistory(ctx, query) {
+		if err != nil {
+			return err
+		}
+		for _, fill := range listNetFills(settlement) {
+			formatted, err := s.formatFill(ctx, settlement, &fill)
+			if err == nil {
+				err = visit(formatted)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listNetFills subtracts each refund from the fee of the fill that it follows.
+func listNetFills(settlement *client.Settlement) (fills []client.Fill) {
+	for _, records := range settlement.Traders {
+		for record := range records.All() {
+			if record.Kind == client.RecordFill {
+				fills = append(fills, record.Fill)
+			} else if record.Kind == client.RecordFeeRefund && len(fills) > 0 {
+				fills[len(fills)-1].Fee -= record.Refund.Amount
+			}
+		}
+	}
+	return fills
+}
+
+// checkAccount fails unless account is nil or belongs to the trader, because a filter would otherwise just select nothing.
+func (s *Service) checkAccount(ctx context.Context, account *client.AccountID) error {
+	if account == nil {
+		return nil
+	}
+	if _, err := s.Client.GetBalances(ctx, s.Trader, *account); err != nil {
+		return fmt.Errorf("account is %d: %w", *account, err)
+	}
+	return nil
+}
+
+// ListFills lists the latest limit fills, newest first. A nil account selects all.
+func (s *Service) ListFills(ctx context.Context, limit int, account *client.AccountID) (list List[Fill], err error) {
+	if err := cmp.Or(checkLimit(limit, math.MaxInt32), s.checkAccount(ctx, account)); err != nil {
 		return list, err
 	}
 	list.Batch, err = s.ReadSettledBatch(ctx)
 	if err != nil {
 		return list, err
 	}
-	query := client.HistoryQuery{Trader: s.Trader, LastBatch: list.Batch, NewestFirst: true, Kinds: []client.RecordKind{client.RecordFill}}
+	query := client.HistoryQuery{Trader: s.Trader, LastBatch: list.Batch, NewestFirst: true, Kinds: []client.RecordKind{client.RecordFill}, Account: account}
 	err = s.visitHistory(ctx, query, noTimeout, func(settlement *client.Settlement, record *client.Record) (bool, error) {
 		fill, err := s.formatFill(ctx, settlement, &record.Fill)
 		list.Rows = append(list.Rows, fill)
@@ -100,7 +149,7 @@ func (s *Service) ListFills(ctx context.Context, limit int) (list List[Fill], er
 	return list, err
 }
 
-// StatementRow is a fill, a fee refund, a movement or a posting. Reference is another trader's text.
+// StatementRow is a fill, a fee refund, a movement, a posting, or a balance without a Time. Reference is another trader's text.
 type StatementRow struct {
 	Time         string            `json:"time"`
 	Batch        uint64            `json:"batch"`
@@ -168,12 +217,15 @@ type StatementRequest struct {
 	From    batchrange.Bound  `json:"from,omitzero"`
 	To      batchrange.Bound  `json:"to,omitzero"`
 	Account *client.AccountID `json:"account,omitempty"`
+	// Balances adds the opening and closing balances, which takes a read of all later postings.
+	Balances bool `json:"balances,omitempty"`
 }
 
 // Statement is the settled part of a StatementRequest.
 type Statement struct {
 	batchrange.Selection
-	account *client.AccountID
+	account     *client.AccountID
+	hasBalances bool
 }
 
 // SelectStatement converts the range of request to batches.
@@ -181,10 +233,8 @@ func (s *Service) SelectStatement(ctx context.Context, request *StatementRequest
 	if request.From.IsAfter(request.To) {
 		return Statement{}, newFieldError("from", "is after the end of the range")
 	}
-	if request.Account != nil {
-		if _, err := s.Client.GetBalances(ctx, s.Trader, *request.Account); err != nil {
-			return Statement{}, fmt.Errorf("account is %d: %w", *request.Account, err)
-		}
+	if err := s.checkAccount(ctx, request.Account); err != nil {
+		return Statement{}, err
 	}
 	selection, err := batchrange.SelectSettled(ctx, request.From, request.To, batchrange.Network{
 		GetSettledBatch: func() (uint64, error) { return s.ReadSettledBatch(ctx) },
@@ -193,11 +243,29 @@ func (s *Service) SelectStatement(ctx context.Context, request *StatementRequest
 	if err == nil && selection.FirstBatch > 0 {
 		err = s.Client.CheckNotLost(selection.FirstBatch - 1)
 	}
-	return Statement{selection, request.Account}, err
+	return Statement{selection, request.Account, request.Balances}, err
 }
 
 // VisitStatement calls visit for each row, oldest first, until it fails. replyTimeout limits each wait for a gateway.
-func (s *Service) VisitStatement(ctx context.Context, statement Statement, replyTimeout time.Duration, visit func(StatementRow) error) error {
+func (s *Service) VisitStatement(ctx context.Context, statement Statement, replyTimeout time.Duration, visit func(StatementRow) error) (err error) {
+	var openingRows, closingRows []StatementRow
+	if statement.hasBalances {
+		openingRows, closingRows, err = s.listBalanceRows(ctx, statement, replyTimeout)
+	}
+	visitRows := func(rows []StatementRow) {
+		for i := 0; i < len(rows) && err == nil; i++ {
+			err = visit(rows[i])
+		}
+	}
+	visitRows(openingRows)
+	if err == nil {
+		err = s.visitStatementRecords(ctx, statement, replyTimeout, visit)
+	}
+	visitRows(closingRows)
+	return err
+}
+
+func (s *Service) visitStatementRecords(ctx context.Context, statement Statement, replyTimeout time.Duration, visit func(StatementRow) error) error {
 	query := client.HistoryQuery{Trader: s.Trader, FirstBatch: statement.FirstBatch, LastBatch: statement.LastBatch, Kinds: statementKinds, Account: statement.account}
 	return s.visitHistory(ctx, query, replyTimeout, func(settlement *client.Settlement, record *client.Record) (bool, error) {
 		rowContext, cancel := context.WithTimeout(ctx, replyTimeout) // A row may load the catalog.

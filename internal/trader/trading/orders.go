@@ -26,8 +26,11 @@ type OpenOrder struct {
 	Batch       uint64  `json:"batch" table:"-"`
 }
 
-// ListOrders lists the open orders.
-func (s *Service) ListOrders(ctx context.Context) (list List[OpenOrder], err error) {
+// ListOrders lists the open orders of account, or of all accounts if that is nil.
+func (s *Service) ListOrders(ctx context.Context, account *client.AccountID) (list List[OpenOrder], err error) {
+	if err := s.checkAccount(ctx, account); err != nil {
+		return list, err
+	}
 	reply, err := s.Client.GetOpenOrders(ctx, s.Trader)
 	if err != nil {
 		return list, err
@@ -35,6 +38,9 @@ func (s *Service) ListOrders(ctx context.Context) (list List[OpenOrder], err err
 	list.Batch = reply.Batch
 	for _, open := range reply.Orders {
 		order := open.Order
+		if account != nil && client.AccountID(order.Account) != *account {
+			continue
+		}
 		instrument, err := s.getListing(ctx, client.InstrumentID(order.Instrument))
 		if err != nil {
 			return list, err
@@ -52,16 +58,22 @@ func (s *Service) ListOrders(ctx context.Context) (list List[OpenOrder], err err
 	return list, nil
 }
 
-// OrderStatus is what became of an order. Filled includes the orders that it replaced under the same ID.
+// OrderStatus is what became of an order. Filled, AveragePrice and Fee include the orders that it replaced under the same ID.
 type OrderStatus struct {
-	Order      uint64  `json:"order,string"`
-	State      string  `json:"state"`
-	SinceBatch uint64  `json:"since_batch"`
-	Reason     *string `json:"reason"`
-	Symbol     *string `json:"symbol"`
-	Filled     *string `json:"filled"`
-	Unfilled   *string `json:"unfilled"`
-	Batch      uint64  `json:"batch"`
+	Order      uint64            `json:"order,string"`
+	State      string            `json:"state"`
+	SinceBatch uint64            `json:"since_batch"`
+	Reason     *string           `json:"reason"`
+	Symbol     *string           `json:"symbol"`
+	Filled     *string           `json:"filled"`
+	Unfilled   *string           `json:"unfilled"`
+	Batch      uint64            `json:"batch"`
+	Account    *client.AccountID `json:"account"`
+	Side       *string           `json:"side"`
+	// Price is the limit, and Fee is net of refunds.
+	Price        *string `json:"price"`
+	AveragePrice *string `json:"average_price"`
+	Fee          *string `json:"fee"`
 }
 
 // GetOrderStatus describes the latest order with id.
@@ -82,12 +94,21 @@ func (s *Service) GetOrderStatus(ctx context.Context, id uint64) (OrderStatus, e
 	if err != nil || !execution.hasOpening {
 		return row, err
 	}
-	instrument, err := s.getListing(ctx, execution.instrument)
+	instrument, err := s.getListing(ctx, execution.order.Instrument)
 	if err != nil {
 		return row, err
 	}
 	row.Symbol, row.Filled, row.Unfilled = &instrument.Symbol, new(instrument.FormatQuantity(execution.filledLots)), new(instrument.FormatQuantity(status.Remaining))
-	return row, nil
+	row.Account, row.Side, row.Price = &execution.order.Account, new(execution.order.Side.String()), new(instrument.FormatPrice(execution.order.Price))
+	row.Fee = new(instrument.quote.FormatAmount(execution.feeUnits))
+	if execution.filledLots == 0 {
+		return row, nil
+	}
+	base, err := s.getAsset(ctx, instrument.Base)
+	if err == nil {
+		row.AveragePrice = new(execution.formatAveragePrice(instrument, base))
+	}
+	return row, err
 }
 
 var orderEventKinds = []client.RecordKind{client.RecordOrderOpened, client.RecordOrderClosed, client.RecordFill}

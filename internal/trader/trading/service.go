@@ -100,6 +100,15 @@ func (s *Service) FindInstrument(ctx context.Context, symbol string) (*client.In
 	return findEntry(ctx, s, func(catalog *client.Catalog) (*client.Instrument, error) { return catalog.FindInstrument(symbol) })
 }
 
+// FindQuoteAsset returns the asset of the prices and fees of the instrument with symbol.
+func (s *Service) FindQuoteAsset(ctx context.Context, symbol string) (*client.Asset, error) {
+	instrument, err := s.FindInstrument(ctx, symbol)
+	if err != nil {
+		return nil, err
+	}
+	return s.getAsset(ctx, instrument.Quote)
+}
+
 // ParseAmount converts a decimal amount of the asset with symbol to units.
 func (s *Service) ParseAmount(ctx context.Context, symbol, amount string) (client.AssetID, int64, error) {
 	asset, err := findEntry(ctx, s, func(catalog *client.Catalog) (*client.Asset, error) { return catalog.FindAsset(symbol) })
