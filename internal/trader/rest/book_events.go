@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/trader/trading"
 )
 
@@ -12,11 +13,7 @@ func streamBookEvents(ctx context.Context, c *call, fields *marketFields) error 
 	if _, err := c.readCursor(ctx, &cursorFields{}); err != nil {
 		return err
 	}
-	instrument, err := c.service.FindInstrument(ctx, fields.Symbol)
-	if err != nil {
-		return err
-	}
-	release, err := c.reserveMarketStream()
+	instrument, release, err := c.reserveMarketStream(ctx, fields.Symbol)
 	if err != nil {
 		return err
 	}
@@ -29,11 +26,14 @@ func streamBookEvents(ctx context.Context, c *call, fields *marketFields) error 
 	return nil
 }
 
-func (c *call) reserveMarketStream() (release func(), err error) {
+func (c *call) reserveMarketStream(ctx context.Context, symbol string) (instrument *client.Instrument, release func(), err error) {
+	if instrument, err = c.service.FindInstrument(ctx, symbol); err != nil {
+		return nil, nil, err
+	}
 	select {
 	case c.marketStreams <- struct{}{}:
-		return func() { <-c.marketStreams }, nil
+		return instrument, func() { <-c.marketStreams }, nil
 	default:
-		return nil, unavailable.withMessage(fmt.Sprintf("%d streams of markets are open, which is the limit of one bridge", maxMarketStreams))
+		return nil, nil, unavailable.withMessage(fmt.Sprintf("%d streams of markets are open, which is the limit of one bridge", maxMarketStreams))
 	}
 }

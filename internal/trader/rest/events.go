@@ -123,11 +123,7 @@ func streamMarketEvents(ctx context.Context, c *call, fields *marketCursorFields
 	if err != nil {
 		return err
 	}
-	instrument, err := c.service.FindInstrument(ctx, fields.Symbol)
-	if err != nil {
-		return err
-	}
-	release, err := c.reserveMarketStream()
+	instrument, release, err := c.reserveMarketStream(ctx, fields.Symbol)
 	if err != nil {
 		return err
 	}
