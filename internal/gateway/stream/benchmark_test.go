@@ -40,10 +40,12 @@ func BenchmarkMarketBatch(b *testing.B) {
 	}
 	deliveries := make([]delivery, streamCount)
 	for b.Loop() {
+		var recent window
+		recent.addBatch(batch)
 		for index, current := range streams {
-			deliveries[index] = delivery{stream: current, cost: current.liveCost}
+			deliveries[index] = delivery{stream: current, batches: recent.batches, dueBatch: progressIntervalBatches, cost: current.liveCost}
 		}
-		if err := encodeDeliveries(batch, deliveries, maxAnonymousCost, 1); err != nil {
+		if err := encodeDeliveries(deliveries, maxAnonymousCost, 1); err != nil {
 			b.Fatal(err)
 		}
 	}

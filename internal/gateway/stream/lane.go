@@ -36,34 +36,49 @@ const (
 
 const deliveriesPerTask = 64
 
+const (
+	// A stream gets up to maxCatchUpBatches earlier batches with the new ones, from the window.
+	maxCatchUpBatches = 3
+	// The anonymous limit grows with the number of new batches that are sent together, up to maxLimitBatches.
+	maxLimitBatches = 4
+	// A stream whose batch costs over maxLightCost and exceeds a limit replays at once, since it may never fit.
+	maxLightCost = 50 * time.Microsecond
+	// A lane with fewer than minWindowStreams keeps no published batch, because their replays suffice.
+	minWindowStreams = 64
+)
+
 // maxIdleFramesPerSecond is the rate of a lane's empty batches above which it uses Subscribe.max_idle_ms.
 const maxIdleFramesPerSecond = 2000
 
-// lane encodes one batch at a time for a set of live streams.
+// lane encodes one batch at a time for a set of live streams, or all that have waited.
 type lane struct {
 	environment node.Environment
 	queue       node.Queue
 	workerCount int
-	getInterval func(batch uint64) time.Duration
+	// windowBatches is the number of published batches that window keeps.
+	windowBatches int
+	getInterval   func(batch uint64) time.Duration
 	// streams holds those that are not in parked, and may hold closed ones.
 	streams        []*stream
 	parked         parking
+	window         window
 	publishedBatch uint64
 	// deliveries belongs to the queue while isEncoding is set.
 	deliveries []delivery
 	isEncoding bool
 }
 
-// delivery is one live stream's part of a batch.
+// delivery is one live stream's part of some consecutive batches.
 type delivery struct {
-	stream *stream
+	stream  *stream
+	batches []windowBatch
 	// rank is session.Session.GetDeliveryRank.
 	rank uint32
-	// isDue makes a frame even of an empty batch.
-	isDue bool
+	// dueBatch is at first that of stream. framedBatch is the last batch in frame.
+	dueBatch, framedBatch uint64
 	// isTrading is that of stream, and also set by a rank.
 	isTrading bool
-	// cost is at first the stream's liveCost.
+	// cost is per batch, and at first the stream's liveCost.
 	cost time.Duration
 	// priorityCost orders the admission.
 	priorityCost time.Duration
@@ -71,6 +86,11 @@ type delivery struct {
 	isAdmitted, needsFrame bool
 	frame                  []byte
 }
+
+// isDue reports whether even an empty batch needs a message.
+func (d *delivery) isDue(batch uint64) bool { return d.stream.everyBatch || batch >= d.dueBatch }
+
+func (d *delivery) getLastBatch() uint64 { return d.batches[len(d.batches)-1].Number() }
 
 func newLane(environment node.Environment, workerCount int, getInterval func(batch uint64) time.Duration, owners ownStreams) lane {
 	return lane{
@@ -87,12 +107,18 @@ func (l *lane) wakeStream(closed *stream) { l.streams = l.parked.wakeStream(l.st
 func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 	preparedCount := len(l.deliveries)
 	l.streams = l.parked.wakeForBatch(l.streams, batch)
+	l.window.addBatch(batch)
+	newCount := int(min(batch.Number()-l.publishedBatch, uint64(len(l.window.batches))))
 	for _, candidate := range l.streams {
-		isLive := !candidate.isClosed && !candidate.isReplaying && candidate.position+1 == batch.Number() && candidate.offset == 0
-		if isLive && candidate.filterVersion <= batch.FilterVersion && candidate.preparedBatch < batch.Number() {
+		if candidate.isClosed || candidate.isReplaying || candidate.preparedBatch >= batch.Number() {
+			continue
+		}
+		if missing := l.window.listMissing(candidate); len(missing) > 0 {
 			candidate.preparedBatch = batch.Number()
-			isDue := candidate.everyBatch || batch.Number() >= candidate.dueBatch
-			l.deliveries = append(l.deliveries, delivery{stream: candidate, isDue: isDue, isTrading: candidate.isTrading, cost: candidate.liveCost})
+			l.deliveries = append(l.deliveries, delivery{
+				stream: candidate, batches: missing[:min(len(missing), newCount+maxCatchUpBatches)],
+				dueBatch: candidate.dueBatch, isTrading: candidate.isTrading, cost: candidate.liveCost,
+			})
 		}
 	}
 	added := l.deliveries[preparedCount:]
@@ -100,8 +126,9 @@ func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 		return
 	}
 	anonymousLimit := min(time.Duration(anonymousTimeShare*float64(l.getInterval(batch.Number()))), maxAnonymousCost)
+	anonymousLimit *= time.Duration(min(newCount, maxLimitBatches))
 	var err error
-	l.queue.Run(func() { err = encodeDeliveries(batch, added, anonymousLimit, l.workerCount) }, func() {
+	l.queue.Run(func() { err = encodeDeliveries(added, anonymousLimit, l.workerCount) }, func() {
 		if err != nil {
 			l.environment.Fail(err)
 			return
@@ -127,36 +154,45 @@ func (l *lane) deliverBatch(batch uint64) {
 		current := &l.deliveries[index]
 		target := current.stream
 		target.isTrading, target.liveCost = current.isTrading, current.cost
+		target.needsReplay = !current.isAdmitted && current.cost > maxLightCost
 		if !current.isAdmitted {
 			deferredCount++
 			return
 		}
-		target.position = batch
+		target.position = current.getLastBatch()
 		if current.frame != nil && !target.isClosed {
-			target.dueBatch = batch + max(progressIntervalBatches, uint64(min(target.maxIdleTime, idleTime)/interval))
+			target.dueBatch = current.framedBatch + max(progressIntervalBatches, uint64(min(target.maxIdleTime, idleTime)/interval))
 			target.session.SendFrame(current.frame)
 		}
 	})
 	l.environment.Metrics().AddCounter("deferred_stream_batches", uint64(deferredCount))
 	clear(l.deliveries)
 	l.publishedBatch, l.deliveries = batch, l.deliveries[:0]
+	if len(l.streams) >= minWindowStreams {
+		l.window.keepLast(l.windowBatches)
+	} else {
+		l.window.keepLast(0)
+	}
+}
+
+// canCatchUp reports whether the next batch will bring current the one that it lacks.
+func (l *lane) canCatchUp(current *stream) bool {
+	return !current.needsReplay && len(l.window.listMissing(current)) > 0
 }
 
 // encodeDeliveries runs off the event loop.
-func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, anonymousLimit time.Duration, workerCount int) error {
-	view, err := records.NewView(batch)
-	if err != nil {
-		return err
-	}
+func encodeDeliveries(deliveries []delivery, anonymousLimit time.Duration, workerCount int) error {
 	for i := range deliveries {
-		deliveries[i].rank = deliveries[i].stream.session.GetDeliveryRank(batch.Number())
+		deliveries[i].rank = deliveries[i].stream.session.GetDeliveryRank(deliveries[i].getLastBatch())
 		deliveries[i].isTrading = deliveries[i].isTrading || deliveries[i].rank != math.MaxUint32
 	}
-	admitDeliveries(records.NewMeter(view), deliveries, anonymousLimit)
+	if err := admitDeliveries(deliveries, anonymousLimit); err != nil {
+		return err
+	}
 	sortDeliveries(deliveries, func(sorted *delivery) uint32 { return sorted.rank })
 	parts := slices.Collect(slices.Chunk(deliveries, deliveriesPerTask))
 	errs := make([]error, len(parts))
-	parallel.Run(len(parts), workerCount, func(i int) { errs[i] = encodeFrames(view, parts[i]) })
+	parallel.Run(len(parts), workerCount, func(i int) { errs[i] = encodeFrames(parts[i]) })
 	return errors.Join(errs...)
 }
 
@@ -165,7 +201,7 @@ func (d *delivery) getPriorityCost() time.Duration {
 	if d.isTrading && d.stream.hasSoleTrader {
 		return 0
 	}
-	return d.cost
+	return d.cost * time.Duration(len(d.batches))
 }
 
 // sortForAdmission puts cheap streams first. An anonymous stream counts with the cheaper ones of its source,
@@ -205,14 +241,37 @@ func sortDeliveries(deliveries []delivery, getKey func(*delivery) uint32) {
 	}
 }
 
+// meters holds the Meter of each batch that a delivery has.
+type meters map[*ledgerclient.Batch]*records.Meter
+
+// measureDelivery sums records.Meter.MeasureSelection over the batches of measured.
+func (m meters) measureDelivery(measured *delivery) (ownCost, extraCost time.Duration, err error) {
+	for _, batch := range measured.batches {
+		meter := m[batch.Batch]
+		if meter == nil {
+			view, err := batch.getView()
+			if err != nil {
+				return 0, 0, err
+			}
+			meter = records.NewMeter(view)
+			m[batch.Batch] = meter
+		}
+		own, extra := meter.MeasureSelection(&measured.stream.selection)
+		ownCost, extraCost = ownCost+own, extraCost+extra
+	}
+	return ownCost, extraCost, nil
+}
+
 // admitDeliveries applies the limits before any frame is built.
-func admitDeliveries(meter *records.Meter, deliveries []delivery, anonymousLimit time.Duration) {
+func admitDeliveries(deliveries []delivery, anonymousLimit time.Duration) error {
 	type ownerCost struct{ own, extra time.Duration }
 	sortForAdmission(deliveries)
+	batchMeters := meters{}
 	ownerCosts, totalExtraCost := make(map[*session.Owner]ownerCost, len(deliveries)), time.Duration(0)
 	for i := range deliveries {
 		current := &deliveries[i]
-		owner, fixedCost := current.stream.party.Owner, streamCost+current.stream.selection.GetLookupCost()
+		batchCount := time.Duration(len(current.batches))
+		owner, fixedCost := current.stream.party.Owner, batchCount*(streamCost+current.stream.selection.GetLookupCost())
 		used, isAnonymous := ownerCosts[owner], current.stream.party.IsAnonymous
 		room, writeCost := min(maxOwnerExtraCost-used.extra, max(maxExtraCost-totalExtraCost, guaranteedExtraCost-used.extra))-fixedCost, frameCost
 		if isAnonymous {
@@ -221,13 +280,16 @@ func admitDeliveries(meter *records.Meter, deliveries []delivery, anonymousLimit
 		if room < 0 {
 			continue
 		}
-		ownCost, extraCost := meter.MeasureSelection(&current.stream.selection)
+		ownCost, extraCost, err := batchMeters.measureDelivery(current)
+		if err != nil {
+			return err
+		}
 		// Pushed excerpts have no proofs, so such a stream replays each batch that has its records.
 		needsProofs := current.stream.selection.Proofs && ownCost+extraCost > 0
-		if current.needsFrame = current.isDue || ownCost+extraCost > 0; ownCost == 0 && extraCost > 0 {
+		if current.needsFrame = current.isDue(current.getLastBatch()) || ownCost+extraCost > 0; ownCost == 0 && extraCost > 0 {
 			extraCost += writeCost
 		}
-		current.cost = fixedCost + extraCost
+		current.cost = (fixedCost + extraCost) / batchCount
 		current.isAdmitted = !needsProofs && used.own+ownCost <= maxOwnCost && extraCost <= room && (!current.needsFrame || current.stream.session.IsWritable())
 		if !current.isAdmitted {
 			ownCost, extraCost = 0, 0
@@ -237,29 +299,44 @@ func admitDeliveries(meter *records.Meter, deliveries []delivery, anonymousLimit
 			totalExtraCost += fixedCost + extraCost
 		}
 	}
+	return nil
 }
 
 var encoderPool = sync.Pool{New: func() any { return new(records.Encoder) }}
 
-func encodeFrames(view *records.View, deliveries []delivery) error {
+func encodeFrames(deliveries []delivery) error {
 	encoder := encoderPool.Get().(*records.Encoder)
 	defer encoderPool.Put(encoder)
 	for i := range deliveries {
-		current := &deliveries[i]
-		if !current.isAdmitted || !current.needsFrame {
-			continue
+		if current := &deliveries[i]; current.isAdmitted && current.needsFrame {
+			if err := current.encodeFrame(encoder); err != nil {
+				return err
+			}
 		}
-		whole := current.stream.selection
-		whole.Fragments = false
-		// Only a session that has been sent acknowledgments of the batch has a rank.
-		whole.Certificate = current.stream.needsCertificates && current.rank == math.MaxUint32
+	}
+	return nil
+}
+
+// encodeFrame concatenates the messages of d's batches, so that they cost one write.
+func (d *delivery) encodeFrame(encoder *records.Encoder) error {
+	whole := d.stream.selection
+	whole.Fragments = false
+	// Only a session that has been sent acknowledgments of the last batch has a rank. They show that the earlier ones exist too.
+	whole.Certificate = d.stream.needsCertificates && d.rank == math.MaxUint32
+	for _, batch := range d.batches {
+		view, _ := batch.getView() // The admission has seen any error.
 		fragment, err := encoder.EncodeFragment(view, &whole, 0)
 		if err != nil {
 			return err
 		}
-		if current.isDue || !fragment.IsEmpty {
-			current.frame = session.WrapBody(current.stream.requestID, settledBatchField, fragment.Body)
+		if fragment.IsEmpty && !d.isDue(batch.Number()) {
+			continue
 		}
+		message := session.WrapBody(d.stream.requestID, settledBatchField, fragment.Body)
+		if d.frame != nil {
+			message = append(d.frame, message...)
+		}
+		d.frame, d.framedBatch, d.dueBatch = message, batch.Number(), batch.Number()+progressIntervalBatches
 	}
 	return nil
 }

@@ -20,11 +20,11 @@ const (
 	filterRebuildIntervalBatches = 16
 	rebuiltIDsPerBatch           = 1024
 	settlementWorkerCount        = 4
-	marketWorkerCount            = 2
+	marketWorkerCount            = 4
 	// newStreamCost puts a stream's first batch behind those of the cheap streams that are already live.
 	newStreamCost = maxOwnerExtraCost / 64
-	// maxQueuedMarketBatches is how far the market lane may lag before its streams must replay.
-	maxQueuedMarketBatches = 16
+	// marketWindowBatches is how far the market lane, or one of its streams, may lag before streams must replay.
+	marketWindowBatches = 32
 )
 
 // Ledger is the part of a ledgerclient.Reader that a Publisher uses.
@@ -74,6 +74,7 @@ func NewPublisher(environment node.Environment, network *protocol.Network, ledge
 		settlements: newLane(environment, settlementWorkerCount, getInterval, owners),
 		markets:     newLane(environment, marketWorkerCount, getInterval, nil),
 	}
+	p.markets.windowBatches = marketWindowBatches
 	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream, getInterval: getInterval}
 	p.replayer.scan = scan{replayer: p.replayer, executor: environment.NewQueue()}
 	p.replayer.cache = batchcache.New(environment, batchcache.Config{BatchCount: cachedBatchCount, MinReadCount: minCachedReplays, ReadHistory: ledger.ReadHistory})
@@ -189,25 +190,28 @@ func (p *Publisher) publishBatch(batch *ledgerclient.Batch) {
 		p.rebuiltBatch = batch.Number()
 		p.ledger.UpdateFilter(p.rebuildFilter)
 	}
-	p.marketBatches = append(slices.Delete(p.marketBatches, 0, len(p.marketBatches)/maxQueuedMarketBatches), batch)
+	p.marketBatches = append(slices.Delete(p.marketBatches, 0, len(p.marketBatches)/marketWindowBatches), batch)
 	p.publishMarkets()
 }
 
+// publishMarkets sends the waiting batches together, so a lane that lags needs fewer writes.
 func (p *Publisher) publishMarkets() {
-	for len(p.marketBatches) > 0 && !p.markets.isEncoding {
-		batch := p.marketBatches[0]
-		p.marketBatches = slices.Delete(p.marketBatches, 0, 1)
-		deliver := func() {
-			p.markets.deliverBatch(batch.Number())
-			p.reviewStreams(&p.markets)
-		}
-		p.markets.prepareBatch(batch, func() {
-			deliver()
-			p.publishMarkets()
-		})
-		if !p.markets.isEncoding {
-			deliver()
-		}
+	if len(p.marketBatches) == 0 || p.markets.isEncoding {
+		return
+	}
+	for _, waiting := range p.marketBatches {
+		p.markets.window.addBatch(waiting)
+	}
+	batch := p.marketBatches[len(p.marketBatches)-1]
+	p.marketBatches = nil
+	deliver := func() {
+		p.markets.deliverBatch(batch.Number())
+		p.reviewStreams(&p.markets)
+		p.publishMarkets()
+	}
+	p.markets.prepareBatch(batch, deliver)
+	if !p.markets.isEncoding {
+		deliver()
 	}
 }
 

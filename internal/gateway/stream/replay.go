@@ -99,7 +99,7 @@ func (r *replayer) startIfBehind(current *stream) {
 	if current.isReplaying {
 		return
 	}
-	if current.position >= current.lane.publishedBatch || !current.isOpen() {
+	if current.position >= current.lane.publishedBatch || !current.isOpen() || current.lane.canCatchUp(current) {
 		current.isInScan = false
 		return
 	}

@@ -2,8 +2,8 @@
 //
 // A stream is live while it has every published batch: its next frame is then encoded together
 // with all others. A stream whose frame would exceed its owner's allowance, or whose client does
-// not read, gets none and so falls behind. It holds no memory, and catches up by replaying the
-// ledger's history within its owner's budget, in one scan with the others that lag. A batch that is too large to be sent live takes
+// not read, gets none and so falls behind. It holds no memory. A market stream catches up from its lane's
+// window if it can, and otherwise any stream does by replaying the ledger's history within its owner's budget, in one scan with the others that lag. A batch that is too large to be sent live takes
 // the same path. A trader's own live stream is parked between the batches that concern it.
 package stream
 
@@ -23,7 +23,7 @@ const (
 	progressIntervalBatches = 10
 	// maxIdleTime bounds Subscribe.max_idle_ms, and so the time for which a closed session's stream stays parked.
 	maxIdleTime = 10 * time.Second
-	// maxAnonymousFramesPerSecond bounds the anonymous streams by a frame for each in every batch. It takes about two cores.
+	// maxAnonymousFramesPerSecond bounds the anonymous streams by a frame for each in every batch. With the writes, that takes up to four cores.
 	maxAnonymousFramesPerSecond = 100_000
 	// fullRetryDelay keeps the requests of 20,000 refused streams to a tenth of the read loop's time.
 	fullRetryDelay = 5 * time.Second
@@ -81,6 +81,8 @@ type stream struct {
 	isReplaying, isClosed          bool
 	// isInScan is set while the stream follows the scan, which it then does however old its position becomes.
 	isInScan bool
+	// needsReplay is set if the stream's last delivery was expensive and exceeded a limit.
+	needsReplay bool
 	// checkedLag is the stream's lag in batches at checkedAt, or 0 if the gateway has not caused all of it since then.
 	checkedLag uint64
 	checkedAt  time.Duration
