@@ -42,7 +42,7 @@ var kindExplanations = map[rejectedKind]string{
 	{protocol.OperationApprove, client.ResultInvalidTime}:              "the deadline has passed, or is over 24 hours after the batch time; check your clock",
 	{protocol.OperationApprove, client.ResultNotAuthorized}:            "you do not hold the role, or your key is trade-only",
 	{protocol.OperationApprove, client.ResultLimitExceeded}:            "you have approved 1,024 proposals whose deadline has not passed, or sent too many operations in one batch",
-	{protocol.OperationPlaceOrder, client.ResultNotAuthorized}:         "the account is not on the allowlist of this restricted asset, or the order is outside your key's or session's rights",
+	{protocol.OperationPlaceOrder, client.ResultNotAuthorized}:         "the account is not on the allowlist of this restricted asset, or the order is outside the key's scope",
 	{protocol.OperationTransfer, client.ResultNotAuthorized}:           "the credited account is not on the allowlist of this restricted asset, or your key is trade-only",
 	{protocol.OperationIssue, client.ResultNotAuthorized}:              "it needs the issuer's full key, and for a restricted asset an account on its allowlist",
 	{protocol.OperationSetHolder, client.ResultNotAuthorized}:          "it needs a restricted asset, and its issuer's full key",
