@@ -257,3 +257,12 @@ func TestFloodAddsLittleDelay(t *testing.T) {
 	requireNoFailure(t, hot, makers, small)
 	knownissue.ExpectFailure(t, 502, func(t testing.TB) { require.Less(t, flooded.maxDelay, normal.maxDelay+60*time.Millisecond) })
 }
+
+// Each trader sends so rarely that its saved credit covers every order, whatever the share.
+func TestOverloadByRareTradersExpiresNoEnvelope(t *testing.T) {
+	m := newScenario(t, modelGatewayCount, 30_000, newOrderGroup(24_000, 1, 60_000))
+	m.run(2*time.Second, 0.25)
+	measured := m.run(10*time.Second, 1)
+	require.Greater(t, measured.utilization, minUtilization)
+	knownissue.ExpectFailure(t, 1840, func(t testing.TB) { require.Zero(t, measured.expiredCount) })
+}
