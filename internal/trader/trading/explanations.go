@@ -21,7 +21,7 @@ var explanations = map[client.ResultCode]string{
 	client.ResultInvalidDefinition:  "check that the issuer account or the assets exist",
 	client.ResultDuplicateOrderID:   "one of your open orders has that ID",
 	client.ResultLimitExceeded:      "you have reached a limit; the administrator can raise those of a trader",
-	client.ResultSelfTrade:          "it would trade with an open order of the same account; cancel that order or change the price",
+	client.ResultSelfTrade:          "it would trade with an open order of the same account, or of the same trader under self_trade_scope; cancel that order or change the price",
 	client.ResultInsufficientFunds:  "the available balance, which excludes what open orders reserve, does not cover it and any fee",
 	client.ResultReplaceMismatch:    "the order no longer has the expected open quantity",
 	client.ResultTraderSuspended:    "you are suspended, or the account is blocked or frozen",
