@@ -16,6 +16,7 @@ An issuer could not restrict or list its holders, compliance could only suspend 
 | Do allowlist entries share the issuer's `sponsored_balances` with its sponsorships, as first designed? | They have a separate count with the same limit | Each issued holding is also a sponsorship, so a shared count would have halved the number of holders |
 
 The flags and entries are in the owner's `LimitState`, which an order already reads for its suspension, and an instrument has a copy of its base asset's flag. A plain order gains two predictable branches and no cache line.
+`BenchmarkApplyBatch/peak` shows no difference: 11.6 ms per batch before and 11.4 ms after (medians of four alternating runs on four shared CPUs, which vary by 10%). The roles gave 11.3 and 10.5 ms.
 Each list is copied once per batch that changes it, so snapshots and the ledger's undo log share the others. A trader may block 4,096 accounts, which bounds the cost of an insertion.
 
 ## Tests

@@ -49,13 +49,45 @@ func (o *operator) injectVoterFault(f voterFault) {
 
 // attemptWipe wipes up to two ledger processes in a row, each as soon as can-stop approves.
 func (o *operator) attemptWipe() {
+	if o.drawChance(0.5) {
+		o.wipeDuringBackfill()
+		return
+	}
 	for range 2 {
 		m := drawElement(o.simulation, o.listLedgerMachines())
-		for attempt := 0; attempt < wipeAttemptCount && !o.wipeIfApproved(m); attempt++ {
-			o.runFor(wipeAttemptInterval)
-		}
+		o.retryWipe(m)
 		o.schedule(o.drawDuration(maxFaultGap), m.start)
 	}
+}
+
+// retryWipe reports whether can-stop approved one of wipeAttemptCount attempts to wipe m.
+func (o *operator) retryWipe(m *machine) bool {
+	for range wipeAttemptCount {
+		if o.wipeIfApproved(m) {
+			return true
+		}
+		o.runFor(wipeAttemptInterval)
+	}
+	return false
+}
+
+// wipeDuringBackfill wipes a ledger process, and attempts to wipe another while the first lacks batch 1.
+func (o *operator) wipeDuringBackfill() {
+	machines := o.listLedgerMachines()
+	o.random.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+	first := slices.IndexFunc(machines, o.retryWipe)
+	if first < 0 {
+		return
+	}
+	rebuilding := machines[first]
+	rebuilding.withheldBatches = ledgerrpc.NewBatchPrefix(1)
+	rebuilding.start()
+	o.runFor(maxTransitionWait)
+	others := slices.Delete(machines, first, first+1)
+	if second := slices.IndexFunc(others, o.retryWipe); second >= 0 {
+		o.schedule(o.drawDuration(maxFaultGap), others[second].start)
+	}
+	rebuilding.withheldBatches = nil
 }
 
 // loseLedgerDisk restarts m with an empty disk, unless one of its shards already has a failed replica.
