@@ -13,6 +13,10 @@ const (
 	// A heap beyond its reservation grows by its share that has pointers, but at least by minGCPercent. Collecting
 	// lists without pointers costs much less than page faults.
 	minGCPercent = 25
+	// A large heap is mostly idle state, whose size does not raise the rate of allocation. So it grows
+	// by at most maxGrowthBytes, or by largeHeapGCPercent if that is more.
+	maxGrowthBytes     = 512 << 20
+	largeHeapGCPercent = 12
 	// minScannedBytes is the heap size below which the runtime applies its own minimum goal.
 	minScannedBytes      = 4 << 20
 	runtimeOverheadBytes = 64 << 20
@@ -48,7 +52,7 @@ func keepHeapGoal(bounds heapRange) {
 	liveBytes := int64(samples[0].Value.Uint64())
 	scannedBytes := max(liveBytes+int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), minScannedBytes)
 	percent, limitBytes := 100*(sizeBytes-liveBytes)/scannedBytes, int64(math.MaxInt64)
-	growthPercent := min(100, max(minGCPercent, 100*int64(samples[3].Value.Uint64())/scannedBytes))
+	growthPercent := computeGrowthPercent(scannedBytes, int64(samples[3].Value.Uint64()))
 	if percent > growthPercent {
 		// If the live heap jumps, the percentage is too high until the next call.
 		limitBytes = sizeBytes + sizeBytes/4 + runtimeOverheadBytes
@@ -57,4 +61,10 @@ func keepHeapGoal(bounds heapRange) {
 	debug.SetMemoryLimit(min(limitBytes, bounds.maxBytes))
 	// An unreachable object's cleanup runs after the next collection.
 	runtime.AddCleanup(new(*byte), keepHeapGoal, bounds)
+}
+
+// computeGrowthPercent returns the GC percentage of a heap beyond its reservation, of which pointerBytes may hold pointers.
+func computeGrowthPercent(heapBytes, pointerBytes int64) int64 {
+	percent := min(100, max(minGCPercent, 100*pointerBytes/heapBytes))
+	return min(percent, max(100*maxGrowthBytes/heapBytes, largeHeapGCPercent))
 }
