@@ -43,8 +43,11 @@ const (
 	maxLimitBatches = 4
 	// A stream whose batch costs over maxLightCost and exceeds a limit replays at once, since it may never fit.
 	maxLightCost = 50 * time.Microsecond
-	// A lane with fewer than minWindowStreams keeps no published batch, because their replays suffice.
-	minWindowStreams = 64
+	// The market lane keeps marketWindowBatches from minWindowStreams streams on. For fewer, replays suffice.
+	minWindowStreams    = 64
+	marketWindowBatches = 32
+	// maxWindowBatches bounds what a lane keeps for a large trader's stream.
+	maxWindowBatches = 256
 )
 
 // maxIdleFramesPerSecond is the rate of a lane's empty batches above which it uses Subscribe.max_idle_ms.
@@ -52,12 +55,15 @@ const maxIdleFramesPerSecond = 2000
 
 // lane encodes one batch at a time for a set of live streams, or all that have waited.
 type lane struct {
-	environment node.Environment
-	queue       node.Queue
-	workerCount int
-	// windowBatches is the number of published batches that window keeps.
-	windowBatches int
-	getInterval   func(batch uint64) time.Duration
+	environment  node.Environment
+	queue        node.Queue
+	workerCount  int
+	isMarketLane bool
+	// isStalled is set while no batch is published, so that no stream waits for one.
+	isStalled bool
+	// isMonitored is set while the timer of Publisher.monitorStall runs.
+	isMonitored bool
+	getInterval func(batch uint64) time.Duration
 	// streams holds those that are not in parked, and may hold closed ones.
 	streams        []*stream
 	parked         parking
@@ -85,6 +91,8 @@ type delivery struct {
 	// isAdmitted is set if the batch fits the limits. frame is nil if the stream skips it.
 	isAdmitted, needsFrame bool
 	frame                  []byte
+	// needsReplay is that of stream.
+	needsReplay bool
 }
 
 // isDue reports whether even an empty batch needs a message.
@@ -117,7 +125,7 @@ func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 			candidate.preparedBatch = batch.Number()
 			l.deliveries = append(l.deliveries, delivery{
 				stream: candidate, batches: missing[:min(len(missing), newCount+maxCatchUpBatches)],
-				dueBatch: candidate.dueBatch, isTrading: candidate.isTrading, cost: candidate.liveCost,
+				dueBatch: candidate.dueBatch, isTrading: candidate.isTrading, cost: candidate.liveCost, needsReplay: candidate.liveCost > maxLightCost,
 			})
 		}
 	}
@@ -153,8 +161,10 @@ func (l *lane) deliverBatch(batch uint64) {
 	session.VisitPrefetched(len(l.deliveries), getRecipient, func(index int) {
 		current := &l.deliveries[index]
 		target := current.stream
-		target.isTrading, target.liveCost = current.isTrading, current.cost
-		target.needsReplay = !current.isAdmitted && current.cost > maxLightCost
+		if target.isReplaying || target.position+1 != current.batches[0].Number() {
+			return // It has started a replay during a stall.
+		}
+		target.isTrading, target.liveCost, target.needsReplay = current.isTrading, current.cost, current.needsReplay
 		if !current.isAdmitted {
 			deferredCount++
 			return
@@ -167,17 +177,31 @@ func (l *lane) deliverBatch(batch uint64) {
 	})
 	l.environment.Metrics().AddCounter("deferred_stream_batches", uint64(deferredCount))
 	clear(l.deliveries)
-	l.publishedBatch, l.deliveries = batch, l.deliveries[:0]
-	if len(l.streams) >= minWindowStreams {
-		l.window.keepLast(l.windowBatches)
-	} else {
-		l.window.keepLast(0)
-	}
+	l.publishedBatch, l.deliveries, l.isStalled = batch, l.deliveries[:0], false
+	l.window.keepLast(l.countNeededBatches())
 }
 
-// canCatchUp reports whether the next batch will bring current the one that it lacks.
+// countNeededBatches returns the number of published batches that the window should keep.
+func (l *lane) countNeededBatches() (count int) {
+	if l.isMarketLane && len(l.streams) >= minWindowStreams {
+		count = marketWindowBatches
+	}
+	for _, current := range l.streams {
+		if lag := l.publishedBatch - min(current.position, l.publishedBatch); lag <= maxWindowBatches && current.outgrowsReplay() {
+			count = max(count, int(lag))
+		}
+	}
+	return count
+}
+
+// outgrowsReplay reports whether s has its trader's own settlements, and so many that its budget may replay them no faster than they arise.
+func (s *stream) outgrowsReplay() bool {
+	return len(s.freeTraders) > 0 && !s.selection.Proofs && !s.sharesPages() && !s.needsReplay
+}
+
+// canCatchUp reports whether current should wait for the next batch, which brings it the one that it lacks.
 func (l *lane) canCatchUp(current *stream) bool {
-	return !current.needsReplay && len(l.window.listMissing(current)) > 0
+	return (l.isMarketLane && !current.needsReplay || current.outgrowsReplay()) && !l.isStalled && len(l.window.listMissing(current)) > 0
 }
 
 // encodeDeliveries runs off the event loop.
@@ -244,9 +268,9 @@ func sortDeliveries(deliveries []delivery, getKey func(*delivery) uint32) {
 // meters holds the Meter of each batch that a delivery has.
 type meters map[*ledgerclient.Batch]*records.Meter
 
-// measureDelivery sums records.Meter.MeasureSelection over the batches of measured.
-func (m meters) measureDelivery(measured *delivery) (ownCost, extraCost time.Duration, err error) {
-	for _, batch := range measured.batches {
+// measureDelivery sums records.Meter.MeasureSelection over the batches of measured. It removes those after the first that exceed ownRoom.
+func (m meters) measureDelivery(measured *delivery, ownRoom time.Duration) (ownCost, extraCost time.Duration, err error) {
+	for index, batch := range measured.batches {
 		meter := m[batch.Batch]
 		if meter == nil {
 			view, err := batch.getView()
@@ -257,6 +281,10 @@ func (m meters) measureDelivery(measured *delivery) (ownCost, extraCost time.Dur
 			m[batch.Batch] = meter
 		}
 		own, extra := meter.MeasureSelection(&measured.stream.selection)
+		if index > 0 && ownCost+own > ownRoom {
+			measured.batches = measured.batches[:index]
+			break
+		}
 		ownCost, extraCost = ownCost+own, extraCost+extra
 	}
 	return ownCost, extraCost, nil
@@ -280,7 +308,7 @@ func admitDeliveries(deliveries []delivery, anonymousLimit time.Duration) error 
 		if room < 0 {
 			continue
 		}
-		ownCost, extraCost, err := batchMeters.measureDelivery(current)
+		ownCost, extraCost, err := batchMeters.measureDelivery(current, maxOwnCost-used.own)
 		if err != nil {
 			return err
 		}
@@ -290,7 +318,9 @@ func admitDeliveries(deliveries []delivery, anonymousLimit time.Duration) error 
 			extraCost += writeCost
 		}
 		current.cost = (fixedCost + extraCost) / batchCount
-		current.isAdmitted = !needsProofs && used.own+ownCost <= maxOwnCost && extraCost <= room && (!current.needsFrame || current.stream.session.IsWritable())
+		isOwnAllowed := !needsProofs && used.own+ownCost <= maxOwnCost
+		current.needsReplay = !isOwnAllowed || extraCost > room && current.cost > maxLightCost
+		current.isAdmitted = isOwnAllowed && extraCost <= room && (!current.needsFrame || current.stream.session.IsWritable())
 		if !current.isAdmitted {
 			ownCost, extraCost = 0, 0
 		}

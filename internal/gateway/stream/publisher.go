@@ -23,8 +23,8 @@ const (
 	marketWorkerCount            = 4
 	// newStreamCost puts a stream's first batch behind those of the cheap streams that are already live.
 	newStreamCost = maxOwnerExtraCost / 64
-	// marketWindowBatches is how far the market lane, or one of its streams, may lag before streams must replay.
-	marketWindowBatches = 32
+	// A lane that publishes nothing for stallCheckPeriod counts as stalled.
+	stallCheckPeriod = 500 * time.Millisecond
 )
 
 // Ledger is the part of a ledgerclient.Reader that a Publisher uses.
@@ -74,7 +74,7 @@ func NewPublisher(environment node.Environment, network *protocol.Network, ledge
 		settlements: newLane(environment, settlementWorkerCount, getInterval, owners),
 		markets:     newLane(environment, marketWorkerCount, getInterval, nil),
 	}
-	p.markets.windowBatches = marketWindowBatches
+	p.markets.isMarketLane = true
 	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream, getInterval: getInterval}
 	p.replayer.scan = scan{replayer: p.replayer, executor: environment.NewQueue()}
 	p.replayer.cache = batchcache.New(environment, batchcache.Config{BatchCount: cachedBatchCount, MinReadCount: minCachedReplays, ReadHistory: ledger.ReadHistory})
@@ -148,6 +148,7 @@ func (p *Publisher) continueStream(current *stream, err error) {
 		p.registry.closeStream(current)
 	}
 	p.replayer.startIfBehind(current)
+	p.monitorStall(current.lane)
 	p.hasUnpreparedStreams = p.hasUnpreparedStreams || current.lane == &p.settlements && !current.isReplaying
 }
 
@@ -236,6 +237,27 @@ func (p *Publisher) reviewStreams(reviewed *lane) {
 		p.registry.releaseWeight(current)
 		p.hasStaleFilter = true
 		return true
+	})
+	p.monitorStall(reviewed)
+}
+
+// monitorStall lets the streams that wait for the window of monitored replay instead, if no further batch comes.
+func (p *Publisher) monitorStall(monitored *lane) {
+	if monitored.isMonitored || monitored.isStalled || len(monitored.window.batches) == 0 {
+		return
+	}
+	monitored.isMonitored = true
+	batch := monitored.publishedBatch
+	p.environment.After(stallCheckPeriod+monitored.getInterval(batch+1), func() {
+		monitored.isMonitored = false
+		if monitored.publishedBatch != batch || monitored.isMarketLane && monitored.isEncoding {
+			p.monitorStall(monitored)
+			return
+		}
+		monitored.isStalled = true
+		for _, current := range monitored.streams {
+			p.replayer.startIfBehind(current)
+		}
 	})
 }
 

@@ -285,6 +285,8 @@ func (r *replayer) finishReplay(finished *replay) {
 	for i := 0; i < len(finished.frames) && !current.isClosed; i++ {
 		current.session.SendFrame(finished.frames[i])
 	}
+	// The batch that exceeded a limit is behind the stream if the page had further ones, which may fit again.
+	current.needsReplay = current.needsReplay && finished.position <= current.position+1
 	current.position, current.offset, current.replayCost, current.isReplaying = finished.position, finished.offset, minReplayCost+finished.cost, false
 	current.readCost = finished.readCost
 	chargedShare := 1 - float64(finished.creditCost)/float64(current.replayCost)

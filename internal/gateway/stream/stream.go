@@ -2,8 +2,8 @@
 //
 // A stream is live while it has every published batch: its next frame is then encoded together
 // with all others. A stream whose frame would exceed its owner's allowance, or whose client does
-// not read, gets none and so falls behind. It holds no memory. A market stream catches up from its lane's
-// window if it can, and otherwise any stream does by replaying the ledger's history within its owner's budget, in one scan with the others that lag. A batch that is too large to be sent live takes
+// not read, gets none and so falls behind. It holds no memory. A market stream or a large trader's catches up from its lane's
+// window if it can, and otherwise any stream does so by replaying the ledger's history within its owner's budget, in one scan with the others that lag. A batch that is too large to be sent live takes
 // the same path. A trader's own live stream is parked between the batches that concern it.
 package stream
 

@@ -8,15 +8,19 @@ import (
 	"kiwara.example/kiwara/internal/gateway/records"
 )
 
+// maxWindowBytes bounds the slices of a window's published batches.
+const maxWindowBytes = 128 << 20
+
 // windowBatch is one batch of a window.
 type windowBatch struct {
 	*ledgerclient.Batch
+	byteCount int
 	// getView is safe for concurrent use. Its result encodes each market once for all streams.
 	getView func() (*records.View, error)
 }
 
 // window holds a lane's latest batches, without a gap. A stream that has missed some of them gets them with the next
-// one, at the cost of a live frame. A replay costs several times as much, so thousands of streams would never catch up.
+// one, at the cost of a live frame. A replay costs several times as much, so thousands of market streams, or that of the largest trader, would never catch up.
 type window struct{ batches []windowBatch }
 
 // addBatch does nothing if batch is already the last.
@@ -27,12 +31,20 @@ func (w *window) addBatch(batch *ledgerclient.Batch) {
 		}
 		w.batches = nil
 	}
-	w.batches = append(w.batches, windowBatch{batch, sync.OnceValues(func() (*records.View, error) { return records.NewView(batch) })})
+	w.batches = append(w.batches, windowBatch{batch, records.CountSliceBytes(batch), sync.OnceValues(func() (*records.View, error) { return records.NewView(batch) })})
 }
 
-// keepLast leaves the earlier results of listMissing unchanged.
+// keepLast keeps at most count batches and maxWindowBytes. It leaves the earlier results of listMissing unchanged.
 func (w *window) keepLast(count int) {
-	w.batches = slices.Clone(w.batches[max(len(w.batches)-count, 0):])
+	first, byteCount := len(w.batches), 0
+	for first > max(len(w.batches)-count, 0) {
+		byteCount += w.batches[first-1].byteCount
+		if byteCount > maxWindowBytes {
+			break
+		}
+		first--
+	}
+	w.batches = slices.Clone(w.batches[first:])
 }
 
 // listMissing returns the batches that current lacks, up to the first that may lack its sections. It returns none if w lacks the next.

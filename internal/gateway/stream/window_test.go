@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/gateway/session/sessiontest"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -79,4 +81,57 @@ func TestWindowOmitsBatchesOfAnEarlierFilterOrBehindAGap(t *testing.T) {
 	addBatch(17, 2)
 	require.Empty(t, recent.listMissing(&stream{position: 14}))
 	require.Len(t, recent.listMissing(&stream{position: 16}), 1)
+}
+
+// costlyLedger charges each page of one batch what an owner earns in a batch interval.
+type costlyLedger struct{ *fakeLedger }
+
+func (l costlyLedger) ReadHistory(query ledgerclient.HistoryQuery, done func(ledgerclient.HistoryPage, error)) {
+	l.fakeLedger.ReadHistory(query, func(page ledgerclient.HistoryPage, err error) {
+		page.Cost = 40 * time.Millisecond
+		done(page, err)
+	})
+}
+
+func (h *harness) requireBatches(connection *sessiontest.Connection, expectedCount int) {
+	var batches []uint64
+	for _, message := range h.listMessages(connection) {
+		if batch := message.GetSettledBatch(); batch != nil && !batch.HasMore {
+			batches = append(batches, batch.Batch)
+			require.Len(h.t, batches, int(batch.Batch))
+		}
+	}
+	require.Len(h.t, batches, expectedCount)
+}
+
+func TestLargeTraderCatchesUpAlthoughItsReplayIsNoFasterThanTheBatches(t *testing.T) {
+	const missedCount, laterCount, interval = 6, 24, 200 * time.Millisecond
+	h := newHarness(t)
+	h.publisher.replayer.ledger = costlyLedger{&h.ledger}
+	// One batch costs more than maxSharedReplayCost.
+	slice := protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 0, bytes.Repeat(encodedFill, 5<<19/len(encodedFill)))
+	for range missedCount {
+		h.settleSlice(slice)
+	}
+	request := &kiwarav1.Subscribe{Traders: []uint32{0}, Canonical: true, AfterBatch: new(uint64), LastRecordKind: uint32(protocol.GetLastRecordKind())}
+	connection := h.subscribe(1, request, session.NewTrader(0))
+	for range laterCount {
+		h.RunFor(interval)
+		h.settleSlice(slice)
+	}
+	h.requireBatches(connection, missedCount+laterCount)
+	require.Empty(t, h.publisher.settlements.window.batches)
+}
+
+func TestStreamDoesNotWaitForTheWindowDuringAStall(t *testing.T) {
+	h, request := newHarness(t), &kiwarav1.Subscribe{Instruments: []uint32{0}}
+	h.subscribe(minWindowStreams, request)
+	connection := h.subscribe(1, request)
+	connection.IsBlocked = true
+	h.settleBatch(1)
+	connection.IsBlocked = false
+	h.RunFor(2 * time.Second)
+	h.requireBatches(connection, 1)
+	h.settleBatch(1)
+	h.requireBatches(connection, 2)
 }
