@@ -30,3 +30,9 @@ I first planned to end a stream with an error when the undo logs are gone. A mar
 one book's mass cancel does not fail the read for the others.
 
 Under rules 2 the ledger does not learn of withdrawn orders (see [depth.md](depth.md)), so the stream is refused there.
+
+## In the simulator
+
+`simulate seeds --books` compares every streamed version with `GetDepth` and with the other clients', under the random faults. It is a run of its own, so that the other seeds keep their schedules.
+In 1,260 seeds no book differed, but seeds 164 and 513 ended a stream with `INVALID_ARGUMENT` (bug 1940). Just after an amendment to rules 3, the client had moved to a gateway
+that was still before it. A gateway that is behind `after_batch` now answers `UNAVAILABLE`.

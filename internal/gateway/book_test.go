@@ -112,4 +112,6 @@ func TestInvalidBookSubscriptionsAreRefused(t *testing.T) {
 	require.Contains(t, client.callGateway(&kiwarav1.Subscribe{Books: true, Instruments: []uint32{1 << 20}}).GetError().GetMessage(), "instruments is 1048576")
 	client = connectClient(t, gatewaytest.StartCluster(t, func(p *protocol.Parameters) { p.RulesVersion = protocol.Rules2 }), 0)
 	require.Contains(t, client.callGateway(newBookSubscription(0)).GetError().GetMessage(), "books needs rules version 3")
+	require.False(t, client.callGateway(newBookSubscription(0)).GetError().IsTransient())
+	require.True(t, client.callGateway(newBookSubscription(1000)).GetError().IsTransient(), "an amendment may precede a batch that this gateway has not reached")
 }

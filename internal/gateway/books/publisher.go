@@ -54,8 +54,13 @@ func (p *Publisher) checkSubscription(request *kiwarav1.Subscribe) (failure *kiw
 		return session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "books excludes traders, tickers and proofs")
 	}
 	// Under earlier rules, a ledger node does not learn which orders a mass close has withdrawn.
-	if rules := p.network.ParametersAt(p.ledger.Watermark()).RulesVersion; rules < protocol.Rules3 {
-		return session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "books needs rules version 3, and the network has version %d", rules)
+	if watermark := p.ledger.Watermark(); p.network.RulesAt(watermark) < protocol.Rules3 {
+		code := kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+		if request.GetAfterBatch() > watermark {
+			// The client may come from a gateway that has passed an amendment.
+			code = kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE
+		}
+		return session.NewError(code, "books needs rules version 3, and batch %d has version %d", watermark, p.network.RulesAt(watermark))
 	}
 	for _, instrument := range request.Instruments {
 		failure = cmp.Or(failure, session.CheckArgument("an ID in instruments", int(instrument), 0, ledgerrpc.MaxQueryIDs-1))

@@ -41,6 +41,7 @@ type seedsCommand struct {
 	Archive     bool     `help:"Archive to two faulty stores, prune the ledger, and audit the archive." xor:"run"`
 	Voters      bool     `help:"Move shards, replace ledger keys, revoke hosts, wipe disks and roll back every matcher, and check the ledger's disks." xor:"run"`
 	PowerLoss   bool     `help:"Reorder the matchers' syncs, cut the power, damage one copy of every vote log, and check the disk at every signature." xor:"run"`
+	Books       bool     `help:"Follow book streams, and compare them with each other and with the depth." xor:"run"`
 	TestFlags   []string `arg:"" optional:"" help:"Further flags for go test, after --."`
 }
 
@@ -48,6 +49,9 @@ func (c *seedsCommand) Run() error {
 	flags := []string{"-v", fmt.Sprint("-first-seed=", c.First), fmt.Sprint("-seeds=", c.Count), fmt.Sprint("-log=", c.Trace)}
 	if c.Archive {
 		flags = append([]string{"-run=^TestSeedsWithArchive$"}, flags...)
+	}
+	if c.Books {
+		flags = append([]string{"-run=^TestSeedsWithBooks$"}, flags...)
 	}
 	if c.Voters {
 		flags = append([]string{voterRunFlag}, flags...)
