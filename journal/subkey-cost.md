@@ -29,6 +29,7 @@ needed 1,600 core-seconds, and 140 s of each matcher's one thread. A new epoch r
 | Before | 140 | 550 |
 | 1 | 19 | 171 |
 | 20 | 11 | 53 |
+| 1 and 20, with HMAC on the stack instead of `crypto/hmac` | 14 and 8 | 132 and 30 |
 
 ## Why a shared ephemeral key is safe
 

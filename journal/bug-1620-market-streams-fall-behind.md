@@ -1,0 +1,27 @@
+# Bug 1620: streams fell ever further behind
+
+## Problem
+
+A gateway kept 6,000 anonymous market streams current at 200 ms, and 1,500 at 50 ms. Further ones lagged without bound, and 20,000 subscribers raised the orders' p99 by a third or made most fail.
+
+## Causes and fixes
+
+| Cause | Fix |
+|---|---|
+| The subscribers shared their processes with the traders, and decoded 100 levels per frame. That was most of the rise in the orders' p99 | They have processes of their own, which decode each distinct update once |
+| No limit on the number of streams matched the limit on their cost per batch | A gateway accepts 100 per millisecond of the interval, and has half of each interval to encode them. It refuses further ones, and the SDKs repeat the request without a new handshake |
+| A stream that missed one batch had to replay. A replay is charged five times as much as a live frame, against one budget for all anonymous clients, so with a thousand streams it was slower than the batches | The lane keeps its last 32 batches, and sends up to three missed ones with each new one |
+| A lane that lagged sent each batch by itself, and dropped the seventeenth | It sends all waiting batches in one write |
+| Nothing ended a stream that could not catch up | An anonymous one ends with `OVERLOADED` after losing ground for 10 s |
+
+My wrong guess was that the limits were too low. Raising them alone left a delay of 27 s at p99 with 50 ms batches, and I took that for a lack of CPU.
+But 1,000 streams per gateway lagged as much on four CPUs, and never caught up after the load had ended. With the window, their p99 there fell from 20,349 to 797 ms, in one run each.
+
+## The largest trader had the same fault
+
+At 2,000,000 operations/s on separate machines, one run's hot trader saw its settlements 6 s late, and 6.6% failed. Its gateway had deferred no live batch, but had started one replay.
+That trader's records are about 2 MB per batch, and replaying them takes about its whole budget. So a change of gateway probably left it behind for good; the run was not repeated.
+A trader's own stream now uses a window too, once a page has cost it over 2 ms. The lane keeps batches only while such a stream lags, up to 256 or 128 MiB.
+`TestLargeTraderCatchesUpAlthoughItsReplayIsNoFasterThanTheBatches` fails without it.
+
+A stream that waits for the window needs a further batch. If none comes for half a second, it replays.
