@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -145,7 +146,7 @@ func UnpackBody(buffer, packed []byte) (body []byte, isValid bool) {
 	buffer = append(slices.Grow(buffer, GetMaxUnpackedBytes(len(packed))), BodyVersion)
 	for len(packed) > 0 {
 		if packed[0] == 0 {
-			packed = packed[1:]
+			packed = skipPadding(packed)
 			continue
 		}
 		var entryBytes int
@@ -175,6 +176,18 @@ func hasPostOnlyOrder(body []byte) bool {
 		}
 	}
 	return false
+}
+
+// skipPadding returns packed without its leading zeros.
+func skipPadding(packed []byte) []byte {
+	const wordBytes = 8
+	for len(packed) >= wordBytes {
+		if word := binary.LittleEndian.Uint64(packed); word != 0 {
+			return packed[bits.TrailingZeros64(word)/8:]
+		}
+		packed = packed[wordBytes:]
+	}
+	return bytes.TrimLeft(packed, "\x00")
 }
 
 // unpackEntry appends the operation of the first entry of packed, and returns the entry's length, or 0 if it is invalid.
