@@ -193,3 +193,39 @@ A chunk of `peak` has 192 bytes per envelope at 3.75 operations each: 73 for the
 That is 55.6 bytes per operation before any checkpoint, so the target of 55 depends on how much the SDKs bundle. At 1,000,000/s they put 5.5 to 6.5 operations in an envelope, and a matcher wrote 50 to 55 bytes in all.
 
 A durable dictionary of traders' keys would save 7.8 of the 66 bytes at 700,000/s. It was not built: it still misses the target, and its loss would make every chunk of that matcher unreadable.
+
+## Third pass
+
+### Roofline
+
+On an idle 32-vCPU Zen 3 with every vCPU in use, `BenchmarkMatcher` needs 1.65 to 1.8 us per operation at 2,000,000/s, without I/O. The rows of the main job that remain missed follow from that.
+
+| Row | Need | Have |
+|---|---|---|
+| Separate machines, 2,000,000/s | 3.5 vCPUs, 0.5 for I/O and checkpoints, 1.4 for the tunnel: 5.4 | 8 without steal time. On hosts with 4 to 12% of it, clearing took 1.3 to 2 times as long |
+| One machine, 750,000/s with 50 ms batches | 7 x 0.75 x 2 us = 10.5 cores, and about 3.5 for the matchers' I/O and scheduling | 32 vCPUs, of which generators, gateways and the ledger need about 16 by extrapolation |
+| One machine, 250,000/s with 50 ms batches | The matchers took 8.1 to 8.8 cores, and all nodes 11.7 to 12.9, at a p99 of 94 to 98 ms (fb884c1f, six runs of 15 s) | 12 cores and 90 ms |
+
+At 250,000/s, clearing is 35% of a matcher there, envelope signatures 25%, the event loop, transport and scheduler about 25%, decoding chunks 4%, admission 3.5%, checkpoints 2 to 6% and decryption 2%.
+
+### Changes
+
+Both versions ran on one CPU at the same time.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| No spinning between phases | 4 to 13% on a matcher's own host ([worker-pool.md](worker-pool.md)) | Yes |
+| The varints of a record are written with `PDEP`, without branches; admission prefetches its traders; signed digests are hashed in pairs | Together 3.3 and 2.8% with 12,500 operations per batch, and 0.5 and 3.5% with 60,000. They were 2.0, 1.8 and 1.0% of the profile before, and were not timed apart | Yes |
+| Padding is skipped a word at a time | Not timed. The loop was 0.8% of the profile | Yes |
+| Posting and commit in one task | 1.2% ([clearing-phases.md](clearing-phases.md)) | Yes |
+| A profile for the compiler from this very benchmark, instead of the old `default.pgo` | None: 0.7 and 0.3% more | No |
+| Prefetching a third as much of each book | 2.3 and 7.1% more | No |
+
+### Not built
+
+| Idea | By a count or a profile |
+|---|---|
+| The gateway sends the x coordinate of each signature's commitment to its three verifiers | Square roots are 4.7 to 5.7% of a matcher. The gateway would compute a third of them, so one machine gains 0.35 cores, for a new message and a longer path to the cut |
+| Finding one forgery with a weighted sum instead of bisection | 5% of verification with the workload's forgeries, and nothing otherwise |
+| A matcher that is behind adopts the certified slice root, and skips its own slices | 10% of its time, but it would no longer detect that its state has diverged |
+| Reusing the input's array | 0.4% |
