@@ -36,3 +36,7 @@ Under rules 2 the ledger does not learn of withdrawn orders (see [depth.md](dept
 `simulate seeds --books` compares every streamed version with `GetDepth` and with the other clients', under the random faults. It is a run of its own, so that the other seeds keep their schedules.
 In 1,260 seeds no book differed, but seeds 164 and 513 ended a stream with `INVALID_ARGUMENT` (bug 1940). Just after an amendment to rules 3, the client had moved to a gateway
 that was still before it. A gateway that is behind `after_batch` now answers `UNAVAILABLE`.
+Seed 46 found an injected bug that takes a failed ledger read for an empty one. Every third seed now also moves shards, and 600 further seeds passed.
+
+Beside `peak` at a tenth of its rate, on four shared cores, three anonymous clients followed 1,000 books each on one snapshot (one run, `experiment/run.sh` in 060836fb).
+Of about 106 events each, 15 to 46 arrived five or more batches late, probably while they caught up after the snapshot. The full rate is unmeasured.

@@ -15,16 +15,25 @@ const (
 	maxDepthReadInterval = 400 * time.Millisecond
 	// resubscriptionShare is the share of depth reads after which a follower subscribes again, from its previous read.
 	resubscriptionShare = 0.15
+	// voterRunInterval selects the seeds in which shards move. It is coprime to the length of variants.
+	voterRunInterval = 3
 )
 
-// TestSeedsWithBooks runs the faults of TestSeeds while every client follows a book. Each version that a stream yields
-// must equal every other client's, and every GetDepth of that batch.
+// TestSeedsWithBooks runs the faults of TestSeeds or TestSeedsWithVoterChanges while every client follows a book. Each version
+// that a stream yields must equal every other client's, and every GetDepth of that batch.
 func TestSeedsWithBooks(t *testing.T) {
 	runSeeds(t, func(seed uint64, log io.Writer) Result {
 		return runScenario(seed, log, func(s *simulation) {
 			checker := &bookChecker{simulation: s, versions: map[bookVersion]bookLevels{}}
 			s.schedule(0, checker.startFollowers)
-			selectVariant(seed).runRandomFaults(s)
+			if seed%voterRunInterval == 0 {
+				s.runVoterChanges()
+			} else {
+				selectVariant(seed).runRandomFaults(s)
+			}
+			if s.loadInterval != 0 {
+				return // The run has ended beyond the fault limit.
+			}
 			lastBatch := s.monitor.watermark
 			s.waitUntil("every book stream has caught up", recoveryTimeout, func() bool {
 				isBehind := func(f *bookFollower) bool { return f.streamedBatch < lastBatch }
