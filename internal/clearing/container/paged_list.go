@@ -27,6 +27,14 @@ func (l *PagedList[T]) At(index uint32) *T {
 	return &l.later.pages[(index-FirstPageLength)/LaterPageLength][index%LaterPageLength]
 }
 
+// Share returns a list of the same elements, which later appends to l do not change. They may move the elements of l.
+func (l *PagedList[T]) Share() PagedList[T] {
+	if l.later == nil {
+		return *l
+	}
+	return PagedList[T]{l.First, new(*l.later)}
+}
+
 // GetLength returns the number of elements.
 func (l *PagedList[T]) GetLength() int {
 	if l.later == nil {

@@ -138,7 +138,9 @@ func (s *OrderSet) Remove(slot uint32) {
 type OrderStore struct {
 	OrderSet
 	// cursor is where the search for a free slot continues.
-	cursor uint32
+	cursor  uint32
+	owner   protocol.TraderID
+	copiers *[]Copier
 	// Expiries is keyed by time, and may have stale entries. Withdrawn is keyed by client order ID.
 	Expiries, Withdrawn container.SlotQueue
 }
@@ -169,6 +171,7 @@ func (s *OrderStore) allocateSlot() uint32 {
 // insert copies o to a free slot and returns that slot. It may reallocate s.Slots.
 func (s *OrderStore) insert(o *Order) uint32 {
 	slot := s.allocateSlot()
+	s.makeSlotWritable(slot)
 	*s.Slots.At(slot) = *o
 	s.Slots.At(slot).HeapLinks, s.Slots.At(slot).heapRun = HeapLinks{}, heapRun{}
 	s.IndexOrder(slot)
@@ -199,6 +202,7 @@ func (s *OrderStore) WithdrawOrders(slots []uint32, reason protocol.CloseReason,
 			if needsUnlinking {
 				s.removeFromFilterIndex(slot)
 			}
+			s.makeSlotWritable(slot)
 			o := s.Slots.At(slot)
 			o.WithdrawalReason = reason
 			s.Withdrawn.Push(container.QueuedSlot{Key: o.ClientOrderID, Slot: slot})
@@ -214,6 +218,7 @@ func (s *OrderStore) Compact() {
 	for _, slot := range s.listOpenSlots() {
 		compacted.insert(s.Slots.At(slot))
 	}
+	compacted.SetCopiers(s.owner, s.copiers)
 	*s = compacted
 }
 

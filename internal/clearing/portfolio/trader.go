@@ -98,6 +98,7 @@ func (t *Trader) InsertOrder(o *Order, instrument *market.Instrument) uint32 {
 func (t *Trader) RemoveOrder(slot uint32, instrument *market.Instrument) {
 	o := t.Orders.Slots.At(slot)
 	t.Balances.Holdings[o.Holding].Reserved -= o.ComputeReservation(instrument)
+	t.Orders.makeSlotWritable(slot)
 	t.Orders.Remove(slot)
 }
 
@@ -108,6 +109,7 @@ func (t *Trader) CommitFill(fill *protocol.Fill, instrument *market.Instrument) 
 		t.RemoveOrder(slot, instrument)
 		return
 	}
+	t.Orders.makeSlotWritable(slot)
 	o := t.Orders.Slots.At(slot)
 	t.Balances.Holdings[o.Holding].Reserved -= o.applyFill(fill, instrument)
 }
@@ -136,6 +138,7 @@ func (t *Trader) ReduceOrders(closedSlots []uint32, fills []protocol.Fill, instr
 	}
 	for i := range fills {
 		slot := t.Orders.Find(fills[i].ClientOrderID)
+		t.Orders.makeSlotWritable(slot)
 		o := t.Orders.Slots.At(slot)
 		if o.Holding != holding {
 			release()

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/protocol"
@@ -100,14 +99,14 @@ func (s *Snapshot) Encode(write func(section int, piece []byte)) {
 	}
 	buffer = s.encodeOwners(buffer, write)
 	var holdings []portfolio.Holding
-	var orderKeys []orderAge
+	var orders orderReader
 	for id := range traderCount {
 		trader := s.getTrader(id)
 		holdings = trader.balances.readHoldings(holdings)
 		buffer = s.appendBalances(buffer[:0], holdings[1:], trader.balances.sponsoredCount)
 		write(sectionBalances, buffer)
-		orderKeys = sortByAge(orderKeys[:0], &trader.orders)
-		buffer = s.appendOrders(buffer[:0], &trader.orders, orderKeys)
+		orders.readOrders(trader.orders)
+		buffer = s.appendOrders(buffer[:0], &orders)
 		write(sectionOrders, buffer)
 	}
 }
@@ -208,30 +207,11 @@ func (s *Snapshot) appendBalances(buffer []byte, holdings []portfolio.Holding, s
 	return buffer
 }
 
-type orderAge struct {
-	batch           uint64
-	sequence, index uint32
-}
-
-// sortByAge appends the key of each of orders to the empty list keys, oldest first.
-func sortByAge(keys []orderAge, orders *container.PagedList[portfolio.Order]) []orderAge {
-	keys = slices.Grow(keys, orders.GetLength())
-	for i := range uint32(orders.GetLength()) {
-		keys = append(keys, orderAge{orders.At(i).Batch, orders.At(i).Sequence, i})
-	}
-	slices.SortFunc(keys, func(a, b orderAge) int {
-		if a.batch != b.batch {
-			return cmp.Compare(a.batch, b.batch)
-		}
-		return cmp.Compare(a.sequence, b.sequence)
-	})
-	return keys
-}
-
-func (s *Snapshot) appendOrders(buffer []byte, orders *container.PagedList[portfolio.Order], keys []orderAge) []byte {
+func (s *Snapshot) appendOrders(buffer []byte, orders *orderReader) []byte {
+	keys := orders.sortByAge()
 	buffer = codec.AppendCount(buffer, len(keys))
-	for _, key := range keys {
-		o := orders.At(key.index)
+	for position := range keys {
+		o := orders.getOrder(keys, position)
 		buffer = appendUvarints(buffer, o.ClientOrderID, uint64(o.Price), uint64(o.Remaining), o.Batch,
 			uint64(o.Account), uint64(o.Instrument), uint64(o.FeeCredit), uint64(o.Side))
 		if buffer = binary.AppendVarint(buffer, o.ExpiryMS); s.version > rules1SnapshotVersion {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/protocol"
@@ -47,7 +46,7 @@ func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
 			row.SetRoles(id, s.roles)
 		}
 		visitor.VisitTrader(id, &row)
-		orders.scanOrders(visitor, id, &trader.orders)
+		orders.scanOrders(visitor, id, trader.orders)
 	}
 }
 
@@ -138,23 +137,15 @@ func decodeMarketState(r market.Record) ledgerrpc.MarketState {
 
 // orderScanner reuses its buffers.
 type orderScanner struct {
-	keys []orderKey
-	row  ledgerrpc.OpenOrder
+	orderReader
+	row ledgerrpc.OpenOrder
 }
 
-type orderKey struct {
-	clientOrderID uint64
-	index         uint32
-}
-
-func (s *orderScanner) scanOrders(visitor shardstate.Visitor, trader protocol.TraderID, orders *container.PagedList[portfolio.Order]) {
-	s.keys = slices.Grow(s.keys[:0], orders.GetLength())
-	for i := range uint32(orders.GetLength()) {
-		s.keys = append(s.keys, orderKey{orders.At(i).ClientOrderID, i})
-	}
-	slices.SortFunc(s.keys, func(a, b orderKey) int { return cmp.Compare(a.clientOrderID, b.clientOrderID) })
-	for _, key := range s.keys {
-		o := orders.At(key.index)
+func (s *orderScanner) scanOrders(visitor shardstate.Visitor, trader protocol.TraderID, orders *orderView) {
+	s.readOrders(orders)
+	keys := s.sortByClientOrderID()
+	for position := range keys {
+		o := s.getOrder(keys, position)
 		s.row = ledgerrpc.OpenOrder{Batch: o.Batch, Remaining: o.Remaining, Order: o.GetRequest(), IsWithdrawn: o.WithdrawalReason != 0}
 		visitor.VisitOrder(trader, &s.row)
 	}

@@ -21,7 +21,7 @@ const snapshotPageTraders = 64
 // the orders.
 //
 // Traders are copied on write: each is copied by the first to need it, either a reader of the snapshot or a later
-// batch that is about to change it. Balances are most of the state, so they are not copied: see balanceView.
+// batch that is about to change it. Balances and orders are most of the state, so they are not copied: see balanceView and orderView.
 // A Snapshot is safe for concurrent use, also with its State.
 type Snapshot struct {
 	version                 uint8
@@ -64,8 +64,7 @@ type traderSnapshot struct {
 	settings        portfolio.TraderSettings
 	registrationKey *protocol.PublicKey
 	usedIDs         *usedIDViews
-	// orders holds the open orders, withdrawn ones included, in no particular order.
-	orders container.PagedList[portfolio.Order]
+	orders          *orderView
 }
 
 // Take returns a view of current, in a time that does not depend on the number of accounts or orders. No batch may be running.
@@ -124,28 +123,29 @@ func (t *traderSnapshot) copyFrom(live *portfolio.Trader) {
 		t.usedIDs = &noUsedIDs
 	}
 	t.balances.holdings, t.balances.sponsoredCount = live.Balances.Holdings, int(live.Balances.SponsoredCount)
-	orderCount := live.Orders.CountOrders()
-	t.orders.First = make([]portfolio.Order, 0, min(container.FirstPageLength, orderCount))
-	for slot := uint32(1); t.orders.GetLength() < orderCount; slot++ {
-		if o := live.Orders.Slots.At(slot); o.Remaining > 0 {
-			*t.orders.AppendStale() = *o
-		}
-	}
+	t.orders = newOrderView(&live.Orders)
 }
 
-// CopyTrader implements state.Copier.
+// CopyTrader implements portfolio.Copier.
 func (s *Snapshot) CopyTrader(id protocol.TraderID) {
 	if int(id) < len(s.liveTraders) {
 		s.getTrader(id)
 	}
 }
 
-// SaveHolding implements state.Copier.
+// SaveHolding implements portfolio.Copier.
 func (s *Snapshot) SaveHolding(id protocol.TraderID, holdings []portfolio.Holding, index uint32) {
 	if int(id) < len(s.liveTraders) {
 		s.getTrader(id).balances.saveHolding(holdings, index)
 	}
 }
 
-// IsReleased implements state.Copier.
+// SaveOrder implements portfolio.Copier.
+func (s *Snapshot) SaveOrder(id protocol.TraderID, slot uint32) {
+	if int(id) < len(s.liveTraders) {
+		s.getTrader(id).orders.saveOrder(slot)
+	}
+}
+
+// IsReleased implements portfolio.Copier.
 func (s *Snapshot) IsReleased() bool { return s.isReleased.Load() && s.copyingCount.Load() == 0 }

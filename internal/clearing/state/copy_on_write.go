@@ -7,17 +7,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// Copier preserves an earlier State. Its methods may run concurrently, and do nothing for a trader that it does not need.
-type Copier interface {
-	CopyTrader(id protocol.TraderID)
-	// SaveHolding takes the current holdings of a trader that has been copied.
-	SaveHolding(id protocol.TraderID, holdings []portfolio.Holding, index uint32)
-	IsReleased() bool
-}
-
 // RemoveReleasedCopies forgets the copiers that have no more readers.
 func (s *State) RemoveReleasedCopies() {
-	s.PendingCopies = slices.DeleteFunc(s.PendingCopies, Copier.IsReleased)
+	s.PendingCopies = slices.DeleteFunc(s.PendingCopies, portfolio.Copier.IsReleased)
 }
 
 // GetWritableTrader must precede a batch's first change of a trader.

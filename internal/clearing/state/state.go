@@ -61,8 +61,8 @@ type State struct {
 	BarredAccounts []protocol.Holder
 	// ReservesFullFee is set if reservations ignore the orders' fee credits, as rules 2 require.
 	ReservesFullFee bool
-	// PendingCopies have not yet copied every trader.
-	PendingCopies []Copier
+	// PendingCopies preserve earlier states. The traders point to this field, so a State must not be copied.
+	PendingCopies []portfolio.Copier
 }
 
 // New returns the state at batch 0. network must be the result of genesis.NewNetwork, which validates genesis.
@@ -151,6 +151,7 @@ func (s *State) AddInstrument(definition protocol.Instrument) protocol.Instrumen
 func (s *State) AddTrader(keys []protocol.TraderKey) protocol.TraderID {
 	s.KeyExpiries.TrackKeys(protocol.TraderID(len(s.Traders)), keys...)
 	s.Traders = append(s.Traders, portfolio.NewTrader(keys, s.HashSeed))
+	s.Traders[len(s.Traders)-1].Orders.SetCopiers(protocol.TraderID(len(s.Traders)-1), &s.PendingCopies)
 	s.DueTimes.addTrader()
 	return protocol.TraderID(len(s.Traders) - 1)
 }

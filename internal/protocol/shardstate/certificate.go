@@ -2,8 +2,8 @@
 // certificate with which the matchers sign the roots of all shards at a snapshot batch.
 //
 // A shard's rows are its runs of accounts with one owner, then the assets, under rules 3 the terms, then its listings, then each of
-// its traders followed by that trader's open orders, all in ID order. A leaf is SHA-256(0, salt, row). A row
-// names its own kind and ID. The salts come from a key that only nodes know, so the hashes in a
+// its traders followed by that trader's open orders, all in ID order. A leaf is SHA-256(0, salt, row), and from rules 5 on
+// holds several orders' rows. A row names its own kind and ID. The salts come from a key that only nodes know, so the hashes in a
 // proof let no trader test a guess about another's row.
 package shardstate
 

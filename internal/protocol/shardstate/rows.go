@@ -65,14 +65,19 @@ func (a *Account) appendRowPrefix(buffer []byte) []byte {
 type hasher struct {
 	firstDetailedBatch uint64
 	firstFlaggedBatch  uint64
-	trees              []shardTree
-	row                []byte
+	// leafOrderCount bounds the consecutive orders of one trader that share a leaf.
+	leafOrderCount int
+	trees          []shardTree
+	row            []byte
 }
 
 func newHasher(network *protocol.Network, certificate *Certificate, shardCount int) *hasher {
 	h := &hasher{
 		firstDetailedBatch: certificate.Header.FirstDetailedBatch, firstFlaggedBatch: findFirstFlaggedBatch(network, certificate.Header.Batch),
-		trees: make([]shardTree, shardCount),
+		leafOrderCount: 1, trees: make([]shardTree, shardCount),
+	}
+	if network.RulesAt(certificate.Header.Batch) >= protocol.Rules5 {
+		h.leafOrderCount = maxLeafOrders
 	}
 	block, _ := aes.NewCipher(certificate.SaltKey[:]) // The key length is valid.
 	for shard := range h.trees {
@@ -134,5 +139,10 @@ func (h *hasher) VisitOrder(trader protocol.TraderID, order *ledgerrpc.OpenOrder
 	if canonical.ExpiryMS == math.MaxInt64 {
 		canonical.TimeInForce = protocol.GoodTillCancelled
 	}
-	h.addRow(uint64(trader), canonical.Append(binary.AppendUvarint(append(h.row, rowOrder), uint64(trader))))
+	tree := &h.trees[protocol.ShardOf(trader, len(h.trees))]
+	if tree.orderCount == 0 || tree.orderCount == h.leafOrderCount {
+		tree.startLeaf()
+	}
+	tree.rows = canonical.Append(binary.AppendUvarint(append(tree.rows, rowOrder), uint64(trader)))
+	tree.orderCount++
 }

@@ -15,6 +15,9 @@ const subtreeLeafCount = 256
 // maxLeafAccounts bounds the consecutive accounts of one owner that share a leaf.
 const maxLeafAccounts = 16
 
+// maxLeafOrders bounds the consecutive orders of one trader that share a leaf from rules 5 on.
+const maxLeafOrders = 64
+
 // shardTree hashes one shard's rows, and keeps only the roots of their subtrees.
 type shardTree struct {
 	saltStream cipher.Stream
@@ -23,9 +26,9 @@ type shardTree struct {
 	subtreeRoots []protocol.Hash
 	leafCount    int
 	leaves       []protocol.Hash
-	// The last leaf has accountCount accounts of owner.
-	accountCount int
-	owner        protocol.TraderID
+	// The last leaf has accountCount accounts of owner, or orderCount orders.
+	accountCount, orderCount int
+	owner                    protocol.TraderID
 	// If keepsAccounts is set, accountSubtrees receives the subtrees that have an account, which are the first ones.
 	keepsAccounts   bool
 	accountSubtrees []subtree
@@ -60,7 +63,7 @@ func (t *shardTree) startLeaf() {
 	if len(t.rowStarts) == subtreeLeafCount {
 		t.finishSubtree()
 	}
-	t.rowStarts, t.leafCount, t.accountCount = append(t.rowStarts, len(t.rows)), t.leafCount+1, 0
+	t.rowStarts, t.leafCount, t.accountCount, t.orderCount = append(t.rowStarts, len(t.rows)), t.leafCount+1, 0, 0
 }
 
 func (t *shardTree) addAccount(account *Account) {
