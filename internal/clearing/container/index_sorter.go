@@ -21,11 +21,11 @@ func (s *IndexSorter) Reset(count int) []KeyedIndex {
 	return s.keys
 }
 
-// Sort returns the keys in increasing order, until the next Reset.
+// Sort returns the keys in increasing order, with equal ones in their previous order, until the next Reset.
 func (s *IndexSorter) Sort() []KeyedIndex {
 	const minRadixKeys, maxDigitBits = 32, 11
 	if len(s.keys) < minRadixKeys {
-		slices.SortFunc(s.keys, func(a, b KeyedIndex) int { return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low)) })
+		slices.SortStableFunc(s.keys, func(a, b KeyedIndex) int { return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low)) })
 		return s.keys
 	}
 	var highDifferences, lowDifferences uint64

@@ -16,11 +16,10 @@ func TestIndexSorterAgreesWithAComparisonSort(t *testing.T) {
 		highMask, lowMask := random.Uint64()>>random.IntN(65)<<random.IntN(64), random.Uint32()>>random.IntN(33)
 		keys, base := sorter.Reset(random.IntN(1<<random.IntN(13))), random.Uint64()
 		for i := range keys {
-			keys[i] = KeyedIndex{High: base ^ random.Uint64()&highMask, Low: random.Uint32() & lowMask}
-			keys[i].Index = uint32(keys[i].High) + keys[i].Low
+			keys[i] = KeyedIndex{High: base ^ random.Uint64()&highMask, Low: random.Uint32() & lowMask, Index: uint32(i)}
 		}
 		expected := slices.Clone(keys)
-		slices.SortFunc(expected, func(a, b KeyedIndex) int { return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low)) })
+		slices.SortStableFunc(expected, func(a, b KeyedIndex) int { return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low)) })
 		require.True(t, slices.Equal(expected, sorter.Sort()), "masks %x and %x", highMask, lowMask)
 	}
 }

@@ -38,13 +38,6 @@ func getSnapshotVersion(rules protocol.RulesVersion) uint8 {
 	return snapshotVersion
 }
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 func (s *Snapshot) appendMarkets(buffer []byte) []byte {
 	buffer = codec.AppendCount(s.header.Append(buffer), len(s.assets))
 	for id := range s.assets {
@@ -58,7 +51,7 @@ func (s *Snapshot) appendMarkets(buffer []byte) []byte {
 		}
 		buffer = s.bands[id].Append(s.instruments[id].Settings.Append(buffer))
 		for _, record := range [...]market.Record{s.marketData[id].Latest, s.marketData[id].Auction} {
-			buffer = codec.AppendBytes(appendUvarints(buffer, record.Batch), record.Payload)
+			buffer = codec.AppendBytes(codec.AppendUvarints(buffer, record.Batch), record.Payload)
 		}
 	}
 	if s.version > rules2SnapshotVersion {
@@ -120,9 +113,9 @@ func (s *Snapshot) appendSettings(buffer []byte, trader *traderSnapshot) []byte 
 	for i := range settings.Keys {
 		buffer = settings.Keys[i].Append(buffer)
 	}
-	buffer = appendUvarints(appendDeadline(buffer, settings.DeadManDeadlineMS), uint64(quotaSlots))
-	buffer = appendUvarints(codec.AppendBool(buffer, settings.IsIncidentCharged), settings.QuotaReducedBatch)
-	buffer = appendUvarints(codec.AppendCount(buffer, len(settings.IncidentStarts)), settings.IncidentStarts...)
+	buffer = codec.AppendUvarints(appendDeadline(buffer, settings.DeadManDeadlineMS), uint64(quotaSlots))
+	buffer = codec.AppendUvarints(codec.AppendBool(buffer, settings.IsIncidentCharged), settings.QuotaReducedBatch)
+	buffer = codec.AppendUvarints(codec.AppendCount(buffer, len(settings.IncidentStarts)), settings.IncidentStarts...)
 	if s.version == rules1SnapshotVersion {
 		return buffer
 	}
@@ -135,8 +128,8 @@ func (s *Snapshot) appendSettings(buffer []byte, trader *traderSnapshot) []byte 
 
 func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {
 	buffer = t.settings.Limits.Append(buffer)
-	buffer = codec.AppendBool(appendUvarints(buffer, t.settings.HistoryDebt, t.settings.HistoryBatch), t.settings.IsThrottled)
-	buffer = t.settings.Status.Append(appendUvarints(buffer, t.settings.OrderBaseline, t.settings.BaselineBatch))
+	buffer = codec.AppendBool(codec.AppendUvarints(buffer, t.settings.HistoryDebt, t.settings.HistoryBatch), t.settings.IsThrottled)
+	buffer = t.settings.Status.Append(codec.AppendUvarints(buffer, t.settings.OrderBaseline, t.settings.BaselineBatch))
 	if buffer = codec.AppendBool(buffer, t.registrationKey != nil); t.registrationKey != nil {
 		buffer = append(buffer, t.registrationKey[:]...)
 	}
@@ -144,7 +137,7 @@ func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, movements.GetLength())
 	for i := range movements.GetLength() {
 		used := movements.At(i)
-		buffer = binary.BigEndian.AppendUint64(appendUvarints(buffer, used.ID, uint64(used.TimeMS)), used.Value)
+		buffer = binary.BigEndian.AppendUint64(codec.AppendUvarints(buffer, used.ID, uint64(used.TimeMS)), used.Value)
 	}
 	return buffer
 }
@@ -155,11 +148,11 @@ func (t *traderSnapshot) appendRules5State(buffer []byte) []byte {
 	buffer = codec.AppendCount(buffer, orders.GetLength())
 	for i := range orders.GetLength() {
 		used := orders.At(i)
-		buffer = appendUvarints(buffer, used.ID, used.Value-previous.Value, uint64(used.TimeMS-previous.TimeMS))
+		buffer = codec.AppendUvarints(buffer, used.ID, used.Value-previous.Value, uint64(used.TimeMS-previous.TimeMS))
 		previous = used
 	}
 	buffer = codec.AppendList(buffer, t.settings.Sessions, (*protocol.Session).Append)
-	return appendUvarints(buffer, t.settings.VolumeDebt)
+	return codec.AppendUvarints(buffer, t.settings.VolumeDebt)
 }
 
 // appendDeadline writes NoDeadlineMS as 0. A real deadline is after some batch time, so it is positive.
@@ -192,8 +185,8 @@ func (s *Snapshot) appendBalances(buffer []byte, holdings []portfolio.Holding, s
 	var previous protocol.AccountID
 	for i := range holdings {
 		key := holdings[i].Key
-		buffer, previous = binary.AppendVarint(buffer, int64(key.Account()-previous)), key.Account()
-		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(key.Asset())), holdings[i].Balance)
+		buffer = codec.AppendUvarints(buffer, codec.EncodeZigzag(int64(key.Account()-previous)), uint64(key.Asset()), codec.EncodeZigzag(holdings[i].Balance))
+		previous = key.Account()
 	}
 	if s.version == rules1SnapshotVersion {
 		return buffer
@@ -201,22 +194,32 @@ func (s *Snapshot) appendBalances(buffer []byte, holdings []portfolio.Holding, s
 	buffer = codec.AppendCount(buffer, sponsoredCount)
 	for i := 0; i < len(holdings) && sponsoredCount > 0; i++ {
 		if sponsor := holdings[i].Sponsor; sponsor != 0 {
-			buffer = appendUvarints(buffer, uint64(i), uint64(sponsor-1))
+			buffer = codec.AppendUvarints(buffer, uint64(i), uint64(sponsor-1))
 		}
 	}
 	return buffer
 }
 
+// The number of varints of an order.
+const rules1OrderFields, rules2OrderFields = 9, 11
+
+func countOrderFields(hasRules2State bool) int {
+	if hasRules2State {
+		return rules2OrderFields
+	}
+	return rules1OrderFields
+}
+
 func (s *Snapshot) appendOrders(buffer []byte, orders *orderReader) []byte {
-	keys := orders.sortByAge()
+	keys, fieldCount := orders.sortByAge(), countOrderFields(s.version > rules1SnapshotVersion)
 	buffer = codec.AppendCount(buffer, len(keys))
 	for position := range keys {
 		o := orders.getOrder(keys, position)
-		buffer = appendUvarints(buffer, o.ClientOrderID, uint64(o.Price), uint64(o.Remaining), o.Batch,
-			uint64(o.Account), uint64(o.Instrument), uint64(o.FeeCredit), uint64(o.Side))
-		if buffer = binary.AppendVarint(buffer, o.ExpiryMS); s.version > rules1SnapshotVersion {
-			buffer = appendUvarints(buffer, uint64(o.Quantity), uint64(o.WithdrawalReason))
+		fields := [rules2OrderFields]uint64{
+			o.ClientOrderID, uint64(o.Price), uint64(o.Remaining), o.Batch, uint64(o.Account), uint64(o.Instrument), uint64(o.FeeCredit), uint64(o.Side),
+			codec.EncodeZigzag(o.ExpiryMS), uint64(o.Quantity), uint64(o.WithdrawalReason),
 		}
+		buffer = codec.AppendUvarints(buffer, fields[:fieldCount]...)
 	}
 	return buffer
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/clearing/book"
 	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/clearing/portfolio"
@@ -73,12 +72,6 @@ type restorer struct {
 	orders routing.Outbox[orderReference]
 	// sponsorships has an entry for each balance that a trader sponsors.
 	sponsorships []portfolio.SponsorshipChange
-}
-
-type orderReference struct {
-	batch  uint64
-	trader protocol.TraderID
-	slot   uint32
 }
 
 func (r *restorer) readMarkets() {
@@ -205,10 +198,13 @@ func (r *restorer) checkReferences() {
 
 // readPortfolios reads the balances and orders of every trader, which end data, in parallel.
 func (r *restorer) readPortfolios(data []byte) (orders []routing.Outbox[orderReference], err error) {
-	offsets, weights := []int{r.decoder.Offset()}, make([]int32, len(r.Traders))
+	// An order takes as long as orderWeight balances.
+	const orderWeight = 4
+	offsets, earlierOrders, weights := []int{r.decoder.Offset()}, []int{0}, make([]int32, len(r.Traders))
 	for id := range r.Traders {
-		weights[id] = int32(1 + r.skipPortfolio())
-		offsets = append(offsets, r.decoder.Offset())
+		balanceCount, orderCount := r.skipPortfolio()
+		weights[id] = int32(1 + balanceCount + orderWeight*orderCount)
+		offsets, earlierOrders = append(offsets, r.decoder.Offset()), append(earlierOrders, earlierOrders[id]+orderCount)
 	}
 	if err := r.decoder.Finish(); err != nil {
 		return nil, err
@@ -218,11 +214,12 @@ func (r *restorer) readPortfolios(data []byte) (orders []routing.Outbox[orderRef
 	parallel.Run(len(ranges), routing.CountWorkers(), func(i int) {
 		decoder := codec.NewDecoder(data[offsets[ranges[i].Start]:offsets[ranges[i].End]])
 		task := restorer{State: r.State, decoder: decoder, hasRules2State: r.hasRules2State}
+		task.orders.ReserveCapacity(earlierOrders[ranges[i].End] - earlierOrders[ranges[i].Start])
 		for id := ranges[i].Start; id < ranges[i].End && decoder.Err() == nil; id++ {
 			task.readBalances(protocol.TraderID(id))
 			task.readOrders(protocol.TraderID(id))
 		}
-		tasks[i] = task
+		tasks[ranges[i].Index] = task
 	})
 	for _, task := range tasks {
 		for _, sponsorship := range task.sponsorships {
@@ -233,19 +230,18 @@ func (r *restorer) readPortfolios(data []byte) (orders []routing.Outbox[orderRef
 	return orders, err
 }
 
-// skipPortfolio skips what readBalances and readOrders read, and returns the number of list elements.
-func (r *restorer) skipPortfolio() (elementCount int) {
-	// Each list's elements consist of this many varints: balances, under rules 2 sponsors, and orders.
-	varintCounts := []int{3, 9}
-	if r.hasRules2State {
-		varintCounts = []int{3, 2, 11}
+// skipPortfolio skips what readBalances and readOrders read.
+func (r *restorer) skipPortfolio() (balanceCount, orderCount int) {
+	const balanceFields, sponsorFields = 3, 2
+	skipList := func(fieldCount int) int {
+		count := r.decoder.Count(fieldCount)
+		r.decoder.SkipVarints(count * fieldCount)
+		return count
 	}
-	for _, varintCount := range varintCounts {
-		count := r.decoder.Count(varintCount)
-		r.decoder.SkipVarints(count * varintCount)
-		elementCount += count
+	if balanceCount = skipList(balanceFields); r.hasRules2State {
+		skipList(sponsorFields)
 	}
-	return elementCount
+	return balanceCount, skipList(countOrderFields(r.hasRules2State))
 }
 
 func (r *restorer) readBalances(id protocol.TraderID) {
@@ -288,31 +284,38 @@ func (r *restorer) readOrders(id protocol.TraderID) {
 	count := decoder.Count(minOrderBytes)
 	trader.Orders.Slots.First = slices.Grow(trader.Orders.Slots.First, min(count, container.FirstPageLength))
 	trader.Orders.ByClientOrderID.ReserveCapacity(count, trader.Orders.ReadClientOrderID)
-	for sequence := range uint32(count) {
-		o := portfolio.Order{
-			ClientOrderID: decoder.Uvarint(),
-			Price:         int64(decoder.Uvarint()),
-			Remaining:     int64(decoder.Uvarint()),
-			Batch:         decoder.Uvarint(),
-			Account:       decoder.Uvarint32(),
-			Instrument:    protocol.InstrumentID(decoder.Uvarint32()),
-			FeeCredit:     market.FeeCredit(decoder.Int(protocol.FeeRateDenominator - 1)),
-			Side:          protocol.Side(decoder.Int(int(protocol.SideSell))),
-			ExpiryMS:      decoder.Varint(),
-			Sequence:      sequence,
+	var buffer [container.PrefetchGroupSize]portfolio.Order
+	for first := 0; first < count; first += len(buffer) {
+		group := buffer[:min(len(buffer), count-first)]
+		for i := range group {
+			r.readOrder(&group[i], uint32(first+i))
+			trader.Orders.ByClientOrderID.Prefetch(group[i].ClientOrderID)
 		}
-		if r.hasRules2State {
-			o.Quantity, o.WithdrawalReason = int64(decoder.Uvarint()), protocol.CloseReason(decoder.Int(int(protocol.CloseSuspended)))
-		}
-		if !r.findFunds(trader, &o) || trader.Orders.Find(o.ClientOrderID) != 0 {
-			decoder.Failf("order %d of trader %d is invalid, unfunded or repeated", o.ClientOrderID, id)
-			return
-		}
-		if slot := trader.InsertOrder(&o, &r.Instruments[o.Instrument]); o.WithdrawalReason == 0 {
-			r.orders.Send(uint32(o.Instrument), orderReference{o.Batch, id, slot})
+		for i := range group {
+			o := &group[i]
+			if !r.findFunds(trader, o) || trader.Orders.Find(o.ClientOrderID) != 0 {
+				decoder.Failf("order %d of trader %d is invalid, unfunded or repeated", o.ClientOrderID, id)
+				return
+			}
+			if slot := trader.InsertOrder(o, &r.Instruments[o.Instrument]); o.WithdrawalReason == 0 {
+				r.orders.Send(uint32(o.Instrument), orderReference{o.Batch, market.ToRank(o.Side, o.Price), id, slot})
+			}
 		}
 	}
 	r.UpdateDueTime(id)
+}
+
+func (r *restorer) readOrder(o *portfolio.Order, sequence uint32) {
+	var fields [rules2OrderFields]uint64
+	decoder := r.decoder
+	decoder.Uvarints(fields[:countOrderFields(r.hasRules2State)])
+	o.ClientOrderID, o.Price, o.Remaining, o.Batch, o.Sequence = fields[0], int64(fields[1]), int64(fields[2]), fields[3], sequence
+	o.Account = uint32(decoder.CheckMaximum(fields[4], math.MaxUint32))
+	o.Instrument = protocol.InstrumentID(decoder.CheckMaximum(fields[5], math.MaxUint32))
+	o.FeeCredit = market.FeeCredit(decoder.CheckMaximum(fields[6], protocol.FeeRateDenominator-1))
+	o.Side = protocol.Side(decoder.CheckMaximum(fields[7], uint64(protocol.SideSell)))
+	o.ExpiryMS, o.Quantity = codec.DecodeZigzag(fields[8]), int64(fields[9])
+	o.WithdrawalReason = protocol.CloseReason(decoder.CheckMaximum(fields[10], uint64(protocol.CloseSuspended)))
 }
 
 // findFunds sets o.Holding, and reports whether o is valid and funded.
@@ -323,39 +326,4 @@ func (r *restorer) findFunds(trader *portfolio.Trader, o *portfolio.Order) bool 
 	instrument := &r.Instruments[o.Instrument]
 	o.Holding = trader.Balances.Find(protocol.AccountID(o.Account), instrument.ReservedAsset(o.Side))
 	return trader.Balances.Holdings[o.Holding].Available() >= o.ComputeReservation(instrument)
-}
-
-func (r *restorer) rebuildBooks(outboxes []routing.Outbox[orderReference]) {
-	var orders routing.Router[orderReference]
-	orders.Route(len(r.Instruments), outboxes, nil)
-	ranges := routing.PartitionIDs(orders.Counts)
-	parallel.Run(len(ranges), routing.CountWorkers(), func(i int) {
-		var levels book.LevelCache
-		for id := ranges[i].Start; id < ranges[i].End; id++ {
-			r.rebuildBook(&r.Books[id], &levels, orders.GetMessages(id))
-		}
-	})
-}
-
-func (r *restorer) rebuildBook(b *book.Book, levels *book.LevelCache, references []orderReference) {
-	// A restored trader's slots are in age order.
-	slices.SortFunc(references, func(a, b orderReference) int {
-		return cmp.Or(cmp.Compare(a.batch, b.batch), cmp.Compare(a.trader, b.trader), cmp.Compare(a.slot, b.slot))
-	})
-	var ranks [2][]int64
-	for _, reference := range references {
-		o := r.Traders[reference.trader].Orders.Slots.At(reference.slot)
-		ranks[o.Side] = append(ranks[o.Side], market.ToRank(o.Side, o.Price))
-	}
-	for side := range ranks {
-		b.Sides[side].AddLevels(ranks[side])
-	}
-	for _, reference := range references {
-		o := r.Traders[reference.trader].Orders.Slots.At(reference.slot)
-		var change book.Change
-		change.SetInsertion(reference.trader, new(o.GetRequest()))
-		change.Remaining = o.Remaining
-		o.BookEntry = b.InsertEntry(levels.FindLevel(&b.Sides[o.Side], change.Rank), &change, o.Batch)
-		b.Entries.At(o.BookEntry).FeeCredit = o.FeeCredit
-	}
 }

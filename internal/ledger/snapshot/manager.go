@@ -38,10 +38,9 @@ type Manager struct {
 	// pendingCertificates holds verified certificates whose snapshot has not been checked.
 	pendingCertificates map[uint64]*shardstate.Certificate
 	// scheduled is the snapshot that waits to be written. isBusy is set from then until it is.
-	scheduled  *state.Capture
-	turns      turnSchedule
-	isBusy     bool
-	lastLength int
+	scheduled *state.Capture
+	turns     turnSchedule
+	isBusy    bool
 	// servedPeers holds the siblings whose request waits for the disk.
 	servedPeers map[node.ID]bool
 }
@@ -93,40 +92,31 @@ func (m *Manager) ScheduleWrite(capture *state.Capture, stateQueue node.Queue) {
 
 // encodeScheduled queues one step at a time, so that reads and batches wait for no more than that.
 func (m *Manager) encodeScheduled(stateQueue node.Queue) {
-	const spareCapacityDivisor = 8
-	capture, capacity := m.scheduled, m.lastLength+m.lastLength/spareCapacityDivisor
+	capture := m.scheduled
 	m.scheduled, m.isBusy = nil, capture != nil
 	if !m.isBusy {
 		return
 	}
-	var encoded state.Snapshot
-	var isComplete bool
+	var encoded *state.Encoding
 	var queueStep func()
 	queueStep = func() {
-		if isComplete {
+		if encoded != nil {
 			m.writeSnapshot(encoded, func() { m.encodeScheduled(stateQueue) })
 			return
 		}
-		stateQueue.Run(func() { encoded, isComplete = capture.EncodeRows() }, queueStep)
+		stateQueue.Run(func() { encoded = capture.EncodeRows() }, queueStep)
 	}
-	// Reads must not wait for the allocation. Unlike slices.Grow, make clears large blocks in steps that a collection can interrupt.
-	var buffer []byte
-	stateQueue.Run(func() { capacity = cmp.Or(capacity, capture.EstimateLength()) }, func() {
-		m.fileQueue.Run(func() { buffer = make([]byte, 0, capacity) }, func() {
-			stateQueue.Run(func() { capture.SetBuffer(buffer) }, queueStep)
-		})
-	})
+	queueStep()
 }
 
-func (m *Manager) writeSnapshot(written state.Snapshot, done func()) {
-	m.lastLength = len(written.Data)
+func (m *Manager) writeSnapshot(written *state.Encoding, done func()) {
 	var err error
 	m.fileQueue.Run(func() { err = m.writer.writeSnapshot(written) }, func() {
 		if err != nil {
-			m.environment.Logger().Warn("skipped a snapshot", "batch", written.Batch(), "error", err)
+			m.environment.Logger().Warn("skipped a snapshot", "batch", written.Batch, "error", err)
 		} else {
-			m.recordFile(fileInfo{batch: written.Batch()})
-			m.checkSnapshot(written.Batch())
+			m.recordFile(fileInfo{batch: written.Batch})
+			m.checkSnapshot(written.Batch)
 		}
 		done()
 	})

@@ -36,11 +36,11 @@ type patchWriter struct {
 	baseBatches [seriesCount]uint64
 }
 
-func (w *patchWriter) writeSnapshot(snapshot state.Snapshot) error {
-	if len(snapshot.Data) < minPatchedBytes {
-		return w.files.Write(snapshot)
+func (w *patchWriter) writeSnapshot(snapshot *state.Encoding) error {
+	if snapshot.CountBytes() < minPatchedBytes {
+		return w.files.Write(snapshot.Join(nil))
 	}
-	batch, directory := snapshot.Batch(), w.files.Directory
+	batch, directory := snapshot.Batch, w.files.Directory
 	index := w.files.getSeries(batch)
 	encoded, isPatch := w.series[index].EncodeNext(snapshot.ProducePieces)
 	if !isPatch {

@@ -86,7 +86,7 @@ func TestLargeSnapshotsCostWhatChangedAndSurviveOneDamagedFile(t *testing.T) {
 			writer = &patchWriter{files: writer.files}
 		}
 		snapshot, usedBytes := current.TakeSnapshot(nil), disk.UsedBytes()
-		require.NoError(t, writer.writeSnapshot(snapshot))
+		require.NoError(t, writer.writeSnapshot(current.Encode()))
 		expected[snapshot.Batch()] = snapshot.Data
 		require.Equal(t, index%(snapshotCount/2) >= seriesCount, disk.UsedBytes()-usedBytes < len(snapshot.Data)/20, "snapshot %d", index)
 		stored, err := writer.files.list()

@@ -81,9 +81,11 @@ func (a *sliceApplier) applyFilters(trader protocol.TraderID) error {
 		switch {
 		case order.Batch == a.batch || order.IsWithdrawn:
 		case filters.withdrawsOrder(order, a.timeMS):
+			a.capture.saveOrder(trader, order)
 			a.changeLevel(trader, order, -order.Remaining)
 			order.IsWithdrawn = true
 		case filters.sweepsOrder(order):
+			a.capture.saveOrder(trader, order)
 			a.undo.orders.add(trader, order)
 			a.changeLevel(trader, order, -order.Remaining)
 			a.changeReservation(trader, orders, order, order.Remaining, 0)

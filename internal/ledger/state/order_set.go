@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/platform/idtable"
@@ -58,6 +59,21 @@ func (s *orderSet) findTableIndex(clientOrderID uint64) int {
 		}
 	}
 	return index
+}
+
+// emptyTable is never modified.
+var emptyTable = orderTable{slots: make([]ledgerrpc.OpenOrder, 1)}
+
+// findTable returns the table whose range has clientOrderID, and the last ID of that range.
+func (s *orderSet) findTable(clientOrderID uint64) (table *orderTable, lastID uint64) {
+	if s == nil {
+		return &emptyTable, math.MaxUint64
+	}
+	index := s.findTableIndex(clientOrderID)
+	if index+1 == len(s.tables) {
+		return &s.tables[index], math.MaxUint64
+	}
+	return &s.tables[index], s.tables[index+1].firstID - 1
 }
 
 func (s *orderSet) prefetchOrder(clientOrderID uint64) {

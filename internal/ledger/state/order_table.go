@@ -65,6 +65,14 @@ func (t *orderTable) findIndex(clientOrderID uint64) int {
 	return index
 }
 
+// findOrder returns nil if clientOrderID is not open.
+func (t *orderTable) findOrder(clientOrderID uint64) *ledgerrpc.OpenOrder {
+	if order := &t.slots[t.findIndex(clientOrderID)]; order.Remaining != 0 {
+		return order
+	}
+	return nil
+}
+
 // putOrder adds or replaces an order. t must have an unused slot.
 func (t *orderTable) putOrder(order *ledgerrpc.OpenOrder) {
 	slot := &t.slots[t.findIndex(order.ClientOrderID)]

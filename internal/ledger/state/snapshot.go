@@ -30,32 +30,7 @@ type Snapshot struct {
 	// Shards is increasing.
 	Shards []int
 	Data   []byte
-	// pieces divides Data, and is set only by a Capture.
-	pieces []piece
 }
-
-// piece ends at an offset of Snapshot.Data. The nth piece of a section has the same rows in a later snapshot.
-type piece struct{ section, end int }
-
-// The sections of a snapshot, which one for each shard's accounts follows.
-const (
-	headerSection = iota
-	listingSection
-	traderSection
-	firstAccountSection
-)
-
-// ProducePieces is a patch.Producer of s.Data. It requires the result of a Capture.
-func (s Snapshot) ProducePieces(write func(section int, piece []byte)) {
-	start := 0
-	for _, next := range s.pieces {
-		write(next.section, s.Data[start:next.end])
-		start = next.end
-	}
-	write(headerSection, s.Data[start:])
-}
-
-func (s *Snapshot) endPiece(section int) { s.pieces = append(s.pieces, piece{section, len(s.Data)}) }
 
 // Batch returns the batch that s names, or 0 if it is malformed.
 func (s Snapshot) Batch() uint64 {

@@ -194,17 +194,17 @@ func TestLaterBatchesChangeNoCapture(t *testing.T) {
 	generator, state := ledgertest.NewGenerator(t, genesis, 4), New(Config{Genesis: genesis, Shards: allShards})
 	for round := range 40 {
 		expected, capture := state.TakeSnapshot(nil), state.StartCapture()
-		actual, isComplete := Snapshot{}, false
-		for step := 0; !isComplete; step++ {
+		var actual *Encoding
+		for step := 0; actual == nil; step++ {
 			for range random.IntN(3) {
 				require.NoError(t, state.Apply(generator.GenerateBatch()))
 			}
 			if round%8 == 0 && step == round/4 {
 				state.StartCapture()
 			}
-			actual, isComplete = capture.EncodeRows()
+			actual = capture.EncodeRows()
 		}
-		require.True(t, bytes.Equal(expected.Data, actual.Data), "round %d", round)
+		require.True(t, bytes.Equal(expected.Data, actual.Join(nil).Data), "round %d", round)
 	}
 }
 

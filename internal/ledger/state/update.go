@@ -233,6 +233,7 @@ func (a *sliceApplier) reduceOrder(queued *update) error {
 	if err := checkOpenLots(order, queued.order.ClientOrderID, queued.removedLots+remainingLots); err != nil {
 		return err
 	}
+	a.capture.saveOrder(queued.trader, order)
 	if order.Batch < a.batch {
 		a.undo.orders.add(queued.trader, order)
 	}

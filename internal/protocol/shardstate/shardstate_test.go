@@ -1,10 +1,15 @@
 package shardstate
 
 import (
+	"crypto/aes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -98,5 +103,38 @@ func TestRootsOmitTheWithdrawalsOfOrdersBeforeARecovery(t *testing.T) {
 	protocoltest.Amend(recovered, resumeBatch, protocol.Recovery{LastBatch: lastBatch, ResumeBatch: resumeBatch}.Change())
 	for batch, expected := range map[uint64]uint64{lastBatch: 0, resumeBatch - 1: resumeBatch, 2 * resumeBatch: resumeBatch, resumeBatch + protocol.WithdrawalTransitionBatches: 0} {
 		require.Equal(t, expected, findFirstFlaggedBatch(recovered, batch), "batch %d", batch)
+	}
+}
+
+func TestOrdersShareLeavesFromRules5(t *testing.T) {
+	const trader, orderCount = 2, 130
+	for rules, leafOrderCount := range map[protocol.RulesVersion]int{protocol.Rules4: 1, protocol.Rules5: 64} {
+		genesis := protocoltest.NewGenesis()
+		genesis.Parameters.RulesVersion = rules
+		network, saltKey := protocoltest.NewNetwork(genesis), protocol.Hash{1}
+		var rows [][]byte
+		certificate := NewCertificate(network, protocol.ResultHeader{Batch: 150}, saltKey, func(visitor Visitor) {
+			for _, id := range []byte{trader, trader + byte(genesis.Parameters.ShardCount)} {
+				visitor.VisitTrader(protocol.TraderID(id), &ledgerrpc.Trader{})
+				rows = append(rows, new(ledgerrpc.Trader).Append([]byte{4, id}))
+				for index := range orderCount {
+					order := &ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: uint64(index), Quantity: 9}, Batch: 6, Remaining: 4}
+					visitor.VisitOrder(protocol.TraderID(id), order)
+					if index%leafOrderCount == 0 {
+						rows = append(rows, nil)
+					}
+					rows[len(rows)-1] = order.Append(append(rows[len(rows)-1], 5, id))
+				}
+			}
+		})
+		block, err := aes.NewCipher(saltKey[:])
+		require.NoError(t, err)
+		var leaves []protocol.Hash
+		for index, row := range rows {
+			salt := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, trader), uint64(index))
+			block.Encrypt(salt, salt)
+			leaves = append(leaves, sha256.Sum256(slices.Concat([]byte{0}, salt, row)))
+		}
+		require.Equal(t, merkle.NewTree(leaves).Root(), certificate.ShardRoots[trader], "rules %d", rules)
 	}
 }
