@@ -21,3 +21,17 @@ The generator, the checker and their machine stayed up.
 Every node started each time. No log has an error, a conflicting vote, a damaged log or an abstention. The failures were expiries before an acknowledgment, and refusals.
 
 These disks never tear a 4 KiB block, and any sync also saves every pending creation and rename. Only the simulator covers those two cases. Trader reveals were not run.
+
+## After the change of the logs' segments
+
+Vote segments now grow in advance, logs are pruned beside the syncs, and the ledger's log bypasses the page cache. Commit 74fe5829 therefore ran again, on the 30 machines of [the main job](where-the-time-goes-3.md), at 1,000,000/s for 150 s with seed 4306.
+
+| Power loss of | Slowest order | Seconds with failures |
+|---|---|---|
+| Every ledger node | 4.5 s | 6 |
+| Every matcher | 4.9 s | 6 |
+| Every node | 9.9 s | 12 |
+| One matcher | 0.9 s | 0 |
+
+The longest gap was 6.3 s. The checker found no violation in 3,509 batches with 142 million operations, and every node started each time.
+Four ledger nodes each logged once that they had bypassed a matcher for exceeding its limit. This is one run with four power losses, against 21 before.

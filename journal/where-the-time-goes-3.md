@@ -48,3 +48,41 @@ The worker pool, the flow control, the ledger's write path and the cost of an id
 1. What do 2,000,000/s and 1,000,000/s now give with 50 ms batches, and which stage is the longest?
 2. Do the logs' new segments and direct writes survive a real power loss of the matchers and the ledger under load?
 3. `million_traders` needs about 39 cores with its generators. Does it hold its targets when those run elsewhere?
+
+## The main job after those changes
+
+Commit 74fe5829 ran on new machines of the same sizes, at least 3 ms apart by round trip, with the seeds 4303 to 4305. After J, one matcher, one ledger machine and one gateway were replaced for 25 to 36% of steal time.
+Each column is one run with 50 ms batches, and none had a violation. **The hosts differ from those of H and I,** so the differences mix the code with the hosts. K's nodes and generators were profiled throughout.
+
+| | J | K | L |
+|---|---|---|---|
+| Offered/s | 2,000,000 | 2,000,000 | 1,000,000 |
+| Settled/s | 1,700,000 | 1,995,000 | 999,000 |
+| Failed, all refused as overload | 6.6% | 0.15% | 0 |
+| p50; p99, ms | 165; 5,767 | 157; 640 | 102; 556 |
+| Small traders' p99, ms | 349 | 468 | 677 |
+| Steal time of the matchers; gateways; generators, % | 2-28; 3-25; 3-14 | 3-16; 2-34; 4-16 | 1-22; 2-26; 2-59 |
+| Cores of the matchers; gateways; ledger; generators | 27; 6.3; 5.4; 15 | 28; 6.4; 5.4; 15 | 17; 4.8; 3.3; 11 |
+| Agree on the cut: p50 (p99), ms | 25 (96) | 24 (71) | 12 (31) |
+| Each sync of a vote | 1.5 (22) | 1.4 (18) | 0.9 (13) |
+| Admit; accept keys; decrypt | 4.3; 3.7; 2.9 | 4.8; 4.7; 3.2 | 2.1; 1.7; 1.3 |
+| Clear | 28 (89) | 31 (84) | 12 (52) |
+| Wait for five result signatures | 9.6 (143) | 7.3 (97) | 3.2 (23) |
+| Ledger, until applied | 15 (46) | 14 (37) | 7.8 (19) |
+| Write a checkpoint; a snapshot | 929; 2,593 | 994; 2,383 | 390; 794 |
+
+- In J, only market makers were slow, and their settlements arrived seconds after their acknowledgments, while the gateways had at most three unsettled batches. That points to the hottest market maker's one connection or thread. It was not traced.
+- In L, the gateways' time from a batch's first chunk to its acknowledgment, and from there to its publication, had a p99 of 99 and 61 ms. The rest of the 556 ms is probably the generators' steal time.
+
+## A million traders
+
+`million_traders` ran once on the machines of K, with 200 ms batches and seed 4307. A first attempt was lost, because a timeout of the wrapper ended it during its check.
+
+| Target | Measured |
+|---|---|
+| The load starts within 120 s | 38 s after the nodes were ready |
+| At most 0.1% fail | None failed, of 250,000/s |
+| p99 within 300 ms; reads within 100 ms | **481 ms; 255 ms,** with 9 to 41% of steal time on the generators, and 3 to 23% on the matchers |
+| All nodes within 48 GiB | **93 GiB:** 7.2 per matcher, 4.3 per ledger node and 1.1 per gateway. Each reserves more on a host of its own |
+
+A snapshot took 7.1 s, a checkpoint 4.0 s and the shards' state hashes 4.4 s. The check took 205 s after the load.
