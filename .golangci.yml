@@ -109,9 +109,9 @@ linters:
             - kiwara.example/kiwara/internal/node/config
             - kiwara.example/kiwara/client
             - kiwara.example/kiwara/proto
-        # Only the daemon, which wires in the faults of a test network, imports test equipment.
+        # Only cmd/kiwara, which wires in the faults of a test network, imports test equipment.
         production:
-          files: ["**/internal/operator/**", "**/internal/node/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/daemon/**", "**/internal/operator/**", "**/internal/node/**", "!$test", "!**/*test/*.go"]
           deny:
             - pkg: kiwara.example/kiwara/internal/lab
             - pkg: kiwara.example/kiwara/internal/localnet

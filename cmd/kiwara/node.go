@@ -33,5 +33,5 @@ func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		}()
 	}
 	memory.EnableHugePages()
-	return daemon.RunProcess(ctx, role, c.Config, os.Stderr)
+	return daemon.RunProcess(ctx, role, c.Config, os.Stderr, byzantineBehaviors)
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
@@ -39,7 +38,7 @@ func (d *daemon) createAdminServer() error {
 		GetStatus: d.getStatus, GetNetworkStatus: d.getNetworkStatus, GetGovernance: d.getGovernance, SubmitAmendment: d.submitAmendment,
 		Metrics: d.metrics.NewHandler(), Profiling: d.configuration.Profiling,
 	}
-	if d.network.Parameters.TestNetwork {
+	if d.canMisbehave() {
 		server.SetFaults = d.setFaults
 	}
 	d.addHTTPService(listener, server.NewHandler(), nil)
@@ -98,7 +97,7 @@ func (d *daemon) applyFaults(faults admin.Faults) error {
 		if err := d.setBehavior(faults.Behavior); err != nil {
 			return err
 		}
-		if byzantine.IsFlood(d.faults.Behavior) || d.faults.Behavior == byzantine.ChunkFlood {
+		if d.behaviors.IsFlood(d.faults.Behavior) {
 			d.transport.CloseConnections() // The peers would otherwise read the queued flood for minutes.
 		}
 	}

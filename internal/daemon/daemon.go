@@ -19,7 +19,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kiwara.example/kiwara/internal/lab/fault/netfault"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
@@ -29,6 +28,7 @@ import (
 	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/node/metrics"
+	"kiwara.example/kiwara/internal/node/netfault"
 	"kiwara.example/kiwara/internal/node/sizing"
 	"kiwara.example/kiwara/internal/node/survey"
 	"kiwara.example/kiwara/internal/node/transport"
@@ -60,8 +60,9 @@ type daemon struct {
 	environment *netfault.DelayedEnvironment
 	survey      *survey.Core
 	partition   *netfault.Partition
-	// setBehavior makes the node lie or flood. It is nil unless the network is a test network.
-	setBehavior func(name string) error
+	// behaviors may be nil. setBehavior is nil unless canMisbehave.
+	behaviors   *Behaviors
+	setBehavior SetBehavior
 	// drain is gateway.Gateway.Drain. It is nil for other roles.
 	drain func(done func())
 	// populateHeap, unless it is nil, is started once the node is ready, because it would slow down the recovery. It belongs to monitorStatus.
@@ -88,10 +89,11 @@ func Run(ctx context.Context, role node.Role, configPath string, logOutput io.Wr
 	return runNode(ctx, role, configPath, logOutput, func(*daemon) {})
 }
 
-// RunProcess is Run for the only node of a process, whose threads and heap it also sizes.
+// RunProcess is Run for the only node of a process, whose threads and heap it also sizes. On a test network it builds the node with behaviors.
 // If the node must restart, it replaces the process with a new one that has the same arguments.
-func RunProcess(ctx context.Context, role node.Role, configPath string, logOutput io.Writer) error {
+func RunProcess(ctx context.Context, role node.Role, configPath string, logOutput io.Writer, behaviors *Behaviors) error {
 	err := runNode(ctx, role, configPath, logOutput, func(d *daemon) {
+		d.behaviors = behaviors
 		plan := sizing.ComputePlan(sizing.ReadMachine(), d.network, d.id, len(d.genesis.Traders))
 		plan.HeapBytes = cmp.Or(d.configuration.ReservedHeapMiB<<20, plan.HeapBytes)
 		d.logger.Info("sizing the process", "workers", plan.WorkerCount, "reserved_heap_mib", plan.HeapBytes>>20, "memory_limit_mib", plan.MemoryLimitBytes>>20)

@@ -7,7 +7,6 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/server"
-	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/ledger"
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/matcher"
@@ -58,22 +57,20 @@ func (d *daemon) createMatcher(stores []objectstore.Store) {
 	config.CPUShare = d.cpuShare
 	config.Archive = inputarchive.Policy{Stores: stores, SnapshotStride: d.configuration.Archive.SnapshotStride, MaxSpoolBytes: d.configuration.Archive.MaxSpoolMiB << 20}
 	config.Archive.MeasureDisk = func() (int64, int64) { return measureDisk(d.configuration.DataDirectory) }
-	if !d.network.Parameters.TestNetwork {
+	if !d.canMisbehave() {
 		d.core = matcher.New(config, d.environment)
 		return
 	}
-	core := byzantine.New(d.environment, config)
-	d.core, d.setBehavior = core, core.SetBehavior
+	d.core, d.setBehavior = d.behaviors.NewMatcher(d.environment, config)
 }
 
 // wrapEnvironment returns the environment of a gateway or a ledger node, which can flood on a test network.
-func (d *daemon) wrapEnvironment() node.Environment {
-	if !d.network.Parameters.TestNetwork {
+func (d *daemon) wrapEnvironment() (environment node.Environment) {
+	if !d.canMisbehave() {
 		return d.environment
 	}
-	replayer := byzantine.NewReplayer(d.environment, d.network, d.id, d.key, func() uint64 { return d.core.Status().Batch })
-	d.setBehavior = replayer.SetBehavior
-	return replayer
+	environment, d.setBehavior = d.behaviors.WrapEnvironment(d.environment, d.network, d.id, d.key, func() uint64 { return d.core.Status().Batch })
+	return environment
 }
 
 func (d *daemon) createGateway() error {
