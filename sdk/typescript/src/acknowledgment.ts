@@ -2,7 +2,8 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { checkRange, FORMAT_VERSION, HASH_BYTES, Reader, SIGNATURE_BYTES, splitHashes, Writer } from "./bytes.js";
 import { type Acknowledgments, Verdict } from "./generated/kiwara/v1/gateway_pb.js";
 import { verifyMultiproof } from "./merkle.js";
-import type { MatcherSignature, Network } from "./network.js";
+import type { MatcherSignature } from "./member.js";
+import type { Network } from "./network.js";
 
 const ESCROW_CUT_VERSION = 2;
 

@@ -1,6 +1,6 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { KEY_BYTES, Writer } from "./bytes.js";
-import type { MatcherSignature, Member } from "./network.js";
+import type { MatcherSignature, Member } from "./member.js";
 
 /** In the order of their codes, from 1. */
 const ROLES = ["matcher", "ledger", "gateway"] as const;

@@ -5,7 +5,8 @@ import { type EnvelopeLocation, formatHandle } from "./handle.js";
 import type { Network } from "./network.js";
 import { isCancel, type Operation } from "./operations.js";
 import { isLongKind } from "./packed-body.js";
-import { type AppliedEnvelope, checkAmbiguity, extractResult, type Result } from "./submission.js";
+import type { Result } from "./result.js";
+import { type AppliedEnvelope, checkAmbiguity, extractResult } from "./submission.js";
 import { readElapsedMs } from "./timers.js";
 
 export interface Failure {

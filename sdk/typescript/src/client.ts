@@ -45,7 +45,8 @@ import { joinFragment, PAGE_LIMIT, RECORD_FEATURES, readPages, runQuery } from "
 import type { SeenCut } from "./seen-cut.js";
 import { Session } from "./session.js";
 import { type Stream, Subscription } from "./stream.js";
-import type { OrderResult, Result, Submission } from "./submission.js";
+import type { OrderResult, Result } from "./result.js";
+import type { Submission } from "./submission.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
 const MAX_STREAM_INSTRUMENTS = 1 << 16;

@@ -3,7 +3,7 @@ import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { FORMAT_VERSION, KEY_BYTES, SIGNATURE_BYTES, Writer } from "./bytes.js";
 import { computeUnits } from "./credit.js";
 import { applyKeystream, type Subkeys } from "./escrow.js";
-import type { PrivateKey } from "./key.js";
+import type { Signer } from "./key.js";
 import type { Network } from "./network.js";
 import { encodeBody, isCancel, type Operation } from "./operations.js";
 import { isLongKind, LONG_SLOT_BYTES, packBody } from "./packed-body.js";
@@ -29,12 +29,6 @@ export const LONG_SLOT_WEIGHT = LONG_SLOT_BYTES / SHORT_SLOT_BYTES;
 /** Holds the salt, the body's version and the padding marker. */
 const CIPHERTEXT_OVERHEAD_BYTES = SALT_BYTES + 2;
 const PADDING_MARKER = 0x80;
-
-/** A trader's ID with one of its registered keys. */
-export interface Signer {
-  id: number;
-  key: PrivateKey;
-}
 
 export interface SealParameters {
   nonce: bigint;

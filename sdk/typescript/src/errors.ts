@@ -1,6 +1,6 @@
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import { ResultCode } from "./generated/kiwara/v1/records_pb.js";
-import type { Result } from "./submission.js";
+import type { Result } from "./result.js";
 
 /** A refused request or envelope. `code` is stable, and `retryAfterMs` accompanies OVERLOADED. */
 export class GatewayError extends Error {

@@ -6,7 +6,7 @@ import { x25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { encryptBlock, encryptStream } from "./aes.js";
 import { checkRange, FORMAT_VERSION, HASH_BYTES, KEY_BYTES, Reader, SIGNATURE_BYTES, Writer } from "./bytes.js";
-import type { Signer } from "./envelope.js";
+import type { Signer } from "./key.js";
 import type { Network } from "./network.js";
 
 const SUBKEY_BYTES = 16;

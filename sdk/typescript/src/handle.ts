@@ -13,7 +13,7 @@ import {
   type SettledBatch,
 } from "./generated/kiwara/v1/records_pb.js";
 import type { Network } from "./network.js";
-import { isSuccess, selectResults } from "./submission.js";
+import { isSuccess, selectResults } from "./result.js";
 
 export const ID_PREFIX_BYTES = 16;
 const CHECKSUM_BYTES = 4;

@@ -5,7 +5,7 @@ export type { Asset, Catalog, Instrument } from "./catalog.js";
 export { Client } from "./client.js";
 export type { Scale } from "./decimal.js";
 export type { GatewayOption } from "./endpoints.js";
-export type { Signer } from "./envelope.js";
+export type { Signer } from "./key.js";
 export { EnvelopeError, type FailureStatus, GatewayError, OperationError } from "./errors.js";
 export { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 export type {
@@ -73,4 +73,5 @@ export type { SeenCut } from "./seen-cut.js";
 export { type Proof, verifyProof } from "./proof.js";
 export { buildProposal, computeProposalId, decodeAdminOperation } from "./proposal.js";
 export type { Stream } from "./stream.js";
-export type { OrderResult, Result, Submission } from "./submission.js";
+export type { OrderResult, Result } from "./result.js";
+export type { Submission } from "./submission.js";

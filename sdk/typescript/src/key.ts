@@ -56,3 +56,9 @@ export async function verifySignature(publicKey: string, digest: Uint8Array, sig
   }
   return ed25519.verify(signatureBytes, digest, keyBytes, { zip215: true });
 }
+
+/** A trader's ID with one of its registered keys. */
+export interface Signer {
+  id: number;
+  key: PrivateKey;
+}

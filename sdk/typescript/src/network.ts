@@ -3,14 +3,7 @@ import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { type Amendment, encodeAmendment, encodeLiveAmendment, type LiveAmendment, parseNodeId } from "./amendment.js";
 import { checkRange, decodeHex, FORMAT_VERSION, HASH_BYTES, KEY_BYTES, Writer } from "./bytes.js";
 import { verifySignature } from "./key.js";
-
-export interface Member {
-  name: string;
-  key: string;
-  epoch?: number;
-  address?: string;
-  client_address?: string;
-}
+import type { MatcherSignature, Member } from "./member.js";
 
 /** The parameters that a client uses. */
 export interface NetworkParameters {
@@ -39,11 +32,6 @@ export interface NetworkFile {
   sites?: Record<string, string>;
   amendments?: Amendment[];
   live_amendments?: LiveAmendment[];
-}
-
-export interface MatcherSignature {
-  signer: number;
-  signature: string;
 }
 
 export type Domain =

@@ -2,7 +2,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { checkRange } from "./bytes.js";
 import { ChainView, maxBatch } from "./chain-view.js";
 import { type GatewayOption, listEndpoints } from "./endpoints.js";
-import type { Signer } from "./envelope.js";
+import type { Signer } from "./key.js";
 import { GatewayError } from "./errors.js";
 import { Failover, type FailoverHandler } from "./failover.js";
 import { GatewayOrder } from "./gateway-order.js";

@@ -1,6 +1,6 @@
 import { CloseReason, type Order, type Outcome, type Record, ResultCode } from "./generated/kiwara/v1/records_pb.js";
 import { type ExpectedOrder, getExpectedOrder, type Operation } from "./operations.js";
-import { isSuccess, type OrderResult } from "./submission.js";
+import { isSuccess, type OrderResult } from "./result.js";
 
 /** An order that the batch opened, and its state after the batch. */
 interface Opening extends Pick<OrderResult, "openQuantity" | "fill"> {

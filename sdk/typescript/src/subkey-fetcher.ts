@@ -1,7 +1,7 @@
 import { type BackoffPolicy, drawRetryDelayMs } from "./backoff.js";
 import type { CutHeader } from "./acknowledgment.js";
 import { MAX_HEADER_AGE_MS } from "./chain-view.js";
-import type { Signer } from "./envelope.js";
+import type { Signer } from "./key.js";
 import { createUnavailableError, type GatewayError } from "./errors.js";
 import { decodeSubkeyResponses, SubkeyCollector, type Subkeys } from "./escrow.js";
 import type { Network } from "./network.js";

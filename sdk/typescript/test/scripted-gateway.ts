@@ -17,7 +17,7 @@ import {
 } from "../src/generated/kiwara/v1/gateway_pb.js";
 import type { CatalogSchema, OrderStatusSchema } from "../src/generated/kiwara/v1/queries_pb.js";
 import { Network, PrivateKey } from "../src/index.js";
-import type { MatcherSignature } from "../src/network.js";
+import type { MatcherSignature } from "../src/member.js";
 
 type Reply = MessageInitShape<typeof ServerMessageSchema>["body"];
 
