@@ -1,4 +1,6 @@
-# Bugs 1780 and 1781: the paced window misjudges a delay that the load does not cause (open)
+# Bugs 1780 and 1781: the paced window misjudges a delay that the load does not cause
+
+**Fixed** by [the matchers' reports](reported-capacity.md); every test below is strict.
 
 **Found by** running the previous controller's model tests against the [paced window](paced-window.md). Its commit had deleted them, or replaced them with milder scenarios.
 All figures are from the model, with 200 ms batches and one seed. The previous controller's model had one gateway, and it passed each scenario there. Neither bug was reproduced on processes.

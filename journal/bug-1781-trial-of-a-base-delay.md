@@ -1,4 +1,6 @@
-# Bug 1781: a trial tells a base delay from a queue (partly fixed)
+# Bug 1781: a trial tells a base delay from a queue
+
+[The matchers' reports](reported-capacity.md) have replaced the trial, and fixed what remained.
 
 [The cause](bug-1780-misjudged-base-delay.md): the target adapted only after decreases of the rate, and never to a delay between the lowered target and 1.25 times the default one.
 All figures are from the package's model, unless they name the simulator. Nothing was run on real processes.

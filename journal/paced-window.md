@@ -1,6 +1,6 @@
 # A paced window behind a fair queue
 
-This replaces the controller of [flow-control.md](flow-control.md). **The last commit with that controller is 95f36a8c.**
+[reported-capacity.md](reported-capacity.md) has replaced the law of the rate. This replaces the controller of [flow-control.md](flow-control.md). **The last commit with that controller is 95f36a8c.**
 
 ## Problem
 

@@ -193,8 +193,9 @@ func (c *Controller[Item]) issueGrant(now time.Duration, grant Grant) {
 	stallTimeout := time.Duration(parameters.MaxUnsettledBatches) * batchTime
 	grant.RefusesCancels = now-c.progressAt >= stallTimeout
 	grant.RefusesOrders = now-c.progressAt >= stallTimeout-stallTimeout/cancelStallDivisor
-	grant.Interval, grant.Window = parameters.BatchInterval(), c.window.getDuration()
-	grant.maxTraderUnits = protocol.DefaultCreditUnits + int(maxShareFactor*c.window.rate*grant.Window.Seconds())
+	// An envelope is also unacknowledged in the queue. A client that waits for its window instead of its share would never refuse its backlog.
+	grant.Interval, grant.Window = parameters.BatchInterval(), c.window.getDuration()+longQueueTime
+	grant.maxTraderUnits = protocol.DefaultCreditUnits + int(maxShareFactor*c.window.getLimit())
 	if parameters.RulesVersion >= protocol.Rules3 {
 		grant.defaultQuotaSlots = int(parameters.TraderQuotaSlots)
 	}
