@@ -34,7 +34,7 @@ The law has no phases and learns no base delay, so a wrong value lasts only unti
 | Model: large traders kept a Credit with a tiny share for 2.6 s after the capacity had returned | The bundle period, which extends a Credit's validity, is at most 1 s instead of 2 |
 | Model, overloads by signatures or by an expensive flood: 710 to 945 ms in 6 of 48 runs | A limited gateway saves a burst of only 50 ms: 2 of 48, one of them another bound. A geometric average of the capacity (4), a growth of at most threefold (4) and a correction time of 900 ms (6) did less |
 | Model, a stage that reports nothing and has a quarter of the capacity: a bound from the forwarded rate oscillated between 0.4 and 2 s | The bound follows the settled rate, and the delay stays at 1.1 to 1.5 s. A gentler factor changed nothing, and a bound that only doubles in 400 ms failed orders after a pause |
-| Simulator, 50 ms batches: in 5 of 30 new seeds a gateway was still limited 3 s after an overload. The clients' windows bound before their shares did, so they kept their backlog instead of refusing it. In 2 of 12 more runs the delay exceeded 700 ms | A client's window also covers 120 ms in the queue. SIMRESULT |
+| Simulator, 50 ms batches: in 5 of 30 new seeds a gateway was still limited 3 s after an overload. The clients' windows bound before their shares did, so they kept their backlog instead of refusing it. In 2 of 12 more runs the delay exceeded 700 ms | A client's window also covers 120 ms in the queue. All 60 seeds from 101 on then passed, at 480 to 650 ms |
 
 ### Envelopes that expired in the queue
 
@@ -44,7 +44,50 @@ Market makers had signed up to 20,000 units each before they heard of a limit, a
 The queue now counts in seconds of share, and an envelope keeps the share with which it arrived. In the model, 43 to 72 envelopes had expired at four and ten times the capacity, and now none does.
 Without a bound on that share, 64 flooders on slow matchers failed 1.3% of small traders' operations, so it is at most an eighth of the rate.
 
-RESULTS
+## Real processes
+
+One 32-vCPU machine, with the nodes on 20 CPUs and the generators on 12, eight gateways, escrow and the mix of `surges.json`. The load starts at 250,000/s from idle, and returns to that after each overload of 7 or 8 s.
+*Wait* is the time that the vCPUs waited for their host. *Failed* is the percentage of all operations / small traders' operations / cancels. No run that reported had a violation.
+The capacity was not measured by itself; it is about 700,000/s with 50 ms batches and 900,000/s with 200 ms. At 4,000,000/s the generators use 10 to 11 of their 12 CPUs, which adds to the latency.
+
+The final code, on a quiet host except for the first row. **These runs do not alternate with a baseline.**
+
+| Batches; wait, s; seed | p99 of the first 3 s, ms | 1,600,000/s: settled, 1,000/s | Failed | Small traders' p99, ms | 4,000,000/s: settled | Failed | Longest gap, ms | Expired, whole run | 3 to 5 s later: failed, %; p99, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 50 ms; 47; 9380 | 106 | 465 | 68 / 11 / 0.07 | 2,670 | 491 | 83 / 49 / 1.4 | 292 | 198,602 | 3.2; 573 |
+| 50 ms; 2; 2529 | 99 | 704 | 50 / 1.1 / 0 | 1,183 | 725 | 79 / 38 / 0 | 241 | 0 | 0; 112 |
+| 200 ms; 3; 7408 | 274 | 942 | 37 / 0.10 / 0 | 1,062 | 926 | 74 / 29 / 0.46 | 583 | 36,081 | 0; 279 |
+| 200 ms; 5; 1412 | 271 | 879 | 42 / 0.33 / 0 | 1,198 | 928 | 74 / 29 / 0.08 | 725 | 25,852 | 0; 323 |
+| Three sites; 2; 2807 | 396 | 809 | 43 / 0.09 / 0 | 1,171 | | | 454 | 0 | 0; 405 |
+
+On three sites, a step to 500,000/s failed nothing, at a p99 of 458 ms. The previous law had a p99 of [703 to 956 ms](comparison-after-the-paced-window.md) in the first 3 s at 200,000/s with 200 ms batches, on another host.
+
+The only alternating comparison met a starved host, where even 250,000/s was an overload. It has 50 ms batches, and lacks the longer window of the clients. The first run of 95ec6633 timed out, with a wait of 1,086 s.
+
+| Commit; wait, s | Failed in the first 3 s, % | 1,200,000/s: settled | Failed | 4,000,000/s: settled | Failed | Expired | Failed 5 to 7 s later, % |
+|---|---|---|---|---|---|---|---|
+| 224ab138; 592 | 28 | 55 | 88 / 57 / 10 | 75 | 97 / 89 / 9.6 | 416,394 | 31 |
+| 95ec6633; 725 | 68 | 48 | 90 / 65 / 21 | 100 | 95 / 83 / 9.1 | 702,631 | 60 |
+| 224ab138; 441 | 0 | 249 | 71 / 12 / 0.04 | 419 | 87 / 53 / 0.08 | 8,258 | 0 |
+| 95ec6633; 437 | 38 | 132 | 77 / 29 / 6.4 | 272 | 87 / 53 / 1.3 | 239,518 | 61 |
+| 224ab138; 423 | 25 | 174 | 76 / 27 / 0.4 | 277 | 90 / 63 / 2.2 | 182,334 | 0 |
+
+Six earlier runs of 417a433a, one per variant, settled 650,000 to 760,000/s of 4,000,000 with 50 ms batches on a quiet host. A target of 0.6 to 0.8 of the default changed that by less than the noise.
+With 1,200,000/s no small trader failed there, at a p99 of 710 to 850 ms. Halving the envelopes' part of the rate raised that p99 to 1,179 ms.
+
+## The targets
+
+| Target | Outcome |
+|---|---|
+| Twice the capacity: 90% settles, and 0.1% of cancels fail | Met on a quiet host, against the estimated capacity |
+| Twice the capacity: 0.1% of small traders' operations fail, at a p99 of 1 s | Met at about 1.3 and 1.7 times by 417a433a, and at twice in the model, in 11 of 12 seeds. **Missed** at about 1.8 to 2.3 times: 0.09 to 1.1%, at 1.06 to 1.2 s. Probably the most active small traders exceed the fair share; that was not traced. Bundling adds 200 to 500 ms |
+| Ten times: throughput, cancels, fairness, RSS | Met at 4.3 to 5.7 times, the most that the generators offer, and at ten times in the model and the simulator. RSS grew by at most 14% |
+| No gap above the interval plus 500 ms | Met in three of four runs. The other had 725 ms with 200 ms batches. The likely cause is the onset's first batch, which holds a saved burst and an interval of the rate |
+| Nothing fails 2 or 3 s after an overload, and p99 is within 20% | Met on a quiet host. The streams' lag was not measured |
+| One trader's flood | Met for the growing and changing floods of 4 traders, and the cancel flood of 64, in one shortened `peak_order_floods`: none failed, at a p99 of 316 to 334 ms. **Missed** for the changing flood of 64: 3.4% failed, none of a small trader, whose p99 was 928 ms. Their units cost more than the estimate assumes, and the market makers get the same share as each flooder |
+| Starved matchers | The longest gap on the starved host was 329 ms. The independent check's `overload` and `overload-control` pass, with all matchers on one CPU. A throttle to 8% was not run |
+| Outages | Only in the model and the simulator |
+
 
 ## Limits
 
@@ -53,4 +96,4 @@ RESULTS
 - **The matchers' own windows still use the total delay,** and take about 7 s to adapt to one above 500 ms.
 - **Rare traders are not limited by a share (bug 1840).** Each saves 16 units, and a share is at least 1 unit/s. Announcing a share of 0 while the queue is long was not built: traders that ignore it could keep all others refused.
 - **A flood still raises the delay** by more than 60 ms (bug 502), for the reason in [its entry](bug-502-loosened-flow-tests.md).
-- **The package did not shrink.** It has 1,012 lines, against 962 before and 864 in 0.5.0. The rate law fell from about 110 lines and 21 constants to 25 and 10, but the estimator and its message add 96.
+- **The package did not shrink.** It has 1,013 lines, against 962 before and 864 in 0.5.0. The rate law fell from about 80 lines to 20, and the window from 27 constants to 13, but the estimator and its message add 96.
