@@ -72,8 +72,8 @@ The only alternating comparison met a starved host, where even 250,000/s was an 
 | 95ec6633; 437 | 38 | 132 | 77 / 29 / 6.4 | 272 | 87 / 53 / 1.3 | 239,518 | 61 |
 | 224ab138; 423 | 25 | 174 | 76 / 27 / 0.4 | 277 | 90 / 63 / 2.2 | 182,334 | 0 |
 
-Six earlier runs of 417a433a, one per variant, settled 650,000 to 760,000/s of 4,000,000 with 50 ms batches on a quiet host. A target of 0.6 to 0.8 of the default changed that by less than the noise.
-With 1,200,000/s no small trader failed there, at a p99 of 710 to 850 ms. Halving the envelopes' part of the rate raised that p99 to 1,179 ms.
+In five earlier runs of 417a433a on a quiet host, one per variant, 650,000 to 760,000/s of 4,000,000 settled with 50 ms batches, and 780,000 to 850,000/s with 200 ms. Targets of 0.6 to 1 times the default showed no clear difference.
+A sixth, with a wait of 66 s, settled 443,000/s. With 1,200,000/s no small trader failed in the five, at a p99 of 710 to 850 ms in four. Halving the envelopes' part of the rate raised that p99 to 1,179 ms.
 
 ## The targets
 
@@ -86,7 +86,8 @@ With 1,200,000/s no small trader failed there, at a p99 of 710 to 850 ms. Halvin
 | Nothing fails 2 or 3 s after an overload, and p99 is within 20% | Met on a quiet host. The streams' lag was not measured |
 | One trader's flood | Met for the growing and changing floods of 4 traders, and the cancel flood of 64, in one shortened `peak_order_floods`: none failed, at a p99 of 316 to 334 ms. **Missed** for the changing flood of 64: 3.4% failed, none of a small trader, whose p99 was 928 ms. Their units cost more than the estimate assumes, and the market makers get the same share as each flooder |
 | Starved matchers | The longest gap on the starved host was 329 ms. The independent check's `overload` and `overload-control` pass, with all matchers on one CPU. A throttle to 8% was not run |
-| Outages | Only in the model and the simulator |
+| Nothing fails 2 s after an outage | Met in the simulator. **Missed** on separate machines at 74fe5829: after a power loss of every node at 1,000,000/s, settlement resumed after 6.3 s and failures lasted about 11 s. The cause was not traced |
+| The scripts of bugs 401 to 415 | All pass at 7d139d3e, except that the old client of 405 does not build. That of 406 needs a check that knows `admin_action` records, with which it passes |
 
 
 ## Limits
@@ -96,4 +97,4 @@ With 1,200,000/s no small trader failed there, at a p99 of 710 to 850 ms. Halvin
 - **The matchers' own windows still use the total delay,** and take about 7 s to adapt to one above 500 ms.
 - **Rare traders are not limited by a share (bug 1840).** Each saves 16 units, and a share is at least 1 unit/s. Announcing a share of 0 while the queue is long was not built: traders that ignore it could keep all others refused.
 - **A flood still raises the delay** by more than 60 ms (bug 502), for the reason in [its entry](bug-502-loosened-flow-tests.md).
-- **The package did not shrink.** It has 1,013 lines, against 962 before and 864 in 0.5.0. The rate law fell from about 80 lines to 20, and the window from 27 constants to 13, but the estimator and its message add 96.
+- **The package did not shrink.** It has 1,013 lines, against 962 before and 864 in 0.5.0. The rate law fell from 57 lines to 20, and the window from 26 constants to 13, but the estimator and its message add 96.
