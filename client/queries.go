@@ -31,6 +31,13 @@ func (c *Client) GetTrader(ctx context.Context, trader TraderID) (*kiwarav1.Trad
 	}.ReadAll(ctx, c.connection)
 }
 
+// GetKeys returns the keys of trader. Unlike GetTrader, it reads at most one account.
+func (c *Client) GetKeys(ctx context.Context, trader TraderID) ([]*kiwarav1.TraderKey, error) {
+	body := &kiwarav1.ClientMessage_GetTrader{GetTrader: &kiwarav1.GetTrader{Trader: uint32(trader), Limit: 1}}
+	page, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetTrader)
+	return page.GetKeys(), err
+}
+
 // GetOpenOrders returns all open orders of trader at one batch, by increasing client order ID.
 func (c *Client) GetOpenOrders(ctx context.Context, trader TraderID) (*kiwarav1.OpenOrders, error) {
 	return clientconn.Pager[kiwarav1.OpenOrders]{

@@ -28,17 +28,18 @@ type indexDrill struct {
 	*clustertest.Shell
 	t                     testing.TB
 	networkPath, location string
+	keyPath               string
 	connection            *sql.DB
 }
 
 func newIndexDrill(t testing.TB, shell *clustertest.Shell, networkPath string) *indexDrill {
-	d := &indexDrill{Shell: shell, t: t, networkPath: networkPath}
+	d := &indexDrill{Shell: shell, t: t, networkPath: networkPath, keyPath: "1.key"}
 	d.location, d.connection = indextest.CreateDatabase(t)
 	return d
 }
 
 func (d *indexDrill) formatCommand(address, flags string) string {
-	return fmt.Sprintf("index --network %s --database %s --trader 1 --key 1.key --markets --listen %s %s", d.networkPath, d.location, address, flags)
+	return fmt.Sprintf("index --network %s --database %s --trader 1 --key %s --markets --listen %s %s", d.networkPath, d.location, d.keyPath, address, flags)
 }
 
 func (d *indexDrill) startIndex(address, flags string) *exec.Cmd {
@@ -181,4 +182,26 @@ func BenchmarkDropCopy(b *testing.B) {
 	fillCount := float64(b.N * roundCount * envelopeCount * envelopeOrderCount)
 	b.ReportMetric(fillCount/b.Elapsed().Seconds(), "fills/s")
 	b.ReportMetric(float64(cpuTime.Nanoseconds())/fillCount, "cpu-ns/fill")
+}
+
+func TestIndexRefusesAKeyThatLacksAccounts(t *testing.T) {
+	t.Parallel()
+	d, execute := startIndexCluster(t)
+	addScopedKey := func(name string, scope client.KeyScope) {
+		key := protocoltest.DeriveKey(name, 1)
+		require.NoError(t, keyfile.Write(filepath.Join(d.Directory, name), key))
+		execute(1, client.NewAddReadOnlyKey(key.PublicKey()).WithScope(scope))
+	}
+	addScopedKey("account.key", client.KeyScope{FirstAccount: 3, LastAccount: 3})
+	addScopedKey("market.key", client.KeyScope{LastAccount: client.LastAccountID, Instruments: []client.InstrumentID{1}})
+	execute(1, client.NewPlaceOrder(client.Order{ClientOrderID: 1, Account: 2, Side: client.Buy, Price: 100, Quantity: 1, TimeInForce: client.GoodTillCancelled}))
+	lastBatch := execute(2, client.NewPlaceOrder(client.Order{ClientOrderID: 1, Account: 4, Side: client.Sell, Price: 100, Quantity: 1}))
+
+	address := clustertest.FindFreeAddress(t)
+	d.keyPath = "account.key"
+	d.RequireFailure("only the accounts 3 to 3", "%s", d.formatCommand(address, ""))
+	d.keyPath = "market.key"
+	d.startIndex(address, "")
+	d.waitForBatch(lastBatch)
+	require.Equal(t, 1, d.requireExchangeData(address, "AAA-USD"))
 }

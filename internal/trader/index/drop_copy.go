@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/trader/trading"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const dropCopyPollInterval = 200 * time.Millisecond
@@ -17,6 +19,7 @@ const dropCopyPollInterval = 200 * time.Millisecond
 type dropCopy struct {
 	database *database
 	trader   client.TraderID
+	key      client.PublicKey
 }
 
 func (d *dropCopy) getCursorName() string { return fmt.Sprint("trader ", d.trader) }
@@ -53,6 +56,9 @@ func (d *dropCopy) copyPage(ctx context.Context, exchange exchange, service *tra
 	if err != nil {
 		return previous, err
 	}
+	if err := d.checkKeyScope(ctx, exchange); err != nil {
+		return previous, err
+	}
 	next := cursor{name: previous.name, batch: lastBatch, timeMS: previous.timeMS, seenCut: exchange.GetSeenCut()}
 	if page.Next != nil {
 		next.batch = page.Next.FirstBatch - 1
@@ -65,6 +71,19 @@ func (d *dropCopy) copyPage(ctx context.Context, exchange exchange, service *tra
 		}
 	}
 	return next, d.database.commitRows(ctx, previous.batch, next, fills, movements)
+}
+
+// checkKeyScope fails if the gateway omits accounts from the history, whose rows the cursor would skip for good.
+// It follows each page, because a key can be added again with another scope.
+func (d *dropCopy) checkKeyScope(ctx context.Context, exchange exchange) error {
+	keys, err := exchange.GetKeys(ctx, d.trader)
+	for _, key := range keys {
+		if scope := key.Scope; bytes.Equal(key.Key, d.key[:]) && !trading.HasAllAccounts(scope) {
+			message := fmt.Sprintf("--key reads only the accounts %d to %d, expected a key for all accounts of trader %d", scope.FirstAccount, scope.LastAccount, d.trader)
+			return &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, Message: message}
+		}
+	}
+	return err
 }
 
 // addRows numbers the rows of one batch in the order of the statement.

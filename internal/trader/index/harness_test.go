@@ -39,6 +39,10 @@ func formatSymbol(id int) string { return fmt.Sprintf("M%d-USD", id) }
 
 func (e *scriptedExchange) GetSeenCut() client.SeenCut { return client.SeenCut{} }
 
+func (e *scriptedExchange) GetKeys(context.Context, client.TraderID) ([]*kiwarav1.TraderKey, error) {
+	return nil, nil
+}
+
 func (e *scriptedExchange) GetCatalog(context.Context) (*client.Catalog, error) {
 	catalog := &kiwarav1.Catalog{Assets: []*kiwarav1.Asset{{Symbol: "USD", Decimals: 2}, {Symbol: "AAA"}}}
 	for id := range e.listedCount {

@@ -18,6 +18,7 @@ import (
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/platform/backoff"
 	"kiwara.example/kiwara/internal/trader/trading"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
@@ -47,6 +48,7 @@ type Options struct {
 type exchange interface {
 	trading.Exchange
 	GetSeenCut() client.SeenCut
+	GetKeys(ctx context.Context, trader client.TraderID) ([]*kiwarav1.TraderKey, error)
 }
 
 // follower keeps some tables complete up to its cursor.
@@ -73,7 +75,7 @@ func Run(ctx context.Context, options Options) error {
 	defer opened.Close()
 	i := &indexer{Options: options, database: opened}
 	if options.Trader != nil {
-		i.followers = append(i.followers, &dropCopy{opened, options.Trader.ID})
+		i.followers = append(i.followers, &dropCopy{opened, options.Trader.ID, options.Trader.Key.PublicKey()})
 	}
 	if options.Listener != nil {
 		i.followers = append(i.followers, &marketFollower{opened})

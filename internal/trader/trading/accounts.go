@@ -115,7 +115,11 @@ func IsReadOnly(trader *kiwarav1.Trader, key client.PublicKey) bool {
 // HasPartialScope reports whether key is one of the keys of trader that cannot trade all accounts and markets.
 func HasPartialScope(trader *kiwarav1.Trader, key client.PublicKey) bool {
 	return slices.ContainsFunc(trader.Keys, func(other *kiwarav1.TraderKey) bool {
-		scope := other.Scope
-		return scope != nil && bytes.Equal(other.Key, key[:]) && (scope.FirstAccount != 0 || client.AccountID(scope.LastAccount) != client.LastAccountID || len(scope.Instruments) > 0)
+		return bytes.Equal(other.Key, key[:]) && (!HasAllAccounts(other.Scope) || len(other.Scope.GetInstruments()) > 0)
 	})
+}
+
+// HasAllAccounts reports whether scope, which is nil for a key without one, has every possible account.
+func HasAllAccounts(scope *kiwarav1.KeyScope) bool {
+	return scope == nil || scope.FirstAccount == 0 && client.AccountID(scope.LastAccount) == client.LastAccountID
 }
