@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/patch"
 	"kiwara.example/kiwara/internal/protocol/shardstate"
 )
 
@@ -56,8 +57,12 @@ func BenchmarkDeepBooks(b *testing.B) {
 		reportTime("hash-ns/order", func() {
 			shardstate.NewCertificate(g.exchange.batch.Network, snapshot.Header(), protocol.Hash{}, snapshot.ScanShardState)
 		})
-		encoded := snapshot.Append(nil)
+		var base patch.Base
+		encoded, later := base.Reset(snapshot.Encode), g.exchange.Snapshot()
+		reportTime("patch-ns/order", func() { b.ReportMetric(float64(len(base.Encode(nil, later.Encode)))/bookedCount, "patch-bytes/order") })
 		snapshot.Release()
+		later.Release()
+		g.exchange.batch.RemoveReleasedCopies()
 		heapBytes := measureLiveHeap()
 		var restored *Exchange
 		reportTime("restore-ns/order", func() { restored, err = Restore(g.genesis, g.exchange.batch.Network, encoded, 2) })
@@ -65,6 +70,6 @@ func BenchmarkDeepBooks(b *testing.B) {
 		b.ReportMetric((measureLiveHeap()-heapBytes)/bookedCount, "restored-bytes/order")
 		b.ReportMetric(float64(len(encoded))/bookedCount, "encoded-bytes/order")
 		runtime.KeepAlive(restored)
-		runtime.KeepAlive(encoded)
+		runtime.KeepAlive(&base)
 	}
 }

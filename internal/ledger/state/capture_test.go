@@ -59,6 +59,15 @@ func TestLaterBatchesChangeNoCaptureOfALargeTrader(t *testing.T) {
 			actual = capture.EncodeRows()
 		}
 		require.Empty(t, entries)
+		var produced []byte
+		traderCount := 0
+		actual.ProducePieces(func(section int, piece []byte) {
+			if produced = append(produced, piece...); section == traderSection {
+				traderCount++
+			}
+		})
+		require.Equal(t, protocoltest.TraderCount, traderCount)
+		require.True(t, bytes.Equal(expected.Data, produced))
 		require.True(t, bytes.Equal(expected.Data, actual.Join(nil).Data), "%d batches per step", batchesPerStep)
 	}
 }

@@ -25,10 +25,9 @@ func (c *Capture) encodeTraders(output *block) {
 			c.nextTrader++
 			continue
 		}
-		saved, section := c.savedTraders[c.nextTrader], traderSection
+		saved := c.savedTraders[c.nextTrader]
 		switch {
 		case c.nextOrderID > 0:
-			section = laterOrdersSection
 		case saved.header != nil:
 			output.data = append(output.data, saved.header...)
 		default:
@@ -39,12 +38,14 @@ func (c *Capture) encodeTraders(output *block) {
 		for c.nextOrderID > 0 && len(output.data) < end {
 			output.data = c.appendNextOrders(output.data, live, saved.orders)
 		}
-		output.endPiece(section)
-		if c.nextOrderID == 0 {
-			delete(c.savedTraders, c.nextTrader)
-			c.nextTrader++
-			c.traderCount--
+		if c.nextOrderID > 0 {
+			output.endPiece(incompleteSection)
+			return
 		}
+		output.endPiece(traderSection)
+		delete(c.savedTraders, c.nextTrader)
+		c.nextTrader++
+		c.traderCount--
 	}
 }
 

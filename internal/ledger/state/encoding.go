@@ -26,14 +26,15 @@ const (
 	headerSection = iota
 	listingSection
 	traderSection
-	// laterOrdersSection has the rest of the traders that take several steps.
-	laterOrdersSection
 	firstAccountSection
 )
 
+// incompleteSection marks the first parts of a piece that took several steps.
+const incompleteSection = -1
+
 func (b *block) endPiece(section int) { b.pieces = append(b.pieces, piece{section, len(b.data)}) }
 
-// selectBlock returns the block to which the next step appends whole pieces.
+// selectBlock returns the block to which the next step appends.
 func (e *Encoding) selectBlock() *block {
 	if len(e.blocks[len(e.blocks)-1].data) > blockBytes-minFreeBytes {
 		e.blocks = append(e.blocks, block{data: make([]byte, 0, blockBytes)})
@@ -43,10 +44,20 @@ func (e *Encoding) selectBlock() *block {
 
 // ProducePieces is a patch.Producer of the snapshot's data.
 func (e *Encoding) ProducePieces(write func(section int, piece []byte)) {
+	var joined []byte
 	for _, next := range e.blocks {
 		start := 0
 		for _, piece := range next.pieces {
-			write(piece.section, next.data[start:piece.end])
+			switch part := next.data[start:piece.end]; {
+			case piece.section == incompleteSection:
+				joined = append(joined, part...)
+			case len(joined) > 0:
+				joined = append(joined, part...)
+				write(piece.section, joined)
+				joined = joined[:0]
+			default:
+				write(piece.section, part)
+			}
 			start = piece.end
 		}
 	}

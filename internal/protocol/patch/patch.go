@@ -1,8 +1,8 @@
 // Package patch encodes content as its difference from an earlier version, the base.
 //
 // Both are sequences of pieces in numbered sections. The nth piece of a section is compared only with the nth of the
-// base, at nearly the same offset, so encoding needs no index and runs at the speed of a comparison. That suits
-// lists whose elements change in place or are appended, and finds nothing in content that has moved.
+// base, at first at nearly the same offset, which runs at the speed of a comparison and suits lists whose elements change
+// in place or are appended. If that fails in a long piece, an index of it finds what follows removed or inserted elements.
 //
 // A patch is the base's CRC-32C u32, the content's length u64, and then commands. Each has a literal's length and
 // bytes, a length to copy from the base, and that copy's signed distance from the end of the previous one. Those are varints.
@@ -26,6 +26,8 @@ const (
 	maxShiftBytes = 2
 	// After a difference, the search for the next match moves one byte further for each accelerationBytes without one.
 	accelerationBytes = 32
+	// A piece of at least minIndexedBytes is indexed once it has had maxUnmatchedBytes without a match of that length.
+	minIndexedBytes, maxUnmatchedBytes = 512, 48
 	// maxCopyBytes bounds one copy, for whose end a garbage collection would stop every goroutine.
 	maxCopyBytes = 1 << 20
 	headerBytes  = crc32.Size + wordBytes
@@ -90,7 +92,7 @@ func (b *Base) Encode(buffer []byte, produce Producer) []byte {
 			earlier, remaining[section] = remaining[section][0], remaining[section][1:]
 		}
 		contentBytes += len(piece)
-		e.addPiece(piece, b.content[:earlier.end], earlier.start)
+		e.addPiece(piece, b.content[:earlier.end], earlier)
 	})
 	e.flushCommand()
 	binary.BigEndian.PutUint32(e.output, b.checksum)
@@ -103,27 +105,44 @@ type encoder struct {
 	output, literal []byte
 	copied          span
 	previousCopyEnd int
+	index           windowIndex
 }
 
-// addPiece compares piece with base[offset:].
-func (e *encoder) addPiece(piece, base []byte, offset int) {
-	if bytes.Equal(piece, base[offset:]) {
-		e.addCopy(span{offset, len(base)})
+// addPiece compares piece with earlier, which ends base.
+func (e *encoder) addPiece(piece, base []byte, earlier span) {
+	if bytes.Equal(piece, base[earlier.start:]) {
+		e.addCopy(earlier)
 		return
 	}
-	for len(piece) > 0 {
-		skippedBytes, matchOffset := findMatch(piece, base, offset)
+	e.index.clear()
+	isIndexable := min(len(piece), earlier.end-earlier.start) >= minIndexedBytes
+	for offset, unmatchedBytes := earlier.start, 0; len(piece) > 0; {
+		skippedBytes, matchOffset := e.findMatch(piece, base, offset)
+		if unmatchedBytes += skippedBytes; isIndexable && unmatchedBytes > maxUnmatchedBytes && offset < len(base) {
+			isIndexable = false
+			e.index.build(base, span{offset, len(base)})
+			continue
+		}
 		e.addLiteral(piece[:skippedBytes])
 		piece = piece[skippedBytes:]
 		matchBytes := countEqualBytes(piece, base[matchOffset:])
+		if matchBytes >= maxUnmatchedBytes {
+			unmatchedBytes = 0
+		}
 		e.addCopy(span{matchOffset, matchOffset + matchBytes})
 		piece, offset = piece[matchBytes:], matchOffset+matchBytes
 	}
 }
 
 // findMatch returns the offsets in piece and in base of a common word, or else their lengths.
-func findMatch(piece, base []byte, offset int) (pieceOffset, baseOffset int) {
-	for i := 0; i+wordBytes <= len(piece) && offset+i+wordBytes <= len(base); i += 1 + i/accelerationBytes {
+func (e *encoder) findMatch(piece, base []byte, offset int) (pieceOffset, baseOffset int) {
+	for i := 0; i+wordBytes <= len(piece) && (offset+i+wordBytes <= len(base) || !e.index.isEmpty()); i += 1 + i/accelerationBytes {
+		if j, isFound := e.index.findWindow(base, piece[i:]); isFound {
+			for i > 0 && j > 0 && piece[i-1] == base[j-1] {
+				i, j = i-1, j-1
+			}
+			return i, j
+		}
 		word := binary.LittleEndian.Uint64(piece[i:])
 		for _, shift := range [...]int{0, 1, -1, maxShiftBytes, -maxShiftBytes} {
 			if j := offset + i + shift; j >= 0 && j+wordBytes <= len(base) && word == binary.LittleEndian.Uint64(base[j:]) {

@@ -62,13 +62,28 @@ func TestPatchCostsWhatChanged(t *testing.T) {
 	require.Less(t, requireRoundTrip(t, &base, baseContent, content), changeCount*maxBytesPerChange)
 }
 
+func TestPatchCostsWhatWasRemovedAndInserted(t *testing.T) {
+	const pieceLength, runLength, changeCount, maxBytesPerChange = 50_000, 3, 300, 40
+	random := rand.New(rand.NewPCG(4, 4))
+	values := drawValues(random, pieceLength)
+	var base Base
+	baseContent := base.Reset(lists{{values}}.produce)
+	values = append(values[pieceLength/4:], drawValues(random, runLength)...)
+	for range changeCount / 2 {
+		start := random.IntN(len(values) - runLength)
+		values = slices.Delete(values, start, start+runLength)
+		values = slices.Insert(values, random.IntN(len(values)), drawValues(random, runLength)...)
+	}
+	require.Less(t, requireRoundTrip(t, &base, baseContent, lists{{values}}), changeCount*maxBytesPerChange)
+}
+
 func TestAnyContentRoundTrips(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	drawContent := func() lists {
 		content := make(lists, random.IntN(4))
 		for section := range content {
 			for range random.IntN(4) {
-				values := make([]uint64, random.IntN(60))
+				values := make([]uint64, random.IntN(60<<random.IntN(6)))
 				for i := range values {
 					values[i] = uint64(random.IntN(8) / 7 * random.IntN(300))
 				}
