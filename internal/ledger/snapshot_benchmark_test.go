@@ -20,13 +20,18 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// BenchmarkSnapshots sends a node with half of 20 million accounts 50 ms batches in real time, across three snapshots. It reports the slowest
+// BenchmarkSnapshots sends a node with half of the shards 50 ms batches in real time, across three snapshots. It reports the slowest
 // commits and reads, and the node's allocations. Use -benchtime 1x, and -cpu for the node's threads.
 func BenchmarkSnapshots(b *testing.B) {
+	b.Run("accounts", func(b *testing.B) { measureSnapshots(b, "peak_tenfold_population", 100_000) })
+	b.Run("orders", func(b *testing.B) { measureSnapshots(b, "deep_books", 400_000) })
+}
+
+func measureSnapshots(b *testing.B, workloadName string, rate float64) {
 	const snapshotIntervalBatches, certificateDelayBatches = 200, 20
-	load, err := workload.Read("../../workloads/peak_tenfold_population.json")
+	load, err := workload.Read("../../workloads/" + workloadName + ".json")
 	require.NoError(b, err)
-	load.Preset, load.Phases = protocol.PresetLowLatency, []workload.Phase{{DurationSeconds: 40, Rate: 100_000}}
+	load.Preset, load.Phases = protocol.PresetLowLatency, []workload.Phase{{DurationSeconds: 40, Rate: rate}}
 	run := ledgertest.NewWorkloadRun(b, load, placeShardsInTwoGroups, func(genesis *protocol.Genesis) {
 		genesis.Parameters.SnapshotIntervalBatches = snapshotIntervalBatches
 	})
