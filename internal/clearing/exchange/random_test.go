@@ -144,7 +144,7 @@ func TestLaterBatchesChangeNoPendingSnapshot(t *testing.T) {
 			require.NoError(t, err)
 			snapshot := replica.Snapshot()
 			if expected[snapshot] = h.exchange.Snapshot().Append(nil); random.IntN(8) == 0 {
-				snapshot.CopyTraders()
+				require.Equal(t, expected[snapshot], snapshot.Append(nil))
 			}
 		}
 		for snapshot, encoded := range expected {

@@ -86,19 +86,22 @@ func (s *Snapshot) Encode(write func(section int, piece []byte)) {
 	}
 	buffer = codec.AppendCount(buffer, len(s.liveTraders))
 	write(sectionMarkets, buffer)
+	traders := traderReader{snapshot: s}
 	for id := range traderCount {
-		buffer = s.appendSettings(buffer[:0], s.getTrader(id))
+		traders.readTrader(id, func(trader *traderSnapshot) { buffer = s.appendSettings(buffer[:0], trader) })
 		write(sectionSettings, buffer)
 	}
 	buffer = s.encodeOwners(buffer, write)
 	var holdings []portfolio.Holding
 	var orders orderReader
 	for id := range traderCount {
-		trader := s.getTrader(id)
-		holdings = trader.balances.readHoldings(holdings)
-		buffer = s.appendBalances(buffer[:0], holdings[1:], trader.balances.sponsoredCount)
+		var sponsoredCount int
+		traders.readTrader(id, func(trader *traderSnapshot) {
+			holdings, sponsoredCount = trader.balances.readHoldings(holdings), trader.balances.sponsoredCount
+			orders.readOrders(trader.orders)
+		})
+		buffer = s.appendBalances(buffer[:0], holdings[1:], sponsoredCount)
 		write(sectionBalances, buffer)
-		orders.readOrders(trader.orders)
 		buffer = s.appendOrders(buffer[:0], &orders)
 		write(sectionOrders, buffer)
 	}

@@ -28,17 +28,15 @@ type savedOrder struct {
 	slot uint32
 }
 
-func newOrderView(live *portfolio.OrderStore) *orderView {
-	if live.CountOrders() == 0 {
-		return nil
+func (v *orderView) shareSlots(live *portfolio.OrderStore) {
+	if v == nil {
+		return
 	}
-	v := &orderView{slots: live.Slots.Share(), orderCount: live.CountOrders()}
-	if wordCount := (v.slots.GetLength() + slotsPerWord - 1) / slotsPerWord; wordCount <= len(v.inlineBits) {
-		v.savedBits = v.inlineBits[:wordCount]
-	} else {
-		v.savedBits = make([]atomic.Uint64, wordCount)
+	if v.slots, v.orderCount = live.Slots.Share(), live.CountOrders(); v.savedBits == nil {
+		v.savedBits = v.inlineBits[:]
 	}
-	return v
+	wordCount := (v.slots.GetLength() + slotsPerWord - 1) / slotsPerWord
+	v.savedBits = container.Reserve(v.savedBits[:0], wordCount)[:wordCount]
 }
 
 // saveOrder precedes a change of slot. If the live orders have moved since, it saves one that will not change, which is harmless.

@@ -32,21 +32,26 @@ func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
 	}
 	var row ledgerrpc.Trader
 	var orders orderScanner
+	traders := traderReader{snapshot: s}
 	for id := range protocol.TraderID(len(s.liveTraders)) {
-		trader := s.getTrader(id)
-		row.Keys, row.Status, row.Accounts = trader.settings.Keys, trader.settings.Status, row.Accounts[:0]
+		var settings portfolio.TraderSettings
+		traders.readTrader(id, func(trader *traderSnapshot) {
+			settings = trader.settings
+			orders.readOrders(trader.orders)
+		})
+		row.Keys, row.Status, row.Accounts = settings.Keys, settings.Status, row.Accounts[:0]
 		for ; len(ranges) > 0 && ranges[0].owner == id; ranges = ranges[1:] {
 			row.Accounts = append(row.Accounts, ranges[0].AccountRange)
 		}
 		if s.rules >= protocol.Rules3 {
-			row.Limits = trader.settings.Limits
+			row.Limits = settings.Limits
 		}
-		row.Roles, row.Controls = nil, trader.settings.Controls
+		row.Roles, row.Controls = nil, settings.Controls
 		if id == s.administrator {
 			row.SetRoles(id, s.roles)
 		}
 		visitor.VisitTrader(id, &row)
-		orders.scanOrders(visitor, id, trader.orders)
+		orders.scanOrders(visitor, id)
 	}
 }
 
@@ -64,12 +69,14 @@ func (s *Snapshot) scanAccounts(visitor shardstate.Visitor) []ownedRange {
 	// deferred holds the balances of the later accounts of traders whose accounts are not consecutive.
 	deferred := map[protocol.TraderID][]keyedBalance{}
 	var sorter balanceSorter
+	traders := traderReader{snapshot: s}
 	var row shardstate.Account
 	for start, end := 0, 0; start < len(s.owners); start = end {
 		row.Owner = s.owners[start]
 		balances := deferred[row.Owner]
 		if !isSeen[row.Owner] {
-			balances = sorter.sortBalances(&s.getTrader(row.Owner).balances)
+			traders.readTrader(row.Owner, func(trader *traderSnapshot) { sorter.holdings = trader.balances.readHoldings(sorter.holdings) })
+			balances = sorter.sortBalances()
 		}
 		for ; end < len(s.owners) && s.owners[end] == row.Owner; end++ {
 			for row.ID, row.Holdings = protocol.AccountID(end), row.Holdings[:0]; len(balances) > 0 && balances[0].key.Account() == row.ID; balances = balances[1:] {
@@ -100,10 +107,9 @@ type balanceSorter struct {
 	sorted, unsorted []keyedBalance
 }
 
-// sortBalances returns the non-zero balances of view in key order, until the next call.
+// sortBalances returns the non-zero balances of d.holdings in key order, until the next call.
 // They are stored in creation order, in which most are sorted already, so it sorts only the others.
-func (d *balanceSorter) sortBalances(view *balanceView) []keyedBalance {
-	d.holdings = view.readHoldings(d.holdings)
+func (d *balanceSorter) sortBalances() []keyedBalance {
 	sorted, unsorted := d.sorted[:0], d.unsorted[:0]
 	for i := range d.holdings {
 		switch balance := (keyedBalance{d.holdings[i].Key, d.holdings[i].Balance}); {
@@ -141,8 +147,7 @@ type orderScanner struct {
 	row ledgerrpc.OpenOrder
 }
 
-func (s *orderScanner) scanOrders(visitor shardstate.Visitor, trader protocol.TraderID, orders *orderView) {
-	s.readOrders(orders)
+func (s *orderScanner) scanOrders(visitor shardstate.Visitor, trader protocol.TraderID) {
 	keys := s.sortByClientOrderID()
 	for position := range keys {
 		o := s.getOrder(keys, position)

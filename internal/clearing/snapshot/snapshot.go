@@ -20,8 +20,8 @@ const snapshotPageTraders = 64
 // whether or not they were restored in between. Books and reservations are not stored; Restore derives them from
 // the orders.
 //
-// Traders are copied on write: each is copied by the first to need it, either a reader of the snapshot or a later
-// batch that is about to change it. Balances and orders are most of the state, so they are not copied: see balanceView and orderView.
+// It takes memory for what has changed since. A batch copies a trader's settings before it first changes that trader.
+// Balances and orders are most of the state, so they are saved one by one: see balanceView and orderView.
 // A Snapshot is safe for concurrent use, also with its State.
 type Snapshot struct {
 	version                 uint8
@@ -45,11 +45,15 @@ type Snapshot struct {
 	liveTraders []portfolio.Trader
 	pages       []atomic.Pointer[snapshotPage]
 	isReleased  atomic.Bool
-	// copyingCount counts the running calls of CopyTraders.
-	copyingCount atomic.Int32
 }
 
-type snapshotPage [snapshotPageTraders]traderSnapshot
+type snapshotPage [snapshotPageTraders]traderSlot
+
+type traderSlot struct {
+	// mutex is held to read the live trader, which only a nil copied permits.
+	mutex  sync.Mutex
+	copied atomic.Pointer[traderSnapshot]
+}
 
 type usedIDViews struct {
 	movements, uniqueOrders container.PagedQueue[portfolio.UsedID]
@@ -59,7 +63,6 @@ type usedIDViews struct {
 var noUsedIDs usedIDViews
 
 type traderSnapshot struct {
-	copyOnce        sync.Once
 	balances        balanceView
 	settings        portfolio.TraderSettings
 	registrationKey *protocol.PublicKey
@@ -85,17 +88,8 @@ func Take(current *state.State) *Snapshot {
 	return s
 }
 
-// Release ends the use of s. Of its readers, only CopyTraders may run concurrently or follow.
+// Release ends the use of s. No reader may run concurrently or follow.
 func (s *Snapshot) Release() { s.isReleased.Store(true) }
-
-// CopyTraders copies the remaining traders. The sooner it is called, the fewer are left for later batches to copy.
-func (s *Snapshot) CopyTraders() {
-	s.copyingCount.Add(1)
-	defer s.copyingCount.Add(-1)
-	for id := protocol.TraderID(0); int(id) < len(s.liveTraders) && !s.isReleased.Load(); id++ {
-		s.getTrader(id)
-	}
-}
 
 // requireUnreleased must follow each pass over s.
 func (s *Snapshot) requireUnreleased() {
@@ -104,17 +98,31 @@ func (s *Snapshot) requireUnreleased() {
 	}
 }
 
-// getTrader returns the copy of a trader, which is read-only.
-func (s *Snapshot) getTrader(id protocol.TraderID) *traderSnapshot {
+func (s *Snapshot) getSlot(id protocol.TraderID) *traderSlot {
 	page := &s.pages[id/snapshotPageTraders]
 	if page.Load() == nil {
 		page.CompareAndSwap(nil, &snapshotPage{})
 	}
-	trader := &page.Load()[id%snapshotPageTraders]
-	trader.copyOnce.Do(func() { trader.copyFrom(&s.liveTraders[id]) })
-	return trader
+	return &page.Load()[id%snapshotPageTraders]
 }
 
+// copyTrader returns the lasting copy of a trader, which it makes if there is none.
+func (s *Snapshot) copyTrader(id protocol.TraderID) *traderSnapshot {
+	slot := s.getSlot(id)
+	if copied := slot.copied.Load(); copied != nil {
+		return copied
+	}
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if slot.copied.Load() == nil {
+		copied := &traderSnapshot{}
+		copied.copyFrom(&s.liveTraders[id])
+		slot.copied.Store(copied)
+	}
+	return slot.copied.Load()
+}
+
+// copyFrom may be repeated while t has saved no holding or order.
 func (t *traderSnapshot) copyFrom(live *portfolio.Trader) {
 	t.settings, t.registrationKey = live.TraderSettings, live.RegistrationKey
 	if live.IDLogs != [portfolio.IDKindCount]*portfolio.IDLog{} {
@@ -123,29 +131,32 @@ func (t *traderSnapshot) copyFrom(live *portfolio.Trader) {
 		t.usedIDs = &noUsedIDs
 	}
 	t.balances.holdings, t.balances.sponsoredCount = live.Balances.Holdings, int(live.Balances.SponsoredCount)
-	t.orders = newOrderView(&live.Orders)
+	if t.orders == nil && live.Orders.CountOrders() > 0 {
+		t.orders = &orderView{}
+	}
+	t.orders.shareSlots(&live.Orders)
 }
 
 // CopyTrader implements portfolio.Copier.
 func (s *Snapshot) CopyTrader(id protocol.TraderID) {
 	if int(id) < len(s.liveTraders) {
-		s.getTrader(id)
+		s.copyTrader(id)
 	}
 }
 
 // SaveHolding implements portfolio.Copier.
 func (s *Snapshot) SaveHolding(id protocol.TraderID, holdings []portfolio.Holding, index uint32) {
 	if int(id) < len(s.liveTraders) {
-		s.getTrader(id).balances.saveHolding(holdings, index)
+		s.copyTrader(id).balances.saveHolding(holdings, index)
 	}
 }
 
 // SaveOrder implements portfolio.Copier.
 func (s *Snapshot) SaveOrder(id protocol.TraderID, slot uint32) {
 	if int(id) < len(s.liveTraders) {
-		s.getTrader(id).orders.saveOrder(slot)
+		s.copyTrader(id).orders.saveOrder(slot)
 	}
 }
 
 // IsReleased implements portfolio.Copier.
-func (s *Snapshot) IsReleased() bool { return s.isReleased.Load() && s.copyingCount.Load() == 0 }
+func (s *Snapshot) IsReleased() bool { return s.isReleased.Load() }

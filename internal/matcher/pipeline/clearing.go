@@ -89,8 +89,5 @@ func (p *Pipeline) recordResult(position ordering.Position, result *exchange.Res
 		}
 	}
 	p.runWork(p.verdictQueue, record, complete)
-	p.runWork(p.clearingQueue, func() { captured.Exchange = p.exchange.Snapshot() }, func() {
-		p.environment.Run(captured.Exchange.CopyTraders, nil)
-		complete()
-	})
+	p.runWork(p.clearingQueue, func() { captured.Exchange = p.exchange.Snapshot() }, complete)
 }

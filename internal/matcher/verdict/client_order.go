@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -71,9 +72,13 @@ func (o *clientOrder) removeExpired(batch, lifetime uint64) {
 	}
 }
 
-// copyRecords returns every record, and some expired ones, in no particular order.
-func (o *clientOrder) copyRecords() []clientRecord {
-	records := append(make([]clientRecord, 0, len(o.latest)+len(o.others)), o.latest...)
+// copyUnexpiredRecords returns the records that have an effect after batch, and some expired ones, in no particular order.
+func (o *clientOrder) copyUnexpiredRecords(batch uint64) (records []clientRecord) {
+	for i := range o.latest {
+		if o.latest[i].expiryBatch > batch {
+			*container.AppendStale(&records) = o.latest[i]
+		}
+	}
 	return slices.AppendSeq(records, maps.Values(o.others))
 }
 

@@ -52,8 +52,9 @@ func (s *State) Commit() {
 	s.uncommitted = nil
 	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 || s.isCheckpointBatch != nil && s.isCheckpointBatch(s.batch) {
 		s.pendingSnapshots = append(s.pendingSnapshots, &Snapshot{
-			rules: s.network.RulesAt(s.batch), batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs), clients: s.clients.copyRecords(),
+			rules: s.network.RulesAt(s.batch), batch: s.batch, traders: s.traders, runs: slices.Clone(s.nonces.runs), clients: s.clients.copyUnexpiredRecords(s.batch),
 		})
+		s.sharedTraderCount = len(s.traders)
 	}
 }
 

@@ -61,7 +61,7 @@ func TestExpiredClientRecordsAreDeleted(t *testing.T) {
 	for batch := uint64(1); batch <= 10*lifetime; batch++ {
 		order.addRecord(clientRecord{clientKey{1, uint32(batch)}, batch, batch + lifetime}, batch)
 		order.removeExpired(batch, lifetime)
-		require.Len(t, sortUnexpiredRecords(order.copyRecords(), batch), int(min(batch, lifetime)))
+		require.Len(t, sortUnexpiredRecords(order.copyUnexpiredRecords(batch), batch), int(min(batch, lifetime)))
 		require.Less(t, len(order.others), 2*lifetime)
 	}
 }

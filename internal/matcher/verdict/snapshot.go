@@ -3,6 +3,7 @@ package verdict
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -37,8 +38,19 @@ type Snapshot struct {
 	clients []clientRecord
 }
 
+// estimateLength spares Append the repeated growth of its buffer, which would allocate five times as much.
+func (s *Snapshot) estimateLength() int {
+	const typicalTraderBytes, typicalEntryBytes = keyBytes + 8, 28
+	entryCount := len(s.clients)
+	for _, run := range s.runs {
+		entryCount += len(run.entries)
+	}
+	return typicalTraderBytes*len(s.traders) + typicalEntryBytes*entryCount
+}
+
 // Append appends the canonical bytes of s. It may run concurrently with the State.
 func (s *Snapshot) Append(buffer []byte) []byte {
+	buffer = slices.Grow(buffer, s.estimateLength())
 	buffer = binary.BigEndian.AppendUint64(append(buffer, getSnapshotVersion(s.rules)), s.batch)
 	buffer = codec.AppendCount(buffer, len(s.traders))
 	for _, trader := range s.traders {

@@ -39,8 +39,10 @@ type State struct {
 	// traderMutex is held to modify traders, and by IsRegistered.
 	traderMutex sync.RWMutex
 	traders     []trader
-	nonces      nonceTable
-	clients     clientOrder
+	// Snapshots share the first sharedTraderCount of traders, so a change of one copies the list.
+	sharedTraderCount int
+	nonces            nonceTable
+	clients           clientOrder
 	// updates holds the results of consecutive batches up to clearedBatch that
 	// are not yet applied to traders.
 	updates      [][]protocol.AdmissionUpdate
@@ -128,6 +130,9 @@ func (s *State) applyUpdate(update protocol.AdmissionUpdate) {
 	defer s.traderMutex.Unlock()
 	if int(update.Trader) == len(s.traders) {
 		s.traders = append(s.traders, trader{quotaSlots: s.network.Parameters.TraderQuotaSlots})
+	}
+	if int(update.Trader) < s.sharedTraderCount {
+		s.traders, s.sharedTraderCount = slices.Clone(s.traders), 0
 	}
 	trader := &s.traders[update.Trader]
 	switch update.Kind {

@@ -54,14 +54,23 @@ type span struct{ start, end int }
 // Reset replaces the content of b, and returns it. The result is valid until the next call. If the content has
 // outgrown b, Reset calls produce again, because growing step by step would touch five times its size in new memory.
 func (b *Base) Reset(produce Producer) []byte {
-	const spareDivisor = 8
 	if length := b.collectPieces(produce); length > cap(b.content) {
-		b.content = make([]byte, 0, length+length/spareDivisor)
+		b.reserveCapacity(length)
 		b.collectPieces(produce)
 	}
 	b.checksum = crc32.Checksum(b.content, crcTable)
 	return b.content
 }
+
+// reserveCapacity may discard the content, so Reset must follow.
+func (b *Base) reserveCapacity(length int) {
+	const spareDivisor = 8
+	if length > cap(b.content) {
+		b.content = make([]byte, 0, length+length/spareDivisor)
+	}
+}
+
+func readContentLength(patch []byte) uint64 { return binary.BigEndian.Uint64(patch[crc32.Size:]) }
 
 // collectPieces returns the length of the content, which it stores only if that fits into b.content.
 func (b *Base) collectPieces(produce Producer) (length int) {
@@ -196,7 +205,7 @@ func Apply(base, patch []byte) ([]byte, error) {
 	if len(patch) < headerBytes || binary.BigEndian.Uint32(patch) != crc32.Checksum(base, crcTable) {
 		return nil, ErrOtherBase
 	}
-	contentBytes := binary.BigEndian.Uint64(patch[crc32.Size:])
+	contentBytes := readContentLength(patch)
 	content := make([]byte, 0, min(contentBytes, uint64(len(base)+len(patch))))
 	decoder, copyEnd := codec.NewDecoder(patch[headerBytes:]), 0
 	for decoder.Remaining() > 0 && decoder.Err() == nil {

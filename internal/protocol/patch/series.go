@@ -18,6 +18,7 @@ func (s *Series) EncodeNext(produce Producer) (encoded []byte, isPatch bool) {
 			s.byteCount += len(s.buffer)
 			return s.buffer, true
 		}
+		s.base.reserveCapacity(int(readContentLength(s.buffer)))
 	}
 	content := s.base.Reset(produce)
 	s.versionCount, s.byteCount = 1, len(content)
