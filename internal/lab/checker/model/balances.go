@@ -93,10 +93,8 @@ func (m *Model) Balances(account protocol.AccountID) map[protocol.AssetID]int64 
 	if uint64(account) >= uint64(len(m.owners)) {
 		return amounts
 	}
-	for id := range m.assets {
-		if amount := m.assets[id].computeGenesisAmount(account); amount != 0 {
-			amounts[protocol.AssetID(id)] = amount
-		}
+	for _, id := range m.allocations.listAssets(account) {
+		amounts[id] = m.assets[id].computeGenesisAmount(account)
 	}
 	for key, b := range m.traders[m.owners[account]].balances {
 		if key.account == account {

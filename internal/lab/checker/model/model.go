@@ -25,10 +25,11 @@ type Model struct {
 	// registeredTraders has those that rules 2 created, by their first key.
 	registeredTraders map[protocol.PublicKey]*trader
 	// owners is indexed by account.
-	owners    []protocol.TraderID
-	assets    []asset
-	books     []*book
-	calendars [256]calendar
+	owners      []protocol.TraderID
+	assets      []asset
+	allocations allocationIndex
+	books       []*book
+	calendars   [256]calendar
 	// newestBook is that of the batch's latest listing, or nil.
 	newestBook *book
 	// hasDelisted is set once any instrument has been delisted.
@@ -112,6 +113,7 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
 	for _, definition := range genesis.Assets {
 		m.assets = append(m.assets, asset{Asset: definition})
 	}
+	m.allocations = newAllocationIndex(genesis)
 	for _, allocation := range genesis.Allocations {
 		for offset := range protocol.AssetID(allocation.AssetCount) {
 			funded := &m.assets[allocation.FirstAsset+offset]
