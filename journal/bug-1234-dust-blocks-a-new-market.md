@@ -20,6 +20,20 @@ The administrator could set a reference only after the listing had settled, beca
 `market create --call-for` or `--band-reference` sends the listing and its settings in one envelope, so no order precedes them. In a call no order bounds another, and the largest volume sets the price. With a reference, the dust is refused.
 `TestDustCannotBlockAMarketThatOpensWithACallOrAReference` covers both.
 
+## A listing with default flags
+
+By price alone, two cases are the same to the rules: an ask at 0.01 and a correct bid at 100, or a correct ask at 100 and a mistyped bid at 1,000,000. Their quantities differ, though.
+So under rules 5 and without a reference, a limit is bounded by the first published opposite level up to which half of the order could trade. To refuse a bid of n lots, a trader must offer n/2 lots at its false price.
+
+| Option | Result |
+|---|---|
+| The level that fills the whole order | `checkBand` fails: its mistyped buy is one lot larger than the ask |
+| Ignore levels below a fraction of the order's value | One lot at half the true price still blocks the market |
+| The same rule with a reference | A large order far from the market would then admit mistyped orders in every market, and trade with them after a pause |
+
+The cost: before a market's first trade, a mistyped order of more than twice the opposite quantity is accepted. `TestDustDoesNotBoundLargerOrdersWithoutAReference` covers both sides.
+
 ## Remaining limit
 
-Without either, the two cases are the same to the rules: an ask at 0.01 and a correct bid at 100, or a correct ask at 100 and a mistyped bid at 1,000,000. Only the administrator knows which price is real, so `market create` says so when it has neither flag.
+The first trade between two traders still sets the reference, whatever its size. Realistic orders then trade after a pause, once the ask precedes the bid, or after the venue has set `band_reference`.
+No state tells such a reference from an established one, and adding that changes the band's record.

@@ -105,7 +105,7 @@ type CallEnd struct {
 	Price, Volume int64
 	// LotsBetweenTraders is the part of Volume that is not a trader's cross with itself.
 	LotsBetweenTraders int64
-	// IsOfficialClose is set if that is positive, and PhaseClosed follows the call.
+	// IsOfficialClose is set if that is positive, Price is in the band, and PhaseClosed follows the call.
 	IsOfficialClose bool
 }
 

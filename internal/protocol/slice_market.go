@@ -52,7 +52,10 @@ func ReadMarketData(decoder *codec.Decoder) (data MarketData) {
 }
 
 // ReadBestPrice returns the best price of side in what MarketData.Append wrote, or 0 if it has none or encoded is empty.
-func ReadBestPrice(encoded []byte, side Side) int64 {
+func ReadBestPrice(encoded []byte, side Side) int64 { return ReadPriceAtDepth(encoded, side, 0) }
+
+// ReadPriceAtDepth is ReadBestPrice for the first level that has at least lots together with the better ones.
+func ReadPriceAtDepth(encoded []byte, side Side, lots int64) int64 {
 	if len(encoded) == 0 {
 		return 0
 	}
@@ -61,10 +64,14 @@ func ReadBestPrice(encoded []byte, side Side) int64 {
 	if decoder.SkipVarints(2); side == SideSell {
 		decoder.SkipVarints(2 * decoder.Int(MaxDepthLevels))
 	}
-	if decoder.Int(MaxDepthLevels) == 0 {
-		return 0
+	for range decoder.Int(MaxDepthLevels) {
+		price += decoder.Varint()
+		lots -= int64(decoder.Uvarint())
+		if lots <= 0 {
+			return price
+		}
 	}
-	return price + decoder.Varint()
+	return 0
 }
 
 // read reuses the lists of m.

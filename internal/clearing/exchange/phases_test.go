@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -128,4 +129,40 @@ func TestSchedulePhaseChecksItsValues(t *testing.T) {
 		operations = append(operations, schedulePhase(100+index, call))
 	}
 	h.expectResults(strings.Repeat("ok ", protocol.MaxCalendarTransitions)+"limit_exceeded ok", 0, append(operations, schedulePhase(355, closed))...)
+}
+
+// This is bug 1234, for a listing without a call or a reference.
+func TestDustDoesNotBoundLargerOrdersWithoutAReference(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		dustSide, side     protocol.Side
+		dustPrice, mistake int64
+	}{{sell, buy, 1, 90_000}, {buy, sell, 100_000, 10}} {
+		h := newHarness(t)
+		h.expectResults("ok", 0, setMarket(protocol.SettingBandPPM, 100_000))
+		h.expectResults("ok", 1, placeOrder(1, 2, test.dustSide, 1, test.dustPrice))
+		h.expectResults("ok", 2, placeOrder(2, 4, test.dustSide, 4, 10_000))
+		h.expectResults("price_outside_band price_outside_band ok", 3,
+			placeOrder(3, 6, test.side, 2, 10_000), placeOrder(3, 6, test.side, 10, test.mistake), placeOrder(3, 6, test.side, 3, 10_000))
+		require.EqualValues(t, 10_000, h.exchange.batch.Bands[0].Reference)
+
+		h = newHarness(t)
+		h.expectResults("ok", 0, setMarket(protocol.SettingBandPPM, 100_000))
+		h.expectResults("ok", 1, placeOrder(1, 2, test.dustSide, 1, test.dustPrice))
+		h.expectResults("ok", 3, placeOrder(3, 6, test.side, 3, 10_000))
+		require.EqualValues(t, 10_000, h.exchange.batch.Bands[0].Reference)
+	}
+}
+
+// This is bug 2002: trader 1 crosses with itself at price, and buys one lot from trader 2.
+func TestOfficialCloseIsWithinTheBand(t *testing.T) {
+	t.Parallel()
+	for price, isOfficialClose := range map[int64]bool{110: true, 111: false, 149: false} {
+		h := newHarness(t)
+		h.expectResults("ok ok ok ok ok", 0, setMarket(protocol.SettingBandPPM, 100_000), setMarket(protocol.SettingBandReference, 100),
+			setMarket(protocol.SettingCalendar, 1), schedulePhase(2, call), schedulePhase(3, closed))
+		h.expectResults("ok", 2, placeOrder(1, 4, sell, 1, 101))
+		h.expectResults("ok ok", 1, placeOrder(2, 2, buy, 10, price), placeOrder(3, 3, sell, 9, price))
+		h.expectCallEnd(fmt.Sprintf("{Price:%d Volume:10 LotsBetweenTraders:1 IsOfficialClose:%t}", price, isOfficialClose))
+	}
 }

@@ -8,7 +8,8 @@ import (
 func (r *registry) endCalls() {
 	for id, end := range r.CallEnds {
 		settings := r.useSettings(id)
-		end.IsOfficialClose = end.LotsBetweenTraders > 0 && settings.NextPhase == protocol.PhaseClosed
+		// A trader's cross with itself can take a reopening auction outside the band, where one lot would set the close.
+		end.IsOfficialClose = end.LotsBetweenTraders > 0 && settings.NextPhase == protocol.PhaseClosed && r.IsInBand(id, end.Price)
 		if end.IsOfficialClose {
 			settings.ClosePrice, settings.CloseBatch = end.Price, r.Header.Batch
 		}

@@ -16,6 +16,8 @@ const (
 	volumeDivisor    = 16
 	// emptySideBandCount is the number of band widths by which a limit may pass the reference if no order opposes it.
 	emptySideBandCount = 5
+	// boundingDepthDivisor is the most lots of an order for each opposite lot that bounds its limit, while there is no reference.
+	boundingDepthDivisor = 2
 )
 
 // isOutsideBand reports whether the limit of request is too far beyond both the reference and the best opposite limit.
@@ -29,10 +31,27 @@ func (b *Batch) isOutsideBand(request *protocol.Order) bool {
 		return false
 	}
 	// In a call, one order far from the reference would otherwise refuse every opposite one.
-	if opposite := b.getOppositeLimit(request); opposite != 0 && settings.Phase != protocol.PhaseCall {
+	if opposite := b.getBoundingLimit(request, reference); opposite != 0 && settings.Phase != protocol.PhaseCall {
 		return !isWithin(opposite, 1)
 	}
 	return reference != 0 && !isWithin(reference, emptySideBandCount) && !isWithin(provisional, emptySideBandCount)
+}
+
+// getBoundingLimit returns the opposite limit that bounds request, or 0. Without a reference, nothing has bounded the best
+// one, so a few lots at any price would otherwise refuse every opposite order.
+func (b *Batch) getBoundingLimit(request *protocol.Order, reference int64) int64 {
+	if reference != 0 || b.Version < protocol.Rules5 {
+		return b.getOppositeLimit(request)
+	}
+	lots := (request.Quantity + boundingDepthDivisor - 1) / boundingDepthDivisor
+	return protocol.ReadPriceAtDepth(b.MarketData[request.Instrument].Latest.Payload, request.Side.Opposite(), lots)
+}
+
+// IsInBand reports whether price is in the band of either reference that id had at the batch's start, or id had no band.
+func (b *Batch) IsInBand(id protocol.InstrumentID, price int64) bool {
+	settings, band := b.Instruments[id].Settings, &b.Bands[id]
+	return settings.BandPPM == 0 || band.Reference == 0 || settings.ClampToBand(band.Reference, price) == price ||
+		settings.ClampToBand(cmp.Or(band.ProvisionalReference, band.Reference), price) == price
 }
 
 // isReopening reports whether the running batch ends a pause or a call of id. It must not be called after step 2.

@@ -18,8 +18,12 @@ func (b *book) isInBand(center, price int64) bool {
 	return center != 0 && max(price-center, center-price) <= b.computeWidth(center)
 }
 
-func (b *book) allowsLimit(side protocol.Side, limit int64) bool {
+func (b *book) allowsLimit(request *protocol.Order, hasRules5 bool) bool {
+	side, limit := request.Side, request.Price
 	reference, provisional, opposite := b.band.Reference, cmp.Or(b.band.ProvisionalReference, b.band.Reference), b.bestLimits[side.Opposite()]
+	if reference == 0 && hasRules5 {
+		opposite = b.findHalfFillingLimit(request)
+	}
 	isNear := func(price, widthCount int64) bool {
 		return price != 0 && rankPrice(side, limit-price) <= widthCount*min(b.computeWidth(price), math.MaxInt64/widthCount)
 	}
@@ -30,6 +34,18 @@ func (b *book) allowsLimit(side protocol.Side, limit int64) bool {
 		return isNear(reference, 5) || isNear(provisional, 5)
 	}
 	return isNear(opposite, 1) || (isNear(reference, 1) && isNear(provisional, 1))
+}
+
+// findHalfFillingLimit returns the best published limit up to which half of request could trade, or 0.
+func (b *book) findHalfFillingLimit(request *protocol.Order) int64 {
+	var total int64
+	for _, published := range b.publishedLevels[request.Side.Opposite()] {
+		total += published.Quantity
+		if 2*total >= request.Quantity {
+			return published.Price
+		}
+	}
+	return 0
 }
 
 func (b *book) crossesPublishedLimit(side protocol.Side, limit int64) bool {
@@ -123,6 +139,10 @@ func (b *book) recordBestLimits() {
 	for side, levels := range b.sides {
 		if b.bestLimits[side] = 0; len(levels) > 0 {
 			b.bestLimits[side] = rankPrice(protocol.Side(side), levels[len(levels)-1].rank)
+		}
+		b.publishedLevels[side] = b.publishedLevels[side][:0]
+		for _, l := range slices.Backward(levels[max(0, len(levels)-protocol.MaxDepthLevels):]) {
+			b.publishedLevels[side] = append(b.publishedLevels[side], protocol.Level{Price: rankPrice(protocol.Side(side), l.rank), Quantity: l.quantity})
 		}
 	}
 }

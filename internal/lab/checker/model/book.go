@@ -97,11 +97,11 @@ func (b *book) finishAuction(m *Model, sweepCount int) {
 			b.allocateSide(side, maxOrderCount, binary.BigEndian.Uint64(seed[:]))
 		}
 	}
-	if b.volume > 0 && b.hasBand() {
-		b.updateReference(b.reopens, m.owners)
-	}
 	if b.callEnd != nil {
 		b.endCall(m)
+	}
+	if b.volume > 0 && b.hasBand() {
+		b.updateReference(b.reopens, m.owners)
 	}
 	for _, f := range b.fills {
 		b.setBookedQuantity(f.order, f.order.bookedQuantity-f.quantity)

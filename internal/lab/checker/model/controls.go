@@ -16,6 +16,8 @@ type controls struct {
 	band        protocol.BandState
 	// bestLimits has each side's best limit in the latest market data, or 0.
 	bestLimits [2]int64
+	// publishedLevels has each side's levels in that market data, best first.
+	publishedLevels [2][]protocol.Level
 }
 
 // GetControlRecord returns the record of kind that states an instrument's band, settings or halt after the latest batch.

@@ -100,7 +100,7 @@ func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.Re
 		return protocol.ResultInvalidPrice
 	case request.Price*request.Quantity*b.TickUnits > cmp.Or(b.settings[protocol.SettingMaxOrderValue], maxUnits):
 		return protocol.ResultNotionalTooLarge
-	case !b.allowsLimit(request.Side, request.Price):
+	case !b.allowsLimit(request, m.hasRules5()):
 		return protocol.ResultPriceOutsideBand
 	case request.PostOnly && b.crossesPublishedLimit(request.Side, request.Price):
 		return protocol.ResultWouldCross

@@ -113,11 +113,14 @@ func (m *Model) startPhases() {
 	}
 }
 
-// endCall follows the allocation of the auction that ends the call of b.
+// endCall follows the allocation of the auction that ends the call of b, and precedes updateReference.
 func (b *book) endCall(m *Model) {
 	if b.volume > 0 {
 		lots := b.countLotsBetweenTraders(m.owners)
-		*b.callEnd = protocol.CallEnd{Price: b.lastPrice, Volume: b.volume, LotsBetweenTraders: lots, IsOfficialClose: lots > 0 && b.phase.NextPhase == protocol.PhaseClosed}
+		isBounded := b.hasBand() && b.band.Reference != 0
+		isInBand := !isBounded || b.isInBand(b.band.Reference, b.lastPrice) || b.isInBand(b.band.ProvisionalReference, b.lastPrice)
+		*b.callEnd = protocol.CallEnd{Price: b.lastPrice, Volume: b.volume, LotsBetweenTraders: lots}
+		b.callEnd.IsOfficialClose = lots > 0 && isInBand && b.phase.NextPhase == protocol.PhaseClosed
 	}
 	if b.callEnd.IsOfficialClose {
 		b.closePrice, b.closeBatch = b.lastPrice, m.batch
