@@ -45,7 +45,8 @@ func (c *Client) BuildMarketOrder(ctx context.Context, request MarketOrder) (Ord
 
 // PriceMarketOrder returns a OneBatch order without a ClientOrderID. Its limit is the best opposite limit of market, or
 // else the last price or the band's reference, plus the collar, rounded inward to the price step.
-// In a call, the order is that of ExpireAfterCall, and an indicative price precedes the other prices.
+// In a call, the order is that of ExpireAfterCall, and an indicative price precedes the other prices. The price then counts
+// only up to the edge of the band, because one trader can show any price and cancel its orders in the last batch.
 func PriceMarketOrder(market *kiwarav1.Market, request MarketOrder) (order Order, err error) {
 	order = Order{Account: request.Account, Instrument: request.Instrument, Side: request.Side, TimeInForce: OneBatch, Quantity: request.Quantity}
 	if (request.Quantity == 0) == (request.Notional == 0) {
@@ -72,6 +73,12 @@ func computeCollaredLimit(market *kiwarav1.Market, side Side, collarPPM uint32) 
 	listing, price := market.Listing, getMarketPrice(market, side)
 	if price < 1 || price > protocol.MaxOrderUnits {
 		return 0, fmt.Errorf("%s has no price as of batch %d: %w", listing.Symbol, market.Batch, ErrNoPrice)
+	}
+	if reference := market.Band.GetReference(); reference > 0 && listing.BandPpm != 0 && listing.Phase.GetPhase() == kiwarav1.Phase_PHASE_CALL {
+		settings := protocol.MarketSettings{BandPPM: int64(min(listing.BandPpm, MaxCollarPPM)), PriceStep: listing.PriceStep}
+		if edge := settings.ClampToBand(reference, price); (side == Buy) == (edge < price) {
+			price = edge
+		}
 	}
 	collar, step := scaleDown(price, int64(min(collarPPM, cmp.Or(listing.BandPpm, MaxCollarPPM))), million), listing.PriceStep
 	if side == Buy {

@@ -76,3 +76,18 @@ func TestNotionalBuysTheMostLotsThatItCanReserve(t *testing.T) {
 		require.Greater(t, computeReservation(lots+1), notional)
 	}
 }
+
+// This is bug 2003.
+func TestMarketOrderInACallFollowsThePriceOnlyUpToTheBand(t *testing.T) {
+	market := newQuotedMarket(0, 0, 0)
+	market.Band, market.Listing.BandPpm = &kiwarav1.Band{Reference: 10_000}, 100_000
+	market.Listing.Phase = &kiwarav1.MarketPhase{Phase: kiwarav1.Phase_PHASE_CALL, EndMs: 1}
+	for indicativePrice, limits := range map[int64][2]int64{10_500: {10_605, 10_395}, 14_900: {11_110, 14_751}, 5500: {5555, 8910}} {
+		market.Indicative = &kiwarav1.IndicativePrice{Price: indicativePrice}
+		for side, limit := range limits {
+			order, err := client.PriceMarketOrder(market, client.MarketOrder{Side: client.Side(side), Quantity: 1})
+			require.NoError(t, err)
+			require.Equal(t, limit, order.Price, "indicative price %d, side %d", indicativePrice, side)
+		}
+	}
+}

@@ -16,7 +16,7 @@ Every market traded continuously. A venue had no opening or closing auction, no 
 | The end is fixed | A leader could bias a random end, and an extension would expose sealed orders without trading them |
 
 A market order in a call is priced from the indicative price. The best opposite limit of a crossed book is the most aggressive one, so a collar around it would rarely reach the auction's price.
-A trader can move the indicative price with an order that it then cancels, but only within five band widths, and only the limits of market orders follow. The auction's price still depends on all sellers.
+A trader can move the indicative price with an order that it then cancels, but only within five band widths, and the limits of market orders follow only within one ([bug 2003](bug-2003-market-orders-follow-a-false-indicative-price.md)). The auction's price still depends on all sellers.
 
 ## Tests
 

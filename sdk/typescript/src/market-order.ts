@@ -98,16 +98,32 @@ export function countAffordableLots(market: Market, price: Integer, notional: In
 function computeCollaredLimit(market: Market, side: Side, collarPpm: number): bigint {
   const { symbol, bandPpm, priceStep } = getListing(market);
   const opposite = isBuy(side) ? market.data?.asks : market.data?.bids;
-  const price = [market.indicative?.price, opposite?.[0]?.price, market.data?.price, market.band?.reference].find(
+  const marketPrice = [market.indicative?.price, opposite?.[0]?.price, market.data?.price, market.band?.reference].find(
     Boolean,
   );
-  if (price === undefined) {
+  if (marketPrice === undefined) {
     throw new RangeError(
       `${symbol} has no price as of batch ${market.batch}: a market order needs an opposite order, an earlier trade or a band reference`,
     );
   }
+  const price = capPriceInCall(market, side, marketPrice);
   const collar = (price * BigInt(Math.min(Number(collarPpm), bandPpm || MAX_COLLAR_PPM))) / MILLION;
   return ((isBuy(side) ? price + collar : price - collar + priceStep - 1n) / priceStep) * priceStep;
+}
+
+/** In a call, one trader can show any price and cancel its orders in the last batch, so it counts only up to the band's edge. */
+function capPriceInCall(market: Market, side: Side, price: bigint): bigint {
+  const { bandPpm, priceStep, phase } = getListing(market);
+  const reference = market.band?.reference;
+  if (phase?.phase !== Phase.CALL || !bandPpm || !reference) {
+    return price;
+  }
+  const scaledWidth = (reference * BigInt(bandPpm)) / MILLION;
+  const width = scaledWidth > priceStep ? scaledWidth : priceStep;
+  if (isBuy(side)) {
+    return price > reference + width ? reference + width : price;
+  }
+  return price < reference - width ? reference - width : price;
 }
 
 function getListing({ listing, instrument }: Market): Instrument {

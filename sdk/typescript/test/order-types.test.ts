@@ -124,6 +124,18 @@ test("order types work on a network", async (context) => {
   await client.placeOrder({ ...buy, quantity: "1", price: "103" });
   const inCall = await client.buildMarketOrder({ ...buy, quantity: "1" });
   assert.deepEqual([inCall.timeInForce, inCall.expiryMs], [TimeInForce.GOOD_TILL_TIME, endMs + 2000n]);
+  // In a call, the limit follows the market's price only up to the band's edge.
+  const setReference = (value: bigint) =>
+    administrator.execute({ kind: "setMarket", instrument: id, setting: SettingKind.BAND_REFERENCE, value });
+  for (const [reference, side, limit] of [
+    [20_000n, Side.SELL, 17_820n],
+    [5000n, Side.BUY, 5555n],
+    [10_000n, Side.SELL, 10_197n],
+  ] as const) {
+    await setReference(reference);
+    await client.execute({ kind: "cancelAll", account: seller }); // The next read includes the new reference.
+    assert.equal((await client.buildMarketOrder({ ...buy, side, quantity: "1" })).price, limit);
+  }
 
   const key = PrivateKey.generate();
   const scope = { firstAccount: 2n, lastAccount: 2n };
