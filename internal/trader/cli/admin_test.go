@@ -2,7 +2,11 @@ package cli_test
 
 import (
 	"regexp"
+	"strconv"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -50,6 +54,20 @@ func TestRoles(t *testing.T) {
 	second.expectOutput("admin log", ` 1 operations ok - set_halt instrument=0 halted=true - .* 2 operations ok 2 set_halt instrument=0 halted=false `+id)
 	administrator.expectOutput("proof admin "+batch+" --output log.proof", `sender=2 role=operations result=ok operation="set_halt instrument=0 halted=false"`)
 	administrator.expectOutput("proof verify log.proof", `admin_action`)
+
+	// Bug 2001: an approval after the first transition would skip its call.
+	const timeLayout = "2006-01-02T15:04:05.000Z"
+	start := time.Now().Add(10 * time.Minute).UTC().Format(timeLayout)
+	id = first.proposeCommand("market schedule 1 +20m=closed " + start + "=call")
+	second.expectOutput("admin pending", id+` operations 1 `+start+` schedule_phase`)
+	administrator.expectOutput("admin grant listing 1", `ok`)
+	administrator.expectOutput("admin set-threshold listing 2", `ok`)
+	id = first.proposeCommand("market update AAA-USD --call-for 10m")
+	pending := regexp.MustCompile(id + ` +listing +1 +(\S+) .* value=(\d+)`).FindStringSubmatch(second.RequireSuccess("admin pending"))
+	deadline, err := time.Parse(timeLayout, pending[1])
+	require.NoError(t, err)
+	require.Equal(t, pending[2], strconv.FormatInt(deadline.UnixMilli(), 10))
+
 	administrator.expectOutput("admin revoke operations 2", `ok`)
 	second.expectFailure("market halt AAA-USD", "not_authorized")
 	second.expectFailure("admin log", "holders of a role")

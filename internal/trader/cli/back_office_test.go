@@ -82,7 +82,8 @@ func checkMarketImport(administrator *shell) {
 	}
 	const valid = "NEW,AAA,USD,1,0.01,,\n"
 	for content, message := range map[string]string{
-		"": "read the header", "symbol,price\nA,1\n": `the column "price" is unknown`, "symbol\nA\n": "line 2: base is missing", header + "A,AAA\n": "line 2",
+		"": "has no market", header: "has no market", strings.ReplaceAll(header+valid, "\n", "\r"): `line 1: the column "band_reference\rNEW"`,
+		"symbol,\nA,1\n": `line 2: cell 2 is "1"`, "symbol,price\nA,1\n": `line 1: the column "price" is unknown`, "symbol\nA\n": "line 2: base is missing", header + "A,AAA\n": "line 2",
 		header + valid + valid: `line 3: symbol "NEW" is also in line 2`, header + valid + "B,ZZZ,USD,1,0.01,,\n": `line 3: --base or --lot-size: asset "ZZZ"`,
 		header + "B,AAA,USD,1,0.01,-1,\n": `fee_ppm is "-1"`, header + valid + "AAA-USD,AAA,USD,2,0.01,,\n": "line 3: AAA-USD is listed with other",
 	} {
@@ -90,6 +91,9 @@ func checkMarketImport(administrator *shell) {
 		administrator.expectFailure("market import markets.csv", message)
 	}
 	administrator.expectFailure("market show NEW", "is not listed")
+	writeFile("Symbol; Base ;quote;lot_size;tick_value;band_reference;\n \nPADDED; AAA ;USD;1;0.01;7.50 ;\n;;;;;;\n")
+	administrator.expectOutput("market import markets.csv", "LISTED SKIPPED 1 0$")
+	administrator.expectOutput("market show PADDED --json", `"band_reference":"7.50"`)
 
 	var content strings.Builder
 	content.WriteString("\uFEFF" + header + "AAA-USD,AAA,USD,1,0.01,,\n")

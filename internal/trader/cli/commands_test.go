@@ -141,6 +141,7 @@ func checkTrade(t *testing.T, buyer, seller *shell) {
 	buyer.expectOutput("order status 7", `7 cancelled \d+ - AAA-USD 4 5 \d+ 2 buy 100.00 101.50 0.41$`)
 	seller.expectOutput("order cancel-all --symbol BBB-USD", `cancel_all ok`)
 	buyer.expectOutput("market watch AAA-USD --count 1", `REOPENS \d+ 101.50 0 0 - 105.00 open -$`)
+	buyer.expectOutput("market book AAA-USD --count 1 --json", `^\{"asks":\[\{"price":"105.00".*"snapshot":true`)
 	buyer.expectOutput("market book AAA-USD --count 1", `QUANTITY \d+ open snapshot - - .*\d+ open sell 105.00 \d+$`)
 	seller.expectOutput("order dead-man-switch 1ms", `set_dead_man_switch ok`)
 	seller.expectFailure("order cancel 1", "unknown_order")

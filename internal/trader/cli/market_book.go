@@ -42,7 +42,7 @@ func (c *bookCommand) Run(ctx context.Context) error {
 // printChange prints a table's levels by decreasing price, after a line of its own for a snapshot or a change of state alone.
 func (c *bookCommand) printChange(change *trading.BookChange) error {
 	if c.JSON {
-		return printObject(&c.outputFlags, change)
+		return printObject(&c.outputFlags, *change)
 	}
 	var err error
 	printLine := func(side string, level trading.Level) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -11,6 +12,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
@@ -93,50 +97,86 @@ func buildListings(ctx context.Context, s *session, lines []marketLine) (envelop
 	return envelopes, listingCount, nil
 }
 
+// readMarketFile accepts what spreadsheets write: a byte order mark, semicolons or tabs, padded cells, and empty rows and columns.
 func readMarketFile(path string) (lines []marketLine, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	reader := csv.NewReader(file)
-	header, err := reader.Read()
+	text, err := io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	if err != nil {
-		return nil, fmt.Errorf("read the header: %w", err)
+		return nil, err
 	}
-	header[0] = strings.TrimPrefix(header[0], "\uFEFF") // Spreadsheets write a byte order mark.
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.FieldsPerRecord = -1
+	// No column's name has one of these, so the first is the header's separator.
+	if index := bytes.IndexAny(text, ",;\t"); index >= 0 {
+		reader.Comma = rune(text[index])
+	}
+	var header []string
 	lineNumbers := map[string]int{}
 	for {
 		record, err := reader.Read()
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) && len(lines) == 0 {
+			return nil, errors.New("the file has no market, expected a header and at least one line")
+		} else if errors.Is(err, io.EOF) {
 			return lines, nil
-		}
-		if err != nil {
+		} else if err != nil {
 			return nil, err
 		}
 		var line marketLine
 		line.number, _ = reader.FieldPos(0)
-		if err := line.setColumns(header, record); err != nil {
+		switch {
+		case strings.TrimSpace(strings.Join(record, "")) == "":
+			continue
+		case header == nil:
+			header, err = parseMarketHeader(record)
+		default:
+			err = line.setColumns(header, record)
+			if earlier := lineNumbers[line.Symbol]; err == nil && earlier != 0 {
+				err = fmt.Errorf("symbol %.64q is also in line %d", line.Symbol, earlier)
+			}
+			lines, lineNumbers[line.Symbol] = append(lines, line), line.number
+		}
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", line.number, err)
 		}
-		if earlier := lineNumbers[line.Symbol]; earlier != 0 {
-			return nil, fmt.Errorf("line %d: symbol %.64q is also in line %d", line.number, line.Symbol, earlier)
+	}
+}
+
+// parseMarketHeader refuses an unknown column, which may be a misspelled setting. A column without a name stays "".
+func parseMarketHeader(record []string) (header []string, err error) {
+	targets := new(marketLine).mapColumns(new(string))
+	for _, cell := range record {
+		column := strings.ToLower(strings.TrimSpace(cell))
+		if column != "" && (targets[column] == nil || slices.Contains(header, column)) {
+			return nil, fmt.Errorf("the column %.64q is unknown or repeated, expected one each of %s", cell, strings.Join(slices.Sorted(maps.Keys(targets)), ", "))
 		}
-		lines, lineNumbers[line.Symbol] = append(lines, line), line.number
+		header = append(header, column)
+	}
+	return header, nil
+}
+
+func (l *marketLine) mapColumns(fee *string) map[string]*string {
+	return map[string]*string{
+		"symbol": &l.Symbol, "base": &l.Base, "quote": &l.Quote, "lot_size": &l.LotSize, "tick_value": &l.TickValue,
+		"fee_ppm": fee, "band_reference": &l.BandReference, "calendar": &l.Calendar, "call_for": &l.CallFor,
 	}
 }
 
 func (l *marketLine) setColumns(header, record []string) error {
-	var fee string
-	targets := map[string]*string{
-		"symbol": &l.Symbol, "base": &l.Base, "quote": &l.Quote, "lot_size": &l.LotSize, "tick_value": &l.TickValue,
-		"fee_ppm": &fee, "band_reference": &l.BandReference, "calendar": &l.Calendar, "call_for": &l.CallFor,
+	if len(record) != len(header) {
+		return fmt.Errorf("it has %d cells, expected %d as in the header", len(record), len(header))
 	}
+	var fee string
+	targets := l.mapColumns(&fee)
 	for i, column := range header {
-		if targets[column] == nil || slices.Index(header, column) != i {
-			return fmt.Errorf("the column %.64q is unknown or repeated, expected one each of %s", column, strings.Join(slices.Sorted(maps.Keys(targets)), ", "))
+		if cell := strings.TrimSpace(record[i]); column != "" {
+			*targets[column] = cell
+		} else if cell != "" {
+			return fmt.Errorf("cell %d is %.64q, but its column has no name", i+1, cell)
 		}
-		*targets[column] = record[i]
 	}
 	for _, column := range requiredMarketColumns {
 		if *targets[column] == "" {

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/trading"
 )
 
@@ -104,7 +106,30 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 	if f.proposalLifetime == 0 {
 		return f.executeEnvelope(ctx, s, operations...)
 	}
-	return f.executeProposal(ctx, s, client.NewProposal(time.Now().Add(f.proposalLifetime), operations...))
+	now := time.Now()
+	deadline := now.Add(f.proposalLifetime)
+	if earliest := findEarliestTime(operations, now); !earliest.IsZero() && earliest.Before(deadline) {
+		deadline = earliest
+		reportProgress("the proposal expires at %s, the first time that it names", batchrange.FormatTime(deadline.UnixMilli()))
+	}
+	return f.executeProposal(ctx, s, client.NewProposal(deadline, operations...))
+}
+
+// findEarliestTime returns the first transition or end of a call after now, or the zero time. An approval after it would skip that phase.
+func findEarliestTime(operations []client.Operation, now time.Time) (earliest time.Time) {
+	for _, operation := range operations {
+		var timeMS int64
+		switch {
+		case operation.Kind == protocol.OperationSchedulePhase:
+			timeMS = operation.Transition.TimeMS
+		case operation.Kind == protocol.OperationSetMarket && operation.Setting == client.SettingCallUntilMS:
+			timeMS = operation.Amount
+		}
+		if instant := time.UnixMilli(timeMS); instant.After(now) && (earliest.IsZero() || instant.Before(earliest)) {
+			earliest = instant
+		}
+	}
+	return earliest
 }
 
 // executeEnvelope sends operations in one envelope, and prints its progress until it has settled.

@@ -49,6 +49,9 @@ var kindExplanations = map[rejectedKind]string{
 	{protocol.OperationForceTransfer, client.ResultNotAuthorized}:      "it needs the compliance role's approvals, a restricted asset, a source that was frozen and a destination that was allowed before this batch",
 	{protocol.OperationListInstrument, client.ResultInvalidDefinition}: "check that the assets exist, and that the quote asset is not restricted",
 	{protocol.OperationSetRole, client.ResultLimitExceeded}:            "a role has at most 32 holders, and at least as many as its threshold",
+	{protocol.OperationSchedulePhase, client.ResultInvalidTime}:        "the transition's time is not after the batch time; choose a later one, and check your clock",
+	{protocol.OperationSchedulePhase, client.ResultLimitExceeded}:      "a calendar has at most 256 pending transitions",
+	{protocol.OperationAddKey, client.ResultInvalidTime}:               "the key expired before its batch; choose a later expiry, and check your clock",
 	{protocol.OperationSetThreshold, client.ResultInvalidAmount}:       "the role has fewer holders than that",
 }
 
