@@ -18,6 +18,7 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/platform/keyfile"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/index/indextest"
 	"kiwara.example/kiwara/internal/trader/trading"
@@ -62,18 +63,21 @@ func (d *indexDrill) waitForBatch(batch uint64) {
 
 // requireExchangeData compares the drop copy with the statement, and the ticker of symbol with its trades. It returns the number of fills.
 func (d *indexDrill) requireExchangeData(address, symbol string) (fillCount int) {
-	var fills, movements []string
+	var fills, refunds, movements []string
 	for line := range strings.Lines(d.RequireSuccess("statement --json --network %s --trader 1 --key 1.key", d.networkPath)) {
 		var row trading.StatementRow
 		require.NoError(d.t, json.Unmarshal([]byte(line), &row))
 		if row.Type == "fill" {
 			fills = append(fills, fmt.Sprintf("%s,%d,%d,%s,%s,%s,%s,%s", *row.ID, row.Account, *row.Order, *row.Symbol, *row.Side, *row.Quantity, *row.Price, *row.Fee))
+		} else if row.Type == "fee_refund" {
+			refunds = append(refunds, fmt.Sprintf("%s,%d,%s,%s", *row.ID, row.Account, *row.Asset, *row.Amount))
 		} else if row.Amount != nil {
 			movements = append(movements, fmt.Sprintf("%d,%s,%d,%s,%s,%d,%s", row.Batch, row.Type, row.Account, *row.Asset, *row.Amount, *row.Counterparty, *row.Reference))
 		}
 	}
 	require.Equal(d.t, fills, indextest.ReadLines(d.t, d.connection, "SELECT id, account, client_order_id, symbol, side, quantity, price, fee FROM fills ORDER BY batch, sequence"))
-	require.Equal(d.t, movements, indextest.ReadLines(d.t, d.connection, "SELECT batch, type, account, asset, amount, counterparty, reference FROM movements ORDER BY batch, sequence"))
+	require.Equal(d.t, movements, indextest.ReadLines(d.t, d.connection, "SELECT batch, type, account, asset, amount, counterparty, reference FROM movements WHERE type <> 'fee_refund' ORDER BY batch, sequence"))
+	require.Equal(d.t, refunds, indextest.ReadLines(d.t, d.connection, "SELECT id, account, asset, amount FROM movements WHERE type = 'fee_refund' ORDER BY batch, sequence"))
 
 	var trades []trading.Trade
 	require.NoError(d.t, json.Unmarshal([]byte(d.RequireSuccess("market trades %s --json --limit 10000 --network %s", symbol, d.networkPath)), &trades))
@@ -131,7 +135,8 @@ func TestIndexStoresEachRowOnceAcrossKills(t *testing.T) {
 	processes := []*exec.Cmd{d.startIndex(addresses[0], "")}
 	d.waitForBatch(1)
 	processes = append(processes, d.startIndex(addresses[1], ""))
-	execute(0, client.NewListInstrument(client.InstrumentDefinition{Symbol: "NEW-USD", Base: 1, LotUnits: 1, TickUnits: 1, FeeRatePPM: 1000}))
+	execute(0, client.NewListInstrument(client.InstrumentDefinition{Symbol: "NEW-USD", Base: 1, LotUnits: 1, TickUnits: 1, FeeRatePPM: 1000}),
+		client.NewSetLimit(1, client.Limit{Kind: protocol.LimitMakerDiscountPPM, Value: 1_000_000}))
 
 	var lastBatch uint64
 	for round := range roundCount {
@@ -154,6 +159,8 @@ func TestIndexStoresEachRowOnceAcrossKills(t *testing.T) {
 	}
 	d.waitForBatch(lastBatch)
 	require.Equal(t, roundCount*roundOrderCount, d.requireExchangeData(addresses[0], "NEW-USD"))
+	require.Equal(t, []string{fmt.Sprint(roundCount * roundOrderCount)},
+		indextest.ReadLines(t, d.connection, "SELECT COUNT(*) FROM movements WHERE type = 'fee_refund'"))
 }
 
 // BenchmarkDropCopy times a new process that copies the whole history of a trader, within its budget at the gateway.
