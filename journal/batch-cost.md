@@ -31,6 +31,7 @@ By these shares, one round costs about 0.07 cores over all matchers.
 | [Forward fewer certificates](slow-matchers.md#forwarded-certificates) | 11 to 20% of the messages while a matcher is late or dead; none otherwise | Yes |
 | Visit only unopened batches after an event, instead of all 40 retained ones | That function went from 1.9% of the samples to 0.85% | Yes |
 | A timer slack of 500 us, inherited from the parent | 39 and 50 sleeps of the monitor thread per batch instead of 74 and 68. Matcher cores 1.93 and 2.23 against 2.24 and 2.29, on saturated CPUs | No. The runs disagree, and a process can set it for that thread only without cgo, or by executing itself again |
+| One call with `RWF_DSYNC` per sync, and that call announced to the scheduler as blocking (cd353f26) | Matcher cores at 2,000/s on four busy CPUs, alternating: 1.71, 1.38 and 1.41 before, 1.46, 1.36 and 1.36 with the one call, and 1.45, 1.46 and 1.45 announced | No. The differences are within those between runs |
 
 ## Not built
 

@@ -69,6 +69,8 @@ The first three rows of the new code still removed all but 16 files, which the f
 | `fallocate` | Converting an unwritten extent commits the journal too |
 | Zeros ahead of the ledger's or the chunks' log | It would save 1 ms more, and doubles the bytes. On a disk of 125 MiB/s each new segment would hold up a commit for 60 ms |
 | Validating slices before their certificate | Not built. Slices from the fifth matcher arrive with the certificate, and a batch waits for two replicas of every shard, so few batches would gain |
+| A ledger node subscribes to the matchers that sign the most certificates | Built (2dc504dc). In the simulator, with 8 ms per slice, the p50 and p99 of the assembly were 7.4 and 14.7 ms before, and 7.6 and 14.9 after. Three other layouts changed by at most 0.3 ms. In a trace, a slice of 1.1 MB took 5 to 14 ms on the network, which is the assembly's roofline there |
+| Every slice from two matchers | Not built: a matcher would send 37% more bytes |
 
 ## One starved machine
 

@@ -26,3 +26,8 @@ The second copy of the vote log did not change that total, because the chunk log
 | A mirror without blocks | Not built: 0.15 bytes, and a damaged first copy would lose them |
 | A dictionary of traders' keys, in two copies | Not built: at most 9 bytes, which still leaves over 70. Every chunk would depend on another file, and encoding would precede the vote's sync |
 | Starting no sync before the cut | Not built: under 1 byte, and the vote would wait for a whole batch's bytes |
+
+## A second look
+
+A matcher wrote 91 bytes per operation at 400,000/s on one machine, and 70 to 80 at 1,000,000 to 2,000,000/s on separate ones. By estimate, the 96 of the peak are 67 of chunks, 4.5 of keys, 3 of rounding, 5 of snapshots and 16 of checkpoints.
+Without any checkpoint that leaves 80, and 71.5 with the dictionary too. A checkpoint every 8.4 or 12.6 s would give about 90 or 88, and a longer restart. It was not built.

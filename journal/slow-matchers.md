@@ -79,7 +79,7 @@ Each cell has the p99 in ms, and the failed share if there is one. *Wait* is the
 | After; 1 | 104 | 236 | 139 | 114 | 386 | 106 | 7.53 |
 
 The target is 250 ms in every phase at twice this rate, which was not run. The shortened phase of the site's loss makes its p99 stricter: the orders that the lost site's clients send before they fail over are a larger part of it.
-The last phase is slower than the first on both commits, and the median matcher's slowest 1% then wait 12 to 15 ms for their verdicts, against 0.5. That was not traced.
+The last phase is slower than the first on both commits, and the median matcher's slowest 1% then wait 12 to 15 ms for their verdicts, against 0.5. [A later entry](site-return.md) has the cause, and the full rate.
 
 ## Not changed
 
