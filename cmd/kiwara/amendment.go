@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -211,9 +212,20 @@ func (c *amendmentSignCommand) Run(ctx context.Context) error {
 }
 
 type amendmentApplyCommand struct {
-	Files   []string `arg:"" help:"The submitted amendments that the network file lacks, in order."`
+	Files   []string `arg:"" help:"The submitted amendments that the network file lacks. Live amendments may be in any order."`
 	Network string   `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file."`
 	JSON    bool     `help:"Print the amended network as JSON."`
+}
+
+// sortBySequence orders the paths of live amendments, which a shell sorts as text. Other files precede them, in their given order.
+func sortBySequence(paths []string) {
+	sequences := map[string]uint32{}
+	for _, path := range paths {
+		if amendment, err := readLiveAmendment(path); err == nil {
+			sequences[path] = amendment.Sequence
+		}
+	}
+	slices.SortStableFunc(paths, func(a, b string) int { return cmp.Compare(sequences[a], sequences[b]) })
 }
 
 func (c *amendmentApplyCommand) Run() error {
@@ -221,6 +233,7 @@ func (c *amendmentApplyCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	sortBySequence(c.Files)
 	if network, err = config.ApplyAmendmentFiles(network, c.Files); err != nil {
 		return err
 	}

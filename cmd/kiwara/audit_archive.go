@@ -51,7 +51,7 @@ func (c *auditCommand) auditArchive(ctx context.Context, genesis *protocol.Genes
 	if c.Export == audit.Holders {
 		supply, err := archive.ExportHolders(ctx, c.Asset, batches.LastBatch, os.Stdout)
 		if err == nil {
-			fmt.Fprintf(os.Stderr, "the balances after batch %d sum to the supply of %s\n", batches.LastBatch, supply)
+			fmt.Fprintf(os.Stderr, "the balances after batch %d sum to the supply of %s\n", archive.FindRestoredBatch(batches.LastBatch), supply)
 		}
 		return err
 	}

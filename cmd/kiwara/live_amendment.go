@@ -38,12 +38,20 @@ func fetchGovernance(ctx context.Context, target string) (admin.Governance, erro
 	return state, nil
 }
 
+// describeChange shows every argument, so that a signer sees all that it signs.
+func describeChange(change protocol.Change) string {
+	if change.Kind == protocol.ChangeMember && change.Arguments["address"] == protocol.RevokedAddress {
+		return escapeText(fmt.Sprintf("revoke %s for good (%s)", change.Arguments["node"], change))
+	}
+	return escapeText(change.String())
+}
+
 func describeLiveAmendment(amendment *protocol.LiveAmendment) string {
-	return fmt.Sprintf("Live amendment %d: from batch %d, %s.", amendment.Sequence, amendment.EffectiveBatch, escapeText(amendment.Change.String()))
+	return fmt.Sprintf("Live amendment %d: from batch %d, %s.", amendment.Sequence, amendment.EffectiveBatch, describeChange(amendment.Change))
 }
 
 func describeScheduled(amendment *protocol.LiveAmendment) string {
-	return fmt.Sprintf("Scheduled amendment %d: from batch %d, %s.", amendment.Sequence, amendment.EffectiveBatch, escapeText(amendment.Change.String()))
+	return fmt.Sprintf("Scheduled amendment %d: from batch %d, %s.", amendment.Sequence, amendment.EffectiveBatch, describeChange(amendment.Change))
 }
 
 // warnOfCompetitors names the scheduled amendments that amendment would void, or that would void it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -56,7 +57,9 @@ func (c *rotatePrepareCommand) Run(ctx context.Context) error {
 		successor = node.Gateway(network.CountGateways())
 		member.Name = fmt.Sprintf("%s-%d", member.Name, successor.Index)
 	}
-	if err := os.Mkdir(c.Directory, 0o755); err != nil {
+	if err := os.Mkdir(c.Directory, 0o755); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, expected a new directory. An earlier successor's may be deleted once 'kiwara amendment status' says that its amendment can no longer be submitted", c.Directory)
+	} else if err != nil {
 		return err
 	}
 	options := setup.NodeOptions{Role: id.Role, Name: member.Name, Address: c.Address}

@@ -85,6 +85,9 @@ func (o *Operation) describeFields() string {
 	case OperationSetLimit:
 		return fmt.Sprintf("trader=%d limit=%s value=%d", o.Trader, o.Limit.Kind, o.Limit.Value)
 	case OperationSetMarket:
+		if o.Instrument == NewestInstrument {
+			return fmt.Sprintf("instrument=newest setting=%s value=%d", o.Setting, o.Amount)
+		}
 		return fmt.Sprintf("instrument=%d setting=%s value=%d", o.Instrument, o.Setting, o.Amount)
 	case OperationSetHaltAll:
 		return fmt.Sprintf("halted=%t", o.Halted)

@@ -39,12 +39,16 @@ type amendedCluster struct {
 
 func startAmendedCluster(t *testing.T) *amendedCluster { return startClusterWithWindow(t, 0) }
 
-func startClusterWithWindow(t *testing.T, amendmentWindowMS int64) *amendedCluster {
+func startClusterWithWindow(t *testing.T, amendmentWindowMS int64, configurers ...func(*cluster.Options)) *amendedCluster {
 	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
 	genesis.Parameters.AmendmentWindowMS = amendmentWindowMS
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealMode, genesis.Parameters.RulesVersion = 100, protocol.RevealEscrow, protocol.LatestRules
 	c := &amendedCluster{t: t, Shell: clustertest.NewShell(t, executable)}
-	c.Cluster = clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3})
+	options := cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3}
+	for _, configure := range configurers {
+		configure(&options)
+	}
+	c.Cluster = clustertest.Start(t, options)
 	c.Environment = []string{"KIWARA_NETWORK=" + c.NetworkPath(), "KIWARA_KEY=trader.key", "KIWARA_TRADER=1"}
 	require.NoError(t, keyfile.Write(filepath.Join(c.Shell.Directory, "trader.key"), protocoltest.DeriveKey("trader", 1)))
 	c.dialClient()
@@ -162,6 +166,7 @@ func TestRevokedGatewayExitsAndItsKeyIsRefused(t *testing.T) {
 	require.NoError(t, c.Terminate(revoked))
 	original, _ := c.StartCommand("gateway --config %s", c.ConfigPath(revoked))
 	effectiveBatch := c.submitChange("--node gateway:0 --revoke")
+	require.Contains(t, c.RequireSuccess("amendment list %s", c.ConfigPath(node.Matcher(2))), "revoke gateway:0 for good")
 	require.NoError(t, original.Wait())
 	require.NoError(t, c.WaitForBatch(t.Context(), effectiveBatch+amendmentLeadBatches/2, node.Gateway(1)))
 	c.placeOrder()

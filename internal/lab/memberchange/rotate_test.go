@@ -29,6 +29,7 @@ func TestKeysRotateInFiveCommands(t *testing.T) {
 
 		resumeBatches := clustertest.PauseBatches(t, c.Cluster)
 		output := c.RequireSuccess("%s %s --in 8s", prepare, clustertest.FindFreeAddress(t))
+		c.RequireFailure("expected a new directory", "%s %s --in 8s", prepare, clustertest.FindFreeAddress(t))
 		signerCount := c.Network().Quorum()
 		if id.Role == node.RoleMatcher {
 			signerCount--
@@ -36,7 +37,7 @@ func TestKeysRotateInFiveCommands(t *testing.T) {
 		}
 		require.Contains(t, output, fmt.Sprintf("Missing: %d more signatures, from any of matcher:0 (", signerCount))
 		for _, signer := range c.signerDirectories[:signerCount] {
-			require.Contains(t, c.RequireFailure("not complete", "%s", status), "more signatures")
+			require.Contains(t, c.RequireFailure("not complete", "%s", status), "more signature")
 			output = c.RequireSuccess("amendment sign %s/amendment.json --check-with %s --key %s/node.key", directory, target, signer)
 		}
 		require.NotContains(t, output, "Missing")

@@ -50,4 +50,10 @@ func TestScheduledAmendmentIsCancelledOvertakenAndConfirmed(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, state.Parameters.WithholdingFeePerSlot)
 	c.placeOrder()
+
+	c.RequireSuccess("amendment apply 5.json 4.json 2.json --network %s", c.NetworkPath())
+	c.submitAmendment("propose", "--set withholding_fee_per_slot=5", distantBatch)
+	require.Contains(t, c.RequireFailure("not complete", "amendment status 6.json %s", target), "It is scheduled until")
+	c.submitAmendment("propose", "--set withholding_fee_per_slot=6", distantBatch-1)
+	require.Contains(t, c.RequireFailure("not complete", "amendment status 6.json %s", target), "voids this one. Scheduled amendment 4: from batch 999999")
 }

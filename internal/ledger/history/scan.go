@@ -11,22 +11,26 @@ import (
 
 var errScanStopped = errors.New("the consumer stopped the scan")
 
-// GapError reports the missing batches at which a scan ended.
+// GapError reports the batches that a log lacks between two of its volumes.
 type GapError ledgerrpc.BatchRange
 
 func (e GapError) Error() string {
-	return fmt.Sprintf("batches %d to %d are missing until the node has backfilled them, so the later ones were not read", e.First, e.Last)
+	return fmt.Sprintf("batches %d to %d are missing until the node has backfilled them, or for good if a recovery has lost their records", e.First, e.Last)
 }
 
-// ScanEntries yields the batches in root, from the first that is not pruned to the first error. A gap is a GapError.
+// ScanEntries yields the batches in root, from the first that is not pruned to the first error. A gap is a GapError, after which the scan continues.
 // It changes no file, so a running node may be using the directory.
 func ScanEntries(root storage.FS) iter.Seq2[*ledgerrpc.Entry, error] {
 	return func(yield func(*ledgerrpc.Entry, error) bool) {
 		firstBatches, nextBatch, err := listRetainedVolumes(root)
 		for _, firstBatch := range firstBatches {
 			if err == nil && firstBatch > nextBatch {
-				err = GapError{First: nextBatch, Last: firstBatch - 1}
-			} else if err == nil {
+				if !yield(nil, GapError{First: nextBatch, Last: firstBatch - 1}) {
+					return
+				}
+				nextBatch = firstBatch
+			}
+			if err == nil {
 				nextBatch, err = scanVolume(root, firstBatch, nextBatch, yield)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -39,6 +40,20 @@ func (r Reader) ReadSnapshot(batch uint64) (content, certificate []byte, err err
 		return read, err
 	})
 	return read.content, read.certificate, err
+}
+
+// ReadClaimedAmendments returns the live amendments in the snapshot of batch without verifying it. They can name the keys that have signed it.
+func (r Reader) ReadClaimedAmendments(batch uint64) ([]protocol.LiveAmendment, error) {
+	return objectstore.ReadValid(r.Stores, formatName(snapshotDirectory, batch), func(frames []byte) ([]protocol.LiveAmendment, error) {
+		// The first frame is the certificate.
+		_, err := objectstore.ReadFrame(&frames, nil)
+		var content, part []byte
+		for err == nil && len(frames) > 0 {
+			part, err = objectstore.ReadFrame(&frames, part)
+			content = append(content, part...)
+		}
+		return snapshot.ReadAmendments(content), err
+	})
 }
 
 // ReadInputs returns the segment that contains batch.

@@ -102,7 +102,7 @@ func readPosition(decoder *codec.Decoder) ordering.Position {
 	return ordering.Position{BlockID: consensus.ReadBlockID(decoder), State: sequencer.ReadState(decoder)}
 }
 
-// ReadAmendments returns the live amendments in a snapshot's verified content.
+// ReadAmendments returns the live amendments in a snapshot's content.
 func ReadAmendments(content []byte) []protocol.LiveAmendment {
 	return readPosition(codec.NewDecoder(content)).State.Amendments
 }

@@ -41,7 +41,7 @@ type Report struct {
 	LastPartialBatch uint64 `json:"last_partial_batch,omitempty"`
 	Shards           []int  `json:"shards"`
 	ShardCount       int    `json:"shard_count"`
-	// Assets is as of LastBatch. It is empty unless Shards holds every shard and PrunedBatch is 0.
+	// Assets is as of LastBatch. It is empty unless Shards holds every shard, and the logs have every batch from 1 on.
 	Assets  []AssetTotal    `json:"assets,omitempty"`
 	Replays []ReplaySummary `json:"replays,omitempty"`
 	// Evidence proves that matchers or gateways lied. The network tolerates that, so it is not a finding.
@@ -50,6 +50,8 @@ type Report struct {
 	Unchecked []string `json:"unchecked,omitempty"`
 	// Findings describes the failed checks. The audit passed if it is empty.
 	Findings []string `json:"findings"`
+	// verifiedCount counts the batches up to LastBatch that some log has.
+	verifiedCount uint64
 	// accessErr is the first failure to access a file, which says nothing about its content.
 	accessErr error
 }
@@ -143,6 +145,7 @@ func scanLedger(ctx context.Context, ledger *ledgerAudit, recomputations []*reco
 		}
 		if len(certified.Slices) == len(report.Shards) {
 			report.LastBatch = certified.Batch()
+			report.verifiedCount++
 		} else {
 			report.LastPartialBatch = certified.Batch()
 		}

@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"time"
 
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
@@ -42,6 +44,8 @@ type Follower struct {
 
 	// cursor is zero before the first file.
 	cursor exportCursor
+	// pendingBatch is the last batch of the file that is being written, or 0 before the first.
+	pendingBatch uint64
 }
 
 func (f *Follower) getCursorPath() string {
@@ -49,7 +53,7 @@ func (f *Follower) getCursorPath() string {
 }
 
 // Run returns nil when ctx ends. It waits for a store that does not answer. After any other error it starts again from the cursor,
-// which adopts the archive's newest amendments, and fails if that completes no file.
+// which adopts the amendments of the newest snapshot, and fails if that completes no file.
 func (f *Follower) Run(ctx context.Context) error {
 	if err := f.loadCursor(); err != nil {
 		return err
@@ -67,9 +71,35 @@ func (f *Follower) Run(ctx context.Context) error {
 		default:
 			failedCursor = new(f.cursor)
 		}
+		if errors.Is(err, protocol.ErrReplacedKey) && !storage.IsUnavailable(err) {
+			if err = f.waitForSnapshot(ctx); err == nil {
+				continue
+			}
+			failedCursor = nil
+		}
 		f.OnRetry(err)
 		f.waitForPoll(ctx)
 	}
+}
+
+// waitForSnapshot returns once ctx has ended, or a snapshot holds the amendments of pendingBatch, or else of every batch that is archived now.
+func (f *Follower) waitForSnapshot(ctx context.Context) error {
+	lastBatch, err := f.Archive.newResultReader().FindLastBatch()
+	if err != nil {
+		return err
+	}
+	lastBatch = cmp.Or(f.pendingBatch, lastBatch)
+	reportWait := sync.OnceFunc(func() {
+		f.OnRetry(fmt.Errorf("an unknown key has signed a result; waiting for an archived snapshot of batch %d or later, which names its amendment", lastBatch))
+	})
+	for ; ctx.Err() == nil; f.waitForPoll(ctx) {
+		batches, err := f.Archive.newInputReader().ListSnapshots()
+		if err != nil || len(batches) > 0 && batches[len(batches)-1] >= lastBatch {
+			return err
+		}
+		reportWait()
+	}
+	return nil
 }
 
 func (f *Follower) loadCursor() error {
@@ -139,6 +169,7 @@ func (f *Follower) exportSegments(ctx context.Context) error {
 		}
 		batches := Range{FirstBatch: nextBatch, LastBatch: (nextBatch + segmentBatches - 1) / segmentBatches * segmentBatches}
 		if _, err = f.waitForBatch(ctx, batches.LastBatch); err == nil {
+			f.pendingBatch = batches.LastBatch
 			err = f.writeFile(ctx, exporter, batches)
 		}
 		nextBatch = batches.LastBatch + 1

@@ -76,12 +76,18 @@ func (r *register) applyRecord(section *protocol.Section, record *protocol.Recor
 	}
 }
 
-// ExportHolders writes as CSV the register of the asset symbol after batch: the preceding certified snapshot, and the certified
-// postings since. It writes nothing unless the balances sum to the supply, which it returns as a decimal.
-func (a *Archive) ExportHolders(ctx context.Context, symbol string, batch uint64, output io.Writer) (supply string, err error) {
-	if a.Network.FindRecovery(batch) != nil {
-		return "", fmt.Errorf("a disaster recovery has skipped batch %d, expected a batch with a result", batch)
+// FindRestoredBatch returns batch, or if a disaster recovery has skipped it, the last earlier one with a result, which has the same balances.
+func (a *Archive) FindRestoredBatch(batch uint64) uint64 {
+	for recovery := a.Network.FindRecovery(batch); recovery != nil; recovery = a.Network.FindRecovery(batch) {
+		batch = recovery.LastBatch
 	}
+	return batch
+}
+
+// ExportHolders writes as CSV the register of the asset symbol after FindRestoredBatch(batch): the preceding certified snapshot, and the
+// certified postings since. It writes nothing unless the balances sum to the supply, which it returns as a decimal.
+func (a *Archive) ExportHolders(ctx context.Context, symbol string, batch uint64, output io.Writer) (supply string, err error) {
+	batch = a.FindRestoredBatch(batch)
 	results, err := a.openResults(batch)
 	if err != nil {
 		return "", a.explainExportError(ctx, err)

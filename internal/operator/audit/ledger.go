@@ -32,22 +32,22 @@ type ledgerAudit struct {
 	shards, keptShards []int
 	// nextBatch is the batch that checkNextBatch reads.
 	nextBatch uint64
-	// state is nil if a log is pruned.
+	// state is nil if a log is pruned, and after batches that no log has.
 	state     *state.State
 	validator *state.Validator
 	// verified is the last certificate whose signatures were checked.
 	verified protocol.ResultCertificate
-	// previousDigest is zero before the first batch of pruned logs.
+	// previousDigest is zero before the first batch of pruned logs, and after batches that no log has.
 	previousDigest protocol.Hash
 }
 
 type ledgerLog struct {
 	node      node.ID
 	directory storage.FS
-	// nextBatch follows the last batch that was read.
-	nextBatch uint64
-	readNext  func() (*ledgerrpc.Entry, error, bool)
-	stopScan  func()
+	// nextBatch follows the last batch that was read, or the last gap. resumeBatch follows the last gap, or is 0.
+	nextBatch, resumeBatch uint64
+	readNext               func() (*ledgerrpc.Entry, error, bool)
+	stopScan               func()
 	// hostedShards are those of its shards that the node has kept in every later placement. Each record must have them.
 	hostedShards []int
 	// voidErr is set while the last records that were read are void.
@@ -69,7 +69,7 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 				continue
 			}
 			readNext, stopScan := iter.Pull2(history.ScanEntries(directory))
-			log := &ledgerLog{source.Node, directory, firstBatch, readNext, stopScan, listKeptShards(network, source.Node.Index, assignment), nil}
+			log := &ledgerLog{source.Node, directory, firstBatch, 0, readNext, stopScan, listKeptShards(network, source.Node.Index, assignment), nil}
 			audit.logs, audit.keptShards = append(audit.logs, log), append(audit.keptShards, log.hostedShards...)
 			report.Shards = append(report.Shards, assignment.Shards...)
 		}
@@ -144,19 +144,34 @@ func (l *ledgerLog) readServedBatch(network *protocol.Network, batch uint64) (*l
 	return replacement, nil
 }
 
+// readPastGaps makes each gap a finding, and returns neither an entry nor an error while the next batch is in one.
+// It returns a history.GapError only for a log that is handed over.
+func (a *ledgerAudit) readPastGaps(log *ledgerLog) (*ledgerrpc.Entry, error) {
+	for log.resumeBatch <= a.nextBatch {
+		entry, err := log.readServedBatch(a.network, a.nextBatch)
+		var gap history.GapError
+		if !errors.As(err, &gap) || len(log.hostedShards) == 0 && ledger.IsHandedOver(log.directory) {
+			return entry, err
+		}
+		a.report.addFailure(log.node, err)
+		log.nextBatch, log.resumeBatch = gap.Last+1, gap.Last+1
+	}
+	return nil, nil
+}
+
 // readNextBatch merges the verified records of the logs, and closes each log that ends or fails a check.
 func (a *ledgerAudit) readNextBatch() (merged *ledgerrpc.Entry, endedNodes []node.ID, prunedErr error) {
 	merged = &ledgerrpc.Entry{}
 	a.logs = slices.DeleteFunc(a.logs, func(log *ledgerLog) bool {
-		entry, err := log.readServedBatch(a.network, a.nextBatch)
-		if err == nil {
+		entry, err := a.readPastGaps(log)
+		if entry != nil {
 			err = a.mergeEntry(merged, entry, log.hostedShards)
 		}
 		var gap history.GapError
 		switch {
 		case err == nil:
 			return false
-		case errors.As(err, &gap) && len(log.hostedShards) == 0 && ledger.IsHandedOver(log.directory):
+		case errors.As(err, &gap):
 			a.report.addUnchecked("a log of %s from batch %d on: the node handed its shards over before it had backfilled batches %d to %d",
 				log.node, gap.First, gap.First, gap.Last)
 		case errors.Is(err, errPruned):
@@ -177,6 +192,9 @@ func (a *ledgerAudit) readNextBatch() (merged *ledgerrpc.Entry, endedNodes []nod
 // checkNextBatch returns the next batch, or io.EOF once no log has it.
 func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 	merged, endedNodes, err := a.readNextBatch()
+	for err == nil && len(merged.Slices) == 0 && a.skipMissingBatches() {
+		merged, endedNodes, err = a.readNextBatch()
+	}
 	if err != nil || len(merged.Slices) == 0 {
 		return nil, cmp.Or(err, io.EOF)
 	}
@@ -195,6 +213,20 @@ func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 		err = cmp.Or(err, checkZeroSum(merged))
 	}
 	return merged, err
+}
+
+// skipMissingBatches continues at the first end of a gap, without a state. It returns false unless the next batch is in a gap of every open log.
+func (a *ledgerAudit) skipMissingBatches() bool {
+	if len(a.logs) == 0 {
+		return false
+	}
+	resumeBatch := slices.MinFunc(a.logs, func(a, b *ledgerLog) int { return cmp.Compare(a.resumeBatch, b.resumeBatch) }).resumeBatch
+	if resumeBatch <= a.nextBatch {
+		return false
+	}
+	a.report.addUnchecked("the batches %d to %d, which no given log has, and the balances after them", a.nextBatch, resumeBatch-1)
+	a.nextBatch, a.previousDigest, a.state = resumeBatch, protocol.Hash{}, nil
+	return true
 }
 
 // keepShardsOf continues without the shards that entry lacks, because their nodes have handed them over or their logs have ended.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -113,6 +114,49 @@ func TestGapInAHandedOverLogIsNoFinding(t *testing.T) {
 
 	require.NoError(t, directory.Remove("handed-over"))
 	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), finding, "the node still backfills")
+}
+
+// leaveGap replaces the log of id by that of ledger node 1 without batches 11 to 20, and passes each later batch to editEntry.
+func leaveGap(t *testing.T, cluster *matchertest.Cluster, id node.ID, editEntry func(*ledgerrpc.Entry)) {
+	cluster.Directories[id] = memoryfs.New().Root()
+	copied, err := history.Open(cluster.Directories[id], history.Options{FillRandom: func([]byte) {}})
+	require.NoError(t, err)
+	for entry, err := range history.ScanEntries(cluster.Directories[node.Ledger(1)]) {
+		require.NoError(t, err)
+		if entry.Batch() == 20 {
+			require.NoError(t, copied.StartVolume(21))
+		} else if entry.Batch() <= 10 || entry.Batch() > 20 {
+			editEntry(entry)
+			copied.Append(entry)
+			require.NoError(t, copied.Sync())
+		}
+	}
+}
+
+func TestAuditContinuesAfterAGap(t *testing.T) {
+	t.Parallel()
+	cluster := runCluster(t, newHonestMatcher)
+	intact := auditNodes(t, cluster, node.Ledger(1), node.Matcher(0))
+	leaveGap(t, cluster, node.Ledger(0), func(*ledgerrpc.Entry) {})
+	report := auditNodes(t, cluster, node.Ledger(0), node.Matcher(0))
+	require.Len(t, report.Findings, 1)
+	require.Contains(t, report.Findings[0], "ledger:0: batches 11 to 20 are missing")
+	require.Equal(t, intact.LastBatch, report.LastBatch)
+	require.NotZero(t, report.Replays[0].MatchedCount)
+	require.Empty(t, report.Assets)
+	require.Contains(t, report.String(), fmt.Sprintf("verified %d batches", intact.LastBatch-10))
+	require.Contains(t, report.String(), "not checked: the batches 11 to 20")
+
+	leaveGap(t, cluster, node.Ledger(0), func(entry *ledgerrpc.Entry) {
+		if entry.Batch() == 25 {
+			entry.Slices[0].Data = protocol.AppendSliceHeader(nil)
+		}
+	})
+	const finding = "FINDING: ledger:0: slice of shard 0 in batch 25"
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), finding)
+	report = auditNodes(t, cluster, node.Ledger(0), node.Ledger(1))
+	require.Contains(t, report.String(), finding, "the log is read again while a sibling supplies the gap")
+	require.Equal(t, intact.Assets, report.Assets)
 }
 
 // listingFS calls onList after each listing.

@@ -2,14 +2,12 @@ package audit
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
 
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
-	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -46,34 +44,6 @@ func (a *Archive) newInputReader() inputarchive.Reader {
 
 // Bound is one end of a range, which includes it. The zero Bound is the end of the archive.
 type Bound = batchrange.Bound
-
-// adoptArchivedAmendments takes the live amendments from the newest intact snapshot, because no block holds a
-// disaster recovery. Without one, the batches that a recovery has skipped are findings.
-func (a *Archive) adoptArchivedAmendments() error {
-	const maxSnapshotCount = 3
-	reader := inputarchive.Reader{Network: a.Network, Stores: a.Stores}
-	batches, err := reader.ListSnapshots()
-	for _, batch := range slices.Backward(batches[max(0, len(batches)-maxSnapshotCount):]) {
-		if _, err := replay.RestoreArchived(a.Genesis, reader, batch); err == nil || storage.IsUnavailable(err) {
-			return err
-		}
-	}
-	return err
-}
-
-// missingAmendmentAdvice accompanies an error of checkNewestSnapshotKeys.
-const missingAmendmentAdvice = "pass each amendment up to the last that changed a member as --amendment"
-
-// checkNewestSnapshotKeys returns an error if a key that Network lacks has signed the newest snapshot, whose amendments are then unknown.
-func (a *Archive) checkNewestSnapshotKeys() error {
-	reader := a.newInputReader()
-	if batches, _ := reader.ListSnapshots(); len(batches) > 0 {
-		if _, _, err := reader.ReadSnapshot(batches[len(batches)-1]); errors.Is(err, protocol.ErrReplacedKey) {
-			return err
-		}
-	}
-	return nil
-}
 
 // checkRecoveries returns an error if the stores have a batch that a recovery voids, and no result that follows its placeholders
 // or those of a later one. The signatures of a plan and its snapshot do not show that it ran, because operators can abandon it.

@@ -8,7 +8,7 @@ import (
 // String returns one line for each check, item of evidence and finding.
 func (r *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "ledger: verified %d batches on %d of %d shards\n", max(r.LastBatch, r.PrunedBatch)-r.PrunedBatch, len(r.Shards), r.ShardCount)
+	fmt.Fprintf(&text, "ledger: verified %d batches on %d of %d shards\n", r.verifiedCount, len(r.Shards), r.ShardCount)
 	if r.LastPartialBatch > 0 {
 		fmt.Fprintf(&text, "ledger: verified the later batches up to %d on fewer shards\n", r.LastPartialBatch)
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,6 +59,24 @@ func TestExportFromASkippedBatchUsesNoVoidSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []span{{batches, 20}}, spans)
 	require.NoError(t, archive.Export(t.Context(), Trades, batches, io.Discard))
+}
+
+func TestRegisterOfASkippedBatchIsThatOfTheRestoredOne(t *testing.T) {
+	t.Parallel()
+	c := startArchivingCluster(t, 0)
+	c.runUntilBatch(70)
+	var expected, actual strings.Builder
+	symbol := c.Genesis.Assets[0].Symbol
+	_, err := c.archive.ExportHolders(t.Context(), symbol, 24, &expected)
+	require.NoError(t, err)
+	restored, err := c.archive.newResultReader().ReadHeader(24)
+	require.NoError(t, err)
+	c.archive.Network = c.Network.Clone()
+	protocoltest.Amend(c.archive.Network, 501, protocol.Recovery{LastBatch: 24, ResultDigest: restored.Digest(c.Network)}.Change())
+	_, err = c.archive.ExportHolders(t.Context(), symbol, 480, &actual)
+	require.NoError(t, err)
+	require.Contains(t, actual.String(), ",24,"+symbol)
+	require.Equal(t, expected.String(), actual.String())
 }
 
 func TestFindingsNameAKeyThatHidesTheArchivedAmendments(t *testing.T) {
