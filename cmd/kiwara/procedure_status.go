@@ -74,14 +74,14 @@ func (c *amendmentStatusCommand) Run(ctx context.Context) error {
 	fmt.Fprintln(&stdout, describeLiveAmendment(amendment))
 	isSame := func(other protocol.LiveAmendment) bool { return other.HasSameContent(amendment) }
 	switch index := slices.IndexFunc(state.Scheduled, func(other governance.Scheduled) bool { return isSame(other.Amendment) }); {
+	case state.Batch < max(amendment.KeyBatch, 1):
+		return reportMissing("an answer from a node that has caught up, because %s is at batch %d. A new process may wait until batch %d.", state.Node, state.Batch, amendment.EffectiveBatch)
 	case index > 0:
 		return reportMissing("a new proposal, once the following is confirmed and voids this one. %s", describeScheduled(&state.Scheduled[0].Amendment))
 	case index == 0:
 		return reportMissing("its confirmation. It is scheduled until %s.", describeFutureBatch(state, state.Scheduled[index].EntryBatch))
 	case !slices.ContainsFunc(state.Amendments, isSame):
 		return reportUnsubmitted(network, state, amendment)
-	case state.Batch < amendment.KeyBatch:
-		return reportMissing("batch %d on %s, which has not caught up. It is confirmed, and a new process waits for that batch.", amendment.EffectiveBatch, state.Node)
 	case state.Batch < amendment.EffectiveBatch:
 		return reportMissing("%s. It is confirmed, so start any new process that it names.", describeFutureBatch(state, amendment.EffectiveBatch))
 	}

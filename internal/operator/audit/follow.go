@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,8 +53,8 @@ func (f *Follower) getCursorPath() string {
 	return filepath.Join(f.OutputDirectory, string(f.Table)+".cursor.json")
 }
 
-// Run returns nil when ctx ends. It waits for a store that does not answer. After any other error it starts again from the cursor,
-// which adopts the amendments of the newest snapshot, and fails if that completes no file.
+// Run returns nil when ctx ends. It waits for a store that does not answer. Any other error may come from an unknown key replacement
+// or recovery, so it starts again from the cursor with the amendments of a later snapshot, and fails if that completes no file.
 func (f *Follower) Run(ctx context.Context) error {
 	if err := f.loadCursor(); err != nil {
 		return err
@@ -71,8 +72,8 @@ func (f *Follower) Run(ctx context.Context) error {
 		default:
 			failedCursor = new(f.cursor)
 		}
-		if errors.Is(err, protocol.ErrReplacedKey) && !storage.IsUnavailable(err) {
-			if err = f.waitForSnapshot(ctx); err == nil {
+		if !storage.IsUnavailable(err) {
+			if err = f.waitForSnapshot(ctx, err); err == nil {
 				continue
 			}
 			failedCursor = nil
@@ -83,22 +84,26 @@ func (f *Follower) Run(ctx context.Context) error {
 }
 
 // waitForSnapshot returns once ctx has ended, or a snapshot holds the amendments of pendingBatch, or else of every batch that is archived now.
-func (f *Follower) waitForSnapshot(ctx context.Context) error {
+// If the archive has no snapshot at all, it waits only if cause names a replaced key. Its error is that of a store that does not answer.
+func (f *Follower) waitForSnapshot(ctx context.Context, cause error) error {
 	lastBatch, err := f.Archive.newResultReader().FindLastBatch()
-	if err != nil {
-		return err
-	}
 	lastBatch = cmp.Or(f.pendingBatch, lastBatch)
 	reportWait := sync.OnceFunc(func() {
-		f.OnRetry(fmt.Errorf("an unknown key has signed a result; waiting for an archived snapshot of batch %d or later, which names its amendment", lastBatch))
+		f.OnRetry(fmt.Errorf("it is waiting for an archived snapshot of batch %d or later, whose amendments may explain this error: %w", lastBatch, cause))
 	})
-	for ; ctx.Err() == nil; f.waitForPoll(ctx) {
-		batches, err := f.Archive.newInputReader().ListSnapshots()
-		if err != nil || len(batches) > 0 && batches[len(batches)-1] >= lastBatch {
-			return err
+	for ; err == nil && ctx.Err() == nil; f.waitForPoll(ctx) {
+		var batches []uint64
+		batches, err = f.Archive.newInputReader().ListSnapshots()
+		isExpected := len(batches) > 0 || errors.Is(cause, protocol.ErrReplacedKey)
+		if err != nil || !isExpected || slices.ContainsFunc(batches, func(batch uint64) bool { return batch >= lastBatch }) {
+			break
 		}
 		reportWait()
 	}
+	if storage.IsUnavailable(err) {
+		return err
+	}
+	f.waitForPoll(ctx)
 	return nil
 }
 

@@ -149,3 +149,22 @@ func TestFollowerWritesEachRowOnceAcrossRestarts(t *testing.T) {
 	_, _, err = c.followFiles(directory, Bound{}, 1)
 	require.ErrorContains(t, err, "the exported result of batch 40 is not the archive's")
 }
+
+// The placeholders of a recovery look like damage until the matchers have uploaded its snapshot.
+func TestFollowerFailsOnlyOnceASnapshotCoversTheSegment(t *testing.T) {
+	t.Parallel()
+	c := startArchivingCluster(t, 0)
+	c.runUntilBatch(110)
+	c.store.Corrupt("results/0000/000000000041.segment", 2000)
+	c.store.Remove("snapshots/000000000080")
+	c.store.Remove("snapshots/000000000100")
+	var retries []error
+	follower := &Follower{Archive: &c.archive, Table: Orders, OutputDirectory: t.TempDir(), PollInterval: time.Millisecond, OnFile: func(string) {}}
+	follower.OnRetry = func(err error) {
+		retries = append(retries, err)
+		c.runUntilBatch(150)
+	}
+	require.ErrorContains(t, follower.Run(t.Context()), "000000000041.segment")
+	require.Len(t, retries, 1)
+	require.ErrorContains(t, retries[0], "waiting for an archived snapshot of batch 80 or later")
+}
