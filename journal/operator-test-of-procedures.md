@@ -37,7 +37,7 @@ The audit of the data directories passed after the first and the last. That of t
 
 | Where | Problem | Now |
 |---|---|---|
-| `audit` | After one rotation it needed every amendment as a flag, 12 here, and gave 30 findings without them. `--follow` exited | [2030](bug-2030-audit-needs-every-amendment.md) |
+| `audit` | After one rotation it needed every amendment as a flag, 11 here, and gave 30 findings without them. `--follow` exited | [2030](bug-2030-audit-needs-every-amendment.md) |
 | `--export holders` | It failed while the archive ended in skipped batches | [2031](bug-2031-register-after-a-recovery.md) |
 | `amendment status`, `apply`, `list`, `rotate prepare`, `admin log` | Wrong or unusable answers | [2032](bug-2032-misleading-answers-of-procedures.md) |
 | recovery.md, "Add it to the network file with `kiwara amendment apply`" | That fails if the file lacks an earlier amendment, as it does after any change of parameters | The command names all of the plan's amendments |
