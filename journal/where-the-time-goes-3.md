@@ -86,3 +86,8 @@ Each column is one run with 50 ms batches, and none had a violation. **The hosts
 | All nodes within 48 GiB | **93 GiB:** 7.2 per matcher, 4.3 per ledger node and 1.1 per gateway. Each reserves more on a host of its own |
 
 A snapshot took 7.1 s, a checkpoint 4.0 s and the shards' state hashes 4.4 s. The check took 205 s after the load.
+
+## The last questions
+
+Every comparison above mixes the code with the hosts. On the same hosts, alternately, how does the present code compare with 60fd7702 at 2,000,000/s?
+Snapshots now save single orders. Does `deep_books` keep its last phase's p99 near its second's when each matcher has 8 cores, which one machine cannot give them?
