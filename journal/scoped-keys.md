@@ -21,4 +21,5 @@ Plain orders pay one branch on a nil pointer. The key is looked up again only fo
 
 - A scoped key that trades sees the outcomes, rejections and closures of all accounts: IDs and quantities, without markets or prices. Naming the account in them changes records that clients of 0.5.0 read.
 - The maximum is per order. The accounts' balances bound the total.
-- The simulator adds and expires scoped keys, but signs with full keys. The random histories of the clearing and of the checker sign with scoped ones.
+- `TestSeedsWithScopedKeys` signs with keys that are limited by market and order value under faults. Its first runs failed in the share monitor, which counted an outcome once for each of a trader's two clients.
+  Only the random histories of the clearing and of the checker sign with keys that are limited by account or expire.

@@ -49,15 +49,16 @@ type client struct {
 	scriptedStepCount int
 }
 
-func (s *simulation) addClient() {
+// addClient starts a client for the traders from firstTrader on, with their keys of keyLabel. afterBatch may be nil.
+func (s *simulation) addClient(firstTrader int, keyLabel string, afterBatch *uint64) {
 	c := &client{simulation: s, index: uint32(len(s.clients))}
 	for offset := range tradersPerClient {
-		id := len(s.clients)*tradersPerClient + offset
-		c.traders = append(c.traders, clientcore.Trader{ID: protocol.TraderID(id), Key: protocoltest.DeriveKey("trader", id)})
+		id := firstTrader + offset
+		c.traders = append(c.traders, clientcore.Trader{ID: protocol.TraderID(id), Key: protocoltest.DeriveKey(keyLabel, id)})
 	}
 	config := clientcore.Config{
 		Network: s.genesisNetwork.Clone(), Traders: c.traders, OnEnvelope: c.recordEnvelope, OnSettlement: c.recordSettlement,
-		MaxOperationsPerEnvelope: s.maxEnvelopeOperations,
+		MaxOperationsPerEnvelope: s.maxEnvelopeOperations, AfterBatch: afterBatch,
 	}
 	for offset := range s.network.Gateways {
 		config.Gateways = append(config.Gateways, (len(s.clients)+offset)%len(s.network.Gateways))

@@ -200,7 +200,7 @@ func (s *simulation) replaceMisledClients(misled []*client) {
 	s.clients = nil
 	for _, c := range previous {
 		c.core.Stop(io.EOF)
-		s.addClient()
+		s.addClient(len(s.clients)*tradersPerClient, "trader", nil)
 	}
 	s.waitUntil("every client is connected", recoveryTimeout, func() bool {
 		return !slices.ContainsFunc(s.clients, func(c *client) bool { return !c.core.HasConnected() })

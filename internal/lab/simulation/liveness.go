@@ -106,12 +106,18 @@ type recordSource struct {
 	receivedAt time.Duration
 }
 
-// iterateRecords yields each record of kind that a client has received.
+// iterateRecords yields each record of kind that a client has received. If two clients share a trader, it takes each batch from one.
 func (s *simulation) iterateRecords(kind protocol.RecordKind) iter.Seq2[recordSource, *protocol.Record] {
 	return func(yield func(recordSource, *protocol.Record) bool) {
 		var reader protocol.RecordReader
+		connections := map[recordSource]uint32{}
 		for _, settlement := range s.history.Settlements {
 			for _, section := range settlement.Sections {
+				key := recordSource{batch: settlement.Batch, sectionID: section.ID}
+				if connection, isKnown := connections[key]; isKnown && connection != settlement.Connection {
+					continue
+				}
+				connections[key] = settlement.Connection
 				for reader.Reset(&section); reader.Next(); {
 					if reader.Kind == kind && !yield(recordSource{settlement.Batch, section.ID, settlement.ReceivedAt}, &reader.Record) {
 						return

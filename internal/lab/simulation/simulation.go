@@ -155,8 +155,8 @@ func (s *simulation) startNetwork() {
 		m.start()
 	}
 	s.waitUntil("every node is ready", recoveryTimeout, s.areNodesReady)
-	for range len(s.genesis.Traders) / tradersPerClient {
-		s.addClient()
+	for index := range len(s.genesis.Traders) / tradersPerClient {
+		s.addClient(index*tradersPerClient, "trader", nil)
 	}
 	s.waitUntil("every client is connected", recoveryTimeout, func() bool {
 		return !slices.ContainsFunc(s.clients, func(c *client) bool { return !c.core.HasConnected() })
