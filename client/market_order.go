@@ -22,6 +22,9 @@ const million = 1_000_000
 // ErrNoPrice is the cause of the error for a MarketOrder in a market without an opposite limit, a trade or a band reference.
 var ErrNoPrice = errors.New("a market order needs an opposite order, an earlier trade or a band reference")
 
+// ErrNoLot is the cause of the error for a notional that is too small.
+var ErrNoLot = errors.New("it buys no lot at the limit with the fee")
+
 // MarketOrder describes an order at the market's price. The exchange has only limit orders, so the client chooses and
 // signs the worst price. An order that exceeds the quantity within its collar trades at that worst price.
 type MarketOrder struct {
@@ -115,7 +118,7 @@ func SizeNotionalBuy(market *kiwarav1.Market, order Order, notional int64) (Orde
 	listing := market.Listing
 	order.Quantity = CountAffordableLots(notional, order.Price, listing.TickUnits, listing.FeeRatePpm)
 	if order.Quantity == 0 {
-		return Order{}, fmt.Errorf("notional is %d units, which buy no lot of %s at %d ticks with the fee", notional, listing.Symbol, order.Price)
+		return Order{}, fmt.Errorf("notional is %d units for %s at %d ticks: %w", notional, listing.Symbol, order.Price, ErrNoLot)
 	}
 	return order, checkOrderSize(listing, &order)
 }

@@ -50,7 +50,7 @@ func TestPriceMarketOrderNamesInvalidFields(t *testing.T) {
 	for message, request := range map[string]client.MarketOrder{
 		"quantity is 0 and notional is 0": {}, "quantity is 1 and notional is 2": {Quantity: 1, Notional: 2}, "invalid_quantity": {Quantity: -1},
 		"collar_ppm is 900001": {Quantity: 1, CollarPPM: new(uint32(900_001))}, "only a buy": {Side: client.Sell, Notional: 500},
-		"notional is 102 units, which buy no lot": {Notional: 102}, "notional is -1": {Notional: -1},
+		"notional is 102 units for A-B at 102 ticks: it buys no lot": {Notional: 102}, "notional is -1": {Notional: -1},
 	} {
 		_, err := client.PriceMarketOrder(market, request)
 		require.ErrorContains(t, err, message)

@@ -95,6 +95,11 @@ func (t *translator) priceOrder(scope orderScope) (parsed client.Order, err erro
 	if text := t.getField(tag.CashOrderQty); text == "" {
 		request.Quantity, err = scope.instrument.ParseQuantity(t.getField(tag.OrderQty))
 	} else {
+		defer func() {
+			if errors.Is(err, client.ErrNoLot) {
+				err = fmt.Errorf("CashOrderQty (152) is %s: %w", text, client.ErrNoLot)
+			}
+		}()
 		request.Notional, err = t.catalog.Assets[scope.instrument.Quote].ParseAmount(text)
 	}
 	switch {

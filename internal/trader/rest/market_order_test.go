@@ -34,7 +34,7 @@ func TestKeyedMarketOrdersIgnoreTheLaterPrice(t *testing.T) {
 	require.Equal(t, first, sendKeyed("market", marketBuy, http.StatusOK, ""))
 	require.Equal(t, firstNotional, sendKeyed("notional", notionalBuy, http.StatusOK, ""))
 	require.Equal(t, firstPassive, sendKeyed("passive", passiveBuy, http.StatusOK, ""))
-	sendKeyed("unused", notionalBuy, http.StatusBadRequest, "buy no lot")
+	sendKeyed("unused", notionalBuy, http.StatusBadRequest, `notional is [\d.]+: it buys no lot`)
 	for key, line := range map[string]string{
 		"market": buy + `"quantity":"3","market":true}`, "notional": buy + `"notional":"5000","market":true}`, "passive": buy + `"quantity":"1","market":true}`,
 	} {
@@ -43,5 +43,7 @@ func TestKeyedMarketOrdersIgnoreTheLaterPrice(t *testing.T) {
 
 	b.expectReply(`POST /v1/operations {"operations":[{"operation":"place_order","side":"buy","symbol":"AAA-USD","quantity":"1","market":true},`+
 		`{"operation":"place_order","side":"buy","symbol":"AAA-USD","notional":"10.01","price":"2"}]}`, http.StatusOK, `"filled":"1","price":"2000.00".*"open":"5"`)
+	b.expectReply(`POST /v1/operations {"operations":[{"operation":"cancel_order","id":"1"},`+
+		`{"operation":"place_order","side":"sell","symbol":"AAA-USD","notional":"1","market":true}]}`, http.StatusBadRequest, `operations\[1\]: notional`)
 	b.expectReply(buy+`"quantity":"1"}`, http.StatusBadRequest, "price is required")
 }

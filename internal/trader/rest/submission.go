@@ -3,6 +3,7 @@ package rest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"kiwara.example/kiwara/client"
@@ -57,13 +58,16 @@ func (t *ticket) release() {
 // readMarkets reads the markets that price or size the orders among requests. Such a change arrives after that, so it takes a new ticket.
 func (c *call) readMarkets(ctx context.Context, requests ...trading.Request) error {
 	var hasRead bool
-	for _, request := range requests {
+	for index, request := range requests {
 		placement, isPlacement := request.(*trading.PlaceRequest)
 		if !isPlacement || !placement.NeedsMarket() {
 			continue
 		}
 		c.ticket.release()
 		if err := placement.ReadMarket(ctx, c.service); err != nil {
+			if len(requests) > 1 {
+				err = fmt.Errorf("operations[%d]: %w", index, err)
+			}
 			return err
 		}
 		hasRead = true

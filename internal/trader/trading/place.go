@@ -2,6 +2,7 @@ package trading
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"kiwara.example/kiwara/client"
@@ -143,6 +144,9 @@ func (r *PlaceRequest) priceOrder(ctx context.Context, s *Service, order client.
 		})
 	} else if notional != 0 {
 		priced, err = client.SizeNotionalBuy(r.market, order, notional)
+	}
+	if errors.Is(err, client.ErrNoLot) {
+		err = newFieldError("notional", "is %s: %v", r.Notional, client.ErrNoLot)
 	}
 	if err == nil && r.CallOnly {
 		priced, err = client.ExpireAfterCall(r.market, priced)
