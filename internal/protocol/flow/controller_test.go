@@ -1,12 +1,14 @@
 package flow
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -115,6 +117,7 @@ func TestInvariantsHoldUnderRandomEvents(t *testing.T) {
 
 func TestBackloggedTradersGetEqualUnitsWhateverTheirEnvelopes(t *testing.T) {
 	g, accounts := newTestGateway(modelCeilingUnits), make([]Account, protocol.MaxSizeClass+1)
+	var initialUnits map[*Account]int
 	for step := range 500 {
 		for index := range accounts {
 			for accounts[index].waitingUnits.Load() < 4096 {
@@ -123,16 +126,22 @@ func TestBackloggedTradersGetEqualUnitsWhateverTheirEnvelopes(t *testing.T) {
 		}
 		g.advanceTime(testInterval / 10)
 		if step == 100 {
-			clear(g.forwarded) // The first trader has had the initial burst.
+			initialUnits = maps.Clone(g.forwarded)
 		}
 		if step%10 == 0 {
 			g.settleBatches()
 			g.cutBatch()
 		}
 	}
-	for index := range accounts {
-		require.InEpsilon(t, g.forwarded[&accounts[5]], g.forwarded[&accounts[index]], 0.15, "size class %d", index)
+	requireEqualUnits := func(t testing.TB, excludedUnits map[*Account]int) {
+		countUnits := func(index int) int { return g.forwarded[&accounts[index]] - excludedUnits[&accounts[index]] }
+		for index := range accounts {
+			require.InEpsilon(t, countUnits(5), countUnits(index), 0.15, "size class %d", index)
+		}
 	}
+	requireEqualUnits(t, initialUnits)
+	// The first trader repays its initial burst at the high share with which it arrived.
+	knownissue.ExpectFailure(t, 2061, func(t testing.TB) { requireEqualUnits(t, nil) })
 }
 
 func TestCancelsDoNotDelayTheTradersLaterOrder(t *testing.T) {
@@ -159,7 +168,8 @@ func TestLongestQueuesReachTheMemoryLimitFirstAndCancelsLast(t *testing.T) {
 	require.True(t, g.trySubmit(&flooders[len(flooders)-1], &protocol.Envelope{CancelOnly: true}))
 }
 
-func TestOutageLowersTheRateOnlyUntilABatchIsTimely(t *testing.T) {
+// newStalledGateway returns a gateway whose five batches have been unsettled for a minute.
+func newStalledGateway(t *testing.T) *testGateway {
 	g := newTestGateway(modelCeilingUnits)
 	for range 5 {
 		g.trySubmit(&Account{}, &protocol.Envelope{})
@@ -168,6 +178,21 @@ func TestOutageLowersTheRateOnlyUntilABatchIsTimely(t *testing.T) {
 	}
 	g.advanceTime(time.Minute)
 	require.True(t, g.GetGrant().RefusesCancels)
+	return g
+}
+
+func TestOutageLowersTheRateAtMostByHalf(t *testing.T) {
+	g := newStalledGateway(t)
+	for batch := range uint64(5) {
+		g.advanceTime(testInterval)
+		g.RecordSettlement(g.now, batch+1)
+	}
+	require.EqualValues(t, initialRate/2, g.GetRate())
+	require.False(t, g.GetGrant().RefusesOrders)
+}
+
+func TestOutageLowersTheRateOnlyUntilABatchIsTimely(t *testing.T) {
+	g := newStalledGateway(t)
 	g.settleBatches()
 	require.False(t, g.GetGrant().RefusesOrders)
 	require.True(t, g.trySubmit(&Account{}, &protocol.Envelope{}))

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -47,7 +48,7 @@ func runReferenceModels(t *testing.T, name string, test func(*testing.T, *refere
 	}
 }
 
-func requireNoFailure(t *testing.T, groups ...*senderGroup) {
+func requireNoFailure(t testing.TB, groups ...*senderGroup) {
 	t.Helper()
 	for index, group := range groups {
 		require.Zero(t, group.failedCount, "group %d: %s", index, group)
@@ -55,7 +56,7 @@ func requireNoFailure(t *testing.T, groups ...*senderGroup) {
 }
 
 // requireRecovery requires that nothing fails after recoveryTime, and that p99 is within 20% of normalP99.
-func (m *referenceModel) requireRecovery(t *testing.T, recoveryTime, normalP99 time.Duration) {
+func (m *referenceModel) requireRecovery(t testing.TB, recoveryTime, normalP99 time.Duration) {
 	t.Helper()
 	m.run(recoveryTime, baseLoad)
 	m.run(2*time.Second, baseLoad)
@@ -82,7 +83,7 @@ func (m *referenceModel) pauseExchange(duration time.Duration, loadFactor float6
 func TestNothingFailsBelowCapacity(t *testing.T) {
 	for _, scale := range []float64{1, 4} {
 		runReferenceModels(t, fmt.Sprint("scale ", scale), func(t *testing.T, m *referenceModel) {
-			m.setCapacity(scale * referenceCapacity)
+			m.capacity *= scale // The matchers' assumed capacity does not follow.
 			for _, loadFactor := range []float64{0.9, 0.01, 0.95, 0.2, 0.3, 0.4, 0.5, 0.9} {
 				m.run(3*time.Second, scale*loadFactor)
 				requireNoFailure(t, m.groups...)
@@ -190,6 +191,32 @@ func TestOverloadOfAnUnreportedStageKeepsTheThroughput(t *testing.T) {
 			assert.Greater(t, steady.operationRate, minUtilization*referenceRate)
 			assert.Less(t, m.getFailedCancelShare(), 0.1)
 			m.requireRecovery(t, 4*time.Second, normalP99)
+		})
+	}
+}
+
+// These are the bounds of TestOverloadKeepsTheThroughputAndAShortQueue, which covered every stage until only matchers reported.
+func TestOverloadOfAnUnreportedStageKeepsAShortQueue(t *testing.T) {
+	for loadFactor, recoveryTime := range map[float64]time.Duration{2: 2 * time.Second, 10: 3 * time.Second} {
+		runReferenceModels(t, fmt.Sprint("load ", loadFactor), func(t *testing.T, m *referenceModel) {
+			m.unreportedShare = 0.75
+			checkBound := func(isKnownFailure bool, check func(testing.TB)) {
+				if isKnownFailure {
+					knownissue.ExpectFailure(t, 502, check)
+				} else {
+					check(t)
+				}
+			}
+			isHeavy, isSingleSite := loadFactor == 10, m.interval == testInterval
+			normalP99 := m.measureNormalP99()
+			onset, steady := m.run(5*time.Second, loadFactor), m.run(5*time.Second, loadFactor)
+			assert.Less(t, onset.maxDelay, 2*time.Second)
+			assert.Greater(t, steady.operationRate, minUtilization*referenceRate)
+			assert.LessOrEqual(t, m.small.getFailedShare(), m.makers.getFailedShare())
+			checkBound(true, func(t testing.TB) { assert.Less(t, steady.maxDelay, 750*time.Millisecond) })
+			checkBound(isHeavy, func(t testing.TB) { assert.Less(t, max(onset.maxGap, steady.maxGap), m.interval+500*time.Millisecond) })
+			checkBound(isHeavy, func(t testing.TB) { assert.Less(t, m.getFailedCancelShare(), 0.03) })
+			checkBound(isHeavy && isSingleSite, func(t testing.TB) { m.requireRecovery(t, recoveryTime, normalP99) })
 		})
 	}
 }

@@ -42,7 +42,13 @@ type window struct {
 	refilledAt time.Duration
 	// unsettledUnits is the sum of uncutUnits and batches.
 	ceilingUnits, uncutUnits, unsettledUnits int
-	batches                                  []Cut
+	batches                                  []unsettledCut
+}
+
+// unsettledCut has the window's rate at the time of the cut.
+type unsettledCut struct {
+	Cut
+	rate float64
 }
 
 func newWindow(now time.Duration, parameters *protocol.Parameters, ceilingUnits int) window {
@@ -106,7 +112,7 @@ func (w *window) recordCut(cut Cut) {
 	if cut.Units > 0 {
 		w.removeUncut(cut.Units)
 		w.unsettledUnits += cut.Units
-		w.batches = append(w.batches, cut)
+		w.batches = append(w.batches, unsettledCut{cut, w.rate})
 	}
 }
 
@@ -114,7 +120,7 @@ func (w *window) recordSettlement(now time.Duration, settledBatch uint64) {
 	if w.unsettledUnits == 0 && now-w.measuredAt > w.getDuration() {
 		w.baseDelay, w.maxRate = 0, math.Inf(1)
 	}
-	w.batches = slices.DeleteFunc(w.batches, func(cut Cut) bool {
+	w.batches = slices.DeleteFunc(w.batches, func(cut unsettledCut) bool {
 		if cut.Batch > settledBatch {
 			return false
 		}
@@ -126,13 +132,14 @@ func (w *window) recordSettlement(now time.Duration, settledBatch uint64) {
 
 // recordDelay takes a settled cut. A queue that no Load shows, as at a saturated link or ledger node, counts as base delay.
 // It stops growing at maxBaseDelay, where the rate is the settled one. A network that is only slow leaves room for a higher rate.
-func (w *window) recordDelay(now time.Duration, cut Cut) {
+// An outage delays a cut as a queue does, so the bound is at least minRateFactor of the cut's own rate.
+func (w *window) recordDelay(now time.Duration, cut unsettledCut) {
 	w.settledRate = w.settledRate*math.Exp(-float64(now-w.measuredAt)/float64(averagingTime)) + float64(cut.Units)/averagingTime.Seconds()
 	delay := now - cut.FirstSentAt - w.parameters.BatchInterval()
 	w.baseDelay, w.measuredAt, w.maxRate = min(max(delay-w.load.WorkDelay, 0), maxBaseDelay), now, math.Inf(1)
 	if delay > ComputeTargetDelay(w.parameters) {
 		growth := float64(maxBaseDelay-w.baseDelay) / float64(w.getDuration())
-		w.maxRate = w.settledRate + growth*(w.settledRate+initialRate)
+		w.maxRate = max(w.settledRate+growth*(w.settledRate+initialRate), minRateFactor*cut.rate)
 	}
 	w.updateRate()
 }
