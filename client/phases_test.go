@@ -30,9 +30,12 @@ func testCall(t *testing.T, c *testCluster) {
 	}
 	market, err := exchange.GetMarket(c.ctx, instrument)
 	require.NoError(t, err)
-	order, err := client.PriceMarketOrder(market, client.MarketOrder{Instrument: instrument, Quantity: 1, CollarPPM: new(uint32(0))})
+	order, err := client.PriceMarketOrder(market, client.MarketOrder{Instrument: instrument, Side: client.Sell, Quantity: 1, CollarPPM: new(uint32(0))})
 	require.NoError(t, err)
 	require.Equal(t, []int64{market.Indicative.Price, market.Listing.Phase.EndMs + 2000}, []int64{order.Price, order.ExpiryMS})
+	order, err = client.PriceMarketOrder(market, client.MarketOrder{Instrument: instrument, Side: client.Buy, Quantity: 1, CollarPPM: new(uint32(0))})
+	require.NoError(t, err)
+	require.EqualValues(t, 1100, order.Price, "the indicative price %d is above the band", market.Indicative.Price)
 
 	c.mustExecute(t, exchange, administrator, client.NewSetMarket(instrument, client.SettingCallUntilMS, 0))
 	for batch, err := range exchange.WatchMarkets(c.ctx, client.MarketQuery{Instruments: []client.InstrumentID{instrument}, AfterBatch: &market.Batch}) {
