@@ -180,7 +180,7 @@ func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, err
 }
 
 // waitForSignal returns nil if signal is closed or the envelope's status is final. A refusal does not wait for the
-// cancels that the envelope has kept.
+// submissions that the envelope has kept.
 func (s *Submission) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	split := s.signals.Split
 	for {
@@ -190,10 +190,11 @@ func (s *Submission) waitForSignal(ctx context.Context, signal <-chan struct{}) 
 		case <-ctx.Done():
 			return s.stopWaiting(ctx.Err())
 		case <-split:
-			if refusal := s.connection.FindRefusal(s.envelope, s.operations); refusal != nil {
+			nextSplit, refusal := s.connection.FindRefusal(s.envelope, s.signals, s.operations)
+			if refusal != nil {
 				return &EnvelopeError{Status: StatusRefused, Cause: refusal}
 			}
-			split = nil
+			split = nextSplit
 		}
 	}
 }

@@ -11,8 +11,10 @@ import (
 // Signals are closed as an envelope progresses, in either order. Acknowledged is also closed if it gets no acknowledgment.
 type Signals struct {
 	Acknowledged, Done chan struct{}
-	// Split is closed if the envelope's submissions, except those of only cancels, are refused before Done. See Client.FindRefusal.
+	// Split is closed when some of the envelope's submissions are first refused before Done. See Client.FindRefusal.
 	Split chan struct{}
+	// nextSplit is Split until that is closed. Client.mutex guards it.
+	nextSplit chan struct{}
 	// Orders is set before Done is closed, if the envelope was applied.
 	Orders      *SettledOrders
 	closedCount int
@@ -77,7 +79,7 @@ func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operati
 	signals := c.signals[envelope]
 	if signals == nil {
 		signals = &Signals{Acknowledged: make(chan struct{}), Done: make(chan struct{}), Split: make(chan struct{})}
-		c.signals[envelope] = signals
+		signals.nextSplit, c.signals[envelope] = signals.Split, signals
 	}
 	return Submission{envelope, firstIndex, signals}, nil
 }
@@ -107,11 +109,12 @@ func (c *Client) ExportHandle(envelope *clientcore.Envelope, operations clientco
 }
 
 // FindRefusal returns the cause if operations were withdrawn from envelope, which need not be final.
-func (c *Client) FindRefusal(envelope *clientcore.Envelope, operations clientcore.OperationRange) error {
+// nextSplit is closed when further submissions of envelope are refused.
+func (c *Client) FindRefusal(envelope *clientcore.Envelope, signals *Signals, operations clientcore.OperationRange) (nextSplit chan struct{}, refusal error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_, refusal := envelope.LocateOperations(operations)
-	return refusal
+	_, refusal = envelope.LocateOperations(operations)
+	return signals.nextSplit, refusal
 }
 
 // ConfirmExpiry is clientcore.Core.ConfirmExpiry. The error is that of ctx or of a client that has stopped.
@@ -135,7 +138,8 @@ func (c *Client) signalAcknowledged(envelope *clientcore.Envelope) {
 func (c *Client) signalDone(envelope *clientcore.Envelope) {
 	if envelope.SplitFrom != nil {
 		if signals := c.signals[envelope.SplitFrom]; signals != nil {
-			close(signals.Split)
+			close(signals.nextSplit)
+			signals.nextSplit = make(chan struct{})
 		}
 		return
 	}

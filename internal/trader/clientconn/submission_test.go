@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
 func TestEachWaitEndsWithItsOwnContext(t *testing.T) {
@@ -24,4 +26,24 @@ func TestEachWaitEndsWithItsOwnContext(t *testing.T) {
 		close(signals.Done)
 		require.Equal(t, []bool{true, true, true}, []bool{<-results, <-results, signals.WaitDone(shared)})
 	})
+}
+
+func TestEachSplitOfAnEnvelopeIsSignalled(t *testing.T) {
+	envelope, split := &clientcore.Envelope{}, make(chan struct{})
+	signals := &Signals{Split: split, nextSplit: split}
+	c := &Client{signals: map[*clientcore.Envelope]*Signals{envelope: signals}}
+	isClosed := func(signal chan struct{}) bool {
+		select {
+		case <-signal:
+			return true
+		default:
+			return false
+		}
+	}
+	for range 3 {
+		require.False(t, isClosed(split))
+		c.signalDone(&clientcore.Envelope{SplitFrom: envelope})
+		require.True(t, isClosed(split))
+		split, _ = c.FindRefusal(envelope, signals, clientcore.OperationRange{})
+	}
 }

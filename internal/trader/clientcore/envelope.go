@@ -72,7 +72,7 @@ type Envelope struct {
 	Creations []protocol.Creation
 	// Settled holds the trader's records in Batch, if the settlement stream delivered the outcome.
 	Settled TraderRecords
-	// SplitFrom is set if the operations were refused and withdrawn from that envelope, which has kept its cancels.
+	// SplitFrom is set if the operations were refused and withdrawn from that envelope, which has kept its cancels or its later submissions.
 	// Submit returned SplitFrom for them, and never this envelope.
 	SplitFrom *Envelope
 
@@ -94,13 +94,14 @@ type Envelope struct {
 	hasExpiryCheck bool
 	// exportedRanges are the submissions with a handle. It lists the versions so far, so no later version may have their operations.
 	exportedRanges []OperationRange
-	// queuedAt is the time of the first operation. joinedAt is that of the last one that joined while the envelope was held, if any.
-	queuedAt, joinedAt time.Time
+	// joinGroup is the oldest one that waits. The envelope has laterGroups only if it was held without a connection.
+	joinGroup
+	laterGroups []joinGroup
 	// withdrawals does not change once the envelope is acknowledged or final.
 	withdrawals []withdrawal
 	// cancelRanges has the submitted indexes of the submissions that hold only cancels. Adjacent ones share a range.
 	cancelRanges []OperationRange
-	// isSplit is set once the envelope's other submissions have been refused. It then accepts no more operations.
+	// isSplit is set once some of the envelope's submissions have been refused. It then accepts no more operations.
 	isSplit bool
 	// hasLongKind is set if a slot may use up to longSlotWeight slots of the quota. No packed order does.
 	hasLongKind bool

@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -21,15 +20,13 @@ const (
 	retriesPerBatch = 8
 	// maxFlushDelay bounds the wait for a flush, so that a long batch interval does not use up deliveryTimeout.
 	maxFlushDelay = 2 * time.Second
-	// maxJoinAge is the age up to which an envelope that waits accepts operations, unless the gateway asks for bundling. Each restarts its deliveryTimeout.
-	maxJoinAge = 250 * time.Millisecond
 )
 
 // queue is the only component that holds operations. Each trader's operations wait in order, in unsealed envelopes.
 //
 // A flush seals every trader's envelopes up to the first that has an obstacle: no recent cut, no subkeys, an
 // earlier envelope's retry, no credit or no quota. The flushSchedule decides when to flush, and when a small envelope may leave.
-// An envelope is refused deliveryTimeout after its last operation joined it, and its orders sooner if they lack credit.
+// Each joinGroup is refused deliveryTimeout after its last operation, and its orders sooner if they lack credit.
 type queue struct {
 	clock    *clock
 	view     *chainView
@@ -78,7 +75,7 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 	if firstIndex == 0 {
 		envelope = q.openEnvelope(trader)
 	} else if q.hasObstacle {
-		envelope.joinedAt = q.clock.Now()
+		q.recordJoin(envelope)
 	}
 	submittedIndex := envelope.GetSubmittedRange().EndIndex
 	if isCancelOnly {
@@ -112,16 +109,10 @@ func classifyOperations(operations []protocol.Operation) (isCancelOnly, hasLongK
 	return isCancelOnly, hasLongKind
 }
 
-// canAppend reports whether envelope is recent and, with its padding, still fits the trader's quota after addedCount more operations.
+// canAppend reports whether envelope is recent or lacks a connection and, with its padding, still fits the trader's quota after addedCount more operations.
 func (q *queue) canAppend(envelope *Envelope, addedCount int, hasLongKind bool) bool {
-	if q.hasObstacle {
-		now, maxAge := q.clock.Now(), maxJoinAge
-		if q.credit.getBundlePeriod(now) > 0 {
-			maxAge = q.credit.getHoldTimeout(now)
-		}
-		if now.Sub(envelope.queuedAt) > maxAge {
-			return false
-		}
+	if q.hasObstacle && q.failover.canSend() && !q.canJoin(&envelope.joinGroup, q.clock.Now()) {
+		return false
 	}
 	count := len(envelope.Tags) + addedCount
 	return count <= q.maxOperations && q.quotas.estimateSlots(count, envelope.hasLongKind || hasLongKind) <= q.quotas.getQuota(&envelope.sender.quota)
@@ -219,11 +210,11 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 		}
 		if envelope.isWaiting() {
 			obstacle := q.findObstacle(envelope, now)
-			isOverdue := now.Sub(envelope.joinedAt) >= deliveryTimeout
+			q.refuseOverdueGroups(envelope, obstacle, now)
 			if q.failover.primary.isKeyReadOnly(trader) {
 				q.finisher.refuseLater(envelope, errReadOnlyKey)
-			} else if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
-				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, trader.lastObstacle, errNoGateway))
+			} else if envelope.isOverdue(now) || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
+				q.finisher.refuseLater(envelope, trader.explainDelay(obstacle))
 			} else if obstacle != nil {
 				trader.lastObstacle, q.hasObstacle = obstacle, true
 				break

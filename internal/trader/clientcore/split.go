@@ -19,7 +19,7 @@ func (e *Envelope) addCancelRange(submitted OperationRange) {
 
 // hasCancelSubmission reports whether e waits with a submission of only cancels that its caller has not withdrawn.
 func (e *Envelope) hasCancelSubmission() bool {
-	return e.isWaiting() && slices.ContainsFunc(e.cancelRanges, func(cancels OperationRange) bool { return locateRange(e.withdrawals, cancels).count() > 0 })
+	return e.isWaiting() && slices.ContainsFunc(e.cancelRanges, e.hasOperationIn)
 }
 
 // refuseExceptCancels refuses an unsealed envelope that is not CancelOnly. If it has submissions of only cancels, it
@@ -29,6 +29,11 @@ func (q *queue) refuseExceptCancels(envelope *Envelope, cause error) {
 		q.refuseEnvelope(envelope, cause)
 		return
 	}
+	q.splitEnvelope(envelope, envelope.cancelRanges, cause)
+}
+
+// splitEnvelope refuses the submissions of an unsealed envelope that are outside keptRanges. At least one must remain.
+func (q *queue) splitEnvelope(envelope *Envelope, keptRanges []OperationRange, cause error) {
 	var kept, refused []protocol.Operation
 	var keptTags, refusedTags []int64
 	var withdrawals []withdrawal
@@ -38,13 +43,16 @@ func (q *queue) refuseExceptCancels(envelope *Envelope, cause error) {
 		if _, refusal := envelope.LocateOperations(submitted); refusal != nil {
 			continue
 		}
-		if slices.ContainsFunc(envelope.cancelRanges, func(cancels OperationRange) bool { return cancels.containsIndex(submittedIndex) }) {
+		if slices.ContainsFunc(keptRanges, func(keptRange OperationRange) bool { return keptRange.containsIndex(submittedIndex) }) {
 			kept, keptTags = append(kept, operations[index]), append(keptTags, envelope.Tags[index])
 		} else {
 			refused, refusedTags = append(refused, operations[index]), append(refusedTags, envelope.Tags[index])
 			withdrawals = appendWithdrawal(withdrawals, withdrawal{submitted, cause})
 		}
 		index++
+	}
+	if len(refused) == 0 {
+		return
 	}
 	envelope.setOperations(kept, keptTags)
 	envelope.withdrawals, envelope.isSplit = slices.Concat(envelope.withdrawals, withdrawals), true

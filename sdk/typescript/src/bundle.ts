@@ -27,8 +27,10 @@ export class Bundle {
   readonly operations: Operation[] = [];
   isCancelOnly = true;
   hasLongKind = false;
-  /** The submissions that hold only cancels, in order. */
-  readonly cancelParts: BundlePart[] = [];
+  /** Set if the bundle was opened without a connection. */
+  isOffline = false;
+  /** The submissions, in order. */
+  readonly parts: BundlePart[] = [];
   readonly acknowledged = new Deferred<Acknowledgment | Failure>();
   readonly applied = new Deferred<AppliedEnvelope | Failure>();
 
@@ -40,6 +42,11 @@ export class Bundle {
 
   get operationCount(): number {
     return this.operations.length;
+  }
+
+  /** The submissions that hold only cancels, in order. */
+  get cancelParts(): BundlePart[] {
+    return this.parts.filter((part) => part.isCancelOnly);
   }
 
   addOperations(operations: Operation[]): void {
@@ -61,6 +68,15 @@ export class Bundle {
     return cancels.operationCount > 0 ? cancels : undefined;
   }
 
+  /** Moves every submission of `later` to the end of this bundle. Both must be unsealed. */
+  mergeBundle(later: Bundle): void {
+    for (const part of later.parts) {
+      part.moveToBundle(this);
+    }
+    this.joinedAtMs = later.joinedAtMs;
+    later.fail({ status: "refused" }); // No submission sees this status. It continues their waits here.
+  }
+
   fail(failure: Failure): void {
     this.acknowledged.resolve(failure);
     this.applied.resolve(failure);
@@ -69,6 +85,7 @@ export class Bundle {
 
 /** The operations of one submission, which `bundle` ends with at first. */
 export class BundlePart {
+  readonly isCancelOnly: boolean;
   #firstIndex: number;
   #endIndex: number;
 
@@ -79,9 +96,8 @@ export class BundlePart {
   ) {
     this.#firstIndex = bundle.operationCount - operations.length;
     this.#endIndex = bundle.operationCount;
-    if (operations.every(isCancel)) {
-      bundle.cancelParts.push(this);
-    }
+    this.isCancelOnly = operations.every(isCancel);
+    bundle.parts.push(this);
   }
 
   /** Appends the operations to `destination`. The waits continue there once the previous bundle has failed. */
@@ -91,7 +107,7 @@ export class BundlePart {
     this.#firstIndex = destination.operationCount;
     destination.addOperations(operations);
     this.#endIndex = destination.operationCount;
-    destination.cancelParts.push(this);
+    destination.parts.push(this);
   }
 
   waitAcknowledged(): Promise<Acknowledgment> {

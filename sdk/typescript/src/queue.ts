@@ -89,6 +89,7 @@ export class Queue {
     } else if (this.#obstacle) {
       bundle.joinedAtMs = readElapsedMs();
     }
+    bundle.isOffline ||= !hasRoom && !this.session.primary;
     bundle.addOperations(operations);
     this.credit.queuedUnits += addedUnits;
     if (firstIndex < FLUSH_OPERATION_COUNT && bundle.operationCount >= FLUSH_OPERATION_COUNT) {
@@ -121,6 +122,25 @@ export class Queue {
     const count = bundle.operationCount + operations.length;
     const hasLongKind = bundle.hasLongKind || operations.some(usesLongSlot);
     return count <= MAX_BODY_OPERATIONS && this.#estimateSlots(count, hasLongKind) <= this.quota.slots;
+  }
+
+  /**
+   * Merges into `first`, which is about to be sealed, the following bundles that were opened without a connection. The
+   * backlog of all traders arrives at once after an outage, and an envelope costs several times what an operation does.
+   */
+  #mergeOfflineBundles(first: Bundle): void {
+    for (let next = this.bundles[1]; next?.isOffline && this.session.primary; next = this.bundles[1]) {
+      const count = first.operationCount + next.operationCount;
+      const slots = this.#estimateSlots(count, first.hasLongKind || next.hasLongKind);
+      const hasRoom = count <= MAX_BODY_OPERATIONS && slots <= this.quota.slots && this.quota.hasRoom(slots);
+      if (!hasRoom || this.credit.checkBundle(first.isCancelOnly && next.isCancelOnly)) {
+        return;
+      }
+      this.credit.queuedUnits +=
+        computeUnits(count) - computeUnits(first.operationCount) - computeUnits(next.operationCount);
+      first.mergeBundle(next);
+      this.bundles.splice(1, 1);
+    }
   }
 
   /** Returns an upper bound on the slots of an unsealed bundle. */
@@ -178,6 +198,7 @@ export class Queue {
         this.#obstacle = obstacle;
         break;
       } else {
+        this.#mergeOfflineBundles(bundle);
         this.sealBundle(bundle);
         hasSealed = true;
       }

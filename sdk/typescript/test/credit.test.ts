@@ -129,6 +129,35 @@ test("without a connection, a large backlog of orders is refused after a second"
   await assertRefused(bundles[0] as Bundle, /unavailable: no gateway is connected/);
 });
 
+test("the bundles that were opened without a connection share an envelope (bug 1841)", async (context) => {
+  const { session, primary, queue, sealed, advanceTime } = createQueue(context, { unitsPerSecond: 1_000_000 });
+  const link = session.primary;
+  primary.mock.mockImplementation(() => undefined as never);
+  const isCutStale = context.mock.getter(session.view, "isCutStale", () => true);
+  session.view.cutCurrentAtMs = 0;
+  const operations = Array.from(
+    { length: 14 },
+    (_, id): Operation => ({ kind: "cancelOrder", clientOrderId: BigInt(id) }),
+  );
+  const waits: Promise<unknown>[] = [];
+  for (const operation of operations) {
+    const part = new BundlePart(session.view.network, queue.addOperations([operation]), [operation]);
+    waits.push(part.waitAcknowledged().catch(({ status }) => status));
+    await advanceTime(480);
+  }
+  primary.mock.mockImplementation(() => link as never);
+  isCutStale.mock.mockImplementation(() => false);
+  queue.retryFlush();
+  assert.deepEqual(
+    sealed.map((bundle) => bundle.operations),
+    [operations.slice(4)],
+  );
+  assert.equal(queue.credit.queuedUnits, 0);
+  const acknowledgment = { batch: 7n };
+  sealed[0]?.acknowledged.resolve(acknowledgment as never);
+  assert.deepEqual(await Promise.all(waits), [...Array(4).fill("refused"), ...Array(10).fill(acknowledgment)]);
+});
+
 test("a queue that holds refuses only the orders that delay a cancel", async (context) => {
   const { session, sealed, add, setCredit, advanceTime } = createQueue(context, { cancelUnits: 100 }, true);
   const earlier = add(order);
