@@ -69,6 +69,8 @@ type daemon struct {
 	populateHeap func()
 	// cpuShare is that of the sizing.Plan, or 0 without one.
 	cpuShare float64
+	// anonymousFramesPerSecond is the same.
+	anonymousFramesPerSecond int
 	// previousFailure is the error with which an earlier run exited, unless a clean shutdown followed.
 	previousFailure string
 	// faults belongs to the event loop.
@@ -98,6 +100,7 @@ func RunProcess(ctx context.Context, role node.Role, configPath string, logOutpu
 		plan.HeapBytes = cmp.Or(d.configuration.ReservedHeapMiB<<20, plan.HeapBytes)
 		d.logger.Info("sizing the process", "workers", plan.WorkerCount, "reserved_heap_mib", plan.HeapBytes>>20, "memory_limit_mib", plan.MemoryLimitBytes>>20)
 		d.populateHeap, d.cpuShare = plan.Apply(), plan.CPUShare
+		d.anonymousFramesPerSecond = plan.AnonymousFramesPerSecond
 	})
 	if !errors.Is(err, errRestartRequired) || ctx.Err() != nil {
 		return err

@@ -78,7 +78,10 @@ func (d *daemon) createGateway() error {
 	loops, dispatchers := d.createGatewayLoops(environment)
 	// A gateway reads its traders from the ledger, so it need not keep their list.
 	d.genesis.Traders, d.genesis.Allocations = nil, nil
-	core := gateway.New(environment, gateway.Config{Network: d.network, Administrator: d.genesis.Administrator, Index: d.id.Index, Key: d.key, MaxSessions: getMaxSessions(), Loops: loops})
+	core := gateway.New(environment, gateway.Config{
+		Network: d.network, Administrator: d.genesis.Administrator, Index: d.id.Index, Key: d.key, MaxSessions: getMaxSessions(), Loops: loops,
+		AnonymousFramesPerSecond: d.anonymousFramesPerSecond,
+	})
 	d.core, d.drain = core, core.Drain
 	mux := http.NewServeMux()
 	api := server.NewHandler(core, dispatchers, d.partition.WaitUntilHealed)

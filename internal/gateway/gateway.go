@@ -45,6 +45,8 @@ type Config struct {
 	Key   *signature.PrivateKey
 	// MaxSessions defaults to DefaultMaxSessions.
 	MaxSessions int
+	// AnonymousFramesPerSecond is that of stream.Publisher, for market streams and again for book streams.
+	AnonymousFramesPerSecond int
 	// Loops defaults to loops that share the thread of the environment.
 	Loops *Loops
 }

@@ -62,6 +62,7 @@ func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1
 	r.continuity = continuity.New(loop, config.Network, r.ledger, scheduler)
 	r.publisher = stream.NewPublisher(loop, config.Network, r.ledger, scheduler, r.handlePublication)
 	r.books = books.NewPublisher(loop, config.Network, r.ledger, scheduler)
+	r.publisher.AnonymousFramesPerSecond, r.books.AnonymousFramesPerSecond = config.AnonymousFramesPerSecond, config.AnonymousFramesPerSecond
 	r.queries = query.NewService(loop, r.ledger, scheduler, func() *kiwarav1.NetworkStatus {
 		status := describeNetwork()
 		if shard := r.getState().unreachableShard; shard >= 0 {

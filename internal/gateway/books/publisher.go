@@ -21,6 +21,9 @@ import (
 
 // Publisher holds the book streams. One event loop must make all calls.
 type Publisher struct {
+	// AnonymousFramesPerSecond is that of stream.Publisher.
+	AnonymousFramesPerSecond int
+
 	environment node.Environment
 	network     *protocol.Network
 	ledger      *ledgerclient.Reader
@@ -44,6 +47,7 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 	if p.streams == nil {
 		p.source = &source{ledger: p.ledger, takenBatch: p.ledger.TakenBatch(), onProgress: func() { p.streams.PublishBatches() }}
 		p.streams = stream.NewPublisher(prefixedEnvironment{p.environment}, p.network, p.source, p.scheduler, func(*ledgerclient.Batch) {})
+		p.streams.AnonymousFramesPerSecond = p.AnonymousFramesPerSecond
 		p.streams.PublishBatches()
 	}
 	p.streams.OpenStream(client, requestID, request)

@@ -177,7 +177,8 @@ func TestFullGatewayRefusesAnonymousStreamsAndKeepsItsOwnLive(t *testing.T) {
 	refusals := slices.DeleteFunc(h.listMessages(h.subscribeFrom(0, connectionStreamCount, instrumentCount)), func(message *kiwarav1.ServerMessage) bool {
 		return message.GetError().GetCode() != kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED
 	})
-	require.Greater(t, len(refusals), connectionStreamCount/2)
+	require.Len(t, refusals, connectionStreamCount)
+	require.NotNil(t, h.listMessages(h.subscribeFrom(0, 1, 0))[0].GetSubscribed(), "the stream that an SDK needs for its queries")
 	require.Contains(t, refusals[0].GetError().Message, "limit of 20000 streams")
 	require.NotNil(t, h.listMessages(h.subscribeFrom(3, 1, instrumentCount))[0].GetSubscribed(), "a source that has fewer")
 	h.settleBatch(instrumentCount)

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +42,9 @@ type Ledger interface {
 // batch's excerpts have arrived, which is normally before it has settled. One event loop
 // must make all calls.
 type Publisher struct {
+	// AnonymousFramesPerSecond, unless it is 0, lowers maxAnonymousFramesPerSecond.
+	AnonymousFramesPerSecond int
+
 	environment node.Environment
 	ledger      Ledger
 	onPublish   func(*ledgerclient.Batch)
@@ -109,7 +113,7 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 		opened.selection.Restrict(trader, restriction)
 	}
 	opened.liveCost = newStreamCost + opened.selection.GetLookupCost()
-	if failure := p.registry.addStream(opened, p.markets.getInterval(opened.position+1)); failure != nil {
+	if failure := p.registry.addStream(opened, p.computeAnonymousLimit(opened.position+1)); failure != nil {
 		p.environment.Metrics().AddCounter("refused_streams", 1)
 		client.SendError(requestID, failure)
 		return
@@ -127,6 +131,12 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 	opened.lane.streams = append(opened.lane.streams, opened)
 	client.SendMessage(requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: opened.position}}})
 	p.continueStream(opened, nil)
+}
+
+// computeAnonymousLimit returns the number of anonymous market streams that can each have a frame of batch.
+func (p *Publisher) computeAnonymousLimit(batch uint64) int {
+	rate := min(cmp.Or(p.AnonymousFramesPerSecond, maxAnonymousFramesPerSecond), maxAnonymousFramesPerSecond)
+	return max(int(time.Duration(rate)*p.markets.getInterval(batch)/time.Second), 1)
 }
 
 // CloseStream answers an Unsubscribe.

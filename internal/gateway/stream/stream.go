@@ -63,8 +63,8 @@ type stream struct {
 	filterVersion uint64
 	lane          *lane
 
-	// anonymousItem is the position of an anonymous stream in registry.anonymous.
-	anonymousItem *fairqueue.WeightedItem[session.Source, *stream]
+	// anonymousItem is the position of an anonymous stream in registry.anonymous, and marketItem that in anonymousMarkets.
+	anonymousItem, marketItem *fairqueue.WeightedItem[session.Source, *stream]
 	// position is the last batch that was sent or skipped, and offset the part of the next one that was sent.
 	// While isParked is set, that of the lane's parking applies.
 	isParked bool
@@ -117,6 +117,8 @@ type registry struct {
 	idCount int
 	// anonymous holds the anonymous streams that have not been released or evicted.
 	anonymous fairqueue.WeightedSet[session.Source, *stream]
+	// anonymousMarkets counts those of them that may need a frame in every batch.
+	anonymousMarkets fairqueue.WeightedSet[session.Source, *stream]
 }
 
 func (r *registry) checkSubscription(client *session.Session, request *kiwarav1.Subscribe) *kiwarav1.Error {
@@ -146,30 +148,40 @@ func (r *registry) checkSubscription(client *session.Session, request *kiwarav1.
 	return failure
 }
 
-// addStream fails if the anonymous streams are at their limits for the batch interval, unless it can end those of a source that has more.
-func (r *registry) addStream(added *stream, interval time.Duration) *kiwarav1.Error {
-	if added.party.IsAnonymous {
-		// A light stream counts as one of maxCount equal parts, so that one sum applies both limits.
-		maxCount := max(int(maxAnonymousFramesPerSecond*interval/time.Second), 1)
-		weight := added.getWeight()
-		// Every SDK client also has a stream that selects nothing, which is parked.
-		if added.selection.CountIDs() > 0 || added.selection.Tickers || added.everyBatch {
-			weight = max(weight, maxLightOwnerWeight/maxCount)
+// makeRoom ends streams of the sources that have more in set, until weight fits limit. It returns the refusal if that is impossible.
+func (r *registry) makeRoom(set *fairqueue.WeightedSet[session.Source, *stream], source session.Source, weight, limit int, unit string) *kiwarav1.Error {
+	for set.GetTotalWeight()+weight > limit {
+		failure := session.NewOverloadedError(fullRetryDelay,
+			"all anonymous clients have reached this gateway's limit of %d %s, and no source has more than this one", limit, unit)
+		evicted, isEvicted := set.EvictFor(source, weight)
+		if !isEvicted {
+			return failure
 		}
-		for r.anonymous.GetTotalWeight()+weight > maxLightOwnerWeight {
-			failure := session.NewOverloadedError(fullRetryDelay,
-				"the streams of all anonymous clients have reached this gateway's limit of %d streams or %d identifiers, and no source has more than this one",
-				maxCount, maxLightOwnerWeight)
-			evicted, isEvicted := r.anonymous.EvictFor(added.party.Source, weight)
-			if !isEvicted {
+		if !evicted.isClosed {
+			evicted.session.SendError(evicted.requestID, failure)
+			r.closeStream(evicted)
+		}
+	}
+	return nil
+}
+
+// addStream fails if the anonymous streams have reached maxMarketCount or their weight, unless it can end those of a source that has more.
+func (r *registry) addStream(added *stream, maxMarketCount int) *kiwarav1.Error {
+	if source := added.party.Source; added.party.IsAnonymous {
+		// Every SDK client also has a stream that selects nothing, which is parked. It needs that one for its queries.
+		isMarketStream := added.selection.CountIDs() > 0 || added.selection.Tickers || added.everyBatch
+		if isMarketStream {
+			if failure := r.makeRoom(&r.anonymousMarkets, source, 1, maxMarketCount, "streams"); failure != nil {
 				return failure
 			}
-			if !evicted.isClosed {
-				evicted.session.SendError(evicted.requestID, failure)
-				r.closeStream(evicted)
-			}
 		}
-		added.anonymousItem = r.anonymous.Add(added.party.Source, added, weight)
+		if failure := r.makeRoom(&r.anonymous, source, added.getWeight(), maxLightOwnerWeight, "subscribed identifiers"); failure != nil {
+			return failure
+		}
+		added.anonymousItem = r.anonymous.Add(source, added, added.getWeight())
+		if isMarketStream {
+			added.marketItem = r.anonymousMarkets.Add(source, added, 1)
+		}
 	}
 	r.sessionStreams[added.session] = append(r.sessionStreams[added.session], added)
 	r.partyWeights[added.party] += added.getWeight()
@@ -217,6 +229,7 @@ func (r *registry) findStream(client *session.Session, requestID uint64) *stream
 func (r *registry) closeStream(closed *stream) {
 	closed.isClosed = true
 	closed.lane.wakeStream(closed)
+	r.anonymousMarkets.Remove(closed.marketItem)
 	if streams := slices.DeleteFunc(r.sessionStreams[closed.session], func(open *stream) bool { return open == closed }); len(streams) > 0 {
 		r.sessionStreams[closed.session] = streams
 	} else {

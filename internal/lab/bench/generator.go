@@ -229,6 +229,9 @@ func spoolHistory(ctx context.Context, generator loadSource, queue *spool, comma
 
 func readState(generator loadSource) *update {
 	state := &update{IsDrained: generator.IsDrained(), Usage: cluster.MeasureProcess(os.Getpid()), SettledBatch: generator.GetSettledBatch()}
+	if traders, hasTraders := generator.(*loadgen.Generator); hasTraders {
+		state.RefusedSubscriberCount = traders.CountRefusedSubscribers()
+	}
 	if disruptors, isDisruptive := generator.(*loadgen.Disruptors); isDisruptive {
 		state.DisruptorEffects = disruptors.ListEffects()
 	}

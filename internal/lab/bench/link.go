@@ -123,8 +123,9 @@ type update struct {
 	SettledBatch uint64
 	Usage        cluster.Usage
 	// IsDrained is set once every operation has been sent and answered.
-	IsDrained bool
-	IsFinal   bool
+	IsDrained              bool
+	IsFinal                bool
+	RefusedSubscriberCount int
 	// CPUProfile is in the final update, if the assignment asked for it.
 	CPUProfile []byte
 	// DisruptorEffects is set by the process of the client faults, whose Index equals Count.

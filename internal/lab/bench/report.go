@@ -17,6 +17,8 @@ type Report struct {
 	Connections int                 `json:"connections"`
 	// SetupSeconds is the time until the load started.
 	SetupSeconds float64 `json:"setup_s"`
+	// RefusedSubscribers counts those of market_data_subscribers for which no gateway had room. They are in no other figure.
+	RefusedSubscribers int `json:"refused_subscribers"`
 	// Parameters and BandPPM are those of the genesis.
 	Parameters protocol.Parameters `json:"parameters"`
 	BandPPM    int64               `json:"band_ppm"`

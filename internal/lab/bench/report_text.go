@@ -38,6 +38,9 @@ func (r *Report) WriteText(writer io.Writer) error {
 	table.writeTrafficRows()
 	table.writeResourceRows(&r.Summary)
 	fmt.Fprintln(table)
+	if r.RefusedSubscribers > 0 {
+		fmt.Fprintf(table, "the gateways refused %d market-data subscribers\n", r.RefusedSubscribers)
+	}
 	for _, fault := range r.Faults {
 		fmt.Fprintln(table, fault)
 	}

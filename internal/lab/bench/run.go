@@ -263,6 +263,9 @@ func (r *run) buildReport(samples []resourceSample, faults []FaultReport, stoppe
 	report := r.analysis.buildReport(stoppedAt)
 	report.Parameters, report.BandPPM = r.genesis.Parameters, r.genesis.BandPPM
 	report.SetupSeconds = roundTo(r.clock.Start.Sub(r.startedAt).Seconds(), 1)
+	for _, latest := range r.pool.getUpdates() {
+		report.RefusedSubscribers += latest.RefusedSubscriberCount
+	}
 	addLateCheckerUsage(samples, r.Workload, cluster.MeasureProcess(os.Getpid()))
 	report.Faults, report.Resources = append(faults, r.reportClientFaults()...), summarizeResources(samples[0], samples[len(samples)-1], report.SettledOperations)
 	report.UncheckedBatches = r.lastLoadedBatch - min(r.lastLoadedBatch, report.Checked.Batches)

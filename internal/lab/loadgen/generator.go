@@ -66,6 +66,8 @@ type Generator struct {
 	traders  []trader
 	recorder *recorder
 	digester marketDigester
+	// refusedSubscriberCount is set by Connect.
+	refusedSubscriberCount int
 	// sealers maps the ID of each pending duplicated envelope to its *connection.
 	sealers sync.Map
 

@@ -2,18 +2,25 @@ package loadgen
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/trader/clientconn"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-const resubscribeDelay = 100 * time.Millisecond
+const (
+	resubscribeDelay = 100 * time.Millisecond
+	// refusalTimeout lets a refused subscriber try the other gateways.
+	refusalTimeout = 5 * time.Second
+)
 
 // marketStream is an anonymous connection that records the market data of some instruments.
 type marketStream struct {
@@ -27,7 +34,9 @@ type marketStream struct {
 	isObserver bool
 	client     *clientconn.Client
 	// seenBatch is the last batch that is recorded, or 0 before the first message.
-	seenBatch atomic.Uint64
+	// It is math.MaxUint64 once the stream has been given up.
+	seenBatch  atomic.Uint64
+	wasRefused atomic.Bool
 }
 
 // addObserver follows instruments 0, 3, 15, 63 and so on.
@@ -62,31 +71,60 @@ func (s *marketStream) dial(ctx context.Context) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	s.client, err = clientconn.Dial(ctx, clientcore.Config{Network: g.options.Network, Gateways: route.listGateways()})
+	config := clientcore.Config{Network: g.options.Network, Gateways: route.listGateways(), OnConnection: s.observeConnection}
+	if s.isObserver && g.options.Workload.MarketDataSubscribers > 0 {
+		// The subscribers may take all of a gateway's anonymous streams.
+		config.Traders = []clientcore.Trader{{ID: g.population.Operator(), Key: workload.DeriveTraderKey(g.population.Operator())}}
+	}
+	s.client, err = clientconn.Dial(ctx, config)
 	if err == nil {
 		g.goroutines.Go(s.followMarkets)
 	}
 	return err
 }
 
-// waitForStreams waits for the first message of each stream, so that every update of the load is checked.
+// waitForStreams waits for the first message of each stream, so that every update of the load is checked. It
+// closes the streams that have been refused and have not started, once no other has for refusalTimeout.
 func (g *Generator) waitForStreams(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	for _, stream := range g.streams {
-		for stream.seenBatch.Load() == 0 {
-			if err := (Clock{time.Now()}).SleepUntil(ctx, setupPollInterval); err != nil {
-				return fmt.Errorf("wait for the market data of instruments %v: %w", stream.instruments, err)
-			}
+	hasStarted := func(stream *marketStream) bool { return stream.seenBatch.Load() != 0 }
+	waiting, progressAt := slices.Clone(g.streams), time.Now()
+	for {
+		previousCount := len(waiting)
+		waiting = slices.DeleteFunc(waiting, hasStarted)
+		if len(waiting) < previousCount {
+			progressAt = time.Now()
+		}
+		areRefused := !slices.ContainsFunc(waiting, func(stream *marketStream) bool { return stream.isObserver || !stream.wasRefused.Load() })
+		if len(waiting) == 0 || areRefused && time.Since(progressAt) > refusalTimeout {
+			break
+		}
+		if err := (Clock{time.Now()}).SleepUntil(ctx, setupPollInterval); err != nil {
+			return fmt.Errorf("wait for the market data of instruments %v: %w", waiting[0].instruments, err)
 		}
 	}
+	for _, refused := range waiting {
+		refused.client.Close()
+		refused.seenBatch.Store(math.MaxUint64)
+	}
+	g.refusedSubscriberCount = len(waiting)
 	return nil
+}
+
+// CountRefusedSubscribers returns the number of subscribers for which no gateway had room.
+func (g *Generator) CountRefusedSubscribers() int { return g.refusedSubscriberCount }
+
+func (s *marketStream) observeConnection(_ int, err error) {
+	if failure, _ := errors.AsType[*kiwarav1.Error](err); failure.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED {
+		s.wasRefused.Store(true)
+	}
 }
 
 // followMarkets resumes a stream that a gateway has ended, so that the interruption counts in the delay of the later updates.
 func (s *marketStream) followMarkets() {
 	lifetime := s.generator.lifetime
-	for lifetime.Err() == nil {
+	for lifetime.Err() == nil && s.client.Err() == nil {
 		request := &kiwarav1.Subscribe{Instruments: slices.Clone(s.instruments), EveryBatch: s.isObserver}
 		if batch := s.seenBatch.Load(); batch != 0 {
 			request.AfterBatch = &batch

@@ -24,6 +24,9 @@ const (
 	// maxSizedTraders bounds the traders by which the load is estimated. They send about a million operations a
 	// second, and more traders each send fewer. Their state needs no reservation, because the heap grows with it.
 	maxSizedTraders = 1 << 16
+	// A frame of ten instruments costs a gateway 38 us, so anonymous streams may take 60% of its part of the host.
+	anonymousFramesPerCPUSecond = 16_000
+	minAnonymousFramesPerSecond = 10_000
 	// sizedGatewayCount is the number of gateways on a host that also runs other roles, beyond which they divide their heaps.
 	sizedGatewayCount = 3
 )
@@ -54,6 +57,8 @@ type Plan struct {
 	WorkerCount int
 	// CPUShare is the machine's CPUs divided by the host's nodes of this role.
 	CPUShare float64
+	// AnonymousFramesPerSecond is that of gateway.Config, and 0 for another role.
+	AnonymousFramesPerSecond int
 	// HasSpareThreads selects parallel.AddSpareThreads.
 	HasSpareThreads bool
 	// HeapBytes is the argument of memory.ReserveHeapLazily, or 0.
@@ -68,6 +73,9 @@ func ComputePlan(machine Machine, network *protocol.Network, self node.ID, trade
 	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher && !machine.HasFixedThreads}
 	plan.CPUShare = float64(machine.CPUCount) / float64(len(listHostNodes(network, self, self.Role)))
 	plan.MemoryLimitBytes = machine.ContainerBytes - machine.ContainerBytes/headroomDivisor
+	if self.Role == node.RoleGateway {
+		plan.AnonymousFramesPerSecond = max(anonymousFramesPerCPUSecond*machine.CPUCount*weight/hostWeight, minAnonymousFramesPerSecond)
+	}
 	if !machine.HasFixedThreads {
 		workerCount := cpuOversubscription * machine.CPUCount * weight / hostWeight
 		if self.Role == node.RoleMatcher {

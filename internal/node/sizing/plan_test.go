@@ -93,3 +93,9 @@ func TestIdleTradersReserveNothing(t *testing.T) {
 		require.Equal(t, ComputePlan(machine, network, id, 100_000).HeapBytes, ComputePlan(machine, network, id, 1_000_000).HeapBytes, id)
 	}
 }
+
+func TestAnonymousFramesFollowTheGatewaysPartOfItsHost(t *testing.T) {
+	separate, shared := newNetwork(t, func(index int) string { return fmt.Sprintf("host%d.example", index) }), newNetwork(t, func(int) string { return "localhost" })
+	require.Equal(t, 64_000, ComputePlan(Machine{CPUCount: 4}, separate, node.Gateway(0), 1).AnonymousFramesPerSecond)
+	require.Equal(t, minAnonymousFramesPerSecond, ComputePlan(Machine{CPUCount: 4}, shared, node.Gateway(0), 1).AnonymousFramesPerSecond)
+}
