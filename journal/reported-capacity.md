@@ -85,8 +85,8 @@ A sixth, with a wait of 66 s, settled 443,000/s. With 1,200,000/s no small trade
 | No gap above the interval plus 500 ms | Met in three of four runs. The other had 725 ms with 200 ms batches. The likely cause is the onset's first batch, which holds a saved burst and an interval of the rate |
 | Nothing fails 2 or 3 s after an overload, and p99 is within 20% | Met on a quiet host. The streams' lag was not measured |
 | One trader's flood | Met for the growing and changing floods of 4 traders, and the cancel flood of 64, in one shortened `peak_order_floods`: none failed, at a p99 of 316 to 334 ms. **Missed** for the changing flood of 64: 3.4% failed, none of a small trader, whose p99 was 928 ms. Their units cost more than the estimate assumes, and the market makers get the same share as each flooder |
-| Starved matchers | The longest gap on the starved host was 329 ms. The independent check's `overload` and `overload-control` pass, with all matchers on one CPU. A throttle to 8% was not run |
-| Nothing fails 2 s after an outage | Met in the simulator. **Missed** on separate machines at 74fe5829: after a power loss of every node at 1,000,000/s, settlement resumed after 6.3 s and failures lasted about 11 s. The cause was not traced |
+| Starved matchers | The longest gap on the starved host was 329 ms. The independent check's `overload` and `overload-control` pass, with all matchers on one CPU. A throttle to 8% was [run later](overload-rows-on-processes.md) |
+| Nothing fails 2 s after an outage | Met in the simulator. **Missed** on separate machines at 74fe5829: after a power loss of every node at 1,000,000/s, settlement resumed after 6.3 s and failures lasted about 11 s. The cause is [bug 1841](bug-1841-offline-backlog.md) |
 | The scripts of bugs 401 to 415 | All pass at 7d139d3e, except that the old client of 405 does not build. That of 406 needs a check that knows `admin_action` records, with which it passes |
 
 
