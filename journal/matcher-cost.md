@@ -220,6 +220,7 @@ Both versions ran on one CPU at the same time.
 | Posting and commit in one task | 1.2% ([clearing-phases.md](clearing-phases.md)) | Yes |
 | A profile for the compiler from this very benchmark, instead of the old `default.pgo` | None: 0.7 and 0.3% more | No |
 | Prefetching a third as much of each book | 2.3 and 7.1% more | No |
+| Spreading the prefetches of cached keys over the steps of the square roots. They are 6.5% of verification | None in six pairs of `BenchmarkVerifyPopulation` | No |
 
 ### Not built
 
