@@ -1,4 +1,4 @@
-# One pool of workers for a matcher
+# Scheduling a matcher's parallel loops: no spinning, and no pool
 
 ## Problem
 
@@ -18,7 +18,7 @@ Four variants ran at a time on a 32-vCPU Zen 3, in random groups, six times each
 | Variant | Clear, ms | Result p99, ms | CPU, ns per operation | Kept |
 |---|---|---|---|---|
 | Helpers of each loop, which spin | 21.8 (23.9) | 39 (47) | 1,914 (2,090) | Before |
-| One pool of as many workers as CPUs, without spinning | 22.0 (22.4) | 43 (49) | 1,780 (1,815) | Yes |
+| One pool of as many workers as CPUs, without spinning | 22.0 (22.4) | 43 (49) | 1,780 (1,815) | At first; see below |
 | The pool, spinning for 0.3 ms | 20.9 (21.4) | 40 (41) | 1,915 (1,971) | No |
 | The pool, whose workers sleep in a futex and wake without Go's scheduler | 22.6 (23.6) | 40 (48) | 1,935 (1,997) | No |
 | The same, and the waker pins each to a CPU that no worker uses | 22.2 (23.2) | 43 (47) | 1,900 (1,969) | No |
@@ -27,7 +27,7 @@ Four variants ran at a time on a 32-vCPU Zen 3, in random groups, six times each
 | Or the slices and the commit are one phase | 21.0 (23.4) | 39 (48) | 1,908 (2,035) | No |
 
 Go wakes one thread after another, and the guest kernel packs threads on few vCPUs, so I expected directed wake-ups to remove most of the delay. They gained 1.5 ms, for 4% more CPU time and code for Linux only.
-Priorities change nothing at this load, so the pool has none: a caller always runs its own loop, and free workers join the oldest.
+Priorities change nothing at this load, so the pool that was merged (33c59aa7) had none: a caller always ran its own loop, and free workers joined the oldest.
 
 ## On hosts with steal time
 
@@ -41,3 +41,29 @@ Three separate machines of eight vCPUs ran each variant three times. Each cell h
 
 **The host decides more than any scheduler does.** The same program clears in 17 to 45 ms, and the time follows the steal time. In the run on separate machines, the one matcher without steal time cleared in 21 ms, and the others in 33 to 46.
 At equal steal time the pool is 1 to 4 ms faster than spinning helpers. It used less CPU time in all nine pairs, by 4 to 13%.
+
+## The gain was not the pool's
+
+No variant so far had plain helpers that do not spin. Commit fb884c1f ran them at 2,700,000/s on the quiet host, six times each, and also timed how long a datagram waits for its reader.
+Since Linux 6.12 a thread may ask for a shorter time slice, which should let a socket's reader preempt a worker sooner.
+
+| Variant | Clear, ms | CPU, ns per operation | Reader's delay at p90; p99, ms |
+|---|---|---|---|
+| Plain helpers | 26.6 (28.0) | 1,672 (1,751) | 1.19; 3.8 |
+| The pool | 26.4 (27.6) | 1,678 (1,734) | 1.25; 3.9 |
+| Plain helpers, time slices of 0.3 ms | 28.1 (28.6) | 1,730 (1,756) | 0.90; 3.0 |
+| The pool, time slices of 0.3 ms | 27.7 (28.9) | 1,722 (1,775) | 0.68; 2.8 |
+
+With short slices in every node, `peak` on one machine had a p99 of 94, 96 and 94 ms with 50 ms batches, against 98, 94 and 96. They were not kept, and were not tried on a whole network of separate machines.
+
+On four CPUs of a busy Zen 5 at 2,400,000/s, five alternating runs gave the pool no gain either. The last two rows include the changes of [clearing-phases.md](clearing-phases.md) and of [the third pass](matcher-cost.md#third-pass).
+
+| Variant | Clear, ms | CPU, ns per operation | Result p50, ms |
+|---|---|---|---|
+| Before all changes | 24.4 (27.5) | 1,042 (1,142) | 30.5 (33.3) |
+| The pool | 24.0 (24.2) | 988 (1,014) | 29.7 (30.9) |
+| Plain helpers | 22.8 (25.8) | 977 (1,019) | 28.6 (31.5) |
+
+## Decision
+
+Spinning is gone, and so is the pool, which has no gain of its own. The two were never compared under steal time. The runs on separate machines at 74fe5829 had the pool.

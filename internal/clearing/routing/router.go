@@ -78,9 +78,9 @@ const (
 // If isSelected is not nil, only the destinations at which it is set get any.
 func (r *Router[T]) Route(destinationCount int, outboxes []Outbox[T], isSelected []bool) {
 	total := r.divideOutboxes(destinationCount, outboxes)
-	parallel.RunPooled(len(r.parts), parallel.CountWorkersFor(total, countedMessagesPerWorker), func(i int) { r.parts[i].countMessages() })
+	parallel.Run(len(r.parts), parallel.CountWorkersFor(total, countedMessagesPerWorker), func(i int) { r.parts[i].countMessages() })
 	r.assignOffsets(destinationCount, isSelected)
-	parallel.RunPooled(len(r.parts), len(r.parts), func(i int) { r.parts[i].copyMessages(r.messages) })
+	parallel.Run(len(r.parts), len(r.parts), func(i int) { r.parts[i].copyMessages(r.messages) })
 }
 
 // divideOutboxes sets r.parts, and returns the number of messages.

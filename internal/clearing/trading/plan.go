@@ -43,7 +43,7 @@ func (s *Step) ValidateInput(input *protocol.BatchInput) error {
 	count := len(input.Envelopes)
 	s.summaries = slices.Grow(s.summaries[:0], count)[:count]
 	partErrors := make([]error, (count+partEnvelopes-1)/partEnvelopes)
-	parallel.RunPooled(len(partErrors), parallel.CountWorkersFor(count, workerEnvelopes), func(part int) {
+	parallel.Run(len(partErrors), parallel.CountWorkersFor(count, workerEnvelopes), func(part int) {
 		partErrors[part] = s.summarizeEnvelopes(input.Envelopes, part*partEnvelopes, min((part+1)*partEnvelopes, count))
 	})
 	return errors.Join(

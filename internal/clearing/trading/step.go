@@ -85,7 +85,7 @@ func (s *Step) Run(isSelected func(protocol.TraderID) bool) {
 			task.applyParticipants()
 		})
 	}
-	parallel.RunPooled(len(jobs), workerCount, func(i int) { jobs[i]() })
+	parallel.Run(len(jobs), workerCount, func(i int) { jobs[i]() })
 }
 
 // countHeavyTasks returns the number of tasks that might finish last unless all workers prepared their operations.
@@ -103,7 +103,7 @@ func (s *Step) countHeavyTasks() (count int) {
 // RunTasks calls run for each task in parallel, the heaviest first.
 func (s *Step) RunTasks(run func(*Task)) {
 	ranges := s.Ranges
-	parallel.RunPooled(len(ranges), routing.CountWorkersFor(ranges), func(i int) { run(s.Tasks[ranges[i].Index]) })
+	parallel.Run(len(ranges), routing.CountWorkersFor(ranges), func(i int) { run(s.Tasks[ranges[i].Index]) })
 }
 
 // RunTasksWith is RunTasks, in which the task of median weight also calls extra.

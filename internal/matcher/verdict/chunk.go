@@ -60,7 +60,7 @@ func (c *CheckedChunk) VerifySignatures() {
 	count := len(c.Envelopes)
 	c.validSignatures = make([]bool, count)
 	partCount := count/maxVerifiedPartEnvelopes + 1
-	parallel.RunPooled(partCount, parallel.CountWorkers(), func(part int) {
+	parallel.Run(partCount, parallel.CountWorkers(), func(part int) {
 		c.verifyEnvelopes(part*count/partCount, (part+1)*count/partCount)
 	})
 }

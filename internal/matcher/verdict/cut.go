@@ -108,7 +108,7 @@ func (c *Cut) prefetchEnvelope(source Source) {
 
 // BuildInput is FillInput for every envelope.
 func (c *Cut) BuildInput() {
-	parallel.RunPooled((len(c.Sources)+taskEnvelopes-1)/taskEnvelopes, parallel.CountWorkersFor(len(c.Sources), workerEnvelopes), func(task int) {
+	parallel.Run((len(c.Sources)+taskEnvelopes-1)/taskEnvelopes, parallel.CountWorkersFor(len(c.Sources), workerEnvelopes), func(task int) {
 		c.FillInput(task*taskEnvelopes, min((task+1)*taskEnvelopes, len(c.Sources)))
 	})
 }

@@ -124,7 +124,7 @@ func (s *State) authenticateChunk(chunkIndex int, candidates []candidate, trader
 
 // runTasks runs tasks that cover envelopeCount envelopes, in parallel if those are many.
 func runTasks(tasks []func(), envelopeCount int) {
-	parallel.RunPooled(len(tasks), parallel.CountWorkersFor(envelopeCount, workerEnvelopes), func(index int) { tasks[index]() })
+	parallel.Run(len(tasks), parallel.CountWorkersFor(envelopeCount, workerEnvelopes), func(index int) { tasks[index]() })
 }
 
 // prefetchKeys makes one pass for each level of indirection, so that the misses of a level overlap.

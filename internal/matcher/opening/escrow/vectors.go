@@ -26,7 +26,7 @@ func countRanges(byteCount int) int { return (byteCount + rangeBytes - 1) / rang
 
 // forEachRange calls run, perhaps concurrently, for each range of a vector of byteCount bytes.
 func forEachRange(byteCount int, run func(index int)) {
-	parallel.RunPooled(countRanges(byteCount), parallel.CountWorkersFor(byteCount/crypto.KeyBytes, keysPerWorker), run)
+	parallel.Run(countRanges(byteCount), parallel.CountWorkersFor(byteCount/crypto.KeyBytes, keysPerWorker), run)
 }
 
 // vector is what one matcher sent. Once no part is missing, only trials use it.
