@@ -33,7 +33,28 @@ So under rules 5 and without a reference, a limit is bounded by the first publis
 
 The cost: before a market's first trade, a mistyped order of more than twice the opposite quantity is accepted. `TestDustDoesNotBoundLargerOrdersWithoutAReference` covers both sides.
 
+## A dust trade
+
+One lot traded at 0.01 still set the reference, after which a realistic bid was refused until an ask preceded it.
+Under rules 5, the nth auction between traders now sets the first reference only if n x min(lots, 100) x ticks is at least 1,000. Until then the market behaves as one without a trade. A market with a reference is unaffected.
+
+These options were compared by reasoning, and only the last was built.
+
+| Option | Result |
+|---|---|
+| A reference bounds only orders up to a multiple of the typical volume | A large mistyped order escapes the band of an established market |
+| A young reference, which a much larger auction replaces | It needs no constant in ticks, but a new field in the band's record, which clients of 0.5.0 parse. They would also be shown a reference that does not bind |
+| A least value for one auction | A market with only small trades never gets a band |
+| A least total value | A dust trade that completes the total sets the reference |
+| A least value, divided by the number of auctions so far | Chosen. Every market gets a reference within 1,000 auctions, and a smaller trade needs more of them |
+
+The first table rejected a least size, because no rule knows what is small for an asset. Ticks do carry a scale, though: a market is listed with a tick far below its price. Lots do not, so at most 100 count: one share of 10,000 lots at one tick is dust too.
+The constant is low, so that one share at 10.00 with ticks of 0.01 sets the reference as it did before.
+The count is encoded in the field of the drift, which is 0 without a reference, so the record's layout and all bytes of rules 1 to 4 are unchanged.
+
+`TestDustTradeDoesNotSetTheFirstReference` and `TestSmallAuctionsEventuallySetTheFirstReference` fail without the fix.
+
 ## Remaining limit
 
-The first trade between two traders still sets the reference, whatever its size. Realistic orders then trade after a pause, once the ask precedes the bid, or after the venue has set `band_reference`.
-No state tells such a reference from an established one, and adding that changes the band's record.
+Two traders can still set a false reference with 100 lots at 10 ticks, one lot at 1,000 ticks, or ten auctions of 100 lots at one tick. Any constant has this limit, because a trade between them costs only fees.
+A market whose first trades are below the constant has only the bound of the opposite orders for longer. A call or a `band_reference` avoids both.

@@ -57,3 +57,8 @@ func TestTraderLimitsRowFixture(t *testing.T) {
 	require.Equal(t, trader, ledgerrpc.ReadTrader(decoder))
 	require.NoError(t, decoder.Finish())
 }
+
+func TestBandWithoutReferenceFixture(t *testing.T) {
+	band := protocol.BandState{SmallAuctionCount: 300, TypicalLots: 3}
+	checkRecordFixture(t, "record_band_without_reference", protocol.SectionInstrument, protocol.Record{Kind: protocol.RecordBandChanged, Band: band})
+}

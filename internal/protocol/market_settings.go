@@ -152,11 +152,14 @@ type BandState struct {
 	ReopeningTimeMS int64
 	// ProvisionalReference is the center of a second band, or 0. It lets a market trade after a move that Reference has not followed yet.
 	ProvisionalReference int64
+	// SmallAuctionCount is the number of auctions whose value was too small to set Reference. It is 0 if there is a
+	// Reference, and Drift is 0 if there is none, so the two share one encoded field.
+	SmallAuctionCount int64
 }
 
 // Append appends the canonical bytes of b.
 func (b *BandState) Append(buffer []byte) []byte {
-	for _, value := range [...]int64{b.Reference, b.Drift, b.TypicalLots, b.ReopeningTimeMS, b.ProvisionalReference} {
+	for _, value := range [...]int64{b.Reference, b.Drift + b.SmallAuctionCount, b.TypicalLots, b.ReopeningTimeMS, b.ProvisionalReference} {
 		buffer = binary.AppendVarint(buffer, value)
 	}
 	return buffer
@@ -164,7 +167,11 @@ func (b *BandState) Append(buffer []byte) []byte {
 
 // ReadBandState reads what BandState.Append wrote.
 func ReadBandState(decoder *codec.Decoder) BandState {
-	return BandState{decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint()}
+	band := BandState{decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint(), 0}
+	if band.Reference == 0 {
+		band.Drift, band.SmallAuctionCount = 0, band.Drift
+	}
+	return band
 }
 
 // GetMarketSettings returns the initial settings of g's instruments.

@@ -59,13 +59,13 @@ func (r *registry) setMarket(id protocol.InstrumentID, kind protocol.SettingKind
 		r.useSettings(id).MaxOrderValue = value
 	case protocol.SettingBandPPM:
 		if r.Instruments[id].Settings.BandPPM == 0 {
-			band.Reference, band.Drift, band.ProvisionalReference = cmp.Or(r.Books[id].ReferencePrice, band.Reference), 0, 0
+			setReference(band, cmp.Or(r.Books[id].ReferencePrice, band.Reference))
 		}
 		r.useSettings(id).BandPPM = value
 	case protocol.SettingPauseMS:
 		r.useSettings(id).PauseMS = value
 	case protocol.SettingBandReference:
-		band.Reference, band.Drift, band.ProvisionalReference = value, 0, 0
+		setReference(band, value)
 	case protocol.SettingDelisted:
 		r.useSettings(id).Delisted = value == 1
 	case protocol.SettingCalendar:
@@ -103,4 +103,8 @@ func (r *registry) setHaltAll(isHalted bool) protocol.ResultCode {
 		}
 	}
 	return protocol.ResultOK
+}
+
+func setReference(band *protocol.BandState, price int64) {
+	band.Reference, band.Drift, band.ProvisionalReference, band.SmallAuctionCount = price, 0, 0, 0
 }

@@ -18,6 +18,11 @@ const (
 	emptySideBandCount = 5
 	// boundingDepthDivisor is the most lots of an order for each opposite lot that bounds its limit, while there is no reference.
 	boundingDepthDivisor = 2
+	// minReferenceValue is the least value, in lots x ticks, at which a market's first auction sets its reference.
+	// Its nth auction needs an nth of that, so a market with only small trades also gets a reference.
+	minReferenceValue = 1000
+	// maxValuedLots is the most lots that count toward minReferenceValue, because a lot can be a tiny fraction of a share.
+	maxValuedLots = 100
 )
 
 // isOutsideBand reports whether the limit of request is too far beyond both the reference and the best opposite limit.
@@ -99,6 +104,14 @@ func (b *Batch) UpdateReference(id protocol.InstrumentID, price, lots int64) {
 	settings, band := b.Instruments[id].Settings, &b.NextBands[id]
 	if lots == 0 {
 		return
+	}
+	if band.Reference == 0 && b.Version >= protocol.Rules5 {
+		band.SmallAuctionCount++
+		value := min(lots, maxValuedLots) * min(price, minReferenceValue) // The cap on price prevents an overflow.
+		if value*band.SmallAuctionCount < minReferenceValue {
+			return
+		}
+		band.SmallAuctionCount = 0
 	}
 	typicalLots := cmp.Or(band.TypicalLots, lots)
 	addedLots := (min(lots, volumeDivisor*2*typicalLots) - typicalLots) / volumeDivisor

@@ -105,7 +105,7 @@ func (c *createMarketCommand) Run(ctx context.Context) error {
 			return err
 		}
 		if c.CallFor == "" && c.BandReference == "" {
-			reportProgress("without --call-for or --band-reference, the market's first trade decides its price band")
+			reportProgress("without --call-for or --band-reference, the market's first trades decide its price band")
 		}
 		return printObject(&c.outputFlags, trading.DescribeOperation(operations[0].Kind, result))
 	})

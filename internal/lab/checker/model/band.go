@@ -112,15 +112,29 @@ func (b *book) countLotsBetweenTraders(owners []protocol.TraderID) int64 {
 	return lots
 }
 
-func (b *book) updateReference(reopens bool, owners []protocol.TraderID) {
+func (b *book) resetReference(price int64) {
+	b.band = protocol.BandState{Reference: price, TypicalLots: b.band.TypicalLots, ReopeningTimeMS: b.band.ReopeningTimeMS}
+}
+
+// isTooSmallForReference reports whether lots at the last price are worth too little to set the first reference.
+func (b *book) isTooSmallForReference(lots int64) bool {
+	const maxSmallValue, maxCountedLots = 999, 100
+	return min(lots, maxCountedLots) <= maxSmallValue/(b.band.SmallAuctionCount+1)/b.lastPrice
+}
+
+func (b *book) updateReference(reopens, hasRules5 bool, owners []protocol.TraderID) {
 	lots := b.countLotsBetweenTraders(owners)
 	if lots == 0 {
+		return
+	}
+	if hasRules5 && b.band.Reference == 0 && b.isTooSmallForReference(lots) {
+		b.band.SmallAuctionCount++
 		return
 	}
 	band, typical := &b.band, cmp.Or(b.band.TypicalLots, lots)
 	switch band.TypicalLots = typical + (min(lots, 32*typical)-typical)/16; {
 	case band.Reference == 0:
-		band.Reference = b.lastPrice
+		band.Reference, band.SmallAuctionCount = b.lastPrice, 0
 	case reopens && 2*lots < typical:
 		band.TypicalLots = min(band.TypicalLots, typical-1)
 	case reopens:

@@ -101,7 +101,7 @@ func (b *book) finishAuction(m *Model, sweepCount int) {
 		b.endCall(m)
 	}
 	if b.volume > 0 && b.hasBand() {
-		b.updateReference(b.reopens, m.owners)
+		b.updateReference(b.reopens, m.hasRules5(), m.owners)
 	}
 	for _, f := range b.fills {
 		b.setBookedQuantity(f.order, f.order.bookedQuantity-f.quantity)

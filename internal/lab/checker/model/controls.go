@@ -52,9 +52,9 @@ func (m *Model) setMarket(b *book, kind protocol.SettingKind, value int64) proto
 	case kind == protocol.SettingFeeRatePPM:
 		return m.setFeeRate(b, value)
 	case kind == protocol.SettingBandReference:
-		b.band.Reference, b.band.Drift, b.band.ProvisionalReference = value, 0, 0
+		b.resetReference(value)
 	case kind == protocol.SettingBandPPM && b.settings[kind] == 0:
-		b.band.Reference, b.band.Drift, b.band.ProvisionalReference = cmp.Or(b.lastPrice, b.band.Reference), 0, 0
+		b.resetReference(cmp.Or(b.lastPrice, b.band.Reference))
 	}
 	b.settings[kind], m.hasDelisted = value, m.hasDelisted || kind == protocol.SettingDelisted
 	return protocol.ResultOK
