@@ -14,7 +14,7 @@ That client takes the batch for a faulty gateway's, reconnects, and asks for the
 
 | Option | Why not |
 |---|---|
-| The gateway omits such records for a low `last_record_kind` | The code would exist only for old programs. It cannot help with a result, because an outcome must not be omitted |
+| The gateway omits such records for a low `last_record_kind` | With it (40e65155, 19 lines), the bridge of the reproduction keeps trading. But the code exists only for old programs, and it cannot help with a result, because an outcome must not be omitted |
 | The gateway ends the stream with an error that asks for an upgrade | It would exist only for old programs too |
 | Own record kinds for scoped keys and the new limits, which the present filter would omit | It needs no such code, but changes the clearing, the ledger, the snapshots' rebuild, the checker's model and both SDKs. It is possible only until rules 5 are released, and leaves the results |
 
