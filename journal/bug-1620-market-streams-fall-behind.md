@@ -33,7 +33,7 @@ But 1,000 streams per gateway lagged as much on four CPUs, and never caught up a
 
 - **At 200 ms the orders' target holds, and that of 50 ms for the updates is missed.** A frame costs a gateway 38 µs and a subscriber 48, mostly in the kernel. One batch's 20,000 frames are thus 54 ms of the whole machine. Four encoding workers instead of two gained nothing.
 - **At 50 ms the machine lacks the cores:** 400,000 frames a second need 34, beside the orders' 16. Both commits accepted 100,000 frames a second per gateway, whatever its cores, and the window made that worse for the orders, because more frames were really sent.
-  The limit now follows a gateway's part of its host, which gives about 1,300 streams each there.
+  The limit now follows a gateway's part of its host, which gives about 1,300 streams each there. **That was not measured at full size.** On four CPUs, two gateways refused 1,000 of 2,000 subscribers, and no order failed.
 
 My first limit on the count was a minimum weight in the limit on identifiers. A full gateway then also refused the empty stream without which an SDK sends no query. The count now has its own set.
 

@@ -23,6 +23,7 @@ Three runs were ended by my timeouts of 300 to 360 s during their checks, so onl
 | 520693a2 | `million_traders_faults` at half the rate | 569, after 55 s and before the gateway's kill | 61 |
 
 I first blamed the overload, which an eighth of the size reproduced as bug 1900. But the stall remained after that fix and at half the rate, always about 115 s after batch 1, and separate machines did not have it.
+Nor did 80,000 traders at 8,000/s for 125 s on four CPUs, whose p99 was 242 ms, so no timer alone causes it.
 **Its cause is unknown.** The candidates are the machine's 128 GiB of memory, and its one disk under thirteen nodes' snapshots and checkpoints. The next run should keep the nodes' logs, sample `/proc/meminfo`, and allow 600 s.
 
 ## Logins
