@@ -31,6 +31,8 @@ needed 1,600 core-seconds, and 140 s of each matcher's one thread. A new epoch r
 | 20 | 11 | 53 |
 | 1 and 20, with HMAC on the stack instead of `crypto/hmac` | 14 and 8 | 132 and 30 |
 
+The HMAC on the stack (26d4ddb4) was not kept: a few microseconds per login do not justify an own copy of a library primitive. The runs of `million_traders` had it.
+
 ## Why a shared ephemeral key is safe
 
 RFC 9180 forbids reusing it, because equal `info` would then repeat the AEAD key and nonce for different plaintexts. Here `info` is the request's digest, which covers the epoch, the trader,

@@ -91,3 +91,24 @@ A snapshot took 7.1 s, a checkpoint 4.0 s and the shards' state hashes 4.4 s. Th
 
 Every comparison above mixes the code with the hosts. On the same hosts, alternately, how does the present code compare with 60fd7702 at 2,000,000/s?
 Snapshots now save single orders. Does `deep_books` keep its last phase's p99 near its second's when each matcher has 8 cores, which one machine cannot give them?
+
+## The alternating comparison
+
+60fd7702 (before) and 51346481 (after) alternated on a third set of machines, at 2,000,000/s with 50 ms batches and the seeds 4311 to 4313. No run had a violation.
+**These hosts were the worst so far,** although three matchers and a generator had been replaced. One matcher's counters were not fetched, so its steal time is missing; it had 38% and 20% in the first pair.
+
+| Run | Settled/s | Failed | p50; p99, ms | Small traders: failed; p99 | Agree on the cut; clear, ms | A vote's sync, p99 | Steal of matchers; gateways; generators, % |
+|---|---|---|---|---|---|---|---|
+| Before 1 | 1,198,000 | 39% | 429; 2,079 | 1.3%; 1,522 | 50; 30 | 48 | 0-28; 2-44; 3-39 |
+| After 1 | 1,468,000 | 26% | 295; 7,258 | 0.21%; 1,040 | 36; 32 | 31 | 11-28; 1-25; 12-48 |
+| Before 2 | 1,309,000 | 34% | 360; 1,630 | 0.07%; 727 | 48; 33 | 56 | 7-47; 0-25; 4-43 |
+| After 2 | 1,544,000 | 22% | 292; 1,507 | 0.02%; 712 | 36; 32 | 31 | 3-27; 0-26; 4-42 |
+| Before 3 | 1,453,000 | 26% | 270; 1,516 | 0.10%; 812 | 37; 35 | 31 | 3-18; 2-40; 9-49 |
+| After 3 | 1,495,000 | 25% | 270; 3,420 | 1.8%; 3,404 | 34; 33 | 37 | 1-32; 2-21; 3-49 |
+
+The later commit settled 3 to 23% more in each pair, but **its p99 was far worse in two.** In the first, market makers' acknowledgments took up to 8 s. The third had a gap of 1.9 s in settlement. Neither was traced.
+The smallest gain is in the pair whose syncs were most alike, so part of the others may be the hosts'. Both commits were overloaded here, unlike run K.
+The worker pool, which these runs and J to L had, was [removed afterwards](worker-pool.md).
+
+`deep_books` ran once on these machines before the replacements, with 50 ms batches and 7 to 48% of steal time on the matchers. Its phases' p99 were 262, 862, 1,428 and 1,806 ms, and 3.2% of the last phase failed.
+A checkpoint took 5.7 s and a snapshot 6.7 s, and the matchers used 18 cores at 400,000/s. That misses the target, and does not separate the hosts from the code.

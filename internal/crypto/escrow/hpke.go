@@ -3,6 +3,7 @@ package escrow
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -39,24 +40,11 @@ var errSmallOrder = errors.New("the X25519 key has small order")
 // scheduleContextPrefix is the base mode and the hash of its empty psk_id.
 var scheduleContextPrefix = append([]byte{0}, extractLabeled(suiteLabel, nil, "psk_id_hash", nil)...)
 
-// computeHMAC returns HMAC-SHA256 of the concatenated parts, under a key of at most one block. The allocations
-// of crypto/hmac were a fifth of a response's cost.
+// computeHMAC returns HMAC-SHA256 of the concatenated parts.
 func computeHMAC(key []byte, parts ...[]byte) []byte {
-	const innerPad, outerPad = 0x36, 0x5c
-	input := make([]byte, sha256.BlockSize, 4*sha256.BlockSize)
-	copy(input, key)
-	for i := range sha256.BlockSize {
-		input[i] ^= innerPad
-	}
-	for _, part := range parts {
-		input = append(input, part...)
-	}
-	digest := sha256.Sum256(input)
-	for i := range sha256.BlockSize {
-		input[i] ^= innerPad ^ outerPad
-	}
-	digest = sha256.Sum256(append(input[:sha256.BlockSize], digest[:]...))
-	return digest[:]
+	mac := hmac.New(sha256.New, key)
+	mac.Write(slices.Concat(parts...))
+	return mac.Sum(nil)
 }
 
 func extractLabeled(suite string, salt []byte, label string, input []byte) []byte {
