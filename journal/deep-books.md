@@ -48,6 +48,7 @@ Removing any one of the eight calls that save an order fails a test. My first fa
 The second column meets the targets, in one run instead of three. Its third phase has one second with a slowest operation of 630 ms, whose cause is not known.
 The host starved the last two runs, so they neither meet nor refute a target. The 50 ms run was overloaded from its second phase on, before the books were deep.
 The faults were one replica of every shard down, a matcher killed at 72 s and another wiped at 76 s. They were ready and had caught up after 13.2 and 16.7 s. A matcher votes before its replay ends, but the report lacks that time. The slowest restore of a stored state took 3.1 s.
+A repetition was starved too (1,251 s of waiting): 11 to 18% failed in each phase, the longest gap was 555 ms, and the matchers caught up after 16.2 and 19.2 s. Commit cd21ad5f has the script.
 
 Apart from snapshots, clearing 20,000 operations takes 28 ms of CPU time beside 0.8 million orders and 55 ms beside 8.3 million. Level searches and the large traders' filter indexes grow most.
 
