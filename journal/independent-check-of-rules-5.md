@@ -153,3 +153,58 @@ Still missing: rest.md and openapi.json list neither the states of a resolution 
 - The TypeScript SDK, the trading commands, the console and proofs; price bands, trader limits, history debts and traders' key changes (B8, B11, B12, B14, B15); a recovery that loses settled batches (K5); upgrades (L1 to L6); buckets.
 - The brief's scale (A2), network delays, and everything that landed after 60fd7702. The load uses none of the later order types, phases, fee tiers or roles.
 - Of the checker's scenarios: `rolling-restart`, `matcher-crash`, `two-matchers-repeatedly`, `quorum-loss-repeatedly`, `ledger-crash`, `ledger-replacement-metric`, `ledger-damage-during-backfill`, `ledger-pause-rollback-3`, `gateway-pauses`, `outage-past-retention`, `gateway-link-delays`, `paused-matchers`, `gateway-steal-time`, `overload-failovers`, `overload-failovers-small-limit`, `cpu-starvation`, `archive-pruning`, `outage-past-default-retention`, `random-with-checkpoints`, `random-default`, `large-books`, `large-books-ledger-faults`, `large-books-checkpoints`, `long-outage`, `brief-faults`, `descriptor-limits`, `file-size-limits`, `random-32-ledgers`.
+
+## Repetition after the new flow control, write path and snapshots
+
+The same checker ran on later commits, with new seeds, and with `--rate 500` unless the flags say otherwise. Two networks shared four cores, often with builds and tests, except in the runs marked *alone*.
+**In 41 runs of 40 scenarios, with 6,733,127 operations, no client saw a lost, repeated or wrong result. Two runs missed a time bound (bug 2062).**
+They include 27 of the 28 scenarios above. `random-32-ledgers` was stopped after 10 s, for the comparison below. The other limits of the coverage remain, and most runs precede the last commits.
+
+| Seed | Commit | Scenario | Mode | Flags | Operations | Outcome |
+|---|---|---|---|---|---|---|
+| 201 | 982c408e | `rolling-restart` | escrow | `--bridges faulty` | 62,720 | pass |
+| 202 | 982c408e | `matcher-crash` | trader |  | 21,573 | pass |
+| 203 | 982c408e | `ledger-crash` | escrow | `--audit` | 14,267 | pass |
+| 204 | 982c408e | `two-matchers-repeatedly` | escrow | `--preset low-latency --rate 300` | 33,167 | pass |
+| 205 | 982c408e | `quorum-loss-repeatedly` | escrow |  | 32,812 | pass |
+| 206 | 982c408e | `ledger-damage-during-backfill` | escrow | `--audit` | 48,669 | pass |
+| 207 | 982c408e | `file-size-limits` | escrow |  | 41,205 | pass |
+| 208 | 982c408e | `descriptor-limits` | trader |  | 33,722 | pass |
+| 209 | 982c408e | `archive-pruning` | escrow | `--audit` | 35,625 | pass |
+| 210 | 982c408e | `ledger-replacement-metric` | escrow |  | 9,695 | pass |
+| 211 | 982c408e | `ledger-pause-rollback-3` | trader |  | 22,123 | pass |
+| 212 | 982c408e | `gateway-pauses` | escrow | `--bridges faulty` | 29,944 | pass |
+| 213 | 982c408e | `outage-past-retention` | escrow |  | 27,561 | pass |
+| 214 | 982c408e | `brief-faults` | escrow |  | 25,861 | pass |
+| 215 | 982c408e | `large-books-ledger-faults` | escrow |  | 1,665,917 | pass |
+| 216 | 982c408e | `gateway-link-delays` | escrow |  | 29,929 | pass |
+| 217 | 982c408e | `long-outage` | escrow |  | 22,042 | pass |
+| 219 | 982c408e | `cpu-starvation` | escrow |  | 31,676 | pass |
+| 220 | 982c408e | `random-with-checkpoints` | escrow |  | 112,823 | pass |
+| 221 | 982c408e | `large-books-checkpoints` | escrow |  | 1,612,638 | pass |
+| 222 | cacc3674 | `random-default` | trader |  | 66,166 | pass |
+| 223 | cacc3674 | `outage-past-default-retention` | escrow |  | 84,108 | pass |
+| 224 | cacc3674 | `large-books` | escrow |  | 496,101 | pass |
+| 225 | be3e3ec0 | `all-killed` | escrow | `--preset low-latency --rate 300 --audit` | 15,628 | pass |
+| 226 | be3e3ec0 | `recover-matchers` | escrow | `--bridges faulty --audit` | 21,466 | pass |
+| 227 | be3e3ec0 | `shard-moves-archive` | escrow | `--audit` | 98,549 | pass |
+| 228 | be3e3ec0 | `recover-ledger` | trader |  | 25,780 | pass |
+| 229 | cacc3674 | `matcher-wipe` | escrow |  | 19,266 | pass |
+| 230 | cacc3674 | `ledger-wipe-two` | escrow | `--audit` | 18,417 | pass |
+| 231 | cacc3674 | `matcher-rollback` | escrow | `--audit` | 18,547 | pass |
+| 233 | cacc3674 | `ledger-corruption` | escrow |  | 17,463 | pass |
+| 234 | cacc3674 | `matcher-corruption` | escrow |  | 14,283 | pass |
+| 235 | cacc3674 | `recover-ledger-during-move` | escrow |  | 19,391 | pass |
+| 237 | cacc3674 | `three-matchers-wiped` | escrow |  | 10,191 | pass |
+| 250 | cacc3674 | `overload` | escrow | `--rate 1000` | 1,535,562 | pass, alone |
+| 251 | cacc3674 | `paused-matchers` | escrow | `--rate 1000` | 64,644 | **`tolerated_fault_gap`**, alone |
+| 252 | 13674c2e | `overload-failovers` | trader | `--rate 1000` | 43,960 | pass, alone |
+| 253 | 13674c2e | `tolerated-faults` | escrow | `--rate 1000` | 77,680 | pass, alone |
+| 254 | 13674c2e | `gateway-steal-time` | trader | `--rate 1000` | 61,031 | pass, alone |
+| 255 | 13674c2e | `overload-failovers-small-limit` | trader | `--rate 1000` | 42,742 | pass, alone |
+| 256 | 13674c2e | `paused-matchers` | escrow | `--rate 1000` | 68,183 | **`tolerated_fault_gap`**, alone |
+
+### Bug 2062: a gap above one second when two paused matchers resume
+
+Both runs of `paused-matchers` had one gap above the 1 s of P7, in ten pauses each: 1.02 s and 1.03 s. Each came as the two matchers resumed, reconnected and caught up. The 13 matchers and ledger nodes shared three cores.
+The first guess was a build that ran beside seed 251 at idle priority. Seed 256 had none, which refutes that. The nodes of 60fd7702 passed seed 256 in one run, so it may be a regression. The cause was not traced.
