@@ -109,6 +109,21 @@ linters:
             - kiwara.example/kiwara/internal/node/config
             - kiwara.example/kiwara/client
             - kiwara.example/kiwara/proto
+        # The command line and the bridges are above the SDK, which imports none of them.
+        frontend:
+          files: ["**/internal/frontend/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol
+            - kiwara.example/kiwara/internal/crypto
+            - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/platform
+            - kiwara.example/kiwara/internal/trader
+            - kiwara.example/kiwara/internal/node/config
+            - kiwara.example/kiwara/client
+            - kiwara.example/kiwara/proto
+            - kiwara.example/kiwara/internal/frontend
         # Only cmd/kiwara, which wires in the faults of a test network, imports test equipment.
         production:
           files: ["**/internal/daemon/**", "**/internal/operator/**", "**/internal/node/**", "!$test", "!**/*test/*.go"]

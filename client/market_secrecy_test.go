@@ -11,11 +11,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/frontend/trading"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/clientconn"
-	"kiwara.example/kiwara/internal/trader/trading"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 
-	"kiwara.example/kiwara/internal/trader/fix"
+	"kiwara.example/kiwara/internal/frontend/fix"
 )
 
 type fixSessionFlags struct {

@@ -5,8 +5,8 @@ import (
 	"context"
 	"log/slog"
 
-	"kiwara.example/kiwara/internal/trader/fixfeed"
-	"kiwara.example/kiwara/internal/trader/listener"
+	"kiwara.example/kiwara/internal/frontend/fixfeed"
+	"kiwara.example/kiwara/internal/frontend/listener"
 )
 
 type fixFeedCommand struct {

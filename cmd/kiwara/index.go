@@ -8,8 +8,8 @@ import (
 	"math"
 	"net"
 
+	"kiwara.example/kiwara/internal/frontend/index"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/trader/index"
 )
 
 type indexCommand struct {

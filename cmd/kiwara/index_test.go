@@ -15,13 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/frontend/index/indextest"
+	"kiwara.example/kiwara/internal/frontend/trading"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/platform/keyfile"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/trader/index/indextest"
-	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // indexDrill runs `kiwara index` for trader 1, whose key is the file 1.key, and for the markets.

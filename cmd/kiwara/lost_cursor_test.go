@@ -12,12 +12,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/frontend/fix/fixtest"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
 	disaster "kiwara.example/kiwara/internal/operator/recover"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
 
 const restToken = "0123456789abcdef"

@@ -15,11 +15,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"kiwara.example/kiwara/internal/frontend/cli"
 	"kiwara.example/kiwara/internal/platform/buildinfo"
 	"kiwara.example/kiwara/internal/platform/logqueue"
 	"kiwara.example/kiwara/internal/platform/shutdown"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/trader/cli"
 )
 
 // commandLine lists the commands. Each has the method Run() error or Run(context.Context) error;

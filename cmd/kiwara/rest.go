@@ -4,8 +4,8 @@ import (
 	"context"
 	"log/slog"
 
-	"kiwara.example/kiwara/internal/trader/listener"
-	"kiwara.example/kiwara/internal/trader/rest"
+	"kiwara.example/kiwara/internal/frontend/listener"
+	"kiwara.example/kiwara/internal/frontend/rest"
 )
 
 type restCommand struct {

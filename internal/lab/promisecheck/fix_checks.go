@@ -13,7 +13,7 @@ import (
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/trader/fixsession"
+	"kiwara.example/kiwara/internal/frontend/fixsession"
 )
 
 // fixRecord is what the FIX client sent and received, and its trader's history.

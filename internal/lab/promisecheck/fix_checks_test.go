@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/frontend/fixsession"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 func parseReport(fields ...string) (message fixsession.Message) {

@@ -19,8 +19,8 @@ import (
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/frontend/fixsession"
 	"kiwara.example/kiwara/internal/localnet/cluster"
-	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 const (
