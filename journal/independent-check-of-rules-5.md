@@ -207,4 +207,12 @@ They include 27 of the 28 scenarios above. `random-32-ledgers` was stopped after
 ### Bug 2062: a gap above one second when two paused matchers resume
 
 Both runs of `paused-matchers` had one gap above the 1 s of P7, in ten pauses each: 1.02 s and 1.03 s. Each came as the two matchers resumed, reconnected and caught up. The 13 matchers and ledger nodes shared three cores.
-The first guess was a build that ran beside seed 251 at idle priority. Seed 256 had none, which refutes that. The nodes of 60fd7702 passed seed 256 in one run, so it may be a regression. The cause was not traced.
+The first guess was a build that ran beside seed 251 at idle priority. Seed 256 had none, which refutes that.
+Four more runs alternated the nodes' commit, with the same clients. Three of four runs of the later commits missed the bound, and neither of 60fd7702, so it may be a regression. The cause was not traced.
+
+| Seed | Nodes | Outcome |
+|---|---|---|
+| 256 | 60fd7702 | Pass |
+| 257 | 13674c2e | **A gap of 1.16 s.** A rebase and `go vet` ran beside it, at idle priority |
+| 257 | 60fd7702 | No gap, but `unexpected_exit`: two paused matchers got SIGHUP (status 129) in the second in which the launching shell exited |
+| 258 | 13674c2e | Pass |
