@@ -3,7 +3,6 @@ package escrow
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -40,19 +39,33 @@ var errSmallOrder = errors.New("the X25519 key has small order")
 // scheduleContextPrefix is the base mode and the hash of its empty psk_id.
 var scheduleContextPrefix = append([]byte{0}, extractLabeled(suiteLabel, nil, "psk_id_hash", nil)...)
 
-func computeHMAC(key, message []byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(message)
-	return mac.Sum(nil)
+// computeHMAC returns HMAC-SHA256 of the concatenated parts, under a key of at most one block. The allocations
+// of crypto/hmac were a fifth of a response's cost.
+func computeHMAC(key []byte, parts ...[]byte) []byte {
+	const innerPad, outerPad = 0x36, 0x5c
+	input := make([]byte, sha256.BlockSize, 4*sha256.BlockSize)
+	copy(input, key)
+	for i := range sha256.BlockSize {
+		input[i] ^= innerPad
+	}
+	for _, part := range parts {
+		input = append(input, part...)
+	}
+	digest := sha256.Sum256(input)
+	for i := range sha256.BlockSize {
+		input[i] ^= innerPad ^ outerPad
+	}
+	digest = sha256.Sum256(append(input[:sha256.BlockSize], digest[:]...))
+	return digest[:]
 }
 
 func extractLabeled(suite string, salt []byte, label string, input []byte) []byte {
-	return computeHMAC(salt, slices.Concat([]byte(suite), []byte(label), input))
+	return computeHMAC(salt, []byte(suite), []byte(label), input)
 }
 
 // expandLabeled returns at most one block of HKDF-Expand.
 func expandLabeled(suite string, key []byte, label string, info []byte, byteCount uint8) []byte {
-	return computeHMAC(key, slices.Concat([]byte{0, byteCount}, []byte(suite), []byte(label), info, []byte{1}))[:byteCount]
+	return computeHMAC(key, []byte{0, byteCount}, []byte(suite), []byte(label), info, []byte{1})[:byteCount]
 }
 
 // scheduleSecret is the secret of HPKE's key schedule for one ephemeral key and one recipient. It is nil if either has small order.
