@@ -168,6 +168,9 @@ func (c *Core) reportConnection(gateway int, err error) {
 
 func (c *Core) markReady() {
 	if primary := c.failover.primary; primary.canSend() {
+		if !c.hasConnected {
+			c.failover.setupTime = c.clock.Now().Sub(primary.openedAt)
+		}
 		primary.phase, c.hasConnected = phaseReady, true
 		c.failover.scheduleStandby()
 		c.reportConnection(primary.gateway, nil)

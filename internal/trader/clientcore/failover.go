@@ -16,6 +16,11 @@ const (
 	minStandbyDelay            = 500 * time.Millisecond
 	maxFirstStandbyDelay       = 1500 * time.Millisecond
 	maxReplacementStandbyDelay = 10 * time.Second
+	// A first connection that takes over slowSetupTime suggests that many clients log in at once. The first
+	// standby then waits for up to slowSetupFactor times as long, because it costs as much as another client's login.
+	slowSetupTime       = time.Second
+	slowSetupFactor     = 10
+	maxSlowStandbyDelay = time.Minute
 	// A client away from its first choice's site tries that site again after one to two times returnDelay.
 	returnDelay = 2 * time.Second
 	// maxEvictionDelay bounds how long a gateway can keep a client without a standby.
@@ -65,6 +70,8 @@ type failover struct {
 	primary, standby               *link
 	dialing                        []*link
 	isStandbyScheduled, hadStandby bool
+	// setupTime is how long the first primary took from its dial until it was ready.
+	setupTime time.Duration
 	// isStandbyEvicted is set while a full gateway's retry delay runs.
 	isStandbyEvicted bool
 	// needsSecondLink keeps a standby for an expiryChecker, even if the client has none otherwise.
@@ -340,6 +347,8 @@ func (f *failover) scheduleStandby() {
 	maxDelay := maxFirstStandbyDelay
 	if f.hadStandby {
 		maxDelay = maxReplacementStandbyDelay
+	} else if f.setupTime > slowSetupTime {
+		maxDelay = min(slowSetupFactor*f.setupTime, maxSlowStandbyDelay)
 	}
 	f.isStandbyScheduled = true
 	f.clock.schedule(f.clock.drawDuration(minStandbyDelay, maxDelay), func() {
@@ -351,9 +360,9 @@ func (f *failover) scheduleStandby() {
 }
 
 // probeStandby dials one if it is missing. A lost one keeps its random delay, because every client of a
-// failed gateway is overdue at the same time.
+// failed gateway is overdue at the same time, and so does the first one after a slow setup.
 func (f *failover) probeStandby() {
-	if f.mayUseStandby() && (!f.hadStandby || !f.isStandbyScheduled) {
+	if f.mayUseStandby() && (!f.hadStandby && f.setupTime <= slowSetupTime || !f.isStandbyScheduled) {
 		f.dialSecondLink()
 	}
 	f.standby.sendProbe()
