@@ -33,6 +33,8 @@ type model struct {
 	gateways   []*Controller[*modelEnvelope]
 	// capacity is in units per second. verifyShare of an envelope's work precedes its cut.
 	capacity, verifyShare float64
+	// unreportedShare of the work and of its queue is at a stage that sends no Load.
+	unreportedShare float64
 	// extraLatency is added to each settlement, and slowLeaderLatency to two of every seven.
 	extraLatency, slowLeaderLatency time.Duration
 
@@ -244,7 +246,11 @@ func (m *model) announceCut(batch uint64, envelopes []*modelEnvelope) {
 
 // sendLoads adds two matchers that lie, in either direction.
 func (m *model) sendLoads(batch uint64) {
-	for index, load := range m.estimator.FinishBatch(m.now, batch, slices.Max(m.busyTimes[:]), m.now-m.clearedAt) {
+	computeReported := func(duration time.Duration) time.Duration {
+		return time.Duration((1 - m.unreportedShare) * float64(duration))
+	}
+	for index, load := range m.estimator.FinishBatch(m.now, batch, computeReported(slices.Max(m.busyTimes[:])), m.now-m.clearedAt) {
+		load.WorkDelay = computeReported(load.WorkDelay)
 		lie := []Load{{WorkDelay: time.Hour}, {Rate: 1e9}}[batch%2]
 		m.gateways[index].RecordLoads([]Load{lie, lie, load, load, load, load, load}, 2)
 	}

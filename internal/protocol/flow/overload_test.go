@@ -178,6 +178,22 @@ func TestOverloadBySignaturesDoesNotOscillate(t *testing.T) {
 	})
 }
 
+// The matchers report four times the capacity of a link or of the ledger.
+func TestOverloadOfAnUnreportedStageKeepsTheThroughput(t *testing.T) {
+	for _, loadFactor := range []float64{2, 10} {
+		runReferenceModels(t, fmt.Sprint("load ", loadFactor), func(t *testing.T, m *referenceModel) {
+			m.unreportedShare = 0.75
+			normalP99 := m.measureNormalP99()
+			onset, steady := m.run(6*time.Second, loadFactor), m.run(5*time.Second, loadFactor)
+			t.Log(onset, steady, m.groups)
+			assert.Less(t, steady.maxDelay, 1600*time.Millisecond)
+			assert.Greater(t, steady.operationRate, minUtilization*referenceRate)
+			assert.Less(t, m.getFailedCancelShare(), 0.1)
+			m.requireRecovery(t, 4*time.Second, normalP99)
+		})
+	}
+}
+
 func TestFlowIsNormalSoonAfterADisturbance(t *testing.T) {
 	for name, disturb := range map[string]func(*referenceModel) (recoveryTime time.Duration){
 		"spike": func(m *referenceModel) time.Duration {

@@ -19,8 +19,8 @@ const (
 	minTraderRate, neutralTraderRate, maxTraderRate = 125, 250, 128_000
 	// The rate would remove the difference between the delay and its target in correctionTime, but is at least minRateFactor of Load.Rate.
 	correctionTime, minRateFactor = 750 * time.Millisecond, 0.5
-	// Whatever the matchers report, a delay of maxExcessDelay above the target stops the rate's growth. A longer one lowers it, down to minExcessFactor of Load.Rate.
-	maxExcessDelay, minExcessFactor = 750 * time.Millisecond, 0.125
+	// Whatever the matchers report, the rate stops growing at maxBaseDelay. A longer delay lowers it, down to minDelayedFactor of Load.Rate.
+	maxBaseDelay, minDelayedFactor = 750 * time.Millisecond, 0.125
 	// A pause saves the units of limitedBurstTime. Without a limit it saves those of an interval, and at least twice as many, because clients send just before a cut.
 	limitedBurstTime = 50 * time.Millisecond
 )
@@ -33,9 +33,9 @@ type window struct {
 	isLimited    bool
 	// load is that of the matchers' quorum.
 	load Load
-	// baseDelay is the part of the delay at measuredAt that load.WorkDelay does not explain. maxRate follows from the whole delay.
+	// baseDelay is the part of the delay at measuredAt that load.WorkDelay does not explain. maxRate follows from it and the average settledRate.
 	baseDelay, measuredAt time.Duration
-	maxRate               float64
+	settledRate, maxRate  float64
 
 	// balance is the units that may be forwarded at refilledAt. The last envelope can make it negative.
 	balance    float64
@@ -118,20 +118,21 @@ func (w *window) recordSettlement(now time.Duration, settledBatch uint64) {
 		if cut.Batch > settledBatch {
 			return false
 		}
-		w.recordDelay(now, now-cut.FirstSentAt)
+		w.recordDelay(now, cut)
 		w.unsettledUnits -= cut.Units
 		return true
 	})
 }
 
-// recordDelay takes the age of the oldest unsettled envelope at its settlement. A queue that no Load shows, as at
-// a saturated link or ledger node, grows until the rate is the one at which envelopes were forwarded during age.
-func (w *window) recordDelay(now, age time.Duration) {
-	delay := age - w.parameters.BatchInterval()
-	w.baseDelay, w.measuredAt, w.maxRate = min(max(delay-w.load.WorkDelay, 0), maxExcessDelay), now, math.Inf(1)
-	if excess := delay - ComputeTargetDelay(w.parameters); excess > 0 {
-		factor := float64(maxExcessDelay) / float64(excess)
-		w.maxRate = factor*float64(w.unsettledUnits)/age.Seconds() + max(factor-1, 0)*initialRate
+// recordDelay takes a settled cut. A queue that no Load shows, as at a saturated link or ledger node, counts as base delay.
+// It stops growing at maxBaseDelay, where the rate is the settled one. A network that is only slow leaves room for a higher rate.
+func (w *window) recordDelay(now time.Duration, cut Cut) {
+	w.settledRate = w.settledRate*math.Exp(-float64(now-w.measuredAt)/float64(averagingTime)) + float64(cut.Units)/averagingTime.Seconds()
+	delay := now - cut.FirstSentAt - w.parameters.BatchInterval()
+	w.baseDelay, w.measuredAt, w.maxRate = min(max(delay-w.load.WorkDelay, 0), maxBaseDelay), now, math.Inf(1)
+	if delay > ComputeTargetDelay(w.parameters) {
+		growth := float64(maxBaseDelay-w.baseDelay) / float64(w.getDuration())
+		w.maxRate = w.settledRate + growth*(w.settledRate+initialRate)
 	}
 	w.updateRate()
 }
@@ -141,5 +142,5 @@ func (w *window) recordDelay(now, age time.Duration) {
 func (w *window) updateRate() {
 	delay := w.load.WorkDelay + min(w.baseDelay, ComputeTargetDelay(w.parameters))
 	factor := max(1+float64(w.getTargetDelay()-delay)/float64(correctionTime), minRateFactor)
-	w.rate = max(min(factor*w.load.Rate, w.maxRate), minExcessFactor*w.load.Rate, minRate)
+	w.rate = max(min(factor*w.load.Rate, w.maxRate), minDelayedFactor*w.load.Rate, minRate)
 }
