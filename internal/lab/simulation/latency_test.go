@@ -62,6 +62,39 @@ func BenchmarkLedgerLatency(b *testing.B) {
 	}
 }
 
+// BenchmarkSliceTransfer is BenchmarkLedgerLatency for matchers of unequal speeds, each of which sends one message with slices per 8 ms.
+// It needs the small limits, under which slices are pushed.
+func BenchmarkSliceTransfer(b *testing.B) {
+	const transferTime = 8 * time.Millisecond
+	for name, maxWorkMS := range map[string][]time.Duration{"equal": {3, 3, 3, 3, 3, 3, 3}, "unequal": {1, 2, 3, 4, 5, 6, 7}, "two_slow": {2, 2, 2, 2, 2, 4, 4}} {
+		b.Run(name, func(b *testing.B) {
+			var latencies []time.Duration
+			for seed := uint64(1); b.Loop(); seed++ {
+				require.NoError(b, runScenario(seed, getTraceWriter(), func(s *simulation) {
+					genesis, idleAt := protocoltest.NewGenesis(), map[node.ID]time.Duration{}
+					s.setLowLatencyTiming(&genesis.Parameters, protocol.RevealEscrow)
+					s.getDistance = func(_, _ node.ID) time.Duration { return time.Millisecond }
+					s.startScriptedNetwork(genesis)
+					for index, rank := range s.random.Perm(len(maxWorkMS)) {
+						s.getMachine(node.Matcher(index)).maxWorkDuration = maxWorkMS[rank] * time.Millisecond
+					}
+					s.conditions.getTransferTime = func(from node.ID, message node.Message) time.Duration {
+						if entry, err := ledgerrpc.DecodeEntry(message.Payload); message.Kind != ledgerrpc.KindEntry || err != nil || len(entry.Slices) == 0 {
+							return 0
+						}
+						idleAt[from] = max(idleAt[from], s.now) + transferTime
+						return idleAt[from] - s.now
+					}
+					latencies = append(latencies, s.measurePublications()...)
+				}).Err)
+			}
+			slices.Sort(latencies)
+			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
+			b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+		})
+	}
+}
+
 func (s *simulation) measurePublications() (latencies []time.Duration) {
 	certifiedAt := map[uint64]time.Duration{}
 	s.conditions.shouldDrop = func(from, _ node.ID, message node.Message) bool {

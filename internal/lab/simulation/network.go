@@ -35,6 +35,8 @@ type conditions struct {
 	oneWay, reported bool
 	// shouldDrop, if not nil, selects further messages to lose.
 	shouldDrop func(from, to node.ID, message node.Message) bool
+	// getTransferTime, if not nil, adds to the delay of each message.
+	getTransferTime func(from node.ID, message node.Message) time.Duration
 	// silentLink, if not nil, carries no message, and the first of its nodes notices no change of it, not even a restart of the second.
 	silentLink *[2]node.ID
 }
@@ -83,6 +85,9 @@ func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message
 		delay := from.sendDelay + s.drawDelay()
 		if s.getDistance != nil {
 			delay += s.getDistance(from.id, to)
+		}
+		if s.conditions.getTransferTime != nil {
+			delay += s.conditions.getTransferTime(from.id, message)
 		}
 		// A real process loses its connections within 3 s of a pause, so it has no such backlog to read or to answer.
 		arrivalTime, answersBacklog := s.now+delay, from.process != nil && s.now < from.process.backlogEndsAt
