@@ -66,7 +66,7 @@ func BenchmarkLedgerLatency(b *testing.B) {
 // It needs the small limits, under which slices are pushed.
 func BenchmarkSliceTransfer(b *testing.B) {
 	const transferTime = 8 * time.Millisecond
-	for name, maxWorkMS := range map[string][]time.Duration{"equal": {3, 3, 3, 3, 3, 3, 3}, "unequal": {1, 2, 3, 4, 5, 6, 7}, "two_slow": {2, 2, 2, 2, 2, 4, 4}} {
+	for name, maxWorkMS := range map[string][]time.Duration{"equal": {8, 8, 8, 8, 8, 8, 8}, "unequal": {1, 3, 5, 7, 10, 12, 14}} {
 		b.Run(name, func(b *testing.B) {
 			var latencies []time.Duration
 			for seed := uint64(1); b.Loop(); seed++ {

@@ -39,7 +39,8 @@ type Set struct {
 // NewSet returns the Set of the replica id, with every peer disconnected.
 func NewSet(environment node.Environment, network *protocol.Network, id node.ID) *Set {
 	return &Set{
-		environment: environment, network: network, id: id, pushSource: pushSource{pushMatcher: node.Matcher(0), avoidedUntil: map[node.ID]time.Duration{}},
+		environment: environment, network: network, id: id,
+		pushSource: pushSource{pushMatcher: node.Matcher(0), avoidedUntil: map[node.ID]time.Duration{}, ratings: make([]rating, len(network.Matchers))},
 		connected: map[node.ID]bool{}, contactedAt: map[node.ID]time.Duration{}, inventories: map[node.ID]*receivedInventory{},
 		requestedBatches: map[node.ID]uint64{},
 	}
@@ -131,6 +132,7 @@ func (s *Set) AddCertificate(from node.ID, certificate *protocol.ResultCertifica
 	}
 	if isHighest {
 		s.latest = *certificate
+		s.recordSigners(certificate.Signatures)
 	}
 	return nil
 }

@@ -5,12 +5,16 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
 	// maxMissedPushes consecutive batches show that a matcher is slow. Each of them is outside the fastest quorum in some batches.
 	maxMissedPushes = 8
 	avoidanceTime   = 10 * time.Minute
+	// A matcher's signer rate averages over about signerRateBatches certificates. It becomes late at lateMargin
+	// below the rate of the f + 1st best candidate, and stays late until it is within half of that.
+	signerRateBatches, lateMargin = 64, 0.2
 )
 
 // pushSource is the state from which a node chooses the matcher that it subscribes to.
@@ -20,6 +24,39 @@ type pushSource struct {
 	missedBatch  uint64
 	missedCount  int
 	avoidedUntil map[node.ID]time.Duration
+	// ratings is indexed by matcher.
+	ratings []rating
+}
+
+// rating says how early a matcher finishes its batches. The transfer of large slices outlasts the exchange
+// of signatures, so even those of a matcher that completes the quorum arrive after the certificate.
+type rating struct {
+	// signerRate is the part of the recent certificates that it has signed.
+	signerRate float64
+	isLate     bool
+}
+
+func (p *pushSource) recordSigners(signatures protocol.Signatures) {
+	for index := range p.ratings {
+		p.ratings[index].signerRate -= p.ratings[index].signerRate / signerRateBatches
+	}
+	for _, signed := range signatures {
+		p.ratings[signed.Signer].signerRate += 1.0 / signerRateBatches
+	}
+}
+
+// markLateMatchers leaves f + 1 of candidates unmarked, or half of them if that is fewer, so that no matcher pushes to every node.
+func (p *pushSource) markLateMatchers(candidates []node.ID, maxFaulty int) {
+	var rates []float64
+	for _, matcher := range candidates {
+		rates = append(rates, p.ratings[matcher.Index].signerRate)
+	}
+	slices.Sort(rates)
+	for _, matcher := range candidates {
+		rated := &p.ratings[matcher.Index]
+		deficit := rates[max(len(rates)-1-maxFaulty, len(rates)/2)] - rated.signerRate
+		rated.isLate = deficit > lateMargin || rated.isLate && deficit > lateMargin/2
+	}
 }
 
 // PushMatcher returns the matcher that this node subscribes to.
@@ -69,20 +106,19 @@ func (s *Set) findNearestMatcher() node.ID {
 	return s.avoidSlowMatcher(local[localRank%len(local)], local)
 }
 
-// avoidSlowMatcher returns preferred, unless that is avoided and another of candidates is not.
+// avoidSlowMatcher returns preferred, unless that is avoided or late and another of candidates is better.
 func (s *Set) avoidSlowMatcher(preferred node.ID, candidates []node.ID) node.ID {
-	isUsable := func(matcher node.ID) bool { return s.environment.Now() >= s.avoidedUntil[matcher] }
-	if isUsable(preferred) {
+	s.markLateMatchers(candidates, s.network.MaxFaulty())
+	usable := slices.DeleteFunc(slices.Clone(candidates), func(matcher node.ID) bool { return s.environment.Now() < s.avoidedUntil[matcher] })
+	early := slices.DeleteFunc(slices.Clone(usable), func(matcher node.ID) bool { return s.ratings[matcher.Index].isLate })
+	if len(early) > 0 {
+		usable = early
+	}
+	if len(usable) == 0 || slices.Contains(usable, preferred) {
 		return preferred
 	}
 	// The siblings usually prefer the next ones.
-	firstIndex := slices.Index(candidates, preferred) + s.network.Parameters.ReplicaCount
-	for offset := range candidates {
-		if candidate := candidates[(firstIndex+offset)%len(candidates)]; isUsable(candidate) {
-			return candidate
-		}
-	}
-	return preferred
+	return usable[(s.id.Index+s.network.Parameters.ReplicaCount)%len(usable)]
 }
 
 func (s *Set) isLocal(peer node.ID) bool {
