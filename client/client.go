@@ -27,6 +27,7 @@ import (
 type Client struct {
 	connection  *clientconn.Client
 	lastOrderID atomic.Uint64
+	markets     marketCache
 }
 
 // Dial connects to a gateway and authenticates config.Traders. It keeps trying the gateways until
@@ -36,7 +37,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{connection: connection}, nil
+	return &Client{connection: connection, markets: marketCache{lock: make(chan struct{}, 1)}}, nil
 }
 
 // Drain waits until no operation is pending. Call it before Close, so that every admitted envelope

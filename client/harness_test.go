@@ -34,6 +34,7 @@ func TestEndToEnd(t *testing.T) {
 		"a scoped key trades and reads only its accounts":    testScopedKeys,
 		"the exchange remembers requests":                    testRequests,
 		"the indicative price is that of the call's auction": testCall,
+		"no request shows the instrument of an order":        testInstrumentSecrecy,
 		"balances of many accounts reflect one batch":        testBalancesOfManyAccounts,
 		"a result names the orders that its batch closed":    testClosures,
 		"a result has no fill of a later order with its ID":  testReusedOrderID,

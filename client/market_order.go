@@ -37,9 +37,9 @@ type MarketOrder struct {
 	CollarPPM *uint32
 }
 
-// BuildMarketOrder reads the market, and returns the result of PriceMarketOrder.
+// BuildMarketOrder returns the result of PriceMarketOrder for that of GetMarketPrivately.
 func (c *Client) BuildMarketOrder(ctx context.Context, request MarketOrder) (Order, error) {
-	market, err := c.GetMarket(ctx, request.Instrument)
+	market, err := c.GetMarketPrivately(ctx, request.Instrument)
 	if err != nil {
 		return Order{}, err
 	}

@@ -30,6 +30,7 @@ func testCall(t *testing.T, c *testCluster) {
 	}
 	market, err := exchange.GetMarket(c.ctx, instrument)
 	require.NoError(t, err)
+	c.requirePricingFields(t, exchange, instrument)
 	order, err := client.PriceMarketOrder(market, client.MarketOrder{Instrument: instrument, Side: client.Sell, Quantity: 1, CollarPPM: new(uint32(0))})
 	require.NoError(t, err)
 	require.Equal(t, []int64{market.Indicative.Price, market.Listing.Phase.EndMs + 2000}, []int64{order.Price, order.ExpiryMS})

@@ -96,7 +96,7 @@ func (c *Client) GetOrderStatus(ctx context.Context, trader TraderID, clientOrde
 	}
 }
 
-// GetMarket returns the last auction and the depth of instrument.
+// GetMarket returns the last auction and the depth of instrument. The gateway sees instrument, so price an order with GetMarketPrivately.
 func (c *Client) GetMarket(ctx context.Context, instrument InstrumentID) (*kiwarav1.Market, error) {
 	body := &kiwarav1.ClientMessage_GetMarket{GetMarket: &kiwarav1.GetMarket{Instrument: uint32(instrument)}}
 	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetMarket)

@@ -137,7 +137,7 @@ func (d *tradingDay) tradeUntilClose(ctx context.Context) error {
 
 // sendOrders prices every order from one read. In a call, each then rests until the auction, and otherwise lasts one batch.
 func (d *tradingDay) sendOrders(ctx context.Context, phase client.Phase) error {
-	market, err := d.sdk.GetMarket(ctx, d.instrument.ID)
+	market, err := d.sdk.GetMarketPrivately(ctx, d.instrument.ID)
 	if err != nil {
 		return err
 	}

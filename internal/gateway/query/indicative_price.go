@@ -24,12 +24,17 @@ func (q *query) readMarket(request *kiwarav1.GetMarket) {
 				return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Market{Market: market}}
 			})
 		}
-		if best := &listing.Latest; listing.Settings.Phase == protocol.PhaseCall && len(best.Bids) > 0 && len(best.Asks) > 0 && best.Bids[0].Price >= best.Asks[0].Price {
+		if isCrossedCall(&listing) {
 			q.service.indicativePrices.getPrice(q, &listing, onRead(q, reply))
 		} else {
 			reply(nil)
 		}
 	}))
+}
+
+func isCrossedCall(listing *ledgerrpc.Listing) bool {
+	best := &listing.Latest
+	return listing.Settings.Phase == protocol.PhaseCall && len(best.Bids) > 0 && len(best.Asks) > 0 && best.Bids[0].Price >= best.Asks[0].Price
 }
 
 // indicativePrices has the latest read of each instrument, which all queries of its batch share. Its first query pays for it.

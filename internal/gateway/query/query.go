@@ -60,6 +60,7 @@ type Service struct {
 	catalog          catalogCache
 	depthCursors     depthCursors
 	indicativePrices indicativePrices
+	latestMarkets    *marketsRead
 	outcomes         *batchcache.Cache
 	scans            scanLimiter
 	outcomeListTime  tokenbucket.Bucket
@@ -197,6 +198,8 @@ func (q *query) makePlan() plan {
 		return q.planTrades(body.GetTrades)
 	case *kiwarav1.ClientMessage_GetMarket:
 		return plan{run: func() { q.readMarket(body.GetMarket) }}
+	case *kiwarav1.ClientMessage_GetMarkets:
+		return plan{estimate: catalogEstimate, run: q.readAllMarkets}
 	case *kiwarav1.ClientMessage_GetCatalog:
 		return plan{estimate: catalogEstimate, run: func() { q.service.catalog.readCatalog(q) }}
 	case *kiwarav1.ClientMessage_GetNetworkStatus:

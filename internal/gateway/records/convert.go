@@ -205,6 +205,15 @@ func ConvertMarket(batch uint64, listing *ledgerrpc.Listing) *kiwarav1.Market {
 	}
 }
 
+// ConvertBestPrices returns the entry of listing in a Markets reply, without an indicative price.
+func ConvertBestPrices(batch uint64, listing *ledgerrpc.Listing) *kiwarav1.Market {
+	latest := &listing.Latest
+	best := protocol.MarketData{Price: latest.Price, Bids: latest.Bids[:min(1, len(latest.Bids))], Asks: latest.Asks[:min(1, len(latest.Asks))]}
+	return &kiwarav1.Market{
+		Batch: batch, Instrument: uint32(listing.ID), Data: ConvertMarketData(&best), Listing: convertListing(listing), Band: ConvertBand(&listing.Band),
+	}
+}
+
 func convertListing(listing *ledgerrpc.Listing) *kiwarav1.Instrument {
 	settings := &listing.Settings
 	message := &kiwarav1.Instrument{

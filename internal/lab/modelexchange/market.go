@@ -33,3 +33,8 @@ func (c *Client) GetMarket(ctx context.Context, instrument client.InstrumentID) 
 		return records.ConvertMarket(snapshot.Header().Batch, &collector.listings[instrument])
 	})
 }
+
+// GetMarketPrivately is GetMarket, because the model has no gateway.
+func (c *Client) GetMarketPrivately(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error) {
+	return c.GetMarket(ctx, instrument)
+}

@@ -214,7 +214,7 @@ func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage, 
 		progress.CutBatch = max(progress.CutBatch, t.view.certifiedBatch)
 	}
 	batch := max(
-		reply.GetProgress().GetSettledBatch(), reply.GetCatalog().GetBatch(), reply.GetMarket().GetBatch(),
+		reply.GetProgress().GetSettledBatch(), reply.GetCatalog().GetBatch(), reply.GetMarket().GetBatch(), reply.GetMarkets().GetBatch(),
 		reply.GetTrader().GetBatch(), reply.GetBalances().GetBatch(), reply.GetOpenOrders().GetBatch(),
 		reply.GetOrderStatus().GetBatch(), reply.GetHistory().GetBatch(), reply.GetDepth().GetBatch(), reply.GetTrades().GetBatch(), reply.GetFoundBatch().GetBatch(),
 		reply.GetTraderList().GetBatch(), reply.GetRoles().GetBatch(), reply.GetNetworkStatus().GetProgress().GetSettledBatch(),

@@ -10,7 +10,6 @@ import (
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/internal/trader/fixsession"
-	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // application implements fixsession.Application.
@@ -18,7 +17,6 @@ type application struct {
 	*bridge
 	// stagedBundles are the requests that the next Flush submits.
 	stagedBundles []bundle
-	markets       trading.MarketCache
 }
 
 // PeekReports returns a builder that needs no lock, because a queued report never changes.

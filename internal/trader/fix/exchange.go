@@ -21,7 +21,7 @@ type exchange interface {
 	GetProgress(ctx context.Context) (*kiwarav1.Progress, error)
 	GetTrader(ctx context.Context, trader client.TraderID) (*kiwarav1.Trader, error)
 	GetCatalog(ctx context.Context) (*client.Catalog, error)
-	GetMarket(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error)
+	GetMarketPrivately(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error)
 	GetOpenOrders(ctx context.Context, trader client.TraderID) (*kiwarav1.OpenOrders, error)
 	ReadHistory(ctx context.Context, query client.HistoryQuery) iter.Seq2[*client.Settlement, error]
 	ProveRecords(ctx context.Context, trader client.TraderID, batch uint64, isSelected func(*client.Record) bool) (*client.Proof, error)

@@ -64,7 +64,7 @@ func (a *application) readMarketIfNeeded(message fixsession.Message) (reply mark
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
 	defer cancel()
-	reply.market, reply.err = a.markets.GetMarket(ctx, a.client, instrument.ID)
+	reply.market, reply.err = a.client.GetMarketPrivately(ctx, instrument.ID)
 	if reply.err != nil {
 		reply.err = fmt.Errorf("the market could not be read: %w", reply.err)
 	}

@@ -28,6 +28,7 @@ type Exchange interface {
 
 	GetCatalog(ctx context.Context) (*client.Catalog, error)
 	GetMarket(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error)
+	GetMarketPrivately(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Market, error)
 	GetDepth(ctx context.Context, instrument client.InstrumentID) (*kiwarav1.Depth, error)
 	GetTrades(ctx context.Context, instrument client.InstrumentID, lastBatch uint64, limit uint32) (*kiwarav1.Trades, error)
 	WatchBooks(ctx context.Context, instruments ...client.InstrumentID) iter.Seq2[*client.BookEvent, error]

@@ -48,7 +48,7 @@ func (r *PlaceRequest) ReadMarket(ctx context.Context, s *Service) error {
 	}
 	instrument, err := s.FindInstrument(ctx, r.Symbol)
 	if err == nil {
-		r.market, err = s.markets.GetMarket(ctx, s.Client, instrument.ID)
+		r.market, err = s.Client.GetMarketPrivately(ctx, instrument.ID)
 	}
 	return err
 }

@@ -28,14 +28,13 @@ type Service struct {
 	usesOnlyCache bool
 }
 
-// cache holds what never changes once it exists, and the latest markets.
+// cache holds what never changes once it exists.
 type cache struct {
 	// catalog may be old or empty. Symbols, decimals, lots and ticks never change, so it is loaded again only for an
 	// entry that it lacks, or to show settings.
 	catalog atomic.Pointer[client.Catalog]
 	// firstAccount is nil until a request has needed it.
 	firstAccount atomic.Pointer[client.AccountID]
-	markets      MarketCache
 }
 
 // NewService makes no request.

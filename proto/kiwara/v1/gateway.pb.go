@@ -296,6 +296,7 @@ type ClientMessage struct {
 	//	*ClientMessage_RequestSubkeys
 	//	*ClientMessage_ListTraders
 	//	*ClientMessage_GetRoles
+	//	*ClientMessage_GetMarkets
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -541,6 +542,15 @@ func (x *ClientMessage) GetGetRoles() *GetRoles {
 	return nil
 }
 
+func (x *ClientMessage) GetGetMarkets() *GetMarkets {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_GetMarkets); ok {
+			return x.GetMarkets
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -629,6 +639,10 @@ type ClientMessage_GetRoles struct {
 	GetRoles *GetRoles `protobuf:"bytes,60,opt,name=get_roles,json=getRoles,proto3,oneof"`
 }
 
+type ClientMessage_GetMarkets struct {
+	GetMarkets *GetMarkets `protobuf:"bytes,61,opt,name=get_markets,json=getMarkets,proto3,oneof"`
+}
+
 func (*ClientMessage_Authenticate) isClientMessage_Body() {}
 
 func (*ClientMessage_Submit) isClientMessage_Body() {}
@@ -671,6 +685,8 @@ func (*ClientMessage_ListTraders) isClientMessage_Body() {}
 
 func (*ClientMessage_GetRoles) isClientMessage_Body() {}
 
+func (*ClientMessage_GetMarkets) isClientMessage_Body() {}
+
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for Hello, Acknowledgments, Refusal and RevealRetry.
@@ -700,6 +716,7 @@ type ServerMessage struct {
 	//	*ServerMessage_SubkeyResponses
 	//	*ServerMessage_TraderList
 	//	*ServerMessage_Roles
+	//	*ServerMessage_Markets
 	//	*ServerMessage_LiveAmendments
 	//	*ServerMessage_RevealRetry
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
@@ -958,6 +975,15 @@ func (x *ServerMessage) GetRoles() *Roles {
 	return nil
 }
 
+func (x *ServerMessage) GetMarkets() *Markets {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Markets); ok {
+			return x.Markets
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetLiveAmendments() *LiveAmendments {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_LiveAmendments); ok {
@@ -1072,6 +1098,10 @@ type ServerMessage_Roles struct {
 	Roles *Roles `protobuf:"bytes,60,opt,name=roles,proto3,oneof"`
 }
 
+type ServerMessage_Markets struct {
+	Markets *Markets `protobuf:"bytes,61,opt,name=markets,proto3,oneof"`
+}
+
 type ServerMessage_LiveAmendments struct {
 	LiveAmendments *LiveAmendments `protobuf:"bytes,30,opt,name=live_amendments,json=liveAmendments,proto3,oneof"`
 }
@@ -1125,6 +1155,8 @@ func (*ServerMessage_SubkeyResponses) isServerMessage_Body() {}
 func (*ServerMessage_TraderList) isServerMessage_Body() {}
 
 func (*ServerMessage_Roles) isServerMessage_Body() {}
+
+func (*ServerMessage_Markets) isServerMessage_Body() {}
 
 func (*ServerMessage_LiveAmendments) isServerMessage_Body() {}
 
@@ -2305,7 +2337,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\vClientFrame\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ClientMessageR\bmessages\"C\n" +
 	"\vServerFrame\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\xb5\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\xef\n" +
 	"\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
@@ -2338,8 +2370,10 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x12get_network_status\x18\x10 \x01(\v2\x1b.kiwara.v1.GetNetworkStatusH\x00R\x10getNetworkStatus\x12D\n" +
 	"\x0frequest_subkeys\x18\x14 \x01(\v2\x19.kiwara.v1.RequestSubkeysH\x00R\x0erequestSubkeys\x12;\n" +
 	"\flist_traders\x18\x19 \x01(\v2\x16.kiwara.v1.ListTradersH\x00R\vlistTraders\x122\n" +
-	"\tget_roles\x18< \x01(\v2\x13.kiwara.v1.GetRolesH\x00R\bgetRolesB\x06\n" +
-	"\x04body\"\x98\v\n" +
+	"\tget_roles\x18< \x01(\v2\x13.kiwara.v1.GetRolesH\x00R\bgetRoles\x128\n" +
+	"\vget_markets\x18= \x01(\v2\x15.kiwara.v1.GetMarketsH\x00R\n" +
+	"getMarketsB\x06\n" +
+	"\x04body\"\xc8\v\n" +
 	"\rServerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12(\n" +
@@ -2371,7 +2405,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x10subkey_responses\x18\x14 \x01(\v2\x1a.kiwara.v1.SubkeyResponsesH\x00R\x0fsubkeyResponses\x128\n" +
 	"\vtrader_list\x18\x19 \x01(\v2\x15.kiwara.v1.TraderListH\x00R\n" +
 	"traderList\x12(\n" +
-	"\x05roles\x18< \x01(\v2\x10.kiwara.v1.RolesH\x00R\x05roles\x12D\n" +
+	"\x05roles\x18< \x01(\v2\x10.kiwara.v1.RolesH\x00R\x05roles\x12.\n" +
+	"\amarkets\x18= \x01(\v2\x12.kiwara.v1.MarketsH\x00R\amarkets\x12D\n" +
 	"\x0flive_amendments\x18\x1e \x01(\v2\x19.kiwara.v1.LiveAmendmentsH\x00R\x0eliveAmendments\x12;\n" +
 	"\freveal_retry\x18, \x01(\v2\x16.kiwara.v1.RevealRetryH\x00R\vrevealRetryB\x06\n" +
 	"\x04body\"\x93\x01\n" +
@@ -2540,24 +2575,26 @@ var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(*GetNetworkStatus)(nil),  // 36: kiwara.v1.GetNetworkStatus
 	(*ListTraders)(nil),       // 37: kiwara.v1.ListTraders
 	(*GetRoles)(nil),          // 38: kiwara.v1.GetRoles
-	(*SettledBatch)(nil),      // 39: kiwara.v1.SettledBatch
-	(*Progress)(nil),          // 40: kiwara.v1.Progress
-	(*Depth)(nil),             // 41: kiwara.v1.Depth
-	(*Trades)(nil),            // 42: kiwara.v1.Trades
-	(*FoundBatch)(nil),        // 43: kiwara.v1.FoundBatch
-	(*BalanceProof)(nil),      // 44: kiwara.v1.BalanceProof
-	(*Catalog)(nil),           // 45: kiwara.v1.Catalog
-	(*Market)(nil),            // 46: kiwara.v1.Market
-	(*Trader)(nil),            // 47: kiwara.v1.Trader
-	(*Balances)(nil),          // 48: kiwara.v1.Balances
-	(*OpenOrders)(nil),        // 49: kiwara.v1.OpenOrders
-	(*OrderStatus)(nil),       // 50: kiwara.v1.OrderStatus
-	(*History)(nil),           // 51: kiwara.v1.History
-	(*NetworkStatus)(nil),     // 52: kiwara.v1.NetworkStatus
-	(*TraderList)(nil),        // 53: kiwara.v1.TraderList
-	(*Roles)(nil),             // 54: kiwara.v1.Roles
-	(*Credit)(nil),            // 55: kiwara.v1.Credit
-	(*NextCut)(nil),           // 56: kiwara.v1.NextCut
+	(*GetMarkets)(nil),        // 39: kiwara.v1.GetMarkets
+	(*SettledBatch)(nil),      // 40: kiwara.v1.SettledBatch
+	(*Progress)(nil),          // 41: kiwara.v1.Progress
+	(*Depth)(nil),             // 42: kiwara.v1.Depth
+	(*Trades)(nil),            // 43: kiwara.v1.Trades
+	(*FoundBatch)(nil),        // 44: kiwara.v1.FoundBatch
+	(*BalanceProof)(nil),      // 45: kiwara.v1.BalanceProof
+	(*Catalog)(nil),           // 46: kiwara.v1.Catalog
+	(*Market)(nil),            // 47: kiwara.v1.Market
+	(*Trader)(nil),            // 48: kiwara.v1.Trader
+	(*Balances)(nil),          // 49: kiwara.v1.Balances
+	(*OpenOrders)(nil),        // 50: kiwara.v1.OpenOrders
+	(*OrderStatus)(nil),       // 51: kiwara.v1.OrderStatus
+	(*History)(nil),           // 52: kiwara.v1.History
+	(*NetworkStatus)(nil),     // 53: kiwara.v1.NetworkStatus
+	(*TraderList)(nil),        // 54: kiwara.v1.TraderList
+	(*Roles)(nil),             // 55: kiwara.v1.Roles
+	(*Markets)(nil),           // 56: kiwara.v1.Markets
+	(*Credit)(nil),            // 57: kiwara.v1.Credit
+	(*NextCut)(nil),           // 58: kiwara.v1.NextCut
 }
 var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.ClientFrame.messages:type_name -> kiwara.v1.ClientMessage
@@ -2583,47 +2620,49 @@ var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	17, // 20: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
 	37, // 21: kiwara.v1.ClientMessage.list_traders:type_name -> kiwara.v1.ListTraders
 	38, // 22: kiwara.v1.ClientMessage.get_roles:type_name -> kiwara.v1.GetRoles
-	6,  // 23: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
-	7,  // 24: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
-	11, // 25: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
-	16, // 26: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
-	15, // 27: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
-	22, // 28: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
-	39, // 29: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
-	40, // 30: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
-	41, // 31: kiwara.v1.ServerMessage.depth:type_name -> kiwara.v1.Depth
-	42, // 32: kiwara.v1.ServerMessage.trades:type_name -> kiwara.v1.Trades
-	43, // 33: kiwara.v1.ServerMessage.found_batch:type_name -> kiwara.v1.FoundBatch
-	44, // 34: kiwara.v1.ServerMessage.balance_proof:type_name -> kiwara.v1.BalanceProof
-	45, // 35: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
-	46, // 36: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
-	47, // 37: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
-	48, // 38: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
-	49, // 39: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
-	50, // 40: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
-	51, // 41: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
-	52, // 42: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
-	18, // 43: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
-	53, // 44: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
-	54, // 45: kiwara.v1.ServerMessage.roles:type_name -> kiwara.v1.Roles
-	8,  // 46: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
-	20, // 47: kiwara.v1.ServerMessage.reveal_retry:type_name -> kiwara.v1.RevealRetry
-	0,  // 48: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
-	40, // 49: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
-	10, // 50: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
-	13, // 51: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
-	12, // 52: kiwara.v1.Authenticated.quotas:type_name -> kiwara.v1.TraderQuota
-	6,  // 53: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
-	6,  // 54: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
-	55, // 55: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
-	1,  // 56: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
-	55, // 57: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
-	56, // 58: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	39, // 23: kiwara.v1.ClientMessage.get_markets:type_name -> kiwara.v1.GetMarkets
+	6,  // 24: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
+	7,  // 25: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
+	11, // 26: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
+	16, // 27: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
+	15, // 28: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
+	22, // 29: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
+	40, // 30: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
+	41, // 31: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
+	42, // 32: kiwara.v1.ServerMessage.depth:type_name -> kiwara.v1.Depth
+	43, // 33: kiwara.v1.ServerMessage.trades:type_name -> kiwara.v1.Trades
+	44, // 34: kiwara.v1.ServerMessage.found_batch:type_name -> kiwara.v1.FoundBatch
+	45, // 35: kiwara.v1.ServerMessage.balance_proof:type_name -> kiwara.v1.BalanceProof
+	46, // 36: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
+	47, // 37: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
+	48, // 38: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
+	49, // 39: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
+	50, // 40: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
+	51, // 41: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
+	52, // 42: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
+	53, // 43: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
+	18, // 44: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
+	54, // 45: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
+	55, // 46: kiwara.v1.ServerMessage.roles:type_name -> kiwara.v1.Roles
+	56, // 47: kiwara.v1.ServerMessage.markets:type_name -> kiwara.v1.Markets
+	8,  // 48: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
+	20, // 49: kiwara.v1.ServerMessage.reveal_retry:type_name -> kiwara.v1.RevealRetry
+	0,  // 50: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
+	41, // 51: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
+	10, // 52: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
+	13, // 53: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
+	12, // 54: kiwara.v1.Authenticated.quotas:type_name -> kiwara.v1.TraderQuota
+	6,  // 55: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
+	6,  // 56: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
+	57, // 57: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
+	1,  // 58: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
+	57, // 59: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
+	58, // 60: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_gateway_proto_init() }
@@ -2655,6 +2694,7 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ClientMessage_RequestSubkeys)(nil),
 		(*ClientMessage_ListTraders)(nil),
 		(*ClientMessage_GetRoles)(nil),
+		(*ClientMessage_GetMarkets)(nil),
 	}
 	file_kiwara_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Error)(nil),
@@ -2680,6 +2720,7 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ServerMessage_SubkeyResponses)(nil),
 		(*ServerMessage_TraderList)(nil),
 		(*ServerMessage_Roles)(nil),
+		(*ServerMessage_Markets)(nil),
 		(*ServerMessage_LiveAmendments)(nil),
 		(*ServerMessage_RevealRetry)(nil),
 	}

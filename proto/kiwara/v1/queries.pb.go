@@ -935,6 +935,98 @@ func (x *Market) GetIndicative() *IndicativePrice {
 	return nil
 }
 
+// Reads what prices an order, for every instrument. Unlike GetMarket, it does not show
+// the gateway the instrument of a sealed order that follows. Needs no authentication.
+type GetMarkets struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMarkets) Reset() {
+	*x = GetMarkets{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMarkets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMarkets) ProtoMessage() {}
+
+func (x *GetMarkets) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMarkets.ProtoReflect.Descriptor instead.
+func (*GetMarkets) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+}
+
+type Markets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Indexed by instrument. Each lacks `last_auction` and its batch, and its
+	// `data` has only the price and the best level of each side.
+	Markets       []*Market `protobuf:"bytes,2,rep,name=markets,proto3" json:"markets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Markets) Reset() {
+	*x = Markets{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Markets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Markets) ProtoMessage() {}
+
+func (x *Markets) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Markets.ProtoReflect.Descriptor instead.
+func (*Markets) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Markets) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Markets) GetMarkets() []*Market {
+	if x != nil {
+		return x.Markets
+	}
+	return nil
+}
+
 // The auction that would end a call if the book stayed as it is. It binds nobody.
 type IndicativePrice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -948,7 +1040,7 @@ type IndicativePrice struct {
 
 func (x *IndicativePrice) Reset() {
 	*x = IndicativePrice{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1052,7 @@ func (x *IndicativePrice) String() string {
 func (*IndicativePrice) ProtoMessage() {}
 
 func (x *IndicativePrice) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1065,7 @@ func (x *IndicativePrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndicativePrice.ProtoReflect.Descriptor instead.
 func (*IndicativePrice) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndicativePrice) GetPrice() int64 {
@@ -1011,7 +1103,7 @@ type GetTrader struct {
 
 func (x *GetTrader) Reset() {
 	*x = GetTrader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1115,7 @@ func (x *GetTrader) String() string {
 func (*GetTrader) ProtoMessage() {}
 
 func (x *GetTrader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1128,7 @@ func (x *GetTrader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrader.ProtoReflect.Descriptor instead.
 func (*GetTrader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTrader) GetTrader() uint32 {
@@ -1086,7 +1178,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1190,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1203,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Trader) GetBatch() uint64 {
@@ -1179,7 +1271,7 @@ type GetRoles struct {
 
 func (x *GetRoles) Reset() {
 	*x = GetRoles{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1283,7 @@ func (x *GetRoles) String() string {
 func (*GetRoles) ProtoMessage() {}
 
 func (x *GetRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1296,7 @@ func (x *GetRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoles.ProtoReflect.Descriptor instead.
 func (*GetRoles) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
 }
 
 type Roles struct {
@@ -1218,7 +1310,7 @@ type Roles struct {
 
 func (x *Roles) Reset() {
 	*x = Roles{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1322,7 @@ func (x *Roles) String() string {
 func (*Roles) ProtoMessage() {}
 
 func (x *Roles) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1335,7 @@ func (x *Roles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roles.ProtoReflect.Descriptor instead.
 func (*Roles) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Roles) GetBatch() uint64 {
@@ -1279,7 +1371,7 @@ type RoleHolders struct {
 
 func (x *RoleHolders) Reset() {
 	*x = RoleHolders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1383,7 @@ func (x *RoleHolders) String() string {
 func (*RoleHolders) ProtoMessage() {}
 
 func (x *RoleHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1396,7 @@ func (x *RoleHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleHolders.ProtoReflect.Descriptor instead.
 func (*RoleHolders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoleHolders) GetRole() Role {
@@ -1339,7 +1431,7 @@ type ListTraders struct {
 
 func (x *ListTraders) Reset() {
 	*x = ListTraders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1443,7 @@ func (x *ListTraders) String() string {
 func (*ListTraders) ProtoMessage() {}
 
 func (x *ListTraders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1456,7 @@ func (x *ListTraders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTraders.ProtoReflect.Descriptor instead.
 func (*ListTraders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListTraders) GetFirstId() uint32 {
@@ -1393,7 +1485,7 @@ type TraderList struct {
 
 func (x *TraderList) Reset() {
 	*x = TraderList{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1497,7 @@ func (x *TraderList) String() string {
 func (*TraderList) ProtoMessage() {}
 
 func (x *TraderList) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1510,7 @@ func (x *TraderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderList.ProtoReflect.Descriptor instead.
 func (*TraderList) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TraderList) GetBatch() uint64 {
@@ -1455,7 +1547,7 @@ type TraderSummary struct {
 
 func (x *TraderSummary) Reset() {
 	*x = TraderSummary{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1559,7 @@ func (x *TraderSummary) String() string {
 func (*TraderSummary) ProtoMessage() {}
 
 func (x *TraderSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1572,7 @@ func (x *TraderSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderSummary.ProtoReflect.Descriptor instead.
 func (*TraderSummary) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TraderSummary) GetId() uint32 {
@@ -1528,7 +1620,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1632,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1645,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1586,7 +1678,7 @@ type GetBalances struct {
 
 func (x *GetBalances) Reset() {
 	*x = GetBalances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1690,7 @@ func (x *GetBalances) String() string {
 func (*GetBalances) ProtoMessage() {}
 
 func (x *GetBalances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1703,7 @@ func (x *GetBalances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalances.ProtoReflect.Descriptor instead.
 func (*GetBalances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetBalances) GetTrader() uint32 {
@@ -1659,7 +1751,7 @@ type BalanceKey struct {
 
 func (x *BalanceKey) Reset() {
 	*x = BalanceKey{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1763,7 @@ func (x *BalanceKey) String() string {
 func (*BalanceKey) ProtoMessage() {}
 
 func (x *BalanceKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1776,7 @@ func (x *BalanceKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceKey.ProtoReflect.Descriptor instead.
 func (*BalanceKey) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BalanceKey) GetAccount() uint64 {
@@ -1714,7 +1806,7 @@ type Balances struct {
 
 func (x *Balances) Reset() {
 	*x = Balances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1818,7 @@ func (x *Balances) String() string {
 func (*Balances) ProtoMessage() {}
 
 func (x *Balances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1831,7 @@ func (x *Balances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balances.ProtoReflect.Descriptor instead.
 func (*Balances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Balances) GetBatch() uint64 {
@@ -1779,7 +1871,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1883,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1896,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Balance) GetAccount() uint64 {
@@ -1857,7 +1949,7 @@ type GetOpenOrders struct {
 
 func (x *GetOpenOrders) Reset() {
 	*x = GetOpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1961,7 @@ func (x *GetOpenOrders) String() string {
 func (*GetOpenOrders) ProtoMessage() {}
 
 func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1974,7 @@ func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrders.ProtoReflect.Descriptor instead.
 func (*GetOpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetOpenOrders) GetTrader() uint32 {
@@ -1926,7 +2018,7 @@ type OpenOrders struct {
 
 func (x *OpenOrders) Reset() {
 	*x = OpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2030,7 @@ func (x *OpenOrders) String() string {
 func (*OpenOrders) ProtoMessage() {}
 
 func (x *OpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2043,7 @@ func (x *OpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrders.ProtoReflect.Descriptor instead.
 func (*OpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenOrders) GetBatch() uint64 {
@@ -1986,7 +2078,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2090,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2103,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OpenOrder) GetOrder() *Order {
@@ -2048,7 +2140,7 @@ type GetOrderStatus struct {
 
 func (x *GetOrderStatus) Reset() {
 	*x = GetOrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2152,7 @@ func (x *GetOrderStatus) String() string {
 func (*GetOrderStatus) ProtoMessage() {}
 
 func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2165,7 @@ func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderStatus.ProtoReflect.Descriptor instead.
 func (*GetOrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetOrderStatus) GetTrader() uint32 {
@@ -2118,7 +2210,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2222,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2235,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OrderStatus) GetBatch() uint64 {
@@ -2238,7 +2330,7 @@ type GetHistory struct {
 
 func (x *GetHistory) Reset() {
 	*x = GetHistory{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2342,7 @@ func (x *GetHistory) String() string {
 func (*GetHistory) ProtoMessage() {}
 
 func (x *GetHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2355,7 @@ func (x *GetHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistory.ProtoReflect.Descriptor instead.
 func (*GetHistory) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetHistory) GetTrader() uint32 {
@@ -2381,7 +2473,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2485,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2498,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *History) GetBatch() uint64 {
@@ -2453,7 +2545,7 @@ type GetNetworkStatus struct {
 
 func (x *GetNetworkStatus) Reset() {
 	*x = GetNetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2557,7 @@ func (x *GetNetworkStatus) String() string {
 func (*GetNetworkStatus) ProtoMessage() {}
 
 func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2570,7 @@ func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatus.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
 }
 
 type NetworkStatus struct {
@@ -2509,7 +2601,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2613,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2626,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NetworkStatus) GetProgress() *Progress {
@@ -2626,7 +2718,7 @@ type BatchStatus struct {
 
 func (x *BatchStatus) Reset() {
 	*x = BatchStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2730,7 @@ func (x *BatchStatus) String() string {
 func (*BatchStatus) ProtoMessage() {}
 
 func (x *BatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2743,7 @@ func (x *BatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchStatus.ProtoReflect.Descriptor instead.
 func (*BatchStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BatchStatus) GetBatch() uint64 {
@@ -2720,7 +2812,7 @@ type GetDepth struct {
 
 func (x *GetDepth) Reset() {
 	*x = GetDepth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2824,7 @@ func (x *GetDepth) String() string {
 func (*GetDepth) ProtoMessage() {}
 
 func (x *GetDepth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2837,7 @@ func (x *GetDepth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepth.ProtoReflect.Descriptor instead.
 func (*GetDepth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetDepth) GetInstrument() uint32 {
@@ -2799,7 +2891,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2903,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2916,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Depth) GetBatch() uint64 {
@@ -2876,7 +2968,7 @@ type GetTrades struct {
 
 func (x *GetTrades) Reset() {
 	*x = GetTrades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2980,7 @@ func (x *GetTrades) String() string {
 func (*GetTrades) ProtoMessage() {}
 
 func (x *GetTrades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2993,7 @@ func (x *GetTrades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrades.ProtoReflect.Descriptor instead.
 func (*GetTrades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetTrades) GetInstrument() uint32 {
@@ -2938,7 +3030,7 @@ type Trades struct {
 
 func (x *Trades) Reset() {
 	*x = Trades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3042,7 @@ func (x *Trades) String() string {
 func (*Trades) ProtoMessage() {}
 
 func (x *Trades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3055,7 @@ func (x *Trades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trades.ProtoReflect.Descriptor instead.
 func (*Trades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Trades) GetBatch() uint64 {
@@ -3000,7 +3092,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3104,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[38]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3117,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{38}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Trade) GetBatch() uint64 {
@@ -3067,7 +3159,7 @@ type FindBatch struct {
 
 func (x *FindBatch) Reset() {
 	*x = FindBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3171,7 @@ func (x *FindBatch) String() string {
 func (*FindBatch) ProtoMessage() {}
 
 func (x *FindBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[39]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3184,7 @@ func (x *FindBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatch.ProtoReflect.Descriptor instead.
 func (*FindBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{39}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FindBatch) GetTimeMs() uint64 {
@@ -3113,7 +3205,7 @@ type FoundBatch struct {
 
 func (x *FoundBatch) Reset() {
 	*x = FoundBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[40]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3217,7 @@ func (x *FoundBatch) String() string {
 func (*FoundBatch) ProtoMessage() {}
 
 func (x *FoundBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[40]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3230,7 @@ func (x *FoundBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundBatch.ProtoReflect.Descriptor instead.
 func (*FoundBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{40}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FoundBatch) GetBatch() uint64 {
@@ -3168,7 +3260,7 @@ type GetBalanceProof struct {
 
 func (x *GetBalanceProof) Reset() {
 	*x = GetBalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[41]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3272,7 @@ func (x *GetBalanceProof) String() string {
 func (*GetBalanceProof) ProtoMessage() {}
 
 func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[41]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3285,7 @@ func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceProof.ProtoReflect.Descriptor instead.
 func (*GetBalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{41}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetBalanceProof) GetTrader() uint32 {
@@ -3227,7 +3319,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[42]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3331,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[42]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3344,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{42}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BalanceProof) GetProof() []byte {
@@ -3336,7 +3428,12 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\alisting\x18\v \x01(\v2\x15.kiwara.v1.InstrumentR\alisting\x12:\n" +
 	"\n" +
 	"indicative\x18\f \x01(\v2\x1a.kiwara.v1.IndicativePriceR\n" +
-	"indicative\"]\n" +
+	"indicative\"\f\n" +
+	"\n" +
+	"GetMarkets\"L\n" +
+	"\aMarkets\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12+\n" +
+	"\amarkets\x18\x02 \x03(\v2\x11.kiwara.v1.MarketR\amarkets\"]\n" +
 	"\x0fIndicativePrice\x12\x14\n" +
 	"\x05price\x18\x01 \x01(\x03R\x05price\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x03R\x06volume\x12\x1c\n" +
@@ -3591,7 +3688,7 @@ func file_kiwara_v1_queries_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_queries_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_kiwara_v1_queries_proto_goTypes = []any{
 	(OrderState)(0),          // 0: kiwara.v1.OrderState
 	(RecordKind)(0),          // 1: kiwara.v1.RecordKind
@@ -3605,100 +3702,103 @@ var file_kiwara_v1_queries_proto_goTypes = []any{
 	(*Catalog)(nil),          // 9: kiwara.v1.Catalog
 	(*GetMarket)(nil),        // 10: kiwara.v1.GetMarket
 	(*Market)(nil),           // 11: kiwara.v1.Market
-	(*IndicativePrice)(nil),  // 12: kiwara.v1.IndicativePrice
-	(*GetTrader)(nil),        // 13: kiwara.v1.GetTrader
-	(*Trader)(nil),           // 14: kiwara.v1.Trader
-	(*GetRoles)(nil),         // 15: kiwara.v1.GetRoles
-	(*Roles)(nil),            // 16: kiwara.v1.Roles
-	(*RoleHolders)(nil),      // 17: kiwara.v1.RoleHolders
-	(*ListTraders)(nil),      // 18: kiwara.v1.ListTraders
-	(*TraderList)(nil),       // 19: kiwara.v1.TraderList
-	(*TraderSummary)(nil),    // 20: kiwara.v1.TraderSummary
-	(*AccountRange)(nil),     // 21: kiwara.v1.AccountRange
-	(*GetBalances)(nil),      // 22: kiwara.v1.GetBalances
-	(*BalanceKey)(nil),       // 23: kiwara.v1.BalanceKey
-	(*Balances)(nil),         // 24: kiwara.v1.Balances
-	(*Balance)(nil),          // 25: kiwara.v1.Balance
-	(*GetOpenOrders)(nil),    // 26: kiwara.v1.GetOpenOrders
-	(*OpenOrders)(nil),       // 27: kiwara.v1.OpenOrders
-	(*OpenOrder)(nil),        // 28: kiwara.v1.OpenOrder
-	(*GetOrderStatus)(nil),   // 29: kiwara.v1.GetOrderStatus
-	(*OrderStatus)(nil),      // 30: kiwara.v1.OrderStatus
-	(*GetHistory)(nil),       // 31: kiwara.v1.GetHistory
-	(*History)(nil),          // 32: kiwara.v1.History
-	(*GetNetworkStatus)(nil), // 33: kiwara.v1.GetNetworkStatus
-	(*NetworkStatus)(nil),    // 34: kiwara.v1.NetworkStatus
-	(*BatchStatus)(nil),      // 35: kiwara.v1.BatchStatus
-	(*GetDepth)(nil),         // 36: kiwara.v1.GetDepth
-	(*Depth)(nil),            // 37: kiwara.v1.Depth
-	(*GetTrades)(nil),        // 38: kiwara.v1.GetTrades
-	(*Trades)(nil),           // 39: kiwara.v1.Trades
-	(*Trade)(nil),            // 40: kiwara.v1.Trade
-	(*FindBatch)(nil),        // 41: kiwara.v1.FindBatch
-	(*FoundBatch)(nil),       // 42: kiwara.v1.FoundBatch
-	(*GetBalanceProof)(nil),  // 43: kiwara.v1.GetBalanceProof
-	(*BalanceProof)(nil),     // 44: kiwara.v1.BalanceProof
-	(*Asset)(nil),            // 45: kiwara.v1.Asset
-	(*Instrument)(nil),       // 46: kiwara.v1.Instrument
-	(*MarketData)(nil),       // 47: kiwara.v1.MarketData
-	(*Band)(nil),             // 48: kiwara.v1.Band
-	(*TraderKey)(nil),        // 49: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),     // 50: kiwara.v1.TraderStatus
-	(*Limit)(nil),            // 51: kiwara.v1.Limit
-	(*AccountStatus)(nil),    // 52: kiwara.v1.AccountStatus
-	(Role)(0),                // 53: kiwara.v1.Role
-	(*Order)(nil),            // 54: kiwara.v1.Order
-	(CloseReason)(0),         // 55: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 56: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 57: kiwara.v1.SettledBatch
-	(*Level)(nil),            // 58: kiwara.v1.Level
-	(*MarketUpdate)(nil),     // 59: kiwara.v1.MarketUpdate
+	(*GetMarkets)(nil),       // 12: kiwara.v1.GetMarkets
+	(*Markets)(nil),          // 13: kiwara.v1.Markets
+	(*IndicativePrice)(nil),  // 14: kiwara.v1.IndicativePrice
+	(*GetTrader)(nil),        // 15: kiwara.v1.GetTrader
+	(*Trader)(nil),           // 16: kiwara.v1.Trader
+	(*GetRoles)(nil),         // 17: kiwara.v1.GetRoles
+	(*Roles)(nil),            // 18: kiwara.v1.Roles
+	(*RoleHolders)(nil),      // 19: kiwara.v1.RoleHolders
+	(*ListTraders)(nil),      // 20: kiwara.v1.ListTraders
+	(*TraderList)(nil),       // 21: kiwara.v1.TraderList
+	(*TraderSummary)(nil),    // 22: kiwara.v1.TraderSummary
+	(*AccountRange)(nil),     // 23: kiwara.v1.AccountRange
+	(*GetBalances)(nil),      // 24: kiwara.v1.GetBalances
+	(*BalanceKey)(nil),       // 25: kiwara.v1.BalanceKey
+	(*Balances)(nil),         // 26: kiwara.v1.Balances
+	(*Balance)(nil),          // 27: kiwara.v1.Balance
+	(*GetOpenOrders)(nil),    // 28: kiwara.v1.GetOpenOrders
+	(*OpenOrders)(nil),       // 29: kiwara.v1.OpenOrders
+	(*OpenOrder)(nil),        // 30: kiwara.v1.OpenOrder
+	(*GetOrderStatus)(nil),   // 31: kiwara.v1.GetOrderStatus
+	(*OrderStatus)(nil),      // 32: kiwara.v1.OrderStatus
+	(*GetHistory)(nil),       // 33: kiwara.v1.GetHistory
+	(*History)(nil),          // 34: kiwara.v1.History
+	(*GetNetworkStatus)(nil), // 35: kiwara.v1.GetNetworkStatus
+	(*NetworkStatus)(nil),    // 36: kiwara.v1.NetworkStatus
+	(*BatchStatus)(nil),      // 37: kiwara.v1.BatchStatus
+	(*GetDepth)(nil),         // 38: kiwara.v1.GetDepth
+	(*Depth)(nil),            // 39: kiwara.v1.Depth
+	(*GetTrades)(nil),        // 40: kiwara.v1.GetTrades
+	(*Trades)(nil),           // 41: kiwara.v1.Trades
+	(*Trade)(nil),            // 42: kiwara.v1.Trade
+	(*FindBatch)(nil),        // 43: kiwara.v1.FindBatch
+	(*FoundBatch)(nil),       // 44: kiwara.v1.FoundBatch
+	(*GetBalanceProof)(nil),  // 45: kiwara.v1.GetBalanceProof
+	(*BalanceProof)(nil),     // 46: kiwara.v1.BalanceProof
+	(*Asset)(nil),            // 47: kiwara.v1.Asset
+	(*Instrument)(nil),       // 48: kiwara.v1.Instrument
+	(*MarketData)(nil),       // 49: kiwara.v1.MarketData
+	(*Band)(nil),             // 50: kiwara.v1.Band
+	(*TraderKey)(nil),        // 51: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),     // 52: kiwara.v1.TraderStatus
+	(*Limit)(nil),            // 53: kiwara.v1.Limit
+	(*AccountStatus)(nil),    // 54: kiwara.v1.AccountStatus
+	(Role)(0),                // 55: kiwara.v1.Role
+	(*Order)(nil),            // 56: kiwara.v1.Order
+	(CloseReason)(0),         // 57: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 58: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 59: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 60: kiwara.v1.Level
+	(*MarketUpdate)(nil),     // 61: kiwara.v1.MarketUpdate
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	3,  // 0: kiwara.v1.GetProgress.seen_cut:type_name -> kiwara.v1.SeenCut
 	6,  // 1: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
 	7,  // 2: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
 	4,  // 3: kiwara.v1.Progress.own_cut:type_name -> kiwara.v1.OwnCut
-	45, // 4: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
-	46, // 5: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
-	47, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	47, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
-	48, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
-	46, // 9: kiwara.v1.Market.listing:type_name -> kiwara.v1.Instrument
-	12, // 10: kiwara.v1.Market.indicative:type_name -> kiwara.v1.IndicativePrice
-	49, // 11: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	21, // 12: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	50, // 13: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
-	51, // 14: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
-	52, // 15: kiwara.v1.Trader.account_statuses:type_name -> kiwara.v1.AccountStatus
-	23, // 16: kiwara.v1.Trader.holders:type_name -> kiwara.v1.BalanceKey
-	17, // 17: kiwara.v1.Roles.roles:type_name -> kiwara.v1.RoleHolders
-	53, // 18: kiwara.v1.RoleHolders.role:type_name -> kiwara.v1.Role
-	20, // 19: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	49, // 20: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	50, // 21: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	23, // 22: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	25, // 23: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	23, // 24: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	28, // 25: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	54, // 26: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 27: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	54, // 28: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	55, // 29: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	56, // 30: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 31: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	57, // 32: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	5,  // 33: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	35, // 34: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	58, // 35: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	58, // 36: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	59, // 37: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
-	40, // 38: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	47, // 4: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
+	48, // 5: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
+	49, // 6: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
+	49, // 7: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	50, // 8: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
+	48, // 9: kiwara.v1.Market.listing:type_name -> kiwara.v1.Instrument
+	14, // 10: kiwara.v1.Market.indicative:type_name -> kiwara.v1.IndicativePrice
+	11, // 11: kiwara.v1.Markets.markets:type_name -> kiwara.v1.Market
+	51, // 12: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	23, // 13: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	52, // 14: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	53, // 15: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
+	54, // 16: kiwara.v1.Trader.account_statuses:type_name -> kiwara.v1.AccountStatus
+	25, // 17: kiwara.v1.Trader.holders:type_name -> kiwara.v1.BalanceKey
+	19, // 18: kiwara.v1.Roles.roles:type_name -> kiwara.v1.RoleHolders
+	55, // 19: kiwara.v1.RoleHolders.role:type_name -> kiwara.v1.Role
+	22, // 20: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	51, // 21: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	52, // 22: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	25, // 23: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	27, // 24: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	25, // 25: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	30, // 26: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	56, // 27: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 28: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	56, // 29: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	57, // 30: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	58, // 31: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 32: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	59, // 33: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	5,  // 34: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	37, // 35: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	60, // 36: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	60, // 37: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	61, // 38: kiwara.v1.Depth.market:type_name -> kiwara.v1.MarketUpdate
+	42, // 39: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }
@@ -3709,25 +3809,25 @@ func file_kiwara_v1_queries_proto_init() {
 	file_kiwara_v1_records_proto_init()
 	file_kiwara_v1_queries_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[7].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[11].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[12].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[16].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[17].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[24].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[25].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[29].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[32].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[33].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[13].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[18].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[19].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[22].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[26].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[27].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[31].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[34].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[35].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[36].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_queries_proto_rawDesc), len(file_kiwara_v1_queries_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

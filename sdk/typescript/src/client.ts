@@ -27,6 +27,7 @@ import { type SettledBatch, TimeInForce, type Record as TraderRecord } from "./g
 import { buildResolution, findResolution, parseHandle, type Resolution } from "./handle.js";
 import { createOrderIdGenerator } from "./identifiers.js";
 import { LagMonitor } from "./lag-monitor.js";
+import { MarketCache } from "./market-cache.js";
 import { checkMarketOrderRequest, type MarketOrderRequest, priceMarketOrder } from "./market-order.js";
 import type { Network } from "./network.js";
 import { type LimitOrder, type Operation, ORDER_PROPERTIES } from "./operations.js";
@@ -71,6 +72,7 @@ export class Client {
   readonly #network: Network;
   readonly #expiryBatches: bigint;
   readonly #session: Session;
+  readonly #markets: MarketCache;
   readonly #settlements: Stream;
   readonly #trading?: { trader: number; outbox: Outbox };
   readonly #generateOrderId = createOrderIdGenerator();
@@ -83,6 +85,7 @@ export class Client {
     this.#expiryBatches = checkRange("expiryBatches", expiryBatches, 1, max_expiry_batches);
     this.#network = network;
     this.#session = new Session(options, options.verifySettlements);
+    this.#markets = new MarketCache(this.#session);
     this.#session.view.settledBatch = afterBatch ?? 0n;
     this.#session.view.seenCut = options.seenCut && {
       batch: BigInt(options.seenCut.batch),
@@ -173,12 +176,12 @@ export class Client {
     return orders[0] as OrderResult;
   }
 
-  /** Reads the market, and returns a limit order for one batch, or for a call, whose price is the collar beyond the market's. */
+  /** Calls `getMarketPrivately`, and returns a limit order for one batch, or for a call, whose price is the collar beyond the market's. */
   async buildMarketOrder(request: MarketOrderRequest, ...extraArguments: never[]): Promise<LimitOrder> {
     checkNoExtraArguments("buildMarketOrder", extraArguments);
     checkMarketOrderRequest(request);
     const copy = { ...request };
-    const market = await this.getMarket(this.catalog.getInstrument(copy.instrument).id);
+    const market = await this.getMarketPrivately(this.catalog.getInstrument(copy.instrument).id);
     const order = priceMarketOrder(this.catalog, market, copy);
     return { ...order, clientOrderId: copy.clientOrderId ?? this.#generateOrderId() };
   }
@@ -497,11 +500,26 @@ export class Client {
     return trades;
   }
 
-  /** Returns the last auction and the depth of the instrument with this ID. */
+  /** Returns the last auction and the depth of the instrument with this ID, which the gateway sees. */
   async getMarket(instrument: number, ...extraArguments: never[]): Promise<Market> {
     checkNoExtraArguments("getMarket", extraArguments);
     checkUint("instrument", instrument, 32);
     return runQuery(this.#session, { case: "getMarket", value: { instrument } }, "market");
+  }
+
+  /**
+   * Returns what prices an order: a market without its last auction, and with only the best level of each side. It reads
+   * every market, so the gateway does not learn `instrument`. Calls within 50 ms share the result: do not modify it.
+   */
+  async getMarketPrivately(instrument: number, ...extraArguments: never[]): Promise<Market> {
+    checkNoExtraArguments("getMarketPrivately", extraArguments);
+    checkUint("instrument", instrument, 32);
+    const { batch, markets } = await this.#markets.getMarkets(this.settledBatch);
+    const market = markets[instrument];
+    if (market === undefined) {
+      throw new RangeError(`instrument ${instrument} is not listed as of batch ${batch}`);
+    }
+    return market;
   }
 
   /** Describes the recent batches, the shards and the backlog as the gateway sees them. */

@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/queries.proto.
  */
 export const file_kiwara_v1_queries: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIlkKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgSJAoIc2Vlbl9jdXQYAyABKAsyEi5raXdhcmEudjEuU2VlbkN1dCIpCgdTZWVuQ3V0Eg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCLIAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEhgKEHVuaXRzX3Blcl9zZWNvbmQYByABKA0SEQoJYnVuZGxlX21zGAggASgNEhEKCXdpbmRvd19tcxgJIAEoDRIPCgdsaW1pdGVkGAogASgISgQIBhAHIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0ikAIKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kEiYKB2xpc3RpbmcYCyABKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIuCgppbmRpY2F0aXZlGAwgASgLMhoua2l3YXJhLnYxLkluZGljYXRpdmVQcmljZSJDCg9JbmRpY2F0aXZlUHJpY2USDQoFcHJpY2UYASABKAMSDgoGdm9sdW1lGAIgASgDEhEKCWltYmFsYW5jZRgDIAEoEiJfCglHZXRUcmFkZXISDgoGdHJhZGVyGAEgASgNEg0KBWxpbWl0GAIgASgNEhUKDWZpcnN0X2FjY291bnQYAyABKAQSEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2giuQIKBlRyYWRlchINCgViYXRjaBgBIAEoBBIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIpCghhY2NvdW50cxgDIAMoCzIXLmtpd2FyYS52MS5BY2NvdW50UmFuZ2USGQoMbmV4dF9hY2NvdW50GAQgASgESACIAQESJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cxIgCgZsaW1pdHMYBiADKAsyEC5raXdhcmEudjEuTGltaXQSMgoQYWNjb3VudF9zdGF0dXNlcxgUIAMoCzIYLmtpd2FyYS52MS5BY2NvdW50U3RhdHVzEiYKB2hvbGRlcnMYFSADKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleUIPCg1fbmV4dF9hY2NvdW50IgoKCEdldFJvbGVzIlQKBVJvbGVzEg0KBWJhdGNoGAEgASgEEhUKDWFkbWluaXN0cmF0b3IYAiABKA0SJQoFcm9sZXMYAyADKAsyFi5raXdhcmEudjEuUm9sZUhvbGRlcnMiUAoLUm9sZUhvbGRlcnMSHQoEcm9sZRgBIAEoDjIPLmtpd2FyYS52MS5Sb2xlEhEKCXRocmVzaG9sZBgCIAEoDRIPCgd0cmFkZXJzGAMgAygNIj0KC0xpc3RUcmFkZXJzEhAKCGZpcnN0X2lkGAEgASgNEhIKBWJhdGNoGAIgASgESACIAQFCCAoGX2JhdGNoImgKClRyYWRlckxpc3QSDQoFYmF0Y2gYASABKAQSKQoHdHJhZGVycxgCIAMoCzIYLmtpd2FyYS52MS5UcmFkZXJTdW1tYXJ5EhQKB25leHRfaWQYAyABKA1IAIgBAUIKCghfbmV4dF9pZCKWAQoNVHJhZGVyU3VtbWFyeRIKCgJpZBgBIAEoDRIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhUKDWFjY291bnRfY291bnQYBCABKAQSJwoGc3RhdHVzGAUgASgLMhcua2l3YXJhLnYxLlRyYWRlclN0YXR1cyIsCgxBY2NvdW50UmFuZ2USDQoFZmlyc3QYASABKAQSDQoFY291bnQYAiABKAQiggEKC0dldEJhbGFuY2VzEg4KBnRyYWRlchgBIAEoDRIQCghhY2NvdW50cxgCIAMoBBINCgVsaW1pdBgDIAEoDRIkCgVmaXJzdBgEIAEoCzIVLmtpd2FyYS52MS5CYWxhbmNlS2V5EhIKBWJhdGNoGAUgASgESACIAQFCCAoGX2JhdGNoIiwKCkJhbGFuY2VLZXkSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDSJkCghCYWxhbmNlcxINCgViYXRjaBgBIAEoBBIkCghiYWxhbmNlcxgCIAMoCzISLmtpd2FyYS52MS5CYWxhbmNlEiMKBG5leHQYAyABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleSJeCgdCYWxhbmNlEg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0SDgoGYW1vdW50GAMgASgSEhAKCHJlc2VydmVkGAQgASgSEhEKCWF2YWlsYWJsZRgFIAEoEiJkCg1HZXRPcGVuT3JkZXJzEg4KBnRyYWRlchgBIAEoDRIWCg5maXJzdF9vcmRlcl9pZBgCIAEoBBINCgVsaW1pdBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCJvCgpPcGVuT3JkZXJzEg0KBWJhdGNoGAEgASgEEiQKBm9yZGVycxgCIAMoCzIULmtpd2FyYS52MS5PcGVuT3JkZXISGgoNbmV4dF9vcmRlcl9pZBgDIAEoBEgAiAEBQhAKDl9uZXh0X29yZGVyX2lkIlUKCU9wZW5PcmRlchIfCgVvcmRlchgBIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYAiABKAMSFAoMb3BlbmVkX2JhdGNoGAMgASgEIk0KDkdldE9yZGVyU3RhdHVzEg4KBnRyYWRlchgBIAEoDRIXCg9jbGllbnRfb3JkZXJfaWQYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBCL5AQoLT3JkZXJTdGF0dXMSDQoFYmF0Y2gYASABKAQSJAoFc3RhdGUYAiABKA4yFS5raXdhcmEudjEuT3JkZXJTdGF0ZRITCgtzdGF0ZV9iYXRjaBgDIAEoBBIfCgVvcmRlchgEIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYBSABKAMSLAoMY2xvc2VfcmVhc29uGAYgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEioKC3JlamVjdF9jb2RlGAcgASgOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSEgoKbmV4dF9iYXRjaBgIIAEoBCLlAgoKR2V0SGlzdG9yeRIOCgZ0cmFkZXIYASABKA0SEwoLZmlyc3RfYmF0Y2gYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBBIUCgxuZXdlc3RfZmlyc3QYBCABKAgSJAoFa2luZHMYBSADKA4yFS5raXdhcmEudjEuUmVjb3JkS2luZBIRCgljYW5vbmljYWwYBiABKAgSEQoJZnJhZ21lbnRzGAcgASgIEg4KBm9mZnNldBgIIAEoBBIcCg9jbGllbnRfb3JkZXJfaWQYCSABKARIAIgBARIYChBsYXN0X3JlY29yZF9raW5kGAogASgNEhQKB2FjY291bnQYDCABKARIAYgBARIOCgZwcm9vZnMYDSABKAgSFwoPc2lnbmVkX291dGNvbWVzGA4gASgIEhUKDWFkbWluX2FjdGlvbnMYFCABKAhCEgoQX2NsaWVudF9vcmRlcl9pZEIKCghfYWNjb3VudCKCAQoHSGlzdG9yeRINCgViYXRjaBgBIAEoBBIoCgdiYXRjaGVzGAIgAygLMhcua2l3YXJhLnYxLlNldHRsZWRCYXRjaBISCgpuZXh0X2JhdGNoGAMgASgEEhMKC25leHRfb2Zmc2V0GAQgASgEEhUKDW91dGNvbWVfbGlzdHMYBSADKAwiEgoQR2V0TmV0d29ya1N0YXR1cyLQAgoNTmV0d29ya1N0YXR1cxIlCghwcm9ncmVzcxgBIAEoCzITLmtpd2FyYS52MS5Qcm9ncmVzcxInCgdiYXRjaGVzGAIgAygLMhYua2l3YXJhLnYxLkJhdGNoU3RhdHVzEhUKDXNoYXJkX2JhdGNoZXMYAyADKAQSGgoSbWF0Y2hlcnNfY29ubmVjdGVkGAQgAygIEhkKEXBlbmRpbmdfZW52ZWxvcGVzGAUgASgNEhgKEGNvbm5lY3Rpb25fY291bnQYBiABKA0SHgoRdW5yZWFjaGFibGVfc2hhcmQYByABKA1IAIgBARIcChRkaXNhZ3JlZWluZ19tYXRjaGVycxgIIAMoDRIaChJzdXNwZW5kZWRfbWF0Y2hlcnMYCSADKA0SFwoPZmF1bHR5X21hdGNoZXJzGBQgAygNQhQKEl91bnJlYWNoYWJsZV9zaGFyZCLHAQoLQmF0Y2hTdGF0dXMSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxITCgtjdXRfc2lnbmVycxgDIAMoDRIWCg5yZXN1bHRfc2lnbmVycxgEIAMoDRIRCglzZXR0bGVfbXMYBSABKA0SHAoPb3BlcmF0aW9uX2NvdW50GAYgASgNSACIAQESFwoKZmlsbF9jb3VudBgHIAEoDUgBiAEBQhIKEF9vcGVyYXRpb25fY291bnRCDQoLX2ZpbGxfY291bnQicQoIR2V0RGVwdGgSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRIOCgZvZmZzZXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBARIUCgxtYXJrZXRfc3RhdGUYBSABKAhCCAoGX2JhdGNoIqkBCgVEZXB0aBINCgViYXRjaBgBIAEoBBIeCgRiaWRzGAIgAygLMhAua2l3YXJhLnYxLkxldmVsEh4KBGFza3MYAyADKAsyEC5raXdhcmEudjEuTGV2ZWwSGAoLbmV4dF9vZmZzZXQYBCABKA1IAIgBARInCgZtYXJrZXQYBSABKAsyFy5raXdhcmEudjEuTWFya2V0VXBkYXRlQg4KDF9uZXh0X29mZnNldCJCCglHZXRUcmFkZXMSEgoKaW5zdHJ1bWVudBgBIAEoDRINCgVsaW1pdBgCIAEoDRISCgpsYXN0X2JhdGNoGAMgASgEIk0KBlRyYWRlcxINCgViYXRjaBgBIAEoBBIgCgZ0cmFkZXMYAiADKAsyEC5raXdhcmEudjEuVHJhZGUSEgoKbmV4dF9iYXRjaBgDIAEoBCJGCgVUcmFkZRINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEg0KBXByaWNlGAMgASgDEg4KBnZvbHVtZRgEIAEoAyIcCglGaW5kQmF0Y2gSDwoHdGltZV9tcxgBIAEoBCIwCgpGb3VuZEJhdGNoEg0KBWJhdGNoGAEgASgEEhMKC2ZpcnN0X2JhdGNoGAIgASgEIkcKD0dldEJhbGFuY2VQcm9vZhIOCgZ0cmFkZXIYASABKA0SDwoHYWNjb3VudBgCIAEoBBITCgtmaXJzdF9iYXRjaBgDIAEoBCIdCgxCYWxhbmNlUHJvb2YSDQoFcHJvb2YYASABKAwqhQEKCk9yZGVyU3RhdGUSFwoTT1JERVJfU1RBVEVfVU5LTk9XThAAEhQKEE9SREVSX1NUQVRFX09QRU4QARIWChJPUkRFUl9TVEFURV9GSUxMRUQQAhIWChJPUkRFUl9TVEFURV9DTE9TRUQQAxIYChRPUkRFUl9TVEFURV9SRUpFQ1RFRBAEKsQFCgpSZWNvcmRLaW5kEhsKF1JFQ09SRF9LSU5EX1VOU1BFQ0lGSUVEEAASFwoTUkVDT1JEX0tJTkRfT1VUQ09NRRABEhwKGFJFQ09SRF9LSU5EX09SREVSX09QRU5FRBACEh4KGlJFQ09SRF9LSU5EX09SREVSX1JFSkVDVEVEEAMSHAoYUkVDT1JEX0tJTkRfT1JERVJfQ0xPU0VEEAQSFAoQUkVDT1JEX0tJTkRfRklMTBAFEiIKHlJFQ09SRF9LSU5EX1dJVEhIT0xESU5HX0NIQVJHRRAGEhkKFVJFQ09SRF9LSU5EX0tFWV9BRERFRBAHEhsKF1JFQ09SRF9LSU5EX0tFWV9SRVZPS0VEEAgSHwobUkVDT1JEX0tJTkRfQUNDT1VOVF9DUkVBVEVEEAkSFwoTUkVDT1JEX0tJTkRfUE9TVElORxAKEhgKFFJFQ09SRF9LSU5EX01PVkVNRU5UEA8SHQoZUkVDT1JEX0tJTkRfTElNSVRfQ0hBTkdFRBAQEhwKGFJFQ09SRF9LSU5EX0VYQ1VTRURfTUlTUxAREh4KGlJFQ09SRF9LSU5EX1NUQVRVU19DSEFOR0VEEBQSHQoZUkVDT1JEX0tJTkRfT1JERVJfSURfVVNFRBAYEh4KGlJFQ09SRF9LSU5EX1NFU1NJT05fT1BFTkVEEBkSHwobUkVDT1JEX0tJTkRfU0VTU0lPTl9SRVFVRVNUEBoSGgoWUkVDT1JEX0tJTkRfRkVFX1JFRlVORBAbEh8KG1JFQ09SRF9LSU5EX1BIQVNFX1NDSEVEVUxFRBAgEiYKIlJFQ09SRF9LSU5EX0FDQ09VTlRfU1RBVFVTX0NIQU5HRUQQHRIeChpSRUNPUkRfS0lORF9IT0xERVJfQ0hBTkdFRBAeEhwKGFJFQ09SRF9LSU5EX0FETUlOX0FDVElPThAfQjBaLmtpd2FyYS5leGFtcGxlL2tpd2FyYS9wcm90by9raXdhcmEvdjE7a2l3YXJhdjFiBnByb3RvMw", [file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIlkKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIEg8KB293bl9jdXQYAiABKAgSJAoIc2Vlbl9jdXQYAyABKAsyEi5raXdhcmEudjEuU2VlbkN1dCIpCgdTZWVuQ3V0Eg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMiLQoGT3duQ3V0Eg0KBWJhdGNoGAEgASgEEhQKDGNodW5rX2FnZV91cxgCIAEoBCLJAQoIUHJvZ3Jlc3MSEQoJY3V0X2JhdGNoGAEgASgEEhUKDXNldHRsZWRfYmF0Y2gYAiABKAQSIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdBIkCghuZXh0X2N1dBgEIAEoCzISLmtpd2FyYS52MS5OZXh0Q3V0Eg0KBWVwb2NoGAUgASgNEhcKD2N1dF9jZXJ0aWZpY2F0ZRgGIAEoDBIiCgdvd25fY3V0GAcgASgLMhEua2l3YXJhLnYxLk93bkN1dCLIAQoGQ3JlZGl0EhMKC29yZGVyX3VuaXRzGAEgASgNEhQKDGNhbmNlbF91bml0cxgCIAEoDRIQCgh2YWxpZF9tcxgDIAEoDRIWCg5idW5kbGVfYmF0Y2hlcxgEIAEoDRISCgpvdmVybG9hZGVkGAUgASgIEhgKEHVuaXRzX3Blcl9zZWNvbmQYByABKA0SEQoJYnVuZGxlX21zGAggASgNEhEKCXdpbmRvd19tcxgJIAEoDRIPCgdsaW1pdGVkGAogASgISgQIBhAHIkIKB05leHRDdXQSDQoFYmF0Y2gYASABKAQSEwoLZGVhZGxpbmVfdXMYAiABKA0SEwoLaW50ZXJ2YWxfdXMYAyABKA0iSwoKR2V0Q2F0YWxvZxINCgVsaW1pdBgBIAEoDRIQCghmaXJzdF9pZBgCIAEoDRISCgViYXRjaBgDIAEoBEgAiAEBQggKBl9iYXRjaCKIAQoHQ2F0YWxvZxINCgViYXRjaBgBIAEoBBIgCgZhc3NldHMYAiADKAsyEC5raXdhcmEudjEuQXNzZXQSKgoLaW5zdHJ1bWVudHMYAyADKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIUCgduZXh0X2lkGAQgASgNSACIAQFCCgoIX25leHRfaWQiHwoJR2V0TWFya2V0EhIKCmluc3RydW1lbnQYASABKA0ikAIKBk1hcmtldBINCgViYXRjaBgBIAEoBBISCgppbnN0cnVtZW50GAIgASgNEiMKBGRhdGEYAyABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIrCgxsYXN0X2F1Y3Rpb24YBCABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRIaChJsYXN0X2F1Y3Rpb25fYmF0Y2gYBSABKAQSHQoEYmFuZBgKIAEoCzIPLmtpd2FyYS52MS5CYW5kEiYKB2xpc3RpbmcYCyABKAsyFS5raXdhcmEudjEuSW5zdHJ1bWVudBIuCgppbmRpY2F0aXZlGAwgASgLMhoua2l3YXJhLnYxLkluZGljYXRpdmVQcmljZSIMCgpHZXRNYXJrZXRzIjwKB01hcmtldHMSDQoFYmF0Y2gYASABKAQSIgoHbWFya2V0cxgCIAMoCzIRLmtpd2FyYS52MS5NYXJrZXQiQwoPSW5kaWNhdGl2ZVByaWNlEg0KBXByaWNlGAEgASgDEg4KBnZvbHVtZRgCIAEoAxIRCglpbWJhbGFuY2UYAyABKBIiXwoJR2V0VHJhZGVyEg4KBnRyYWRlchgBIAEoDRINCgVsaW1pdBgCIAEoDRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhIKBWJhdGNoGAQgASgESACIAQFCCAoGX2JhdGNoIrkCCgZUcmFkZXISDQoFYmF0Y2gYASABKAQSIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSKQoIYWNjb3VudHMYAyADKAsyFy5raXdhcmEudjEuQWNjb3VudFJhbmdlEhkKDG5leHRfYWNjb3VudBgEIAEoBEgAiAEBEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMSIAoGbGltaXRzGAYgAygLMhAua2l3YXJhLnYxLkxpbWl0EjIKEGFjY291bnRfc3RhdHVzZXMYFCADKAsyGC5raXdhcmEudjEuQWNjb3VudFN0YXR1cxImCgdob2xkZXJzGBUgAygLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXlCDwoNX25leHRfYWNjb3VudCIKCghHZXRSb2xlcyJUCgVSb2xlcxINCgViYXRjaBgBIAEoBBIVCg1hZG1pbmlzdHJhdG9yGAIgASgNEiUKBXJvbGVzGAMgAygLMhYua2l3YXJhLnYxLlJvbGVIb2xkZXJzIlAKC1JvbGVIb2xkZXJzEh0KBHJvbGUYASABKA4yDy5raXdhcmEudjEuUm9sZRIRCgl0aHJlc2hvbGQYAiABKA0SDwoHdHJhZGVycxgDIAMoDSI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiXgoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEhIQCghyZXNlcnZlZBgEIAEoEhIRCglhdmFpbGFibGUYBSABKBIiZAoNR2V0T3Blbk9yZGVycxIOCgZ0cmFkZXIYASABKA0SFgoOZmlyc3Rfb3JkZXJfaWQYAiABKAQSDQoFbGltaXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gibwoKT3Blbk9yZGVycxINCgViYXRjaBgBIAEoBBIkCgZvcmRlcnMYAiADKAsyFC5raXdhcmEudjEuT3Blbk9yZGVyEhoKDW5leHRfb3JkZXJfaWQYAyABKARIAIgBAUIQCg5fbmV4dF9vcmRlcl9pZCJVCglPcGVuT3JkZXISHwoFb3JkZXIYASABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAIgASgDEhQKDG9wZW5lZF9iYXRjaBgDIAEoBCJNCg5HZXRPcmRlclN0YXR1cxIOCgZ0cmFkZXIYASABKA0SFwoPY2xpZW50X29yZGVyX2lkGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQi+QEKC09yZGVyU3RhdHVzEg0KBWJhdGNoGAEgASgEEiQKBXN0YXRlGAIgASgOMhUua2l3YXJhLnYxLk9yZGVyU3RhdGUSEwoLc3RhdGVfYmF0Y2gYAyABKAQSHwoFb3JkZXIYBCABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAUgASgDEiwKDGNsb3NlX3JlYXNvbhgGIAEoDjIWLmtpd2FyYS52MS5DbG9zZVJlYXNvbhIqCgtyZWplY3RfY29kZRgHIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlEhIKCm5leHRfYmF0Y2gYCCABKAQi5QIKCkdldEhpc3RvcnkSDgoGdHJhZGVyGAEgASgNEhMKC2ZpcnN0X2JhdGNoGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIEiQKBWtpbmRzGAUgAygOMhUua2l3YXJhLnYxLlJlY29yZEtpbmQSEQoJY2Fub25pY2FsGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCBIOCgZvZmZzZXQYCCABKAQSHAoPY2xpZW50X29yZGVyX2lkGAkgASgESACIAQESGAoQbGFzdF9yZWNvcmRfa2luZBgKIAEoDRIUCgdhY2NvdW50GAwgASgESAGIAQESDgoGcHJvb2ZzGA0gASgIEhcKD3NpZ25lZF9vdXRjb21lcxgOIAEoCBIVCg1hZG1pbl9hY3Rpb25zGBQgASgIQhIKEF9jbGllbnRfb3JkZXJfaWRCCgoIX2FjY291bnQiggEKB0hpc3RvcnkSDQoFYmF0Y2gYASABKAQSKAoHYmF0Y2hlcxgCIAMoCzIXLmtpd2FyYS52MS5TZXR0bGVkQmF0Y2gSEgoKbmV4dF9iYXRjaBgDIAEoBBITCgtuZXh0X29mZnNldBgEIAEoBBIVCg1vdXRjb21lX2xpc3RzGAUgAygMIhIKEEdldE5ldHdvcmtTdGF0dXMi0AIKDU5ldHdvcmtTdGF0dXMSJQoIcHJvZ3Jlc3MYASABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3MSJwoHYmF0Y2hlcxgCIAMoCzIWLmtpd2FyYS52MS5CYXRjaFN0YXR1cxIVCg1zaGFyZF9iYXRjaGVzGAMgAygEEhoKEm1hdGNoZXJzX2Nvbm5lY3RlZBgEIAMoCBIZChFwZW5kaW5nX2VudmVsb3BlcxgFIAEoDRIYChBjb25uZWN0aW9uX2NvdW50GAYgASgNEh4KEXVucmVhY2hhYmxlX3NoYXJkGAcgASgNSACIAQESHAoUZGlzYWdyZWVpbmdfbWF0Y2hlcnMYCCADKA0SGgoSc3VzcGVuZGVkX21hdGNoZXJzGAkgAygNEhcKD2ZhdWx0eV9tYXRjaGVycxgUIAMoDUIUChJfdW5yZWFjaGFibGVfc2hhcmQixwEKC0JhdGNoU3RhdHVzEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSEwoLY3V0X3NpZ25lcnMYAyADKA0SFgoOcmVzdWx0X3NpZ25lcnMYBCADKA0SEQoJc2V0dGxlX21zGAUgASgNEhwKD29wZXJhdGlvbl9jb3VudBgGIAEoDUgAiAEBEhcKCmZpbGxfY291bnQYByABKA1IAYgBAUISChBfb3BlcmF0aW9uX2NvdW50Qg0KC19maWxsX2NvdW50InEKCEdldERlcHRoEhIKCmluc3RydW1lbnQYASABKA0SDQoFbGltaXQYAiABKA0SDgoGb2Zmc2V0GAMgASgNEhIKBWJhdGNoGAQgASgESACIAQESFAoMbWFya2V0X3N0YXRlGAUgASgIQggKBl9iYXRjaCKpAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQESJwoGbWFya2V0GAUgASgLMhcua2l3YXJhLnYxLk1hcmtldFVwZGF0ZUIOCgxfbmV4dF9vZmZzZXQiQgoJR2V0VHJhZGVzEhIKCmluc3RydW1lbnQYASABKA0SDQoFbGltaXQYAiABKA0SEgoKbGFzdF9iYXRjaBgDIAEoBCJNCgZUcmFkZXMSDQoFYmF0Y2gYASABKAQSIAoGdHJhZGVzGAIgAygLMhAua2l3YXJhLnYxLlRyYWRlEhIKCm5leHRfYmF0Y2gYAyABKAQiRgoFVHJhZGUSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxINCgVwcmljZRgDIAEoAxIOCgZ2b2x1bWUYBCABKAMiHAoJRmluZEJhdGNoEg8KB3RpbWVfbXMYASABKAQiMAoKRm91bmRCYXRjaBINCgViYXRjaBgBIAEoBBITCgtmaXJzdF9iYXRjaBgCIAEoBCJHCg9HZXRCYWxhbmNlUHJvb2YSDgoGdHJhZGVyGAEgASgNEg8KB2FjY291bnQYAiABKAQSEwoLZmlyc3RfYmF0Y2gYAyABKAQiHQoMQmFsYW5jZVByb29mEg0KBXByb29mGAEgASgMKoUBCgpPcmRlclN0YXRlEhcKE09SREVSX1NUQVRFX1VOS05PV04QABIUChBPUkRFUl9TVEFURV9PUEVOEAESFgoST1JERVJfU1RBVEVfRklMTEVEEAISFgoST1JERVJfU1RBVEVfQ0xPU0VEEAMSGAoUT1JERVJfU1RBVEVfUkVKRUNURUQQBCrEBQoKUmVjb3JkS2luZBIbChdSRUNPUkRfS0lORF9VTlNQRUNJRklFRBAAEhcKE1JFQ09SRF9LSU5EX09VVENPTUUQARIcChhSRUNPUkRfS0lORF9PUkRFUl9PUEVORUQQAhIeChpSRUNPUkRfS0lORF9PUkRFUl9SRUpFQ1RFRBADEhwKGFJFQ09SRF9LSU5EX09SREVSX0NMT1NFRBAEEhQKEFJFQ09SRF9LSU5EX0ZJTEwQBRIiCh5SRUNPUkRfS0lORF9XSVRISE9MRElOR19DSEFSR0UQBhIZChVSRUNPUkRfS0lORF9LRVlfQURERUQQBxIbChdSRUNPUkRfS0lORF9LRVlfUkVWT0tFRBAIEh8KG1JFQ09SRF9LSU5EX0FDQ09VTlRfQ1JFQVRFRBAJEhcKE1JFQ09SRF9LSU5EX1BPU1RJTkcQChIYChRSRUNPUkRfS0lORF9NT1ZFTUVOVBAPEh0KGVJFQ09SRF9LSU5EX0xJTUlUX0NIQU5HRUQQEBIcChhSRUNPUkRfS0lORF9FWENVU0VEX01JU1MQERIeChpSRUNPUkRfS0lORF9TVEFUVVNfQ0hBTkdFRBAUEh0KGVJFQ09SRF9LSU5EX09SREVSX0lEX1VTRUQQGBIeChpSRUNPUkRfS0lORF9TRVNTSU9OX09QRU5FRBAZEh8KG1JFQ09SRF9LSU5EX1NFU1NJT05fUkVRVUVTVBAaEhoKFlJFQ09SRF9LSU5EX0ZFRV9SRUZVTkQQGxIfChtSRUNPUkRfS0lORF9QSEFTRV9TQ0hFRFVMRUQQIBImCiJSRUNPUkRfS0lORF9BQ0NPVU5UX1NUQVRVU19DSEFOR0VEEB0SHgoaUkVDT1JEX0tJTkRfSE9MREVSX0NIQU5HRUQQHhIcChhSRUNPUkRfS0lORF9BRE1JTl9BQ1RJT04QH0IwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
 
 /**
  * Answered at once, so it also serves as a heartbeat.
@@ -432,6 +432,47 @@ export const MarketSchema: GenMessage<Market> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 9);
 
 /**
+ * Reads what prices an order, for every instrument. Unlike GetMarket, it does not show
+ * the gateway the instrument of a sealed order that follows. Needs no authentication.
+ *
+ * @generated from message kiwara.v1.GetMarkets
+ */
+export type GetMarkets = Message<"kiwara.v1.GetMarkets"> & {
+};
+
+/**
+ * Describes the message kiwara.v1.GetMarkets.
+ * Use `create(GetMarketsSchema)` to create a new message.
+ */
+export const GetMarketsSchema: GenMessage<GetMarkets> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 10);
+
+/**
+ * @generated from message kiwara.v1.Markets
+ */
+export type Markets = Message<"kiwara.v1.Markets"> & {
+  /**
+   * @generated from field: uint64 batch = 1;
+   */
+  batch: bigint;
+
+  /**
+   * Indexed by instrument. Each lacks `last_auction` and its batch, and its
+   * `data` has only the price and the best level of each side.
+   *
+   * @generated from field: repeated kiwara.v1.Market markets = 2;
+   */
+  markets: Market[];
+};
+
+/**
+ * Describes the message kiwara.v1.Markets.
+ * Use `create(MarketsSchema)` to create a new message.
+ */
+export const MarketsSchema: GenMessage<Markets> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 11);
+
+/**
  * The auction that would end a call if the book stayed as it is. It binds nobody.
  *
  * @generated from message kiwara.v1.IndicativePrice
@@ -460,7 +501,7 @@ export type IndicativePrice = Message<"kiwara.v1.IndicativePrice"> & {
  * Use `create(IndicativePriceSchema)` to create a new message.
  */
 export const IndicativePriceSchema: GenMessage<IndicativePrice> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 10);
+  messageDesc(file_kiwara_v1_queries, 12);
 
 /**
  * @generated from message kiwara.v1.GetTrader
@@ -496,7 +537,7 @@ export type GetTrader = Message<"kiwara.v1.GetTrader"> & {
  * Use `create(GetTraderSchema)` to create a new message.
  */
 export const GetTraderSchema: GenMessage<GetTrader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 11);
+  messageDesc(file_kiwara_v1_queries, 13);
 
 /**
  * @generated from message kiwara.v1.Trader
@@ -554,7 +595,7 @@ export type Trader = Message<"kiwara.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 12);
+  messageDesc(file_kiwara_v1_queries, 14);
 
 /**
  * Only a connection on which the administrator or a holder of a role has authenticated may send this.
@@ -569,7 +610,7 @@ export type GetRoles = Message<"kiwara.v1.GetRoles"> & {
  * Use `create(GetRolesSchema)` to create a new message.
  */
 export const GetRolesSchema: GenMessage<GetRoles> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 13);
+  messageDesc(file_kiwara_v1_queries, 15);
 
 /**
  * @generated from message kiwara.v1.Roles
@@ -596,7 +637,7 @@ export type Roles = Message<"kiwara.v1.Roles"> & {
  * Use `create(RolesSchema)` to create a new message.
  */
 export const RolesSchema: GenMessage<Roles> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 14);
+  messageDesc(file_kiwara_v1_queries, 16);
 
 /**
  * @generated from message kiwara.v1.RoleHolders
@@ -625,7 +666,7 @@ export type RoleHolders = Message<"kiwara.v1.RoleHolders"> & {
  * Use `create(RoleHoldersSchema)` to create a new message.
  */
 export const RoleHoldersSchema: GenMessage<RoleHolders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 15);
+  messageDesc(file_kiwara_v1_queries, 17);
 
 /**
  * It needs the authentication of GetRoles.
@@ -649,7 +690,7 @@ export type ListTraders = Message<"kiwara.v1.ListTraders"> & {
  * Use `create(ListTradersSchema)` to create a new message.
  */
 export const ListTradersSchema: GenMessage<ListTraders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 16);
+  messageDesc(file_kiwara_v1_queries, 18);
 
 /**
  * @generated from message kiwara.v1.TraderList
@@ -678,7 +719,7 @@ export type TraderList = Message<"kiwara.v1.TraderList"> & {
  * Use `create(TraderListSchema)` to create a new message.
  */
 export const TraderListSchema: GenMessage<TraderList> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 17);
+  messageDesc(file_kiwara_v1_queries, 19);
 
 /**
  * @generated from message kiwara.v1.TraderSummary
@@ -715,7 +756,7 @@ export type TraderSummary = Message<"kiwara.v1.TraderSummary"> & {
  * Use `create(TraderSummarySchema)` to create a new message.
  */
 export const TraderSummarySchema: GenMessage<TraderSummary> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 18);
+  messageDesc(file_kiwara_v1_queries, 20);
 
 /**
  * @generated from message kiwara.v1.AccountRange
@@ -737,7 +778,7 @@ export type AccountRange = Message<"kiwara.v1.AccountRange"> & {
  * Use `create(AccountRangeSchema)` to create a new message.
  */
 export const AccountRangeSchema: GenMessage<AccountRange> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 19);
+  messageDesc(file_kiwara_v1_queries, 21);
 
 /**
  * @generated from message kiwara.v1.GetBalances
@@ -780,7 +821,7 @@ export type GetBalances = Message<"kiwara.v1.GetBalances"> & {
  * Use `create(GetBalancesSchema)` to create a new message.
  */
 export const GetBalancesSchema: GenMessage<GetBalances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 20);
+  messageDesc(file_kiwara_v1_queries, 22);
 
 /**
  * @generated from message kiwara.v1.BalanceKey
@@ -802,7 +843,7 @@ export type BalanceKey = Message<"kiwara.v1.BalanceKey"> & {
  * Use `create(BalanceKeySchema)` to create a new message.
  */
 export const BalanceKeySchema: GenMessage<BalanceKey> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 21);
+  messageDesc(file_kiwara_v1_queries, 23);
 
 /**
  * @generated from message kiwara.v1.Balances
@@ -833,7 +874,7 @@ export type Balances = Message<"kiwara.v1.Balances"> & {
  * Use `create(BalancesSchema)` to create a new message.
  */
 export const BalancesSchema: GenMessage<Balances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 22);
+  messageDesc(file_kiwara_v1_queries, 24);
 
 /**
  * @generated from message kiwara.v1.Balance
@@ -876,7 +917,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
  * Use `create(BalanceSchema)` to create a new message.
  */
 export const BalanceSchema: GenMessage<Balance> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 23);
+  messageDesc(file_kiwara_v1_queries, 25);
 
 /**
  * @generated from message kiwara.v1.GetOpenOrders
@@ -914,7 +955,7 @@ export type GetOpenOrders = Message<"kiwara.v1.GetOpenOrders"> & {
  * Use `create(GetOpenOrdersSchema)` to create a new message.
  */
 export const GetOpenOrdersSchema: GenMessage<GetOpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 24);
+  messageDesc(file_kiwara_v1_queries, 26);
 
 /**
  * @generated from message kiwara.v1.OpenOrders
@@ -945,7 +986,7 @@ export type OpenOrders = Message<"kiwara.v1.OpenOrders"> & {
  * Use `create(OpenOrdersSchema)` to create a new message.
  */
 export const OpenOrdersSchema: GenMessage<OpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 25);
+  messageDesc(file_kiwara_v1_queries, 27);
 
 /**
  * @generated from message kiwara.v1.OpenOrder
@@ -972,7 +1013,7 @@ export type OpenOrder = Message<"kiwara.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 26);
+  messageDesc(file_kiwara_v1_queries, 28);
 
 /**
  * Finds the latest order with a client order ID. A replacement of an unknown order counts only if no order has had the ID.
@@ -1003,7 +1044,7 @@ export type GetOrderStatus = Message<"kiwara.v1.GetOrderStatus"> & {
  * Use `create(GetOrderStatusSchema)` to create a new message.
  */
 export const GetOrderStatusSchema: GenMessage<GetOrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 27);
+  messageDesc(file_kiwara_v1_queries, 29);
 
 /**
  * @generated from message kiwara.v1.OrderStatus
@@ -1064,7 +1105,7 @@ export type OrderStatus = Message<"kiwara.v1.OrderStatus"> & {
  * Use `create(OrderStatusSchema)` to create a new message.
  */
 export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 28);
+  messageDesc(file_kiwara_v1_queries, 30);
 
 /**
  * Reads a page of a trader's fills, balance changes, outcomes or other records.
@@ -1172,7 +1213,7 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
  * Use `create(GetHistorySchema)` to create a new message.
  */
 export const GetHistorySchema: GenMessage<GetHistory> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 29);
+  messageDesc(file_kiwara_v1_queries, 31);
 
 /**
  * @generated from message kiwara.v1.History
@@ -1217,7 +1258,7 @@ export type History = Message<"kiwara.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 30);
+  messageDesc(file_kiwara_v1_queries, 32);
 
 /**
  * Describes the pipeline as this gateway sees it. Needs no authentication.
@@ -1232,7 +1273,7 @@ export type GetNetworkStatus = Message<"kiwara.v1.GetNetworkStatus"> & {
  * Use `create(GetNetworkStatusSchema)` to create a new message.
  */
 export const GetNetworkStatusSchema: GenMessage<GetNetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 31);
+  messageDesc(file_kiwara_v1_queries, 33);
 
 /**
  * @generated from message kiwara.v1.NetworkStatus
@@ -1312,7 +1353,7 @@ export type NetworkStatus = Message<"kiwara.v1.NetworkStatus"> & {
  * Use `create(NetworkStatusSchema)` to create a new message.
  */
 export const NetworkStatusSchema: GenMessage<NetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 32);
+  messageDesc(file_kiwara_v1_queries, 34);
 
 /**
  * @generated from message kiwara.v1.BatchStatus
@@ -1366,7 +1407,7 @@ export type BatchStatus = Message<"kiwara.v1.BatchStatus"> & {
  * Use `create(BatchStatusSchema)` to create a new message.
  */
 export const BatchStatusSchema: GenMessage<BatchStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 33);
+  messageDesc(file_kiwara_v1_queries, 35);
 
 /**
  * Reads every price level of a book. Needs no authentication. It costs far more than GetMarket.
@@ -1411,7 +1452,7 @@ export type GetDepth = Message<"kiwara.v1.GetDepth"> & {
  * Use `create(GetDepthSchema)` to create a new message.
  */
 export const GetDepthSchema: GenMessage<GetDepth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 34);
+  messageDesc(file_kiwara_v1_queries, 36);
 
 /**
  * @generated from message kiwara.v1.Depth
@@ -1454,7 +1495,7 @@ export type Depth = Message<"kiwara.v1.Depth"> & {
  * Use `create(DepthSchema)` to create a new message.
  */
 export const DepthSchema: GenMessage<Depth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 35);
+  messageDesc(file_kiwara_v1_queries, 37);
 
 /**
  * Reads the auctions of an instrument that traded, newest first. Needs no authentication.
@@ -1487,7 +1528,7 @@ export type GetTrades = Message<"kiwara.v1.GetTrades"> & {
  * Use `create(GetTradesSchema)` to create a new message.
  */
 export const GetTradesSchema: GenMessage<GetTrades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 36);
+  messageDesc(file_kiwara_v1_queries, 38);
 
 /**
  * @generated from message kiwara.v1.Trades
@@ -1518,7 +1559,7 @@ export type Trades = Message<"kiwara.v1.Trades"> & {
  * Use `create(TradesSchema)` to create a new message.
  */
 export const TradesSchema: GenMessage<Trades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 37);
+  messageDesc(file_kiwara_v1_queries, 39);
 
 /**
  * All fills of one instrument in one batch.
@@ -1552,7 +1593,7 @@ export type Trade = Message<"kiwara.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 38);
+  messageDesc(file_kiwara_v1_queries, 40);
 
 /**
  * Converts a time to a batch number. Needs no authentication.
@@ -1573,7 +1614,7 @@ export type FindBatch = Message<"kiwara.v1.FindBatch"> & {
  * Use `create(FindBatchSchema)` to create a new message.
  */
 export const FindBatchSchema: GenMessage<FindBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 39);
+  messageDesc(file_kiwara_v1_queries, 41);
 
 /**
  * @generated from message kiwara.v1.FoundBatch
@@ -1597,7 +1638,7 @@ export type FoundBatch = Message<"kiwara.v1.FoundBatch"> & {
  * Use `create(FoundBatchSchema)` to create a new message.
  */
 export const FoundBatchSchema: GenMessage<FoundBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 40);
+  messageDesc(file_kiwara_v1_queries, 42);
 
 /**
  * Proves the balances of an account after the latest settled snapshot batch that is certified.
@@ -1628,7 +1669,7 @@ export type GetBalanceProof = Message<"kiwara.v1.GetBalanceProof"> & {
  * Use `create(GetBalanceProofSchema)` to create a new message.
  */
 export const GetBalanceProofSchema: GenMessage<GetBalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 41);
+  messageDesc(file_kiwara_v1_queries, 43);
 
 /**
  * @generated from message kiwara.v1.BalanceProof
@@ -1647,7 +1688,7 @@ export type BalanceProof = Message<"kiwara.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 42);
+  messageDesc(file_kiwara_v1_queries, 44);
 
 /**
  * @generated from enum kiwara.v1.OrderState
