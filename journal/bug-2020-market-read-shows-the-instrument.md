@@ -21,9 +21,9 @@ The SDKs keep the reply for 50 ms within a batch. That cache takes no instrument
 |---|---|---|
 | 3 | 0.9, 2.0 | 0.6, 1.3 |
 | 3,000 | 1.1, 1.5 | 11.7, 34.3 |
-CROSSED
+| 3,000, each in a call with a crossed book | 1.1, 10.1 | 49.3, 108.6 |
 
-The cost is linear in the markets, and each read waits for the deepest crossed call. Both follow from the requirement: a reply that is independent of the instrument must hold every instrument's price, short of private information retrieval.
+The last row ran beside other tests. The cost is linear in the markets, and each read waits for the deepest crossed call. Both follow from the requirement: a reply that is independent of the instrument must hold every instrument's price, short of private information retrieval.
 
 ## Other requests before an order
 
