@@ -51,7 +51,8 @@ func (q *query) planAuthorizedHistory(request *kiwarav1.GetHistory, restriction 
 	excludedKinds, failure := getExcludedKinds(request.Kinds, request.LastRecordKind)
 	selected := records.Selection{
 		Traders: []protocol.TraderID{trader}, ExcludedKinds: excludedKinds, Canonical: request.Canonical, Fragments: request.Fragments,
-		Proofs: request.Proofs, Account: (*protocol.AccountID)(request.Account),
+		PrecedesRules5: request.Canonical && request.LastRecordKind < uint32(protocol.RecordOrderIDUsed),
+		Proofs:         request.Proofs, Account: (*protocol.AccountID)(request.Account),
 	}
 	selected.Restrict(trader, restriction)
 	if request.Proofs && (len(request.Kinds) > 0 || request.ClientOrderId != nil || request.Account != nil) {

@@ -142,7 +142,7 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 			break // Outcomes precede the other records of a section.
 		}
 		byteCost := filteredByteCost
-		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selected.selectsAccount(&reader.Record, restriction) {
+		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selected.canDecode(&reader.Record) && e.selected.selectsAccount(&reader.Record, restriction) {
 			if e.selected.Canonical {
 				e.traderRecords = append(e.traderRecords, section.records[offset:reader.Offset()]...)
 			} else {

@@ -48,6 +48,8 @@ type Selection struct {
 	// ExcludedKinds has bit k set if the traders' records of kind k are omitted.
 	ExcludedKinds                 uint64
 	Tickers, Canonical, Fragments bool
+	// PrecedesRules5 is set if the client decodes canonical records, and its last_record_kind is below RecordOrderIDUsed.
+	PrecedesRules5 bool
 	// Proofs needs batches that were read with ledgerclient.HistoryQuery.Proofs, unless they have none of Traders.
 	Proofs bool
 	// Certificate adds the result certificate, as Proofs does.
@@ -142,4 +144,15 @@ func (m *Meter) MeasureSelection(selected *Selection) (ownCost, extraCost time.D
 		extraCost += marketByteCost * tickerBytes * time.Duration(len(m.view.markets))
 	}
 	return ownCost, extraCost
+}
+
+// canDecode reports false for a record of an earlier kind in a format of rules 5, if the client knows no kind of rules 5.
+func (s *Selection) canDecode(record *protocol.Record) bool {
+	switch record.Kind {
+	case protocol.RecordKeyAdded, protocol.RecordKeyRevoked:
+		return record.Key.Scope == nil || !s.PrecedesRules5
+	case protocol.RecordLimitChanged:
+		return record.Limit.Kind < protocol.LimitUniqueOrderIDs || !s.PrecedesRules5
+	}
+	return true
 }

@@ -96,8 +96,9 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 	opened := &stream{
 		selection: records.Selection{
 			Traders: records.SortIDs[protocol.TraderID](request.Traders), Instruments: records.SortIDs[protocol.InstrumentID](request.Instruments),
-			ExcludedKinds: records.GetUnknownKinds(request.LastRecordKind),
-			Tickers:       request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
+			ExcludedKinds:  records.GetUnknownKinds(request.LastRecordKind),
+			PrecedesRules5: request.Canonical && request.LastRecordKind < uint32(protocol.RecordOrderIDUsed),
+			Tickers:        request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
 		},
 		requestID: requestID, session: client, party: client.GetParty(), everyBatch: request.EveryBatch, lane: &p.settlements,
 		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(),
