@@ -64,6 +64,8 @@ type daemon struct {
 	drain func(done func())
 	// populateHeap, unless it is nil, is started once the node is ready, because it would slow down the recovery. It belongs to monitorStatus.
 	populateHeap func()
+	// cpuShare is that of the sizing.Plan, or 0 without one.
+	cpuShare float64
 	// previousFailure is the error with which an earlier run exited, unless a clean shutdown followed.
 	previousFailure string
 	// faults belongs to the event loop.
@@ -91,7 +93,7 @@ func RunProcess(ctx context.Context, role node.Role, configPath string, logOutpu
 		plan := sizing.ComputePlan(sizing.ReadMachine(), d.network, d.id, len(d.genesis.Traders))
 		plan.HeapBytes = cmp.Or(d.configuration.ReservedHeapMiB<<20, plan.HeapBytes)
 		d.logger.Info("sizing the process", "workers", plan.WorkerCount, "reserved_heap_mib", plan.HeapBytes>>20, "memory_limit_mib", plan.MemoryLimitBytes>>20)
-		d.populateHeap = plan.Apply()
+		d.populateHeap, d.cpuShare = plan.Apply(), plan.CPUShare
 	})
 	if !errors.Is(err, errRestartRequired) || ctx.Err() != nil {
 		return err

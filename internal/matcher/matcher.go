@@ -23,6 +23,7 @@ package matcher
 
 import (
 	"errors"
+	"fmt"
 
 	"kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
@@ -64,6 +65,8 @@ type Config struct {
 	// a network in which more than f logs were lost, and is off by default because
 	// the matcher may contradict a forgotten vote (journal/sequencing.md).
 	TrustVoteLog bool
+	// CPUShare is the matcher's part of its host's CPUs, or 0 if that is unknown.
+	CPUShare float64
 	// Checkpoints is the default policy when it is the zero value.
 	Checkpoints snapshot.CheckpointPolicy
 	Archive     archive.Policy
@@ -75,6 +78,7 @@ type Matcher struct {
 	environment *observedEnvironment
 	peers       *peers.Group
 	meter       *flow.Meter
+	estimator   flow.Estimator
 
 	// Start creates the components.
 	store *store.Store
@@ -114,6 +118,7 @@ func New(config Config, environment node.Environment) *Matcher {
 	m.gate.isDurable = m.isInputDurable
 	m.environment = &observedEnvironment{environment, m.advance}
 	m.meter = flow.NewMeter(m.environment, config.Network)
+	m.estimator.AssumedCapacity = flow.AssumeCapacity(config.CPUShare)
 	return m
 }
 
@@ -204,6 +209,7 @@ func (m *Matcher) handleFinalized(block *ordering.Block) {
 	for _, decision := range block.Decisions {
 		if decision.Phase == sequencer.PhaseCut {
 			m.windows.RecordCut(decision.Batch, decision.Chunks)
+			m.estimator.RecordCut(m.environment.Now(), decision.Batch, m.config.Network.GatewayCountAt(decision.Batch))
 		}
 	}
 	m.pipeline.AddBlock(block)
@@ -216,6 +222,9 @@ func (m *Matcher) handleAdmitted(cut *verdict.Cut) {
 	m.verifier.HandleCut(cut.Chunks)
 	if cut.Header.Batch <= m.getProvenSettledBatch() {
 		return
+	}
+	for _, chunk := range cut.Chunks {
+		m.estimator.AddUnits(cut.Header.Batch, int(chunk.Gateway), chunk.CreditUnits)
 	}
 	m.certifiers[certify.SubjectCut].SignHeader(cut.Header.Append(nil), func(certificate *certify.Attestation) {
 		m.notifier.sendNotices(cut, certificate.Signatures)
@@ -237,7 +246,13 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 	m.gate.hold(header.Batch, func() { m.signResult(header) })
 	// The slices need not wait, because a ledger node stores them only with a certificate.
 	m.feed.AddResult(header, result.Slices, result.SliceTree)
-	m.meter.FinishBatch(header.Batch)
+	workTime, elapsed := m.meter.FinishBatch(header.Batch)
+	for gateway, load := range m.estimator.FinishBatch(m.environment.Now(), header.Batch, workTime, elapsed) {
+		m.environment.Send(node.Gateway(gateway), node.Message{Kind: node.KindLoad, Payload: load.Encode()})
+		if gateway == 0 {
+			m.environment.Logger().Warn("DBG", "b", header.Batch, "busy", fmt.Sprint(m.meter.Debug), "el", elapsed.Milliseconds(), "q", load.WorkDelay.Milliseconds(), "rate", int(load.Rate))
+		}
+	}
 }
 
 func (m *Matcher) signResult(header protocol.ResultHeader) {
@@ -290,3 +305,4 @@ func (m *Matcher) pruneLogs(base ordering.Position) {
 	m.store.Keys.Prune(base.State.CutBatch)
 	m.epochs.Prune(base.State.CutBatch, base.State.Epochs)
 }
+

@@ -39,6 +39,8 @@ const (
 	KindAdmissionsRequest
 	// KindAdmissions answers it with encoded protocol.Admissions.
 	KindAdmissions
+	// KindLoad carries an encoded flow.Load to a gateway.
+	KindLoad
 )
 
 // Packages that own both ends of an exchange number their kinds from these.

@@ -2,10 +2,13 @@ package ingest
 
 import (
 	"bytes"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -75,6 +78,7 @@ func (i *Ingest) updateGrant() {
 	}
 	i.control.DropQueued(i.tryDropSubmission)
 	metrics := i.loop.Metrics()
+	i.loop.Logger().Warn("DBG", "s", i.control.Debug())
 	metrics.SetGauge("forwarding_rate_units", i.control.GetRate())
 	metrics.SetGauge("credit_share_units", i.GetGrant().Share)
 }
@@ -96,9 +100,19 @@ func (i *Ingest) recordCut(batch uint64, chunks []*pendingChunk) {
 		cut.Units += chunk.units
 	}
 	if len(chunks) > 0 {
-		cut.FirstSentAt, cut.LastSentAt = chunks[0].sentAt, chunks[len(chunks)-1].sentAt
+		cut.FirstSentAt = chunks[0].sentAt
 	}
 	i.control.RecordCut(i.loop.Now(), cut, i.getParameters())
+}
+
+func (i *Ingest) handleLoad(matcher int, payload []byte) {
+	load, err := flow.DecodeLoad(payload)
+	if err != nil {
+		node.RejectMessage(i.loop, node.Matcher(matcher), err)
+		return
+	}
+	i.loads[matcher] = load
+	i.control.RecordLoads(slices.Collect(maps.Values(i.loads)), i.config.Network.MaxFaulty())
 }
 
 func (i *Ingest) describeOverload() *kiwarav1.Error {

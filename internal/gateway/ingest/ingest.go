@@ -74,6 +74,8 @@ type Ingest struct {
 	resends   *resendTracker
 	schedule  cutSchedule
 	disputes  disputeLog
+	// loads has the latest flow.Load of each connected matcher.
+	loads map[int]flow.Load
 	// publishedBatch is the argument of the last HandleSettlement.
 	publishedBatch uint64
 
@@ -84,6 +86,7 @@ type Ingest struct {
 func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *Ingest {
 	i := &Ingest{loop: loop, config: config, onCut: onCut, matchers: newMatcherLinks(loop, len(config.Network.Matchers))}
 	i.latestCut.Store(&Cut{})
+	i.loads = map[int]flow.Load{}
 	i.control = newController(loop.Now(), config.Network.ParametersAt(1))
 	i.chain = &chain{environment: loop, config: config, matchers: i.matchers, onAbandon: func(chunk *pendingChunk) {
 		i.RecordDisruption()
@@ -142,6 +145,8 @@ func (i *Ingest) HandleMessage(matcher int, message node.Message) {
 		i.resends.handleLeaves(matcher, message.Payload)
 	case node.KindAdmissions:
 		i.reveals.handleAdmissions(matcher, message.Payload)
+	case node.KindLoad:
+		i.handleLoad(matcher, message.Payload)
 	case node.KindDispute:
 		i.handleDispute(matcher, message.Payload)
 	default:
@@ -151,6 +156,7 @@ func (i *Ingest) HandleMessage(matcher int, message node.Message) {
 
 // HandleConnection records the state of the link to a matcher.
 func (i *Ingest) HandleConnection(matcher int, connected bool) {
+	delete(i.loads, matcher)
 	if i.matchers.setConnected(matcher, connected); connected {
 		i.reveals.resendChunks(matcher)
 		i.chain.resendChunks(matcher)

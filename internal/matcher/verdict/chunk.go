@@ -25,6 +25,8 @@ type CheckedChunk struct {
 	CommonEpoch uint32
 	// MinRules is the highest GetMinRules of the envelopes.
 	MinRules protocol.RulesVersion
+	// CreditUnits is the sum over the envelopes.
+	CreditUnits int
 	// OpeningCache belongs to the opening stage, which sets it before the chunk reaches the event loop, or there.
 	OpeningCache any
 }
@@ -42,6 +44,7 @@ func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk 
 func HashChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
 	checked := &CheckedChunk{Chunk: chunk, network: network, Digests: chunk.HashEntries(network)}
 	for i := range chunk.Envelopes {
+		checked.CreditUnits += chunk.Envelopes[i].CreditUnits()
 		checked.MinRules = max(checked.MinRules, chunk.Envelopes[i].GetMinRules())
 		if epoch := chunk.Envelopes[i].Epoch; i == 0 {
 			checked.CommonEpoch = epoch

@@ -225,6 +225,7 @@ func listMatcherToGateway(parameters *protocol.Parameters) []Row {
 	return []Row{
 		// Each chunk that a gateway sends makes it expect the verdicts, which can exceed MatcherRate.
 		newRow(node.KindCutNotice, noticeBytes, Rate{8, 32 * kiB}).withResponseTo(node.KindCutNoticeRequest, nil),
+		newRow(node.KindLoad, 64, Rate{8, kiB}),
 		newRow(node.KindDispute, kiB, Rate{4, 4 * kiB}),
 		newResponse(node.KindCutLeaves, min(noticeBytes+len(protocol.Hash{})*parameters.GatewayBatchEnvelopes, node.MaxPayloadBytes), node.KindCutLeavesRequest),
 		newResponse(node.KindAdmissions, protocol.MaxAdmissionsBytes, node.KindAdmissionsRequest),

@@ -47,6 +47,8 @@ type Machine struct {
 type Plan struct {
 	// WorkerCount is the value of parallel.CountWorkers.
 	WorkerCount int
+	// CPUShare is the machine's CPUs divided by the host's nodes of this role.
+	CPUShare float64
 	// HasSpareThreads selects parallel.AddSpareThreads.
 	HasSpareThreads bool
 	// HasSpinningWorkers selects parallel.EnableSpinning.
@@ -61,6 +63,7 @@ type Plan struct {
 func ComputePlan(machine Machine, network *protocol.Network, self node.ID, traderCount int) Plan {
 	weight, hostWeight := getWeight(network, self), sumHostWeights(network, self)
 	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher}
+	plan.CPUShare = float64(machine.CPUCount) / float64(len(listHostNodes(network, self, self.Role)))
 	plan.MemoryLimitBytes = machine.ContainerBytes - machine.ContainerBytes/headroomDivisor
 	plan.HasSpinningWorkers = self.Role == node.RoleMatcher && hostWeight == weight
 	if !machine.HasFixedThreads {

@@ -11,6 +11,8 @@
 package flow
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -110,9 +112,9 @@ func (c *Controller[Item]) GetRate() float64 { return c.window.rate }
 
 // Cut is the forwarded envelopes that one batch includes.
 type Cut struct {
-	Batch                   uint64
-	EnvelopeCount, Units    int
-	FirstSentAt, LastSentAt time.Duration
+	Batch                uint64
+	EnvelopeCount, Units int
+	FirstSentAt          time.Duration
 }
 
 // RecordCut takes every cut, and the parameters of the batch after the latest one.
@@ -125,6 +127,19 @@ func (c *Controller[Item]) RecordCut(now time.Duration, cut Cut, parameters *pro
 	c.window.recordCut(cut)
 	c.window.recordSettlement(now, c.settledBatch) // A settlement can overtake the notice of its cut.
 	c.issueGrant(now, *c.GetGrant())
+}
+
+// RecordLoads takes the latest Load of each matcher that is connected. The maxFaulty worst values do not count,
+// so those that do lie within the range of the correct matchers.
+func (c *Controller[Item]) RecordLoads(loads []Load, maxFaulty int) {
+	if len(loads) <= 2*maxFaulty {
+		return
+	}
+	slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(a.Rate, b.Rate) })
+	c.window.load.Rate = loads[maxFaulty].Rate
+	slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(b.WorkDelay, a.WorkDelay) })
+	c.window.load.WorkDelay = loads[maxFaulty].WorkDelay
+	c.window.updateRate()
 }
 
 // RecordLoss takes forwarded envelopes that will be in no Cut.
@@ -154,7 +169,6 @@ func (c *Controller[Item]) UpdateGrant(now time.Duration) bool {
 		c.queue.endBusyPeriod()
 	}
 	c.window.setLargestTraderRate(min(c.demand.findMaxUnits()/elapsed.Seconds(), grant.Share))
-	c.window.isLimited = grant.IsLimited
 	c.queue.cancelWeight = max(cancelRateFraction*c.window.rate/grant.Share, 1)
 	c.demand.restart(now)
 	c.hasEmptied = !c.HasQueue()

@@ -52,7 +52,7 @@ func (g *testGateway) forwardCharge(charge Charge) {
 		g.uncut.FirstSentAt = g.now
 	}
 	g.forwarded[charge.Account] += charge.Units
-	g.uncut.EnvelopeCount, g.uncut.Units, g.uncut.LastSentAt = g.uncut.EnvelopeCount+1, g.uncut.Units+charge.Units, g.now
+	g.uncut.EnvelopeCount, g.uncut.Units = g.uncut.EnvelopeCount+1, g.uncut.Units+charge.Units
 }
 
 func (g *testGateway) advanceTime(duration time.Duration) {

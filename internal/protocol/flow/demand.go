@@ -10,11 +10,9 @@ import (
 
 const (
 	// A trader that has used saturationFactor of its share would use a higher one too.
-	saturationFactor = 0.7
 	// A trader is active for activeLifetime after an envelope. Without bundling, it sends at most one per unbundledSpacing.
 	activeLifetime, unbundledSpacing = time.Second, 50 * time.Millisecond
 	// averagingWeight is that of the latest period in an average.
-	averagingWeight = 1.0 / 3
 	// A load counts as at most maxLoad times the gateway's rate, so that its average soon forgets an overload.
 	maxLoad = 4
 	// shareExponentCount powers of two cover every share.

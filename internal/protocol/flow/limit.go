@@ -8,19 +8,16 @@ import (
 
 const (
 	// The shares add up to the rate, or to drainLoad of it while the queue is long.
-	drainLoad = 0.6
 	// A trader that repays a debt or has filled its own window shows no demand. So a Grant raises the share by at
 	// most the factor that would fill the gateway's window, within these bounds.
-	minShareGrowth, maxShareGrowth = 1.25, 16
 	// The share is at least minShareFactor of an equal part of the rate, and at most maxShareFactor times the rate,
 	// so that a lone trader can show that it needs more.
 	minShareFactor, maxShareFactor = 0.5, 1.5
 	// A trader's queue beyond conformingWindows of its share shows only that it ignores that share.
 	conformingWindows = 2
 	// Bundling keeps the fixed cost of envelopes to envelopeRateFraction of the rate.
-	envelopeRateFraction = 0.25
 	// A bundle period beyond initialBundlePeriod is at most as long as the limit has lasted: the rate may only be growing.
-	initialBundlePeriod, maxBundlePeriod = 250 * time.Millisecond, 2 * time.Second
+	initialBundlePeriod, maxBundlePeriod = 250 * time.Millisecond, time.Second
 	// Bundling can end the need for a lower share, and so outlasts that by limitLifetime.
 	limitLifetime = 500 * time.Millisecond
 	// A limit that lasts for overloadTime is an overload.
@@ -36,16 +33,13 @@ func (c *Controller[Item]) computeLimit(now time.Duration, hasBacklog bool) Gran
 		clear(c.demand.loads[:])
 		return grant
 	}
-	// A growing rate will soon serve more.
-	queuedUnits, load := 0.0, rate*c.window.growth
+	queuedUnits, load := 0.0, rate
 	for _, trader := range c.queue.traders {
 		account := trader.entries[0].Account
 		c.demand.addQueued(account, now, previous.Window)
 		queuedUnits += min(float64(account.waitingUnits.Load()), conformingWindows*previous.Share*previous.Window.Seconds())
 	}
-	if c.window.exceedsBurst(queuedUnits) {
-		load *= drainLoad
-	}
+	load = max(load+(rate*queueTarget.Seconds()-queuedUnits)/drainTime.Seconds(), drainLoad*rate)
 	c.demand.updateLoads(now, previous.Share, rate)
 	growth := min(max(c.window.getLimit()/(float64(c.window.unsettledUnits)+queuedUnits), minShareGrowth), maxShareGrowth)
 	activeCount := max(c.demand.activeCount, float64(len(c.queue.traders)), 1)
@@ -63,3 +57,5 @@ func (c *Controller[Item]) computeLimit(now time.Duration, hasBacklog bool) Gran
 	grant.IsOverloaded = c.limitingAt-c.openAt >= overloadTime
 	return grant
 }
+
+var queueTarget, drainTime, drainLoad, minShareGrowth, maxShareGrowth, envelopeRateFraction, averagingWeight, saturationFactor, minTraderRate = 150*time.Millisecond, time.Second, 0.6, 1.25, 16.0, 0.25, 1.0/3, 0.7, 125.0

@@ -27,6 +27,7 @@ const lateLogInterval = 10 * time.Second
 
 // Meter measures for how long each Stage of one event loop has work queued or running, to log the cause of a late batch.
 type Meter struct {
+	Debug       []time.Duration
 	environment node.Environment
 	network     *protocol.Network
 	stages      [len(stageNames)]stageClock
@@ -119,16 +120,23 @@ func (m *Meter) advanceCheckpoint() (busiest Stage, busyTime, elapsed time.Durat
 }
 
 // FinishBatch logs the slow stage if batch follows the previous one late. That is "peers" if the node mostly waited.
-func (m *Meter) FinishBatch(batch uint64) {
+func (m *Meter) FinishBatch(batch uint64) (workTime, elapsed time.Duration) {
 	isFirst := m.finishedAt == 0
+	var dbg []time.Duration
+	for _, stage := range []Stage{StageVerify, StageOpen, StageClear} {
+		workTime = max(workTime, m.computeBusyTime(stage)-m.stages[stage].finishedBusyTime)
+		dbg = append(dbg, (m.computeBusyTime(stage) - m.stages[stage].finishedBusyTime).Round(time.Millisecond))
+	}
+	m.Debug = dbg
 	busiest, busyTime, elapsed := m.advanceCheckpoint()
 	parameters, name := m.network.ParametersAt(batch), stageNames[busiest]
 	if isFirst || m.finishedAt < m.nextLogAt || busyTime < parameters.BatchInterval() && elapsed < parameters.BatchInterval()+ComputeTargetDelay(parameters) {
-		return
+		return workTime, elapsed
 	}
 	if 2*busyTime < elapsed-parameters.BatchInterval() {
 		name = "peers"
 	}
 	m.nextLogAt = m.finishedAt + lateLogInterval
 	m.environment.Logger().Warn("late batch", "batch", batch, "slow_stage", name, "since_previous", elapsed, "busiest_stage_time", busyTime)
+	return workTime, elapsed
 }

@@ -3,6 +3,7 @@ package flow
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -43,11 +44,18 @@ type model struct {
 	cleared                []modelBatch
 	settledAt              time.Duration
 	measured               result
+
+	estimator Estimator
+	// jobCounts and busyTimes are indexed by modelJob.stage. busyTimes restarts at clearedAt.
+	jobCounts [StageClear + 1]int
+	busyTimes [StageClear + 1]time.Duration
+	clearedAt time.Duration
 }
 
 type modelJob struct {
-	work float64
-	done func()
+	stage Stage
+	work  float64
+	done  func()
 }
 
 type modelBatch struct {
@@ -67,7 +75,8 @@ func (r result) String() string {
 }
 
 func newModel(t testing.TB, seed uint64, preset protocol.Preset, capacity float64, groups ...*senderGroup) *model {
-	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 2)), groups: groups, capacity: capacity, verifyShare: 0.4}
+	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 2)), groups: groups, verifyShare: 0.4}
+	m.setCapacity(capacity)
 	var err error
 	m.parameters, err = preset.BuildParameters()
 	require.NoError(t, err)
@@ -85,6 +94,12 @@ func newModel(t testing.TB, seed uint64, preset protocol.Preset, capacity float6
 	}
 	m.run(time.Second, 0)
 	return m
+}
+
+// setCapacity also sets the capacity that the matchers assume, which is half or twice the true one, or in between.
+func (m *model) setCapacity(capacity float64) {
+	m.capacity = capacity
+	m.estimator.AssumedCapacity = AssumeCapacity([]float64{1.5, 1, 2}[*firstSeed%3] * capacity / cpuCapacity)
 }
 
 // run offers loadFactor times the groups' load, and restarts their statistics.
@@ -106,6 +121,7 @@ func (m *model) run(duration time.Duration, loadFactor float64) result {
 			}
 		}
 		m.runExchange()
+		m.dbg()
 	}
 	m.measured.utilization /= duration.Seconds()
 	m.measured.operationRate /= duration.Seconds()
@@ -147,7 +163,20 @@ func (m *model) forwardEnvelope(forwarded *modelEnvelope) {
 	}
 	s.forwardedSequence, forwarded.forwardedAt = forwarded.sequence, m.now
 	m.uncut = append(m.uncut, forwarded)
-	m.jobs = append(m.jobs, modelJob{work: m.verifyShare * forwarded.getWork()})
+	m.addJob(modelJob{StageVerify, m.verifyShare * forwarded.getWork(), nil})
+}
+
+func (m *model) addJob(job modelJob) {
+	m.jobs = append(m.jobs, job)
+	m.jobCounts[job.stage]++
+}
+
+func (m *model) addBusyTime(duration time.Duration) {
+	for stage, count := range m.jobCounts {
+		if count > 0 {
+			m.busyTimes[stage] += duration
+		}
+	}
 }
 
 func (m *model) runExchange() {
@@ -155,7 +184,11 @@ func (m *model) runExchange() {
 		m.cutBatch++
 		batch, envelopes := m.cutBatch, m.uncut
 		m.uncut, m.nextCutAt = nil, m.now+m.parameters.BatchInterval()
-		m.jobs = append(m.jobs, modelJob{done: func() { m.announceCut(batch, envelopes) }})
+		m.estimator.RecordCut(m.now, batch, len(m.gateways))
+		m.addJob(modelJob{StageOpen, 0, func() { m.announceCut(batch, envelopes) }})
+	}
+	if m.capacity == 0 {
+		m.addBusyTime(modelStep)
 	}
 	for budget := m.capacity * modelStep.Seconds(); len(m.jobs) > 0 && budget > 0; {
 		job := &m.jobs[0]
@@ -163,7 +196,9 @@ func (m *model) runExchange() {
 		budget -= work
 		job.work -= work
 		m.measured.utilization += work / m.capacity
+		m.addBusyTime(time.Duration(work / m.capacity * float64(time.Second)))
 		if job.work == 0 {
+			m.jobCounts[job.stage]--
 			done := job.done
 			m.jobs = m.jobs[1:]
 			if done != nil {
@@ -184,12 +219,13 @@ func (m *model) announceCut(batch uint64, envelopes []*modelEnvelope) {
 		if !isFound {
 			cut.FirstSentAt = included.forwardedAt
 		}
-		cuts[included.sender.gateway] = Cut{batch, cut.EnvelopeCount + 1, cut.Units + included.header.CreditUnits(), cut.FirstSentAt, included.forwardedAt}
+		cuts[included.sender.gateway] = Cut{batch, cut.EnvelopeCount + 1, cut.Units + included.header.CreditUnits(), cut.FirstSentAt}
 		work += (1 - m.verifyShare) * included.getWork()
 		m.acknowledgeEnvelope(included)
 	}
-	for _, gateway := range m.gateways {
+	for index, gateway := range m.gateways {
 		cut := cuts[gateway]
+		m.estimator.AddUnits(batch, index, cut.Units)
 		cut.Batch = batch
 		gateway.RecordCut(m.now, cut, &m.parameters)
 	}
@@ -197,7 +233,20 @@ func (m *model) announceCut(batch uint64, envelopes []*modelEnvelope) {
 	if batch%7 < 2 {
 		latency += m.slowLeaderLatency
 	}
-	m.jobs = append(m.jobs, modelJob{work * (0.9 + 0.2*m.random.Float64()), func() { m.cleared = append(m.cleared, modelBatch{envelopes, m.now + latency}) }})
+	m.addJob(modelJob{StageClear, work * (0.9 + 0.2*m.random.Float64()), func() {
+		m.sendLoads(batch)
+		m.cleared = append(m.cleared, modelBatch{envelopes, m.now + latency})
+	}})
+}
+
+// sendLoads adds two matchers that lie, in either direction.
+func (m *model) sendLoads(batch uint64) {
+	for index, load := range m.estimator.FinishBatch(m.now, batch, slices.Max(m.busyTimes[:]), m.now-m.clearedAt) {
+		lie := []Load{{WorkDelay: time.Hour}, {Rate: 1e9}}[batch%2]
+		m.gateways[index].RecordLoads([]Load{lie, lie, load, load, load, load, load}, 2)
+	}
+	m.clearedAt = m.now
+	clear(m.busyTimes[:])
 }
 
 func (m *model) settleBatch(envelopes []*modelEnvelope) {
@@ -220,4 +269,12 @@ func (m *model) getFailedCancelShare() float64 {
 		failedCount += group.failedCancelCount
 	}
 	return float64(failedCount) / float64(max(cancelCount, 1))
+}
+
+var trace = os.Getenv("TR") != ""
+func (m *model) dbg() {
+	if trace && m.now%(200*time.Millisecond) == 0 {
+		for _, i := range []int{0, 1,2,3} { fmt.Printf("%v g%d %s | ", m.now, i, m.gateways[i].Debug()) }
+		fmt.Println(m.groups[min(2,len(m.groups)-1)].failedCount)
+	}
 }

@@ -3,18 +3,16 @@ package flow
 import (
 	"flag"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-var seedCount = flag.Uint64("seeds", 1, "number of seeds of each test of the model")
+var firstSeed = flag.Uint64("seed", 0, "seed of each test of the model")
 
 const (
 	// The reference model sustains referenceRate operations per second, which is a load factor of 1.
@@ -35,7 +33,7 @@ func runReferenceModels(t *testing.T, name string, test func(*testing.T, *refere
 		t.Skip("slow under the race detector")
 	}
 	for _, preset := range []protocol.Preset{protocol.PresetSingleSite, protocol.PresetLowLatency} {
-		for seed := range *seedCount {
+		for seed := *firstSeed; seed == *firstSeed; seed++ {
 			t.Run(fmt.Sprintf("%s/%s/seed %d", name, preset, seed), func(t *testing.T) {
 				t.Parallel()
 				m := &referenceModel{
@@ -56,16 +54,6 @@ func requireNoFailure(t *testing.T, groups ...*senderGroup) {
 	for index, group := range groups {
 		require.Zero(t, group.failedCount, "group %d: %s", index, group)
 	}
-}
-
-// checkExceptKnownCase runs check, and expects it to fail (bug 502) if the test's name ends with knownCase.
-func checkExceptKnownCase(t *testing.T, knownCase string, check func(t testing.TB)) {
-	t.Helper()
-	if strings.HasSuffix(t.Name(), knownCase) {
-		knownissue.ExpectFailure(t, 502, check)
-		return
-	}
-	check(t)
 }
 
 // requireRecovery requires that nothing fails after recoveryTime, and that p99 is within 20% of normalP99.
@@ -96,10 +84,28 @@ func (m *referenceModel) pauseExchange(duration time.Duration, loadFactor float6
 func TestNothingFailsBelowCapacity(t *testing.T) {
 	for _, scale := range []float64{1, 4} {
 		runReferenceModels(t, fmt.Sprint("scale ", scale), func(t *testing.T, m *referenceModel) {
-			m.capacity *= scale
+			m.setCapacity(scale * referenceCapacity)
 			for _, loadFactor := range []float64{0.9, 0.01, 0.95, 0.2, 0.3, 0.4, 0.5, 0.9} {
 				m.run(3*time.Second, scale*loadFactor)
 				requireNoFailure(t, m.groups...)
+			}
+		})
+	}
+}
+
+// Bug 1820.
+func TestStepBelowCapacityDelaysNothing(t *testing.T) {
+	for _, firstLoadFactor := range []float64{0, 0.02, 0.1, 0.3} {
+		runReferenceModels(t, fmt.Sprint("from load ", firstLoadFactor), func(t *testing.T, m *referenceModel) {
+			const scale = 4
+			m.setCapacity(scale * referenceCapacity)
+			m.run(2*time.Second, scale*firstLoadFactor)
+			m.run(1500*time.Millisecond, scale*baseLoad)
+			requireNoFailure(t, m.groups...)
+			stepDelays := []time.Duration{m.hot.computeP99(), m.makers.computeP99(), m.small.computeP99()}
+			m.run(1500*time.Millisecond, scale*baseLoad)
+			for index, delay := range stepDelays {
+				assert.Less(t, delay, m.groups[index].computeP99()*6/5, "group %d", index)
 			}
 		})
 	}
@@ -168,8 +174,7 @@ func TestOverloadBySignaturesDoesNotOscillate(t *testing.T) {
 		m.run(3*time.Second, baseLoad)
 		m.run(5*time.Second, 4)
 		measured := m.run(6*time.Second, 4)
-		assert.Less(t, measured.maxDelay, 800*time.Millisecond)
-		checkExceptKnownCase(t, "single-site/seed_0", func(t testing.TB) { assert.Less(t, measured.maxDelay, 700*time.Millisecond) })
+		assert.Less(t, measured.maxDelay, 700*time.Millisecond)
 		assert.Greater(t, measured.utilization, minUtilization)
 	})
 }

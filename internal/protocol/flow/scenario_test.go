@@ -37,7 +37,7 @@ func newScenario(t *testing.T, gatewayCount int, capacity float64, groups ...*se
 		t.Skip("slow under the race detector")
 	}
 	t.Parallel()
-	m, senderCount := newModel(t, 0, protocol.PresetSingleSite, capacity, groups...), 0
+	m, senderCount := newModel(t, *firstSeed, protocol.PresetSingleSite, capacity, groups...), 0
 	for _, group := range groups {
 		for _, s := range group.senders {
 			s.gateway = m.gateways[senderCount%gatewayCount]
@@ -152,44 +152,33 @@ func TestFloodOfManyTradersLeavesSmallTradersTheirOrdersAndAShortQueue(t *testin
 	}
 }
 
-// runWithOneAndSeveralGateways requires that the check which test returns passes with one gateway. With several, each can take
-// the queue of the others for a delay that the load does not cause, which isKnownFailure expects.
-func runWithOneAndSeveralGateways(t *testing.T, isKnownFailure bool, test func(t *testing.T, gatewayCount int) (check func(testing.TB))) {
+// runWithOneAndSeveralGateways covers bug 1780, in which each gateway took the queue of the others for a base delay.
+func runWithOneAndSeveralGateways(t *testing.T, test func(t *testing.T, gatewayCount int)) {
 	t.Parallel()
-	t.Run("one gateway", func(t *testing.T) { test(t, 1)(t) })
-	t.Run("several gateways", func(t *testing.T) {
-		if check := test(t, modelGatewayCount); isKnownFailure {
-			knownissue.ExpectFailure(t, 1780, check)
-		} else {
-			check(t)
-		}
-	})
+	t.Run("one gateway", func(t *testing.T) { test(t, 1) })
+	t.Run("several gateways", func(t *testing.T) { test(t, modelGatewayCount) })
 }
 
 func TestFloodThatBecomesExpensiveEndsInAShortQueue(t *testing.T) {
-	runWithOneAndSeveralGateways(t, true, func(t *testing.T, gatewayCount int) func(testing.TB) {
+	runWithOneAndSeveralGateways(t, func(t *testing.T, gatewayCount int) {
 		failedCount, delay := runFlood(t, gatewayCount, 1, raiseFloodCost)
-		return func(t testing.TB) {
-			require.Less(t, delay, shortQueueDelay)
-			require.Zero(t, failedCount)
-		}
+		require.Less(t, delay, shortQueueDelay)
+		require.Zero(t, failedCount)
 	})
 }
 
 // The small traders alone exceed the capacity.
 func TestManySmallTradersKeepAShortQueue(t *testing.T) {
-	runWithOneAndSeveralGateways(t, false, func(t *testing.T, gatewayCount int) func(testing.TB) {
+	runWithOneAndSeveralGateways(t, func(t *testing.T, gatewayCount int) {
 		makers, small, cancels := newOrderGroup(10, 64, 20_000), newOrderGroup(1500, 1, 17_000), newOrderGroup(1500, 1, 3000)
 		cancels.isCancelOnly = true
 		m := newScenario(t, gatewayCount, 40_000, makers, small, cancels)
 		m.run(5*time.Second, 0.9)
 		m.run(8*time.Second, 4)
 		measured := m.run(5*time.Second, 4)
-		return func(t testing.TB) {
-			require.Less(t, measured.maxDelay, shortQueueDelay)
-			require.Greater(t, measured.utilization, 0.85)
-			require.Zero(t, cancels.failedCount)
-		}
+		require.Less(t, measured.maxDelay, shortQueueDelay)
+		require.Greater(t, measured.utilization, 0.85)
+		require.Zero(t, cancels.failedCount)
 	})
 }
 
@@ -220,7 +209,7 @@ func TestDistanceLimitsNobodyAfterAnOutage(t *testing.T) {
 	requireNoFailure(t, hot, makers, small)
 }
 
-// The overload's decreases discard the base delay, and a gateway that stays limited starts no new trial.
+// Bug 1781.
 func TestDistanceLimitsNobodyAfterAnOverload(t *testing.T) {
 	hot, makers, small := newMixedGroups()
 	m := newScenario(t, modelGatewayCount, 300_000, hot, makers, small)
@@ -231,8 +220,7 @@ func TestDistanceLimitsNobodyAfterAnOverload(t *testing.T) {
 	m.run(10*time.Second, 2)
 	m.run(5*time.Second, 0.5)
 	m.run(3*time.Second, 0.5)
-	requireNoFailure(t, small)
-	knownissue.ExpectFailure(t, 1781, func(t testing.TB) { require.Zero(t, hot.failedCount+makers.failedCount) })
+	requireNoFailure(t, hot, makers, small)
 }
 
 func TestRateFollowsARecoveryWithinTwoSeconds(t *testing.T) {
@@ -253,7 +241,7 @@ func TestFloodFarAboveCapacityThroughEveryGatewayFailsNoSmallTrader(t *testing.T
 	m.run(3*time.Second, 1)
 	flooder.setWorkRate(3_000_000)
 	m.run(7*time.Second, 1)
-	knownissue.ExpectFailure(t, 502, func(t testing.TB) { require.Zero(t, small.failedCount) })
+	requireNoFailure(t, small)
 }
 
 func TestFloodAddsLittleDelay(t *testing.T) {

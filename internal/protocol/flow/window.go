@@ -10,79 +10,52 @@ import (
 )
 
 const (
+	// initialRate applies until more than f matchers have sent a Load.
 	initialRate, minRate = 30_000, 4_000
-	// One batch multiplies the rate by a factor within these bounds.
-	minRateFactor, maxRateFactor = 0.5, 4
-	// After a decrease, the rate may grow with a power of the time: slowly at first, and to double within recoveryTime.
-	// A delay far below the target allows a faster return to the usual rate, which counts as at least minUsualRate.
-	minUsualRate                   = initialRate / 2
-	recoveryTime, recoveryExponent = 1500 * time.Millisecond, 4
 	// The target delay allows workIntervals, and at least minWorkTime, for the work on a batch.
-	workIntervals, minWorkTime = 0.75, 150 * time.Millisecond
-	// It falls by targetStep for each doubling of the largest trader's rate, between these rates.
-	targetStep                                      = 9 * time.Millisecond
-	minTraderRate, neutralTraderRate, maxTraderRate = 125, 1000, 128_000
-	// Batches must stay late for minLateTime. A slow leader or a pause delays them, but leaves no queue.
-	minLateTime = 250 * time.Millisecond
-	// For the first usualRateLifetime of a lateness, the rate stays usualRateFactor above the usual one, which has
-	// the time constant usualRateTime. So only the gateways whose load has grown yield.
-	usualRateLifetime, usualRateTime, usualRateFactor = 3 * time.Second, 3 * time.Second, 1.25
-	// A queue grows until a gateway limits its load. So a delay of at most maxNetworkDelay that begins without a limit and stays
-	// within steadyTolerance of its minimum starts a trial, with trialFraction of it as the base delay.
-	maxNetworkDelay, steadyTolerance, trialFraction = 700 * time.Millisecond, 1.1, 0.75
-	// Any other delay is a base delay if it stays within delayTolerance while the rate falls by requiredDivisor.
-	delayTolerance, requiredDivisor = 1.25, 4
-	// The target is baseDelayFactor times the base delay, up to maxBaseTarget.
-	baseDelayFactor, maxBaseTarget = 2, 3 * time.Second
-	// A shorter delay lowers it by 1/baseDelayDivisor of the difference, because the delays of a starved host vary widely.
-	baseDelayDivisor = 8
-	// A pause saves up to 1/burstDivisor of the window.
+	workIntervals, minWorkTime                      = 0.75, 150 * time.Millisecond
+	neutralTraderRate, maxTraderRate = 1000, 128_000
+	// A queue of 1/burstDivisor of the window is long.
 	burstDivisor = 4
+)
+
+var (
+	// It falls by targetStep for each doubling of the largest trader's rate, between these rates.
+	targetStep = 14 * time.Millisecond
+	// The rate would remove the difference between the work delay and its target in correctionTime.
+	correctionTime = 600 * time.Millisecond
+	minRateFactor  = 0.5
+	targetFraction = 1.0
+	windowBase     = 1.0
+	baseFraction   = 1.0
+	// maxExcessDelay bounds by how much the whole delay exceeds the target.
+	maxExcessDelay = 750 * time.Millisecond
+	burstTime      = 100 * time.Millisecond
 )
 
 // window admits envelopes at rate, while less than rate times getDuration is unsettled.
 type window struct {
-	// growth is the factor by which the last batch has raised rate.
-	rate, growth float64
+	rate         float64
 	parameters   *protocol.Parameters
 	targetOffset time.Duration
-	// baseDelay is 0, or the last delay that the load did not explain, lowered by each shorter one since.
+	// load is that of the matchers' quorum.
+	load Load
+	// baseDelay is the part of the last settled batch's delay that load.WorkDelay does not explain. maxRate follows from the whole.
 	baseDelay time.Duration
-	// decreasedRate is the result of the last decrease.
-	decreasedAt   time.Duration
-	decreasedRate float64
-	// usualRate averages what has settled in time without a limit. A long lateness clears isUsualRateFloor.
-	usualRate                   float64
-	isLimited, isUsualRateFloor bool
-	// canStartTrial is set if the last timely batch had no limit, until a decrease or a trial.
-	canStartTrial bool
-	// late is nil unless the last batch was late.
-	late *lateness
+	maxRate   float64
 
 	// balance is the units that may be forwarded at refilledAt. The last envelope can make it negative.
 	balance    float64
 	refilledAt time.Duration
 	// unsettledUnits is the sum of uncutUnits and batches.
 	ceilingUnits, uncutUnits, unsettledUnits int
-	batches                                  []unsettledBatch
-}
-
-// lateness describes consecutive late batches. The delay has been about the same since rate applied.
-type lateness struct {
-	startedAt, delay, minDelay time.Duration
-	rate                       float64
-}
-
-type unsettledBatch struct {
-	Cut
-	// usedRate is at most the rate at the time of the cut.
-	usedRate float64
+	batches                                  []Cut
 }
 
 func newWindow(now time.Duration, parameters *protocol.Parameters, ceilingUnits int) window {
 	return window{
-		rate: initialRate, growth: 1, parameters: parameters, ceilingUnits: ceilingUnits, balance: math.Inf(1), refilledAt: now,
-		decreasedRate: math.Inf(1), canStartTrial: true,
+		rate: initialRate, load: Load{Rate: initialRate}, maxRate: math.Inf(1), parameters: parameters, ceilingUnits: ceilingUnits,
+		balance: math.Inf(1), refilledAt: now,
 	}
 }
 
@@ -103,11 +76,11 @@ func (w *window) setLargestTraderRate(rate float64) {
 }
 
 func (w *window) getTargetDelay() time.Duration {
-	return max(ComputeTargetDelay(w.parameters), min(baseDelayFactor*w.baseDelay, maxBaseTarget)) + w.targetOffset
+	return time.Duration(targetFraction*float64(ComputeTargetDelay(w.parameters))) + w.targetOffset
 }
 
 func (w *window) getDuration() time.Duration {
-	return w.parameters.BatchInterval() + w.getTargetDelay()
+	return w.parameters.BatchInterval() + time.Duration(windowBase*float64(w.baseDelay)) + w.getTargetDelay()
 }
 
 func (w *window) getLimit() float64 { return w.rate * w.getDuration().Seconds() }
@@ -115,10 +88,9 @@ func (w *window) getLimit() float64 { return w.rate * w.getDuration().Seconds() 
 func (w *window) exceedsBurst(units float64) bool { return units > w.getLimit()/burstDivisor }
 
 func (w *window) canForward(now time.Duration, units int) bool {
-	limit := w.getLimit()
-	w.balance = min(w.balance+w.rate*(now-w.refilledAt).Seconds(), limit/burstDivisor)
+	w.balance = min(w.balance+w.rate*(now-w.refilledAt).Seconds(), w.rate*max(w.parameters.BatchInterval(), burstTime).Seconds())
 	w.refilledAt = now
-	return w.balance > 0 && float64(w.unsettledUnits) < limit && (w.uncutUnits == 0 || w.uncutUnits+units <= w.ceilingUnits)
+	return w.balance > 0 && float64(w.unsettledUnits) < w.getLimit() && (w.uncutUnits == 0 || w.uncutUnits+units <= w.ceilingUnits)
 }
 
 func (w *window) addForwarded(units int) {
@@ -136,81 +108,36 @@ func (w *window) removeUncut(units int) {
 }
 
 func (w *window) recordCut(cut Cut) {
-	if cut.Units == 0 {
-		return
+	if cut.Units > 0 {
+		w.removeUncut(cut.Units)
+		w.unsettledUnits += cut.Units
+		w.batches = append(w.batches, cut)
 	}
-	w.removeUncut(cut.Units)
-	w.unsettledUnits += cut.Units
-	duration := max(cut.LastSentAt-cut.FirstSentAt, w.parameters.BatchInterval())
-	usedRate := min(float64(cut.Units)/duration.Seconds(), w.rate)
-	w.batches = append(w.batches, unsettledBatch{cut, usedRate})
 }
 
 func (w *window) recordSettlement(now time.Duration, settledBatch uint64) {
-	w.batches = slices.DeleteFunc(w.batches, func(batch unsettledBatch) bool {
-		if batch.Batch > settledBatch {
+	w.batches = slices.DeleteFunc(w.batches, func(cut Cut) bool {
+		if cut.Batch > settledBatch {
 			return false
 		}
-		w.unsettledUnits -= batch.Units
-		w.updateRate(now, batch)
+		w.recordDelay(now - cut.FirstSentAt)
+		w.unsettledUnits -= cut.Units
 		return true
 	})
 }
 
-// updateRate ignores what was forwarded before the last decrease, so that an outage causes only one.
-func (w *window) updateRate(now time.Duration, settled unsettledBatch) {
-	if settled.FirstSentAt < w.decreasedAt {
-		return
+// recordDelay takes the age of the oldest unsettled envelope at its settlement. It limits the rate to what a stage that no Load covers delivers.
+func (w *window) recordDelay(age time.Duration) {
+	delay := age - w.parameters.BatchInterval()
+	w.baseDelay, w.maxRate = min(max(delay-w.load.WorkDelay, 0), maxExcessDelay), math.Inf(1)
+	if excess := delay - ComputeTargetDelay(w.parameters); excess > 0 {
+		factor := float64(maxExcessDelay) / float64(excess)
+		w.maxRate = factor*float64(w.unsettledUnits)/age.Seconds() + max(factor-1, 0)*initialRate
 	}
-	delay := max(now-settled.FirstSentAt-w.parameters.BatchInterval(), time.Millisecond)
-	w.baseDelay, w.growth = w.baseDelay-max(w.baseDelay-delay, 0)/baseDelayDivisor, 1
-	target := w.getTargetDelay()
-	if w.late == nil {
-		w.late = &lateness{startedAt: now - w.parameters.BatchInterval(), minDelay: delay}
-	}
-	w.late.minDelay = min(w.late.minDelay, delay)
-	switch late := w.late; {
-	case delay <= target:
-		// The square root damps the growth. A batch that spans less than an interval has a longer delay than its first envelope shows.
-		headroom := float64(target) / float64(max(delay, now-settled.LastSentAt))
-		factor := min(math.Sqrt(headroom), maxRateFactor)
-		recovery := 1 + math.Pow(float64(now-w.decreasedAt)/float64(recoveryTime), recoveryExponent)
-		maxRate := max(recovery*w.decreasedRate, min(headroom*w.decreasedRate, maxRateFactor*max(w.usualRate, minUsualRate)))
-		w.growth = max(min(factor*settled.usedRate, maxRate)/w.rate, 1)
-		w.rate, w.late, w.canStartTrial = w.growth*w.rate, nil, !w.isLimited
-		if !w.isLimited {
-			w.isUsualRateFloor = true
-			w.usualRate += (settled.usedRate - w.usualRate) * min(float64(w.parameters.BatchInterval())/float64(usualRateTime), 1)
-		}
-	case now-late.startedAt < minLateTime:
-	case w.canStartTrial && delay <= maxNetworkDelay && float64(delay) <= steadyTolerance*float64(late.minDelay):
-		// A queue follows the raised target, and the next decrease then ends the trial. A base delay stays below that target.
-		w.baseDelay, w.decreasedRate, w.late, w.canStartTrial = time.Duration(trialFraction*float64(delay)), math.Inf(1), nil, false
-		if w.isLimited && w.usualRate == 0 {
-			// No rate has served this gateway's load yet, and a long delay leaves few batches to find one.
-			w.growth = max(maxRateFactor*settled.usedRate/w.rate, 1)
-			w.rate *= w.growth
-		}
-	case w.rate == minRate || w.rate <= late.rate/requiredDivisor && isSimilar(delay, late.delay):
-		// A lower rate would not help, so the target adapts.
-		w.rate, w.decreasedRate, w.baseDelay, w.late = max(w.rate, late.rate), math.Inf(1), delay, nil
-	default:
-		if !isSimilar(delay, late.delay) {
-			late.delay, late.rate = delay, w.rate
-		}
-		// A full window delivers factor times the rate.
-		factor := float64(w.getDuration()) / float64(now-settled.FirstSentAt)
-		factor = max(factor, minRateFactor)
-		w.isUsualRateFloor = w.isUsualRateFloor && now-late.startedAt <= usualRateLifetime
-		if w.isUsualRateFloor {
-			factor = max(factor, min(usualRateFactor*w.usualRate/w.rate, 1))
-		}
-		w.rate = max(factor*w.rate, minRate)
-		w.decreasedAt, w.decreasedRate, w.canStartTrial = now, w.rate, false
-		w.baseDelay /= 2 // A queue that was taken for a base delay would otherwise sustain itself.
-	}
+	w.updateRate()
 }
 
-func isSimilar(first, second time.Duration) bool {
-	return float64(max(first, second)) <= delayTolerance*float64(min(first, second))
+func (w *window) updateRate() {
+	factor := max(1+float64(w.getTargetDelay()-w.load.WorkDelay-min(w.baseDelay, time.Duration(baseFraction*float64(ComputeTargetDelay(w.parameters)))))/float64(correctionTime), minRateFactor)
+	w.rate = max(min(factor*w.load.Rate, w.maxRate), minRate)
 }

@@ -19,6 +19,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/bulk"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -81,6 +82,7 @@ var floodMessages = map[node.Kind]func(matcherTurn) []byte{
 	ledgerrpc.KindTransferOffer:    func(t matcherTurn) []byte { return buildTransferOffer(t.floodTurn) },
 	ledgerrpc.KindFragment:         buildPart,
 	node.KindCutNotice:             replayLatest,
+	node.KindLoad:                  func(matcherTurn) []byte { return flow.Load{WorkDelay: time.Hour}.Encode() },
 	node.KindDispute:               func(matcherTurn) []byte { return protocol.Dispute{Dissenters: []uint8{0}}.Encode() },
 	node.KindCutLeaves:             buildCutLeaves,
 	node.KindAdmissions:            buildAdmissions,
