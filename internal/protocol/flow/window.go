@@ -139,5 +139,5 @@ func (w *window) recordDelay(age time.Duration) {
 
 func (w *window) updateRate() {
 	factor := max(1+float64(w.getTargetDelay()-w.load.WorkDelay-min(w.baseDelay, time.Duration(baseFraction*float64(ComputeTargetDelay(w.parameters)))))/float64(correctionTime), minRateFactor)
-	w.rate = max(min(factor*w.load.Rate, w.maxRate), minRate)
+	w.rate = max(min(factor*w.load.Rate, w.maxRate), w.load.Rate/8, minRate)
 }
