@@ -310,3 +310,24 @@ func (c *checker) replayBridgeSection(batch uint64, section *DecodedSection) {
 		}
 	}
 }
+
+// printBridgeHistory prints the bridges' messages and their traders' records, one per line.
+func printBridgeHistory(options *Options) {
+	history, err := readHistoryFile(filepath.Join(options.outputDirectory, historyFileName))
+	abortOnError(err)
+	for _, message := range history.FIXMessages {
+		fmt.Printf("fix %.3f sent=%t %s\n", message.At.Seconds(), message.IsSent, message.Text)
+	}
+	for _, call := range history.RESTCalls {
+		fmt.Printf("rest %+v\n", call)
+	}
+	for _, event := range history.Streams {
+		for _, section := range event.Sections {
+			if section.Trader == restTrader || section.Trader == fixTrader {
+				for _, record := range appendRecords(nil, event.Batch, &section) {
+					fmt.Printf("record %.3f trader=%d %+v\n", event.ReceivedAt.Seconds(), section.Trader, record)
+				}
+			}
+		}
+	}
+}

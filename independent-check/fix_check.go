@@ -110,6 +110,9 @@ func (c *checker) checkFIXMessages() {
 	for _, id := range slices.Sorted(maps.Keys(requests)) {
 		if request := requests[id]; !request.isAnswered {
 			c.addViolation("fix_answer", "%+v has no answer", *request)
+		} else if request.isResent && request.first.getField(tagMsgType) == "F" {
+			// docs/fix.md, "Resent requests": a cancel may be repeated, so a copy can succeed after the rejection of another.
+			c.Figures["fix_resent_cancels"]++
 		} else if request.rejection.Text != "" && request.effectBatch != 0 {
 			c.addViolation("fix_rejection", "%+v was rejected and took effect", *request)
 		}
