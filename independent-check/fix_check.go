@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"kiwara.example/kiwara/client"
 )
@@ -18,6 +20,8 @@ type fixRequestState struct {
 	// lastMessage is the latest one with the request's ID, and rejection the first that denies any effect.
 	lastMessage, rejection FIXMessage
 	isResent, isAnswered   bool
+	// acceptedAt is when the client received the first OrderMassCancelReport that accepts the request.
+	acceptedAt time.Duration
 	// recordBatch is that of the request's session_request record, and effectBatch that of its opening or cancel.
 	recordBatch, effectBatch uint64
 }
@@ -35,28 +39,36 @@ func (m FIXMessage) isRejection() bool {
 
 // describeReport returns the event that an ExecutionReport claims, in the form of describeRecord, or "".
 func describeReport(m FIXMessage) string {
-	orderID := m.getField(tagSecondaryOrderID)
+	orderID, filled, open := m.getField(tagSecondaryOrderID), m.getField(tagCumQty), m.getField(tagLeavesQty)
+	id, _, _ := strings.Cut(m.getField(tagClOrdID), ":")
 	switch m.getField(tagExecType) {
 	case "0", "5":
-		id, _, _ := strings.Cut(m.getField(tagClOrdID), ":")
-		return fmt.Sprintf("opening of %s by %s", orderID, id)
+		return fmt.Sprintf("opening of %s by %s, with %s filled and %s open", orderID, id, filled, open)
 	case "F":
-		return fmt.Sprintf("fill %s of %s units with the fee %d", m.getField(tagSecondaryExecID), m.getField(tagLastQty), parseUnits(m.getField(tagMiscFeeAmt), 2))
+		return fmt.Sprintf("fill %s of %s, of %s units with the fee %d, with %s filled and %s open",
+			m.getField(tagSecondaryExecID), id, m.getField(tagLastQty), parseUnits(m.getField(tagMiscFeeAmt), 2), filled, open)
 	case "4", "C":
-		return "closure of " + orderID
+		return fmt.Sprintf("closure of %s, with %s filled", orderID, filled)
 	}
 	return ""
 }
 
-// describeRecord returns the event of record that needs a report, or "". requestID is that of the preceding session_request.
-func describeRecord(record batchRecord, requestID string) string {
-	switch {
+// fixOrder is an order of the FIX session. filledUnits includes the orders that it has replaced.
+type fixOrder struct {
+	requestID   string
+	filledUnits int64
+}
+
+// describeRecord returns the event of record that needs a report, or "". order is the state after record.
+func describeRecord(record batchRecord, order fixOrder) string {
+	switch lotUnits := getLotUnits(record.Instrument); {
 	case record.Kind == client.RecordOrderOpened:
-		return fmt.Sprintf("opening of %d by %s", record.OrderID, requestID)
+		return fmt.Sprintf("opening of %d by %s, with %d filled and %d open", record.OrderID, order.requestID, order.filledUnits, record.Quantity*lotUnits)
 	case record.Kind == client.RecordFill:
-		return fmt.Sprintf("fill %d-%d-%d of %s units with the fee %d", record.batch, fixTrader, record.OrderID, formatQuantity(record.Instrument, record.Quantity), record.Fee)
+		return fmt.Sprintf("fill %d-%d-%d of %s, of %d units with the fee %d, with %d filled and %d open",
+			record.batch, fixTrader, record.OrderID, order.requestID, record.Quantity*lotUnits, record.Fee, order.filledUnits, record.Remaining*lotUnits)
 	case record.Kind == client.RecordOrderClosed && record.Code != closeReplaced:
-		return fmt.Sprint("closure of ", record.OrderID)
+		return fmt.Sprintf("closure of %d, with %d filled", record.OrderID, order.filledUnits)
 	}
 	return ""
 }
@@ -82,7 +94,10 @@ func (c *checker) checkFIXMessages() {
 			c.addViolation("fix_report", "%s answers no request", message.Text)
 			continue
 		}
-		if message.isRejection() && !request.isAnswered {
+		if message.getField(tagMsgType) == "r" && message.getField(tagMassCancelResponse) != "0" {
+			request.acceptedAt = cmp.Or(request.acceptedAt, message.At)
+		}
+		if message.isRejection() && !request.isAnswered && request.first.getField(tagMsgType) != "q" {
 			c.Figures["fix_rejections"]++
 			request.rejection = message
 		}
@@ -127,6 +142,7 @@ func (c *checker) checkFIXRecords(requests map[string]*fixRequestState) map[stri
 	}
 	recordCounts, requestCounts, openQuotes := map[string]int{}, map[uint64]uint64{}, map[quoteKey]uint64{}
 	var id, highestID string
+	orders, replacedUnits := map[uint64]fixOrder{}, int64(0)
 	request := &fixRequestState{}
 	for _, record := range c.bridgeRecords[fixTrader] {
 		isGuarded := request.recordBatch == record.batch
@@ -143,7 +159,7 @@ func (c *checker) checkFIXRecords(requests map[string]*fixRequestState) map[stri
 			if request = requests[id]; request == nil {
 				c.addViolation("fix_once", "%+v belongs to no request", record)
 				request = &fixRequestState{}
-			} else if request.recordBatch != 0 && request.first.getField(tagMsgType) != "F" {
+			} else if request.recordBatch != 0 && !slices.Contains([]string{"F", "q"}, request.first.getField(tagMsgType)) {
 				c.addViolation("fix_once", "%s has session_request records in batches %d and %d", id, request.recordBatch, record.batch)
 			}
 			// A resent request may arrive for the first time after later ones.
@@ -153,9 +169,11 @@ func (c *checker) checkFIXRecords(requests map[string]*fixRequestState) map[stri
 			request.recordBatch, highestID = record.batch, max(highestID, id)
 		case client.RecordOrderOpened:
 			c.Figures["fix_openings"]++
-			sent := request.first
+			sent, order := request.first, fixOrder{id, replacedUnits}
+			orders[record.OrderID], replacedUnits = order, 0
+			hasQuantity := sent.getField(tagMsgType) == "i" || parseUnits(sent.getField(tagOrderQty), 0) == order.filledUnits+record.Quantity*getLotUnits(record.Instrument)
 			hasTerms := parseInstrument(sent.getField(tagSymbol)) == record.Instrument && (sent.getField(tagMsgType) == "i" || sent.getField(tagPrice) == formatPrice(record.Instrument, record.Price))
-			if !isGuarded || !hasTerms || sent.getField(tagMsgType) == "D" && sent.getField(tagOrderQty) != formatQuantity(record.Instrument, record.Quantity) {
+			if !isGuarded || !hasTerms || !hasQuantity {
 				c.addViolation("fix_once", "%+v does not belong to the preceding request %s", record, sent.Text)
 			}
 			request.effectBatch = record.batch
@@ -166,16 +184,24 @@ func (c *checker) checkFIXRecords(requests map[string]*fixRequestState) map[stri
 				openQuotes[key] = record.OrderID
 			}
 		case client.RecordOrderClosed, client.RecordFill:
+			order := orders[record.OrderID]
 			if record.Kind == client.RecordFill {
 				c.Figures["fix_fills"]++
-			} else if c.Figures["fix_closures"]++; record.Code == closeCancelled && isGuarded {
+				order.filledUnits += record.Quantity * getLotUnits(record.Instrument)
+				orders[record.OrderID] = order
+			} else if c.Figures["fix_closures"]++; record.Code == closeReplaced {
+				replacedUnits = order.filledUnits
+			} else if record.Code == closeCancelled && isGuarded {
 				request.effectBatch = record.batch
+				if opener := requests[order.requestID]; opener != nil && request.acceptedAt != 0 && opener.first.At > request.acceptedAt {
+					c.addViolation("fix_once", "the mass cancel %s closed the later order %s in batch %d", id, order.requestID, record.batch)
+				}
 			}
 			if record.Kind == client.RecordOrderClosed || record.Remaining == 0 {
 				maps.DeleteFunc(openQuotes, func(_ quoteKey, orderID uint64) bool { return orderID == record.OrderID })
 			}
 		}
-		if event := describeRecord(record, id); event != "" {
+		if event := describeRecord(record, orders[record.OrderID]); event != "" {
 			recordCounts[event]++
 		}
 	}

@@ -22,6 +22,7 @@ const (
 	tagOrigClOrdID, tagPossDupFlag, tagPrice, tagRefSeqNum, tagSide, tagSymbol, tagText = 41, 43, 44, 45, 54, 55, 58
 	tagPossResend, tagCxlRejReason, tagOrdRejReason, tagTestReqID, tagQuoteID           = 97, 102, 103, 112, 117
 	tagGapFillFlag, tagMiscFeeAmt, tagExecType, tagSecondaryOrderID                     = 123, 137, 150, 198
+	tagLeavesQty, tagMassCancelResponse                                                 = 151, 531
 	tagQuoteStatus, tagBusinessRejectRefID, tagSecondaryExecID                          = 297, 379, 527
 )
 
@@ -68,7 +69,7 @@ func (m FIXMessage) isAnswer() bool {
 	case "b":
 		return m.getField(tagQuoteStatus) != "0"
 	}
-	return slices.Contains([]string{"9", "j"}, m.getField(tagMsgType))
+	return slices.Contains([]string{"9", "j", "r"}, m.getField(tagMsgType))
 }
 
 type fixRequest struct{ id, messageType, fields, sendingTime string }
@@ -243,7 +244,7 @@ func (f *Initiator) handleMessage(message FIXMessage, requestedThrough *int) {
 	}
 }
 
-// sendRequests sends orders, replaces, cancels and quotes without waiting for answers, and sometimes a request again with PossResend.
+// sendRequests sends orders, replaces, cancels, mass cancels and quotes without waiting for answers, and sometimes a request again with PossResend.
 func (f *Initiator) sendRequests() {
 	type openOrder struct {
 		client.Order
@@ -278,6 +279,8 @@ func (f *Initiator) sendRequests() {
 			bid, bidSize := generator.drawTerms(&client.Order{Instrument: client.InstrumentID(instrument)}, time.Now())
 			request.messageType, request.fields = "i", fmt.Sprintf("117=%s|301=2|1=%d|296=1|302=1|304=1|295=1|299=1|55=A%d-USD|132=%s|133=%s|134=%s|135=%[6]s|",
 				request.id, quoteAccount, instrument, formatPrice(instrument, bid), formatPrice(instrument, bid+12), formatQuantity(instrument, bidSize))
+		case draw < 16:
+			request.messageType, request.fields = "q", fmt.Sprintf("11=%s|530=7|54=%d|60=%s|", request.id, 1+random.IntN(2), formatFIXTime())
 		case len(orders) > 20, draw < 35 && len(orders) > 0:
 			index := len(orders) - 1 - random.IntN(1+random.IntN(len(orders)))
 			request.messageType, request.fields = "F", fmt.Sprintf("11=%s|41=%s|60=%s|", request.id, orders[index].clOrdID, formatFIXTime())
