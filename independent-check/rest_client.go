@@ -20,7 +20,7 @@ import (
 	"kiwara.example/kiwara/client"
 )
 
-const restWorkerCount = 8
+const restWorkerCount = 24
 
 // The values of RESTCall.Kind.
 const (
