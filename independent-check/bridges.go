@@ -64,7 +64,8 @@ func (b *Bridge) startProcess() {
 	exited := make(chan struct{})
 	b.process, b.exited = command.Process, exited
 	go func() {
-		fmt.Printf("%s %s exited: %v\n", time.Now().UTC().Format("15:04:05.000"), b.name, command.Wait())
+		err := command.Wait()
+		fmt.Printf("%s %s exited: %v\n", time.Now().UTC().Format("15:04:05.000"), b.name, err)
 		close(exited)
 	}()
 }
@@ -234,11 +235,13 @@ func (b *Bridges) fenceBridge(previous *Bridge, random *rand.Rand) (startLogonCo
 	sleepSeconds(2 * random.Float64())
 	_ = previous.process.Signal(syscall.SIGCONT)
 	// The timeout counts settled batches, because nothing is fenced while the network has stopped.
-	lastBatch := b.settledBatch.Load() + 150*batchScale
+	// A recovery's skipped batches do not count.
+	const timeoutBatches = 150
+	firstBatch := b.settledBatch.Load()
 	for !previous.hasExited() && b.readerContext.Err() == nil {
 		b.restartIfExited(next, false)
-		if b.settledBatch.Load() > lastBatch {
-			b.recordViolation("fix_fencing", "%s still runs at batch %d, after %s has started", previous.name, lastBatch, next.name)
+		if batch := b.settledBatch.Load(); batch > max(firstBatch, b.resumeBatch.Load())+timeoutBatches*batchScale {
+			b.recordViolation("fix_fencing", "%s still runs at batch %d, after %s has started", previous.name, batch, next.name)
 			previous.stopProcess(syscall.SIGKILL)
 		}
 		time.Sleep(50 * time.Millisecond)
