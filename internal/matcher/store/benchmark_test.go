@@ -53,6 +53,7 @@ func (l *diskLoad) putChunks() {
 func (l *diskLoad) proposeBatch() {
 	proposedAt, lastChunk, isVoteSynced := l.loop.Now(), l.lastChunk, false
 	l.batch++
+	l.Chunks.YieldToVotes(true)
 	l.Chunks.FlushChunk(lastChunk)
 	l.Votes.Append([][]byte{l.content[:loadBlockBytes]})
 	l.Votes.Sync(func() { isVoteSynced = true })
@@ -79,6 +80,7 @@ func (l *diskLoad) waitUntil(isDone func() bool, done func()) {
 func (l *diskLoad) finalizeBatch() {
 	l.Votes.Append([][]byte{l.content[:loadVoteBytes]})
 	l.Chunks.RollOver()
+	l.Chunks.YieldToVotes(false)
 	l.Votes.SyncFirstCopy(l.Votes.RollOver)
 	l.Keys.Put(&BatchKeys{Batch: l.batch, Keys: l.content[:loadKeyBytes]})
 	if l.batch%pruneIntervalCount == 0 {

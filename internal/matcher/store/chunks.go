@@ -21,6 +21,8 @@ const (
 	// flushBytes of buffered records start a sync, so that little is left to
 	// write when a vote needs them to be durable.
 	flushBytes = 256 << 10
+	// maxYieldedBytes replaces flushBytes during a vote.
+	maxYieldedBytes = 4 << 20
 	// maxBufferedBytes bounds the chunks that wait for a slow disk.
 	maxBufferedBytes = 128 << 20
 )
@@ -34,6 +36,7 @@ type Chunks struct {
 	environment node.Environment
 	writer      *writer
 	index       map[protocol.Hash]*chunkEntry
+	isYielding  bool
 }
 
 type chunkEntry struct {
@@ -155,7 +158,20 @@ func (c *Chunks) Put(reference sequencer.Reference, encoded []byte) {
 	entry := &chunkEntry{reference: reference, encoded: encoded, syncNumber: c.writer.startedSyncCount + 1}
 	c.index[reference.Digest] = entry
 	c.writer.appendRecord(entry.markDurable, encodeChunkPrefix(reference), encoded)
-	if c.writer.next.byteCount >= flushBytes {
+	c.flushIfLarge()
+}
+
+// YieldToVotes must be true from a proposal until its finalization. The chunks that it does not select then start no sync
+// up to maxYieldedBytes, because a disk makes the sync of a vote wait for a running one.
+func (c *Chunks) YieldToVotes(isYielding bool) {
+	if c.isYielding != isYielding {
+		c.isYielding = isYielding
+		c.flushIfLarge()
+	}
+}
+
+func (c *Chunks) flushIfLarge() {
+	if byteCount := c.writer.next.byteCount; byteCount >= maxYieldedBytes || byteCount >= flushBytes && !c.isYielding {
 		c.Flush()
 	}
 }
