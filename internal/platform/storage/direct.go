@@ -65,7 +65,11 @@ func (w *directWriter) appendAndSync(data []byte, offset int64) error {
 	w.growBuffer(paddedEnd)
 	copy(w.buffer[headBytes:], data)
 	clear(w.buffer[end:paddedEnd])
-	if _, err := w.file.WriteAt(w.buffer[:paddedEnd], offset-int64(headBytes)); err != nil {
+	if syncMode != "" {
+		if err := w.file.writeDurably(w.buffer[:paddedEnd], offset-int64(headBytes)); err != nil {
+			return err
+		}
+	} else if _, err := w.file.WriteAt(w.buffer[:paddedEnd], offset-int64(headBytes)); err != nil {
 		return err
 	}
 	lastBlock := w.buffer[end-end%directBlockBytes : end]
@@ -74,6 +78,9 @@ func (w *directWriter) appendAndSync(data []byte, offset int64) error {
 		w.growBuffer(directBlockBytes)
 	}
 	copy(w.buffer, lastBlock)
+	if syncMode != "" {
+		return nil
+	}
 	return w.file.Sync()
 }
 
