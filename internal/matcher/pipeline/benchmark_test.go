@@ -3,8 +3,10 @@ package pipeline_test
 import (
 	"context"
 	"flag"
+	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -27,6 +29,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -36,26 +39,32 @@ var (
 	benchmarkPreset = flag.String("preset", "", "the timing preset of the network that BenchmarkMatcher records")
 	chunksPerBatch  = flag.Int("chunks", 56, "the approximate number of chunks in each batch that BenchmarkMatcher records")
 	batchesInFlight = flag.Uint64("batches-in-flight", 4, "the batches that BenchmarkMatcher processes at once; 1 gives the latency of each stage")
+	isPaced         = flag.Bool("paced", false, "makes BenchmarkMatcher receive each batch's chunks evenly during its interval, and report the latency of its result")
+	warmUpBatches   = flag.Uint64("warm-up-batches", 10, "the batches that BenchmarkMatcher runs before it measures")
+	measuredBatches = flag.Uint64("batches", 25, "the batches that BenchmarkMatcher measures")
 )
 
-const (
-	warmUpBatches   = 10
-	measuredBatches = 25
-)
+// orderingDelay is the time from a paced batch's last chunk to its finalization.
+const orderingDelay = 10 * time.Millisecond
 
-// configureHeap does what a matcher on a host of its own does.
-var configureHeap = sync.OnceFunc(func() {
+// configureProcess does what a matcher on a host of its own does.
+var configureProcess = sync.OnceFunc(func() {
 	const heapBytes = 4 << 30
 	memory.EnableHugePages()
-	go memory.ReserveHeapLazily(heapBytes)()
+	memory.ReserveHeap(heapBytes)
 })
 
-// BenchmarkMatcher runs one matcher from recorded chunks to its signed results, as fast as it can, without a disk or
+// BenchmarkMatcher runs one matcher from recorded chunks to its signed results, as fast as it can or paced, without a disk or
 // a network. As in a healthy network, it verifies the envelopes of three chunks in seven. The workload is "peak".
 // Give -cpu one value: the testing package runs the first of several on the last one's processors.
 func BenchmarkMatcher(b *testing.B) {
-	configureHeap()
+	configureProcess()
 	recorded := getRecording(b)
+	if *isPaced {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+		parallel.AddSpareThreads()
+		parallel.EnableSpinning()
+	}
 	var total measurement
 	for b.Loop() {
 		newBenchmarkMatcher(b, recorded, &total).clearBatches()
@@ -65,7 +74,13 @@ func BenchmarkMatcher(b *testing.B) {
 	b.ReportMetric(float64(total.cpuTime)/float64(total.operationCount), "cpu-ns/operation")
 	b.ReportMetric(float64(total.chunkBytes)/float64(total.operationCount), "chunk-bytes/operation")
 	for stage, duration := range total.stageTimes {
-		b.ReportMetric(duration.Seconds()*1000/float64(b.N*measuredBatches), stage+"-ms")
+		b.ReportMetric(duration.Seconds()*1000/float64(b.N)/float64(*measuredBatches), stage+"-ms")
+	}
+	if *isPaced {
+		slices.Sort(total.latencies)
+		for _, percent := range []int{50, 90, 99} {
+			b.ReportMetric(total.latencies[len(total.latencies)*percent/100].Seconds()*1000, fmt.Sprintf("result-p%d-ms", percent))
+		}
 	}
 }
 
@@ -81,6 +96,8 @@ type measurement struct {
 	operationCount, chunkBytes int
 	elapsed, cpuTime           time.Duration
 	stageTimes                 map[string]time.Duration
+	// latencies has the time from each paced batch's finalization to its result.
+	latencies []time.Duration
 }
 
 // benchmarkMatcher is matcher 0. It stands in for the pipeline's chunk source, key log, metrics and peers.
@@ -96,8 +113,8 @@ type benchmarkMatcher struct {
 	handles                       map[protocol.Hash]*chunks.Handle
 	receivedBatch, finalizedBatch uint64
 	// uncheckedCounts and sentShareBytes are indexed by batch.
-	uncheckedCounts, sentShareBytes map[uint64]int
-	measuredFrom, cpuTimeBefore     time.Duration
+	uncheckedCounts, sentShareBytes        map[uint64]int
+	startedAt, measuredFrom, cpuTimeBefore time.Duration
 }
 
 func newBenchmarkMatcher(b testing.TB, recorded *recording, total *measurement) *benchmarkMatcher {
@@ -131,14 +148,43 @@ func (m *benchmarkMatcher) clearBatches() {
 	ctx, cancel := context.WithCancel(m.b.Context())
 	defer cancel()
 	m.stop = cancel
+	m.startedAt = m.Now()
+	if *isPaced {
+		m.Post(func() { m.scheduleChunk(1, 0) })
+	}
 	m.Post(m.advance)
 	require.NoError(m.b, m.ServeEvents(ctx))
 }
 
+// getCutTime returns when the last chunk of a paced batch arrives.
+func (m *benchmarkMatcher) getCutTime(batch uint64) time.Duration {
+	return m.startedAt + time.Duration(batch)*m.recorded.network.Parameters.BatchInterval()
+}
+
+// scheduleChunk paces the chunk of batch at index, and all later ones.
+func (m *benchmarkMatcher) scheduleChunk(batch uint64, index int) {
+	if batch > uint64(len(m.recorded.batches)) {
+		return
+	}
+	chunkCount := len(m.recorded.batches[batch-1].chunks)
+	if index == chunkCount {
+		m.After(m.getCutTime(batch)+orderingDelay-m.Now(), m.thenAdvance(func() { m.receivedBatch = batch }))
+		m.scheduleChunk(batch+1, 0)
+		return
+	}
+	timeBeforeCut := m.recorded.network.Parameters.BatchInterval() * time.Duration(chunkCount-1-index) / time.Duration(chunkCount)
+	m.After(m.getCutTime(batch)-timeBeforeCut-m.Now(), func() {
+		m.receiveChunk(batch, index)
+		m.scheduleChunk(batch, index+1)
+	})
+}
+
 func (m *benchmarkMatcher) advance() {
-	for m.receivedBatch < min(m.pipeline.ClearedBatch()+*batchesInFlight, uint64(len(m.recorded.batches))) {
+	for !*isPaced && m.receivedBatch < min(m.pipeline.ClearedBatch()+*batchesInFlight, uint64(len(m.recorded.batches))) {
 		m.receivedBatch++
-		m.receiveChunks(m.receivedBatch)
+		for index := range m.recorded.batches[m.receivedBatch-1].chunks {
+			m.receiveChunk(m.receivedBatch, index)
+		}
 	}
 	for m.finalizedBatch < m.receivedBatch && m.uncheckedCounts[m.finalizedBatch+1] == 0 {
 		m.pipeline.AddBlock(m.recorded.batches[m.finalizedBatch].block)
@@ -151,29 +197,27 @@ func (m *benchmarkMatcher) advance() {
 	}
 }
 
-func (m *benchmarkMatcher) receiveChunks(batch uint64) {
-	network := m.recorded.network
-	for index, encoded := range m.recorded.batches[batch-1].chunks {
-		var checked *verdict.CheckedChunk
-		m.uncheckedCounts[batch]++
-		prepare := m.stage.NewChunkPreparer()
-		m.Run(func() {
-			chunk, err := protocol.DecodeChunk(network, encoded)
-			if err != nil || chunk.Verify(network) != nil {
-				panic("a recorded chunk is invalid")
-			}
-			checked = verdict.HashChunk(network, chunk)
-			prepare(checked)
-			if index%len(network.Matchers) <= network.MaxFaulty() {
-				checked.VerifySignatures()
-			} else {
-				checked.AdoptSignatures(nil)
-			}
-		}, func() {
-			m.handles[checked.Digest] = chunks.NewHandle(checked)
-			m.uncheckedCounts[batch]--
-		})
-	}
+func (m *benchmarkMatcher) receiveChunk(batch uint64, index int) {
+	network, encoded := m.recorded.network, m.recorded.batches[batch-1].chunks[index]
+	var checked *verdict.CheckedChunk
+	m.uncheckedCounts[batch]++
+	prepare := m.stage.NewChunkPreparer()
+	m.Run(func() {
+		chunk, err := protocol.DecodeChunk(network, encoded)
+		if err != nil || chunk.Verify(network) != nil {
+			panic("a recorded chunk is invalid")
+		}
+		checked = verdict.HashChunk(network, chunk)
+		prepare(checked)
+		if index%len(network.Matchers) <= network.MaxFaulty() {
+			checked.VerifySignatures()
+		} else {
+			checked.AdoptSignatures(nil)
+		}
+	}, func() {
+		m.handles[checked.Digest] = chunks.NewHandle(checked)
+		m.uncheckedCounts[batch]--
+	})
 }
 
 // answerShares replies to each part or digest of this matcher's vector with that of the receiver's.
@@ -197,15 +241,16 @@ func (m *benchmarkMatcher) answerShares(to node.ID, message node.Message) {
 func (m *benchmarkMatcher) countResult(result *exchange.Result) {
 	batch := result.Header.Batch
 	require.Equal(m.b, m.recorded.batches[batch-1].operationCount, result.OperationCount, "batch %d", batch)
-	if batch == warmUpBatches {
+	if batch == *warmUpBatches {
 		m.measuredFrom, m.cpuTimeBefore = m.Now(), readCPUTime()
-	} else if batch > warmUpBatches {
+	} else if batch > *warmUpBatches {
+		m.total.latencies = append(m.total.latencies, m.Now()-m.getCutTime(batch)-orderingDelay)
 		m.total.operationCount += result.OperationCount
 		for _, chunk := range m.recorded.batches[batch-1].chunks {
 			m.total.chunkBytes += len(chunk)
 		}
 	}
-	if batch == warmUpBatches+measuredBatches {
+	if batch == *warmUpBatches+*measuredBatches {
 		m.total.elapsed += m.Now() - m.measuredFrom
 		m.total.cpuTime += readCPUTime() - m.cpuTimeBefore
 		m.stop()

@@ -69,7 +69,7 @@ func recordWorkload(b testing.TB, load *workload.Workload) *recording {
 	run.OnInput = func(input *protocol.BatchInput) { r.addBatch(b, input) }
 	for result := range run.ClearBatches() {
 		r.batches[len(r.batches)-1].operationCount = result.OperationCount
-		if len(r.batches) == warmUpBatches+measuredBatches {
+		if uint64(len(r.batches)) == *warmUpBatches+*measuredBatches {
 			break
 		}
 	}
