@@ -13,7 +13,7 @@ import (
 func (b *Book) RemoveEntries(indexes []uint32) {
 	const partEntries = 1 << 14
 	levelIndexes := make([]uint32, len(indexes))
-	parallel.Run((len(indexes)+partEntries-1)/partEntries, routing.CountWorkers(), func(part int) {
+	parallel.Low.Run((len(indexes)+partEntries-1)/partEntries, routing.CountWorkers(), func(part int) {
 		start, end := part*partEntries, min((part+1)*partEntries, len(indexes))
 		b.searchLevelsOf(indexes[start:end], levelIndexes[start:end])
 	})

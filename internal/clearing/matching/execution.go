@@ -84,7 +84,7 @@ func (t *task) encodeExecutions(id protocol.InstrumentID, output *AuctionOutput)
 		return
 	}
 	outboxes, fillCounts := make([]routing.Outbox[Execution], encoderCount), make([]int, encoderCount)
-	parallel.Run(encoderCount, routing.CountWorkers(), func(i int) {
+	parallel.Low.Run(encoderCount, routing.CountWorkers(), func(i int) {
 		start, end := len(entries)*(encoderCount-1-i)/encoderCount, len(entries)*(encoderCount-i)/encoderCount
 		outboxes[i], fillCounts[i] = t.encoders[i].encodeEntries(id, entries[start:end])
 	})

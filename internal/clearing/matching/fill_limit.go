@@ -37,7 +37,7 @@ func (s *Step) finishSweeps(tasks []*task) {
 	for _, task := range tasks {
 		sweepCount += len(task.sweeps)
 	}
-	parallel.Run(len(tasks), min(routing.CountWorkers(), sweepCount/sweepsPerWorker), func(i int) {
+	parallel.Low.Run(len(tasks), min(routing.CountWorkers(), sweepCount/sweepsPerWorker), func(i int) {
 		t := tasks[i]
 		for _, sweep := range t.sweeps {
 			// An auction's saved entries must be consecutive.

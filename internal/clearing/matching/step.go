@@ -84,7 +84,7 @@ func (s *Step) Run() {
 	for len(s.tasks) < len(ranges) {
 		s.tasks = append(s.tasks, newTask(s, len(s.tasks)))
 	}
-	parallel.Run(len(ranges), routing.CountWorkersFor(ranges), func(i int) { s.tasks[i].clearBooks(ranges[i]) })
+	parallel.Low.Run(len(ranges), routing.CountWorkersFor(ranges), func(i int) { s.tasks[i].clearBooks(ranges[i]) })
 	s.finishSweeps(s.tasks[:len(ranges)])
 }
 

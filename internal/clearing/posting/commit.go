@@ -118,7 +118,7 @@ func (t *task) queueFills(group *fillGroup, owner *portfolio.Trader, keys []uint
 func (t *task) commitSweep(owner *portfolio.Trader, keys []uint64) {
 	const partKeys = 256
 	closedSlots := make([][]uint32, (len(keys)+partKeys-1)/partKeys)
-	parallel.Run(len(closedSlots), routing.CountWorkers(), func(part int) {
+	parallel.Low.Run(len(closedSlots), routing.CountWorkers(), func(part int) {
 		var group fillGroup
 		reduceOrders := func() {
 			state.PrefetchOrders(group.targets[:group.count])

@@ -174,7 +174,7 @@ func (s *Step) AssembleSlices() ([][]byte, *merkle.Tree) {
 	shardCount := s.Network.Parameters.ShardCount
 	shardSlices := make([][]byte, shardCount)
 	leaves := make([]protocol.Hash, shardCount)
-	parallel.Run(shardCount, routing.CountWorkersFor(s.traderStep.Ranges), func(shard int) {
+	parallel.Low.Run(shardCount, routing.CountWorkersFor(s.traderStep.Ranges), func(shard int) {
 		shardSlices[shard] = s.assembleSlice(shard)
 		leaves[shard] = protocol.SliceLeaf(s.Network, shard, shardSlices[shard])
 	})

@@ -75,9 +75,9 @@ func (r *Router[T]) Route(destinationCount int, outboxes []Outbox[T], isSelected
 	// Counting a message takes a tenth of the time of copying it.
 	const countedMessagesPerWorker = 1 << 15
 	total := r.divideOutboxes(destinationCount, outboxes)
-	parallel.Run(len(r.parts), min(CountWorkersForWeight(total), total/countedMessagesPerWorker), func(i int) { r.parts[i].countMessages() })
+	parallel.Low.Run(len(r.parts), min(CountWorkersForWeight(total), total/countedMessagesPerWorker), func(i int) { r.parts[i].countMessages() })
 	r.assignOffsets(destinationCount, isSelected)
-	parallel.Run(len(r.parts), CountWorkersForWeight(total), func(i int) { r.parts[i].copyMessages(r.messages) })
+	parallel.Low.Run(len(r.parts), CountWorkersForWeight(total), func(i int) { r.parts[i].copyMessages(r.messages) })
 }
 
 // divideOutboxes sets r.parts, and returns the number of messages.

@@ -47,7 +47,7 @@ func (q *bodyQueue) addEnvelopes(envelopes container.Span, summaries []envelopeS
 func (q *bodyQueue) prepareAll(step *Step) {
 	q.groups, q.isPrepared = append(q.groups, make([]bodyGroup, max(0, len(q.groupSpans)-len(q.groups)))...), true
 	const rangeGroups = 8
-	parallel.Run((len(q.groupSpans)+rangeGroups-1)/rangeGroups, routing.CountWorkersFor(step.Ranges), func(index int) {
+	parallel.Low.Run((len(q.groupSpans)+rangeGroups-1)/rangeGroups, routing.CountWorkersFor(step.Ranges), func(index int) {
 		scratch := step.takeWorkerScratch()
 		for i := index * rangeGroups; i < min((index+1)*rangeGroups, len(q.groupSpans)); i++ {
 			// The range shares one list of placements, which only preparation reads.

@@ -43,7 +43,7 @@ func (s *Step) ValidateInput(input *protocol.BatchInput) error {
 	count := len(input.Envelopes)
 	s.summaries = slices.Grow(s.summaries[:0], count)[:count]
 	partErrors := make([]error, (count+partEnvelopes-1)/partEnvelopes)
-	parallel.Run(len(partErrors), routing.CountWorkers(), func(part int) {
+	parallel.Low.Run(len(partErrors), routing.CountWorkers(), func(part int) {
 		partErrors[part] = s.summarizeEnvelopes(input.Envelopes, part*partEnvelopes, min((part+1)*partEnvelopes, count))
 	})
 	return errors.Join(

@@ -91,7 +91,7 @@ func (s *Step) listHeavyTasks() []*Task {
 // RunTasks calls run for each task in parallel, the heaviest first.
 func (s *Step) RunTasks(run func(*Task)) {
 	ranges := s.Ranges
-	parallel.Run(len(ranges), routing.CountWorkersFor(ranges), func(i int) { run(s.Tasks[ranges[i].Index]) })
+	parallel.Low.Run(len(ranges), routing.CountWorkersFor(ranges), func(i int) { run(s.Tasks[ranges[i].Index]) })
 }
 
 // RunTasksWith is RunTasks, in which the task of median weight also calls extra.

@@ -57,7 +57,7 @@ func (c *CheckedChunk) VerifySignatures() {
 	count := len(c.Envelopes)
 	c.validSignatures = make([]bool, count)
 	partCount := count/maxVerifiedPartEnvelopes + 1
-	parallel.Run(partCount, parallel.CountWorkers(), func(part int) {
+	parallel.High.Run(partCount, parallel.CountWorkers(), func(part int) {
 		c.verifyEnvelopes(part*count/partCount, (part+1)*count/partCount)
 	})
 }

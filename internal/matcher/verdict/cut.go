@@ -108,7 +108,7 @@ func (c *Cut) prefetchEnvelope(source Source) {
 
 // BuildInput is FillInput for every envelope.
 func (c *Cut) BuildInput() {
-	parallel.Run((len(c.Sources)+taskEnvelopes-1)/taskEnvelopes, parallel.CountWorkers(), func(task int) {
+	parallel.High.Run((len(c.Sources)+taskEnvelopes-1)/taskEnvelopes, parallel.CountWorkers(), func(task int) {
 		c.FillInput(task*taskEnvelopes, min((task+1)*taskEnvelopes, len(c.Sources)))
 	})
 }

@@ -120,7 +120,7 @@ func (s *State) authenticateChunk(chunkIndex int, candidates []candidate, trader
 
 // runTasks runs tasks that cover envelopeCount envelopes, in parallel if those are many.
 func runTasks(tasks []func(), envelopeCount int) {
-	parallel.Run(len(tasks), min(parallel.CountWorkers(), envelopeCount/taskEnvelopes), func(index int) { tasks[index]() })
+	parallel.High.Run(len(tasks), min(parallel.CountWorkers(), envelopeCount/taskEnvelopes), func(index int) { tasks[index]() })
 }
 
 func (s *State) prefetchKeys(envelopes []protocol.Envelope) {

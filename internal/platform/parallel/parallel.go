@@ -3,6 +3,7 @@ package parallel
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 )
 
@@ -25,9 +26,15 @@ func Run(count, workerCount int, run func(index int)) {
 		work()
 		return
 	}
-	shared := &job{work: work}
-	shared.startHelpers(workerCount - 1)
-	shared.workAndWait()
+	var helpers sync.WaitGroup
+	for range workerCount - 1 {
+		helpers.Go(func() {
+			GrowStack()
+			work()
+		})
+	}
+	work()
+	helpers.Wait()
 }
 
 // ForEach is Run for short iterations, which it divides as ForEachRange does.

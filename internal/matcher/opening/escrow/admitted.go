@@ -58,7 +58,7 @@ func (a *admittedEnvelopes) addEnvelope(source verdict.Source) {
 // decryptBodies completes the cut's Input. An envelope that does not open gets no body, which makes it malformed.
 func (a *admittedEnvelopes) decryptBodies(network *protocol.Network, keys crypto.Vector) {
 	a.cut.AllocateInput() // An empty cut has no task that would wait for the allocation in advance.
-	parallel.Run(len(a.tasks), parallel.CountWorkers(), func(index int) {
+	parallel.High.Run(len(a.tasks), parallel.CountWorkers(), func(index int) {
 		task := a.tasks[index]
 		sources, inputs := a.cut.Sources[task.start:task.end], a.cut.FillInput(task.start, task.end)
 		envelopes := make([]*protocol.Envelope, 0, task.keyEnd-task.keyStart)

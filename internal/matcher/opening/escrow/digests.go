@@ -24,7 +24,7 @@ var rangeBuffers = sync.Pool{New: func() any { return new([rangeBytes]byte) }}
 // getRange is called concurrently, and may return buffer, which has the length of the range.
 func hashRanges(byteCount int, getRange func(index int, buffer []byte) []byte) protocol.Hash {
 	digests := make([]byte, countRanges(byteCount)*sha256.Size)
-	parallel.Run(countRanges(byteCount), parallel.CountWorkers(), func(index int) {
+	parallel.High.Run(countRanges(byteCount), parallel.CountWorkers(), func(index int) {
 		buffer := rangeBuffers.Get().(*[rangeBytes]byte)
 		defer rangeBuffers.Put(buffer)
 		*(*protocol.Hash)(digests[index*sha256.Size:]) = sha256.Sum256(getRange(index, buffer[:min(rangeBytes, byteCount-index*rangeBytes)]))
@@ -70,7 +70,7 @@ func (t trial) combineWithDigests(maxFaulty int) crypto.Vector {
 	for basis := range candidates.iterateSubsets(maxFaulty + 1) {
 		if t.predictsDigests(basis, maxFaulty) {
 			keys, interpolation := make(crypto.Vector, t.byteCount), crypto.NewKeyInterpolation(listSenders(basis))
-			parallel.Run(countRanges(t.byteCount), parallel.CountWorkers(), func(index int) {
+			parallel.High.Run(countRanges(t.byteCount), parallel.CountWorkers(), func(index int) {
 				ranges := listRanges(basis, index)
 				interpolation.Evaluate(ranges, keys[index*rangeBytes:][:len(ranges[0])])
 			})

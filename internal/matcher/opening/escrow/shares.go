@@ -46,9 +46,9 @@ func (c *chunkShares) computeShares(network *protocol.Network, keyrings []*crypt
 // assembleShares returns the shares of the admitted envelopes, whose epochs keyrings must cover. chunks has those of the cut.
 func (a *admittedEnvelopes) assembleShares(network *protocol.Network, keyrings []*crypto.Keyring, chunks []*chunkShares) crypto.Vector {
 	vectors, workerCount := make([]crypto.Vector, len(chunks)), min(parallel.CountWorkers(), a.count/partEnvelopes+1)
-	parallel.Run(len(chunks), workerCount, func(i int) { vectors[i] = chunks[i].computeShares(network, keyrings) })
+	parallel.High.Run(len(chunks), workerCount, func(i int) { vectors[i] = chunks[i].computeShares(network, keyrings) })
 	shares := make(crypto.Vector, a.count*crypto.KeyBytes)
-	parallel.Run(len(a.tasks), workerCount, func(index int) {
+	parallel.High.Run(len(a.tasks), workerCount, func(index int) {
 		task := a.tasks[index]
 		unfilled := shares[task.keyStart*crypto.KeyBytes:]
 		for _, source := range a.cut.Sources[task.start:task.end] {

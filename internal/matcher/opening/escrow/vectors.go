@@ -176,7 +176,7 @@ func combineRange(subset []*vector, index int, keys crypto.Vector) (isConsistent
 func findInParallel(count int, isMatch func(index int) bool) int {
 	var found atomic.Int64
 	found.Store(-1)
-	parallel.Run(count, parallel.CountWorkers(), func(index int) {
+	parallel.High.Run(count, parallel.CountWorkers(), func(index int) {
 		if found.Load() < 0 && isMatch(index) {
 			found.Store(int64(index))
 		}
