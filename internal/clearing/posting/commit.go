@@ -8,7 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/clearing/routing"
 	"kiwara.example/kiwara/internal/clearing/state"
-	"kiwara.example/kiwara/internal/clearing/trading"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
@@ -17,7 +16,10 @@ import (
 
 // Commit applies the last Run to the orders and the balances. An error means that an invariant is violated.
 func (s *Step) Commit() error {
-	s.traderStep.RunTasksWith(s.auctionStep.CommitMarketData, func(source *trading.Task) { s.tasksByWeight[source.Rank].commit() })
+	if !s.hasCommittedParts {
+		parallel.Low.Run(s.countCommitParts(), routing.CountWorkersFor(s.traderStep.Ranges), s.commitPart)
+	}
+	s.hasCommittedParts = false
 	for _, task := range s.tasks {
 		s.BalanceCount += task.addedBalanceCount
 		for _, change := range task.sponsorshipChanges {
@@ -28,6 +30,17 @@ func (s *Step) Commit() error {
 		}
 	}
 	return s.joinViolations(nil)
+}
+
+func (s *Step) countCommitParts() int { return 1 + len(s.tasks) }
+
+// commitPart commits the market data, or else a task. Calls for different indexes may be concurrent.
+func (s *Step) commitPart(index int) {
+	if index == 0 {
+		s.auctionStep.CommitMarketData()
+	} else {
+		s.tasksByWeight[index-1].commit()
+	}
 }
 
 const commitGroupSize = 2 * container.PrefetchGroupSize

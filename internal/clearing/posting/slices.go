@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"os"
 	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/container"
@@ -169,12 +170,21 @@ func (t *task) encodePostings() {
 	t.traderPostings = t.traderPostings[:0]
 }
 
-// AssembleSlices returns the slices of the last Run, indexed by shard, and their tree.
+// AssembleSlices returns the slices of the last Run, indexed by shard, and their tree. If the input is final, it also
+// starts Commit, because neither reads what the other writes and one phase costs less than two.
 func (s *Step) AssembleSlices() ([][]byte, *merkle.Tree) {
-	shardCount := s.Network.Parameters.ShardCount
+	shardCount, commitCount := s.Network.Parameters.ShardCount, 0
+	if s.IsFinal && os.Getenv("FUSE") != "" {
+		commitCount, s.hasCommittedParts = s.countCommitParts(), true
+	}
 	shardSlices := make([][]byte, shardCount)
 	leaves := make([]protocol.Hash, shardCount)
-	parallel.Low.Run(shardCount, routing.CountWorkersFor(s.traderStep.Ranges), func(shard int) {
+	parallel.Low.Run(commitCount+shardCount, routing.CountWorkersFor(s.traderStep.Ranges), func(index int) {
+		if index < commitCount {
+			s.commitPart(index)
+			return
+		}
+		shard := index - commitCount
 		shardSlices[shard] = s.assembleSlice(shard)
 		leaves[shard] = protocol.SliceLeaf(s.Network, shard, shardSlices[shard])
 	})

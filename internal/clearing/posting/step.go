@@ -27,6 +27,8 @@ type Step struct {
 	executionOutboxes []routing.Outbox[matching.Execution]
 	// instrumentSections is indexed by shard.
 	instrumentSections [][]byte
+	// hasCommittedParts is set between an AssembleSlices that has started the commit, and Commit.
+	hasCommittedParts bool
 }
 
 // NewStep returns the step that takes the outputs of traderStep and auctionStep.
