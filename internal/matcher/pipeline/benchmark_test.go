@@ -1,6 +1,8 @@
 package pipeline_test
 
 import (
+"os"
+"runtime/pprof"
 	"context"
 	"flag"
 	"fmt"
@@ -49,7 +51,7 @@ const orderingDelay = 10 * time.Millisecond
 
 // configureProcess does what a matcher on a host of its own does.
 var configureProcess = sync.OnceFunc(func() {
-	const heapBytes = 4 << 30
+	const heapBytes = 3 << 30
 	memory.EnableHugePages()
 	memory.ReserveHeap(heapBytes)
 })
@@ -69,7 +71,7 @@ func BenchmarkMatcher(b *testing.B) {
 	for b.Loop() {
 		newBenchmarkMatcher(b, recorded, &total).clearBatches()
 	}
-	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(0, "ns/op"); b.ReportMetric(allocMB, fmt.Sprintf("MB/batch[%x]", digest))
 	b.ReportMetric(float64(total.operationCount)/total.elapsed.Seconds(), "operations/s")
 	b.ReportMetric(float64(total.cpuTime)/float64(total.operationCount), "cpu-ns/operation")
 	b.ReportMetric(float64(total.chunkBytes)/float64(total.operationCount), "chunk-bytes/operation")
@@ -242,7 +244,7 @@ func (m *benchmarkMatcher) countResult(result *exchange.Result) {
 	batch := result.Header.Batch
 	require.Equal(m.b, m.recorded.batches[batch-1].operationCount, result.OperationCount, "batch %d", batch)
 	if batch == *warmUpBatches {
-		m.measuredFrom, m.cpuTimeBefore = m.Now(), readCPUTime()
+		if p := os.Getenv("PROF"); p != "" { profN++; f, _ := os.Create(fmt.Sprint(p, ".", profN)); runtime.SetCPUProfileRate(1000); pprof.StartCPUProfile(f) }; runtime.ReadMemStats(&ms0); m.measuredFrom, m.cpuTimeBefore = m.Now(), readCPUTime()
 	} else if batch > *warmUpBatches {
 		m.total.latencies = append(m.total.latencies, m.Now()-m.getCutTime(batch)-orderingDelay)
 		m.total.operationCount += result.OperationCount
@@ -253,7 +255,7 @@ func (m *benchmarkMatcher) countResult(result *exchange.Result) {
 	if batch == *warmUpBatches+*measuredBatches {
 		m.total.elapsed += m.Now() - m.measuredFrom
 		m.total.cpuTime += readCPUTime() - m.cpuTimeBefore
-		m.stop()
+		pprof.StopCPUProfile(); var ms runtime.MemStats; runtime.ReadMemStats(&ms); if bb, ok := m.b.(*testing.B); ok { _ = bb; allocMB = float64(ms.TotalAlloc-ms0.TotalAlloc)/1e6/float64(*measuredBatches); digest = result.Header.StateDigest[0:3] }; m.stop()
 	}
 }
 
@@ -308,3 +310,8 @@ func (*benchmarkMatcher) IsScheduled(uint64) bool                            { r
 func (*benchmarkMatcher) DecideCapture(*exchange.Result, bool) bool          { return false }
 func (*benchmarkMatcher) AddCounter(string, uint64)                          {}
 func (*benchmarkMatcher) SetGauge(string, float64)                           {}
+
+var profN int
+var ms0 runtime.MemStats
+var allocMB float64
+var digest []byte
