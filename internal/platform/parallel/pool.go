@@ -70,7 +70,8 @@ func (p *workerPool) runLoop(count, workerCount, slotCount int, run func(index i
 func (p *workerPool) claimIterations(l *pooledLoop, slotCount int) {
 	p.addLoop(l, slotCount)
 	defer p.removeLoop(l)
-	for l.runNext() {
+	for hasRun := true; hasRun; {
+		hasRun = l.runNext()
 	}
 }
 
@@ -106,7 +107,10 @@ func (p *workerPool) startWorkers() {
 func (p *workerPool) runWorker() {
 	GrowStack()
 	for l := p.selectLoop(nil); l != nil; l = p.selectLoop(l) {
-		for l.runNext() && p.freeSlotCount.Load() >= 0 {
+		for l.runNext() {
+			if p.freeSlotCount.Load() < 0 {
+				break
+			}
 		}
 	}
 }
