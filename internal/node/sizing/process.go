@@ -4,11 +4,13 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/platform/priority"
 )
 
 // minReservedBytes is the heap size below which a reservation gains nothing.
@@ -33,6 +35,9 @@ func ReadMachine() Machine {
 // It returns the function that faults in the reserved heap.
 func (p Plan) Apply() (populateHeap func()) {
 	runtime.GOMAXPROCS(p.WorkerCount)
+	if slice, err := time.ParseDuration(os.Getenv("NODE_SLICE")); err == nil {
+		priority.SetTimeSlice(slice)
+	}
 	if p.HasSpareThreads {
 		parallel.AddSpareThreads()
 	}

@@ -1,6 +1,7 @@
 package parallel
 
 import (
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,10 +11,16 @@ import (
 // a loop does not wait for an iteration that the kernel has preempted for another loop (journal/worker-pool.md).
 // The caller always runs its own loop, and free workers join the oldest one. No iteration may wait for another.
 func RunPooled(count, workerCount int, run func(index int)) {
+	if isPlain {
+		Run(count, workerCount, run)
+		return
+	}
 	sharedPool.runLoop(count, workerCount, CountWorkers(), run)
 }
 
 var sharedPool workerPool
+
+var isPlain = os.Getenv("PLAIN") != ""
 
 // workerPool starts a worker for each free slot that a loop can use. A worker exits when it finds no iteration.
 type workerPool struct {
