@@ -1,6 +1,13 @@
 package pipeline_test
 
 import (
+"net"
+"encoding/binary"
+"strconv"
+"sync/atomic"
+"golang.org/x/sys/unix"
+"os"
+"runtime/pprof"
 	"context"
 	"flag"
 	"fmt"
@@ -49,7 +56,7 @@ const orderingDelay = 10 * time.Millisecond
 
 // configureProcess does what a matcher on a host of its own does.
 var configureProcess = sync.OnceFunc(func() {
-	const heapBytes = 4 << 30
+	const heapBytes = 3 << 30
 	memory.EnableHugePages()
 	memory.ReserveHeap(heapBytes)
 })
@@ -64,11 +71,12 @@ func BenchmarkMatcher(b *testing.B) {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 		parallel.AddSpareThreads()
 	}
+	defer startProbe(b)()
 	var total measurement
 	for b.Loop() {
 		newBenchmarkMatcher(b, recorded, &total).clearBatches()
 	}
-	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(0, "ns/op"); b.ReportMetric(allocMB, fmt.Sprintf("MB/batch[%x]", digest))
 	b.ReportMetric(float64(total.operationCount)/total.elapsed.Seconds(), "operations/s")
 	b.ReportMetric(float64(total.cpuTime)/float64(total.operationCount), "cpu-ns/operation")
 	b.ReportMetric(float64(total.chunkBytes)/float64(total.operationCount), "chunk-bytes/operation")
@@ -241,7 +249,7 @@ func (m *benchmarkMatcher) countResult(result *exchange.Result) {
 	batch := result.Header.Batch
 	require.Equal(m.b, m.recorded.batches[batch-1].operationCount, result.OperationCount, "batch %d", batch)
 	if batch == *warmUpBatches {
-		m.measuredFrom, m.cpuTimeBefore = m.Now(), readCPUTime()
+		if p := os.Getenv("PROF"); p != "" { profN++; f, _ := os.Create(fmt.Sprint(p, ".", profN)); runtime.SetCPUProfileRate(1000); pprof.StartCPUProfile(f) }; runtime.ReadMemStats(&ms0); isProbing.Store(true); m.measuredFrom, m.cpuTimeBefore = m.Now(), readCPUTime()
 	} else if batch > *warmUpBatches {
 		m.total.latencies = append(m.total.latencies, m.Now()-m.getCutTime(batch)-orderingDelay)
 		m.total.operationCount += result.OperationCount
@@ -252,7 +260,7 @@ func (m *benchmarkMatcher) countResult(result *exchange.Result) {
 	if batch == *warmUpBatches+*measuredBatches {
 		m.total.elapsed += m.Now() - m.measuredFrom
 		m.total.cpuTime += readCPUTime() - m.cpuTimeBefore
-		m.stop()
+		isProbing.Store(false); pprof.StopCPUProfile(); var ms runtime.MemStats; runtime.ReadMemStats(&ms); if bb, ok := m.b.(*testing.B); ok { _ = bb; allocMB = float64(ms.TotalAlloc-ms0.TotalAlloc)/1e6/float64(*measuredBatches); digest = result.Header.StateDigest[0:3] }; m.stop()
 	}
 }
 
@@ -307,3 +315,39 @@ func (*benchmarkMatcher) IsScheduled(uint64) bool                            { r
 func (*benchmarkMatcher) DecideCapture(*exchange.Result, bool) bool          { return false }
 func (*benchmarkMatcher) AddCounter(string, uint64)                          {}
 func (*benchmarkMatcher) SetGauge(string, float64)                           {}
+
+var isProbing atomic.Bool
+// startProbe measures how long after its sending a datagram with a wall-clock time is read.
+func startProbe(b *testing.B) func() {
+	if us, _ := strconv.Atoi(os.Getenv("SLICE")); us > 0 {
+		entries, _ := os.ReadDir("/proc/self/task")
+		for _, entry := range entries {
+			id, _ := strconv.Atoi(entry.Name())
+			attributes, err := unix.SchedGetAttr(id, 0)
+			require.NoError(b, err)
+			attributes.Runtime = uint64(us) * 1000
+			require.NoError(b, unix.SchedSetAttr(id, attributes, 0))
+		}
+	}
+	if os.Getenv("PROBE") == "" { return func() {} }
+	socket, err := net.ListenPacket("udp", "127.0.0.1:"+os.Getenv("PROBE"))
+	require.NoError(b, err)
+	var delays []int64
+	done := make(chan bool)
+	go func() {
+		defer close(done)
+		for buffer := make([]byte, 8); ; {
+			if _, _, err := socket.ReadFrom(buffer); err != nil { return }
+			if isProbing.Load() { delays = append(delays, time.Now().UnixNano()-int64(binary.BigEndian.Uint64(buffer))) }
+		}
+	}()
+	return func() {
+		socket.Close(); <-done; slices.Sort(delays)
+		for _, percent := range []int{50, 90, 99} { b.ReportMetric(float64(delays[len(delays)*percent/100])/1000, fmt.Sprint("wake", percent)) }
+	}
+}
+
+var profN int
+var ms0 runtime.MemStats
+var allocMB float64
+var digest []byte

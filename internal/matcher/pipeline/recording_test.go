@@ -1,6 +1,10 @@
 package pipeline_test
 
 import (
+"bufio"
+"fmt"
+"os"
+"encoding/gob"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -58,7 +62,25 @@ func getRecording(b *testing.B) *recording {
 	load, err := workload.Read("../../../workloads/peak.json")
 	require.NoError(b, err)
 	load.Preset, load.Phases = protocol.Preset(*benchmarkPreset), []workload.Phase{{DurationSeconds: 60, Rate: *benchmarkRate}}
+	name := fmt.Sprintf("../../../../rec-%.0f-%s-%d-%d.gob", *benchmarkRate, *benchmarkPreset, *chunksPerBatch, *warmUpBatches+*measuredBatches)
+	type saved struct { TimeMS int64; Chunks [][]byte; Shares []crypto.Vector; Digests []protocol.Hash; Count int }
+	var all []saved
+	if f, err := os.Open(name); err == nil {
+		require.NoError(b, gob.NewDecoder(bufio.NewReader(f)).Decode(&all))
+		r := newRecording0(ledgertest.NewWorkloadRun(b, load).Genesis)
+		for _, one := range all {
+			number := r.state.CutBatch + 1
+			batch := recordedBatch{chunks: one.Chunks, shares: one.Shares, shareDigests: one.Digests, operationCount: one.Count}
+			report := &sequencer.Report{Content: sequencer.Content{MarkerID: sequencer.CutOf(number), ClockMS: one.TimeMS}}
+			for _, encoded := range one.Chunks { chunk, err := protocol.DecodeChunk(r.network, encoded); require.NoError(b, err); report.Chunks = append(report.Chunks, sequencer.NewReference(chunk)) }
+			r.finish(b, number, batch, report)
+		}
+		sharedRecording = r
+		return r
+	}
 	sharedRecording = recordWorkload(b, load)
+	for _, x := range sharedRecording.batches { all = append(all, saved{x.block.State.TimeMS, x.chunks, x.shares, x.shareDigests, x.operationCount}) }
+	f, _ := os.Create(name); require.NoError(b, gob.NewEncoder(f).Encode(all)); f.Close()
 	return sharedRecording
 }
 
@@ -120,6 +142,9 @@ func (r *recording) addBatch(b testing.TB, input *protocol.BatchInput) {
 			batch.chunks, report.Chunks = append(batch.chunks, chunk.Encoded), append(report.Chunks, sequencer.NewReference(chunk))
 		}
 	}
+	r.finish(b, number, batch, report)
+}
+func (r *recording) finish(b testing.TB, number uint64, batch recordedBatch, report *sequencer.Report) {
 	if number == 1 {
 		report.Definition = escrowtest.NewDefinition(r.network, number)
 	}
@@ -142,4 +167,12 @@ func (r *recording) signChunk(gateway int, envelopes []protocol.Envelope) *proto
 	chunk := protocol.NewCommitChunk(r.network, protocoltest.DeriveKey("gateway", gateway), *header, envelopes)
 	header.Sequence, header.Previous = header.Sequence+1, chunk.Digest
 	return chunk
+}
+
+func newRecording0(original *protocol.Genesis) *recording {
+	genesis := *original
+	genesis.Parameters.RevealMode = protocol.RevealEscrow
+	r := &recording{genesis: &genesis, network: protocoltest.NewNetwork(&genesis)}
+	for gateway := range genesis.Gateways { genesis.Gateways[gateway].Key.MarkFrequent() }
+	return r
 }
