@@ -216,3 +216,5 @@ Four more runs alternated the nodes' commit, with the same clients. Three of fou
 | 257 | 13674c2e | **A gap of 1.16 s.** A rebase and `go vet` ran beside it, at idle priority |
 | 257 | 60fd7702 | No gap, but `unexpected_exit`: two paused matchers got SIGHUP (status 129) in the second in which the launching shell exited |
 | 258 | 13674c2e | Pass |
+
+With eight otherwise idle cores per network, e2f910c5 passed `paused-matchers` with the seeds 251, 256, 257 and 258. So the miss needs scarce cores or a busy machine. That does not explain the difference from 60fd7702, and the bug stays open.
