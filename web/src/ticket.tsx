@@ -1,5 +1,5 @@
 import { type Client, EnvelopeError, type Instrument, Side, TimeInForce } from "@kiwara/sdk";
-import { useLayoutEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useClickGuard } from "./click-guard.js";
 import { checkInput } from "./inputs.js";
 import { useOrderProgress } from "./order-progress.js";
@@ -49,13 +49,20 @@ function TicketForm({
   const [timeInForce, setTimeInForce] = useState(TimeInForce.GOOD_TILL_CANCELLED);
   const [enterSide, setEnterSide] = useState(Side.BUY);
   const guardClick = useClickGuard(progress.isPending);
+  // A last price that arrived after the user entered the field would be joined with what they type.
+  const canSuggestPrice = useRef(true);
   // The quantity and the price belong to one instrument, and are reset before a key press can send them to another.
   useLayoutEffect(() => {
     let isSelected = true;
     setQuantity(instrument.quantity.format(DEFAULT_LOTS));
     setPrice("");
+    canSuggestPrice.current = true;
     client.getMarket(instrument.id).then(
-      ({ data }) => isSelected && data?.price && setPrice((typed) => typed || instrument.price.format(data.price)),
+      ({ data }) =>
+        isSelected &&
+        canSuggestPrice.current &&
+        data?.price &&
+        setPrice((typed) => typed || instrument.price.format(data.price)),
       () => {}, // The market panel reports the same failure.
     );
     return () => {
@@ -88,7 +95,12 @@ function TicketForm({
       </label>
       <label>
         Limit price
-        <input inputMode="decimal" value={price} onInput={(event) => setPrice(event.currentTarget.value)} />
+        <input
+          inputMode="decimal"
+          value={price}
+          onFocus={() => (canSuggestPrice.current = false)}
+          onInput={(event) => setPrice(event.currentTarget.value)}
+        />
       </label>
       <label>
         Time in force
