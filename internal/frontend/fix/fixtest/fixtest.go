@@ -95,8 +95,8 @@ type Initiator struct {
 // Connect calls StartInitiator once the bridge listens, because a new directory refuses the resend of a request from before its start.
 func (b *Bridge) Connect(settings ...string) *Initiator {
 	b.ConnectRaw().Close()
-	// A request that is sent before the logon arrives as a resend. Its time must follow the bridge's start by more than
-	// the resolution of SendingTime, and than the clock skew that the bridge estimates and subtracts.
+	// A request that is sent before the logon arrives as a resend, whose time must follow the bridge's start.
+	// One millisecond, the resolution of SendingTime, was not always enough (journal/test-fix-start-margin.md).
 	const startMargin = 100 * time.Millisecond
 	time.Sleep(startMargin)
 	return b.StartInitiator(settings...)
