@@ -25,7 +25,6 @@ linters:
           allow:
             - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
-            - kiwara.example/kiwara/internal/node$
             - kiwara.example/kiwara/internal/platform/memory
             - kiwara.example/kiwara/internal/platform/parallel
         # Clearing is a pure function.
@@ -36,7 +35,6 @@ linters:
           allow:
             - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
-            - kiwara.example/kiwara/internal/node$
             - kiwara.example/kiwara/internal/platform/memory
             - kiwara.example/kiwara/internal/platform/parallel
             - kiwara.example/kiwara/internal/clearing
@@ -55,6 +53,16 @@ linters:
           allow:
             - kiwara.example/kiwara/internal/crypto
             - kiwara.example/kiwara/internal/platform
+        # The runtime of a node knows no role. Package daemon joins the two.
+        node:
+          files: ["**/internal/node/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol
+            - kiwara.example/kiwara/internal/crypto
+            - kiwara.example/kiwara/internal/platform
+            - kiwara.example/kiwara/internal/node
         # A role imports no other role, and only the interfaces of its runtime.
         gateway:
           files: ["**/internal/gateway/**", "!$test", "!**/*test/*.go"]
@@ -64,6 +72,7 @@ linters:
             - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
             - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/node/fragment
             - kiwara.example/kiwara/internal/platform
             - kiwara.example/kiwara/internal/gateway
             # The indicative price of a call uses the pure price rule.
@@ -78,6 +87,8 @@ linters:
             - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
             - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/node/fragment
+            - kiwara.example/kiwara/internal/node/stagemeter
             - kiwara.example/kiwara/internal/node/archiving
             - kiwara.example/kiwara/internal/platform
             - kiwara.example/kiwara/internal/matcher
@@ -92,6 +103,8 @@ linters:
             - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
             - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/node/fragment
+            - kiwara.example/kiwara/internal/node/stagemeter
             - kiwara.example/kiwara/internal/node/archiving
             - kiwara.example/kiwara/internal/platform
             - kiwara.example/kiwara/internal/ledger
@@ -103,7 +116,6 @@ linters:
           allow:
             - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
-            - kiwara.example/kiwara/internal/node$
             - kiwara.example/kiwara/internal/platform
             - kiwara.example/kiwara/internal/trader
             - kiwara.example/kiwara/internal/node/config
@@ -117,7 +129,6 @@ linters:
           allow:
             - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
-            - kiwara.example/kiwara/internal/node$
             - kiwara.example/kiwara/internal/platform
             - kiwara.example/kiwara/internal/trader
             - kiwara.example/kiwara/internal/node/config
@@ -126,7 +137,7 @@ linters:
             - kiwara.example/kiwara/internal/frontend
         # Only cmd/kiwara, which wires in the faults of a test network, imports test equipment.
         production:
-          files: ["**/internal/daemon/**", "**/internal/operator/**", "**/internal/node/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/daemon/**", "**/internal/operator/**", "!$test", "!**/*test/*.go"]
           deny:
             - pkg: kiwara.example/kiwara/internal/lab
             - pkg: kiwara.example/kiwara/internal/localnet

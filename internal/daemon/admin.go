@@ -11,10 +11,10 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/daemon/membership"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
-	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/node/transport"
 	"kiwara.example/kiwara/internal/platform/buildinfo"
 	"kiwara.example/kiwara/internal/protocol"

@@ -19,14 +19,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kiwara.example/kiwara/internal/daemon/limits"
+	"kiwara.example/kiwara/internal/daemon/membership"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/node/datadir"
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/node/governance"
-	"kiwara.example/kiwara/internal/node/limits"
-	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/node/metrics"
 	"kiwara.example/kiwara/internal/node/netfault"
 	"kiwara.example/kiwara/internal/node/sizing"

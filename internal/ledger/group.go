@@ -18,9 +18,10 @@ import (
 	"kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/fragment"
+	"kiwara.example/kiwara/internal/node/stagemeter"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -33,8 +34,8 @@ const maxBackgroundDelay = 2 * time.Second
 
 // groupConfig holds what a group shares with its node.
 type groupConfig struct {
-	meter         *flow.Meter
-	environment   *ledgerrpc.Fragmenter
+	meter         *stagemeter.Meter
+	environment   *fragment.Fragmenter
 	network       *protocol.Network
 	peers         *peers.Set
 	directory     storage.FS
@@ -128,7 +129,7 @@ func (g *group) createComponents() (err error) {
 		return err
 	}
 	g.assembler = assembly.New(g.environment, g.network, g.peers, g.stateConfig.Shards, g.history.LastBatch())
-	g.pipeline = commit.NewPipeline(g.meter.WrapEnvironment(flow.StageCommit), commit.Config{
+	g.pipeline = commit.NewPipeline(g.meter.WrapEnvironment(stagemeter.StageCommit), commit.Config{
 		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue, GetApplyDelay: g.getApplyDelay,
 		ListSubscriptions: g.listSubscriptions, OnDurable: g.onDurable, OnApplied: g.handleApplied,
 		OnApplyQueued: func(batch uint64) { g.snapshots.CaptureIfDue(batch, g.state, g.stateQueue) },

@@ -31,9 +31,10 @@ import (
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/fragment"
+	"kiwara.example/kiwara/internal/node/stagemeter"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -57,11 +58,11 @@ type Config struct {
 
 // Node implements node.Core.
 type Node struct {
-	environment *ledgerrpc.Fragmenter
+	environment *fragment.Fragmenter
 	config      Config
 	peers       *peers.Set
 	announcer   *announcer
-	meter       *flow.Meter
+	meter       *stagemeter.Meter
 	replicas    *replicaSet
 	// isOpen is set once the disk has been read. openErr is set while opening a group fails.
 	isOpen  bool
@@ -83,8 +84,8 @@ type Node struct {
 
 // New returns a node that has not yet read its disk.
 func New(environment node.Environment, config Config) *Node {
-	n := &Node{environment: ledgerrpc.NewFragmenter(environment, config.Network.MaxFaulty()), config: config}
-	n.meter = flow.NewMeter(n.environment, config.Network)
+	n := &Node{environment: fragment.NewFragmenter(environment, config.Network.MaxFaulty()), config: config}
+	n.meter = stagemeter.New(n.environment, config.Network)
 	id := node.Ledger(config.Index)
 	if config.Key != nil {
 		id = config.Network.IdentifyKey(id, config.Key.PublicKey())
@@ -111,7 +112,7 @@ func (n *Node) Start() {
 	case n.openErr != nil:
 		n.environment.Fail(fmt.Errorf("read the ledger's data directory: %w", n.openErr))
 	default:
-		n.isOpen, n.announcer.incarnation = true, ledgerrpc.NewRandomID(n.environment)
+		n.isOpen, n.announcer.incarnation = true, node.DrawUint64(n.environment)
 		n.announcer.announceToAll()
 		n.runTick(n.peers.BatchInterval())
 	}
@@ -120,7 +121,7 @@ func (n *Node) Start() {
 func (n *Node) openGroup(assignment ledgerrpc.Assignment, directory storage.FS) (*group, error) {
 	return openGroup(groupConfig{
 		environment: n.environment, network: n.config.Network, peers: n.peers, directory: directory, assignment: assignment,
-		stateConfig: state.Config{Genesis: n.config.Genesis, Shards: assignment.Shards, HashSeed: ledgerrpc.NewRandomID(n.environment)},
+		stateConfig: state.Config{Genesis: n.config.Genesis, Shards: assignment.Shards, HashSeed: node.DrawUint64(n.environment)},
 		key:         n.config.Key, archivePolicy: n.config.Archive,
 		listSubscriptions: n.listSubscriptions, meter: n.meter, onDurable: n.handleDurable, onApplied: n.runTickIfDue,
 		isWitness:      func() bool { return n.witness.isWitness },

@@ -26,6 +26,7 @@ import (
 
 	"kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+	"kiwara.example/kiwara/internal/node/stagemeter"
 	"kiwara.example/kiwara/internal/protocol/flow"
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
@@ -76,7 +77,7 @@ type Matcher struct {
 	config      Config
 	environment *observedEnvironment
 	peers       *peers.Group
-	meter       *flow.Meter
+	meter       *stagemeter.Meter
 	estimator   *flow.Estimator
 
 	// Start creates the components.
@@ -116,7 +117,7 @@ func New(config Config, environment node.Environment) *Matcher {
 	m := &Matcher{config: config, peers: peers.NewGroup(environment, config.Index, len(config.Network.Matchers))}
 	m.gate.isDurable = m.isInputDurable
 	m.environment = &observedEnvironment{environment, m.advance}
-	m.meter = flow.NewMeter(m.environment, config.Network)
+	m.meter = stagemeter.New(m.environment, config.Network)
 	m.estimator = flow.NewEstimator(config.CPUShare)
 	return m
 }

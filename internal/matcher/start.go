@@ -22,7 +22,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/matcher/window"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/protocol/flow"
+	"kiwara.example/kiwara/internal/node/stagemeter"
 )
 
 // Start implements node.Core.
@@ -79,7 +79,7 @@ func (m *Matcher) openStore() (*snapshot.StoredState, error) {
 	if len(m.config.Archive.Stores) > 0 {
 		cachePolicy = store.UseCache
 	}
-	m.store, err = store.Open(m.meter.WrapEnvironment(flow.StageStore), m.config.FS, ordering.NewStoreVerifier(m.config.Network), cachePolicy)
+	m.store, err = store.Open(m.meter.WrapEnvironment(stagemeter.StageStore), m.config.FS, ordering.NewStoreVerifier(m.config.Network), cachePolicy)
 	node.ObserveSince(m.environment, "open_logs", startedAt)
 	if err := errors.Join(err, restoring.Wait()); err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (m *Matcher) createChunkPath() {
 	// The unobserved environment keeps a scan from counting as an event that schedules the next.
 	m.fetcher = chunks.NewFetcher(m.environment.Environment, network, m.peers, m.store.Chunks, m.windows, m.getChunkDemand)
 	m.chunkServer = chunks.NewServer(m.environment.Environment, m.peers, m.store.Chunks)
-	verifying := m.meter.WrapEnvironment(flow.StageVerify)
+	verifying := m.meter.WrapEnvironment(stagemeter.StageVerify)
 	m.verifier = chunks.NewVerifier(verifying, network, m.peers, m.store.Chunks)
 	m.chunks = chunks.NewCache(verifying, network, m.peers, m.store.Chunks, m.pool, m.verifier, m.windows, chunks.CacheCallbacks{
 		ListProposed: func() []sequencer.Reference { return m.orderer.ListProposedChunks() },
@@ -177,10 +177,10 @@ func (m *Matcher) createSnapshotting(stored *snapshot.StoredState) {
 
 func (m *Matcher) createPipeline(state *snapshot.State) {
 	network := m.config.Network
-	m.reveals = reveal.NewStage(m.meter.WrapEnvironment(flow.StageOpen), network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
-	m.escrow = escrow.NewStage(m.meter.WrapEnvironment(flow.StageOpen), escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: m.epochs.GetKeyring})
+	m.reveals = reveal.NewStage(m.meter.WrapEnvironment(stagemeter.StageOpen), network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
+	m.escrow = escrow.NewStage(m.meter.WrapEnvironment(stagemeter.StageOpen), escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: m.epochs.GetKeyring})
 	m.opening = opening.Switch{Trader: m.reveals, Escrow: m.escrow}
-	m.pipeline = pipeline.New(m.meter.WrapEnvironment(flow.StageClear), pipeline.Config{
+	m.pipeline = pipeline.New(m.meter.WrapEnvironment(stagemeter.StageClear), pipeline.Config{
 		Network: network, Chunks: m.chunks, Opening: m.opening, Checkpoints: m.checkpoints, IsOutputFull: m.isGateFull,
 		OnAdmitted: m.handleAdmitted, OnCleared: m.handleCleared, OnCaptured: m.handleCaptured,
 	}, state)

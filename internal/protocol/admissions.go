@@ -33,7 +33,7 @@ func (e *Envelope) MaxRevealBytes() int {
 	return RevealOverheadBytes + MaxBodyBytesPerSlot<<e.SizeClass
 }
 
-// Encode returns the payload of a node.KindAdmissions message. It omits the entries beyond MaxAdmissionsBytes.
+// Encode returns the payload of a internode.KindAdmissions message. It omits the entries beyond MaxAdmissionsBytes.
 func (a Admissions) Encode() []byte {
 	entries := a.Entries[:min(len(a.Entries), maxAdmissionCount)]
 	buffer := codec.AppendCount(binary.BigEndian.AppendUint64(nil, a.Batch), len(entries))

@@ -8,8 +8,8 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // Amendment is a change of a member that releases up to 0.3.0 created, and that nodes load at their start.
@@ -18,8 +18,8 @@ type Amendment struct {
 	// Sequence numbers a network's amendments from 1.
 	Sequence uint32 `json:"sequence"`
 	// EffectiveBatch is the first batch in which Node is Member.
-	EffectiveBatch uint64  `json:"effective_batch" jsonfile:"required"`
-	Node           node.ID `json:"node" jsonfile:"required"`
+	EffectiveBatch uint64       `json:"effective_batch" jsonfile:"required"`
+	Node           internode.ID `json:"node" jsonfile:"required"`
 	// Previous is the member that is replaced. It is zero if a gateway is added.
 	Previous Member `json:"previous,omitzero"`
 	Member   Member `json:"member"`
@@ -55,7 +55,7 @@ func (a *Amendment) AffectsCertificates() bool {
 }
 
 // CheckPending returns an error unless a takes effect after batch, which the node id has reached.
-func (a *Amendment) CheckPending(id node.ID, batch uint64) error {
+func (a *Amendment) CheckPending(id internode.ID, batch uint64) error {
 	if a.EffectiveBatch > batch {
 		return nil
 	}
@@ -79,7 +79,7 @@ func (n *Network) Amend(amendment *Amendment) (*Network, error) {
 func (n *Network) AmendFromGateway(amendment *Amendment) (*Network, error) {
 	latest := n.getLatestPeriod()
 	for _, signed := range amendment.Signatures {
-		signer := node.Matcher(int(signed.Signer))
+		signer := internode.Matcher(int(signed.Signer))
 		if latest.getMember(&n.Topology, signer).Key != n.Topology.GetMember(signer).Key {
 			return nil, fmt.Errorf("amendment %d: a live amendment replaces the key of its signer %s, so only a network file can supply it", amendment.Sequence, signer)
 		}

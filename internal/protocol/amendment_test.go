@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fixture"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -19,14 +19,14 @@ var (
 
 func TestAmendmentReplacesAMatcherKeyAtItsBatch(t *testing.T) {
 	original := protocoltest.NewFixtureNetwork()
-	amendment := protocoltest.SignAmendment(original, node.Matcher(3), replacementMember, 100)
+	amendment := protocoltest.SignAmendment(original, internode.Matcher(3), replacementMember, 100)
 	fixture.CheckBytes(t, "amendment", amendment.Signatures.Append(amendment.Append(nil)))
 	network, err := original.Amend(amendment)
 	require.NoError(t, err)
 	require.Equal(t, protocoltest.NewFixtureNetwork().NetworkFile, original.NetworkFile)
 	require.EqualValues(t, 1, network.MatcherAt(3, 100).Epoch)
-	require.Len(t, network.ListMembersSince(node.Matcher(3), 99), 2)
-	require.Len(t, network.ListMembersSince(node.Matcher(3), 100), 1)
+	require.Len(t, network.ListMembersSince(internode.Matcher(3), 99), 2)
+	require.Len(t, network.ListMembersSince(internode.Matcher(3), 100), 1)
 
 	digest, previousKey := protocol.Hash{1}, protocoltest.DeriveKey("matcher", 3)
 	require.NoError(t, network.VerifySignatures(99, digest, network.SignAsMatcher(previousKey, 3, 99, digest)))
@@ -36,9 +36,9 @@ func TestAmendmentReplacesAMatcherKeyAtItsBatch(t *testing.T) {
 
 	_, err = network.Amend(amendment)
 	require.ErrorContains(t, err, "sequence is 1, expected 2")
-	_, err = network.Amend(protocoltest.SignAmendment(network, node.Ledger(0), network.Ledgers[0], 99))
+	_, err = network.Amend(protocoltest.SignAmendment(network, internode.Ledger(0), network.Ledgers[0], 99))
 	require.ErrorContains(t, err, "effective_batch is 99")
-	next := protocoltest.SignAmendment(network, node.Ledger(0), network.Ledgers[0], 200)
+	next := protocoltest.SignAmendment(network, internode.Ledger(0), network.Ledgers[0], 200)
 	_, err = network.Amend(next)
 	require.ErrorContains(t, err, "the key of matcher 3 does not verify")
 	require.ErrorContains(t, next.Signatures.Sign(network, previousKey, 199, next.Digest(network)), "belongs to no matcher as of batch 199")
@@ -49,7 +49,7 @@ func TestAmendmentReplacesAMatcherKeyAtItsBatch(t *testing.T) {
 }
 
 func TestAmendmentAddsAGatewayAtItsBatch(t *testing.T) {
-	original, id := protocoltest.NewFixtureNetwork(), node.Gateway(protocoltest.GatewayCount)
+	original, id := protocoltest.NewFixtureNetwork(), internode.Gateway(protocoltest.GatewayCount)
 	network, err := original.Amend(protocoltest.SignAmendment(original, id, replacementMember, 100))
 	require.NoError(t, err)
 	require.Equal(t, protocoltest.GatewayCount, network.GatewayCountAt(99))
@@ -69,29 +69,29 @@ func TestAmendRefusesInvalidAmendments(t *testing.T) {
 		{"is invalid", func(a *protocol.Amendment) { a.Member.Address = "other.example:7000" }},
 		{"epoch is 0", func(a *protocol.Amendment) { a.Member.Epoch = 0 }},
 		{"belongs to another node", func(a *protocol.Amendment) { a.Member.Key = network.Ledgers[0].Key }},
-		{"previous is", func(a *protocol.Amendment) { a.Node = node.Matcher(2) }},
-		{"expected an existing node", func(a *protocol.Amendment) { a.Node = node.Matcher(7) }},
-		{"cannot change", func(a *protocol.Amendment) { a.Node, a.Previous = node.Gateway(0), network.Gateways[0] }},
+		{"previous is", func(a *protocol.Amendment) { a.Node = internode.Matcher(2) }},
+		{"expected an existing node", func(a *protocol.Amendment) { a.Node = internode.Matcher(7) }},
+		{"cannot change", func(a *protocol.Amendment) { a.Node, a.Previous = internode.Gateway(0), network.Gateways[0] }},
 	} {
-		amendment := protocoltest.SignAmendment(network, node.Matcher(3), replacementMember, 100)
+		amendment := protocoltest.SignAmendment(network, internode.Matcher(3), replacementMember, 100)
 		test.mutate(amendment)
 		_, err := network.Amend(amendment)
 		require.ErrorContains(t, err, test.expected)
 	}
 
 	otherNetwork := protocoltest.NewNetwork(protocoltest.NewGenesis())
-	_, err := otherNetwork.Amend(protocoltest.SignAmendment(network, node.Matcher(3), replacementMember, 100))
+	_, err := otherNetwork.Amend(protocoltest.SignAmendment(network, internode.Matcher(3), replacementMember, 100))
 	require.ErrorContains(t, err, "is invalid")
 }
 
 func TestDescriptorSignatureCoversEveryField(t *testing.T) {
-	descriptor, err := protocol.NewDescriptor(node.RoleMatcher, replacementMember, "", replacementKey)
+	descriptor, err := protocol.NewDescriptor(internode.RoleMatcher, replacementMember, "", replacementKey)
 	require.NoError(t, err)
 	text, err := json.MarshalIndent(descriptor, "", "  ")
 	require.NoError(t, err)
 	fixture.CheckText(t, "descriptor.json", string(text)+"\n")
 	for _, mutate := range []func(*protocol.Descriptor){
-		func(d *protocol.Descriptor) { d.Role = node.RoleLedger },
+		func(d *protocol.Descriptor) { d.Role = internode.RoleLedger },
 		func(d *protocol.Descriptor) { d.Name = "other" },
 		func(d *protocol.Descriptor) { d.Epoch = 1 },
 		func(d *protocol.Descriptor) { d.Site = "other" },
@@ -105,7 +105,7 @@ func TestDescriptorSignatureCoversEveryField(t *testing.T) {
 
 func TestDescriptorNeedsAReachableAddress(t *testing.T) {
 	for _, address := range []string{"", "host", ":7000", "0.0.0.0:7000", "host:0", "host:70000", "https://host:7000"} {
-		_, err := protocol.NewDescriptor(node.RoleLedger, protocol.Member{Name: "a", Address: address}, "", replacementKey)
+		_, err := protocol.NewDescriptor(internode.RoleLedger, protocol.Member{Name: "a", Address: address}, "", replacementKey)
 		require.ErrorContains(t, err, "expected the host:port", address)
 	}
 }

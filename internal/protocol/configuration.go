@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // Configuration is the replicas of each shard after a live amendment. A replica is a ledger index and a key
@@ -15,7 +15,7 @@ type Configuration struct {
 	// Number is the sequence of the amendment, or 0 for the genesis. Only a change of the placement or of a ledger key has one.
 	Number uint32
 	// Replicas is indexed by shard, and has the order of Placement.Hosts.
-	Replicas [][]node.ID
+	Replicas [][]internode.ID
 
 	// generations holds the generation of each ledger index whose key has been replaced.
 	generations    map[int]uint32
@@ -23,7 +23,7 @@ type Configuration struct {
 }
 
 func newConfiguration(number uint32, placement *Placement, generations map[int]uint32) *Configuration {
-	c := &Configuration{Number: number, Replicas: make([][]node.ID, len(placement.Hosts)), generations: generations, revokedLedgers: placement.RevokedLedgers}
+	c := &Configuration{Number: number, Replicas: make([][]internode.ID, len(placement.Hosts)), generations: generations, revokedLedgers: placement.RevokedLedgers}
 	for shard, hosts := range placement.Hosts {
 		for _, host := range hosts {
 			c.Replicas[shard] = append(c.Replicas[shard], c.GetReplica(host))
@@ -37,7 +37,7 @@ func deriveConfiguration(topology *Topology, sequence uint32, previous, next *Pe
 	generations := map[int]uint32{}
 	maps.Copy(generations, previous.configuration.generations)
 	for id, member := range next.members {
-		if id.Role == node.RoleLedger && member.Key != previous.getMember(topology, id).Key {
+		if id.Role == internode.RoleLedger && member.Key != previous.getMember(topology, id).Key {
 			generations[id.Index]++
 		}
 	}
@@ -48,17 +48,17 @@ func deriveConfiguration(topology *Topology, sequence uint32, previous, next *Pe
 }
 
 // GetReplica returns the ID, with its generation in c, of the ledger node at index ledger.
-func (c *Configuration) GetReplica(ledger int) node.ID {
-	return node.Ledger(ledger).WithGeneration(c.generations[ledger])
+func (c *Configuration) GetReplica(ledger int) internode.ID {
+	return internode.Ledger(ledger).WithGeneration(c.generations[ledger])
 }
 
 // HasReplica reports whether replica is one of those of shard.
-func (c *Configuration) HasReplica(shard int, replica node.ID) bool {
+func (c *Configuration) HasReplica(shard int, replica internode.ID) bool {
 	return slices.Contains(c.Replicas[shard], replica)
 }
 
 // ListShards returns the increasing shards of replica.
-func (c *Configuration) ListShards(replica node.ID) (shards []int) {
+func (c *Configuration) ListShards(replica internode.ID) (shards []int) {
 	for shard := range c.Replicas {
 		if c.HasReplica(shard, replica) {
 			shards = append(shards, shard)
@@ -68,7 +68,7 @@ func (c *Configuration) ListShards(replica node.ID) (shards []int) {
 }
 
 // CountReplicas returns the number of replicas of shard that satisfy isCounted.
-func (c *Configuration) CountReplicas(shard int, isCounted func(replica node.ID) bool) (count int) {
+func (c *Configuration) CountReplicas(shard int, isCounted func(replica internode.ID) bool) (count int) {
 	for _, replica := range c.Replicas[shard] {
 		if isCounted(replica) {
 			count++
@@ -78,13 +78,13 @@ func (c *Configuration) CountReplicas(shard int, isCounted func(replica node.ID)
 }
 
 // IsReplaced reports whether c has a later key of the ledger node id.
-func (c *Configuration) IsReplaced(id node.ID) bool {
-	return id.Role == node.RoleLedger && id.Generation < c.generations[id.Index]
+func (c *Configuration) IsReplaced(id internode.ID) bool {
+	return id.Role == internode.RoleLedger && id.Generation < c.generations[id.Index]
 }
 
 // IsRetired reports whether c replaces or revokes the key of id. No later configuration uses that key.
-func (c *Configuration) IsRetired(id node.ID) bool {
-	return c.IsReplaced(id) || id.Role == node.RoleLedger && slices.Contains(c.revokedLedgers, id.Index)
+func (c *Configuration) IsRetired(id internode.ID) bool {
+	return c.IsReplaced(id) || id.Role == internode.RoleLedger && slices.Contains(c.revokedLedgers, id.Index)
 }
 
 // GetConfiguration returns the configuration with number, or nil if n has not adopted its amendment.
@@ -118,9 +118,9 @@ func (n *Network) ListConfigurations() (configurations []*Configuration) {
 }
 
 // ListGenerations returns id with each generation, pending ones included, oldest first.
-func (n *Network) ListGenerations(id node.ID) (ids []node.ID) {
-	if id.Role != node.RoleLedger {
-		return []node.ID{id}
+func (n *Network) ListGenerations(id internode.ID) (ids []internode.ID) {
+	if id.Role != internode.RoleLedger {
+		return []internode.ID{id}
 	}
 	for generation := range n.LatestConfiguration().generations[id.Index] + 1 {
 		ids = append(ids, id.WithGeneration(generation))
@@ -129,7 +129,7 @@ func (n *Network) ListGenerations(id node.ID) (ids []node.ID) {
 }
 
 // ListKnownGenerations is ListKnownNodes with every generation of each ledger node.
-func (n *Network) ListKnownGenerations() (ids []node.ID) {
+func (n *Network) ListKnownGenerations() (ids []internode.ID) {
 	for _, id := range n.ListKnownNodes() {
 		ids = append(ids, n.ListGenerations(id)...)
 	}
@@ -137,8 +137,8 @@ func (n *Network) ListKnownGenerations() (ids []node.ID) {
 }
 
 // IdentifyKey returns id with the generation that has key. That is 0 for a key that no live amendment has introduced.
-func (n *Network) IdentifyKey(id node.ID, key PublicKey) node.ID {
-	if id.Role != node.RoleLedger {
+func (n *Network) IdentifyKey(id internode.ID, key PublicKey) internode.ID {
+	if id.Role != internode.RoleLedger {
 		return id
 	}
 	for _, period := range n.schedule.Load().periods {

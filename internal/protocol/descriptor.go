@@ -8,8 +8,8 @@ import (
 	"strconv"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 const maxMemberNameBytes = 64
@@ -17,8 +17,8 @@ const maxMemberNameBytes = 64
 // Descriptor is what an operator publishes about a node so that it can join a genesis. It is signed
 // with the node's key, so nobody can pair that key with another role, name, address or site.
 type Descriptor struct {
-	Version int       `json:"version"`
-	Role    node.Role `json:"role"`
+	Version int            `json:"version"`
+	Role    internode.Role `json:"role"`
 	Member
 	// Site is empty if the node's host is its failure domain.
 	Site      string              `json:"site,omitempty"`
@@ -26,7 +26,7 @@ type Descriptor struct {
 }
 
 // NewDescriptor returns the descriptor of member, whose Key it sets.
-func NewDescriptor(role node.Role, member Member, site string, key *signature.PrivateKey) (*Descriptor, error) {
+func NewDescriptor(role internode.Role, member Member, site string, key *signature.PrivateKey) (*Descriptor, error) {
 	member.Key = key.PublicKey()
 	descriptor := &Descriptor{Version: 1, Role: role, Member: member, Site: site}
 	if site != "" {
@@ -59,12 +59,12 @@ func (d *Descriptor) Verify() error {
 }
 
 // ValidateEndpoint checks m's name, and that m has the one address that a node of role listens on.
-func (m *Member) ValidateEndpoint(role node.Role) error {
+func (m *Member) ValidateEndpoint(role internode.Role) error {
 	if len(m.Name) > maxMemberNameBytes || !symbolPattern.MatchString(m.Name) {
 		return fmt.Errorf("name is %.100q, expected at most %d bytes that match %s", m.Name, maxMemberNameBytes, symbolPattern)
 	}
 	field, address, unusedField, unusedAddress := "address", m.Address, "client_address", m.ClientAddress
-	if role == node.RoleGateway {
+	if role == internode.RoleGateway {
 		field, address, unusedField, unusedAddress = unusedField, unusedAddress, field, address
 	}
 	if unusedAddress != "" {
@@ -78,8 +78,8 @@ func (m *Member) ValidateEndpoint(role node.Role) error {
 }
 
 // SetEndpoint sets the address that a node of role publishes.
-func (m *Member) SetEndpoint(role node.Role, address string) {
-	if role == node.RoleGateway {
+func (m *Member) SetEndpoint(role internode.Role, address string) {
+	if role == internode.RoleGateway {
 		m.ClientAddress = address
 	} else {
 		m.Address = address

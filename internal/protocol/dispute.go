@@ -15,7 +15,7 @@ type Dispute struct {
 	IsProven bool
 }
 
-// Encode returns the payload of a node.KindDispute message.
+// Encode returns the payload of a internode.KindDispute message.
 func (d Dispute) Encode() []byte {
 	return codec.AppendBool(codec.AppendBytes([]byte{disputeVersion}, d.Dissenters), d.IsProven)
 }

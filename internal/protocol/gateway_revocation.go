@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // RevokedAddress is the address that a change of kind ChangeMember gives a gateway to revoke it. No name under
@@ -18,7 +18,7 @@ func (n *Network) IsGatewayRevoked(index int, batch uint64) bool {
 }
 
 func (p *Period) isGatewayRevoked(index int) bool {
-	return p.members[node.Gateway(index)].ClientAddress == RevokedAddress
+	return p.members[internode.Gateway(index)].ClientAddress == RevokedAddress
 }
 
 // ListServingGateways returns the indexes of the gateways that have been added by batch, and that no amendment revokes, not even a pending one.
@@ -36,9 +36,9 @@ func (p *Period) listUnrevokedGateways(gatewayCount int) (indexes []int) {
 }
 
 // checkRevocation returns an error unless member can follow p as the node id, as far as revocations go.
-func (p *Period) checkRevocation(id node.ID, member Member, gatewayCount int) error {
+func (p *Period) checkRevocation(id internode.ID, member Member, gatewayCount int) error {
 	switch {
-	case id.Role != node.RoleGateway:
+	case id.Role != internode.RoleGateway:
 		return nil
 	case p.isGatewayRevoked(id.Index):
 		return fmt.Errorf("%s is revoked; add a gateway instead", id)

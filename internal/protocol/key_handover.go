@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // A matcher's new process has no record of the old one's votes, so it abstains until three more blocks are final.
@@ -28,7 +28,7 @@ type keyChange struct {
 func (s *schedule) listKeyChanges(topology *Topology) (changes []keyChange) {
 	for index, period := range s.periods[1:] {
 		for matcher := range topology.Matchers {
-			if id := node.Matcher(matcher); period.getMember(topology, id).Key != s.periods[index].getMember(topology, id).Key {
+			if id := internode.Matcher(matcher); period.getMember(topology, id).Key != s.periods[index].getMember(topology, id).Key {
 				changes = append(changes, keyChange{matcher, period.FirstBatch})
 			}
 		}
@@ -69,7 +69,7 @@ func (a *LiveAmendment) CheckKeyReplacementGap(network *Network, previous []Live
 	last := earlier[len(earlier)-1]
 	if minBatch := last.effectiveBatch + MinKeyReplacementGapBatches; a.EffectiveBatch < minBatch {
 		return fmt.Errorf("effective_batch is %d, expected at least %d: the key of %s is replaced in batch %d, and its new process cannot vote at once",
-			a.EffectiveBatch, minBatch, node.Matcher(last.matcher), last.effectiveBatch)
+			a.EffectiveBatch, minBatch, internode.Matcher(last.matcher), last.effectiveBatch)
 	}
 	return nil
 }

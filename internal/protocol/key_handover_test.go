@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -18,22 +18,22 @@ func newRules3Network() *protocol.Network {
 
 func TestOverlappingKeyReplacementIsRefusedButValidInABlock(t *testing.T) {
 	network := newRules3Network()
-	protocoltest.Amend(network, 100, network.ProposeMemberChange(node.Matcher(0), newReplacement(0)))
+	protocoltest.Amend(network, 100, network.ProposeMemberChange(internode.Matcher(0), newReplacement(0)))
 	previous := network.LiveAmendments()
-	propose := func(id node.ID, effectiveBatch uint64) *protocol.LiveAmendment {
+	propose := func(id internode.ID, effectiveBatch uint64) *protocol.LiveAmendment {
 		return network.ProposeLiveAmendment(previous, 1, network.ProposeMemberChange(id, newReplacement(1)), effectiveBatch)
 	}
-	require.ErrorContains(t, propose(node.Matcher(1), 119).ValidateProposal(network, previous, 1), "effective_batch is 119, expected at least 120")
-	require.NoError(t, propose(node.Matcher(1), 119).Validate(network, previous, 1))
-	require.NoError(t, propose(node.Matcher(1), 120).ValidateProposal(network, previous, 1))
-	require.NoError(t, propose(node.Ledger(1), 101).ValidateProposal(network, previous, 1))
+	require.ErrorContains(t, propose(internode.Matcher(1), 119).ValidateProposal(network, previous, 1), "effective_batch is 119, expected at least 120")
+	require.NoError(t, propose(internode.Matcher(1), 119).Validate(network, previous, 1))
+	require.NoError(t, propose(internode.Matcher(1), 120).ValidateProposal(network, previous, 1))
+	require.NoError(t, propose(internode.Ledger(1), 101).ValidateProposal(network, previous, 1))
 }
 
 // Release 0.4.0 has finalized replacements in consecutive batches.
 func TestAQuorumOfKeysCanCertifyEachBatchOfOverlappingHandovers(t *testing.T) {
 	network := newRules3Network()
 	for matcher := range 4 {
-		protocoltest.Amend(network, 100+uint64(matcher), network.ProposeMemberChange(node.Matcher(matcher), newReplacement(matcher)))
+		protocoltest.Amend(network, 100+uint64(matcher), network.ProposeMemberChange(internode.Matcher(matcher), newReplacement(matcher)))
 	}
 	for batch := uint64(90); batch < 120; batch++ {
 		signerCount := 0

@@ -8,15 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fixture"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func replaceMatcherKey(t *testing.T, network *protocol.Network, index int, effectiveBatch uint64) *protocol.Network {
 	replacement := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("replacement", index).PublicKey()}
-	amended, err := network.Amend(protocoltest.SignAmendment(network, node.Matcher(index), replacement, effectiveBatch))
+	amended, err := network.Amend(protocoltest.SignAmendment(network, internode.Matcher(index), replacement, effectiveBatch))
 	require.NoError(t, err)
 	return amended
 }

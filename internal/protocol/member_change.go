@@ -9,17 +9,17 @@ import (
 	"slices"
 	"strconv"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // ProposeMemberChange returns the change that makes member the node id. n must have every live amendment.
 // To add a gateway, id.Index is CountGateways.
-func (n *Network) ProposeMemberChange(id node.ID, member Member) Change {
+func (n *Network) ProposeMemberChange(id internode.ID, member Member) Change {
 	member.Epoch = computeEpoch(id, n.GetMember(id), member)
 	return formatMemberChange(id, member)
 }
 
-func formatMemberChange(id node.ID, member Member) Change {
+func formatMemberChange(id internode.ID, member Member) Change {
 	return Change{Kind: ChangeMember, Arguments: map[string]string{
 		"node": id.String(), "name": member.Name, "key": member.Key.String(),
 		"epoch": strconv.FormatUint(uint64(member.Epoch), 10), "address": cmp.Or(member.Address, member.ClientAddress),
@@ -27,7 +27,7 @@ func formatMemberChange(id node.ID, member Member) Change {
 }
 
 // parseMemberChange accepts only the text that formatMemberChange returns, which every SDK reads alike.
-func parseMemberChange(arguments map[string]string) (id node.ID, member Member, err error) {
+func parseMemberChange(arguments map[string]string) (id internode.ID, member Member, err error) {
 	epoch, epochErr := strconv.ParseUint(arguments["epoch"], 10, 32)
 	member = Member{Name: arguments["name"], Epoch: uint32(epoch)}
 	err = errors.Join(epochErr, id.UnmarshalText([]byte(arguments["node"])), member.Key.UnmarshalText([]byte(arguments["key"])))
@@ -50,7 +50,7 @@ func applyMember(topology *Topology, next *Period, arguments map[string]string) 
 	}
 	hasNewKey := member.Key != previous.Key
 	switch {
-	case id.Role == node.RoleLedger && slices.Contains(next.getPlacement(topology).RevokedLedgers, id.Index):
+	case id.Role == internode.RoleLedger && slices.Contains(next.getPlacement(topology).RevokedLedgers, id.Index):
 		return fmt.Errorf("%s is revoked", id)
 	case hasNewKey && next.isKeyUsed(topology, member.Key):
 		return fmt.Errorf("key %s belongs or belonged to another node", member.Key)
@@ -59,25 +59,25 @@ func applyMember(topology *Topology, next *Period, arguments map[string]string) 
 	case hasNewKey:
 		next.formerMembers = append(slices.Clip(next.formerMembers), previous)
 	}
-	members := map[node.ID]Member{}
+	members := map[internode.ID]Member{}
 	maps.Copy(members, next.members)
 	members[id] = member
 	next.members = members
 	next.startsEpochSetup = member.Epoch != previous.Epoch && next.Parameters.RevealMode == RevealEscrow
-	if id.Role != node.RoleLedger {
+	if id.Role != internode.RoleLedger {
 		member.Key.MarkFrequent()
 	}
 	return nil
 }
 
 // checkSuccessor returns an error unless next can follow previous, which is zero for a new node, as the node id.
-func checkSuccessor(id node.ID, previous, next Member, gatewayCount int) error {
+func checkSuccessor(id internode.ID, previous, next Member, gatewayCount int) error {
 	switch exists, expectedEpoch := previous != (Member{}), computeEpoch(id, previous, next); {
-	case !exists && id != node.Gateway(gatewayCount):
+	case !exists && id != internode.Gateway(gatewayCount):
 		return fmt.Errorf("node is %s, expected an existing node or gateway:%d", id, gatewayCount)
 	case !exists && gatewayCount == MaxGateways:
 		return fmt.Errorf("node is %s, expected at most %d gateways", id, MaxGateways)
-	case exists && id.Role == node.RoleGateway && next.Key != previous.Key:
+	case exists && id.Role == internode.RoleGateway && next.Key != previous.Key:
 		return errors.New("a gateway's key verifies its past chunks and cannot change; add a gateway, and revoke this one")
 	case next.Epoch != expectedEpoch:
 		return fmt.Errorf("epoch is %d, expected %d", next.Epoch, expectedEpoch)
@@ -85,8 +85,8 @@ func checkSuccessor(id node.ID, previous, next Member, gatewayCount int) error {
 	return nil
 }
 
-func computeEpoch(id node.ID, previous, next Member) uint32 {
-	if id.Role == node.RoleMatcher && previous.Key != next.Key {
+func computeEpoch(id internode.ID, previous, next Member) uint32 {
+	if id.Role == internode.RoleMatcher && previous.Key != next.Key {
 		return previous.Epoch + 1
 	}
 	return previous.Epoch
@@ -102,7 +102,7 @@ func (p *Period) isKeyUsed(topology *Topology, key PublicKey) bool {
 }
 
 // getMember ignores id.Generation.
-func (p *Period) getMember(topology *Topology, id node.ID) Member {
+func (p *Period) getMember(topology *Topology, id internode.ID) Member {
 	if member, isChanged := p.members[id.WithGeneration(0)]; isChanged {
 		return member
 	}
@@ -110,8 +110,8 @@ func (p *Period) getMember(topology *Topology, id node.ID) Member {
 }
 
 // getFirstMember is getMember without the changes of kind ChangeMember.
-func (p *Period) getFirstMember(topology *Topology, id node.ID) Member {
-	if index := id.Index - len(topology.Ledgers); id.Role == node.RoleLedger && p.placement != nil && index >= 0 && index < len(p.placement.AddedLedgers) {
+func (p *Period) getFirstMember(topology *Topology, id internode.ID) Member {
+	if index := id.Index - len(topology.Ledgers); id.Role == internode.RoleLedger && p.placement != nil && index >= 0 && index < len(p.placement.AddedLedgers) {
 		return p.placement.AddedLedgers[index]
 	}
 	return topology.GetMember(id)
@@ -120,10 +120,12 @@ func (p *Period) getFirstMember(topology *Topology, id node.ID) Member {
 func (n *Network) getLatestPeriod() *Period { return n.PeriodAt(math.MaxUint64) }
 
 // GetMember is Topology.GetMember after the live amendments, pending ones included.
-func (n *Network) GetMember(id node.ID) Member { return n.getLatestPeriod().getMember(&n.Topology, id) }
+func (n *Network) GetMember(id internode.ID) Member {
+	return n.getLatestPeriod().getMember(&n.Topology, id)
+}
 
 // GetGateway is GetMember for the gateway at index.
-func (n *Network) GetGateway(index int) Member { return n.GetMember(node.Gateway(index)) }
+func (n *Network) GetGateway(index int) Member { return n.GetMember(internode.Gateway(index)) }
 
 // CountGateways includes the gateways that live amendments add, pending ones included.
 func (n *Network) CountGateways() int { return n.GatewayCountAt(math.MaxUint64) }
@@ -140,11 +142,11 @@ func (n *Network) GatewayCountAt(batch uint64) int {
 
 // MatcherAt returns the matcher at index as of batch.
 func (n *Network) MatcherAt(index int, batch uint64) Member {
-	if member, isChanged := n.PeriodAt(batch).members[node.Matcher(index)]; isChanged {
+	if member, isChanged := n.PeriodAt(batch).members[internode.Matcher(index)]; isChanged {
 		return member
 	}
 	for i := range n.Amendments {
-		if amendment := &n.Amendments[i]; amendment.Node == node.Matcher(index) && batch < amendment.EffectiveBatch {
+		if amendment := &n.Amendments[i]; amendment.Node == internode.Matcher(index) && batch < amendment.EffectiveBatch {
 			return amendment.Previous
 		}
 	}
@@ -152,7 +154,7 @@ func (n *Network) MatcherAt(index int, batch uint64) Member {
 }
 
 // ListMembersSince returns, oldest first, each member that id is in batch or in a later one. It ignores id.Generation.
-func (n *Network) ListMembersSince(id node.ID, batch uint64) []Member {
+func (n *Network) ListMembersSince(id internode.ID, batch uint64) []Member {
 	id = id.WithGeneration(0)
 	var members []Member
 	for _, amendment := range n.Amendments {
@@ -174,7 +176,7 @@ func (n *Network) ListMembersSince(id node.ID, batch uint64) []Member {
 }
 
 // MemberAt returns the member that id is in batch or, for a node that is added later, its first one.
-func (n *Network) MemberAt(id node.ID, batch uint64) Member {
+func (n *Network) MemberAt(id internode.ID, batch uint64) Member {
 	if members := n.ListMembersSince(id, batch); len(members) > 0 {
 		return members[0]
 	}
@@ -182,7 +184,7 @@ func (n *Network) MemberAt(id node.ID, batch uint64) Member {
 }
 
 // IsKeyPending reports whether key becomes that of the node id after batch.
-func (n *Network) IsKeyPending(id node.ID, key PublicKey, batch uint64) bool {
+func (n *Network) IsKeyPending(id internode.ID, key PublicKey, batch uint64) bool {
 	return slices.IndexFunc(n.ListMembersSince(id, batch), func(member Member) bool { return member.Key == key }) > 0
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fixture"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -17,7 +17,7 @@ func newReplacement(index int) protocol.Member {
 }
 
 func TestLiveChangeOfAMatcherFollowsAStoredAmendment(t *testing.T) {
-	genesis, id := protocoltest.NewGenesis(), node.Matcher(6)
+	genesis, id := protocoltest.NewGenesis(), internode.Matcher(6)
 	genesis.Parameters.RulesVersion, genesis.Parameters.RevealMode = protocol.Rules3, protocol.RevealEscrow
 	network := protocoltest.NewNetwork(genesis)
 	network, err := network.Amend(protocoltest.SignAmendment(network, id, newReplacement(0), 100))
@@ -42,7 +42,7 @@ func TestLiveChangeOfAMatcherFollowsAStoredAmendment(t *testing.T) {
 var addedGateway = protocol.Member{Name: "added", Key: protocoltest.DeriveKey("gateway", 9).PublicKey(), ClientAddress: "added.example:7000"}
 
 func TestLiveChangesAddAGatewayAndReplaceALedgerKey(t *testing.T) {
-	genesis, added, ledger := protocoltest.NewGenesis(), node.Gateway(protocoltest.GatewayCount), node.Ledger(1)
+	genesis, added, ledger := protocoltest.NewGenesis(), internode.Gateway(protocoltest.GatewayCount), internode.Ledger(1)
 	genesis.Parameters.RulesVersion, genesis.Parameters.RevealMode = protocol.Rules3, protocol.RevealEscrow
 	original := protocoltest.NewNetwork(genesis)
 	protocoltest.Amend(original, 50, protocol.SetParameters("reveal_window_ms", "100"))
@@ -78,7 +78,7 @@ func TestInvalidChangeOfAMemberIsRefused(t *testing.T) {
 		"belongs or belonged":      func(arguments map[string]string) { arguments["key"] = genesis.Gateways[0].Key.String() },
 	} {
 		genesis.Parameters.RulesVersion = protocol.Rules3
-		change := protocoltest.NewNetwork(genesis).ProposeMemberChange(node.Matcher(6), newReplacement(0))
+		change := protocoltest.NewNetwork(genesis).ProposeMemberChange(internode.Matcher(6), newReplacement(0))
 		edit(change.Arguments)
 		network := protocoltest.NewNetwork(genesis)
 		require.ErrorContains(t, network.ProposeLiveAmendment(nil, 0, change, 100).Validate(network, nil, 0), expected)
@@ -89,9 +89,9 @@ func TestReplacedKeyIsNotUsedAgain(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.RulesVersion = protocol.Rules3
 	network := protocoltest.NewNetwork(genesis)
-	protocoltest.Amend(network, 100, network.ProposeMemberChange(node.Ledger(0), newReplacement(0)))
-	protocoltest.Amend(network, 200, network.ProposeMemberChange(node.Ledger(0), newReplacement(1)))
-	for _, id := range []node.ID{node.Ledger(0), node.Matcher(0)} {
+	protocoltest.Amend(network, 100, network.ProposeMemberChange(internode.Ledger(0), newReplacement(0)))
+	protocoltest.Amend(network, 200, network.ProposeMemberChange(internode.Ledger(0), newReplacement(1)))
+	for _, id := range []internode.ID{internode.Ledger(0), internode.Matcher(0)} {
 		earlier := network.LiveAmendments()
 		amendment := network.ProposeLiveAmendment(earlier, 200, network.ProposeMemberChange(id, newReplacement(0)), 300)
 		require.ErrorContains(t, amendment.Validate(network, earlier, 200), "belongs or belonged")
@@ -99,7 +99,7 @@ func TestReplacedKeyIsNotUsedAgain(t *testing.T) {
 }
 
 func TestKeyThatAStoredAmendmentReplacedIsNotUsedAgain(t *testing.T) {
-	genesis, id := protocoltest.NewGenesis(), node.Matcher(6)
+	genesis, id := protocoltest.NewGenesis(), internode.Matcher(6)
 	genesis.Parameters.RulesVersion = protocol.Rules3
 	original := protocoltest.NewNetwork(genesis)
 	network, err := original.Amend(protocoltest.SignAmendment(original, id, newReplacement(0), 100))
@@ -117,15 +117,15 @@ func TestMemberChangeFixture(t *testing.T) {
 	const effectiveBatch = 600
 	network, digest := protocoltest.NewFixtureNetwork(), protocol.Hash{1}
 	protocoltest.Amend(network, effectiveBatch-1, protocol.SetParameters("rules_version", "3"))
-	protocoltest.Amend(network, effectiveBatch, network.ProposeMemberChange(node.Matcher(0), newReplacement(0)))
+	protocoltest.Amend(network, effectiveBatch, network.ProposeMemberChange(internode.Matcher(0), newReplacement(0)))
 	signatures := protocoltest.SignQuorum(network, effectiveBatch, digest)
 	require.ErrorContains(t, network.VerifyQuorum(effectiveBatch, digest, signatures), "the key of matcher 0 does not verify")
 	require.NoError(t, signatures.Sign(network, protocoltest.DeriveKey("replacement", 0), effectiveBatch, digest))
 	require.NoError(t, network.VerifyQuorum(effectiveBatch, digest, signatures))
 	moved := network.Gateways[0]
 	moved.ClientAddress = "moved.example:7000"
-	protocoltest.Amend(network, effectiveBatch+1, network.ProposeMemberChange(node.Gateway(0), moved))
-	protocoltest.Amend(network, effectiveBatch+2, network.ProposeMemberChange(node.Gateway(protocoltest.GatewayCount), addedGateway))
+	protocoltest.Amend(network, effectiveBatch+1, network.ProposeMemberChange(internode.Gateway(0), moved))
+	protocoltest.Amend(network, effectiveBatch+2, network.ProposeMemberChange(internode.Gateway(protocoltest.GatewayCount), addedGateway))
 	text, err := json.Marshal(map[string]any{"amendments": network.LiveAmendments(), "digest": digest, "signatures": signatures})
 	require.NoError(t, err)
 	fixture.CheckText(t, "member_change.json", string(text)+"\n")
@@ -133,7 +133,7 @@ func TestMemberChangeFixture(t *testing.T) {
 
 func TestRecoveryMovesAPendingKeyInTheFileAndInLaterAmendments(t *testing.T) {
 	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
-	protocoltest.Amend(network, 100_000, network.ProposeMemberChange(node.Matcher(6), newReplacement(0)))
+	protocoltest.Amend(network, 100_000, network.ProposeMemberChange(internode.Matcher(6), newReplacement(0)))
 	protocoltest.Amend(network, 500, protocol.Recovery{LastBatch: 10}.Change())
 	published, err := protocol.NewNetwork(network.BuildFile())
 	require.NoError(t, err)

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // Limits on the number of nodes in a network.
@@ -36,32 +36,32 @@ type Topology struct {
 	Ledgers    []Member   `json:"ledgers"`
 	Gateways   []Member   `json:"gateways"`
 	// Sites holds the nodes whose descriptors name a site. Read it through GetSite.
-	Sites map[node.ID]string `json:"sites,omitempty"`
+	Sites map[internode.ID]string `json:"sites,omitempty"`
 	// ShardHosts, unless it is empty, is Placement.Hosts of the genesis.
 	ShardHosts [][]int `json:"shard_hosts,omitempty"`
 }
 
 // getMemberList returns the list of role's members, and an empty one for an unknown role.
-func (t *Topology) getMemberList(role node.Role) *[]Member {
+func (t *Topology) getMemberList(role internode.Role) *[]Member {
 	switch role {
-	case node.RoleMatcher:
+	case internode.RoleMatcher:
 		return &t.Matchers
-	case node.RoleLedger:
+	case internode.RoleLedger:
 		return &t.Ledgers
-	case node.RoleGateway:
+	case internode.RoleGateway:
 		return &t.Gateways
 	}
 	return new([]Member)
 }
 
 // AddMember appends member to the list of role.
-func (t *Topology) AddMember(role node.Role, member Member) {
+func (t *Topology) AddMember(role internode.Role, member Member) {
 	members := t.getMemberList(role)
 	*members = append(*members, member)
 }
 
 // GetMember returns the member that id names, or the zero Member if there is none.
-func (t *Topology) GetMember(id node.ID) Member {
+func (t *Topology) GetMember(id internode.ID) Member {
 	if members := *t.getMemberList(id.Role); id.Index >= 0 && id.Index < len(members) {
 		return members[id.Index]
 	}
@@ -69,11 +69,11 @@ func (t *Topology) GetMember(id node.ID) Member {
 }
 
 // ListNodes returns the ID of every matcher, ledger node and gateway, in that order.
-func (t *Topology) ListNodes() []node.ID {
-	var ids []node.ID
-	for role := node.RoleMatcher; role <= node.RoleGateway; role++ {
+func (t *Topology) ListNodes() []internode.ID {
+	var ids []internode.ID
+	for role := internode.RoleMatcher; role <= internode.RoleGateway; role++ {
 		for index := range *t.getMemberList(role) {
-			ids = append(ids, node.ID{Role: role, Index: index})
+			ids = append(ids, internode.ID{Role: role, Index: index})
 		}
 	}
 	return ids

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 const outcomeListVersion = 1
@@ -54,8 +54,8 @@ func DecodeOutcomeList(data []byte) (*OutcomeList, error) {
 
 // verify accepts the key of a ledger node that is neither replaced nor revoked in keyBatch.
 func (l *OutcomeList) verify(network *Network, keyBatch uint64) error {
-	hasKey := func(id node.ID) bool {
-		return id.Role == node.RoleLedger && slices.ContainsFunc(network.ListMembersSince(id, keyBatch), func(member Member) bool { return member.Key == l.Signer })
+	hasKey := func(id internode.ID) bool {
+		return id.Role == internode.RoleLedger && slices.ContainsFunc(network.ListMembersSince(id, keyBatch), func(member Member) bool { return member.Key == l.Signer })
 	}
 	if !slices.ContainsFunc(network.ListNodesAt(keyBatch), hasKey) {
 		return fmt.Errorf("signer %s is no ledger node in batch %d", l.Signer, keyBatch)

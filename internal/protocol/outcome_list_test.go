@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fixture"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -23,7 +23,7 @@ func TestOutcomeListsMustCoverEveryShardWithCurrentLedgerKeys(t *testing.T) {
 	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
 	successor := network.Ledgers[1]
 	successor.Key, successor.Address = protocoltest.DeriveKey("successor", 1).PublicKey(), "127.0.0.1:1"
-	protocoltest.Amend(network, replacementBatch, network.ProposeMemberChange(node.Ledger(1), successor))
+	protocoltest.Amend(network, replacementBatch, network.ProposeMemberChange(internode.Ledger(1), successor))
 	first := protocol.OutcomeList{Trader: 7, FirstBatch: 100, LastBatch: 125, Shards: []uint16{0}, Nonces: []uint64{5}}
 	first.Sign(network, protocoltest.DeriveKey("ledger", 0))
 	verify := func(role string, keyBatch uint64, editBefore, editAfter func(*protocol.OutcomeList)) ([]uint64, uint64, error) {

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // The arguments of a ChangePlacement are named by one of these and an index, as in "shard-7".
@@ -35,7 +35,7 @@ type Placement struct {
 	AddedLedgers   []Member
 	RevokedLedgers []int
 	// Sites overrides Topology.Sites.
-	Sites map[node.ID]string
+	Sites map[internode.ID]string
 }
 
 // ListShards returns the increasing shards of the ledger node at index ledger.
@@ -91,35 +91,35 @@ func (p *Period) getPlacement(topology *Topology) *Placement {
 }
 
 // IsRevoked reports whether p or an earlier placement revokes the node id.
-func (p *Placement) IsRevoked(id node.ID) bool {
-	return id.Role == node.RoleLedger && slices.Contains(p.RevokedLedgers, id.Index)
+func (p *Placement) IsRevoked(id internode.ID) bool {
+	return id.Role == internode.RoleLedger && slices.Contains(p.RevokedLedgers, id.Index)
 }
 
 // ListKnownNodes is Topology.ListNodes followed by the added nodes. It includes pending and revoked ones.
-func (n *Network) ListKnownNodes() []node.ID {
+func (n *Network) ListKnownNodes() []internode.ID {
 	ids := n.Topology.ListNodes()
 	for index := len(n.Gateways); index < n.CountGateways(); index++ {
-		ids = append(ids, node.Gateway(index))
+		ids = append(ids, internode.Gateway(index))
 	}
 	for index := range n.LatestPlacement().AddedLedgers {
-		ids = append(ids, node.Ledger(len(n.Ledgers)+index))
+		ids = append(ids, internode.Ledger(len(n.Ledgers)+index))
 	}
 	return ids
 }
 
 // ListNodesAt returns the nodes that have been added by batch, and are not revoked in it.
-func (n *Network) ListNodesAt(batch uint64) []node.ID {
+func (n *Network) ListNodesAt(batch uint64) []internode.ID {
 	placement := n.PlacementAt(batch)
-	counts := map[node.Role]int{
-		node.RoleMatcher: len(n.Matchers), node.RoleLedger: len(n.Ledgers) + len(placement.AddedLedgers), node.RoleGateway: n.GatewayCountAt(batch),
+	counts := map[internode.Role]int{
+		internode.RoleMatcher: len(n.Matchers), internode.RoleLedger: len(n.Ledgers) + len(placement.AddedLedgers), internode.RoleGateway: n.GatewayCountAt(batch),
 	}
-	return slices.DeleteFunc(n.ListKnownNodes(), func(id node.ID) bool {
-		return id.Index >= counts[id.Role] || placement.IsRevoked(id) || id.Role == node.RoleGateway && n.IsGatewayRevoked(id.Index, batch)
+	return slices.DeleteFunc(n.ListKnownNodes(), func(id internode.ID) bool {
+		return id.Index >= counts[id.Role] || placement.IsRevoked(id) || id.Role == internode.RoleGateway && n.IsGatewayRevoked(id.Index, batch)
 	})
 }
 
 // ListNodes is ListNodesAt after every live amendment, pending ones included.
-func (n *Network) ListNodes() []node.ID { return n.ListNodesAt(math.MaxUint64) }
+func (n *Network) ListNodes() []internode.ID { return n.ListNodesAt(math.MaxUint64) }
 
 // NewPlacementChange returns the change from n's latest placement to one with the given hosts, added nodes and revoked indexes.
 func (n *Network) NewPlacementChange(hosts [][]int, added []Member, revoked []int) Change {
@@ -139,7 +139,7 @@ func (n *Network) NewPlacementChange(hosts [][]int, added []Member, revoked []in
 }
 
 // SetSite makes c, a ChangePlacement, also put the node id at site.
-func (c Change) SetSite(id node.ID, site string) { c.Arguments[sitePrefix+id.String()] = site }
+func (c Change) SetSite(id internode.ID, site string) { c.Arguments[sitePrefix+id.String()] = site }
 
 func formatArgument(prefix string, index int) string { return fmt.Sprintf("%s-%d", prefix, index) }
 
@@ -194,7 +194,7 @@ func (e placementEditor) applyEach(prefix string, indexCount int, apply func(ind
 // setSites accepts any index, because nodes load the amendment that adds a gateway at different times.
 func (e placementEditor) setSites() error {
 	for _, name := range slices.Sorted(maps.Keys(e.unused)) {
-		var id node.ID
+		var id internode.ID
 		if text, hasPrefix := strings.CutPrefix(name, sitePrefix); !hasPrefix || id.UnmarshalText([]byte(text)) != nil {
 			continue
 		}
@@ -202,7 +202,7 @@ func (e placementEditor) setSites() error {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		if e.next.Sites == nil {
-			e.next.Sites = map[node.ID]string{}
+			e.next.Sites = map[internode.ID]string{}
 		}
 		e.next.Sites[id] = e.unused[name]
 		delete(e.unused, name)
@@ -227,7 +227,7 @@ func (e placementEditor) addLedger(index int, value string) error {
 		return errors.New("the key belongs to another node")
 	}
 	e.next.AddedLedgers = append(e.next.AddedLedgers, member)
-	return cmp.Or(member.Key.Validate(), member.ValidateEndpoint(node.RoleLedger))
+	return cmp.Or(member.Key.Validate(), member.ValidateEndpoint(internode.RoleLedger))
 }
 
 func (e placementEditor) checkLedger(index int) error {

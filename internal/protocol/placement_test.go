@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -43,9 +43,9 @@ func TestPlacementChangesAddAndRevokeLedgerNodes(t *testing.T) {
 	protocoltest.Amend(network, 200, network.NewPlacementChange(hosts, nil, []int{0}))
 	require.Len(t, network.ListPlacements(), 3)
 	require.Equal(t, hosts, network.LatestPlacement().Hosts)
-	require.Equal(t, added, network.GetMember(node.Ledger(3)))
-	require.Contains(t, network.ListNodes(), node.Ledger(3))
-	require.NotContains(t, network.ListNodes(), node.Ledger(0))
+	require.Equal(t, added, network.GetMember(internode.Ledger(3)))
+	require.Contains(t, network.ListNodes(), internode.Ledger(3))
+	require.NotContains(t, network.ListNodes(), internode.Ledger(0))
 }
 
 // Every matcher's event loop replays all placements for each copy of a proposed amendment.

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // Period is a range of batches between two live amendments. It is read-only.
@@ -24,7 +24,7 @@ type Period struct {
 	// configuration is shared by consecutive periods with the same placement and ledger keys.
 	configuration *Configuration
 	// members holds the nodes that amendments of kind ChangeMember up to FirstBatch have changed or added.
-	members           map[node.ID]Member
+	members           map[internode.ID]Member
 	addedGatewayCount int
 	// formerMembers holds what those amendments and NetworkFile.Amendments have replaced.
 	formerMembers []Member

@@ -9,7 +9,7 @@ import (
 	"net"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // ValidateSite checks the name of a site, which is a set of nodes that can fail together.
@@ -27,16 +27,16 @@ func (m *Member) GetHost() string {
 }
 
 // GetSite returns the site that the genesis gives the node id, or else its host.
-func (t *Topology) GetSite(id node.ID) string {
+func (t *Topology) GetSite(id internode.ID) string {
 	member := t.GetMember(id)
 	return cmp.Or(t.Sites[id], member.GetHost())
 }
 
 // GetSite is GetSiteAt after every live amendment, pending ones included.
-func (n *Network) GetSite(id node.ID) string { return n.GetSiteAt(id, math.MaxUint64) }
+func (n *Network) GetSite(id internode.ID) string { return n.GetSiteAt(id, math.MaxUint64) }
 
 // GetSiteAt is Topology.GetSite as of batch. A node that is added later has its first site.
-func (n *Network) GetSiteAt(id node.ID, batch uint64) string {
+func (n *Network) GetSiteAt(id internode.ID, batch uint64) string {
 	id = id.WithGeneration(0)
 	for _, period := range n.schedule.Load().periods {
 		if period.getMember(&n.Topology, id) != (Member{}) {
@@ -58,7 +58,7 @@ func (p *Parameters) SetMultiSiteTiming() {
 }
 
 func (t *Topology) validateSites() error {
-	for _, id := range slices.SortedFunc(maps.Keys(t.Sites), node.ID.Compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(t.Sites), internode.ID.Compare) {
 		if t.GetMember(id) == (Member{}) {
 			return fmt.Errorf("sites names %s, expected a node of the network", id)
 		}
@@ -95,20 +95,20 @@ func (n *Network) ListSiteLosses() []SiteLoss {
 
 // ListSiteLossesAt returns the effect of each site's loss in batch, in the order of the site names. hosts holds the ledger nodes that serve each shard.
 // downNodes are lost in addition to each site.
-func (n *Network) ListSiteLossesAt(batch uint64, hosts [][]int, downNodes []node.ID) (losses []SiteLoss) {
+func (n *Network) ListSiteLossesAt(batch uint64, hosts [][]int, downNodes []internode.ID) (losses []SiteLoss) {
 	ids := n.ListNodesAt(batch)
 	for _, ledger := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts...)))) {
-		if !slices.Contains(ids, node.Ledger(ledger)) {
-			ids = append(ids, node.Ledger(ledger))
+		if !slices.Contains(ids, internode.Ledger(ledger)) {
+			ids = append(ids, internode.Ledger(ledger))
 		}
 	}
-	nodesBySite := map[string][]node.ID{}
+	nodesBySite := map[string][]internode.ID{}
 	for _, id := range ids {
 		site := n.GetSiteAt(id, batch)
 		nodesBySite[site] = append(nodesBySite[site], id)
 	}
 	for _, site := range slices.Sorted(maps.Keys(nodesBySite)) {
-		lostNodes := slices.DeleteFunc(slices.Clone(ids), func(id node.ID) bool {
+		lostNodes := slices.DeleteFunc(slices.Clone(ids), func(id internode.ID) bool {
 			return !slices.Contains(nodesBySite[site], id) && !slices.Contains(downNodes, id)
 		})
 		losses = append(losses, SiteLoss{site, n.listStopReasons(batch, hosts, lostNodes)})
@@ -116,24 +116,24 @@ func (n *Network) ListSiteLossesAt(batch uint64, hosts [][]int, downNodes []node
 	return losses
 }
 
-func (n *Network) listStopReasons(batch uint64, hosts [][]int, lostNodes []node.ID) (reasons []string) {
-	lostCounts, lostShardCount := map[node.Role]int{}, 0
+func (n *Network) listStopReasons(batch uint64, hosts [][]int, lostNodes []internode.ID) (reasons []string) {
+	lostCounts, lostShardCount := map[internode.Role]int{}, 0
 	for _, id := range lostNodes {
 		lostCounts[id.Role]++
 	}
 	for _, shardHosts := range hosts {
-		remaining := slices.DeleteFunc(slices.Clone(shardHosts), func(host int) bool { return slices.Contains(lostNodes, node.Ledger(host)) })
+		remaining := slices.DeleteFunc(slices.Clone(shardHosts), func(host int) bool { return slices.Contains(lostNodes, internode.Ledger(host)) })
 		if len(remaining) < n.ReplicaQuorum() {
 			lostShardCount++
 		}
 	}
-	if remainingCount := len(n.Matchers) - lostCounts[node.RoleMatcher]; remainingCount < n.Quorum() {
+	if remainingCount := len(n.Matchers) - lostCounts[internode.RoleMatcher]; remainingCount < n.Quorum() {
 		reasons = append(reasons, fmt.Sprintf("%d of %d matchers remain and %d are needed", remainingCount, len(n.Matchers), n.Quorum()))
 	}
 	if lostShardCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of %d shards lose their majority of replicas", lostShardCount, len(hosts)))
 	}
-	if lostCounts[node.RoleGateway] == len(n.PeriodAt(batch).listUnrevokedGateways(n.GatewayCountAt(batch))) {
+	if lostCounts[internode.RoleGateway] == len(n.PeriodAt(batch).listUnrevokedGateways(n.GatewayCountAt(batch))) {
 		reasons = append(reasons, "no gateway remains")
 	}
 	return reasons

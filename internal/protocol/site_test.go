@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fixture"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func TestDescriptorSignatureCoversItsSite(t *testing.T) {
-	descriptor, err := protocol.NewDescriptor(node.RoleMatcher, replacementMember, "fra", replacementKey)
+	descriptor, err := protocol.NewDescriptor(internode.RoleMatcher, replacementMember, "fra", replacementKey)
 	require.NoError(t, err)
 	text, err := json.MarshalIndent(descriptor, "", "  ")
 	require.NoError(t, err)
@@ -29,8 +29,8 @@ func TestNetworkIDCoversSitesAndShardHosts(t *testing.T) {
 	ids := map[protocol.Hash]bool{}
 	for _, edit := range []func(*protocol.Genesis){
 		func(*protocol.Genesis) {},
-		func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Matcher(0): "fra"} },
-		func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Matcher(1): "fra"} },
+		func(g *protocol.Genesis) { g.Sites = map[internode.ID]string{internode.Matcher(0): "fra"} },
+		func(g *protocol.Genesis) { g.Sites = map[internode.ID]string{internode.Matcher(1): "fra"} },
 		func(g *protocol.Genesis) { g.ShardHosts = g.GenesisPlacement().Hosts },
 	} {
 		genesis := protocoltest.NewGenesis()
@@ -49,8 +49,8 @@ func TestInvalidSitesAndHostsAreRefused(t *testing.T) {
 		}
 	}
 	for expected, edit := range map[string]func(*protocol.Genesis){
-		"sites names matcher:7":           func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Matcher(7): "fra"} },
-		`sites[ledger:0]: site is ""`:     func(g *protocol.Genesis) { g.Sites = map[node.ID]string{node.Ledger(0): ""} },
+		"sites names matcher:7":           func(g *protocol.Genesis) { g.Sites = map[internode.ID]string{internode.Matcher(7): "fra"} },
+		`sites[ledger:0]: site is ""`:     func(g *protocol.Genesis) { g.Sites = map[internode.ID]string{internode.Ledger(0): ""} },
 		"the length of shard_hosts is 1":  func(g *protocol.Genesis) { g.ShardHosts = [][]int{{0, 1, 2}} },
 		"shard_hosts[1]: hosts are [0 1]": setHosts(0, 1),
 		"hosts are [0 1 1]":               setHosts(0, 1, 1),

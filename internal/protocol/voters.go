@@ -3,7 +3,7 @@ package protocol
 import (
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // Voters names, by Configuration.Number, the replicas that decide whether a batch is settled. The matchers fix it with the
@@ -66,27 +66,27 @@ func (n *Network) getResumingVoters(recovery *Recovery) Voters {
 
 // HasWriteQuorum reports whether shard has the batch with voters. hasBatch reports whether a replica has announced that
 // batch, or a later one, for shard. The result is false until n has adopted the configuration.
-func (n *Network) HasWriteQuorum(shard int, voters Voters, hasBatch func(replica node.ID) bool) bool {
+func (n *Network) HasWriteQuorum(shard int, voters Voters, hasBatch func(replica internode.ID) bool) bool {
 	return n.hasMajority(shard, voters.Current, hasBatch)
 }
 
 // HasReadQuorum reports whether shard can have settled no batch above highestBatch, whose voters are given. A witness is
 // a replica that holds every batch of shard that it has ever announced, and whose last one is at most highestBatch.
 // The result is false until n has adopted the configurations.
-func (n *Network) HasReadQuorum(shard int, highestBatch uint64, voters Voters, isWitness func(replica node.ID) bool) bool {
+func (n *Network) HasReadQuorum(shard int, highestBatch uint64, voters Voters, isWitness func(replica internode.ID) bool) bool {
 	voters = n.GetFollowingVoters(highestBatch, voters)
 	return n.hasMajority(shard, voters.Current, isWitness) && n.hasMajority(shard, voters.Next, isWitness)
 }
 
 // ListReadVoters returns the sorted replicas that HasReadQuorum counts, without those of a configuration that n has not adopted.
-func (n *Network) ListReadVoters(shard int, highestBatch uint64, voters Voters) (replicas []node.ID) {
+func (n *Network) ListReadVoters(shard int, highestBatch uint64, voters Voters) (replicas []internode.ID) {
 	voters = n.GetFollowingVoters(highestBatch, voters)
 	for _, number := range []uint32{voters.Current, voters.Next} {
 		if configuration := n.GetConfiguration(number); configuration != nil {
 			replicas = append(replicas, configuration.Replicas[shard]...)
 		}
 	}
-	slices.SortFunc(replicas, node.ID.Compare)
+	slices.SortFunc(replicas, internode.ID.Compare)
 	return slices.Compact(replicas)
 }
 
@@ -100,7 +100,7 @@ func (n *Network) GetFollowingVoters(batch uint64, voters Voters) Voters {
 	return voters
 }
 
-func (n *Network) hasMajority(shard int, number uint32, isCounted func(replica node.ID) bool) bool {
+func (n *Network) hasMajority(shard int, number uint32, isCounted func(replica internode.ID) bool) bool {
 	configuration := n.GetConfiguration(number)
 	return configuration != nil && configuration.CountReplicas(shard, isCounted) >= n.ReplicaQuorum()
 }

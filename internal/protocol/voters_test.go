@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fixture"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -22,28 +22,28 @@ func newReconfiguredNetwork() *protocol.Network {
 	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
 	hosts := slices.Repeat([][]int{{3, 1, 2}}, network.Parameters.ShardCount)
 	protocoltest.Amend(network, 100, network.NewPlacementChange(hosts, []protocol.Member{protocoltest.NewLedgerMember(3)}, nil))
-	moved := network.GetMember(node.Ledger(1))
+	moved := network.GetMember(internode.Ledger(1))
 	moved.Address = "moved.example:7000"
-	protocoltest.Amend(network, 200, network.ProposeMemberChange(node.Ledger(1), moved))
-	protocoltest.Amend(network, 300, network.ProposeMemberChange(node.Ledger(1), protocoltest.NewLedgerMember(9)))
+	protocoltest.Amend(network, 200, network.ProposeMemberChange(internode.Ledger(1), moved))
+	protocoltest.Amend(network, 300, network.ProposeMemberChange(internode.Ledger(1), protocoltest.NewLedgerMember(9)))
 	protocoltest.Amend(network, 400, network.NewPlacementChange(hosts, nil, []int{0}))
 	return network
 }
 
 func TestOnlyPlacementsAndLedgerKeysDefineConfigurations(t *testing.T) {
-	network, successor := newReconfiguredNetwork(), node.Ledger(1).WithGeneration(1)
+	network, successor := newReconfiguredNetwork(), internode.Ledger(1).WithGeneration(1)
 	for batch, expectedNumber := range map[uint64]uint32{99: 0, 100: 1, 299: 1, 300: 3, 400: 4} {
 		require.Equal(t, expectedNumber, network.ConfigurationAt(batch).Number)
 		require.Same(t, network.ConfigurationAt(batch), network.GetConfiguration(expectedNumber))
 	}
 	require.Nil(t, network.GetConfiguration(2))
 	require.Nil(t, network.GetConfiguration(5))
-	require.Equal(t, []node.ID{node.Ledger(3), successor, node.Ledger(2)}, network.LatestConfiguration().Replicas[0])
-	require.Equal(t, successor, network.IdentifyKey(node.Ledger(1), protocoltest.NewLedgerMember(9).Key))
-	require.Equal(t, node.Ledger(1), network.IdentifyKey(successor, network.Ledgers[1].Key))
+	require.Equal(t, []internode.ID{internode.Ledger(3), successor, internode.Ledger(2)}, network.LatestConfiguration().Replicas[0])
+	require.Equal(t, successor, network.IdentifyKey(internode.Ledger(1), protocoltest.NewLedgerMember(9).Key))
+	require.Equal(t, internode.Ledger(1), network.IdentifyKey(successor, network.Ledgers[1].Key))
 
-	for number, expected := range map[uint32][]node.ID{1: {}, 3: {node.Ledger(1)}, 4: {node.Ledger(0), node.Ledger(1)}} {
-		isKept := func(id node.ID) bool { return !network.GetConfiguration(number).IsRetired(id) }
+	for number, expected := range map[uint32][]internode.ID{1: {}, 3: {internode.Ledger(1)}, 4: {internode.Ledger(0), internode.Ledger(1)}} {
+		isKept := func(id internode.ID) bool { return !network.GetConfiguration(number).IsRetired(id) }
 		require.Equal(t, expected, slices.DeleteFunc(network.ListKnownGenerations(), isKept), number)
 	}
 }
@@ -65,9 +65,9 @@ func TestRecoveryMakesTheConfigurationInForceTheOnlyVoters(t *testing.T) {
 	network := newReconfiguredNetwork()
 	protocoltest.Amend(network, 250, protocol.Recovery{LastBatch: 50}.Change())
 	require.Equal(t, protocol.Voters{Current: 4, Next: 4}, network.GetImpliedVoters(51))
-	hasQuorum := func(witnesses ...node.ID) bool {
-		return network.HasReadQuorum(0, 50, protocol.Voters{}, func(replica node.ID) bool { return slices.Contains(witnesses, replica) })
+	hasQuorum := func(witnesses ...internode.ID) bool {
+		return network.HasReadQuorum(0, 50, protocol.Voters{}, func(replica internode.ID) bool { return slices.Contains(witnesses, replica) })
 	}
-	require.False(t, hasQuorum(node.Ledger(0), node.Ledger(1), node.Ledger(2)), "the voters of the last batch before the recovery")
-	require.True(t, hasQuorum(node.Ledger(2), node.Ledger(3)))
+	require.False(t, hasQuorum(internode.Ledger(0), internode.Ledger(1), internode.Ledger(2)), "the voters of the last batch before the recovery")
+	require.True(t, hasQuorum(internode.Ledger(2), internode.Ledger(3)))
 }

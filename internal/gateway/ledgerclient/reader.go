@@ -19,13 +19,14 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/fragment"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Reader is one gateway's view of the ledger.
 type Reader struct {
-	environment *ledgerrpc.Fragmenter
+	environment *fragment.Fragmenter
 	network     *protocol.Network
 	gateway     int
 	onProgress  func()
@@ -58,7 +59,7 @@ type Reader struct {
 // when it becomes ready, when the watermark rises, and when a batch is complete.
 func New(environment node.Environment, network *protocol.Network, gateway int, onProgress func()) *Reader {
 	return &Reader{
-		environment:    ledgerrpc.NewFragmenter(environment, network.MaxFaulty()),
+		environment:    fragment.NewFragmenter(environment, network.MaxFaulty()),
 		network:        network,
 		gateway:        gateway,
 		onProgress:     onProgress,
@@ -77,7 +78,7 @@ func New(environment node.Environment, network *protocol.Network, gateway int, o
 // Start starts the Reader's timer. Call it once, before every other method.
 func (r *Reader) Start() {
 	// A random first ID keeps a reply to an earlier process from matching.
-	r.nextRequestID = ledgerrpc.NewRandomID(r.environment)
+	r.nextRequestID = node.DrawUint64(r.environment)
 	r.firstFilterVersion = r.nextRequestID / 2
 	r.filterVersion = r.firstFilterVersion
 	r.repeatSubscriptions()

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/daemon/membership"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/protocol"
 )
 

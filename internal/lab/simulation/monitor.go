@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/daemon/limits"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"

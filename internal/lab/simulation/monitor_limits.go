@@ -3,15 +3,15 @@ package simulation
 import (
 	"slices"
 
+	"kiwara.example/kiwara/internal/daemon/limits"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/limits"
 )
 
 // checkLimits requires that the table of limits admits each message of a correct node.
 func (m *monitor) checkLimits(from *machine, to node.ID, message node.Message) {
 	row, exists := m.limits[limits.Route{From: from.id.Role, To: to.Role, Kind: message.Kind}]
 	if !from.faulty && (!exists || len(message.Payload) > row.MaxBytes) {
-		m.simulation.reportViolation("%v sent %v %d bytes of kind %d, for which internal/node/limits/table.go has no row or a smaller one",
+		m.simulation.reportViolation("%v sent %v %d bytes of kind %d, for which internal/daemon/limits/table.go has no row or a smaller one",
 			from.id, to, len(message.Payload), message.Kind)
 	}
 }

@@ -6,10 +6,10 @@ import (
 	"syscall"
 	"time"
 
+	"kiwara.example/kiwara/internal/daemon/limits/limitstest"
+	"kiwara.example/kiwara/internal/daemon/membership"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/governance"
-	"kiwara.example/kiwara/internal/node/limits/limitstest"
-	"kiwara.example/kiwara/internal/node/membership"
 )
 
 // backlogDuration bounds the time in which a process answers the messages that waited during its pause.

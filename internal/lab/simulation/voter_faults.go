@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/daemon/membership"
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/membership"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )

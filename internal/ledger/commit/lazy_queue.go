@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/protocol/flow"
+	"kiwara.example/kiwara/internal/node/stagemeter"
 )
 
 // LazyQueue is a node.Queue that can hold work back until later work needs it.
@@ -22,9 +22,9 @@ type LazyQueue struct {
 type heldWork struct{ work, done func() }
 
 // NewLazyQueue returns an empty LazyQueue. meter counts only the work on batches.
-func NewLazyQueue(environment node.Environment, meter *flow.Meter) *LazyQueue {
+func NewLazyQueue(environment node.Environment, meter *stagemeter.Meter) *LazyQueue {
 	queue := environment.NewQueue()
-	return &LazyQueue{environment: environment, queue: queue, batchQueue: meter.WrapQueue(flow.StageApply, queue)}
+	return &LazyQueue{environment: environment, queue: queue, batchQueue: meter.WrapQueue(stagemeter.StageApply, queue)}
 }
 
 // Run implements node.Queue.

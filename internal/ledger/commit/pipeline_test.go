@@ -11,8 +11,8 @@ import (
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
 	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/node/stagemeter"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
-	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -26,7 +26,7 @@ func TestBatchesAreAnnouncedTogetherOnlyAfterTheirSyncAndThenApplied(t *testing.
 	var pipeline *Pipeline
 	var events []string
 	pipeline = NewPipeline(environment, Config{
-		Network: generator.Network, History: store, State: current, StateQueue: NewLazyQueue(environment, flow.NewMeter(environment, generator.Network)),
+		Network: generator.Network, History: store, State: current, StateQueue: NewLazyQueue(environment, stagemeter.New(environment, generator.Network)),
 		GetApplyDelay:     func(uint64) time.Duration { return time.Millisecond },
 		ListSubscriptions: func(uint64) map[int]*ledgerrpc.Subscription { return nil }, OnApplyQueued: func(uint64) {},
 		OnDurable: func() { events = append(events, fmt.Sprint("durable ", pipeline.DurableBatch())) },
@@ -49,7 +49,7 @@ func TestBatchesAreAnnouncedTogetherOnlyAfterTheirSyncAndThenApplied(t *testing.
 
 func TestHeldWorkRunsBeforeLaterWorkOrAfterItsDelay(t *testing.T) {
 	cluster, environment := ledgertest.NewEnvironment(t)
-	queue, events := NewLazyQueue(environment, flow.NewMeter(environment, nil)), ""
+	queue, events := NewLazyQueue(environment, stagemeter.New(environment, nil)), ""
 	queue.holdWork(time.Second, func() { queue.Run(func() { events += "a" }, nil) })
 	cluster.RunFor(time.Second / 2)
 	require.Empty(t, events)

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/fragment"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -42,7 +43,7 @@ type Config struct {
 
 // Server serves the reads of one set of shards. Call its methods on the event loop.
 type Server struct {
-	environment *ledgerrpc.Fragmenter
+	environment *fragment.Fragmenter
 	config      Config
 	// Each kind of read has its own executor, so a lookup never waits for the disk.
 	stateReads, archivedReads, snapshotReads, fetches *fairQueue
@@ -74,7 +75,7 @@ type requestKey struct {
 }
 
 // NewServer returns an idle Server.
-func NewServer(environment *ledgerrpc.Fragmenter, config Config) *Server {
+func NewServer(environment *fragment.Fragmenter, config Config) *Server {
 	archiveExecutors := make([]node.Queue, archiveExecutorCount)
 	for i := range archiveExecutors {
 		archiveExecutors[i] = environment.NewQueue()

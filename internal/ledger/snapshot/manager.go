@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/fragment"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/shardstate"
@@ -25,7 +26,7 @@ const (
 
 // Manager takes, checks, prunes and serves snapshots. Call its methods on the event loop.
 type Manager struct {
-	environment *ledgerrpc.Fragmenter
+	environment *fragment.Fragmenter
 	peers       *peers.Set
 	files       Files
 	// fileQueue serializes the writes to the directory.
@@ -46,7 +47,7 @@ type Manager struct {
 }
 
 // NewManager lists the stored snapshots.
-func NewManager(environment *ledgerrpc.Fragmenter, peerSet *peers.Set, files Files, fileQueue node.Queue) (*Manager, error) {
+func NewManager(environment *fragment.Fragmenter, peerSet *peers.Set, files Files, fileQueue node.Queue) (*Manager, error) {
 	stored, err := files.list()
 	return &Manager{
 		environment: environment, peers: peerSet, files: files, fileQueue: fileQueue, writer: patchWriter{files: files}, stored: stored,

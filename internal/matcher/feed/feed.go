@@ -17,6 +17,7 @@ import (
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/fragment"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/shardstate"
@@ -27,7 +28,7 @@ const maxAttachedBytes = 8 << 10
 
 // Feed serves one matcher's results. Call its methods on the event loop.
 type Feed struct {
-	environment *ledgerrpc.Fragmenter
+	environment *fragment.Fragmenter
 	network     *protocol.Network
 	matcher     int
 	watermark   *ledgerrpc.Watermark
@@ -47,7 +48,7 @@ type Feed struct {
 func New(environment node.Environment, network *protocol.Network, matcher int) *Feed {
 	watermark := ledgerrpc.NewWatermark(network)
 	return &Feed{
-		environment:  ledgerrpc.NewFragmenter(environment, network.MaxFaulty()),
+		environment:  fragment.NewFragmenter(environment, network.MaxFaulty()),
 		network:      network,
 		matcher:      matcher,
 		watermark:    watermark,

@@ -28,7 +28,7 @@ type Load struct {
 	WorkDelay time.Duration
 }
 
-// Encode returns the payload of a node.KindLoad message.
+// Encode returns the payload of a internode.KindLoad message.
 func (l Load) Encode() []byte {
 	encoded := binary.BigEndian.AppendUint32(nil, uint32(min(l.Rate, math.MaxUint32)))
 	return binary.BigEndian.AppendUint32(encoded, uint32(min(l.WorkDelay.Microseconds(), math.MaxUint32)))

@@ -48,13 +48,23 @@ type model struct {
 
 	estimator *Estimator
 	// jobCounts and busyTimes are indexed by modelJob.stage. busyTimes restarts at clearedAt.
-	jobCounts [StageClear + 1]int
-	busyTimes [StageClear + 1]time.Duration
+	jobCounts [modelStageCount]int
+	busyTimes [modelStageCount]time.Duration
 	clearedAt time.Duration
 }
 
+// modelStage is one of the computing stages that a matcher meters.
+type modelStage int
+
+const (
+	modelStageVerify modelStage = iota
+	modelStageOpen
+	modelStageClear
+	modelStageCount
+)
+
 type modelJob struct {
-	stage Stage
+	stage modelStage
 	work  float64
 	done  func()
 }
@@ -166,7 +176,7 @@ func (m *model) forwardEnvelope(forwarded *modelEnvelope) {
 	}
 	s.forwardedSequence, forwarded.forwardedAt = forwarded.sequence, m.now
 	m.uncut = append(m.uncut, forwarded)
-	m.addJob(modelJob{StageVerify, m.verifyShare * forwarded.getWork(), nil})
+	m.addJob(modelJob{modelStageVerify, m.verifyShare * forwarded.getWork(), nil})
 }
 
 func (m *model) addJob(job modelJob) {
@@ -188,7 +198,7 @@ func (m *model) runExchange() {
 		batch, envelopes := m.cutBatch, m.uncut
 		m.uncut, m.nextCutAt = nil, m.now+m.parameters.BatchInterval()
 		m.estimator.RecordCut(m.now, batch)
-		m.addJob(modelJob{StageOpen, 0, func() { m.announceCut(batch, envelopes) }})
+		m.addJob(modelJob{modelStageOpen, 0, func() { m.announceCut(batch, envelopes) }})
 	}
 	if m.capacity == 0 {
 		m.addBusyTime(modelStep)
@@ -238,7 +248,7 @@ func (m *model) announceCut(batch uint64, envelopes []*modelEnvelope) {
 	if batch%7 < 2 {
 		latency += m.slowLeaderLatency
 	}
-	m.addJob(modelJob{StageClear, work * (0.9 + 0.2*m.random.Float64()), func() {
+	m.addJob(modelJob{modelStageClear, work * (0.9 + 0.2*m.random.Float64()), func() {
 		m.sendLoads(batch)
 		m.cleared = append(m.cleared, modelBatch{envelopes, m.now + latency})
 	}})

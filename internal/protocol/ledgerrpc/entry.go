@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 const (
@@ -115,8 +115,8 @@ func (b *Entry) Append(buffer []byte) []byte {
 }
 
 // Message returns b as one message.
-func (b *Entry) Message() node.Message {
-	return node.Message{Kind: KindEntry, Payload: b.Append(nil)}
+func (b *Entry) Message() internode.Message {
+	return internode.Message{Kind: KindEntry, Payload: b.Append(nil)}
 }
 
 // DecodeEntry decodes what Entry.Append wrote.

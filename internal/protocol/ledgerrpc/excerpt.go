@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // Summary is what every gateway needs to know about a slice, whichever traders it serves.
@@ -144,13 +144,13 @@ func listSections(slice []byte, start int) []sectionBounds {
 }
 
 // Message returns e as a message.
-func (e *Excerpt) Message() node.Message {
+func (e *Excerpt) Message() internode.Message {
 	capacity := overheadBytes
 	for _, slice := range e.Slices {
 		capacity += overheadBytes + len(slice.Data)
 	}
 	payload := appendUvarints(e.Certificate.Append(append(make([]byte, 0, capacity), FormatVersion)), e.FilterVersion)
-	return node.Message{Kind: KindExcerpt, Payload: codec.AppendList(payload, e.Slices, appendSummarizedSlice)}
+	return internode.Message{Kind: KindExcerpt, Payload: codec.AppendList(payload, e.Slices, appendSummarizedSlice)}
 }
 
 func appendSummarizedSlice(slice *SummarizedSlice, buffer []byte) []byte {

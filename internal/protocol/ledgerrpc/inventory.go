@@ -3,9 +3,9 @@ package ledgerrpc
 import (
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // Holding lists the batches of Shards in one log.
@@ -67,13 +67,13 @@ func (i *Inventory) IsWitnessOf(shard int) bool {
 }
 
 // Message returns i as a message.
-func (i Inventory) Message() node.Message {
+func (i Inventory) Message() internode.Message {
 	payload := appendUvarints(codec.AppendBool([]byte{FormatVersion}, i.IsRequest), i.DurableBatch)
 	payload = appendIDs(codec.AppendBool(appendVoters(payload, i.Voters), i.IsWitness), i.Shards)
 	payload = codec.AppendList(payload, i.Holdings, func(holding *Holding, buffer []byte) []byte {
 		return appendUvarints(holding.Verified.Append(holding.Stored.Append(appendIDs(buffer, holding.Shards))), holding.PrunedBatch)
 	})
-	return node.Message{Kind: KindInventory, Payload: payload}
+	return internode.Message{Kind: KindInventory, Payload: payload}
 }
 
 // DecodeInventory decodes the payload of a KindInventory message.

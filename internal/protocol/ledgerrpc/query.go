@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // queryVersion is the first byte of a Query and of a Reply.
@@ -167,7 +167,7 @@ func (q *Query) SelectsOrder(order *protocol.Order) bool {
 }
 
 // Message returns q as a message.
-func (q *Query) Message() node.Message {
+func (q *Query) Message() internode.Message {
 	payload := append(binary.BigEndian.AppendUint64([]byte{queryVersion}, q.ID), byte(q.Kind))
 	payload = appendUvarints(payload, uint64(q.Shard), q.Batch, uint64(q.Trader))
 	payload = appendIDs(appendIDs(appendIDs(payload, q.Traders), q.Accounts), q.Instruments)
@@ -176,7 +176,7 @@ func (q *Query) Message() node.Message {
 	payload = appendUvarints(codec.AppendBool(codec.AppendBool(payload, q.AllInstruments), q.AllTraders), uint64(q.Client), uint64(q.FirstAsset), uint64(q.MaxBytes))
 	payload = binary.AppendVarint(binary.AppendVarint(payload, q.FirstRanks[0]), q.FirstRanks[1])
 	payload = codec.AppendBool(codec.AppendBool(binary.AppendUvarint(payload, uint64(q.StartTimeout)), q.IsHedge), q.IsSettlement)
-	return node.Message{Kind: KindQuery, Payload: payload}
+	return internode.Message{Kind: KindQuery, Payload: payload}
 }
 
 // DecodeQuery decodes the payload of a KindQuery message.
@@ -271,7 +271,7 @@ type Reply struct {
 }
 
 // Message returns r as a message.
-func (r *Reply) Message() node.Message {
+func (r *Reply) Message() internode.Message {
 	payload := append(binary.BigEndian.AppendUint64([]byte{queryVersion}, r.ID), byte(r.Status))
 	payload = r.Trader.Append(payload)
 	payload = codec.AppendList(payload, r.Balances, (*Balance).Append)
@@ -284,7 +284,7 @@ func (r *Reply) Message() node.Message {
 	payload = appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost), r.NextOrderID, uint64(r.TimeMS))
 	payload = codec.AppendBytes(payload, r.Proof)
 	payload = codec.AppendList(r.Levels.appendLevels(payload), r.LevelChanges, (*LevelChanges).appendChanges)
-	return node.Message{Kind: KindReply, Payload: payload}
+	return internode.Message{Kind: KindReply, Payload: payload}
 }
 
 // DecodeReply decodes the payload of a KindReply message.

@@ -3,8 +3,8 @@ package ledgerrpc
 import (
 	"math"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // SnapshotRequest asks a sibling for its certified snapshot of Batch that holds Shard. With
@@ -15,8 +15,8 @@ type SnapshotRequest struct {
 }
 
 // Message returns r as a message.
-func (r SnapshotRequest) Message() node.Message {
-	return node.Message{Kind: KindSnapshotRequest, Payload: appendUvarints([]byte{FormatVersion}, r.Batch, uint64(r.Shard))}
+func (r SnapshotRequest) Message() internode.Message {
+	return internode.Message{Kind: KindSnapshotRequest, Payload: appendUvarints([]byte{FormatVersion}, r.Batch, uint64(r.Shard))}
 }
 
 // DecodeSnapshotRequest decodes the payload of a KindSnapshotRequest message.
@@ -32,8 +32,8 @@ type SnapshotOffer struct {
 }
 
 // Message returns o as a message.
-func (o SnapshotOffer) Message() node.Message {
-	return node.Message{Kind: KindSnapshotOffer, Payload: appendIDs(codec.AppendCount([]byte{FormatVersion}, o.Shard), o.Batches)}
+func (o SnapshotOffer) Message() internode.Message {
+	return internode.Message{Kind: KindSnapshotOffer, Payload: appendIDs(codec.AppendCount([]byte{FormatVersion}, o.Shard), o.Batches)}
 }
 
 // DecodeSnapshotOffer decodes the payload of a KindSnapshotOffer message.

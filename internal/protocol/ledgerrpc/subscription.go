@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"math"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // maxIDSetBytes bounds an IDSet.
@@ -84,10 +84,10 @@ type Subscription struct {
 }
 
 // Message returns s as a message.
-func (s *Subscription) Message() node.Message {
+func (s *Subscription) Message() internode.Message {
 	payload := appendIDs(appendUvarints([]byte{FormatVersion}, s.Batch), s.Shards)
 	payload = codec.AppendBytes(codec.AppendBytes(appendUvarints(payload, s.FilterVersion), s.Filter.Traders), s.Filter.Instruments)
-	return node.Message{Kind: KindSubscription, Payload: codec.AppendBool(payload, s.Filter.AllInstruments)}
+	return internode.Message{Kind: KindSubscription, Payload: codec.AppendBool(payload, s.Filter.AllInstruments)}
 }
 
 // DecodeSubscription decodes the payload of a KindSubscription message.

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // Watermark computes the last settled batch from the replicas' Progress: a shard has a batch
@@ -15,7 +15,7 @@ import (
 type Watermark struct {
 	network *protocol.Network
 	// announcements holds the latest one of each replica, until its link closes.
-	announcements map[node.ID]*Progress
+	announcements map[internode.ID]*Progress
 	// shards is indexed by shard.
 	shards []shardState
 	// batch is the lowest of the shards' batches, and voters are those of batch.
@@ -25,8 +25,8 @@ type Watermark struct {
 	certifiedBatch uint64
 
 	// replicas is the sorted keys of hostedShards.
-	replicas     []node.ID
-	hostedShards map[node.ID][]int
+	replicas     []internode.ID
+	hostedShards map[internode.ID][]int
 	// layoutVersion rises whenever those or a shardState.replicas may have changed.
 	layoutVersion uint64
 }
@@ -38,18 +38,18 @@ type shardState struct {
 	// hasQuorum is set once any batch has had a write quorum.
 	hasQuorum bool
 	// replicas is the result of Watermark.ListShardReplicas.
-	replicas []node.ID
+	replicas []internode.ID
 }
 
 // NewWatermark returns a Watermark at batch 0.
 func NewWatermark(network *protocol.Network) *Watermark {
-	w := &Watermark{network: network, announcements: map[node.ID]*Progress{}, shards: make([]shardState, network.Parameters.ShardCount)}
+	w := &Watermark{network: network, announcements: map[internode.ID]*Progress{}, shards: make([]shardState, network.Parameters.ShardCount)}
 	w.updateLayout()
 	return w
 }
 
 // Update records the progress of replica and reports whether Batch rose.
-func (w *Watermark) Update(replica node.ID, progress Progress) bool {
+func (w *Watermark) Update(replica internode.ID, progress Progress) bool {
 	w.certifiedBatch = max(w.certifiedBatch, progress.CertifiedBatch, progress.DurableBatch)
 	previous := w.announcements[replica]
 	if previous != nil && previous.Incarnation == progress.Incarnation && previous.DurableBatch > progress.DurableBatch {
@@ -77,7 +77,7 @@ func (w *Watermark) Update(replica node.ID, progress Progress) bool {
 }
 
 // Remove forgets the announcement of a replica whose link has closed. It may lose its disk before the next one.
-func (w *Watermark) Remove(replica node.ID) {
+func (w *Watermark) Remove(replica internode.ID) {
 	if w.announcements[replica] != nil {
 		delete(w.announcements, replica)
 		w.updateLayout()
@@ -92,7 +92,7 @@ func (w *Watermark) updateShard(shard int) {
 		if candidate == nil || state.hasQuorum && candidate.DurableBatch <= state.batch {
 			continue
 		}
-		hasBatch := func(replica node.ID) bool { return w.HasBatch(replica, shard, candidate.DurableBatch) }
+		hasBatch := func(replica internode.ID) bool { return w.HasBatch(replica, shard, candidate.DurableBatch) }
 		if w.network.HasWriteQuorum(shard, candidate.Voters, hasBatch) {
 			state.batch, state.voters, state.hasQuorum = candidate.DurableBatch, candidate.Voters, true
 		}
@@ -101,14 +101,14 @@ func (w *Watermark) updateShard(shard int) {
 
 func (w *Watermark) updateLayout() {
 	configuration := w.network.GetConfiguration(w.voters.Current)
-	w.hostedShards = map[node.ID][]int{}
+	w.hostedShards = map[internode.ID][]int{}
 	for shard, voters := range configuration.Replicas {
 		w.shards[shard].replicas = slices.Clone(voters)
 		for _, voter := range voters {
 			w.hostedShards[voter] = append(w.hostedShards[voter], shard)
 		}
 	}
-	for _, replica := range slices.SortedFunc(maps.Keys(w.announcements), node.ID.Compare) {
+	for _, replica := range slices.SortedFunc(maps.Keys(w.announcements), internode.ID.Compare) {
 		w.hostedShards[replica] = w.announcements[replica].Shards
 		for _, shard := range w.hostedShards[replica] {
 			if !configuration.HasReplica(shard, replica) {
@@ -116,7 +116,7 @@ func (w *Watermark) updateLayout() {
 			}
 		}
 	}
-	w.replicas = slices.SortedFunc(maps.Keys(w.hostedShards), node.ID.Compare)
+	w.replicas = slices.SortedFunc(maps.Keys(w.hostedShards), internode.ID.Compare)
 	w.layoutVersion++
 }
 
@@ -154,8 +154,8 @@ func (w *Watermark) IsCurrent() bool {
 func (w *Watermark) GetUpperBound() uint64 {
 	highestBatch, voters := w.FindHighestBatch()
 	for shard := range w.shards {
-		isWitness := func(replica node.ID) bool { return w.IsWitness(replica, shard) }
-		isSilent := func(replica node.ID) bool { return !w.HasBatch(replica, shard, 0) }
+		isWitness := func(replica internode.ID) bool { return w.IsWitness(replica, shard) }
+		isSilent := func(replica internode.ID) bool { return !w.HasBatch(replica, shard, 0) }
 		if w.network.HasReadQuorum(shard, highestBatch, voters, isWitness) && !slices.ContainsFunc(w.network.ListReadVoters(shard, highestBatch, voters), isSilent) {
 			return highestBatch
 		}
@@ -176,25 +176,25 @@ func (w *Watermark) ShardBatches() []uint64 {
 func (w *Watermark) LayoutVersion() uint64 { return w.layoutVersion }
 
 // ListReplicas returns, sorted and read-only, the voters of Batch and the other replicas that have an announcement.
-func (w *Watermark) ListReplicas() []node.ID { return w.replicas }
+func (w *Watermark) ListReplicas() []internode.ID { return w.replicas }
 
 // ListShardReplicas returns, read-only, the replica_count voters of shard in Batch, followed by the other replicas that announce shard.
-func (w *Watermark) ListShardReplicas(shard int) []node.ID { return w.shards[shard].replicas }
+func (w *Watermark) ListShardReplicas(shard int) []internode.ID { return w.shards[shard].replicas }
 
 // ListHostedShards returns the read-only shards that replica announces or, without an announcement, votes for in Batch.
-func (w *Watermark) ListHostedShards(replica node.ID) []int { return w.hostedShards[replica] }
+func (w *Watermark) ListHostedShards(replica internode.ID) []int { return w.hostedShards[replica] }
 
 // GetAnnouncement returns the read-only announcement of replica, or nil.
-func (w *Watermark) GetAnnouncement(replica node.ID) *Progress { return w.announcements[replica] }
+func (w *Watermark) GetAnnouncement(replica internode.ID) *Progress { return w.announcements[replica] }
 
 // HasBatch reports whether replica announces batch, or a later one, for shard.
-func (w *Watermark) HasBatch(replica node.ID, shard int, batch uint64) bool {
+func (w *Watermark) HasBatch(replica internode.ID, shard int, batch uint64) bool {
 	progress := w.announcements[replica]
 	return progress != nil && progress.DurableBatch >= batch && ContainsShard(progress.Shards, shard)
 }
 
 // IsWitness reports whether replica announces shard as a witness.
-func (w *Watermark) IsWitness(replica node.ID, shard int) bool {
+func (w *Watermark) IsWitness(replica internode.ID, shard int) bool {
 	return w.HasBatch(replica, shard, 0) && w.announcements[replica].IsWitness
 }
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -37,7 +37,7 @@ func newMovingWatermark() *Watermark {
 func announceBatch(watermark *Watermark, batch uint64, voters protocol.Voters, ledgers ...int) {
 	for _, ledger := range ledgers {
 		shards := watermark.network.GenesisPlacement().ListShards(0)
-		watermark.Update(node.Ledger(ledger), Progress{DurableBatch: batch, Voters: voters, IsWitness: true, Shards: shards})
+		watermark.Update(internode.Ledger(ledger), Progress{DurableBatch: batch, Voters: voters, IsWitness: true, Shards: shards})
 	}
 }
 
@@ -59,7 +59,7 @@ func TestWatermarkNeedsAMajorityOfCurrentReplicas(t *testing.T) {
 	} {
 		previousBatch := watermark.Batch()
 		step.progress.Shards = network.GenesisPlacement().ListShards(step.ledger)
-		require.Equal(t, step.expectedBatch > previousBatch, watermark.Update(node.Ledger(step.ledger), step.progress), step.description)
+		require.Equal(t, step.expectedBatch > previousBatch, watermark.Update(internode.Ledger(step.ledger), step.progress), step.description)
 		require.Equal(t, step.expectedBatch, watermark.Batch(), step.description)
 	}
 }
@@ -67,9 +67,9 @@ func TestWatermarkNeedsAMajorityOfCurrentReplicas(t *testing.T) {
 func TestAnnouncementCountsOnlyForItsShardsAndUntilItsLinkCloses(t *testing.T) {
 	watermark := NewWatermark(protocoltest.NewFixtureNetwork())
 	announceBatch(watermark, 300, oldVoters, 0)
-	watermark.Update(node.Ledger(1), Progress{DurableBatch: 300, Shards: []int{1, 3, 9}})
+	watermark.Update(internode.Ledger(1), Progress{DurableBatch: 300, Shards: []int{1, 3, 9}})
 	require.Equal(t, []uint64{0, 300, 0, 300}, watermark.ShardBatches())
-	watermark.Remove(node.Ledger(0))
+	watermark.Remove(internode.Ledger(0))
 	announceBatch(watermark, 300, oldVoters, 1)
 	require.Zero(t, watermark.Batch())
 }
@@ -90,7 +90,7 @@ func TestOnlyTheCurrentVotersOfABatchSettleIt(t *testing.T) {
 	announceBatch(watermark, moveBatch+20, newVoters, 4)
 	require.EqualValues(t, moveBatch+20, watermark.Batch())
 	require.Equal(t, newVoters, watermark.Voters())
-	require.Equal(t, []node.ID{node.Ledger(0), node.Ledger(3), node.Ledger(4), node.Ledger(1), node.Ledger(2)}, watermark.ListShardReplicas(0))
+	require.Equal(t, []internode.ID{internode.Ledger(0), internode.Ledger(3), internode.Ledger(4), internode.Ledger(1), internode.Ledger(2)}, watermark.ListShardReplicas(0))
 }
 
 // The node has missed the amendment, and hears only the former voters.
@@ -109,10 +109,10 @@ func TestFormerVotersSettleNothingForANodeThatLacksTheAmendment(t *testing.T) {
 
 func TestEachKeyOfANodeIsAReplica(t *testing.T) {
 	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
-	protocoltest.Amend(network, moveBatch, network.ProposeMemberChange(node.Ledger(1), protocoltest.NewLedgerMember(9)))
-	watermark, successor := NewWatermark(network), node.Ledger(1).WithGeneration(1)
+	protocoltest.Amend(network, moveBatch, network.ProposeMemberChange(internode.Ledger(1), protocoltest.NewLedgerMember(9)))
+	watermark, successor := NewWatermark(network), internode.Ledger(1).WithGeneration(1)
 	progress := Progress{DurableBatch: moveBatch, Voters: transitionVoters, Shards: network.GenesisPlacement().ListShards(1)}
-	watermark.Update(node.Ledger(1), progress)
+	watermark.Update(internode.Ledger(1), progress)
 	watermark.Update(successor, progress)
 	require.Zero(t, watermark.Batch(), "two keys of one node are no majority")
 
@@ -147,7 +147,7 @@ func TestUpperBoundNeedsEveryVoterOfTheHighestBatch(t *testing.T) {
 func TestWipedFormerVotersGiveNoUpperBound(t *testing.T) {
 	watermark := newMovingWatermark()
 	for ledger := range 3 {
-		watermark.Update(node.Ledger(ledger), Progress{Shards: watermark.network.GenesisPlacement().ListShards(ledger)})
+		watermark.Update(internode.Ledger(ledger), Progress{Shards: watermark.network.GenesisPlacement().ListShards(ledger)})
 	}
 	require.EqualValues(t, uint64(math.MaxUint64), watermark.GetUpperBound())
 }
@@ -164,7 +164,7 @@ func BenchmarkWatermarkOfOneBatch(b *testing.B) {
 				progress.DurableBatch++
 				for ledger := range network.Ledgers {
 					decoded, _ := DecodeProgress(progress.Message().Payload)
-					watermark.Update(node.Ledger(ledger), decoded)
+					watermark.Update(internode.Ledger(ledger), decoded)
 				}
 			}
 			require.Equal(b, progress.DurableBatch, watermark.Batch())

@@ -20,9 +20,9 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // FormatVersion is the first byte of every message and of every stored Entry.
@@ -30,7 +30,7 @@ const FormatVersion = 1
 
 // The message kinds. Each carries the type of the same name.
 const (
-	KindEntry = node.FirstLedgerKind + iota
+	KindEntry = internode.FirstLedgerKind + iota
 	KindProgress
 	KindFetch
 	KindSubscription
@@ -47,13 +47,6 @@ const (
 	KindSnapshot
 	KindInventory
 )
-
-// NewRandomID returns an identifier that an earlier start of the node has not used.
-func NewRandomID(environment node.Environment) uint64 {
-	var id [8]byte
-	environment.FillRandom(id[:])
-	return binary.BigEndian.Uint64(id[:])
-}
 
 // Progress announces how many batches a ledger node holds durably. The node
 // sends it to gateways after each commit, to matchers every few batches, and to
@@ -82,11 +75,11 @@ type Progress struct {
 }
 
 // Message returns p as a message.
-func (p Progress) Message() node.Message {
+func (p Progress) Message() internode.Message {
 	payload := binary.BigEndian.AppendUint64([]byte{FormatVersion}, p.Incarnation)
 	payload = appendUvarints(appendVoters(appendUvarints(payload, p.DurableBatch), p.Voters), p.CertifiedBatch)
 	payload = codec.AppendBool(codec.AppendBool(payload, p.Subscribed), p.IsWitness)
-	return node.Message{Kind: KindProgress, Payload: appendIDs(appendIDs(appendIDs(payload, p.Shards), p.ReadyShards), p.CompleteShards)}
+	return internode.Message{Kind: KindProgress, Payload: appendIDs(appendIDs(appendIDs(payload, p.Shards), p.ReadyShards), p.CompleteShards)}
 }
 
 // DecodeProgress decodes the payload of a KindProgress message.
@@ -117,8 +110,8 @@ type Fetch struct {
 }
 
 // Message returns f as a message.
-func (f Fetch) Message() node.Message {
-	return node.Message{Kind: KindFetch, Payload: appendIDs(binary.AppendUvarint([]byte{FormatVersion}, f.Batch), f.Shards)}
+func (f Fetch) Message() internode.Message {
+	return internode.Message{Kind: KindFetch, Payload: appendIDs(binary.AppendUvarint([]byte{FormatVersion}, f.Batch), f.Shards)}
 }
 
 // DecodeFetch decodes the payload of a KindFetch message.

@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fixture"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
-type encodable interface{ Message() node.Message }
+type encodable interface{ Message() internode.Message }
 
 func newExamples() map[string]encodable {
 	entry := Entry{
@@ -25,7 +25,7 @@ func newExamples() map[string]encodable {
 	return map[string]encodable{
 		"entry":            &entry,
 		"progress":         Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, Voters: protocol.Voters{Current: 1, Next: 2}, CertifiedBatch: 301, Subscribed: true, IsWitness: true, Shards: []int{1, 3}, ReadyShards: []int{1}, CompleteShards: []int{3}},
-		"transfer_offer":   transferOffer{id: 1, kind: KindEntry, totalBytes: 300},
+		"transfer_offer":   TransferOffer{ID: 1, Kind: KindEntry, TotalBytes: 300},
 		"snapshot_request": SnapshotRequest{Batch: 300, Shard: 2},
 		"snapshot_offer":   SnapshotOffer{Shard: 2, Batches: []uint64{150, 300}},
 		"inventory": Inventory{IsRequest: true, DurableBatch: 300, Voters: protocol.Voters{Current: 1, Next: 2}, IsWitness: true, Shards: []int{2}, Holdings: Holdings{
@@ -58,7 +58,7 @@ func newExamples() map[string]encodable {
 	}
 }
 
-func decodeMessage(message node.Message) (encodable, error) {
+func decodeMessage(message internode.Message) (encodable, error) {
 	switch message.Kind {
 	case KindEntry:
 		return DecodeEntry(message.Payload)
@@ -71,7 +71,7 @@ func decodeMessage(message node.Message) (encodable, error) {
 	case KindExcerpt:
 		return DecodeExcerpt(message.Payload)
 	case KindTransferOffer:
-		return decodeTransferOffer(message.Payload)
+		return DecodeTransferOffer(message.Payload)
 	case KindSnapshotRequest:
 		return DecodeSnapshotRequest(message.Payload)
 	case KindSnapshotOffer:
@@ -93,7 +93,7 @@ func TestMessagesMatchFixturesAndRejectTruncation(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, example, decoded)
 		for length := range message.Payload {
-			_, err := decodeMessage(node.Message{Kind: message.Kind, Payload: message.Payload[:length]})
+			_, err := decodeMessage(internode.Message{Kind: message.Kind, Payload: message.Payload[:length]})
 			require.Error(t, err, "%s truncated to %d bytes", name, length)
 		}
 	}
@@ -104,7 +104,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		f.Add(uint8(example.Message().Kind), example.Message().Payload)
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
-		if decoded, err := decodeMessage(node.Message{Kind: node.Kind(kind), Payload: payload}); err == nil {
+		if decoded, err := decodeMessage(internode.Message{Kind: internode.Kind(kind), Payload: payload}); err == nil {
 			require.Equal(t, payload, decoded.Message().Payload)
 		}
 	})

@@ -7,8 +7,8 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // The population of NewGenesis.
@@ -100,17 +100,17 @@ func SignQuorum(network *protocol.Network, batch uint64, digest protocol.Hash) p
 }
 
 // BuildStoredAmendment returns network's next amendment of the type that release 0.3.0 created, unsigned.
-func BuildStoredAmendment(network *protocol.Network, id node.ID, member protocol.Member, effectiveBatch uint64) *protocol.Amendment {
+func BuildStoredAmendment(network *protocol.Network, id internode.ID, member protocol.Member, effectiveBatch uint64) *protocol.Amendment {
 	previous := network.GetMember(id)
 	member.Epoch = previous.Epoch
-	if id.Role == node.RoleMatcher && member.Key != previous.Key {
+	if id.Role == internode.RoleMatcher && member.Key != previous.Key {
 		member.Epoch++
 	}
 	return &protocol.Amendment{Sequence: uint32(len(network.Amendments) + 1), EffectiveBatch: effectiveBatch, Node: id, Previous: previous, Member: member}
 }
 
 // SignAmendment is BuildStoredAmendment, signed by the first Quorum matchers with their original keys.
-func SignAmendment(network *protocol.Network, id node.ID, member protocol.Member, effectiveBatch uint64) *protocol.Amendment {
+func SignAmendment(network *protocol.Network, id internode.ID, member protocol.Member, effectiveBatch uint64) *protocol.Amendment {
 	amendment := BuildStoredAmendment(network, id, member, effectiveBatch)
 	amendment.Signatures = SignQuorum(network, effectiveBatch-1, amendment.Digest(network))
 	return amendment

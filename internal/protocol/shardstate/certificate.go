@@ -15,9 +15,9 @@ import (
 	"math"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -121,8 +121,8 @@ func (c *Certificate) Append(buffer []byte) []byte {
 }
 
 // Message returns c as a message.
-func (c *Certificate) Message() node.Message {
-	return node.Message{Kind: ledgerrpc.KindStateCertificate, Payload: c.Append(nil)}
+func (c *Certificate) Message() internode.Message {
+	return internode.Message{Kind: ledgerrpc.KindStateCertificate, Payload: c.Append(nil)}
 }
 
 // DecodeCertificate decodes what Certificate.Append wrote.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/knownissue"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -18,7 +18,7 @@ func replaceKeysTogether(matcherCount int) *protocol.Network {
 	protocoltest.Amend(network, 1, protocol.SetParameters("rules_version", "3"))
 	for matcher := range matcherCount {
 		replacement := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("replacement", matcher).PublicKey(), Address: "new.example:7000"}
-		protocoltest.Amend(network, uint64(100*(matcher+1)), network.ProposeMemberChange(node.Matcher(matcher), replacement))
+		protocoltest.Amend(network, uint64(100*(matcher+1)), network.ProposeMemberChange(internode.Matcher(matcher), replacement))
 	}
 	return network
 }
@@ -83,7 +83,7 @@ func TestAbandonedPlanIsRefused(t *testing.T) {
 func TestRecoveryFromAGatewayDropsNoAmendmentOfTheNetworkFile(t *testing.T) {
 	moved := testNetwork.Gateways[0]
 	moved.ClientAddress = "moved.example:7000"
-	network := amendMember(node.Gateway(0), moved, 500)
+	network := amendMember(internode.Gateway(0), moved, 500)
 	h := dialWithFile(t, network, 0)
 	h.deliverHello(cloneAmended(testNetwork, 451, protocol.Recovery{LastBatch: 20}.Change()), h.newCertifiedProgress(600))
 	require.Equal(t, network.LiveAmendments(), h.core.Network().LiveAmendments())
@@ -158,7 +158,7 @@ func signUnsubmittedAmendment(t *testing.T, rulesVersion string) (running, forge
 	running = cloneAmended(replaceKeysTogether(2), 300, protocol.SetParameters("rules_version", rulesVersion))
 	moved := running.Gateways[0]
 	moved.ClientAddress = "moved.example:7000"
-	protocoltest.Amend(running, 400, running.ProposeMemberChange(node.Gateway(0), moved))
+	protocoltest.Amend(running, 400, running.ProposeMemberChange(internode.Gateway(0), moved))
 	amendments := cloneAmended(running, 1_000_000, protocol.SetParameters("batch_interval_ms", "50")).LiveAmendments()
 	unsubmitted := amendments[len(amendments)-1]
 	unsubmitted.Confirmations, forged = unsubmitted.Confirmations[:3], running.Clone()

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -41,7 +41,7 @@ func TestFailoverRepeatsPendingWork(t *testing.T) {
 // newAmendedNetwork replaces the key of matcher 0 from batch 102, and adds gateway 2.
 func newAmendedNetwork(t *testing.T) *protocol.Network {
 	network := testNetwork
-	for i, id := range []node.ID{node.Matcher(0), node.Gateway(2)} {
+	for i, id := range []internode.ID{internode.Matcher(0), internode.Gateway(2)} {
 		member := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("new", i).PublicKey(), Address: "new.example:1", ClientAddress: "new.example:2"}
 		var err error
 		network, err = network.Amend(protocoltest.SignAmendment(network, id, member, 102))

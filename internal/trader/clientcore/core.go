@@ -29,8 +29,8 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -77,7 +77,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	}
 	c.config = config
 	getSite := func(gateway int) string {
-		return c.view.network.GetSiteAt(node.Gateway(gateway), c.view.certifiedBatch)
+		return c.view.network.GetSiteAt(internode.Gateway(gateway), c.view.certifiedBatch)
 	}
 	c.failover = failover{
 		clock: &c.clock, handler: c, gateways: gatewayOrder{configured: slices.Clone(config.Gateways), getSite: getSite, isDefault: usesAllGateways},

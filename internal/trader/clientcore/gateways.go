@@ -4,13 +4,13 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 // ListGatewayAddresses returns the address of a gateway as of the last certified batch, and then its later ones.
 // The client's batch may be old, and an operator may move a gateway early. Its key is the same at each.
 func (c *Core) ListGatewayAddresses(gateway int) (addresses []string) {
-	for _, member := range c.view.network.ListMembersSince(node.Gateway(gateway), c.view.certifiedBatch) {
+	for _, member := range c.view.network.ListMembersSince(internode.Gateway(gateway), c.view.certifiedBatch) {
 		if !slices.Contains(addresses, member.ClientAddress) {
 			addresses = append(addresses, member.ClientAddress)
 		}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -19,9 +19,9 @@ const siteCount = 3
 // newThreeSiteNetwork has gateway i at site i mod siteCount.
 func newThreeSiteNetwork() *protocol.Network {
 	network := testNetwork.Clone()
-	network.Gateways, network.Sites = slices.Repeat(network.Gateways, siteCount), map[node.ID]string{}
+	network.Gateways, network.Sites = slices.Repeat(network.Gateways, siteCount), map[internode.ID]string{}
 	for gateway := range network.Gateways {
-		network.Sites[node.Gateway(gateway)] = fmt.Sprint(gateway % siteCount)
+		network.Sites[internode.Gateway(gateway)] = fmt.Sprint(gateway % siteCount)
 	}
 	return network
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/daemon/limits"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/platform/tokenbucket"
 	"kiwara.example/kiwara/internal/protocol"
 )

@@ -13,16 +13,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/daemon/limits"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 func TestEveryKindHasARow(t *testing.T) {
-	table, err := os.ReadFile("../../../node/limits/table.go")
+	table, err := os.ReadFile("../../../daemon/limits/table.go")
 	require.NoError(t, err)
 	for _, directory := range []string{"node", "matcher/peers", "protocol/ledgerrpc"} {
 		paths, _ := filepath.Glob(filepath.Join("../../..", directory, "*.go"))

@@ -1,4 +1,4 @@
-package ledgerrpc
+package fragment
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol/bulk"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 type reassemblingCore struct {
@@ -44,7 +45,7 @@ func startReassembler(cluster *nodetest.Cluster, id node.ID) *reassemblingCore {
 func TestInterruptedTransferExpiresAndItsRepetitionArrivesOnce(t *testing.T) {
 	cluster := nodetest.NewCluster(t)
 	cores := []*reassemblingCore{startReassembler(cluster, node.Ledger(0)), startReassembler(cluster, node.Ledger(1))}
-	message := node.Message{Kind: KindEntry, Payload: make([]byte, node.MaxPayloadBytes+1)}
+	message := node.Message{Kind: ledgerrpc.KindEntry, Payload: make([]byte, node.MaxPayloadBytes+1)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(message.Payload)
 	packetCount := 0
 	cluster.Intercept = func(*nodetest.Packet) bool {
@@ -57,7 +58,7 @@ func TestInterruptedTransferExpiresAndItsRepetitionArrivesOnce(t *testing.T) {
 		require.Equal(t, expectedCount, len(cores[1].received))
 		require.Zero(t, len(cores[0].outgoing)+len(cores[1].incoming))
 	}
-	require.Equal(t, KindEntry, cores[1].received[0].Kind)
+	require.Equal(t, ledgerrpc.KindEntry, cores[1].received[0].Kind)
 	require.True(t, bytes.Equal(message.Payload, cores[1].received[0].Payload))
 }
 
@@ -69,7 +70,7 @@ func TestMessageOfAnyLengthArrivesOnceThreeMatchersHaveOfferedIt(t *testing.T) {
 	const partCount = 257
 	for _, matcher := range []int{0, 1, 0, 1, 2} {
 		require.Zero(t, len(receiver.received)+len(receiver.incoming))
-		startReassembler(cluster, node.Matcher(matcher)).SendParts(node.Ledger(0), KindEntry, slices.Repeat([][]byte{part}, partCount)...)
+		startReassembler(cluster, node.Matcher(matcher)).SendParts(node.Ledger(0), ledgerrpc.KindEntry, slices.Repeat([][]byte{part}, partCount)...)
 		cluster.RunFor(time.Second)
 	}
 	require.Equal(t, 1, len(receiver.received))
@@ -83,7 +84,7 @@ func TestExpiredOffersVouchForNoTransfer(t *testing.T) {
 	cluster := nodetest.NewCluster(t)
 	receiver := startReassembler(cluster, node.Ledger(0))
 	for matcher := range 4 {
-		cluster.SendMessage(node.Matcher(matcher), node.Ledger(0), transferOffer{1, KindEntry, 2 * node.MaxPayloadBytes}.Message())
+		cluster.SendMessage(node.Matcher(matcher), node.Ledger(0), ledgerrpc.TransferOffer{ID: 1, Kind: ledgerrpc.KindEntry, TotalBytes: 2 * node.MaxPayloadBytes}.Message())
 		cluster.RunFor(time.Second)
 		require.Empty(t, receiver.incoming)
 		cluster.RunFor(offerLifetime / 2)
@@ -93,8 +94,8 @@ func TestExpiredOffersVouchForNoTransfer(t *testing.T) {
 func TestRepeatedRequestGetsNoSecondFragmentAndDoesNotExtendTheTransfer(t *testing.T) {
 	cluster := nodetest.NewCluster(t)
 	sender, fragmentCount := startReassembler(cluster, node.Ledger(0)), 0
-	sender.Send(node.Gateway(0), node.Message{Kind: KindExcerpt, Payload: make([]byte, node.MaxPayloadBytes+1)})
-	request := node.Message{Kind: KindFragment, Payload: bulk.Part{ContentID: sender.outgoing[node.Gateway(0)].id}.Encode()}
+	sender.Send(node.Gateway(0), node.Message{Kind: ledgerrpc.KindExcerpt, Payload: make([]byte, node.MaxPayloadBytes+1)})
+	request := node.Message{Kind: ledgerrpc.KindFragment, Payload: bulk.Part{ContentID: sender.outgoing[node.Gateway(0)].ID}.Encode()}
 	cluster.Intercept = func(packet *nodetest.Packet) bool {
 		if packet.From == node.Ledger(0) {
 			fragmentCount++
@@ -112,11 +113,11 @@ func TestRepeatedRequestGetsNoSecondFragmentAndDoesNotExtendTheTransfer(t *testi
 func TestLedgerNodesTransferTakesMemoryOnlyAsFragmentsArrive(t *testing.T) {
 	const totalBytes = 1 << 30
 	receiver, sender := startReassembler(nodetest.NewCluster(t), node.Gateway(0)), node.Ledger(0)
-	receiver.Reassemble(sender, transferOffer{1, KindExcerpt, totalBytes}.Message())
+	receiver.Reassemble(sender, ledgerrpc.TransferOffer{ID: 1, Kind: ledgerrpc.KindExcerpt, TotalBytes: totalBytes}.Message())
 	download := receiver.incoming[sender].download
 	for _, index := range []int{totalBytes/fragmentBytes - 1, 0} {
 		require.Zero(t, cap(download.Content()))
-		receiver.Reassemble(sender, node.Message{Kind: KindFragment, Payload: bulk.Part{ContentID: 1, Index: index, Data: make([]byte, fragmentBytes)}.Encode()})
+		receiver.Reassemble(sender, node.Message{Kind: ledgerrpc.KindFragment, Payload: bulk.Part{ContentID: 1, Index: index, Data: make([]byte, fragmentBytes)}.Encode()})
 	}
 	require.Equal(t, 4*fragmentBytes, cap(download.Content()))
 }

@@ -1,4 +1,4 @@
-package node
+package internode
 
 // MaxPayloadBytes bounds Message.Payload.
 const MaxPayloadBytes = 32 << 20
@@ -42,6 +42,27 @@ const (
 	// KindLoad carries an encoded flow.Load to a gateway.
 	KindLoad
 )
+
+// Kinds of the messages about live amendments, which any node may send.
+const (
+	// KindAmendmentProposal asks a matcher to put an encoded protocol.LiveAmendment in a block.
+	KindAmendmentProposal Kind = iota + 24
+	// KindAmendments carries finalized amendments to any node.
+	KindAmendments
+	// KindScheduledAmendments carries to any node an amendment that no block may carry yet.
+	KindScheduledAmendments
+)
+
+// Kinds of the messages of package survey, which any node may send.
+const (
+	// KindStatusRequest asks a node for its status.
+	KindStatusRequest Kind = iota + 27
+	// KindStatusReply answers it, with at most MaxStatusReplyBytes.
+	KindStatusReply
+)
+
+// MaxStatusReplyBytes bounds the payload of KindStatusReply.
+const MaxStatusReplyBytes = 1 << 20
 
 // Packages that own both ends of an exchange number their kinds from these.
 const (

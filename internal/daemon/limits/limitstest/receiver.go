@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"time"
 
+	"kiwara.example/kiwara/internal/daemon/limits"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/protocol"
 )
 

@@ -1,4 +1,4 @@
-package flow
+package stagemeter
 
 import (
 	"bytes"
@@ -39,7 +39,7 @@ func (e *manualEnvironment) runWork(meter *Meter, stage Stage, duration time.Dur
 
 func TestLateBatchLogsItsSlowStageAtALimitedRate(t *testing.T) {
 	environment := &manualEnvironment{}
-	meter := NewMeter(environment, protocoltest.NewNetwork(protocoltest.NewGenesis()))
+	meter := New(environment, protocoltest.NewNetwork(protocoltest.NewGenesis()))
 	finishBatch := func(batch uint64, clearingTime, idleTime time.Duration) {
 		environment.runWork(meter, StageClear, clearingTime)
 		environment.now += idleTime

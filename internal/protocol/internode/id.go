@@ -1,4 +1,6 @@
-package node
+// Package internode defines how nodes name each other, and the frame and kinds of their messages.
+// It imports no other package, so that both the formats and package node can use it.
+package internode
 
 import (
 	"cmp"

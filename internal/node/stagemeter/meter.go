@@ -1,4 +1,5 @@
-package flow
+// Package stagemeter measures how long each stage of a node works on a batch.
+package stagemeter
 
 import (
 	"slices"
@@ -6,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 )
 
 // Stage is a part of a node's work on a batch.
@@ -41,8 +43,8 @@ type stageClock struct {
 	busySince, busyTime, finishedBusyTime time.Duration
 }
 
-// NewMeter returns the Meter of the event loop of environment.
-func NewMeter(environment node.Environment, network *protocol.Network) *Meter {
+// New returns the Meter of the event loop of environment.
+func New(environment node.Environment, network *protocol.Network) *Meter {
 	return &Meter{environment: environment, network: network}
 }
 
@@ -115,7 +117,7 @@ func (m *Meter) FinishBatch(batch uint64) (computingTime, elapsed time.Duration)
 	}
 	isFirst, busyTime, parameters := m.finishedAt == 0, slices.Max(busyTimes[:]), m.network.ParametersAt(batch)
 	elapsed, m.finishedAt = max(m.environment.Now()-m.finishedAt, busyTime), m.environment.Now()
-	isLate := busyTime >= parameters.BatchInterval() || elapsed >= parameters.BatchInterval()+ComputeTargetDelay(parameters)
+	isLate := busyTime >= parameters.BatchInterval() || elapsed >= parameters.BatchInterval()+flow.ComputeTargetDelay(parameters)
 	if isLate && !isFirst && m.finishedAt >= m.nextLogAt {
 		name := stageNames[slices.Index(busyTimes[:], busyTime)]
 		if 2*busyTime < elapsed-parameters.BatchInterval() {

@@ -1,44 +1,24 @@
-package ledgerrpc
+// Package fragment sends the messages to and from ledger nodes that exceed node.MaxPayloadBytes.
+package fragment
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/bulk"
-	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const (
 	fragmentBytes = 1 << 20
-	// maxTransferBytes exceeds the memory of any sender. It bounds the table of fragments that an offer allocates.
-	maxTransferBytes = 1 << 38
 	// transferTimeout ends a transfer in which the peer has stopped responding.
 	transferTimeout = 2 * time.Second
 	// offerLifetime exceeds the time in which a ledger node asks every signer. Without it, matchers that
 	// lied at different times would vouch for each other.
 	offerLifetime = 2 * transferTimeout
 )
-
-// transferOffer announces a message whose payload the receiver is to request as bulk.Parts.
-type transferOffer struct {
-	id         uint64
-	kind       node.Kind
-	totalBytes int
-}
-
-func (o transferOffer) Message() node.Message {
-	payload := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, o.id), byte(o.kind))
-	return node.Message{Kind: KindTransferOffer, Payload: codec.AppendCount(payload, o.totalBytes)}
-}
-
-func decodeTransferOffer(payload []byte) (transferOffer, error) {
-	decoder := newDecoder(payload)
-	return transferOffer{decoder.Uint64(), node.Kind(decoder.Uint8()), decoder.Int(min(maxTransferBytes, math.MaxInt))}, decoder.Finish()
-}
 
 // Fragmenter is a node.Environment that can send a message of any length. A slice
 // has no size limit, because one batch may close every resting order, and
@@ -64,7 +44,7 @@ type recentOffer struct {
 }
 
 type transfer struct {
-	transferOffer
+	ledgerrpc.TransferOffer
 	// An outgoing transfer has the payload in parts, and isSent, which is indexed by fragment.
 	parts  [][]byte
 	isSent []bool
@@ -109,8 +89,8 @@ func (f *Fragmenter) SendParts(to node.ID, kind node.Kind, parts ...[]byte) {
 	if totalBytes <= node.MaxPayloadBytes {
 		f.Environment.Send(to, node.Message{Kind: kind, Payload: bytes.Join(parts, nil)})
 	} else if f.outgoing[to] == nil {
-		offer := transferOffer{NewRandomID(f), kind, totalBytes}
-		f.outgoing[to] = &transfer{transferOffer: offer, parts: parts, isSent: make([]bool, bulk.CountParts(totalBytes, fragmentBytes))}
+		offer := ledgerrpc.TransferOffer{ID: node.DrawUint64(f), Kind: kind, TotalBytes: totalBytes}
+		f.outgoing[to] = &transfer{TransferOffer: offer, parts: parts, isSent: make([]bool, bulk.CountParts(totalBytes, fragmentBytes))}
 		f.Environment.Send(to, offer.Message())
 		f.recordProgress(f.outgoing, to, false)
 	}
@@ -122,12 +102,12 @@ func (f *Fragmenter) IsSendingTo(peer node.ID) bool { return f.outgoing[peer] !=
 // sendFragment sends each fragment once, because a correct receiver repeats no request.
 func (f *Fragmenter) sendFragment(to node.ID, part bulk.Part) {
 	outgoing := f.outgoing[to]
-	if outgoing == nil || outgoing.id != part.ContentID || part.Index >= len(outgoing.isSent) || outgoing.isSent[part.Index] {
+	if outgoing == nil || outgoing.ID != part.ContentID || part.Index >= len(outgoing.isSent) || outgoing.isSent[part.Index] {
 		return
 	}
 	start := part.Index * fragmentBytes
-	part.Data, outgoing.isSent[part.Index] = outgoing.copyRange(start, min(start+fragmentBytes, outgoing.totalBytes)), true
-	f.Environment.Send(to, node.Message{Kind: KindFragment, Payload: part.Encode()})
+	part.Data, outgoing.isSent[part.Index] = outgoing.copyRange(start, min(start+fragmentBytes, outgoing.TotalBytes)), true
+	f.Environment.Send(to, node.Message{Kind: ledgerrpc.KindFragment, Payload: part.Encode()})
 	f.recordProgress(f.outgoing, to, !slices.Contains(outgoing.isSent, false))
 }
 
@@ -135,12 +115,12 @@ func (f *Fragmenter) sendFragment(to node.ID, part bulk.Part) {
 // the message to handle, or false if message was consumed by a transfer.
 func (f *Fragmenter) Reassemble(from node.ID, message node.Message) (whole node.Message, isComplete bool) {
 	switch message.Kind {
-	case KindTransferOffer:
-		if offer, err := decodeTransferOffer(message.Payload); err == nil {
+	case ledgerrpc.KindTransferOffer:
+		if offer, err := ledgerrpc.DecodeTransferOffer(message.Payload); err == nil {
 			f.receiveOffer(from, offer)
 			return node.Message{}, false
 		}
-	case KindFragment:
+	case ledgerrpc.KindFragment:
 		if part, err := bulk.DecodePart(message.Payload); err == nil && len(part.Data) > 0 {
 			return f.receiveFragment(from, part)
 		} else if err == nil {
@@ -151,16 +131,16 @@ func (f *Fragmenter) Reassemble(from node.ID, message node.Message) (whole node.
 	return message, true
 }
 
-func (f *Fragmenter) receiveOffer(from node.ID, offer transferOffer) {
-	if f.incoming[from] != nil || !f.acceptTransfer(from, offer.totalBytes) {
+func (f *Fragmenter) receiveOffer(from node.ID, offer ledgerrpc.TransferOffer) {
+	if f.incoming[from] != nil || !f.acceptTransfer(from, offer.TotalBytes) {
 		return
 	}
 	download := bulk.NewDownload(bulk.Config{
-		ContentID: offer.id, TotalBytes: offer.totalBytes, PartBytes: fragmentBytes, SourceCount: 1, RequestTimeout: transferTimeout,
+		ContentID: offer.ID, TotalBytes: offer.TotalBytes, PartBytes: fragmentBytes, SourceCount: 1, RequestTimeout: transferTimeout,
 		IsLengthUntrusted: from.Role == node.RoleLedger,
 	})
 	download.AddSource(0)
-	f.incoming[from] = &transfer{transferOffer: offer, download: download}
+	f.incoming[from] = &transfer{TransferOffer: offer, download: download}
 	f.requestFragments(from, download)
 }
 
@@ -173,12 +153,12 @@ func (f *Fragmenter) receiveFragment(from node.ID, part bulk.Part) (whole node.M
 	if isNew, _ := incoming.download.AddPart(0, part); isNew {
 		f.requestFragments(from, incoming.download)
 	}
-	return node.Message{Kind: incoming.kind, Payload: incoming.download.Content()}, incoming.download.MissingCount() == 0
+	return node.Message{Kind: incoming.Kind, Payload: incoming.download.Content()}, incoming.download.MissingCount() == 0
 }
 
 func (f *Fragmenter) requestFragments(from node.ID, download *bulk.Download) {
 	download.RequestParts(f.Now(), func(_ int, request bulk.Part) {
-		f.Environment.Send(from, node.Message{Kind: KindFragment, Payload: request.Encode()})
+		f.Environment.Send(from, node.Message{Kind: ledgerrpc.KindFragment, Payload: request.Encode()})
 	})
 	f.recordProgress(f.incoming, from, download.MissingCount() == 0)
 }
