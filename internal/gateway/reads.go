@@ -21,7 +21,7 @@ import (
 type ledgerState struct {
 	watermark, publishedBatch uint64
 	hasWatermark              bool
-	// isProvenCurrent and isCatchingUp are those of the ledgerclient.Reader.
+	// isProvenCurrent and isCatchingUp are those of the ledgerclient.Replicas and Feed.
 	isProvenCurrent, isCatchingUp bool
 	// unreachableShard is -1 if a majority of every shard's replicas responds.
 	unreachableShard int
@@ -35,10 +35,16 @@ const (
 	minStoppedTime   = time.Second
 )
 
+// settledLedger implements stream.Ledger and continuity.Ledger, which both follow the batches and read earlier ones.
+type settledLedger struct {
+	*ledgerclient.Feed
+	*ledgerclient.Reader
+}
+
 // readPath wires the components of the read loop.
 type readPath struct {
 	loop          node.Loop
-	ledger        *ledgerclient.Reader
+	ledger        *ledgerclient.Client
 	authenticator *auth.Authenticator
 	publisher     *stream.Publisher
 	books         *books.Publisher
@@ -58,12 +64,13 @@ func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1
 		r.updateState()
 		r.publisher.PublishBatches()
 	})
-	r.authenticator = auth.New(loop, config.Network, config.Key.PublicKey(), r.ledger, scheduler)
-	r.continuity = continuity.New(loop, config.Network, r.ledger, scheduler)
-	r.publisher = stream.NewPublisher(loop, config.Network, r.ledger, scheduler, r.handlePublication)
-	r.books = books.NewPublisher(loop, config.Network, r.ledger, scheduler)
+	r.authenticator = auth.New(loop, config.Network, config.Key.PublicKey(), r.ledger.Reader, scheduler)
+	settled := settledLedger{r.ledger.Feed, r.ledger.Reader}
+	r.continuity = continuity.New(loop, config.Network, settled, scheduler)
+	r.publisher = stream.NewPublisher(loop, config.Network, settled, scheduler, r.handlePublication)
+	r.books = books.NewPublisher(loop, config.Network, r.ledger.Feed, r.ledger.Reader, scheduler)
 	r.publisher.AnonymousFramesPerSecond, r.books.AnonymousFramesPerSecond = config.AnonymousFramesPerSecond, config.AnonymousFramesPerSecond
-	r.queries = query.NewService(loop, r.ledger, scheduler, func() *kiwarav1.NetworkStatus {
+	r.queries = query.NewService(loop, r.ledger.Reader, scheduler, func() *kiwarav1.NetworkStatus {
 		status := describeNetwork()
 		if shard := r.getState().unreachableShard; shard >= 0 {
 			status.UnreachableShard = new(uint32(shard))
@@ -88,13 +95,13 @@ func (r *readPath) start() {
 func (r *readPath) getState() *ledgerState { return r.state.Load() }
 
 func (r *readPath) updateState() {
-	now, watermark := r.loop.Now(), r.ledger.Watermark()
+	now, watermark := r.loop.Now(), r.ledger.Reader.Watermark()
 	if watermark > r.getState().watermark {
 		r.advancedAt = now
 	}
 	state := &ledgerState{
-		watermark: watermark, publishedBatch: r.ledger.TakenBatch(), hasWatermark: r.ledger.IsReady(), isProvenCurrent: r.ledger.IsProvenCurrent(),
-		isCatchingUp: r.ledger.IsCatchingUp(), unreachableShard: r.ledger.FindUnreachableShard(),
+		watermark: watermark, publishedBatch: r.ledger.Feed.TakenBatch(), hasWatermark: r.ledger.Replicas.IsReady(), isProvenCurrent: r.ledger.Replicas.IsProvenCurrent(),
+		isCatchingUp: r.ledger.Feed.IsCatchingUp(), unreachableShard: r.ledger.Replicas.FindUnreachableShard(r.ledger.Feed.TakenBatch()),
 		isAdvancing: now-r.advancedAt < max(minStoppedTime, stoppedIntervals*r.network.ParametersAt(watermark+1).BatchInterval()),
 	}
 	if previous := r.state.Swap(state); state.publishedBatch > previous.publishedBatch {

@@ -119,7 +119,7 @@ func (s *Session) describeOwnCut() *kiwarav1.OwnCut {
 // describeNetwork runs on the read loop, which must encode the result at once.
 func (g *Gateway) describeNetwork() *kiwarav1.NetworkStatus {
 	status := &kiwarav1.NetworkStatus{
-		Progress: g.describeProgress(g.loops.Read.Now(), false), ShardBatches: g.reads.ledger.ShardBatches(), MatchersConnected: g.ingest.GetMatchersConnected(),
+		Progress: g.describeProgress(g.loops.Read.Now(), false), ShardBatches: g.reads.ledger.Replicas.ShardBatches(), MatchersConnected: g.ingest.GetMatchersConnected(),
 		PendingEnvelopes: uint32(g.ingest.CountPendingEnvelopes()), ConnectionCount: uint32(g.sessions.CountSessions()),
 		DisagreeingMatchers: g.ingest.ListDissenters(g.loops.Read.Now()), FaultyMatchers: g.ingest.ListFaultyMatchers(g.loops.Read.Now()),
 	}

@@ -42,7 +42,7 @@ type harness struct {
 	replicaDisks map[node.ID]*memoryfs.Disk
 	retired      map[node.ID]bool
 	schedule     voterSchedule
-	reader       *ledgerclient.Reader
+	client       *ledgerclient.Client
 	// archivePolicy is that of the nodes that start later.
 	archivePolicy archive.Policy
 	// queueDelay, if not 0, is the time for which each item of work occupies its queue on a ledger node.
@@ -63,9 +63,9 @@ func (c feedCore) HandleConnection(peer node.ID, connected bool) {
 	}
 }
 
-type readerCore struct{ *ledgerclient.Reader }
+type clientCore struct{ *ledgerclient.Client }
 
-func (readerCore) Status() node.Status { return node.Status{} }
+func (clientCore) Status() node.Status { return node.Status{} }
 
 func newHarness(t *testing.T) *harness { return newHarnessWithGenesis(t, newHarnessGenesis()) }
 
@@ -96,15 +96,15 @@ func (h *harness) startLedger(index int, disk *memoryfs.Disk) {
 
 func (h *harness) startReader() {
 	h.launchReader()
-	require.True(h.t, h.RunUntil(recoveryTimeout, h.reader.IsReady))
+	require.True(h.t, h.RunUntil(recoveryTimeout, h.client.Replicas.IsReady))
 	h.RunFor(promptTimeout)
 }
 
 // launchReader starts a reader that compares each settled batch with the certified one.
 func (h *harness) launchReader() {
 	takeBatches := func() {
-		for expected := h.reader.TakenBatch() + 1; ; expected++ {
-			batch := h.reader.TakeSettled()
+		for expected := h.client.Feed.TakenBatch() + 1; ; expected++ {
+			batch := h.client.Feed.TakeSettled()
 			if batch == nil {
 				return
 			}
@@ -121,10 +121,10 @@ func (h *harness) launchReader() {
 		}
 	}
 	h.StartNode(node.Gateway(0), func(environment *nodetest.Environment) node.Core {
-		h.reader = ledgerclient.New(environment, h.Network, 0, takeBatches)
-		return readerCore{h.reader}
+		h.client = ledgerclient.New(environment, h.Network, 0, takeBatches)
+		return clientCore{h.client}
 	})
-	h.reader.UpdateFilter(func(filter *ledgerrpc.Filter) bool {
+	h.client.Feed.UpdateFilter(func(filter *ledgerrpc.Filter) bool {
 		*filter = ledgerrpc.Filter{Traders: bytes.Repeat([]byte{0xff}, 256), AllInstruments: true}
 		return true
 	})
@@ -148,7 +148,7 @@ func (h *harness) publishCertificate(entry *ledgerrpc.Entry) {
 	}
 }
 
-func (h *harness) isSettled() bool { return h.reader.TakenBatch() == uint64(len(h.Entries)) }
+func (h *harness) isSettled() bool { return h.client.Feed.TakenBatch() == uint64(len(h.Entries)) }
 
 // settleBatches publishes one batch per interval. Each must settle within timeout.
 func (h *harness) settleBatches(count int, timeout time.Duration) {

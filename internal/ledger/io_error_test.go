@@ -84,14 +84,14 @@ func TestRestartedGatewayGetsNoBatchFromReplicasThatCannotReadTheEndsOfTheirLogs
 	startWithReadErrors(1)
 	startWithReadErrors(2)
 	h.launchReader()
-	require.False(t, h.RunUntil(recoveryTimeout, h.reader.IsReady), "batch 6 has settled")
+	require.False(t, h.RunUntil(recoveryTimeout, h.client.Replicas.IsReady), "batch 6 has settled")
 	require.EqualValues(t, 3, h.getAppliedBatch(1))
 	require.Contains(t, h.nodes[1].Status().Reason, "read errors")
 
 	h.disks[2].UnreadablePrefix = ""
 	h.startLedger(2, h.disks[2])
-	require.True(t, h.RunUntil(recoveryTimeout, h.reader.IsProvenCurrent))
-	require.EqualValues(t, 6, h.reader.Watermark())
+	require.True(t, h.RunUntil(recoveryTimeout, h.client.Replicas.IsProvenCurrent))
+	require.EqualValues(t, 6, h.client.Reader.Watermark())
 }
 
 func TestNodeThatCannotReadTheEndOfItsLogIsNoWitness(t *testing.T) {

@@ -70,7 +70,7 @@ func TestNewHostsOfAnUnfinishedMoveOfRelease050AwaitTheOldOnes(t *testing.T) {
 	h.launchReader()
 	survey := h.startSurvey()
 	require.False(t, h.RunUntil(recoveryTimeout, survey.IsComplete))
-	require.False(t, h.reader.IsProvenCurrent())
+	require.False(t, h.client.Replicas.IsProvenCurrent())
 	require.EqualValues(t, 8, h.getAppliedBatch(3))
 	require.Contains(t, h.nodes[3].Status().Reason, "start a majority of the previous hosts")
 

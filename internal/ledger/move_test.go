@@ -152,7 +152,7 @@ func TestFormerVotersSettleNothingForAGatewayThatIsCutOffWithThem(t *testing.T) 
 
 	h.stopMatchers()
 	h.stopLedgers(0, 1, 2)
-	settledBatch := h.reader.Watermark()
+	settledBatch := h.client.Reader.Watermark()
 	h.RunFor(batchInterval)
 	h.Intercept = nil
 	h.restartLedgers(3, 4, 5)

@@ -15,7 +15,7 @@ func TestPagedReadKeepsItsBatchReadableOnEveryNode(t *testing.T) {
 	h := newHarness(t)
 	h.settleBatches(pageBatch, promptTimeout)
 	readPage := func() {
-		_, err := awaitRead(h, func(done func(ledgerrpc.Trader, error)) { h.reader.ReadTrader(pageBatch, 1, done) })
+		_, err := awaitRead(h, func(done func(ledgerrpc.Trader, error)) { h.client.Reader.ReadTrader(pageBatch, 1, done) })
 		require.NoError(t, err)
 	}
 	for range 8 {
@@ -23,7 +23,7 @@ func TestPagedReadKeepsItsBatchReadableOnEveryNode(t *testing.T) {
 		h.settleBatches(batchesPerPage, promptTimeout)
 	}
 	for _, stopped := range []int{1, 2} {
-		_, err := awaitRead(h, func(done func(ledgerclient.Catalog, error)) { h.reader.ReadCatalog(pageBatch, done) })
+		_, err := awaitRead(h, func(done func(ledgerclient.Catalog, error)) { h.client.Reader.ReadCatalog(pageBatch, done) })
 		require.NoError(t, err, "a later page reads other shards")
 		h.StopNode(node.Ledger(stopped))
 		readPage()

@@ -19,7 +19,9 @@ import (
 )
 
 func (h *harness) readBalances(batch uint64, trader protocol.TraderID, accounts ...protocol.AccountID) ([]ledgerrpc.Balance, error) {
-	return awaitRead(h, func(done func([]ledgerrpc.Balance, error)) { h.reader.ReadBalances(batch, trader, accounts, done) })
+	return awaitRead(h, func(done func([]ledgerrpc.Balance, error)) {
+		h.client.Reader.ReadBalances(batch, trader, accounts, done)
+	})
 }
 
 func TestReadsReflectTheNamedBatch(t *testing.T) {
@@ -29,7 +31,7 @@ func TestReadsReflectTheNamedBatch(t *testing.T) {
 		balances, err := h.readBalances(batch, 2, 5, 4, 5)
 		require.NoError(t, err)
 		require.Equal(t, h.ComputeBalances(batch, []protocol.AccountID{4, 5}), balances)
-		orders, err := awaitRead(h, func(done func([]ledgerrpc.OpenOrder, error)) { h.reader.ReadOpenOrders(batch, 2, 0, 100, done) })
+		orders, err := awaitRead(h, func(done func([]ledgerrpc.OpenOrder, error)) { h.client.Reader.ReadOpenOrders(batch, 2, 0, 100, done) })
 		require.NoError(t, err)
 		require.Equal(t, h.ComputeOpenOrders(batch, 2), orders)
 	}
@@ -47,21 +49,21 @@ func TestTraderCannotReadOtherAccounts(t *testing.T) {
 
 func TestReadTraderAndCatalog(t *testing.T) {
 	h := newHarness(t)
-	trader, err := awaitRead(h, func(done func(ledgerrpc.Trader, error)) { h.reader.ReadTrader(0, 3, done) })
+	trader, err := awaitRead(h, func(done func(ledgerrpc.Trader, error)) { h.client.Reader.ReadTrader(0, 3, done) })
 	require.NoError(t, err)
 	require.True(t, trader.HasKey(h.Genesis.Traders[3].Key))
 	require.Equal(t, []ledgerrpc.AccountRange{{First: 6, Count: 2}}, trader.Accounts)
-	_, err = awaitRead(h, func(done func(ledgerrpc.Trader, error)) { h.reader.ReadTrader(0, 99, done) })
+	_, err = awaitRead(h, func(done func(ledgerrpc.Trader, error)) { h.client.Reader.ReadTrader(0, 99, done) })
 	require.ErrorIs(t, err, ledgerclient.ErrNotFound)
 
-	catalog, err := awaitRead(h, func(done func(ledgerclient.Catalog, error)) { h.reader.ReadCatalog(0, done) })
+	catalog, err := awaitRead(h, func(done func(ledgerclient.Catalog, error)) { h.client.Reader.ReadCatalog(0, done) })
 	require.NoError(t, err)
 	expectedListings := []ledgerrpc.Listing{{ID: 0, Instrument: h.Genesis.Instruments[0]}, {ID: 1, Instrument: h.Genesis.Instruments[1]}}
 	require.Equal(t, ledgerclient.Catalog{Assets: h.Genesis.Assets, Listings: expectedListings}, catalog)
-	listing, err := awaitRead(h, func(done func(ledgerrpc.Listing, error)) { h.reader.ReadMarket(0, 1, done) })
+	listing, err := awaitRead(h, func(done func(ledgerrpc.Listing, error)) { h.client.Reader.ReadMarket(0, 1, done) })
 	require.NoError(t, err)
 	require.Equal(t, expectedListings[1], listing)
-	_, err = awaitRead(h, func(done func(ledgerrpc.Listing, error)) { h.reader.ReadMarket(0, 2, done) })
+	_, err = awaitRead(h, func(done func(ledgerrpc.Listing, error)) { h.client.Reader.ReadMarket(0, 2, done) })
 	require.ErrorIs(t, err, ledgerclient.ErrNotFound)
 }
 
@@ -81,7 +83,7 @@ func TestReadsAvoidAnUnresponsiveReplica(t *testing.T) {
 func (h *harness) readAllHistory(query ledgerclient.HistoryQuery) (records []string, pageCount int) {
 	var batches []*ledgerclient.Batch
 	for complete := false; !complete; pageCount++ {
-		page, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) { h.reader.ReadHistory(query, done) })
+		page, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) { h.client.Reader.ReadHistory(query, done) })
 		require.NoError(h.t, err)
 		if batches, complete = append(batches, page.Batches...), page.Complete; query.NewestFirst {
 			query.LastBatch = page.FirstBatch - 1
@@ -196,7 +198,7 @@ func TestReadsOutlastTheFullQueueOfTheOnlyReplica(t *testing.T) {
 	h.StopNode(node.Ledger(1))
 	h.StopNode(node.Ledger(2))
 	for range 2 * query.QueueCapacity {
-		h.reader.ReadOpenOrders(0, 4, 0, 10, func(_ []ledgerrpc.OpenOrder, err error) {
+		h.client.Reader.ReadOpenOrders(0, 4, 0, 10, func(_ []ledgerrpc.OpenOrder, err error) {
 			require.NoError(t, err)
 			doneCount++
 		})
@@ -224,7 +226,7 @@ func TestOrderSearchFindsTheLatestEnd(t *testing.T) {
 		actual := map[uint64]string{}
 		for id := range uint64(10) {
 			query := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{2}, Shards: []int{2}, LastBatch: lastBatch, NewestFirst: true, EndedOrderID: &id}
-			page, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) { h.reader.ReadHistory(query, done) })
+			page, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) { h.client.Reader.ReadHistory(query, done) })
 			require.NoError(t, err)
 			for _, batch := range page.Batches {
 				require.NoError(t, protocol.VisitRecords(batch.Slices[2], func(_ *protocol.Section, record *protocol.Record) {
@@ -243,7 +245,7 @@ func TestBalancePagesOverSeveralShardsJoinToTheWholeReply(t *testing.T) {
 		var balances []ledgerrpc.Balance
 		for next := new(ledgerrpc.BalanceKey); next != nil; {
 			page, err := awaitRead(h, func(done func(ledgerclient.BalancePage, error)) {
-				h.reader.ReadBalancePage(10, 2, accounts, *next, limit, done)
+				h.client.Reader.ReadBalancePage(10, 2, accounts, *next, limit, done)
 			})
 			require.NoError(t, err)
 			require.LessOrEqual(t, len(page.Balances), limit)
@@ -289,7 +291,7 @@ func TestOpenOrdersBeyondOnePageAreJoined(t *testing.T) {
 	h.publishBatch(h.Entries[0])
 	require.True(t, h.RunUntil(promptTimeout, h.isSettled))
 	for _, limit := range []int{ledgerrpc.MaxPageRows, orderCount - 1, ledgerrpc.MaxReplyRows} {
-		orders, err := awaitRead(h, func(done func([]ledgerrpc.OpenOrder, error)) { h.reader.ReadOpenOrders(1, 4, 0, limit, done) })
+		orders, err := awaitRead(h, func(done func([]ledgerrpc.OpenOrder, error)) { h.client.Reader.ReadOpenOrders(1, 4, 0, limit, done) })
 		require.NoError(t, err)
 		require.Equal(t, expected[:min(limit, orderCount)], orders)
 	}
@@ -305,7 +307,7 @@ func TestBackgroundReadOutlastsSlowReplicas(t *testing.T) {
 		return true
 	}
 	query := ledgerclient.HistoryQuery{AllTraders: true, AllInstruments: true, FirstBatch: 1, LastBatch: 5}
-	readPage := func(done func(ledgerclient.HistoryPage, error)) { h.reader.ReadHistory(query, done) }
+	readPage := func(done func(ledgerclient.HistoryPage, error)) { h.client.Reader.ReadHistory(query, done) }
 	_, err := awaitRead(h, readPage)
 	require.ErrorIs(t, err, ledgerclient.ErrUnavailable)
 

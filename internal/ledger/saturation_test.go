@@ -54,7 +54,7 @@ func (h *harness) startReaders(clientCount int) (answerCount *int) {
 	for index := range clientCount {
 		var repeatRead func()
 		repeatRead = func() {
-			h.reader.ReadHistory(newShardQuery(index%h.Network.Parameters.ShardCount, ledgerrpc.GetTraderClient(protocol.TraderID(index))), func(_ ledgerclient.HistoryPage, err error) {
+			h.client.Reader.ReadHistory(newShardQuery(index%h.Network.Parameters.ShardCount, ledgerrpc.GetTraderClient(protocol.TraderID(index))), func(_ ledgerclient.HistoryPage, err error) {
 				if err == nil {
 					*answerCount++
 				}
@@ -89,7 +89,7 @@ func TestSettlementReadDoesNotWaitBehindQueries(t *testing.T) {
 	query.IsBackground, query.IsSettlement = true, true
 	const pageCount = 3
 	for range pageCount {
-		_, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) { h.reader.ReadHistory(query, done) })
+		_, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) { h.client.Reader.ReadHistory(query, done) })
 		require.NoError(t, err)
 	}
 	require.Less(t, h.Now()-startTime, pageCount*2*slowReadTime)
@@ -108,7 +108,9 @@ func TestBusyReplicasAnswerForOneThatHasGoneSilent(t *testing.T) {
 		return packet.From != silent
 	}
 	startTime := h.Now()
-	_, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) { h.reader.ReadHistory(newShardQuery(0, client), done) })
+	_, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) {
+		h.client.Reader.ReadHistory(newShardQuery(0, client), done)
+	})
 	require.NoError(t, err)
 	require.Less(t, h.Now()-startTime, 600*time.Millisecond)
 }

@@ -74,8 +74,8 @@ func TestStalledShardHoldsBackTheWatermark(t *testing.T) {
 		h.RunFor(batchInterval)
 	}
 	h.RunFor(time.Minute)
-	require.Equal(t, []uint64{2, 12, 12, 2}, h.reader.ShardBatches())
-	require.EqualValues(t, 2, h.reader.TakenBatch())
+	require.Equal(t, []uint64{2, 12, 12, 2}, h.client.Replicas.ShardBatches())
+	require.EqualValues(t, 2, h.client.Feed.TakenBatch())
 	require.EqualValues(t, 2, h.feeds[0].Watermark())
 	_, err := h.readBalances(3, 1, 2)
 	require.ErrorContains(t, err, "batch 3 is not known to be settled")

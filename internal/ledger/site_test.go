@@ -32,7 +32,7 @@ func TestSlicesAndQueriesStayAtTheirSiteAndASilentSourceDelaysNoBatch(t *testing
 	}
 	requireRead := func(timeout time.Duration) {
 		startedAt := h.Now()
-		_, err := h.readBalances(h.reader.TakenBatch(), 2, 4, 5)
+		_, err := h.readBalances(h.client.Feed.TakenBatch(), 2, 4, 5)
 		require.NoError(t, err)
 		require.Less(t, h.Now()-startedAt, timeout)
 	}

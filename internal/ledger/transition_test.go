@@ -34,7 +34,7 @@ func (h *harness) requireHiddenBatchIsAwaited(startHolder func()) {
 	h.launchReader()
 	survey := h.startSurvey()
 	require.False(h.t, h.RunUntil(recoveryTimeout, survey.IsComplete), "the survey ended at batch %d of %d", survey.CertifiedBatch(), len(h.Entries))
-	require.False(h.t, h.reader.IsProvenCurrent(), "the gateway is at batch %d of %d", h.reader.TakenBatch(), len(h.Entries))
+	require.False(h.t, h.client.Replicas.IsProvenCurrent(), "the gateway is at batch %d of %d", h.client.Feed.TakenBatch(), len(h.Entries))
 	startHolder()
 	require.True(h.t, h.RunUntil(recoveryTimeout, survey.IsComplete))
 	require.EqualValues(h.t, len(h.Entries), survey.CertifiedBatch())
@@ -157,7 +157,7 @@ func TestPartitionDuringATransitionOnlyDelaysSettlement(t *testing.T) {
 	settledBatch := uint64(len(h.Entries))
 	h.publishBatches(3)
 	h.RunFor(recoveryTimeout)
-	require.Equal(t, settledBatch, h.reader.Watermark())
+	require.Equal(t, settledBatch, h.client.Reader.Watermark())
 	require.Equal(t, settledBatch, h.feeds[0].Watermark())
 	require.Equal(t, 12, h.countOldReplicas())
 	for _, ledger := range h.nodes[oldHostCount:] {

@@ -151,7 +151,7 @@ func (m *votersModel) runBatches(count int) {
 			m.publishStateIfDue()
 		}
 		m.RunUntil(batchInterval, m.checkReleases)
-		m.settledBatch = max(m.settledBatch, m.reader.Watermark(), m.feeds[0].Watermark())
+		m.settledBatch = max(m.settledBatch, m.client.Reader.Watermark(), m.feeds[0].Watermark())
 	}
 }
 

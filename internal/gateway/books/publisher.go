@@ -26,6 +26,7 @@ type Publisher struct {
 
 	environment node.Environment
 	network     *protocol.Network
+	feed        *ledgerclient.Feed
 	ledger      *ledgerclient.Reader
 	scheduler   *budget.Scheduler
 	// source and streams are nil until the first subscription.
@@ -34,8 +35,8 @@ type Publisher struct {
 }
 
 // NewPublisher returns a Publisher without streams.
-func NewPublisher(environment node.Environment, network *protocol.Network, ledger *ledgerclient.Reader, scheduler *budget.Scheduler) *Publisher {
-	return &Publisher{environment: environment, network: network, ledger: ledger, scheduler: scheduler}
+func NewPublisher(environment node.Environment, network *protocol.Network, feed *ledgerclient.Feed, ledger *ledgerclient.Reader, scheduler *budget.Scheduler) *Publisher {
+	return &Publisher{environment: environment, network: network, feed: feed, ledger: ledger, scheduler: scheduler}
 }
 
 // OpenStream answers a Subscribe that sets books.
@@ -45,7 +46,7 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 		return
 	}
 	if p.streams == nil {
-		p.source = &source{ledger: p.ledger, takenBatch: p.ledger.TakenBatch(), onProgress: func() { p.streams.PublishBatches() }}
+		p.source = &source{feed: p.feed, ledger: p.ledger, takenBatch: p.feed.TakenBatch(), onProgress: func() { p.streams.PublishBatches() }}
 		p.streams = stream.NewPublisher(prefixedEnvironment{p.environment}, p.network, p.source, p.scheduler, func(*ledgerclient.Batch) {})
 		p.streams.AnonymousFramesPerSecond = p.AnonymousFramesPerSecond
 		p.streams.PublishBatches()
@@ -84,7 +85,7 @@ func (p *Publisher) HasStreams(client *session.Session) bool {
 	return p.streams != nil && p.streams.HasStreams(client)
 }
 
-// HandlePublication takes each batch that the ledgerclient.Reader has returned, in order.
+// HandlePublication takes each batch that the ledgerclient.Feed has returned, in order.
 func (p *Publisher) HandlePublication(batch *ledgerclient.Batch) {
 	if p.source != nil {
 		p.source.addBatch(batch)

@@ -15,6 +15,7 @@ const maxPageBatches = 8
 
 // source is the stream.Ledger of the book streams. It sets ledgerclient.Batch.Books.
 type source struct {
+	feed   *ledgerclient.Feed
 	ledger *ledgerclient.Reader
 	// onProgress follows the completion of a batch.
 	onProgress func()
@@ -75,7 +76,7 @@ func (s *source) TakeSettled() *ledgerclient.Batch {
 
 func (s *source) UpdateFilter(update func(*ledgerrpc.Filter) bool) uint64 {
 	if update(&s.filter) {
-		s.filterVersion, s.isListStale = s.ledger.SetBookInstruments(s.filter.Instruments), true
+		s.filterVersion, s.isListStale = s.feed.SetBookInstruments(s.filter.Instruments), true
 	}
 	return s.filterVersion
 }

@@ -29,7 +29,7 @@ const (
 
 var readBackoff = backoff.Policy{Initial: 100 * time.Millisecond, Max: time.Minute}
 
-// Ledger is the part of ledgerclient.Reader that a Checker uses.
+// Ledger is the part of a ledgerclient.Feed and Reader that a Checker uses.
 type Ledger interface {
 	TakenBatch() uint64
 	ReadBatchTime(batch uint64, client ledgerrpc.ClientID, done func(*ledgerrpc.Reply, error))

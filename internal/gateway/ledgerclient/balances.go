@@ -36,7 +36,7 @@ func (r *Reader) ReadBalancePage(batch uint64, trader protocol.TraderID, account
 			query.FirstAsset = first.Asset
 		}
 	}
-	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) BalancePage { return mergeBalances(replies, limit) })
+	gatherReplies(r.requester, queries, done, func(replies []*ledgerrpc.Reply) BalancePage { return mergeBalances(replies, limit) })
 }
 
 // mergeBalances returns the page that ends where the first of replies ends.

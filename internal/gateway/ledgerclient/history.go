@@ -89,13 +89,13 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 		done(merge(nil), nil)
 	case history.OutcomeLists:
 		query.Kind, query.Trader = ledgerrpc.QueryOutcomeList, query.Traders[0]
-		gatherReplies(r, r.splitQuery(query, r.listHistoryShards(&history)), done, merge)
+		gatherReplies(r.requester, r.splitQuery(query, r.listHistoryShards(&history)), done, merge)
 	case len(query.Traders) == 1 && history.OutcomesOnly && query.Kind == ledgerrpc.QueryHistory:
 		r.readOutcomes(query, done, merge)
 	case len(query.Traders) == 1 && (history.EventsOnly || history.OutcomesOnly || history.EndedOrderID != nil || history.OrderID != nil):
 		r.readEvents(query, done, merge)
 	default:
-		gatherRequests(r, r.splitHistoryQuery(query, r.listHistoryShards(&history)), history.IsBackground, done, merge)
+		gatherRequests(r.requester, r.splitHistoryQuery(query, r.listHistoryShards(&history)), history.IsBackground, done, merge)
 	}
 }
 
@@ -103,7 +103,7 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 // trader has parts, so it tells whether the same range must be read on the others.
 func (r *Reader) readEvents(query ledgerrpc.Query, done func(HistoryPage, error), merge func([]*ledgerrpc.Reply) HistoryPage) {
 	query.Shard = protocol.ShardOf(query.Traders[0], r.getShardCount())
-	r.sendQuery(query, func(reply *ledgerrpc.Reply, err error) {
+	r.requester.sendQuery(query, func(reply *ledgerrpc.Reply, err error) {
 		switch {
 		case err != nil:
 			done(HistoryPage{}, err)
@@ -112,7 +112,7 @@ func (r *Reader) readEvents(query ledgerrpc.Query, done func(HistoryPage, error)
 		default:
 			limitScan(&query, reply.ScannedCount)
 			others := slices.Delete(r.listHistoryShards(&HistoryQuery{Traders: query.Traders}), query.Shard, query.Shard+1)
-			gatherReplies(r, r.splitHistoryQuery(query, others), done, func(replies []*ledgerrpc.Reply) HistoryPage { return merge(append(replies, reply)) })
+			gatherReplies(r.requester, r.splitHistoryQuery(query, others), done, func(replies []*ledgerrpc.Reply) HistoryPage { return merge(append(replies, reply)) })
 		}
 	})
 }

@@ -17,8 +17,8 @@ const (
 
 // renewLease keeps the state of query.Batch readable on every ledger node. A node keeps an old state only while
 // it is read there, but the next page may need another shard, or another replica.
-func (r *Reader) renewLease(query *ledgerrpc.Query) {
-	watermark, renewalBatches := r.watermark.Batch(), r.network.Parameters.ScaleBatchCount(leaseRenewalBatches)
+func (r *requester) renewLease(query *ledgerrpc.Query) {
+	watermark, renewalBatches := r.replicas.watermark.Batch(), r.network.Parameters.ScaleBatchCount(leaseRenewalBatches)
 	if !readsState(query) || watermark < max(query.Batch, r.renewedBatches[query.Batch])+renewalBatches {
 		return
 	}
@@ -27,7 +27,7 @@ func (r *Reader) renewLease(query *ledgerrpc.Query) {
 		return
 	}
 	r.renewedBatches[query.Batch] = watermark
-	for _, id := range r.watermark.ListReplicas() {
+	for _, id := range r.replicas.watermark.ListReplicas() {
 		// The shards of one assignment share a state. No request waits for the reply.
 		for _, shard := range r.listAssignmentShards(id) {
 			r.environment.Send(id, (&ledgerrpc.Query{ID: r.nextRequestID, Kind: ledgerrpc.QueryOpenOrder, Shard: shard, Batch: query.Batch, Client: query.Client}).Message())
@@ -37,10 +37,10 @@ func (r *Reader) renewLease(query *ledgerrpc.Query) {
 }
 
 // listAssignmentShards returns one shard that the ledger node still hosts from each of its assignments.
-func (r *Reader) listAssignmentShards(replica node.ID) (shards []int) {
+func (r *requester) listAssignmentShards(replica node.ID) (shards []int) {
 	for _, assignment := range ledgerrpc.ListAssignments(r.network, replica.Index) {
 		for _, shard := range assignment.Shards {
-			if r.watermark.HasBatch(replica, shard, 0) {
+			if r.replicas.watermark.HasBatch(replica, shard, 0) {
 				shards = append(shards, shard)
 				break
 			}

@@ -30,7 +30,7 @@ func (r *Reader) ReadLevels(levels LevelQuery, done func(LevelPage, error)) {
 	query := ledgerrpc.Query{Batch: levels.Batch, Client: levels.Client, Instruments: []protocol.InstrumentID{levels.Instrument}}
 	query.Kind, query.FirstRanks, query.Limit = ledgerrpc.QueryLevels, levels.FirstRanks, levels.Limit
 	queries := r.splitQuery(query, r.listHistoryShards(&HistoryQuery{AllInstruments: true}))
-	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) LevelPage {
+	gatherReplies(r.requester, queries, done, func(replies []*ledgerrpc.Reply) LevelPage {
 		page := LevelPage{Cost: sumCosts(replies)}
 		for _, reply := range replies {
 			for side := range page.Levels {
@@ -82,7 +82,7 @@ func (r *Reader) ReadLevelChanges(changes LevelChangeQuery, done func(LevelChang
 		Kind: ledgerrpc.QueryLevelChanges, FirstBatch: changes.FirstBatch, Batch: changes.LastBatch, Client: changes.Client, Instruments: sortDistinct(changes.Instruments),
 	}
 	queries := r.splitQuery(query, r.listHistoryShards(&HistoryQuery{AllInstruments: true}))
-	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) LevelChangePage {
+	gatherReplies(r.requester, queries, done, func(replies []*ledgerrpc.Reply) LevelChangePage {
 		page := LevelChangePage{Batches: make([]BookChanges, query.BatchCount()), Cost: sumCosts(replies)}
 		for index := range page.Batches {
 			page.Batches[index].Instruments = map[protocol.InstrumentID]*ledgerrpc.LevelChanges{}

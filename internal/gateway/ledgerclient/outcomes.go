@@ -37,7 +37,7 @@ func (s *outcomeScan) readNextParts() {
 		shards = append(shards, (homeShard+s.nextPart)%s.shardCount)
 	}
 	slices.Sort(shards)
-	gatherReplies(s.reader, s.reader.splitHistoryQuery(s.query, shards), func(page *HistoryPage, err error) {
+	gatherReplies(s.reader.requester, s.reader.splitHistoryQuery(s.query, shards), func(page *HistoryPage, err error) {
 		switch {
 		case err != nil:
 			s.done(HistoryPage{}, err)

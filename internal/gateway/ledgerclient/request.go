@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -47,15 +48,45 @@ type request struct {
 	done         func(*ledgerrpc.Reply, error)
 }
 
+// requester sends queries, and repeats each at other replicas until it has a reply or has used up its attempts.
+type requester struct {
+	environment node.Environment
+	network     *protocol.Network
+	replicas    *Replicas
+
+	// requests has at most maxRequests entries, each with a running timer.
+	requests      map[uint64]*request
+	nextRequestID uint64
+	// repliedAt is keyed by replica.
+	repliedAt map[node.ID]time.Duration
+	// renewedBatches maps a batch to the watermark at its last renewLease.
+	renewedBatches map[uint64]uint64
+	// queryReplicas holds, for each shard, the replica that replied last. Each subscriptionInterval resets it to the home replica.
+	queryReplicas []int
+}
+
+func newRequester(environment node.Environment, network *protocol.Network, replicas *Replicas) *requester {
+	return &requester{
+		environment: environment, network: network, replicas: replicas, requests: map[uint64]*request{},
+		repliedAt: map[node.ID]time.Duration{}, renewedBatches: map[uint64]uint64{}, queryReplicas: make([]int, network.Parameters.ShardCount),
+	}
+}
+
+func (r *requester) resetQueryReplicas() {
+	for shard := range r.queryReplicas {
+		r.queryReplicas[shard] = r.replicas.getHomeIndex(shard)
+	}
+}
+
 // sendQuery sends query to the replicas of its shard until one answers.
-func (r *Reader) sendQuery(query ledgerrpc.Query, done func(*ledgerrpc.Reply, error)) {
+func (r *requester) sendQuery(query ledgerrpc.Query, done func(*ledgerrpc.Reply, error)) {
 	r.startRequest(query, false, done)
 }
 
-func (r *Reader) startRequest(query ledgerrpc.Query, isBackground bool, done func(*ledgerrpc.Reply, error)) {
+func (r *requester) startRequest(query ledgerrpc.Query, isBackground bool, done func(*ledgerrpc.Reply, error)) {
 	switch idCount := max(len(query.Traders), len(query.Accounts), len(query.Instruments)); {
-	case !r.ready || query.Batch > r.watermark.Batch():
-		done(nil, fmt.Errorf("batch %d is not known to be settled, the watermark is %d: %w", query.Batch, r.watermark.Batch(), ErrUnavailable))
+	case !r.replicas.isReady || query.Batch > r.replicas.watermark.Batch():
+		done(nil, fmt.Errorf("batch %d is not known to be settled, the watermark is %d: %w", query.Batch, r.replicas.watermark.Batch(), ErrUnavailable))
 	case len(r.requests) >= maxRequests:
 		done(nil, fmt.Errorf("%d queries are in progress: %w", len(r.requests), ErrUnavailable))
 	case idCount > ledgerrpc.MaxQueryIDs:
@@ -69,9 +100,9 @@ func (r *Reader) startRequest(query ledgerrpc.Query, isBackground bool, done fun
 	}
 }
 
-func (r *Reader) attemptRequest(request *request) {
+func (r *requester) attemptRequest(request *request) {
 	query := &request.query
-	index, replica := r.findReplica(query.Shard, request.nextReplica, query.Batch)
+	index, replica := r.replicas.findReplica(query.Shard, request.nextReplica, query.Batch)
 	isExtended := request.attemptCount >= request.maxAttempts
 	canExtend := request.isBackground && index >= 0 && request.refusalCount == 0 && request.attemptCount < request.maxAttempts+maxBackgroundAttempts
 	if isExtended && !canExtend {
@@ -92,12 +123,12 @@ func (r *Reader) attemptRequest(request *request) {
 }
 
 // getAttemptTimeout returns the time from the attempt at attemptIndex to the next one.
-func (r *Reader) getAttemptTimeout(request *request, attemptIndex int) time.Duration {
+func (r *requester) getAttemptTimeout(request *request, attemptIndex int) time.Duration {
 	if attemptIndex >= request.maxAttempts {
 		return minOldHistoryTimeout
 	}
 	query, timeout := &request.query, firstRequestTimeout<<attemptIndex
-	if query.Kind == ledgerrpc.QueryBalanceProof || query.Kind.IsHistory() && query.GetScanBatch(0)+oldHistoryBatches < r.watermark.Batch() {
+	if query.Kind == ledgerrpc.QueryBalanceProof || query.Kind.IsHistory() && query.GetScanBatch(0)+oldHistoryBatches < r.replicas.watermark.Batch() {
 		return max(timeout, minOldHistoryTimeout)
 	}
 	return timeout
@@ -105,7 +136,7 @@ func (r *Reader) getAttemptTimeout(request *request, attemptIndex int) time.Dura
 
 // getStartTimeout returns the longest time from the current attempt until request fails, less a part for the read and its reply.
 // A long queue would otherwise start each read just before it fails.
-func (r *Reader) getStartTimeout(request *request) time.Duration {
+func (r *requester) getStartTimeout(request *request) time.Duration {
 	const replyTimeDivisor = 8
 	var remaining time.Duration
 	attemptLimit := request.maxAttempts
@@ -120,13 +151,13 @@ func (r *Reader) getStartTimeout(request *request) time.Duration {
 
 // isQueuedAtFirstReplica reports whether the first replica has answered other queries lately, and so is working towards request.
 // If every replica then read the query too, the ledger would lose most of its capacity exactly when it is saturated.
-func (r *Reader) isQueuedAtFirstReplica(request *request) bool {
+func (r *requester) isQueuedAtFirstReplica(request *request) bool {
 	repliedAt, hasReplied := r.repliedAt[request.firstReplica]
 	maxSilence := max(minReplicaSilence, r.getAttemptTimeout(request, request.attemptCount-1))
-	return request.refusalCount == 0 && r.connected[request.firstReplica] && hasReplied && r.environment.Now()-repliedAt < maxSilence
+	return request.refusalCount == 0 && r.replicas.connected[request.firstReplica] && hasReplied && r.environment.Now()-repliedAt < maxSilence
 }
 
-func (r *Reader) handleReply(ledger node.ID, payload []byte) error {
+func (r *requester) handleReply(ledger node.ID, payload []byte) {
 	r.repliedAt[ledger] = r.environment.Now()
 	var reply *ledgerrpc.Reply
 	var err error
@@ -137,11 +168,10 @@ func (r *Reader) handleReply(ledger node.ID, payload []byte) error {
 			r.environment.Metrics().AddCounter("invalid_messages", 1)
 		}
 	})
-	return nil
 }
 
 // runWork is node.Environment.Run, but calls both functions at once if isInline is set.
-func (r *Reader) runWork(isInline bool, work, done func()) {
+func (r *requester) runWork(isInline bool, work, done func()) {
 	if !isInline {
 		r.environment.Run(work, done)
 		return
@@ -150,7 +180,7 @@ func (r *Reader) runWork(isInline bool, work, done func()) {
 	done()
 }
 
-func (r *Reader) acceptReply(ledger node.ID, request *request, reply *ledgerrpc.Reply) {
+func (r *requester) acceptReply(ledger node.ID, request *request, reply *ledgerrpc.Reply) {
 	if reply.Status == ledgerrpc.StatusUnavailable {
 		request.refusalCount++
 		if r.mayHaveExpired(&request.query) {
@@ -168,15 +198,15 @@ func (r *Reader) acceptReply(ledger node.ID, request *request, reply *ledgerrpc.
 }
 
 // finishWithReply ends request, and makes the replica that answered the first one for the shard's next query.
-func (r *Reader) finishWithReply(ledger node.ID, request *request, reply *ledgerrpc.Reply) {
+func (r *requester) finishWithReply(ledger node.ID, request *request, reply *ledgerrpc.Reply) {
 	request.cancelTimer()
-	r.queryReplicas[request.query.Shard] = max(0, slices.Index(r.watermark.ListShardReplicas(request.query.Shard), ledger))
+	r.queryReplicas[request.query.Shard] = max(0, slices.Index(r.replicas.watermark.ListShardReplicas(request.query.Shard), ledger))
 	r.finishRequest(request, reply)
 }
 
 // acceptExpiry asks the remaining replicas at once, and fails request as soon as most have refused, so that it does not
 // wait for a slow one. A lease keeps a state on every replica, so one that has restarted is not enough to fail it.
-func (r *Reader) acceptExpiry(ledger node.ID, request *request, reply *ledgerrpc.Reply) {
+func (r *requester) acceptExpiry(ledger node.ID, request *request, reply *ledgerrpc.Reply) {
 	replicaCount := r.network.Parameters.ReplicaCount
 	request.maxAttempts = min(request.maxAttempts, replicaCount)
 	if !slices.Contains(request.expiredHosts, ledger) {
@@ -194,11 +224,11 @@ func (r *Reader) acceptExpiry(ledger node.ID, request *request, reply *ledgerrpc
 
 // mayHaveExpired reports whether query reads a state that no replica has to keep. A replica never regains
 // one, so waiting for it would only hold the query's part of the gateway's budget.
-func (r *Reader) mayHaveExpired(query *ledgerrpc.Query) bool {
-	return readsState(query) && query.Batch+r.network.Parameters.ScaleBatchCount(ledgerrpc.ReadableBatches) < r.watermark.Batch()
+func (r *requester) mayHaveExpired(query *ledgerrpc.Query) bool {
+	return readsState(query) && query.Batch+r.network.Parameters.ScaleBatchCount(ledgerrpc.ReadableBatches) < r.replicas.watermark.Batch()
 }
 
-func (r *Reader) finishRequest(request *request, reply *ledgerrpc.Reply) {
+func (r *requester) finishRequest(request *request, reply *ledgerrpc.Reply) {
 	delete(r.requests, request.query.ID)
 	if err := reply.Status.Err(); err != nil {
 		request.done(nil, fmt.Errorf("shard %d at batch %d: %w", request.query.Shard, request.query.Batch, err))
@@ -209,11 +239,11 @@ func (r *Reader) finishRequest(request *request, reply *ledgerrpc.Reply) {
 
 // gatherReplies sends queries concurrently. It passes done the first error, or
 // the result of merge on the replies, which are in the order of queries.
-func gatherReplies[T any](r *Reader, queries []ledgerrpc.Query, done func(T, error), merge func([]*ledgerrpc.Reply) T) {
+func gatherReplies[T any](r *requester, queries []ledgerrpc.Query, done func(T, error), merge func([]*ledgerrpc.Reply) T) {
 	gatherRequests(r, queries, false, done, merge)
 }
 
-func gatherRequests[T any](r *Reader, queries []ledgerrpc.Query, isBackground bool, done func(T, error), merge func([]*ledgerrpc.Reply) T) {
+func gatherRequests[T any](r *requester, queries []ledgerrpc.Query, isBackground bool, done func(T, error), merge func([]*ledgerrpc.Reply) T) {
 	replies, remaining, failed := make([]*ledgerrpc.Reply, len(queries)), len(queries), false
 	if remaining == 0 {
 		done(merge(nil), nil)

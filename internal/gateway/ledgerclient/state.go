@@ -16,6 +16,16 @@ var (
 	ErrTooLarge    = ledgerrpc.ErrTooLarge
 )
 
+// Reader turns each read into queries to the shards, and merges their replies. It keeps no state between reads.
+type Reader struct {
+	network   *protocol.Network
+	replicas  *Replicas
+	requester *requester
+}
+
+// Watermark returns the last settled batch, which is the highest that can be read. It never decreases.
+func (r *Reader) Watermark() uint64 { return r.replicas.watermark.Batch() }
+
 // Catalog holds every asset and every listing, each indexed by its ID.
 type Catalog struct {
 	Assets   []protocol.Asset
@@ -31,7 +41,7 @@ func (r *Reader) ReadTrader(batch uint64, trader protocol.TraderID, done func(le
 	query := ledgerrpc.Query{Kind: ledgerrpc.QueryTrader, Shard: protocol.ShardOf(trader, r.getShardCount()), Batch: batch, Trader: trader}
 	// Anyone can cause this read by trying to authenticate, so it is not charged to the trader.
 	query.Client = ^ledgerrpc.GetTraderClient(trader)
-	gatherReplies(r, []ledgerrpc.Query{query}, done, func(replies []*ledgerrpc.Reply) ledgerrpc.Trader { return replies[0].Trader })
+	gatherReplies(r.requester, []ledgerrpc.Query{query}, done, func(replies []*ledgerrpc.Reply) ledgerrpc.Trader { return replies[0].Trader })
 }
 
 // ReadOpenOrders reads trader's open orders with a client order ID of at least
@@ -48,7 +58,7 @@ func (r *Reader) ReadOpenOrder(batch uint64, trader protocol.TraderID, clientOrd
 // appendOrders appends pages to orders until query.Limit is used up.
 func (r *Reader) appendOrders(orders []ledgerrpc.OpenOrder, query ledgerrpc.Query, done func([]ledgerrpc.OpenOrder, error)) {
 	query.Shard, query.Client = protocol.ShardOf(query.Trader, r.getShardCount()), ledgerrpc.GetTraderClient(query.Trader)
-	r.sendQuery(query, func(reply *ledgerrpc.Reply, err error) {
+	r.requester.sendQuery(query, func(reply *ledgerrpc.Reply, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -68,7 +78,7 @@ func (r *Reader) ReadMarket(batch uint64, instrument protocol.InstrumentID, done
 		Kind: ledgerrpc.QueryListings, Shard: protocol.ShardOf(instrument, r.getShardCount()), Batch: batch,
 		Instruments: []protocol.InstrumentID{instrument},
 	}
-	gatherReplies(r, []ledgerrpc.Query{query}, done, func(replies []*ledgerrpc.Reply) (listing ledgerrpc.Listing) {
+	gatherReplies(r.requester, []ledgerrpc.Query{query}, done, func(replies []*ledgerrpc.Reply) (listing ledgerrpc.Listing) {
 		if listings := replies[0].Listings; len(listings) > 0 {
 			listing = listings[0]
 		}
@@ -89,7 +99,7 @@ func (r *Reader) ReadListings(batch uint64, client ledgerrpc.ClientID, instrumen
 		query := &queries[queryIndexes[shard]]
 		query.Instruments = append(query.Instruments, id)
 	}
-	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) (listings []ledgerrpc.Listing) {
+	gatherReplies(r.requester, queries, done, func(replies []*ledgerrpc.Reply) (listings []ledgerrpc.Listing) {
 		for _, reply := range replies {
 			listings = append(listings, reply.Listings...)
 		}
@@ -103,7 +113,7 @@ func (r *Reader) ReadCatalog(batch uint64, done func(Catalog, error)) {
 	for shard := range queries {
 		queries[shard] = ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Shard: shard, Batch: batch, Client: ledgerrpc.GatewayClient}
 	}
-	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) Catalog {
+	gatherReplies(r.requester, queries, done, func(replies []*ledgerrpc.Reply) Catalog {
 		catalog := Catalog{Assets: replies[0].Assets}
 		for _, reply := range replies {
 			catalog.Listings = append(catalog.Listings, reply.Listings...)

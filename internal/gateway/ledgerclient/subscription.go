@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -16,8 +17,12 @@ const (
 	minFilterInterval = 20 * time.Millisecond
 )
 
-// subscriber holds the filter that the Reader's subscriptions carry.
+// subscriber decides which replicas push each shard, and tells them the filter.
 type subscriber struct {
+	environment node.Environment
+	network     *protocol.Network
+	replicas    *Replicas
+
 	filter ledgerrpc.Filter
 	// bookInstruments extends filter.
 	bookInstruments ledgerrpc.IDSet
@@ -30,50 +35,51 @@ type subscriber struct {
 	subscribedShards map[node.ID][]int
 }
 
+func (s *subscriber) setFirstFilterVersion(version uint64) {
+	s.firstFilterVersion, s.filterVersion = version, version
+}
+
 func (s *subscriber) isOwnFilterVersion(version uint64) bool {
 	return version >= s.firstFilterVersion && version <= s.filterVersion
 }
 
-// UpdateFilter calls update, which reports whether it changed the filter, and
-// returns the resulting version. See Batch.FilterVersion.
-func (r *Reader) UpdateFilter(update func(*ledgerrpc.Filter) bool) uint64 {
-	if update(&r.filter) {
-		r.filterVersion++
-		r.sendFilter()
+func (s *subscriber) updateFilter(update func(*ledgerrpc.Filter) bool) uint64 {
+	if update(&s.filter) {
+		s.filterVersion++
+		s.sendFilter()
 	}
-	return r.filterVersion
+	return s.filterVersion
 }
 
-// SetBookInstruments replaces a second set of instruments, which UpdateFilter leaves alone, and returns the resulting version.
-func (r *Reader) SetBookInstruments(instruments ledgerrpc.IDSet) uint64 {
-	return r.UpdateFilter(func(*ledgerrpc.Filter) bool {
-		r.bookInstruments = instruments
+func (s *subscriber) setBookInstruments(instruments ledgerrpc.IDSet) uint64 {
+	return s.updateFilter(func(*ledgerrpc.Filter) bool {
+		s.bookInstruments = instruments
 		return true
 	})
 }
 
-func (r *Reader) sendFilter() {
-	if r.isFilterPaused {
+func (s *subscriber) sendFilter() {
+	if s.isFilterPaused {
 		return
 	}
-	r.sendSubscriptions(func(_ node.ID, shards []int) bool { return len(shards) > 0 })
-	sentVersion := r.filterVersion
-	r.isFilterPaused = true
-	r.environment.After(minFilterInterval, func() {
-		if r.isFilterPaused = false; r.filterVersion != sentVersion {
-			r.sendFilter()
+	s.sendSubscriptions(func(_ node.ID, shards []int) bool { return len(shards) > 0 })
+	sentVersion := s.filterVersion
+	s.isFilterPaused = true
+	s.environment.After(minFilterInterval, func() {
+		if s.isFilterPaused = false; s.filterVersion != sentVersion {
+			s.sendFilter()
 		}
 	})
 }
 
 // listSources returns the connected replicas that are to push shard. They intersect every write quorum, and a replica
 // pushes a batch before it announces it. So a slow replica delays no batch that settles without it.
-func (r *Reader) listSources(shard int) (sources []node.ID) {
-	sourceCount, homeIndex := r.network.Parameters.ReplicaCount-r.network.ReplicaQuorum()+1, r.getHomeIndex(shard)
-	voters := r.watermark.ListShardReplicas(shard)[:r.network.Parameters.ReplicaCount]
-	candidates := slices.Concat(voters[homeIndex:], voters[:homeIndex], r.watermark.ListShardReplicas(shard)[len(voters):])
+func (s *subscriber) listSources(shard int) (sources []node.ID) {
+	sourceCount, homeIndex := s.network.Parameters.ReplicaCount-s.network.ReplicaQuorum()+1, s.replicas.getHomeIndex(shard)
+	voters := s.replicas.watermark.ListShardReplicas(shard)[:s.network.Parameters.ReplicaCount]
+	candidates := slices.Concat(voters[homeIndex:], voters[:homeIndex], s.replicas.watermark.ListShardReplicas(shard)[len(voters):])
 	for _, replica := range candidates {
-		if len(sources) < sourceCount && r.canServe(replica, shard, 0) {
+		if len(sources) < sourceCount && s.replicas.canServe(replica, shard, 0) {
 			sources = append(sources, replica)
 		}
 	}
@@ -81,39 +87,31 @@ func (r *Reader) listSources(shard int) (sources []node.ID) {
 }
 
 // updateSubscriptions chooses each shard's sources again, and sends the subscriptions that change.
-func (r *Reader) updateSubscriptions() {
-	previous := r.subscribedShards
-	r.subscribedShards = map[node.ID][]int{}
-	for shard := range r.network.Parameters.ShardCount {
-		for _, host := range r.listSources(shard) {
-			r.subscribedShards[host] = append(r.subscribedShards[host], shard)
+func (s *subscriber) updateSubscriptions() {
+	previous := s.subscribedShards
+	s.subscribedShards = map[node.ID][]int{}
+	for shard := range s.network.Parameters.ShardCount {
+		for _, host := range s.listSources(shard) {
+			s.subscribedShards[host] = append(s.subscribedShards[host], shard)
 		}
 	}
-	r.sendSubscriptions(func(host node.ID, shards []int) bool { return !slices.Equal(shards, previous[host]) })
+	s.sendSubscriptions(func(host node.ID, shards []int) bool { return !slices.Equal(shards, previous[host]) })
 }
 
 // sendSubscriptions sends the subscriptions for which isDue holds.
-func (r *Reader) sendSubscriptions(isDue func(host node.ID, shards []int) bool) {
-	for _, host := range slices.SortedFunc(maps.Keys(r.connected), node.ID.Compare) {
-		if shards := r.subscribedShards[host]; r.connected[host] && isDue(host, shards) {
-			r.sendSubscription(host, 0, shards)
+func (s *subscriber) sendSubscriptions(isDue func(host node.ID, shards []int) bool) {
+	for _, host := range slices.SortedFunc(maps.Keys(s.replicas.connected), node.ID.Compare) {
+		if shards := s.subscribedShards[host]; s.replicas.connected[host] && isDue(host, shards) {
+			s.sendSubscription(host, 0, shards)
 		}
 	}
 }
 
-func (r *Reader) sendSubscription(host node.ID, batch uint64, shards []int) {
+func (s *subscriber) sendSubscription(host node.ID, batch uint64, shards []int) {
 	subscription := ledgerrpc.Subscription{Batch: batch, Shards: shards}
 	if len(shards) > 0 {
-		subscription.FilterVersion, subscription.Filter = r.filterVersion, r.filter
-		subscription.Filter.Instruments = r.filter.Instruments.Unite(r.bookInstruments)
+		subscription.FilterVersion, subscription.Filter = s.filterVersion, s.filter
+		subscription.Filter.Instruments = s.filter.Instruments.Unite(s.bookInstruments)
 	}
-	r.environment.Send(host, subscription.Message())
-}
-
-func (r *Reader) repeatSubscriptions() {
-	for shard := range r.queryReplicas {
-		r.queryReplicas[shard] = r.getHomeIndex(shard)
-	}
-	r.sendSubscriptions(func(node.ID, []int) bool { return true })
-	r.environment.After(subscriptionInterval, r.repeatSubscriptions)
+	s.environment.Send(host, subscription.Message())
 }

@@ -28,7 +28,7 @@ const (
 	stallCheckPeriod = 500 * time.Millisecond
 )
 
-// Ledger is the part of a ledgerclient.Reader that a Publisher uses.
+// Ledger is the part of a ledgerclient.Feed and Reader that a Publisher uses.
 type Ledger interface {
 	Watermark() uint64
 	TakenBatch() uint64
