@@ -160,7 +160,7 @@ func (g *Gateway) announceAmendments() {
 	network := g.config.Network
 	var confirmations [][]byte
 	if network.RulesAt(math.MaxUint64) >= protocol.Rules4 {
-		confirmations = network.EncodeHistoryConfirmations()
+		confirmations = network.HistoryConfirmations.Encode()
 		slices.SortFunc(confirmations, bytes.Compare)
 	}
 	if g.announcedCount < len(network.LiveAmendments()) || !slices.EqualFunc(confirmations, g.announcedConfirmations, bytes.Equal) {

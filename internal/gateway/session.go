@@ -88,7 +88,7 @@ func (g *Gateway) OpenSessionOnLoop(loopIndex int, connection session.Connection
 	network := g.config.Network
 	s.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: &kiwarav1.Hello{
 		NetworkId: network.ID[:], Gateway: uint32(g.config.Index), Challenge: challenge[:], Progress: s.describeProgress(true),
-		Amendments: network.EncodeAmendments(), LiveAmendments: network.EncodeLiveAmendments(), HistoryConfirmations: network.EncodeHistoryConfirmations(),
+		Amendments: network.EncodeAmendments(), LiveAmendments: network.EncodeLiveAmendments(), HistoryConfirmations: network.HistoryConfirmations.Encode(),
 	}}})
 	return s
 }

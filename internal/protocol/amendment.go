@@ -91,7 +91,7 @@ func (n *Network) AmendFromGateway(amendment *Amendment) (*Network, error) {
 func (n *Network) EncodeAmendments() [][]byte { return encodeEach(n.Amendments) }
 
 // EncodeLiveAmendments is EncodeAmendments for the live amendments.
-func (n *Network) EncodeLiveAmendments() [][]byte { return encodeEach(n.LiveAmendments()) }
+func (s *Schedule) EncodeLiveAmendments() [][]byte { return encodeEach(s.LiveAmendments()) }
 
 func encodeEach[T Amendment | LiveAmendment](amendments []T) (encoded [][]byte) {
 	for i := range amendments {
@@ -117,7 +117,7 @@ func (n *Network) applyAmendment(amendment *Amendment) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	amended.schedule.Store(replaySchedule(&file, n.LiveAmendments()))
+	amended.snapshot.Store(replaySchedule(&file, n.LiveAmendments()))
 	return amended, nil
 }
 

@@ -87,62 +87,70 @@ func (c *Configuration) IsRetired(id internode.ID) bool {
 	return c.IsReplaced(id) || id.Role == internode.RoleLedger && slices.Contains(c.revokedLedgers, id.Index)
 }
 
-// GetConfiguration returns the configuration with number, or nil if n has not adopted its amendment.
-func (n *Network) GetConfiguration(number uint32) *Configuration {
-	periods := n.schedule.Load().periods
+// LedgerLayout tells which ledger replicas store each shard, and which of them settle a batch. It follows its Schedule without caching.
+type LedgerLayout struct {
+	file     *NetworkFile
+	schedule *Schedule
+}
+
+// GetConfiguration returns the configuration with number, or nil if the network has not adopted its amendment.
+func (l *LedgerLayout) GetConfiguration(number uint32) *Configuration {
+	periods := l.schedule.snapshot.Load().periods
 	if uint64(number) >= uint64(len(periods)) || periods[number].configuration.Number != number {
 		return nil
 	}
 	return periods[number].configuration
 }
 
-// GetEffectiveBatch returns the batch from which the configuration with number, which n must have adopted, is in force.
-func (n *Network) GetEffectiveBatch(number uint32) uint64 {
-	return n.schedule.Load().periods[number].FirstBatch
+// GetEffectiveBatch returns the batch from which the configuration with number, which the network must have adopted, is in force.
+func (l *LedgerLayout) GetEffectiveBatch(number uint32) uint64 {
+	return l.schedule.snapshot.Load().periods[number].FirstBatch
 }
 
 // ConfigurationAt returns the configuration that is in force in batch. The Voters of batch may name an earlier one.
-func (n *Network) ConfigurationAt(batch uint64) *Configuration {
-	return n.PeriodAt(batch).configuration
+func (l *LedgerLayout) ConfigurationAt(batch uint64) *Configuration {
+	return l.schedule.PeriodAt(batch).configuration
 }
 
 // LatestConfiguration returns the last of ListConfigurations, which may be pending.
-func (n *Network) LatestConfiguration() *Configuration { return n.getLatestPeriod().configuration }
+func (l *LedgerLayout) LatestConfiguration() *Configuration {
+	return l.schedule.getLatestPeriod().configuration
+}
 
 // ListConfigurations returns every configuration, oldest first.
-func (n *Network) ListConfigurations() (configurations []*Configuration) {
-	for _, period := range n.schedule.Load().periods {
+func (l *LedgerLayout) ListConfigurations() (configurations []*Configuration) {
+	for _, period := range l.schedule.snapshot.Load().periods {
 		configurations = append(configurations, period.configuration)
 	}
 	return slices.Compact(configurations)
 }
 
 // ListGenerations returns id with each generation, pending ones included, oldest first.
-func (n *Network) ListGenerations(id internode.ID) (ids []internode.ID) {
+func (l *LedgerLayout) ListGenerations(id internode.ID) (ids []internode.ID) {
 	if id.Role != internode.RoleLedger {
 		return []internode.ID{id}
 	}
-	for generation := range n.LatestConfiguration().generations[id.Index] + 1 {
+	for generation := range l.LatestConfiguration().generations[id.Index] + 1 {
 		ids = append(ids, id.WithGeneration(generation))
 	}
 	return ids
 }
 
 // ListKnownGenerations is ListKnownNodes with every generation of each ledger node.
-func (n *Network) ListKnownGenerations() (ids []internode.ID) {
-	for _, id := range n.ListKnownNodes() {
-		ids = append(ids, n.ListGenerations(id)...)
+func (m *Membership) ListKnownGenerations() (ids []internode.ID) {
+	for _, id := range m.ListKnownNodes() {
+		ids = append(ids, m.layout.ListGenerations(id)...)
 	}
 	return ids
 }
 
 // IdentifyKey returns id with the generation that has key. That is 0 for a key that no live amendment has introduced.
-func (n *Network) IdentifyKey(id internode.ID, key PublicKey) internode.ID {
+func (l *LedgerLayout) IdentifyKey(id internode.ID, key PublicKey) internode.ID {
 	if id.Role != internode.RoleLedger {
 		return id
 	}
-	for _, period := range n.schedule.Load().periods {
-		if period.getMember(&n.Topology, id).Key == key {
+	for _, period := range l.schedule.snapshot.Load().periods {
+		if period.getMember(&l.file.Topology, id).Key == key {
 			return period.configuration.GetReplica(id.Index)
 		}
 	}

@@ -75,14 +75,26 @@ func computeTag(networkID Hash, name string) Hash {
 	return sha256.Sum256(append(append(preimage, networkID[:]...), name...))
 }
 
+// Hasher separates hashes by network and Domain. It is immutable.
+type Hasher struct {
+	tags [domainCount]Hash
+}
+
+func newHasher(networkID Hash) (hasher Hasher) {
+	for domain, name := range domainNames {
+		hasher.tags[domain] = computeTag(networkID, name)
+	}
+	return hasher
+}
+
 // Tag returns the 32 bytes that start every preimage of domain on this network.
-func (n *Network) Tag(domain Domain) Hash { return n.tags[domain] }
+func (h *Hasher) Tag(domain Domain) Hash { return h.tags[domain] }
 
 // Digest returns SHA-256(Tag(domain), parts...). The concatenation of parts
 // must be unambiguous within domain. It does not allocate.
-func (n *Network) Digest(domain Domain, parts ...[]byte) (digest Hash) {
+func (h *Hasher) Digest(domain Domain, parts ...[]byte) (digest Hash) {
 	hasher := sha256.New()
-	hasher.Write(n.tags[domain][:])
+	hasher.Write(h.tags[domain][:])
 	for _, part := range parts {
 		hasher.Write(part)
 	}
@@ -91,6 +103,6 @@ func (n *Network) Digest(domain Domain, parts ...[]byte) (digest Hash) {
 }
 
 // DigestEach sets each of digests to the Digest of the message at its index, as batchhash.Sum does.
-func (n *Network) DigestEach(domain Domain, digests []Hash, appendMessage batchhash.AppendMessage) {
-	batchhash.Sum(digests, func(buffer []byte, i int) []byte { return appendMessage(n.tags[domain].Append(buffer), i) })
+func (h *Hasher) DigestEach(domain Domain, digests []Hash, appendMessage batchhash.AppendMessage) {
+	batchhash.Sum(digests, func(buffer []byte, i int) []byte { return appendMessage(h.tags[domain].Append(buffer), i) })
 }

@@ -13,8 +13,8 @@ import (
 const RevokedAddress = "revoked.invalid:1"
 
 // IsGatewayRevoked reports whether the gateway at index is revoked in batch, which then includes none of its chunks.
-func (n *Network) IsGatewayRevoked(index int, batch uint64) bool {
-	return n.PeriodAt(batch).isGatewayRevoked(index)
+func (m *Membership) IsGatewayRevoked(index int, batch uint64) bool {
+	return m.schedule.PeriodAt(batch).isGatewayRevoked(index)
 }
 
 func (p *Period) isGatewayRevoked(index int) bool {
@@ -22,8 +22,8 @@ func (p *Period) isGatewayRevoked(index int) bool {
 }
 
 // ListServingGateways returns the indexes of the gateways that have been added by batch, and that no amendment revokes, not even a pending one.
-func (n *Network) ListServingGateways(batch uint64) []int {
-	return n.getLatestPeriod().listUnrevokedGateways(n.GatewayCountAt(batch))
+func (m *Membership) ListServingGateways(batch uint64) []int {
+	return m.schedule.getLatestPeriod().listUnrevokedGateways(m.GatewayCountAt(batch))
 }
 
 func (p *Period) listUnrevokedGateways(gatewayCount int) (indexes []int) {

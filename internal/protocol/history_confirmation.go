@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -87,23 +88,29 @@ func (n *Network) VerifyHistory(confirmations [][]byte, minCount uint32, held *N
 		len(signers), minCount, n.MaxFaulty()+1)
 }
 
-// RecordHistoryConfirmation replaces the one of the same signer, without verifying it. Calls must not overlap.
-func (n *Network) RecordHistoryConfirmation(confirmation HistoryConfirmation) {
-	others := slices.DeleteFunc(slices.Clone(n.listHistoryConfirmations()), func(other HistoryConfirmation) bool { return other.Signer == confirmation.Signer })
-	n.historyConfirmations.Store(new(append(others, confirmation)))
+// HistoryConfirmationSet holds at most one HistoryConfirmation of each matcher. Its zero value is empty.
+type HistoryConfirmationSet struct {
+	// recorded is replaced whole, so that readers need no lock.
+	recorded atomic.Pointer[[]HistoryConfirmation]
 }
 
-// listHistoryConfirmations returns the recorded ones, which are read-only.
-func (n *Network) listHistoryConfirmations() []HistoryConfirmation {
-	if recorded := n.historyConfirmations.Load(); recorded != nil {
+// Record replaces the one of the same signer, without verifying it. Calls must not overlap.
+func (s *HistoryConfirmationSet) Record(confirmation HistoryConfirmation) {
+	others := slices.DeleteFunc(slices.Clone(s.listConfirmations()), func(other HistoryConfirmation) bool { return other.Signer == confirmation.Signer })
+	s.recorded.Store(new(append(others, confirmation)))
+}
+
+// listConfirmations returns the recorded ones, which are read-only.
+func (s *HistoryConfirmationSet) listConfirmations() []HistoryConfirmation {
+	if recorded := s.recorded.Load(); recorded != nil {
 		return *recorded
 	}
 	return nil
 }
 
-// EncodeHistoryConfirmations returns the canonical bytes of each recorded one.
-func (n *Network) EncodeHistoryConfirmations() (encoded [][]byte) {
-	for _, confirmation := range n.listHistoryConfirmations() {
+// Encode returns the canonical bytes of each recorded one.
+func (s *HistoryConfirmationSet) Encode() (encoded [][]byte) {
+	for _, confirmation := range s.listConfirmations() {
 		encoded = append(encoded, confirmation.Append(nil))
 	}
 	return encoded

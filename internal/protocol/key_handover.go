@@ -25,7 +25,7 @@ type keyChange struct {
 	effectiveBatch uint64
 }
 
-func (s *schedule) listKeyChanges(topology *Topology) (changes []keyChange) {
+func (s *scheduleSnapshot) listKeyChanges(topology *Topology) (changes []keyChange) {
 	for index, period := range s.periods[1:] {
 		for matcher := range topology.Matchers {
 			if id := internode.Matcher(matcher); period.getMember(topology, id).Key != s.periods[index].getMember(topology, id).Key {
@@ -40,17 +40,17 @@ func (s *schedule) listKeyChanges(topology *Topology) (changes []keyChange) {
 // that key. At most f matchers are delayed at once, because a quorum of keys must be able to certify each batch.
 // It is never below the resume batch of a recovery: a plan gives the new keys their vote logs, so they need no handover,
 // and a vote of a previous key would make them abstain.
-func (n *Network) GetVoterBatch(matcher int, batch, delayBatches uint64) uint64 {
+func (m *Membership) GetVoterBatch(matcher int, batch, delayBatches uint64) uint64 {
 	var resumeBatch uint64
-	for _, recovery := range n.ListRecoveries() {
+	for _, recovery := range m.schedule.ListRecoveries() {
 		resumeBatch = recovery.ResumeBatch
 	}
 	batch = max(batch, resumeBatch)
-	changes := n.schedule.Load().listKeyChanges(&n.Topology)
+	changes := m.schedule.snapshot.Load().listKeyChanges(&m.file.Topology)
 	changes = slices.DeleteFunc(changes, func(change keyChange) bool {
 		return change.effectiveBatch > batch+1 || change.effectiveBatch <= resumeBatch
 	})
-	for _, change := range changes[max(0, len(changes)-n.MaxFaulty()):] {
+	for _, change := range changes[max(0, len(changes)-m.file.MaxFaulty()):] {
 		if change.matcher == matcher && batch < change.effectiveBatch+delayBatches {
 			return change.effectiveBatch - 1
 		}
@@ -76,10 +76,10 @@ func (a *LiveAmendment) CheckKeyReplacementGap(network *Network, previous []Live
 
 // HasOverlappingHandovers reports whether more than f matchers' keys are replaced so close to the cut after batch that their
 // handovers overlap. Only release 0.4.0 finalizes such amendments.
-func (n *Network) HasOverlappingHandovers(batch uint64) bool {
-	changes := n.schedule.Load().listKeyChanges(&n.Topology)
-	for last := n.MaxFaulty(); last < len(changes); last++ {
-		firstBatch, lastBatch := changes[last-n.MaxFaulty()].effectiveBatch, changes[last].effectiveBatch
+func (m *Membership) HasOverlappingHandovers(batch uint64) bool {
+	changes := m.schedule.snapshot.Load().listKeyChanges(&m.file.Topology)
+	for last := m.file.MaxFaulty(); last < len(changes); last++ {
+		firstBatch, lastBatch := changes[last-m.file.MaxFaulty()].effectiveBatch, changes[last].effectiveBatch
 		if lastBatch < firstBatch+MinKeyReplacementGapBatches && firstBatch <= batch+1 && batch < lastBatch+KeyRetirementBatches {
 			return true
 		}

@@ -113,8 +113,8 @@ func (a *LiveAmendment) VerifyConfirmed(network *Network) error {
 // GetMinEffectiveBatch returns the lowest effective batch of a live amendment in a block that
 // follows the cut of cutBatch. No matcher can report the cut before that batch until a later
 // batch than the block's is settled, so the block is final before the amendment matters.
-func (n *Network) GetMinEffectiveBatch(cutBatch uint64) uint64 {
-	return cutBatch + n.Parameters.MaxUnsettledBatches + 3
+func (s *Schedule) GetMinEffectiveBatch(cutBatch uint64) uint64 {
+	return cutBatch + s.file.Parameters.MaxUnsettledBatches + 3
 }
 
 // Validate checks all but the signatures of a, as the successor of previous in a block that

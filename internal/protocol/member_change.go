@@ -12,10 +12,17 @@ import (
 	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
-// ProposeMemberChange returns the change that makes member the node id. n must have every live amendment.
+// Membership gives the nodes of each batch, with their keys, addresses and sites. It follows its Schedule without caching.
+type Membership struct {
+	file     *NetworkFile
+	schedule *Schedule
+	layout   *LedgerLayout
+}
+
+// ProposeMemberChange returns the change that makes member the node id. The network must have every live amendment.
 // To add a gateway, id.Index is CountGateways.
-func (n *Network) ProposeMemberChange(id internode.ID, member Member) Change {
-	member.Epoch = computeEpoch(id, n.GetMember(id), member)
+func (m *Membership) ProposeMemberChange(id internode.ID, member Member) Change {
+	member.Epoch = computeEpoch(id, m.GetMember(id), member)
 	return formatMemberChange(id, member)
 }
 
@@ -117,53 +124,53 @@ func (p *Period) getFirstMember(topology *Topology, id internode.ID) Member {
 	return topology.GetMember(id)
 }
 
-func (n *Network) getLatestPeriod() *Period { return n.PeriodAt(math.MaxUint64) }
+func (s *Schedule) getLatestPeriod() *Period { return s.PeriodAt(math.MaxUint64) }
 
 // GetMember is Topology.GetMember after the live amendments, pending ones included.
-func (n *Network) GetMember(id internode.ID) Member {
-	return n.getLatestPeriod().getMember(&n.Topology, id)
+func (m *Membership) GetMember(id internode.ID) Member {
+	return m.schedule.getLatestPeriod().getMember(&m.file.Topology, id)
 }
 
 // GetGateway is GetMember for the gateway at index.
-func (n *Network) GetGateway(index int) Member { return n.GetMember(internode.Gateway(index)) }
+func (m *Membership) GetGateway(index int) Member { return m.GetMember(internode.Gateway(index)) }
 
 // CountGateways includes the gateways that live amendments add, pending ones included.
-func (n *Network) CountGateways() int { return n.GatewayCountAt(math.MaxUint64) }
+func (m *Membership) CountGateways() int { return m.GatewayCountAt(math.MaxUint64) }
 
 // GatewayCountAt returns the number of gateways whose chunks batch may include.
-func (n *Network) GatewayCountAt(batch uint64) int {
-	for i := range n.Amendments {
-		if amendment := &n.Amendments[i]; batch < amendment.EffectiveBatch && amendment.Previous == (Member{}) {
+func (m *Membership) GatewayCountAt(batch uint64) int {
+	for i := range m.file.Amendments {
+		if amendment := &m.file.Amendments[i]; batch < amendment.EffectiveBatch && amendment.Previous == (Member{}) {
 			return amendment.Node.Index
 		}
 	}
-	return len(n.Gateways) + n.PeriodAt(batch).addedGatewayCount
+	return len(m.file.Gateways) + m.schedule.PeriodAt(batch).addedGatewayCount
 }
 
 // MatcherAt returns the matcher at index as of batch.
-func (n *Network) MatcherAt(index int, batch uint64) Member {
-	if member, isChanged := n.PeriodAt(batch).members[internode.Matcher(index)]; isChanged {
+func (m *Membership) MatcherAt(index int, batch uint64) Member {
+	if member, isChanged := m.schedule.PeriodAt(batch).members[internode.Matcher(index)]; isChanged {
 		return member
 	}
-	for i := range n.Amendments {
-		if amendment := &n.Amendments[i]; amendment.Node == internode.Matcher(index) && batch < amendment.EffectiveBatch {
+	for i := range m.file.Amendments {
+		if amendment := &m.file.Amendments[i]; amendment.Node == internode.Matcher(index) && batch < amendment.EffectiveBatch {
 			return amendment.Previous
 		}
 	}
-	return n.Matchers[index]
+	return m.file.Matchers[index]
 }
 
 // ListMembersSince returns, oldest first, each member that id is in batch or in a later one. It ignores id.Generation.
-func (n *Network) ListMembersSince(id internode.ID, batch uint64) []Member {
+func (m *Membership) ListMembersSince(id internode.ID, batch uint64) []Member {
 	id = id.WithGeneration(0)
 	var members []Member
-	for _, amendment := range n.Amendments {
+	for _, amendment := range m.file.Amendments {
 		if amendment.Node == id && batch < amendment.EffectiveBatch {
 			members = append(members, amendment.Previous)
 		}
 	}
-	members = append(members, n.getLatestPeriod().getFirstMember(&n.Topology, id))
-	for _, period := range n.schedule.Load().periods {
+	members = append(members, m.schedule.getLatestPeriod().getFirstMember(&m.file.Topology, id))
+	for _, period := range m.schedule.snapshot.Load().periods {
 		switch member, isChanged := period.members[id]; {
 		case !isChanged:
 		case period.FirstBatch <= batch:
@@ -176,16 +183,16 @@ func (n *Network) ListMembersSince(id internode.ID, batch uint64) []Member {
 }
 
 // MemberAt returns the member that id is in batch or, for a node that is added later, its first one.
-func (n *Network) MemberAt(id internode.ID, batch uint64) Member {
-	if members := n.ListMembersSince(id, batch); len(members) > 0 {
+func (m *Membership) MemberAt(id internode.ID, batch uint64) Member {
+	if members := m.ListMembersSince(id, batch); len(members) > 0 {
 		return members[0]
 	}
 	return Member{}
 }
 
 // IsKeyPending reports whether key becomes that of the node id after batch.
-func (n *Network) IsKeyPending(id internode.ID, key PublicKey, batch uint64) bool {
-	return slices.IndexFunc(n.ListMembersSince(id, batch), func(member Member) bool { return member.Key == key }) > 0
+func (m *Membership) IsKeyPending(id internode.ID, key PublicKey, batch uint64) bool {
+	return slices.IndexFunc(m.ListMembersSince(id, batch), func(member Member) bool { return member.Key == key }) > 0
 }
 
 // BuildFile returns n's file with the live amendments up to the last that changes which certificates are valid: a change

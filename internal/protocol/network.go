@@ -91,17 +91,28 @@ type NetworkFile struct {
 	Confirmed []LiveAmendment `json:"live_amendments,omitempty"`
 }
 
-// Network identifies one Kiwara network, and hashes and verifies under that
-// identity. It is safe for concurrent use, and its fields are read-only.
+// Network identifies one Kiwara network, and signs and verifies under that identity. Its parts depend only on those
+// above them, and are embedded because client.Network exposes their methods. It is safe for concurrent use, and its fields are read-only.
 type Network struct {
 	NetworkFile
-	tags [domainCount]Hash
-	// schedule is replaced whole when a LiveAmendment is adopted.
-	schedule atomic.Pointer[schedule]
+	Hasher
+	Schedule
+	LedgerLayout
+	Membership
+	// HistoryConfirmations holds those that this process has received. A Clone starts without any.
+	HistoryConfirmations HistoryConfirmationSet `json:"-"`
 	// reachedBatch is 0 until SetReachedBatch is called.
 	reachedBatch atomic.Uint64
-	// historyConfirmations is nil until RecordHistoryConfirmation is called.
-	historyConfirmations atomic.Pointer[[]HistoryConfirmation]
+}
+
+// assembleNetwork points the parts of a new Network at its own copy of file.
+func assembleNetwork(file NetworkFile, hasher Hasher, snapshot *scheduleSnapshot) *Network {
+	n := &Network{NetworkFile: file, Hasher: hasher}
+	n.Schedule.file = &n.NetworkFile
+	n.snapshot.Store(snapshot)
+	n.LedgerLayout = LedgerLayout{file: &n.NetworkFile, schedule: &n.Schedule}
+	n.Membership = Membership{file: &n.NetworkFile, schedule: &n.Schedule, layout: &n.LedgerLayout}
+	return n
 }
 
 // NewNetwork validates file and returns its Network.
@@ -109,11 +120,7 @@ func NewNetwork(file NetworkFile) (*Network, error) {
 	if err := errors.Join(CheckRange("version", file.Version, 1, GenesisVersion), file.validate()); err != nil {
 		return nil, err
 	}
-	network := &Network{NetworkFile: file}
-	network.schedule.Store(newSchedule(&file))
-	for domain, name := range domainNames {
-		network.tags[domain] = computeTag(file.ID, name)
-	}
+	network := assembleNetwork(file, newHasher(file.ID), newSchedule(&file))
 	for _, signers := range [][]Member{file.Matchers, file.Gateways} {
 		for _, signer := range signers {
 			signer.Key.MarkFrequent()
@@ -152,13 +159,13 @@ func validateMembers(field string, members []Member, minCount, maxCount int, use
 }
 
 // MaxFaulty returns f, the number of matchers that may lie: 2 of 7.
-func (n *Network) MaxFaulty() int { return (len(n.Matchers) - 1) / 3 }
+func (t *Topology) MaxFaulty() int { return (len(t.Matchers) - 1) / 3 }
 
 // Quorum returns the number of signatures in a certificate: 5 of 7.
-func (n *Network) Quorum() int { return len(n.Matchers) - n.MaxFaulty() }
+func (t *Topology) Quorum() int { return len(t.Matchers) - t.MaxFaulty() }
 
 // ReplicaQuorum returns the number of durable replicas at which a shard has a batch.
-func (n *Network) ReplicaQuorum() int { return n.Parameters.ReplicaCount/2 + 1 }
+func (t *Topology) ReplicaQuorum() int { return t.Parameters.ReplicaCount/2 + 1 }
 
 // ShardOf returns the shard that stores the records of id.
 func ShardOf[ID TraderID | AccountID | AssetID | InstrumentID](id ID, shardCount int) int {

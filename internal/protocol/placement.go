@@ -63,9 +63,9 @@ func (t *Topology) GenesisPlacement() *Placement {
 }
 
 // ListPlacements returns the placement of the genesis, and that of each adopted ChangePlacement.
-func (n *Network) ListPlacements() []*Placement {
-	placements := []*Placement{n.GenesisPlacement()}
-	for _, period := range n.schedule.Load().periods {
+func (l *LedgerLayout) ListPlacements() []*Placement {
+	placements := []*Placement{l.file.GenesisPlacement()}
+	for _, period := range l.schedule.snapshot.Load().periods {
 		if period.placement != nil {
 			placements = append(placements, period.placement)
 		}
@@ -74,13 +74,13 @@ func (n *Network) ListPlacements() []*Placement {
 }
 
 // PlacementAt returns the placement that is in force in batch.
-func (n *Network) PlacementAt(batch uint64) *Placement {
-	return n.PeriodAt(batch).getPlacement(&n.Topology)
+func (l *LedgerLayout) PlacementAt(batch uint64) *Placement {
+	return l.schedule.PeriodAt(batch).getPlacement(&l.file.Topology)
 }
 
 // LatestPlacement returns the last of ListPlacements, which may be pending.
-func (n *Network) LatestPlacement() *Placement {
-	return n.getLatestPeriod().getPlacement(&n.Topology)
+func (l *LedgerLayout) LatestPlacement() *Placement {
+	return l.schedule.getLatestPeriod().getPlacement(&l.file.Topology)
 }
 
 func (p *Period) getPlacement(topology *Topology) *Placement {
@@ -96,36 +96,36 @@ func (p *Placement) IsRevoked(id internode.ID) bool {
 }
 
 // ListKnownNodes is Topology.ListNodes followed by the added nodes. It includes pending and revoked ones.
-func (n *Network) ListKnownNodes() []internode.ID {
-	ids := n.Topology.ListNodes()
-	for index := len(n.Gateways); index < n.CountGateways(); index++ {
+func (m *Membership) ListKnownNodes() []internode.ID {
+	ids := m.file.Topology.ListNodes()
+	for index := len(m.file.Gateways); index < m.CountGateways(); index++ {
 		ids = append(ids, internode.Gateway(index))
 	}
-	for index := range n.LatestPlacement().AddedLedgers {
-		ids = append(ids, internode.Ledger(len(n.Ledgers)+index))
+	for index := range m.layout.LatestPlacement().AddedLedgers {
+		ids = append(ids, internode.Ledger(len(m.file.Ledgers)+index))
 	}
 	return ids
 }
 
 // ListNodesAt returns the nodes that have been added by batch, and are not revoked in it.
-func (n *Network) ListNodesAt(batch uint64) []internode.ID {
-	placement := n.PlacementAt(batch)
+func (m *Membership) ListNodesAt(batch uint64) []internode.ID {
+	placement := m.layout.PlacementAt(batch)
 	counts := map[internode.Role]int{
-		internode.RoleMatcher: len(n.Matchers), internode.RoleLedger: len(n.Ledgers) + len(placement.AddedLedgers), internode.RoleGateway: n.GatewayCountAt(batch),
+		internode.RoleMatcher: len(m.file.Matchers), internode.RoleLedger: len(m.file.Ledgers) + len(placement.AddedLedgers), internode.RoleGateway: m.GatewayCountAt(batch),
 	}
-	return slices.DeleteFunc(n.ListKnownNodes(), func(id internode.ID) bool {
-		return id.Index >= counts[id.Role] || placement.IsRevoked(id) || id.Role == internode.RoleGateway && n.IsGatewayRevoked(id.Index, batch)
+	return slices.DeleteFunc(m.ListKnownNodes(), func(id internode.ID) bool {
+		return id.Index >= counts[id.Role] || placement.IsRevoked(id) || id.Role == internode.RoleGateway && m.IsGatewayRevoked(id.Index, batch)
 	})
 }
 
 // ListNodes is ListNodesAt after every live amendment, pending ones included.
-func (n *Network) ListNodes() []internode.ID { return n.ListNodesAt(math.MaxUint64) }
+func (m *Membership) ListNodes() []internode.ID { return m.ListNodesAt(math.MaxUint64) }
 
-// NewPlacementChange returns the change from n's latest placement to one with the given hosts, added nodes and revoked indexes.
-func (n *Network) NewPlacementChange(hosts [][]int, added []Member, revoked []int) Change {
-	change, latest := Change{Kind: ChangePlacement, Arguments: map[string]string{}}, n.LatestPlacement()
+// NewPlacementChange returns the change from the network's latest placement to one with the given hosts, added nodes and revoked indexes.
+func (l *LedgerLayout) NewPlacementChange(hosts [][]int, added []Member, revoked []int) Change {
+	change, latest := Change{Kind: ChangePlacement, Arguments: map[string]string{}}, l.LatestPlacement()
 	for i, member := range added {
-		change.Arguments[formatArgument(addArgument, len(n.Ledgers)+len(latest.AddedLedgers)+i)] = fmt.Sprint(member.Key, " ", member.Address, " ", member.Name)
+		change.Arguments[formatArgument(addArgument, len(l.file.Ledgers)+len(latest.AddedLedgers)+i)] = fmt.Sprint(member.Key, " ", member.Address, " ", member.Name)
 	}
 	for shard := range hosts {
 		if !slices.Equal(hosts[shard], latest.Hosts[shard]) {

@@ -62,14 +62,14 @@ func advancePeriods(periods []*Period, batch uint64) (advanced []*Period) {
 }
 
 // ListRecoveries returns the adopted recoveries, oldest first, which are read-only.
-func (n *Network) ListRecoveries() []Recovery {
-	periods := n.schedule.Load().periods
+func (s *Schedule) ListRecoveries() []Recovery {
+	periods := s.snapshot.Load().periods
 	return periods[len(periods)-1].recoveries
 }
 
 // FindRecovery returns the latest recovery that skips batch, or nil.
-func (n *Network) FindRecovery(batch uint64) *Recovery {
-	recoveries := n.ListRecoveries()
+func (s *Schedule) FindRecovery(batch uint64) *Recovery {
+	recoveries := s.ListRecoveries()
 	for i := range slices.Backward(recoveries) {
 		if recoveries[i].LastBatch < batch && batch < recoveries[i].ResumeBatch {
 			return &recoveries[i]
@@ -80,17 +80,17 @@ func (n *Network) FindRecovery(batch uint64) *Recovery {
 
 // CheckNotLost returns an error if a client that has seen batch settle has seen a void result. The last
 // skipped batch was never reached before the recovery, and names the recovered state until the next one settles.
-func (n *Network) CheckNotLost(batch uint64) error {
-	if r := n.FindRecovery(batch); r != nil && batch+1 < r.ResumeBatch {
+func (s *Schedule) CheckNotLost(batch uint64) error {
+	if r := s.FindRecovery(batch); r != nil && batch+1 < r.ResumeBatch {
 		return fmt.Errorf("batch %d was lost: a disaster recovery restored batch %d and resumed at batch %d", batch, r.LastBatch, r.ResumeBatch)
 	}
 	return nil
 }
 
-// CheckResumed returns an error unless the certified cut can follow n's last recovery. The signatures of a recovery
+// CheckResumed returns an error unless the certified cut can follow s's last recovery. The signatures of a recovery
 // do not show that it ran, because operators can abandon a signed plan.
-func (n *Network) CheckResumed(cut *CutHeader) error {
-	recoveries := n.ListRecoveries()
+func (s *Schedule) CheckResumed(cut *CutHeader) error {
+	recoveries := s.ListRecoveries()
 	if len(recoveries) == 0 {
 		return nil
 	}
@@ -143,6 +143,6 @@ func (n *Network) CloneWithRecovery(recovery *LiveAmendment) (*Network, error) {
 			recovery.Sequence, recovery.Change.Kind, recovery.EffectiveBatch, lost[0].Change.Kind, lost[0].EffectiveBatch)
 	}
 	clone := n.Clone()
-	clone.schedule.Store(replaySchedule(&n.NetworkFile, kept))
+	clone.snapshot.Store(replaySchedule(&n.NetworkFile, kept))
 	return clone, clone.Adopt(recovery)
 }

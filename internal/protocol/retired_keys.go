@@ -8,13 +8,13 @@ import (
 // ErrRetiredSigners marks an amendment that replaced keys and f faulty matchers could have signed by themselves.
 var ErrRetiredSigners = errors.New("too few of its signers' keys remain")
 
-// GetLastKeyReplacementBatch returns the batch from which n's amendments have replaced every matcher key that they replace, or 0.
-func (n *Network) GetLastKeyReplacementBatch() (batch uint64) {
-	for _, change := range n.schedule.Load().listKeyChanges(&n.Topology) {
+// GetLastKeyReplacementBatch returns the batch from which the network's amendments have replaced every matcher key that they replace, or 0.
+func (m *Membership) GetLastKeyReplacementBatch() (batch uint64) {
+	for _, change := range m.schedule.snapshot.Load().listKeyChanges(&m.file.Topology) {
 		batch = max(batch, change.effectiveBatch)
 	}
-	for i := range n.Amendments {
-		if amendment := &n.Amendments[i]; amendment.Member.Epoch != amendment.Previous.Epoch {
+	for i := range m.file.Amendments {
+		if amendment := &m.file.Amendments[i]; amendment.Member.Epoch != amendment.Previous.Epoch {
 			batch = max(batch, amendment.EffectiveBatch)
 		}
 	}

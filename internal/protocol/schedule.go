@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/protocol/internode"
 )
@@ -32,8 +33,8 @@ type Period struct {
 	recoveries []Recovery
 }
 
-// schedule is a network's live amendments and the periods that they define. It is immutable.
-type schedule struct {
+// scheduleSnapshot is a network's live amendments and the periods that they define. It is immutable.
+type scheduleSnapshot struct {
 	amendments []LiveAmendment
 	// periods starts with that of the genesis.
 	periods []*Period
@@ -42,17 +43,17 @@ type schedule struct {
 	unsupported error
 }
 
-func newSchedule(file *NetworkFile) *schedule {
+func newSchedule(file *NetworkFile) *scheduleSnapshot {
 	first := &Period{Parameters: file.Parameters, startsEpochSetup: file.Parameters.RevealMode == RevealEscrow}
 	first.Parameters.RulesVersion = max(first.Parameters.RulesVersion, Rules1)
 	for _, amendment := range file.Amendments {
 		first.formerMembers = append(first.formerMembers, amendment.Previous)
 	}
 	first.configuration = newConfiguration(0, file.GenesisPlacement(), nil)
-	return &schedule{periods: []*Period{first}}
+	return &scheduleSnapshot{periods: []*Period{first}}
 }
 
-func replaySchedule(file *NetworkFile, amendments []LiveAmendment) *schedule {
+func replaySchedule(file *NetworkFile, amendments []LiveAmendment) *scheduleSnapshot {
 	replayed := newSchedule(file)
 	for i := range amendments {
 		replayed = replayed.extend(&file.Topology, &amendments[i])
@@ -61,7 +62,7 @@ func replaySchedule(file *NetworkFile, amendments []LiveAmendment) *schedule {
 }
 
 // checkOrder returns an error unless a can follow the amendments of s.
-func (s *schedule) checkOrder(a *LiveAmendment) error {
+func (s *scheduleSnapshot) checkOrder(a *LiveAmendment) error {
 	var last LiveAmendment
 	if count := len(s.amendments); count > 0 {
 		last = s.amendments[count-1]
@@ -79,8 +80,8 @@ func (s *schedule) checkOrder(a *LiveAmendment) error {
 }
 
 // extend returns s followed by a.
-func (s *schedule) extend(topology *Topology, a *LiveAmendment) *schedule {
-	extended := &schedule{append(slices.Clip(s.amendments), *a), s.periods, s.unsupported}
+func (s *scheduleSnapshot) extend(topology *Topology, a *LiveAmendment) *scheduleSnapshot {
+	extended := &scheduleSnapshot{append(slices.Clip(s.amendments), *a), s.periods, s.unsupported}
 	if s.unsupported != nil {
 		return extended
 	}
@@ -94,8 +95,16 @@ func (s *schedule) extend(topology *Topology, a *LiveAmendment) *schedule {
 	return extended
 }
 
-// LiveAmendments returns the live amendments that n has adopted, which are read-only.
-func (n *Network) LiveAmendments() []LiveAmendment { return n.schedule.Load().amendments }
+// Schedule holds the live amendments that a network has adopted, and gives the parameters and recoveries of each batch.
+// It verifies no signature, and amendments are only ever appended to it.
+type Schedule struct {
+	file *NetworkFile
+	// snapshot is replaced whole when a LiveAmendment is adopted.
+	snapshot atomic.Pointer[scheduleSnapshot]
+}
+
+// LiveAmendments returns the live amendments that s has adopted, which are read-only.
+func (s *Schedule) LiveAmendments() []LiveAmendment { return s.snapshot.Load().amendments }
 
 // Adopt verifies the signatures and confirmations of amendment, and applies it to n in place.
 // It accepts an amendment that n already has, and one that this release cannot apply: see CheckSupported.
@@ -109,16 +118,16 @@ func (n *Network) Adopt(amendment *LiveAmendment) error {
 }
 
 // AdoptFinalized is Adopt for an amendment from a finalized block, which needs no verification.
-func (n *Network) AdoptFinalized(amendment *LiveAmendment) error {
+func (s *Schedule) AdoptFinalized(amendment *LiveAmendment) error {
 	for {
-		current := n.schedule.Load()
+		current := s.snapshot.Load()
 		if index := amendment.Sequence - 1; index < uint32(len(current.amendments)) && current.amendments[index].HasSameContent(amendment) {
 			return nil
 		}
 		if err := current.checkOrder(amendment); err != nil {
 			return fmt.Errorf("live amendment %d: %w", amendment.Sequence, err)
 		}
-		if n.schedule.CompareAndSwap(current, current.extend(&n.Topology, amendment)) {
+		if s.snapshot.CompareAndSwap(current, current.extend(&s.file.Topology, amendment)) {
 			return nil
 		}
 	}
@@ -126,8 +135,8 @@ func (n *Network) AdoptFinalized(amendment *LiveAmendment) error {
 
 // CheckSupported returns an error if an amendment that this release cannot apply is in force in batch.
 // The methods that take a batch ignore that amendment and all later ones.
-func (n *Network) CheckSupported(batch uint64) error {
-	current := n.schedule.Load()
+func (s *Schedule) CheckSupported(batch uint64) error {
+	current := s.snapshot.Load()
 	if current.unsupported == nil {
 		return nil
 	}
@@ -140,9 +149,9 @@ func (n *Network) CheckSupported(batch uint64) error {
 }
 
 // PeriodAt returns the period that contains batch. It neither locks nor allocates.
-func (n *Network) PeriodAt(batch uint64) *Period { return n.schedule.Load().findPeriod(batch) }
+func (s *Schedule) PeriodAt(batch uint64) *Period { return s.snapshot.Load().findPeriod(batch) }
 
-func (s *schedule) findPeriod(batch uint64) *Period {
+func (s *scheduleSnapshot) findPeriod(batch uint64) *Period {
 	periods := s.periods
 	index := len(periods) - 1
 	for periods[index].FirstBatch > batch {
@@ -153,34 +162,34 @@ func (s *schedule) findPeriod(batch uint64) *Period {
 
 // ParametersAt returns the parameters as of batch, which are read-only. The result for a batch
 // that has been cut never changes. That for a later one can, so callers do not cache it.
-func (n *Network) ParametersAt(batch uint64) *Parameters { return &n.PeriodAt(batch).Parameters }
+func (s *Schedule) ParametersAt(batch uint64) *Parameters { return &s.PeriodAt(batch).Parameters }
 
 // RulesAt returns the rules version of batch.
-func (n *Network) RulesAt(batch uint64) RulesVersion { return n.ParametersAt(batch).RulesVersion }
+func (s *Schedule) RulesAt(batch uint64) RulesVersion { return s.ParametersAt(batch).RulesVersion }
 
 // RevealModeAt returns the reveal mode that the genesis and the amendments select for batch.
 // A switch to RevealEscrow also waits for its epoch, which only the cut header shows.
-func (n *Network) RevealModeAt(batch uint64) RevealMode { return n.ParametersAt(batch).RevealMode }
+func (s *Schedule) RevealModeAt(batch uint64) RevealMode { return s.ParametersAt(batch).RevealMode }
 
 // EscrowSetupAt returns the latest escrow epoch whose setup starts by batch, and the batch at which
 // it starts. A setup starts when escrow is enabled, when an amendment requests one, and when a
 // matcher's key is replaced under escrow. Epochs count from 1; epoch is 0 under RevealTrader.
-func (n *Network) EscrowSetupAt(batch uint64) (epoch uint32, setupBatch uint64) {
-	if n.RevealModeAt(batch) != RevealEscrow {
+func (s *Schedule) EscrowSetupAt(batch uint64) (epoch uint32, setupBatch uint64) {
+	if s.RevealModeAt(batch) != RevealEscrow {
 		return 0, 0
 	}
-	started := slices.DeleteFunc(n.listEpochSetups(), func(start uint64) bool { return start > batch })
-	return uint32(len(started) + recoveryEpochStride*len(n.PeriodAt(batch).recoveries)), max(1, started[len(started)-1])
+	started := slices.DeleteFunc(s.listEpochSetups(), func(start uint64) bool { return start > batch })
+	return uint32(len(started) + recoveryEpochStride*len(s.PeriodAt(batch).recoveries)), max(1, started[len(started)-1])
 }
 
-func (n *Network) listEpochSetups() (batches []uint64) {
-	for _, period := range n.schedule.Load().periods {
+func (s *Schedule) listEpochSetups() (batches []uint64) {
+	for _, period := range s.snapshot.Load().periods {
 		if period.startsEpochSetup {
 			batches = append(batches, period.FirstBatch)
 		}
 	}
-	for i := range n.Amendments {
-		if a := &n.Amendments[i]; a.Member.Epoch != a.Previous.Epoch && n.RevealModeAt(a.EffectiveBatch) == RevealEscrow {
+	for i := range s.file.Amendments {
+		if a := &s.file.Amendments[i]; a.Member.Epoch != a.Previous.Epoch && s.RevealModeAt(a.EffectiveBatch) == RevealEscrow {
 			batches = append(batches, a.EffectiveBatch)
 		}
 	}
@@ -196,7 +205,5 @@ func (n *Network) GetReachedBatch() uint64 { return cmp.Or(n.reachedBatch.Load()
 
 // Clone returns a Network that equals n and adopts amendments independently of it.
 func (n *Network) Clone() *Network {
-	clone := &Network{NetworkFile: n.NetworkFile, tags: n.tags}
-	clone.schedule.Store(n.schedule.Load())
-	return clone
+	return assembleNetwork(n.NetworkFile, n.Hasher, n.snapshot.Load())
 }

@@ -33,22 +33,22 @@ func (t *Topology) GetSite(id internode.ID) string {
 }
 
 // GetSite is GetSiteAt after every live amendment, pending ones included.
-func (n *Network) GetSite(id internode.ID) string { return n.GetSiteAt(id, math.MaxUint64) }
+func (m *Membership) GetSite(id internode.ID) string { return m.GetSiteAt(id, math.MaxUint64) }
 
 // GetSiteAt is Topology.GetSite as of batch. A node that is added later has its first site.
-func (n *Network) GetSiteAt(id internode.ID, batch uint64) string {
+func (m *Membership) GetSiteAt(id internode.ID, batch uint64) string {
 	id = id.WithGeneration(0)
-	for _, period := range n.schedule.Load().periods {
-		if period.getMember(&n.Topology, id) != (Member{}) {
+	for _, period := range m.schedule.snapshot.Load().periods {
+		if period.getMember(&m.file.Topology, id) != (Member{}) {
 			batch = max(batch, period.FirstBatch)
 			break
 		}
 	}
-	if placement := n.PeriodAt(batch).placement; placement != nil && placement.Sites[id] != "" {
+	if placement := m.schedule.PeriodAt(batch).placement; placement != nil && placement.Sites[id] != "" {
 		return placement.Sites[id]
 	}
-	member := n.MemberAt(id, batch)
-	return cmp.Or(n.Sites[id], member.GetHost())
+	member := m.MemberAt(id, batch)
+	return cmp.Or(m.file.Sites[id], member.GetHost())
 }
 
 // SetMultiSiteTiming suits p to round trips of up to 80 ms with some packet loss. The view timeout
@@ -89,14 +89,14 @@ type SiteLoss struct {
 }
 
 // ListSiteLosses is ListSiteLossesAt after every live amendment, pending ones included.
-func (n *Network) ListSiteLosses() []SiteLoss {
-	return n.ListSiteLossesAt(math.MaxUint64, n.LatestPlacement().Hosts, nil)
+func (m *Membership) ListSiteLosses() []SiteLoss {
+	return m.ListSiteLossesAt(math.MaxUint64, m.layout.LatestPlacement().Hosts, nil)
 }
 
 // ListSiteLossesAt returns the effect of each site's loss in batch, in the order of the site names. hosts holds the ledger nodes that serve each shard.
 // downNodes are lost in addition to each site.
-func (n *Network) ListSiteLossesAt(batch uint64, hosts [][]int, downNodes []internode.ID) (losses []SiteLoss) {
-	ids := n.ListNodesAt(batch)
+func (m *Membership) ListSiteLossesAt(batch uint64, hosts [][]int, downNodes []internode.ID) (losses []SiteLoss) {
+	ids := m.ListNodesAt(batch)
 	for _, ledger := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts...)))) {
 		if !slices.Contains(ids, internode.Ledger(ledger)) {
 			ids = append(ids, internode.Ledger(ledger))
@@ -104,36 +104,36 @@ func (n *Network) ListSiteLossesAt(batch uint64, hosts [][]int, downNodes []inte
 	}
 	nodesBySite := map[string][]internode.ID{}
 	for _, id := range ids {
-		site := n.GetSiteAt(id, batch)
+		site := m.GetSiteAt(id, batch)
 		nodesBySite[site] = append(nodesBySite[site], id)
 	}
 	for _, site := range slices.Sorted(maps.Keys(nodesBySite)) {
 		lostNodes := slices.DeleteFunc(slices.Clone(ids), func(id internode.ID) bool {
 			return !slices.Contains(nodesBySite[site], id) && !slices.Contains(downNodes, id)
 		})
-		losses = append(losses, SiteLoss{site, n.listStopReasons(batch, hosts, lostNodes)})
+		losses = append(losses, SiteLoss{site, m.listStopReasons(batch, hosts, lostNodes)})
 	}
 	return losses
 }
 
-func (n *Network) listStopReasons(batch uint64, hosts [][]int, lostNodes []internode.ID) (reasons []string) {
+func (m *Membership) listStopReasons(batch uint64, hosts [][]int, lostNodes []internode.ID) (reasons []string) {
 	lostCounts, lostShardCount := map[internode.Role]int{}, 0
 	for _, id := range lostNodes {
 		lostCounts[id.Role]++
 	}
 	for _, shardHosts := range hosts {
 		remaining := slices.DeleteFunc(slices.Clone(shardHosts), func(host int) bool { return slices.Contains(lostNodes, internode.Ledger(host)) })
-		if len(remaining) < n.ReplicaQuorum() {
+		if len(remaining) < m.file.ReplicaQuorum() {
 			lostShardCount++
 		}
 	}
-	if remainingCount := len(n.Matchers) - lostCounts[internode.RoleMatcher]; remainingCount < n.Quorum() {
-		reasons = append(reasons, fmt.Sprintf("%d of %d matchers remain and %d are needed", remainingCount, len(n.Matchers), n.Quorum()))
+	if remainingCount := len(m.file.Matchers) - lostCounts[internode.RoleMatcher]; remainingCount < m.file.Quorum() {
+		reasons = append(reasons, fmt.Sprintf("%d of %d matchers remain and %d are needed", remainingCount, len(m.file.Matchers), m.file.Quorum()))
 	}
 	if lostShardCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of %d shards lose their majority of replicas", lostShardCount, len(hosts)))
 	}
-	if lostCounts[internode.RoleGateway] == len(n.PeriodAt(batch).listUnrevokedGateways(n.GatewayCountAt(batch))) {
+	if lostCounts[internode.RoleGateway] == len(m.schedule.PeriodAt(batch).listUnrevokedGateways(m.GatewayCountAt(batch))) {
 		reasons = append(reasons, "no gateway remains")
 	}
 	return reasons

@@ -42,47 +42,47 @@ func FindVoters(slice []byte) (voters Voters, isFound bool) {
 }
 
 // ReadVoters returns the voters of batch, given any of its certified slices.
-func (n *Network) ReadVoters(batch uint64, slice []byte) Voters {
+func (l *LedgerLayout) ReadVoters(batch uint64, slice []byte) Voters {
 	voters, isFound := FindVoters(slice)
 	if !isFound {
-		return n.GetImpliedVoters(batch)
+		return l.GetImpliedVoters(batch)
 	}
 	return voters
 }
 
 // GetImpliedVoters returns the voters of a batch without a SectionVoters: batch 0, one before the first live amendment, a
 // placeholder of a Recovery, or a batch of release 0.5.0 or earlier, in which configurations took over at their effective batch.
-func (n *Network) GetImpliedVoters(batch uint64) Voters {
-	if recovery := n.FindRecovery(batch); recovery != nil {
-		return n.getResumingVoters(recovery)
+func (l *LedgerLayout) GetImpliedVoters(batch uint64) Voters {
+	if recovery := l.schedule.FindRecovery(batch); recovery != nil {
+		return l.getResumingVoters(recovery)
 	}
-	return Voters{n.ConfigurationAt(batch).Number, n.ConfigurationAt(batch + n.Parameters.MaxUnsettledBatches).Number}
+	return Voters{l.ConfigurationAt(batch).Number, l.ConfigurationAt(batch + l.file.Parameters.MaxUnsettledBatches).Number}
 }
 
-func (n *Network) getResumingVoters(recovery *Recovery) Voters {
-	number := n.ConfigurationAt(recovery.ResumeBatch).Number
+func (l *LedgerLayout) getResumingVoters(recovery *Recovery) Voters {
+	number := l.ConfigurationAt(recovery.ResumeBatch).Number
 	return Voters{number, number}
 }
 
 // HasWriteQuorum reports whether shard has the batch with voters. hasBatch reports whether a replica has announced that
-// batch, or a later one, for shard. The result is false until n has adopted the configuration.
-func (n *Network) HasWriteQuorum(shard int, voters Voters, hasBatch func(replica internode.ID) bool) bool {
-	return n.hasMajority(shard, voters.Current, hasBatch)
+// batch, or a later one, for shard. The result is false until the network has adopted the configuration.
+func (l *LedgerLayout) HasWriteQuorum(shard int, voters Voters, hasBatch func(replica internode.ID) bool) bool {
+	return l.hasMajority(shard, voters.Current, hasBatch)
 }
 
 // HasReadQuorum reports whether shard can have settled no batch above highestBatch, whose voters are given. A witness is
 // a replica that holds every batch of shard that it has ever announced, and whose last one is at most highestBatch.
-// The result is false until n has adopted the configurations.
-func (n *Network) HasReadQuorum(shard int, highestBatch uint64, voters Voters, isWitness func(replica internode.ID) bool) bool {
-	voters = n.GetFollowingVoters(highestBatch, voters)
-	return n.hasMajority(shard, voters.Current, isWitness) && n.hasMajority(shard, voters.Next, isWitness)
+// The result is false until the network has adopted the configurations.
+func (l *LedgerLayout) HasReadQuorum(shard int, highestBatch uint64, voters Voters, isWitness func(replica internode.ID) bool) bool {
+	voters = l.GetFollowingVoters(highestBatch, voters)
+	return l.hasMajority(shard, voters.Current, isWitness) && l.hasMajority(shard, voters.Next, isWitness)
 }
 
-// ListReadVoters returns the sorted replicas that HasReadQuorum counts, without those of a configuration that n has not adopted.
-func (n *Network) ListReadVoters(shard int, highestBatch uint64, voters Voters) (replicas []internode.ID) {
-	voters = n.GetFollowingVoters(highestBatch, voters)
+// ListReadVoters returns the sorted replicas that HasReadQuorum counts, without those of a configuration that the network has not adopted.
+func (l *LedgerLayout) ListReadVoters(shard int, highestBatch uint64, voters Voters) (replicas []internode.ID) {
+	voters = l.GetFollowingVoters(highestBatch, voters)
 	for _, number := range []uint32{voters.Current, voters.Next} {
-		if configuration := n.GetConfiguration(number); configuration != nil {
+		if configuration := l.GetConfiguration(number); configuration != nil {
 			replicas = append(replicas, configuration.Replicas[shard]...)
 		}
 	}
@@ -92,15 +92,15 @@ func (n *Network) ListReadVoters(shard int, highestBatch uint64, voters Voters) 
 
 // GetFollowingVoters returns the two configurations of which one settles the first batch above batch, whose voters are given.
 // They are those voters, unless a Recovery has replaced them since.
-func (n *Network) GetFollowingVoters(batch uint64, voters Voters) Voters {
-	recoveries := n.ListRecoveries()
+func (l *LedgerLayout) GetFollowingVoters(batch uint64, voters Voters) Voters {
+	recoveries := l.schedule.ListRecoveries()
 	if len(recoveries) > 0 && batch < recoveries[len(recoveries)-1].ResumeBatch {
-		return n.getResumingVoters(&recoveries[len(recoveries)-1])
+		return l.getResumingVoters(&recoveries[len(recoveries)-1])
 	}
 	return voters
 }
 
-func (n *Network) hasMajority(shard int, number uint32, isCounted func(replica internode.ID) bool) bool {
-	configuration := n.GetConfiguration(number)
-	return configuration != nil && configuration.CountReplicas(shard, isCounted) >= n.ReplicaQuorum()
+func (l *LedgerLayout) hasMajority(shard int, number uint32, isCounted func(replica internode.ID) bool) bool {
+	configuration := l.GetConfiguration(number)
+	return configuration != nil && configuration.CountReplicas(shard, isCounted) >= l.file.ReplicaQuorum()
 }

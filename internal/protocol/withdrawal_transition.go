@@ -9,13 +9,13 @@ import "sort"
 const WithdrawalTransitionBatches = 2048
 
 // FindFirstRulesBatch returns the first batch with rules or later ones, or lastBatch + 1.
-func (n *Network) FindFirstRulesBatch(rules RulesVersion, lastBatch uint64) uint64 {
-	return uint64(sort.Search(int(lastBatch)+1, func(batch int) bool { return n.RulesAt(uint64(batch)) >= rules }))
+func (s *Schedule) FindFirstRulesBatch(rules RulesVersion, lastBatch uint64) uint64 {
+	return uint64(sort.Search(int(lastBatch)+1, func(batch int) bool { return s.RulesAt(uint64(batch)) >= rules }))
 }
 
 // FindLastResumeBatch returns the resume batch of the last recovery that skips batch or an earlier one, or 0.
-func (n *Network) FindLastResumeBatch(batch uint64) (resumeBatch uint64) {
-	for _, recovery := range n.ListRecoveries() {
+func (s *Schedule) FindLastResumeBatch(batch uint64) (resumeBatch uint64) {
+	for _, recovery := range s.ListRecoveries() {
 		if recovery.LastBatch < batch {
 			resumeBatch = max(resumeBatch, recovery.ResumeBatch)
 		}
@@ -25,7 +25,7 @@ func (n *Network) FindLastResumeBatch(batch uint64) (resumeBatch uint64) {
 
 // IsWithdrawalTransition reports whether batch has rules 4, and fewer than WithdrawalTransitionBatches have been cleared
 // before it since their start or the last recovery.
-func (n *Network) IsWithdrawalTransition(batch uint64) bool {
-	firstBatch := n.FindFirstRulesBatch(Rules4, batch)
-	return firstBatch <= batch && batch < max(firstBatch, n.FindLastResumeBatch(batch))+WithdrawalTransitionBatches
+func (s *Schedule) IsWithdrawalTransition(batch uint64) bool {
+	firstBatch := s.FindFirstRulesBatch(Rules4, batch)
+	return firstBatch <= batch && batch < max(firstBatch, s.FindLastResumeBatch(batch))+WithdrawalTransitionBatches
 }

@@ -47,7 +47,7 @@ func (r *Relay) sendHistoryConfirmation() {
 // recordHistoryConfirmation keeps a matcher's own confirmation, which may be nil, for a gateway's clients.
 func (r *Relay) recordHistoryConfirmation(from node.ID, confirmation *protocol.HistoryConfirmation) {
 	if confirmation != nil && r.config.ID.Role == node.RoleGateway && from == node.Matcher(int(confirmation.Signer)) {
-		r.config.Network.RecordHistoryConfirmation(*confirmation)
+		r.config.Network.HistoryConfirmations.Record(*confirmation)
 	}
 }
 

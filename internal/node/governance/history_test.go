@@ -94,7 +94,7 @@ func TestMatchersConfirmARecoveryOnceTheyHaveClearedItsResumeBatch(t *testing.T)
 		})
 	}
 	verifyHistory := func() error {
-		return recovered.VerifyHistory(c.relays[gateway].config.Network.EncodeHistoryConfirmations(), 1, recovered, 0)
+		return recovered.VerifyHistory(c.relays[gateway].config.Network.HistoryConfirmations.Encode(), 1, recovered, 0)
 	}
 	c.startRelays(recovered, gateway)
 	require.Error(t, verifyHistory())
