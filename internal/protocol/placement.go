@@ -97,7 +97,7 @@ func (p *Placement) IsRevoked(id internode.ID) bool {
 
 // ListKnownNodes is Topology.ListNodes followed by the added nodes. It includes pending and revoked ones.
 func (m *Membership) ListKnownNodes() []internode.ID {
-	ids := m.file.Topology.ListNodes()
+	ids := m.file.ListNodes()
 	for index := len(m.file.Gateways); index < m.CountGateways(); index++ {
 		ids = append(ids, internode.Gateway(index))
 	}
