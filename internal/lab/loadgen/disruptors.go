@@ -83,7 +83,7 @@ func convertEnvelope(e *client.Envelope) *clientcore.Envelope {
 			SizeClass: e.SizeClass, CancelOnly: e.CancelOnly, Epoch: e.Epoch, SlotBytes: e.SlotBytes,
 		},
 		ID: e.ID, Body: e.Body, Verdict: protocol.Verdict(e.Verdict), Status: e.Status, Batch: e.Batch, Err: e.Err, Results: e.Results,
-		SealedAt: e.SealedAt, AcknowledgedAt: e.AcknowledgedAt, RevealedAt: e.RevealedAt, DoneAt: e.DoneAt,
+		Timeline: clientcore.Timeline{SealedAt: e.SealedAt, AcknowledgedAt: e.AcknowledgedAt, RevealedAt: e.RevealedAt, DoneAt: e.DoneAt},
 	}
 }
 

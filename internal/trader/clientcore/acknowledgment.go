@@ -40,19 +40,26 @@ func (a *Acknowledgment) Verify(network *protocol.Network) error {
 	return a.GatewayProof.Verify(network)
 }
 
+// admission locates the verdict that admits an envelope, in a proof that the envelopes of one message share.
+type admission struct {
+	proof *verdictProof
+	index int
+}
+
 // BuildAcknowledgment returns the acknowledgment of e, or nil if it has none.
 func (e *Envelope) BuildAcknowledgment(network *protocol.Network) *Acknowledgment {
 	if !e.isAcknowledged() {
 		return nil
 	}
-	gateway, leafIndex := *e.proof.gateway, e.proof.leaves[e.proofIndex].Index
+	proof, index := e.admission.proof, e.admission.index
+	gateway, leafIndex := *proof.gateway, proof.leaves[index].Index
 	gateway.Path, gateway.Certificate.Signatures = slices.Clone(gateway.Path), slices.Clone(gateway.Certificate.Signatures)
-	path, err := merkle.ExtractPath(int(gateway.Cut.EnvelopeCount), e.proof.leaves, e.proof.multiproof, leafIndex)
+	path, err := merkle.ExtractPath(int(gateway.Cut.EnvelopeCount), proof.leaves, proof.multiproof, leafIndex)
 	if err != nil {
 		panic(err) // The multiproof has been verified.
 	}
 	return &Acknowledgment{
-		Version: acknowledgmentVersion, NetworkID: network.ID, EnvelopeID: e.ID, Batch: e.proof.verdicts[e.proofIndex].Batch,
+		Version: acknowledgmentVersion, NetworkID: network.ID, EnvelopeID: e.ID, Batch: proof.verdicts[index].Batch,
 		LeafIndex: leafIndex, Path: append([]protocol.Hash{}, path...), GatewayProof: gateway,
 	}
 }

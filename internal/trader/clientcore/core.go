@@ -212,14 +212,12 @@ func (c *Core) ExportHandle(envelope *Envelope, operations OperationRange, cause
 		c.queue.withdrawOperations(envelope, operations, cause)
 	}
 	_, refusal := envelope.LocateOperations(operations)
-	isExported := slices.Contains(envelope.exportedRanges, operations)
+	isExported := envelope.submissions.isExported(operations)
 	// An earlier version can take effect until another is acknowledged.
 	if envelope.isFinal() || refusal != nil && (!isExported || envelope.isAcknowledged()) {
 		return ""
 	}
-	if !isExported {
-		envelope.exportedRanges = append(envelope.exportedRanges, operations)
-	}
+	envelope.submissions.recordExport(operations)
 	return envelope.FormatHandle(c.view.network, operations)
 }
 

@@ -99,7 +99,7 @@ func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) {
 
 // hasWaitedTooLong reports whether the unsealed envelope has waited for credit for the hold timeout.
 func (l *creditLimiter) hasWaitedTooLong(envelope *Envelope, now time.Time) bool {
-	return min(now.Sub(envelope.queuedAt), now.Sub(envelope.sender.credit.fullAt)) >= l.getHoldTimeout(now)
+	return min(now.Sub(envelope.groups.oldest.queuedAt), now.Sub(envelope.sender.credit.fullAt)) >= l.getHoldTimeout(now)
 }
 
 // hasWindowRoom is true if nothing is unacknowledged, so that a trader can always send one envelope.
@@ -142,8 +142,7 @@ func (l *creditLimiter) checkEnvelope(envelope *Envelope) error {
 
 func (l *creditLimiter) chargeEnvelope(sealed *Envelope) {
 	if account := &sealed.sender.credit; l.canUseReserve(sealed) {
-		sealed.reserveUnits = sealed.CreditUnits()
-		account.reserveUnits += sealed.reserveUnits
+		sealed.charges.setReserveUnits(account, sealed.CreditUnits())
 	} else {
 		account.balance -= float64(sealed.CreditUnits())
 	}

@@ -320,7 +320,7 @@ func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) (isDelivered boo
 // startExpiryCheck takes an envelope whose expiry the settlement stream has passed without an outcome.
 func (c *Core) startExpiryCheck(envelope *Envelope) {
 	primary, firstWitness := c.failover.primary, noGateway
-	if c.settlements.openedBatch < envelope.firstBatch {
+	if c.settlements.openedBatch < envelope.outcome.firstBatch {
 		firstWitness = primary.gateway
 	}
 	c.expiries.addCheck(envelope.buildHandle(OperationRange{}), firstWitness, func(result ExpiryResult) {

@@ -75,53 +75,42 @@ type Envelope struct {
 	// SplitFrom is set if the operations were refused and withdrawn from that envelope, which has kept its cancels or its later submissions.
 	// Submit returned SplitFrom for them, and never this envelope.
 	SplitFrom *Envelope
-
-	// The time of a step that did not happen is zero.
-	SealedAt, AcknowledgedAt, RevealedAt, DoneAt time.Time
-	// RevealRepeatTimes has each time at which the reveal was sent again.
-	RevealRepeatTimes []time.Time
+	Timeline
 
 	sender *traderState
 	salt   protocol.Salt
 	// signedGateway is the gateway for which Signature is valid, if the envelope is bound to one.
 	signedGateway uint16
-	// otherVersions are the envelope's other seals, for other reveal modes or epochs.
-	otherVersions []envelopeVersion
-	// firstBatch is the first batch that can admit the envelope.
-	firstBatch uint64
-	// omittedBatch is the batch from which a gateway has omitted the outcome, or 0.
-	omittedBatch   uint64
-	hasExpiryCheck bool
-	// exportedRanges are the submissions with a handle. It lists the versions so far, so no later version may have their operations.
-	exportedRanges []OperationRange
-	// joinGroup is the oldest one that waits. The envelope has laterGroups only if it was held without a connection.
-	joinGroup
-	laterGroups []joinGroup
-	// withdrawals does not change once the envelope is acknowledged or final.
-	withdrawals []withdrawal
-	// cancelRanges has the submitted indexes of the submissions that hold only cancels. Adjacent ones share a range.
-	cancelRanges []OperationRange
-	// isSplit is set once some of the envelope's submissions have been refused. It then accepts no more operations.
-	isSplit bool
 	// hasLongKind is set if a slot may use up to longSlotWeight slots of the quota. No packed order does.
 	hasLongKind bool
-	// queuedUnits, reserveUnits and quotaSlots are what the envelope adds to its sender's creditAccount and quotaWindow.
-	queuedUnits, reserveUnits, quotaSlots int
-	// copyCount is the number of sent copies that may take effect.
-	copyCount int
-	// unansweredCopyCount is the number of sent copies without a refusal or a verdict.
-	unansweredCopyCount int
-	// isSkipped is set if the last copy was refused or rejected, so that later envelopes can be admitted without it.
-	isSkipped bool
-	// sentAt is the time of the last copy, and zero once that has been answered.
-	sentAt time.Time
-	// retryAt is when to send another copy, and zero if none is due.
-	retryAt time.Time
-	// revealRetryGateways have had their RevealRetry answered.
-	revealRetryGateways []int
-	// proof and proofIndex are set once, by the acknowledgment.
-	proof      *verdictProof
-	proofIndex int
+	// otherVersions are the envelope's other seals, for other reveal modes or epochs.
+	otherVersions []envelopeVersion
+
+	// The parts are values, so that an envelope takes one allocation.
+	submissions submissionRanges
+	groups      joinGroups
+	charges     envelopeCharges
+	delivery    delivery
+	// admission is set once, by the acknowledgment.
+	admission admission
+	outcome   outcomeWait
+}
+
+// Timeline has the time of each step of an envelope. That of a step that did not happen is zero.
+type Timeline struct {
+	SealedAt, AcknowledgedAt, RevealedAt, DoneAt time.Time
+	// RevealRepeatTimes has each time at which the reveal was sent again.
+	RevealRepeatTimes []time.Time
+}
+
+func (t *Timeline) isSealed() bool { return !t.SealedAt.IsZero() }
+
+func (t *Timeline) recordReveal(now time.Time) {
+	if t.RevealedAt.IsZero() {
+		t.RevealedAt = now
+	} else {
+		t.RevealRepeatTimes = append(t.RevealRepeatTimes, now)
+	}
 }
 
 // envelopeVersion is one seal of an Envelope. All versions have one nonce and one expiry.
@@ -132,11 +121,11 @@ type envelopeVersion struct {
 	// A later version may have fewer operations.
 	body        []byte
 	tags        []int64
-	withdrawals []withdrawal
+	withdrawals withdrawalList
 }
 
 func (e *Envelope) getVersion() envelopeVersion {
-	return envelopeVersion{e.Envelope, e.ID, e.salt, e.Body, e.Tags, e.withdrawals}
+	return envelopeVersion{e.Envelope, e.ID, e.salt, e.Body, e.Tags, e.submissions.withdrawals}
 }
 
 // AppendOperations appends the operations of e to operations.
@@ -150,22 +139,20 @@ func (e *Envelope) AppendOperations(operations []protocol.Operation) []protocol.
 
 func (e *Envelope) isFinal() bool { return e.Status != StatusPending }
 
-func (e *Envelope) isAcknowledged() bool { return e.proof != nil }
+func (e *Envelope) isAcknowledged() bool { return e.admission.proof != nil }
 
-func (e *Envelope) isSealed() bool { return !e.SealedAt.IsZero() }
-
-func (e *Envelope) awaitsVerdict() bool { return !e.isFinal() && !e.sentAt.IsZero() }
+func (e *Envelope) awaitsVerdict() bool { return !e.isFinal() && e.delivery.awaitsAnswer() }
 
 // mayTakeEffect includes an envelope that a gateway has refused and forwarded nevertheless.
-func (e *Envelope) mayTakeEffect() bool { return e.copyCount > 0 || e.isAcknowledged() }
+func (e *Envelope) mayTakeEffect() bool { return e.delivery.copyCount > 0 || e.isAcknowledged() }
 
 // mayExecuteUnacknowledged reports whether a sent version of e needs no reveal.
 func (e *Envelope) mayExecuteUnacknowledged() bool {
-	return e.copyCount > 0 && (e.IsEscrowed() || len(e.otherVersions) > 0)
+	return e.delivery.copyCount > 0 && (e.IsEscrowed() || len(e.otherVersions) > 0)
 }
 
 func (e *Envelope) canReseal() bool {
-	return !e.isFinal() && e.hasUnexportedOperation() && !e.hasExpiryCheck && 1+len(e.otherVersions) < maxEnvelopeVersions
+	return !e.isFinal() && e.hasUnexportedOperation() && !e.outcome.hasExpiryCheck && 1+len(e.otherVersions) < maxEnvelopeVersions
 }
 
 // selectVersion makes the version with idPrefix the current one, and reports whether there is one.
@@ -175,7 +162,7 @@ func (e *Envelope) selectVersion(idPrefix protocol.EnvelopeIDPrefix) bool {
 		if other := e.otherVersions[i]; protocol.EnvelopeIDPrefix(other.id[:]) == idPrefix && !e.isAcknowledged() {
 			e.otherVersions[i] = e.getVersion()
 			e.Envelope, e.ID, e.salt = other.envelope, other.id, other.salt
-			e.Body, e.Tags, e.withdrawals = other.body, other.tags, other.withdrawals
+			e.Body, e.Tags, e.submissions.withdrawals = other.body, other.tags, other.withdrawals
 		}
 	}
 	return protocol.EnvelopeIDPrefix(e.ID[:]) == idPrefix

@@ -126,7 +126,7 @@ func TestVerifyingClientWithOneGatewayGetsADefiniteOutcome(t *testing.T) {
 	for _, expected := range []Status{StatusExpired, StatusUnknown} {
 		h := newHarnessInEpoch(t, Config{Gateways: []int{0}, VerifySettlements: true})
 		envelope := h.passExpiry()
-		h.answerOutcomeList("gateway", envelope.firstBatch, envelope.ExpiryBatch)
+		h.answerOutcomeList("gateway", envelope.outcome.firstBatch, envelope.ExpiryBatch)
 		require.Equal(t, StatusPending, envelope.Status, "the gateway's denial and a forged list confirm nothing")
 
 		nonce := envelope.Nonce + 1
@@ -134,7 +134,7 @@ func TestVerifyingClientWithOneGatewayGetsADefiniteOutcome(t *testing.T) {
 			nonce = envelope.Nonce
 		}
 		h.advanceTime(time.Second)
-		h.answerOutcomeList("ledger", envelope.firstBatch, envelope.ExpiryBatch, nonce)
+		h.answerOutcomeList("ledger", envelope.outcome.firstBatch, envelope.ExpiryBatch, nonce)
 		require.Equal(t, expected, envelope.Status)
 		require.Len(t, h.dialed, 1)
 	}
@@ -270,9 +270,9 @@ func TestLedgerNodesReplaceADeadSecondGatewayAsWitness(t *testing.T) {
 	for _, isHidden := range []bool{false, true} {
 		h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
 		envelope := h.passExpiry()
-		middleBatch := envelope.firstBatch + 5
+		middleBatch := envelope.outcome.firstBatch + 5
 		h.advanceTime(ledgerWitnessDelay + maxHeartbeatInterval)
-		h.selectConnection(0).answerOutcomeList("gateway", envelope.firstBatch, envelope.ExpiryBatch)
+		h.selectConnection(0).answerOutcomeList("gateway", envelope.outcome.firstBatch, envelope.ExpiryBatch)
 		h.advanceTime(time.Second)
 		h.selectConnection(0).answerOutcomeList("ledger", middleBatch, envelope.ExpiryBatch)
 		require.Equal(t, StatusPending, envelope.Status, "a forged list, or one that omits the first batches")
@@ -282,7 +282,7 @@ func TestLedgerNodesReplaceADeadSecondGatewayAsWitness(t *testing.T) {
 		if isHidden {
 			nonces, expected = []uint64{envelope.Nonce}, StatusPending
 		}
-		h.selectConnection(0).answerOutcomeList("ledger", envelope.firstBatch, middleBatch, nonces...)
+		h.selectConnection(0).answerOutcomeList("ledger", envelope.outcome.firstBatch, middleBatch, nonces...)
 		require.Equal(t, StatusPending, envelope.Status)
 		h.answerOutcomeList("ledger", middleBatch+1, envelope.ExpiryBatch)
 		require.Equal(t, expected, envelope.Status)

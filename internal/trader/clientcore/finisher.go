@@ -24,7 +24,7 @@ type finisher struct {
 func (f *finisher) finishEnvelope(envelope *Envelope, status Status, batch uint64, cause error) {
 	envelope.Status, envelope.Batch, envelope.Err, envelope.DoneAt = status, batch, cause, f.clock.Now()
 	operationCount := len(envelope.Tags)
-	if len(envelope.exportedRanges) > 0 {
+	if len(envelope.submissions.exportedRanges) > 0 {
 		largest := envelope.getLargestVersion()
 		operationCount = len(largest.tags)
 		if status == StatusUnknown || status == StatusExpired { // No outcome has selected a version, so the status covers all.
@@ -42,14 +42,15 @@ func (f *finisher) finishEnvelope(envelope *Envelope, status Status, batch uint6
 	case status == StatusApplied:
 		f.unacknowledged[envelope.ID] = envelope
 	default:
-		f.setAcknowledgment(envelope, nil, 0)
+		f.setAcknowledgment(envelope, admission{})
 	}
 }
 
-// setAcknowledgment is called once for each envelope. proof is nil if the envelope gets no acknowledgment.
-func (f *finisher) setAcknowledgment(envelope *Envelope, proof *verdictProof, proofIndex int) {
+// setAcknowledgment is called once for each envelope. admitted is zero if the envelope gets no acknowledgment.
+func (f *finisher) setAcknowledgment(envelope *Envelope, admitted admission) {
 	delete(f.unacknowledged, envelope.ID)
-	if envelope.proof, envelope.proofIndex = proof, proofIndex; f.onAcknowledged != nil {
+	envelope.admission = admitted
+	if f.onAcknowledged != nil {
 		f.onAcknowledged(envelope)
 	}
 }
@@ -58,7 +59,7 @@ func (f *finisher) setAcknowledgment(envelope *Envelope, proof *verdictProof, pr
 func (f *finisher) expireAcknowledgments(timeout time.Duration) {
 	for _, envelope := range f.unacknowledged {
 		if f.clock.Now().Sub(envelope.DoneAt) >= timeout {
-			f.setAcknowledgment(envelope, nil, 0)
+			f.setAcknowledgment(envelope, admission{})
 		}
 	}
 }

@@ -43,10 +43,10 @@ type Handle struct {
 
 // buildHandle takes the indexes that Submit returned, and omits the versions that lack those operations.
 func (e *Envelope) buildHandle(submitted OperationRange) *Handle {
-	handle := &Handle{Trader: e.Trader, Nonce: e.Nonce, FirstBatch: e.firstBatch, ExpiryBatch: e.ExpiryBatch}
+	handle := &Handle{Trader: e.Trader, Nonce: e.Nonce, FirstBatch: e.outcome.firstBatch, ExpiryBatch: e.ExpiryBatch}
 	var ranges []OperationRange
 	for _, version := range append([]envelopeVersion{e.getVersion()}, e.otherVersions...) {
-		if located := locateRange(version.withdrawals, submitted); located.count() > 0 || submitted.count() == 0 {
+		if located := version.withdrawals.locateRange(submitted); located.count() > 0 || submitted.count() == 0 {
 			handle.IDPrefixes, ranges = append(handle.IDPrefixes, protocol.EnvelopeIDPrefix(version.id[:])), append(ranges, located)
 		}
 	}

@@ -25,7 +25,7 @@ func TestLargeEnvelopeIsNotHeld(t *testing.T) {
 	h.submitOperations(1, newPlaceOrder(1))
 	envelope := h.submitOperations(1, newPlaceOrder(1))
 	for range flushOperationCount - 1 {
-		require.Zero(t, envelope.copyCount)
+		require.Zero(t, envelope.delivery.copyCount)
 		require.Same(t, envelope, h.submitOperations(1, newPlaceOrder(1)))
 	}
 	require.Equal(t, 1, h.countCopies(envelope))

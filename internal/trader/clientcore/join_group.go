@@ -19,7 +19,25 @@ type joinGroup struct {
 	queuedAt, joinedAt time.Time
 }
 
+func newJoinGroup(firstIndex int, now time.Time) joinGroup { return joinGroup{firstIndex, now, now} }
+
 func (g *joinGroup) isOverdue(now time.Time) bool { return now.Sub(g.joinedAt) >= deliveryTimeout }
+
+// joinGroups holds the waiting groups of one envelope, in order. later is empty unless the envelope was held without a connection.
+type joinGroups struct {
+	oldest joinGroup
+	later  []joinGroup
+}
+
+func (g *joinGroups) getNewest() *joinGroup {
+	if len(g.later) == 0 {
+		return &g.oldest
+	}
+	return &g.later[len(g.later)-1]
+}
+
+// removeOldest requires a later group.
+func (g *joinGroups) removeOldest() { g.oldest, g.later = g.later[0], g.later[1:] }
 
 func (q *queue) canJoin(group *joinGroup, now time.Time) bool {
 	maxAge := maxJoinAge
@@ -31,36 +49,24 @@ func (q *queue) canJoin(group *joinGroup, now time.Time) bool {
 
 // recordJoin precedes the addition of a submission to an envelope that is held.
 func (q *queue) recordJoin(envelope *Envelope) {
-	now, last := q.clock.Now(), &envelope.joinGroup
-	if count := len(envelope.laterGroups); count > 0 {
-		last = &envelope.laterGroups[count-1]
-	}
+	now, last := q.clock.Now(), envelope.groups.getNewest()
 	if q.canJoin(last, now) {
 		last.joinedAt = now
 	} else {
-		envelope.laterGroups = append(envelope.laterGroups, joinGroup{envelope.GetSubmittedRange().EndIndex, now, now})
+		envelope.groups.later = append(envelope.groups.later, newJoinGroup(envelope.GetSubmittedRange().EndIndex, now))
 	}
 }
 
 // refuseOverdueGroups leaves the last group that has operations, even if it is overdue.
 func (q *queue) refuseOverdueGroups(envelope *Envelope, obstacle error, now time.Time) {
-	for len(envelope.laterGroups) > 0 && envelope.isOverdue(now) {
-		kept := OperationRange{envelope.laterGroups[0].firstIndex, envelope.GetSubmittedRange().EndIndex}
-		if !envelope.hasOperationIn(kept) {
+	for len(envelope.groups.later) > 0 && envelope.groups.oldest.isOverdue(now) {
+		kept := OperationRange{envelope.groups.later[0].firstIndex, envelope.GetSubmittedRange().EndIndex}
+		if !envelope.submissions.withdrawals.leavesOperationIn(kept) {
 			return
 		}
 		q.splitEnvelope(envelope, []OperationRange{kept}, envelope.sender.explainDelay(obstacle))
-		envelope.joinGroup, envelope.laterGroups = envelope.laterGroups[0], envelope.laterGroups[1:]
+		envelope.groups.removeOldest()
 	}
-}
-
-// hasOperationIn reports whether one of the submitted operations has not been withdrawn.
-func (e *Envelope) hasOperationIn(submitted OperationRange) bool {
-	count := submitted.count()
-	for _, withdrawn := range e.withdrawals {
-		count -= max(min(withdrawn.operations.EndIndex, submitted.EndIndex)-max(withdrawn.operations.FirstIndex, submitted.FirstIndex), 0)
-	}
-	return count > 0
 }
 
 // explainDelay takes the current obstacle, which is nil if it has just ended.

@@ -63,9 +63,7 @@ func (o *outbox) sendCopies(envelopes []*Envelope, previousGateway *uint32) {
 	defer payloadBuffers.Put(buffer)
 	encoded, now := (*buffer)[:0], o.clock.Now()
 	for i, envelope := range envelopes {
-		envelope.copyCount, envelope.sentAt, envelope.retryAt = envelope.copyCount+1, now, time.Time{}
-		envelope.unansweredCopyCount++
-		envelope.isSkipped = false
+		envelope.delivery.recordCopy(now)
 		encoded = envelope.Append(encoded)
 		if i+1 == len(envelopes) || len(encoded) >= messagePayloadBytes {
 			o.sender.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{Envelopes: encoded, PreviousGateway: previousGateway}}})
@@ -85,11 +83,7 @@ func (o *outbox) sendReveals(target sender, envelopes []*Envelope) {
 			panic(fmt.Sprintf("reveal of envelope %s precedes its acknowledgment", envelope.ID))
 		}
 		if !envelope.IsEscrowed() {
-			if envelope.RevealedAt.IsZero() {
-				envelope.RevealedAt = now
-			} else {
-				envelope.RevealRepeatTimes = append(envelope.RevealRepeatTimes, now)
-			}
+			envelope.recordReveal(now)
 			reveal := envelope.buildReveal()
 			encoded = reveal.Append(encoded)
 		}
@@ -104,11 +98,8 @@ func (o *outbox) sendReveals(target sender, envelopes []*Envelope) {
 // retryReveals answers a RevealRetry. It sends each reveal to a gateway once, so that a faulty one cannot multiply the client's output.
 func (o *outbox) retryReveals(source *link, batch uint64) {
 	envelopes := o.selectPending(func(envelope *Envelope) bool {
-		return envelope.isAcknowledged() && envelope.Verdict.Batch == batch && !slices.Contains(envelope.revealRetryGateways, source.gateway)
+		return envelope.isAcknowledged() && envelope.Verdict.Batch == batch && envelope.delivery.claimRevealRetry(source.gateway)
 	})
-	for _, envelope := range envelopes {
-		envelope.revealRetryGateways = append(envelope.revealRetryGateways, source.gateway)
-	}
 	o.sendReveals(source, envelopes)
 }
 
@@ -133,7 +124,7 @@ func (o *outbox) retryEnvelopes() {
 		if envelope.isOvertaken() {
 			o.endRetries(envelope)
 		}
-		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && o.needsVerdict(envelope)
+		return envelope.delivery.isRetryDue(now) && o.needsVerdict(envelope)
 	})
 	o.sendEnvelopes(o.keepOrder(due))
 }
@@ -141,7 +132,7 @@ func (o *outbox) retryEnvelopes() {
 func hasUsedOverloadRetries(envelope *Envelope) bool {
 	refusal, _ := errors.AsType[*kiwarav1.Error](envelope.Err)
 	isOverloaded := refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED && envelope.Verdict == protocol.Verdict{}
-	return isOverloaded && envelope.copyCount >= maxOverloadedCopies
+	return isOverloaded && envelope.delivery.copyCount >= maxOverloadedCopies
 }
 
 // resealEnvelopes passes reseal the envelopes of a mode or epoch that the matchers have rejected, and
@@ -185,14 +176,14 @@ func (o *outbox) resealEnvelopes(reseal func(*Envelope) bool) {
 func (o *outbox) findLongestWait() (oldest *Envelope, since time.Time) {
 	revealWindow := o.view.getRevealWindow()
 	for _, entry := range o.pending {
-		envelope, start := entry.envelope, entry.envelope.sentAt
+		envelope, start := entry.envelope, entry.envelope.delivery.sentAt
 		if envelope.isAcknowledged() {
 			start = envelope.AcknowledgedAt.Add(revealWindow)
 		}
 		if !envelope.isFinal() && !start.IsZero() && (oldest == nil || start.Before(since)) {
 			oldest, since = envelope, start
 		}
-		if envelope.awaitsVerdict() && envelope.copyCount == 1 {
+		if envelope.awaitsVerdict() && envelope.delivery.copyCount == 1 {
 			break // The others were sent later.
 		}
 	}

@@ -20,7 +20,7 @@ func (o *outbox) applyVerdicts(proof *verdictProof) []*Envelope {
 		if envelope == nil && proof.verdicts[i].Code == protocol.VerdictAdmitted {
 			envelope = o.resealed[proof.ids[i]]
 			if applied := o.finisher.unacknowledged[proof.ids[i]]; applied != nil {
-				o.finisher.setAcknowledgment(applied, proof, i)
+				o.finisher.setAcknowledgment(applied, admission{proof, i})
 			}
 		}
 		if envelope == nil || envelope.isFinal() {
@@ -39,8 +39,8 @@ func (o *outbox) applyVerdicts(proof *verdictProof) []*Envelope {
 // applyVerdict records the verdict at index in proof. After a verdict that is not final, or that
 // rejects only one of several versions, the envelope stays pending until it is admitted or expires.
 func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int, now time.Time) {
-	envelope.Verdict, envelope.sentAt = proof.verdicts[index], time.Time{}
-	envelope.isSkipped = envelope.Verdict.Code != protocol.VerdictAdmitted
+	envelope.Verdict = proof.verdicts[index]
+	envelope.delivery.recordVerdict(envelope.Verdict.Code == protocol.VerdictAdmitted)
 	switch code, hasOneVersion := envelope.Verdict.Code, len(envelope.otherVersions) == 0; {
 	case code == protocol.VerdictAdmitted:
 		envelope.selectVersion(protocol.EnvelopeIDPrefix(proof.ids[index][:]))
@@ -48,7 +48,7 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 		o.view.markProbed(envelope.SealedAt)
 		envelope.sender.order.observeAdmission(envelope)
 		envelope.releaseQuota()
-		o.finisher.setAcknowledgment(envelope, proof, index)
+		o.finisher.setAcknowledgment(envelope, admission{proof, index})
 	case code == protocol.VerdictOverQuota && hasOneVersion:
 		o.finisher.finishEnvelope(envelope, StatusOverQuota, envelope.Verdict.Batch, nil)
 	case code == protocol.VerdictNonceReused && hasOneVersion:
@@ -59,15 +59,16 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 			"a gateway named a false last cut: the expiry batch %d is too far after batch %d", envelope.ExpiryBatch, envelope.Verdict.Batch))
 	case code == protocol.VerdictUnknownKey:
 		// Verdicts use the keys of max_unsettled_batches ago, so a new key becomes known soon.
-		envelope.retryAt = now
+		envelope.delivery.scheduleRetry(now)
 		envelope.sender.order.observeRejection(envelope)
 	case code == protocol.VerdictWrongEpoch:
 		// A new network admits nothing before its first epoch, of which the retry's verdict tells.
-		envelope.retryAt, o.hasWrongEpoch = now, true
+		envelope.delivery.scheduleRetry(now)
+		o.hasWrongEpoch = true
 		envelope.sender.order.observeRejection(envelope)
 		o.view.retireEpoch(envelope.Epoch)
 	}
-	envelope.discountCopy()
+	envelope.releaseQuotaIfIdle()
 }
 
 // applyRefusal returns an error if the gateway should be left.
@@ -86,21 +87,17 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 	finder := pendingFinder{list: o.pending}
 	for i := range ids {
 		envelope := finder.findByID(&ids[i])
-		if envelope == nil || envelope.isAcknowledged() || envelope.copyCount == 0 {
+		if envelope == nil || envelope.isAcknowledged() || envelope.delivery.copyCount == 0 {
 			continue
 		}
-		if !envelope.mayExecuteUnacknowledged() {
-			envelope.copyCount--
-		}
-		envelope.sentAt, envelope.Err = time.Time{}, refusal.Error
-		// A gateway that must be left refuses the connection's later envelopes too.
-		envelope.isSkipped = envelope.isSkipped || !needsFailover
+		envelope.delivery.recordRefusal(envelope.mayExecuteUnacknowledged(), needsFailover)
+		envelope.Err = refusal.Error
 		envelope.sender.order.observeRefusal(envelope)
 		if (needsFailover || refusal.Error.IsTransient()) && !hasUsedOverloadRetries(envelope) {
-			envelope.retryAt = retryAt
+			envelope.delivery.scheduleRetry(retryAt)
 		}
-		envelope.discountCopy()
-		if envelope.copyCount == 0 && !needsFailover {
+		envelope.releaseQuotaIfIdle()
+		if envelope.delivery.copyCount == 0 && !needsFailover {
 			o.finisher.abandonEnvelope(envelope, refusal.Error)
 		}
 	}
@@ -158,11 +155,11 @@ func (o *outbox) expireEnvelopes(settledBatch, deliveredBatch uint64, checkExpir
 			o.finisher.finishEnvelope(envelope, StatusExpired, envelope.ExpiryBatch, cause)
 		case envelope.isAcknowledged() && envelope.Verdict.Batch <= settledBatch:
 			omissionErr = cmp.Or(o.handleOmission(envelope, envelope.Verdict.Batch, deliveredBatch), omissionErr)
-		case envelope.omittedBatch != 0 && envelope.omittedBatch <= settledBatch:
-			omissionErr = cmp.Or(o.handleOmission(envelope, envelope.omittedBatch, deliveredBatch), omissionErr)
-		case envelope.ExpiryBatch > settledBatch, envelope.hasExpiryCheck:
+		case envelope.outcome.isOmittedBy(settledBatch):
+			omissionErr = cmp.Or(o.handleOmission(envelope, envelope.outcome.omittedBatch, deliveredBatch), omissionErr)
+		case envelope.ExpiryBatch > settledBatch, envelope.outcome.hasExpiryCheck:
 		case envelope.mayExecuteUnacknowledged():
-			envelope.hasExpiryCheck = true
+			envelope.outcome.hasExpiryCheck = true
 			envelope.releaseQuota() // No later batch can admit it.
 			checkExpiry(envelope)
 		default:
@@ -177,8 +174,7 @@ func (o *outbox) expireEnvelopes(settledBatch, deliveredBatch uint64, checkExpir
 // next gateway can still deliver that batch, which is tried once. Otherwise the status is unknown.
 func (o *outbox) handleOmission(envelope *Envelope, batch, deliveredBatch uint64) error {
 	err := fmt.Errorf("the gateway omitted the envelope's outcome from batch %d", batch)
-	if envelope.omittedBatch == 0 && deliveredBatch < batch {
-		envelope.omittedBatch = batch
+	if envelope.outcome.claimRedelivery(batch, deliveredBatch) {
 		return err
 	}
 	o.finisher.finishEnvelope(envelope, StatusUnknown, 0, err)
@@ -189,6 +185,6 @@ func (o *outbox) handleOmission(envelope *Envelope, batch, deliveredBatch uint64
 func (o *outbox) mayLackOutcome(settledBatch uint64) bool {
 	return slices.ContainsFunc(o.pending, func(entry pendingEntry) bool {
 		envelope := entry.envelope
-		return !envelope.isFinal() && envelope.firstBatch <= settledBatch && !envelope.isAcknowledged() && envelope.mayExecuteUnacknowledged()
+		return !envelope.isFinal() && envelope.outcome.firstBatch <= settledBatch && !envelope.isAcknowledged() && envelope.mayExecuteUnacknowledged()
 	})
 }

@@ -224,7 +224,7 @@ func (m *overdueMonitor) isPrimaryDropping(now time.Time) bool {
 	if m.unacknowledged == nil || !m.unacknowledged.awaitsVerdict() || standby.cutBatch < m.overdueBatch+droppedCutCount {
 		return false
 	}
-	return !primary.isLimited || !standby.isLimited && now.Sub(m.unacknowledged.sentAt) >= queueingMargin
+	return !primary.isLimited || !standby.isLimited && now.Sub(m.unacknowledged.delivery.sentAt) >= queueingMargin
 }
 
 func (l *link) raiseDropPenalty() {

@@ -79,7 +79,7 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 	}
 	submittedIndex := envelope.GetSubmittedRange().EndIndex
 	if isCancelOnly {
-		envelope.addCancelRange(OperationRange{submittedIndex, submittedIndex + len(operations)})
+		envelope.submissions.addCancelRange(OperationRange{submittedIndex, submittedIndex + len(operations)})
 	}
 	for i := range operations {
 		envelope.Body = operations[i].Append(envelope.Body)
@@ -87,13 +87,13 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 	}
 	envelope.hasLongKind = envelope.hasLongKind || hasLongKind
 	envelope.CancelOnly = envelope.CancelOnly && isCancelOnly
-	envelope.queuedUnits += addedUnits
-	trader.credit.queuedUnits += addedUnits
+	envelope.charges.setQueuedUnits(&trader.credit, envelope.charges.queuedUnits+addedUnits)
 	switch {
 	case q.newEnvelopeCount >= flushEnvelopeCount, firstIndex < flushOperationCount && len(envelope.Tags) >= flushOperationCount:
 		q.flush()
 	case !q.isFlushScheduled:
-		q.scheduleFlush(q.schedule.computeDelay(envelope.queuedAt, q.credit.getBundlePeriod(envelope.queuedAt)))
+		queuedAt := envelope.groups.oldest.queuedAt
+		q.scheduleFlush(q.schedule.computeDelay(queuedAt, q.credit.getBundlePeriod(queuedAt)))
 	}
 	return envelope, submittedIndex, nil
 }
@@ -111,7 +111,7 @@ func classifyOperations(operations []protocol.Operation) (isCancelOnly, hasLongK
 
 // canAppend reports whether envelope is recent or lacks a connection and, with its padding, still fits the trader's quota after addedCount more operations.
 func (q *queue) canAppend(envelope *Envelope, addedCount int, hasLongKind bool) bool {
-	if q.hasObstacle && q.failover.canSend() && !q.canJoin(&envelope.joinGroup, q.clock.Now()) {
+	if q.hasObstacle && q.failover.canSend() && !q.canJoin(&envelope.groups.oldest, q.clock.Now()) {
 		return false
 	}
 	count := len(envelope.Tags) + addedCount
@@ -133,8 +133,7 @@ func (q *queue) openEnvelope(trader *traderState) *Envelope {
 		envelope.Body = slices.Grow(envelope.Body, trader.lastOperationCount*protocol.ShortSlotBytes)
 		envelope.Tags = make([]int64, 0, trader.lastOperationCount)
 	}
-	envelope.queuedAt = q.clock.Now()
-	envelope.joinedAt = envelope.queuedAt
+	envelope.groups.oldest = newJoinGroup(0, q.clock.Now())
 	if len(trader.queued) == 0 {
 		q.traders = append(q.traders, trader)
 	}
@@ -213,7 +212,7 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 			q.refuseOverdueGroups(envelope, obstacle, now)
 			if q.failover.primary.isKeyReadOnly(trader) {
 				q.finisher.refuseLater(envelope, errReadOnlyKey)
-			} else if envelope.isOverdue(now) || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
+			} else if envelope.groups.oldest.isOverdue(now) || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
 				q.finisher.refuseLater(envelope, trader.explainDelay(obstacle))
 			} else if obstacle != nil {
 				trader.lastObstacle, q.hasObstacle = obstacle, true
@@ -246,7 +245,7 @@ func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 // findObstacle returns the reason why envelope cannot be sealed now.
 func (q *queue) findObstacle(envelope *Envelope, now time.Time) error {
 	// The reply to a probe that followed the envelope is as recent as the round trip allows.
-	if q.view.isCutStale(now) && envelope.queuedAt.Sub(q.view.currentAt) > time.Millisecond {
+	if q.view.isCutStale(now) && envelope.groups.oldest.queuedAt.Sub(q.view.currentAt) > time.Millisecond {
 		return errNoGateway
 	}
 	if err := q.failover.checkRoundTrip(q.view.getRevealWindow()); err != nil {
@@ -295,8 +294,7 @@ func (q *queue) refuseEnvelope(envelope *Envelope, cause error) {
 
 // removeQueuedUnits follows the sealing or the refusal of e.
 func (e *Envelope) removeQueuedUnits() {
-	e.sender.credit.queuedUnits -= e.queuedUnits
-	e.queuedUnits = 0
+	e.charges.setQueuedUnits(&e.sender.credit, 0)
 }
 
 func (q *queue) listEnvelopes() (envelopes []*Envelope) {

@@ -77,7 +77,7 @@ func (l *quotaLimiter) checkEnvelope(envelope *Envelope) error {
 
 // tryReserve precedes each copy of envelope. It reports false if the envelope has released its slots, and others use them.
 func (l *quotaLimiter) tryReserve(envelope *Envelope) bool {
-	if envelope.quotaSlots == 0 && !l.hasRoom(&envelope.sender.quota, envelope.QuotaSlots()) {
+	if envelope.charges.quotaSlots == 0 && !l.hasRoom(&envelope.sender.quota, envelope.QuotaSlots()) {
 		return false
 	}
 	envelope.reserveQuota()
@@ -133,8 +133,7 @@ func (l *quotaLimiter) applyLimits(window *quotaWindow, limits []*kiwarav1.Limit
 }
 
 func (e *Envelope) reserveQuota() {
-	e.sender.quota.usedSlots += e.QuotaSlots() - e.quotaSlots
-	e.quotaSlots = e.QuotaSlots()
+	e.charges.setQuotaSlots(&e.sender.quota, e.QuotaSlots())
 }
 
 // releaseQuota is called once no future cut can admit e.
@@ -143,16 +142,13 @@ func (e *Envelope) releaseQuota() {
 	if e.Status == StatusOverQuota {
 		window.wasExceeded, window.lastReadSlots, window.nextReadBatch = true, 0, 0
 	}
-	window.usedSlots -= e.quotaSlots
-	e.sender.credit.reserveUnits -= e.reserveUnits
-	e.quotaSlots, e.reserveUnits = 0, 0
+	e.charges.setQuotaSlots(window, 0)
+	e.charges.setReserveUnits(&e.sender.credit, 0)
 }
 
-// discountCopy follows the refusal or the rejection of one copy, and the decision on a retry.
-// A copy without an answer may be in a chunk of a gateway that has failed since.
-func (e *Envelope) discountCopy() {
-	e.unansweredCopyCount = max(e.unansweredCopyCount-1, 0)
-	if e.unansweredCopyCount == 0 && e.retryAt.IsZero() {
+// releaseQuotaIfIdle follows the refusal or the rejection of one copy, and the decision on a retry.
+func (e *Envelope) releaseQuotaIfIdle() {
+	if e.delivery.isIdle() {
 		e.releaseQuota()
 	}
 }

@@ -116,7 +116,7 @@ func (h *harness) failOver() {
 
 // refuseCopies refuses envelope, and its one retry if there is one.
 func (h *harness) refuseCopies(envelope *Envelope) {
-	for h.deliverMessages(newRefusal(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, envelope)); !envelope.retryAt.IsZero(); {
+	for h.deliverMessages(newRefusal(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, envelope)); !envelope.delivery.retryAt.IsZero(); {
 		h.advanceTime(maxHeartbeatInterval)
 		h.deliverMessages(newRefusal(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, envelope))
 	}

@@ -34,7 +34,7 @@ func (t *traderState) getOpenEnvelope() *Envelope {
 	if len(t.queued) == 0 {
 		return nil
 	}
-	if last := t.queued[len(t.queued)-1]; last.isWaiting() && !last.isSplit {
+	if last := t.queued[len(t.queued)-1]; last.isWaiting() && !last.submissions.isSplit {
 		return last
 	}
 	return nil

@@ -29,7 +29,7 @@ type sealer struct {
 func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
 	s.lastNonceUS = max(s.lastNonceUS+1, uint64(max(now.UnixMicro(), 0)))
 	envelope.Nonce = s.lastNonceUS<<nonceSuffixBits | s.nonceSuffix
-	envelope.firstBatch, envelope.ExpiryBatch = s.view.getConfirmedBatch()+1, s.view.cutBatch+s.view.expiryBatches
+	envelope.outcome.firstBatch, envelope.ExpiryBatch = s.view.getConfirmedBatch()+1, s.view.cutBatch+s.view.expiryBatches
 	envelope.Key, envelope.SealedAt = envelope.sender.Key.PublicKey(), now
 	s.commitToBody(envelope)
 }

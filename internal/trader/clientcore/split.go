@@ -9,17 +9,9 @@ import (
 // Cancels may use a reserve of credit, so a refusal for lack of credit must spare those that share an envelope with
 // orders. A submission is never divided: one with both is refused.
 
-func (e *Envelope) addCancelRange(submitted OperationRange) {
-	if last := len(e.cancelRanges) - 1; last >= 0 && e.cancelRanges[last].EndIndex == submitted.FirstIndex {
-		e.cancelRanges[last].EndIndex = submitted.EndIndex
-		return
-	}
-	e.cancelRanges = append(e.cancelRanges, submitted)
-}
-
 // hasCancelSubmission reports whether e waits with a submission of only cancels that its caller has not withdrawn.
 func (e *Envelope) hasCancelSubmission() bool {
-	return e.isWaiting() && slices.ContainsFunc(e.cancelRanges, e.hasOperationIn)
+	return e.isWaiting() && e.submissions.hasCancel()
 }
 
 // refuseExceptCancels refuses an unsealed envelope that is not CancelOnly. If it has submissions of only cancels, it
@@ -29,7 +21,7 @@ func (q *queue) refuseExceptCancels(envelope *Envelope, cause error) {
 		q.refuseEnvelope(envelope, cause)
 		return
 	}
-	q.splitEnvelope(envelope, envelope.cancelRanges, cause)
+	q.splitEnvelope(envelope, envelope.submissions.cancelRanges, cause)
 }
 
 // splitEnvelope refuses the submissions of an unsealed envelope that are outside keptRanges. At least one must remain.
@@ -55,7 +47,7 @@ func (q *queue) splitEnvelope(envelope *Envelope, keptRanges []OperationRange, c
 		return
 	}
 	envelope.setOperations(kept, keptTags)
-	envelope.withdrawals, envelope.isSplit = slices.Concat(envelope.withdrawals, withdrawals), true
+	envelope.submissions.recordSplit(withdrawals)
 	envelope.releaseWithdrawnUnits()
 
 	remainder := &Envelope{SplitFrom: envelope, sender: envelope.sender}

@@ -100,7 +100,7 @@ func TestSubmitReturnsTheIndexOfACancelWhoseOwnFlushSplitsItsEnvelope(t *testing
 	h.submitOperations(1, newPlaceOrder(2))
 	h.core.observeCredit(h.core.failover.primary, &kiwarav1.Credit{CancelUnits: 10_000, ValidMs: 1600})
 	envelope, cancels := h.submitTagged(1, slices.Repeat([]protocol.Operation{newCancelOrder(9)}, flushOperationCount-1)...)
-	require.True(t, envelope.isSplit)
+	require.True(t, envelope.submissions.isSplit)
 	located, refusal := envelope.LocateOperations(cancels)
 	require.NoError(t, refusal)
 	require.Equal(t, OperationRange{0, flushOperationCount - 1}, located)

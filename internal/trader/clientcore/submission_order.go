@@ -2,7 +2,6 @@ package clientcore
 
 import (
 	"slices"
-	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -69,7 +68,7 @@ func (s *submissionOrder) checkNewEnvelope(view *chainView) error {
 	}
 	// After a change of the reveal mode, an envelope of the previous mode is about to be rejected.
 	last := s.lastSealed
-	if last != nil && last.IsEscrowed() != (view.header.Epoch != 0) && last.needsVerdict(view.cutBatch) && !last.isSkipped {
+	if last != nil && last.IsEscrowed() != (view.header.Epoch != 0) && last.needsVerdict(view.cutBatch) && !last.delivery.isSkipped {
 		return errEarlierEnvelope
 	}
 	return nil
@@ -88,7 +87,7 @@ func (e *Envelope) needsVerdict(cutBatch uint64) bool {
 func (o *outbox) findUnansweredNonces(isSelected func(*Envelope) bool) map[*traderState]uint64 {
 	nonces := map[*traderState]uint64{}
 	for _, entry := range o.pending {
-		if envelope := entry.envelope; !envelope.isFinal() && envelope.unansweredCopyCount > 0 && isSelected(envelope) {
+		if envelope := entry.envelope; !envelope.isFinal() && envelope.delivery.unansweredCopyCount > 0 && isSelected(envelope) {
 			nonces[envelope.sender] = envelope.Nonce
 		}
 	}
@@ -97,19 +96,19 @@ func (o *outbox) findUnansweredNonces(isSelected func(*Envelope) bool) map[*trad
 
 // keepOrder removes from envelopes those that were skipped, if a later one can be admitted before their next copy.
 func (o *outbox) keepOrder(envelopes []*Envelope) []*Envelope {
-	if !slices.ContainsFunc(envelopes, func(envelope *Envelope) bool { return envelope.isSkipped }) {
+	if !slices.ContainsFunc(envelopes, func(envelope *Envelope) bool { return envelope.delivery.isSkipped }) {
 		return envelopes
 	}
 	unansweredNonces := o.findUnansweredNonces(func(*Envelope) bool { return true })
 	return slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
-		return envelope.isSkipped && envelope.Nonce < unansweredNonces[envelope.sender]
+		return envelope.delivery.isSkipped && envelope.Nonce < unansweredNonces[envelope.sender]
 	})
 }
 
 // endRetries takes an overtaken envelope. One that needs no reveal stays pending, because a gateway may have forwarded it.
 func (o *outbox) endRetries(envelope *Envelope) {
-	envelope.retryAt, envelope.sentAt = time.Time{}, time.Time{}
-	if envelope.unansweredCopyCount > 0 {
+	envelope.delivery.endRetries()
+	if !envelope.delivery.isIdle() {
 		return
 	}
 	envelope.releaseQuota()

@@ -10,7 +10,6 @@ import (
 var errResealedWithoutOperations = errors.New("the reveal mode or epoch changed after a wait for the operations had ended, and their envelope was sealed again without them")
 
 // withdrawal is a submission, or several adjacent ones, that left an unsealed envelope, or a later version of one, which other submissions share.
-// The indexes that Submit returns count the withdrawn operations, so they never change.
 type withdrawal struct {
 	operations OperationRange
 	cause      error
@@ -25,51 +24,24 @@ func (r OperationRange) containsIndex(index int) bool {
 // LocateOperations takes the indexes that Submit returned, and returns those in e.
 // If the operations were withdrawn, it returns the cause of their refusal instead.
 func (e *Envelope) LocateOperations(submitted OperationRange) (located OperationRange, refusal error) {
-	for _, withdrawn := range e.withdrawals {
-		if withdrawn.operations.containsIndex(submitted.FirstIndex) {
-			return OperationRange{}, withdrawn.cause
-		}
+	if cause := e.submissions.withdrawals.findCause(submitted.FirstIndex); cause != nil {
+		return OperationRange{}, cause
 	}
-	return locateRange(e.withdrawals, submitted), nil
-}
-
-// locateRange returns the indexes of what withdrawals leave of submitted, which covers whole submissions.
-func locateRange(withdrawals []withdrawal, submitted OperationRange) OperationRange {
-	located := submitted
-	for _, withdrawn := range withdrawals {
-		if withdrawn.operations.FirstIndex < submitted.FirstIndex {
-			located.FirstIndex -= withdrawn.operations.count()
-		}
-		if withdrawn.operations.FirstIndex < submitted.EndIndex {
-			located.EndIndex -= withdrawn.operations.count()
-		}
-	}
-	return located
-}
-
-func (e *Envelope) countWithdrawnOperations() (count int) {
-	for _, withdrawn := range e.withdrawals {
-		count += withdrawn.operations.count()
-	}
-	return count
+	return e.submissions.withdrawals.locateRange(submitted), nil
 }
 
 // GetSubmittedRange returns the indexes that Submit has returned for e.
 func (e *Envelope) GetSubmittedRange() OperationRange {
-	return OperationRange{0, len(e.Tags) + e.countWithdrawnOperations()}
+	return OperationRange{0, len(e.Tags) + e.submissions.withdrawals.countOperations()}
 }
 
 func (e *Envelope) hasUnexportedOperation() bool {
-	count := len(e.Tags)
-	for _, exported := range e.exportedRanges {
-		count -= locateRange(e.withdrawals, exported).count()
-	}
-	return count > 0
+	return len(e.Tags) > e.submissions.countExportedOperations()
 }
 
 // withdrawExportedOperations precedes a new seal, which the handles so far do not list.
 func (e *Envelope) withdrawExportedOperations() {
-	for _, exported := range e.exportedRanges {
+	for _, exported := range e.submissions.exportedRanges {
 		if _, refusal := e.LocateOperations(exported); refusal == nil {
 			e.removeOperations(withdrawal{exported, errResealedWithoutOperations})
 		}
@@ -78,10 +50,10 @@ func (e *Envelope) withdrawExportedOperations() {
 
 // removeOperations modifies no slice, because other versions share them.
 func (e *Envelope) removeOperations(removed withdrawal) {
-	located := locateRange(e.withdrawals, removed.operations)
+	located := e.submissions.withdrawals.locateRange(removed.operations)
 	kept := slices.Delete(e.AppendOperations(nil), located.FirstIndex, located.EndIndex)
 	e.setOperations(kept, slices.Concat(e.Tags[:located.FirstIndex], e.Tags[located.EndIndex:]))
-	e.withdrawals = append(slices.Clip(e.withdrawals), removed)
+	e.submissions.recordWithdrawals(removed)
 }
 
 func (e *Envelope) setOperations(operations []protocol.Operation, tags []int64) {
@@ -105,7 +77,5 @@ func (q *queue) withdrawOperations(envelope *Envelope, submitted OperationRange,
 }
 
 func (e *Envelope) releaseWithdrawnUnits() {
-	releasedUnits := max(e.queuedUnits-computeCreditUnits(len(e.Tags)), 0)
-	e.queuedUnits -= releasedUnits
-	e.sender.credit.queuedUnits -= releasedUnits
+	e.charges.setQueuedUnits(&e.sender.credit, min(e.charges.queuedUnits, computeCreditUnits(len(e.Tags))))
 }
