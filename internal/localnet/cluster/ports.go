@@ -57,9 +57,8 @@ func (a *portAllocator) assignAddresses(addresses []*string) error {
 				return err
 			}
 		}
-		if probe, err := listenOnLoopback(a.nextPort); err == nil {
-			*addresses[0], addresses = probe.Addr().String(), addresses[1:]
-			probe.Close()
+		if probePort(a.nextPort) == nil {
+			*addresses[0], addresses = formatLoopbackAddress(a.nextPort), addresses[1:]
 		}
 		a.nextPort++
 	}
@@ -85,5 +84,7 @@ func (a *portAllocator) release() {
 }
 
 func listenOnLoopback(port int) (net.Listener, error) {
-	return net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+	return net.Listen("tcp", formatLoopbackAddress(port))
 }
+
+func formatLoopbackAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
