@@ -64,12 +64,9 @@ func runInParallel(t *testing.T, getCluster func(*testing.T) *testCluster, tests
 	}
 }
 
-// Batches close as soon as everyone has revealed, so a long window only tolerates a busy machine.
-const busyMachineRevealWindowMS = 2000
-
 func startCluster(t *testing.T, executable string, edits ...func(*protocol.Parameters)) *testCluster {
-	genesis := protocoltest.NewGenesis()
-	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 100, busyMachineRevealWindowMS
+	genesis := clustertest.NewGenesis()
+	genesis.Parameters.BatchIntervalMS = 100
 	for _, edit := range edits {
 		edit(&genesis.Parameters)
 	}

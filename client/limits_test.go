@@ -19,9 +19,8 @@ import (
 func TestGenesisProvisionsAMarketMaker(t *testing.T) {
 	t.Parallel()
 	const administrator, broker, maker, orderCount = 0, 1, 2, 8
-	genesis := protocoltest.NewGenesis()
+	genesis := clustertest.NewGenesis()
 	genesis.Parameters.TraderQuotaSlots, genesis.Parameters.MaxOpenOrdersPerTrader = 2, 1
-	genesis.Parameters.RevealWindowMS = busyMachineRevealWindowMS
 	genesis.Traders[maker].QuotaSlots, genesis.Traders[maker].OpenOrders = orderCount, orderCount
 	c := newTestCluster(t, clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3}))
 	sdk := c.dialTraders(t, administrator, broker, maker)

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"iter"
+	"math"
 	"testing"
 	"time"
 
@@ -20,6 +22,7 @@ func TestDerivedReads(t *testing.T) {
 
 func testTradesAndDates(t *testing.T, c *testCluster) {
 	sdk, anonymous := c.dialTraders(t, 1, 2), c.dialTraders(t)
+	getTimeMS := watchBatchTimes(t, c, anonymous)
 	var batches []uint64
 	for i := range int64(3) {
 		c.mustExecute(t, sdk, 2, client.NewPlaceOrder(newOrder(2, 1, client.Sell, 1+i, 100+i)))
@@ -35,14 +38,46 @@ func testTradesAndDates(t *testing.T, c *testCluster) {
 	require.Equal(t, []any{2, 1, uint64(0)}, []any{len(newer.Trades), len(older.Trades), older.NextBatch})
 	for i, trade := range append(newer.Trades, older.Trades...) {
 		require.Equal(t, []any{batches[2-i], int64(102 - i), int64(3 - i)}, []any{trade.Batch, trade.Price, trade.Volume})
+		require.Equal(t, getTimeMS(trade.Batch), trade.TimeMs)
 		for offsetMS := range int64(2) {
-			found, err := anonymous.FindBatch(c.ctx, time.UnixMilli(trade.TimeMs+offsetMS))
+			// Consecutive batches can have one time.
+			timeMS, expected := trade.TimeMs+offsetMS, trade.Batch
+			for getTimeMS(expected-1) >= timeMS {
+				expected--
+			}
+			for getTimeMS(expected) < timeMS {
+				expected++
+			}
+			found, err := anonymous.FindBatch(c.ctx, time.UnixMilli(timeMS))
 			require.NoError(t, err)
-			require.Equal(t, trade.Batch+uint64(offsetMS), found)
+			require.Equal(t, expected, found)
 		}
 	}
 	_, err = anonymous.GetTrades(c.ctx, 99, 0, 1)
 	requireErrorCode(t, kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND, err)
+}
+
+// watchBatchTimes returns a function that waits for the time of a batch that settles after this call.
+func watchBatchTimes(t *testing.T, c *testCluster, sdk *client.Client) (getTimeMS func(batch uint64) int64) {
+	next, stop := iter.Pull2(sdk.WatchMarkets(c.ctx, client.MarketQuery{Instruments: []client.InstrumentID{0}, EveryBatch: true, BufferBatches: math.MaxUint16}))
+	t.Cleanup(stop)
+	times := map[uint64]int64{}
+	var lastBatch uint64
+	readBatch := func() {
+		settled, err, _ := next()
+		require.NoError(t, err)
+		lastBatch, times[settled.Batch] = settled.Batch, settled.TimeMs
+	}
+	for times[lastBatch-1] == 0 { // The stream may skip batches until it has caught up.
+		readBatch()
+	}
+	return func(batch uint64) int64 {
+		for lastBatch < batch {
+			readBatch()
+		}
+		require.Contains(t, times, batch)
+		return times[batch]
+	}
 }
 
 // testDepthAndReservations takes the matchers as the reference: they allow a transfer of exactly the available funds.

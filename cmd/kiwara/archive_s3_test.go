@@ -50,7 +50,7 @@ func TestS3HistoryOutlastsAnyFaultOfOneStore(t *testing.T) {
 	for index, proxy := range proxies {
 		archive.Stores = append(archive.Stores, fmt.Sprint(proxy.BucketURL, "/", index, "?profile=test&region=us-east-1"))
 	}
-	genesis, s := protocoltest.NewGenesis(), clustertest.NewShell(t, executable)
+	genesis, s := clustertest.NewGenesis(), clustertest.NewShell(t, executable)
 	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.ShardCount = *archiveSegmentBatches/2, *archiveShardCount
 	running := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3, Archive: archive})
 	require.NoError(t, keyfile.Write(filepath.Join(s.Directory, "1.key"), protocoltest.DeriveKey("trader", 1)))

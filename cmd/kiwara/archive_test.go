@@ -41,7 +41,7 @@ func TestArchiveInDirectories(t *testing.T) {
 func TestNewNetworkWaitsUntilAnOperatorCreatesItsStore(t *testing.T) {
 	t.Parallel()
 	executable, store := clustertest.BuildExecutable(t), t.TempDir()
-	genesis, s := protocoltest.NewGenesis(), clustertest.NewShell(t, executable)
+	genesis, s := clustertest.NewGenesis(), clustertest.NewShell(t, executable)
 	genesis.Parameters.SnapshotIntervalBatches = 4
 	running := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3, Configure: func(id node.ID, configuration *config.Node) {
 		if id.Role == node.RoleLedger {
@@ -86,7 +86,7 @@ func parseRows(t *testing.T, text string, firstColumn int) (rows []string) {
 
 // checkArchive follows docs/archive.md and docs/audit.md on a cluster whose first store is store.
 func checkArchive(t *testing.T, executable string, rules protocol.RulesVersion, mode protocol.RevealMode, store string) {
-	genesis, s := protocoltest.NewGenesis(), clustertest.NewShell(t, executable)
+	genesis, s := clustertest.NewGenesis(), clustertest.NewShell(t, executable)
 	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.RulesVersion, genesis.Parameters.RevealMode = 4, rules, mode
 	archive := &config.Archive{Stores: []string{store, t.TempDir()}, RetainedBatches: 1, SnapshotStride: 2}
 	running := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3, Archive: archive})

@@ -96,7 +96,7 @@ func (d *indexDrill) requireExchangeData(address, symbol string) (fillCount int)
 
 // startIndexCluster also returns a function that settles operations of traders 0 to 2, and returns their batch.
 func startIndexCluster(t testing.TB) (*indexDrill, func(client.TraderID, ...client.Operation) uint64) {
-	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
+	executable, genesis := clustertest.BuildExecutable(t), clustertest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS = 100
 	running := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3})
 	d := newIndexDrill(t, clustertest.NewShell(t, executable), running.NetworkPath())

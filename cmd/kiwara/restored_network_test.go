@@ -20,7 +20,7 @@ import (
 func TestClientsStopOnANetworkThatIsRestoredFromBackups(t *testing.T) {
 	t.Parallel()
 	const lostBatchCount = 20
-	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
+	executable, genesis := clustertest.BuildExecutable(t), clustertest.NewGenesis()
 	genesis.Parameters.TestNetwork = false
 	running := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3})
 	s := clustertest.NewShell(t, executable)

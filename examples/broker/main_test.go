@@ -66,7 +66,7 @@ func TestADayReconcilesUnlessTheDropCopyIsWrong(t *testing.T) {
 	}
 	t.Parallel()
 	shell := clustertest.NewShell(t, clustertest.BuildExecutable(t))
-	started := clustertest.Start(t, cluster.Options{Executable: shell.Executable, Genesis: protocoltest.NewGenesis(), LedgerCount: 3})
+	started := clustertest.Start(t, cluster.Options{Executable: shell.Executable, Genesis: clustertest.NewGenesis(), LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	config := client.Config{Network: started.Network()}

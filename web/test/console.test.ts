@@ -534,8 +534,9 @@ test("a market that is in a call, paused, halted or delisted is marked", async (
   const changeMarket = (...command: string[]) =>
     runCommand(demo.executable, ["market", ...command, "BOLT-USD", ...flags], { cwd: demo.directory });
   await page.getByLabel("Instrument").selectOption("BOLT-USD");
-  await changeMarket("update", "--call-for=4s");
+  await changeMarket("update", "--call-for=1h");
   await page.getByText(/BOLT-USD is in a call until .* would trade/).waitFor();
+  await changeMarket("update", "--call-for=4s");
   await page.getByText("BOLT-USD is in a call").waitFor({ state: "detached" });
   await changeMarket("update", "--band-reference=1.00", "--pause=5m");
   await page.getByText("BOLT-USD is paused until").waitFor();

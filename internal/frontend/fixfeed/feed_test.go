@@ -69,7 +69,7 @@ func (f *testFeed) expectBody(initiator *fixtest.RawInitiator, messageType, body
 
 func TestFeed(t *testing.T) {
 	t.Parallel()
-	executable, genesis := clustertest.BuildExecutable(t), protocoltest.NewGenesis()
+	executable, genesis := clustertest.BuildExecutable(t), clustertest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS = 100
 	running := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3})
 	config := client.Config{Network: running.Network(), HoldsDuringOverload: true}

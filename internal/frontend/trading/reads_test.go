@@ -52,7 +52,7 @@ func withHeldQuery(ctx context.Context, current *atomic.Pointer[heldQuery]) cont
 
 func TestJoinedReadsHaveTheStateOfTheirBatch(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, cluster.Options{Genesis: protocoltest.NewGenesis(), LedgerCount: 3, GatewayCount: 1})
+	started := clustertest.Start(t, cluster.Options{Genesis: clustertest.NewGenesis(), LedgerCount: 3, GatewayCount: 1})
 	config := client.Config{Network: started.Network(), Traders: []client.Trader{
 		{ID: 0, Key: protocoltest.DeriveKey("trader", 0)}, {ID: 1, Key: protocoltest.DeriveKey("trader", 1)},
 	}}
@@ -93,7 +93,7 @@ func TestJoinedReadsHaveTheStateOfTheirBatch(t *testing.T) {
 
 func TestStatementFailsIfAPageTimesOut(t *testing.T) {
 	t.Parallel()
-	started := clustertest.Start(t, cluster.Options{Genesis: protocoltest.NewGenesis(), LedgerCount: 3, GatewayCount: 1})
+	started := clustertest.Start(t, cluster.Options{Genesis: clustertest.NewGenesis(), LedgerCount: 3, GatewayCount: 1})
 	var held atomic.Pointer[heldQuery]
 	sdk, err := client.Dial(withHeldQuery(t.Context(), &held), client.Config{Network: started.Network(), Traders: []client.Trader{{ID: 1, Key: protocoltest.DeriveKey("trader", 1)}}})
 	require.NoError(t, err)

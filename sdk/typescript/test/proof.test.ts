@@ -46,13 +46,17 @@ test("verified settlements have the records that the gateway decodes", async (co
   });
   const { batch: firstBatch, fill } = await client.placeOrder({ ...restingOrder, price: "105.00" });
   assert(fill);
+  const { batches: recentBatches } = await client.getNetworkStatus();
   const { clientOrderId } = await client.placeOrder({ ...restingOrder, expiryMs: Date.now() + 600_000 });
   const quote = (await client.getBalances(account)).balances[0];
   assert(quote && quote.reserved >= 100n && quote.available === quote.amount - quote.reserved);
   assert.equal((await client.getDepth(0)).bids.at(-1)?.price, 100n);
   const [trade] = (await client.getTrades(0, { lastBatch: firstBatch, limit: 1 })).trades;
   assert.equal(trade?.price, fill.price);
-  assert.equal(await client.findBatch(trade.timeMs), firstBatch);
+  assert.equal(trade.batch, firstBatch);
+  // Consecutive batches can have one time.
+  const firstAtTime = recentBatches.find(({ timeMs }) => timeMs === trade.timeMs);
+  assert.equal(await client.findBatch(trade.timeMs), firstAtTime?.batch);
 
   const key = PrivateKey.generate().publicKey;
   await client.cancelOrder(clientOrderId);

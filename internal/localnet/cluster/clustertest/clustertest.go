@@ -10,13 +10,25 @@ import (
 
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-const logTailBytes = 2 << 10
+const (
+	logTailBytes = 2 << 10
+	// A batch closes as soon as every trader has revealed, so a long window only tolerates a busy machine.
+	busyMachineRevealWindowMS = 2000
+)
+
+// NewGenesis returns protocoltest.NewGenesis with a reveal window that a client which waits for a CPU does not miss.
+func NewGenesis() *protocol.Genesis {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealWindowMS = busyMachineRevealWindowMS
+	return genesis
+}
 
 // Start returns a ready cluster that stops when t ends, and fails t if a node crashed.
-// options.Genesis defaults to protocoltest.NewGenesis, and options.Executable to BuildExecutable.
+// options.Genesis defaults to NewGenesis, and options.Executable to BuildExecutable.
 // It first waits in ReserveCPU, so a test starts its timeouts after it.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
@@ -24,7 +36,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 		options.Executable = BuildExecutable(t)
 	}
 	if options.Genesis == nil {
-		options.Genesis = protocoltest.NewGenesis()
+		options.Genesis = NewGenesis()
 	}
 	ReserveCPU(t)
 	started, err := cluster.Start(t.Context(), options)
