@@ -240,9 +240,6 @@ func describeState(status *admin.Status) string {
 	}
 	var accused []string
 	for _, evidence := range details.Evidence {
-		if evidence.Matcher != nil {
-			evidence.Node = node.Matcher(*evidence.Matcher) // Release 0.3.0 sets only Matcher.
-		}
 		accused = append(accused, evidence.Node.String())
 	}
 	if len(accused) > 0 {

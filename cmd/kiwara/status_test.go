@@ -28,7 +28,7 @@ func TestStateOfAReadyNodeNamesItsFailingStore(t *testing.T) {
 }
 
 func TestStateOfAMatcherNamesTheNodesThatItsEvidenceAccuses(t *testing.T) {
-	details := `{"evidence": [{"node": "gateway:1"}, {"node": "matcher:3", "matcher": 3}, {"matcher": 3}, {"matcher": 0}]}`
+	details := `{"evidence": [{"node": "gateway:1"}, {"node": "matcher:3", "matcher": 3}, {"node": "matcher:3", "matcher": 3}, {"node": "matcher:0", "matcher": 0}]}`
 	require.Equal(t, "ready; holds evidence against gateway:1, matcher:0, matcher:3", describeState(&admin.Status{Ready: true, Details: []byte(details)}))
 }
 

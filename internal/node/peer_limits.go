@@ -34,8 +34,7 @@ func (NoPeerLimits) SuspendPeer(ID, error) {}
 // IsPeerSuspended implements PeerLimits.
 func (NoPeerLimits) IsPeerSuspended(ID) bool { return false }
 
-// RejectMessage records a message that no correct node of this release or the previous one could
-// have sent, and suspends its sender.
+// RejectMessage records a message that no correct node could have sent, and suspends its sender.
 func RejectMessage(environment Environment, from ID, err error) {
 	DropMessage(environment, from, err)
 	environment.PeerLimits().SuspendPeer(from, err)

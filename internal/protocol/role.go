@@ -102,11 +102,6 @@ func (t *RoleTable) HasRole(trader TraderID, role Role) bool {
 	return slices.Contains(t[role].Traders, trader)
 }
 
-// HasAnyRole reports whether trader holds some role.
-func (t *RoleTable) HasAnyRole(trader TraderID) bool {
-	return slices.ContainsFunc(t[:], func(holders RoleHolders) bool { return slices.Contains(holders.Traders, trader) })
-}
-
 // ApplyChange returns the table after a successful OperationSetRole or OperationSetThreshold.
 func (t *RoleTable) ApplyChange(operation *Operation) *RoleTable {
 	changed := *t

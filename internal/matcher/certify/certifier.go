@@ -226,7 +226,7 @@ func (c *Certifier) RetransmitSignatures() {
 // reportDispute tells the gateways, at most once per batch interval, whose signatures keep round from its certificate.
 func (c *Certifier) reportDispute(batch uint64, round *signingRound) {
 	parameters, stopsSettlement := c.network.ParametersAt(batch), c.subject == SubjectCut || c.subject == SubjectResult
-	if !stopsSettlement || parameters.RulesVersion < protocol.Rules3 || c.environment.Now() < c.nextDisputeAt {
+	if !stopsSettlement || c.environment.Now() < c.nextDisputeAt {
 		return
 	}
 	var dispute protocol.Dispute

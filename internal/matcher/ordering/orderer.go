@@ -103,11 +103,7 @@ func (o *Orderer) HandleAmendmentProposal(payload []byte) error {
 }
 
 // SendDueProbes must follow a report. The links are idle then, unlike after a finalization.
-func (o *Orderer) SendDueProbes() {
-	if o.network.RulesAt(o.finalized.CutBatch+1) >= protocol.Rules3 {
-		o.distances.sendDueProbes(o.finalized.CutBatch)
-	}
-}
+func (o *Orderer) SendDueProbes() { o.distances.sendDueProbes(o.finalized.CutBatch) }
 
 // HandleProbe takes an encoded Probe.
 func (o *Orderer) HandleProbe(from int, payload []byte) error {

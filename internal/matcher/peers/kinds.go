@@ -25,7 +25,7 @@ const (
 	KindSnapshotPart
 	// KindSignatureCheck carries an encoded SignatureCheck.
 	KindSignatureCheck
-	// KindProbe carries an ordering.Probe, from rules 3.
+	// KindProbe carries an ordering.Probe.
 	KindProbe
 	// KindBacklog carries only a version, which is not read. It asks the receiver to expect no signature checks from the sender for a while.
 	KindBacklog
