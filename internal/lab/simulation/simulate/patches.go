@@ -71,7 +71,7 @@ type bug struct {
 
 var bugs = []bug{
 	{"quorum of four", "before 5 matchers had voted", []patch{
-		{"internal/protocol", "return len(n.Matchers) - n.MaxFaulty()", "return len(n.Matchers)/2 + 1"},
+		{"internal/protocol", "return len(t.Matchers) - t.MaxFaulty()", "return len(t.Matchers)/2 + 1"},
 	}},
 	{"acknowledging on notarization", "signed the cut .* before 5 matchers had voted", []patch{
 		{"internal/consensus", "if certificate.Kind == Finalize {", "if certificate.Kind != Nullify {"},
@@ -89,7 +89,7 @@ var bugs = []bug{
 			o.setFinalized(evaluated.Position)`},
 	}},
 	{"reading above the watermark", "above the watermark", []patch{
-		{"internal/gateway/ledgerclient", "r.takenBatch >= r.watermark.Batch() ||", ""},
+		{"internal/gateway/ledgerclient", "f.takenBatch >= f.replicas.watermark.Batch() ||", ""},
 	}},
 	{"counting a signer twice", "(no correct matcher has signed|has forked)", []patch{
 		{"internal/protocol", "signed.Signer <= signatures[i-1].Signer", "signed.Signer < signatures[i-1].Signer"},
@@ -159,13 +159,13 @@ var voterBugs = []bug{
 		{"internal/matcher/sequencer", "batch >= v.transitionBatch+", "batch+1 >= v.transitionBatch+"},
 	}},
 	{"settling with a majority of Next", "(but a majority of the voters has synced only|above the watermark)", []patch{
-		{"internal/protocol", "return n.hasMajority(shard, voters.Current, hasBatch)", "return n.hasMajority(shard, voters.Current, hasBatch) || n.hasMajority(shard, voters.Next, hasBatch)"},
+		{"internal/protocol", "return l.hasMajority(shard, voters.Current, hasBatch)", "return l.hasMajority(shard, voters.Current, hasBatch) || l.hasMajority(shard, voters.Next, hasBatch)"},
 	}},
 	{"a read quorum without Current", "the survey of .* ended at batch", []patch{
-		{"internal/protocol", "n.hasMajority(shard, voters.Current, isWitness) && ", ""},
+		{"internal/protocol", "l.hasMajority(shard, voters.Current, isWitness) && ", ""},
 	}},
 	{"a read quorum without Next", "the survey of .* ended at batch", []patch{
-		{"internal/protocol", " && n.hasMajority(shard, voters.Next, isWitness)", ""},
+		{"internal/protocol", " && l.hasMajority(shard, voters.Next, isWitness)", ""},
 	}},
 	{"a wiped host that stays a witness", "the survey of .* ended at batch", []patch{
 		{"internal/ledger", "case hasBatch || key != nil &&", "case true || hasBatch || key != nil &&"},
