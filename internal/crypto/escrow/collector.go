@@ -46,7 +46,7 @@ type Requester struct {
 }
 
 // NewCollectors signs a request for the subkeys of each of requesters in epoch. secret must be random. The
-// requests share it, so that each matcher and the caller need one key exchange for all of them.
+// requests share it, so the caller computes one public key for all of them.
 func NewCollectors(network *protocol.Network, epoch uint32, secret [32]byte, requesters ...Requester) []*Collector {
 	setCount, recipient := len(ListSets(network)), NewRecipient(secret)
 	collectors, signed := make([]*Collector, len(requesters)), make([]signature.Request, len(requesters))
@@ -160,25 +160,16 @@ func selectAuthentic(network *protocol.Network, batch uint64, deliveries []*Deli
 
 // countResponses decrypts authentic responses.
 func countResponses(network *protocol.Network, deliveries []*Delivery) {
-	senders := map[*Recipient][]RecipientKey{}
 	for _, current := range deliveries {
-		recipient := current.Collector.recipient
-		senders[recipient] = append(senders[recipient], getEncapsulatedKey(current.Response.EncryptedKeys))
-	}
-	secrets := make(map[*Recipient]map[RecipientKey]scheduleSecret, len(senders))
-	for recipient, keys := range senders {
-		secrets[recipient] = deriveScheduleSecrets(recipient, keys, false)
-	}
-	for _, current := range deliveries {
-		if c := current.Collector; current.isUseful() {
-			current.Err = c.countResponse(network, current.Response, secrets[c.recipient][getEncapsulatedKey(current.Response.EncryptedKeys)])
+		if current.isUseful() {
+			current.Err = current.Collector.countResponse(network, current.Response)
 		}
 	}
 }
 
-func (c *Collector) countResponse(network *protocol.Network, response *SubkeyResponse, secret scheduleSecret) error {
+func (c *Collector) countResponse(network *protocol.Network, response *SubkeyResponse) error {
 	setIndexes := ListHeldSetIndexes(network, int(response.Matcher))
-	subkeys, err := secret.decryptKeys(c.RequestDigest, response.EncryptedKeys, len(setIndexes))
+	subkeys, err := c.recipient.DecryptKeys(c.RequestDigest, response.EncryptedKeys, len(setIndexes))
 	if err != nil {
 		return fmt.Errorf("response of matcher %d: %w", response.Matcher, err)
 	}

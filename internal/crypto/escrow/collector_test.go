@@ -138,6 +138,17 @@ func TestGrantedSubkeysOpenWithTheStandardHPKEOnlyForTheirRequest(t *testing.T) 
 	}
 }
 
+func TestEachResponseHasItsOwnEphemeralKey(t *testing.T) {
+	network := protocoltest.NewFixtureNetwork()
+	requests := listRequests(escrow.NewCollectors(network, testEpoch, [32]byte{5: 1}, listRequesters(16)...))
+	requests = append(requests, requests[0])
+	ephemeralKeys := map[escrow.RecipientKey]bool{}
+	for _, response := range escrowtest.NewKeyring(network, testEpoch, 0).GrantSubkeys(network, protocoltest.DeriveKey("matcher", 0), 1, requests...) {
+		ephemeralKeys[escrow.RecipientKey(response.EncryptedKeys)] = true
+	}
+	require.Len(t, ephemeralKeys, len(requests))
+}
+
 func TestRecipientOpensTheStandardHPKE(t *testing.T) {
 	recipient, digest, key := escrow.NewRecipient([32]byte{5: 1}), protocol.Hash{1}, escrow.Key{2}
 	public := recipient.PublicKey()
@@ -153,5 +164,5 @@ func TestRecipientOpensTheStandardHPKE(t *testing.T) {
 	require.EqualError(t, err, "the encrypted keys have 10 bytes, expected 64")
 	clear(encrypted[:32])
 	_, err = recipient.DecryptKeys(digest, encrypted, 1)
-	require.ErrorContains(t, err, "small order")
+	require.ErrorContains(t, err, "low order point")
 }

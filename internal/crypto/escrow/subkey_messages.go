@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -17,6 +18,8 @@ const (
 	MaxSubkeyRequests = 256
 
 	subkeyMessageVersion = 1
+	// encryptionsPerWorker take about half a millisecond.
+	encryptionsPerWorker = 4
 )
 
 // SubkeyRequest asks the matchers for the subkeys of one trader key.
@@ -139,25 +142,21 @@ func DecodeSubkeyResponses(data []byte) ([]SubkeyResponse, error) {
 }
 
 // GrantSubkeys answers requests, whose epoch, signature and registration the caller has checked. nodeKey is the
-// matcher's key as of batch. Each costs less among others, and least among those with the same recipient.
+// matcher's key as of batch. It encrypts on at most half of the workers, and signs the responses in one batch.
 func (k *Keyring) GrantSubkeys(network *protocol.Network, nodeKey *signature.PrivateKey, batch uint64, requests ...SubkeyRequest) []SubkeyResponse {
-	recipients := make([]RecipientKey, len(requests))
-	for i := range requests {
-		recipients[i] = requests[i].Recipient
-	}
-	sender := newEncrypter(recipients...)
 	responses, signed := make([]SubkeyResponse, len(requests)), make([]signature.Request, len(requests))
-	for i := range requests {
+	workerCount := min(parallel.CountWorkersFor(len(requests), encryptionsPerWorker), parallel.CountWorkers()/2)
+	parallel.Run(len(requests), workerCount, func(i int) {
 		request, response := &requests[i], &responses[i]
 		*response = SubkeyResponse{Trader: request.Trader, RequestDigest: request.Digest(network), Matcher: uint8(k.matcher)}
 		subkeys := DeriveSubkeys(network, k.epoch, k.masterKeys, request.Trader, request.Key)
 		var err error
-		response.EncryptedKeys, err = sender.encryptKeys(request.Recipient, response.RequestDigest, subkeys)
+		response.EncryptedKeys, err = EncryptKeys(request.Recipient, response.RequestDigest, subkeys)
 		if err != nil {
 			response.Status = SubkeysInvalidRequest
 		}
 		signed[i] = signature.Request{Key: nodeKey, Digest: network.DescribeSignature(batch, response.computeDigest(network), response.getSignature()).Digest}
-	}
+	})
 	for i, created := range signature.SignBatch(signed) {
 		if responses[i].Status == SubkeysGranted {
 			responses[i].Signature = created

@@ -39,7 +39,7 @@ type route struct {
 	hasResponded []bool
 	// missingCount is the number of responses until the request is no longer outstanding.
 	missingCount int
-	// heldResponses wait while the request is outstanding. The client needs a quorum, and decrypts it fastest from one frame.
+	// heldResponses wait while the request is outstanding. The client needs a quorum, and verifies it fastest from one frame.
 	heldResponses []byte
 }
 

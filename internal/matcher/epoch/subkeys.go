@@ -21,7 +21,7 @@ const (
 	maxTaskRequests = 32
 )
 
-// SubkeyService answers traders' subkey requests on at most one thread off the event loop,
+// SubkeyService answers traders' subkey requests off the event loop, one task at a time,
 // in round-robin order of gateways.
 type SubkeyService struct {
 	config       Config

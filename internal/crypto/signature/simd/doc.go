@@ -1,5 +1,5 @@
 // Package simd implements the edwards25519 arithmetic of signing and batch
-// verification, and X25519, on vector lanes: eight with AVX-512 IFMA, or else four with AVX2 and FMA.
+// verification on vector lanes: eight with AVX-512 IFMA, or else four with AVX2 and FMA.
 // Its functions exist on amd64 only, and require Supported.
 //
 // Only the field arithmetic, one point addition and the moves between lanes and memory are assembly,
