@@ -47,6 +47,9 @@ func TestNetworkOfAnEarlierRelease(t *testing.T) {
 			f := releaseFixture{clustertest.NewShell(t, executable), t, map[string]*os.Process{}}
 			f.extractArchive("testdata/release-" + release + ".tar.bz2")
 			checkUpgrade(t, f)
+			if release == "0.5.0" {
+				checkRunningClient(t, f)
+			}
 		})
 	}
 }

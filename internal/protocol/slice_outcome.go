@@ -63,21 +63,21 @@ type Creation struct {
 	Account AccountID
 }
 
-// Append appends the canonical bytes of o.
+// Append appends the canonical bytes of o, with any extension.
 func (o *Outcome) Append(buffer []byte) []byte {
 	buffer = append(append(appendUvarint(buffer, o.Nonce), o.IDPrefix[:]...), byte(o.Status))
 	buffer = codec.AppendCount(buffer, len(o.Results))
 	for _, code := range o.Results {
-		buffer = append(buffer, byte(code))
+		buffer = append(buffer, byte(code.getBaseCode()))
 	}
 	buffer = codec.AppendCount(buffer, len(o.Creations))
 	for _, creation := range o.Creations {
 		buffer = appendUvarint(appendUvarint(codec.AppendCount(buffer, creation.Index), creation.ID), creation.Account)
 	}
-	return buffer
+	return appendResultCodes(buffer, o.Results...)
 }
 
-// read reads what Append wrote. It reuses the lists of o.
+// read reads what Append wrote before any extension. It reuses the lists of o.
 func (o *Outcome) read(decoder *codec.Decoder) {
 	o.Nonce = decoder.Uvarint()
 	decoder.Fill(o.IDPrefix[:])
@@ -85,7 +85,7 @@ func (o *Outcome) read(decoder *codec.Decoder) {
 	o.Results, o.Creations = o.Results[:0], o.Creations[:0]
 	for _, code := range decoder.Bytes(MaxBodyOperations) {
 		if o.Results = append(o.Results, ResultOK); ResultCode(code) != ResultOK {
-			o.Results[len(o.Results)-1] = checkEnum[ResultCode](decoder, uint64(code), "result code", resultCodeNames)
+			o.Results[len(o.Results)-1] = checkEnum[ResultCode](decoder, uint64(code), "result code", baseCodeNames)
 		}
 	}
 	for range decoder.Int(len(o.Results)) {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -112,7 +113,7 @@ var recordKindNames = []string{
 }
 
 // GetLastRecordKind returns the highest kind that a client decodes.
-func GetLastRecordKind() RecordKind { return RecordPhaseScheduled }
+func GetLastRecordKind() RecordKind { return ExtensionResultCodes }
 
 func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
 
@@ -235,16 +236,19 @@ func (r *Record) payload() recordPayload {
 	}
 }
 
-// Append appends r.Kind, which must be defined, and the payload.
+// Append appends r.Kind, which must be defined, the payload and any extension.
 func (r *Record) Append(buffer []byte) []byte {
-	buffer = append(buffer, byte(r.Kind))
 	switch r.Kind {
+	case RecordKeyAdded, RecordKeyRevoked:
+		return appendKeyRecord(buffer, r.Kind, &r.Key)
+	case RecordLimitChanged:
+		return r.Limit.Append(append(buffer, byte(r.Limit.Kind.GetEncodedKind())))
 	case RecordAccountCreated:
-		return appendUvarint(buffer, r.Account)
+		return appendUvarint(append(buffer, byte(r.Kind)), r.Account)
 	case RecordHaltChanged:
-		return codec.AppendBool(buffer, r.Halted)
+		return codec.AppendBool(append(buffer, byte(r.Kind)), r.Halted)
 	default:
-		return r.payload().Append(buffer)
+		return r.payload().Append(append(buffer, byte(r.Kind)))
 	}
 }
 
@@ -265,13 +269,25 @@ func (r *Record) String() string {
 type RecordReader struct {
 	// Record is the record that the last Next read.
 	Record
+	// ExtensionKind is 0 unless the record's bytes from ExtensionOffset in Section.Records on are an extension.
+	ExtensionKind   RecordKind
+	ExtensionOffset int
+
 	sectionKind SectionKind
+	records     []byte
 	decoder     codec.Decoder
 }
 
 // Reset positions r before the first record of section.
 func (r *RecordReader) Reset(section *Section) {
 	r.sectionKind, r.decoder = min(section.Kind, SectionTrader), *codec.NewDecoder(section.Records)
+	r.records = section.Records
+}
+
+// NextKnown is Next for a client, which skips the kinds of later releases.
+func (r *RecordReader) NextKnown() bool {
+	skipUnknownKinds(&r.decoder, r.records)
+	return r.decoder.Err() == nil && r.Next()
 }
 
 // MeasureOutcomes resets r, and returns the length of the outcomes of section, which precede its other records.
@@ -288,16 +304,21 @@ func (r *RecordReader) Next() bool {
 	if decoder.Remaining() == 0 {
 		return false
 	}
-	if r.Kind = readEnum[RecordKind](decoder, "record kind", recordKindNames); r.Kind.sectionKind() != r.sectionKind {
+	r.Kind, r.ExtensionKind = RecordLimitChanged, 0
+	if !r.startExtension(ExtensionLaterLimit) {
+		r.Kind = readEnum[RecordKind](decoder, "record kind", recordKindNames)
+	}
+	if r.Kind.sectionKind() != r.sectionKind {
 		decoder.Failf("record %s is in a section of kind %s, expected %s", r.Kind, r.sectionKind, r.Kind.sectionKind())
 	}
 	switch r.Kind {
 	case RecordOutcome:
 		r.Outcome.read(decoder)
+		r.readResultCodes(r.Outcome.Results)
 	case RecordOrderOpened:
 		r.Order.read(decoder, 0)
 	case RecordOrderRejected:
-		r.Rejection = ReadOrderRejection(decoder)
+		r.readRejectionRecord()
 	case RecordOrderClosed:
 		r.Closure = ReadOrderClosure(decoder)
 	case RecordFill:
@@ -307,7 +328,7 @@ func (r *RecordReader) Next() bool {
 	case RecordWithholdingCharge:
 		r.Charge = readWithholdingCharge(decoder)
 	case RecordKeyAdded, RecordKeyRevoked:
-		r.Key = ReadTraderKey(decoder)
+		r.readKeyRecord()
 	case RecordAccountCreated:
 		r.Account = AccountID(decoder.Uvarint())
 	case RecordPosting:
@@ -323,7 +344,7 @@ func (r *RecordReader) Next() bool {
 	case RecordMovement:
 		r.Movement = readMovement(decoder)
 	case RecordLimitChanged:
-		r.Limit = readLimit(decoder)
+		r.readLimitRecord(cmp.Or(r.ExtensionKind, r.Kind))
 	case RecordExcusedMiss:
 		r.Miss = readExcusedMiss(decoder)
 	case RecordSettingsChanged:

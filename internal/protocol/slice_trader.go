@@ -18,17 +18,18 @@ type OrderRejection struct {
 	Code      ResultCode
 }
 
-// Append appends the canonical bytes of r.
+// Append appends the canonical bytes of r, with any extension.
 func (r *OrderRejection) Append(buffer []byte) []byte {
-	return append(appendUvarint(buffer, r.ClientOrderID), byte(r.Operation), byte(r.Code))
+	buffer = append(appendUvarint(buffer, r.ClientOrderID), byte(r.Operation), byte(r.Code.getBaseCode()))
+	return appendResultCodes(buffer, r.Code)
 }
 
-// ReadOrderRejection reads what OrderRejection.Append wrote.
-func ReadOrderRejection(decoder *codec.Decoder) OrderRejection {
+// readOrderRejection reads what OrderRejection.Append wrote before any extension.
+func readOrderRejection(decoder *codec.Decoder) OrderRejection {
 	return OrderRejection{
 		ClientOrderID: decoder.Uvarint(),
 		Operation:     readEnum[OperationKind](decoder, "operation kind", operationKindNames),
-		Code:          readEnum[ResultCode](decoder, "result code", resultCodeNames),
+		Code:          readEnum[ResultCode](decoder, "result code", baseCodeNames),
 	}
 }
 

@@ -230,7 +230,7 @@ func (r *registry) setLimit(id protocol.TraderID, limit protocol.Limit) protocol
 	}
 	r.SetLimit(id, limit)
 	registrations := r.getRegistrations(id)
-	registrations.Records = limit.Append(append(registrations.Records, byte(protocol.RecordLimitChanged)))
+	registrations.Records = limit.Append(append(registrations.Records, byte(limit.Kind.GetEncodedKind())))
 	r.publishLimit(id, limit)
 	r.updateQuota(id)
 	return protocol.ResultOK
@@ -240,7 +240,7 @@ func (r *registry) setLimit(id protocol.TraderID, limit protocol.Limit) protocol
 func (r *registry) publishLimit(id protocol.TraderID, limit protocol.Limit) {
 	if r.Version >= protocol.Rules3 {
 		registrations := r.getRegistrations(id)
-		registrations.LimitRecords = limit.Append(append(registrations.LimitRecords, byte(protocol.RecordLimitChanged)))
+		registrations.LimitRecords = limit.Append(append(registrations.LimitRecords, byte(limit.Kind.GetEncodedKind())))
 	}
 }
 

@@ -137,7 +137,8 @@ func getExcludedKinds(kinds []kiwarav1.RecordKind, lastKind uint32) (excluded ui
 	if len(kinds) == 0 {
 		return records.GetUnknownKinds(lastKind), nil
 	}
-	excluded = math.MaxUint64
+	knownExtensions := protocol.ExtensionKindMask &^ records.GetUnknownKinds(lastKind)
+	excluded = ^knownExtensions
 	for _, kind := range kinds {
 		if kind <= 0 || kiwarav1.RecordKind_name[int32(kind)] == "" {
 			return 0, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "an element of kinds is %d, expected a RecordKind", kind)

@@ -242,6 +242,8 @@ func ConvertError(err error) *kiwarav1.Error {
 		code = kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND
 	case errors.Is(err, ledgerclient.ErrNotOwner):
 		code = kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	case errors.Is(err, errUnknownKind):
+		code = kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
 	case errors.Is(err, ledgerclient.ErrTooLarge):
 		code = kiwarav1.ErrorCode_ERROR_CODE_TOO_LARGE
 	}

@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/proof"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -39,6 +41,8 @@ const (
 	// maxBodyBytes leaves room in a frame for the enclosing messages.
 	maxBodyBytes = kiwarav1.MaxServerFrameBytes - 1<<10
 )
+
+var errUnknownKind = errors.New("it is above last_record_kind, and a proof cannot omit it: upgrade the client")
 
 // Fragment is an encoded SettledBatch.
 type Fragment struct {
@@ -126,11 +130,29 @@ func (e *Encoder) appendSection(section *traderSection) {
 	switch {
 	case e.err != nil || e.offset <= e.start || !e.includesItem(max(sectionStart, e.start)):
 	case e.selected.Proofs || e.selected.copiesSections() && sectionStart >= e.start && e.offset <= e.end:
+		if e.selected.RefusesUnknownProofs {
+			e.err = e.checkProvenKinds(section)
+		}
 		e.traderRecords = append(e.traderRecords, section.records...)
 		e.fragment.Cost += copiedByteCost * time.Duration(len(section.records))
 	default:
 		e.appendRecords(section, sectionStart)
 	}
+}
+
+// checkProvenKinds returns an error if proven, which holds a proof.Section.Proven, has an excluded kind.
+func (e *Encoder) checkProvenKinds(proven *traderSection) error {
+	section, err := proof.DecodeSection(proven.records)
+	if err != nil {
+		return err
+	}
+	e.fragment.Cost += filteredByteCost * time.Duration(len(section.Records))
+	for e.reader.Reset(&section); e.reader.Next(); {
+		if kind := max(e.reader.Kind, e.reader.ExtensionKind); e.selected.ExcludedKinds>>kind&1 == 1 {
+			return fmt.Errorf("trader %d has a record of kind %d: %w", proven.trader, kind, errUnknownKind)
+		}
+	}
+	return e.reader.Err()
 }
 
 // appendRecords reads section from its beginning, so that any offset gives whole records.
@@ -144,7 +166,7 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 		byteCost := filteredByteCost
 		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selected.selectsAccount(&reader.Record, restriction) {
 			if e.selected.Canonical {
-				e.traderRecords = append(e.traderRecords, section.records[offset:reader.Offset()]...)
+				e.traderRecords = append(e.traderRecords, section.records[offset:e.getSelectedEnd()]...)
 			} else {
 				message := convertRecord(&reader.Record)
 				if fill := message.GetFill(); fill != nil {
@@ -157,6 +179,14 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 		e.fragment.Cost += byteCost * time.Duration(reader.Offset()-offset)
 	}
 	e.err = cmp.Or(e.err, reader.Err())
+}
+
+// getSelectedEnd returns the offset after the current record, or that of its extension if that is excluded.
+func (e *Encoder) getSelectedEnd() int {
+	if e.reader.ExtensionKind != 0 && e.selected.ExcludedKinds>>e.reader.ExtensionKind&1 == 1 {
+		return e.reader.ExtensionOffset
+	}
+	return e.reader.Offset()
 }
 
 func (e *Encoder) isSelected(kind protocol.RecordKind, section *traderSection) bool {

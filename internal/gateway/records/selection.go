@@ -45,11 +45,13 @@ type Selection struct {
 	// Traders and Instruments are strictly increasing.
 	Traders     []protocol.TraderID
 	Instruments []protocol.InstrumentID
-	// ExcludedKinds has bit k set if the traders' records of kind k are omitted.
+	// ExcludedKinds has bit k set if the traders' records or extensions of kind k are omitted.
 	ExcludedKinds                 uint64
 	Tickers, Canonical, Fragments bool
 	// Proofs needs batches that were read with ledgerclient.HistoryQuery.Proofs, unless they have none of Traders.
 	Proofs bool
+	// RefusesUnknownProofs makes a proven section with one of ExcludedKinds an error, since nothing can be omitted from it. It needs Proofs.
+	RefusesUnknownProofs bool
 	// Certificate adds the result certificate, as Proofs does.
 	Certificate bool
 	// Account, if set, omits the records that do not name it.
@@ -87,7 +89,7 @@ func (s *Selection) AddToFilter(filter *ledgerrpc.Filter) (isChanged bool) {
 
 // HasOnlyOutcomes reports whether s excludes every other kind of a trader's records.
 func (s *Selection) HasOnlyOutcomes() bool {
-	return s.ExcludedKinds == ^uint64(1<<protocol.RecordOutcome)
+	return s.ExcludedKinds|protocol.ExtensionKindMask == ^uint64(1<<protocol.RecordOutcome)
 }
 
 func (s *Selection) copiesSections() bool {

@@ -102,6 +102,8 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 			Traders: records.SortIDs[protocol.TraderID](request.Traders), Instruments: records.SortIDs[protocol.InstrumentID](request.Instruments),
 			ExcludedKinds: records.GetUnknownKinds(request.LastRecordKind),
 			Tickers:       request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
+			// A client that cannot skip an unknown kind would otherwise ask for its batch for ever.
+			RefusesUnknownProofs: request.Proofs && request.LastRecordKind != 0 && request.LastRecordKind < uint32(protocol.LastUnprefixedKind),
 		},
 		requestID: requestID, session: client, party: client.GetParty(), everyBatch: request.EveryBatch, lane: &p.settlements,
 		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(),

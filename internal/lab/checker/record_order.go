@@ -27,7 +27,7 @@ func findGroup(kind protocol.RecordKind) recordGroup {
 	case protocol.RecordMovement:
 		return groupMovements
 	case protocol.RecordKeyAdded, protocol.RecordKeyRevoked, protocol.RecordLimitChanged, protocol.RecordStatusChanged, protocol.RecordPhaseScheduled,
-		protocol.RecordAccountStatusChanged, protocol.RecordHolderChanged, protocol.RecordAdminAction:
+		protocol.RecordAccountStatusChanged, protocol.RecordHolderChanged, protocol.RecordAdminAction, protocol.ExtensionLaterLimit:
 		return groupRegistryChanges
 	case protocol.RecordPosting:
 		return groupPostings

@@ -61,17 +61,33 @@ func VerifySections(network *protocol.Network, header *protocol.ResultHeader, pr
 
 // verifySection reads one section with decoder, whose input is proven.
 func verifySection(network *protocol.Network, header *protocol.ResultHeader, proven []byte, decoder *codec.Decoder) (Section, error) {
-	start, shardCount := decoder.Offset(), network.Parameters.ShardCount
-	shard, shardPath := decoder.Int(shardCount-1), decoder.Hashes()
-	path := protocol.SectionProof{Index: decoder.Int(math.MaxInt32), SectionCount: decoder.Int(math.MaxInt32)}
+	shardCount := network.Parameters.ShardCount
+	section, shardPath, path := readSection(proven, decoder, shardCount-1)
+	if err := decoder.Err(); err != nil {
+		return Section{}, err
+	}
+	leaf, err := path.ComputeSliceLeaf(network, section.Shard, section.Encoded)
+	return section, cmp.Or(err, merkle.Verify(header.SliceRoot, shardCount, []merkle.Leaf{{Index: section.Shard, Hash: leaf}}, shardPath))
+}
+
+// DecodeSection decodes one Section.Proven. It verifies nothing.
+func DecodeSection(proven []byte) (protocol.Section, error) {
+	decoder := codec.NewDecoder(proven)
+	section, _, _ := readSection(proven, decoder, math.MaxInt32)
+	return section.Section, decoder.Finish()
+}
+
+func readSection(proven []byte, decoder *codec.Decoder, lastShard int) (_ Section, shardPath []protocol.Hash, path protocol.SectionProof) {
+	start := decoder.Offset()
+	shard, shardPath := decoder.Int(lastShard), decoder.Hashes()
+	path = protocol.SectionProof{Index: decoder.Int(math.MaxInt32), SectionCount: decoder.Int(math.MaxInt32)}
 	decoder.Fill(path.Salt[:])
 	path.Path, path.Root = decoder.Hashes(), decoder.Hash()
 	sectionStart := decoder.Offset()
 	section := protocol.Section{Kind: protocol.SectionKind(decoder.Uint8()), ID: decoder.Uvarint32(), Records: decoder.Bytes(math.MaxInt)}
-	if err := decoder.Err(); err != nil {
-		return Section{}, err
+	if decoder.Err() != nil {
+		return Section{}, nil, path
 	}
 	section.Encoded = proven[sectionStart:decoder.Offset()]
-	leaf, err := path.ComputeSliceLeaf(network, shard, section.Encoded)
-	return Section{section, shard, proven[start:decoder.Offset()]}, cmp.Or(err, merkle.Verify(header.SliceRoot, shardCount, []merkle.Leaf{{Index: shard, Hash: leaf}}, shardPath))
+	return Section{section, shard, proven[start:decoder.Offset()]}, shardPath, path
 }

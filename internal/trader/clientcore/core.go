@@ -44,6 +44,8 @@ type Core struct {
 	isBacklogged bool
 	// newFileWitnesses has the gateways whose Hello has failed with errNeedsNewFile since the last accepted one.
 	newFileWitnesses []int
+	// undecodableWitnesses has the gateways whose settled batch has failed to decode since the last one that did not.
+	undecodableWitnesses []int
 
 	clock    clock
 	view     chainView
@@ -141,7 +143,7 @@ func (c *Core) Stop(err error) {
 }
 
 // Err returns the reason why c stopped, or nil. A Core stops itself if its credentials are rejected, a batch that it has seen is lost,
-// or its network file cannot verify the gateways' amendments.
+// it cannot decode its records, or its network file cannot verify the gateways' amendments.
 func (c *Core) Err() error { return c.err }
 
 // Network returns Config.Network with the amendments that c has verified since.

@@ -294,8 +294,10 @@ func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) (isDelivered boo
 	primary := c.failover.primary
 	settlement, err := c.outbox.applySettlement(message)
 	if err != nil {
+		c.stopIfUndecodable(primary.gateway, err)
 		return false, err
 	}
+	c.undecodableWitnesses = nil
 	c.view.streamedAt = c.clock.Now()
 	if err := c.outbox.expireEnvelopes(message.Batch, c.settlements.request.GetAfterBatch(), c.startExpiryCheck); err != nil {
 		return false, err
@@ -315,6 +317,16 @@ func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) (isDelivered boo
 		c.clock.schedule(0, c.overdue.checkReveals)
 	}
 	return true, nil
+}
+
+// stopIfUndecodable takes the error of a batch's records, which every correct gateway would repeat. One of several gateways cannot stop the client.
+func (c *Core) stopIfUndecodable(gateway int, err error) {
+	if !slices.Contains(c.undecodableWitnesses, gateway) {
+		c.undecodableWitnesses = append(c.undecodableWitnesses, gateway)
+	}
+	if len(c.undecodableWitnesses) > 1 || !c.expiries.hasSecondWitness() {
+		c.Stop(fmt.Errorf("%w; this client may be too old for the network", err))
+	}
 }
 
 // startExpiryCheck takes an envelope whose expiry the settlement stream has passed without an outcome.

@@ -29,7 +29,7 @@ type TraderRecords struct {
 func (r TraderRecords) All() iter.Seq[*protocol.Record] {
 	return func(yield func(*protocol.Record) bool) {
 		var reader protocol.RecordReader
-		for r.resetReader(&reader); reader.Next(); {
+		for r.resetReader(&reader); reader.NextKnown(); {
 			if !yield(&reader.Record) {
 				return
 			}
@@ -47,7 +47,7 @@ func DecodeSettlement(message *kiwarav1.SettledBatch, visit func(TraderRecords, 
 	var reader protocol.RecordReader
 	for i, trader := range message.Traders {
 		records := TraderRecords{protocol.TraderID(trader.Trader), trader.CanonicalRecords}
-		for records.resetReader(&reader); reader.Next(); {
+		for records.resetReader(&reader); reader.NextKnown(); {
 			visit(records, &reader.Record)
 		}
 		if err := reader.Err(); err != nil {

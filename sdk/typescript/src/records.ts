@@ -1,24 +1,69 @@
 /** Decodes a trader's canonical records, which docs/formats.md specifies. Properties are in the order of the bytes. */
 
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import { KEY_BYTES, Reader } from "./bytes.js";
+import { checkRange, KEY_BYTES, Reader } from "./bytes.js";
 import { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
-import { RecordSchema, TimeInForce, type Record as TraderRecord } from "./generated/kiwara/v1/records_pb.js";
+import {
+  KeyScopeSchema,
+  RecordSchema,
+  TimeInForce,
+  type Record as TraderRecord,
+} from "./generated/kiwara/v1/records_pb.js";
 import { readKeyScope } from "./key-scope.js";
 
 const ID_PREFIX_BYTES = 16;
 const PROPOSAL_ID_BYTES = 32;
 const SESSION_ID_BYTES = 8;
 
+/** The kinds of the extensions, which are part of a record. */
+const KEY_SCOPE = 33;
+const LATER_LIMIT = 34;
+const RESULT_CODES = 35;
+/** Each kind above this is followed by `bytes`, and is skipped. */
+export const LAST_RECORD_KIND = RESULT_CODES;
+
+/** Records that this release cannot decode. */
+export class UndecodableRecordsError extends RangeError {}
+
 export function decodeRecords(batch: bigint, trader: number, encoded: Uint8Array): TraderRecord[] {
   const records: TraderRecord[] = [];
-  for (const reader = new Reader(encoded); !reader.isAtEnd;) {
-    records.push(create(RecordSchema, { record: readRecord(reader, `${batch}-${trader}`) }));
+  try {
+    for (const reader = new Reader(encoded); !reader.isAtEnd;) {
+      const kind = Number(reader.readUint(1));
+      if (kind > LAST_RECORD_KIND) {
+        reader.readBytes();
+      } else if (kind === KEY_SCOPE || kind === RESULT_CODES) {
+        readExtension(reader, kind, records.at(-1)?.record);
+      } else {
+        const recordKind = kind === LATER_LIMIT ? RecordKind.LIMIT_CHANGED : kind;
+        records.push(create(RecordSchema, { record: readRecord(reader, recordKind, `${batch}-${trader}`) }));
+      }
+    }
+  } catch (cause) {
+    const message = `decode the records of trader ${trader} in batch ${batch}: ${(cause as Error).message}`;
+    throw new UndecodableRecordsError(`${message}; this client may be too old for the network`, { cause });
   }
   return records;
 }
 
-function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<typeof RecordSchema>["record"] {
+/** Merges an extension into `record`, which precedes it. */
+function readExtension(reader: Reader, kind: number, record?: TraderRecord["record"]): void {
+  if (kind === KEY_SCOPE && (record?.case === "keyAdded" || record?.case === "keyRevoked")) {
+    record.value.scope = create(KeyScopeSchema, readKeyScope(reader));
+  } else if (kind === RESULT_CODES && record?.case === "outcome") {
+    record.value.results = [...reader.readRaw(record.value.results.length)];
+  } else if (kind === RESULT_CODES && record?.case === "orderRejected") {
+    record.value.code = Number(reader.readUint(1));
+  } else {
+    throw new RangeError(`extension ${kind} follows the record ${record?.case}, which it does not extend`);
+  }
+}
+
+function readRecord(
+  reader: Reader,
+  kind: RecordKind,
+  fillIdPrefix: string,
+): MessageInitShape<typeof RecordSchema>["record"] {
   const readBig = () => reader.readUvarint();
   const readNumber = () => Number(reader.readUvarint());
   const readOrderHead = () => ({
@@ -27,7 +72,6 @@ function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<type
     instrument: readNumber(),
     side: readNumber(),
   });
-  const kind: RecordKind = readNumber();
   switch (kind) {
     case RecordKind.OUTCOME: {
       const head = { nonce: readBig(), envelopeIdPrefix: reader.readRaw(ID_PREFIX_BYTES), status: readNumber() };
@@ -64,8 +108,8 @@ function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<type
     case RecordKind.KEY_ADDED:
     case RecordKind.KEY_REVOKED: {
       const [key, restriction] = [reader.readRaw(KEY_BYTES), readNumber()];
-      const scope = restriction > 2 ? { scope: readKeyScope(reader) } : {};
-      const value = { key, tradeOnly: [1, 3].includes(restriction), readOnly: [2, 4].includes(restriction), ...scope };
+      checkRange("the key's restriction", restriction, 0, 2);
+      const value = { key, tradeOnly: restriction === 1, readOnly: restriction === 2 };
       return { case: kind === RecordKind.KEY_ADDED ? "keyAdded" : "keyRevoked", value };
     }
     case RecordKind.ACCOUNT_CREATED:

@@ -3,15 +3,15 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { GatewayError } from "./errors.js";
 import { ErrorCode, type ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
-import { RecordKindSchema } from "./generated/kiwara/v1/queries_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import { encodeFrame, type Link, type Request } from "./link.js";
+import { LAST_RECORD_KIND } from "./records.js";
 import type { Channel, Session } from "./session.js";
 
 /** Asks for every kind of record that this SDK knows, and for a large batch in fragments. */
 export const RECORD_FEATURES = {
   fragments: true,
-  lastRecordKind: Math.max(...RecordKindSchema.values.map(({ number }) => number)),
+  lastRecordKind: LAST_RECORD_KIND,
 };
 
 type Replies = { [Body in ServerMessage["body"] as Body["case"] & string]: Body["value"] };

@@ -7,6 +7,7 @@ import { GatewayError } from "./errors.js";
 import { ErrorCode, type ServerMessage, type SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import type { Link } from "./link.js";
+import { UndecodableRecordsError } from "./records.js";
 import { joinFragment, RECORD_FEATURES } from "./requests.js";
 import type { Channel, Session } from "./session.js";
 
@@ -108,7 +109,13 @@ export class Subscription implements Channel {
       this.#handleSubscribed(body.value.afterBatch);
     } else if (body.case === "settledBatch" && this.#isSubscribed) {
       this.#refusalCount = 0;
-      await this.#handleFragment(body.value);
+      await this.#handleFragment(body.value).catch((error: unknown) => {
+        // Only proven records are decoded, so every gateway would repeat them.
+        if (!(error instanceof UndecodableRecordsError)) {
+          throw error;
+        }
+        this.session.stop(error);
+      });
     } else if (body.case === "error") {
       const error = new GatewayError(body.value);
       if (this.#tryDefer(error)) {

@@ -52,6 +52,21 @@ test("phases have the bytes of the Go implementation", () => {
   assert.deepEqual(decoded?.record.value, { $typeName: "kiwara.v1.PhaseTransition", ...transition });
 });
 
+test("extensions are merged, and the kinds of later releases are skipped", () => {
+  const laterKind = "2402ffff";
+  const encoded = hexToBytes(laterKind + readFixture("records_extended") + laterKind);
+  const [outcome, rejection, limit, key, ...rest] = decodeRecords(7n, 0, encoded).map(({ record }) => record);
+  assert.ok(outcome?.case === "outcome" && rejection?.case === "orderRejected" && limit?.case === "limitChanged");
+  assert.deepEqual(outcome.value.results, [ResultCode.OK, ResultCode.WOULD_CROSS, ResultCode.APPROVAL_PENDING]);
+  assert.equal(rejection.value.code, ResultCode.WOULD_CROSS);
+  assert.deepEqual([limit.value.kind, limit.value.value], [10, 1000]);
+  assert.ok(key?.case === "keyRevoked" && key.value.readOnly && key.value.scope?.lastAccount === 9n);
+  assert.deepEqual(rest, []);
+  for (const invalid of ["21", "23", "2405ff", "15"]) {
+    assert.throws(() => decodeRecords(7n, 0, hexToBytes(invalid)), /batch 7: .*too old for the network/);
+  }
+});
+
 test("scoped keys have the bytes of the Go implementation", () => {
   const key = "07".padEnd(64, "0");
   const scope = { firstAccount: 100n, lastAccount: 199n, maxOrderValue: 5000n, expiryMs: 1_800_000_000_000n };

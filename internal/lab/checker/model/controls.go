@@ -142,7 +142,7 @@ func (m *Model) applyKeyReplacements() {
 
 func (m *Model) replaceKeys(t *trader, key protocol.PublicKey) {
 	for _, revoked := range t.keys {
-		t.records = revoked.Append(t.beginRecord(protocol.RecordKeyRevoked))
+		t.emitKeyRecord(protocol.RecordKeyRevoked, revoked)
 	}
 	t.active, t.keys = true, nil
 	m.addKey(t, protocol.TraderKey{Key: key})

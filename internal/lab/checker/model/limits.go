@@ -88,7 +88,7 @@ func (m *Model) setLimit(r *registration) protocol.ResultCode {
 	}
 	t := m.traders[r.Trader]
 	t.limits.values[r.Limit.Kind] = int(r.Limit.Value)
-	t.active, t.records = true, r.Limit.Append(t.beginRecord(protocol.RecordLimitChanged))
+	t.active, t.records = true, r.Limit.Append(t.beginRecord(r.Limit.Kind.GetEncodedKind()))
 	m.updateQuota(t)
 	return protocol.ResultOK
 }

@@ -97,7 +97,7 @@ func (m *Model) addKey(t *trader, key protocol.TraderKey) protocol.ResultCode {
 		return protocol.ResultLimitExceeded
 	}
 	t.keys = append(t.keys, key)
-	t.records = key.Append(t.beginRecord(protocol.RecordKeyAdded))
+	t.emitKeyRecord(protocol.RecordKeyAdded, key)
 	return protocol.ResultOK
 }
 
@@ -109,7 +109,7 @@ func (t *trader) revokeKey(key protocol.PublicKey) protocol.ResultCode {
 	if !slices.ContainsFunc(t.keys, func(other protocol.TraderKey) bool { return other.Key != key && !other.TradeOnly && !other.ReadOnly }) {
 		return protocol.ResultLastKey
 	}
-	t.records = t.keys[index].Append(t.beginRecord(protocol.RecordKeyRevoked))
+	t.emitKeyRecord(protocol.RecordKeyRevoked, t.keys[index])
 	t.keys = slices.Delete(t.keys, index, index+1)
 	return protocol.ResultOK
 }
@@ -162,4 +162,9 @@ func (m *Model) listInstrument(r *registration) protocol.ResultCode {
 	m.addBook(*r.NewInstrument, 100_000)
 	m.newestBook = m.books[len(m.books)-1]
 	return protocol.ResultOK
+}
+
+func (t *trader) emitKeyRecord(kind protocol.RecordKind, key protocol.TraderKey) {
+	t.recordOffsets = append(t.recordOffsets, len(t.records))
+	t.records = (&protocol.Record{Kind: kind, Key: key}).Append(t.records)
 }
