@@ -46,9 +46,10 @@ and the Go SDK once two gateways, or the only one, have sent such records.
 ## The checker of 0.5.0
 
 The independent promise check of 0.5.0 fails on a new network at the first `admin_action`. That is not this bug: it is built with the present SDK, gets every record, and compares them with its model of rules 4.
-It needs a network with those rules, or must ignore unknown kinds.
+Unmodified, its `no-faults` passes with `--parameters rules_version=4`. Under rules 5 it reports 13 violations, all of `model_records`.
 
 ## Tests
 
 `TestNetworkOfAnEarlierRelease/0.5.0` keeps a REST bridge of that release trading through a scoped key, its revocation, a fee tier, `would_cross` and `approval_pending`.
+Without the fix it hangs after the scoped key. One run with both SDKs of 0.5.0 showed the error with `VerifySettlements`, and no failure of the TypeScript SDK without it.
 The others are in `slice_extension_test.go`, `last_kind_test.go`, `settlement_test.go` and `order-types.test.ts`.
