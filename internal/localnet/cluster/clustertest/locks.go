@@ -15,7 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const lockPollInterval = 50 * time.Millisecond
+const (
+	lockPollInterval = 50 * time.Millisecond
+	// cpusPerCluster is what an idle cluster with batches of 50 ms uses.
+	cpusPerCluster = 2
+	// Up to minClusterCount, each CPU gets a cluster, because a package would otherwise approach the timeout of `go test`.
+	minClusterCount = 4
+)
 
 var (
 	// cpuOwners has the name of each test of this process that has reserved a CPU.
@@ -38,9 +44,10 @@ func ReserveCPU(t testing.TB) {
 	}
 	cpus, err := listCPUs()
 	require.NoError(t, err)
+	cpuCount := min(len(cpus), runtime.GOMAXPROCS(0)) // GOMAXPROCS also follows a container's CPU quota.
+	clusterCount := min(cpuCount, max(minClusterCount, cpuCount/cpusPerCluster))
 	var names []string
-	// GOMAXPROCS also follows a container's CPU quota.
-	for _, cpu := range cpus[:min(len(cpus), runtime.GOMAXPROCS(0))] {
+	for _, cpu := range cpus[:clusterCount] {
 		names = append(names, fmt.Sprint("cpu-", cpu))
 	}
 	cpuQueue.Lock()
