@@ -115,6 +115,21 @@ func TestStandbyLeadersTakeOverWhenNoOtherProposes(t *testing.T) {
 	require.Greater(t, c.payloadCounts[len(c.chain)], 200)
 }
 
+func TestLeaderThatFailsAfterACongestionIsReplacedWithinASecond(t *testing.T) {
+	c := newCluster(t, 4)
+	minDelay := c.minDelay
+	c.minDelay = 180 * time.Millisecond
+	c.runFor(20 * time.Second)
+	c.minDelay = minDelay
+	c.runFor(450 * time.Millisecond)
+	status := c.hosts[0].machine.Status()
+	require.Greater(t, status.Timeout, time.Second, "the median latency must still be that of the congestion")
+	c.hosts[status.Leader].side = 1
+	height := len(c.chain)
+	c.runFor(900 * time.Millisecond)
+	require.Greater(t, len(c.chain), height)
+}
+
 func TestTimeoutFollowsTheMeasuredLatency(t *testing.T) {
 	c := newCluster(t, 4)
 	c.minDelay = 200 * time.Millisecond

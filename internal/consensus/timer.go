@@ -11,10 +11,13 @@ const (
 	latencySampleCount = 15
 	// latencyMultiple is the number of measured latencies added to MinTimeout.
 	latencyMultiple = 3
-	// proposalTimeoutDivisor divides MinTimeout in the proposal timeout.
-	proposalTimeoutDivisor = 5
 	// maxLatencyAllowance bounds that addition, because a sample can span an outage.
 	maxLatencyAllowance = 2 * time.Second
+	// proposalTimeoutDivisor divides MinTimeout in the proposal timeout.
+	proposalTimeoutDivisor = 5
+	// proposalMarginMultiple is the number of MinTimeouts by which the proposal timeout's allowance exceeds one latency at most.
+	// The median outlasts a congestion by several views, and a multiple of it would be spent on the next failed leader.
+	proposalMarginMultiple = 2
 	// maxDoublings keeps the shift in timeout from overflowing.
 	maxDoublings = 16
 	// maxRetransmitIntervals bounds the backoff of retransmissions, which keeps them from saturating slow peers.
@@ -69,7 +72,8 @@ func (t *viewTimer) getProposalTimeout() time.Duration {
 	if t.recentExpiries >= t.faultLimit || len(t.samples) == 0 {
 		return t.timeout()
 	}
-	return min(t.timing.MinTimeout/proposalTimeoutDivisor+latencyMultiple*t.medianLatency, t.timeout())
+	allowance := min(latencyMultiple*t.medianLatency, t.medianLatency+proposalMarginMultiple*t.timing.MinTimeout)
+	return min(t.timing.MinTimeout/proposalTimeoutDivisor+allowance, t.timeout())
 }
 
 // getRetransmitDelay returns intervalCount retransmit intervals, or what the timeout has grown by if that

@@ -41,10 +41,7 @@ func sumShares(shares []float64) (sum float64) {
 func TestMatchersWithABacklogVerifyNothingUntilTheyHaveCaughtUp(t *testing.T) {
 	t.Parallel()
 	c := newEscrowCluster(t, 7)
-	// Without shares or keys, matchers 5 and 6 clear nothing.
-	c.dropPackets(func(packet *nodetest.Packet) bool {
-		return isMatcherIn(packet.To, 5, 6) && (packet.Kind == peers.KindShares || packet.Kind == peers.KindEnvelopeKeys)
-	})
+	c.dropPackets(func(packet *nodetest.Packet) bool { return isKeyMaterialFor(packet, 5, 6) })
 	c.requireTrading()
 	c.settleBatches(backlogBatches + 1)
 	shares := c.measureVerifiedShares(func() {
@@ -61,6 +58,24 @@ func TestMatchersWithABacklogVerifyNothingUntilTheyHaveCaughtUp(t *testing.T) {
 	shares = c.measureVerifiedShares(func() { c.settleBatches(1) })
 	require.Positive(t, min(shares[5], shares[6]))
 	require.InDelta(t, 3, sumShares(shares), 0.001)
+}
+
+// isKeyMaterialFor reports whether packet has the shares or keys without which one of the matchers clears nothing.
+func isKeyMaterialFor(packet *nodetest.Packet, indexes ...int) bool {
+	return isMatcherIn(packet.To, indexes...) && (packet.Kind == peers.KindShares || packet.Kind == peers.KindEnvelopeKeys)
+}
+
+func TestMatcherThatCatchesUpIsReadyOnlyOnceItHasClearedEverySettledBatch(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	c.dropPackets(func(packet *nodetest.Packet) bool { return isKeyMaterialFor(packet, 6) })
+	for !c.matchers[6].pipeline.IsCatchingUp() {
+		c.requireTrading()
+	}
+	settledBatch := c.matchers[6].feed.Watermark()
+	c.Intercept = nil
+	c.waitUntil("a ready matcher", func() bool { return c.matchers[6].Status().Ready })
+	require.GreaterOrEqual(t, c.matchers[6].pipeline.ClearedBatch(), settledBatch)
 }
 
 func TestSilentMatchersAreAssignedNoSignatures(t *testing.T) {

@@ -79,6 +79,9 @@ type Matcher struct {
 	peers       *peers.Group
 	meter       *stagemeter.Meter
 	estimator   *flow.Estimator
+	// isReplaying holds from a backlog of more than MaxUnsettledBatches until every settled batch is cleared.
+	// The matcher cannot replace another signer before that.
+	isReplaying bool
 
 	// Start creates the components.
 	store *store.Store
@@ -134,6 +137,7 @@ func (m *Matcher) advance() {
 	m.gate.releaseDurable()
 	m.pipeline.Advance(m.orderer.Proposal())
 	m.gate.releaseDurable()
+	m.isReplaying = m.pipeline.IsCatchingUp() || m.isReplaying && m.pipeline.ClearedBatch() < m.getSettledBatch()
 	if m.chunks.HasAwaitedChunks() && m.store.Err() == nil {
 		m.fetcher.ScheduleScan()
 	}

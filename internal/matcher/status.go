@@ -74,7 +74,7 @@ func (m *Matcher) findUnreadyReason() string {
 		return "abstaining until a new view is finalized, because the vote log was empty, old or corrupt"
 	case m.peers.CountConnected() < m.config.Network.Quorum():
 		return fmt.Sprintf("only %d matchers are connected, this one included; a quorum is %d", m.peers.CountConnected(), m.config.Network.Quorum())
-	case m.pipeline.IsCatchingUp():
+	case m.isReplaying:
 		return fmt.Sprintf("replaying batch %d of %d", m.pipeline.ClearedBatch()+1, m.orderer.Finalized().CutBatch)
 	case m.getProvenSettledBatch() > m.feed.Watermark()+maxWatermarkLag:
 		return fmt.Sprintf("reporting no cut, because the ledger nodes have announced batch %d to this matcher, and at least batch %d to others: check its links to them",

@@ -70,8 +70,10 @@ type Plan struct {
 // ComputePlan returns the settings of the node self in a network whose genesis has traderCount traders.
 func ComputePlan(machine Machine, network *protocol.Network, self node.ID, traderCount int) Plan {
 	weight, hostWeight := getWeight(network, self), sumHostWeights(network, self)
-	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher && !machine.HasFixedThreads}
+	plan := Plan{WorkerCount: machine.CPUCount}
 	plan.CPUShare = float64(machine.CPUCount) / float64(len(listHostNodes(network, self, self.Role)))
+	// With less than a CPU per matcher, spare threads would only let a busy one take the CPU time of the others.
+	plan.HasSpareThreads = self.Role == node.RoleMatcher && !machine.HasFixedThreads && plan.CPUShare >= 1
 	plan.MemoryLimitBytes = machine.ContainerBytes - machine.ContainerBytes/headroomDivisor
 	if self.Role == node.RoleGateway {
 		plan.AnonymousFramesPerSecond = max(anonymousFramesPerCPUSecond*machine.CPUCount*weight/hostWeight, minAnonymousFramesPerSecond)

@@ -62,6 +62,13 @@ func TestMatchersOfOneHostDoNotOversubscribeIt(t *testing.T) {
 	require.Equal(t, 5, ComputePlan(Machine{CPUCount: 32}, network, node.Matcher(0), 1).WorkerCount)
 }
 
+func TestMatchersWithLessThanACPUEachHaveNoSpareThreads(t *testing.T) {
+	network := newNetwork(t, func(int) string { return "localhost" })
+	matcherCount := len(network.Matchers)
+	require.False(t, ComputePlan(Machine{CPUCount: matcherCount - 1}, network, node.Matcher(0), 1).HasSpareThreads)
+	require.True(t, ComputePlan(Machine{CPUCount: matcherCount}, network, node.Matcher(0), 1).HasSpareThreads)
+}
+
 func TestRuntimeSettingsOfTheOperatorAreKept(t *testing.T) {
 	network := newNetwork(t, func(int) string { return "localhost" })
 	machine := Machine{CPUCount: 12, MemoryBytes: 64 << 30, HasFixedThreads: true, HasFixedHeap: true}

@@ -17,6 +17,9 @@ const (
 	// by at most maxGrowthBytes, or by largeHeapGCPercent if that is more.
 	maxGrowthBytes     = 512 << 20
 	largeHeapGCPercent = 12
+	// Each collection stops every thread twice, which takes up to 300 ms on a saturated CPU. So a small heap
+	// grows by at least minGrowthBytes (journal/bug-2062-paused-matchers.md).
+	minGrowthBytes = 64 << 20
 	// minScannedBytes is the heap size below which the runtime applies its own minimum goal.
 	minScannedBytes      = 4 << 20
 	runtimeOverheadBytes = 64 << 20
@@ -66,5 +69,6 @@ func keepHeapGoal(bounds heapRange) {
 // computeGrowthPercent returns the GC percentage of a heap beyond its reservation, of which pointerBytes may hold pointers.
 func computeGrowthPercent(heapBytes, pointerBytes int64) int64 {
 	percent := min(100, max(minGCPercent, 100*pointerBytes/heapBytes))
-	return min(percent, max(100*maxGrowthBytes/heapBytes, largeHeapGCPercent))
+	percent = min(percent, max(100*maxGrowthBytes/heapBytes, largeHeapGCPercent))
+	return max(percent, 100*minGrowthBytes/heapBytes)
 }
