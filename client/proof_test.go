@@ -157,6 +157,7 @@ func testForgedSettlements(t *testing.T, c *testCluster) {
 				},
 			})
 			c.mustExecute(t, sdk, 5, client.NewTransfer(getFirstAccount(5), getFirstAccount(6), 0, 5))
+			sdk.Close() // Execute does not wait for the callbacks.
 			require.NotEmpty(t, failures)
 			require.ErrorContains(t, <-failures, "verify the settlement")
 		})
