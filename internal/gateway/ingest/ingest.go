@@ -80,6 +80,8 @@ type Ingest struct {
 	loads map[int]flow.Load
 	// publishedBatch is the argument of the last HandleSettlement.
 	publishedBatch uint64
+	// nextGrantAt is the earliest time of the next Grant.
+	nextGrantAt time.Duration
 
 	disruptions disruptionMonitor
 }
