@@ -36,7 +36,8 @@ type HistoryQuery struct {
 	Kinds []RecordKind
 	// ClientOrderID, if set, selects only the records of the orders with that ID.
 	ClientOrderID *uint64
-	// Account, if set, selects only the openings, fills, refunds, movements and postings of that account.
+	// Account, if set, selects only the records that name that account: openings, fills, refunds, movements, postings,
+	// and changes of its status or of an allowlist entry.
 	Account *AccountID
 	// AdminActions selects the administrator's records of kind RecordAdminAction instead of those of Trader, and excludes the
 	// three fields above. A holder of a role or the administrator must be among Config.Traders.

@@ -58,7 +58,10 @@ export interface HistoryQuery {
   newestFirst?: boolean;
   /** The default is every kind. FILL selects fills, and POSTING balance changes. */
   kinds?: RecordKind[];
-  /** Selects only the openings, fills, movements and postings of this account. */
+  /**
+   * Selects only the records that name this account: openings, fills, refunds, movements, postings, and changes of its
+   * status or of an allowlist entry.
+   */
   account?: bigint;
   /** For a holder of a role or the administrator: selects the log of administrative actions instead. */
   adminActions?: boolean;
