@@ -88,8 +88,44 @@ type timingFlags struct {
 	In             time.Duration `required:"" xor:"timing" placeholder:"DURATION" help:"The time from now until the change, such as 1h. It must cover the signing and the submission."`
 }
 
-func (f *timingFlags) computeBatch(state admin.Governance) uint64 {
-	return cmp.Or(f.EffectiveBatch, state.Batch+uint64(max(0, f.In/state.Parameters.BatchInterval())))
+// computeBatch counts each batch after currentBatch with its own interval, which a pending amendment of network may change.
+func (f *timingFlags) computeBatch(network *protocol.Network, currentBatch uint64) uint64 {
+	if f.EffectiveBatch != 0 {
+		return f.EffectiveBatch
+	}
+	batch, remaining := currentBatch, max(0, f.In)
+	for _, changeBatch := range listPendingBatches(network, currentBatch) {
+		interval := network.ParametersAt(batch + 1).BatchInterval()
+		batchCount := changeBatch - 1 - batch
+		if uint64(remaining/interval) < batchCount {
+			break
+		}
+		batch += batchCount
+		remaining -= time.Duration(batchCount) * interval
+	}
+	return batch + uint64(remaining/network.ParametersAt(batch+1).BatchInterval())
+}
+
+// computeDelay returns the nominal time from currentBatch to targetBatch, or 0 if that is not later. It is the inverse of computeBatch.
+func computeDelay(network *protocol.Network, currentBatch, targetBatch uint64) (delay time.Duration) {
+	batch := min(currentBatch, targetBatch)
+	for _, changeBatch := range listPendingBatches(network, currentBatch) {
+		lastBatch := min(changeBatch-1, targetBatch)
+		delay += time.Duration(lastBatch-batch) * network.ParametersAt(batch+1).BatchInterval()
+		batch = lastBatch
+	}
+	return delay + time.Duration(targetBatch-batch)*network.ParametersAt(batch+1).BatchInterval()
+}
+
+// listPendingBatches returns the effective batches after currentBatch of network's amendments, in increasing order.
+func listPendingBatches(network *protocol.Network, currentBatch uint64) (batches []uint64) {
+	for _, amendment := range network.LiveAmendments() {
+		if amendment.EffectiveBatch > currentBatch {
+			batches = append(batches, amendment.EffectiveBatch)
+		}
+	}
+	slices.Sort(batches)
+	return batches
 }
 
 type amendmentProposeCommand struct {
@@ -129,7 +165,7 @@ func (c *amendmentProposeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.writeProposal(network, state, change, c.computeBatch(state))
+	return c.writeProposal(network, state, change, c.computeBatch(network, state.Batch))
 }
 
 func (f *amendmentFlags) writeProposal(network *protocol.Network, state admin.Governance, change protocol.Change, effectiveBatch uint64) error {

@@ -124,7 +124,7 @@ func (c *amendmentCancelCommand) Run(ctx context.Context) error {
 	if len(state.Scheduled) == 0 {
 		return fmt.Errorf("%s holds no scheduled amendment; a confirmed one cannot be cancelled", state.Node)
 	}
-	c.EffectiveBatch = c.computeBatch(state)
+	c.EffectiveBatch = c.computeBatch(network, state.Batch)
 	if firstBatch := state.Scheduled[0].Amendment.EffectiveBatch; c.EffectiveBatch >= firstBatch {
 		return fmt.Errorf("--effective-batch is %d, expected less than %d, the batch of the scheduled amendment", c.EffectiveBatch, firstBatch)
 	}

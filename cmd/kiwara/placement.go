@@ -32,7 +32,7 @@ func (c *amendmentRebalanceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.EffectiveBatch = c.computeBatch(state)
+	c.EffectiveBatch = c.computeBatch(network, state.Batch)
 	change, err := c.planChange(network)
 	if err != nil {
 		return err

@@ -79,18 +79,17 @@ func (c *amendmentStatusCommand) Run(ctx context.Context) error {
 	case index > 0:
 		return reportMissing("a new proposal, once the following is confirmed and voids this one. %s", describeScheduled(&state.Scheduled[0].Amendment))
 	case index == 0:
-		return reportMissing("its confirmation. It is scheduled until %s.", describeFutureBatch(state, state.Scheduled[index].EntryBatch))
+		return reportMissing("its confirmation. It is scheduled until %s.", describeFutureBatch(network, state.Batch, state.Scheduled[index].EntryBatch))
 	case !slices.ContainsFunc(state.Amendments, isSame):
 		return reportUnsubmitted(network, state, amendment)
 	case state.Batch < amendment.EffectiveBatch:
-		return reportMissing("%s. It is confirmed, so start any new process that it names.", describeFutureBatch(state, amendment.EffectiveBatch))
+		return reportMissing("%s. It is confirmed, so start any new process that it names.", describeFutureBatch(network, state.Batch, amendment.EffectiveBatch))
 	}
 	return checkNodesInService(ctx, c.Target, amendment.EffectiveBatch)
 }
 
-func describeFutureBatch(state admin.Governance, batch uint64) string {
-	delay := time.Duration(batch-min(batch, state.Batch)) * state.Parameters.BatchInterval()
-	return fmt.Sprintf("batch %d, in about %s", batch, delay.Round(time.Second))
+func describeFutureBatch(network *protocol.Network, currentBatch, batch uint64) string {
+	return fmt.Sprintf("batch %d, in about %s", batch, computeDelay(network, currentBatch, batch).Round(time.Second))
 }
 
 func reportUnsubmitted(network *protocol.Network, state admin.Governance, amendment *protocol.LiveAmendment) error {
@@ -100,7 +99,7 @@ func reportUnsubmitted(network *protocol.Network, state admin.Governance, amendm
 	if count, indexes := listMissingSigners(network, amendment); count > 0 {
 		return reportMissing("%s", describeMissingSigners(network, count, indexes, amendment.KeyBatch))
 	}
-	return reportMissing("its submission, by anyone, well before %s.", describeFutureBatch(state, amendment.EffectiveBatch))
+	return reportMissing("its submission, by anyone, well before %s.", describeFutureBatch(network, state.Batch, amendment.EffectiveBatch))
 }
 
 // listMissingSigners returns how many valid signatures amendment lacks, and the matchers that can still give one.

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"kiwara.example/kiwara/internal/daemon"
 	"kiwara.example/kiwara/internal/node"
@@ -28,7 +30,7 @@ type rotateCommand struct {
 type rotatePrepareCommand struct {
 	Directory   string `arg:"" help:"The successor's new directory."`
 	From        string `required:"" type:"existingdir" placeholder:"DIRECTORY" help:"The present node's directory, or a copy without its data."`
-	Address     string `required:"" placeholder:"HOST:PORT" help:"Where the successor is reached. Both processes run at once, so it differs from the present one."`
+	Address     string `required:"" placeholder:"HOST:PORT" help:"Where the successor is reached. Both processes run at once, so it differs from the present one and from those of other nodes."`
 	Listen      string `placeholder:"HOST:PORT" help:"Local address behind --address, such as 0.0.0.0:7001. Default: loopback only."`
 	AdminListen string `placeholder:"HOST:PORT" help:"Local address for the successor's health, status and metrics. Default: none."`
 	progressFlags
@@ -49,10 +51,10 @@ func (c *rotatePrepareCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	member, successor := network.GetMember(id), id
-	if c.Address == cmp.Or(member.Address, member.ClientAddress) {
-		return fmt.Errorf("--address is %s, at which the present process of %s runs until the change; expected another port or host", c.Address, id)
+	if err := checkAddressUnused(network, state.Batch, c.Address); err != nil {
+		return err
 	}
+	member, successor := network.GetMember(id), id
 	if id.Role == node.RoleGateway {
 		successor = node.Gateway(network.CountGateways())
 		member.Name = fmt.Sprintf("%s-%d", member.Name, successor.Index)
@@ -69,7 +71,7 @@ func (c *rotatePrepareCommand) Run(ctx context.Context) error {
 		return errors.Join(err, os.RemoveAll(c.Directory))
 	}
 	file := amendmentFlags{File: filepath.Join(c.Directory, rotationFileName)}
-	amendment, err := buildProposal(network, state, network.ProposeMemberChange(successor, descriptor.Member), c.computeBatch(state))
+	amendment, err := buildProposal(network, state, network.ProposeMemberChange(successor, descriptor.Member), c.computeBatch(network, state.Batch))
 	if err == nil && id.Role == node.RoleMatcher {
 		err = signWithKeyFile(network, amendment, present.KeyFile)
 	}
@@ -82,6 +84,18 @@ func (c *rotatePrepareCommand) Run(ctx context.Context) error {
 	fmt.Fprintf(os.Stderr, "Have them run 'kiwara amendment sign' on %s in turn. Then run: kiwara rotate submit %s %s\n", file.File, c.Directory, c.CheckWith)
 	if successor != id {
 		fmt.Fprintf(os.Stderr, "The successor is %s. Once it serves, propose --node %s --revoke.\n", successor, id)
+	}
+	return nil
+}
+
+// checkAddressUnused returns an error if a node has address in currentBatch, or gets it by a pending amendment.
+func checkAddressUnused(network *protocol.Network, currentBatch uint64, address string) error {
+	for _, id := range slices.Concat(network.ListNodesAt(currentBatch), network.ListNodes()) {
+		for _, member := range network.ListMembersSince(id, currentBatch) {
+			if strings.EqualFold(address, cmp.Or(member.Address, member.ClientAddress)) {
+				return fmt.Errorf("--address is %s, which is the present or pending address of %s; expected another port or host", address, id)
+			}
+		}
 	}
 	return nil
 }

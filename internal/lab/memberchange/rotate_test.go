@@ -25,6 +25,7 @@ func TestKeysRotateInFiveCommands(t *testing.T) {
 		prepare := fmt.Sprintf("rotate prepare %s --from %s --check-with %s --address", directory, filepath.Dir(c.ConfigPath(id)), target)
 		status := fmt.Sprintf("amendment status %s/amendment.json %s", directory, target)
 		c.RequireFailure("expected another port or host", "%s %s --in 8s", prepare, c.Network().GetMember(id).Address)
+		c.RequireFailure("address of matcher:0", "%s %s --in 8s", prepare, c.Network().GetMember(node.Matcher(0)).Address)
 		c.RequireFailure("effective_batch", "%s %s --in 0s", prepare, clustertest.FindFreeAddress(t))
 
 		resumeBatches := clustertest.PauseBatches(t, c.Cluster)
