@@ -123,8 +123,9 @@ export class Failover {
   }
 
   /** Closes a primary that has stalled, once the standby has answered. */
-  replaceStalledPrimary(): void {
-    this.primary?.close();
+  replaceStalledPrimary(stalled: Link): void {
+    stalled.close();
+    this.gateways.recordFailure(stalled.endpoint);
     this.primary = undefined;
     this.#promoteStandby();
   }

@@ -282,12 +282,13 @@ export class Outbox implements Channel {
     this.#sendNextStep(envelope);
   }
 
-  /** Sends the reveal if the envelope is acknowledged, and otherwise the envelope. */
+  /** Sends the reveal if the envelope is acknowledged, and otherwise the envelope, if a later cut can admit it. */
   #sendNextStep(pending: PendingEnvelope): void {
     pending.retryAtMs = Infinity;
+    const isAdmissible = pending.expiryBatch > this.session.view.cutBatch;
     if (pending.admittedBatch !== undefined) {
       this.#sendReveal(pending, this.session.primary);
-    } else if (pending.quotaSlots > 0 || this.#queue.quota.hasRoom(countQuotaSlots(pending))) {
+    } else if (isAdmissible && (pending.quotaSlots > 0 || this.#queue.quota.hasRoom(countQuotaSlots(pending)))) {
       this.#reserveQuota(pending);
       const gateway = this.session.primary?.endpoint.index;
       const previousGateway = pending.gateway === gateway ? undefined : pending.gateway;

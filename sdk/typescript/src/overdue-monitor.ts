@@ -100,7 +100,7 @@ export class OverdueMonitor {
       failover.timers.schedule(delayMs, () => this.#checkProbe());
     }
     if (primary.stallError && (isSilent || primary.probeWaitMs >= MAX_SILENCE_MS)) {
-      failover.replaceStalledPrimary();
+      failover.replaceStalledPrimary(primary);
     } else if (!isLate && standby.slowSampleCount === 0 && failover.mayUseStandby) {
       this.#compareLinks(primary, standby, isSilent);
     }

@@ -42,8 +42,14 @@ export function signQuorum(network: Network, digest: Uint8Array): MatcherSignatu
   });
 }
 
-export function certifyCut(network: Network, batch: number, timeMs = Date.now(), epoch?: number): Uint8Array {
-  const header = encodeCutHeader({ batch, time_ms: timeMs, root: "00".repeat(32), epoch });
+export function certifyCut(
+  network: Network,
+  batch: number,
+  timeMs = Date.now(),
+  epoch?: number,
+  root = "00".repeat(32),
+): Uint8Array {
+  const header = encodeCutHeader({ batch, time_ms: timeMs, root, epoch });
   return appendSignatures(network, "cut", header);
 }
 
