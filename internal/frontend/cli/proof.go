@@ -130,7 +130,7 @@ func (c *verifyProofCommand) Run() error {
 	return c.printProof(proof)
 }
 
-// printProof prints all that proof discloses. The network file has no catalog, so it uses IDs, ticks, lots and units.
+// printProof prints each record and balance that proof discloses. The network file has no catalog, so it uses IDs, ticks, lots and units.
 func (f *outputFlags) printProof(proof *client.Proof) error {
 	var batchTime any
 	if proof.TimeMS != 0 {
@@ -169,6 +169,16 @@ func describeRecord(record *client.Record) (kind any, details proofDetails) {
 			[]string{"order", "account", "instrument", "side", "lots", "ticks"},
 			[]any{orderID(order.ClientOrderID), order.Account, order.Instrument, order.Side, exactInteger(order.Quantity), exactInteger(order.Price)},
 		}
+	case client.RecordOrderRejected:
+		rejection := &record.Rejection
+		return record.Kind, proofDetails{[]string{"order", "operation", "result"}, []any{orderID(rejection.ClientOrderID), rejection.Operation, rejection.Code}}
+	case client.RecordOrderClosed:
+		closure := &record.Closure
+		return record.Kind, proofDetails{[]string{"order", "reason", "lots"}, []any{orderID(closure.ClientOrderID), closure.Reason, exactInteger(closure.Remaining)}}
+	case client.RecordKeyAdded, client.RecordKeyRevoked:
+		return record.Kind, describeKey(&record.Key)
+	case client.RecordLimitChanged:
+		return record.Kind, proofDetails{[]string{"limit", "value"}, []any{record.Limit.Kind, record.Limit.Value}}
 	case client.RecordMovement:
 		return moved.Kind, proofDetails{
 			[]string{"account", "counterparty", "asset", "units", "id", "reference"},
@@ -201,6 +211,15 @@ func describeRecord(record *client.Record) (kind any, details proofDetails) {
 	default:
 		return record.Kind, proofDetails{}
 	}
+}
+
+func describeKey(key *client.TraderKey) proofDetails {
+	details := proofDetails{[]string{"key", "trade_only", "read_only"}, []any{key.Key, key.TradeOnly, key.ReadOnly}}
+	if scope := key.Scope; scope != nil {
+		details.names = append(details.names, "first_account", "last_account", "instruments", "max_order_value_units", "expiry_ms")
+		details.values = append(details.values, scope.FirstAccount, scope.LastAccount, scope.Instruments, exactInteger(scope.MaxOrderValue), scope.ExpiryMS)
+	}
+	return details
 }
 
 // proofDetails holds the fields of one proven record or balance.

@@ -46,7 +46,8 @@ func TestReadsAndProofs(t *testing.T) {
 	}
 	buyer.expectFailure("statement --from 20300131", "from is batch 20300131, expected at most the settled batch")
 	buyer.expectFailure("statement --from 2030-02-30", "a date such as")
-	buyer.expectFailure("statement --from 2030-02-02 --to 2030-02-01", "is after")
+	buyer.expectFailure("statement --from 2030-02-02 --to 2030-02-01", "from is 2030-02-02, which is after the end of the range, 2030-02-01")
+	buyer.expectFailure("statement --from 100 --to 50", "from is batch 100, which is after the end of the range, batch 50")
 	buyer.expectFailure("statement --account 4", "permission_denied")
 	checkPublicQueries(t, "http://"+started.BrowserAddress(0), fill.Batch)
 

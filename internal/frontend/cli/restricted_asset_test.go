@@ -119,5 +119,5 @@ func TestRestrictedAssetFromListingToRegister(t *testing.T) {
 	require.NoError(t, follower.Process.Signal(os.Interrupt))
 	require.NoError(t, follower.Wait())
 	require.NotContains(t, root.exportArchive(started, fmt.Sprint("--to ", forceBatch)), "FINDING")
-	root.expectFailure(fmt.Sprintf("audit --genesis %s --archive %s --export holders --asset SHARE --to 1", started.GenesisPath(), started.ListArchiveDirectories()[0]), "is not registered")
+	root.expectFailure(fmt.Sprintf("audit --genesis %s --archive %s --export holders --asset SHARE --to 1", started.GenesisPath(), started.ListArchiveDirectories()[0]), `error: asset "SHARE" is not registered as of batch 1`)
 }

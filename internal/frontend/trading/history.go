@@ -231,7 +231,7 @@ type Statement struct {
 // SelectStatement converts the range of request to batches.
 func (s *Service) SelectStatement(ctx context.Context, request *StatementRequest) (Statement, error) {
 	if request.From.IsAfter(request.To) {
-		return Statement{}, newFieldError("from", "is after the end of the range")
+		return Statement{}, newFieldError("from", "is %s, which is after the end of the range, %s", request.From, request.To)
 	}
 	if err := s.checkAccount(ctx, request.Account); err != nil {
 		return Statement{}, err

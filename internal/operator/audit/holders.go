@@ -109,8 +109,9 @@ func (a *Archive) ExportHolders(ctx context.Context, symbol string, batch uint64
 	if err != nil {
 		return "", a.explainExportError(ctx, err)
 	}
+	results.catalog.Batch = batch // catalogBuilder leaves it at 0, and the error of FindAsset names it.
 	if _, err := results.catalog.FindAsset(symbol); err != nil {
-		return "", fmt.Errorf("in batch %d: %w", batch, err)
+		return "", err
 	}
 	return holders.writeRows(batchrange.FormatTime(timeMS), batch, output)
 }

@@ -33,6 +33,11 @@ func (b *Bound) UnmarshalText(encoded []byte) error {
 	return nil
 }
 
+// String describes b in an error message.
+func (b Bound) String() string {
+	return cmp.Or(b.Text, fmt.Sprintf("batch %d", b.Batch))
+}
+
 var fractionPattern = regexp.MustCompile(`[.,]([0-9]+)`)
 
 // measurePrecision returns the unit of the last digit of an RFC 3339 time, which is at least a nanosecond.
