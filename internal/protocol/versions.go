@@ -1,7 +1,7 @@
 package protocol
 
 // Release is the release that this source code belongs to.
-const Release = "0.5.0"
+const Release = "0.6.0"
 
 // The version of each format of this package, which is the first byte of its encoding or the
 // field "version" of its JSON. A format of another package has its constant beside its encoder.
