@@ -115,34 +115,6 @@ func TestStandbyLeadersTakeOverWhenNoOtherProposes(t *testing.T) {
 	require.Greater(t, c.payloadCounts[len(c.chain)], 200)
 }
 
-func newClusterWithBackloggedVoters(t *testing.T) *cluster {
-	c := newCluster(t, 5)
-	for _, h := range c.hosts {
-		h.backloggedVoters = 1<<2 | 1<<5
-	}
-	return c
-}
-
-func TestBackloggedLeadersAreSkippedWithoutDelay(t *testing.T) {
-	c := newClusterWithBackloggedVoters(t)
-	c.hosts[2].proposalDelay, c.hosts[5].proposalDelay = time.Hour, time.Hour
-	c.runFor(5050 * time.Millisecond)
-	require.Less(t, c.worstLatency, 15*time.Millisecond)
-	require.Zero(t, c.hosts[0].machine.Status().TimeoutCount)
-}
-
-func TestBackloggedLeadersTakeOverWhenNoOtherProposes(t *testing.T) {
-	c := newClusterWithBackloggedVoters(t)
-	c.runFor(time.Second)
-	for _, voter := range []int{0, 1, 3, 4, 6} {
-		c.hosts[voter].proposalDelay = time.Hour
-	}
-	height := len(c.chain)
-	c.runFor(30 * time.Second)
-	counts := c.countBlocksByLeader(height)
-	require.Positive(t, counts[2]+counts[5])
-}
-
 func TestLeaderThatFailsAfterACongestionIsReplacedWithinASecond(t *testing.T) {
 	c := newCluster(t, 4)
 	minDelay := c.minDelay

@@ -35,8 +35,7 @@
 // empty block. It follows the median measured vote latency, doubles from the
 // f-th expiry on, and resets when a payload is finalized. After more than f
 // expiries the older latencies are forgotten. Retransmissions slow down with it.
-// Until the f-th expiry, a view without a proposal ends after a shorter timeout,
-// unless f other voters are absent or penalized.
+// Until the f-th expiry, a view without a proposal ends after a shorter timeout.
 //
 // A voter votes nullify without waiting when f + 1 voters have voted nullify
 // or for another block, or when the leader has voted nullify instead of proposing, is
@@ -44,9 +43,6 @@
 // between payloads. The host may also name up to f standby leaders, whose views
 // are skipped in the same way. After n views without a finalization, they and the
 // penalized leaders lead again.
-//
-// The host also names up to f backlogged voters, which are skipped like penalized ones. While there
-// are f, a finalization needs every other voter, so the timeout is longer.
 //
 // # Recovery
 //

@@ -76,10 +76,9 @@ type host struct {
 	side    int
 	machine *Machine
 	// proposalDelay postpones this host's proposals.
-	proposalDelay    time.Duration
-	standbyLeaders   uint64
-	backloggedVoters uint64
-	deadline         time.Duration
+	proposalDelay  time.Duration
+	standbyLeaders uint64
+	deadline       time.Duration
 
 	base        BlockID
 	records     [][]byte
@@ -203,7 +202,6 @@ func (h *host) step() {
 		h.installSnapshot()
 	}
 	h.machine.SetStandbyLeaders(h.standbyLeaders)
-	h.machine.SetBackloggedVoters(h.backloggedVoters)
 	output := h.machine.Step(c.now)
 	if output.Err != nil {
 		c.t.Fatal(output.Err)

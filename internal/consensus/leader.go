@@ -71,11 +71,10 @@ func (m *Machine) beginView() {
 	}
 }
 
-// isAbsent reports whether the voter at index is disconnected, is backlogged or has stopped voting.
+// isAbsent reports whether the voter at index is disconnected or has stopped voting.
 func (m *Machine) isAbsent(index int) bool {
 	state := &m.voters[index]
-	hasStopped := state.lagging && m.now >= state.laggingSince+m.timer.timeout()
-	return index != m.config.Self && (!state.connected || state.silent || hasStopped) || m.backloggedVoters.contains(index)
+	return index != m.config.Self && (!state.connected || state.silent || state.lagging && m.now >= state.laggingSince+m.timer.timeout())
 }
 
 // countWorseVoters counts the other voters that are absent, or whose penalty outlasts that of leader.
@@ -117,7 +116,7 @@ func (m *Machine) isLeaderSuspected(leader int) bool {
 	state := &m.voters[leader]
 	// A proposal needs no sync, so a leader whose votes wait for a slow disk is still useful.
 	hasStopped := state.lagging && m.hasReached(max(state.laggingSince, state.activeAt)+m.timer.timeout())
-	return !state.connected || state.silent || hasStopped || m.isInFirstRotation() && (m.isPenalized(leader) || m.backloggedVoters.contains(leader))
+	return !state.connected || state.silent || hasStopped || m.isInFirstRotation() && m.isPenalized(leader)
 }
 
 // ObserveActivity records that peer has shown at time now, without a vote, that it follows the chain.

@@ -37,8 +37,6 @@ type Machine struct {
 	voters []voter
 	// standbyLeaders is the last argument of SetStandbyLeaders.
 	standbyLeaders voterSet
-	// backloggedVoters is the last argument of SetBackloggedVoters.
-	backloggedVoters voterSet
 
 	timer    viewTimer
 	fetcher  fetcher
@@ -123,13 +121,6 @@ func (m *Machine) SetConnected(peer int, connected bool) {
 // SetStandbyLeaders takes at most f voters, as a bit per index, whose views are skipped.
 // Voters that disagree about them lose time, never safety.
 func (m *Machine) SetStandbyLeaders(voters uint64) { m.standbyLeaders = voterSet(voters) }
-
-// SetBackloggedVoters takes at most f voters, as a bit per index, whose application is far behind a quorum's.
-// Their views are skipped, and they count as absent, because their votes come too late to replace another voter's.
-func (m *Machine) SetBackloggedVoters(voters uint64) {
-	m.backloggedVoters = voterSet(voters)
-	m.timer.needsEveryVoter = m.backloggedVoters.size() >= max(m.config.faultLimit(), 1)
-}
 
 // Step takes every action that is possible at time now and returns the output
 // accumulated since the previous Step. now must not decrease.

@@ -11,16 +11,13 @@ const (
 	latencySampleCount = 15
 	// latencyMultiple is the number of measured latencies added to MinTimeout.
 	latencyMultiple = 3
+	// maxLatencyAllowance bounds that addition, because a sample can span an outage.
+	maxLatencyAllowance = 2 * time.Second
 	// proposalTimeoutDivisor divides MinTimeout in the proposal timeout.
 	proposalTimeoutDivisor = 5
 	// proposalMarginMultiple is the number of MinTimeouts by which the proposal timeout's allowance exceeds one latency at most.
 	// The median outlasts a congestion by several views, and a multiple of it would be spent on the next failed leader.
 	proposalMarginMultiple = 2
-	// backlogTimeoutMultiple is the number of MinTimeouts that are added while f voters are backlogged. Every other voter is
-	// then needed, so a needless nullify vote or retransmission delays a finalization, and a timeout only helps after a further fault.
-	backlogTimeoutMultiple = 2
-	// maxLatencyAllowance bounds the added latencies, because a sample can span an outage.
-	maxLatencyAllowance = 2 * time.Second
 	// maxDoublings keeps the shift in timeout from overflowing.
 	maxDoublings = 16
 	// maxRetransmitIntervals bounds the backoff of retransmissions, which keeps them from saturating slow peers.
@@ -36,8 +33,6 @@ const (
 type viewTimer struct {
 	timing     Timing
 	faultLimit int
-	// needsEveryVoter is set while faultLimit voters are backlogged.
-	needsEveryVoter bool
 
 	view      uint64
 	enteredAt time.Duration
@@ -68,11 +63,7 @@ type viewTimer struct {
 func (t *viewTimer) timeout() time.Duration {
 	base := t.timing.MinTimeout + min(latencyMultiple*t.medianLatency, maxLatencyAllowance)
 	doublings := min(max(t.recentExpiries+1-max(t.faultLimit, 1), 0), maxDoublings)
-	timeout := base << doublings
-	if t.needsEveryVoter {
-		timeout = max(timeout, base+backlogTimeoutMultiple*t.timing.MinTimeout)
-	}
-	return min(timeout, t.timing.MaxTimeout)
+	return min(base<<doublings, t.timing.MaxTimeout)
 }
 
 // getProposalTimeout returns how long a leader may take to propose. A proposal needs no sync, and replacing

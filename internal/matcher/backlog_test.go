@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node/nodetest"
@@ -66,37 +65,6 @@ func isKeyMaterialFor(packet *nodetest.Packet, indexes ...int) bool {
 	return isMatcherIn(packet.To, indexes...) && (packet.Kind == peers.KindShares || packet.Kind == peers.KindEnvelopeKeys)
 }
 
-func TestLateProposalsCostNoViewWhileTwoVotingMatchersAreBehind(t *testing.T) {
-	t.Parallel()
-	c := newEscrowCluster(t, 7)
-	var proposalDelay time.Duration
-	c.dropPackets(func(packet *nodetest.Packet) bool {
-		if packet.Kind == peers.KindConsensus {
-			message, err := consensus.DecodeMessage(c.network.ID, packet.Payload)
-			require.NoError(t, err)
-			if _, isProposal := message.(*consensus.Block); isProposal && !isMatcherIn(packet.From, 5, 6) {
-				packet.Delay = proposalDelay
-			}
-		}
-		return isKeyMaterialFor(packet, 5, 6) || packet.Kind == peers.KindSnapshotOffer
-	})
-	for range 5 {
-		c.requireTrading()
-	}
-	countTimeouts := func() (counts []uint64) {
-		for _, matcher := range c.matchers {
-			counts = append(counts, matcher.orderer.Status().TimeoutCount)
-		}
-		return counts
-	}
-	expectedCounts := countTimeouts()
-	proposalDelay = 2 * c.network.Parameters.ViewTimeout()
-	for range 2 * len(c.matchers) {
-		c.requireTrading()
-	}
-	require.Equal(t, expectedCounts, countTimeouts())
-}
-
 func TestMatcherThatCatchesUpIsReadyOnlyOnceItHasClearedEverySettledBatch(t *testing.T) {
 	t.Parallel()
 	c := newEscrowCluster(t, 7)
@@ -108,26 +76,6 @@ func TestMatcherThatCatchesUpIsReadyOnlyOnceItHasClearedEverySettledBatch(t *tes
 	c.Intercept = nil
 	c.waitUntil("a ready matcher", func() bool { return c.matchers[6].Status().Ready })
 	require.GreaterOrEqual(t, c.matchers[6].pipeline.ClearedBatch(), settledBatch)
-}
-
-func TestOnlyMatchersThatTrailAQuorumAreBehind(t *testing.T) {
-	t.Parallel()
-	const quorum = 5
-	for _, test := range []struct {
-		signedBatches []uint64
-		expected      uint64
-	}{
-		{[]uint64{20, 20, 20, 20, 20, 17, 16}, 0b1000000},
-		{[]uint64{0, 20, 20, 20, 20, 20, 0}, 0b1000001},
-		{[]uint64{0, 0, 0, 20, 20, 20, 20}, 0},
-		{[]uint64{1 << 63, 1 << 63, 20, 20, 20, 20, 20}, 0},
-	} {
-		group := peers.NewGroup(nil, 0, len(test.signedBatches))
-		for matcher, batch := range test.signedBatches {
-			group.RecordSignedResult(matcher, batch, quorum)
-		}
-		require.Equal(t, test.expected, group.SelectBehind(), "%v", test.signedBatches)
-	}
 }
 
 func TestSilentMatchersAreAssignedNoSignatures(t *testing.T) {

@@ -118,7 +118,9 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		if err != nil {
 			return err
 		}
-		m.recordProgress(from.Index, attestation)
+		if attestation.Subject == certify.SubjectCut {
+			m.orderer.RecordSignedCut(from.Index, attestation.Batch())
+		}
 		return m.certifiers[attestation.Subject].HandleAttestation(from.Index, attestation, message.Kind == peers.KindAttestationRetry)
 	case peers.KindSignatureCheck:
 		return m.verifier.HandleCheck(from.Index, message.Payload)
@@ -140,16 +142,6 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		return m.downloader.HandlePart(from.Index, message.Payload)
 	}
 	return fmt.Errorf("message kind %d is not valid from a matcher", message.Kind)
-}
-
-// recordProgress notes how far the unverified attestation shows matcher to be.
-func (m *Matcher) recordProgress(matcher int, attestation *certify.Attestation) {
-	if attestation.Subject == certify.SubjectCut {
-		m.orderer.RecordSignedCut(matcher, attestation.Batch())
-	}
-	if attestation.Subject == certify.SubjectResult {
-		m.peers.RecordSignedResult(matcher, attestation.Batch(), m.config.Network.Quorum())
-	}
 }
 
 // HandleConnection implements node.Core.

@@ -166,10 +166,6 @@ func (m *Matcher) advanceOrdering() {
 
 func (m *Matcher) getSettledBatch() uint64 { return max(m.feed.Watermark(), m.getProvenSettledBatch()) }
 
-func (m *Matcher) hasBacklog() bool {
-	return m.getSettledBatch() >= m.pipeline.ClearedBatch()+backlogBatches
-}
-
 // getDurableBatch returns the last cleared batch whose input is durable.
 func (m *Matcher) getDurableBatch() uint64 { return m.gate.limitBatch(m.pipeline.ClearedBatch()) }
 
@@ -203,7 +199,7 @@ func (m *Matcher) getClearingProgress() snapshot.Progress {
 func (m *Matcher) runMaintenance() {
 	m.certifiers[certify.SubjectCut].RetransmitSignatures()
 	m.certifiers[certify.SubjectResult].RetransmitSignatures()
-	if m.hasBacklog() {
+	if m.getSettledBatch() >= m.pipeline.ClearedBatch()+backlogBatches {
 		m.peers.AnnounceBacklog()
 	}
 	m.downloader.HandleTimeouts()
@@ -256,7 +252,6 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 }
 
 func (m *Matcher) signResult(header protocol.ResultHeader) {
-	m.peers.RecordSignedResult(m.config.Index, header.Batch, m.config.Network.Quorum())
 	m.certifiers[certify.SubjectResult].SignHeader(header.Append(nil), func(certificate *certify.Attestation) {
 		certified := protocol.ResultCertificate{Header: header, Signatures: certificate.Signatures}
 		m.feed.AddCertificate(certified)

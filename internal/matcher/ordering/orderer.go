@@ -194,7 +194,6 @@ func (o *Orderer) setFinalized(position Position) {
 // Step lets consensus act on every input so far, and carries out its output.
 func (o *Orderer) Step() {
 	o.machine.SetStandbyLeaders(o.distances.standbyLeaders)
-	o.machine.SetBackloggedVoters(o.peers.SelectBehind())
 	output := o.machine.Step(o.environment.Now())
 	if output.Err != nil {
 		o.environment.Fail(output.Err)

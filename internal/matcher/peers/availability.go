@@ -2,7 +2,6 @@ package peers
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 )
 
@@ -13,8 +12,6 @@ const (
 	// A matcher that has announced a backlog is exempt from shared work for backlogPeriod. It repeats that after backlogRepeatInterval.
 	backlogPeriod         = 2 * time.Second
 	backlogRepeatInterval = backlogPeriod / 4
-	// maxResultLag is the number of batches by which a matcher's result signatures may trail a quorum's before it counts as behind.
-	maxResultLag = 3
 )
 
 // availability is what a Group knows of one matcher's ability to do shared work.
@@ -22,8 +19,6 @@ type availability struct {
 	// heardAtCut is the last finalized cut at the time of its last message.
 	heardAtCut    uint64
 	backlogEndsAt time.Duration
-	// signedBatch is the highest batch whose result it has signed.
-	signedBatch uint64
 }
 
 // RecordMessage must be called for each message from matcher.
@@ -48,28 +43,6 @@ func (g *Group) AnnounceBacklog() {
 func (g *Group) RecordBacklog(matcher int) {
 	g.availabilities[matcher].backlogEndsAt = g.environment.Now() + backlogPeriod
 }
-
-// RecordSignedResult takes the batch of each result that matcher signs, which may be this one.
-// It need not be verified, because a lie only changes the choice between two timeouts.
-func (g *Group) RecordSignedResult(matcher int, batch uint64, quorum int) {
-	g.availabilities[matcher].signedBatch = max(g.availabilities[matcher].signedBatch, batch)
-	signedBatches := make([]uint64, len(g.availabilities))
-	for index, state := range g.availabilities {
-		signedBatches[index] = state.signedBatch
-	}
-	slices.Sort(signedBatches)
-	quorumBatch := signedBatches[len(signedBatches)-quorum]
-	g.behindMatchers = 0
-	for index, state := range g.availabilities {
-		if quorumBatch-min(quorumBatch, state.signedBatch) > maxResultLag {
-			g.behindMatchers |= 1 << index
-		}
-	}
-}
-
-// SelectBehind returns a bit for each matcher whose results trail a quorum's by more than maxResultLag batches. There are at most f.
-// Unlike an announced backlog, it holds from the first batches that a matcher misses, without a message from that matcher.
-func (g *Group) SelectBehind() (matchers uint64) { return g.behindMatchers }
 
 // SelectAvailable returns a bit for each matcher, this one included, that is connected, is not silent and has no backlog.
 // If those are fewer than quorum, it returns all that are connected.

@@ -14,7 +14,6 @@ type Group struct {
 	// isConnected and availabilities are indexed by matcher.
 	isConnected    []bool
 	availabilities []availability
-	behindMatchers uint64
 	finalizedCut   uint64
 	viewTimeout    time.Duration
 }
