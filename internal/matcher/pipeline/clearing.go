@@ -13,7 +13,7 @@ import (
 
 // advanceClearing starts to clear the next batch. A provisional input has no output.
 func (p *Pipeline) advanceClearing() {
-	if p.isClearing || p.isPaced() {
+	if p.isClearing {
 		return
 	}
 	batch := p.clearedBatch + 1
@@ -35,17 +35,6 @@ func (p *Pipeline) advanceClearing() {
 		p.speculation.FinishBatch()
 		return err
 	}, func() { p.computed = result })
-}
-
-// isPaced limits the replay of a backlog to replaySpeed times the live rate.
-func (p *Pipeline) isPaced() bool {
-	const replaySpeed = 2
-	dueAt := p.lastClearedAt + p.config.Network.Parameters.BatchInterval()/replaySpeed
-	if !p.IsCatchingUp() || p.environment.Now() >= dueAt {
-		return false
-	}
-	p.paceTimer.Schedule(p.environment, dueAt)
-	return true
 }
 
 // runClearingStage runs work on the clearing queue. If it fails, the node stops and no later callback runs.

@@ -68,7 +68,6 @@ type Pipeline struct {
 	computed *exchange.Result
 	// isDiscarded suppresses the outcome of the work that is still running.
 	isDiscarded bool
-	paceTimer   node.DeadlineTimer
 }
 
 // finalizedCut is a batch between its finalized cut and its result.
