@@ -38,11 +38,12 @@ The first guesses were wrong. Stored checks apply only to chunks of 32 envelopes
 
 Two further runs were discarded, because the launching shell's exit sent SIGHUP to the paused matchers in one, and two networks had the same ports in the other.
 The threads made the largest difference. The other three changes were not timed separately.
+The unmodified checker then passed db76ee33, built with the profile, with the seeds 256, 257 and 251. The margin is small: the core is still saturated during a catch-up, and slow syncs on all five matchers add to the gap.
 
 ## Rejected: treating backlogged matchers as absent
 
 In the traces, healthy leaders timed out after 80 to 100 ms, because the resumed matchers voted again and so no longer counted as absent. One needless nullify vote then cost a finalization, or about 300 ms.
 So a matcher whose result signatures trailed a quorum's by over three batches (A) counted as absent, (B) was skipped as leader, and (C) two such matchers added twice `view_timeout_ms` to the timeout.
-That removed about half of the timeouts, but four of five runs still failed, and it shows no gain beside the four changes. It was removed.
+Four of five runs still failed, and it shows no clear gain beside the four changes. It was removed, and is commit 81e16922.
 
-Pacing the catch-up was not built. At twice the live rate it needs the 16% of the core that it already got, and a lower rate prolongs the time in which no further fault is tolerated.
+Pacing the catch-up cannot help here: at twice the live rate, it needs the 16% of the core that it already got. It also [failed for a returning site](site-return.md#three-further-attempts).

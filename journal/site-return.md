@@ -37,6 +37,19 @@ If that is right, matchers on their own machines do not show it. That run is the
 
 The roofline of the return is no delay at all, because the other five matchers need nothing from the two. That of the loss is two proposal timeouts and a client's failover.
 
-## Not built
+## Three further attempts
 
-Pacing the catch-up would help only nodes that share a machine, and would prolong the time in which the network tolerates no further fault.
+These follow [bug 2062](bug-2062-paused-matchers.md), on 93f106f4, and are scaled to four CPUs of a busy machine, of which the processes use about 3.2: 1,000 traders, 10,000 operations/s, eight ledger nodes, and a site cut off for 5 s of a 14 s phase.
+The variants alternated. The first two rounds had their data on a disk whose syncs had a p99 of up to 90 ms, because of other writers, and the last three in memory. No operation failed, and no run had a violation. **The full rate was not run again.**
+
+| Variant | The phase's p99 on disk, ms | In memory | Longest gap in memory | Back in service in memory, s |
+|---|---|---|---|---|
+| Unchanged | 284, 232 | 318, 201, 147 | 156 | 0.9 to 2.2 |
+| Backlogged matchers count as absent voters, and do not lead (81e16922) | 241, 288 | Not run | | |
+| The replay is paced at twice the live rate (865ec281) | 751, 438 | 229, 329, 273 | 270 | 4.4 to 5.9 |
+| The site's two matchers get a niceness of 19, from outside | 951, 203 | 180, 154, 185 | 145 | 1.2 to 3.6 |
+
+Without a fault, the p99 in memory was 92 to 119 ms. Both redesigns failed, and were removed. Pacing prolongs the catch-up, and so the part of the phase that it disturbs.
+The low priority had the best median, which fits the guess that the CPUs are the cause, but lies within the range of the unchanged runs. It is no option for the product, because an unprivileged process cannot raise its priority again.
+
+At the full rate, the two matchers replay 5 s of work each, which is about 20 core-seconds at an estimated two cores per matcher, and 4.5 vCPUs are idle. So any catch-up within 4.4 s saturates that machine.
