@@ -7,6 +7,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -22,7 +23,8 @@ type announcer struct {
 	incarnation uint64
 	announcedAt time.Duration
 	// committed is the progress at the last announceCommit.
-	committed ledgerrpc.Progress
+	committed  ledgerrpc.Progress
+	workFilter flow.WorkFilter
 }
 
 func (a *announcer) announceToAll() {
@@ -43,6 +45,17 @@ func (a *announcer) announceCommit() {
 	a.announceTo(node.RoleGateway, a.network.CountGateways())
 	if hasNewRole || a.committed.DurableBatch/interval > previous.DurableBatch/interval {
 		a.announceTo(node.RoleMatcher, len(a.network.Matchers))
+	}
+}
+
+// announceWork lets the matchers lower the gateways' rates to the capacity of the ledger.
+func (a *announcer) announceWork(work flow.Work) {
+	report, isDue := a.workFilter.SelectReport(work)
+	if !isDue {
+		return
+	}
+	for matcher := range a.network.Matchers {
+		a.environment.Send(node.Matcher(matcher), node.Message{Kind: node.KindLoad, Payload: report.Encode()})
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"kiwara.example/kiwara/internal/node/stagemeter"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -46,6 +47,7 @@ type groupConfig struct {
 	// listSubscriptions is commit.Config.ListSubscriptions.
 	listSubscriptions                    func(batch uint64) map[int]*ledgerrpc.Subscription
 	onDurable, onApplied, onPushDeclined func()
+	onApplyWork                          func(flow.Work)
 	isWitness                            func() bool
 }
 
@@ -131,7 +133,7 @@ func (g *group) createComponents() (err error) {
 	g.assembler = assembly.New(g.environment, g.network, g.peers, g.stateConfig.Shards, g.history.LastBatch())
 	g.pipeline = commit.NewPipeline(g.meter.WrapEnvironment(stagemeter.StageCommit), commit.Config{
 		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue, GetApplyDelay: g.getApplyDelay,
-		ListSubscriptions: g.listSubscriptions, OnDurable: g.onDurable, OnApplied: g.handleApplied,
+		ListSubscriptions: g.listSubscriptions, OnDurable: g.onDurable, OnApplied: g.handleApplied, OnApplyWork: g.onApplyWork,
 		OnApplyQueued: func(batch uint64) { g.snapshots.CaptureIfDue(batch, g.state, g.stateQueue) },
 	})
 	g.queries = query.NewServer(g.environment, query.Config{

@@ -123,7 +123,7 @@ func (n *Node) openGroup(assignment ledgerrpc.Assignment, directory storage.FS) 
 		environment: n.environment, network: n.config.Network, peers: n.peers, directory: directory, assignment: assignment,
 		stateConfig: state.Config{Genesis: n.config.Genesis, Shards: assignment.Shards, HashSeed: node.DrawUint64(n.environment)},
 		key:         n.config.Key, archivePolicy: n.config.Archive,
-		listSubscriptions: n.listSubscriptions, meter: n.meter, onDurable: n.handleDurable, onApplied: n.runTickIfDue,
+		listSubscriptions: n.listSubscriptions, meter: n.meter, onDurable: n.handleDurable, onApplied: n.runTickIfDue, onApplyWork: n.announcer.announceWork,
 		isWitness:      func() bool { return n.witness.isWitness },
 		onPushDeclined: func() { n.announcer.sendProgress(n.peers.PushMatcher()) },
 	})

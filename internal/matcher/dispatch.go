@@ -28,6 +28,8 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 	switch {
 	case message.Kind == node.KindAmendmentProposal:
 		err = m.orderer.HandleAmendmentProposal(message.Payload)
+	case from.Role == node.RoleLedger && message.Kind == node.KindLoad:
+		err = m.handleLedgerWork(from, message.Payload)
 	case from.Role == node.RoleLedger:
 		m.feed.HandleMessage(from, message)
 	case m.store.Err() != nil && (message.Kind == node.KindChunk || message.Kind == peers.KindConsensus || message.Kind == peers.KindSnapshotOffer):
@@ -156,6 +158,7 @@ func (m *Matcher) HandleConnection(peer node.ID, connected bool) {
 		}
 	case peer.Role == node.RoleLedger && !connected:
 		m.feed.HandleDisconnection(peer)
+		m.estimator.ForgetLedger(peer)
 	case peer.Role == node.RoleGateway && connected:
 		m.notifier.resendNotices(peer.Index, m.orderer.Finalized().ClosedBatch+1)
 	}

@@ -258,6 +258,7 @@ func listGatewayToLedger() []Row {
 func listLedgerToMatcher() []Row {
 	return []Row{
 		newRow(ledgerrpc.KindProgress, 8*kiB, Rate{64, 64 * kiB}),
+		newRow(node.KindLoad, 64, Rate{64, 4 * kiB}),
 		// The event loop copies a whole result for each fetch. A ledger node fetches only unsettled batches.
 		newRow(ledgerrpc.KindFetch, 8*kiB, Rate{8, 64 * kiB}),
 		newResponse(ledgerrpc.KindEntry, 16*kiB, ledgerrpc.KindFetch),

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -155,6 +156,43 @@ func TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload(t *testing.T) {
 			})
 		}
 	}
+}
+
+// measureReportedRate offers a light load, and returns the mean rate of the Loads that the gateways are then sent.
+func (s *simulation) measureReportedRate() float64 {
+	const loadFactor, batchCount = 0.2, 15
+	rateSum, loadCount := 0.0, 0
+	s.offerLoad(loadFactor, batchCount)
+	s.conditions.shouldDrop = func(_, to node.ID, message node.Message) bool {
+		if message.Kind == node.KindLoad && to.Role == node.RoleGateway {
+			load, err := flow.DecodeLoad(message.Payload)
+			s.requireNoError(err)
+			rateSum += load.Rate
+			loadCount++
+		}
+		return false
+	}
+	s.offerLoad(loadFactor, batchCount)
+	s.conditions.shouldDrop = nil
+	return rateSum / float64(loadCount)
+}
+
+// Bug 502.
+func TestMatchersReportTheCapacityOfASlowLedgerButNotOfOneSlowReplica(t *testing.T) {
+	const slowWorkDuration = 300 * time.Millisecond
+	runOverloadScript(t, *firstSeed, func(s *simulation) {
+		normalRate := s.measureReportedRate()
+		s.getMachine(node.Ledger(0)).maxWorkDuration = slowWorkDuration
+		require.Greater(t, s.measureReportedRate(), 0.8*normalRate)
+		for _, m := range s.machines {
+			if m.id.Role == node.RoleLedger {
+				m.maxWorkDuration = slowWorkDuration
+			}
+		}
+		require.Less(t, s.measureReportedRate(), 0.5*normalRate)
+		s.heal()
+		require.Greater(t, s.measureReportedRate(), 0.8*normalRate)
+	})
 }
 
 func TestNothingIsRefusedBelowCapacity(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -36,6 +37,8 @@ type Config struct {
 	OnDurable, OnApplied func()
 	// OnApplyQueued may queue work that sees the state after exactly batch.
 	OnApplyQueued func(batch uint64)
+	// OnApplyWork takes the time that applying a batch has taken.
+	OnApplyWork func(flow.Work)
 }
 
 // Position is a point from which a Pipeline can continue.
@@ -59,6 +62,8 @@ type Pipeline struct {
 	appliedBatch, acceptedBatch uint64
 	durable                     Record
 	acceptedDigest              protocol.Hash
+	// appliedAt is the time at which appliedBatch was applied.
+	appliedAt time.Duration
 	// uncommitted holds the accepted batches that wait for the running commit. The certificate of the last arrived at certifiedAt.
 	uncommitted  []*ledgerrpc.Entry
 	certifiedAt  time.Duration
@@ -164,7 +169,7 @@ func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry, indexInputs []*histo
 	}
 	p.config.StateQueue.holdWork(applyDelay, func() {
 		for i, entry := range entries {
-			p.applyEntry(entry, indexInputs[i])
+			p.applyEntry(entry, indexInputs[i], applyDelay)
 			p.config.OnApplyQueued(entry.Batch())
 		}
 	})
@@ -185,7 +190,7 @@ func (p *Pipeline) rollOverIfDue() {
 	})
 }
 
-func (p *Pipeline) applyEntry(entry *ledgerrpc.Entry, indexInput *history.IndexInput) {
+func (p *Pipeline) applyEntry(entry *ledgerrpc.Entry, indexInput *history.IndexInput, applyDelay time.Duration) {
 	var err error
 	queuedAt := p.environment.Now()
 	p.config.StateQueue.Run(func() {
@@ -197,8 +202,17 @@ func (p *Pipeline) applyEntry(entry *ledgerrpc.Entry, indexInput *history.IndexI
 			return
 		}
 		p.appliedBatch = entry.Batch()
-		node.ObserveSince(p.environment, "ledger_apply", max(queuedAt, p.config.StateQueue.releasedAt))
+		// A later batch can have been held and released since, so the release counts only up to applyDelay.
+		releasedAt := min(max(queuedAt, p.config.StateQueue.releasedAt), queuedAt+applyDelay)
+		node.ObserveSince(p.environment, "ledger_apply", releasedAt)
+		p.reportApplyWork(releasedAt)
 		p.environment.Metrics().AddCounter("ledger_slice_bytes", uint64(entry.DataBytes()))
 		p.config.OnApplied()
 	})
+}
+
+func (p *Pipeline) reportApplyWork(releasedAt time.Duration) {
+	now, previousAt := p.environment.Now(), p.appliedAt
+	p.appliedAt = now
+	p.config.OnApplyWork(flow.Work{Batch: p.appliedBatch, BusyTime: now - max(releasedAt, previousAt), Elapsed: now - previousAt, Delay: now - releasedAt})
 }

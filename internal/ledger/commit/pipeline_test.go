@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node/stagemeter"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -28,7 +29,7 @@ func TestBatchesAreAnnouncedTogetherOnlyAfterTheirSyncAndThenApplied(t *testing.
 	pipeline = NewPipeline(environment, Config{
 		Network: generator.Network, History: store, State: current, StateQueue: NewLazyQueue(environment, stagemeter.New(environment, generator.Network)),
 		GetApplyDelay:     func(uint64) time.Duration { return time.Millisecond },
-		ListSubscriptions: func(uint64) map[int]*ledgerrpc.Subscription { return nil }, OnApplyQueued: func(uint64) {},
+		ListSubscriptions: func(uint64) map[int]*ledgerrpc.Subscription { return nil }, OnApplyQueued: func(uint64) {}, OnApplyWork: func(flow.Work) {},
 		OnDurable: func() { events = append(events, fmt.Sprint("durable ", pipeline.DurableBatch())) },
 		OnApplied: func() { events = append(events, fmt.Sprint("applied ", current.Batch())) },
 	})

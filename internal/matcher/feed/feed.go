@@ -196,6 +196,11 @@ func (f *Feed) handleProgress(replica node.ID, progress ledgerrpc.Progress) {
 // HandleDisconnection forgets what replica has announced.
 func (f *Feed) HandleDisconnection(replica node.ID) { f.watermark.Remove(replica) }
 
+// ListShardVoters returns the read-only voters of each shard in the last settled batch.
+func (f *Feed) ListShardVoters() [][]node.ID {
+	return f.network.GetConfiguration(f.watermark.Voters().Current).Replicas
+}
+
 // Survey returns what the ledger nodes have told this matcher about certified results.
 func (f *Feed) Survey() *Survey { return f.survey }
 

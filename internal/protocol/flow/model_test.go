@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/internode"
 )
 
 const (
@@ -35,6 +36,8 @@ type model struct {
 	capacity, verifyShare float64
 	// unreportedShare of the work and of its queue is at a stage that sends no Load.
 	unreportedShare float64
+	// ledgerCapacity, unless it is 0, is that of the ledger's state, which applies each batch after its settlement.
+	ledgerCapacity float64
 	// extraLatency is added to each settlement, and slowLeaderLatency to two of every seven.
 	extraLatency, slowLeaderLatency time.Duration
 
@@ -45,6 +48,11 @@ type model struct {
 	cleared                []modelBatch
 	settledAt              time.Duration
 	measured               result
+
+	// unapplied holds the settled batches that the ledger has not applied. It applied the last one at appliedAt.
+	unapplied    []modelBatch
+	appliedAt    time.Duration
+	ledgerFilter WorkFilter
 
 	estimator *Estimator
 	// jobCounts and busyTimes are indexed by modelJob.stage. busyTimes restarts at clearedAt.
@@ -74,11 +82,18 @@ type modelBatch struct {
 	settlesAt time.Duration
 }
 
+// modelLedgerWindow is assembly.WindowBatches.
+const modelLedgerWindow = 24
+
+var modelReplicas = []internode.ID{internode.Ledger(0), internode.Ledger(1), internode.Ledger(2)}
+
 // result describes one call of run.
 type result struct {
 	utilization, operationRate float64
 	// maxDelay is from forwarding to settlement, and maxGap between two settlements.
 	maxDelay, maxGap time.Duration
+	// maxApplyDelay is from a settlement until the ledger has applied its batch, and so can answer reads.
+	maxApplyDelay time.Duration
 	// expiredCount counts the envelopes that have expired in a queue.
 	expiredCount int
 }
@@ -219,9 +234,34 @@ func (m *model) runExchange() {
 			}
 		}
 	}
-	for len(m.cleared) > 0 && m.cleared[0].settlesAt <= m.now {
+	for len(m.cleared) > 0 && m.cleared[0].settlesAt <= m.now && len(m.unapplied) < modelLedgerWindow {
 		m.settleBatch(m.cleared[0].envelopes)
+		if m.ledgerCapacity > 0 {
+			m.unapplied = append(m.unapplied, modelBatch{m.cleared[0].envelopes, m.now})
+		}
 		m.cleared = m.cleared[1:]
+	}
+	m.applyBatches()
+}
+
+func (m *model) applyBatches() {
+	for len(m.unapplied) > 0 {
+		first, work := m.unapplied[0], Work{Batch: m.settledBatch + 1 - uint64(len(m.unapplied))}
+		for _, applied := range first.envelopes {
+			work.BusyTime += time.Duration(applied.getWork() / m.ledgerCapacity * float64(time.Second))
+		}
+		appliedAt := max(m.appliedAt, first.settlesAt) + work.BusyTime
+		if appliedAt > m.now {
+			return
+		}
+		work.Elapsed, work.Delay = appliedAt-m.appliedAt, appliedAt-first.settlesAt
+		m.unapplied, m.appliedAt = m.unapplied[1:], appliedAt
+		m.measured.maxApplyDelay = max(m.measured.maxApplyDelay, work.Delay)
+		if report, isDue := m.ledgerFilter.SelectReport(work); isDue {
+			for _, replica := range modelReplicas {
+				m.estimator.RecordLedgerWork(replica, report)
+			}
+		}
 	}
 }
 
@@ -259,7 +299,8 @@ func (m *model) sendLoads(batch uint64) {
 	computeReported := func(duration time.Duration) time.Duration {
 		return time.Duration((1 - m.unreportedShare) * float64(duration))
 	}
-	for index, load := range m.estimator.FinishBatch(m.now, batch, computeReported(slices.Max(m.busyTimes[:])), m.now-m.clearedAt) {
+	work := Work{Batch: batch, BusyTime: computeReported(slices.Max(m.busyTimes[:])), Elapsed: m.now - m.clearedAt}
+	for index, load := range m.estimator.FinishBatch(m.now, work, [][]internode.ID{modelReplicas}) {
 		load.WorkDelay = computeReported(load.WorkDelay)
 		lie := []Load{{WorkDelay: time.Hour}, {Rate: 1e9}}[batch%2]
 		m.gateways[index].RecordLoads([]Load{lie, lie, load, load, load, load, load}, 2)

@@ -179,7 +179,29 @@ func TestOverloadBySignaturesDoesNotOscillate(t *testing.T) {
 	})
 }
 
-// The matchers report four times the capacity of a link or of the ledger.
+// The matchers have four times the ledger's capacity. These are the bounds of TestOverloadKeepsTheThroughputAndAShortQueue.
+func TestOverloadOfTheLedgerKeepsTheThroughputAndAShortQueue(t *testing.T) {
+	for loadFactor, recoveryTime := range map[float64]time.Duration{1.3: 2 * time.Second, 2: 2 * time.Second, 10: 3 * time.Second} {
+		runReferenceModels(t, fmt.Sprint("load ", loadFactor), func(t *testing.T, m *referenceModel) {
+			m.ledgerCapacity = referenceCapacity
+			m.setCapacity(4 * referenceCapacity)
+			normalP99 := m.measureNormalP99()
+			requireNoFailure(t, m.groups...)
+			onset, steady := m.run(5*time.Second, loadFactor), m.run(5*time.Second, loadFactor)
+			t.Log(onset, onset.maxApplyDelay, steady, steady.maxApplyDelay, m.groups)
+			assert.Less(t, onset.maxDelay+onset.maxApplyDelay, 2*time.Second)
+			assert.Zero(t, onset.expiredCount+steady.expiredCount)
+			assert.Less(t, max(onset.maxGap, steady.maxGap), m.interval+500*time.Millisecond)
+			assert.Less(t, steady.maxDelay+steady.maxApplyDelay, 750*time.Millisecond)
+			assert.Greater(t, steady.operationRate, minUtilization*referenceRate)
+			assert.Less(t, m.getFailedCancelShare(), 0.03)
+			assert.LessOrEqual(t, m.small.getFailedShare(), m.makers.getFailedShare())
+			m.requireRecovery(t, recoveryTime, normalP99)
+		})
+	}
+}
+
+// The matchers report four times the capacity of a link or of a disk.
 func TestOverloadOfAnUnreportedStageKeepsTheThroughput(t *testing.T) {
 	for _, loadFactor := range []float64{2, 10} {
 		runReferenceModels(t, fmt.Sprint("load ", loadFactor), func(t *testing.T, m *referenceModel) {

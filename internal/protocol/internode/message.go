@@ -39,7 +39,7 @@ const (
 	KindAdmissionsRequest
 	// KindAdmissions answers it with encoded protocol.Admissions.
 	KindAdmissions
-	// KindLoad carries an encoded flow.Load to a gateway.
+	// KindLoad carries an encoded flow.Load from a matcher to a gateway, or a flow.Work from a ledger node to a matcher.
 	KindLoad
 )
 

@@ -3,12 +3,14 @@ package byzantine
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/survey"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/bulk"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -46,6 +48,9 @@ var inventedMessages = map[node.Kind]func(replayerTurn) []byte{
 	node.KindAdmissionsRequest:   func(t replayerTurn) []byte { return binary.BigEndian.AppendUint64(nil, t.getBatch()) },
 	node.KindCutLeavesRequest: func(t replayerTurn) []byte {
 		return protocol.CutLeavesKey{Batch: t.getBatch(), Gateway: uint16(t.round % len(t.network.Gateways))}.Append(nil)
+	},
+	node.KindLoad: func(t replayerTurn) []byte {
+		return flow.Work{Batch: t.getBatch(), BusyTime: time.Hour, Elapsed: time.Hour, Delay: time.Hour}.Encode()
 	},
 	ledgerrpc.KindFetch: func(t replayerTurn) []byte {
 		return ledgerrpc.Fetch{Batch: t.getBatch(), Shards: t.listShards()}.Message().Payload
