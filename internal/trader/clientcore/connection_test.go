@@ -156,6 +156,18 @@ func TestLightClientLeavesOnlyAGatewayThatStaysSlow(t *testing.T) {
 	require.Len(t, h.dialed, 3)
 }
 
+// Bug 2140.
+func TestLightClientWaitsAsLongWithShortBatches(t *testing.T) {
+	const intervalMS, expectedSpanBatches = 50, 60
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.BatchIntervalMS = intervalMS
+	view := &chainView{network: protocoltest.NewNetwork(genesis)}
+	health := revealHealth{lateBatchCount: lightLateBatches, firstLateBatch: startBatch, ratedBatch: startBatch + expectedSpanBatches - 1}
+	require.False(t, health.isGatewaySlow(view))
+	health.ratedBatch++
+	require.True(t, health.isGatewaySlow(view))
+}
+
 func TestGatewayThatMakesRevealsLateIsReplaced(t *testing.T) {
 	h, batch := newHarness(t, Config{BundleInterval: -1}), uint64(startBatch)
 	settleOrders := func(statuses ...protocol.OutcomeStatus) {

@@ -149,7 +149,7 @@ func (m *overdueMonitor) checkReveals() {
 		return
 	}
 	switch primary.sendProbe(); {
-	case !reveals.isGatewaySlow():
+	case !reveals.isGatewaySlow(m.outbox.view):
 	case m.failover.needsStandby():
 		m.failover.probeStandby()
 	case m.failover.hasSecondGateway():
@@ -207,7 +207,7 @@ func (m *overdueMonitor) compareLinks(now time.Time) {
 	case m.isPrimaryDropping(now):
 		primary.raiseDropPenalty()
 	case primary.roundTrip.isTooSlow():
-	case m.outbox.reveals.isGatewaySlow():
+	case m.outbox.reveals.isGatewaySlow(m.outbox.view):
 		primary.raiseDropPenalty()
 	case m.failover.gateways.isPreferred(standby.gateway, primary.gateway) && now.Sub(m.swappedAt) >= standby.dropPenalty && standby.cutBatch+1 >= m.view.cutBatch:
 		// Clients return to a gateway that they prefer, which keeps the gateways' loads balanced.

@@ -10,7 +10,7 @@ const (
 	minBusyLateOperations = 16
 	// A lighter client loses little by waiting, and one stall must not make thousands of them reconnect.
 	// It leaves after lightLateBatches, the default number of free withholding incidents, if they
-	// span minLightLateSpanBatches.
+	// span minLightLateSpanBatches, before protocol.Parameters.ScaleBatchCount.
 	lightLateBatches        = 3
 	minLightLateSpanBatches = 15
 	// minRatedConnectionAge excludes the reveals that the previous connection made late, and bounds
@@ -44,9 +44,10 @@ func (h *revealHealth) observeOutcome(envelope *Envelope) {
 	}
 }
 
-func (h *revealHealth) isGatewaySlow() bool {
+func (h *revealHealth) isGatewaySlow(view *chainView) bool {
 	if h.lateOperationCount >= minBusyLateOperations {
 		return h.lateBatchCount >= busyLateBatches
 	}
-	return h.lateBatchCount >= lightLateBatches && h.ratedBatch-h.firstLateBatch >= minLightLateSpanBatches
+	minSpanBatches := view.network.ParametersAt(h.ratedBatch).ScaleBatchCount(minLightLateSpanBatches)
+	return h.lateBatchCount >= lightLateBatches && h.ratedBatch-h.firstLateBatch >= minSpanBatches
 }

@@ -140,7 +140,7 @@ export class Outbox implements Channel {
     this.#expireEnvelopes(batch);
     const mayLackOutcome = (envelope: PendingEnvelope) =>
       envelope.firstBatch <= batch && envelope.admittedBatch === undefined && mayExecuteUnacknowledged(envelope);
-    this.#revealHealth.failIfUnhealthy(this.session.primary);
+    this.#revealHealth.failIfUnhealthy(this.session.view.parameters.batch_interval_ms, this.session.primary);
     return records.length > 0 || ![...this.#pending.values()].some(mayLackOutcome);
   }
 

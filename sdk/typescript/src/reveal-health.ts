@@ -5,7 +5,8 @@ const BUSY_LATE_BATCHES = 2;
 const MIN_BUSY_LATE_OPERATIONS = 16;
 /** One stall must not make thousands of lighter clients reconnect, so their late batches must span longer. */
 const LIGHT_LATE_BATCHES = 3;
-const MIN_LIGHT_LATE_SPAN_BATCHES = 15n;
+const MIN_LIGHT_LATE_SPAN_BATCHES = 15;
+const MIN_LIGHT_LATE_SPAN_MS = 3000;
 /** Excludes the reveals that an earlier connection made late, and bounds the failovers when every gateway is slow. */
 export const RATING_PAUSE_MS = 5000;
 
@@ -38,16 +39,17 @@ export class RevealHealth {
     }
   }
 
-  #isGatewaySlow(): boolean {
+  #isGatewaySlow(batchIntervalMs: number): boolean {
     if (this.#lateOperationCount >= MIN_BUSY_LATE_OPERATIONS) {
       return this.#lateBatchCount >= BUSY_LATE_BATCHES;
     }
-    const spanBatches = this.#ratedBatch - this.#firstLateBatch;
-    return this.#lateBatchCount >= LIGHT_LATE_BATCHES && spanBatches >= MIN_LIGHT_LATE_SPAN_BATCHES;
+    const spanBatches = Number(this.#ratedBatch - this.#firstLateBatch);
+    const minSpanBatches = Math.max(MIN_LIGHT_LATE_SPAN_BATCHES, Math.floor(MIN_LIGHT_LATE_SPAN_MS / batchIntervalMs));
+    return this.#lateBatchCount >= LIGHT_LATE_BATCHES && spanBatches >= minSpanBatches;
   }
 
-  failIfUnhealthy(link?: Link): void {
-    if (this.#isGatewaySlow()) {
+  failIfUnhealthy(batchIntervalMs: number, link?: Link): void {
+    if (this.#isGatewaySlow(batchIntervalMs)) {
       link?.fail(new Error(`reveals were late in ${this.#lateBatchCount} consecutive batches`));
     }
   }

@@ -56,12 +56,17 @@ test("a client whose round trip exceeds the reveal window commits nothing", asyn
   assert.equal(fault.onTrigger.mock.callCount(), 0);
 });
 
-test("a light client leaves only a gateway that stays slow", () => {
-  const health = new RevealHealth();
-  health.pauseRating();
-  for (const batch of [100n, 101n, 114n, 115n]) {
-    health.failIfUnhealthy(failingLink);
-    health.observeOutcome(batch, Date.now() + RATING_PAUSE_MS, 1, false);
-  }
-  assert.throws(() => health.failIfUnhealthy(failingLink), /late in 4 consecutive batches/);
-});
+for (const [intervalMs, lastBatch] of [
+  [200, 115n],
+  [50, 160n],
+] as const) {
+  test(`a light client leaves only a gateway that stays slow, with ${intervalMs} ms batches`, () => {
+    const health = new RevealHealth();
+    health.pauseRating();
+    for (const batch of [100n, 101n, lastBatch - 1n, lastBatch]) {
+      health.failIfUnhealthy(intervalMs, failingLink);
+      health.observeOutcome(batch, Date.now() + RATING_PAUSE_MS, 1, false);
+    }
+    assert.throws(() => health.failIfUnhealthy(intervalMs, failingLink), /late in 4 consecutive batches/);
+  });
+}
