@@ -16,3 +16,11 @@
 The gain was not measured on processes. Whether this caused the failures that followed the [real power loss](real-power-loss.md) is unknown.
 
 **Test.** `TestOutageLowersTheRateAtMostByHalf`, with its former events and bounds.
+
+## Second reading
+
+The fix is correct for cuts that precede the end of the outage, and its test fails without it (4,000 instead of 15,000). It leaves two cases, both of which end with the first timely batch:
+
+- **Envelopes from before the outage that are cut after it.** If each such cut follows the previous one's settlement, it has the lowered rate, and halves that again: 15,000, 7,500 and 4,000 in a unit experiment.
+  That takes a backlog beyond the matchers' window for the gateway. It was not seen on processes, so it got no rule.
+- **The matchers' own reports.** A pause in the middle of a batch can halve their capacity, and its work delay halves the rate again. The fix bounds only what the gateway concludes.

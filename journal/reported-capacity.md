@@ -92,7 +92,7 @@ A sixth, with a wait of 66 s, settled 443,000/s. With 1,200,000/s no small trade
 
 ## Limits
 
-- **Only matchers report.** An overload of a link, a gateway or the ledger keeps a delay of 1.1 to 1.5 s in the model, where the previous law kept 0.75 s. At ten times that stage's capacity 4 to 6% of the cancels fail. The ledger has the same meter, so it could report too.
+- **Only matchers report.** An overload of a link, a gateway or the ledger keeps a delay of 1.1 to 1.5 s in the model, where the previous law kept 0.75 s. At ten times that stage's capacity 4 to 6% of the cancels fail. The ledger [now reports](ledger-capacity.md) its computation too.
 - **A slow network leaves about 80% of the capacity,** because its delay counts up to the target. From a base delay of 750 ms the rate stops growing.
 - **The matchers' own windows still use the total delay,** and take about 7 s to adapt to one above 500 ms.
 - **Rare traders are not limited by a share (bug 1840).** Each saves 16 units, and a share is at least 1 unit/s. Announcing a share of 0 while the queue is long was not built: traders that ignore it could keep all others refused.

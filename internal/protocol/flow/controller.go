@@ -1,6 +1,7 @@
 // Package flow is the overload control of the gateways.
 //
 //   - After each batch, a matcher's Estimator tells each gateway its part of the capacity, and how long the matcher's own work took.
+//     Busy ledger nodes report their Work to the matchers, so a slower ledger takes the matcher's place.
 //   - A window paces the forwarded envelopes, and bounds those that have not settled. Its rate is that part, corrected by the
 //     difference between the delay and its target. It depends only on the latest Loads and settlement.
 //   - Envelopes that the window does not admit wait in a fair queue.
@@ -9,7 +10,7 @@
 //   - The Gate refuses envelopes beyond a quota or the queue's memory, and while batches do not settle.
 //
 // Amounts are in the units of protocol.Envelope.CreditUnits, and rates are per second.
-// journal/reported-capacity.md and paced-window.md have the measurements behind the constants.
+// journal/reported-capacity.md, ledger-capacity.md and paced-window.md have the measurements behind the constants.
 package flow
 
 import (

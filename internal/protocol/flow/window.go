@@ -130,7 +130,7 @@ func (w *window) recordSettlement(now time.Duration, settledBatch uint64) {
 	})
 }
 
-// recordDelay takes a settled cut. A queue that no Load shows, as at a saturated link or ledger node, counts as base delay.
+// recordDelay takes a settled cut. A queue that no Load shows, as at a saturated link or disk, counts as base delay.
 // It stops growing at maxBaseDelay, where the rate is the settled one. A network that is only slow leaves room for a higher rate.
 // An outage delays a cut as a queue does, so the bound is at least minRateFactor of the cut's own rate.
 func (w *window) recordDelay(now time.Duration, cut unsettledCut) {
