@@ -9,7 +9,7 @@ Its slow stage is applying a batch, which follows the settlement and may lag by 
 
 A ledger node measures the time for which it applies each batch, and sends that `Work` to the matchers. They know each batch's units and each gateway's part, so their estimator treats the node as one more stage.
 A shard counts as its median replica. If the slowest shard has less capacity than the matcher, the matcher reports that capacity and delay. The gateways and their law are unchanged.
-A node below a utilization of 20% sends nothing, and a ledger that is faster than the matchers changes no report.
+A node below a utilization of 20% sends nothing, and a ledger that is faster than the matchers changes no report. A slower one [starts to count](#a-shared-machine) below 60% of their capacity or at a lag of 500 ms.
 
 | Alternative, not built | Why |
 |---|---|
@@ -48,6 +48,19 @@ f4273c91 and this change alternated, with random seeds. No run had a violation. 
 
 Three earlier pairs on four CPUs of a busy machine, with the ledger stopped by signals for 90% of the time, showed no clear gain. The lag and, with 200 ms batches, the failed reads fell, but small traders failed more: 3.7 to 18% against 0.2 to 6.7%.
 Other programs' disk writes delayed those runs by up to 400 ms at a light load.
+
+## A shared machine
+
+The figures above are from a first version, in which every node that was slower than the matcher counted. With all nodes on three CPUs, that selected the ledger in 35 of 358 reports of an overload.
+On 20 shared CPUs at twice the capacity, it [failed 0.46, 0.52 and 0%](overload-results.md) of the small traders' operations, against 0.04 and 0.02% without reports. Eight pairs on three CPUs showed no difference beyond their noise.
+That does not prove a regression, but the lower of two noisy estimates is biased.
+
+| Variant | `TestSlightlySlowerLedgerKeepsABoundedLag`: matchers with 1.2 and 1.6 times the ledger's capacity |
+|---|---|
+| A node counts while it has under 60% of the matcher's capacity, or lags by 500 ms | The rate alternates between the two capacities. Up to 0.9% of the small traders' operations fail, and 9 of 9 seeds miss the recovery |
+| **It starts to count then, and stops when it is as fast as the matcher** | At most 0.07% fail in seed 0, with a lag of at most 680 ms. 13 of 13 seeds pass, also with a ledger of a quarter of the capacity |
+
+With those thresholds, one more run on three CPUs selected the ledger in none of 358 reports; it had been slower in one. In one run with the ledger stopped for 90% of the time, it settled 130,000 of 250,000/s, no small trader failed, and the p99 until applied was 0.7 s. The final version was not run on 32 vCPUs.
 
 ## What remains
 

@@ -20,6 +20,9 @@ const (
 	idleUtilization, cpuCapacity, minAssumedCapacity = 0.2, 400_000, 40_000
 	// equalFraction of the capacity is divided equally, so that a gateway can regain a part that it has not used.
 	equalFraction = 0.1
+	// On a shared machine the two estimates often cross. So a ledger node starts to count only below slowLedgerFactor
+	// of the matcher's capacity, or beyond maxLedgerDelay.
+	slowLedgerFactor, maxLedgerDelay = 0.6, 500 * time.Millisecond
 	// retainedBatchCount exceeds the batches by which a ledger node of the write quorum can lag.
 	retainedBatchCount = 128
 )
@@ -60,6 +63,8 @@ func DecodeLoad(payload []byte) (Load, error) {
 type stage struct {
 	capacity, utilization float64
 	delay                 time.Duration
+	// isSlow is set for a ledger node that counts, until its capacity reaches the matcher's.
+	isSlow bool
 }
 
 func (s *stage) recordWork(work Work, units, assumedCapacity float64) {
@@ -119,6 +124,8 @@ func (e *Estimator) RecordLedgerWork(ledger internode.ID, work Work) {
 	}
 	average := cmp.Or(e.ledgers[ledger], e.own)
 	average.recordWork(work, record.sumUnits(), e.assumedCapacity)
+	isClearlySlow := average.capacity < slowLedgerFactor*e.own.capacity || work.Delay > maxLedgerDelay
+	average.isSlow = average.capacity < e.own.capacity && (average.isSlow || isClearlySlow)
 	e.ledgers[ledger] = average
 }
 
@@ -131,7 +138,7 @@ func (e *Estimator) findBottleneck(shardReplicas [][]internode.ID) stage {
 	for _, replicas := range shardReplicas {
 		var slower []stage
 		for _, replica := range replicas {
-			if average, isBusy := e.ledgers[replica]; isBusy && average.capacity < bottleneck.capacity {
+			if average := e.ledgers[replica]; average.isSlow && average.capacity < bottleneck.capacity {
 				slower = append(slower, average)
 			}
 		}

@@ -201,6 +201,22 @@ func TestOverloadOfTheLedgerKeepsTheThroughputAndAShortQueue(t *testing.T) {
 	}
 }
 
+func TestSlightlySlowerLedgerKeepsABoundedLag(t *testing.T) {
+	for _, matcherFactor := range []float64{1.2, 1.6} {
+		runReferenceModels(t, fmt.Sprint("matchers ", matcherFactor), func(t *testing.T, m *referenceModel) {
+			m.ledgerCapacity = referenceCapacity
+			m.setCapacity(matcherFactor * referenceCapacity)
+			normalP99 := m.measureNormalP99()
+			measured := m.run(15*time.Second, 2)
+			t.Log(measured, measured.maxApplyDelay, m.groups)
+			assert.Less(t, measured.maxApplyDelay, 1200*time.Millisecond)
+			assert.Greater(t, measured.operationRate, minUtilization*referenceRate)
+			assert.Less(t, m.getFailedCancelShare(), 0.001)
+			m.requireRecovery(t, 2*time.Second, normalP99)
+		})
+	}
+}
+
 // The matchers report four times the capacity of a link or of a disk.
 func TestOverloadOfAnUnreportedStageKeepsTheThroughput(t *testing.T) {
 	for _, loadFactor := range []float64{2, 10} {
