@@ -18,7 +18,7 @@ const (
 	Rules2 RulesVersion = 2
 	// Rules3 is that of release 0.4.0.
 	Rules3 RulesVersion = 3
-	// Rules4 admits envelopes that are bound to a gateway, and corrects the limits. docs/market-rules.md lists the differences.
+	// Rules4 admits envelopes that are bound to a gateway, and corrects the limits. docs/compatibility.md lists the differences.
 	Rules4 RulesVersion = 4
 	// Rules5 adds unique orders, order revisions and sessions.
 	Rules5      RulesVersion = 5
