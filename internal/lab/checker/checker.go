@@ -5,6 +5,22 @@
 // that a client saw with the model's. The history must therefore cover every
 // trader from the genesis state on. Memory use follows the exchange's state and
 // the batches that are not yet checked, not the length of the history.
+//
+// It reports:
+//   - P1: An outcome that is missing, after the expiry or against its acknowledgment. A nonce that takes effect twice, or a refused or
+//     forged envelope that does at all. A wrong verdict or rejection. An outcome after a later envelope with the same client_id was
+//     admitted. An escrowed envelope that is unrevealed, or malformed with a correct ciphertext.
+//   - P2: A missing or wrong fill, order event, fee or watched market data. A trader's records in the wrong order, except among
+//     movements, among postings, and among the fills and closures of different orders between two operations. A batch time that
+//     decreases.
+//   - P3: A missing or wrong posting, an asset that does not sum to zero, or a negative balance other than an issuer's.
+//   - P4: Batches out of order, and a stale or wrong read.
+//   - P5: Two versions of a batch. A lost batch shows as wrong later records or reads.
+//   - P6: A body that is revealed before its acknowledgment or despite escrow, or applied without a reveal. An envelope that joins an
+//     acknowledged batch, or one of another mode.
+//   - P7: An unrevealed envelope whose batch settled within the reveal window, or whose trader's next reveal, sent right behind it and
+//     not repeated, counted. On a local cluster, over 10 of 50 batches that reject a reveal from the window's first half.
+//   - P8: A refusal after an acknowledgment. Acknowledgments beyond the backlog limit for over 10 s.
 package checker
 
 import (

@@ -3,6 +3,23 @@
 //
 // Its logic follows the documents alone. It must import neither the clearing code nor the history
 // checker, so that an error in those cannot hide itself here.
+//
+// It checks:
+//   - P1: Each envelope has one definite outcome, in its acknowledged batch and by its expiry. A refused or expired one has none. Each
+//     result code is true. Nonces follow the order of submission. An admitted escrowed envelope is applied, and is compact only from
+//     rules 3 on. Exactly those acknowledged in a batch that a recovery skips expire with BATCH_LOST.
+//   - P2: One price per instrument, within every limit; the largest volume, in price priority, leaving no better limit unfilled; exact
+//     fees. The audit recomputes the same results.
+//   - P3: Postings equal the fills and transfers, sum to zero and leave no balance negative.
+//   - P4: Streams increase. A read is not stale, and equals the balances, reserved funds, open orders or depth at its batch. So do a
+//     proof of balances and each version of a streamed book.
+//   - P5: Replays and histories after the restart repeat the streams byte for byte, half of the replays with proofs. Nothing new
+//     settles without a quorum. A skipped batch has no records, and the next batch closes every order.
+//   - P6: No reveal precedes its acknowledgment, no file holds a withheld body, and no envelope joins an acknowledged batch. No batch
+//     mixes modes, and no escrowed envelope is revealed.
+//   - P7: No early cut or close. Every client trades during a tolerable fault.
+//   - P8: No refusal follows an acknowledgment. At most max_unsettled_batches are cut without a quorum. The SDK keeps within the quota.
+//   - P9: No charge without an unrevealed envelope, and none for an honest trader.
 package promisecheck
 
 import (

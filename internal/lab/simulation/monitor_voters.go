@@ -14,6 +14,20 @@ import (
 
 // The monitor derives the configurations from the text of the changes, and counts their majorities itself.
 // It calls neither protocol.Configuration nor a quorum function.
+//
+// A run with changes of the voters checks these invariants:
+//   - On every announcement: The replica has synced that batch. No node's watermark passes a batch before a majority of the Current of
+//     that batch, or of a later one, has synced it.
+//   - On every stored batch: Current changes only after max_unsettled_batches batches with that Next. A majority of each shard in Next
+//     has been ready.
+//   - When a matcher's survey ends: It covers every batch that any node's watermark had reached before that matcher started.
+//   - After every step: The planner, given only the disks that are behind, refuses a recovery from lost matchers or keeps every settled
+//     batch.
+//   - On every release, exit and approved wipe: Two served copies remain of each settled batch that it removes. A process exits only if
+//     its key is replaced and can never vote again.
+//   - After healing, with one dead replica of each shard: Settlement resumes within 5 s, and clients replay the whole history.
+//   - With all hosts running: The latest configuration votes, and each of its disks has every batch. Former voters release their shards
+//     or exit, can-stop approves their wipes, and the planner accepts the remaining disks.
 
 type replicaKey struct {
 	host  node.ID
