@@ -101,7 +101,7 @@ The others ran at 1,200,000 and 2,400,000/s for 9 s, with a higher scheduling we
 
 | Commit | Twice: settled, 1,000/s | p99, ms | Four times: settled | p99, ms | Small traders failed | Expired, whole run |
 |---|---|---|---|---|---|---|
-| Before this round | 822 | 1,353 | 243 | 2,699 | 75% | 642,000 |
+| Before these changes | 822 | 1,353 | 243 | 2,699 | 75% | 642,000 |
 | The first two changes | 979 | 735 | 541 | 1,787 | 32% | 128 |
 | The first five (30611d4) | 760 | 944 | 871 | 1,738 | 13% | 0 |
 | Capacity in steps (2cb0a49) | 1,006 | 827 | 1,119 | 967 | 0.4% | 0 |

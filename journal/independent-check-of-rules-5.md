@@ -3,7 +3,7 @@
 **Problem.** Since 0.5.0 the ledger voters, keyed orders, FIX sessions, both bridges, flow control, the order of syncs, early escrow shares, the nonce index and acknowledgments were redesigned.
 Their tests were written with their code. This check was extended from the manual, the schema and `go doc`, without reading `internal/clearing` or `internal/lab`. Product code was read only to explain bug 1980.
 
-**Product:** 60fd7702. **Checker:** the directory `independent-check/` of commit 8234127b, which is on no branch. Its README has the commands, and `plan.txt` the runs below:
+**Product:** 60fd7702. **Checker:** the directory `independent-check/` of commit 8234127b, which is kept in the history. Its README has the commands, and `plan.txt` the runs below:
 
 ```sh
 git archive 8234127b independent-check | tar -x -C /tmp && cd /tmp/independent-check
@@ -151,7 +151,7 @@ Still missing: rest.md and openapi.json list neither the states of a resolution 
 - REST's order of arrival (R2), `/v1/operations`, and the lapse of keys after an hour. FIX's `--cancel-on-disconnect`, status requests, reused ClOrdIDs, day orders at midnight and damaged journals.
 - A bridge's envelopes, which stay in its process. The model takes their operations from the trader's records, and the `input_digest` of those batches from the certificate.
 - The TypeScript SDK, the trading commands, the console and proofs; price bands, trader limits, history debts and traders' key changes (B8, B11, B12, B14, B15); a recovery that loses settled batches (K5); upgrades (L1 to L6); buckets.
-- The brief's scale (A2), network delays, and everything that landed after 60fd7702. The load uses none of the later order types, phases, fee tiers or roles.
+- The target scale, network delays, and everything that landed after 60fd7702. The load uses none of the later order types, phases, fee tiers or roles.
 - Of the checker's scenarios: `rolling-restart`, `matcher-crash`, `two-matchers-repeatedly`, `quorum-loss-repeatedly`, `ledger-crash`, `ledger-replacement-metric`, `ledger-damage-during-backfill`, `ledger-pause-rollback-3`, `gateway-pauses`, `outage-past-retention`, `gateway-link-delays`, `paused-matchers`, `gateway-steal-time`, `overload-failovers`, `overload-failovers-small-limit`, `cpu-starvation`, `archive-pruning`, `outage-past-default-retention`, `random-with-checkpoints`, `random-default`, `large-books`, `large-books-ledger-faults`, `large-books-checkpoints`, `long-outage`, `brief-faults`, `descriptor-limits`, `file-size-limits`, `random-32-ledgers`.
 
 ## Repetition after the new flow control, write path and snapshots

@@ -291,7 +291,7 @@ A model that wrote none of the system compared the check with the manuals, and r
 | Compact envelopes need rules 3 | None is admitted before, and some are after. `--amend` now continues to rules 3 and standby leaders |
 | `expired` is true | Already checked. No gateway here hides an outcome; only the SDKs' tests have one that does |
 
-The round's two changes to the check, `valid-flood` and waiting for suspensions instead of throttling, weaken nothing: the gap and the failed share cover that wait.
+That release's two changes to the check, `valid-flood` and waiting for suspensions instead of throttling, weaken nothing: the gap and the failed share cover that wait.
 Key replacements, the state limit, sites and the lengths of ciphertexts remain in their own tests.
 
 These runs had no violation, with the time limits:

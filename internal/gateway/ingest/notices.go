@@ -21,7 +21,7 @@ const (
 // handled in any order, and a lost notice delays no later one.
 //
 // All waiting batches share one task. With a task for each, a gateway whose event loop takes more than a batch
-// interval per round would fall further behind with each cut (bug 1901).
+// interval per round would fall further behind with each cut.
 type noticeVerifier struct {
 	environment node.Environment
 	config      Config
