@@ -40,7 +40,8 @@ Thousands of operations cleared per second, as the range of 5 s samples. Each ro
 | Four CPUs, 110,000/s | Before | 0 to 5 | 0 to 6 |
 | | The fix | 0 to 5 | 0 |
 | | The fix, and timers wait | 0 to 4 | 5 to 9 |
-| | The fix and both client changes | 2 to 7 | 10 to 17, of 22 |
+| | The fix, and dials are limited | 1 to 9 | 0 to 6 |
+| | The fix and both client changes | 2 to 3 | 10 to 17, of 22 |
 
 ## What remains
 

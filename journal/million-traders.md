@@ -1,6 +1,6 @@
 # A million traders
 
-[subkey-cost.md](subkey-cost.md), [idle-traders.md](idle-traders.md) and [bug 1900](bug-1900-handshakes-prolong-an-overload.md) have the changes. This entry has the targets. No figure has three runs.
+[subkey-cost.md](subkey-cost.md), [idle-traders.md](idle-traders.md) and [bug 1900](bug-1900-handshakes-prolong-an-overload.md) have the changes. This entry has the first results, and [scale-results.md](scale-results.md) the last. No figure has three runs.
 
 | Target | Result |
 |---|---|
@@ -24,7 +24,7 @@ Three runs were ended by my timeouts of 300 to 360 s during their checks, so onl
 
 I first blamed the overload, which an eighth of the size reproduced as bug 1900. But the stall remained after that fix and at half the rate, always about 115 s after batch 1, and separate machines did not have it.
 Nor did 80,000 traders at 8,000/s for 125 s on four CPUs, whose p99 was 242 ms, so no timer alone causes it.
-**Its cause is unknown.** The candidates are the machine's 128 GiB of memory, and its one disk under thirteen nodes' snapshots and checkpoints. The next run should keep the nodes' logs, sample `/proc/meminfo`, and allow 600 s.
+I then suspected the machine's memory or its one disk, but it was [another collapse under overload](bug-1901-gateways-fall-behind-the-cuts.md).
 
 ## Logins
 
