@@ -37,6 +37,19 @@ func TestClearedSlicesRoundTrip(t *testing.T) {
 	requireRoundTrip(t, generateSlices(t, protocol.LatestRules))
 }
 
+func TestRecordsWithExtensionsRoundTrip(t *testing.T) {
+	var records []byte
+	for _, record := range []protocol.Record{
+		{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeApplied, Results: []protocol.ResultCode{protocol.ResultOK, protocol.ResultWouldCross}}},
+		{Kind: protocol.RecordOrderRejected, Rejection: protocol.OrderRejection{Operation: protocol.OperationPlaceOrder, Code: protocol.ResultWouldCross}},
+		{Kind: protocol.RecordKeyAdded, Key: protocol.TraderKey{TradeOnly: true, Scope: &protocol.KeyScope{LastAccount: 9}}},
+		{Kind: protocol.RecordLimitChanged, Limit: protocol.Limit{Kind: protocol.LimitFeeDiscountPPM, Value: 1000}},
+	} {
+		records = record.Append(records)
+	}
+	requireRoundTrip(t, [][]byte{protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 1, records)})
+}
+
 func TestExtremeValuesRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	drawID := func() uint64 {
