@@ -65,7 +65,7 @@ func TestWipingEveryLedgerNodeInTurnLosesNoBatch(t *testing.T) {
 func TestOneAdminListenerAnswersForTheWholeNetwork(t *testing.T) {
 	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
-	running, s := clustertest.Start(t, cluster.Options{Executable: executable, LedgerCount: 3}), clustertest.NewShell(t, executable)
+	running, s := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: protocoltest.NewGenesis(), LedgerCount: 3}), clustertest.NewShell(t, executable)
 	getArguments := func(id node.ID) string {
 		return fmt.Sprintf("%s %s --network %s", id, running.ConfigPath(id), running.NetworkPath())
 	}

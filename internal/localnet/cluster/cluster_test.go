@@ -20,7 +20,7 @@ import (
 
 func TestEveryNodeRecoversFromItsFault(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{LedgerCount: 3})
+	c := clustertest.Start(t, cluster.Options{Genesis: protocoltest.NewGenesis(), LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	getBatch := func(id node.ID) uint64 {
@@ -56,7 +56,7 @@ func TestEveryNodeRecoversFromItsFault(t *testing.T) {
 
 func TestFloodingGatewayIsSuspendedWhileBatchesSettle(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{LedgerCount: 3})
+	c := clustertest.Start(t, cluster.Options{Genesis: protocoltest.NewGenesis(), LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	observer, flooder := node.Gateway(0), node.Gateway(1)

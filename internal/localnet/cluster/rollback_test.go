@@ -11,11 +11,12 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func TestMatchersBehindTheLedgerWait(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{LedgerCount: 3})
+	c := clustertest.Start(t, cluster.Options{Genesis: protocoltest.NewGenesis(), LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	applyToMatchers := func(action func(node.ID) error) {
