@@ -215,3 +215,114 @@ Alternating runs on the same machine. Nothing failed, and no honest trader paid 
 | `peak_40000_connections` | 130a4f9 | 485, 478, 426 | 339, 329, 308 | 10.3 to 11.2 |
 
 With 40,000 connections, the median acknowledgment took 140 to 155 ms instead of 129 to 139. Ordering a cut took 9 to 16 ms instead of 6 to 9, and a close 5 to 11 instead of 4. The cause was not traced.
+
+## The manual of 0.4.0 and 0.5.0
+
+These are the figures that `docs/benchmarks.md` gave until release 0.6.0, with the targets of that time. † marks Zen 5, and * a run in which other work or the host took CPU time.
+
+### One machine
+
+An AMD EPYC VM with 32 vCPUs (Zen 3, or Zen 5 where marked †) runs every node and the load. Cores are those of the matchers, gateways and ledger.
+Where marked *, other work or the host took CPU time.
+
+| Workload | Settled, 1,000/s | p99, ms | Failed, % | Cores | Target |
+|---|---|---|---|---|---|
+| `peak`† | 250 | 247 to 262 | 0 | 6.9 to 7.2 | 6 cores: missed |
+| The same, alternating with the next row | 250 | 260 to 266 | 0 | 8.3 to 9.0 | |
+| The first version, with trader reveals | 99 to 140 | 1,712 to 7,209 | 41 to 57 | 22 to 23 | |
+| 1,000,000/s† | 886 to 1,000 | 525 to 1,468 | 0 to 11 | 15.2 to 16.1 | 500 ms: missed |
+| The same on another host, alternating with the next row† | 997 to 1,000 | 491 to 698 | 0 | 20.0 to 21.0 | |
+| 0.3.0† | 915 to 1,000 | 484 to 4,039 | 0 to 7.3 | 17.1 to 19.7 | |
+| 1,000,000/s while the host takes 3 to 9 vCPUs* | 284 to 622 | 1,702 to 2,687 | 38 to 72 | 14.0 to 18.1 | |
+| `overload`: 1,500,000/s for 27 s | 1,062 | 891 | None of small traders | | 700 ms: missed |
+| The same at 3,000,000/s | 904 | 1,894 | 3.5 of small traders | | 700 ms and none failed: missed |
+| Trader reveals, 5% withheld† | 237 | 390 to 417 | 0 | 7.9 to 8.5 | Missed. 0.2.0, alternately: 378 to 398 ms |
+| The same with 40,000 connections† | 237 | 426 to 485 | 0 | 10.3 to 11.2 | Missed. 0.2.0: 400 to 422 ms |
+| Trader reveals at 800,000/s†* | 750 | 890 | 1.2 | | 500 ms: missed |
+| `peak_40000_connections`† | 250 | 254 to 268 | 0 | 8.7 to 9.4 | 275 ms: met. 8 cores: missed |
+| The same on Zen 3 | | 279 to 302 | 0 | 10.8 to 11.4 | Missed. 0.2.0, alternately: 424 to 516 ms |
+| `peak_single_signature`, six runs† | 250 | 269 to 307; once 1,485 | 0; once 0.46 | 10.8 to 11.3 | 325 ms: met in five |
+| The same on Zen 3 | | 314 to 347 | 0 | 14.2 | Met in two. 0.2.0, alternately: 877 to 1,106 ms |
+| `peak_two_dead`† | 250 | 265 to 291 | 0 | 7.2 to 7.5 | 350 ms: met |
+| `peak_two_lying`; `peak_two_wrong_shares`†* | | 257 to 274; 258 to 264 | 0 | | 350 ms: met |
+| `peak_tenfold_population` | 249 | 290 | 0 | | 300 ms: met. A snapshot's pause of 5 ms: missed, 12 at p99 |
+| `peak_two_flooding`; `peak_two_valid_flooding`† | 249 | 245 to 252; 252 to 256 | 0 | | 350 ms, gap of 400 ms: met |
+| The latter at 1,000/s, with the correct nodes on one core, six runs† | | 383 to 1,337 | 0 | | 600 ms: met in four. Slower cores collapse. `flood`: 353 to 393 ms |
+| `peak_disruptive_clients`†* | | 272 to 299 | 0 | | 350 ms, gap of 400 ms, gateway RSS of 1 GiB: met |
+| `peak_disruptive_market_maker`† | 250 | 246 to 268 | 0 | 7.5 to 8.5 | 500 ms, gap of 400 ms: met |
+| `peak_sweep`† | 249 | 264 to 273 | 0 | 7.2 | Gap of 700 ms: met, 406 to 474 |
+| `peak_distant_traders`†* | | 430 to 445 | 0 | | 460 ms: met |
+| `peak_gateway_stalls`†* | | 400 to 473 | 0 | | 550 ms: met |
+| `peak_site_faults`: a site's loss and return, 35 s†* | | 487 | 0 | | 600 ms, gap and slowest order: met |
+| The same: from 6 s after a restart of every node, 22 s†* | | 1,374 | About 9 | | Within 10% of the earlier 429 ms: missed |
+
+At 1,000,000/s the nodes and the load keep about 28 vCPUs busy. The shared virtual disk can slow tenfold after 15 to 20 GB, as in the worst runs there and probably with single signatures.
+A matcher writes 62 bytes per operation at 1,000,000/s and 66 at 700,000/s (target 55). Its chunks and keys alone take about 56.
+
+### Separate machines
+
+The machines are Zen 5 VMs, whose speeds vary with their hosts' load. Their traffic crosses user-space tunnels on their own cores.
+These rows have 7 matchers and 8 gateways of 8 cores, and 32 ledger processes on 8 machines of 4 cores.
+[workloads.md](../docs/workloads.md#an-existing-cluster-and-generators-on-other-machines) has the commands.
+
+| Offered/s | Settled, 1,000/s | p99, ms | Failed, % | Cores: each matcher, each gateway, whole ledger | Target |
+|---|---|---|---|---|---|
+| 1,000,000, two runs | 999 | 315 and 328 | 0 | 2.1, 0.6, 3.5 | 325 ms: met in one |
+| The same for 300 s, disks capped at 125 MiB/s and 3,000 IOPS | 1,000 | 378 | 0 | 2.6, 0.6, 4.0 | 375 ms: missed. The slowest order took 595 ms |
+| 2,000,000, two runs | 1,998 and 1,999 | 484 and 430 | 0 | | 500 ms: met, but 532 to 4,661 on other hosts |
+| 3,000,000, two runs | 2,496 and 2,348 | 5,800 and 6,046 | 11 and 15 | | 500 ms: missed |
+| 1,500,000 with trader reveals, two runs | 1,420 and 1,415 | 490 and 454 | 0.27 | | 550 ms: met. 0.1% failed: missed, and honest traders paid fees |
+
+At 2,000,000/s, accepting the keys takes 20 ms and then clearing 37 ms at the median. In the runs above 4 s, the market makers' backlog never drained.
+The checker, on 8 cores, reports 38 to 58 s after such a run.
+
+Ramps with 12 s steps, which overstate the sustained rate, held a p99 of 500 ms up to:
+
+| Matcher cores | 2 | 4 | 8 | 8 |
+|---|---|---|---|---|
+| Gateways | 8 | 8 | 4 | 2 |
+| Operations/s | 900,000 | 1,250,000 | 2,000,000 | 500,000 |
+
+| 250,000/s at three sites of 30 to 80 ms, 0.1% loss | Result | Target |
+|---|---|---|
+| No fault | p99 of 412 to 501 ms, none failed | 430 ms: met in two runs of four |
+| A site's loss and return, 35 s | p99 of 468 to 507 ms, slowest 1.3 to 1.4 s, gap up to 362 ms, none failed | 600 ms and 1.5 s: met |
+| Power loss on every node for about 3 s | A gap of 4.8 to 5.1 s. From 5 to 9 s after the start, p99 is 456 to 774 ms, against 454 to 516 before | 2 s and within 10%: met in two runs of three |
+
+| 250,000/s at one site, none failed | Result | Target |
+|---|---|---|
+| One gateway paused and one killed | p99 of 281 ms, slowest 749 ms | 500 ms and 1 s: met |
+| Matchers paused, killed and wiped, and a ledger machine wiped | p99.9 of 293 ms | 500 ms: met |
+| Traders 80 ms away with 0.5% loss | p99 of 492 to 522 ms | 600 ms: met |
+| 30 minutes | Only the ledger's RSS grew, by up to 1.7% | Flat |
+
+### One trader's rate
+
+`go test ./internal/lab/ratebench -run '^$' -bench TraderRate -benchtime 1x -cpu 4` runs one provisioned trader on four threads. The target is a p99 of 350 ms with none failed.
+
+| Interface | Orders/s | p99, ms |
+|---|---|---|
+| Go, one call per order* | 100,000 | 234 to 242 |
+| TypeScript `placeOrder`* | 25,000 | 246 to 252 |
+| REST, one order per request | 10,000 | 222 to 224 |
+| REST, 100 orders per request | 100,000 | 264 to 268 |
+| FIX* | 25,000 | 276 to 300 |
+
+### Components
+
+These runs last seconds.
+
+| Benchmark | Result | Target |
+|---|---|---|
+| `ApplyBatch` in `internal/clearing/exchange`: 200,000 operations | Zen 3: 101 ms on one thread and 42 on 8. Zen 5, replayed: 111 and 15 to 16 | 20 ms on 8: met only on Zen 5 |
+| `Matcher` in `internal/matcher/pipeline`: recorded chunks to results on Zen 5 | 6.6 to 6.9 million/s on 8 threads, and the same on 32 | 6 million: met. 2.5 times the rate on 8: missed |
+
+### Archive
+
+A statement of 88 rows from pruned batches takes 0.45 to 0.6 s at 100 ms per store request, and at most 1.8 s while one of two stores misbehaves.
+On 0.3.0, whose envelopes are larger, two directory stores at the peak cost 2 to 5 ms at p99, and 3.7 to 6.1% of the nodes' CPU time.
+Each stored 13.5 bytes of results and 83 of inputs per operation. `kiwara audit` ran at 9 times real time, or 16 with four replays.
+
+```sh
+kiwara bench --workload workloads/peak.json --archive --archive-retention 50 --archive-snapshot-stride 1
+```
