@@ -281,3 +281,23 @@ func TestTimeoutOfOneCallerKeepsTheOperationsOfOthers(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, OperationRange{1, 2}, handle.Operations)
 }
+
+func TestFullPrefetchWindowDelaysOnlyIdleTraders(t *testing.T) {
+	h := newEscrowHarness(t)
+	window, others := &h.core.view.proofs.prefetches, make([]traderState, maxProcessPrefetchCount)
+	require.Empty(t, window.startTimes, "completed prefetches hold no slot")
+	h.deliverCertificate(certifyHeader(h.newHeader(101, 2)))
+	h.core.view.retireEpoch(1)
+	for i := range others {
+		require.True(t, window.tryAcquireSlot(&others[i], h.now))
+	}
+	envelope := h.submitOperations(2, newPlaceOrder(1))
+	h.advanceTime(maxHeartbeatInterval)
+	h.grantAllSubkeys()
+	requireOpens(t, 2, envelope)
+	require.EqualValues(t, 1, h.core.roster.findTrader(1).subkeys.Epoch, "the idle trader waits for a slot")
+
+	h.advanceTime(2*prefetchSlotTimeout + maxHeartbeatInterval)
+	h.grantAllSubkeys()
+	require.True(t, h.core.IsSetupComplete(), "the other clients' slots have timed out")
+}

@@ -18,6 +18,8 @@ type ProofCache struct {
 	headers  verificationCache[protocol.CutHeader]
 	results  verificationCache[protocol.ResultHeader]
 	networks verificationCache[protocol.Network]
+	// prefetches is shared by the same clients: those of one process.
+	prefetches prefetchWindow
 }
 
 func (p *ProofCache) verifyProof(network *protocol.Network, encoded []byte) (*protocol.GatewayProof, error) {

@@ -121,6 +121,9 @@ func (f *subkeyFetcher) sendRequests(now time.Time) {
 	f.fetches = slices.DeleteFunc(f.fetches, func(fetch *subkeyFetch) bool { return fetch.trader.fetch != fetch || fetch.trader.err != nil })
 	for ; f.prefetchIndex < len(f.roster.traders) && len(f.fetches) < maxPrefetchCount && !now.Before(f.prefetchAt); f.prefetchIndex++ {
 		if trader := &f.roster.traders[f.prefetchIndex]; trader.err == nil && (trader.subkeys == nil || trader.subkeys.Epoch != f.epoch) {
+			if trader.fetch == nil && !f.view.proofs.prefetches.tryAcquireSlot(trader, now) {
+				break
+			}
 			f.startFetch(trader)
 		}
 	}
@@ -165,6 +168,7 @@ func (f *subkeyFetcher) addResponses(encoded []byte) (hasNewSubkeys bool, err er
 	for i, fetch := range fetches {
 		if subkeys := fetch.collector.GetSubkeys(); subkeys != nil {
 			fetch.trader.subkeys, fetch.trader.fetch, hasNewSubkeys = subkeys, nil, true
+			f.view.proofs.prefetches.releaseSlot(fetch.trader)
 		} else if deliveries[i].Err != nil {
 			fetch.err = newError(errNoSubkeys.Code, "%s: %v", errNoSubkeys.Message, deliveries[i].Err)
 		}
