@@ -28,9 +28,9 @@ Three cores of a busy machine, `million_traders_faults` divided by 20, with four
 | The relay's fix, and a trader renews at once after 8 envelopes in the previous epoch | 54,000 | Clearing stopped as before |
 | Also no flush timer while only a reply is missing | 79,000 | The same, with 39% of the clients' time in handshakes |
 | Also timers that wait as long as the sockets' queue | 52,000 | 57%. No handshakes, but 58% decryption, and recovery only after the last renewal |
-| The relay's fix and `prefetchWindow` (chosen) | 50,001 | 6.4% |
+| The relay's fix and `prefetchWindow` (chosen) | 50,001 twice | 6.4% and 12% |
 
-In the chosen run, the failures began when the previous epoch lapsed with a quarter of the traders not renewed. The workload kills a gateway at the same time. The other three changes showed no sufficient gain, and were not kept.
+In the first chosen run, clearing kept the full rate until the previous epoch lapsed, with a quarter of the traders not renewed. Neither run had recovered when it ended, 15 s later. The workload kills a gateway at the same time. The other three changes showed no sufficient gain, and were not kept.
 The window was not measured without the relay's fix.
 
 My first guess was that the relay alone caused the collapse. The matchers' counters refuted it: during the collapse they repeated almost nothing.
