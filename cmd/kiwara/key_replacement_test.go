@@ -2,12 +2,14 @@ package main
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
@@ -63,4 +65,19 @@ func TestOperatorsReplaceAKey(t *testing.T) {
 		s.RequireSuccess("trader cancel-key-replacement")
 		require.Contains(t, s.RequireSuccess("trader status --json"), `"replacement_key":null`)
 	})
+}
+
+func TestRotationOfALostNodeNeedsNoOtherAdminListener(t *testing.T) {
+	t.Parallel()
+	executable, lost := clustertest.BuildExecutable(t), node.Matcher(6)
+	running := clustertest.Start(t, cluster.Options{Executable: executable, Genesis: protocoltest.NewGenesis(), LedgerCount: 3})
+	require.NoError(t, running.Kill(lost))
+	flags := fmt.Sprintf("--from %s --address 127.0.0.1:1 --in 1h", filepath.Dir(running.ConfigPath(lost)))
+	s := clustertest.NewShell(t, executable)
+	s.RequireSuccess("rotate prepare with-listener %s --check-with %s", flags, running.ConfigPath(node.Matcher(0)))
+
+	command := exec.CommandContext(t.Context(), executable, strings.Fields("rotate prepare without-listener "+flags)...)
+	command.Dir = s.Directory
+	output, err := command.CombinedOutput()
+	knownissue.ExpectFailure(t, 2034, func(t testing.TB) { require.NoError(t, err, "%s", output) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/knownissue"
 	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
@@ -350,6 +351,26 @@ func TestBatchThatEveryReplicaHasLostBlocksNoReplacementOrMove(t *testing.T) {
 		require.Empty(t, details.Shards)
 		require.Equal(t, ledgerrpc.BatchRanges{{First: 10, Last: 10}}, ledgerrpc.NewBatchPrefix(120).Subtract(details.Holdings.ListLocal(0)))
 	}
+}
+
+// A recovery plan has recorded the loss in every replica's directory, but the successor starts with an empty one.
+func TestSuccessorIsReadyAfterARecordedLossWhileASiblingIsDown(t *testing.T) {
+	t.Parallel()
+	h, _ := newHarnessWithALostBatch(t)
+	for index, disk := range h.disks {
+		require.NoError(t, archive.RecordLostBatches(disk.Root(), 10, 10))
+		h.restartLedgers(index)
+		h.RunFor(recoveryTimeout)
+	}
+	h.stopLedgers(2)
+	id := h.startSuccessor(0, 2)
+	h.settleUntilPromoted()
+	h.RunFor(2 * recoveryTimeout)
+	status := h.replicas[id].Status()
+	knownissue.ExpectFailure(t, 1741, func(t testing.TB) { require.True(t, status.Ready, status.Reason) })
+
+	h.restartLedgers(2)
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.replicas[id].Status().Ready }))
 }
 
 // Every voter lacks the batch, and still nobody treats it as lost.
