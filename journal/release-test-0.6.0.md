@@ -41,9 +41,9 @@ About 65 mistyped commands gave these findings:
 |---|---|
 | Two errors without the right values, and proofs printed without details | [Fixed](bug-2240-values-in-proofs-and-errors.md) |
 | A waiting successor logs `peer handshake failed` every 5 s | The operator's guide now says so |
-| A rejection by the exchange, such as `unknown_trader`, `unknown_account` or `duplicate_symbol`, names the operation but not the value | Unchanged |
-| `trader add-key --accounts 99` accepts an account that the trader does not have | Unchanged: a scope is a range, which may include later accounts |
-| Durations have no unit for days, so `--expires-in 30d` fails | Unchanged: the error names the flag and the value |
+| A rejection by the exchange, such as `unknown_trader`, `unknown_account` or `duplicate_symbol`, names the operation but not the value | [Fixed](bug-2320-rejections-without-values.md) |
+| `trader add-key --accounts 99` accepts an account that the trader does not have | A scope may include later accounts. The manual now says so, and the CLI prints a [notice](bug-2320-rejections-without-values.md) |
+| Durations have no unit for days, so `--expires-in 30d` fails | [Fixed](bug-2320-rejections-without-values.md) |
 
 ## The README
 

@@ -75,7 +75,7 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(selectGrammar(os.Args[1]), append(cli.NewDecimalOptions(),
+	command := kong.Parse(selectGrammar(os.Args[1]), append(cli.NewNumberOptions(),
 		kong.Name("kiwara"),
 		kong.Description("A sealed batch-auction exchange that tolerates Byzantine matchers."),
 		kong.Vars{"version": "kiwara " + buildinfo.FormatVersion(protocol.Release)},

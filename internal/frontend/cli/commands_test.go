@@ -215,6 +215,10 @@ func checkInvalidInput(s *shell) {
 		"balances --account 2":                                                   "permission_denied",
 		"balances --trader 1":                                                    "trader 1",
 		"asset issue USD 1 --to 6":                                               "not_authorized",
+		"asset transfer USD 1.5 --to 999":                                        "(transfer from_account=6 to_account=999 asset=USD amount=1.50) was rejected",
+		"order buy AAA-USD 2 1.5 --account 2 --id 4":                             "(place_order id=4 account=2 side=buy market=AAA-USD quantity=2 price=1.50) was rejected",
+		"order buy AAA-USD 1 1 --expires-in 30days":                              `--expires-in: got "30days", expected a duration such as`,
+		"order dead-man-switch 2d":                                               "delay is 48h",
 		"trader add-key 1234":                                                    "expected 64 hexadecimal digits",
 		"acknowledgment verify " + s.networkPath:                                 "unknown field",
 		"statement --first-batch 3 --last-batch 2":                               "--first-batch is 3",
@@ -245,6 +249,8 @@ func checkAdministration(t *testing.T, administrator, issuer *shell) {
 	administrator.expectOutput("trader register --json "+protocoltest.DeriveKey("trader", 8).PublicKey().String(), `"id":8`)
 	administrator.expectOutput("trader set-limit 8 accounts 1", `set_limit ok`)
 	administrator.expectFailure("trader set-limit 8 orders 1", "open_orders")
+	administrator.expectFailure("trader set-limit 99 accounts 1", "(set_limit trader=99 limit=accounts value=1) was rejected")
+	administrator.expectFailure("asset register USD --decimals 2 --issuer-account 1", `(register_asset symbol="USD" decimals=2 issuer_account=1 `)
 	issuer.expectFailure("trader create-account", "limit_exceeded")
 	administrator.expectOutput(fmt.Sprint("asset register GOLD --decimals 3 --issuer-account ", created.Account), `register_asset ok \d+ 3$`)
 	administrator.expectOutput("market create GOLD-USD --base GOLD --quote USD --lot-size 0.1 --tick-value 0.01", `list_instrument ok`)

@@ -82,10 +82,10 @@ func findCommonQuote(catalog *client.Catalog, instruments []*client.Instrument) 
 type addKeyCommand struct {
 	ReadOnly      bool           `xor:"restriction" help:"Allow the key to read balances, orders and history, and nothing else."`
 	TradeOnly     bool           `xor:"restriction" help:"Allow the key to place and cancel orders, but not to move assets or change keys."`
-	Accounts      string         `placeholder:"FIRST-LAST" help:"Let it trade and read only this range of accounts, or one account."`
+	Accounts      string         `placeholder:"FIRST-LAST" help:"Let it trade and read only this range of accounts, or one account. It may include accounts that you create later."`
 	Symbol        []string       `placeholder:"SYMBOL" help:"Let it trade only in these markets, at most 8."`
 	MaxOrderValue string         `placeholder:"AMOUNT" help:"The largest notional of its orders, in the quote asset."`
-	ExpiresIn     *time.Duration `placeholder:"DURATION" help:"Revoke it after this long, such as 720h."`
+	ExpiresIn     *time.Duration `placeholder:"DURATION" help:"Revoke it after this long, such as 30d."`
 	publicKeyFlags
 }
 
@@ -108,8 +108,27 @@ func (c *addKeyCommand) Run(ctx context.Context) error {
 			return operation, err
 		}
 		scope, err := c.buildScope(catalog)
+		if err == nil && c.Accounts != "" {
+			err = c.reportScopeWithoutAccounts(ctx, s, scope)
+		}
 		return operation.WithScope(scope), err
 	})
+}
+
+// reportScopeWithoutAccounts prints a notice if scope has none of the trader's accounts. Such a scope is valid, for later accounts.
+func (c *addKeyCommand) reportScopeWithoutAccounts(ctx context.Context, s *trading.Service, scope client.KeyScope) error {
+	trader, err := s.Client.GetTrader(ctx, s.Trader)
+	if err != nil {
+		return err
+	}
+	overlapsScope := func(accounts *kiwarav1.AccountRange) bool {
+		return client.AccountID(accounts.First) <= scope.LastAccount && client.AccountID(accounts.First+accounts.Count) > scope.FirstAccount
+	}
+	if !slices.ContainsFunc(trader.Accounts, overlapsScope) {
+		reportProgress("--accounts is %s, where trader %d has no account as of batch %d: the key can use only accounts that you later get in that range; 'kiwara trader accounts' lists yours",
+			c.Accounts, s.Trader, trader.Batch)
+	}
+	return nil
 }
 
 func (c *addKeyCommand) buildScope(catalog *client.Catalog) (scope client.KeyScope, err error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/prometheus/common/model"
 )
 
 var (
@@ -15,12 +16,34 @@ var (
 	zeroPattern    = regexp.MustCompile(`^0+\.?0*$`)
 )
 
-// NewDecimalOptions replaces kong's number parsers, which read 0x10, 010 and 1_0 as Go literals.
-func NewDecimalOptions() (options []kong.Option) {
+// NewNumberOptions replaces kong's number parsers, which read 0x10, 010 and 1_0 as Go literals, and its duration parser, which has no days.
+func NewNumberOptions() (options []kong.Option) {
 	for kind := reflect.Int; kind <= reflect.Float64; kind++ {
 		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decodeDecimal)))
 	}
-	return options
+	return append(options, kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)))
+}
+
+func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
+		return err
+	}
+	duration, err := parseDuration(text)
+	target.SetInt(int64(duration))
+	return err
+}
+
+// parseDuration accepts Go's syntax, which has fractions and signs, and Prometheus's, which has days.
+func parseDuration(text string) (time.Duration, error) {
+	if duration, err := time.ParseDuration(text); err == nil {
+		return duration, nil
+	}
+	duration, err := model.ParseDuration(text)
+	if err != nil {
+		return 0, fmt.Errorf("got %.64q, expected a duration such as 500ms, 90s, 15m, 1.5h, 30d or 1d12h", text)
+	}
+	return time.Duration(duration), nil
 }
 
 func decodeDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
@@ -60,7 +83,7 @@ func parseInteger(text string) (int64, error) {
 }
 
 func parseMilliseconds(text string) (int64, error) {
-	duration, err := time.ParseDuration(text)
+	duration, err := parseDuration(text)
 	if err != nil || duration%time.Millisecond != 0 {
 		return 0, fmt.Errorf("got %q, expected whole milliseconds with a unit, such as 30s", text)
 	}

@@ -59,7 +59,7 @@ func checkScopedKey(s *shell) {
 	} {
 		s.expectFailure(addKey+" "+flags, message)
 	}
-	s.expectOutput(addKey+" --trade-only --accounts 11 --symbol BBB-USD --max-order-value 100 --expires-in 1h", `ok`)
+	s.expectOutput(addKey+" --trade-only --accounts 11 --symbol BBB-USD --max-order-value 100 --expires-in 1h", `^acknowledged .* ok`)
 	s.expectOutput("trader keys", `true false 11-11 BBB-USD 100.00 20\d\d-`)
 	s.expectOutput("order buy BBB-USD 10 5 --id 1", ` open `)
 	s.expectOutput("order buy BBB-USD 20 5 --id 2 --key desk.key", ` open `)
@@ -70,6 +70,13 @@ func checkScopedKey(s *shell) {
 	s.expectOutput("order status 2 --key desk.key", "open")
 	s.expectOutput("balances --json --key desk.key", `\[({"account":11,[^}]+},?)+\]$`)
 	s.expectOutput("order cancel 2 --key desk.key", `ok`)
+
+	for accounts, pattern := range map[string]string{
+		"99": `^--accounts is 99, where trader 5 has no account .* ok`, "0-9": `^--accounts is 0-9, `, "12-20": `^--accounts is 12-20, `, "0-10": `^acknowledged `,
+	} {
+		publicKey := s.RequireSuccess("key generate %s.key", accounts)
+		s.expectOutput("trader add-key --read-only --expires-in 30d --accounts "+accounts+" "+publicKey, pattern)
+	}
 }
 
 func checkFeeTier(administrator, maker, taker *shell) {

@@ -96,7 +96,7 @@ func (c *scheduleCommand) listTradingDays(now time.Time) (days []time.Time, err 
 
 // expandTime returns the times after now that text names.
 func expandTime(text string, now time.Time, days []time.Time) (times []time.Time, err error) {
-	if delay, err := time.ParseDuration(text); err == nil && strings.HasPrefix(text, "+") && delay > 0 {
+	if delay, err := parseDuration(strings.TrimPrefix(text, "+")); err == nil && strings.HasPrefix(text, "+") && delay > 0 {
 		return []time.Time{now.Add(delay)}, nil
 	}
 	if once, err := time.Parse(time.RFC3339, text); err == nil && once.After(now) {

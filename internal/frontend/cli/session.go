@@ -158,7 +158,7 @@ func (f *submitFlags) executeEnvelope(ctx context.Context, s *session, operation
 	}
 	result, err := submission.WaitSettled(ctx)
 	if err != nil {
-		return result, trading.ExplainRejection(err)
+		return result, s.ExplainRejection(err, operations)
 	}
 	reportProgress("settled in batch %d", result.Batch)
 	if saveErr != nil && f.SaveAcknowledgment != "" {

@@ -234,6 +234,7 @@ func TestInvalidRequestsPlaceNothing(t *testing.T) {
 	}
 	b.expectReply(order+`"side":"buy","price":"999999999"}`, 422, `"code":"insufficient_funds"`)
 	b.expectReply(`DELETE /v1/orders/7`, 422, `"code":"unknown_order"`)
+	b.expectReply(`PUT /v1/orders/7 {"quantity":"2","price":"1.5"}`, 422, `amend_order id=7 quantity=2 price=1.5`)
 	b.expectReply(`GET /v1/orders/8`, 404, `"code":"not_found"`)
 	b.expectReply(`POST /v1/order`, 404, `"code":"not_found"`)
 	b.expectReply(`GET /v1/orders`, 200, `^\[\]`)

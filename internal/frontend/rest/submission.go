@@ -115,7 +115,7 @@ func (c *call) executeOperations(ctx context.Context, build buildFunc) ([]client
 		return nil, nil, err
 	}
 	result, err := submitted.WaitSettled(ctx)
-	return operations, result, trading.ExplainRejection(err)
+	return operations, result, c.service.ExplainRejection(err, operations)
 }
 
 // executeRequest returns a nil operation if nothing was submitted.

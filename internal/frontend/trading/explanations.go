@@ -55,14 +55,26 @@ var kindExplanations = map[rejectedKind]string{
 	{protocol.OperationSetThreshold, client.ResultInvalidAmount}:       "the role has fewer holders than that",
 }
 
-// ExplainRejection adds to a submission's error what the user can do next.
-func ExplainRejection(err error) error {
+// explainedRejection is a rejection whose message has the operation's fields.
+type explainedRejection struct {
+	rejection *client.OperationError
+	message   string
+}
+
+func (e *explainedRejection) Error() string { return e.message }
+
+func (e *explainedRejection) Unwrap() error { return e.rejection }
+
+// ExplainRejection adds to the error of a submission of operations the rejected one's fields, and what the user can do next.
+func (s *Service) ExplainRejection(err error, operations []client.Operation) error {
 	rejection, isRejection := errors.AsType[*client.OperationError](err)
 	if !isRejection {
 		return err
 	}
+	description := describeOperationFields(s.catalog.Load(), &operations[rejection.Index])
+	message := fmt.Sprintf("operation %d (%s) was rejected in batch %d: %s", rejection.Index, description, rejection.Batch, rejection.Code)
 	if explanation := cmp.Or(kindExplanations[rejectedKind{rejection.Kind, rejection.Code}], explanations[rejection.Code]); explanation != "" {
-		return fmt.Errorf("%w: %s", err, explanation)
+		message += ": " + explanation
 	}
-	return err
+	return &explainedRejection{rejection, message}
 }
