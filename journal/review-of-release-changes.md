@@ -1,6 +1,6 @@
 # A review of the last changes of 0.6.0
 
-A model that wrote none of them read the commits after 4920b5a0, up to fe7401c9, and the adaptations of the two independent checks, which are not in this tree.
+A model that wrote none of them read the commits after 4920b5a0, up to fa3acfdb, and the adaptations of the two independent checks, which are not in this tree.
 It asked whether each edited test is as strict as before, and whether the production changes can give a wrong result. It found no defect in the product.
 
 ## Tests
@@ -24,14 +24,14 @@ It asked whether each edited test is as strict as before, and whether the produc
 | 12bdd065: the light client's test in TypeScript | It keeps the old case, and adds one |
 | b912438a: two error texts | Stricter |
 | f4273c91, a074a9db, b85cfa73, 106795bb | Only names changed in their tests |
-| b51988df, e0abed75, 24577f8a | Only additions |
+| b51988df, e0abed75, 24577f8a, 446e970f, d93cdf80 | Only additions |
 | 81e16922, 865ec281 | Each is reverted exactly by the next commit |
 
 ### The independent checks
 
 | Change | Verdict |
 |---|---|
-| Script 206 counts the gateway's queue as pending | **Less strict,** as [its record](bug-scripts-0.6.0.md) says: about 7,500 envelopes reach the matchers instead of 93,000, so its pass says little. Its limit of 5 s is unchanged. `TestSharesOfChunksFromBeforeAnOutageAreReadAtOnce` is the deterministic test of that bug |
+| Script 206 counts the gateway's queue as pending | **Less strict,** as [its record](bug-scripts-0.6.0.md) says: about 7,500 envelopes reach the matchers instead of 93,000, so its pass says little. Its limit of 5 s is unchanged. `TestSharesOfChunksFromBeforeAnOutageAreReadAtOnce` is the deterministic test of that bug, and failed when I removed the fix's expectation |
 | Script 406 runs under rules 4 | The same checks, but no evidence for rules 5 |
 | The other scripts: archive stores, the amendment window, the padding and a stop by SIGTERM | They change the setup only, so that it reaches the old trigger |
 | The venue check's corrections *log*, *call* and *filter* | Each follows from the manual or `queries.proto`. The model still expects exact records |
@@ -54,6 +54,7 @@ That supports the inferred cause, and does not prove it. The benchmarks were not
 | Grouped cut notices (b51988df) | Only a new incarnation can remove a chunk that is in verification, and `applyGroup` stops there. A forged notice costs one round, as before |
 | The ledger's reports (a101d77e) | At most 200 a second, against a limit of 320 or more. The state is bounded |
 | Probes and disputes under rules 1 and 2 (a59852aa) | Neither enters a block or a result |
+| Subkey pacing (446e970f, d93cdf80) | The relay's wait ends 1 s after the last grant, or after a later message's. A waiting order needs no slot, and the heartbeat retries an idle trader |
 | The three splits | No change of behaviour, by reading. No moved method resolves to `Topology`'s method of the same name |
 
 Three limits remain, all found by reading and none tested:
