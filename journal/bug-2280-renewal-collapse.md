@@ -32,6 +32,7 @@ Three cores of a busy machine, `million_traders_faults` divided by 20, with four
 
 In the first chosen run, clearing kept the full rate until the previous epoch lapsed, with a quarter of the traders not renewed. Neither run had recovered when it ended, 15 s later. The workload kills a gateway at the same time. The other three changes showed no sufficient gain, and were not kept.
 The window was not measured without the relay's fix.
+On four cores, one run each failed nothing. The p99 was 872 ms before and 683 ms after, and the start took 30 and about 43 s.
 
 My first guess was that the relay alone caused the collapse. The matchers' counters refuted it: during the collapse they repeated almost nothing.
 
