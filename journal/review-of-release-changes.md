@@ -1,6 +1,6 @@
 # A review of the last changes of 0.6.0
 
-A model that wrote none of them read the commits after 4920b5a0, up to fa3acfdb, and the adaptations of the two independent checks, which are not in this tree.
+A model that wrote none of them read the commits after 4920b5a0, up to a223250a, and the adaptations of the two independent checks, which are not in this tree.
 It asked whether each edited test is as strict as before, and whether the production changes can give a wrong result. It found no defect in the product.
 
 ## Tests
@@ -24,7 +24,8 @@ It asked whether each edited test is as strict as before, and whether the produc
 | 12bdd065: the light client's test in TypeScript | It keeps the old case, and adds one |
 | b912438a: two error texts | Stricter |
 | f4273c91, a074a9db, b85cfa73, 106795bb | Only names changed in their tests |
-| b51988df, e0abed75, 24577f8a, 446e970f, d93cdf80 | Only additions |
+| b51988df, e0abed75, 24577f8a, 446e970f, d93cdf80, bf351c09 | Only additions |
+| 118c0181: the CLI's and the REST bridge's tests | Additions, and one stricter pattern |
 | 81e16922, 865ec281 | Each is reverted exactly by the next commit |
 
 ### The independent checks
@@ -55,6 +56,7 @@ That supports the inferred cause, and does not prove it. The benchmarks were not
 | The ledger's reports (a101d77e) | At most 200 a second, against a limit of 320 or more. The state is bounded |
 | Probes and disputes under rules 1 and 2 (a59852aa) | Neither enters a block or a result |
 | Subkey pacing (446e970f, d93cdf80) | The relay's wait ends 1 s after the last grant, or after a later message's. A waiting order needs no slot, and the heartbeat retries an idle trader |
+| The fields of a rejection (118c0181) | Its index is within the caller's own operations, and the catalog is never nil |
 | The three splits | No change of behaviour, by reading. No moved method resolves to `Topology`'s method of the same name |
 
 Three limits remain, all found by reading and none tested:
