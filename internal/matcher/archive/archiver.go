@@ -225,7 +225,8 @@ func (a *Archiver) startUpload(started *upload, store int) {
 			a.config.Environment.Metrics().AddCounter("archived_objects", 1)
 		}
 		a.pending = slices.DeleteFunc(a.pending, (*upload).isComplete)
-		if object == started.object {
+		// If the upload was spooled meanwhile, a failure says nothing about its file, but a success may complete it.
+		if object == started.object || err == nil {
 			a.spool.handleResult(started, err)
 		}
 		a.startUploads()

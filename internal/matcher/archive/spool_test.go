@@ -14,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -85,6 +86,26 @@ func TestFullDiskLeavesInputsThatNoStoreHasInTheLogs(t *testing.T) {
 		require.Equal(t, !isStored, isRefused)
 		require.Empty(t, s.uploads, "no gap is recorded")
 	}
+}
+
+func TestUploadThatSucceedsAfterSpoolingLeavesTheSpool(t *testing.T) {
+	s, cluster := openTestSpool(t, memoryfs.New())
+	s.config.Stores = []objectstore.Store{&memorystore.Store{}}
+	archiver, err := Open(*s.config, ordering.Position{})
+	require.NoError(t, err)
+	segment := FindSegment(s.config.Network, 1)
+	archiver.settledBatch = segment.LastBatch
+	archiver.addUpload(&upload{object: s.newObject(formatName(inputDirectory, 1), []byte("inputs")), inputs: segment})
+	cluster.RunFor(archiver.getSpoolDelay())
+
+	// The tasks complete in the order of these calls.
+	archiver.spoolOverdue()
+	archiver.startUploads()
+	cluster.RunFor(time.Second)
+	require.Equal(t, segment.LastBatch, archiver.Status().ArchivedBatch)
+	fileNames, err := archiver.spool.directory.List()
+	require.NoError(t, err)
+	require.Empty(t, fileNames)
 }
 
 func TestSeveralMatchersArchiveAReplacementSnapshot(t *testing.T) {
