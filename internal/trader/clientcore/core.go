@@ -115,7 +115,7 @@ func (c *Core) wireOrderPath() {
 	}
 	c.subkeys = subkeyFetcher{clock: &c.clock, view: &c.view, roster: &c.roster, sender: &c.failover}
 	c.view.expiryBatches = config.ExpiryBatches
-	c.sealer = sealer{clock: &c.clock, view: &c.view, nonceSuffix: uint64(random) % (1 << nonceSuffixBits)}
+	c.sealer = sealer{clock: &c.clock, view: &c.view, quotas: &c.queue.quotas, nonceSuffix: uint64(random) % (1 << nonceSuffixBits)}
 	c.signer = signer{view: &c.view, getGateway: c.failover.getPrimaryGateway, offload: config.Offload, emit: c.sendSigned}
 	c.outbox = outbox{
 		clock: &c.clock, view: &c.view, sender: &c.failover, signer: &c.signer, finisher: &c.finisher, quotas: &c.queue.quotas,

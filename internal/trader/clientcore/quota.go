@@ -46,7 +46,7 @@ func (l *quotaLimiter) resolveQuota(ownSlots int) int {
 	return int(min(parameters.TraderQuotaSlots, earlier.TraderQuotaSlots))
 }
 
-// estimateSlots returns an upper bound on the slots of an unsealed envelope.
+// estimateSlots returns an upper bound on the slots of an unsealed envelope, unless selectPadding finds room to raise its size class.
 func (l *quotaLimiter) estimateSlots(operationCount int, hasLongKind bool) int {
 	slots := 1 << protocol.SizeClassFor(operationCount)
 	if l.view.header.Epoch != 0 && hasLongKind {

@@ -16,8 +16,9 @@ const nonceSuffixBits = 10
 // sealer fills in the signed fields of envelopes, for the reveal mode of the latest certified header.
 // Under escrow, the envelope's trader must have subkeys.
 type sealer struct {
-	clock *clock
-	view  *chainView
+	clock  *clock
+	view   *chainView
+	quotas *quotaLimiter
 
 	lastNonceUS, nonceSuffix uint64
 	// clientID is 0 until an envelope needs it.
@@ -63,7 +64,7 @@ func deriveClientID(salt protocol.Salt) uint32 {
 func (s *sealer) trySealCompact(envelope *Envelope) bool {
 	header, sizeClass := &s.view.header, envelope.SizeClass
 	isSealed := header.Epoch != 0 && s.view.network.RulesAt(header.Batch) >= protocol.Rules3 &&
-		envelope.sender.subkeys.SealCompact(&envelope.Envelope, protocol.KeySalt(envelope.salt[:]), envelope.Body, s.selectPadding())
+		envelope.sender.subkeys.SealCompact(&envelope.Envelope, protocol.KeySalt(envelope.salt[:]), envelope.Body, s.selectPadding(&envelope.sender.quota))
 	if envelope.SizeClass > sizeClass && s.raisedExpiryBatch == 0 {
 		s.raisedExpiryBatch = envelope.ExpiryBatch
 	}
@@ -72,8 +73,12 @@ func (s *sealer) trySealCompact(envelope *Envelope) bool {
 
 // selectPadding spares a client with long kinds of operation the quota of raised size classes.
 // The change shows that it has sent such a kind, so it waits until no batch can admit that envelope.
-func (s *sealer) selectPadding() escrow.Padding {
-	if s.raisedExpiryBatch != 0 && s.view.header.Batch >= s.raisedExpiryBatch {
+//
+// The queue has not counted a raised class, so window must have room for the highest one.
+// A bound that depends on the envelope's own class would show whether that was raised.
+func (s *sealer) selectPadding(window *quotaWindow) escrow.Padding {
+	hasRoom := window.usedSlots+protocol.MaxBodyOperations <= s.quotas.getQuota(window)
+	if !hasRoom || s.raisedExpiryBatch != 0 && s.view.header.Batch >= s.raisedExpiryBatch {
 		return escrow.WidePadding
 	}
 	return escrow.NarrowPadding

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,4 +29,17 @@ func TestPaddingBecomesWideOnceARaisedEnvelopeHasExpired(t *testing.T) {
 	h.deliverMessages(newVerdictsUnder(h.newHeader(raised.ExpiryBatch, 1), protocol.VerdictAdmitted, narrow))
 	require.Len(t, h.submitOperations(2, newPlaceOrder(4), newPlaceOrder(5)).Ciphertext, protocol.KeyCheckBytes+2*32)
 	require.EqualValues(t, 1, h.submitOperations(2, timed, timed).SizeClass)
+}
+
+func TestRaisedSizeClassNeverExceedsTheQuota(t *testing.T) {
+	const orderCount = 64
+	timed := newPlaceOrder(1)
+	timed.Order.TimeInForce, timed.Order.ExpiryMS = protocol.GoodTillTime, 1
+	for _, quotaSlots := range []int{orderCount, 3 * orderCount, 33 * orderCount} {
+		h := newQuotaHarness(t, uint32(quotaSlots))
+		for range 40 {
+			h.submitOperations(1, slices.Repeat([]protocol.Operation{timed}, orderCount)...)
+		}
+		require.Equal(t, quotaSlots, h.cutBatchWith(startBatch+1, protocol.VerdictAdmitted))
+	}
 }

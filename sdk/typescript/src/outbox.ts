@@ -237,7 +237,8 @@ export class Outbox implements Channel {
     const rulesVersion = this.network.getParameters(certifiedBatch).rules_version;
     const gateway = this.session.primary?.endpoint.index;
     const binding = { rulesVersion, gateway, clientId: this.#clientId };
-    const padding = { hasNarrowPadding: this.#padding.isNarrow(certifiedBatch) };
+    const { quota } = this.#queue;
+    const padding = { hasNarrowPadding: this.#padding.isNarrow(certifiedBatch, quota.slots - quota.usedSlots) };
     const sealed = sealEnvelope(this.network, this.trader, bundle.operations, {
       ...parameters,
       ...binding,

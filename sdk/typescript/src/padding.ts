@@ -1,4 +1,5 @@
 import type { SealedEnvelope } from "./envelope.js";
+import { MAX_BODY_OPERATIONS } from "./operations.js";
 
 /**
  * Spares a client with long kinds of operation the quota of raised size classes, by ending its narrow padding.
@@ -8,8 +9,13 @@ export class PaddingChoice {
   /** The expiry of the first envelope whose size class was raised. */
   #raisedExpiryBatch?: bigint;
 
-  isNarrow(certifiedBatch: bigint): boolean {
-    return this.#raisedExpiryBatch === undefined || certifiedBatch < this.#raisedExpiryBatch;
+  /**
+   * The queue has not counted a raised class, so `freeSlots` of the quota must fit the highest one.
+   * A bound that depends on the envelope's own class would show whether that was raised.
+   */
+  isNarrow(certifiedBatch: bigint, freeSlots: number): boolean {
+    const hasRoom = freeSlots >= MAX_BODY_OPERATIONS;
+    return hasRoom && (this.#raisedExpiryBatch === undefined || certifiedBatch < this.#raisedExpiryBatch);
   }
 
   observeSeal(sealed: Pick<SealedEnvelope, "hasRaisedClass">, expiryBatch: bigint): void {

@@ -143,7 +143,7 @@ export class Queue {
     }
   }
 
-  /** Returns an upper bound on the slots of an unsealed bundle. */
+  /** Returns an upper bound on the slots of an unsealed bundle, unless PaddingChoice finds room to raise its class. */
   #estimateSlots(operationCount: number, hasLongKind: boolean): number {
     return computeSlots(operationCount) * (hasLongKind && this.session.view.header?.epoch ? LONG_SLOT_WEIGHT : 1);
   }
