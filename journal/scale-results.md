@@ -5,7 +5,7 @@ No row has three runs at full size. No run that reached its report had a violati
 
 | Target | Result | Commit and runs |
 |---|---|---|
-| `million_traders` starts within 120 s | Met before 6fe7eced: 74, 95, 105 and 120 s on one machine, and 38 s on separate ones. **Probably missed since:** that commit made subkeys costlier, and a twentieth's start takes 37 to 55 s instead of 13 to 26 | 4920b5a0 and 72bd38d5, two each |
+| `million_traders` starts within 120 s | Met before 6fe7eced: 74, 95, 105 and 120 s on one machine, and 38 s on separate ones. Since then 85 s in [one run on separate machines](separate-machines-0.6.0.md#a-million-traders), and **probably missed on one:** that commit made subkeys costlier, and a twentieth's start takes 37 to 55 s instead of 13 to 26 | 4920b5a0 and 72bd38d5, two each |
 | p99 within 300 ms, reads within 100 ms | **Missed:** 481 and 255 ms on [separate machines](where-the-time-goes-3.md#a-million-traders). One machine clears at most 102,000 of the 250,000/s | One; four |
 | All nodes within 48 GiB | One machine, overloaded: 41 GiB at the start and at most 46. **Missed** on separate machines: 93 GiB | 4920b5a0, one; one |
 | 50,000 logins within 10 s | **Missed** at a [tenth of the size](million-traders.md#logins), and not run at full size | Three |

@@ -36,10 +36,22 @@ A gateway and a generator were replaced after the first pair, and a matcher and 
 ## A million traders
 
 `million_traders` ran once at a223250a with seed 5110, and 2 to 54% of steal time. The load started 85 s after the traders began to connect, against 38 s with the [hand-written encryption](subkey-cost.md).
-None of 250,000 operations/s failed. The p99 was 900 ms, and 635 ms for reads, while a vote's sync took 65 ms at p99. The nodes' peak RSS summed to 97,557 MB.
+None of 250,000 operations/s failed. The p99 was 900 ms, and 635 ms for reads, while a vote's sync took 65 ms at p99. The nodes' peak RSS summed to 97,557 MiB.
 
 The new epoch and the killed gateway were **not measured**. I started `million_traders_faults` first, but `kiwara bench` injects no faults into an existing cluster, and the generators waited five minutes for the coordinator that had said so.
 
 ## One more question
 
 The last three rows ran on the worst hosts. What do 1,000,000/s with 50 ms batches and 2,000,000/s with 200 ms give on fresh machines?
+
+They were no better: 30 new machines ran a223250a, again without a violation.
+
+| Interval, ms; offered/s; seed | Settled/s | Failed | p50; p99, ms | Longest gap, ms | A vote's sync, p99, ms | Steal of matchers; ledger; gateways; generators, % |
+|---|---|---|---|---|---|---|
+| 50; 1,000,000; 5107 | 793,000 | 20% | 319; 1,600 | 376 | 52 | 2-49; 1-19; 6-45; 2-26 |
+| 200; 2,000,000; 5108 | 1,552,000 | 21% | 444; 1,712 | 473 | 61 | 0-53; 1-16; 1-35; 1-29 |
+
+In both runs at 1,000,000/s, at least four matchers lost 23% or more of their time, so every quorum had two of them, and agreeing on a cut took longer than the interval (55 and 62 ms).
+That probably explains why they are worse than the 999,000/s at a p99 of 556 ms [of an earlier commit](where-the-time-goes-3.md). No alternating run excludes a regression, such as the ledger's new reports limiting the rate.
+
+In all of 0.6.0's runs of `peak`, every failure was a refusal as overload, no cancel failed, and small traders failed at most 0.02%, or 0.43% at 3,000,000/s.

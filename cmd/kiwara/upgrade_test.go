@@ -41,7 +41,7 @@ type releaseFixture struct {
 func TestNetworkOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	executable := clustertest.BuildExecutable(t)
-	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} {
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			f := releaseFixture{clustertest.NewShell(t, executable), t, map[string]*os.Process{}}
@@ -147,10 +147,13 @@ func (f releaseFixture) enableAdminListener(directory string) (address string) {
 func requireSameColumns(t *testing.T, expected, actual, command string) {
 	expectedRows, actualRows := strings.Split(expected, "\n"), strings.Split(actual, "\n")
 	require.Len(t, actualRows, len(expectedRows), command)
-	if strings.HasPrefix(command, "order status") && strings.HasSuffix(expectedRows[0], " BATCH") {
-		// That column names the batch that the read reflects.
-		batchOffset := len(expectedRows[0]) - len("BATCH")
-		expectedRows[1], actualRows[1] = expectedRows[1][:batchOffset], actualRows[1][:batchOffset]
+	const batchColumn = " BATCH" // It names the batch that the read reflects.
+	batchOffset := strings.Index(expectedRows[0], batchColumn)
+	if strings.HasPrefix(command, "order status") && batchOffset >= 0 {
+		removeBatch := func(row string) string {
+			return row[:batchOffset] + row[min(batchOffset+len(batchColumn), len(row)):]
+		}
+		expectedRows[1], actualRows[1] = removeBatch(expectedRows[1]), removeBatch(actualRows[1])
 	}
 	for i, row := range expectedRows {
 		hasAppendedCells := strings.HasPrefix(actualRows[i], row+",") || strings.HasPrefix(actualRows[i], row+"  ")
