@@ -1,13 +1,17 @@
 # The independent bug scripts on 0.6.0
 
 Independent tests of 0.4.0 and 0.5.0 left 149 scripts, each of which reproduces one bug on real processes. A model that wrote none of the product's code ran them again.
-The scripts are not in this tree.
+The scripts are not in this tree, but in `bug-scripts/` of commit fba0a0c4.
 
 **Result, on d76b2b32:** 113 pass unchanged, 35 pass with an adapted procedure, and one fails. That one seals its envelopes as a client of 0.4.0 does (bug 405): 4 of 600 orders stayed open.
-An added copy that binds them to their gateway, as the SDKs do, left 0 of 520 open. No script found a new bug.
+An added copy that binds them to their gateway, as the SDKs do, left 0 of 520 open. No script found a new bug in that run.
 
 The run took 22 minutes on four CPUs: seven scripts at a time, then seven heavy ones alone (105, `audit-recomputes-nothing` of 123, 206 to 208, 406, and `catalog-reads-take-anonymous-budget` of 412).
 51 of them ran again on db76ee33, after the fixes of 2062 and 1901.
+
+All 150 ran twice more in the [final check](final-check-0.6.0.md), which explains each failure.
+On d02d69fe, 146 passed, and two of the others found [bug 2340](bug-2340-raised-class-exceeds-quota.md) and [bug 2341](bug-2341-complete-upload-stays-in-spool.md).
+With both fixes all passed: 406 after a wrong invocation, and the three of 405 without reaching their trigger.
 
 ## Adaptations
 

@@ -7,6 +7,7 @@ Class 0 keeps 32 bytes because only it is exempt from the quota, and class 10 be
 
 A raised class doubles the envelope's quota and credit. A market maker that mixes replacements with cancels, or a bridge with its unique orders, would pay that for about half of its envelopes.
 So a client returns to 32 bytes for good once its first raised envelope has expired. The change shows that it has used a long kind, but only when no batch can admit that envelope any more.
+It also uses 32 bytes [near its quota](bug-2340-raised-class-exceeds-quota.md).
 
 | `BenchmarkMatcher -preset low-latency` | Chunk bytes per operation, 32 and 24 | CPU ns per operation, both on one thread at once |
 |---|---|---|
