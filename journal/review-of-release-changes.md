@@ -64,3 +64,16 @@ Three limits remain, all found by reading and none tested:
 - Two gateways in a row that send undecodable records stop a Go client that does not verify settlements, even if a third is correct. Gateways are trusted for delivery.
 - Beside one slow replica, a lying ledger node could choose the delay that the matchers report. Ledger nodes are trusted not to lie.
 - After a catch-up, a matcher that always stays a whole batch behind settlement stays unready. It still votes and signs.
+
+## The last three changes
+
+| Change | Result |
+|---|---|
+| The archive spool (3be28ed7, bug 2341) | No data can be lost. After a success, `handleResult` removes a file only if `isStored` is set for every store, and each flag follows a verified read. Its test fails without the fix |
+| The padding (8bd9b84e, bug 2340) | Both SDKs use the same bound of 1,024 free slots, and both tests fail without the fix. The TypeScript test covers only `PaddingChoice`, not its caller. For a first seal, the new condition does not depend on the body. A reseal has the leak below |
+| `requireSameColumns` (6022268d) | As strict as before. It ignores only the cell of `BATCH`, and compares the five columns that follow it in 0.6.0. `SINCE_BATCH` does not match its pattern. By reading, against the recorded tables of all six releases |
+
+**Open: a reseal can disclose whether a size class was raised.** After `wrong_epoch`, both SDKs select the padding again, and the used slots then include the envelope's own.
+If the free slots have crossed 1,024, one nonce has a narrow and a wide version. With a quota of 1,024, two good-till-time orders went from class 2 to class 1, while three plain orders stayed in class 2. With 8,192 neither changed.
+So whoever sees both versions learns whether the body needs more than 24 bytes per slot of its unraised class. I reproduced it by calling Go's `commitToBody` twice, not through an epoch change; TypeScript is by reading.
+By reading, the earlier switch at `raisedExpiryBatch` has the same effect on a reseal. A fix would keep the padding of an envelope's first compact version.
