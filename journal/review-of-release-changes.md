@@ -73,7 +73,7 @@ Three limits remain, all found by reading and none tested:
 | The padding (8bd9b84e, bug 2340) | Both SDKs use the same bound of 1,024 free slots, and both tests fail without the fix. The TypeScript test covers only `PaddingChoice`, not its caller. For a first seal, the new condition does not depend on the body. A reseal has the leak below |
 | `requireSameColumns` (6022268d) | As strict as before. It ignores only the cell of `BATCH`, and compares the five columns that follow it in 0.6.0. `SINCE_BATCH` does not match its pattern. By reading, against the recorded tables of all six releases |
 
-**Open: a reseal can disclose whether a size class was raised.** After `wrong_epoch`, both SDKs select the padding again, and the used slots then include the envelope's own.
+**A reseal could disclose whether a size class was raised** (since fixed as [bug 2360](bug-2360-reseal-shows-raised-class.md)). After `wrong_epoch`, both SDKs select the padding again, and the used slots then include the envelope's own.
 If the free slots have crossed 1,024, one nonce has a narrow and a wide version. With a quota of 1,024, two good-till-time orders went from class 2 to class 1, while three plain orders stayed in class 2. With 8,192 neither changed.
 So whoever sees both versions learns whether the body needs more than 24 bytes per slot of its unraised class. I reproduced it by calling Go's `commitToBody` twice, not through an epoch change; TypeScript is by reading.
 By reading, the earlier switch at `raisedExpiryBatch` has the same effect on a reseal. A fix would keep the padding of an envelope's first compact version.

@@ -32,12 +32,12 @@ func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
 	envelope.Nonce = s.lastNonceUS<<nonceSuffixBits | s.nonceSuffix
 	envelope.outcome.firstBatch, envelope.ExpiryBatch = s.view.getConfirmedBatch()+1, s.view.cutBatch+s.view.expiryBatches
 	envelope.Key, envelope.SealedAt = envelope.sender.Key.PublicKey(), now
-	s.commitToBody(envelope)
+	envelope.SizeClass = protocol.SizeClassFor(len(envelope.Tags))
+	s.commitToBody(envelope, s.selectPadding(&envelope.sender.quota))
 }
 
-func (s *sealer) commitToBody(envelope *Envelope) {
+func (s *sealer) commitToBody(envelope *Envelope, padding escrow.Padding) {
 	s.clock.FillRandom(envelope.salt[:])
-	envelope.SizeClass = protocol.SizeClassFor(len(envelope.Tags))
 	envelope.IsGatewayBound = s.view.network.RulesAt(s.view.header.Batch) >= protocol.Rules4
 	if envelope.IsGatewayBound {
 		if s.clientID == 0 {
@@ -45,7 +45,7 @@ func (s *sealer) commitToBody(envelope *Envelope) {
 		}
 		envelope.ClientID = s.clientID
 	}
-	if !s.trySealCompact(envelope) {
+	if !s.trySealCompact(envelope, padding) {
 		reveal := envelope.buildReveal()
 		envelope.Commitment = reveal.Commitment(s.view.network)
 		if s.view.header.Epoch != 0 {
@@ -61,10 +61,10 @@ func deriveClientID(salt protocol.Salt) uint32 {
 	return max(binary.BigEndian.Uint32(digest[:])&protocol.MaxClientID, 1)
 }
 
-func (s *sealer) trySealCompact(envelope *Envelope) bool {
+func (s *sealer) trySealCompact(envelope *Envelope, padding escrow.Padding) bool {
 	header, sizeClass := &s.view.header, envelope.SizeClass
 	isSealed := header.Epoch != 0 && s.view.network.RulesAt(header.Batch) >= protocol.Rules3 &&
-		envelope.sender.subkeys.SealCompact(&envelope.Envelope, protocol.KeySalt(envelope.salt[:]), envelope.Body, s.selectPadding(&envelope.sender.quota))
+		envelope.sender.subkeys.SealCompact(&envelope.Envelope, protocol.KeySalt(envelope.salt[:]), envelope.Body, padding)
 	if envelope.SizeClass > sizeClass && s.raisedExpiryBatch == 0 {
 		s.raisedExpiryBatch = envelope.ExpiryBatch
 	}
@@ -86,6 +86,7 @@ func (s *sealer) selectPadding(window *quotaWindow) escrow.Padding {
 
 // resealEnvelope seals and signs envelope for another mode or epoch, and reports false if there is none.
 // The earlier version stays valid until its expiry, so both have one nonce, which takes effect once.
+// It keeps the size class, because a change would show whether narrow padding raises that of this body.
 func (s *sealer) resealEnvelope(envelope *Envelope) bool {
 	var epoch uint32
 	if s.view.header.Epoch != 0 {
@@ -97,7 +98,7 @@ func (s *sealer) resealEnvelope(envelope *Envelope) bool {
 	envelope.otherVersions = append(envelope.otherVersions, envelope.getVersion())
 	envelope.withdrawExportedOperations()
 	envelope.Epoch, envelope.SlotBytes, envelope.IsCompact, envelope.Ciphertext = 0, 0, false, nil
-	s.commitToBody(envelope)
+	s.commitToBody(envelope, escrow.WidePadding)
 	envelope.Signature = envelope.sender.Key.Sign(envelope.ComputeSignedDigest(s.view.network, envelope.ID, envelope.signedGateway))
 	return true
 }

@@ -43,3 +43,28 @@ func TestRaisedSizeClassNeverExceedsTheQuota(t *testing.T) {
 		require.Equal(t, quotaSlots, h.cutBatchWith(startBatch+1, protocol.VerdictAdmitted))
 	}
 }
+
+// Versions with different size classes would show whether the class was raised, and so a part of the body.
+func TestResealedEnvelopeKeepsItsSizeClass(t *testing.T) {
+	timed := newPlaceOrder(1)
+	timed.Order.TimeInForce, timed.Order.ExpiryMS = protocol.GoodTillTime, 1
+	for _, epochs := range [][2]uint32{{1, 0}, {0, 1}, {1, 2}} {
+		network := protocoltest.NewFixtureNetwork()
+		protocoltest.Amend(network, 1, protocol.SetParameters("rules_version", "3"))
+		h := newHarnessInEpoch(t, Config{Network: network, Gateways: []int{0}, BundleInterval: -1, StallTimeout: time.Hour})
+		h.advanceTime(maxHeartbeatInterval)
+		h.grantAllSubkeys()
+		h.deliverMessages(newVerdictsUnder(h.newHeader(startBatch+1, epochs[0]), protocol.VerdictAdmitted, h.submitOperations(2, newPlaceOrder(2))))
+		envelope := h.submitOperations(1, timed, timed)
+		first := *envelope
+		require.Equal(t, epochs[0], first.Epoch)
+
+		h.deliverMessages(newVerdictsUnder(h.newHeader(startBatch+2, epochs[1]), protocol.VerdictWrongEpoch, envelope))
+		h.grantAllSubkeys()
+		require.Equal(t, epochs[1], envelope.Epoch)
+		require.Equal(t, first.SizeClass, envelope.SizeClass, "epochs %v", epochs)
+		if envelope.Epoch != 0 {
+			requireOpens(t, envelope.Epoch, envelope)
+		}
+	}
+}

@@ -44,6 +44,8 @@ export interface SealParameters {
   clientId?: number;
   /** Pads a compact envelope to 24 bytes per slot, and raises its size class if it fits only 32. */
   hasNarrowPadding?: boolean;
+  /** The lowest size class to use. The default is 0. */
+  minSizeClass?: number;
 }
 
 export interface SealedEnvelope {
@@ -55,6 +57,7 @@ export interface SealedEnvelope {
   /** The escrow epoch, or 0. */
   epoch: number;
   creditUnits: number;
+  sizeClass: number;
   /** Says that narrow padding has raised the size class. */
   hasRaisedClass?: boolean;
   /** The salt and the body, which are secret until the envelope is acknowledged. Absent under escrow. */
@@ -94,7 +97,7 @@ function sealCompact(
   const { nonce, salt, subkeys } = parameters;
   const expiryBatch = getExpiryField(parameters);
   const boundGateway = selectBoundGateway(parameters);
-  const { sizeClass, slotBytes, length } = selectPaddedLength(packed, parameters.hasNarrowPadding ?? false);
+  const { sizeClass, slotBytes, length } = selectPaddedLength(packed, parameters);
   const keySalt = salt.subarray(0, KEY_SALT_BYTES);
   const text = new Uint8Array(KEY_CHECK_BYTES + length);
   text.set(packed.bytes, KEY_CHECK_BYTES);
@@ -113,16 +116,20 @@ function sealCompact(
     ...signEnvelope(network, trader, envelope.toBytes(), network.computeDigest("envelope", envelope), boundGateway),
     epoch: subkeys.epoch,
     creditUnits: Math.ceil(computeUnits(2 ** sizeClass, slotBytes / SHORT_SLOT_BYTES)),
-    hasRaisedClass: sizeClass > computeSizeClass(packed),
+    sizeClass,
+    hasRaisedClass: sizeClass > computeSizeClass(packed, parameters),
   };
 }
 
 /** The length shows only the envelope's size class and use of the quota. */
-function selectPaddedLength(packed: Body, isNarrow: boolean): { sizeClass: number; slotBytes: number; length: number } {
-  const sizeClass = computeSizeClass(packed);
+function selectPaddedLength(
+  packed: Body,
+  parameters: SealParameters,
+): { sizeClass: number; slotBytes: number; length: number } {
+  const sizeClass = computeSizeClass(packed, parameters);
   const slotBytes = Math.max(SHORT_SLOT_BYTES, Math.ceil(packed.bytes.length / 2 ** sizeClass));
   // Only size class 0 is exempt from the quota, so it must not be raised.
-  if (!isNarrow || sizeClass === 0 || slotBytes > SHORT_SLOT_BYTES) {
+  if (!parameters.hasNarrowPadding || sizeClass === 0 || slotBytes > SHORT_SLOT_BYTES) {
     const quotaSlots = Math.ceil((slotBytes * 2 ** sizeClass) / SHORT_SLOT_BYTES);
     return { sizeClass, slotBytes, length: quotaSlots * SHORT_SLOT_BYTES };
   }
@@ -132,8 +139,9 @@ function selectPaddedLength(packed: Body, isNarrow: boolean): { sizeClass: numbe
     : { sizeClass: narrowClass, slotBytes, length: NARROW_SLOT_BYTES << narrowClass };
 }
 
-function computeSizeClass(body: Body): number {
-  return 32 - Math.clz32(Math.max(body.operationCount, Math.ceil(body.bytes.length / LONG_SLOT_BYTES)) - 1);
+function computeSizeClass(body: Body, { minSizeClass = 0 }: SealParameters): number {
+  const slotCount = Math.max(body.operationCount, Math.ceil(body.bytes.length / LONG_SLOT_BYTES));
+  return Math.max(minSizeClass, 32 - Math.clz32(slotCount - 1));
 }
 
 function selectBoundGateway({ rulesVersion = 1, gateway = 0 }: SealParameters): number | undefined {
@@ -184,7 +192,7 @@ export function sealBody(network: Network, trader: Signer, body: Body, parameter
   const boundGateway = selectBoundGateway(parameters);
   const writePrefix = () => new Writer().writeUint("trader", trader.id, 4).writeUint("nonce", nonce, 8).writeRaw(salt);
   const commitment = network.computeDigest("commitment", writePrefix().writeRaw(body.bytes));
-  const sizeClass = computeSizeClass(body);
+  const sizeClass = computeSizeClass(body, parameters);
   const envelope = new Writer()
     .writeRaw([subkeys ? ESCROW_ENVELOPE_VERSION : FORMAT_VERSION])
     .writeUint("trader", trader.id, 4)
@@ -199,6 +207,7 @@ export function sealBody(network: Network, trader: Signer, body: Body, parameter
       ...signEnvelope(network, trader, envelope.toBytes(), network.computeDigest("envelope", envelope), boundGateway),
       epoch: 0,
       creditUnits: computeUnits(2 ** sizeClass),
+      sizeClass,
       reveal: writePrefix().writeBytes(body.bytes).toBytes(),
     };
   }
@@ -208,7 +217,8 @@ export function sealBody(network: Network, trader: Signer, body: Body, parameter
   const id = network.computeDigest("envelope", new Writer().writeRaw(envelope.toBytes()).writeRaw(sha256(text)));
   envelope.writeRaw(text);
   const creditUnits = computeUnits(2 ** sizeClass, slotBytes / SHORT_SLOT_BYTES);
-  return { ...signEnvelope(network, trader, envelope.toBytes(), id, boundGateway), epoch: subkeys.epoch, creditUnits };
+  const signed = signEnvelope(network, trader, envelope.toBytes(), id, boundGateway);
+  return { ...signed, epoch: subkeys.epoch, creditUnits, sizeClass };
 }
 
 function padOpening(salt: Uint8Array, body: Body, sizeClass: number): { slotBytes: number; text: Uint8Array } {

@@ -231,14 +231,14 @@ export class Outbox implements Channel {
     }
   }
 
-  #createSeal(bundle: Bundle, nonce: bigint, expiryBatch: bigint): SealedEnvelope {
+  #createSeal(bundle: Bundle, nonce: bigint, expiryBatch: bigint, earlier?: SealedEnvelope): SealedEnvelope {
     const parameters = { nonce, expiryBatch, salt: randomBytes(SALT_BYTES), subkeys: this.#subkeyFetcher.subkeys };
     const certifiedBatch = BigInt(this.session.view.header?.batch ?? 0);
     const rulesVersion = this.network.getParameters(certifiedBatch).rules_version;
     const gateway = this.session.primary?.endpoint.index;
     const binding = { rulesVersion, gateway, clientId: this.#clientId };
     const { quota } = this.#queue;
-    const padding = { hasNarrowPadding: this.#padding.isNarrow(certifiedBatch, quota.slots - quota.usedSlots) };
+    const padding = this.#padding.selectParameters(certifiedBatch, quota.slots - quota.usedSlots, earlier);
     const sealed = sealEnvelope(this.network, this.trader, bundle.operations, {
       ...parameters,
       ...binding,
@@ -353,7 +353,9 @@ export class Outbox implements Channel {
     const unansweredNonce = this.#order.findUnansweredNonce(({ seals }) => !rejectedEpochs.has(seals[0].epoch));
     for (const envelope of candidates.filter(({ nonce }) => nonce > unansweredNonce)) {
       envelope.hasWrongEpoch = false;
-      envelope.seals.unshift(this.#createSeal(envelope.bundle, envelope.nonce, envelope.expiryBatch));
+      envelope.seals.unshift(
+        this.#createSeal(envelope.bundle, envelope.nonce, envelope.expiryBatch, envelope.seals[0]),
+      );
       this.#order.clearRejection(envelope);
       this.#sendNewSeal(envelope);
     }

@@ -1,4 +1,4 @@
-import type { SealedEnvelope } from "./envelope.js";
+import type { SealedEnvelope, SealParameters } from "./envelope.js";
 import { MAX_BODY_OPERATIONS } from "./operations.js";
 
 /**
@@ -16,6 +16,17 @@ export class PaddingChoice {
   isNarrow(certifiedBatch: bigint, freeSlots: number): boolean {
     const hasRoom = freeSlots >= MAX_BODY_OPERATIONS;
     return hasRoom && (this.#raisedExpiryBatch === undefined || certifiedBatch < this.#raisedExpiryBatch);
+  }
+
+  /** A reseal keeps the size class of `earlier`, because a change would show whether narrow padding raises it. */
+  selectParameters(
+    certifiedBatch: bigint,
+    freeSlots: number,
+    earlier?: Pick<SealedEnvelope, "sizeClass">,
+  ): Pick<SealParameters, "hasNarrowPadding" | "minSizeClass"> {
+    return earlier
+      ? { minSizeClass: earlier.sizeClass }
+      : { hasNarrowPadding: this.isNarrow(certifiedBatch, freeSlots) };
   }
 
   observeSeal(sealed: Pick<SealedEnvelope, "hasRaisedClass">, expiryBatch: bigint): void {

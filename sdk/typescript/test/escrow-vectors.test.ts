@@ -12,6 +12,7 @@ import { OutcomeSchema, OutcomeStatus } from "../src/generated/kiwara/v1/records
 import { type EnvelopeLocation, matchesOutcome } from "../src/handle.js";
 import { Network, type NetworkFile, type Operation, PrivateKey, Side, TimeInForce } from "../src/index.js";
 import { encodeBody } from "../src/operations.js";
+import { PaddingChoice } from "../src/padding.js";
 import { Session } from "../src/session.js";
 import { SubkeyFetcher } from "../src/subkey-fetcher.js";
 
@@ -97,6 +98,19 @@ test("compact envelopes match the vectors", () => {
       [bytesToHex(narrow.envelope), narrow.creditUnits],
       [vector.narrow_envelope, vector.narrow_credit_units],
     );
+    // A reseal, in either mode and with any free quota, keeps the size class of the earlier version.
+    for (const earlier of [narrow, sealEnvelope(network, trader, operations, parameters)]) {
+      for (const freeSlots of [0, 8192]) {
+        const reseal = { ...parameters, ...new PaddingChoice().selectParameters(1n, freeSlots, earlier) };
+        const seals = [reseal, { ...reseal, subkeys: undefined }].map((each) =>
+          sealEnvelope(network, trader, operations, each),
+        );
+        assert.deepEqual(
+          seals.map(({ sizeClass }) => sizeClass),
+          [earlier.sizeClass, earlier.sizeClass],
+        );
+      }
+    }
   }
 });
 
