@@ -10,7 +10,7 @@ No row has three runs at full size. No run that reached its report had a violati
 | All nodes within 48 GiB | One machine, overloaded: 41 GiB at the start and at most 46. **Missed** on separate machines: 93 GiB | 4920b5a0, one; one |
 | 50,000 logins within 10 s | **Missed** at a [tenth of the size](million-traders.md#logins), and not run at full size | Three |
 | A new epoch and a killed gateway | A twentieth, before 6fe7eced: none failed, with a p99 of 329 and 800 ms. **Missed since:** 0, 0.9, 19 and 52% failed, with a p99 of 0.47 to 13 s. Not measured at full size | 4920b5a0, two; 93f106f4, two without the fix of bug 1901 and two with it |
-| `deep_books`, 200 ms | [Met](deep-books.md#the-whole-workload): p99 of 287 and 315 ms, and 360 bytes per order, with 8.3 million orders | 71779f69, one |
+| `deep_books`, 200 ms | [Met](deep-books.md#the-whole-workload): p99 of 287 and 315 ms, and 360 bytes per order, with 8.3 million orders. **Missed** in the [release's run](benchmarks-0.6.0.md): 282 and 409 ms | 71779f69, one; 1585f11f, one |
 | `deep_books`, 50 ms | **Missed:** p99 of 141, 302 and 643 ms in phases 2 to 4. None failed, and the longest gap was 117 ms | 4920b5a0, one |
 | One replica of every shard down | A twentieth: p99 of 483, 269 and 282 ms, against 350, and none failed. Without the fault: 278, and 954 while syncs took 52 ms. `deep_books`: **missed**, 1,186 ms on a starved host | 4920b5a0, two; 93f106f4 with that fix, one; `deep_books`, one |
 | A killed or wiped matcher votes within 10 or 30 s | `deep_books` on starved hosts: caught up after 13.2 to 16.2 s, and 16.7 to 19.2 s, with gaps of 361 and 555 ms. The first vote was not timed. Not run with a million traders | Two |
