@@ -44,3 +44,5 @@ My first guess was that the relay alone caused the collapse. The matchers' count
 ## Tests
 
 `TestFullPrefetchWindowDelaysOnlyIdleTraders`, `TestSlowMatchersReceiveEachRequestOnce` and `TestLostRequestTimesOutWhileLaterOnesAreGranted`.
+
+Commit 93c11cca has the rejected variants.

@@ -10,3 +10,6 @@ After `wrong_epoch`, both SDKs computed the class and the padding again for the 
 
 `TestResealedEnvelopeKeepsItsSizeClass` covers a new epoch and both switches of the mode. Without the fix it fails at the switch to trader reveals, from class 2 to class 1.
 The TypeScript SDK's test of the compact vectors checks the same for `PaddingChoice` and `sealEnvelope`, but not through a connection.
+
+A second reader found that my first fix also kept the class when Go's reseal removes the operations of callers that have timed out, so the unused slots would have counted as failed operations.
+Such a body now gets the class of its remaining operations (`TestResealWithoutExportedOperationsLowersTheSizeClass`). A lower class then shows that operations were removed, as before, and not whether the first was raised. Nobody else has read this correction.

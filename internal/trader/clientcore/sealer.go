@@ -86,7 +86,7 @@ func (s *sealer) selectPadding(window *quotaWindow) escrow.Padding {
 
 // resealEnvelope seals and signs envelope for another mode or epoch, and reports false if there is none.
 // The earlier version stays valid until its expiry, so both have one nonce, which takes effect once.
-// It keeps the size class, because a change would show whether narrow padding raises that of this body.
+// An unchanged body keeps its size class, because a change would show whether narrow padding raises that class.
 func (s *sealer) resealEnvelope(envelope *Envelope) bool {
 	var epoch uint32
 	if s.view.header.Epoch != 0 {
@@ -96,7 +96,11 @@ func (s *sealer) resealEnvelope(envelope *Envelope) bool {
 		return false
 	}
 	envelope.otherVersions = append(envelope.otherVersions, envelope.getVersion())
+	operationCount := len(envelope.Tags)
 	envelope.withdrawExportedOperations()
+	if len(envelope.Tags) < operationCount {
+		envelope.SizeClass = protocol.SizeClassFor(len(envelope.Tags))
+	}
 	envelope.Epoch, envelope.SlotBytes, envelope.IsCompact, envelope.Ciphertext = 0, 0, false, nil
 	s.commitToBody(envelope, escrow.WidePadding)
 	envelope.Signature = envelope.sender.Key.Sign(envelope.ComputeSignedDigest(s.view.network, envelope.ID, envelope.signedGateway))

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -67,4 +68,19 @@ func TestResealedEnvelopeKeepsItsSizeClass(t *testing.T) {
 			requireOpens(t, envelope.Epoch, envelope)
 		}
 	}
+}
+
+// Unused slots would count as failed operations.
+func TestResealWithoutExportedOperationsLowersTheSizeClass(t *testing.T) {
+	h := newHarnessInEpoch(t, Config{})
+	envelope := h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, 7)...)
+	require.Same(t, envelope, h.submitOperations(1, newPlaceOrder(2)))
+	h.advanceTime(maxHeartbeatInterval)
+	h.grantAllSubkeys()
+	require.EqualValues(t, 3, envelope.SizeClass)
+
+	h.core.ExportHandle(envelope, OperationRange{0, 7}, context.Canceled)
+	h.deliverMessages(newVerdicts(startBatch+1, protocol.VerdictWrongEpoch, envelope))
+	require.Equal(t, []protocol.Operation{newPlaceOrder(2)}, envelope.AppendOperations(nil))
+	require.Zero(t, envelope.SizeClass)
 }
