@@ -117,6 +117,7 @@ func startBridges(load *Load, options *Options) *Bridges {
 	b.fixBridges[0].startProcess()
 	b.updateHistory(func(h *History) { h.Bridges = options.bridges })
 	b.startRESTClients()
+	b.writers.Go(func() { b.runTypeScriptClient(options) })
 	b.initiator = newInitiator(b)
 	b.readers.Go(b.initiator.maintainSession)
 	b.writers.Go(b.initiator.sendRequests)
@@ -270,7 +271,7 @@ func (b *Bridges) stopProcesses() {
 }
 
 func (c *checker) isBridgeTrader(trader uint32) bool {
-	return c.history.Bridges != "" && (trader == restTrader || trader == fixTrader)
+	return c.history.Bridges != "" && (trader == restTrader || trader == fixTrader || trader == typeScriptTrader)
 }
 
 // replayBridgeSection takes a bridge's operations from its records, because their bodies stay in another process.
