@@ -26,7 +26,7 @@ const (
 	firstBridgePortOffset = 90
 )
 
-// Bridge is one process of `kiwara rest` or `kiwara fix`.
+// Bridge is one process of `kiwara rest`, `kiwara fix` or `kiwara index`.
 type Bridge struct {
 	name, address string
 	arguments     []string
@@ -46,6 +46,7 @@ type Bridges struct {
 	fixBridges [2]*Bridge
 	activeFIX  atomic.Pointer[Bridge]
 	initiator  *Initiator
+	index      *Bridge
 	// fingerprints holds the last quantity of each instrument. No two REST orders have the same instrument and quantity.
 	fingerprints [instrumentCount]atomic.Int64
 	faults       sync.WaitGroup
@@ -123,6 +124,9 @@ func startBridges(load *Load, options *Options) *Bridges {
 	b.writers.Go(b.initiator.sendRequests)
 	b.faults.Go(b.superviseRESTBridges)
 	b.faults.Go(b.superviseFIXBridge)
+	b.index = newIndex(options)
+	b.index.startProcess()
+	b.faults.Go(b.superviseIndex)
 	return b
 }
 
@@ -265,7 +269,7 @@ func (i *Injector) drainBridges() {
 
 func (b *Bridges) stopProcesses() {
 	b.faults.Wait()
-	for _, bridge := range append(b.rest[:], b.fixBridges[:]...) {
+	for _, bridge := range append(b.rest[:], b.fixBridges[0], b.fixBridges[1], b.index) {
 		bridge.stopProcess(syscall.SIGKILL)
 	}
 }
@@ -331,6 +335,24 @@ func printBridgeHistory(options *Options) {
 				for _, record := range appendRecords(nil, event.Batch, &section) {
 					fmt.Printf("record %.3f trader=%d %+v\n", event.ReceivedAt.Seconds(), section.Trader, record)
 				}
+			}
+		}
+	}
+}
+
+// printRecords prints every record and every applied operation, one per line.
+func printRecords(options *Options) {
+	history, err := readHistoryFile(filepath.Join(options.outputDirectory, historyFileName))
+	abortOnError(err)
+	for _, envelope := range history.Envelopes {
+		for index, code := range envelope.Results {
+			fmt.Printf("batch=%d trader=%d operation %s %+v\n", envelope.Batch, envelope.Trader, code, envelope.decodeOperations(nil)[index])
+		}
+	}
+	for _, event := range history.Streams {
+		for _, section := range event.Sections {
+			for _, record := range section.decodeRecords().Records {
+				fmt.Printf("batch=%d trader=%d record at %d %+v\n", event.Batch, section.Trader, event.TimeMS, record)
 			}
 		}
 	}

@@ -23,12 +23,12 @@ type registryModel struct {
 	listedCount        int
 	// accounts is the state after the latest operation, and initialAccounts that at the start of the batch's step 4.
 	accounts, initialAccounts [accountCount]accountControls
-	// removedHolders left the allowlist in the previous batch.
-	removedHolders map[client.AccountID]bool
-	roles          map[client.Role]*roleModel
-	proposals      map[client.ProposalID]*proposalModel
-	calendars      [calendarCount + 1]calendarModel
-	haltAllCount   int
+	// In the previous batch, removedHolders left the allowlist and flaggedAccounts got a flag, even if that was reverted.
+	removedHolders, flaggedAccounts map[client.AccountID]bool
+	roles                           map[client.Role]*roleModel
+	proposals                       map[client.ProposalID]*proposalModel
+	calendars                       [calendarCount + 1]calendarModel
+	haltAllCount                    int
 }
 
 type accountControls struct{ isBlocked, isFrozen, isHolder bool }
@@ -58,7 +58,7 @@ type registryRequest struct {
 
 func newRegistryModel() registryModel {
 	registry := registryModel{
-		listedCount: instrumentCount, removedHolders: map[client.AccountID]bool{},
+		listedCount: instrumentCount, removedHolders: map[client.AccountID]bool{}, flaggedAccounts: map[client.AccountID]bool{},
 		roles: map[client.Role]*roleModel{}, proposals: map[client.ProposalID]*proposalModel{},
 	}
 	for _, role := range []client.Role{client.RoleOperations, client.RoleListing, client.RoleCompliance, client.RoleGovernance} {
@@ -318,6 +318,7 @@ func (m *Model) setAccountStatus(sender uint32, operation *client.Operation) cli
 	}
 	if *flag != operation.Enabled {
 		*flag = operation.Enabled
+		m.flaggedAccounts[operation.Account] = m.flaggedAccounts[operation.Account] || *flag
 		m.addRecord(owner, newAccountStatusRecord(client.AccountStatus{Account: operation.Account, Blocked: controls.isBlocked, Frozen: controls.isFrozen}))
 	}
 	return client.ResultOK
@@ -328,7 +329,10 @@ func (m *Model) setHolder(sender uint32, operation *client.Operation) client.Res
 		return client.ResultNotAuthorized
 	}
 	if controls := &m.accounts[operation.Account]; controls.isHolder != operation.Enabled {
-		controls.isHolder, m.removedHolders[operation.Account] = operation.Enabled, !operation.Enabled
+		controls.isHolder = operation.Enabled
+		if !operation.Enabled {
+			m.removedHolders[operation.Account] = true
+		}
 		change := client.HolderChange{Account: operation.Account, Asset: operation.Asset, Allowed: operation.Enabled}
 		m.addRecord(administrator, newHolderRecord(change))
 		change.OwnAccount = true
@@ -424,8 +428,7 @@ func (m *Model) applyCalendars() {
 
 // isEndedByControl reports whether an account control of the previous batch closes order.
 func (m *Model) isEndedByControl(order *orderModel) bool {
-	controls := m.accounts[order.Account]
-	isEnded := controls.isBlocked || controls.isFrozen || order.Instrument == restrictedInstrument && m.removedHolders[order.Account]
+	isEnded := m.flaggedAccounts[order.Account] || order.Instrument == restrictedInstrument && m.removedHolders[order.Account]
 	if isEnded {
 		m.eventCounts["orders_closed_by_controls"]++
 	}
