@@ -3,13 +3,13 @@
 ## Problem
 
 The [check of rules 5](independent-check-of-rules-5.md) had no post-only, market or notional orders, phases, scoped keys, account controls, fee tiers, roles, restricted assets or book streams,
-and used neither the TypeScript SDK nor the database index. A model that did not write the product added them from the manual, the SDKs' references and `proto/`. The checker's `PROMISES.md` lists the new promises and their checks.
+and used neither the TypeScript SDK nor the database index. A tester that did not write the product added them from the manual, the SDKs' references and `proto/`. The checker's `PROMISES.md` lists the new promises and their checks.
 
 ## Result
 
 **No run broke a promise: 58 runs of 48 scenarios, with 7,740,753 operations; 33 used trader reveals.** Two or three networks shared four cores, except for the seeds 401 to 410.
 The seeds below 400 ran on 4920b5a0 or 106795bb, 401 to 410 on 46b71c94, and the others on 930c4b2f.
-`no-faults` corrupts its own history in up to 95 ways, 29 of them new, and each was detected. No defect was injected into the product itself.
+`no-faults` corrupts its own history in 94 ways with trader reveals and bridges, 29 of them new, and each was detected. No defect was injected into the product itself.
 
 | Seed | Scenario | Mode | Preset | Operations | Outcome |
 |---|---|---|---|---|---|
@@ -84,7 +84,7 @@ Eight runs differed from the model. Each difference was traced to a second readi
 - **Filter:** a history by account includes flags and allowlist entries. `queries.proto` says so, but the comments of both SDKs exclude them.
 - **Call:** a call starts in the batch that sets `call_until_ms`, so a halted market stays in it.
 
-Seed 301 reported `history_unavailable`, because the final replay kept only every third of 32 ledger nodes, and so stopped all replicas of two shards. It now keeps one of each, and still requires the whole history. That history could not be checked again; seed 344 ran instead.
+Seed 301 reported `history_unavailable`, because the final replay kept only every third of 32 ledger nodes, and so stopped all replicas of one shard. It now keeps one of each, and still requires the whole history. That history could not be checked again; seed 344 ran instead.
 
 ## Not covered
 
