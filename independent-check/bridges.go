@@ -309,6 +309,10 @@ func (c *checker) replayBridgeSection(batch uint64, section *DecodedSection) {
 			transfer := client.NewTransfer(client.AccountID(record.Account), client.AccountID(record.Counterparty), client.AssetID(record.Asset), -record.Delta).WithID(record.OrderID)
 			transfer.Reference = record.Reference
 			code = model.applyOperation(trader, &transfer)
+		case record.Kind == client.RecordOrderRejected && trader == typeScriptTrader:
+			// This trader only places orders, each with a new ID.
+			model.addRecord(trader, record)
+			model.setOrderState(trader, OrderState{OrderID: record.OrderID, State: stateRejected, StateBatch: batch, Code: record.Code})
 		case record.Kind == client.RecordOrderRejected, record.Kind == client.RecordExcusedMiss, record.Kind == client.RecordOrderIDUsed,
 			record.Kind == client.RecordSessionOpened, record.Kind == client.RecordSessionRequest:
 			model.addRecord(trader, record)
