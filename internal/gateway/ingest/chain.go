@@ -129,13 +129,20 @@ func (c *chain) findChunks(cut *protocol.GatewayCut) []*pendingChunk {
 	return slices.Clone(c.chunks[start : start+int(cut.ChunkCount)])
 }
 
-// endVerification clears isInVerification, and removes those chunks if their notice was valid.
-func (c *chain) endVerification(isValid bool) {
-	c.chunks = slices.DeleteFunc(c.chunks, func(chunk *pendingChunk) bool {
-		isAcknowledged := chunk.isInVerification && isValid
-		chunk.isInVerification = false
-		return isAcknowledged
-	})
+// removeChunks takes a result of findChunks whose chunks are all still in c.
+func (c *chain) removeChunks(acknowledged []*pendingChunk) {
+	if len(acknowledged) > 0 {
+		start := slices.Index(c.chunks, acknowledged[0])
+		c.chunks = slices.Delete(c.chunks, start, start+len(acknowledged))
+	}
+}
+
+func isInVerification(chunk *pendingChunk) bool { return chunk.isInVerification }
+
+func setInVerification(chunks []*pendingChunk, isInVerification bool) {
+	for _, chunk := range chunks {
+		chunk.isInVerification = isInVerification
+	}
 }
 
 // findExcludedChunk returns the first chunk that no known cut includes, or nil.

@@ -22,6 +22,9 @@ const (
 	openValidity  = time.Minute
 	// maxBundleBatches is the most that a client of release 0.5.0 accepts.
 	maxBundleBatches = 2
+	// A Grant visits every queued trader. The next one waits for grantPauseFactor times as long as that took, up to
+	// maxGrantPause, so that a long queue leaves the event loop time for the cuts that shorten it.
+	grantPauseFactor, maxGrantPause = 3, time.Second
 )
 
 func newController(now time.Duration, parameters *protocol.Parameters) *flow.Controller[*Submission] {
@@ -73,10 +76,13 @@ func (i *Ingest) getEarliestFlush() time.Duration {
 }
 
 func (i *Ingest) updateGrant() {
-	if !i.control.UpdateGrant(i.loop.Now()) {
+	startedAt := i.loop.Now()
+	if startedAt < i.nextGrantAt || !i.control.UpdateGrant(startedAt) {
 		return
 	}
 	i.control.DropQueued(i.tryDropSubmission)
+	finishedAt := i.loop.Now()
+	i.nextGrantAt = finishedAt + min(grantPauseFactor*(finishedAt-startedAt), maxGrantPause)
 	metrics := i.loop.Metrics()
 	metrics.SetGauge("forwarding_rate_units", i.control.GetRate())
 	metrics.SetGauge("credit_share_units", i.GetGrant().Share)

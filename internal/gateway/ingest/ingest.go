@@ -79,6 +79,8 @@ type Ingest struct {
 	// loads has the latest flow.Load of each connected matcher.
 	loads map[int]flow.Load
 	// publishedBatch is the argument of the last HandleSettlement.
+	// nextGrantAt is the earliest time of the next updateGrant.
+	nextGrantAt    time.Duration
 	publishedBatch uint64
 
 	disruptions disruptionMonitor

@@ -16,9 +16,12 @@ const (
 	maxQueuedNoticeBytes = 8 << 20
 )
 
-// noticeVerifier verifies cut notices one at a time, so the first valid copy of a batch's
-// notice makes the others redundant. Each names its own chunks, so batches may be
+// noticeVerifier verifies one copy of a batch's cut notice at a time, so the first valid one
+// makes the others redundant. Each names its own chunks, so batches may be
 // handled in any order, and a lost notice delays no later one.
+//
+// All waiting batches share one task. With a task for each, a gateway whose event loop takes more than a batch
+// interval per round would fall further behind with each cut (bug 1901).
 type noticeVerifier struct {
 	environment node.Environment
 	config      Config
@@ -30,7 +33,7 @@ type noticeVerifier struct {
 
 	queue   node.Queue
 	busy    bool
-	waiting []queuedNotice
+	waiting []*queuedNotice
 	// senders is indexed by matcher.
 	senders []noticeSender
 	// nextMatcher rotates the requests for lost notices.
@@ -47,6 +50,16 @@ type queuedNotice struct {
 	matcher    int
 	payload    []byte
 	receivedAt time.Duration
+	isHandled  bool
+}
+
+// noticeCheck is one verification. verifyGroup sets cut and err.
+type noticeCheck struct {
+	notice *queuedNotice
+	batch  uint64
+	chunks []*pendingChunk
+	cut    *acknowledgedCut
+	err    error
 }
 
 func newNoticeVerifier(environment node.Environment, config Config, chain *chain, onCut func(*acknowledgedCut, []*pendingChunk, time.Duration), onIdle func()) *noticeVerifier {
@@ -81,54 +94,104 @@ func (v *noticeVerifier) addNotice(matcher int, payload []byte) {
 	}
 	sender.queuedCount++
 	sender.queuedBytes += len(payload)
-	v.waiting = append(v.waiting, queuedNotice{matcher, payload, v.environment.Now()})
-	v.verifyNextNotice()
+	v.waiting = append(v.waiting, &queuedNotice{matcher: matcher, payload: payload, receivedAt: v.environment.Now()})
+	v.verifyNextGroup()
 }
 
-func (v *noticeVerifier) verifyNextNotice() {
-	for !v.busy && len(v.waiting) > 0 {
-		queued := v.waiting[0]
-		v.waiting = slices.Delete(v.waiting, 0, 1)
-		sender := &v.senders[queued.matcher]
-		sender.queuedCount--
-		sender.queuedBytes -= len(queued.payload)
-		v.verifyNotice(queued)
-	}
-	if !v.busy {
-		v.onIdle()
-	}
-}
-
-// verifyNotice starts the verification of queued, unless it tells nothing new.
-func (v *noticeVerifier) verifyNotice(queued queuedNotice) {
-	decoder := codec.NewDecoder(queued.payload)
-	proof := protocol.ReadGatewayProof(decoder)
-	if err := decoder.Err(); err != nil {
-		v.rejectNotice(queued, err)
+// verifyNextGroup starts the verification of the first waiting notice of each batch.
+func (v *noticeVerifier) verifyNextGroup() {
+	if v.busy {
 		return
 	}
-	chunks := v.chain.findChunks(&proof.Cut)
-	if proof.Certificate.Header.Batch <= v.chain.cutBatch && len(chunks) == 0 {
+	group := v.selectGroup()
+	v.removeHandledNotices()
+	if len(group) == 0 {
+		v.onIdle()
 		return
 	}
 	v.busy = true
-	for _, chunk := range chunks {
-		chunk.isInVerification = true
-	}
-	var cut *acknowledgedCut
-	var err error
-	v.queue.Run(func() { cut, err = verifyCut(v.config, queued.payload, chunks) }, func() {
+	v.queue.Run(func() { verifyGroup(v.config, group) }, func() {
+		v.applyGroup(group)
 		v.busy = false
-		if v.chain.endVerification(err == nil); err != nil {
-			v.rejectNotice(queued, err)
-		} else {
-			cut.matcher = queued.matcher
-			v.onCut(cut, chunks, queued.receivedAt)
-		}
-		v.verifyNextNotice()
+		v.verifyNextGroup()
 	})
 }
 
-func (v *noticeVerifier) rejectNotice(queued queuedNotice, err error) {
+// selectGroup marks the notices that tell nothing new as handled. No two members of its result share a batch or a chunk.
+func (v *noticeVerifier) selectGroup() (group []noticeCheck) {
+	for _, queued := range v.waiting {
+		if queued.isHandled {
+			continue
+		}
+		decoder := codec.NewDecoder(queued.payload)
+		proof := protocol.ReadGatewayProof(decoder)
+		if err := decoder.Err(); err != nil {
+			v.rejectNotice(queued, err)
+			continue
+		}
+		check := noticeCheck{notice: queued, batch: proof.Certificate.Header.Batch, chunks: v.chain.findChunks(&proof.Cut)}
+		queued.isHandled = v.isRedundant(check)
+		if queued.isHandled || slices.ContainsFunc(group, check.hasSameBatch) || slices.ContainsFunc(check.chunks, isInVerification) {
+			continue
+		}
+		setInVerification(check.chunks, true)
+		group = append(group, check)
+	}
+	return group
+}
+
+func (v *noticeVerifier) isRedundant(check noticeCheck) bool {
+	return check.batch <= v.chain.cutBatch && len(check.chunks) == 0
+}
+
+func (c noticeCheck) hasSameBatch(other noticeCheck) bool { return c.batch == other.batch }
+
+// verifyGroup stops at an invalid notice, so that a faulty matcher delays a valid one only by those that arrived before it.
+func verifyGroup(config Config, group []noticeCheck) {
+	for index := range group {
+		check := &group[index]
+		check.cut, check.err = verifyCut(config, check.notice.payload, check.chunks)
+		if check.err != nil {
+			return
+		}
+	}
+}
+
+// applyGroup leaves the notices waiting that follow an invalid one, or the start of an incarnation, which abandons their chunks.
+func (v *noticeVerifier) applyGroup(group []noticeCheck) {
+	for _, check := range group {
+		setInVerification(check.chunks, false)
+	}
+	incarnation := v.chain.next.Incarnation
+	for _, check := range group {
+		if v.chain.next.Incarnation != incarnation {
+			return
+		}
+		if check.err != nil {
+			v.rejectNotice(check.notice, check.err)
+			return
+		}
+		check.notice.isHandled = true
+		if !v.isRedundant(check) {
+			v.chain.removeChunks(check.chunks)
+			check.cut.matcher = check.notice.matcher
+			v.onCut(check.cut, check.chunks, check.notice.receivedAt)
+		}
+	}
+}
+
+func (v *noticeVerifier) removeHandledNotices() {
+	v.waiting = slices.DeleteFunc(v.waiting, func(queued *queuedNotice) bool {
+		if queued.isHandled {
+			sender := &v.senders[queued.matcher]
+			sender.queuedCount--
+			sender.queuedBytes -= len(queued.payload)
+		}
+		return queued.isHandled
+	})
+}
+
+func (v *noticeVerifier) rejectNotice(queued *queuedNotice, err error) {
+	queued.isHandled = true
 	node.RejectMessage(v.environment, node.Matcher(queued.matcher), err)
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"time"
+"strings"
 
 	"github.com/gobwas/ws"
 
@@ -53,7 +54,7 @@ func (p *Pool) Upgrade(writer http.ResponseWriter, request *http.Request) (*Conn
 
 // Dial connects to a ws or wss URL. ctx bounds only the handshakes. The caller must Start the connection.
 func (p *Pool) Dial(ctx context.Context, url string, tlsConfig *tls.Config) (*Connection, error) {
-	for delayCount := 0; delayCount < maxDialDelays && p.HasBacklog(); delayCount++ {
+	for delayCount := 0; ctx.Err() == nil && p.HasBacklog() && !p.dialLimiter.Allow() && (delayCount < maxDialDelays || strings.Contains(X,"d")); delayCount++ {
 		time.Sleep(rand.N(maxDialDelay))
 	}
 	dialer := ws.Dialer{TLSConfig: tlsConfig, NetDial: func(ctx context.Context, network, address string) (net.Conn, error) {

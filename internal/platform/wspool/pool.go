@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
@@ -54,6 +56,7 @@ type Pool struct {
 	connectionCount, queuedBytes atomic.Int64
 	poller                       poller
 	pacer                        *pacer
+	dialLimiter *rate.Limiter
 	// bulkTransfers has an element if a transfer needs the next poll soon.
 	bulkTransfers chan struct{}
 
@@ -65,11 +68,13 @@ type Pool struct {
 	dispatchDelay time.Duration
 	// batchCount counts the calls of RunBatch in progress.
 	batchCount int
+	// waitingBatches holds the calls of RunBatch that wait for the queue, oldest first.
+	waitingBatches []waitingBatch
 }
 
 // New returns an empty Pool.
 func New(config Config) *Pool {
-	pool := &Pool{config: config, bulkTransfers: make(chan struct{}, 1)}
+	pool := &Pool{config: config, bulkTransfers: make(chan struct{}, 1), dialLimiter: rate.NewLimiter(50, 1)}
 	if config.WritesPerSecond > 0 {
 		pool.pacer = newPacer(config.WritesPerSecond)
 	}
@@ -91,9 +96,10 @@ func (p *Pool) scheduleTurn(connection *Connection) {
 }
 
 // RunBatch calls send, which must not block, and then writes the messages that it has queued on the calling
-// goroutine. Each Send would otherwise wake a thread.
+// goroutine. Each Send would otherwise wake a thread. During a backlog it first waits for the queued turns.
 func (p *Pool) RunBatch(send func()) {
 	p.mutex.Lock()
+	p.waitForQueuedTurns()
 	p.batchCount++
 	p.mutex.Unlock()
 	send()
@@ -158,6 +164,7 @@ func (p *Pool) takeConnection(unfinished *Connection) *Connection {
 		p.queue.pushConnection(unfinished)
 	}
 	taken := p.queue.popConnection()
+	p.releaseWaitingBatches()
 	if taken == nil {
 		p.workerCount--
 	}
