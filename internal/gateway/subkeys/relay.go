@@ -25,7 +25,8 @@ const (
 	maxRoutes   = 1 << 17
 	// maxQueuedRequests bounds the requests that wait. A client repeats one that was evicted.
 	maxQueuedRequests = 1 << 16
-	// A request is outstanding until a quorum has answered, or for outstandingTimeout.
+	// A request is outstanding until a quorum has answered, or until outstandingTimeout passes without
+	// progress towards it. Slow matchers therefore receive requests only as fast as they answer them.
 	maxOutstandingRequests = 512
 	outstandingTimeout     = time.Second
 	// maxResponseBytes bounds an encoded escrow.SubkeyResponse.
@@ -34,6 +35,8 @@ const (
 
 type route struct {
 	queuedRequest
+	// messageNumber is that of the first message that carried the request and may still be queued at the matchers.
+	messageNumber uint64
 	responseCount int
 	// hasResponded is indexed by matcher, so that a faulty one cannot flood the session.
 	hasResponded []bool
@@ -58,6 +61,11 @@ type Relay struct {
 	queue            fairqueue.Queue[session.Source, queuedRequest]
 	isQueued         map[queuedRequest]bool
 	outstandingCount int
+	// messageCount counts the messages sent to each matcher.
+	messageCount uint64
+	// grantedMessageNumber is the messageNumber of the last route whose quorum a grant completed, at grantedAt.
+	grantedMessageNumber uint64
+	grantedAt            time.Duration
 
 	isFlushDue bool
 	// recipients holds the keys of responses in a deterministic order.
@@ -131,12 +139,14 @@ func (r *Relay) verifyNextRequests() {
 func (r *Relay) sendRequests(requests []queuedRequest, items []signature.Item, isValid []bool) {
 	var payload []byte
 	var added []*route
+	messageNumber := r.messageCount + 1
 	for i := range requests {
 		if !isValid[i] {
 			r.refuseRequest(&requests[i], items[i].Digest)
 			continue
 		}
-		if earlier := r.findRoute(items[i].Digest); earlier != nil && earlier.missingCount > 0 {
+		earlier := r.findRoute(items[i].Digest)
+		if earlier != nil && earlier.missingCount > 0 {
 			// Responses name only the digest, so a second route would take those of the first, which would then stay outstanding.
 			earlier.queuedRequest = requests[i]
 			r.outstandingCount--
@@ -145,7 +155,13 @@ func (r *Relay) sendRequests(requests []queuedRequest, items []signature.Item, i
 		if len(r.routes) == maxRoutes {
 			r.rotateRoutes()
 		}
-		target := &route{queuedRequest: requests[i], hasResponded: make([]bool, len(r.network.Matchers)), missingCount: r.network.Quorum()}
+		target := &route{
+			queuedRequest: requests[i], messageNumber: messageNumber,
+			hasResponded: make([]bool, len(r.network.Matchers)), missingCount: r.network.Quorum(),
+		}
+		if earlier != nil && earlier.responseCount < r.network.Quorum() {
+			target.messageNumber = earlier.messageNumber
+		}
 		r.routes[items[i].Digest] = target
 		added, payload = append(added, target), requests[i].Append(payload)
 	}
@@ -157,12 +173,22 @@ func (r *Relay) sendRequests(requests []queuedRequest, items []signature.Item, i
 		r.environment.PeerLimits().ExpectMessages(node.Matcher(matcher), node.KindSubkeyResponses, len(added), len(added)*maxResponseBytes)
 		r.environment.Send(node.Matcher(matcher), node.Message{Kind: node.KindSubkeyRequests, Payload: payload})
 	}
-	r.environment.After(outstandingTimeout, func() {
-		for _, target := range added {
-			r.countResponses(target, target.missingCount)
-		}
-		r.scheduleFlush()
-	})
+	r.messageCount = messageNumber
+	r.environment.After(outstandingTimeout, func() { r.expireRoutes(added, messageNumber) })
+}
+
+// expireRoutes ends the wait for the routes of one message, unless the matchers are still granting its requests or
+// earlier ones. They grant in order, so a grant for a later message shows that the remaining requests are lost.
+func (r *Relay) expireRoutes(routes []*route, messageNumber uint64) {
+	remainingTime := r.grantedAt + outstandingTimeout - r.environment.Now()
+	if r.grantedMessageNumber <= messageNumber && remainingTime > 0 {
+		r.environment.After(remainingTime, func() { r.expireRoutes(routes, messageNumber) })
+		return
+	}
+	for _, target := range routes {
+		r.countResponses(target, target.missingCount)
+	}
+	r.scheduleFlush()
 }
 
 // refuseRequest answers a request with an invalid signature as each matcher would.
@@ -213,6 +239,9 @@ func (r *Relay) HandleResponses(matcher int, payload []byte) {
 		if target.responseCount == r.network.Quorum() {
 			// The client repeated the request before this answer, and repeats it again if it must.
 			delete(r.isQueued, target.queuedRequest)
+			if responses[i].Status == escrow.SubkeysGranted {
+				r.grantedMessageNumber, r.grantedAt = target.messageNumber, r.environment.Now()
+			}
 		}
 		target.heldResponses = responses[i].Append(target.heldResponses)
 		r.countResponses(target, 1)

@@ -155,3 +155,55 @@ func TestQueuedRepetitionOfAnAnsweredRequestIsDropped(t *testing.T) {
 	h.RunFor(outstandingTimeout / 2)
 	require.Equal(t, []escrow.SubkeyRequest{repeated}, (*forwarded)[maxOutstandingRequests:], "a repetition after the answer is forwarded")
 }
+
+// grantRequests lets a quorum of matchers grant requests.
+func grantRequests(relay *Relay, requests ...escrow.SubkeyRequest) {
+	for matcher := range relay.network.Quorum() {
+		var payload []byte
+		for _, request := range requests {
+			response := escrow.SubkeyResponse{Trader: request.Trader, RequestDigest: request.Digest(relay.network), Matcher: uint8(matcher), Status: escrow.SubkeysGranted}
+			payload = response.Append(payload)
+		}
+		relay.HandleResponses(matcher, payload)
+	}
+}
+
+// The matchers need four times outstandingTimeout for the outstanding requests, and the client repeats every unanswered one.
+func TestSlowMatchersReceiveEachRequestOnce(t *testing.T) {
+	const grantInterval, grantCount = outstandingTimeout / 2, maxOutstandingRequests / 8
+	h, relay, forwarded := startRelay(t)
+	client, _ := h.OpenSession(session.NewTrader(1))
+	var requests []escrow.SubkeyRequest
+	for epoch := range uint32(3 * maxOutstandingRequests) {
+		requests = append(requests, signRequest(relay.network, 1, epoch+1))
+	}
+	for grantedCount := 0; grantedCount < len(requests); grantedCount += grantCount {
+		for i := grantedCount; i < len(requests); i++ {
+			relay.ForwardRequests(client, 0, requests[i].Append(nil))
+		}
+		h.RunFor(grantInterval)
+		require.LessOrEqual(t, len(*forwarded)-grantedCount, maxOutstandingRequests, "requests queued at a matcher")
+		grantRequests(relay, (*forwarded)[grantedCount:][:grantCount]...)
+	}
+	h.RunFor(2 * outstandingTimeout)
+	require.Equal(t, requests, *forwarded)
+	require.Zero(t, relay.outstandingCount)
+}
+
+func TestLostRequestTimesOutWhileLaterOnesAreGranted(t *testing.T) {
+	h, relay, forwarded := startRelay(t)
+	client, _ := h.OpenSession(session.NewTrader(1))
+	lost := signRequest(relay.network, 1, 1)
+	relay.ForwardRequests(client, 0, lost.Append(nil))
+	h.RunFor(outstandingTimeout / 4)
+	for epoch := range uint32(4) {
+		later := signRequest(relay.network, 1, epoch+2)
+		relay.ForwardRequests(client, 0, later.Append(nil))
+		h.RunFor(outstandingTimeout / 4)
+		grantRequests(relay, later)
+	}
+	*forwarded = nil
+	relay.ForwardRequests(client, 0, lost.Append(nil))
+	h.RunFor(outstandingTimeout / 4)
+	require.Equal(t, []escrow.SubkeyRequest{lost}, *forwarded)
+}
