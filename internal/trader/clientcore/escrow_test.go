@@ -281,3 +281,30 @@ func TestTimeoutOfOneCallerKeepsTheOperationsOfOthers(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, OperationRange{1, 2}, handle.Operations)
 }
+
+func TestActiveTraderRenewsBeforeAnIdleOne(t *testing.T) {
+	h := newEscrowHarness(t)
+	listRenewingTraders := func() (traders []protocol.TraderID) {
+		h.advanceTime(maxHeartbeatInterval)
+		for _, message := range collectSent(h, (*kiwarav1.ClientMessage).GetRequestSubkeys) {
+			requests, err := escrow.DecodeSubkeyRequests(message.Requests)
+			require.NoError(t, err)
+			for _, request := range requests {
+				if request.Epoch == 2 {
+					traders = append(traders, request.Trader)
+				}
+			}
+		}
+		return traders
+	}
+	h.deliverCertificate(certifyHeader(h.newHeader(101, 2)))
+	for range maxPreviousEpochUses - 1 {
+		requireOpens(t, 1, h.submitOperations(2, newPlaceOrder(1)))
+	}
+	require.Empty(t, listRenewingTraders())
+	requireOpens(t, 1, h.submitOperations(2, newPlaceOrder(1)))
+	require.Equal(t, []protocol.TraderID{2}, listRenewingTraders())
+	h.grantAllSubkeys()
+	requireOpens(t, 2, h.submitOperations(2, newPlaceOrder(1)))
+	requireOpens(t, 1, h.submitOperations(1, newPlaceOrder(1)))
+}

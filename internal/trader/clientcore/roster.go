@@ -27,6 +27,8 @@ type traderState struct {
 	// subkeys are the latest that the subkeyFetcher obtained, and fetch is its pending request. Both may be nil.
 	subkeys *escrow.Subkeys
 	fetch   *subkeyFetch
+	// previousEpochUseCount counts the attempts to seal with subkeys since their epoch was replaced.
+	previousEpochUseCount int
 }
 
 // getOpenEnvelope returns the envelope that accepts further operations, or nil.

@@ -17,6 +17,8 @@ const (
 	maxRenewalDelay = 40 * time.Second
 	// renewalBatches are left for a renewal before the client stops using the previous epoch.
 	renewalBatches = 50
+	// A trader renews without that delay after maxPreviousEpochUses envelopes, so the most active ones precede a backlog of idle ones.
+	maxPreviousEpochUses = 8
 )
 
 var subkeyBackoff = backoff.Policy{Initial: 500 * time.Millisecond, Max: 2 * time.Second}
@@ -58,7 +60,13 @@ func (f *subkeyFetcher) isComplete() bool {
 // checkTrader returns the reason why trader cannot seal now, and queues a request if that helps.
 func (f *subkeyFetcher) checkTrader(trader *traderState, now time.Time) error {
 	header := &f.view.header
-	if header.Epoch == 0 || trader.subkeys != nil && f.view.isEpochUsable(trader.subkeys.Epoch, now) {
+	if header.Epoch == 0 {
+		return nil
+	}
+	if trader.subkeys != nil && f.view.isEpochUsable(trader.subkeys.Epoch, now) {
+		if trader.subkeys.Epoch != header.Epoch {
+			f.countPreviousEpochUse(trader, now)
+		}
 		return nil
 	}
 	if !f.view.isEpochUsable(header.Epoch, now) {
@@ -71,6 +79,15 @@ func (f *subkeyFetcher) checkTrader(trader *traderState, now time.Time) error {
 	f.prefetchAt = time.Time{}
 	f.startFetch(trader)
 	return trader.fetch.err
+}
+
+// countPreviousEpochUse queues the request of an active trader, which the next heartbeat sends.
+func (f *subkeyFetcher) countPreviousEpochUse(trader *traderState, now time.Time) {
+	trader.previousEpochUseCount++
+	if trader.previousEpochUseCount >= maxPreviousEpochUses {
+		f.followEpoch(now)
+		f.startFetch(trader)
+	}
 }
 
 // followEpoch abandons the requests for an earlier epoch.
@@ -165,6 +182,7 @@ func (f *subkeyFetcher) addResponses(encoded []byte) (hasNewSubkeys bool, err er
 	for i, fetch := range fetches {
 		if subkeys := fetch.collector.GetSubkeys(); subkeys != nil {
 			fetch.trader.subkeys, fetch.trader.fetch, hasNewSubkeys = subkeys, nil, true
+			fetch.trader.previousEpochUseCount = 0
 		} else if deliveries[i].Err != nil {
 			fetch.err = newError(errNoSubkeys.Code, "%s: %v", errNoSubkeys.Message, deliveries[i].Err)
 		}
