@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -50,6 +51,9 @@ type queue struct {
 	newEnvelopeCount int
 	// hasObstacle is set if an envelope had one at the last flush.
 	hasObstacle bool
+	// needsRetryTimer is set if one such envelope waited for more than a gateway's reply, which calls retryFlush, as each heartbeat does.
+	// A process with thousands of clients could not both poll for their replies and read them.
+	needsRetryTimer bool
 	// Each flush increments flushCount, which voids the scheduled one.
 	isFlushScheduled bool
 	flushCount       uint64
@@ -148,8 +152,13 @@ func (q *queue) scheduleFlush(delay time.Duration) {
 		return
 	}
 	q.isFlushScheduled = true
+	q.flushAfter(min(delay, maxFlushDelay))
+}
+
+// flushAfter flushes after delay, unless another flush comes first.
+func (q *queue) flushAfter(delay time.Duration) {
 	flushCount := q.flushCount
-	q.clock.schedule(min(delay, maxFlushDelay), func() {
+	q.clock.schedule(delay, func() {
 		if q.flushCount == flushCount {
 			q.flush()
 		}
@@ -178,7 +187,7 @@ func (q *queue) flush() {
 	sealed := make([]*Envelope, 0, max(q.newEnvelopeCount, len(q.traders)))
 	bundlePeriod := q.credit.getBundlePeriod(now)
 	bundleDelay := q.schedule.computeBundleDelay(now, bundlePeriod)
-	q.hasObstacle = false
+	q.hasObstacle, q.needsRetryTimer = false, false
 	q.traders = slices.DeleteFunc(q.traders, func(trader *traderState) bool {
 		sealed = q.sealEnvelopes(sealed, trader, now, bundleDelay > 0)
 		return len(trader.queued) == 0
@@ -189,9 +198,25 @@ func (q *queue) flush() {
 	q.emit(sealed)
 	if q.hasObstacle {
 		q.subkeys.sendRequests(now)
+	}
+	if q.needsRetryTimer {
 		q.scheduleFlush(q.view.getBatchInterval() / retriesPerBatch)
 	} else if len(q.traders) > 0 && bundleDelay > 0 {
 		q.scheduleFlush(bundleDelay)
+	}
+	if q.hasObstacle && !q.needsRetryTimer {
+		q.scheduleRefusal(now)
+	}
+}
+
+// scheduleRefusal flushes at the next deliveryTimeout, unless a heartbeat precedes it. It does not delay a new envelope's flush.
+func (q *queue) scheduleRefusal(now time.Time) {
+	delay := deliveryTimeout
+	for _, trader := range q.traders {
+		delay = min(delay, trader.queued[0].groups.oldest.joinedAt.Add(deliveryTimeout).Sub(now))
+	}
+	if delay > 0 && delay < maxHeartbeatInterval {
+		q.flushAfter(delay)
 	}
 }
 
@@ -216,6 +241,7 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 				q.finisher.refuseLater(envelope, trader.explainDelay(obstacle))
 			} else if obstacle != nil {
 				trader.lastObstacle, q.hasObstacle = obstacle, true
+				q.needsRetryTimer = q.needsRetryTimer || !isAwaitingReply(trader, obstacle)
 				break
 			} else {
 				q.sealEnvelope(envelope, now)
@@ -240,6 +266,11 @@ func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 	envelope.sender.order.lastSealed = envelope
 	q.credit.chargeEnvelope(envelope)
 	envelope.reserveQuota()
+}
+
+// isAwaitingReply reports whether obstacle is the lack of a recent cut or of trader's subkeys.
+func isAwaitingReply(trader *traderState, obstacle error) bool {
+	return errors.Is(obstacle, errNoGateway) || trader.fetch != nil && errors.Is(obstacle, trader.fetch.err)
 }
 
 // findObstacle returns the reason why envelope cannot be sealed now.
