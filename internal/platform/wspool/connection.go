@@ -47,6 +47,7 @@ type Connection struct {
 	events atomic.Uint32
 	// next and queueIndex are guarded by the pool's mutex.
 	next         *Connection
+	queuedAt     time.Time
 	queueIndex   uint64
 	isPaced      bool
 	isBackground atomic.Bool

@@ -82,6 +82,16 @@ func (p *Pool) ConnectionCount() int64 { return p.connectionCount.Load() }
 // QueuedBytes returns the length of all connections' unwritten messages.
 func (p *Pool) QueuedBytes() int64 { return p.queuedBytes.Load() }
 
+// GetQueueDelay returns how long the next connection has waited for its turn.
+func (p *Pool) GetQueueDelay() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.queue.small.first == nil {
+		return 0
+	}
+	return time.Since(p.queue.small.first.queuedAt)
+}
+
 // scheduleTurn queues connection, whose eventScheduled the caller has just set.
 func (p *Pool) scheduleTurn(connection *Connection) {
 	p.mutex.Lock()

@@ -1,5 +1,7 @@
 package wspool
 
+import "time"
+
 import "kiwara.example/kiwara/internal/platform/memory"
 
 // turnsPerBulkTurn leaves about two thirds of the workers' time to small messages, if both kinds wait.
@@ -29,7 +31,7 @@ func (q *runQueue) pushConnection(connection *Connection) {
 	q.foregroundLength++
 	q.backlog.observeLength(q.foregroundLength)
 	q.pushCount++
-	connection.queueIndex = q.pushCount
+	connection.queueIndex, connection.queuedAt = q.pushCount, time.Now()
 	if connection.isInBulkTransfer {
 		q.bulk.pushConnection(connection)
 	} else {

@@ -16,8 +16,20 @@ import (
 // All clients of a process share a few goroutines for their sockets and timers.
 var (
 	sharedSockets = wspool.New(wspool.Config{MaxMessageBytes: kiwarav1.MaxServerFrameBytes, WritesPerSecond: wspool.GetDefaultWriteRate()})
-	sharedTimers  = newTimerBatches(sharedSockets.RunBatch)
+	sharedTimers  = newTimerBatches(runTimers)
 )
+
+// maxIgnoredInputDelay is well below the timeouts after which a client dials another gateway.
+const maxIgnoredInputDelay = 100 * time.Millisecond
+
+// runTimers lets timers wait as long as received frames do. In a process that lacks CPU time, the timeouts would otherwise
+// overtake the replies, and the resulting handshakes would leave even less time to read them.
+func runTimers(run func()) {
+	if delay := sharedSockets.GetQueueDelay(); delay > maxIgnoredInputDelay {
+		time.Sleep(delay)
+	}
+	sharedSockets.RunBatch(run)
+}
 
 // environment implements clientcore.Environment.
 type environment struct {
