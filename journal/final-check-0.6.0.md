@@ -34,6 +34,12 @@ Each network of the checker had four CPUs. All networks shared one disk with the
 | `all-killed`, escrow, seed 7406 | `order_status_read`: rejected, where the model had no order | The checker. The TypeScript client's first order met a halted market, and the status agrees with that record. The model copied the record without setting the order's state. The same history passes with 457236ec |
 | Script 406 | It exited at once | It was started without the path of the checker of 0.5.0. With that path it passed |
 
+## After the last fix
+
+[Bug 2360](bug-2360-reseal-shows-raised-class.md) then changed how both SDKs reseal an envelope. Its author, and not the tester, ran seven scenarios with escrow on 4c1d3f4a, the release's code, and all passed:
+`reveal-mode-switch` with each preset (seeds 8101 and 8102), `parameter-amendments` (8103), `member-amendments` (8104), `paused-matchers` (8106), `quota-bursts` (8107), and `lying-matchers` with seed 7203, which had failed beside the disk's other writers.
+That author also read the model's correction in 457236ec, which only adds an expected state. The bug scripts were not run again.
+
 ## Not covered
 
 - The three scripts of bug 405 passed in round 2 without their trigger, because the faulty matcher forged no proposal. Two further runs of `copied-cancel-overtakes-order` forged none on either commit.
